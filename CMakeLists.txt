@@ -1,0 +1,24 @@
+cmake_minimum_required(VERSION 3.25)
+project(meshtime VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+
+include(cmake/Dependencies.cmake)
+include(cmake/Targets.cmake)
+
+# Every folder with a CMakeLists.txt is one component.
+file(GLOB components CONFIGURE_DEPENDS
+     src/*/CMakeLists.txt apps/*/CMakeLists.txt lab/*/CMakeLists.txt
+     examples/CMakeLists.txt tests/*/CMakeLists.txt experiments/*/CMakeLists.txt
+     fuzz/CMakeLists.txt bench/CMakeLists.txt packaging/CMakeLists.txt)
+foreach(component IN LISTS components)
+  get_filename_component(folder ${component} DIRECTORY)
+  add_subdirectory(${folder})
+endforeach()

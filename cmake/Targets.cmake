@@ -1,0 +1,48 @@
+add_library(meshtime_warnings INTERFACE)
+target_compile_options(meshtime_warnings INTERFACE
+  -Wall -Wextra -Wshadow -Wconversion -Wsign-conversion -Wno-missing-field-initializers -Werror)
+
+# Product code is compiled with src/ as its only include root, so it cannot name a header of the lab.
+function(meshtime_configure target scope)
+  target_include_directories(${target} ${scope} ${PROJECT_SOURCE_DIR}/src)
+  file(RELATIVE_PATH folder ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
+  if(NOT folder MATCHES "^(src|examples)" AND NOT folder MATCHES "^apps/(daemon|cli)")
+    target_include_directories(${target} ${scope} ${PROJECT_SOURCE_DIR})
+  endif()
+  target_link_libraries(${target} PRIVATE $<BUILD_INTERFACE:meshtime_warnings>)
+endfunction()
+
+# Builds the folder's *_test.cpp files, if any, into one test program.
+function(meshtime_tests name)
+  file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
+  if(NOT MESHTIME_TESTS OR NOT tests)
+    return()
+  endif()
+  add_executable(${name}_test ${tests})
+  meshtime_configure(${name}_test PRIVATE)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gtest_main GTest::gmock ${RAPIDCHECK_LIBRARY})
+  target_compile_definitions(${name}_test PRIVATE
+    MESHTIME_SOURCE_DIR="${PROJECT_SOURCE_DIR}" MESHTIME_BIN_DIR="${PROJECT_BINARY_DIR}/bin")
+  add_test(NAME ${name} COMMAND ${name}_test)
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1")
+endfunction()
+
+# meshtime_library(NAME dependency...): the folder's sources as the library mt_NAME, with its tests.
+function(meshtime_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
+  add_library(mt_${name} STATIC ${sources})
+  meshtime_configure(mt_${name} PUBLIC)
+  target_link_libraries(mt_${name} PUBLIC ${ARGN})
+  meshtime_tests(${name} mt_${name})
+endfunction()
+
+# meshtime_program(NAME dependency...): the folder's sources as the program bin/NAME.
+function(meshtime_program name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
+  add_executable(${name} ${sources})
+  meshtime_configure(${name} PRIVATE)
+  target_link_libraries(${name} PRIVATE ${ARGN})
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+endfunction()

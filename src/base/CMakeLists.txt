@@ -1,0 +1,1 @@
+meshtime_library(base fmt::fmt)

@@ -1,0 +1,50 @@
+// What a device says when it is asked the time.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace meshtime {
+
+enum class Status : std::uint8_t { unsynchronized, holdover, synchronized };
+
+/// Why an answer is not `synchronized`.
+enum class Reason : std::uint8_t {
+  none,
+  starting,
+  too_few_neighbours,
+  no_certificate,
+  no_survey,
+  confirming_floor,
+  certificate_expired,
+  own_clock_fault,
+  alone_too_long,
+  before_history,
+  daemon_silent,
+};
+
+struct Answer {
+  Status status = Status::unsynchronized;
+  Reason reason = Reason::starting;
+  Counter counter;
+  BootId boot = 0;
+  /// `time`, `interval` and `group_interval` are all absent when the status is `unsynchronized`.
+  std::optional<MeshTime> time;
+  std::optional<Interval<MeshTime>> interval;
+  bool anchored = false;
+  GroupId group = 0;  ///< Meaningful only with `group_interval`.
+  std::optional<Interval<MeshTime>> group_interval;
+  std::optional<Interval<TrueTime>> true_interval;
+
+  friend bool operator==(const Answer&, const Answer&) = default;
+};
+
+std::string_view name(Status status);
+/// One line for people.
+std::string_view describe(Reason reason);
+
+}  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(crypto mt_base PkgConfig::sodium)

@@ -1,0 +1,76 @@
+// What a device can tell an operator about its timekeeping.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "base/answer.h"
+#include "base/bytes.h"
+
+namespace meshtime {
+
+enum class Verdict : std::uint8_t {
+  vouches,      ///< Its claim sets or backs an edge of the bound.
+  agrees,       ///< Consistent, but others are tighter.
+  unconfirmed,  ///< Heard, but no two-way exchange yet.
+  silent,       ///< Not heard lately.
+  vehicle,      ///< Never vouches.
+  bad_clock,    ///< Flagged: its timestamps break the ratings.
+  bad_claim,    ///< Flagged: its claim about the datum cannot be true.
+  bad_feed,     ///< Flagged: its claim about true time cannot be true.
+  bad_frame,    ///< Flagged: it signed something absurd.
+};
+
+constexpr bool is_flag(Verdict verdict) { return verdict >= Verdict::bad_clock; }
+std::string_view name(Verdict verdict);
+
+/// A flag that has been raised, or cleared.
+struct Accusation {
+  DeviceId accused = 0;
+  Verdict verdict = Verdict::bad_clock;
+  bool cleared = false;
+  Counter at;
+  Nanos excess = 0;  ///< By how much the statement missed what is possible.
+  Bytes statement;   ///< The accused's signed beacon.
+};
+
+struct NeighbourReport {
+  DeviceId device = 0;
+  BootId boot = 0;
+  Verdict verdict = Verdict::unconfirmed;
+  Nanos silent_for = 0;
+  double heard_share = 0;                ///< Of its recent beacons, those that arrived here.
+  double echoed_share = 0;               ///< Of this device's recent beacons, those that it received.
+  std::optional<Nanos> link_half_width;  ///< The bound on its counter, from here.
+  std::optional<Nanos> offset;           ///< Its estimate of group time, less this device's.
+  std::optional<double> drift_ppm;       ///< Its oscillator's rate, less this device's.
+};
+
+/// The parts of a half-width. They add up to it.
+struct BoundTerms {
+  Nanos upstream = 0;  ///< What the vouching neighbours claimed.
+  Nanos link = 0;      ///< The last hop.
+  Nanos age = 0;       ///< Wander, shock and doubt about the rate, since the instant that was surveyed.
+  Nanos datum = 0;     ///< Disagreement between the datum's members.
+  Nanos expiry = 0;    ///< Widening outside the certificate's span.
+  Nanos cover = 0;     ///< Stretching to hold true time and the device's own clock.
+};
+
+struct KeeperReport {
+  Answer answer;
+  std::optional<BoundTerms> terms;
+  std::vector<DeviceId> datum;  ///< The members of the group's datum.
+  std::optional<double> depth;  ///< Roughly the hops to the datum, by second-best paths.
+  std::size_t support = 0;      ///< Voters known to back the group.
+  std::optional<Nanos> certificate_left;
+  double rate_ppm = 0;  ///< The mesh clock's rate against the counter.
+  Nanos slew_left = 0;  ///< The correction that the mesh clock still owes.
+  bool voter = false;
+  bool too_thin = false;  ///< Too few fixed neighbours to keep a tight bound beside one silent liar.
+  Nanos beacon_period = 0;
+  std::vector<NeighbourReport> neighbours;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,80 @@
+// One device, as a state machine with no I/O, clock, thread or global of its own.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/disk.h"
+#include "keeper/timekeeper.h"
+
+namespace meshtime {
+
+/// A frame to broadcast to every neighbour.
+struct OutgoingFrame {
+  Bytes bytes;
+  MessageKind kind = MessageKind::beacon;
+  std::uint32_t stamp_token = 0;  ///< If non-zero, report the transmit timestamp with `on_sent`.
+};
+
+struct StampRequest {
+  std::uint64_t ticket = 0;  ///< The caller's name for this request; it comes back in the result.
+  Digest digest{};           ///< SHA-256 of the event.
+  Counter at;                ///< The reading captured at the event, in this boot.
+  /// A request repeated with the same key gets the first stamp again, also after a restart.
+  std::optional<std::array<std::uint8_t, 16>> retry_key;
+};
+
+/// The outcome of `stamp` or `get`.
+struct StampResult {
+  std::uint64_t ticket = 0;
+  std::string error;  ///< Empty if the stamp was issued or found.
+  std::string id;
+  Answer answer;
+  int copies = 0;
+  Bytes record;  ///< Self-contained.
+};
+
+/// What the device asks of its driver, which takes and clears these after each call.
+struct DeviceOutput {
+  std::vector<OutgoingFrame> frames;
+  std::vector<DiskRequest> disk;
+  std::vector<StampResult> stamps;
+  std::vector<Accusation> accusations;
+};
+
+/// Not thread-safe. `now` is the counter at the call. Frames are untrusted.
+class Device {
+ public:
+  Device(Identity identity, Counter now, CalendarTime calendar);
+  ~Device();
+  Device(const Device&) = delete;
+  Device& operator=(const Device&) = delete;
+
+  void on_frame(ByteView frame, Counter arrived, Counter now);
+  void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes);
+  void on_feed(const FeedPulse& pulse);
+  void on_disk(DiskResult result, Counter now);
+  void on_timer(Counter now);
+  void stamp(const StampRequest& request, Counter now);
+  /// Looks up a record, issued here or held as a copy.
+  void get(std::uint64_t ticket, const std::string& id, Counter now);
+
+  /// When `on_timer` is next due. It can change with any call.
+  [[nodiscard]] Counter next_timer() const;
+  DeviceOutput& output();
+
+  /// The answer as a client must be given it.
+  [[nodiscard]] Answer answer(Counter at) const;
+  [[nodiscard]] Outlook outlook(Counter now) const;
+  [[nodiscard]] KeeperReport report(Counter now) const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace meshtime
