@@ -1,0 +1,162 @@
+// What a run of a mine produces, as plain data. Every `*_ns` instant is absolute true time (TAI).
+// Devices are numbered as in the layout, not as in the roster.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/answer.h"
+
+namespace meshtime::check {
+
+using Device = std::uint32_t;
+
+/// What one device said about one true instant.
+struct Observation {
+  Nanos true_ns = 0;
+  Device device = 0;
+  std::uint32_t component = 0;
+  bool faulty = false;  ///< From the start of a fault until 60 s after its end.
+  Answer answer;
+};
+
+/// A row of answers.csv.
+struct AnswerRow {
+  std::uint32_t round = 0;
+  Observation seen;
+};
+
+/// A row of stamps.csv.
+struct StampRow {
+  Observation seen;
+  std::optional<Nanos> issued_ns;
+  bool burst = false;
+  std::string id;  ///< Empty if the stamp was never issued.
+  std::uint32_t copies = 0;
+  bool recovered = false;
+};
+
+/// A row of flags.csv. An accusation is one row when it is raised; `accuser == accused` is a device that
+/// noticed its own fault.
+struct FlagRow {
+  Nanos true_ns = 0;
+  Device accuser = 0;
+  Device accused = 0;
+  std::string reason;
+};
+
+/// A row of cleared.csv: an accusation was withdrawn, or its accuser stopped.
+struct ClearedRow {
+  Nanos true_ns = 0;
+  Device accuser = 0;
+  Device accused = 0;
+};
+
+/// A row of faults.csv.
+struct FaultRow {
+  Device device = 0;
+  Nanos from_ns = 0;
+  std::optional<Nanos> to_ns;  ///< Absent if the fault never ends.
+  std::string kind;            ///< The event's `how`, else its `do`.
+};
+
+/// One occurrence of a scenario's event, with the devices that it chose.
+struct Event {
+  std::string action;  ///< The scenario's `do`.
+  Nanos from_ns = 0;
+  std::optional<Nanos> to_ns;   ///< Absent without `for_s`: a `kill` then destroys its devices.
+  std::vector<Device> devices;  ///< Empty for a `cut`.
+  std::string detail;           ///< `how` for a lie, `disk` for a kill, the places of a cut.
+  /// The event's numeric keys under their scenario names: `offset_us`, `ramp_ppm`, `step_us`, `rate_ppm`,
+  /// `ppb_s`, `background_load`, `most_relied_on` and so on.
+  std::map<std::string, double> values;
+};
+
+/// A device's place, for pictures and for figures by depth.
+struct Site {
+  std::string tunnel;  ///< Empty for a vehicle.
+  double metres = 0;   ///< Along that tunnel.
+  bool vehicle = false;
+  bool anchor = false;
+  std::uint32_t depth = 0;  ///< Radio hops from the portal.
+  /// The half-width that perfect oscillators on an idle radio would allow here, if known.
+  std::optional<Nanos> limit_ns;
+  /// Mean parts of this device's half-width in nanoseconds, by the name of the term, if known.
+  std::map<std::string, double> terms;
+};
+
+/// A row of the layout, with places as the layout writes them: `portal` or `tunnel@metres`.
+struct Tunnel {
+  std::string name;
+  std::string from;
+  std::string to;  ///< Empty for a dead end.
+  double length_m = 0;
+};
+
+/// What is known before a run starts.
+struct Setup {
+  std::string scenario;  ///< The file's name without its folder or extension.
+  std::string mode;      ///< `sim` or `run`.
+  std::uint64_t seed = 0;
+  Nanos start_ns = 0;  ///< True time at 0 s.
+  Nanos duration_ns = 0;
+  Nanos settle_ns = 0;  ///< A duration from the start.
+  std::int64_t tolerated_faults = 1;
+  std::vector<Tunnel> tunnels;
+  std::vector<Site> sites;  ///< One for each device of the whole mine, by number.
+};
+
+/// What was sent from `settle_s` on, summed over devices.
+struct RadioTotals {
+  double device_seconds = 0;  ///< Devices times seconds that these totals cover.
+  std::uint64_t time_frames = 0;
+  std::uint64_t time_bytes = 0;
+  std::uint64_t all_frames = 0;
+  std::uint64_t all_bytes = 0;
+};
+
+/// What one device process cost.
+struct ProcessCost {
+  Device device = 0;
+  double cpu_s = 0;
+  double true_s = 0;  ///< The true time over which `cpu_s` was used.
+  std::uint64_t private_bytes = 0;
+};
+
+/// A mesh clock took a new rate. Both figures are errors in parts per billion.
+struct RateChange {
+  Nanos true_ns = 0;
+  Device device = 0;
+  double against_counter_ppb = 0;
+  double against_true_ppb = 0;
+};
+
+/// Changes of rate are too many to keep. These are each device's most extreme ones.
+struct RateExtremes {
+  std::uint64_t count = 0;
+  std::map<Device, RateChange> furthest;
+
+  void add(const RateChange& change);
+};
+
+/// Everything about one run.
+struct Outcome {
+  Setup setup;
+  std::deque<AnswerRow> answers;
+  std::deque<StampRow> stamps;
+  std::vector<FlagRow> flags;
+  std::vector<ClearedRow> cleared;
+  std::vector<FaultRow> faults;
+  std::vector<Event> events;
+  RadioTotals radio;
+  RateExtremes rates;
+  std::vector<ProcessCost> processes;
+  std::vector<std::string> notes;       ///< What a reader must know, such as "signatures were replaced".
+  std::map<std::string, double> extra;  ///< Further figures for report.json, such as `wall_s`.
+};
+
+}  // namespace meshtime::check
