@@ -1,0 +1,7 @@
+meshtime_program(meshtime
+  CLI11::CLI11
+  nlohmann_json::nlohmann_json
+  mt_base
+  mt_utc
+)
+target_compile_definitions(meshtime PRIVATE MESHTIME_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,14 @@
+// The groups of commands. Each `add_*` function lives in a file of its own.
+#include "command.h"
+
+namespace meshtime::cli {
+
+void add_time_commands(Commands& commands);
+
+Commands all_commands() {
+  Commands commands;
+  add_time_commands(commands);
+  return commands;
+}
+
+}  // namespace meshtime::cli

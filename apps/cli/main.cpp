@@ -1,0 +1,112 @@
+// meshtime, the client: parses the command line, runs one command, and turns failures into exit codes.
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <algorithm>
+
+#include "base/error.h"
+#include "command.h"
+#include "output.h"
+
+namespace meshtime::cli {
+namespace {
+
+using Options = std::vector<std::pair<Parameter, const CLI::Option*>>;
+
+const CLI::Option* declare(CLI::App& app, const Parameter& parameter) {
+  if (parameter.kind == Parameter::flag) return app.add_flag(parameter.name)->description(parameter.help);
+  CLI::Option* option = app.add_option(parameter.name)->description(parameter.help);
+  option->required(parameter.kind == Parameter::required || parameter.kind == Parameter::one_or_more);
+  if (parameter.kind == Parameter::one_or_more || parameter.kind == Parameter::any_number) {
+    option->expected(1, -1)->allow_extra_args(option->get_positional())->take_all();
+  }
+  if (!parameter.name.starts_with("-") || !parameter.fallback.empty())
+    option->default_str(parameter.fallback);
+  return option->type_name(parameter.name.starts_with("-") ? "VALUE" : "");
+}
+
+Options declare(CLI::App& app, const std::vector<Parameter>& parameters) {
+  Options options;
+  for (const Parameter& parameter : parameters) options.emplace_back(parameter, declare(app, parameter));
+  return options;
+}
+
+void collect(const Options& options, Arguments::Values& values) {
+  for (const auto& [parameter, option] : options) {
+    std::vector<std::string>& list = values[parameter.name] = option->results();
+    if (list.empty() && !parameter.fallback.empty()) list.push_back(parameter.fallback);
+  }
+}
+
+struct Declared {
+  Command command;
+  const CLI::App* app = nullptr;
+  Options options;
+};
+
+Declared declare(CLI::App& root, Command command) {
+  const std::size_t space = command.name.find(' ');
+  CLI::App* parent = space == std::string::npos ? &root : root.get_subcommand(command.name.substr(0, space));
+  CLI::App* app = parent->add_subcommand(command.name.substr(space + 1), command.help);
+  app->require_subcommand(0, command.run ? 0 : 1);
+  Options options = declare(*app, command.parameters);
+  return {std::move(command), app, std::move(options)};
+}
+
+int run(int argc, char** argv) {
+  CLI::App root("Ask a meshtime device the time, stamp events, and check their records.", "meshtime");
+  root.fallthrough()->require_subcommand(0, 1);
+  root.set_version_flag("--version", "meshtime " MESHTIME_VERSION);
+  root.footer("Every command takes --json and --device. Exit codes: 0 yes, 1 no, 2 bad usage or input.");
+  const Options globals = declare(
+      root,
+      std::vector<Parameter>{{"--json", Parameter::flag, "Print JSON, errors included"},
+                             {"--device", Parameter::optional,
+                              "The device's folder (default: $MESHTIME_DEVICE, or the installed daemon's)"}});
+  std::vector<Declared> commands;
+  for (Command& command : all_commands()) commands.push_back(declare(root, std::move(command)));
+
+  try {
+    root.parse(argc, argv);
+  } catch (const CLI::Success& done) {
+    return root.exit(done);
+  } catch (const CLI::ParseError& error) {
+    throw BadInput(std::string(error.what()) + " (see --help)");
+  }
+  for (const Declared& declared : commands) {
+    if (!declared.app->parsed() || !declared.command.run) continue;
+    Arguments::Values values;
+    collect(globals, values);
+    collect(declared.options, values);
+    return declared.command.run(Arguments(std::move(values)));
+  }
+  throw BadInput("name a command\n" + root.help());
+}
+
+int fail(bool json, const std::exception& error, int code) {
+  if (json) {
+    print(Json::object().set("error", error.what()).set("exit_code", code));
+  } else {
+    warn(error.what());
+  }
+  return code;
+}
+
+}  // namespace
+}  // namespace meshtime::cli
+
+int main(int argc, char** argv) {
+  using namespace meshtime::cli;
+  const bool json = std::any_of(argv, argv + argc, [](std::string_view word) { return word == "--json"; });
+  int code = kNo;
+  try {
+    code = run(argc, argv);
+  } catch (const meshtime::BadInput& error) {
+    code = fail(json, error, kBadUsage);
+  } catch (const std::exception& error) {
+    code = fail(json, error, kNo);
+  }
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return code;
+  warn("cannot write to standard output");
+  return code == kYes ? kNo : code;
+}

@@ -1,0 +1,79 @@
+#include "output.h"
+
+#include <fmt/format.h>
+
+#include <cstdio>
+
+#include "base/bytes.h"
+#include "utc/utc.h"
+
+namespace meshtime::cli {
+namespace {
+
+template <class T>
+void set_edges(Json& json, const std::string& prefix, const std::optional<Interval<T>>& interval) {
+  json.set(prefix + "earliest_ns", interval ? Json::nanos(interval->earliest.ns) : Json());
+  json.set(prefix + "latest_ns", interval ? Json::nanos(interval->latest.ns) : Json());
+}
+
+template <class T>
+std::string format_interval(const Interval<T>& interval) {
+  return fmt::format("{} +- {}", format_utc(interval.middle().ns), format_span(interval.half_width()));
+}
+
+}  // namespace
+
+void print(const Json& json) { (void)std::puts(json.dump().c_str()); }
+
+void print_row(std::string_view label, std::string_view value) {
+  (void)std::puts(fmt::format("{:<16}: {}", label, value).c_str());
+}
+
+void warn(std::string_view message) {
+  (void)std::fputs(fmt::format("meshtime: {}\n", message).c_str(), stderr);
+}
+
+std::string format_span(Nanos span) {
+  const char* sign = span < 0 ? "-" : "";
+  const Wide size = span < 0 ? -Wide{span} : Wide{span};
+  if (size < kMicrosecond) return fmt::format("{} ns", span);
+  if (size < kMillisecond) {
+    const Nanos tenths = divide_up(size, kMicrosecond / 10);
+    return fmt::format("{}{}.{} us", sign, tenths / 10, tenths % 10);
+  }
+  const bool seconds = size >= kSecond;
+  const Nanos hundredths = divide_up(size, (seconds ? kSecond : kMillisecond) / 100);
+  return fmt::format("{}{}.{:02} {}", sign, hundredths / 100, hundredths % 100, seconds ? "s" : "ms");
+}
+
+Json to_json(const Answer& answer) {
+  Json json = Json::object();
+  json.set("status", name(answer.status));
+  json.set("reason", answer.reason == Reason::none ? Json() : Json(describe(answer.reason)));
+  json.set("time_ns", answer.time ? Json::nanos(answer.time->ns) : Json());
+  set_edges(json, "", answer.interval);
+  json.set("anchored", answer.anchored);
+  json.set("group", answer.group_interval ? Json(to_hex(answer.group)) : Json());
+  set_edges(json, "group_", answer.group_interval);
+  set_edges(json, "true_", answer.true_interval);
+  json.set("counter_ns", Json::nanos(answer.counter.ns)).set("boot", to_hex(answer.boot));
+  return json;
+}
+
+void print_rows(const Answer& answer) {
+  print_row("Status", name(answer.status));
+  if (answer.reason != Reason::none) print_row("Reason", describe(answer.reason));
+  if (answer.time) print_row("Mesh time", format_utc(answer.time->ns));
+  if (answer.interval) print_row("Interval", format_interval(*answer.interval));
+  if (answer.group_interval) {
+    print_row("Group interval",
+              fmt::format("{} in group {}", format_interval(*answer.group_interval), to_hex(answer.group)));
+  }
+  if (answer.time)
+    print_row("Anchored",
+              answer.anchored ? "yes: UTC is in the interval" : "no: mesh time may differ from UTC");
+  if (answer.true_interval) print_row("True time", format_interval(*answer.true_interval));
+  print_row("Counter", fmt::format("{} ns in boot {}", answer.counter.ns, to_hex(answer.boot)));
+}
+
+}  // namespace meshtime::cli

@@ -1,0 +1,1 @@
+meshtime_library(utc mt_base)
