@@ -20,6 +20,17 @@ struct RosterEntry {
   bool vehicle = false;  ///< Moves, so it never vouches, votes or joins a datum.
   bool anchor = false;   ///< Has a feed of true time.
   bool revoked = false;
+  /// Only fetches logs. It is read back as a `vehicle` too, as it has no say in the time.
+  bool collector = false;
+  std::string name;  ///< Optional, for people: UTF-8, at most `kMaxNameBytes`.
+};
+
+/// One of the keys that a device has held.
+struct KeyTerm {
+  PublicKey key{};
+  /// When the authority stopped answering for the key. Absent while it is live.
+  std::optional<TrueTime> ended;
+  bool revoked = false;  ///< The device was revoked, as opposed to the key being retired after a rotation.
 };
 
 /// What every device in a mine must agree on.
@@ -32,8 +43,20 @@ struct MineRules {
 
 inline constexpr std::size_t kMaxVoters = 31;
 inline constexpr DeviceId kMaxDevices = 1'000'000;
+inline constexpr std::size_t kMaxNameBytes = 31;
 
-/// One version of a roster. Immutable, and safe to share between threads.
+/// The voters from one change of seats to the next. Quorums of consecutive seatings share a sound voter.
+struct Seats {
+  std::vector<DeviceId> voters;
+  std::size_t faulty = 0;
+  [[nodiscard]] std::size_t quorum() const { return (voters.size() + faulty) / 2 + 1; }
+};
+
+class Roster;
+using RosterPtr = std::shared_ptr<const Roster>;
+
+/// One version of a roster, with the history that led to it. Immutable, and safe to share between threads.
+/// Made by roster/builder.h, and read by roster/signed_roster.h.
 class Roster {
  public:
   virtual ~Roster() = default;
@@ -53,11 +76,32 @@ class Roster {
   [[nodiscard]] virtual std::size_t faulty_voters() const = 0;
   [[nodiscard]] std::size_t quorum() const { return (voters().size() + faulty_voters()) / 2 + 1; }
 
-  [[nodiscard]] virtual const Scheme& scheme() const = 0;
-  /// True if `device` is in good standing and signed `message`.
-  [[nodiscard]] virtual bool verify(DeviceId device, ByteView message, const Signature& signature) const = 0;
-};
+  /// How many times the seats have changed. A certificate names its seating, and a voter signs only in its
+  /// newest one: a mine-wide certificate is then the proof that the seats may change again.
+  [[nodiscard]] virtual std::uint32_t seating() const = 0;
+  /// This seating or an earlier one; null for a later one. Valid as long as the roster.
+  [[nodiscard]] virtual const Seats* seats(std::uint32_t seating) const = 0;
 
-using RosterPtr = std::shared_ptr<const Roster>;
+  [[nodiscard]] virtual const Scheme& scheme() const = 0;
+  /// For live statements. True if `device` is in good standing and signed `message`. During a rotation, both
+  /// of its keys count.
+  [[nodiscard]] virtual bool verify(DeviceId device, ByteView message, const Signature& signature) const = 0;
+  /// For statements kept as evidence. Also true for keys since retired or revoked, so whatever `verify`
+  /// accepted under an earlier version passes here.
+  [[nodiscard]] virtual bool verify_past(DeviceId device, ByteView message,
+                                         const Signature& signature) const = 0;
+  /// Every key that `device` has held, newest first.
+  [[nodiscard]] virtual std::vector<KeyTerm> keys(DeviceId device) const = 0;
+
+  /// The roster as it was at an earlier version, or this one; null for any other. Takes constant time.
+  [[nodiscard]] virtual RosterPtr at_version(std::uint32_t version) const = 0;
+  /// Names this version and all its history. The next update starts from it.
+  [[nodiscard]] virtual Digest head() const = 0;
+  /// The bytes that `version` adds to the file: the founding list for the first, else one signed update.
+  /// Empty for a version that this roster does not hold. Valid as long as the roster.
+  [[nodiscard]] virtual ByteView section(std::uint32_t version) const = 0;
+  /// This roster after one or more signed updates, laid end to end. Throws BadInput.
+  [[nodiscard]] virtual RosterPtr extended(ByteView updates) const = 0;
+};
 
 }  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(roster mt_crypto)
