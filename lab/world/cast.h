@@ -1,0 +1,35 @@
+// Who the devices are: keys and a shuffled roster order, all from the seed.
+#pragma once
+
+#include <vector>
+
+#include "lab/world/scenario.h"
+#include "roster/roster.h"
+
+namespace meshtime::lab {
+
+/// Costs eight bytes a device; keys are made when asked for. The scenario must outlive it.
+class Cast {
+ public:
+  explicit Cast(const Scenario& scenario);
+
+  [[nodiscard]] DeviceId id_of(DeviceNumber device) const { return ids_.at(device); }
+  [[nodiscard]] DeviceNumber number_of(DeviceId id) const { return numbers_.at(id); }
+  [[nodiscard]] KeyPair key_of(DeviceNumber device, const Scheme& scheme) const;
+  [[nodiscard]] KeyPair authority(const Scheme& scheme) const;
+  /// What the roster holds, in its order.
+  [[nodiscard]] std::vector<RosterEntry> entries(const Scheme& scheme) const;
+  [[nodiscard]] MineRules rules() const;
+
+ private:
+  const Scenario* scenario_;
+  std::vector<DeviceId> ids_;
+  std::vector<DeviceNumber> numbers_;
+};
+
+/// When a device is first switched on.
+Nanos switch_on_time(const Scenario& scenario, DeviceNumber device);
+/// The nonce of the start at that instant.
+BootId boot_id(const Scenario& scenario, DeviceNumber device, Nanos started);
+
+}  // namespace meshtime::lab

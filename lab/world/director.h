@@ -1,0 +1,76 @@
+// What only the lab's supervisor knows: whom each event hits, who is faulty, and who is connected.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/answer.h"
+#include "lab/world/mine.h"
+
+namespace meshtime::lab {
+
+/// How long a device stays exempt from the promises after its fault ends.
+inline constexpr Nanos kFaultAftermath = 60 * kSecond;
+
+struct DeviceAnswer {
+  DeviceNumber device = 0;
+  Answer answer;
+};
+
+/// A spell of lying, or of a faulty clock or feed.
+struct Spell {
+  DeviceNumber device = 0;
+  Nanos from = 0;
+  Nanos to = kForever;
+  std::string_view kind;
+};
+
+/// The mine must outlive it, and be planned up to each instant asked about.
+class Director {
+ public:
+  explicit Director(const Mine& mine);
+
+  /// The devices that an event hits, by number; none for a cut. Call it once for each event, in order; it may
+  /// be early. `answers` are the running devices' latest, and are needed only for `choice.most_relied_on`.
+  std::vector<DeviceNumber> choose(const Event& event, std::span<const DeviceAnswer> answers = {});
+
+  [[nodiscard]] bool faulty(DeviceNumber device, Nanos at) const;
+  [[nodiscard]] const std::vector<Spell>& spells() const { return spells_; }
+  /// False before it is switched on, and while a `kill` that was chosen lasts. A paused device is running.
+  [[nodiscard]] bool running(DeviceNumber device, Nanos at) const;
+  /// For each device, the number of the part of the mine that working links join it to. Running devices'
+  /// parts are numbered from 0. Keeps what it can from call to call.
+  const std::vector<std::uint32_t>& components(Nanos at);
+
+ private:
+  [[nodiscard]] std::vector<DeviceNumber> candidates(const Event& event,
+                                                     std::span<const DeviceAnswer> answers) const;
+  [[nodiscard]] std::vector<DeviceNumber> one_per_neighbourhood(const std::vector<DeviceNumber>& shuffled,
+                                                                Nanos at) const;
+  void join_fixed_devices(Nanos at);
+  [[nodiscard]] bool linked(DeviceNumber device, Nanos at) const;
+
+  struct Span {
+    Nanos from = 0;
+    Nanos to = 0;
+  };
+  /// For one device, the spans in which it is off, faulty, or loses all that it sends.
+  struct History {
+    std::vector<Span> off;
+    std::vector<Span> faulty;
+    std::vector<Span> unheard;
+  };
+  static bool within(const std::vector<Span>& spans, Nanos at);
+
+  const Mine* mine_;
+  std::uint64_t events_chosen_ = 0;
+  std::vector<Spell> spells_;
+  std::vector<History> histories_;
+  std::vector<std::vector<DeviceNumber>> fixed_neighbours_;
+  std::vector<Place> blockages_;  ///< Those for which `fixed_neighbours_` holds.
+  std::vector<std::uint32_t> components_;
+};
+
+}  // namespace meshtime::lab

@@ -1,0 +1,53 @@
+// The seam through which a lie takes over a device. The honest code keeps running behind it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "lab/world/radio.h"
+#include "node/device.h"
+
+namespace meshtime::lab {
+
+struct LiarSetup {
+  Identity identity;
+  Event lie;                         ///< Its `how` and `shift`.
+  Counter now;                       ///< When the lie takes hold in this start of the device.
+  Nanos elapsed = 0;                 ///< How long the lie had lasted by then: non-zero after a restart.
+  std::uint64_t seed = 0;            ///< For all its random choices.
+  std::vector<DeviceId> neighbours;  ///< Those in range at that moment.
+};
+
+/// Made when a lie starts or a lying device restarts, and dropped when either ends. Each default is honest.
+/// It may use no clock, global or randomness but its seed, so that simulations repeat.
+class Liar {
+ public:
+  virtual ~Liar() = default;
+
+  /// Sees each frame before the honest code does. False keeps the frame from it.
+  virtual bool on_frame(ByteView /*frame*/, Counter /*arrived*/, Counter /*now*/) { return true; }
+  /// Takes each frame that the honest code wants to send, and appends to `frames()` what goes out instead.
+  virtual void on_outgoing(OutgoingFrame frame, Counter /*now*/) {
+    frames_.push_back({std::move(frame.bytes), frame.kind, frame.stamp_token, {}});
+  }
+  /// Sees the transmit timestamp of each frame with a token. False keeps it from the honest code.
+  virtual bool on_sent(std::uint32_t /*stamp_token*/, Counter /*sent*/, std::size_t /*frame_bytes*/) {
+    return true;
+  }
+  /// May change a request before the disk sees it, and a result before the honest code does.
+  virtual void on_disk_request(DiskRequest& /*request*/) {}
+  virtual void on_disk_result(DiskResult& /*result*/) {}
+  [[nodiscard]] virtual Counter next_timer() const { return Counter::never(); }
+  virtual void on_timer(Counter /*now*/) {}
+
+  /// What to transmit. The driver takes and clears these after each call.
+  std::vector<AirFrame>& frames() { return frames_; }
+
+ private:
+  std::vector<AirFrame> frames_;
+};
+
+using LiarFactory = std::function<std::unique_ptr<Liar>(const LiarSetup&)>;
+
+}  // namespace meshtime::lab

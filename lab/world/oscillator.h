@@ -1,0 +1,77 @@
+// One device's crystal and calendar, as functions of true time.
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "base/random.h"
+#include "lab/world/scenario.h"
+
+namespace meshtime::lab {
+
+/// Depends only on the seed, the device and the events applied, never on which instants were asked about.
+/// Not thread-safe. The scenario must outlive it.
+class Oscillator {
+ public:
+  Oscillator(const Scenario& scenario, DeviceNumber device);
+
+  /// Takes an event that chose this device; kinds that do not touch clocks are ignored. Nothing changes
+  /// before `event.from`, so it may be applied early.
+  void apply(const Event& event);
+
+  /// The reading at `at`, of a counter that started from zero at `started`.
+  [[nodiscard]] Counter counter(Nanos started, Nanos at) const;
+  /// The first instant, from `not_before` on, at which the counter reads `reading` or more.
+  [[nodiscard]] Nanos when(Nanos started, Counter reading, Nanos not_before) const;
+  [[nodiscard]] CalendarTime calendar(Nanos at) const;
+  /// How much faster than true time it runs.
+  [[nodiscard]] double rate_ppm(Nanos at) const;
+
+ private:
+  /// A span in which the rate changes evenly. `gained` is nanoseconds ahead of true time, without jumps.
+  struct Piece {
+    Nanos from = 0;
+    Nanos to = 0;
+    double gained = 0;
+    double jumped = 0;
+    double rate = 0;
+    double slope = 0;
+
+    [[nodiscard]] double gained_at(Nanos at) const;
+  };
+  /// What an event does to this crystal.
+  struct Effect {
+    Nanos from = 0;
+    Nanos to = 0;
+    double slope = 0;
+    double rate_step = 0;
+    double excess_rate = 0;
+    double jump = 0;
+    Nanos calendar_step = 0;
+  };
+  /// The rate's own random walk, as far as it has been drawn.
+  struct Wander {
+    Random random{0};
+    double first_rate = 0;
+    double strayed = 0;
+    double slope = 0;
+    Nanos redraw = 0;
+  };
+
+  void start_over();
+  void extend() const;
+  const Piece& piece_at(Nanos at) const;
+  double ahead(Nanos at) const;
+
+  const Scenario* scenario_;
+  DeviceNumber device_;
+  double tick_ns_;
+  mutable Piece current_;
+  mutable Nanos started_ = -1;
+  mutable double ahead_at_start_ = 0;
+  mutable Wander wander_;
+  mutable std::vector<Piece> pieces_;
+  std::vector<Effect> effects_;
+};
+
+}  // namespace meshtime::lab

@@ -1,0 +1,125 @@
+// One device's radio: its transmit queue, what it senses on the air, and the fate of frames that reach it.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/message.h"
+#include "base/random.h"
+#include "base/ratings.h"
+#include "lab/world/mine.h"
+
+namespace meshtime::lab {
+
+inline constexpr std::size_t kQueueFrames = 32;   ///< The transmit queue's size.
+inline constexpr std::size_t kPausedFrames = 32;  ///< How many frames wait for a paused device.
+
+/// Other bytes for some receivers, which only a liar sends.
+struct Face {
+  std::vector<DeviceId> receivers;
+  Bytes bytes;
+};
+
+struct AirFrame {
+  Bytes bytes;
+  MessageKind kind = MessageKind::beacon;
+  std::uint32_t stamp_token = 0;
+  std::vector<Face> faces;
+
+  [[nodiscard]] const Bytes& bytes_for(DeviceId receiver) const;
+  /// The length on the air: that of the longest face.
+  [[nodiscard]] std::size_t air_bytes() const;
+};
+
+/// What a receiver's radio needs to know of a frame. Trivially copyable, so it can be a datagram's envelope.
+struct Transmission {
+  DeviceNumber sender = 0;
+  Nanos start = 0;
+  Nanos end = 0;
+  Nanos extra_delay = 0;  ///< This and the rest come from the `link` events on the sender.
+  double loss = 0;
+  double duplicate = 0;
+  double reorder = 0;
+};
+
+struct Departure {
+  Transmission transmission;
+  AirFrame frame;
+  Nanos stamped = 0;  ///< The instant of the transmit timestamp, for `on_sent`.
+};
+
+/// The instants of a frame's receive timestamps: none if it is lost, two if it is duplicated.
+struct Arrivals {
+  std::array<Nanos, 2> at{};
+  std::size_t count = 0;
+};
+
+/// What devices are told about their hardware.
+Ratings ratings_of(const Scenario& scenario);
+
+/// Not thread-safe. The scenario must outlive it.
+class Radio {
+ public:
+  Radio(const Scenario& scenario, DeviceNumber device);
+
+  /// Takes an event that chose this device; all but `traffic` and `link` are ignored. It may come early.
+  void apply(const Event& event);
+
+  /// False if the frame is dropped, because it is too long or the queue is full.
+  bool enqueue(AirFrame frame, Nanos now);
+  /// When `attempt` is due, or `kForever` while the queue is empty.
+  [[nodiscard]] Nanos next_attempt() const { return next_attempt_; }
+  /// Senses the air at `next_attempt()`, and sends the oldest frame or backs off. Every frame that started
+  /// before then must have been given to `hear`.
+  std::optional<Departure> attempt();
+  /// Forgets the queue, as at a loss of power.
+  void power_off();
+
+  /// Notes a neighbour's frame, which fills the air even if it is lost. `link` is from its sender to here.
+  /// Each sender's frames must come in order.
+  Arrivals hear(const Transmission& transmission, const Link& link);
+  /// Whether a frame that was heard overlapped no other frame here, and none of this radio's own. Ask once
+  /// every frame that started before its end has been heard, which is so by its arrival.
+  [[nodiscard]] bool clear(const Transmission& transmission) const;
+  /// Forgets frames that ended before `instant`. Call it now and then; `clear` is false for those.
+  void forget_before(Nanos instant);
+
+ private:
+  struct Queued {
+    AirFrame frame;
+    Nanos entered = 0;
+  };
+  struct OnAir {
+    Nanos from = 0;
+    Nanos to = 0;
+    Nanos start = 0;
+    DeviceNumber sender = 0;
+    bool collided = false;
+  };
+  struct Fading {
+    DeviceNumber sender = 0;
+    bool lost = false;
+  };
+
+  void ready_head(Nanos now, bool waited);
+  void occupy(OnAir frame);
+  bool lose(const Transmission& transmission, Random& random);
+  [[nodiscard]] Transmission transmit(Nanos start, std::size_t bytes) const;
+
+  const Scenario* scenario_;
+  DeviceNumber device_;
+  std::uint64_t reception_seed_;
+  Nanos next_attempt_ = kForever;
+  Nanos sending_until_ = 0;
+  std::vector<OnAir> air_;
+  std::vector<Fading> fading_;
+  std::vector<Queued> queue_;
+  Random random_;
+  std::vector<Event> events_;
+};
+
+}  // namespace meshtime::lab

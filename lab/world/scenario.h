@@ -1,0 +1,155 @@
+// A scenario as plain data. Throughout the lab, a bare `Nanos` instant is true time since the scenario began.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <limits>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+#include "lab/world/layout.h"
+
+namespace meshtime::lab {
+
+inline constexpr TrueTime kStart{1'800'000'000 * kSecond};  ///< True time at 0 s.
+/// The end of what never ends. Durations can be added to it without overflow.
+inline constexpr Nanos kForever = std::numeric_limits<Nanos>::max() / 4;
+
+enum class Action : std::uint8_t {
+  cut,
+  anchor_down,
+  anchor_lie,
+  kill,
+  pause,
+  disk_full,
+  heat,
+  shock,
+  clock_fault,
+  lie,
+  traffic,
+  link,
+  burst,
+};
+enum class Lie : std::uint8_t { offset, two_faced, tight, edge, replay, usurp, mute, garbage };
+enum class DiskFate : std::uint8_t { kept, old, empty };
+
+std::string_view name(Action action);
+std::string_view name(Lie lie);
+
+struct Choice {
+  std::optional<std::vector<DeviceNumber>> devices;
+  std::vector<Place> where;  ///< For a cut, the places that collapse.
+  double radius_m = 200;
+  std::optional<std::string> tunnels;
+  std::size_t most_relied_on = 0;
+  double share = 1;
+  bool one_per_neighbourhood = false;
+};
+
+/// One happening. An `[[event]]` with `times` = n gives n of these.
+struct Event {
+  Action action = Action::cut;
+  Nanos from = 0;
+  Nanos to = kForever;
+  Choice choice;
+
+  Lie how = Lie::offset;
+  double offset_us = 0;
+  double ramp_ppm = 0;
+  DiskFate disk = DiskFate::kept;
+  Nanos disk_age = 60 * kSecond;
+  Nanos rtc_step = 0;
+  double ppb_s = 0;
+  double ppm = 0;
+  double step_us = 0;
+  double rate_ppm = 0;
+  double background_load = 0;
+  std::optional<double> loss;
+  double extra_delay_us = 0;
+  double duplicate = 0;
+  double reorder = 0;
+  std::size_t stamps_each = 0;
+  Nanos within = 0;
+
+  [[nodiscard]] bool active(Nanos at) const { return from <= at && at < to; }
+  /// For `lie` and `anchor_lie`: the shift, `elapsed` after it began.
+  [[nodiscard]] Nanos shift(Nanos elapsed) const {
+    return static_cast<Nanos>(offset_us * 1e3 + ramp_ppm * 1e-6 * static_cast<double>(elapsed));
+  }
+};
+
+struct MineSettings {
+  double range_m = 125;
+  DeviceNumber vehicles = 0;
+  double vehicle_speed_m_s = 5;
+  Nanos start_within = 0;  ///< Devices are switched on in random order over this long.
+};
+
+struct OscillatorSettings {
+  double offset_ppm = 50;
+  double batch_bias_ppm = 0;
+  double wander_ppb_s = 10;
+  double vehicle_wander_ppb_s = 50;
+  double shock_ppm = 1;
+  double tick_ns = 62.5;
+  double rtc_error_ms = 500;
+};
+
+struct RadioSettings {
+  std::int64_t bit_rate = 1'000'000;
+  std::size_t max_frame_bytes = 1024;
+  double fixed_delay_us = 200;
+  bool mac_timestamps = false;
+  double bias_us = 2;
+  double outward_bias_us = 0;
+  double jitter_us = 1;
+  double bad_link_share = 0.03;
+  double bad_link_bias_us = 300;
+  double loss = 0.05;
+  double loss_burst = 2;
+  double background_load = 0.10;
+};
+
+struct AnchorSettings {
+  Place where;
+  DeviceNumber devices = 3;
+  double error_us = 1;
+};
+
+struct Scenario {
+  std::string name;
+  std::uint64_t seed = 1;
+  Nanos duration = 900 * kSecond;
+  Nanos settle = 300 * kSecond;
+  Nanos sample = 2 * kSecond;
+  Layout layout;
+  MineSettings mine;
+  OscillatorSettings oscillator;
+  int tolerated_faults = 1;
+  double frames_per_s = 2;
+  Nanos disk_sync = 2 * kMillisecond;
+  RadioSettings radio;
+  std::optional<AnchorSettings> anchor;
+  double stamps_per_s = 0;
+  double zipf = 1;
+  std::vector<Event> events;  ///< In order of `from`; those at one instant in the file's order.
+
+  [[nodiscard]] DeviceNumber devices() const { return layout.fixed_devices() + mine.vehicles; }
+  [[nodiscard]] bool is_vehicle(DeviceNumber device) const { return device >= layout.fixed_devices(); }
+};
+
+/// Each override is `key=value` or `table.key=value`. Throws BadInput, naming the file, line and cause.
+Scenario load_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides = {});
+
+/// The same from memory, with the layout CSV given as text.
+Scenario parse_scenario(std::string_view toml, std::string_view layout_csv,
+                        const std::vector<std::string>& overrides = {});
+
+/// One further event for a running mine, from the keys of an `[[event]]` table. Throws BadInput.
+Event parse_event(std::string_view toml, const Scenario& scenario);
+
+}  // namespace meshtime::lab
