@@ -128,4 +128,10 @@ std::optional<DeviceId> find_device(const Roster& roster, const PublicKey& key) 
   return std::nullopt;
 }
 
+bool is_live(const Roster& roster, DeviceId device, const PublicKey& key) {
+  const std::vector<KeyTerm> held = roster.keys(device);
+  return std::any_of(held.begin(), held.end(),
+                     [&](const KeyTerm& term) { return term.key == key && !term.ended; });
+}
+
 }  // namespace meshtime

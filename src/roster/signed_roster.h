@@ -18,5 +18,7 @@ void require_authority(const Roster& roster, const PublicKey& authority);
 
 /// The device that holds, or once held, `key`. Reads the whole roster.
 std::optional<DeviceId> find_device(const Roster& roster, const PublicKey& key);
+/// True if `device` may sign with `key` under this version.
+bool is_live(const Roster& roster, DeviceId device, const PublicKey& key);
 
 }  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(provision mt_roster)
