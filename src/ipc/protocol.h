@@ -20,6 +20,8 @@ inline constexpr std::size_t kMaxBatch = 256;
 inline constexpr std::size_t kMaxPending = 4096;
 inline constexpr std::size_t kMaxMessageBytes = 4U << 20U;
 inline constexpr std::size_t kMessageKinds = 5;
+/// The tag of a `Refusal` of the whole connection, which the daemon then closes.
+inline constexpr std::uint64_t kUntagged = 0;
 
 /// A counter reading, and the start that it counts from.
 struct Captured {
@@ -104,7 +106,7 @@ using RequestBody = std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoste
 using ReplyBody = std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken>;
 
 struct Request {
-  std::uint64_t tag = 0;  ///< Any number; its replies repeat it.
+  std::uint64_t tag = 0;  ///< Any number but `kUntagged`; its replies repeat it.
   RequestBody body;
 };
 

@@ -28,5 +28,7 @@ class Descriptor {
 
 /// Throws std::system_error for `errno`. `action` reads like "cannot open FILE".
 [[noreturn]] void throw_errno(const std::string& action);
+/// What `errno` means, for a message.
+std::string errno_text();
 
 }  // namespace meshtime

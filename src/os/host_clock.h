@@ -26,6 +26,7 @@ inline HostTime host_now() { return {read_clock(CLOCK_MONOTONIC)}; }
 Nanos wall_offset();
 
 /// Names this run of the kernel and this process's time namespace: equal ids mean equal monotonic clocks.
+/// Zero if it cannot be told.
 std::uint64_t host_id();
 
 /// A counter that is CLOCK_MONOTONIC_RAW less an origin. Plain data, shared with readers of the page.

@@ -1,0 +1,1 @@
+meshtime_library(ipc mt_os)

@@ -1,0 +1,1 @@
+meshtime_library(os mt_base)

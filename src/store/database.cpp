@@ -1,0 +1,243 @@
+#include "store/database.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sqlite3.h>
+
+#include <mutex>
+#include <optional>
+
+#include "base/codec.h"
+#include "crypto/crypto.h"
+#include "os/descriptor.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::int64_t kVersion = 1;
+
+// One connection with an exclusive lock needs no shared-memory index, and cannot race a checkpoint.
+constexpr const char* kSettings =
+    "PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=16; PRAGMA trusted_schema=OFF;"
+    "PRAGMA cell_size_check=ON";
+constexpr const char* kWriterSettings =
+    "PRAGMA synchronous=FULL; PRAGMA secure_delete=FAST; PRAGMA journal_mode=WAL;"
+    "PRAGMA journal_size_limit=1048576";
+// With row ids, since a table without them gives each value over 1 KB an overflow page of its own.
+constexpr const char* kSchema =
+    "BEGIN; CREATE TABLE item(key BLOB NOT NULL UNIQUE, value BLOB, sum INTEGER);"
+    "PRAGMA user_version=1; COMMIT";
+
+std::int64_t checksum(const Row& row) {
+  Writer both;
+  both.reserve(row.key.size() + row.value.size() + 4);
+  both.sized(row.key);
+  both.raw(row.value);
+  const Digest digest = sha256(both.view());
+  return static_cast<std::int32_t>(Reader(digest).word<std::uint32_t>());
+}
+
+/// Turns off the pools that would cost each process 2 MB.
+void configure_library() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0);
+    sqlite3_config(SQLITE_CONFIG_PAGECACHE, nullptr, 0, 0);
+    sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
+  });
+}
+
+/// Opens without locks, and without making a log where there is none.
+std::string read_only_uri(const std::filesystem::path& file) {
+  std::string uri = "file:";
+  for (const char next : file.string()) uri += fmt::format("%{:02x}", static_cast<std::uint8_t>(next));
+  std::error_code error;
+  const bool logged = std::filesystem::exists(log_of(file), error) && !std::filesystem::is_empty(file, error);
+  return uri + (logged ? "?vfs=unix-none" : "?immutable=1");
+}
+
+}  // namespace
+
+/// One use of a prepared statement.
+class Database::Query {
+ public:
+  Query(Database& database, const char* sql) : database_(database) {
+    auto& prepared = database.prepared_[sql];
+    if (!prepared) {
+      database.check(sqlite3_prepare_v2(database.connection_.get(), sql, -1, &statement_, nullptr));
+      prepared.reset(statement_);
+    }
+    statement_ = prepared.get();
+  }
+  ~Query() { sqlite3_reset(statement_); }
+  Query(const Query&) = delete;
+  Query& operator=(const Query&) = delete;
+
+  Query& bind(const Bytes& bytes) {
+    const void* data = bytes.empty() ? static_cast<const void*>("") : bytes.data();
+    database_.check(sqlite3_bind_blob64(statement_, ++bound_, data, bytes.size(), SQLITE_STATIC));
+    return *this;
+  }
+  Query& bind(std::int64_t number) {
+    database_.check(sqlite3_bind_int64(statement_, ++bound_, number));
+    return *this;
+  }
+  bool step() {
+    const int code = sqlite3_step(statement_);
+    if (code != SQLITE_ROW && code != SQLITE_DONE) database_.check(code);
+    return code == SQLITE_ROW;
+  }
+  std::int64_t number(int column) { return sqlite3_column_int64(statement_, column); }
+  Bytes bytes(int column) {
+    const auto* data = static_cast<const std::uint8_t*>(sqlite3_column_blob(statement_, column));
+    return {data, data + sqlite3_column_bytes(statement_, column)};
+  }
+  /// The row whose key, value and sum are the first columns, unless it is damaged.
+  std::optional<Row> row() {
+    Row found{bytes(0), bytes(1)};
+    if (checksum(found) != number(2)) return std::nullopt;
+    return found;
+  }
+
+ private:
+  Database& database_;
+  sqlite3_stmt* statement_ = nullptr;
+  int bound_ = 0;
+};
+
+void Database::Close::operator()(sqlite3* connection) const { sqlite3_close_v2(connection); }
+void Database::Close::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
+
+std::filesystem::path log_of(std::filesystem::path file) { return file += "-wal"; }
+
+Database::Database(const std::filesystem::path& file, Access access)
+    : file_(std::filesystem::absolute(file)) {
+  configure_library();
+  const bool writes = access == Access::write;
+  // SQLite would let everyone read a new file. Its log takes the mode of the file.
+  if (writes && !Descriptor(open(file_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600))) {
+    throw DatabaseError(fmt::format("cannot open {}: {}", file_.string(), errno_text()), false);
+  }
+  sqlite3* opened = nullptr;
+  const int flags =
+      SQLITE_OPEN_NOMUTEX | (writes ? SQLITE_OPEN_READWRITE : SQLITE_OPEN_READONLY | SQLITE_OPEN_URI);
+  const int code =
+      sqlite3_open_v2((writes ? file_.string() : read_only_uri(file_)).c_str(), &opened, flags, nullptr);
+  connection_.reset(opened);
+  check(code);
+  check(sqlite3_db_config(opened, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr));
+  run(kSettings);
+  if (writes) run(kWriterSettings);
+  const auto note_length = [](void* pages, sqlite3* /*connection*/, const char* /*name*/, int length) {
+    *static_cast<int*>(pages) = length;
+    return SQLITE_OK;
+  };
+  sqlite3_wal_hook(opened, note_length, &log_pages_);
+  check_format();
+}
+
+void Database::check_format() {
+  Query version(*this, "PRAGMA user_version");
+  version.step();
+  if (version.number(0) > kVersion) {
+    throw DatabaseError(
+        fmt::format("{} is in version {} of the store's format, and this program knows version {}",
+                    file_.string(), version.number(0), kVersion),
+        false);
+  }
+  has_table_ = Query(*this, "SELECT 1 FROM sqlite_schema").step();
+}
+
+void Database::check(int code) const {
+  if (code == SQLITE_OK) return;
+  // The statements are fixed, so a plain error means that the schema is not the one that was written.
+  const bool damage = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR;
+  std::string message = fmt::format("{}: {}", file_.string(), sqlite3_errmsg(connection_.get()));
+  if (const int cause = sqlite3_system_errno(connection_.get());
+      cause != 0 && (code == SQLITE_IOERR || code == SQLITE_CANTOPEN)) {
+    message += fmt::format(" ({})", std::generic_category().message(cause));
+  }
+  throw DatabaseError(message, damage);
+}
+
+void Database::run(const char* script) {
+  check(sqlite3_exec(connection_.get(), script, nullptr, nullptr, nullptr));
+}
+
+void Database::begin() {
+  if (!has_table_) run(kSchema);
+  has_table_ = true;
+  Query(*this, "BEGIN").step();
+}
+
+void Database::commit() { Query(*this, "COMMIT").step(); }
+
+void Database::put(const Row& row) {
+  Query(*this, "INSERT INTO item VALUES(?1, ?2, ?3) ON CONFLICT(key) DO UPDATE SET value = ?2, sum = ?3")
+      .bind(row.key)
+      .bind(row.value)
+      .bind(checksum(row))
+      .step();
+}
+
+void Database::erase(const Bytes& key) { Query(*this, "DELETE FROM item WHERE key = ?").bind(key).step(); }
+
+std::vector<Row> Database::read(const KeyRange& range, std::vector<Bytes>& damaged) {
+  std::vector<Row> rows;
+  if (!has_table_) return rows;
+  Query query(*this, range.descending
+                         ? "SELECT key, value, sum FROM item WHERE key >= ? AND key < ? ORDER BY key DESC"
+                         : "SELECT key, value, sum FROM item WHERE key >= ? AND key < ? ORDER BY key");
+  query.bind(range.from).bind(range.to);
+  while (rows.size() < range.limit && query.step()) {
+    if (auto row = query.row()) {
+      rows.push_back(std::move(*row));
+    } else {
+      damaged.push_back(query.bytes(0));
+    }
+  }
+  return rows;
+}
+
+void Database::salvage(const std::function<void(Row)>& visit) {
+  // Goes by row id, which needs no index. It steps past a broken page one id at a time, then in growing
+  // strides.
+  constexpr int kTriesPerStride = 512;
+  std::int64_t next = 0;
+  for (int failures = 0; has_table_ && failures < 40 * kTriesPerStride;) {
+    std::optional<Query> query;
+    for (;;) {
+      try {
+        if (!query)
+          query.emplace(*this, "SELECT key, value, sum, rowid FROM item WHERE rowid >= ?").bind(next);
+        if (!query->step()) return;
+      } catch (const DatabaseError&) {
+        break;
+      }
+      auto row = query->row();
+      if (!row) continue;
+      if (const std::int64_t id = query->number(3); id >= next && id - next < 1LL << 32U) {
+        next = id + 1;
+        failures = 0;
+      }
+      visit(std::move(*row));
+    }
+    next += 1LL << (failures++ / kTriesPerStride);
+  }
+}
+
+std::int64_t Database::checkpoint() {
+  int pages = 0;
+  // If the copy fails, as on a full disk, the log simply stays.
+  const int code =
+      sqlite3_wal_checkpoint_v2(connection_.get(), nullptr, SQLITE_CHECKPOINT_PASSIVE, &pages, nullptr);
+  log_pages_ = 0;
+  return code == SQLITE_OK ? pages : -1;
+}
+
+void Database::empty_log() {
+  check(sqlite3_wal_checkpoint_v2(connection_.get(), nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr));
+  log_pages_ = 0;
+}
+
+}  // namespace meshtime
