@@ -1,1 +1,1 @@
-meshtime_library(roster mt_crypto)
+meshtime_library(roster mt_crypto mt_utc)
