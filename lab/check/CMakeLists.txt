@@ -1,1 +1,1 @@
-meshtime_library(check mt_base nlohmann_json::nlohmann_json)
+meshtime_library(check mt_base fmt::fmt nlohmann_json::nlohmann_json)

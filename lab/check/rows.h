@@ -106,6 +106,7 @@ struct Setup {
   Nanos duration_ns = 0;
   Nanos settle_ns = 0;  ///< A duration from the start.
   std::int64_t tolerated_faults = 1;
+  Nanos tick_ns = 63;  ///< Rounded up.
   std::vector<Tunnel> tunnels;
   std::vector<Site> sites;  ///< One for each device of the whole mine, by number.
 };

@@ -1,0 +1,188 @@
+#include "lab/check/figures.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "lab/check/flags.h"
+
+namespace meshtime::check {
+namespace {
+
+bool counts(const Index& index, const Observation& seen) {
+  return !seen.faulty && seen.true_ns >= index.settled_ns();
+}
+
+double ratio(double part, double whole) { return whole > 0 ? part / whole : kNotKnown; }
+
+void add_widths(const Index& index, Figures& figures) {
+  for (const auto& [name, interval] : {std::pair{std::string("half_width"), &Answer::interval},
+                                       {std::string("group_half_width"), &Answer::group_interval}}) {
+    std::vector<double> answers;
+    std::vector<double> stamps;
+    for (const AnswerRow& row : index.outcome().answers) {
+      if (counts(index, row.seen)) answers.push_back(half_width_us(row.seen.answer.*interval));
+    }
+    for (const StampRow& row : index.outcome().stamps) {
+      if (!counts(index, row.seen)) continue;
+      stamps.push_back(row.issued_ns ? half_width_us(row.seen.answer.*interval) : kInfinity);
+    }
+    const double of_answers = figures[name + "_answers_p99_us"] = percentile(answers, 0.99);
+    const double of_stamps = figures[name + "_stamps_p99_us"] = percentile(stamps, 0.99);
+    figures[name + "_p99_us"] = std::fmax(of_answers, of_stamps);
+    figures[name + "_p50_us"] = percentile(answers, 0.5);
+    figures[name + "_max_us"] = percentile(answers, 1);
+  }
+}
+
+void add_errors(const Index& index, Figures& figures) {
+  std::vector<double> errors;
+  for (const AnswerRow& row : index.outcome().answers) {
+    const Answer& answer = row.seen.answer;
+    if (counts(index, row.seen) && answer.anchored && answer.time) {
+      errors.push_back(std::abs(in_micros(answer.time->ns - row.seen.true_ns)));
+    }
+  }
+  figures["anchored_error_p99_us"] = percentile(errors, 0.99);
+  figures["anchored_error_max_us"] = percentile(errors, 1);
+}
+
+void add_rounds(const Index& index, const std::vector<Moment>& timeline, Figures& figures) {
+  const auto first_time = [&](double share) {
+    const auto first =
+        std::find_if(timeline.begin(), timeline.end(), [&](const Moment& m) { return m.tight >= share; });
+    return first == timeline.end() ? kInfinity : first->t_s;
+  };
+  figures["all_tight_s"] = first_time(1);
+  figures["most_tight_s"] = first_time(0.99);
+
+  std::vector<double> spreads;
+  Moment sum;
+  double rounds = 0;
+  double matched = 0;
+  for (const Moment& moment : timeline) {
+    if (moment.t_s < in_seconds(index.setup().settle_ns)) continue;
+    if (!std::isnan(moment.spread_us)) spreads.push_back(moment.spread_us);
+    rounds += 1;
+    matched += moment.groups == moment.components ? 1 : 0;
+    sum.sound += moment.sound;
+    for (const auto share : {&Moment::synchronized, &Moment::holdover, &Moment::anchored, &Moment::tight}) {
+      sum.*share += moment.*share * moment.sound;
+    }
+    sum.groups = std::max(sum.groups, moment.groups);
+    sum.components = std::max(sum.components, moment.components);
+  }
+  figures["spread_p99_us"] = percentile(spreads, 0.99);
+  figures["synchronized_share"] = ratio(sum.synchronized, sum.sound);
+  figures["holdover_share"] = ratio(sum.holdover, sum.sound);
+  figures["anchored_share"] = ratio(sum.anchored, sum.sound);
+  figures["tight_share"] = ratio(sum.tight, sum.sound);
+  figures["groups_max"] = sum.groups;
+  figures["components_max"] = sum.components;
+  figures["groups_match_components_share"] = ratio(matched, rounds);
+}
+
+void add_stamps(const Index& index, Figures& figures) {
+  std::vector<double> waits;
+  std::vector<double> burst_waits;
+  double issued = 0;
+  double with_three = 0;
+  double lost = 0;
+  for (const StampRow& stamp : index.outcome().stamps) {
+    lost += stamp.issued_ns && !stamp.recovered && !stamp.seen.faulty ? 1 : 0;
+    if (!counts(index, stamp.seen)) continue;
+    (stamp.burst ? burst_waits : waits).push_back(wait_ms(stamp));
+    issued += stamp.issued_ns ? 1 : 0;
+    with_three += stamp.issued_ns && stamp.copies >= 3 ? 1 : 0;
+  }
+  const auto asked = static_cast<double>(waits.size() + burst_waits.size());
+  figures["stamps_asked"] = asked;
+  figures["stamps_not_issued"] = asked - issued;
+  figures["stamps_issued_per_s"] = ratio(issued, in_seconds(index.end_ns() - index.settled_ns()));
+  figures["three_copies_share"] = ratio(with_three, asked);
+  figures["stamps_not_recovered"] = lost;
+  figures["stamp_wait_p50_ms"] = percentile(waits, 0.5);
+  figures["stamp_wait_p99_ms"] = percentile(waits, 0.99);
+  figures["burst_wait_p99_ms"] = percentile(burst_waits, 0.99);
+}
+
+void add_costs(const Outcome& outcome, Figures& figures) {
+  const RadioTotals& radio = outcome.radio;
+  figures["time_frames_per_s"] = ratio(static_cast<double>(radio.time_frames), radio.device_seconds);
+  figures["time_bytes_per_s"] = ratio(static_cast<double>(radio.time_bytes), radio.device_seconds);
+  figures["all_frames_per_s"] = ratio(static_cast<double>(radio.all_frames), radio.device_seconds);
+  figures["all_bytes_per_s"] = ratio(static_cast<double>(radio.all_bytes), radio.device_seconds);
+  std::vector<double> cpu;
+  std::vector<double> memory;
+  for (const ProcessCost& process : outcome.processes) {
+    if (process.true_s > 0) cpu.push_back(100 * process.cpu_s / process.true_s);
+    memory.push_back(static_cast<double>(process.private_bytes) / 1e6);
+  }
+  figures["cpu_p50_percent"] = percentile(cpu, 0.5);
+  figures["cpu_max_percent"] = percentile(cpu, 1);
+  figures["private_memory_p50_mb"] = percentile(memory, 0.5);
+  figures["private_memory_max_mb"] = percentile(memory, 1);
+}
+
+void add_faults(const Index& index, Figures& figures) {
+  std::vector<double> delays;
+  double flagged = 0;
+  for (const FaultResponse& response : responses_to_faults(index)) {
+    flagged += response.delay ? 1 : 0;
+    if (response.owed) delays.push_back(response.delay ? in_seconds(*response.delay) : kInfinity);
+  }
+  figures["faults"] = static_cast<double>(index.outcome().faults.size());
+  figures["faults_provable"] = static_cast<double>(delays.size());
+  figures["faults_flagged"] = flagged;
+  figures["flag_delay_max_s"] = percentile(delays, 1);
+  figures["accusations"] = static_cast<double>(index.outcome().flags.size());
+}
+
+}  // namespace
+
+double wait_ms(const StampRow& stamp) {
+  return stamp.issued_ns ? in_micros(*stamp.issued_ns - stamp.seen.true_ns) / 1e3 : kInfinity;
+}
+
+std::vector<DeviceFigures> device_figures(const Index& index) {
+  const std::size_t size = index.setup().sites.size();
+  std::vector<std::vector<double>> widths(size);
+  std::vector<std::vector<double>> group_widths(size);
+  for (const AnswerRow& row : index.outcome().answers) {
+    if (!counts(index, row.seen)) continue;
+    widths[row.seen.device].push_back(half_width_us(row.seen.answer.interval));
+    group_widths[row.seen.device].push_back(half_width_us(row.seen.answer.group_interval));
+  }
+  std::vector<DeviceFigures> devices(size);
+  for (std::size_t i = 0; i < size; ++i) {
+    devices[i] = {percentile(widths[i], 0.5), percentile(widths[i], 0.9), percentile(group_widths[i], 0.9)};
+  }
+  return devices;
+}
+
+Figures figures_of(const Index& index, const std::vector<Moment>& timeline,
+                   const std::vector<DeviceFigures>& devices) {
+  const Outcome& outcome = index.outcome();
+  Figures figures = outcome.extra;
+  figures["answers_checked"] = static_cast<double>(outcome.answers.size());
+  figures["stamps_checked"] = static_cast<double>(index.history().size() - outcome.answers.size());
+  figures["rate_changes_checked"] = static_cast<double>(outcome.rates.count);
+  double& worst = figures["worst_device_us"] = kNotKnown;
+  double& which = figures["worst_device"] = kNotKnown;
+  std::vector<double> limits;
+  for (std::size_t i = 0; i < devices.size(); ++i) {
+    if (const auto& limit = outcome.setup.sites[i].limit_ns) limits.push_back(in_micros(*limit));
+    if (std::isnan(devices[i].p90_us) || devices[i].p90_us <= worst) continue;
+    worst = devices[i].p90_us;
+    which = static_cast<double>(i);
+  }
+  figures["limit_p99_us"] = percentile(limits, 0.99);
+  add_widths(index, figures);
+  add_errors(index, figures);
+  add_rounds(index, timeline, figures);
+  add_stamps(index, figures);
+  add_costs(outcome, figures);
+  add_faults(index, figures);
+  return figures;
+}
+
+}  // namespace meshtime::check

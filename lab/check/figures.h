@@ -1,0 +1,26 @@
+// The figures of a run. Unless a name says otherwise, they are over sound devices from `settle_s` on.
+#pragma once
+
+#include "lab/check/index.h"
+#include "lab/check/timeline.h"
+
+namespace meshtime::check {
+
+/// By their names in report.json, which end in their units. NaN is "nothing to measure".
+using Figures = std::map<std::string, double>;
+
+/// One device's half-widths, in microseconds.
+struct DeviceFigures {
+  double p50_us = 0;
+  double p90_us = 0;
+  double group_p90_us = 0;
+};
+
+std::vector<DeviceFigures> device_figures(const Index& index);
+Figures figures_of(const Index& index, const std::vector<Moment>& timeline,
+                   const std::vector<DeviceFigures>& devices);
+
+/// In milliseconds. A stamp that was not issued is infinitely slow.
+double wait_ms(const StampRow& stamp);
+
+}  // namespace meshtime::check

@@ -1,0 +1,116 @@
+#include "lab/check/index.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/error.h"
+
+namespace meshtime::check {
+namespace {
+
+void require_known(const Setup& setup, Device device) {
+  if (device >= setup.sites.size()) {
+    throw BadInput(
+        fmt::format("a row names device {}, but the mine has only {}", device, setup.sites.size()));
+  }
+}
+
+bool earlier(const Observation* a, const Observation* b) { return a->true_ns < b->true_ns; }
+
+std::vector<Round> gather_rounds(const Outcome& outcome) {
+  std::map<std::uint32_t, Round> by_number;
+  for (const AnswerRow& row : outcome.answers) {
+    Round& round = by_number.try_emplace(row.round, Round{row.round, row.seen.true_ns}).first->second;
+    round.true_ns = std::min(round.true_ns, row.seen.true_ns);
+    (row.seen.faulty ? round.faulty : round.sound).push_back(&row.seen);
+  }
+  std::vector<Round> rounds;
+  for (auto& [number, round] : by_number) {
+    std::stable_sort(round.sound.begin(), round.sound.end(),
+                     [](const Observation* a, const Observation* b) { return a->device < b->device; });
+    rounds.push_back(std::move(round));
+  }
+  std::stable_sort(rounds.begin(), rounds.end(),
+                   [](const Round& a, const Round& b) { return a.true_ns < b.true_ns; });
+  return rounds;
+}
+
+}  // namespace
+
+Index::Index(const Outcome& outcome)
+    : outcome_(&outcome),
+      rounds_(gather_rounds(outcome)),
+      tracks_(outcome.setup.sites.size()),
+      faults_(outcome.setup.sites.size()) {
+  for (const AnswerRow& row : outcome.answers) history_.push_back(&row.seen);
+  for (const StampRow& row : outcome.stamps) {
+    require_known(setup(), row.seen.device);
+    if (row.issued_ns) history_.push_back(&row.seen);
+  }
+  std::stable_sort(history_.begin(), history_.end(), earlier);
+  for (const Observation* seen : history_) {
+    require_known(setup(), seen->device);
+    tracks_[seen->device].push_back(seen);
+  }
+  for (const FaultRow& fault : outcome.faults) {
+    require_known(setup(), fault.device);
+    faults_[fault.device].push_back(&fault);
+  }
+  for (const FlagRow& flag : outcome.flags) require_known(setup(), std::max(flag.accuser, flag.accused));
+  for (const Event& event : outcome.events) {
+    for (const Device device : event.devices) require_known(setup(), device);
+  }
+}
+
+std::span<const Round> Index::rounds(Nanos from, Nanos to) const {
+  const auto first_at = [&](Nanos t) {
+    return std::partition_point(rounds_.begin(), rounds_.end(),
+                                [t](const Round& r) { return r.true_ns < t; });
+  };
+  return {first_at(from), first_at(std::max(from, to))};
+}
+
+std::span<const Observation* const> Index::track(Device device, Nanos from, Nanos to) const {
+  const Observations& all = tracks_[device];
+  const auto first_at = [&](Nanos t) {
+    return std::partition_point(all.begin(), all.end(), [t](const Observation* o) { return o->true_ns < t; });
+  };
+  return {first_at(from), first_at(std::max(from, to))};
+}
+
+bool Index::exempt(Device device, Nanos from, Nanos to) const {
+  return std::any_of(faults_[device].begin(), faults_[device].end(), [&](const FaultRow* fault) {
+    return fault->from_ns <= to && (!fault->to_ns || from <= *fault->to_ns + kGrace);
+  });
+}
+
+double Index::seconds(Nanos true_ns) const { return in_seconds(true_ns - setup().start_ns); }
+
+bool is_tight(const Answer& answer) {
+  return answer.status == Status::synchronized && answer.interval && answer.interval->width() <= 2 * kTight;
+}
+
+bool is_group_tight(const Answer& answer) {
+  return answer.group_interval && answer.group_interval->width() <= 2 * kTight;
+}
+
+double percentile(std::vector<double>& values, double share) {
+  if (values.empty()) return kNotKnown;
+  const double rank = std::ceil(share * static_cast<double>(values.size()) - 1e-9);
+  const auto place = values.begin() + std::max<std::ptrdiff_t>(static_cast<std::ptrdiff_t>(rank) - 1, 0);
+  std::nth_element(values.begin(), place, values.end());
+  return *place;
+}
+
+bool chose(const Event& event, Device device) {
+  return std::find(event.devices.begin(), event.devices.end(), device) != event.devices.end();
+}
+
+double value_of(const Event& event, const std::string& key) {
+  const auto found = event.values.find(key);
+  return found == event.values.end() ? 0 : found->second;
+}
+
+}  // namespace meshtime::check

@@ -1,0 +1,83 @@
+// The rows of a run in the orders that checks and figures need.
+#pragma once
+
+#include <limits>
+#include <span>
+#include <vector>
+
+#include "lab/check/rows.h"
+
+namespace meshtime::check {
+
+/// The half-width that counts as tight.
+inline constexpr Nanos kTight = 200 * kMicrosecond;
+/// How long after a fault ends its device stays exempt, and how soon a provable fault must be flagged.
+inline constexpr Nanos kGrace = 60 * kSecond;
+inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
+inline constexpr double kNotKnown = std::numeric_limits<double>::quiet_NaN();
+
+using Observations = std::vector<const Observation*>;
+
+struct Round {
+  std::uint32_t number = 0;
+  Nanos true_ns = 0;   ///< Of its earliest row.
+  Observations sound;  ///< By device.
+  Observations faulty;
+};
+
+/// Refers into an outcome, which must outlive it and not change. Throws BadInput for an unknown device.
+class Index {
+ public:
+  explicit Index(const Outcome& outcome);
+
+  [[nodiscard]] const Outcome& outcome() const { return *outcome_; }
+  [[nodiscard]] const Setup& setup() const { return outcome_->setup; }
+  /// By true time.
+  [[nodiscard]] const std::vector<Round>& rounds() const { return rounds_; }
+  /// The rounds in [from, to).
+  [[nodiscard]] std::span<const Round> rounds(Nanos from, Nanos to) const;
+  /// Every answer and issued stamp, by true time.
+  [[nodiscard]] const Observations& history() const { return history_; }
+  /// One device's share of `history`.
+  [[nodiscard]] const Observations& track(Device device) const { return tracks_[device]; }
+  /// The part of a track in [from, to).
+  [[nodiscard]] std::span<const Observation* const> track(Device device, Nanos from, Nanos to) const;
+  /// Whether a fault, or the grace after it, exempts the device at any instant in [from, to].
+  [[nodiscard]] bool exempt(Device device, Nanos from, Nanos to) const;
+
+  [[nodiscard]] Nanos settled_ns() const { return setup().start_ns + setup().settle_ns; }
+  [[nodiscard]] Nanos end_ns() const { return setup().start_ns + setup().duration_ns; }
+  /// Seconds since the start of the run.
+  [[nodiscard]] double seconds(Nanos true_ns) const;
+
+ private:
+  const Outcome* outcome_;
+  std::vector<Round> rounds_;
+  Observations history_;
+  std::vector<Observations> tracks_;
+  std::vector<std::vector<const FaultRow*>> faults_;
+};
+
+inline double in_seconds(Nanos span) { return static_cast<double>(span) / 1e9; }
+inline double in_micros(Nanos span) { return static_cast<double>(span) / 1e3; }
+
+/// In microseconds. An absent interval is infinitely wide.
+template <class T>
+double half_width_us(const std::optional<Interval<T>>& interval) {
+  return interval ? in_micros(interval->width()) / 2 : kInfinity;
+}
+
+/// Synchronized, and within `kTight`.
+bool is_tight(const Answer& answer);
+/// The group interval is within `kTight`.
+bool is_group_tight(const Answer& answer);
+
+/// The least value that at least `share` of them do not exceed; NaN if there are none. Reorders `values`.
+double percentile(std::vector<double>& values, double share);
+
+/// Whether the event chose the device.
+bool chose(const Event& event, Device device);
+/// One of the event's numeric keys, or zero.
+double value_of(const Event& event, const std::string& key);
+
+}  // namespace meshtime::check

@@ -1,0 +1,61 @@
+#include "lab/check/manifest.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "lab/check/table_writer.h"
+
+template <>
+struct nlohmann::adl_serializer<std::optional<meshtime::Nanos>> {
+  static void to_json(json& out, const std::optional<meshtime::Nanos>& value) {
+    out = value ? json(*value) : json(nullptr);
+  }
+  static void from_json(const json& in, std::optional<meshtime::Nanos>& value) {
+    value = in.is_null() ? std::nullopt : std::optional(in.get<meshtime::Nanos>());
+  }
+};
+
+namespace meshtime::check {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Event, action, from_ns, to_ns, devices, detail, values)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Site, tunnel, metres, vehicle, anchor, depth, limit_ns, terms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tunnel, name, from, to, length_m)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setup, scenario, mode, seed, start_ns, duration_ns, settle_ns,
+                                   tolerated_faults, tick_ns, tunnels, sites)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RadioTotals, device_seconds, time_frames, time_bytes, all_frames,
+                                   all_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessCost, device, cpu_s, true_s, private_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateChange, true_ns, device, against_counter_ppb, against_true_ppb)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateExtremes, count, furthest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, setup, events, radio, rates, processes, notes, extra)
+
+constexpr int kManifestVersion = 1;
+
+void write_manifest(const Outcome& outcome, const std::filesystem::path& folder) {
+  nlohmann::json manifest = outcome;
+  manifest["version"] = kManifestVersion;
+  write_file(folder / "run.json",
+             manifest.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
+}
+
+Outcome read_manifest(const std::filesystem::path& folder) {
+  const std::filesystem::path path = folder / "run.json";
+  if (!std::filesystem::is_regular_file(path)) {
+    throw BadInput(
+        fmt::format("{} is not the output of a finished run: it has no run.json", folder.string()));
+  }
+  try {
+    std::ifstream file(path);
+    const nlohmann::json manifest = nlohmann::json::parse(file);
+    if (manifest.at("version") != kManifestVersion) {
+      throw BadInput(fmt::format("{}: only version {} can be read", path.string(), kManifestVersion));
+    }
+    return manifest.get<Outcome>();
+  } catch (const nlohmann::json::exception& error) {
+    throw BadInput(fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+}  // namespace meshtime::check

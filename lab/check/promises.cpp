@@ -1,0 +1,14 @@
+#include "lab/check/promises.h"
+
+namespace meshtime::check {
+
+Violations check_promises(const Index& index) {
+  Violations found;
+  check_intervals(index, found);
+  check_clocks(index, found);
+  check_records(index, found);
+  check_flags(index, found);
+  return found;
+}
+
+}  // namespace meshtime::check

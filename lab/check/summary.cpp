@@ -1,0 +1,121 @@
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "lab/check/analysis.h"
+
+namespace meshtime::check {
+namespace {
+
+constexpr std::size_t kTimelineRows = 15;
+constexpr std::size_t kExamplesShown = 3;
+
+std::string figure_lines(const Figures& figures) {
+  const auto f = [&](const char* name) { return show(figures.at(name)); };
+  const auto percent = [&](const char* name) { return show(100 * figures.at(name)) + "%"; };
+  std::string text;
+  const auto line = [&](const char* title, const std::string& body) {
+    text += fmt::format("  {:<17}{}\n", title, body);
+  };
+  line("half-width",
+       fmt::format("p99 {} us (answers {}, stamps {}), p50 {}, max {}; limit {}", f("half_width_p99_us"),
+                   f("half_width_answers_p99_us"), f("half_width_stamps_p99_us"), f("half_width_p50_us"),
+                   f("half_width_max_us"), f("limit_p99_us")));
+  line("worst device", fmt::format("{} us (device {})", f("worst_device_us"), f("worst_device")));
+  line("group half-width",
+       fmt::format("p99 {} us, p50 {}; up to {} groups in {} parts", f("group_half_width_p99_us"),
+                   f("group_half_width_p50_us"), f("groups_max"), f("components_max")));
+  line("clocks", fmt::format("spread p99 {} us; error when anchored p99 {} us", f("spread_p99_us"),
+                             f("anchored_error_p99_us")));
+  line("status",
+       fmt::format("tight {}, synchronized {}, holdover {}, anchored {}", percent("tight_share"),
+                   percent("synchronized_share"), percent("holdover_share"), percent("anchored_share")));
+  line("cold start", fmt::format("99% tight at {} s, all at {} s", f("most_tight_s"), f("all_tight_s")));
+  if (figures.at("stamps_asked") > 0) {
+    line("stamps",
+         fmt::format("{} asked, {} not issued, {} with 3 copies, {} not recovered", f("stamps_asked"),
+                     f("stamps_not_issued"), percent("three_copies_share"), f("stamps_not_recovered")));
+    line("stamp wait", fmt::format("p99 {} ms, p50 {}; in bursts p99 {}", f("stamp_wait_p99_ms"),
+                                   f("stamp_wait_p50_ms"), f("burst_wait_p99_ms")));
+  }
+  line("radio", fmt::format("{} time frames and {} time bytes a second; {} bytes in all",
+                            f("time_frames_per_s"), f("time_bytes_per_s"), f("all_bytes_per_s")));
+  if (!std::isnan(figures.at("cpu_p50_percent"))) {
+    line("process",
+         fmt::format("CPU p50 {}%, max {}%; private memory p50 {} MB, max {} MB", f("cpu_p50_percent"),
+                     f("cpu_max_percent"), f("private_memory_p50_mb"), f("private_memory_max_mb")));
+  }
+  if (figures.at("faults") > 0) {
+    line("faults",
+         fmt::format("{}, of which {} flagged; {} provable, the slowest flagged after {} s", f("faults"),
+                     f("faults_flagged"), f("faults_provable"), f("flag_delay_max_s")));
+  }
+  return text;
+}
+
+/// The commonest reason why devices were not synchronized.
+std::string_view main_reason(const Round& round) {
+  std::map<Reason, std::size_t> counts;
+  for (const Observation* seen : round.sound) {
+    if (seen->answer.status != Status::synchronized) ++counts[seen->answer.reason];
+  }
+  const auto most = std::max_element(counts.begin(), counts.end(),
+                                     [](const auto& a, const auto& b) { return a.second < b.second; });
+  return most == counts.end() ? "" : describe(most->first).substr(0, 40);
+}
+
+std::string timeline_lines(const Analysis& analysis) {
+  const auto row = [](const auto&... cells) {
+    return fmt::format("  {:>7} {:>8} {:>8} {:>9} {:>6} {:>6} {:>6} {:>7} {:>8} {:>7}  {}\n", cells...);
+  };
+  std::string text =
+      row("s", "p50 us", "p99 us", "group p99", "sync%", "anch%", "groups", "spread", "ppm", "flagged", "");
+  const std::size_t size = analysis.timeline.size();
+  const std::size_t rows = std::min(size, kTimelineRows);
+  for (std::size_t i = 1; i <= rows; ++i) {
+    const std::size_t at = i * size / rows - 1;
+    const Moment& m = analysis.timeline[at];
+    text += row(show(std::round(m.t_s)), show(m.half_width_p50_us), show(m.half_width_p99_us),
+                show(m.group_half_width_p99_us), show(100 * m.synchronized), show(100 * m.anchored),
+                fmt::format("{}/{}", m.groups, m.components), show(m.spread_us), show(m.rate_ppm), m.flagged,
+                main_reason(analysis.index.rounds()[at]));
+  }
+  return text;
+}
+
+std::string violation_lines(const Analysis& analysis) {
+  std::string text = fmt::format("promises broken: {} (checked {} answers, {} stamps, {} changes of rate)\n",
+                                 analysis.violations.total(), show(analysis.figures.at("answers_checked")),
+                                 show(analysis.figures.at("stamps_checked")),
+                                 show(analysis.figures.at("rate_changes_checked")));
+  for (const auto& [breach, tally] : analysis.violations.by_kind()) {
+    text += fmt::format("  promise {}, {} times until {:.1f} s: {} [{}]\n", breach.promise, tally.count,
+                        analysis.index.seconds(tally.last_ns), breach.meaning, breach.name);
+    for (const Violation& one : std::span(tally.first).first(std::min(tally.first.size(), kExamplesShown))) {
+      text += fmt::format("    {:.6f} s, device {}: {}\n", analysis.index.seconds(one.true_ns), one.device,
+                          one.detail);
+    }
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string show(double value) {
+  if (std::isnan(value)) return "-";
+  return std::abs(value) >= 1'000 ? fmt::format("{:.0f}", value)
+                                  : fmt::format("{:.4g}", std::round(value * 1e4) / 1e4);
+}
+
+std::string summary_of(const Analysis& analysis) {
+  const Setup& setup = analysis.index.setup();
+  std::string text = fmt::format("{} ({}, seed {}): {} devices for {} s, figures from {} s\n", setup.scenario,
+                                 setup.mode, setup.seed, setup.sites.size(),
+                                 show(in_seconds(setup.duration_ns)), show(in_seconds(setup.settle_ns)));
+  text += timeline_lines(analysis) + "\n" + figure_lines(analysis.figures);
+  for (const std::string& note : analysis.index.outcome().notes)
+    text += fmt::format("  {:<17}{}\n", "note", note);
+  return text + violation_lines(analysis);
+}
+
+}  // namespace meshtime::check

@@ -1,0 +1,98 @@
+#include "base/bytes.h"
+#include "lab/check/tables.h"
+
+namespace meshtime::check {
+namespace {
+
+constexpr std::string_view kAnswerColumns =
+    "status,time_ns,earliest_ns,latest_ns,anchored,group,group_earliest_ns,group_latest_ns,"
+    "true_earliest_ns,true_latest_ns,counter_ns,boot,reason_code";
+
+template <class T>
+void write_interval(TableWriter& table, const std::optional<Interval<T>>& interval) {
+  interval ? table.cells(interval->earliest.ns, interval->latest.ns) : table.cells("", "");
+}
+
+void end_with_answer(TableWriter& table, const Answer& answer) {
+  table.cell(name(answer.status));
+  answer.time ? table.cell(answer.time->ns) : table.cell("");
+  write_interval(table, answer.interval);
+  table.cell(answer.anchored);
+  table.cell(answer.group_interval ? to_hex(answer.group) : "");
+  write_interval(table, answer.group_interval);
+  write_interval(table, answer.true_interval);
+  const bool answered = answer.boot != 0 || answer.counter.ns != 0;
+  answered ? table.cells(answer.counter.ns, to_hex(answer.boot)) : table.cells("", "");
+  table.cell(static_cast<int>(answer.reason));
+  table.end_row();
+}
+
+}  // namespace
+
+TableWriter open_answers(const std::filesystem::path& folder) {
+  return {folder / "answers.csv", "round,true_ns,device,component,faulty," + std::string(kAnswerColumns)};
+}
+
+void write_row(TableWriter& answers, const AnswerRow& row) {
+  answers.cells(row.round, row.seen.true_ns, row.seen.device, row.seen.component, row.seen.faulty);
+  end_with_answer(answers, row.seen.answer);
+}
+
+void write_tables(const Outcome& outcome, const std::filesystem::path& folder) {
+  TableWriter stamps(
+      folder / "stamps.csv",
+      "true_ns,issued_ns,device,component,faulty,burst,id,copies,recovered," + std::string(kAnswerColumns));
+  for (const StampRow& row : outcome.stamps) {
+    stamps.cells(row.seen.true_ns, row.issued_ns, row.seen.device, row.seen.component, row.seen.faulty,
+                 row.burst, row.id, row.copies, row.recovered);
+    end_with_answer(stamps, row.seen.answer);
+  }
+  stamps.close();
+
+  TableWriter flags(folder / "flags.csv", "true_ns,accuser,accused,reason");
+  for (const FlagRow& row : outcome.flags) {
+    flags.cells(row.true_ns, row.accuser, row.accused, row.reason);
+    flags.end_row();
+  }
+  flags.close();
+
+  TableWriter cleared(folder / "cleared.csv", "true_ns,accuser,accused");
+  for (const ClearedRow& row : outcome.cleared) {
+    cleared.cells(row.true_ns, row.accuser, row.accused);
+    cleared.end_row();
+  }
+  cleared.close();
+
+  TableWriter faults(folder / "faults.csv", "device,from_ns,to_ns,kind");
+  for (const FaultRow& row : outcome.faults) {
+    faults.cells(row.device, row.from_ns, row.to_ns, row.kind);
+    faults.end_row();
+  }
+  faults.close();
+}
+
+void write_tables(const Analysis& analysis, const std::filesystem::path& folder) {
+  std::string header;
+  for (const MomentColumn& column : moment_columns())
+    header.append(header.empty() ? "" : ",").append(column.name);
+  TableWriter timeline(folder / "timeline.csv", header);
+  for (const Moment& moment : analysis.timeline) {
+    for (const MomentColumn& column : moment_columns()) timeline.cell(moment.*column.field);
+    timeline.end_row();
+  }
+  timeline.close();
+
+  TableWriter devices(
+      folder / "devices.csv",
+      "device,vehicle,depth,limit_us,half_width_p50_us,half_width_p90_us,group_half_width_p90_us");
+  for (std::size_t i = 0; i < analysis.devices.size(); ++i) {
+    const Site& site = analysis.index.setup().sites[i];
+    const DeviceFigures& figures = analysis.devices[i];
+    devices.cells(i, site.vehicle, site.depth, site.limit_ns ? in_micros(*site.limit_ns) : kNotKnown,
+                  figures.p50_us, figures.p90_us, figures.group_p90_us);
+    devices.end_row();
+  }
+  devices.close();
+}
+
+}  // namespace meshtime::check
