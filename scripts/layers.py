@@ -1,0 +1,83 @@
+"""Checks the rules on which folder may include what. docs/development.md gives their reasons."""
+
+import re
+import sys
+from pathlib import Path
+from typing import Iterator
+
+# The device: a state machine with no I/O, clock, thread or entropy of its own.
+CORE = {"base", "crypto", "wire", "survey", "charter", "ensemble", "evidence", "keeper", "transport", "record",
+        "lineage", "node", "roster"}
+HOST = {"os", "store", "ipc", "daemon", "ntp", "client", "provision", "inquiry"}
+SYSTEM_HEADERS = re.compile(
+    r"(chrono|thread|mutex|future|random|filesystem|fstream|iostream|ctime|time\.h|unistd\.h|fcntl\.h|sqlite3\.h"
+    r"|asio.*|spdlog/.*|sys/.*)$")
+INCLUDE = re.compile(r'^\s*#\s*include\s*([<"])([^>"]+)[>"]')
+
+
+def folder_of(path: str) -> str:
+    """`src/base/time.h` and `base/time.h` are both in `src/base`."""
+    parts = path.split("/")
+    if Path("src", path).exists():
+        parts.insert(0, "src")
+    return "/".join(parts[:2])
+
+
+def refusal(folder: str, header: str, quoted: bool, test: bool) -> str:
+    """Why `folder` may not include `header`; empty if it may."""
+    core = folder.startswith("src/") and folder[4:] in CORE and not test
+    if not quoted:
+        return "the device does no I/O and has no clock" if core and SYSTEM_HEADERS.match(header) else ""
+    used = folder_of(header)
+    host = used.startswith("src/") and used[4:] in HOST
+    if ".." in header:
+        return "name headers from the root of src/ or of the checkout"
+    if used.startswith("lab/") and re.match(r"src/|include/|examples/|apps/(cli|daemon)", folder):
+        return "the product must not see the lab"
+    if core and host:
+        return "the device must not depend on its host"
+    if folder in ("lab/check", "lab/draw") and used not in ("src/base", "lab/check", "lab/draw"):
+        return "the checker shares no logic with the device or the world"
+    if folder == "lab/sim" and host and used != "src/provision" and not test:
+        return "the simulator uses no real clock, socket or disk"
+    return ""
+
+
+def includes(path: Path) -> Iterator[tuple[int, str, bool]]:
+    for number, line in enumerate(path.read_text().splitlines(), 1):
+        if match := INCLUDE.match(line):
+            yield number, match[2], match[1] == '"'
+
+
+def find_cycle() -> list[str]:
+    """Folders that depend on each other in a ring, if any do."""
+    uses: dict[str, set[str]] = {}
+    for path in [*Path("src").glob("*/*"), *Path("lab").glob("*/*")]:
+        if path.suffix in (".h", ".cpp") and "test" not in path.stem.split("_"):
+            folder = str(path.parent)
+            used = {folder_of(header) for _, header, quoted in includes(path) if quoted}
+            uses.setdefault(folder, set()).update(used - {folder})
+    while leaves := [folder for folder, used in uses.items() if not used & uses.keys()]:
+        for leaf in leaves:
+            del uses[leaf]
+    ring = sorted(uses)[:1]
+    while ring and ring[-1] not in ring[:-1]:
+        ring.append(min(uses[ring[-1]] & uses.keys()))
+    return ring[ring.index(ring[-1]):] if ring else []
+
+
+def main(files: list[str]) -> int:
+    problems = []
+    for name in files:
+        for number, header, quoted in includes(Path(name)):
+            if why := refusal(folder_of(name), header, quoted, "test" in Path(name).stem.split("_")):
+                problems.append(f"{name}:{number}: may not include {header}: {why}")
+    if ring := find_cycle():
+        problems.append("these folders include each other in a ring: " + " -> ".join(ring))
+    for problem in problems:
+        print(problem)
+    return 1 if problems else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))
