@@ -62,6 +62,12 @@ class Device {
   void stamp(const StampRequest& request, Counter now);
   /// Looks up a record, issued here or held as a copy.
   void get(std::uint64_t ticket, const std::string& id, Counter now);
+  /// Takes signed roster updates, laid end to end, and spreads them. Throws BadInput, and changes nothing.
+  void offer_roster(ByteView updates, Counter now);
+  /// A private key that a rotation has named, or will. The device moves to it by itself.
+  void add_key(const KeyPair& key, Counter now);
+  /// The newest roster heard of.
+  [[nodiscard]] const RosterPtr& roster() const;
 
   /// When `on_timer` is next due. It can change with any call.
   [[nodiscard]] Counter next_timer() const;
