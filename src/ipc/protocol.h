@@ -88,7 +88,7 @@ struct Report {
   std::uint32_t roster_version = 0;
   KeeperReport keeper;
   Counters counters;
-  std::string disk_error;         ///< Why the latest write failed; empty once one succeeds.
+  std::string disk_error;         ///< The latest failure of the disk, if there was one in the last minute.
   std::vector<Accusation> flags;  ///< The latest that were raised or cleared, oldest first.
 };
 

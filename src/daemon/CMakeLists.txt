@@ -1,0 +1,1 @@
+meshtime_library(daemon mt_node mt_provision mt_store mt_ipc spdlog::spdlog Threads::Threads)
