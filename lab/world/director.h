@@ -49,7 +49,7 @@ class Director {
                                                      std::span<const DeviceAnswer> answers) const;
   [[nodiscard]] std::vector<DeviceNumber> one_per_neighbourhood(const std::vector<DeviceNumber>& shuffled,
                                                                 Nanos at) const;
-  void join_fixed_devices(Nanos at);
+  void find_fixed_neighbours(Nanos at);
   [[nodiscard]] bool linked(DeviceNumber device, Nanos at) const;
 
   struct Span {

@@ -17,22 +17,26 @@ struct FeedReading {
   Nanos error = 0;
 };
 
-/// The feed of one of the `anchor_devices`. The scenario must outlive it.
+/// The feed of one of the `anchor_devices`.
 class Feed {
  public:
-  Feed(const Scenario& scenario, DeviceNumber device) : scenario_(&scenario), device_(device) {}
+  Feed(double error_us, std::uint64_t seed, DeviceNumber device)
+      : error_us_(error_us), seed_(seed), device_(device) {}
+  Feed(const Scenario& scenario, DeviceNumber device)
+      : Feed(scenario.anchor.value_or(AnchorSettings{}).error_us, scenario.seed, device) {}
 
   /// Takes an event that chose this device; all but `anchor_down` and `anchor_lie` are ignored.
-  void apply(const Event& event);
+  void apply(const Happening& event);
   /// The first instant after `at` at which a pulse is due.
   [[nodiscard]] static Nanos next_pulse(Nanos at) { return (at / kSecond + 1) * kSecond; }
   /// Absent while the feed is down.
   [[nodiscard]] std::optional<FeedReading> pulse(Nanos at) const;
 
  private:
-  const Scenario* scenario_;
+  double error_us_;
+  std::uint64_t seed_;
   DeviceNumber device_;
-  std::vector<Event> events_;
+  std::vector<Happening> events_;
 };
 
 }  // namespace meshtime::lab

@@ -12,7 +12,7 @@ namespace meshtime::lab {
 
 struct LiarSetup {
   Identity identity;
-  Event lie;                         ///< Its `how` and `shift`.
+  Happening lie;                     ///< Its `how` and `shift`.
   Counter now;                       ///< When the lie takes hold in this start of the device.
   Nanos elapsed = 0;                 ///< How long the lie had lasted by then: non-zero after a restart.
   std::uint64_t seed = 0;            ///< For all its random choices.

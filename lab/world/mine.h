@@ -46,6 +46,8 @@ class Mine {
   /// The same, of the fixed devices and the vehicles listed.
   [[nodiscard]] std::vector<Link> links_from(DeviceNumber device, Nanos at,
                                              std::span<const DeviceNumber> vehicles) const;
+  /// The link to a device that is in range. `outward` if it is the further from the portal.
+  [[nodiscard]] Link link(DeviceNumber from, const Nearby& to, bool outward) const;
   /// The vehicles in reach at `at`.
   [[nodiscard]] std::vector<Nearby> vehicles_in(const Reach& reach, Nanos at) const;
   /// The fixed devices in range of a fixed device while nothing is cut, itself included.
@@ -54,7 +56,6 @@ class Mine {
   [[nodiscard]] double depth_m(Place place) const;
 
  private:
-  [[nodiscard]] Link link(DeviceNumber from, const Nearby& to, bool outward) const;
   void plan_trip(DeviceNumber vehicle);
 
   const Scenario* scenario_;

@@ -10,14 +10,16 @@
 namespace meshtime::lab {
 
 /// Depends only on the seed, the device and the events applied, never on which instants were asked about.
-/// Not thread-safe. The scenario must outlive it.
+/// Not thread-safe.
 class Oscillator {
  public:
-  Oscillator(const Scenario& scenario, DeviceNumber device);
+  Oscillator(const OscillatorSettings& settings, std::uint64_t seed, DeviceNumber device, bool vehicle);
+  Oscillator(const Scenario& scenario, DeviceNumber device)
+      : Oscillator(scenario.oscillator, scenario.seed, device, scenario.is_vehicle(device)) {}
 
   /// Takes an event that chose this device; kinds that do not touch clocks are ignored. Nothing changes
   /// before `event.from`, so it may be applied early.
-  void apply(const Event& event);
+  void apply(const Happening& event);
 
   /// The reading at `at`, of a counter that started from zero at `started`.
   [[nodiscard]] Counter counter(Nanos started, Nanos at) const;
@@ -63,9 +65,10 @@ class Oscillator {
   const Piece& piece_at(Nanos at) const;
   double ahead(Nanos at) const;
 
-  const Scenario* scenario_;
+  OscillatorSettings settings_;
+  std::uint64_t seed_;
   DeviceNumber device_;
-  double tick_ns_;
+  bool vehicle_;
   mutable Piece current_;
   mutable Nanos started_ = -1;
   mutable double ahead_at_start_ = 0;

@@ -61,13 +61,14 @@ struct Arrivals {
 /// What devices are told about their hardware.
 Ratings ratings_of(const Scenario& scenario);
 
-/// Not thread-safe. The scenario must outlive it.
+/// Not thread-safe.
 class Radio {
  public:
-  Radio(const Scenario& scenario, DeviceNumber device);
+  Radio(const RadioSettings& settings, std::uint64_t seed, DeviceNumber device);
+  Radio(const Scenario& scenario, DeviceNumber device) : Radio(scenario.radio, scenario.seed, device) {}
 
   /// Takes an event that chose this device; all but `traffic` and `link` are ignored. It may come early.
-  void apply(const Event& event);
+  void apply(const Happening& event);
 
   /// False if the frame is dropped, because it is too long or the queue is full.
   bool enqueue(AirFrame frame, Nanos now);
@@ -85,7 +86,7 @@ class Radio {
   /// Whether a frame that was heard overlapped no other frame here, and none of this radio's own. Ask once
   /// every frame that started before its end has been heard, which is so by its arrival.
   [[nodiscard]] bool clear(const Transmission& transmission) const;
-  /// Forgets frames that ended before `instant`. Call it now and then; `clear` is false for those.
+  /// Forgets frames that ended before `instant`. Call it now and then; `clear` is then false for them.
   void forget_before(Nanos instant);
 
  private:
@@ -108,9 +109,10 @@ class Radio {
   void ready_head(Nanos now, bool waited);
   void occupy(OnAir frame);
   bool lose(const Transmission& transmission, Random& random);
-  [[nodiscard]] Transmission transmit(Nanos start, std::size_t bytes) const;
+  [[nodiscard]] Nanos air_time(std::size_t bytes) const;
+  [[nodiscard]] Transmission transmit(Nanos start, Nanos end) const;
 
-  const Scenario* scenario_;
+  RadioSettings settings_;
   DeviceNumber device_;
   std::uint64_t reception_seed_;
   Nanos next_attempt_ = kForever;
@@ -119,7 +121,7 @@ class Radio {
   std::vector<Fading> fading_;
   std::vector<Queued> queue_;
   Random random_;
-  std::vector<Event> events_;
+  std::vector<Happening> events_;
 };
 
 }  // namespace meshtime::lab

@@ -39,6 +39,7 @@ enum class DiskFate : std::uint8_t { kept, old, empty };
 
 std::string_view name(Action action);
 std::string_view name(Lie lie);
+std::string_view name(DiskFate fate);
 
 struct Choice {
   std::optional<std::vector<DeviceNumber>> devices;
@@ -50,12 +51,11 @@ struct Choice {
   bool one_per_neighbourhood = false;
 };
 
-/// One happening. An `[[event]]` with `times` = n gives n of these.
-struct Event {
+/// What an event does to a device that it chose. Trivially copyable.
+struct Happening {
   Action action = Action::cut;
   Nanos from = 0;
   Nanos to = kForever;
-  Choice choice;
 
   Lie how = Lie::offset;
   double offset_us = 0;
@@ -80,6 +80,11 @@ struct Event {
   [[nodiscard]] Nanos shift(Nanos elapsed) const {
     return static_cast<Nanos>(offset_us * 1e3 + ramp_ppm * 1e-6 * static_cast<double>(elapsed));
   }
+};
+
+/// An `[[event]]` with `times` = n gives n of these.
+struct Event : Happening {
+  Choice choice;
 };
 
 struct MineSettings {
@@ -120,8 +125,16 @@ struct AnchorSettings {
   double error_us = 1;
 };
 
+/// The texts from which `parse_scenario` makes the same scenario again, in another process.
+struct ScenarioSource {
+  std::string toml;
+  std::string layout_csv;
+  std::vector<std::string> overrides;
+};
+
 struct Scenario {
   std::string name;
+  ScenarioSource source;
   std::uint64_t seed = 1;
   Nanos duration = 900 * kSecond;
   Nanos settle = 300 * kSecond;

@@ -1,0 +1,4 @@
+meshtime_program(meshtime-lab
+  CLI11::CLI11
+  mt_describe
+)

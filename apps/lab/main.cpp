@@ -1,0 +1,51 @@
+// meshtime-lab: the harness that simulates, runs and checks whole mines.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <exception>
+
+#include "apps/lab/commands.h"
+#include "base/error.h"
+
+namespace meshtime::lab {
+
+void ScenarioArguments::add_to(CLI::App& command) {
+  command.add_option("SCENARIO", file, "The scenario's TOML file")->required();
+  command.add_option("--seed", seed, "Replaces the scenario's seed")->type_name("N");
+  command.add_option("--set", settings, "Replaces a key, as in radio.bias_us=10; may be repeated")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false);
+}
+
+Scenario ScenarioArguments::load() const {
+  std::vector<std::string> overrides = settings;
+  if (!seed.empty()) overrides.push_back("seed=" + seed);
+  return load_scenario(file, overrides);
+}
+
+namespace {
+
+int run_command(int argc, char** argv) {
+  CLI::App app("Simulates, runs and checks whole mines of meshtime devices.", "meshtime-lab");
+  app.require_subcommand(1);
+  int exit_code = 0;
+  add_layout_command(app, exit_code);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  return exit_code;
+}
+
+}  // namespace
+}  // namespace meshtime::lab
+
+int main(int argc, char** argv) {
+  try {
+    return meshtime::lab::run_command(argc, argv);
+  } catch (const std::exception& error) {
+    (void)std::fprintf(stderr, "meshtime-lab: %s\n", error.what());
+    return dynamic_cast<const meshtime::NotProven*>(&error) != nullptr ? 1 : 2;
+  }
+}

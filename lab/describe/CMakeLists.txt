@@ -1,0 +1,1 @@
+meshtime_library(describe mt_world mt_check)

@@ -1,0 +1,24 @@
+// Puts the world in the checker's terms, for the simulator and the emulator alike.
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "lab/check/rows.h"
+#include "lab/world/director.h"
+
+namespace meshtime::lab {
+
+/// `mode` is `sim` or `run`.
+check::Setup describe_setup(const Mine& mine, std::string mode);
+check::Event describe_event(const Scenario& scenario, const Event& event,
+                            std::span<const DeviceNumber> chosen);
+std::vector<check::FaultRow> describe_faults(const Director& director);
+
+/// For each fixed device, the half-width that link bias and flight alone leave: that of second-best paths
+/// from the `datum`, or of the best where no fault is tolerated. Absent where there are too few paths.
+std::vector<std::optional<Nanos>> physical_limits(const Mine& mine, std::span<const DeviceNumber> datum,
+                                                  Nanos at);
+
+}  // namespace meshtime::lab

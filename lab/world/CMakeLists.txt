@@ -1,0 +1,1 @@
+meshtime_library(world mt_base mt_crypto mt_roster tomlplusplus::tomlplusplus)

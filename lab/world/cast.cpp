@@ -1,0 +1,62 @@
+#include "lab/world/cast.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "lab/world/chance.h"
+#include "lab/world/feed.h"
+#include "lab/world/radio.h"
+
+namespace meshtime::lab {
+namespace {
+
+KeyPair key_from(Random random, const Scheme& scheme) {
+  std::array<std::uint8_t, 32> seed{};
+  for (std::uint8_t& byte : seed) byte = static_cast<std::uint8_t>(random.next());
+  return scheme.key_from_seed(seed);
+}
+
+}  // namespace
+
+Cast::Cast(const Scenario& scenario)
+    : scenario_(&scenario), ids_(scenario.devices()), numbers_(scenario.devices()) {
+  std::iota(numbers_.begin(), numbers_.end(), 0);
+  Random random = chance(scenario.seed, Purpose::roster_order);
+  shuffle(numbers_, random);
+  for (DeviceId id = 0; id < numbers_.size(); ++id) ids_[numbers_[id]] = id;
+}
+
+KeyPair Cast::key_of(DeviceNumber device, const Scheme& scheme) const {
+  return key_from(chance(scenario_->seed, Purpose::key, device), scheme);
+}
+
+KeyPair Cast::authority(const Scheme& scheme) const {
+  return key_from(chance(scenario_->seed, Purpose::key, 0, 1), scheme);
+}
+
+std::vector<RosterEntry> Cast::entries(const Scheme& scheme) const {
+  std::vector<RosterEntry> entries;
+  entries.reserve(numbers_.size());
+  for (const DeviceNumber device : numbers_) {
+    entries.push_back({.key = key_of(device, scheme).public_key, .vehicle = scenario_->is_vehicle(device)});
+  }
+  for (const DeviceNumber device : anchor_devices(*scenario_)) entries[ids_[device]].anchor = true;
+  return entries;
+}
+
+MineRules Cast::rules() const {
+  return {.ratings = ratings_of(*scenario_),
+          .tolerated_faults = scenario_->tolerated_faults,
+          .frames_per_ks = std::llround(scenario_->frames_per_s * 1000)};
+}
+
+Nanos switch_on_time(const Scenario& scenario, DeviceNumber device) {
+  const Nanos within = scenario.mine.start_within;
+  return within == 0 ? 0 : chance(scenario.seed, Purpose::switch_on, device).below(within);
+}
+
+BootId boot_id(const Scenario& scenario, DeviceNumber device, Nanos started) {
+  return chance(scenario.seed, Purpose::boot, device, static_cast<std::uint64_t>(started)).next();
+}
+
+}  // namespace meshtime::lab

@@ -1,0 +1,156 @@
+// Reads a scenario's `[[event]]` tables.
+#include <fmt/format.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <array>
+
+#include "lab/world/keys.h"
+
+namespace meshtime::lab {
+namespace {
+
+constexpr std::array<std::string_view, 13> kActions{
+    "cut",   "anchor_down", "anchor_lie", "kill",    "pause", "disk_full", "heat",
+    "shock", "clock_fault", "lie",        "traffic", "link",  "burst"};
+constexpr std::array<std::string_view, 8> kLies{"offset", "two_faced", "tight", "edge",
+                                                "replay", "usurp",     "mute",  "garbage"};
+constexpr std::array<std::string_view, 3> kDiskFates{"kept", "old", "empty"};
+constexpr double kMostMicroseconds = 1e14;
+constexpr double kMostPpm = 1e5;
+
+Choice read_choice(Keys& keys, const Scenario& scenario) {
+  Choice choice;
+  choice.devices = keys.devices("devices", scenario.devices());
+  choice.where = keys.places("where", scenario.layout);
+  if (keys.number("radius_m", choice.radius_m, 0, 1e9) && choice.where.empty()) {
+    keys.fail("radius_m", "radius_m needs a place to measure from: add where");
+  }
+  choice.tunnels = keys.text("tunnels");
+  const auto matches = [&](const Tunnel& t) {
+    return fnmatch(choice.tunnels->c_str(), t.name.c_str(), 0) == 0;
+  };
+  if (choice.tunnels &&
+      std::none_of(scenario.layout.tunnels().begin(), scenario.layout.tunnels().end(), matches)) {
+    keys.fail("tunnels", fmt::format("no tunnel's name matches '{}'", *choice.tunnels));
+  }
+  keys.whole("most_relied_on", choice.most_relied_on, 1, scenario.devices());
+  std::string_view first;
+  for (const std::string_view way : {"devices", "where", "tunnels", "most_relied_on"}) {
+    if (keys.find(way) == nullptr) continue;
+    if (!first.empty())
+      keys.fail(way, fmt::format("choose devices with {} or with {}, not both", first, way));
+    first = way;
+  }
+  keys.number("share", choice.share, 0, 1);
+  keys.flag("one_per_neighbourhood", choice.one_per_neighbourhood);
+  return choice;
+}
+
+void read_shift(Keys& keys, Event& event) {
+  keys.number("offset_us", event.offset_us, -kMostMicroseconds, kMostMicroseconds);
+  keys.number("ramp_ppm", event.ramp_ppm, -kMostPpm, kMostPpm);
+}
+
+/// Reads the keys of the event's kind, and returns one that it cannot do without, if there is one.
+std::string_view read_particulars(Keys& keys, Event& event) {
+  switch (event.action) {
+    case Action::cut:
+      return "where";
+    case Action::anchor_lie:
+      read_shift(keys, event);
+      break;
+    case Action::kill:
+      event.disk =
+          static_cast<DiskFate>(keys.one_of("disk", {kDiskFates.begin(), kDiskFates.end()}).value_or(0));
+      keys.seconds("disk_age_s", event.disk_age, 0, kLongestSeconds);
+      keys.seconds("rtc_step_s", event.rtc_step, -1.8e9, 1.8e9);
+      break;
+    case Action::heat:
+      keys.number("ppb_s", event.ppb_s, -1e6, 1e6);
+      return "ppb_s";
+    case Action::shock:
+      keys.number("ppm", event.ppm, 0, 1000);
+      return "ppm";
+    case Action::clock_fault:
+      keys.number("step_us", event.step_us, -kMostMicroseconds, kMostMicroseconds);
+      keys.number("rate_ppm", event.rate_ppm, -kMostPpm, kMostPpm);
+      break;
+    case Action::lie:
+      event.how = static_cast<Lie>(keys.one_of("how", {kLies.begin(), kLies.end()}).value_or(0));
+      read_shift(keys, event);
+      return "how";
+    case Action::traffic:
+      keys.number("background_load", event.background_load, 0, 0.999);
+      return "background_load";
+    case Action::link:
+      if (double loss = 0; keys.number("loss", loss, 0, 1)) event.loss = loss;
+      keys.number("extra_delay_us", event.extra_delay_us, 0, 6e7);
+      keys.number("duplicate", event.duplicate, 0, 1);
+      keys.number("reorder", event.reorder, 0, 1);
+      break;
+    case Action::burst:
+      event.within = kSecond;
+      keys.whole("stamps_each", event.stamps_each, 0, 10'000);
+      keys.seconds("within_s", event.within, 0, kLongestSeconds);
+      return "stamps_each";
+    default:
+      break;
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string_view name(Action action) { return kActions.at(static_cast<std::size_t>(action)); }
+std::string_view name(Lie lie) { return kLies.at(static_cast<std::size_t>(lie)); }
+std::string_view name(DiskFate fate) { return kDiskFates.at(static_cast<std::size_t>(fate)); }
+
+std::vector<Event> read_events(Keys keys, const Scenario& scenario) {
+  const std::optional<std::size_t> action = keys.one_of("do", {kActions.begin(), kActions.end()});
+  if (!action) keys.fail("do", "an event needs the key do");
+  Event event;
+  event.action = static_cast<Action>(*action);
+  Nanos length = 0;
+  Nanos every = 0;
+  std::int64_t times = 1;
+  keys.seconds("at_s", event.from, 0, kLongestSeconds);
+  const bool ends = keys.seconds("for_s", length, 1e-6, kLongestSeconds);
+  const bool repeats = keys.seconds("every_s", every, 1e-3, kLongestSeconds);
+  const bool counted = keys.whole("times", times, 1, 1000);
+  if (event.action == Action::cut) {
+    event.choice.where = keys.places("where", scenario.layout);
+  } else {
+    event.choice = read_choice(keys, scenario);
+  }
+  const std::string_view needed = read_particulars(keys, event);
+  keys.refuse_others(fmt::format("in a {} event", name(event.action)));
+
+  for (const std::string_view key : {std::string_view("at_s"), needed}) {
+    if (!key.empty() && keys.find(key) == nullptr)
+      keys.fail(key, fmt::format("a {} event needs the key {}", name(event.action), key));
+  }
+  if (repeats && !counted) keys.fail("every_s", "every_s needs times, the number of happenings in all");
+  if (times > 1 && !repeats) keys.fail("times", "times needs every_s");
+  if ((event.action == Action::anchor_down || event.action == Action::anchor_lie) && !scenario.anchor) {
+    keys.fail("do", fmt::format("{} needs an [anchor] table: this mine has no feeds", name(event.action)));
+  }
+  if (static_cast<double>(every) * static_cast<double>(times - 1) > kLongestSeconds * 1e9) {
+    keys.fail("every_s", fmt::format("every_s and times reach past {} s", kLongestSeconds));
+  }
+  std::vector<Event> events;
+  for (; times > 0; --times, event.from += every) {
+    if (ends) event.to = event.from + length;
+    events.push_back(event);
+  }
+  return events;
+}
+
+Event parse_event(std::string_view toml, const Scenario& scenario) {
+  const toml::table table = parse_toml(toml, "event");
+  Keys keys({&table});
+  if (table.contains("times")) keys.fail("times", "an event for a running mine happens once");
+  return read_events(keys, scenario).front();
+}
+
+}  // namespace meshtime::lab

@@ -1,0 +1,229 @@
+#include "lab/world/layout.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+#include <functional>
+#include <queue>
+#include <tuple>
+#include <unordered_set>
+
+#include "base/error.h"
+
+namespace meshtime::lab {
+namespace {
+
+constexpr double kRounding = 1e-7;  ///< Metres that sums of lengths may be off by.
+constexpr double kJustBefore = 1e-4;
+constexpr double kMaxFixedDevices = 500'000;
+constexpr std::size_t kMaxTunnels = 20'000;
+
+bool is_multiple(double metres, double spacing) {
+  return std::abs(metres - std::round(metres / spacing) * spacing) < kRounding;
+}
+
+}  // namespace
+
+std::optional<double> Stretch::distance_to(Place place) const {
+  if (place.tunnel != tunnel || place.metres < std::min(from_m, to_m) - kRounding ||
+      place.metres > std::max(from_m, to_m) + kRounding) {
+    return std::nullopt;
+  }
+  return distance_m + std::abs(place.metres - from_m);
+}
+
+std::optional<double> distance_to(const Reach& reach, Place place) {
+  std::optional<double> best;
+  for (const Stretch& stretch : reach) {
+    const std::optional<double> distance = stretch.distance_to(place);
+    if (distance && (!best || *distance < *best)) best = distance;
+  }
+  return best;
+}
+
+Place Layout::parse_place(std::string_view text) const {
+  if (text == "portal") return {};
+  const std::size_t at = text.rfind('@');
+  if (at == std::string_view::npos) {
+    throw BadInput(fmt::format("'{}' is not a place: write portal or tunnel@metres", text));
+  }
+  const std::string_view name = text.substr(0, at);
+  const auto tunnel = std::find_if(tunnels_.begin(), tunnels_.end(), [&](auto& t) { return t.name == name; });
+  if (tunnel == tunnels_.end()) {
+    throw BadInput(fmt::format("the place '{}' does not exist: there is no tunnel '{}'", text, name));
+  }
+  double metres = 0;
+  const char* const end = text.data() + text.size();
+  const auto [stop, error] = std::from_chars(text.data() + at + 1, end, metres);
+  if (error != std::errc{} || stop != end || !std::isfinite(metres)) {
+    throw BadInput(fmt::format("'{}' is not a place: a number of metres must follow the @", text));
+  }
+  if (metres < 0 || metres > tunnel->length_m + kRounding) {
+    throw BadInput(
+        fmt::format("the place '{}' does not exist: {} runs from 0 to {} m", text, name, tunnel->length_m));
+  }
+  return {static_cast<std::uint32_t>(tunnel - tunnels_.begin()), std::min(metres, tunnel->length_m)};
+}
+
+Place Layout::on_grid(std::string_view text) const {
+  const Place place = parse_place(text);
+  if (!is_multiple(place.metres, spacing_m_)) {
+    throw BadInput(fmt::format("the junction '{}' is not at a multiple of spacing_m = {}", text, spacing_m_));
+  }
+  return {place.tunnel, std::round(place.metres / spacing_m_) * spacing_m_};
+}
+
+std::uint32_t Layout::junction_at(Place place) {
+  std::vector<Stop>& stops = stops_[place.tunnel];
+  const auto next =
+      std::find_if(stops.begin(), stops.end(), [&](Stop s) { return s.metres >= place.metres; });
+  if (next != stops.end() && next->metres == place.metres) return next->junction;
+  const auto junction = static_cast<std::uint32_t>(junctions_.size());
+  stops.insert(next, {place.metres, junction});
+  junctions_.push_back({place});
+  return junction;
+}
+
+void Layout::add_tunnel(std::string_view name, std::string_view from, std::string_view to, double length_m) {
+  if (name.empty() || name == "portal" || name.find('@') != std::string_view::npos) {
+    throw BadInput(fmt::format("a tunnel cannot be called '{}'", name));
+  }
+  if (std::any_of(tunnels_.begin(), tunnels_.end(), [&](auto& t) { return t.name == name; })) {
+    throw BadInput(fmt::format("there is already a tunnel '{}'", name));
+  }
+  const double steps = std::round(length_m / spacing_m_);
+  if (!(steps >= 1) || !is_multiple(length_m, spacing_m_)) {
+    throw BadInput(
+        fmt::format("length_m = {} is not a positive multiple of spacing_m = {}", length_m, spacing_m_));
+  }
+  if (steps + fixed_devices_ > kMaxFixedDevices || tunnels_.size() >= kMaxTunnels) {
+    throw BadInput(
+        fmt::format("a layout may have {} devices and {} tunnels at most", kMaxFixedDevices, kMaxTunnels));
+  }
+  Tunnel tunnel{.name = std::string(name), .from = on_grid(from), .length_m = steps * spacing_m_};
+  if (!to.empty()) tunnel.to = on_grid(to);
+  tunnel.first_device = fixed_devices_;
+  tunnel.devices = static_cast<DeviceNumber>(steps) - (tunnel.to ? 1 : 0);
+  fixed_devices_ += tunnel.devices;
+
+  const auto index = static_cast<std::uint32_t>(tunnels_.size());
+  tunnels_.push_back(tunnel);
+  stops_.emplace_back();
+  const auto join = [&](double metres, Place other) {
+    const std::uint32_t junction = junction_at(other);
+    if (other.tunnel == index) return;  // The first tunnel's mouth is the portal itself.
+    stops_[index].push_back({metres, junction});
+    junctions_[junction].push_back({index, metres});
+  };
+  join(0, tunnel.from);
+  if (tunnel.to) join(tunnel.length_m, *tunnel.to);
+}
+
+Place Layout::place_of(DeviceNumber fixed_device) const {
+  if (fixed_device == 0) return {};
+  const auto tunnel = std::partition_point(tunnels_.begin(), tunnels_.end(), [&](const Tunnel& t) {
+    return t.first_device + t.devices <= fixed_device;
+  });
+  ensure(tunnel != tunnels_.end(), "a fixed device is in the layout");
+  return {static_cast<std::uint32_t>(tunnel - tunnels_.begin()),
+          (fixed_device - tunnel->first_device + 1) * spacing_m_};
+}
+
+Place Layout::blockage_at(Place place) {
+  const bool mouth = place.metres < kJustBefore && place.tunnel != 0;
+  return {place.tunnel, mouth ? kJustBefore : place.metres - kJustBefore};
+}
+
+/// Dijkstra's search over junctions.
+class Layout::Walk {
+ public:
+  Walk(const Layout& layout, double radius_m, std::span<const Place> blockages)
+      : layout_(layout), radius_m_(radius_m), blockages_(blockages) {}
+
+  Reach from(Place start) {
+    const std::vector<Stop>& stops = layout_.stops_[start.tunnel];
+    const auto here =
+        std::find_if(stops.begin(), stops.end(), [&](Stop s) { return s.metres == start.metres; });
+    if (here != stops.end()) {
+      open_.emplace(0, here->junction, -1);
+    } else {
+      both_ways(start, 0, -1);
+    }
+    while (!open_.empty()) {
+      const auto [distance, junction, previous] = open_.top();
+      open_.pop();
+      if (!visited_.insert(junction).second) continue;
+      for (const Place name : layout_.junctions_[junction]) both_ways(name, distance, previous);
+    }
+    return std::move(reach_);
+  }
+
+ private:
+  void both_ways(Place start, double distance, std::int32_t previous) {
+    const std::vector<Stop>& stops = layout_.stops_[start.tunnel];
+    const auto behind =
+        std::partition_point(stops.begin(), stops.end(), [&](Stop s) { return s.metres < start.metres; });
+    const auto ahead =
+        std::partition_point(behind, stops.end(), [&](Stop s) { return s.metres <= start.metres; });
+    const double length = layout_.tunnels_[start.tunnel].length_m;
+    Stretch stretch{start.tunnel, start.metres, length, distance, previous};
+    if (behind != stops.begin()) walk(stretch, &*std::prev(behind));
+    if (start.metres < length) walk(stretch, ahead == stops.end() ? nullptr : &*ahead);
+  }
+
+  /// Walks to the next junction, or to the dead end if there is none.
+  void walk(Stretch stretch, const Stop* next) {
+    if (next != nullptr) stretch.to_m = next->metres;
+    const double sign = stretch.to_m > stretch.from_m ? 1 : -1;
+    const double whole = std::abs(stretch.to_m - stretch.from_m);
+    double length = std::min(whole, radius_m_ + kRounding - stretch.distance_m);
+    for (const Place blockage : blockages_) {
+      const double off = sign * (blockage.metres - stretch.from_m);
+      if (blockage.tunnel == stretch.tunnel && off > 0)
+        length = std::min(length, off - std::min(off, kJustBefore / 4));
+    }
+    if (length < whole) {
+      stretch.to_m = stretch.from_m + sign * length;
+    } else if (next != nullptr) {
+      open_.emplace(stretch.distance_m + whole, next->junction, static_cast<std::int32_t>(reach_.size()));
+    }
+    reach_.push_back(stretch);
+  }
+
+  using Step = std::tuple<double, std::uint32_t, std::int32_t>;
+  const Layout& layout_;
+  double radius_m_;
+  std::span<const Place> blockages_;
+  Reach reach_;
+  std::unordered_set<std::uint32_t> visited_;
+  std::priority_queue<Step, std::vector<Step>, std::greater<>> open_;
+};
+
+Reach Layout::reach(Place from, double radius_m, std::span<const Place> blockages) const {
+  return Walk(*this, radius_m, blockages).from(from);
+}
+
+std::vector<Nearby> Layout::devices_in(const Reach& reach) const {
+  std::vector<Nearby> found;
+  for (const Stretch& stretch : reach) {
+    const Tunnel& tunnel = tunnels_[stretch.tunnel];
+    const double low = std::ceil((std::min(stretch.from_m, stretch.to_m) - kRounding) / spacing_m_);
+    const double high = std::floor((std::max(stretch.from_m, stretch.to_m) + kRounding) / spacing_m_);
+    const DeviceNumber last = std::min(static_cast<DeviceNumber>(high), tunnel.devices);
+    for (auto step = static_cast<DeviceNumber>(std::max(low, 0.0)); step <= last; ++step) {
+      if (step == 0 && stretch.tunnel != 0) continue;  // That device belongs to another tunnel.
+      found.push_back({tunnel.first_device + step - 1,
+                       stretch.distance_m + std::abs(step * spacing_m_ - stretch.from_m)});
+    }
+  }
+  std::sort(found.begin(), found.end(), [](const Nearby& a, const Nearby& b) {
+    return std::tie(a.device, a.distance_m) < std::tie(b.device, b.distance_m);
+  });
+  found.erase(std::unique(found.begin(), found.end(), [](auto& a, auto& b) { return a.device == b.device; }),
+              found.end());
+  return found;
+}
+
+}  // namespace meshtime::lab

@@ -1,0 +1,184 @@
+#include "lab/world/scenario.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <fstream>
+#include <functional>
+
+#include "base/error.h"
+#include "lab/world/keys.h"
+
+namespace meshtime::lab {
+namespace {
+
+constexpr std::size_t kMaxFileBytes = std::size_t{4} << 20U;
+constexpr std::size_t kMaxEvents = 20'000;
+constexpr double kMaxRangeInSpacings = 64;
+
+/// Gives the name and the text of the file that the `layout` key means.
+using LayoutSource = std::function<std::pair<std::string, std::string>(Keys&)>;
+
+std::optional<std::string> read_text(const std::filesystem::path& file) {
+  std::ifstream stream(file, std::ios::binary);
+  if (std::error_code ignored; !stream || std::filesystem::is_directory(file, ignored)) return std::nullopt;
+  std::string text;
+  for (std::array<char, 16384> block{}; stream && text.size() <= kMaxFileBytes;) {
+    stream.read(block.data(), block.size());
+    text.append(block.data(), static_cast<std::size_t>(stream.gcount()));
+  }
+  if (text.size() > kMaxFileBytes)
+    throw BadInput(fmt::format("{}: the file is larger than 4 MiB", file.string()));
+  return text;
+}
+
+/// A shell eats quotes, so a value that starts like a word is taken as text.
+toml::table parse_override(const std::string& setting) {
+  const std::size_t equals = setting.find('=');
+  if (equals == std::string::npos) throw BadInput(fmt::format("--set {}: write key=value", setting));
+  const std::string value = setting.substr(equals + 1);
+  const bool word =
+      !value.empty() && value != "true" && value != "false" &&
+      (std::isalpha(static_cast<unsigned char>(value[0])) != 0 || value[0] == '/' || value[0] == '.');
+  return parse_toml(word ? fmt::format("{}='{}'", setting.substr(0, equals), value) : setting,
+                    "--set " + setting);
+}
+
+double read_mine(Keys keys, MineSettings& mine) {
+  double spacing_m = 30;
+  keys.number("spacing_m", spacing_m, 0.1, 1e5);
+  keys.number("range_m", mine.range_m, 0, 1e6);
+  if (mine.range_m > kMaxRangeInSpacings * spacing_m) {
+    keys.fail("range_m", fmt::format("range_m = {} is more than {} times spacing_m = {}", mine.range_m,
+                                     kMaxRangeInSpacings, spacing_m));
+  }
+  keys.whole("vehicles", mine.vehicles, 0, 10'000);
+  keys.number("vehicle_speed_m_s", mine.vehicle_speed_m_s, 0, 100);
+  if (mine.vehicle_speed_m_s > 0) keys.number("vehicle_speed_m_s", mine.vehicle_speed_m_s, 0.01, 100);
+  keys.seconds("start_within_s", mine.start_within, 0, kLongestSeconds);
+  keys.refuse_others("in [mine]");
+  return spacing_m;
+}
+
+void read_oscillator(Keys keys, OscillatorSettings& oscillator) {
+  keys.number("offset_ppm", oscillator.offset_ppm, 0, 200);
+  keys.number("batch_bias_ppm", oscillator.batch_bias_ppm, -oscillator.offset_ppm, oscillator.offset_ppm);
+  keys.number("wander_ppb_s", oscillator.wander_ppb_s, 0, 10'000);
+  keys.number("vehicle_wander_ppb_s", oscillator.vehicle_wander_ppb_s, 0, 10'000);
+  keys.number("shock_ppm", oscillator.shock_ppm, 0, 200);
+  keys.number("tick_ns", oscillator.tick_ns, 0.1, 1e6);
+  keys.number("rtc_error_ms", oscillator.rtc_error_ms, 0, 1e10);
+  keys.refuse_others("in [oscillator]");
+}
+
+void read_radio(Keys keys, RadioSettings& radio) {
+  keys.whole("bit_rate", radio.bit_rate, 1'000, 100'000'000'000);
+  keys.whole("max_frame_bytes", radio.max_frame_bytes, 80, 60'000);
+  keys.number("fixed_delay_us", radio.fixed_delay_us, 0, 1e6);
+  radio.mac_timestamps = keys.one_of("timestamps", {"queued", "mac"}) == 1;
+  keys.number("bias_us", radio.bias_us, 0, 1e6);
+  keys.number("outward_bias_us", radio.outward_bias_us, 0, 1e6);
+  keys.number("jitter_us", radio.jitter_us, 0, 1e6);
+  keys.number("bad_link_share", radio.bad_link_share, 0, 1);
+  keys.number("bad_link_bias_us", radio.bad_link_bias_us, 0, 1e6);
+  keys.number("loss", radio.loss, 0, 1);
+  keys.number("loss_burst", radio.loss_burst, 1, 1e6);
+  keys.number("background_load", radio.background_load, 0, 0.999);
+  keys.refuse_others("in [radio]");
+}
+
+std::optional<AnchorSettings> read_anchor(Keys keys, const Layout& layout) {
+  if (keys.empty()) return std::nullopt;
+  AnchorSettings anchor;
+  const std::vector<Place> where = keys.places("where", layout);
+  if (where.size() > 1) keys.fail("where", "the anchor is at one place");
+  if (!where.empty()) anchor.where = where.front();
+  keys.whole("devices", anchor.devices, 1, layout.fixed_devices());
+  keys.number("error_us", anchor.error_us, 0, 1e6);
+  keys.refuse_others("in [anchor]");
+  return anchor;
+}
+
+void read_small_tables(Keys& top, Scenario& scenario) {
+  Keys roster = top.table("roster");
+  roster.whole("tolerated_faults", scenario.tolerated_faults, 0, 1);
+  roster.number("frames_per_s", scenario.frames_per_s, 0.01, 100);
+  roster.refuse_others("in [roster]");
+
+  Keys disk = top.table("disk");
+  if (double ms = 0; disk.number("sync_ms", ms, 0, 60'000)) scenario.disk_sync = std::llround(ms * 1e6);
+  disk.refuse_others("in [disk]");
+
+  Keys load = top.table("load");
+  load.number("stamps_per_s", scenario.stamps_per_s, 0, 1e6);
+  load.number("zipf", scenario.zipf, 0, 10);
+  load.refuse_others("in [load]");
+}
+
+void read_event_list(Keys& top, Scenario& scenario) {
+  const toml::node* list = top.find("event");
+  if (list == nullptr) return;
+  if (!list->is_array()) top.fail("event", "write each event as [[event]], with double brackets");
+  for (const toml::node& item : *list->as_array()) {
+    if (!item.is_table()) top.fail("event", "each event must be a table: write [[event]]");
+    const std::vector<Event> events = read_events(Keys({item.as_table()}), scenario);
+    scenario.events.insert(scenario.events.end(), events.begin(), events.end());
+    if (scenario.events.size() > kMaxEvents)
+      top.fail("event", fmt::format("there are more than {} events", kMaxEvents));
+  }
+  std::stable_sort(scenario.events.begin(), scenario.events.end(),
+                   [](const Event& a, const Event& b) { return a.from < b.from; });
+}
+
+Scenario read_scenario(std::string_view text, const std::string& source_name,
+                       const std::vector<std::string>& overrides, const LayoutSource& layout_source) {
+  std::vector<toml::table> documents;
+  documents.reserve(overrides.size() + 1);
+  std::vector<const toml::table*> tables{&documents.emplace_back(parse_toml(text, source_name))};
+  for (const std::string& setting : overrides)
+    tables.push_back(&documents.emplace_back(parse_override(setting)));
+
+  Keys top(tables);
+  Scenario scenario{.name = std::filesystem::path(source_name).stem().string()};
+  top.whole("seed", scenario.seed, 0, std::numeric_limits<std::int64_t>::max());
+  top.seconds("duration_s", scenario.duration, 1e-3, kLongestSeconds);
+  top.seconds("settle_s", scenario.settle, 0, kLongestSeconds);
+  top.seconds("sample_s", scenario.sample, 1e-3, kLongestSeconds);
+  // A misspelt key is the likelier cause of what would fail later, so it is named first.
+  for (const char* key :
+       {"layout", "mine", "oscillator", "roster", "disk", "radio", "anchor", "load", "event"})
+    top.find(key);
+  top.refuse_others("at the top level");
+  const auto [layout_name, layout_csv] = layout_source(top);
+  scenario.source = {std::string(text), layout_csv, overrides};
+  scenario.layout = parse_layout(layout_csv, layout_name, read_mine(top.table("mine"), scenario.mine));
+  read_oscillator(top.table("oscillator"), scenario.oscillator);
+  read_radio(top.table("radio"), scenario.radio);
+  scenario.anchor = read_anchor(top.table("anchor"), scenario.layout);
+  read_small_tables(top, scenario);
+  read_event_list(top, scenario);
+  return scenario;
+}
+
+}  // namespace
+
+Scenario load_scenario(const std::filesystem::path& file, const std::vector<std::string>& overrides) {
+  const std::optional<std::string> text = read_text(file);
+  if (!text) throw BadInput(fmt::format("{}: cannot read the scenario file", file.string()));
+  return read_scenario(*text, file.string(), overrides, [&](Keys& top) {
+    const std::filesystem::path path = file.parent_path() / top.text("layout").value_or("kestrel-deep.csv");
+    const std::optional<std::string> csv = read_text(path);
+    if (!csv) top.fail("layout", fmt::format("cannot read the layout file {}", path.string()));
+    return std::pair(path.string(), *csv);
+  });
+}
+
+Scenario parse_scenario(std::string_view toml, std::string_view layout_csv,
+                        const std::vector<std::string>& overrides) {
+  return read_scenario(toml, "scenario", overrides, [&](Keys& /*top*/) {
+    return std::pair(std::string("layout"), std::string(layout_csv));
+  });
+}
+
+}  // namespace meshtime::lab

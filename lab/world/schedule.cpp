@@ -1,0 +1,84 @@
+#include "lab/world/schedule.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "base/codec.h"
+#include "lab/world/chance.h"
+
+namespace meshtime::lab {
+
+RoundSchedule::RoundSchedule(const Scenario& scenario)
+    : random_(chance(scenario.seed, Purpose::rounds)),
+      mean_gap_(static_cast<double>(scenario.sample)),
+      next_random_(1 + exponential(random_, mean_gap_)) {
+  for (const Event& event : scenario.events) {
+    after_events_.push_back(event.from + kMillisecond);
+    if (event.to != kForever) after_events_.push_back(event.to + kMillisecond);
+  }
+  std::sort(after_events_.begin(), after_events_.end(), std::greater<>());
+}
+
+Nanos RoundSchedule::next() const {
+  return after_events_.empty() ? next_random_ : std::min(next_random_, after_events_.back());
+}
+
+void RoundSchedule::pop() {
+  const Nanos now = next();
+  while (!after_events_.empty() && after_events_.back() == now) after_events_.pop_back();
+  if (next_random_ == now) next_random_ += 1 + exponential(random_, mean_gap_);
+}
+
+Digest StampOrder::digest() const {
+  Writer event;
+  event.word(ticket);
+  return sha256(event.view());
+}
+
+StampSchedule::StampSchedule(const Scenario& scenario)
+    : random_(chance(scenario.seed, Purpose::load)),
+      burst_random_(chance(scenario.seed, Purpose::burst)),
+      per_s_(scenario.stamps_per_s),
+      busiest_first_(scenario.devices()) {
+  std::iota(busiest_first_.begin(), busiest_first_.end(), 0);
+  shuffle(busiest_first_, random_);
+  double total = 0;
+  for (std::size_t rank = 1; rank <= busiest_first_.size(); ++rank) {
+    total += std::pow(static_cast<double>(rank), -scenario.zipf);
+    weight_up_to_.push_back(total);
+  }
+  draw_gap();
+}
+
+void StampSchedule::draw_gap() {
+  constexpr double kLeastPerSecond = 1e-7;
+  next_load_ = per_s_ < kLeastPerSecond ? kForever : next_load_ + exponential(random_, 1e9 / per_s_);
+}
+
+void StampSchedule::add_burst(const Event& event, std::span<const DeviceNumber> devices) {
+  for (const DeviceNumber device : devices) {
+    for (std::size_t i = 0; i < event.stamps_each; ++i)
+      blasts_.emplace(event.from + burst_random_.below(event.within + 1), device);
+  }
+}
+
+Nanos StampSchedule::next() const {
+  return blasts_.empty() ? next_load_ : std::min(next_load_, blasts_.top().first);
+}
+
+StampOrder StampSchedule::pop() {
+  StampOrder order{.at = next(), .burst = next() != next_load_, .ticket = ++tickets_};
+  if (order.burst) {
+    order.device = blasts_.top().second;
+    blasts_.pop();
+    return order;
+  }
+  const auto rank =
+      std::lower_bound(weight_up_to_.begin(), weight_up_to_.end(), random_.unit() * weight_up_to_.back());
+  order.device = busiest_first_[static_cast<std::size_t>(rank - weight_up_to_.begin())];
+  draw_gap();
+  return order;
+}
+
+}  // namespace meshtime::lab
