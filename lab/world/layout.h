@@ -54,7 +54,8 @@ std::optional<double> distance_to(const Reach& reach, Place place);
 /// Immutable once built, and then safe to share between threads.
 class Layout {
  public:
-  explicit Layout(double spacing_m = 30) : spacing_m_(spacing_m) {}
+  Layout() = default;
+  explicit Layout(double spacing_m) : spacing_m_(spacing_m) {}
 
   /// Appends a row of the layout file; `to` is empty for a dead end. Throws BadInput.
   void add_tunnel(std::string_view name, std::string_view from, std::string_view to, double length_m);
@@ -84,7 +85,7 @@ class Layout {
   std::uint32_t junction_at(Place place);
   [[nodiscard]] Place on_grid(std::string_view text) const;
 
-  double spacing_m_;
+  double spacing_m_ = 30;
   DeviceNumber fixed_devices_ = 1;
   std::vector<Tunnel> tunnels_;
   std::vector<std::vector<Stop>> stops_;       ///< For each tunnel, in order.
