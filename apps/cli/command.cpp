@@ -3,9 +3,10 @@
 #include <fmt/format.h>
 
 #include <charconv>
-#include <cstdlib>
+#include <cmath>
 
 #include "base/error.h"
+#include "client/client.h"
 
 namespace meshtime::cli {
 namespace {
@@ -42,10 +43,12 @@ double Arguments::number(const std::string& name, double least, double most) con
   return parse(name, text(name), least, most, "a number");
 }
 
+std::int64_t Arguments::seconds(const std::string& name) const {
+  return std::llround(number(name, 0, 1e9) * kSecond);
+}
+
 std::string Arguments::device() const {
-  if (has("--device")) return text("--device");
-  const char* named = std::getenv("MESHTIME_DEVICE");
-  return named != nullptr ? named : "/var/lib/meshtime";
+  return has("--device") ? text("--device") : client::default_folder().string();
 }
 
 }  // namespace meshtime::cli

@@ -36,6 +36,8 @@ class Arguments {
   [[nodiscard]] const std::vector<std::string>& list(const std::string& name) const;
   [[nodiscard]] std::int64_t integer(const std::string& name, std::int64_t least, std::int64_t most) const;
   [[nodiscard]] double number(const std::string& name, double least, double most) const;
+  /// A span that was given in seconds, as nanoseconds.
+  [[nodiscard]] std::int64_t seconds(const std::string& name) const;
 
   [[nodiscard]] bool json() const { return has("--json"); }
   /// The device's folder: `--device`, else $MESHTIME_DEVICE, else the installed daemon's.

@@ -21,12 +21,17 @@ std::string format_interval(const Interval<T>& interval) {
   return fmt::format("{} +- {}", format_utc(interval.middle().ns), format_span(interval.half_width()));
 }
 
+/// False for the answer that stands in for a daemon which cannot be reached.
+bool has_reading(const Answer& answer) { return answer.boot != 0 || answer.counter.ns != 0; }
+
 }  // namespace
 
-void print(const Json& json) { (void)std::puts(json.dump().c_str()); }
+void print_line(const std::string& text) { (void)std::puts(text.c_str()); }
+
+void print(const Json& json) { print_line(json.dump()); }
 
 void print_row(std::string_view label, std::string_view value) {
-  (void)std::puts(fmt::format("{:<16}: {}", label, value).c_str());
+  print_line(fmt::format("{:<16}: {}", label, value));
 }
 
 void warn(std::string_view message) {
@@ -56,7 +61,8 @@ Json to_json(const Answer& answer) {
   json.set("group", answer.group_interval ? Json(to_hex(answer.group)) : Json());
   set_edges(json, "group_", answer.group_interval);
   set_edges(json, "true_", answer.true_interval);
-  json.set("counter_ns", Json::nanos(answer.counter.ns)).set("boot", to_hex(answer.boot));
+  json.set("counter_ns", has_reading(answer) ? Json::nanos(answer.counter.ns) : Json());
+  json.set("boot", has_reading(answer) ? Json(to_hex(answer.boot)) : Json());
   return json;
 }
 
@@ -73,7 +79,8 @@ void print_rows(const Answer& answer) {
     print_row("Anchored",
               answer.anchored ? "yes: UTC is in the interval" : "no: mesh time may differ from UTC");
   if (answer.true_interval) print_row("True time", format_interval(*answer.true_interval));
-  print_row("Counter", fmt::format("{} ns in boot {}", answer.counter.ns, to_hex(answer.boot)));
+  if (has_reading(answer))
+    print_row("Counter", fmt::format("{} ns in boot {}", answer.counter.ns, to_hex(answer.boot)));
 }
 
 }  // namespace meshtime::cli

@@ -11,6 +11,7 @@ namespace meshtime::cli {
 
 /// One line on standard output.
 void print(const Json& json);
+void print_line(const std::string& text);
 /// `label : value` on standard output, aligned with other rows.
 void print_row(std::string_view label, std::string_view value);
 /// `meshtime: message` on standard error.

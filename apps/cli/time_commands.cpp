@@ -1,8 +1,86 @@
 // Commands that ask a device the time.
+#include <fmt/core.h>
+
+#include <cmath>
+
+#include "client/client.h"
 #include "command.h"
+#include "output.h"
+#include "report_text.h"
 
 namespace meshtime::cli {
+namespace {
 
-void add_time_commands(Commands& /*commands*/) {}
+int now(const Arguments& arguments) {
+  const Answer answer = client::Client(arguments.device()).now();
+  if (arguments.json()) {
+    print(to_json(answer));
+  } else {
+    print_rows(answer);
+  }
+  return answer.status == Status::unsynchronized ? kNo : kYes;
+}
+
+std::string verdict(const client::Tightness& demand, const Answer& answer) {
+  const auto& interval = demand.interval(answer);
+  const char* scope = demand.group ? "within its group" : "mine-wide";
+  if (interval && (demand.group || answer.status == Status::synchronized)) {
+    return fmt::format("{}: +- {} {}, against a limit of {}", demand.met_by(answer) ? "GO" : "NO GO",
+                       format_span(interval->half_width()), scope, format_span(demand.within));
+  }
+  if (answer.reason == Reason::none) return "NO GO: the device is in no group";
+  return fmt::format("NO GO: {}: {}", name(answer.status), describe(answer.reason));
+}
+
+void print_cautions(const KeeperReport& report) {
+  print_row("Slew", describe_slew(report));
+  if (report.certificate_left) print_row("Certificate", describe_certificate(report));
+}
+
+int wait(const Arguments& arguments) {
+  const client::Tightness demand{std::llround(arguments.number("--within-us", 0.001, 1e12) * kMicrosecond),
+                                 arguments.has("--group")};
+  const Nanos timeout = arguments.seconds("--timeout-s");
+  client::Client device(arguments.device());
+  std::error_code ignored;
+  if (timeout > 0 && !arguments.json() && !std::filesystem::is_directory(arguments.device(), ignored)) {
+    warn(fmt::format("waiting for the folder {} to appear", arguments.device()));
+  }
+  Answer answer = device.wait(demand, timeout);
+  std::optional<KeeperReport> report;
+  try {
+    if (demand.met_by(answer)) report = device.report().keeper;
+  } catch (const ipc::Unreachable&) {
+    // The page outlives its daemon by a moment, but nobody should fire on it.
+    answer = {.reason = Reason::daemon_silent};
+  }
+
+  if (arguments.json()) {
+    const auto& interval = demand.interval(answer);
+    print(to_json(answer)
+              .set("go", report.has_value())
+              .set("half_width_ns", interval ? Json::nanos(interval->half_width()) : Json())
+              .set("slewing", report ? Json(is_slewing(*report)) : Json())
+              .set("slew_left_ns", report ? Json::nanos(report->slew_left) : Json())
+              .set("certificate_left_ns", report ? Json::nanos(report->certificate_left) : Json()));
+  } else {
+    print_line(verdict(demand, answer));
+    if (report) print_cautions(*report);
+  }
+  return report ? kYes : kNo;
+}
+
+}  // namespace
+
+void add_time_commands(Commands& commands) {
+  commands.push_back({"now", "Print the time and its proven bounds", {}, now});
+  commands.push_back(
+      {"wait",
+       "Wait until the bound is tight enough, and say GO or NO GO",
+       {{"--within-us", Parameter::optional, "The greatest half-width, in microseconds", "200"},
+        {"--timeout-s", Parameter::optional, "How long to wait; 0 asks once", "600"},
+        {"--group", Parameter::flag, "Judge the group interval, which stays tight through a split"}},
+       wait});
+}
 
 }  // namespace meshtime::cli

@@ -1,0 +1,152 @@
+#include "metrics.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <limits>
+
+#include "report_text.h"
+
+namespace meshtime::cli {
+namespace {
+
+class MetricList {
+ public:
+  /// Starts a metric with a label. `sample` then adds to it.
+  void family(const char* name, const char* label, const char* help) {
+    metrics_.push_back({std::string("meshtime_") + name, help, label, {}});
+  }
+
+  template <class Number>
+  void sample(std::string_view label_value, Number value) {
+    metrics_.back().samples.push_back({std::string(label_value), static_cast<double>(value)});
+  }
+
+  template <class Number>
+  void single(const char* name, Number value, const char* help) {
+    family(name, "", help);
+    sample("", value);
+  }
+
+  std::vector<Metric> take() {
+    std::erase_if(metrics_, [](const Metric& metric) { return metric.samples.empty(); });
+    return std::move(metrics_);
+  }
+
+ private:
+  std::vector<Metric> metrics_;
+};
+
+double seconds(Nanos span) { return static_cast<double>(span) / kSecond; }
+
+/// Infinite where there is no interval, so that an alert on the width fires then too.
+template <class T>
+double half_width(const std::optional<Interval<T>>& interval) {
+  return interval ? seconds(interval->half_width()) : std::numeric_limits<double>::infinity();
+}
+
+void add_time(MetricList& list, const KeeperReport& keeper) {
+  const Answer& answer = keeper.answer;
+  list.family("status", "status", "1 for the device's present status.");
+  for (const Status status : {Status::synchronized, Status::holdover, Status::unsynchronized}) {
+    list.sample(name(status), status == answer.status);
+  }
+  list.family("half_width_seconds", "interval", "The proven bound; +Inf where there is none.");
+  list.sample("mine", half_width(answer.interval));
+  list.sample("group", half_width(answer.group_interval));
+  list.sample("true", half_width(answer.true_interval));
+  list.family("bound_term_seconds", "term", "The parts of the half-width.");
+  if (keeper.terms) {
+    for (const Term& term : list_terms(*keeper.terms)) list.sample(term.name, seconds(term.size));
+  }
+  list.family("group_info", "group", "The group that the device follows.");
+  if (answer.group_interval) list.sample(to_hex(answer.group), 1);
+  list.single("anchored", answer.anchored, "1 if true time is in the interval.");
+  list.single("certificate_left_seconds", seconds(keeper.certificate_left.value_or(0)),
+              "Until the certificate in force expires.");
+  list.single("supporting_voters", keeper.support, "Voters known to back the group.");
+  list.single("clock_rate_offset_ratio", keeper.rate_ppm / 1e6,
+              "The mesh clock's rate against the oscillator, less 1.");
+  list.single("slew_left_seconds", seconds(keeper.slew_left),
+              "The correction that the mesh clock still owes.");
+  list.single("too_thin", keeper.too_thin, "1 if too few neighbours are in reach to outvote a liar.");
+  list.single("uptime_seconds", seconds(answer.counter.ns),
+              "The oscillator's count since the daemon started.");
+}
+
+void add_neighbours(MetricList& list, const std::vector<NeighbourReport>& neighbours) {
+  list.family("neighbours", "verdict", "Neighbours, by verdict.");
+  for (auto code = 0; code <= static_cast<int>(Verdict::bad_frame); ++code) {
+    const auto verdict = static_cast<Verdict>(code);
+    list.sample(name(verdict),
+                std::count_if(neighbours.begin(), neighbours.end(),
+                              [&](const auto& neighbour) { return neighbour.verdict == verdict; }));
+  }
+  list.family("neighbour_heard_ratio", "neighbour", "The share of its recent beacons that arrived.");
+  for (const auto& neighbour : neighbours)
+    list.sample(std::to_string(neighbour.device), neighbour.heard_share);
+  list.family("neighbour_offset_seconds", "neighbour", "Its estimate of group time, less this device's.");
+  for (const auto& neighbour : neighbours) {
+    if (neighbour.offset) list.sample(std::to_string(neighbour.device), seconds(*neighbour.offset));
+  }
+}
+
+void add_counters(MetricList& list, const ipc::Counters& counters) {
+  constexpr std::array<const char*, ipc::kMessageKinds> kKinds = {"beacon", "certificate", "map", "roster",
+                                                                  "record"};
+  list.family("sent_frames_total", "kind", "Frames sent.");
+  for (std::size_t i = 0; i < kKinds.size(); ++i) list.sample(kKinds[i], counters.sent[i].frames);
+  list.family("sent_bytes_total", "kind", "Bytes sent.");
+  for (std::size_t i = 0; i < kKinds.size(); ++i) list.sample(kKinds[i], counters.sent[i].bytes);
+  list.single("received_frames_total", counters.received.frames, "Frames received.");
+  list.single("received_bytes_total", counters.received.bytes, "Bytes received.");
+  list.single("feed_pulses_total", counters.feed_pulses, "Pulses from this device's anchor feed.");
+  list.single("stamps_issued_total", counters.stamps_issued, "Stamps issued.");
+  list.single("stamps_failed_total", counters.stamps_failed, "Stamps refused.");
+  list.single("disk_requests_total", counters.disk_requests, "Requests to the disk.");
+  list.single("disk_errors_total", counters.disk_errors, "Requests to the disk that failed.");
+  list.single("flags_raised_total", counters.flags_raised, "Accusations made against neighbours.");
+  list.single("clients_dropped_total", counters.clients_dropped, "Local clients that were cut off.");
+}
+
+}  // namespace
+
+std::vector<Metric> list_metrics(const ipc::Report& report) {
+  MetricList list;
+  list.family("device_info", "device", "The device's number in the roster.");
+  list.sample(std::to_string(report.device), 1);
+  list.single("roster_version", report.roster_version, "The version of the roster in force.");
+  list.single("disk_failing", !report.disk_error.empty(), "1 if the latest write failed.");
+  add_time(list, report.keeper);
+  add_neighbours(list, report.keeper.neighbours);
+  add_counters(list, report.counters);
+  return list.take();
+}
+
+std::string to_prometheus(const std::vector<Metric>& metrics) {
+  std::vector<std::string> lines;
+  for (const Metric& metric : metrics) {
+    lines.push_back(fmt::format("# HELP {} {}", metric.name, metric.help));
+    lines.push_back(
+        fmt::format("# TYPE {} {}", metric.name, metric.name.ends_with("_total") ? "counter" : "gauge"));
+    for (const Metric::Sample& sample : metric.samples) {
+      const std::string labels =
+          metric.label.empty() ? "" : fmt::format("{{{}=\"{}\"}}", metric.label, sample.label_value);
+      lines.push_back(fmt::format("{}{} {}", metric.name, labels,
+                                  std::isinf(sample.value) ? "+Inf" : fmt::to_string(sample.value)));
+    }
+  }
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+Json to_json(const std::vector<Metric>& metrics) {
+  Json all = Json::object();
+  for (const Metric& metric : metrics) {
+    Json by_label = Json::object();
+    for (const Metric::Sample& sample : metric.samples) by_label.set(sample.label_value, sample.value);
+    all.set(metric.name, metric.label.empty() ? Json(metric.samples.front().value) : by_label);
+  }
+  return all;
+}
+
+}  // namespace meshtime::cli

@@ -1,0 +1,38 @@
+#include "report_text.h"
+
+#include <fmt/core.h>
+
+#include <cstdlib>
+
+#include "output.h"
+
+namespace meshtime::cli {
+
+/// Less than this is everyday steering: a tenth of the 200 us that the service is for.
+constexpr Nanos kNoticeableSlew = 20 * kMicrosecond;
+
+std::vector<Term> list_terms(const BoundTerms& terms) {
+  return {{"upstream", terms.upstream, "what the vouching neighbours claimed"},
+          {"link", terms.link, "the last hop"},
+          {"age", terms.age, "possible drift since the survey"},
+          {"datum", terms.datum, "disagreement within the datum"},
+          {"expiry", terms.expiry, "widening past the certificate"},
+          {"cover", terms.cover, "holding true time and this clock too"}};
+}
+
+bool is_slewing(const KeeperReport& report) { return std::abs(report.slew_left) > kNoticeableSlew; }
+
+std::string describe_slew(const KeeperReport& report) {
+  if (!is_slewing(report)) return "none";
+  return fmt::format("RUNNING, {} still to {}: time no delays on this clock",
+                     format_span(std::abs(report.slew_left)), report.slew_left > 0 ? "gain" : "lose");
+}
+
+std::string describe_certificate(const KeeperReport& report) {
+  if (!report.certificate_left) return "none";
+  if (*report.certificate_left < 0)
+    return fmt::format("expired {} ago", format_span(-*report.certificate_left));
+  return fmt::format("in force for {} more", format_span(*report.certificate_left));
+}
+
+}  // namespace meshtime::cli

@@ -1,0 +1,175 @@
+// Commands that make and fetch stamps.
+#include <fmt/core.h>
+
+#include <charconv>
+#include <set>
+
+#include "base/codec.h"
+#include "base/error.h"
+#include "client/client.h"
+#include "command.h"
+#include "files.h"
+#include "output.h"
+
+namespace meshtime::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+ipc::Captured parse_moment(std::string_view text) {
+  ipc::Captured moment;
+  const auto boot = from_hex(text.substr(0, 16));
+  if (boot && text.size() > 17 && text[16] == ':') {
+    moment.boot = Reader(*boot).word<BootId>();
+    const auto [stop, error] = std::from_chars(text.begin() + 17, text.end(), moment.counter.ns);
+    if (error == std::errc{} && stop == text.end() && moment.counter.ns >= 0) return moment;
+  }
+  throw BadInput(
+      fmt::format("--at must be BOOT:COUNTER_NS, as `meshtime capture` prints it, not '{}'", text));
+}
+
+int capture(const Arguments& arguments) {
+  const ipc::Captured moment = client::Client(arguments.device()).capture();
+  const std::string at = fmt::format("{}:{}", to_hex(moment.boot), moment.counter.ns);
+  if (arguments.json()) {
+    print(Json::object()
+              .set("at", at)
+              .set("counter_ns", Json::nanos(moment.counter.ns))
+              .set("boot", to_hex(moment.boot)));
+  } else {
+    print_line(at);
+  }
+  return kYes;
+}
+
+std::vector<Destination> destinations(const Arguments& arguments) {
+  const std::vector<std::string>& files = arguments.list("FILE");
+  if (arguments.has("--out") == arguments.has("--out-dir") || (arguments.has("--out") && files.size() > 1)) {
+    throw BadInput("give either --out RECORD with one file, or --out-dir FOLDER with any number");
+  }
+  std::set<fs::path> taken;
+  std::error_code ignored;
+  for (const std::string& file : files) taken.insert(fs::canonical(file, ignored));
+  std::vector<Destination> places;
+  for (const std::string& file : files) {
+    places.emplace_back(arguments.has("--out")
+                            ? fs::path(arguments.text("--out"))
+                            : arguments.text("--out-dir") / fs::path(file).filename().concat(".record"));
+    if (!taken.insert(places.back().path()).second) {
+      throw BadInput(fmt::format("the record of {} would overwrite {}, which is an event or another's record",
+                                 file, places.back().path().string()));
+    }
+  }
+  return places;
+}
+
+std::vector<ipc::Event> events(const Arguments& arguments) {
+  const std::vector<std::string>& files = arguments.list("FILE");
+  const std::vector<std::string>& moments = arguments.list("--at");
+  if (moments.size() > 1 && moments.size() != files.size()) {
+    throw BadInput("give --at once for all the files, or once for each");
+  }
+  std::vector<ipc::Event> batch(files.size());
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    if (!moments.empty()) batch[i].at = parse_moment(moments[i % moments.size()]);
+    batch[i].digest = digest_file(files[i]);
+    if (arguments.has("--retry-key"))
+      batch[i].retry_key = client::retry_key(arguments.text("--retry-key"), batch[i].digest);
+  }
+  return batch;
+}
+
+/// Writes the record. Throws if there is none, or if that fails.
+void save(const client::Outcome& outcome, const Destination& place) {
+  if (outcome.fate != client::Fate::issued) throw std::runtime_error(outcome.stamp.error);
+  try {
+    place.write(outcome.stamp.record);
+  } catch (const BadInput& error) {
+    throw BadInput(fmt::format("{}; the device keeps the stamp: fetch it with `meshtime get {}`",
+                               error.what(), outcome.stamp.id));
+  }
+}
+
+Json to_json(const ipc::Stamped& stamp, const Destination& place) {
+  return cli::to_json(stamp.answer)
+      .set("id", stamp.id)
+      .set("copies", stamp.copies)
+      .set("record", place.path().string());
+}
+
+int deliver_one(const client::Outcome& outcome, const Destination& place, bool json) {
+  save(outcome, place);
+  if (json) {
+    print(to_json(outcome.stamp, place));
+    return kYes;
+  }
+  print_row("Stamp", outcome.stamp.id);
+  print_row("Record", place.path().string());
+  print_row("Copies", std::to_string(outcome.stamp.copies));
+  print_rows(outcome.stamp.answer);
+  return kYes;
+}
+
+int deliver_batch(const std::vector<client::Outcome>& outcomes, const std::vector<Destination>& places,
+                  const Arguments& arguments) {
+  Json stamps = Json::array();
+  std::size_t failed = 0;
+  for (std::size_t i = 0; i < outcomes.size(); ++i) {
+    const std::string& file = arguments.list("FILE")[i];
+    const ipc::Stamped& stamp = outcomes[i].stamp;
+    try {
+      save(outcomes[i], places[i]);
+      stamps.push(to_json(stamp, places[i]).set("file", file));
+      if (!arguments.json())
+        print_line(
+            fmt::format("{}  {}, {} copies  {}", stamp.id, name(stamp.answer.status), stamp.copies, file));
+    } catch (const std::runtime_error& error) {
+      ++failed;
+      stamps.push(Json::object().set("file", file).set("error", error.what()));
+      if (!arguments.json()) warn(fmt::format("{}: {}", file, error.what()));
+    }
+  }
+  if (arguments.json()) print(Json::object().set("stamps", stamps).set("failed", failed));
+  return failed == 0 ? kYes : kNo;
+}
+
+int stamp(const Arguments& arguments) {
+  const Nanos timeout = arguments.seconds("--timeout-s");
+  client::Client device(arguments.device());
+  const std::vector<Destination> places = destinations(arguments);
+  const std::vector<client::Outcome> outcomes = device.stamp(events(arguments), timeout);
+  if (arguments.has("--out")) return deliver_one(outcomes.front(), places.front(), arguments.json());
+  return deliver_batch(outcomes, places, arguments);
+}
+
+int get(const Arguments& arguments) {
+  const Destination place(arguments.text("--out"));
+  const Nanos timeout = arguments.seconds("--timeout-s");
+  return deliver_one(client::Client(arguments.device()).get(arguments.text("ID"), timeout), place,
+                     arguments.json());
+}
+
+}  // namespace
+
+void add_stamp_commands(Commands& commands) {
+  const Parameter timeout{"--timeout-s", Parameter::optional, "How long to wait for the device", "30"};
+  commands.push_back({"capture", "Read the oscillator now, for a later `stamp --at`", {}, capture});
+  commands.push_back(
+      {"stamp",
+       "Stamp the digest of each file, and write its self-contained record",
+       {{"FILE", Parameter::one_or_more, "What describes the event; - is standard input"},
+        {"--out", Parameter::optional, "Where to write the record of one file"},
+        {"--out-dir", Parameter::optional, "A folder for a batch: NAME gives NAME.record"},
+        {"--at", Parameter::any_number, "Stamp this earlier capture; once for all files, or once for each"},
+        {"--retry-key", Parameter::optional, "Any text: the same key and file get the first stamp again"},
+        timeout},
+       stamp});
+  commands.push_back({"get",
+                      "Fetch a record again, from its issuer or a device that holds a copy",
+                      {{"ID", Parameter::required, "The stamp's id"},
+                       {"--out", Parameter::required, "Where to write the record"},
+                       timeout},
+                      get});
+}
+
+}  // namespace meshtime::cli

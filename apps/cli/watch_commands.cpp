@@ -1,0 +1,189 @@
+// Commands that show an operator how a device is doing.
+#include <fmt/format.h>
+
+#include "client/client.h"
+#include "command.h"
+#include "metrics.h"
+#include "output.h"
+#include "report_text.h"
+
+namespace meshtime::cli {
+namespace {
+
+constexpr const char* kThinAdvice =
+    "too few fixed neighbours to keep a tight bound beside one liar. Add or move devices until this one "
+    "hears "
+    "three nearer the datum, or set tolerated_faults = 0 in the roster to trust every neighbour";
+
+std::vector<DeviceId> flagged(const KeeperReport& report) {
+  std::vector<DeviceId> devices;
+  for (const NeighbourReport& neighbour : report.neighbours) {
+    if (is_flag(neighbour.verdict)) devices.push_back(neighbour.device);
+  }
+  return devices;
+}
+
+Json to_json(const std::vector<DeviceId>& devices) {
+  Json list = Json::array();
+  for (const DeviceId device : devices) list.push(device);
+  return list;
+}
+
+Json status_json(const ipc::Report& report) {
+  const KeeperReport& keeper = report.keeper;
+  Json terms;
+  if (keeper.terms) {
+    for (const Term& term : list_terms(*keeper.terms))
+      terms.set(std::string(term.name) + "_ns", Json::nanos(term.size));
+  }
+  return cli::to_json(keeper.answer)
+      .set("device", report.device)
+      .set("roster_version", report.roster_version)
+      .set("terms", terms)
+      .set("datum", to_json(keeper.datum))
+      .set("depth", keeper.depth)
+      .set("support", keeper.support)
+      .set("voter", keeper.voter)
+      .set("certificate_left_ns", Json::nanos(keeper.certificate_left))
+      .set("rate_ppm", keeper.rate_ppm)
+      .set("slewing", is_slewing(keeper))
+      .set("slew_left_ns", Json::nanos(keeper.slew_left))
+      .set("beacon_period_ns", Json::nanos(keeper.beacon_period))
+      .set("neighbours", keeper.neighbours.size())
+      .set("flagged", to_json(flagged(keeper)))
+      .set("too_thin", keeper.too_thin)
+      .set("advice", keeper.too_thin ? Json(kThinAdvice) : Json())
+      .set("stamps_issued", report.counters.stamps_issued)
+      .set("stamps_failed", report.counters.stamps_failed)
+      .set("disk_error", report.disk_error.empty() ? Json() : Json(report.disk_error));
+}
+
+void print_status(const ipc::Report& report) {
+  const KeeperReport& keeper = report.keeper;
+  print_row("Device", fmt::format("{}{}, roster version {}", report.device, keeper.voter ? " (a voter)" : "",
+                                  report.roster_version));
+  print_rows(keeper.answer);
+  if (keeper.terms) {
+    for (const Term& term : list_terms(*keeper.terms)) {
+      print_row(fmt::format("Bound: {}", term.name),
+                fmt::format("{:>9}  {}", format_span(term.size), term.meaning));
+    }
+  }
+  if (!keeper.datum.empty()) {
+    print_row("Datum",
+              fmt::format("devices {}{}", fmt::join(keeper.datum, ", "),
+                          keeper.depth ? fmt::format("; about {:.0f} hops away", *keeper.depth) : ""));
+  }
+  print_row("Certificate",
+            fmt::format("{}; {} voters back the group", describe_certificate(keeper), keeper.support));
+  print_row("Clock rate", fmt::format("{:+.3f} ppm against the oscillator", keeper.rate_ppm));
+  print_row("Slew", describe_slew(keeper));
+  print_row("Beacon period", format_span(keeper.beacon_period));
+  const std::vector<DeviceId> accused = flagged(keeper);
+  print_row("Neighbours", fmt::format("{}; flagged: {}", keeper.neighbours.size(),
+                                      accused.empty() ? "none" : fmt::to_string(fmt::join(accused, ", "))));
+  print_row("Stamps", fmt::format("{} issued and {} failed since the start", report.counters.stamps_issued,
+                                  report.counters.stamps_failed));
+  if (keeper.too_thin) print_row("Warning", kThinAdvice);
+  if (!report.disk_error.empty())
+    print_row("Warning", "stamps are refused until the disk works: " + report.disk_error);
+}
+
+int status(const Arguments& arguments) {
+  const ipc::Report report = client::Client(arguments.device()).report();
+  if (arguments.json()) {
+    print(status_json(report));
+  } else {
+    print_status(report);
+  }
+  return report.keeper.answer.status == Status::unsynchronized ? kNo : kYes;
+}
+
+Json neighbours_json(const ipc::Report& report) {
+  Json list = Json::array();
+  for (const NeighbourReport& neighbour : report.keeper.neighbours) {
+    list.push(Json::object()
+                  .set("device", neighbour.device)
+                  .set("boot", to_hex(neighbour.boot))
+                  .set("verdict", name(neighbour.verdict))
+                  .set("flagged", is_flag(neighbour.verdict))
+                  .set("silent_for_ns", Json::nanos(neighbour.silent_for))
+                  .set("heard_share", neighbour.heard_share)
+                  .set("echoed_share", neighbour.echoed_share)
+                  .set("link_half_width_ns", Json::nanos(neighbour.link_half_width))
+                  .set("offset_ns", Json::nanos(neighbour.offset))
+                  .set("drift_ppm", neighbour.drift_ppm));
+  }
+  Json flags = Json::array();
+  for (const Accusation& flag : report.flags) {
+    flags.push(Json::object()
+                   .set("device", flag.accused)
+                   .set("verdict", name(flag.verdict))
+                   .set("cleared", flag.cleared)
+                   .set("counter_ns", Json::nanos(flag.at.ns))
+                   .set("excess_ns", Json::nanos(flag.excess))
+                   .set("statement", to_hex(flag.statement)));
+  }
+  return Json::object().set("device", report.device).set("neighbours", list).set("flags", flags);
+}
+
+char mark(Verdict verdict) {
+  if (is_flag(verdict)) return 'x';
+  if (verdict == Verdict::vouches) return '*';
+  if (verdict == Verdict::agrees) return '+';
+  return verdict == Verdict::vehicle ? '-' : '?';
+}
+
+void print_neighbours(const ipc::Report& report) {
+  constexpr const char* kColumns = "{} {:>7}  {:<12} {:>5} {:>6} {:>10} {:>10} {:>10} {:>10}";
+  const auto span = [](std::optional<Nanos> value) { return value ? format_span(*value) : "-"; };
+  const auto percent = [](double share) { return fmt::format("{:.0f}%", 100 * share); };
+  const std::string head = fmt::format(kColumns, ' ', "Device", "Verdict", "Heard", "Echoed", "Last heard",
+                                       "Offset", "Link +-", "Drift ppm");
+  print_line(head);
+  print_line(std::string(head.size(), '='));
+  for (const NeighbourReport& neighbour : report.keeper.neighbours) {
+    print_line(fmt::format(kColumns, mark(neighbour.verdict), neighbour.device, name(neighbour.verdict),
+                           percent(neighbour.heard_share), percent(neighbour.echoed_share),
+                           span(neighbour.silent_for), span(neighbour.offset),
+                           span(neighbour.link_half_width),
+                           neighbour.drift_ppm ? fmt::format("{:+.3f}", *neighbour.drift_ppm) : "-"));
+  }
+  print_line(report.keeper.neighbours.empty()
+                 ? "No neighbour has been heard."
+                 : "* sets the bound   + agrees   - never vouches   ? silent or unconfirmed   x flagged");
+  for (const Accusation& flag : report.flags) {
+    print_line(fmt::format("{} ago: device {} {} {}{}", format_span(report.keeper.answer.counter - flag.at),
+                           flag.accused, flag.cleared ? "cleared of" : "flagged for", name(flag.verdict),
+                           flag.excess > 0 ? ", out by " + format_span(flag.excess) : ""));
+  }
+  if (report.keeper.too_thin) print_line(std::string("Warning: ") + kThinAdvice);
+}
+
+int neighbours(const Arguments& arguments) {
+  ipc::Report report = client::Client(arguments.device()).report();
+  std::sort(report.keeper.neighbours.begin(), report.keeper.neighbours.end(),
+            [](const auto& a, const auto& b) { return a.device < b.device; });
+  if (arguments.json()) {
+    print(neighbours_json(report));
+  } else {
+    print_neighbours(report);
+  }
+  return kYes;
+}
+
+int metrics(const Arguments& arguments) {
+  const std::vector<Metric> all = list_metrics(client::Client(arguments.device()).report());
+  print_line(arguments.json() ? cli::to_json(all).dump() : to_prometheus(all));
+  return kYes;
+}
+
+}  // namespace
+
+void add_watch_commands(Commands& commands) {
+  commands.push_back({"status", "Show the device's state, and what makes up its bound", {}, status});
+  commands.push_back({"neighbours", "Show each neighbour's offset, drift and verdict", {}, neighbours});
+  commands.push_back({"metrics", "Print the device's metrics as Prometheus text", {}, metrics});
+}
+
+}  // namespace meshtime::cli

@@ -1,0 +1,6 @@
+# These two use only the installed interface.
+add_executable(example_now now.c)
+add_executable(example_triggers triggers.cpp)
+foreach(example example_now example_triggers)
+  target_link_libraries(${example} PRIVATE meshtime::meshtime meshtime_warnings)
+endforeach()

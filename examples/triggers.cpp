@@ -1,0 +1,32 @@
+// A seismic sensor: capture the counter at each trigger, and stamp the whole burst afterwards.
+#include <iostream>
+#include <meshtime/meshtime.hpp>
+
+int main(int argc, char** argv) try {
+  const meshtime::Client device(argc > 1 ? argv[1] : nullptr);
+
+  std::vector<meshtime::Event> triggers;
+  for (const char* waveform : {"P wave", "S wave", "aftershock"}) {
+    const meshtime::Moment at = device.capture();
+    // With a key that names the trigger, a retry can never stamp it twice.
+    const std::string key = std::to_string(at.boot) + ":" + std::to_string(at.counter_ns);
+    triggers.push_back({meshtime::sha256(waveform), at, key});
+  }
+
+  const std::vector<meshtime::Outcome> outcomes = device.stamp_all(triggers);
+  for (const meshtime::Outcome& outcome : outcomes) {
+    const meshtime::Stamp& stamp = outcome.stamp();
+    std::cout << stamp.id << ", " << stamp.copies << " copies: ";
+    if (const auto interval = stamp.answer.interval()) {
+      std::cout << meshtime::format_utc(interval->earliest_ns) << " to "
+                << meshtime::format_utc(interval->latest_ns) << '\n';
+    } else {
+      std::cout << stamp.answer.reason() << '\n';
+    }
+  }
+  const bool ordered = outcomes.front().stamp().answer.surely_before(outcomes.back().stamp().answer);
+  std::cout << (ordered ? "the P wave surely came first\n" : "cannot tell which came first\n");
+} catch (const std::exception& error) {
+  std::cerr << error.what() << '\n';
+  return 1;
+}

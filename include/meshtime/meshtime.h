@@ -1,0 +1,151 @@
+/* The meshtime client library: the time with a proven bound, and signed stamps, from a device on this host.
+ *
+ * Times are nanoseconds of TAI from 1970. Every function is safe to call from any thread, and none is safe in
+ * a signal handler. Pointers must not be NULL unless a comment says so. */
+#ifndef MESHTIME_MESHTIME_H
+#define MESHTIME_MESHTIME_H
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define MESHTIME_MUST_CHECK __attribute__((warn_unused_result))
+
+typedef enum meshtime_result {
+  MESHTIME_OK = 0,
+  MESHTIME_BAD_INPUT = 1,   /* Also a folder that is missing, or closed to this user. */
+  MESHTIME_UNREACHABLE = 2, /* The daemon is not running or did not reply. Nothing was stamped. */
+  MESHTIME_REFUSED = 3,     /* The daemon said no: a full disk, say, or an unknown id. */
+  MESHTIME_IN_DOUBT = 4     /* No reply came to a stamp. Repeat it with the same retry key. */
+} meshtime_result;
+
+/* Why this thread's last failed call failed. Valid until its next one. */
+const char* meshtime_error(void);
+
+/* ---- Clients ---- */
+
+typedef struct meshtime_client meshtime_client;
+
+/* `folder` is the device's; NULL means $MESHTIME_DEVICE, or else /var/lib/meshtime. The daemon need not be
+ * running yet, and the client follows it through restarts. Gives NULL on failure. */
+MESHTIME_MUST_CHECK meshtime_client* meshtime_open(const char* folder);
+/* No other call on the client may be running. NULL is allowed. */
+void meshtime_close(meshtime_client* client);
+
+/* ---- The time ---- */
+
+typedef enum meshtime_status {
+  MESHTIME_UNSYNCHRONIZED = 0, /* There is no interval. */
+  MESHTIME_HOLDOVER = 1,       /* The interval is right, but growing. */
+  MESHTIME_SYNCHRONIZED = 2
+} meshtime_status;
+
+/* What a device said about one instant. Copy it freely, and read it with the functions below. */
+typedef struct meshtime_answer {
+  uint64_t opaque[20];
+} meshtime_answer;
+
+/* An interval that is absent reads as INT64_MIN..INT64_MAX, so even code that ignores that is not wrong. */
+typedef struct meshtime_interval {
+  int64_t earliest_ns;
+  int64_t latest_ns;
+} meshtime_interval;
+
+/* A reading of the device's oscillator, and the start of the daemon that it counts from. */
+typedef struct meshtime_moment {
+  int64_t counter_ns;
+  uint64_t boot;
+} meshtime_moment;
+
+/* The answer for an instant during the call, from shared memory. It widens and then refuses while the daemon
+ * is paused or dead. Where the oscillator is not the host's it asks the daemon, and waits up to a second.
+ * `client` may be NULL, which gives MESHTIME_UNSYNCHRONIZED. */
+meshtime_answer meshtime_now(meshtime_client* client);
+
+/* True once the device is synchronized with a half-width of at most `within_ns`; with `group`, once its group
+ * interval is that tight. `last`, which may be NULL, gets the last answer. */
+MESHTIME_MUST_CHECK bool meshtime_wait(meshtime_client* client, int64_t within_ns, bool group,
+                                       int64_t timeout_ns, meshtime_answer* last);
+
+meshtime_status meshtime_status_of(const meshtime_answer* answer);
+/* Why the answer is not MESHTIME_SYNCHRONIZED, or "". The text lives as long as the library. */
+const char* meshtime_reason(const meshtime_answer* answer);
+/* True time lies in the mine-wide interval. */
+bool meshtime_anchored(const meshtime_answer* answer);
+/* All zero if the daemon could not be reached. */
+meshtime_moment meshtime_moment_of(const meshtime_answer* answer);
+
+/* The interval that can be compared with any other device's. */
+MESHTIME_MUST_CHECK meshtime_status meshtime_mine_interval(const meshtime_answer* answer,
+                                                           meshtime_interval* out);
+/* An interval that stays tight through a split. Compare it only with one of the same group. */
+MESHTIME_MUST_CHECK bool meshtime_group_interval(const meshtime_answer* answer, meshtime_interval* out,
+                                                 uint64_t* group);
+/* Bounds on true time, once an anchor has been heard of. */
+MESHTIME_MUST_CHECK bool meshtime_true_interval(const meshtime_answer* answer, meshtime_interval* out);
+/* Mesh time, inside the mine-wide interval; 0 if unsynchronized. A call of `meshtime_now` never gives less
+ * than one on the same client that had returned before it began, in whatever thread. */
+MESHTIME_MUST_CHECK meshtime_status meshtime_time(const meshtime_answer* answer, int64_t* time_ns);
+
+/* True only if that is proven, for answers from any devices of one mine. If neither is, nobody can tell. */
+bool meshtime_surely_before(const meshtime_answer* a, const meshtime_answer* b);
+bool meshtime_surely_after(const meshtime_answer* a, const meshtime_answer* b);
+/* The same against a mesh time, such as a deadline. */
+bool meshtime_surely_before_time(const meshtime_answer* answer, int64_t time_ns);
+bool meshtime_surely_after_time(const meshtime_answer* answer, int64_t time_ns);
+
+/* Writes a time as UTC, as in 2027-01-04T22:48:18.123456789Z, and returns `text`. */
+#define MESHTIME_UTC_SIZE 32
+char* meshtime_format_utc(int64_t time_ns, char text[MESHTIME_UTC_SIZE]);
+
+/* ---- Stamps ---- */
+
+#define MESHTIME_DIGEST_SIZE 32
+#define MESHTIME_MAX_BATCH 16384
+
+typedef struct meshtime_event {
+  uint8_t digest[MESHTIME_DIGEST_SIZE]; /* SHA-256 of whatever describes the event. */
+  const meshtime_moment* at;            /* When it happened, at most two minutes ago. NULL means now. */
+  const char*
+      retry_key; /* The same key and digest get the first stamp again, even after a restart. Or NULL. */
+} meshtime_event;
+
+typedef struct meshtime_stamp {
+  meshtime_result result;
+  const char* error; /* "" if the result is MESHTIME_OK. Only then are the fields below set. */
+  const char* id;
+  meshtime_answer answer; /* An unsynchronized device stamps too, with no interval. */
+  int copies;             /* This device's disk, and each neighbour that signed for a copy. */
+  const uint8_t* record;  /* Self-contained, for `meshtime verify`. */
+  size_t record_size;
+  void* owner; /* The library's. */
+} meshtime_stamp;
+
+void meshtime_sha256(const void* bytes, size_t size, uint8_t digest[MESHTIME_DIGEST_SIZE]);
+
+/* Reads the oscillator, as cheaply as `meshtime_now`, so that an event can be stamped later. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_capture(meshtime_client* client, meshtime_moment* out);
+
+/* Stamps `count` events and waits until each is durable or has failed. Gives the result of the first that
+ * failed. It always fills all of `stamps`, which must then be released. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_stamp_events(meshtime_client* client,
+                                                          const meshtime_event* events, size_t count,
+                                                          int64_t timeout_ns, meshtime_stamp* stamps);
+
+/* A stamp that this device issued, or holds a copy of. It always fills `stamp`, which must then be released.
+ */
+MESHTIME_MUST_CHECK meshtime_result meshtime_get(meshtime_client* client, const char* id, int64_t timeout_ns,
+                                                 meshtime_stamp* stamp);
+
+/* Frees the texts and records of these stamps. Releasing twice does no harm. */
+void meshtime_release(meshtime_stamp* stamps, size_t count);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

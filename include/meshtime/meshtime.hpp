@@ -1,0 +1,198 @@
+// The meshtime client library for C++17. meshtime.h states the contracts.
+#pragma once
+
+#include <meshtime/meshtime.h>
+
+#include <array>
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace meshtime {
+inline namespace v1 {
+
+enum class Status {
+  unsynchronized = MESHTIME_UNSYNCHRONIZED,
+  holdover = MESHTIME_HOLDOVER,
+  synchronized = MESHTIME_SYNCHRONIZED
+};
+
+using Interval = meshtime_interval;
+using Moment = meshtime_moment;
+using Digest = std::array<std::uint8_t, MESHTIME_DIGEST_SIZE>;
+
+struct GroupInterval : Interval {
+  std::uint64_t group = 0;
+};
+
+class Error : public std::runtime_error {
+ public:
+  Error(meshtime_result result, const char* message) : std::runtime_error(message), result_(result) {}
+  [[nodiscard]] meshtime_result result() const { return result_; }
+
+ private:
+  meshtime_result result_;
+};
+
+/// What a device said about one instant. Whatever it could not justify is absent.
+class Answer {
+ public:
+  Answer() = default;
+  explicit Answer(const meshtime_answer& raw) : raw_(raw) {}
+
+  [[nodiscard]] Status status() const { return static_cast<Status>(meshtime_status_of(&raw_)); }
+  [[nodiscard]] std::string_view reason() const { return meshtime_reason(&raw_); }
+  [[nodiscard]] bool anchored() const { return meshtime_anchored(&raw_); }
+  [[nodiscard]] Moment moment() const { return meshtime_moment_of(&raw_); }
+
+  [[nodiscard]] std::optional<std::int64_t> time_ns() const {
+    std::int64_t time = 0;
+    return meshtime_time(&raw_, &time) != MESHTIME_UNSYNCHRONIZED ? std::optional(time) : std::nullopt;
+  }
+  [[nodiscard]] std::optional<Interval> interval() const {
+    Interval mine{};
+    return meshtime_mine_interval(&raw_, &mine) != MESHTIME_UNSYNCHRONIZED ? std::optional(mine)
+                                                                           : std::nullopt;
+  }
+  [[nodiscard]] std::optional<GroupInterval> group_interval() const {
+    GroupInterval found{};
+    return meshtime_group_interval(&raw_, &found, &found.group) ? std::optional(found) : std::nullopt;
+  }
+  [[nodiscard]] std::optional<Interval> true_interval() const {
+    Interval bounds{};
+    return meshtime_true_interval(&raw_, &bounds) ? std::optional(bounds) : std::nullopt;
+  }
+
+  [[nodiscard]] bool surely_before(const Answer& other) const {
+    return meshtime_surely_before(&raw_, &other.raw_);
+  }
+  [[nodiscard]] bool surely_after(const Answer& other) const {
+    return meshtime_surely_after(&raw_, &other.raw_);
+  }
+  [[nodiscard]] bool surely_before(std::int64_t time) const {
+    return meshtime_surely_before_time(&raw_, time);
+  }
+  [[nodiscard]] bool surely_after(std::int64_t time) const { return meshtime_surely_after_time(&raw_, time); }
+
+ private:
+  meshtime_answer raw_{};
+};
+
+struct Event {
+  Digest digest{};
+  std::optional<Moment> at = std::nullopt;  ///< Absent means now.
+  std::optional<std::string> retry_key = std::nullopt;
+};
+
+struct Stamp {
+  std::string id;
+  Answer answer;
+  int copies = 0;
+  std::vector<std::uint8_t> record;
+};
+
+/// The stamp of one event in a batch, or why there is none.
+class Outcome {
+ public:
+  explicit Outcome(const meshtime_stamp& raw) {
+    if (raw.result != MESHTIME_OK) {
+      error_.emplace(raw.result, raw.error);
+    } else {
+      stamp_ = {raw.id, Answer(raw.answer), raw.copies, {raw.record, raw.record + raw.record_size}};
+    }
+  }
+
+  [[nodiscard]] const std::optional<Error>& error() const { return error_; }
+  /// Throws the error, if there is one.
+  [[nodiscard]] const Stamp& stamp() const {
+    if (error_) throw Error(*error_);
+    return stamp_;
+  }
+
+ private:
+  Stamp stamp_;
+  std::optional<Error> error_;
+};
+
+inline Digest sha256(std::string_view bytes) {
+  Digest digest{};
+  meshtime_sha256(bytes.data(), bytes.size(), digest.data());
+  return digest;
+}
+
+inline std::string format_utc(std::int64_t time_ns) {
+  std::array<char, MESHTIME_UTC_SIZE> text{};
+  return meshtime_format_utc(time_ns, text.data());
+}
+
+/// Safe to share between threads. Failures throw `Error`.
+class Client {
+ public:
+  using Duration = std::chrono::nanoseconds;
+  static constexpr Duration kTimeout = std::chrono::seconds(30);
+
+  explicit Client(const char* folder = nullptr) : raw_(meshtime_open(folder), meshtime_close) {
+    if (!raw_) throw Error(MESHTIME_BAD_INPUT, meshtime_error());
+  }
+  explicit Client(const std::string& folder) : Client(folder.c_str()) {}
+
+  [[nodiscard]] Answer now() const noexcept { return Answer(meshtime_now(raw_.get())); }
+
+  /// The first answer that is tight enough, or nothing at the timeout.
+  [[nodiscard]] std::optional<Answer> wait(Duration within, Duration timeout, bool group = false) const {
+    meshtime_answer last{};
+    if (!meshtime_wait(raw_.get(), within.count(), group, timeout.count(), &last)) return std::nullopt;
+    return Answer(last);
+  }
+
+  [[nodiscard]] Moment capture() const {
+    Moment moment{};
+    const meshtime_result result = meshtime_capture(raw_.get(), &moment);
+    if (result != MESHTIME_OK) throw Error(result, meshtime_error());
+    return moment;
+  }
+
+  [[nodiscard]] Stamp stamp(const Event& event, Duration timeout = kTimeout) const {
+    return stamp_all({event}, timeout).front().stamp();
+  }
+
+  /// One outcome for each event, in order.
+  [[nodiscard]] std::vector<Outcome> stamp_all(const std::vector<Event>& events,
+                                               Duration timeout = kTimeout) const {
+    std::vector<meshtime_event> raw(events.size());
+    for (std::size_t i = 0; i < events.size(); ++i) {
+      std::copy(events[i].digest.begin(), events[i].digest.end(), std::begin(raw[i].digest));
+      raw[i].at = events[i].at ? &*events[i].at : nullptr;
+      raw[i].retry_key = events[i].retry_key ? events[i].retry_key->c_str() : nullptr;
+    }
+    Filled filled(events.size());
+    [[maybe_unused]] const meshtime_result first_failure =
+        meshtime_stamp_events(raw_.get(), raw.data(), raw.size(), timeout.count(), filled.stamps.data());
+    return std::vector<Outcome>(filled.stamps.begin(), filled.stamps.end());
+  }
+
+  [[nodiscard]] Stamp get(const std::string& id, Duration timeout = kTimeout) const {
+    Filled filled(1);
+    [[maybe_unused]] const meshtime_result result =
+        meshtime_get(raw_.get(), id.c_str(), timeout.count(), filled.stamps.data());
+    return Outcome(filled.stamps.front()).stamp();
+  }
+
+ private:
+  struct Filled {
+    explicit Filled(std::size_t count) : stamps(count) {}
+    Filled(const Filled&) = delete;
+    Filled& operator=(const Filled&) = delete;
+    ~Filled() { meshtime_release(stamps.data(), stamps.size()); }
+    std::vector<meshtime_stamp> stamps;
+  };
+
+  std::unique_ptr<meshtime_client, void (*)(meshtime_client*)> raw_;
+};
+
+}  // namespace v1
+}  // namespace meshtime

@@ -1,0 +1,116 @@
+"""What a device says about one instant."""
+
+import ctypes
+import enum
+from typing import NamedTuple
+
+from . import _native
+from ._native import lib
+
+
+class Status(enum.Enum):
+    UNSYNCHRONIZED = 0
+    HOLDOVER = 1
+    SYNCHRONIZED = 2
+
+
+class Interval(NamedTuple):
+    """Nanoseconds of TAI from 1970."""
+
+    earliest_ns: int
+    latest_ns: int
+
+    @property
+    def half_width_ns(self) -> int:
+        return (self.latest_ns - self.earliest_ns + 1) // 2
+
+
+class GroupInterval(NamedTuple):
+    """Stays tight through a split. Compare it only with one of the same group."""
+
+    group: int
+    interval: Interval
+
+
+class Moment(NamedTuple):
+    """A reading of the device's oscillator, and the start of the daemon that it counts from."""
+
+    counter_ns: int
+    boot: int
+
+
+def format_utc(time_ns: int) -> str:
+    """As in 2027-01-04T22:48:18.123456789Z."""
+    text = ctypes.create_string_buffer(_native.UTC_SIZE)
+    lib.meshtime_format_utc(_native.int64(time_ns), text)
+    return text.value.decode()
+
+
+class Answer:
+    """Whatever the device could not justify is None."""
+
+    __slots__ = ("_raw",)
+
+    def __init__(self, raw: _native.Answer) -> None:
+        self._raw = raw
+
+    @property
+    def status(self) -> Status:
+        return Status(lib.meshtime_status_of(self._raw))
+
+    @property
+    def reason(self) -> str:
+        """Why the answer is not synchronized, or the empty string."""
+        return str(lib.meshtime_reason(self._raw), "utf-8")
+
+    @property
+    def anchored(self) -> bool:
+        """True time lies in `interval`."""
+        return bool(lib.meshtime_anchored(self._raw))
+
+    @property
+    def moment(self) -> Moment:
+        raw = lib.meshtime_moment_of(self._raw)
+        return Moment(raw.counter_ns, raw.boot)
+
+    @property
+    def time_ns(self) -> int | None:
+        """Mesh time, which never runs backward."""
+        time = ctypes.c_int64()
+        return time.value if lib.meshtime_time(self._raw, time) else None
+
+    @property
+    def interval(self) -> Interval | None:
+        """Can be compared with any other device's."""
+        raw = _native.Interval()
+        return Interval(raw.earliest_ns, raw.latest_ns) if lib.meshtime_mine_interval(self._raw, raw) else None
+
+    @property
+    def group_interval(self) -> GroupInterval | None:
+        raw, group = _native.Interval(), ctypes.c_uint64()
+        if not lib.meshtime_group_interval(self._raw, raw, group):
+            return None
+        return GroupInterval(group.value, Interval(raw.earliest_ns, raw.latest_ns))
+
+    @property
+    def true_interval(self) -> Interval | None:
+        """Bounds on true time, once an anchor has been heard of."""
+        raw = _native.Interval()
+        return Interval(raw.earliest_ns, raw.latest_ns) if lib.meshtime_true_interval(self._raw, raw) else None
+
+    def surely_before(self, other: "Answer | int") -> bool:
+        """True only if this instant is proven to be before another answer's, or before a mesh time."""
+        if isinstance(other, Answer):
+            return bool(lib.meshtime_surely_before(self._raw, other._raw))
+        return bool(lib.meshtime_surely_before_time(self._raw, _native.int64(other)))
+
+    def surely_after(self, other: "Answer | int") -> bool:
+        if isinstance(other, Answer):
+            return other.surely_before(self)
+        return bool(lib.meshtime_surely_after_time(self._raw, _native.int64(other)))
+
+    def __repr__(self) -> str:
+        time, interval = self.time_ns, self.interval
+        if time is None or interval is None:
+            return f"<unsynchronized: {self.reason}>"
+        return f"<{self.status.name.lower()} {format_utc(time)} +- {interval.half_width_ns} ns>"

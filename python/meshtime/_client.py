@@ -1,0 +1,160 @@
+"""The client of one device, and its stamps."""
+
+import ctypes
+import hashlib
+import math
+import os
+import time
+import weakref
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from . import _native
+from ._answer import Answer, Moment
+from ._native import lib
+
+# Python handles signals only between calls, so `wait` returns to it this often.
+_WAIT_SLICE_S = 0.2
+
+
+class Error(Exception):
+    """Any failure that the library reports."""
+
+
+class BadInput(Error):
+    """Also a folder that is missing, or closed to this user."""
+
+
+class Unreachable(Error):
+    """The daemon is not running or did not reply. Nothing was stamped."""
+
+
+class Refused(Error):
+    """The daemon said no: a full disk, say, or an unknown id."""
+
+
+class InDoubt(Error):
+    """No reply came to a stamp. Repeat it with the same retry key."""
+
+
+_ERRORS = {1: BadInput, 2: Unreachable, 3: Refused, 4: InDoubt}
+
+
+@dataclass(frozen=True)
+class Event:
+    """`at` is when it happened, at most two minutes ago; None means when it is stamped.
+
+    The same `retry_key` and digest get the first stamp again, even after a restart of the daemon.
+    """
+
+    digest: bytes
+    at: Moment | None = None
+    retry_key: str | None = None
+
+    @staticmethod
+    def of(data: bytes, at: Moment | None = None, retry_key: str | None = None) -> "Event":
+        return Event(hashlib.sha256(data).digest(), at, retry_key)
+
+
+@dataclass(frozen=True)
+class Stamp:
+    """`record` is self-contained, for `meshtime verify`."""
+
+    id: str
+    answer: Answer
+    copies: int
+    record: bytes = field(repr=False)
+
+
+def _error(result: int, message: bytes) -> Error:
+    return _ERRORS[result](message.decode(errors="replace"))
+
+
+def _nanos(seconds: float) -> int:
+    if not seconds >= 0:
+        raise ValueError(f"a span must be zero or more, not {seconds}")
+    return round(min(seconds, 1e9) * 1e9)
+
+
+def _fill(raw: _native.Event, event: Event) -> None:
+    if len(event.digest) != len(raw.digest):
+        raise ValueError("a digest is the 32 bytes of a SHA-256; Event.of makes one")
+    ctypes.memmove(raw.digest, event.digest, len(event.digest))
+    if event.at is not None:
+        raw.at = ctypes.pointer(_native.Moment(_native.int64(event.at.counter_ns), event.at.boot))
+    if event.retry_key is not None:
+        raw.retry_key = _native.text(event.retry_key.encode())
+
+
+def _take(stamps: "ctypes.Array[_native.Stamp]") -> list[Stamp | Error]:
+    try:
+        return [
+            _error(raw.result, raw.error) if raw.result else Stamp(
+                raw.id.decode(),
+                Answer(_native.Answer.from_buffer_copy(raw.answer)),
+                raw.copies,
+                ctypes.string_at(raw.record, raw.record_size),
+            )
+            for raw in stamps
+        ]
+    finally:
+        lib.meshtime_release(stamps, len(stamps))
+
+
+def _only(outcomes: list[Stamp | Error]) -> Stamp:
+    if isinstance(outcomes[0], Error):
+        raise outcomes[0]
+    return outcomes[0]
+
+
+class Client:
+    """Safe to share between threads. It follows the daemon through restarts, and closes when collected."""
+
+    def __init__(self, folder: str | os.PathLike[str] | None = None) -> None:
+        """`folder` is the device's; None means $MESHTIME_DEVICE, or else /var/lib/meshtime."""
+        self._handle = lib.meshtime_open(None if folder is None else _native.text(os.fsencode(folder)))
+        if not self._handle:
+            raise _error(1, lib.meshtime_error())
+        # Not at exit, when a daemon thread may still be inside a call.
+        weakref.finalize(self, lib.meshtime_close, self._handle).atexit = False
+
+    def now(self) -> Answer:
+        """The answer for an instant during the call. It widens and then refuses if the daemon stops."""
+        return Answer(lib.meshtime_now(self._handle))
+
+    def wait(self, within_us: float = 200, timeout_s: float = 600, group: bool = False) -> Answer | None:
+        """The first answer that is synchronized this tightly, or with `group` whose group interval is."""
+        within = _nanos(within_us / 1e6)
+        deadline = time.monotonic() + _nanos(timeout_s) / 1e9
+        last, left = _native.Answer(), math.inf
+        while left > 0:
+            left = max(deadline - time.monotonic(), 0)
+            if lib.meshtime_wait(self._handle, within, group, _nanos(min(left, _WAIT_SLICE_S)), last):
+                return Answer(last)
+        return None
+
+    def capture(self) -> Moment:
+        """Reads the oscillator, so that an event can be stamped later."""
+        raw = _native.Moment()
+        if result := lib.meshtime_capture(self._handle, raw):
+            raise _error(result, lib.meshtime_error())
+        return Moment(raw.counter_ns, raw.boot)
+
+    def stamp(self, event: Event, timeout_s: float = 30) -> Stamp:
+        """Returns once the stamp is durable. An unsynchronized device stamps too, with no interval."""
+        return _only(self.stamp_all([event], timeout_s))
+
+    def stamp_all(self, events: Sequence[Event], timeout_s: float = 30) -> list[Stamp | Error]:
+        """For each event in order, its stamp or why it has none."""
+        raws = (_native.Event * len(events))()
+        for raw, event in zip(raws, events):
+            _fill(raw, event)
+        stamps = (_native.Stamp * len(events))()
+        lib.meshtime_stamp_events(self._handle, raws, len(events), _nanos(timeout_s), stamps)
+        return _take(stamps)
+
+    def get(self, stamp_id: str, timeout_s: float = 30) -> Stamp:
+        """A stamp that this device issued, or holds a copy of."""
+        stamps = (_native.Stamp * 1)()
+        lib.meshtime_get(self._handle, _native.text(stamp_id.encode()), _nanos(timeout_s), stamps)
+        return _only(_take(stamps))

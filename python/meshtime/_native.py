@@ -1,0 +1,99 @@
+"""The declarations of meshtime.h, for ctypes."""
+
+import ctypes
+import os
+import sys
+from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint8, c_uint64, c_void_p
+from pathlib import Path
+from typing import Any
+
+SONAME = "libmeshtime.so.0"
+UTC_SIZE = 32
+
+
+class Answer(ctypes.Structure):
+    _fields_ = [("opaque", c_uint64 * 20)]
+
+
+class Interval(ctypes.Structure):
+    _fields_ = [("earliest_ns", c_int64), ("latest_ns", c_int64)]
+
+
+class Moment(ctypes.Structure):
+    _fields_ = [("counter_ns", c_int64), ("boot", c_uint64)]
+
+
+class Event(ctypes.Structure):
+    _fields_ = [("digest", c_uint8 * 32), ("at", POINTER(Moment)), ("retry_key", c_char_p)]
+
+
+class Stamp(ctypes.Structure):
+    _fields_ = [
+        ("result", c_int),
+        ("error", c_char_p),
+        ("id", c_char_p),
+        ("answer", Answer),
+        ("copies", c_int),
+        ("record", c_void_p),
+        ("record_size", c_size_t),
+        ("owner", c_void_p),
+    ]
+
+
+def _locate() -> str:
+    """$MESHTIME_LIBRARY, or the library built or installed with this package, or the system's."""
+    if named := os.environ.get("MESHTIME_LIBRARY"):
+        return named
+    package = Path(__file__).resolve().parent
+    installed = package.parent.parent.parent
+    multiarch = getattr(sys.implementation, "_multiarch", "")
+    for folder in (package.parent.parent / "build/lib", installed / multiarch, installed):
+        if (folder / SONAME).exists():
+            return str(folder / SONAME)
+    return SONAME
+
+
+lib = ctypes.CDLL(_locate())
+
+_ANSWER = POINTER(Answer)
+_SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
+    "error": (c_char_p, []),
+    "open": (c_void_p, [c_char_p]),
+    "close": (None, [c_void_p]),
+    "now": (Answer, [c_void_p]),
+    "wait": (c_bool, [c_void_p, c_int64, c_bool, c_int64, _ANSWER]),
+    "status_of": (c_int, [_ANSWER]),
+    "reason": (c_char_p, [_ANSWER]),
+    "anchored": (c_bool, [_ANSWER]),
+    "moment_of": (Moment, [_ANSWER]),
+    "mine_interval": (c_int, [_ANSWER, POINTER(Interval)]),
+    "group_interval": (c_bool, [_ANSWER, POINTER(Interval), POINTER(c_uint64)]),
+    "true_interval": (c_bool, [_ANSWER, POINTER(Interval)]),
+    "time": (c_int, [_ANSWER, POINTER(c_int64)]),
+    "surely_before": (c_bool, [_ANSWER, _ANSWER]),
+    "surely_before_time": (c_bool, [_ANSWER, c_int64]),
+    "surely_after_time": (c_bool, [_ANSWER, c_int64]),
+    "format_utc": (c_char_p, [c_int64, c_char_p]),
+    "capture": (c_int, [c_void_p, POINTER(Moment)]),
+    "stamp_events": (c_int, [c_void_p, POINTER(Event), c_size_t, c_int64, POINTER(Stamp)]),
+    "get": (c_int, [c_void_p, c_char_p, c_int64, POINTER(Stamp)]),
+    "release": (None, [POINTER(Stamp), c_size_t]),
+}
+for _name, (_result, _arguments) in _SIGNATURES.items():
+    _function = getattr(lib, "meshtime_" + _name)
+    _function.restype = _result
+    _function.argtypes = _arguments
+
+
+def int64(value: int) -> int:
+    """Refuses a number that ctypes would silently wrap."""
+    if not -(2**63) <= value < 2**63:
+        raise OverflowError(f"{value} does not fit in 64 bits")
+    return value
+
+
+def text(value: bytes) -> bytes:
+    """Refuses text that C would silently cut short."""
+    if b"\0" in value:
+        raise ValueError("text for meshtime cannot hold a zero byte")
+    return value

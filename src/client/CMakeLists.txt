@@ -1,0 +1,1 @@
+meshtime_library(client mt_ipc mt_crypto Threads::Threads)

@@ -1,0 +1,85 @@
+#include "client/client.h"
+
+#include <cstdlib>
+#include <thread>
+
+#include "base/error.h"
+
+namespace meshtime::client {
+namespace {
+
+constexpr Nanos kPollPeriod = 20 * kMillisecond;
+
+/// Fixed now, so that a later change of the working directory cannot point a client at another device.
+std::filesystem::path pinned(const std::filesystem::path& folder) {
+  if (folder.empty()) throw BadInput("the name of the device's folder is empty");
+  return std::filesystem::absolute(folder);
+}
+
+}  // namespace
+
+std::filesystem::path default_folder() {
+  const char* named = secure_getenv("MESHTIME_DEVICE");
+  return named != nullptr ? named : "/var/lib/meshtime";
+}
+
+Client::Client(const std::filesystem::path& folder) : page_(pinned(folder)), connections_(pinned(folder)) {}
+
+template <class Expected>
+Expected Client::ask(ipc::RequestBody request, Nanos timeout) {
+  ipc::Connection connection = connections_.take();
+  ipc::ReplyBody reply = connection.call(std::move(request), timeout);
+  connections_.give_back(std::move(connection));
+  if (auto* expected = std::get_if<Expected>(&reply)) return std::move(*expected);
+  const auto* refusal = std::get_if<ipc::Refusal>(&reply);
+  throw std::runtime_error(refusal != nullptr ? refusal->reason : "the daemon's reply fits no request");
+}
+
+Answer Client::ask_now() {
+  try {
+    return ask<Answer>(ipc::Now{}, kPatience);
+  } catch (const ipc::Unreachable&) {
+    return {.reason = Reason::daemon_silent};
+  }
+}
+
+Answer Client::wait(Tightness demand, Nanos timeout) {
+  const HostTime deadline = host_now() + timeout;
+  for (;;) {
+    try {
+      const Answer answer = now();
+      if (demand.met_by(answer) || host_now() >= deadline) return answer;
+    } catch (const BadInput&) {
+      // Whatever starts the daemon may not have made its folder yet.
+      if (host_now() >= deadline) throw;
+    }
+    std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(kPollPeriod, deadline - host_now())));
+  }
+}
+
+ipc::Captured Client::capture() {
+  const std::optional<ipc::Captured> mapped = page_.capture();
+  return mapped ? *mapped : ask<ipc::Captured>(ipc::Capture{}, kPatience);
+}
+
+ipc::Report Client::report() { return ask<ipc::Report>(ipc::AskReport{}, kPatience); }
+
+Outcome Client::get(const std::string& id, Nanos timeout) {
+  return outcome_of(ask<ipc::Stamped>(ipc::Get{id}, timeout));
+}
+
+std::vector<Outcome> Client::stamp(std::vector<ipc::Event> events, Nanos timeout) {
+  if (events.size() > kMaxEvents) {
+    throw BadInput("one batch holds at most " + std::to_string(kMaxEvents) + " events");
+  }
+  const HostTime deadline = host_now() + timeout;
+  std::optional<ipc::Captured> moment = page_.capture();
+  for (ipc::Event& event : events) {
+    if (event.at) continue;
+    if (!moment) moment = ask<ipc::Captured>(ipc::Capture{}, timeout);
+    event.at = moment;
+  }
+  return stamp_all(connections_, events, deadline);
+}
+
+}  // namespace meshtime::client
