@@ -26,6 +26,9 @@ struct StampRequest {
   Counter at;                ///< The reading captured at the event, in this boot.
   /// A request repeated with the same key gets the first stamp again, also after a restart.
   std::optional<std::array<std::uint8_t, 16>> retry_key;
+  /// The boot that `at` counts from, if the caller knows. For an earlier one, only the retry key is looked
+  /// up.
+  std::optional<BootId> boot;
 };
 
 /// The outcome of `stamp` or `get`.

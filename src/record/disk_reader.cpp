@@ -31,23 +31,23 @@ class EntryBuilder {
       throw std::runtime_error("its row is damaged");
     if (blobs_.size() > kPageRows) blobs_.clear();
     std::vector<Blob> blobs;
-    for (const Tag& tag : head->tags) blobs.push_back({tag, blob(blob_key(place.log, place.seq, tag))});
+    for (const Tag& tag : head->tags) blobs.push_back({tag, blob(place, tag)});
     auto entry = unpack_entry(packed, blobs);
     if (!entry) throw std::runtime_error("its row is damaged");
     return std::move(*entry);
   }
 
  private:
-  SharedBytes blob(const Bytes& key) {
-    SharedBytes& kept = blobs_[key];
+  SharedBytes blob(const Place& place, const Tag& tag) {
+    SharedBytes& kept = blobs_[{place.seq / kBlockEntries, tag}];
     if (kept) return kept;
-    std::vector<Row> rows = disk_(keys_under(key, 1));
+    std::vector<Row> rows = disk_(keys_under(blob_key(place.log, place.seq, tag), 1));
     if (rows.empty()) throw std::runtime_error("a part of its evidence is missing");
     return kept = std::make_shared<const Bytes>(std::move(rows[0].value));
   }
 
   const DiskView& disk_;
-  std::map<Bytes, SharedBytes> blobs_;
+  std::map<std::pair<Seq, Tag>, SharedBytes> blobs_;  ///< By block.
 };
 
 class LogWalk {

@@ -48,7 +48,7 @@ struct Head {
 };
 
 enum class NoteKind : std::uint8_t {
-  trail = 0,       ///< See evidence/trail.h. The entry's parts are certificates that it refers to.
+  trail = 0,       ///< See evidence/trail.h.
   accusation = 1,  ///< See record/accusation.h.
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "roster/standing.h"
 
 namespace meshtime {
 namespace {
@@ -34,27 +35,28 @@ RosterPtr Verifier::roster_of(const Entry& entry) const {
   return roster;
 }
 
-Digest Verifier::check_signature(const Entry& entry) const {
+SignatureCheck Verifier::check_signature(const Entry& entry) const {
   const RosterPtr roster = roster_of(entry);
   const Bytes payload = encode_payload(entry);
-  if (!roster->verify(entry.log.device, signed_bytes(entry.log.device, payload), entry.signature)) {
-    throw NotProven(fmt::format("the signature is not that of device {} in roster version {}",
-                                entry.log.device, roster->version()));
-  }
+  std::optional<TrueTime> made;
+  for (const Stamp& stamp : entry.stamps) made = std::max(made, earliest_instant(stamp.answer));
+  std::string caution = judge_signature(*newest_, roster->version(), entry.log.device,
+                                        signed_bytes(entry.log.device, payload), entry.signature, made);
   if (entry.terms != terms_of(*roster)) throw NotProven("the record's ratings are not the roster's");
   if (entry.seq == 0 && entry.previous != Digest{}) throw NotProven("a log's first entry links to another");
-  return entry_hash(payload, roster->scheme());
+  return {entry_hash(payload, roster->scheme()), std::move(caution)};
 }
 
 std::vector<PartPtr> Verifier::open_parts(const Entry& entry, std::size_t index) {
   const RosterPtr roster = roster_of(entry);
   std::vector<PartPtr> opened;
   for (const std::uint8_t part : entry.stamps.at(index).parts) {
-    std::pair key{roster->version(), *entry.parts.at(part)};
+    const Bytes& bytes = *entry.parts.at(part);
+    std::pair key{roster->version(), std::string(bytes.begin(), bytes.end())};
     auto found = fresh_.find(key);
     if (found == fresh_.end()) {
       const auto old = stale_.find(key);
-      PartPtr value = old != stale_.end() ? old->second : open_part(key.second, *roster);
+      PartPtr value = old != stale_.end() ? old->second : open_part(bytes, *roster);
       if (fresh_.size() >= kMaxCachedParts / 2) stale_ = std::exchange(fresh_, {});
       found = fresh_.emplace(std::move(key), std::move(value)).first;
     }
@@ -72,15 +74,17 @@ void Verifier::check_stamp(const Entry& entry, std::size_t index) {
   }
 }
 
-Record Verifier::verify(ByteView record) {
+VerifiedRecord Verifier::verify(ByteView record) {
   Record decoded = decode_record(record);
-  (void)check_signature(decoded.entry);
+  SignatureCheck checked = check_signature(decoded.entry);
   if (decoded.entry.stamps.empty())
     throw NotProven("this entry of a log is soundly signed, but holds no stamp");
   check_stamp(decoded.entry, decoded.index);
-  return decoded;
+  return {std::move(decoded), std::move(checked)};
 }
 
-Record verify_record(ByteView record, RosterPtr newest) { return Verifier(std::move(newest)).verify(record); }
+VerifiedRecord verify_record(ByteView record, RosterPtr newest) {
+  return Verifier(std::move(newest)).verify(record);
+}
 
 }  // namespace meshtime

@@ -2,12 +2,20 @@
 #pragma once
 
 #include <map>
+#include <string>
 #include <utility>
 
 #include "evidence/evidence.h"
 #include "record/record.h"
 
 namespace meshtime {
+
+struct SignatureCheck {
+  Digest hash{};        ///< The entry's.
+  std::string caution;  ///< To show to the user, if the key has since been revoked or was already retired.
+};
+
+struct VerifiedRecord : Record, SignatureCheck {};
 
 /// Each entry is judged by the version of the roster that it names, so it outlives its key. Failures throw
 /// NotProven with the cause. Remembers opened parts, so it is not thread-safe: use one for each thread.
@@ -19,10 +27,10 @@ class Verifier {
   explicit Verifier(RosterPtr newest) : newest_(std::move(newest)) {}
 
   /// Checks everything about the record of a stamp. Throws BadInput for what is no record at all.
-  Record verify(ByteView record);
+  VerifiedRecord verify(ByteView record);
 
-  /// Checks an entry's terms and signature, and returns its hash.
-  [[nodiscard]] Digest check_signature(const Entry& entry) const;
+  /// Checks an entry's terms and signature, and that its device had not been revoked by then.
+  [[nodiscard]] SignatureCheck check_signature(const Entry& entry) const;
   /// Checks the signatures in a stamp's evidence, and that they give exactly its answer.
   void check_stamp(const Entry& entry, std::size_t index);
   /// The evidence of a stamp, opened.
@@ -33,10 +41,10 @@ class Verifier {
  private:
   RosterPtr newest_;
   /// By roster version and content. When the first is full it replaces the second.
-  std::map<std::pair<std::uint32_t, Bytes>, PartPtr> fresh_, stale_;
+  std::map<std::pair<std::uint32_t, std::string>, PartPtr> fresh_, stale_;
 };
 
 /// `Verifier::verify`, for one record.
-Record verify_record(ByteView record, RosterPtr newest);
+VerifiedRecord verify_record(ByteView record, RosterPtr newest);
 
 }  // namespace meshtime
