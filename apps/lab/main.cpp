@@ -29,6 +29,7 @@ int run_command(int argc, char** argv) {
   CLI::App app("Simulates, runs and checks whole mines of meshtime devices.", "meshtime-lab");
   app.require_subcommand(1);
   int exit_code = 0;
+  add_check_commands(app, exit_code);
   add_layout_command(app, exit_code);
   try {
     app.parse(argc, argv);

@@ -1,1 +1,2 @@
-meshtime_library(check mt_base fmt::fmt nlohmann_json::nlohmann_json)
+find_library(CSV_LIBRARY csv REQUIRED)
+meshtime_library(check mt_base fmt::fmt nlohmann_json::nlohmann_json ${CSV_LIBRARY})

@@ -39,7 +39,7 @@ void add_errors(const Index& index, Figures& figures) {
   for (const AnswerRow& row : index.outcome().answers) {
     const Answer& answer = row.seen.answer;
     if (counts(index, row.seen) && answer.anchored && answer.time) {
-      errors.push_back(std::abs(in_micros(answer.time->ns - row.seen.true_ns)));
+      errors.push_back(std::abs(offset_us(row.seen)));
     }
   }
   figures["anchored_error_p99_us"] = percentile(errors, 0.99);

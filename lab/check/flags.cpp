@@ -19,9 +19,7 @@ constexpr double kProvableHalfWidths = 3;
 /// How far the fault moves what its device states, in microseconds; zero for one that is only tolerated.
 double shift_us(const Outcome& outcome, const FaultRow& fault) {
   for (const Event& event : outcome.events) {
-    if (std::abs(event.from_ns - fault.from_ns) > kSecond) continue;
-    if ((event.action == "lie" ? event.detail : event.action) != fault.kind || !chose(event, fault.device))
-      continue;
+    if (!caused(event, fault)) continue;
     if (fault.kind == "clock_fault") {
       return std::max(std::abs(value_of(event, "step_us")),
                       std::abs(value_of(event, "rate_ppm")) * kRampSeconds);

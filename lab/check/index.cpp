@@ -88,6 +88,10 @@ bool Index::exempt(Device device, Nanos from, Nanos to) const {
 
 double Index::seconds(Nanos true_ns) const { return in_seconds(true_ns - setup().start_ns); }
 
+double offset_us(const Observation& seen) {
+  return seen.answer.time ? in_micros(seen.answer.time->ns - seen.true_ns) : kNotKnown;
+}
+
 bool is_tight(const Answer& answer) {
   return answer.status == Status::synchronized && answer.interval && answer.interval->width() <= 2 * kTight;
 }
@@ -106,6 +110,15 @@ double percentile(std::vector<double>& values, double share) {
 
 bool chose(const Event& event, Device device) {
   return std::find(event.devices.begin(), event.devices.end(), device) != event.devices.end();
+}
+
+bool caused(const Event& event, const FaultRow& fault) {
+  return std::abs(event.from_ns - fault.from_ns) <= kSecond &&
+         (event.action == "lie" ? event.detail : event.action) == fault.kind && chose(event, fault.device);
+}
+
+bool loses_disks(const Event& event) {
+  return event.action == "kill" && (!event.to_ns || event.detail == "old" || event.detail == "empty");
 }
 
 double value_of(const Event& event, const std::string& key) {

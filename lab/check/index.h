@@ -67,6 +67,9 @@ double half_width_us(const std::optional<Interval<T>>& interval) {
   return interval ? in_micros(interval->width()) / 2 : kInfinity;
 }
 
+/// Mesh time less true time, in microseconds; NaN for an answer with no time.
+double offset_us(const Observation& seen);
+
 /// Synchronized, and within `kTight`.
 bool is_tight(const Answer& answer);
 /// The group interval is within `kTight`.
@@ -77,6 +80,10 @@ double percentile(std::vector<double>& values, double share);
 
 /// Whether the event chose the device.
 bool chose(const Event& event, Device device);
+/// Whether the fault is one of those that the event began.
+bool caused(const Event& event, const FaultRow& fault);
+/// Whether the event destroys its devices, or restarts them with an old or empty disk.
+bool loses_disks(const Event& event);
 /// One of the event's numeric keys, or zero.
 double value_of(const Event& event, const std::string& key);
 

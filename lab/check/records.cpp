@@ -11,7 +11,7 @@ namespace {
 std::map<Device, Nanos> disk_losses(const Outcome& outcome) {
   std::map<Device, Nanos> losses;
   for (const Event& event : outcome.events) {
-    if (event.action != "kill" || (event.to_ns && event.detail != "old" && event.detail != "empty")) continue;
+    if (!loses_disks(event)) continue;
     for (const Device device : event.devices) losses[device] = std::max(losses[device], event.from_ns);
   }
   return losses;

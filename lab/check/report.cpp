@@ -48,6 +48,15 @@ Json report_of(const Analysis& analysis) {
               {"broken", broken_promises(analysis)},
               {"notes", analysis.index.outcome().notes}};
   for (const auto& [name, value] : analysis.figures) report[name] = number(value);
+  Json& goals = report["goals"] = Json::array();
+  for (const Goal& goal : analysis.goals) {
+    goals.push_back({{"about", goal.about},
+                     {"figure", goal.figure},
+                     {"value", number(goal.value)},
+                     {"unit", goal.unit},
+                     {"limit", limit_of(goal)},
+                     {"missed", goal.missed()}});
+  }
   return report;
 }
 

@@ -99,6 +99,18 @@ std::string violation_lines(const Analysis& analysis) {
   return text;
 }
 
+std::string title_line(const Setup& setup) {
+  return fmt::format("{} ({}, seed {}): {} devices for {} s, figures from {} s\n", setup.scenario, setup.mode,
+                     setup.seed, setup.sites.size(), show(in_seconds(setup.duration_ns)),
+                     show(in_seconds(setup.settle_ns)));
+}
+
+std::string goal_line(const Goal& goal) {
+  const char* met = goal.judged() ? "pass" : "";
+  return fmt::format("  {:<4}  {:<22}{:<50}{:>9} {:<4}{}\n", goal.missed() ? "MISS" : met, goal.about,
+                     goal.figure, show(goal.value), goal.unit, limit_of(goal));
+}
+
 }  // namespace
 
 std::string show(double value) {
@@ -108,13 +120,25 @@ std::string show(double value) {
 }
 
 std::string summary_of(const Analysis& analysis) {
-  const Setup& setup = analysis.index.setup();
-  std::string text = fmt::format("{} ({}, seed {}): {} devices for {} s, figures from {} s\n", setup.scenario,
-                                 setup.mode, setup.seed, setup.sites.size(),
-                                 show(in_seconds(setup.duration_ns)), show(in_seconds(setup.settle_ns)));
+  std::string text = title_line(analysis.index.setup());
   text += timeline_lines(analysis) + "\n" + figure_lines(analysis.figures);
   for (const std::string& note : analysis.index.outcome().notes)
     text += fmt::format("  {:<17}{}\n", "note", note);
+  for (const Goal& goal : analysis.goals) {
+    if (goal.missed()) text += goal_line(goal);
+  }
+  return text + violation_lines(analysis);
+}
+
+std::string limit_of(const Goal& goal) {
+  if (!goal.judged()) return "";
+  if (std::isinf(goal.least)) return "at most " + show(goal.most);
+  return std::isinf(goal.most) ? "at least " + show(goal.least) : show(goal.least) + " to " + show(goal.most);
+}
+
+std::string acceptance_of(const Analysis& analysis) {
+  std::string text = title_line(analysis.index.setup());
+  for (const Goal& goal : analysis.goals) text += goal_line(goal);
   return text + violation_lines(analysis);
 }
 

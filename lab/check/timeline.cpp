@@ -52,7 +52,7 @@ Moment moment_of(const Round& round) {
     group_widths.push_back(half_width_us(answer.group_interval));
     true_widths.push_back(half_width_us(answer.true_interval));
     if (answer.status == Status::synchronized && answer.time) {
-      offsets.push_back(in_micros(answer.time->ns - seen->true_ns));
+      offsets.push_back(offset_us(*seen));
     }
     if (answer.group_interval) groups.insert(answer.group);
     components.insert(seen->component);

@@ -1,0 +1,128 @@
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+#include "lab/check/test_mine.h"
+
+namespace meshtime::check::test {
+namespace {
+
+Goal goal(const Outcome& run, std::string_view figure) {
+  const Analysis analysis(run);
+  for (const Goal& candidate : analysis.goals) {
+    if (candidate.figure.starts_with(figure)) return candidate;
+  }
+  ADD_FAILURE() << "no goal: " << figure;
+  return {};
+}
+
+TEST(Figures, PercentilesAreByNearestRank) {
+  std::vector<double> values;
+  EXPECT_TRUE(std::isnan(percentile(values, 0.5)));
+  for (int i = 100; i > 0; --i) values.push_back(i);
+  EXPECT_EQ(percentile(values, 0), 1);
+  EXPECT_EQ(percentile(values, 0.99), 99);
+  values.push_back(101);
+  EXPECT_EQ(percentile(values, 0.99), 100);
+}
+
+TEST(Figures, LeaveOutTheStartAndTheFaulty) {
+  Outcome run = calm_run();
+  during(run, 0, 10, silence);
+  silence(answer(run, 10, 0));
+  add_lie(run, 4, "mute", 0, 20, 200);
+  during(run, 20, 200, [](Observation& seen) {
+    if (seen.device == 4) silence(seen);
+    if (seen.device == 7) place(seen, 6 * kMicrosecond, 130 * kMicrosecond);
+  });
+  const Figures figures = Analysis(run).figures;
+  EXPECT_EQ(figures.at("half_width_p99_us"), 130);
+  EXPECT_EQ(figures.at("half_width_p50_us"), 100);
+  EXPECT_EQ(figures.at("worst_device"), 7);
+  EXPECT_EQ(figures.at("spread_p99_us"), 6);
+  EXPECT_EQ(figures.at("all_tight_s"), 12);
+}
+
+TEST(Figures, AStampThatWasNotIssuedIsInfinitelyWideAndSlow) {
+  Outcome run = calm_run();
+  add_stamp(run, 1, 30).burst = true;
+  add_stamp(run, 1, 31).issued_ns.reset();
+  const Figures figures = Analysis(run).figures;
+  EXPECT_EQ(figures.at("half_width_p99_us"), kInfinity);
+  EXPECT_EQ(figures.at("stamp_wait_p99_ms"), kInfinity);
+  EXPECT_EQ(figures.at("burst_wait_p99_ms"), 10);
+  EXPECT_EQ(figures.at("three_copies_share"), 0.5);
+  EXPECT_TRUE(goal(run, "stamps not issued").missed());
+}
+
+TEST(Figures, TheTimelineCountsStandingFlags) {
+  Outcome run = calm_run();
+  run.flags = {{at(9), 1, 4}, {at(9), 2, 4}};
+  run.cleared = {{at(11), 1, 4}, {at(13), 2, 4}};
+  const std::vector<Moment> timeline = Analysis(run).timeline;
+  EXPECT_EQ(timeline[4].flagged, 0);
+  EXPECT_EQ(timeline[6].flagged, 1);
+  EXPECT_EQ(timeline[7].flagged, 0);
+}
+
+/// Devices 6 to 9 are cut off from 100 s to 500 s, drift 5 ppm, and slew back at 400 ppm.
+Outcome split_run(double group_after) {
+  Outcome run = calm_run(1'000);
+  run.events = {{"cut", at(100), at(500)}};
+  during(run, 100, 500, [&](Observation& seen) {
+    if (seen.device < 6) return;
+    place(seen, (seen.true_ns - at(100)) / 200'000);
+    seen.component = 1;
+    seen.answer.group = seen.true_ns < at(100 + group_after) ? 1 : 2;
+  });
+  during(run, 500, 504, [](Observation& seen) {
+    if (seen.device >= 6) place(seen, 2 * kMillisecond - (seen.true_ns - at(500)) / 2'500, 2 * kMillisecond);
+  });
+  return run;
+}
+
+TEST(Goals, OfACut) {
+  Outcome run = split_run(21);
+  EXPECT_EQ(goal(run, "each side has").value, 20);
+  EXPECT_TRUE(goal(split_run(41), "each side has").missed());
+  EXPECT_EQ(goal(split_run(1'000), "each side has").value, kInfinity);
+  EXPECT_NEAR(goal(run, "the sides end apart").value, 1.99, 1e-6);
+  EXPECT_EQ(goal(run, "all synchronized").value, 2);
+  EXPECT_EQ(goal(run, "the side that does not slew").value, 0);
+  during(run, 520, 1'000, [](Observation& seen) { place(seen, 150 * kMicrosecond); });
+  EXPECT_TRUE(goal(run, "the side that does not slew").missed());
+}
+
+TEST(Goals, OfWarmingHalfTheMine) {
+  for (const Nanos ppb : {900, 100}) {
+    Outcome run = calm_run(1'000);
+    run.events = {{"heat", at(100), at(600), {0, 1, 2, 3, 4}, "", {{"ppb_s", 5}}}};
+    during(run, 600, 1'000,
+           [&](Observation& seen) { place(seen, (seen.true_ns - at(600)) / kSecond * ppb); });
+    EXPECT_NEAR(goal(run, "the mine's rate").value, static_cast<double>(ppb) / 1e3, 1e-9);
+    EXPECT_EQ(goal(run, "the mine's rate").missed(), ppb == 100);
+  }
+}
+
+TEST(Goals, OfARestart) {
+  Outcome run = calm_run();
+  run.events = {{"kill", at(50), at(60), {3}, "kept"}};
+  during(run, 60, 95, [](Observation& seen) {
+    if (seen.device == 3) silence(seen);
+  });
+  EXPECT_EQ(goal(run, "the slowest restarted").value, 34);
+  EXPECT_TRUE(goal(run, "the slowest restarted").missed());
+}
+
+TEST(Goals, OfALie) {
+  Outcome run = calm_run(300);
+  add_lie(run, 4, "offset", 5'000, 20, 150);
+  run.flags = {{at(23), 5, 4}};
+  EXPECT_EQ(goal(run, "the slowest provable").value, 3);
+  EXPECT_TRUE(goal(run, "still accused").missed());
+  run.cleared = {{at(200), 5, 4}};
+  EXPECT_FALSE(goal(run, "still accused").missed());
+}
+
+}  // namespace
+}  // namespace meshtime::check::test

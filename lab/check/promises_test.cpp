@@ -1,0 +1,223 @@
+// Plants each broken promise, and its nearest innocent twin.
+#include <gmock/gmock.h>
+#include <rapidcheck.h>
+
+#include "lab/check/test_mine.h"
+
+namespace meshtime::check::test {
+namespace {
+
+using Kinds = std::vector<std::string_view>;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Kinds broken(const Outcome& run) {
+  Kinds kinds;
+  const Violations found = check_promises(Index(run));
+  for (const auto& [breach, tally] : found.by_kind()) kinds.push_back(breach.name);
+  return kinds;
+}
+
+TEST(Promises, HoldInACalmRun) {
+  for (const Nanos stagger : {Nanos{0}, 37 * kMillisecond}) {
+    Outcome run = calm_run(200, stagger);
+    add_stamp(run, 3, 41.5);
+    EXPECT_THAT(broken(run), IsEmpty());
+  }
+}
+
+TEST(Promise1, IntervalsMayTouchButNotMiss) {
+  Outcome run = calm_run();
+  place(answer(run, 50, 9), 200 * kMicrosecond);
+  EXPECT_THAT(broken(run), IsEmpty());
+  place(answer(run, 50, 9), 200 * kMicrosecond + 1);
+  EXPECT_THAT(broken(run), ElementsAre("group_overlap", "overlap"));
+  const Violations found = check_promises(Index(run));
+  const Violation& first = found.by_kind().at(kOverlap).first.at(0);
+  EXPECT_EQ(first.device, 9);
+  EXPECT_EQ(first.true_ns, at(50));
+}
+
+TEST(Promise1, BindsPartsThatAreCutApartButNotOtherGroups) {
+  Outcome run = calm_run();
+  Observation& seen = answer(run, 50, 4);
+  place(seen, 300 * kMicrosecond);
+  seen.component = 1;
+  seen.answer.group = 2;
+  EXPECT_THAT(broken(run), ElementsAre("overlap"));
+}
+
+TEST(Promise1, IsCheckedWhenNoTwoRowsShareAnInstant) {
+  Outcome run = calm_run(200, kMillisecond);
+  place(answer(run, 50, 4), 210 * kMicrosecond);
+  EXPECT_THAT(broken(run), ElementsAre("group_time_line", "time_line"));
+}
+
+TEST(Promise1, TheWholeMineMayNotOutrun500Ppm) {
+  for (const Nanos ppm : {499, -499, 510, -510}) {
+    Outcome run = calm_run();
+    during(run, 0, 200, [&](Observation& seen) {
+      place(seen, (seen.true_ns - kStart) / 1'000'000 * ppm);
+      seen.answer.boot = static_cast<BootId>(seen.true_ns);  // Keeps the checks on single clocks quiet.
+    });
+    EXPECT_EQ(broken(run).size(), std::abs(ppm) > 500 ? 2 : 0) << ppm;
+  }
+}
+
+TEST(Promise1, CoversStamps) {
+  Outcome run = calm_run();
+  place(add_stamp(run, 2, 50.1).seen, 260 * kMicrosecond);
+  EXPECT_THAT(broken(run), Contains("time_line"));
+}
+
+TEST(Promise1, OnePassAgreesWithComparingEveryPair) {
+  EXPECT_TRUE(rc::check([] {
+    Outcome run = calm_run(0);
+    for (Device device = 0; device < kDevices; ++device) {
+      Observation seen = sound(device, kStart + *rc::gen::inRange<Nanos>(0, 40'000));
+      place(seen, *rc::gen::inRange<Nanos>(0, 25), *rc::gen::inRange<Nanos>(2, 12));
+      run.answers.push_back({0, seen});
+    }
+    bool fits = true;
+    for (const auto& [round_a, a] : run.answers) {
+      for (const auto& [round_b, b] : run.answers) {
+        const Nanos gap =
+            (a.answer.interval->earliest.ns - a.true_ns) - (b.answer.interval->latest.ns - b.true_ns);
+        fits = fits && gap * 2'000 <= std::abs(a.true_ns - b.true_ns);
+      }
+    }
+    RC_TAG(fits);
+    RC_ASSERT(broken(run).empty() == fits);
+  }));
+}
+
+TEST(Promise2, OneAnchoredDeviceBindsAll) {
+  Outcome run = calm_run();
+  place(answer(run, 50, 4), 150 * kMicrosecond);
+  EXPECT_THAT(broken(run), IsEmpty());
+  answer(run, 50, 8).answer.anchored = true;
+  EXPECT_THAT(broken(run), ElementsAre("anchored"));
+}
+
+TEST(Promise2, BindsAStampBetweenAnchoredRounds) {
+  Outcome run = calm_run();
+  place(add_stamp(run, 2, 51).seen, 150 * kMicrosecond);
+  answer(run, 50, 8).answer.anchored = true;
+  EXPECT_THAT(broken(run), IsEmpty());
+  answer(run, 52, 8).answer.anchored = true;
+  EXPECT_THAT(broken(run), ElementsAre("anchored"));
+}
+
+TEST(Promise2, TrueBoundsHoldEvenWhenUnsynchronized) {
+  Outcome run = calm_run();
+  Observation& seen = answer(run, 50, 4);
+  silence(seen);
+  seen.answer.true_interval = {{at(50)}, {at(51)}};
+  EXPECT_THAT(broken(run), IsEmpty());
+  seen.answer.true_interval = {{at(50) + 1}, {at(51)}};
+  EXPECT_THAT(broken(run), ElementsAre("true_bounds"));
+}
+
+TEST(Promise3, TimeMayJumpForwardAcrossARestartButNeverBack) {
+  for (const Nanos jump : {5 * kSecond, -5 * kSecond}) {
+    Outcome run = calm_run();
+    during(run, 50, 200, [&](Observation& seen) {
+      if (seen.device != 4) return;
+      place(seen, jump, 10 * kSecond);
+      seen.answer.boot = 8;
+    });
+    EXPECT_EQ(broken(run), jump > 0 ? Kinds{} : Kinds{"backward"});
+  }
+}
+
+TEST(Promise3, AStepIsCaughtEvenBehindASilence) {
+  Outcome run = calm_run();
+  silence(answer(run, 48, 4));
+  during(run, 50, 200, [](Observation& seen) {
+    if (seen.device == 4) place(seen, 2'001 * kMicrosecond, kSecond);
+  });
+  EXPECT_THAT(broken(run), ElementsAre("rate_counter", "rate_true"));
+}
+
+TEST(Promise3, RateIsAlsoHeldAgainstTheCounter) {
+  Outcome run = calm_run();
+  answer(run, 198, 4).answer.counter.ns += 1'002 * kMicrosecond;
+  EXPECT_THAT(broken(run), ElementsAre("rate_counter"));
+}
+
+TEST(Promise3, EveryChangeOfRateCounts) {
+  Outcome run = calm_run();
+  run.rates.add({at(1), 4, 500'000, -500'000});
+  EXPECT_THAT(broken(run), IsEmpty());
+  run.rates.add({at(2), 4, 460'000, 500'001});
+  run.rates.add({at(3), 4, 0, 0});
+  EXPECT_THAT(broken(run), ElementsAre("rate_true"));
+}
+
+TEST(Promise3, TimeIsInsideItsInterval) {
+  Outcome run = calm_run();
+  answer(run, 50, 4).answer.time = MeshTime{at(50) + 100 * kMicrosecond + 1};
+  EXPECT_THAT(broken(run), ElementsAre("time_outside"));
+}
+
+TEST(Promise4, OnlyAStampWithFewCopiesMayGoWithItsDisk) {
+  Outcome run = calm_run();
+  StampRow& stamp = add_stamp(run, 2, 51);
+  stamp.recovered = false;
+  stamp.copies = 1;
+  run.events = {{"kill", at(60), at(70), {2}, "kept"}};
+  EXPECT_THAT(broken(run), ElementsAre("lost_record"));
+  run.events = {{"kill", at(60), std::nullopt, {2}, "kept"}};
+  EXPECT_THAT(broken(run), IsEmpty());
+  stamp.copies = 3;
+  EXPECT_THAT(broken(run), ElementsAre("lost_record"));
+  stamp.issued_ns.reset();
+  EXPECT_THAT(broken(run), IsEmpty());
+}
+
+TEST(Promise4, NoIdIsUsedTwice) {
+  Outcome run = calm_run();
+  add_stamp(run, 2, 51).id = "same";
+  add_stamp(run, 2, 91).id = "same";
+  EXPECT_THAT(broken(run), ElementsAre("id_twice"));
+}
+
+TEST(Promise5, AStatusMustMatchItsInterval) {
+  Outcome run = calm_run();
+  answer(run, 50, 4).answer.interval.reset();
+  EXPECT_THAT(broken(run), ElementsAre("malformed"));
+}
+
+TEST(Promise6, OnlyTheFaultyMayBeAccusedOrAccuseWrongly) {
+  Outcome run = calm_run();
+  add_lie(run, 4, "edge", 0, 20, 100);
+  place(answer(run, 50, 4), -kSecond);
+  run.flags = {{at(30), 4, 5, "bad_claim"}, {at(159), 5, 4, "bad_claim"}};
+  EXPECT_THAT(broken(run), IsEmpty());
+  run.flags.push_back({at(161), 5, 4, "bad_claim"});
+  EXPECT_THAT(broken(run), ElementsAre("false_flag"));
+}
+
+TEST(Promise6, AProvableLieIsFlaggedWithinAMinute) {
+  Outcome run = calm_run();
+  add_lie(run, 4, "offset", 5'000, 20, 150);
+  EXPECT_THAT(broken(run), ElementsAre("unflagged"));
+  run.flags = {{at(81), 5, 4, "bad_claim"}};
+  EXPECT_THAT(broken(run), ElementsAre("unflagged"));
+  run.flags = {{at(79), 5, 4, "bad_claim"}};
+  EXPECT_THAT(broken(run), IsEmpty());
+}
+
+TEST(Promise6, SmallShortAndUnheardLiesAreOnlyTolerated) {
+  Outcome run = calm_run();
+  add_lie(run, 1, "offset", 50, 20, 150);
+  add_lie(run, 2, "offset", 5'000, 20, 40);
+  add_lie(run, 3, "replay", 5'000, 20, 150);
+  add_lie(run, 4, "offset", 5'000, 20, 150);
+  run.events.push_back({"pause", at(22), at(120), {4}});
+  EXPECT_THAT(broken(run), IsEmpty());
+}
+
+}  // namespace
+}  // namespace meshtime::check::test

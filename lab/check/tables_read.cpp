@@ -1,0 +1,77 @@
+#include "lab/check/table_reader.h"
+#include "lab/check/tables.h"
+
+namespace meshtime::check {
+namespace {
+
+/// Times stay within this of zero, so that the difference of any two fits a word.
+constexpr Nanos kMostNanos = (Nanos{1} << 62U) - 1;
+
+std::optional<Nanos> optional_time(const TableRow& row, std::string_view column) {
+  const auto time = row.optional<Nanos>(column);
+  if (time && (*time > kMostNanos || *time < -kMostNanos))
+    TableRow::refuse(column, row.text(column), "a possible time");
+  return time;
+}
+
+Nanos time_in(const TableRow& row, std::string_view column) {
+  const std::optional<Nanos> time = optional_time(row, column);
+  if (!time) TableRow::refuse(column, "", "a time");
+  return *time;
+}
+
+template <class T>
+std::optional<Interval<T>> interval_in(const TableRow& row, std::string_view earliest,
+                                       std::string_view latest) {
+  if (row.text(earliest).empty() && row.text(latest).empty()) return std::nullopt;
+  return Interval<T>{{time_in(row, earliest)}, {time_in(row, latest)}};
+}
+
+Status status_in(const TableRow& row) {
+  const std::string& text = row.text("status");
+  for (const Status status : {Status::synchronized, Status::holdover, Status::unsynchronized}) {
+    if (text == name(status)) return status;
+  }
+  TableRow::refuse("status", text, "a status");
+}
+
+Observation observation_in(const TableRow& row) {
+  Answer answer{.status = status_in(row),
+                .reason = static_cast<Reason>(row.number<std::uint8_t>("reason_code")),
+                .counter = {optional_time(row, "counter_ns").value_or(0)},
+                .boot = row.optional<BootId>("boot", 16).value_or(0),
+                .interval = interval_in<MeshTime>(row, "earliest_ns", "latest_ns"),
+                .anchored = row.flag("anchored"),
+                .group = row.optional<GroupId>("group", 16).value_or(0),
+                .group_interval = interval_in<MeshTime>(row, "group_earliest_ns", "group_latest_ns"),
+                .true_interval = interval_in<TrueTime>(row, "true_earliest_ns", "true_latest_ns")};
+  if (const auto time = optional_time(row, "time_ns")) answer.time = MeshTime{*time};
+  return {time_in(row, "true_ns"), row.number<Device>("device"), row.number<std::uint32_t>("component"),
+          row.flag("faulty"), answer};
+}
+
+}  // namespace
+
+void read_tables(const std::filesystem::path& folder, Outcome& outcome) {
+  read_table(folder / "answers.csv", [&](const TableRow& row) {
+    outcome.answers.push_back({row.number<std::uint32_t>("round"), observation_in(row)});
+  });
+  read_table(folder / "stamps.csv", [&](const TableRow& row) {
+    outcome.stamps.push_back({observation_in(row), optional_time(row, "issued_ns"), row.flag("burst"),
+                              row.text("id"), row.number<std::uint32_t>("copies"), row.flag("recovered")});
+  });
+  read_table(folder / "flags.csv", [&](const TableRow& row) {
+    outcome.flags.push_back({time_in(row, "true_ns"), row.number<Device>("accuser"),
+                             row.number<Device>("accused"), row.text("reason")});
+  });
+  read_table(folder / "cleared.csv", [&](const TableRow& row) {
+    outcome.cleared.push_back(
+        {time_in(row, "true_ns"), row.number<Device>("accuser"), row.number<Device>("accused")});
+  });
+  read_table(folder / "faults.csv", [&](const TableRow& row) {
+    outcome.faults.push_back({row.number<Device>("device"), time_in(row, "from_ns"),
+                              optional_time(row, "to_ns"), row.text("kind")});
+  });
+}
+
+}  // namespace meshtime::check
