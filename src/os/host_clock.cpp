@@ -56,4 +56,11 @@ bool HostCounter::unbroken() const {
   return time_asleep().earliest <= slept;
 }
 
+bool HostCounter::refresh() {
+  const Nanos present = wall_offset();
+  if (present != wall && time_asleep().earliest > slept) return false;
+  wall = present;
+  return true;
+}
+
 }  // namespace meshtime

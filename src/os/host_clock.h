@@ -41,6 +41,8 @@ struct HostCounter {
   [[nodiscard]] Counter now() const { return {read_clock(CLOCK_MONOTONIC_RAW) - origin}; }
   /// False once the host has been suspended, which stops the raw clock. Call it after `now`.
   [[nodiscard]] bool unbroken() const;
+  /// The same, and it brings `wall` up to date, which keeps `unbroken` quick after the host's clock is set.
+  bool refresh();
 };
 
 }  // namespace meshtime

@@ -1,0 +1,57 @@
+// meshtimed: one device of a mine, on a Linux host.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+#include <cstdlib>
+#include <iostream>
+
+#include "base/error.h"
+#include "host/linux_host.h"
+
+namespace {
+
+int run(int argc, char** argv) {
+  CLI::App app("One device of a meshtime mine: keeps time with its neighbours and stamps events.",
+               "meshtimed");
+  std::string file = "/etc/meshtime/meshtimed.toml";
+  bool check_only = false;
+  app.add_option("-c,--config", file, "The configuration file")->capture_default_str();
+  app.add_flag("--check", check_only, "Check the configuration, the key and the roster, then exit");
+  app.set_version_flag("--version", "meshtimed " MESHTIME_VERSION);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+
+  const meshtime::Config config = meshtime::load_config(file);
+  meshtime::check_device(config);
+  if (check_only) {
+    std::cout << file << ": ok\n";
+    return 0;
+  }
+  // Neither a closed log nor a limit on file size should stop the clock.
+  (void)std::signal(SIGPIPE, SIG_IGN);
+  (void)std::signal(SIGXFSZ, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("meshtimed"));
+  spdlog::set_pattern(std::getenv("JOURNAL_STREAM") != nullptr ? "%l: %v" : "%Y-%m-%dT%H:%M:%S.%eZ %l: %v",
+                      spdlog::pattern_time_type::utc);
+  meshtime::run_on_host(config);
+  return 0;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  try {
+    return run(argc, argv);
+  } catch (const meshtime::BadInput& error) {
+    std::cerr << "meshtimed: " << error.what() << '\n';
+    return 2;
+  } catch (const std::exception& error) {
+    std::cerr << "meshtimed: " << error.what() << '\n';
+    return 1;
+  }
+}

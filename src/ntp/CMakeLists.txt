@@ -1,0 +1,1 @@
+meshtime_library(ntp mt_base mt_utc)
