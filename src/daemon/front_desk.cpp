@@ -46,11 +46,11 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
     const auto ticket = admit({to, index++, true, request.want_records});
     if (!ticket) continue;
     const ipc::Captured at = event.at.value_or(ipc::Captured{arrived_, boot_});
-    if (at.boot != boot_) {
-      finish({.ticket = *ticket, .error = "the counter was captured before the device last started"});
-      continue;
-    }
-    device_.stamp({.ticket = *ticket, .digest = event.digest, .at = at.counter, .retry_key = event.retry_key},
+    device_.stamp({.ticket = *ticket,
+                   .digest = event.digest,
+                   .at = at.counter,
+                   .retry_key = event.retry_key,
+                   .boot = at.boot},
                   now);
   }
 }

@@ -56,6 +56,9 @@ class Platform {
   virtual void on_accusation(const Accusation& /*accusation*/) {}
   /// Asked as each write is queued. While true, writes fail as on a full disk, and reads still work.
   virtual bool disk_full() { return false; }
+  /// These may alter a request before it is queued, and a result before the device sees it.
+  virtual void on_disk_request(DiskRequest& /*request*/) {}
+  virtual void on_disk_result(DiskResult& /*result*/) {}
 };
 
 }  // namespace meshtime

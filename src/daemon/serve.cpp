@@ -89,6 +89,7 @@ class Daemon final : public Port {
   void on_disk(std::vector<DiskResult>& results) {
     const Counter now = platform_.now();
     for (DiskResult& result : results) {
+      platform_.on_disk_result(result);
       if (!result.error.empty()) {
         ++status_.counters.disk_errors;
         last_disk_error_ = now;
@@ -112,6 +113,7 @@ class Daemon final : public Port {
     }
     if (!output.disk.empty()) {
       status_.counters.disk_requests += output.disk.size();
+      for (DiskRequest& request : output.disk) platform_.on_disk_request(request);
       disk_.submit(std::exchange(output.disk, {}), platform_.disk_full());
     }
     if (page_ && std::exchange(outlook_changed_, false)) {

@@ -16,11 +16,6 @@
 namespace meshtime::ipc {
 namespace {
 
-struct Snapshot {
-  HostCounter counter;
-  Outlook outlook;
-};
-
 /// "MTPG", the size of a snapshot, and the version.
 constexpr std::uint64_t kFormat = 0x4D545047ULL << 32U | sizeof(Snapshot) << 16U | 1U;
 constexpr std::size_t kWords = sizeof(Snapshot) / sizeof(std::uint64_t);
@@ -128,6 +123,8 @@ class PageReader::Impl {
 
 PageReader::PageReader(std::filesystem::path folder) : impl_(std::make_unique<Impl>(std::move(folder))) {}
 PageReader::~PageReader() = default;
+
+bool PageReader::read(Snapshot& snapshot, Counter& now) const { return impl_->read(snapshot, now); }
 
 std::optional<Answer> PageReader::now() const {
   Snapshot snapshot;

@@ -15,6 +15,12 @@ namespace meshtime::ipc {
 /// A link in the device's folder to a file in memory, so that no disk wait or flash wear comes of it.
 inline constexpr const char* kPageFile = "page";
 
+/// What the page holds.
+struct Snapshot {
+  HostCounter counter;
+  Outlook outlook;
+};
+
 /// Follows the daemon through restarts by itself. Safe to share between threads, and never waits for the
 /// daemon.
 class PageReader {
@@ -32,6 +38,8 @@ class PageReader {
   [[nodiscard]] std::optional<Answer> now() const;
   /// The counter now. Absent in the same cases.
   [[nodiscard]] std::optional<Captured> capture() const;
+  /// What both are made from: the newest snapshot, and a counter reading taken while it was the newest.
+  [[nodiscard]] bool read(Snapshot& snapshot, Counter& now) const;
 
  private:
   class Impl;

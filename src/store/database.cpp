@@ -37,16 +37,6 @@ std::int64_t checksum(const Row& row) {
   return static_cast<std::int32_t>(Reader(digest).word<std::uint32_t>());
 }
 
-/// Turns off the pools that would cost each process 2 MB.
-void configure_library() {
-  static std::once_flag once;
-  std::call_once(once, [] {
-    sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0);
-    sqlite3_config(SQLITE_CONFIG_PAGECACHE, nullptr, 0, 0);
-    sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
-  });
-}
-
 /// Opens without locks, and without making a log where there is none.
 std::string read_only_uri(const std::filesystem::path& file) {
   std::string uri = "file:";
@@ -108,11 +98,20 @@ class Database::Query {
 void Database::Close::operator()(sqlite3* connection) const { sqlite3_close_v2(connection); }
 void Database::Close::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
 
+void configure_sqlite() {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0);
+    sqlite3_config(SQLITE_CONFIG_PAGECACHE, nullptr, 0, 0);
+    sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
+  });
+}
+
 std::filesystem::path log_of(std::filesystem::path file) { return file += "-wal"; }
 
 Database::Database(const std::filesystem::path& file, Access access)
     : file_(std::filesystem::absolute(file)) {
-  configure_library();
+  configure_sqlite();
   const bool writes = access == Access::write;
   // SQLite would let everyone read a new file. Its log takes the mode of the file.
   if (writes && !Descriptor(open(file_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600))) {

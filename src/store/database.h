@@ -63,6 +63,9 @@ class Database {
   int log_pages_ = 0;
 };
 
+/// Turns off the pools that would cost each process 2 MB. Call it before any other use of SQLite.
+void configure_sqlite();
+
 /// The write-ahead log that belongs to a database file.
 std::filesystem::path log_of(std::filesystem::path file);
 
