@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/error.h"
+
 namespace meshtime {
 namespace {
 
@@ -65,13 +67,19 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Get& request) {
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::AskReport& /*request*/) {
   ipc::Report report = status_;
+  report.roster_version = device_.roster()->version();
   report.keeper = device_.report(platform_.now());
   report.counters.clients_dropped = clients_.dropped();
   clients_.reply(to, std::move(report));
 }
 
-void FrontDesk::handle(const ReplyTo& to, const ipc::OfferRoster& /*request*/) {
-  clients_.reply(to, ipc::Refusal{"this build takes no roster updates while it runs"});
+void FrontDesk::handle(const ReplyTo& to, const ipc::OfferRoster& request) {
+  try {
+    device_.offer_roster(request.update, platform_.now());
+    clients_.reply(to, ipc::RosterTaken{device_.roster()->version()});
+  } catch (const BadInput& error) {
+    clients_.reply(to, ipc::Refusal{error.what()});
+  }
 }
 
 std::optional<std::uint64_t> FrontDesk::admit(const Pending& pending) {

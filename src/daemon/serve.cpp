@@ -7,6 +7,7 @@
 
 #include "daemon/disk_thread.h"
 #include "daemon/front_desk.h"
+#include "daemon/roster_saver.h"
 #include "ipc/page.h"
 #include "os/folder.h"
 #include "provision/folder.h"
@@ -28,16 +29,19 @@ BootId fresh_boot() {
 
 class Daemon final : public Port {
  public:
-  Daemon(const std::filesystem::path& folder, const Identity& identity, Platform& platform)
+  Daemon(const std::filesystem::path& folder, const Identity& identity,
+         const std::optional<KeyPair>& next_key, Platform& platform)
       : platform_(platform),
-        status_{.device = identity.device, .roster_version = identity.roster->version()},
+        status_{.device = identity.device},
         loop_([this] { on_timer(); }, [this] { stop(); }),
         device_(identity, platform.now(), platform.calendar()),
         disk_(folder,
               [this](std::vector<DiskResult> results) {
                 loop_.post([this, done = std::move(results)]() mutable { on_disk(done); });
               }),
-        desk_(loop_, folder, device_, platform, identity.boot, status_) {
+        desk_(loop_, folder, device_, platform, identity.boot, status_),
+        roster_saver_(folder, loop_, disk_, device_, platform) {
+    if (next_key) device_.add_key(*next_key, platform.now());
     if (const auto counter = platform.host_counter())
       page_.emplace(folder, *counter, device_.outlook(platform.now()));
     spdlog::info("device {} started as boot {}", identity.device, to_hex(identity.boot));
@@ -122,6 +126,7 @@ class Daemon final : public Port {
     for (StampResult& result : std::exchange(output.stamps, {})) desk_.finish(std::move(result));
     for (Accusation& accusation : std::exchange(output.accusations, {})) note_flag(std::move(accusation));
     desk_.flush();
+    roster_saver_.check();
 
     if (const Counter due = device_.next_timer(); device_due_ != due) {
       device_due_ = due;
@@ -154,6 +159,7 @@ class Daemon final : public Port {
   Device device_;
   DiskThread disk_;
   FrontDesk desk_;
+  RosterSaver roster_saver_;
   std::optional<ipc::PageWriter> page_;
   std::list<Watch> watches_;
   std::optional<Counter> device_due_;  ///< The reading that `device_wake_` was worked out for.
@@ -170,7 +176,7 @@ class Daemon final : public Port {
 void serve(const std::filesystem::path& folder, Platform& platform) {
   const Descriptor lock = lock_folder(folder, Hold::exclusive);
   const DeviceFiles files = load_device(folder);
-  Daemon(folder, {files.device, fresh_boot(), files.key, files.roster}, platform).run();
+  Daemon(folder, {files.device, fresh_boot(), files.key, files.roster}, files.next_key, platform).run();
 }
 
 }  // namespace meshtime

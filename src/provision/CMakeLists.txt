@@ -1,1 +1,2 @@
-meshtime_library(provision mt_roster)
+find_library(CSV_LIBRARY csv REQUIRED)
+meshtime_library(provision mt_roster mt_os ${CSV_LIBRARY})

@@ -10,12 +10,12 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "os/descriptor.h"
 
 namespace meshtime {
 namespace {
 
 namespace fs = std::filesystem;
-using OpenFile = std::shared_ptr<const int>;
 
 void require(bool done, const char* action, const fs::path& file) {
   if (done) return;
@@ -23,15 +23,12 @@ void require(bool done, const char* action, const fs::path& file) {
   throw BadInput(fmt::format("cannot {} {}: {}", action, file.string(), cause));
 }
 
-OpenFile own(int fd, const char* action, const fs::path& file) {
+Descriptor own(int fd, const char* action, const fs::path& file) {
   require(fd >= 0, action, file);
-  return {new int(fd), [](const int* held) {
-            close(*held);
-            delete held;
-          }};
+  return Descriptor(fd);
 }
 
-OpenFile open_folder_of(const fs::path& file) {
+Descriptor open_folder_of(const fs::path& file) {
   const fs::path folder = file.has_parent_path() ? file.parent_path() : ".";
   return own(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open the folder", folder);
 }
@@ -39,51 +36,64 @@ OpenFile open_folder_of(const fs::path& file) {
 void give_to_folder_owner(int fd, const fs::path& file) {
   if (geteuid() != 0) return;
   struct stat folder {};
-  require(fstat(*open_folder_of(file), &folder) == 0 && fchown(fd, folder.st_uid, folder.st_gid) == 0,
+  require(fstat(open_folder_of(file).get(), &folder) == 0 && fchown(fd, folder.st_uid, folder.st_gid) == 0,
           "set the owner of", file);
 }
 
 }  // namespace
 
 MappedFile map_file(const fs::path& file, std::size_t max_bytes) {
-  const OpenFile fd = own(open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), "read", file);
+  const Descriptor fd = own(open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), "read", file);
   struct stat status {};
-  require(fstat(*fd, &status) == 0, "read", file);
+  require(fstat(fd.get(), &status) == 0, "read", file);
   const auto size = static_cast<std::size_t>(status.st_size);
   if (!S_ISREG(status.st_mode)) throw BadInput(fmt::format("{} is not a regular file", file.string()));
   if (size == 0) throw BadInput(fmt::format("{} is empty", file.string()));
   if (size > max_bytes) throw BadInput(fmt::format("{} is larger than {} bytes", file.string(), max_bytes));
-  void* start = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, *fd, 0);
+  void* start = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, fd.get(), 0);
   require(start != MAP_FAILED, "map", file);  // NOLINT(performance-no-int-to-ptr): the system's macro
   return {{static_cast<const std::uint8_t*>(start), size},
           std::shared_ptr<void>(start, [size](void* mapped) { munmap(mapped, size); })};
 }
 
+void make_folder(const fs::path& folder) {
+  std::error_code error;
+  if (create_directories(folder, error))
+    permissions(folder, fs::perms::others_all, fs::perm_options::remove, error);
+  if (error) throw BadInput(fmt::format("cannot make the folder {}: {}", folder.string(), error.message()));
+}
+
 void publish_file(const fs::path& file, ByteView bytes, Publish how) {
   std::string draft = file.string() + ".XXXXXX";
-  const OpenFile fd = own(mkostemp(draft.data(), O_CLOEXEC), "write", file);
+  const Descriptor fd = own(mkostemp(draft.data(), O_CLOEXEC), "write", file);
   const std::unique_ptr<const char, int (*)(const char*)> remove_draft(draft.c_str(), unlink);
-  give_to_folder_owner(*fd, file);
-  require(fchmod(*fd, how == Publish::replace ? 0644 : 0600) == 0, "set the mode of", file);
+  give_to_folder_owner(fd.get(), file);
+  require(fchmod(fd.get(), how == Publish::replace ? 0644 : 0600) == 0, "set the mode of", file);
   while (!bytes.empty()) {
-    const ssize_t written = write(*fd, bytes.data(), bytes.size());
+    const ssize_t written = write(fd.get(), bytes.data(), bytes.size());
     require(written > 0, "write", file);
     bytes = bytes.subspan(static_cast<std::size_t>(written));
   }
-  require(fsync(*fd) == 0, "write", file);
+  require(fsync(fd.get()) == 0, "write", file);
   if (how == Publish::replace) return rename_durably(draft, file);
   require(link(draft.c_str(), file.c_str()) == 0 && unlink(draft.c_str()) == 0, "create", file);
-  require(fsync(*open_folder_of(file)) == 0, "write", file);
+  require(fsync(open_folder_of(file).get()) == 0, "write", file);
 }
 
 void rename_durably(const fs::path& from, const fs::path& to) {
-  require(rename(from.c_str(), to.c_str()) == 0 && fsync(*open_folder_of(to)) == 0, "write", to);
+  require(rename(from.c_str(), to.c_str()) == 0 && fsync(open_folder_of(to).get()) == 0, "write", to);
 }
 
 std::shared_ptr<const void> lock_file(const fs::path& file) {
-  OpenFile fd = own(open(file.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0644), "open", file);
-  require(flock(*fd, LOCK_EX) == 0, "lock", file);
-  return fd;
+  Descriptor fd(open(file.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (fd) {
+    give_to_folder_owner(fd.get(), file);
+  } else {
+    require(errno == EEXIST, "create", file);
+    fd = own(open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW), "open", file);
+  }
+  require(flock(fd.get(), LOCK_EX) == 0, "lock", file);
+  return std::make_shared<const Descriptor>(std::move(fd));
 }
 
 }  // namespace meshtime

@@ -15,6 +15,9 @@ struct MappedFile {
 };
 MappedFile map_file(const std::filesystem::path& file, std::size_t max_bytes);
 
+/// Makes a folder and its parents, unless it exists. A new one is closed to other users.
+void make_folder(const std::filesystem::path& folder);
+
 enum class Publish : std::uint8_t {
   replace,     ///< Readable by all. Readers see the old file or the new one.
   new_secret,  ///< Mode 0600. Refuses to replace a file.

@@ -66,8 +66,13 @@ DeviceFiles load_device(const fs::path& folder) {
   return files;
 }
 
-KeyPair update_folder(const fs::path& folder, const Roster& roster) {
-  const auto lock = lock_file(folder / "roster.lock");
+KeyPair newest_key(const fs::path& folder) {
+  const auto lock = lock_file(folder / kRosterLockFile);
+  return read_key(folder / (exists(folder / kNextKeyFile) ? kNextKeyFile : kKeyFile));
+}
+
+void update_folder(const fs::path& folder, const Roster& roster) {
+  const auto lock = lock_file(folder / kRosterLockFile);
   const KeyPair key = read_key(folder / kKeyFile);
   const fs::path file = folder / kRosterFile;
   const RosterPtr held = exists(file) ? load_roster(file) : nullptr;
@@ -78,12 +83,11 @@ KeyPair update_folder(const fs::path& folder, const Roster& roster) {
   if (!held || held->version() < roster.version()) save_roster(file, roster);
 
   const std::optional<KeyPair> next = read_next_key(folder);
-  if (!next) return key;
+  if (!next) return;
   const auto device = find_device(roster, key.public_key);
   if (device && !is_live(roster, *device, key.public_key) && is_live(roster, *device, next->public_key)) {
     rename_durably(folder / kNextKeyFile, folder / kKeyFile);
   }
-  return *next;
 }
 
 }  // namespace meshtime

@@ -11,6 +11,7 @@ inline constexpr const char* kKeyFile = "key";
 /// The key that a rotation will bring in. It becomes `key` once the old one is retired.
 inline constexpr const char* kNextKeyFile = "key.next";
 inline constexpr const char* kRosterFile = "roster";
+inline constexpr const char* kRosterLockFile = "roster.lock";
 
 /// Maps a roster file and checks it against the authority that it names. Refuses a draft.
 RosterPtr load_roster(const std::filesystem::path& file);
@@ -29,8 +30,11 @@ struct DeviceFiles {
 /// Also throws if the device is not enrolled, or has no live key.
 DeviceFiles load_device(const std::filesystem::path& folder);
 
+/// `key.next` if there is one, else `key`.
+KeyPair newest_key(const std::filesystem::path& folder);
+
 /// Brings a folder up to `roster`: saves it unless the folder's is as new, and drops a retired key for the
-/// next. Returns the newest private key in the folder. Throws if the folder is another mine's.
-KeyPair update_folder(const std::filesystem::path& folder, const Roster& roster);
+/// next. Throws if the folder is another mine's.
+void update_folder(const std::filesystem::path& folder, const Roster& roster);
 
 }  // namespace meshtime

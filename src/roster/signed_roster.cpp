@@ -113,6 +113,12 @@ Bytes roster_bytes(const Roster& roster) {
   return out.take();
 }
 
+TrueTime effective_time(const Roster& roster, std::uint32_t version) {
+  Reader in(roster.section(version));
+  return version <= roster_format::kFirstVersion ? roster_format::read_header(in).effective
+                                                 : roster_format::read_update(in).effective;
+}
+
 void require_authority(const Roster& roster, const PublicKey& authority) {
   if (roster.authority() == authority) return;
   throw NotProven(fmt::format("the roster is signed by the authority {}, not by {}",

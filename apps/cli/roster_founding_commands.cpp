@@ -1,0 +1,147 @@
+// `meshtime roster init`, `enrol` and `seal`.
+#include <fmt/format.h>
+
+#include <cmath>
+#include <numeric>
+
+#include "base/error.h"
+#include "output.h"
+#include "provision/device_list.h"
+#include "provision/files.h"
+#include "roster_commands.h"
+
+namespace meshtime::cli {
+namespace {
+
+/// Ordinary computers: an uncompensated crystal that warms with the load, and no certain delay on the wire.
+constexpr Ratings kWired{.offset_ppb = 200 * kPpm,
+                         .shock_ppb = 5 * kPpm,
+                         .wander_ppb_s = 100,
+                         .vehicle_wander_ppb_s = 200,
+                         .tick_ns = 1'000,
+                         .fixed_delay_ns = 0,
+                         .bit_rate = 0,
+                         .max_frame_bytes = 1'200};
+
+struct RatingFlag {
+  const char* name;
+  std::int64_t Ratings::*rating;
+  double scale;
+  bool is_least;  ///< The rating is a lower limit on a delay, so it is rounded down.
+  const char* help;
+};
+
+constexpr std::array<RatingFlag, 8> kRatingFlags{{
+    {"--offset-ppm", &Ratings::offset_ppb, 1e3, false, "The most that any oscillator's rate is off"},
+    {"--shock-ppm", &Ratings::shock_ppb, 1e3, false, "The largest sudden step of a rate"},
+    {"--wander-ppb-s", &Ratings::wander_ppb_s, 1, false, "How fast a fixed device's rate may change"},
+    {"--vehicle-wander-ppb-s", &Ratings::vehicle_wander_ppb_s, 1, false, "The same for a vehicle"},
+    {"--tick-ns", &Ratings::tick_ns, 1, false, "The coarsest counter's resolution"},
+    {"--fixed-delay-us", &Ratings::fixed_delay_ns, 1e3, true, "The least delay of an empty frame"},
+    {"--bit-rate", &Ratings::bit_rate, 1, false, "The fastest that bits travel, or 0 if that is not known"},
+    {"--max-frame-bytes", &Ratings::max_frame_bytes, 1, true, "The longest frame"},
+}};
+
+Ratings preset_ratings(const Arguments& arguments) {
+  const std::string& preset = arguments.text("--preset");
+  if (preset == "wired") return kWired;
+  if (preset != "radio") throw BadInput(fmt::format("--preset must be wired or radio, not '{}'", preset));
+  // A guess that is slower than the real radio would make bounds wrong.
+  if (!arguments.has("--bit-rate") || !arguments.has("--fixed-delay-us")) {
+    throw BadInput("--preset radio needs --bit-rate and --fixed-delay-us, from the radio's data sheet");
+  }
+  return {};
+}
+
+MineRules rules_from(const Arguments& arguments) {
+  constexpr double kRepresentation = 1e-6;  // 0.07 * 1000 is a little over 70
+  MineRules rules{.ratings = preset_ratings(arguments)};
+  for (const RatingFlag& flag : kRatingFlags) {
+    if (!arguments.has(flag.name)) continue;
+    const double value = arguments.number(flag.name, 0, 1e12) * flag.scale;
+    rules.ratings.*flag.rating = static_cast<std::int64_t>(
+        flag.is_least ? std::floor(value + kRepresentation) : std::ceil(value - kRepresentation));
+  }
+  rules.tolerated_faults = static_cast<int>(arguments.integer("--tolerated-faults", 0, 1));
+  rules.frames_per_ks = std::llround(arguments.number("--frames-per-s", 0.1, 20) * 1e3);
+  return rules;
+}
+
+int run_init(const Arguments& arguments) {
+  const Mine mine = Mine::create(arguments.text("--mine"), rules_from(arguments), calendar_now());
+  return report_change(arguments, mine, "Created the authority " + to_hex(mine.roster().authority()));
+}
+
+std::vector<RosterEntry> listed_entries(const std::string& file, const Roster& roster) {
+  const MappedFile mapped = map_file(file, kMaxDeviceListBytes);
+  try {
+    const DeviceList list = parse_device_list(std::string(mapped.bytes.begin(), mapped.bytes.end()));
+    if (!list.ignored_columns.empty()) {
+      warn(fmt::format("{}: ignoring the columns {}", file, fmt::join(list.ignored_columns, ", ")));
+    }
+    return new_entries(roster, list.devices);
+  } catch (const BadInput& error) {
+    throw BadInput(fmt::format("{}: {}", file, error.what()));
+  }
+}
+
+std::vector<RosterEntry> entries_from(const Arguments& arguments, const Roster& roster) {
+  const bool described = arguments.has("KEY") || arguments.has("--name") || arguments.has("--role");
+  if (arguments.has("--csv") == described)
+    throw BadInput("give either a KEY, with --name and --role, or --csv FILE");
+  if (!described) return listed_entries(arguments.text("--csv"), roster);
+  const auto given = [&](const char* name) { return arguments.has(name) ? arguments.text(name) : ""; };
+  const ListedDevice device{.entry = parse_entry(arguments.text("KEY"), given("--name"), given("--role"))};
+  return new_entries(roster, {&device, 1});
+}
+
+int run_enrol(const Arguments& arguments) {
+  Mine mine(arguments.text("--mine"));
+  const std::vector<RosterEntry> entries = entries_from(arguments, mine.roster());
+  if (entries.empty()) return report_change(arguments, mine, "Nothing is new.");
+  std::vector<DeviceId> numbers(entries.size());
+  std::iota(numbers.begin(), numbers.end(), mine.roster().size());
+  mine.enrol(entries, calendar_now());
+  const std::string what = numbers.size() == 1
+                               ? fmt::format("Enrolled device {}.", numbers.front())
+                               : fmt::format("Enrolled devices {} to {}.", numbers.front(), numbers.back());
+  return report_change(arguments, mine, what, numbers);
+}
+
+int run_seal(const Arguments& arguments) {
+  Mine mine(arguments.text("--mine"));
+  mine.seal(calendar_now());
+  const Roster& roster = mine.roster();
+  if (roster.rules().tolerated_faults > 0 && roster.faulty_voters() == 0) {
+    warn(
+        "fewer than four fixed devices cannot outvote a liar: add more, or make the mine with "
+        "--tolerated-faults 0");
+  }
+  return report_change(
+      arguments, mine,
+      fmt::format("Sealed {} devices, with {} voters.", roster.size(), roster.voters().size()));
+}
+
+}  // namespace
+
+void add_roster_founding_commands(Commands& commands) {
+  std::vector<Parameter> init{
+      mine_parameter(),
+      {"--preset", Parameter::optional,
+       "wired (Linux hosts on a network) or radio. Options below override it", "wired"},
+      {"--tolerated-faults", Parameter::optional, "Liars in a neighbourhood: 1, or 0 for a thin mesh", "1"},
+      {"--frames-per-s", Parameter::optional, "Each device's budget of time frames", "2"}};
+  for (const RatingFlag& flag : kRatingFlags) init.push_back({flag.name, Parameter::optional, flag.help});
+  commands.push_back({"roster init", "Create a mine's authority, and fix its ratings", init, run_init});
+  commands.push_back({"roster enrol",
+                      "Add one device, or a spreadsheet of them",
+                      {mine_parameter(),
+                       {"KEY", Parameter::optional, "The public key that `roster keygen` printed"},
+                       {"--name", Parameter::optional, "For people; up to 31 bytes"},
+                       {"--role", Parameter::optional, "fixed (the default), anchor, vehicle or collector"},
+                       {"--csv", Parameter::optional, "A file with the columns key, name and role"}},
+                      run_enrol});
+  commands.push_back({"roster seal", "Draw the voters and sign version 1", {mine_parameter()}, run_seal});
+}
+
+}  // namespace meshtime::cli

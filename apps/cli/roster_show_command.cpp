@@ -1,0 +1,188 @@
+// `meshtime roster show`.
+#include <fmt/format.h>
+
+#include "base/error.h"
+#include "output.h"
+#include "provision/device_list.h"
+#include "provision/folder.h"
+#include "provision/keys.h"
+#include "roster_commands.h"
+#include "utc/utc.h"
+
+namespace meshtime::cli {
+namespace {
+
+using roster_format::Change;
+
+std::string_view standing_of(const Roster& roster, DeviceId device) {
+  const std::vector<KeyTerm> held = roster.keys(device);
+  if (held.front().revoked) return "revoked";
+  return held.size() > 1 && !held[1].ended ? "rotating" : "good";
+}
+
+bool is_voter(const Roster& roster, DeviceId device) {
+  return std::find(roster.voters().begin(), roster.voters().end(), device) != roster.voters().end();
+}
+
+struct Step {
+  std::string_view change = "found";
+  std::vector<DeviceId> devices;  ///< Those changed; for a change of seats, the new voters.
+};
+
+Step step_to(const Roster& roster, std::uint32_t version) {
+  if (version == roster_format::kFirstVersion) return {};
+  constexpr std::array<std::string_view, 5> kNames{"enrol", "rotate", "retire", "revoke", "reseat"};
+  Reader section(roster.section(version));
+  const roster_format::Update update = roster_format::read_update(section);
+  Step step{kNames.at(static_cast<std::size_t>(update.change) - 1)};
+  DeviceId enrolled = roster.at_version(version - 1)->size();
+  for (Reader in(update.items); !in.rest().empty();) {
+    Reader item(in.raw(roster_format::item_bytes(update.change)));
+    step.devices.push_back(update.change == Change::enrol ? enrolled++ : item.word<DeviceId>());
+  }
+  return step;
+}
+
+Json to_json(std::span<const DeviceId> devices) {
+  Json list = Json::array();
+  for (const DeviceId device : devices) list.push(device);
+  return list;
+}
+
+Json to_json(const MineRules& rules) {
+  const Ratings& rated = rules.ratings;
+  return Json::object()
+      .set("offset_ppb", rated.offset_ppb)
+      .set("shock_ppb", rated.shock_ppb)
+      .set("wander_ppb_s", rated.wander_ppb_s)
+      .set("vehicle_wander_ppb_s", rated.vehicle_wander_ppb_s)
+      .set("tick_ns", Json::nanos(rated.tick_ns))
+      .set("fixed_delay_ns", Json::nanos(rated.fixed_delay_ns))
+      .set("bit_rate", rated.bit_rate)
+      .set("max_frame_bytes", rated.max_frame_bytes)
+      .set("tolerated_faults", rules.tolerated_faults)
+      .set("frames_per_ks", rules.frames_per_ks);
+}
+
+void print_json(const Roster& roster) {
+  Json devices = Json::array();
+  for (DeviceId device = 0; const auto entry = roster.entry(device); ++device) {
+    devices.push(Json::object()
+                     .set("device", device)
+                     .set("name", entry->name)
+                     .set("role", role_of(*entry))
+                     .set("standing", standing_of(roster, device))
+                     .set("key", to_hex(entry->key)));
+  }
+  Json history = Json::array();
+  for (std::uint32_t version = roster_format::kFirstVersion; version <= roster.version(); ++version) {
+    const Step step = step_to(roster, version);
+    history.push(Json::object()
+                     .set("version", version)
+                     .set("effective_ns", Json::nanos(effective_time(roster, version).ns))
+                     .set("change", step.change)
+                     .set("devices", to_json(step.devices)));
+  }
+  print(Json::object()
+            .set("authority", to_hex(roster.authority()))
+            .set("version", roster.version())
+            .set("head", to_hex(roster.head()))
+            .set("rules", to_json(roster.rules()))
+            .set("seating", roster.seating())
+            .set("voters", to_json(roster.voters()))
+            .set("quorum", roster.quorum())
+            .set("faulty_voters", roster.faulty_voters())
+            .set("reseat_due", next_voters(roster).has_value())
+            .set("devices", devices)
+            .set("history", history));
+}
+
+void print_summary(const Roster& roster) {
+  const MineRules& rules = roster.rules();
+  const Ratings& rated = rules.ratings;
+  const auto thousandths = [](std::int64_t value) { return static_cast<double>(value) / 1e3; };
+  std::map<std::string_view, int> counts;
+  for (DeviceId device = 0; const auto entry = roster.entry(device); ++device) {
+    ++counts[standing_of(roster, device)];
+    if (!entry->revoked) ++counts[role_of(*entry)];
+  }
+  print_row("authority", to_hex(roster.authority()));
+  print_row("version",
+            roster.version() == roster_format::kDraftVersion ? "draft" : std::to_string(roster.version()));
+  print_row("devices",
+            fmt::format("{} fixed, {} anchors, {} vehicles, {} collectors; {} revoked", counts["fixed"],
+                        counts["anchor"], counts["vehicle"], counts["collector"], counts["revoked"]));
+  if (counts["rotating"] > 0)
+    print_row("rotating", fmt::format("{} with an old key to retire", counts["rotating"]));
+  print_row("voters", fmt::format("{}, quorum {}, up to {} faulty{}", roster.voters().size(), roster.quorum(),
+                                  roster.faulty_voters(), next_voters(roster) ? "; a reseat is due" : ""));
+  print_row("oscillators",
+            fmt::format("offset {} ppm, shock {} ppm, wander {} ppb/s (vehicles {}), tick {} ns",
+                        thousandths(rated.offset_ppb), thousandths(rated.shock_ppb), rated.wander_ppb_s,
+                        rated.vehicle_wander_ppb_s, rated.tick_ns));
+  print_row("frames", fmt::format("fixed delay {} us, bit rate {}, up to {} bytes, {} a second",
+                                  thousandths(rated.fixed_delay_ns), rated.bit_rate, rated.max_frame_bytes,
+                                  thousandths(rules.frames_per_ks)));
+  print_row("liars", fmt::format("{} tolerated in each neighbourhood", rules.tolerated_faults));
+}
+
+void print_devices(const Roster& roster) {
+  constexpr std::string_view kRow = "{:>7}  {:<9}  {:<8}  {:<5}  {:<64}  {}\n";
+  fmt::print("\n");
+  fmt::print(kRow, "device", "role", "standing", "voter", "key", "name");
+  for (DeviceId device = 0; auto entry = roster.entry(device); ++device) {
+    std::replace_if(
+        entry->name.begin(), entry->name.end(),
+        [](unsigned char letter) { return std::iscntrl(letter) != 0; }, '?');
+    fmt::print(kRow, device, role_of(*entry), standing_of(roster, device),
+               is_voter(roster, device) ? "yes" : "", to_hex(entry->key), entry->name);
+  }
+}
+
+void print_history(const Roster& roster) {
+  constexpr std::string_view kRow = "{:>7}  {:<30}  {:<6}  {}\n";
+  fmt::print("\n");
+  fmt::print(kRow, "version", "effective", "change", "devices");
+  for (std::uint32_t version = roster_format::kFirstVersion; version <= roster.version(); ++version) {
+    const Step step = step_to(roster, version);
+    fmt::print(kRow, version, format_utc(effective_time(roster, version).ns), step.change,
+               fmt::join(step.devices, " "));
+  }
+}
+
+int run_show(const Arguments& arguments) {
+  if (arguments.has("ROSTER") && arguments.has("--mine")) throw BadInput("give either ROSTER or --mine");
+  std::filesystem::path file = arguments.has("--mine") ? arguments.text("--mine") : arguments.device();
+  file = arguments.has("ROSTER") ? std::filesystem::path(arguments.text("ROSTER")) : file / kRosterFile;
+  RosterPtr roster = load_roster_or_draft(file);
+  if (arguments.has("--authority"))
+    require_authority(*roster, parse_public_key(arguments.text("--authority")));
+  if (arguments.has("--at-version")) {
+    roster = roster->at_version(
+        static_cast<std::uint32_t>(arguments.integer("--at-version", 1, roster->version())));
+  }
+  if (arguments.json()) {
+    print_json(*roster);
+    return kYes;
+  }
+  print_summary(*roster);
+  if (arguments.has("--devices")) print_devices(*roster);
+  if (arguments.has("--history")) print_history(*roster);
+  return kYes;
+}
+
+}  // namespace
+
+void add_roster_show_command(Commands& commands) {
+  commands.push_back({"roster show",
+                      "Check a roster and describe it",
+                      {{"ROSTER", Parameter::optional, "A roster file (default: the device's)"},
+                       {"--mine", Parameter::optional, "Show the roster in this authority's folder"},
+                       {"--devices", Parameter::flag, "List every device"},
+                       {"--history", Parameter::flag, "List every version"},
+                       {"--at-version", Parameter::optional, "Show it as it was at this version"},
+                       {"--authority", Parameter::optional, "Exit with 1 unless this public key signed it"}},
+                      run_show});
+}
+
+}  // namespace meshtime::cli
