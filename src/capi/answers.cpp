@@ -32,10 +32,14 @@ meshtime_status status_of(const Answer& answer) { return static_cast<meshtime_st
 
 }  // namespace
 
-meshtime_answer meshtime_now(meshtime_client* client) try {
-  return pack(client_of(client).now());
-} catch (const std::exception&) {
-  return no_answer();
+meshtime_answer meshtime_now(meshtime_client* client) {
+  meshtime_answer answer;
+  try {
+    client_of(client).now_into(&answer);
+  } catch (const std::exception&) {
+    answer = no_answer();
+  }
+  return answer;
 }
 
 bool meshtime_wait(meshtime_client* client, int64_t within_ns, bool group, int64_t timeout_ns,

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/random.h"
 
 namespace meshtime::client {
 namespace {
@@ -14,6 +15,15 @@ constexpr Nanos kPollPeriod = 20 * kMillisecond;
 std::filesystem::path pinned(const std::filesystem::path& folder) {
   if (folder.empty()) throw BadInput("the name of the device's folder is empty");
   return std::filesystem::absolute(folder);
+}
+
+/// A digest of the straight piece of the mesh clock that is in force at this reading.
+Ratchet::Line line_of(const Outlook& outlook, Counter counter) {
+  const bool turned = counter - outlook.base >= outlook.turn;
+  const Ray& ray = turned ? outlook.time_after : outlook.time_before;
+  const auto start = static_cast<std::uint64_t>(outlook.base.ns + (turned ? outlook.turn : 0));
+  const std::uint64_t place = mix(outlook.boot + start) + static_cast<std::uint64_t>(ray.ns);
+  return mix(place) * 2 + 1 + 2 * static_cast<std::uint64_t>(ray.gain);
 }
 
 }  // namespace
@@ -37,10 +47,27 @@ Expected Client::ask(ipc::RequestBody request, Nanos timeout) {
 
 Answer Client::ask_now() {
   try {
-    return ask<Answer>(ipc::Now{}, kPatience);
+    const MeshTime floor = ratchet_.gather();
+    auto answer = ask<Answer>(ipc::Now{}, kPatience);
+    ratchet_.settle(answer, floor);
+    return answer;
   } catch (const ipc::Unreachable&) {
     return {.reason = Reason::daemon_silent};
   }
+}
+
+void Client::now_into(void* storage) {
+  ipc::Snapshot snapshot;
+  Counter counter;
+  for (auto stage = ratchet_.stage(); page_.read(snapshot, counter); stage = ratchet_.stage()) {
+    const Ratchet::Line line = line_of(snapshot.outlook, counter);
+    if (line != stage.line) {
+      ratchet_.follow(line);
+    } else if (ratchet_.settle(*new (storage) Answer(snapshot.outlook.at(counter)), stage)) {
+      return;
+    }
+  }
+  new (storage) Answer(ask_now());
 }
 
 Answer Client::wait(Tightness demand, Nanos timeout) {

@@ -25,12 +25,12 @@ class Client {
   /// The answer for an instant during the call. Its time is no less than that of any call to this client that
   /// had returned before. A daemon that cannot be reached gives `unsynchronized`.
   Answer now() {
-    const MeshTime floor = ratchet_.floor();
-    const std::optional<Answer> mapped = page_.now();
-    Answer answer = mapped ? *mapped : ask_now();
-    ratchet_.apply(answer, floor);
+    Answer answer;
+    now_into(&answer);
     return answer;
   }
+  /// The same, built in storage that fits an `Answer`. Copying one costs a fifth of the whole call.
+  void now_into(void* storage);
 
   /// The first answer that meets the demand, or the last one before the timeout.
   Answer wait(Tightness demand, Nanos timeout);

@@ -1,0 +1,3 @@
+add_executable(experiment_ratchet EXCLUDE_FROM_ALL one_word.cpp)
+meshtime_configure(experiment_ratchet PRIVATE)
+target_link_libraries(experiment_ratchet PRIVATE mt_client)
