@@ -1,0 +1,34 @@
+# What `cmake --install` and `cpack` deliver, beside the client library that src/capi installs.
+if(NOT TARGET meshtimed)
+  return()
+endif()
+include(GNUInstallDirs)
+
+# Builds just what is installed.
+add_custom_target(product)
+add_dependencies(product meshtime meshtimed meshtime_shared)
+
+install(TARGETS meshtime meshtimed)
+install(FILES meshtimed.service DESTINATION lib/systemd/system)
+install(FILES ${PROJECT_SOURCE_DIR}/apps/daemon/meshtimed.toml hardware-timestamps.conf
+        DESTINATION ${CMAKE_INSTALL_DATADIR}/meshtime)
+install(PROGRAMS setup-host DESTINATION ${CMAKE_INSTALL_DATADIR}/meshtime)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION ${CMAKE_INSTALL_DOCDIR}
+        PATTERN CMakeLists.txt EXCLUDE PATTERN __pycache__ EXCLUDE)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "The meshtime project" CACHE STRING "The package's Maintainer field")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "masterless time service with proven bounds and signed stamps")
+set(CPACK_PACKAGE_DESCRIPTION
+    "Devices on a mesh agree on the time with no master, and stamp events with a\nbound that a stranger can check. Holds the daemon, the command and the library.")
+set(CPACK_PACKAGE_DIRECTORY ${PROJECT_BINARY_DIR})
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+file(GLOB CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA CONFIGURE_DEPENDS debian/*)
+include(CPack)
