@@ -1,7 +1,6 @@
 #include "daemon/serve.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/random.h>
 
 #include <list>
 
@@ -9,6 +8,7 @@
 #include "daemon/front_desk.h"
 #include "daemon/roster_saver.h"
 #include "ipc/page.h"
+#include "os/entropy.h"
 #include "os/folder.h"
 #include "provision/folder.h"
 
@@ -18,14 +18,6 @@ namespace {
 constexpr std::size_t kFlagsKept = 32;
 /// A disk counts as mended after this long without a failure.
 constexpr Nanos kDiskErrorMemory = 60 * kSecond;
-
-BootId fresh_boot() {
-  BootId boot = 0;
-  while (getrandom(&boot, sizeof boot, 0) != sizeof boot) {
-    if (errno != EINTR) throw_errno("cannot get random bytes");
-  }
-  return boot;
-}
 
 class Daemon final : public Port {
  public:
@@ -176,7 +168,7 @@ class Daemon final : public Port {
 void serve(const std::filesystem::path& folder, Platform& platform) {
   const Descriptor lock = lock_folder(folder, Hold::exclusive);
   const DeviceFiles files = load_device(folder);
-  Daemon(folder, {files.device, fresh_boot(), files.key, files.roster}, files.next_key, platform).run();
+  Daemon(folder, {files.device, random_word(), files.key, files.roster}, files.next_key, platform).run();
 }
 
 }  // namespace meshtime

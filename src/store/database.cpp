@@ -15,6 +15,8 @@ namespace meshtime {
 namespace {
 
 constexpr std::int64_t kVersion = 1;
+/// The application id repeats the version, so that a flipped bit cannot pass for a newer format.
+constexpr std::int64_t kApplication = 0x4D540000;
 
 // One connection with an exclusive lock needs no shared-memory index, and cannot race a checkpoint.
 constexpr const char* kSettings =
@@ -26,7 +28,7 @@ constexpr const char* kWriterSettings =
 // With row ids, since a table without them gives each value over 1 KB an overflow page of its own.
 constexpr const char* kSchema =
     "BEGIN; CREATE TABLE item(key BLOB NOT NULL UNIQUE, value BLOB, sum INTEGER);"
-    "PRAGMA user_version=1; COMMIT";
+    "PRAGMA user_version=1; PRAGMA application_id=0x4D540001; COMMIT";
 
 std::int64_t checksum(const Row& row) {
   Writer both;
@@ -137,8 +139,10 @@ Database::Database(const std::filesystem::path& file, Access access)
 
 void Database::check_format() {
   Query version(*this, "PRAGMA user_version");
+  Query application(*this, "PRAGMA application_id");
+  application.step();
   version.step();
-  if (version.number(0) > kVersion) {
+  if (version.number(0) > kVersion && application.number(0) == kApplication + version.number(0)) {
     throw DatabaseError(
         fmt::format("{} is in version {} of the store's format, and this program knows version {}",
                     file_.string(), version.number(0), kVersion),
@@ -149,8 +153,10 @@ void Database::check_format() {
 
 void Database::check(int code) const {
   if (code == SQLITE_OK) return;
-  // The statements are fixed, so a plain error means that the schema is not the one that was written.
-  const bool damage = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR;
+  // The statements are fixed, so a plain error means that the schema is not the one that was written. The
+  // file has been opened for writing, so only its header can make it read-only.
+  const bool damage =
+      code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR || code == SQLITE_READONLY;
   std::string message = fmt::format("{}: {}", file_.string(), sqlite3_errmsg(connection_.get()));
   if (const int cause = sqlite3_system_errno(connection_.get());
       cause != 0 && (code == SQLITE_IOERR || code == SQLITE_CANTOPEN)) {

@@ -198,6 +198,17 @@ TEST_F(StoreTest, SurvivesDamageAnywhereAndReturnsNoWrongRow) {
   }
 }
 
+TEST_F(StoreTest, LeavesAStoreOfALaterVersionAlone) {
+  fill(1);
+  store.reset();
+  std::string bytes = folder.read(kStoreFile);
+  bytes[63] = bytes[71] = 2;
+  folder.write(kStoreFile, bytes);
+  open(folder.path);
+  EXPECT_THAT(apply({.puts = {row(1)}}).error, HasSubstr("version 2"));
+  EXPECT_EQ(folder.read(kStoreFile), bytes);
+}
+
 TEST_F(StoreTest, TellsATornTailFromDamageInsideTheLog) {
   for (std::uint32_t i = 0; i < 8; ++i) apply({.puts = {row(i)}});
   const TestFolder torn;
