@@ -33,6 +33,8 @@ class Membership {
   Membership(DeviceId device, Credentials start, std::uint64_t seed, Counter now);
 
   void on_message(ByteView body, Counter now);
+  /// See `Spreader::on_doubt`.
+  void on_doubt(Counter now) { spreader_.on_doubt(now); }
   /// For results whose token has the bit `kDiskToken`.
   void on_disk(const DiskResult& result, Counter now);
   void on_timer(Counter now);

@@ -53,6 +53,25 @@ TEST(Membership, ADeviceThatWasOffCatchesUp) {
   EXPECT_EQ(mesh.holding(41), 9U);
 }
 
+TEST(Membership, DoubtBringsAnUpdateAcrossAHealedCutAtOnceAndThenDiesDown) {
+  TestMesh mesh(9, 2, 0.1);
+  mesh.cut_before = 5;
+  mesh.offer(0, *grown(mesh, 1));
+  mesh.run(60 * kMinute);
+  ASSERT_EQ(mesh.holding(2), 5U);
+  mesh.cut_before = 0;
+  const auto doubt = [&](Nanos span) {
+    for (const Counter end = mesh.now + span; mesh.now < end; mesh.run(kSecond))
+      mesh.at(5).on_doubt(mesh.now);
+  };
+  doubt(5 * kSecond);
+  EXPECT_EQ(mesh.holding(2), 9U);
+  doubt(20 * kMinute);
+  mesh.nodes[5].sent = 0;
+  doubt(1'000 * kSecond);
+  EXPECT_LT(mesh.nodes[5].sent, 10U);
+}
+
 TEST(Membership, UpdatesSurviveARestartAndAFullDisk) {
   TestMesh mesh(1, 1, 0);
   mesh.nodes[0].disk_full = true;

@@ -94,6 +94,14 @@ void Spreader::adopt(RosterPtr roster, Counter now) {
   if (highest_heard_ > roster_->version()) ask_soon(now);
 }
 
+void Spreader::on_doubt(Counter now) {
+  if (now < doubt_ignored_until_) return;
+  const bool fresh = now - doubt_ignored_until_ > kLongestInterval;
+  doubt_gap_ = fresh ? kShortestInterval : std::min(2 * doubt_gap_, kLongestInterval);
+  doubt_ignored_until_ = now + doubt_gap_;
+  ask_soon(now);
+}
+
 void Spreader::on_timer(Counter now, std::vector<Message>& out) {
   if (now >= announce_at_) announce(now, out);
   if (now >= interval_ends_) start_interval(std::min(2 * interval_, kLongestInterval), now);

@@ -26,6 +26,9 @@ class Spreader {
   void on_message(ByteView body, Counter now);
   /// Takes a newer version that arrived some other way.
   void adopt(RosterPtr roster, Counter now);
+  /// A neighbour said something that a newer roster might explain. Asks at once, and ever more rarely if the
+  /// doubt goes on.
+  void on_doubt(Counter now);
   /// Appends whatever is due to `out`.
   void on_timer(Counter now, std::vector<Message>& out);
 
@@ -62,6 +65,8 @@ class Spreader {
   std::vector<std::uint32_t> wanted_;  ///< Updates that neighbours lack.
   Counter send_at_ = Counter::never();
   Counter quiet_until_;  ///< Keeps updates to a small share of the air.
+  Counter doubt_ignored_until_;
+  Nanos doubt_gap_ = kShortestInterval;
   Budget announcements_;
   Budget updates_;
 };

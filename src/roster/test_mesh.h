@@ -91,6 +91,7 @@ class TestMesh {
   TestMine mine;
   std::vector<Node> nodes;
   Counter now;
+  DeviceId cut_before = 0;  ///< Nothing passes between this device and lower numbers.
 
  private:
   static DiskResult serve(Node& node, const DiskRequest& request) {
@@ -113,7 +114,8 @@ class TestMesh {
     for (DeviceId device = sender - std::min(sender, reach_);
          device <= sender + reach_ && device < nodes.size(); ++device) {
       std::optional<Membership>& running = nodes[device].running;
-      if (device == sender || !running || random_.unit() < loss_) continue;
+      const bool cut = (device < cut_before) != (sender < cut_before);
+      if (device == sender || cut || !running || random_.unit() < loss_) continue;
       running->on_message(message.body, now);
       heard.push_back(device);
     }

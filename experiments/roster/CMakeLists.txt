@@ -1,0 +1,3 @@
+add_executable(roster_costs EXCLUDE_FROM_ALL costs.cpp)
+meshtime_configure(roster_costs PRIVATE)
+target_link_libraries(roster_costs PRIVATE mt_provision)
