@@ -131,6 +131,15 @@ bool Director::faulty(DeviceNumber device, Nanos at) const { return within(histo
 
 bool Director::running(DeviceNumber device, Nanos at) const { return !within(histories_[device].off, at); }
 
+Nanos Director::time_running(DeviceNumber device, Nanos from, Nanos to) const {
+  Nanos total = 0;
+  for (const Span off : histories_[device].off) {
+    total += std::max<Nanos>(0, std::min(off.from, to) - from);
+    from = std::max(from, off.to);
+  }
+  return total + std::max<Nanos>(0, to - from);
+}
+
 bool Director::linked(DeviceNumber device, Nanos at) const {
   return running(device, at) && !within(histories_[device].unheard, at);
 }

@@ -40,6 +40,7 @@ class Director {
   [[nodiscard]] const std::vector<Spell>& spells() const { return spells_; }
   /// False before it is switched on, and while a `kill` that was chosen lasts. A paused device is running.
   [[nodiscard]] bool running(DeviceNumber device, Nanos at) const;
+  [[nodiscard]] Nanos time_running(DeviceNumber device, Nanos from, Nanos to) const;
   /// For each device, the number of the part of the mine that working links join it to. Running devices'
   /// parts are numbered from 0. Keeps what it can from call to call.
   const std::vector<std::uint32_t>& components(Nanos at);

@@ -1,0 +1,2 @@
+find_path(XXHASH_INCLUDE_DIR xxhash.h REQUIRED)
+meshtime_library(sim mt_describe mt_node mt_record Threads::Threads)

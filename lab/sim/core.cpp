@@ -1,0 +1,37 @@
+#include "lab/sim/core.h"
+
+namespace meshtime::lab {
+namespace {
+
+class DeviceCore final : public Core {
+ public:
+  DeviceCore(Identity identity, Counter now, CalendarTime calendar)
+      : device_(std::move(identity), now, calendar) {}
+
+  void on_frame(ByteView frame, Counter arrived, Counter now) override {
+    device_.on_frame(frame, arrived, now);
+  }
+  void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) override {
+    device_.on_sent(stamp_token, sent, frame_bytes);
+  }
+  void on_feed(const FeedPulse& pulse) override { device_.on_feed(pulse); }
+  void on_disk(DiskResult&& result, Counter now) override { device_.on_disk(std::move(result), now); }
+  void on_timer(Counter now) override { device_.on_timer(now); }
+  void stamp(const StampRequest& request, Counter now) override { device_.stamp(request, now); }
+  [[nodiscard]] Counter next_timer() const override { return device_.next_timer(); }
+  DeviceOutput& output() override { return device_.output(); }
+  [[nodiscard]] Answer answer(Counter at) const override { return device_.answer(at); }
+  [[nodiscard]] Outlook outlook(Counter now) const override { return device_.outlook(now); }
+  [[nodiscard]] KeeperReport report(Counter now) const override { return device_.report(now); }
+
+ private:
+  Device device_;
+};
+
+}  // namespace
+
+std::unique_ptr<Core> make_device(Identity identity, Counter now, CalendarTime calendar) {
+  return std::make_unique<DeviceCore>(std::move(identity), now, calendar);
+}
+
+}  // namespace meshtime::lab

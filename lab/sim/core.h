@@ -1,0 +1,42 @@
+// What the simulator drives in each device: the product, or an experiment's rival protocol.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "node/device.h"
+
+namespace meshtime::lab {
+
+/// The calls of `Device`, with its contracts. Different cores run on different threads, so they share nothing
+/// that changes.
+class Core {
+ public:
+  virtual ~Core() = default;
+
+  virtual void on_frame(ByteView frame, Counter arrived, Counter now) = 0;
+  virtual void on_sent(std::uint32_t /*stamp_token*/, Counter /*sent*/, std::size_t /*frame_bytes*/) {}
+  virtual void on_feed(const FeedPulse& /*pulse*/) {}
+  virtual void on_disk(DiskResult&& /*result*/, Counter /*now*/) {}
+  virtual void on_timer(Counter now) = 0;
+  /// By default the stamp is never issued.
+  virtual void stamp(const StampRequest& /*request*/, Counter /*now*/) {}
+
+  [[nodiscard]] virtual Counter next_timer() const = 0;
+  /// The same object at every call.
+  virtual DeviceOutput& output() = 0;
+
+  [[nodiscard]] virtual Answer answer(Counter at) const = 0;
+  /// Without one, the clock's rate is not checked and a paused device answers unsynchronized.
+  [[nodiscard]] virtual Outlook outlook(Counter /*now*/) const { return {}; }
+  [[nodiscard]] virtual KeeperReport report(Counter /*now*/) const { return {}; }
+};
+
+/// Called at every start of a device, from any thread.
+using CoreFactory = std::function<std::unique_ptr<Core>(Identity, Counter now, CalendarTime)>;
+
+/// The real device.
+std::unique_ptr<Core> make_device(Identity identity, Counter now, CalendarTime calendar);
+
+}  // namespace meshtime::lab

@@ -1,0 +1,36 @@
+#include "lab/sim/logbook.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace meshtime::lab {
+
+void RateWatch::note(double against_counter, double oscillator_ppm, check::RateChange when) {
+  when.against_counter_ppb = against_counter * 1e9;
+  when.against_true_ppb = ((1 + against_counter) * (1 + oscillator_ppm * 1e-6) - 1) * 1e9;
+  const double ppb = std::max(std::abs(when.against_counter_ppb), std::abs(when.against_true_ppb));
+  if (ppb <= furthest_ppb_) return;
+  furthest_ppb_ = ppb;
+  furthest_ = when;
+}
+
+void RateWatch::see(const Outlook& outlook, Counter now, double oscillator_ppm, check::RateChange when) {
+  constexpr double kGainUnit = 0x1p-32;
+  constexpr Nanos kRounding = 4;
+  const std::optional<MeshTime> time = outlook.at(now).time;
+  if (!time) return;
+  ++count_;
+  if (now - outlook.base < outlook.turn)
+    note(static_cast<double>(outlook.time_before.gain) * kGainUnit, oscillator_ppm, when);
+  note(static_cast<double>(outlook.time_after.gain) * kGainUnit, oscillator_ppm, when);
+  if (last_) {
+    const Nanos elapsed = now - last_->first;
+    const Nanos gained = (*time - last_->second) - elapsed;
+    const Nanos beyond_rounding = gained - std::clamp(gained, -kRounding, kRounding);
+    note(static_cast<double>(beyond_rounding) / static_cast<double>(std::max<Nanos>(elapsed, 1)),
+         oscillator_ppm, when);
+  }
+  last_.emplace(now, *time);
+}
+
+}  // namespace meshtime::lab

@@ -1,0 +1,52 @@
+#include "lab/sim/recovery.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "lab/sim/cheap_scheme.h"
+#include "record/disk_reader.h"
+#include "record/verify.h"
+
+namespace meshtime::lab {
+namespace {
+
+bool verifies(Verifier& verifier, ByteView record, const check::StampRow& row) {
+  try {
+    Answer stated = verifier.verify(record).stamp().answer;
+    stated.reason = row.seen.answer.reason;
+    return stated == row.seen.answer;
+  } catch (const NotProven&) {
+    return false;
+  } catch (const BadInput&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+void recover_records(std::deque<check::StampRow>& rows, std::span<const Digest> records,
+                     const Surroundings& world, std::span<const std::unique_ptr<Station>> stations,
+                     Crew& crew) {
+  // One device's records share their evidence, so they are verified together.
+  std::vector<std::vector<std::size_t>> by_issuer(stations.size());
+  for (std::size_t index = 0; index < rows.size(); ++index) {
+    if (rows[index].issued_ns) by_issuer[rows[index].seen.device].push_back(index);
+  }
+  crew.for_each(crew.size(), stations.size(), [&](std::size_t issuer) {
+    Verifier verifier(world.roster);
+    std::size_t holder = issuer;
+    for (const std::size_t index : by_issuer[issuer]) {
+      // The disk that held the last record is tried first, and then all the others.
+      for (std::size_t tried = 0; tried < stations.size(); ++tried, holder = (holder + 1) % stations.size()) {
+        const SimulatedDisk& disk = stations[holder]->disk();
+        const std::optional<Bytes> record =
+            find_record([&](const KeyRange& range) { return disk.read(range); }, rows[index].id);
+        if (!record || cheap_scheme().digest(*record) != records[index]) continue;
+        rows[index].recovered = verifies(verifier, *record, rows[index]);
+        break;
+      }
+    }
+  });
+}
+
+}  // namespace meshtime::lab

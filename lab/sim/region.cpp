@@ -1,0 +1,84 @@
+#include "lab/sim/region.h"
+
+#include <algorithm>
+
+namespace meshtime::lab {
+
+void Region::reseat() {
+  stations_.clear();
+  for (const DeviceNumber device : atlas_.regions[number_].seats)
+    stations_.push_back(all_stations_[device].get());
+  const std::size_t seats = stations_.size();
+  turns_.resize(2 * seats);
+  for (std::uint32_t seat = 0; seat < seats; ++seat) turns_[seats + seat] = {stations_[seat]->next(), seat};
+  for (std::size_t node = seats - 1; node > 0; --node) {
+    turns_[node] = turns_[2 * node + (turns_[2 * node + 1].at < turns_[2 * node].at ? 1 : 0)];
+  }
+}
+
+void Region::update(std::uint32_t seat) {
+  std::size_t node = stations_.size() + seat;
+  Turn winner{stations_[seat]->next(), seat};
+  if (turns_[node].at == winner.at) return;
+  for (; node > 1; node /= 2) {
+    turns_[node] = winner;
+    const Turn rival = turns_[node ^ 1U];
+    const bool beaten = rival.at < winner.at;
+    winner = {beaten ? rival.at : winner.at, beaten ? rival.seat : winner.seat};
+  }
+  turns_[1] = winner;
+}
+
+void Region::admit(std::vector<Crossing>& crossings) {
+  if (crossings.empty()) return;
+  std::move(crossings.begin(), crossings.end(), std::back_inserter(inbox_));
+  crossings.clear();
+  std::sort(inbox_.begin(), inbox_.end(),
+            [](const Crossing& a, const Crossing& b) { return a.start > b.start; });
+}
+
+Nanos Region::next() const { return std::min(turns_[1].at, inbox_.empty() ? kForever : inbox_.back().start); }
+
+void Region::deliver(const std::shared_ptr<const Broadcast>& broadcast, const Link& link) {
+  const std::uint32_t seat = atlas_.addresses[link.to].seat;
+  stations_[seat]->hear(broadcast, link);
+  update(seat);
+}
+
+std::size_t Region::run(Nanos safe) {
+  std::size_t steps = 0;
+  for (Nanos now = next(); now <= safe; now = next(), ++steps) {
+    if (!inbox_.empty() && inbox_.back().start == now) {
+      deliver(inbox_.back().broadcast, inbox_.back().link);
+      inbox_.pop_back();
+      continue;
+    }
+    const std::uint32_t seat = turns_[1].seat;
+    const std::shared_ptr<const Broadcast> broadcast = stations_[seat]->step();
+    update(seat);
+    if (!broadcast) continue;
+    for (const Link& link : airwaves_.links_from(broadcast->departure.transmission.sender, now, scratch_)) {
+      if (atlas_.addresses[link.to].region == number_) {
+        deliver(broadcast, link);
+      } else {
+        outbox_.push_back({now, link, broadcast});
+        safe = std::min(safe, broadcast->first_effect);
+      }
+    }
+  }
+  return steps;
+}
+
+Nanos Region::earliest_frame(const Border& border) const {
+  Nanos earliest = kForever;
+  const std::size_t seats = stations_.size();
+  for (std::size_t seat = 0; seat < seats; ++seat)
+    earliest = std::min(earliest, turns_[seats + seat].at + border.lead[seat]);
+  for (const Crossing& crossing : inbox_) {
+    earliest = std::min(
+        earliest, crossing.broadcast->first_effect + border.lead[atlas_.addresses[crossing.link.to].seat]);
+  }
+  return earliest;
+}
+
+}  // namespace meshtime::lab

@@ -1,0 +1,189 @@
+#include "lab/sim/simulation.h"
+
+#include <sched.h>
+
+#include <algorithm>
+
+#include "lab/describe/describe.h"
+#include "lab/sim/cheap_scheme.h"
+#include "lab/sim/chronicle.h"
+#include "lab/sim/engine.h"
+#include "roster/builder.h"
+
+namespace meshtime::lab {
+namespace {
+
+constexpr Nanos kLongestEpoch = kSecond;
+constexpr Nanos kTimeForLastStamps = 2 * kSecond;
+constexpr Nanos kBreakdownSamples = 8;
+/// Shorter frames keep their timestamps, but are handed over no sooner than a frame of this size would be.
+constexpr std::size_t kShortFrameBytes = 64;
+constexpr std::size_t kDevicesPerThread = 200;
+constexpr std::size_t kRegionSize = 48;
+
+RosterPtr make_roster(const Cast& cast, const Scheme& scheme) {
+  return open_roster(build_roster(cast.authority(scheme), cast.rules(), cast.entries(scheme), scheme),
+                     scheme);
+}
+
+std::size_t thread_count(const Scenario& scenario, const SimOptions& options) {
+  if (options.threads > 0) return options.threads;
+  cpu_set_t cores;
+  const int usable = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+  return std::clamp<std::size_t>(scenario.devices() / kDevicesPerThread, 1, static_cast<std::size_t>(usable));
+}
+
+std::vector<std::unique_ptr<Station>> make_stations(const Surroundings& world) {
+  Nanos disk_memory = 0;
+  for (const Event& event : world.scenario.events) {
+    if (event.disk == DiskFate::old) disk_memory = std::max(disk_memory, event.disk_age);
+  }
+  const std::vector<DeviceNumber> fed = anchor_devices(world.scenario);
+  std::vector<std::unique_ptr<Station>> stations;
+  for (DeviceNumber device = 0; device < world.scenario.devices(); ++device) {
+    stations.push_back(std::make_unique<Station>(
+        world, device, std::binary_search(fed.begin(), fed.end(), device), disk_memory));
+  }
+  return stations;
+}
+
+/// Cuts time into epochs at every event and round. Between epochs, one thread has the whole mine.
+class Simulation {
+ public:
+  Simulation(const Scenario& scenario, const SimOptions& options, const std::filesystem::path& folder)
+      : scenario_(scenario),
+        options_(options),
+        mine_(scenario),
+        director_(mine_),
+        cast_(scenario),
+        world_{scenario,
+               mine_,
+               director_,
+               cast_,
+               make_roster(cast_, options.real_signatures ? ed25519() : cheap_scheme()),
+               options.cores,
+               options.liars,
+               std::max<Nanos>(1, ratings_of(scenario).floor(kShortFrameBytes))},
+        stations_(make_stations(world_)),
+        crew_(thread_count(scenario, options)),
+        engine_(world_, stations_, region_size()),
+        recorder_(describe_setup(mine_, "sim"), folder),
+        chronicle_(world_, stations_, recorder_),
+        rounds_(scenario),
+        stamps_(scenario) {}
+
+  SimResult run() {
+    for (Nanos now = 0; now < scenario_.duration + kTimeForLastStamps;) {
+      mine_.plan(now + kLongestEpoch);
+      start_events(now);
+      if (rounds_.next() == now && now < scenario_.duration) hold_round(now);
+      const Nanos until = end_of_epoch(now);
+      order_stamps(std::min(until, scenario_.duration));
+      engine_.run(now, until, crew_, crew_.size());
+      chronicle_.collect();
+      now = until;
+      if (options_.progress) options_.progress(std::min(now, scenario_.duration));
+    }
+    chronicle_.close(crew_);
+    recorder_.outcome().notes.emplace_back(
+        options_.real_signatures
+            ? "Signatures are real Ed25519."
+            : "Signatures and digests were replaced by a cheaper keyed hash (XXH3) of the same sizes.");
+    check::Judgement judgement = recorder_.finish();
+    return {std::move(judgement), std::move(recorder_.outcome())};
+  }
+
+ private:
+  [[nodiscard]] std::size_t region_size() const {
+    if (options_.region_size > 0) return options_.region_size;
+    return crew_.size() > 1 ? kRegionSize : scenario_.devices();
+  }
+
+  [[nodiscard]] Nanos next_event() const {
+    const bool more = events_started_ < scenario_.events.size() &&
+                      scenario_.events[events_started_].from < scenario_.duration;
+    return more ? scenario_.events[events_started_].from : kForever;
+  }
+
+  [[nodiscard]] Nanos end_of_epoch(Nanos now) const {
+    Nanos until = std::min({now + kLongestEpoch, next_event(), mine_.next_cut_change(now)});
+    if (rounds_.next() < scenario_.duration) until = std::min(until, rounds_.next());
+    for (const Nanos end : event_ends_) until = end > now ? std::min(until, end) : until;
+    return until;
+  }
+
+  std::vector<DeviceAnswer> ask_everyone(Nanos now) {
+    std::vector<std::optional<Answer>> said(stations_.size());
+    crew_.for_each(crew_.size(), said.size(),
+                   [&](std::size_t device) { said[device] = stations_[device]->answer(now); });
+    std::vector<DeviceAnswer> answers;
+    answers.reserve(said.size());
+    for (DeviceNumber device = 0; device < said.size(); ++device) {
+      if (const std::optional<Answer>& answer = said[device]) answers.push_back({device, *answer});
+    }
+    return answers;
+  }
+
+  void start_events(Nanos now) {
+    std::erase_if(event_ends_, [&](Nanos end) { return end <= now; });
+    while (next_event() == now) {
+      const Event& event = scenario_.events[events_started_++];
+      const std::vector<DeviceNumber> chosen = director_.choose(
+          event, event.choice.most_relied_on > 0 ? ask_everyone(now) : std::vector<DeviceAnswer>());
+      for (const DeviceNumber device : chosen) stations_[device]->apply(event);
+      if (event.action == Action::burst) stamps_.add_burst(event, chosen);
+      event_ends_.push_back(event.to);
+      recorder_.outcome().events.push_back(describe_event(scenario_, event, chosen));
+    }
+  }
+
+  void hold_round(Nanos now) {
+    rounds_.pop();
+    chronicle_.note_round(now, ask_everyone(now), director_.components(now));
+    if (now >= next_breakdown_) {
+      chronicle_.note_breakdown(now);
+      next_breakdown_ = now + (scenario_.duration - scenario_.settle) / kBreakdownSamples;
+    }
+    for (DeviceNumber device = 0; options_.probe && device < stations_.size(); ++device) {
+      if (const std::optional<KeeperReport> report = stations_[device]->report(now))
+        options_.probe(now, device, *report);
+    }
+  }
+
+  void order_stamps(Nanos until) {
+    if (stamps_.next() >= until) return;
+    // No event starts or ends inside an epoch, so its last instant stands for all of it.
+    const std::vector<std::uint32_t>& components = director_.components(until - 1);
+    while (stamps_.next() < until) {
+      const StampOrder order = stamps_.pop();
+      if (!director_.running(order.device, order.at)) continue;
+      chronicle_.note_order(order, components[order.device]);
+      stations_[order.device]->order(order);
+    }
+  }
+
+  const Scenario& scenario_;
+  const SimOptions& options_;
+  Mine mine_;
+  Director director_;
+  Cast cast_;
+  Surroundings world_;
+  std::vector<std::unique_ptr<Station>> stations_;
+  Crew crew_;
+  Engine engine_;
+  check::Recorder recorder_;
+  Chronicle chronicle_;
+  RoundSchedule rounds_;
+  StampSchedule stamps_;
+  std::size_t events_started_ = 0;
+  std::vector<Nanos> event_ends_;
+  Nanos next_breakdown_ = scenario_.settle;
+};
+
+}  // namespace
+
+SimResult simulate(const Scenario& scenario, const SimOptions& options, const std::filesystem::path& folder) {
+  return Simulation(scenario, options, folder).run();
+}
+
+}  // namespace meshtime::lab

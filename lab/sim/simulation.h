@@ -1,0 +1,40 @@
+// The deterministic simulator, as a library.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <functional>
+
+#include "lab/check/recorder.h"
+#include "lab/sim/core.h"
+#include "lab/world/liar.h"
+
+namespace meshtime::lab {
+
+/// Calls a function with every running core's report, for those who study a protocol.
+using Probe = std::function<void(Nanos now, DeviceNumber device, const KeeperReport& report)>;
+
+struct SimOptions {
+  CoreFactory cores;  ///< Such as `make_device`.
+  LiarFactory liars;  ///< Needed only for `lie` events.
+  bool real_signatures = false;
+  /// The most threads to use; 0 for as many as there are cores. Neither this nor `region_size` changes a
+  /// result.
+  std::size_t threads = 1;
+  std::size_t region_size = 0;  ///< Devices that one thread runs at a time; 0 to let it choose.
+  /// Called between epochs, with the time simulated so far.
+  std::function<void(Nanos)> progress;
+  Probe probe;  ///< Called in each round, in order of device.
+};
+
+struct SimResult {
+  check::Judgement judgement;
+  check::Outcome outcome;
+};
+
+/// Runs the scenario, checks the promises, and writes the output files unless `folder` is empty. Throws
+/// BadInput. Simulations share nothing, so many may run at once.
+SimResult simulate(const Scenario& scenario, const SimOptions& options,
+                   const std::filesystem::path& folder = {});
+
+}  // namespace meshtime::lab

@@ -1,0 +1,277 @@
+#include "lab/sim/station.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+#include <tuple>
+
+#include "lab/sim/cheap_scheme.h"
+
+namespace meshtime::lab {
+
+Station::Station(const Surroundings& world, DeviceNumber device, bool has_feed, Nanos disk_memory)
+    : world_(world),
+      device_(device),
+      id_(world.cast.id_of(device)),
+      next_change_(switch_on_time(world.scenario, device)),
+      oscillator_(world.scenario, device),
+      radio_(world.scenario, device),
+      disk_(world.scenario.disk_sync, disk_memory) {
+  if (has_feed) feed_.emplace(world.scenario, device);
+  plan();
+}
+
+void Station::plan() {
+  next_ = next_change_;
+  task_ = Task::change;
+  const auto consider = [this](Nanos at, Task task) {
+    // What waited through a pause is due now.
+    at = std::max(at, now_);
+    if (at >= next_) return;
+    next_ = at;
+    task_ = task;
+  };
+  const bool awake = core_ && !paused_;
+  if (awake && !sent_.empty()) consider(now_, Task::sent);
+  consider(disk_.next_done(), Task::written);
+  if (awake && !results_.empty()) consider(now_, Task::result);
+  if (receptions_.size() > held_frames_)
+    consider(receptions_[receptions_.size() - 1 - held_frames_].due, Task::frame);
+  if (awake) {
+    consider(next_pulse_, Task::pulse);
+    consider(next_order_, Task::stamp);
+    consider(timer_.at, Task::timer);
+    consider(lie_timer_.at, Task::lie);
+  }
+  consider(radio_.next_attempt(), Task::transmit);
+}
+
+std::shared_ptr<const Broadcast> Station::step() {
+  now_ = next_;
+  std::shared_ptr<const Broadcast> broadcast;
+  switch (task_) {
+    case Task::change:
+      change();
+      break;
+    case Task::sent:
+      report_sent();
+      break;
+    case Task::written:
+      results_.push_back(disk_.finish(active(Action::disk_full) != nullptr));
+      break;
+    case Task::result:
+      take_result();
+      break;
+    case Task::frame:
+      receive();
+      break;
+    case Task::pulse:
+      take_pulse();
+      break;
+    case Task::stamp:
+      take_order();
+      break;
+    case Task::timer:
+    case Task::lie:
+      ring();
+      break;
+    case Task::transmit:
+      broadcast = transmit();
+      break;
+  }
+  plan();
+  return broadcast;
+}
+
+void Station::hear(const std::shared_ptr<const Broadcast>& broadcast, const Link& link) {
+  const Transmission& transmission = broadcast->departure.transmission;
+  Nanos needed_from = transmission.start;
+  for (const Reception& reception : receptions_) {
+    if (!reception.held)
+      needed_from = std::min(needed_from, reception.broadcast->departure.transmission.start);
+  }
+  radio_.forget_before(needed_from);
+
+  const auto rank = [](const Reception& r) {
+    const Transmission& sent = r.broadcast->departure.transmission;
+    return std::tie(r.due, r.arrived, sent.sender, sent.start);
+  };
+  const Arrivals arrivals = radio_.hear(transmission, link);
+  for (std::size_t i = 0; i < arrivals.count; ++i) {
+    Reception reception{std::max(arrivals.at.at(i), broadcast->first_effect), arrivals.at.at(i), false,
+                        broadcast};
+    const auto place = std::find_if(receptions_.begin(), receptions_.end(),
+                                    [&](auto& r) { return rank(r) < rank(reception); });
+    receptions_.insert(place, std::move(reception));
+  }
+  if (arrivals.count > 0) plan();
+}
+
+void Station::receive() {
+  const auto place = receptions_.end() - 1 - static_cast<std::ptrdiff_t>(held_frames_);
+  const Transmission& transmission = place->broadcast->departure.transmission;
+  const bool listening = core_ && transmission.start >= started_ && !place->broadcast->cut_short;
+  const bool intact = listening && (place->held || radio_.clear(transmission));
+  if (listening && !intact) ++logbook_.collisions;
+  if (intact && paused_ && held_frames_ < kPausedFrames) {
+    place->held = true;
+    ++held_frames_;
+    return;
+  }
+  const Reception reception = std::move(*place);
+  receptions_.erase(place);
+  if (!intact || paused_) return;
+
+  ++logbook_.receptions;
+  const ByteView bytes = reception.broadcast->departure.frame.bytes_for(id_);
+  const Counter arrived = counter(reception.arrived);
+  const Counter now = reception.arrived == now_ ? arrived : counter(now_);
+  if (!liar_ || liar_->on_frame(bytes, arrived, now)) core_->on_frame(bytes, arrived, now);
+  drain();
+}
+
+void Station::report_sent() {
+  const Sent sent = sent_.front();
+  sent_.erase(sent_.begin());
+  if (!liar_ || liar_->on_sent(sent.token, sent.at, sent.bytes))
+    core_->on_sent(sent.token, sent.at, sent.bytes);
+  drain();
+}
+
+void Station::take_result() {
+  DiskResult result = std::move(results_.front());
+  results_.erase(results_.begin());
+  if (liar_) liar_->on_disk_result(result);
+  core_->on_disk(std::move(result), counter(now_));
+  drain();
+}
+
+void Station::take_pulse() {
+  next_pulse_ = Feed::next_pulse(now_);
+  if (const std::optional<FeedReading> reading = feed_->pulse(now_)) {
+    core_->on_feed({counter(now_), reading->time, reading->error});
+    drain();
+  }
+}
+
+void Station::order(const StampOrder& order) {
+  orders_.push_back(order);
+  next_order_ = orders_.front().at;
+  plan();
+}
+
+void Station::take_order() {
+  const StampOrder order = orders_.front();
+  orders_.pop_front();
+  next_order_ = orders_.empty() ? kForever : orders_.front().at;
+  core_->stamp({.ticket = order.ticket, .digest = order.digest(), .at = counter(order.at)}, counter(now_));
+  drain();
+}
+
+void Station::ring() {
+  constexpr std::size_t kMostStuckRings = 10'000;
+  Alarm& alarm = task_ == Task::timer ? timer_ : lie_timer_;
+  const Counter now = counter(now_);
+  alarm = {};
+  if (task_ == Task::timer) {
+    core_->on_timer(now);
+    watch_rate();
+  } else {
+    liar_->on_timer(now);
+  }
+  drain();
+  stuck_rings_ = alarm.reading <= now ? stuck_rings_ + 1 : 0;
+  if (stuck_rings_ == 0) return;
+  alarm.at = now_ + kMicrosecond;
+  if (stuck_rings_ > kMostStuckRings) {
+    throw std::logic_error(fmt::format("device {} spins at {} ns: its timer stays due", device_, now_));
+  }
+}
+
+void Station::watch_rate() {
+  if (!events_.empty() && world_.director.faulty(device_, now_)) return logbook_.rates.interrupt();
+  const Counter now = counter(now_);
+  logbook_.rates.see(core_->outlook(now), now, oscillator_.rate_ppm(now_), {(kStart + now_).ns, device_});
+}
+
+void Station::set(Alarm& alarm, Counter reading) {
+  if (reading != alarm.reading) alarm = {reading, oscillator_.when(started_, reading, now_)};
+}
+
+void Station::drain() {
+  DeviceOutput& asked = *output_;
+  for (OutgoingFrame& frame : asked.frames) {
+    if (liar_) {
+      liar_->on_outgoing(std::move(frame), counter(now_));
+    } else {
+      enqueue({std::move(frame.bytes), frame.kind, frame.stamp_token, {}});
+    }
+  }
+  for (DiskRequest& request : asked.disk) {
+    if (liar_) liar_->on_disk_request(request);
+    disk_.submit(std::move(request), now_);
+  }
+  for (StampResult& stamp : asked.stamps) {
+    if (!stamp.error.empty()) continue;
+    logbook_.stamps.push_back({stamp.ticket, now_, std::move(stamp.id), stamp.answer, stamp.copies,
+                               cheap_scheme().digest(stamp.record)});
+  }
+  for (const Accusation& accusation : asked.accusations) {
+    logbook_.flags.push_back({now_, accusation.accused, accusation.verdict, accusation.cleared});
+    std::erase(accused_, accusation.accused);
+    if (!accusation.cleared) accused_.push_back(accusation.accused);
+  }
+  asked.frames.clear();
+  asked.disk.clear();
+  asked.stamps.clear();
+  asked.accusations.clear();
+  set(timer_, core_->next_timer());
+  if (!liar_) return;
+  for (AirFrame& frame : liar_->frames()) enqueue(std::move(frame));
+  liar_->frames().clear();
+  set(lie_timer_, liar_->next_timer());
+}
+
+void Station::enqueue(AirFrame frame) {
+  const std::uint32_t token = frame.stamp_token;
+  const std::size_t bytes = frame.bytes.size();
+  if (!radio_.enqueue(std::move(frame), now_)) {
+    ++logbook_.dropped;
+  } else if (token != 0 && !world_.scenario.radio.mac_timestamps) {
+    // Reported at once, so that the device learns nothing of the wait.
+    sent_.push_back({token, counter(now_), bytes});
+  }
+}
+
+std::shared_ptr<const Broadcast> Station::transmit() {
+  std::optional<Departure> departure = radio_.attempt();
+  if (!departure) return nullptr;
+  const AirFrame& frame = departure->frame;
+  const Scenario& scenario = world_.scenario;
+  if (frame.stamp_token != 0 && scenario.radio.mac_timestamps)
+    sent_.push_back({frame.stamp_token, counter(now_), frame.bytes.size()});
+  if (now_ >= scenario.settle && now_ < scenario.duration) {
+    const bool for_time = frame.kind != MessageKind::record;
+    logbook_.sent.all_frames += 1;
+    logbook_.sent.all_bytes += frame.air_bytes();
+    logbook_.sent.time_frames += for_time ? 1 : 0;
+    logbook_.sent.time_bytes += for_time ? frame.air_bytes() : 0;
+  }
+  const Nanos floor = world_.roster->rules().ratings.floor(frame.air_bytes());
+  sending_ =
+      std::make_shared<Broadcast>(Broadcast{std::move(*departure), now_ + std::max(floor, world_.least_hop)});
+  return sending_;
+}
+
+std::optional<Answer> Station::answer(Nanos now) const {
+  if (!core_) return std::nullopt;
+  return paused_ ? last_word_.at(counter(now)) : core_->answer(counter(now));
+}
+
+std::optional<KeeperReport> Station::report(Nanos now) const {
+  if (!core_ || paused_) return std::nullopt;
+  return core_->report(counter(now));
+}
+
+}  // namespace meshtime::lab

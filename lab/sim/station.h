@@ -1,0 +1,142 @@
+// One simulated device with its hardware and its own agenda.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "lab/sim/core.h"
+#include "lab/sim/disk.h"
+#include "lab/sim/logbook.h"
+#include "lab/world/cast.h"
+#include "lab/world/director.h"
+#include "lab/world/feed.h"
+#include "lab/world/liar.h"
+#include "lab/world/oscillator.h"
+#include "lab/world/schedule.h"
+
+namespace meshtime::lab {
+
+/// What every station reads. It changes only between epochs.
+struct Surroundings {
+  const Scenario& scenario;
+  const Mine& mine;
+  const Director& director;
+  const Cast& cast;
+  RosterPtr roster;
+  CoreFactory cores;
+  LiarFactory liars;
+  /// No frame is handed over sooner than this after it started, so no news crosses a link faster.
+  Nanos least_hop = 0;
+};
+
+/// A frame on the air, shared by its receivers.
+struct Broadcast {
+  Departure departure;
+  Nanos first_effect = 0;  ///< No receiver is handed it before this.
+  bool cut_short = false;  ///< Its sender lost power. Set between epochs.
+};
+
+/// What it does depends only on what it hears and on the order of its own agenda, never on other stations'
+/// turns. That is why any number of threads gives the same output.
+class Station {
+ public:
+  Station(const Surroundings& world, DeviceNumber device, bool has_feed, Nanos disk_memory);
+
+  /// When `step` is next due, or `kForever`.
+  [[nodiscard]] Nanos next() const { return next_; }
+  /// Does the one thing that is due. Returns the frame that it starts to send, if any.
+  std::shared_ptr<const Broadcast> step();
+  /// Call it when the frame starts.
+  void hear(const std::shared_ptr<const Broadcast>& broadcast, const Link& link);
+
+  /// Takes an event that chose this device, at the instant that it starts.
+  void apply(const Happening& event);
+  /// Orders come in order of time.
+  void order(const StampOrder& order);
+
+  /// Absent while the device is off.
+  [[nodiscard]] std::optional<Answer> answer(Nanos now) const;
+  [[nodiscard]] std::optional<KeeperReport> report(Nanos now) const;
+  [[nodiscard]] Counter counter(Nanos now) const { return oscillator_.counter(started_, now); }
+  [[nodiscard]] const SimulatedDisk& disk() const { return disk_; }
+  Logbook& logbook() { return logbook_; }
+
+ private:
+  /// At one instant, the earlier kind goes first.
+  enum class Task : std::uint8_t { change, sent, written, result, frame, pulse, stamp, timer, lie, transmit };
+  struct Reception {
+    Nanos due = 0;
+    Nanos arrived = 0;
+    bool held = false;  ///< It came through intact, and waits for the end of a pause.
+    std::shared_ptr<const Broadcast> broadcast;
+  };
+  struct Sent {
+    std::uint32_t token = 0;
+    Counter at;
+    std::size_t bytes = 0;
+  };
+  /// A timer's reading, and the instant at which the counter gets there.
+  struct Alarm {
+    Counter reading = Counter::never();
+    Nanos at = kForever;
+  };
+
+  // station.cpp: the running device.
+  void plan();
+  void set(Alarm& alarm, Counter reading);
+  void receive();
+  void report_sent();
+  void take_result();
+  void take_pulse();
+  void take_order();
+  void ring();
+  void watch_rate();
+  void drain();
+  void enqueue(AirFrame frame);
+  std::shared_ptr<const Broadcast> transmit();
+
+  // station_faults.cpp: power, pauses and lies.
+  [[nodiscard]] const Happening* active(Action action) const;
+  void change();
+  void power_on();
+  void power_off();
+  void follow_lie();
+
+  const Surroundings& world_;
+  DeviceNumber device_;
+  DeviceId id_;
+  Task task_ = Task::change;
+  bool paused_ = false;
+  Nanos now_ = 0;
+  Nanos next_ = 0;
+  Nanos started_ = 0;
+  Nanos next_change_ = 0;
+  Nanos next_pulse_ = kForever;
+  Nanos next_order_ = kForever;
+  Alarm timer_;
+  Alarm lie_timer_;
+  std::unique_ptr<Core> core_;
+  DeviceOutput* output_ = nullptr;
+  std::unique_ptr<Liar> liar_;
+  std::vector<Reception> receptions_;  ///< The latest first.
+  std::vector<Sent> sent_;
+  std::vector<DiskResult> results_;
+  Oscillator oscillator_;
+  Radio radio_;
+  SimulatedDisk disk_;
+  Logbook logbook_;
+
+  std::size_t stuck_rings_ = 0;
+  std::size_t held_frames_ = 0;  ///< Receptions that wait for the end of a pause.
+  Nanos lie_from_ = -1;
+  std::shared_ptr<Broadcast> sending_;
+  std::deque<StampOrder> orders_;
+  std::vector<Happening> events_;
+  std::vector<DeviceId> accused_;
+  std::optional<Feed> feed_;
+  Outlook last_word_;
+};
+
+}  // namespace meshtime::lab

@@ -1,0 +1,106 @@
+// The part of a station that events act on: power, pauses and lies.
+#include <algorithm>
+
+#include "base/error.h"
+#include "lab/sim/station.h"
+#include "lab/world/chance.h"
+
+namespace meshtime::lab {
+
+void Station::apply(const Happening& event) {
+  now_ = event.from;
+  events_.push_back(event);
+  oscillator_.apply(event);
+  radio_.apply(event);
+  if (feed_) feed_->apply(event);
+  if (event.action == Action::kill) {
+    power_off();
+    if (event.to == kForever || event.disk == DiskFate::empty) {
+      disk_.wipe(now_);
+    } else if (event.disk == DiskFate::old) {
+      disk_.take_back(now_ - event.disk_age, now_);
+    }
+  }
+  next_change_ = now_;
+  plan();
+}
+
+const Happening* Station::active(Action action) const {
+  const auto latest = std::find_if(events_.rbegin(), events_.rend(), [&](const Happening& event) {
+    return event.action == action && event.active(now_);
+  });
+  return latest == events_.rend() ? nullptr : &*latest;
+}
+
+void Station::change() {
+  const Nanos switch_on = switch_on_time(world_.scenario, device_);
+  next_change_ = now_ < switch_on ? switch_on : kForever;
+  for (const Happening& event : events_) {
+    if (event.to > now_) next_change_ = std::min(next_change_, event.to);
+  }
+  if (!core_ && world_.director.running(device_, now_)) power_on();
+  if (!core_) return;
+
+  const bool pause = active(Action::pause) != nullptr;
+  if (pause && !paused_) last_word_ = core_->outlook(counter(now_));
+  if (!pause) held_frames_ = 0;
+  paused_ = pause;
+  if (feed_) next_pulse_ = Feed::next_pulse(now_ - 1);
+  follow_lie();
+  // The oscillator may have changed under the timers.
+  timer_ = lie_timer_ = {};
+  if (!paused_) drain();
+}
+
+void Station::power_on() {
+  started_ = now_;
+  const RosterPtr& roster = world_.roster;
+  core_ = world_.cores(
+      {id_, boot_id(world_.scenario, device_, now_), world_.cast.key_of(device_, roster->scheme()), roster},
+      counter(now_), oscillator_.calendar(now_));
+  output_ = &core_->output();
+}
+
+void Station::power_off() {
+  if (sending_ && sending_->departure.transmission.end > now_) sending_->cut_short = true;
+  core_.reset();
+  output_ = nullptr;
+  liar_.reset();
+  lie_from_ = -1;
+  radio_.power_off();
+  disk_.lose_power();
+  paused_ = false;
+  held_frames_ = 0;
+  receptions_.clear();
+  sent_.clear();
+  results_.clear();
+  orders_.clear();
+  next_order_ = kForever;
+  logbook_.rates.interrupt();
+  for (const DeviceId accused : accused_)
+    logbook_.flags.push_back({.at = now_, .accused = accused, .cleared = true});
+  accused_.clear();
+}
+
+void Station::follow_lie() {
+  const Happening* lie = active(Action::lie);
+  if ((lie == nullptr ? -1 : lie->from) == lie_from_) return;
+  liar_.reset();
+  lie_from_ = -1;
+  if (lie == nullptr) return;
+  if (!world_.liars) throw BadInput("this simulation was given no liars, so it cannot run a lie event");
+  const Scenario& scenario = world_.scenario;
+  LiarSetup setup{
+      .identity = {id_, boot_id(scenario, device_, started_),
+                   world_.cast.key_of(device_, world_.roster->scheme()), world_.roster},
+      .lie = *lie,
+      .now = counter(now_),
+      .elapsed = now_ - lie->from,
+      .seed = chance(scenario.seed, Purpose::liar, device_, static_cast<std::uint64_t>(now_)).next()};
+  for (const Link& link : world_.mine.links_from(device_, now_))
+    setup.neighbours.push_back(world_.cast.id_of(link.to));
+  liar_ = world_.liars(setup);
+  lie_from_ = lie->from;
+}
+
+}  // namespace meshtime::lab
