@@ -43,6 +43,16 @@ struct Answer {
   friend bool operator==(const Answer&, const Answer&) = default;
 };
 
+/// The parts of a half-width. They add up to it.
+struct BoundTerms {
+  Nanos upstream = 0;  ///< What the vouching neighbours claimed.
+  Nanos link = 0;      ///< The last hop.
+  Nanos age = 0;       ///< Wander, shock and doubt about the rate, since the instant that was surveyed.
+  Nanos datum = 0;     ///< Disagreement between the datum's members.
+  Nanos expiry = 0;    ///< Widening outside the certificate's span.
+  Nanos cover = 0;     ///< Stretching to hold true time and the device's own clock.
+};
+
 std::string_view name(Status status);
 /// One line for people.
 std::string_view describe(Reason reason);

@@ -19,6 +19,9 @@ class Writer {
     byte(static_cast<std::uint8_t>(value));
   }
 
+  /// A varint of a signed number that is not negative.
+  void natural(std::int64_t value) { varint(static_cast<std::uint64_t>(value)); }
+
   void zigzag(std::int64_t value) {
     varint((static_cast<std::uint64_t>(value) << 1U) ^ (value < 0 ? ~0ULL : 0ULL));
   }

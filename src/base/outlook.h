@@ -32,7 +32,6 @@ struct Outlook {
   Nanos horizon = 0;
   Nanos refuse_after = 0;
   std::int64_t widening_gain = 0;  ///< How fast edges open past the horizon, as in `Ray`.
-  Nanos lapse_margin = 0;          ///< Added to both edges of `interval` past the horizon.
   Ray time_before;                 ///< The mesh clock until `turn` after the base,
   Ray time_after;                  ///< and from then on, based at the turn.
   Nanos turn = 0;
@@ -54,7 +53,7 @@ struct Outlook {
       return answer;
     }
     answer.reason = reason;
-    if (true_interval.present) answer.true_interval = edges<TrueTime>(true_interval, elapsed, 0);
+    if (true_interval.present) answer.true_interval = edges<TrueTime>(true_interval, elapsed);
     if (status == Status::unsynchronized) return answer;
 
     const bool lapsed = elapsed > horizon;
@@ -62,21 +61,21 @@ struct Outlook {
     answer.status = lapsed ? Status::holdover : status;
     if (lapsed && status == Status::synchronized) answer.reason = Reason::daemon_silent;
     answer.time = time;
-    answer.interval = edges<MeshTime>(interval, elapsed, lapse_margin).hull({time, time});
+    answer.interval = edges<MeshTime>(interval, elapsed).hull({time, time});
     answer.anchored = anchored && !lapsed;
     if (group_interval.present) {
       answer.group = group;
-      answer.group_interval = edges<MeshTime>(group_interval, elapsed, 0);
+      answer.group_interval = edges<MeshTime>(group_interval, elapsed);
     }
     return answer;
   }
 
  private:
   template <class T>
-  [[nodiscard]] Interval<T> edges(const Corridor& corridor, Nanos elapsed, Nanos margin) const {
+  [[nodiscard]] Interval<T> edges(const Corridor& corridor, Nanos elapsed) const {
     if (elapsed <= horizon) return {{corridor.earliest.at(elapsed)}, {corridor.latest.at(elapsed)}};
-    return {{Ray{corridor.earliest.at(horizon) - margin, -widening_gain}.at(elapsed - horizon)},
-            {Ray{corridor.latest.at(horizon) + margin + 1, widening_gain}.at(elapsed - horizon)}};
+    return {{Ray{corridor.earliest.at(horizon), -widening_gain}.at(elapsed - horizon)},
+            {Ray{corridor.latest.at(horizon) + 1, widening_gain}.at(elapsed - horizon)}};
   }
 };
 

@@ -48,14 +48,11 @@ struct NeighbourReport {
   std::optional<double> drift_ppm;       ///< Its oscillator's rate, less this device's.
 };
 
-/// The parts of a half-width. They add up to it.
-struct BoundTerms {
-  Nanos upstream = 0;  ///< What the vouching neighbours claimed.
-  Nanos link = 0;      ///< The last hop.
-  Nanos age = 0;       ///< Wander, shock and doubt about the rate, since the instant that was surveyed.
-  Nanos datum = 0;     ///< Disagreement between the datum's members.
-  Nanos expiry = 0;    ///< Widening outside the certificate's span.
-  Nanos cover = 0;     ///< Stretching to hold true time and the device's own clock.
+/// The half-widths that the device would state some time from now, if no frame ever arrived again.
+struct Forecast {
+  Nanos after = 0;
+  std::optional<Nanos> half_width;
+  std::optional<Nanos> group_half_width;
 };
 
 struct KeeperReport {
@@ -71,6 +68,7 @@ struct KeeperReport {
   bool too_thin = false;  ///< Too few fixed neighbours to keep a tight bound beside one silent liar.
   Nanos beacon_period = 0;
   std::vector<NeighbourReport> neighbours;
+  std::vector<Forecast> forecast;
 };
 
 }  // namespace meshtime

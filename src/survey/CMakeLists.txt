@@ -1,0 +1,1 @@
+meshtime_library(survey mt_wire)

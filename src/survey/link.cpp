@@ -1,0 +1,84 @@
+#include "survey/link.h"
+
+#include <cstdlib>
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kLookBack = 3;  // How many points to try on each side of the wanted reading.
+constexpr std::size_t kLookAhead = 2;
+
+std::size_t index_of(Side side) { return static_cast<std::size_t>(side); }
+
+}  // namespace
+
+Nanos Link::least_delay(std::size_t bytes) const {
+  const Nanos floor = ratings_.floor(bytes);
+  return floor - drift(floor, ratings_.offset_ppb);
+}
+
+Nanos Link::add_inbound(const Passage& frame) {
+  return add(Side::upper, {frame.sent, frame.received + ratings_.tick_ns - least_delay(frame.bytes)});
+}
+
+Nanos Link::add_outbound(const Passage& frame) {
+  return add(Side::lower, {frame.received + ratings_.tick_ns, frame.sent + least_delay(frame.bytes)});
+}
+
+Nanos Link::add(Side side, Point point) {
+  if (const auto other = find(opposite(side), point.x); other && tighter(side, point.y, other->value)) {
+    clear();
+    return std::abs(point.y - other->value);
+  }
+  Points& points = points_[index_of(side)];
+  if (points.count > 0 && point.x <= points.at[points.count - 1].x) return 0;
+  if (const auto same = find(side, point.x); same && !tighter(side, point.y, same->value)) return 0;
+  if (points.count == kKept) {
+    std::shift_left(points.at.begin(), points.at.end(), 1);
+    --points.count;
+  }
+  points.at[points.count++] = point;
+  return 0;
+}
+
+std::optional<Link::Found> Link::find(Side side, Nanos x) const {
+  const Points& points = points_[index_of(side)];
+  std::optional<Found> best;
+  const auto consider = [&](const Edge& edge) {
+    const Nanos value = project(side, edge, x, freedom_);
+    if (!best || tighter(side, value, best->value)) best = Found{edge, value};
+  };
+  const bool recent = baseline_ && x - baseline_->x <= kMemory;
+  const std::optional<Sample> baseline = recent ? baseline_ : std::nullopt;
+
+  std::size_t split = points.count;
+  while (split > 0 && points.at[split - 1].x > x) --split;
+  const std::size_t end = std::min(points.count, split + kLookAhead);
+  for (std::size_t before = split - std::min(split, kLookBack); before < split; ++before) {
+    if (x - points.at[before].x > kMemory) continue;
+    consider(edge_towards(side, points.at[before], baseline, x));
+    for (std::size_t after = split; after < end; ++after) consider({points.at[before], points.at[after]});
+  }
+  if (split < end) consider(edge_towards(side, points.at[split], baseline, x));
+  return best;
+}
+
+std::optional<Crossing> Link::crossing(Nanos theirs) const {
+  const auto lower = find(Side::lower, theirs);
+  const auto upper = find(Side::upper, theirs);
+  if (!lower || !upper || lower->value > upper->value) return std::nullopt;
+  return Crossing{lower->edge, upper->edge};
+}
+
+void Link::settle(const Sample& sample) {
+  baselines_.add(sample);
+  baseline_ = baselines_.best(sample.x, sample.y.width(), freedom_);
+}
+
+void Link::clear() {
+  points_ = {};
+  baselines_.clear();
+  baseline_.reset();
+}
+
+}  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(wire mt_roster)
