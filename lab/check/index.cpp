@@ -112,9 +112,11 @@ bool chose(const Event& event, Device device) {
   return std::find(event.devices.begin(), event.devices.end(), device) != event.devices.end();
 }
 
+const std::string& kind_of(const Event& event) { return event.action == "lie" ? event.detail : event.action; }
+
 bool caused(const Event& event, const FaultRow& fault) {
-  return std::abs(event.from_ns - fault.from_ns) <= kSecond &&
-         (event.action == "lie" ? event.detail : event.action) == fault.kind && chose(event, fault.device);
+  return std::abs(event.from_ns - fault.from_ns) <= kSecond && kind_of(event) == fault.kind &&
+         chose(event, fault.device);
 }
 
 bool loses_disks(const Event& event) {

@@ -80,6 +80,8 @@ double percentile(std::vector<double>& values, double share);
 
 /// Whether the event chose the device.
 bool chose(const Event& event, Device device);
+/// The `how` of a lie, else the `do`.
+const std::string& kind_of(const Event& event);
 /// Whether the fault is one of those that the event began.
 bool caused(const Event& event, const FaultRow& fault);
 /// Whether the event destroys its devices, or restarts them with an old or empty disk.

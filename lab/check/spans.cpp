@@ -16,9 +16,8 @@ EventGoals::EventGoals(const Index& run, const std::vector<Moment>& timeline, co
       goals_(&goals) {}
 
 void EventGoals::add(std::string figure, std::string unit, double value, double most, double least) {
-  const std::string& name = event.action == "lie" ? event.detail : event.action;
-  goals_->push_back({fmt::format("{} at {:g} s", name, index.seconds(event.from_ns)), std::move(figure),
-                     std::move(unit), value, most, least});
+  goals_->push_back({fmt::format("{} at {:g} s", kind_of(event), index.seconds(event.from_ns)),
+                     std::move(figure), std::move(unit), value, most, least});
 }
 
 void EventGoals::add_recovery(std::string figure, Nanos from, Nanos until, double limit_s,

@@ -1,0 +1,3 @@
+meshtime_library(draw fmt::fmt)
+meshtime_embed(mt_draw kSharedStyle style.css)
+meshtime_embed(mt_draw kSharedScript common.js schematic.js map.js plot.js)
