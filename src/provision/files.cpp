@@ -36,7 +36,9 @@ Descriptor open_folder_of(const fs::path& file) {
 void give_to_folder_owner(int fd, const fs::path& file) {
   if (geteuid() != 0) return;
   struct stat folder {};
-  require(fstat(open_folder_of(file).get(), &folder) == 0 && fchown(fd, folder.st_uid, folder.st_gid) == 0,
+  require(fstat(open_folder_of(file).get(), &folder) == 0, "write", file);
+  // In a container, root may have no name for the owner, or no right to give files away.
+  require(fchown(fd, folder.st_uid, folder.st_gid) == 0 || errno == EINVAL || errno == EPERM,
           "set the owner of", file);
 }
 

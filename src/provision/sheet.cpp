@@ -13,10 +13,12 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxColumns = 256;
+constexpr std::size_t kMaxCells = 2'000'000;
 
 struct Progress {
   std::vector<SheetRow> rows;
   SheetRow row;
+  std::size_t cells = 0;
 };
 
 std::string_view trimmed(std::string_view cell) {
@@ -36,8 +38,9 @@ void on_cell(void* text, std::size_t size, void* context) {
 }
 
 void on_row(int /*terminator*/, void* context) {
-  auto& [rows, row] = *static_cast<Progress*>(context);
+  auto& [rows, row, cells] = *static_cast<Progress*>(context);
   while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
+  cells += row.cells.size();
   if (!row.cells.empty()) rows.push_back(row);
   row.cells.clear();
 }
@@ -58,6 +61,8 @@ std::vector<SheetRow> read_sheet(std::string_view text, char separator) {
     if (csv_parse(&parser, text.data(), size, on_cell, on_row, &progress) != size) {
       throw BadInput(fmt::format("line {}: {}", progress.row.line, csv_strerror(csv_error(&parser))));
     }
+    if (progress.cells > kMaxCells)
+      throw BadInput(fmt::format("it has more than {} cells: split it", kMaxCells));
     text.remove_prefix(size);
   }
   csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);
