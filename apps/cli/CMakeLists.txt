@@ -4,6 +4,7 @@ meshtime_program(meshtime
   mt_base
   mt_client
   mt_provision
+  mt_record
   mt_utc
 )
 target_compile_definitions(meshtime PRIVATE MESHTIME_VERSION="${PROJECT_VERSION}")

@@ -13,6 +13,7 @@ void add_roster_commands(Commands& commands) {
   add_roster_founding_commands(commands);
   add_roster_device_commands(commands);
   add_roster_update_commands(commands);
+  add_roster_reseat_command(commands);
   add_roster_show_command(commands);
 }
 

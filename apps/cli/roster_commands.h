@@ -12,6 +12,7 @@ void add_roster_founding_commands(Commands& commands);
 void add_roster_update_commands(Commands& commands);
 /// For use on a device.
 void add_roster_device_commands(Commands& commands);
+void add_roster_reseat_command(Commands& commands);
 void add_roster_show_command(Commands& commands);
 
 Parameter mine_parameter();
