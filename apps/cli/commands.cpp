@@ -5,6 +5,7 @@ namespace meshtime::cli {
 
 void add_time_commands(Commands& commands);
 void add_stamp_commands(Commands& commands);
+void add_verify_command(Commands& commands);
 void add_watch_commands(Commands& commands);
 void add_roster_commands(Commands& commands);
 
@@ -12,6 +13,7 @@ Commands all_commands() {
   Commands commands;
   add_time_commands(commands);
   add_stamp_commands(commands);
+  add_verify_command(commands);
   add_watch_commands(commands);
   add_roster_commands(commands);
   return commands;

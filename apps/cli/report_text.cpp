@@ -28,11 +28,4 @@ std::string describe_slew(const KeeperReport& report) {
                      format_span(std::abs(report.slew_left)), report.slew_left > 0 ? "gain" : "lose");
 }
 
-std::string describe_certificate(const KeeperReport& report) {
-  if (!report.certificate_left) return "none";
-  if (*report.certificate_left < 0)
-    return fmt::format("expired {} ago", format_span(-*report.certificate_left));
-  return fmt::format("in force for {} more", format_span(*report.certificate_left));
-}
-
 }  // namespace meshtime::cli

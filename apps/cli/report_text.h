@@ -18,6 +18,5 @@ std::vector<Term> list_terms(const BoundTerms& terms);
 /// True while the mesh clock owes enough to spoil a delay that is measured on it.
 bool is_slewing(const KeeperReport& report);
 std::string describe_slew(const KeeperReport& report);
-std::string describe_certificate(const KeeperReport& report);
 
 }  // namespace meshtime::cli

@@ -10,6 +10,7 @@
 #include "command.h"
 #include "files.h"
 #include "output.h"
+#include "record/ids.h"
 
 namespace meshtime::cli {
 namespace {
@@ -143,6 +144,10 @@ int stamp(const Arguments& arguments) {
 }
 
 int get(const Arguments& arguments) {
+  if (!parse_stamp_id(arguments.text("ID"))) {
+    throw BadInput(fmt::format("'{}' is not the id of a stamp, which looks like 17-9f3a6c01d2e4b587-42-0",
+                               arguments.text("ID")));
+  }
   const Destination place(arguments.text("--out"));
   const Nanos timeout = arguments.seconds("--timeout-s");
   return deliver_one(client::Client(arguments.device()).get(arguments.text("ID"), timeout), place,

@@ -32,9 +32,23 @@ std::string verdict(const client::Tightness& demand, const Answer& answer) {
   return fmt::format("NO GO: {}: {}", name(answer.status), describe(answer.reason));
 }
 
-void print_cautions(const KeeperReport& report) {
+/// How long the demand would still be met if every radio link failed now. Rounded down to a forecast.
+Nanos assured_for(const client::Tightness& demand, const KeeperReport& report) {
+  Nanos assured = 0;
+  for (const Forecast& forecast : report.forecast) {
+    const std::optional<Nanos>& half_width = demand.group ? forecast.group_half_width : forecast.half_width;
+    if (!half_width || *half_width > demand.within) break;
+    assured = forecast.after;
+  }
+  return assured;
+}
+
+void print_cautions(const client::Tightness& demand, const KeeperReport& report) {
+  const Nanos assured = assured_for(demand, report);
+  print_row("Assured", assured > 0 ? fmt::format("for at least {} s, even if every radio link fails now",
+                                                 assured / kSecond)
+                                   : "only while the radio works: there is under a second to spare");
   print_row("Slew", describe_slew(report));
-  if (report.certificate_left) print_row("Certificate", describe_certificate(report));
 }
 
 int wait(const Arguments& arguments) {
@@ -62,10 +76,10 @@ int wait(const Arguments& arguments) {
               .set("half_width_ns", interval ? Json::nanos(interval->half_width()) : Json())
               .set("slewing", report ? Json(is_slewing(*report)) : Json())
               .set("slew_left_ns", report ? Json::nanos(report->slew_left) : Json())
-              .set("certificate_left_ns", report ? Json::nanos(report->certificate_left) : Json()));
+              .set("assured_ns", report ? Json::nanos(assured_for(demand, *report)) : Json()));
   } else {
     print_line(verdict(demand, answer));
-    if (report) print_cautions(*report);
+    if (report) print_cautions(demand, *report);
   }
   return report ? kYes : kNo;
 }

@@ -36,7 +36,15 @@ Json status_json(const ipc::Report& report) {
     for (const Term& term : list_terms(*keeper.terms))
       terms.set(std::string(term.name) + "_ns", Json::nanos(term.size));
   }
+  Json forecasts = Json::array();
+  for (const Forecast& forecast : keeper.forecast) {
+    forecasts.push(Json::object()
+                       .set("after_ns", Json::nanos(forecast.after))
+                       .set("half_width_ns", Json::nanos(forecast.half_width))
+                       .set("group_half_width_ns", Json::nanos(forecast.group_half_width)));
+  }
   return cli::to_json(keeper.answer)
+      .set("forecast", forecasts)
       .set("device", report.device)
       .set("roster_version", report.roster_version)
       .set("terms", terms)
@@ -58,6 +66,13 @@ Json status_json(const ipc::Report& report) {
       .set("disk_error", report.disk_error.empty() ? Json() : Json(report.disk_error));
 }
 
+std::string describe_certificate(const KeeperReport& report) {
+  if (!report.certificate_left) return "none";
+  if (*report.certificate_left < 0)
+    return fmt::format("expired {} ago", format_span(-*report.certificate_left));
+  return fmt::format("in force for {} more", format_span(*report.certificate_left));
+}
+
 void print_status(const ipc::Report& report) {
   const KeeperReport& keeper = report.keeper;
   print_row("Device", fmt::format("{}{}, roster version {}", report.device, keeper.voter ? " (a voter)" : "",
@@ -69,6 +84,13 @@ void print_status(const ipc::Report& report) {
                 fmt::format("{:>9}  {}", format_span(term.size), term.meaning));
     }
   }
+  std::vector<std::string> forecasts;
+  for (const Forecast& forecast : keeper.forecast) {
+    if (!forecast.half_width || forecast.after < 10 * kSecond) continue;
+    forecasts.push_back(
+        fmt::format("+- {} in {} s", format_span(*forecast.half_width), forecast.after / kSecond));
+  }
+  if (!forecasts.empty()) print_row("If cut off", fmt::to_string(fmt::join(forecasts, ", ")));
   if (!keeper.datum.empty()) {
     print_row("Datum",
               fmt::format("devices {}{}", fmt::join(keeper.datum, ", "),
