@@ -11,11 +11,6 @@
 namespace meshtime::lab {
 namespace {
 
-std::string text_of(const Layout& layout, Place place) {
-  if (place.tunnel == 0 && place.metres == 0) return "portal";
-  return fmt::format("{}@{}", layout.tunnels()[place.tunnel].name, place.metres);
-}
-
 std::optional<Nanos> absolute(Nanos at) {
   if (at >= kForever) return std::nullopt;
   return (kStart + at).ns;
@@ -64,6 +59,11 @@ std::map<std::string, double> values_of(const Event& event) {
 }
 
 }  // namespace
+
+std::string text_of(const Layout& layout, Place place) {
+  if (place.tunnel == 0 && place.metres == 0) return "portal";
+  return fmt::format("{}@{}", layout.tunnels()[place.tunnel].name, place.metres);
+}
 
 check::Setup describe_setup(const Mine& mine, std::string mode) {
   const Scenario& scenario = mine.scenario();

@@ -10,6 +10,9 @@
 
 namespace meshtime::lab {
 
+/// `portal` or `tunnel@metres`.
+std::string text_of(const Layout& layout, Place place);
+
 /// `mode` is `sim` or `run`.
 check::Setup describe_setup(const Mine& mine, std::string mode);
 check::Event describe_event(const Scenario& scenario, const Event& event,

@@ -79,7 +79,7 @@ class Plot {
     const pen = freshContext(this.canvas, height);
     const [left, right, top, bottom] = [56, this.canvas.clientWidth - 16, 12, height - 20];
     const values = this.series.flatMap((series) => series.y).concat(limit || []);
-    const log = Boolean(this.options.log) && extent(values)[1] > 10 * (limit || extent(values)[0]);
+    const log = Boolean(this.options.log) && extent(values)[1] > 10 * (limit || 20);
     const scaled = (/** @type {number} */ value) => log ? Math.log10(value) : value;
     const [x0, x1] = extent(this.series.flatMap((series) => series.x));
     const yAxis = axisFor(extent(values.map(scaled).concat(zero && !log ? 0 : [])), log);

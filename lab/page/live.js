@@ -1,21 +1,23 @@
 // The live page: asks the lab for the mine's state twice a second, and sends it orders.
 
-/** @typedef {{next: number, frame: Frame | null, moments: Moment[], log: string[]}} LiveState */
+/** @typedef {{next: number, frame: Frame | null, moments: Moment[]}} LiveState */
 
+const LOG_LINES = 50;
 const POLL_MS = 500;
 const MOMENTS_PLOTTED = 1800;
 
 /** @param {Record<string, string | number>} order */
 async function send(order) {
-  const refusal = byId('refusal', HTMLElement);
-  try {
-    const response = await fetch(
-        '/order',
-        {method: 'POST', headers: {'Content-Type': 'application/json'}, body: JSON.stringify(order)});
-    refusal.textContent = response.ok ? '' : await response.text();
-  } catch (error) {
-    refusal.textContent = 'The lab does not answer.';
-  }
+  const request = {
+    method: 'POST',
+    headers: {'Content-Type': 'application/json'},
+    body: JSON.stringify(order)
+  };
+  const response = await fetch('/order', request).catch(() => null);
+  const text = response ? await response.text() : 'The lab does not answer.';
+  const log = byId('log', HTMLElement);
+  log.prepend(add(log, 'p', text, response && response.ok ? '' : 'bad'));
+  if (log.children.length > LOG_LINES) log.children[LOG_LINES].remove();
 }
 
 function connectForms() {
@@ -40,17 +42,19 @@ function connectForms() {
 }
 
 /**
- * Rebuilds a list only when it has changed, so that a click or a selection in it is not lost.
- * @param {string} id
- * @param {string[]} items
- * @param {(list: HTMLElement, item: string) => void} addItem
+ * Rebuilds the list only when it has changed, so that a click in it is not lost.
+ * @param {string[]} places
  */
-function showList(id, items, addItem) {
-  const list = byId(id, HTMLElement);
-  if (list.dataset.shown === JSON.stringify(items)) return;
-  list.dataset.shown = JSON.stringify(items);
+function showCuts(places) {
+  const list = byId('cuts', HTMLElement);
+  if (list.dataset.shown === JSON.stringify(places)) return;
+  list.dataset.shown = JSON.stringify(places);
   list.replaceChildren();
-  for (const item of items) addItem(list, item);
+  for (const place of places) {
+    const row = add(list, 'div', '', 'row');
+    add(row, 'span', place, 'grow');
+    add(row, 'button', 'Heal').onclick = () => send({kind: 'heal', place});
+  }
 }
 
 /** @param {Moment} now */
@@ -82,17 +86,12 @@ async function follow(map) {
     }
     if (state.next < first) location.reload();  // Another mine has taken the port.
     first = state.next;
-    showList('log', state.log, (list, line) => add(list, 'p', line));
     if (state.frame) {
       timeline = timeline.concat(state.moments).slice(-MOMENTS_PLOTTED);
       map.show(state.frame);
       plot(timeline, []);
       showNow(timeline[timeline.length - 1]);
-      showList('cuts', state.frame.cuts, (list, place) => {
-        const row = add(list, 'div', '', 'row');
-        add(row, 'span', place, 'grow');
-        add(row, 'button', 'Heal').onclick = () => send({kind: 'heal', place});
-      });
+      showCuts(state.frame.cuts);
     }
     link.textContent = map.frame ? `live, at ${show(map.frame.t_s, 's')}` : 'starting';
   }

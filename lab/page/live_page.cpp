@@ -7,22 +7,23 @@
 #include <charconv>
 #include <chrono>
 #include <csignal>
+#include <future>
 #include <thread>
 
 #include "base/error.h"
-#include "lab/page/board.h"
+#include "lab/page/orders.h"
+#include "lab/page/view.h"
 
 namespace meshtime::page {
 namespace {
 
-using Clock = std::chrono::steady_clock;
 using httplib::Request;
 using httplib::Response;
 
 constexpr const char* kLoopback = "127.0.0.1";
 constexpr const char* kPlainText = "text/plain; charset=utf-8";
 constexpr std::size_t kMostOrderBytes = 4'096;
-constexpr std::size_t kWorkers = 4;
+constexpr std::size_t kWorkers = 6;
 
 /// A page from elsewhere can make a browser send requests here, but cannot choose these headers. A name that
 /// it has pointed at this address shows in Host.
@@ -43,7 +44,19 @@ void refuse(Response& response, int status, const std::string& why) {
 }  // namespace
 
 struct LivePage::State {
-  explicit State(check::Setup setup) : board(std::move(setup)) {}
+  explicit State(lab::Control& control) : mine(&control), view(control.scenario()) {}
+
+  /// Looks once a second even with no browser open, so that one that comes later gets the plots so far.
+  void watch() {
+    const std::future<void> stopped = stop.get_future();
+    do {
+      try {
+        view.show(mine->snapshot());
+      } catch (const BadInput&) {
+        // The mine is still starting, or has stopped.
+      }
+    } while (stopped.wait_for(std::chrono::seconds(1)) == std::future_status::timeout);
+  }
 
   void configure() {
     server.new_task_queue = [] { return new httplib::ThreadPool(kWorkers); };
@@ -61,25 +74,24 @@ struct LivePage::State {
                                       : httplib::Server::HandlerResponse::Handled;
     });
     server.Get("/", [this](const Request&, Response& response) {
-      response.set_content(board.html(), "text/html; charset=utf-8");
+      response.set_content(view.html(), "text/html; charset=utf-8");
     });
     server.Get("/state", [this](const Request& request, Response& response) {
       const std::string text = request.get_param_value("first");
       std::uint64_t first = 0;
       std::from_chars(text.data(), text.data() + text.size(), first);
-      response.set_content(board.state(first), "application/json; charset=utf-8");
+      response.set_content(view.state(first), "application/json; charset=utf-8");
     });
     server.Post("/order", [this](const Request& request, Response& response) {
       try {
-        board.ask(request.body);
-        response.status = 202;
+        response.set_content(carry_out(*mine, request.body), kPlainText);
       } catch (const BadInput& error) {
         refuse(response, 400, error.what());
       }
     });
   }
 
-  bool admit(const Request& request, Response& response) {
+  bool admit(const Request& request, Response& response) const {
     const bool posts = request.method == "POST";
     if (!from_own_page(request, port)) {
       refuse(response, 403,
@@ -94,22 +106,22 @@ struct LivePage::State {
       refuse(response, 413,
              fmt::format("an order is plain, of a stated length of at most {} bytes", kMostOrderBytes));
     } else {
-      last_request = Clock::now();
       return true;
     }
     return false;
   }
 
-  Board board;
+  lab::Control* mine;
+  View view;
   httplib::Server server;
   int port = 0;
-  std::atomic<Clock::time_point> last_request{Clock::time_point::min()};
   std::atomic<bool> ended = false;
+  std::promise<void> stop;
   std::thread thread;
+  std::thread watcher;
 };
 
-LivePage::LivePage(check::Setup setup, std::uint16_t port)
-    : state_(std::make_unique<State>(std::move(setup))) {
+LivePage::LivePage(lab::Control& mine, std::uint16_t port) : state_(std::make_unique<State>(mine)) {
   httplib::Server& server = state_->server;
   state_->configure();
   state_->port = port == 0 ? server.bind_to_any_port(kLoopback) : port;
@@ -125,6 +137,7 @@ LivePage::LivePage(check::Setup setup, std::uint16_t port)
     state->server.listen_after_bind();
     state->ended = true;
   });
+  state_->watcher = std::thread(&State::watch, state_.get());
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
   // Until it runs, `stop` would do nothing.
   while (!server.is_running() && !state_->ended) std::this_thread::yield();
@@ -132,19 +145,11 @@ LivePage::LivePage(check::Setup setup, std::uint16_t port)
 
 LivePage::~LivePage() {
   state_->server.stop();
+  state_->stop.set_value();
   state_->thread.join();
+  state_->watcher.join();
 }
 
 std::string LivePage::url() const { return fmt::format("http://{}:{}/", kLoopback, state_->port); }
-
-bool LivePage::watched() const {
-  return state_->last_request.load() > Clock::now() - std::chrono::seconds(5);
-}
-
-void LivePage::show(const Snapshot& snapshot) { state_->board.show(snapshot); }
-
-std::vector<Order> LivePage::take_orders() { return state_->board.take_orders(); }
-
-void LivePage::say(std::string line) { state_->board.say(std::move(line)); }
 
 }  // namespace meshtime::page
