@@ -1,0 +1,83 @@
+#include "lab/sim/simulation.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "lab/sim/test_core.h"
+#include "lab/world/test_mines.h"
+
+namespace meshtime::lab {
+namespace {
+
+constexpr std::string_view kRough = R"(
+duration_s = 12
+settle_s = 2
+sample_s = 0.5
+mine = {vehicles = 12, vehicle_speed_m_s = 40, start_within_s = 1}
+anchor = {devices = 3}
+load = {stamps_per_s = 30}
+event = [
+  {at_s = 2, for_s = 1, do = "cut", where = "main@615", every_s = 3, times = 3},
+  {at_s = 3, for_s = 4, do = "link", share = 0.3, duplicate = 0.2, reorder = 0.2},
+  {at_s = 4, for_s = 2, do = "kill", share = 0.2, disk = "old", disk_age_s = 1},
+  {at_s = 5, for_s = 3, do = "pause", share = 0.2},
+  {at_s = 6, for_s = 1, do = "clock_fault", share = 0.1, step_us = -5000, rate_ppm = 300},
+  {at_s = 7, do = "burst", stamps_each = 3, within_s = 0.5},
+]
+)";
+constexpr std::string_view kRings =
+    "tunnel,from,to,length_m\nmain,portal,,1800\nloop,main@300,main@1500,900\nlink,loop@450,main@900,"
+    "300\nstub,main@330,,600\n";
+
+/// What each device had been through by each round.
+std::vector<GroupId> histories(const Scenario& scenario, std::size_t threads, std::size_t region_size) {
+  std::vector<GroupId> digests;
+  const SimResult result = simulate(
+      scenario, {.cores = ChattyCore::factory(kSecond / 4), .threads = threads, .region_size = region_size});
+  for (const check::AnswerRow& row : result.outcome.answers) digests.push_back(row.seen.answer.group);
+  EXPECT_GT(result.outcome.extra.at("frames_collided"), 1000);
+  return digests;
+}
+
+TEST(Simulation, IsTheSameHoweverItIsDivided) {
+  for (const std::string radio :
+       {"radio.timestamps=queued", "radio.timestamps=mac", "radio.fixed_delay_us=0"}) {
+    const Scenario scenario = parse_scenario(kRough, kRings, {radio});
+    const std::vector<GroupId> undivided = histories(scenario, 1, 0);
+    ASSERT_GT(undivided.size(), 2000U);
+    EXPECT_TRUE(histories(scenario, 1, 3) == undivided);
+    EXPECT_TRUE(histories(scenario, 2, 40) == undivided);
+    EXPECT_TRUE(histories(scenario, 3, 15) == undivided);
+    EXPECT_FALSE(histories(parse_scenario(kRough, kRings, {radio, "seed=2"}), 1, 0) == undivided);
+  }
+}
+
+std::string contents(const std::filesystem::path& file) {
+  std::ostringstream text;
+  text << std::ifstream(file).rdbuf();
+  return text.str();
+}
+
+TEST(Simulation, WritesTheSameBytesForTheRealDeviceOnAnyThreads) {
+  const Scenario scenario =
+      parse_scenario("duration_s = 150\nsettle_s = 120\nmine.vehicles = 2\nload.stamps_per_s = 5", kLooped);
+  const std::filesystem::path folder =
+      std::filesystem::path(testing::TempDir()) / ("meshtime-sim-" + std::to_string(getpid()));
+  const SimResult result = simulate(scenario, {.cores = make_device}, folder / "one");
+  (void)simulate(scenario, {.cores = make_device, .threads = 2, .region_size = 15}, folder / "two");
+  std::size_t files = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(folder / "one")) {
+    EXPECT_TRUE(contents(entry.path()) == contents(folder / "two" / entry.path().filename())) << entry.path();
+    ++files;
+  }
+  std::filesystem::remove_all(folder);
+  EXPECT_GE(files, 6U);
+  EXPECT_EQ(result.judgement.violations, 0U) << result.judgement.summary;
+  ASSERT_GT(result.outcome.stamps.size(), 600U);
+  EXPECT_TRUE(result.outcome.stamps.back().recovered);
+}
+
+}  // namespace
+}  // namespace meshtime::lab
