@@ -7,7 +7,9 @@
 #include <memory>
 
 #include "apps/lab/commands.h"
+#include "base/error.h"
 #include "lab/sim/simulation.h"
+#include "lab/world/cast.h"
 
 namespace meshtime::lab {
 namespace {
@@ -19,8 +21,35 @@ struct SimArguments {
   bool quiet = false;
 };
 
+/// One line, with devices numbered as in the layout.
+void print_report(const Cast& cast, Nanos now, DeviceNumber device, const KeeperReport& report) {
+  const Answer& answer = report.answer;
+  const auto us = [](Nanos span) { return static_cast<double>(span) / 1e3; };
+  fmt::print("{:.3f} s device {}: {}", us(now) / 1e6, device, name(answer.status));
+  if (answer.reason != Reason::none) fmt::print(" ({})", describe(answer.reason));
+  if (answer.interval) fmt::print(" +-{:.1f} us", us(answer.interval->half_width()));
+  if (answer.group_interval)
+    fmt::print(", group {} +-{:.1f} us", to_hex(answer.group), us(answer.group_interval->half_width()));
+  if (const std::optional<BoundTerms>& terms = report.terms) {
+    fmt::print(", upstream {:.1f} link {:.1f} age {:.1f} datum {:.1f} expiry {:.1f} cover {:.1f}",
+               us(terms->upstream), us(terms->link), us(terms->age), us(terms->datum), us(terms->expiry),
+               us(terms->cover));
+  }
+  fmt::print(", rate {:.3f} ppm, support {}, {:.1f} hops from datum", report.rate_ppm, report.support,
+             report.depth.value_or(-1));
+  for (const DeviceId member : report.datum) fmt::print(" {}", cast.number_of(member));
+  for (const NeighbourReport& other : report.neighbours)
+    fmt::print(", {} {}", cast.number_of(other.device), name(other.verdict));
+  fmt::print("\n");
+}
+
 int run_simulation(SimArguments& arguments) {
   const Scenario scenario = arguments.scenario.load();
+  for (const DeviceNumber device : arguments.options.watched) {
+    if (device >= scenario.devices())
+      throw BadInput(fmt::format("--watch {}: the devices are 0 to {}", device, scenario.devices() - 1));
+  }
+  arguments.options.probe = std::bind_front(print_report, Cast(scenario));
   const auto began = std::chrono::steady_clock::now();
   const auto wall_s = [&] {
     return std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count();
@@ -29,12 +58,13 @@ int run_simulation(SimArguments& arguments) {
   const bool terminal = isatty(STDERR_FILENO) == 1;
   double shown_at = 0;
   if (!arguments.quiet) {
-    arguments.options.progress = [&](Nanos now) {
+    arguments.options.progress = [&](Nanos now, std::size_t threads) {
       if (wall_s() < shown_at + (terminal ? 0.5 : 10)) return;
       shown_at = wall_s();
       const double done_s = static_cast<double>(now) / 1e9;
-      fmt::print(stderr, "{:.0f} of {:.0f} s, {:.1f}x real time, about {:.0f} s left{}", done_s, total_s,
-                 done_s / shown_at, (total_s - done_s) * shown_at / done_s, terminal ? "   \r" : "\n");
+      fmt::print(stderr, "{:.0f} of {:.0f} s, {:.1f}x real time on {} threads, about {:.0f} s left{}", done_s,
+                 total_s, done_s / shown_at, threads, (total_s - done_s) * shown_at / done_s,
+                 terminal ? "   \r" : "\n");
     };
   }
   const check::Judgement judgement = simulate(scenario, arguments.options, arguments.out).judgement;
@@ -63,6 +93,10 @@ void add_sim_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(1, 256));
   command.add_flag("--real-signatures", arguments->options.real_signatures,
                    "Use Ed25519 and SHA-256, which is much slower");
+  command.add_option("--watch", arguments->options.watched, "Print these devices' reports in each round")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("N,...");
   command.add_flag("--quiet", arguments->quiet, "Show no progress");
   command.callback([arguments, &exit_code] { exit_code = run_simulation(*arguments); });
 }

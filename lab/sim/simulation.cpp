@@ -3,11 +3,13 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <chrono>
 
 #include "lab/describe/describe.h"
 #include "lab/sim/cheap_scheme.h"
 #include "lab/sim/chronicle.h"
 #include "lab/sim/engine.h"
+#include "lab/sim/pacer.h"
 #include "roster/builder.h"
 
 namespace meshtime::lab {
@@ -66,6 +68,7 @@ class Simulation {
                std::max<Nanos>(1, ratings_of(scenario).floor(kShortFrameBytes))},
         stations_(make_stations(world_)),
         crew_(thread_count(scenario, options)),
+        pacer_(crew_.size()),
         engine_(world_, stations_, region_size()),
         recorder_(describe_setup(mine_, "sim"), folder),
         chronicle_(world_, stations_, recorder_),
@@ -79,10 +82,10 @@ class Simulation {
       if (rounds_.next() == now && now < scenario_.duration) hold_round(now);
       const Nanos until = end_of_epoch(now);
       order_stamps(std::min(until, scenario_.duration));
-      engine_.run(now, until, crew_, crew_.size());
+      run_epoch(now, until);
       chronicle_.collect();
       now = until;
-      if (options_.progress) options_.progress(std::min(now, scenario_.duration));
+      if (options_.progress) options_.progress(std::min(now, scenario_.duration), pacer_.hands());
     }
     chronicle_.close(crew_);
     recorder_.outcome().notes.emplace_back(
@@ -106,15 +109,22 @@ class Simulation {
   }
 
   [[nodiscard]] Nanos end_of_epoch(Nanos now) const {
-    Nanos until = std::min({now + kLongestEpoch, next_event(), mine_.next_cut_change(now)});
+    Nanos until = std::min({now + kLongestEpoch, scenario_.duration + kTimeForLastStamps, next_event(),
+                            mine_.next_cut_change(now)});
     if (rounds_.next() < scenario_.duration) until = std::min(until, rounds_.next());
     for (const Nanos end : event_ends_) until = end > now ? std::min(until, end) : until;
     return until;
   }
 
+  void run_epoch(Nanos now, Nanos until) {
+    const auto began = std::chrono::steady_clock::now();
+    const std::uint64_t steps = engine_.run(now, until, crew_, pacer_.hands());
+    pacer_.note(steps, std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count());
+  }
+
   std::vector<DeviceAnswer> ask_everyone(Nanos now) {
     std::vector<std::optional<Answer>> said(stations_.size());
-    crew_.for_each(crew_.size(), said.size(),
+    crew_.for_each(pacer_.hands(), said.size(),
                    [&](std::size_t device) { said[device] = stations_[device]->answer(now); });
     std::vector<DeviceAnswer> answers;
     answers.reserve(said.size());
@@ -144,8 +154,8 @@ class Simulation {
       chronicle_.note_breakdown(now);
       next_breakdown_ = now + (scenario_.duration - scenario_.settle) / kBreakdownSamples;
     }
-    for (DeviceNumber device = 0; options_.probe && device < stations_.size(); ++device) {
-      if (const std::optional<KeeperReport> report = stations_[device]->report(now))
+    for (const DeviceNumber device : options_.watched) {
+      if (const std::optional<KeeperReport> report = stations_.at(device)->report(now))
         options_.probe(now, device, *report);
     }
   }
@@ -170,6 +180,7 @@ class Simulation {
   Surroundings world_;
   std::vector<std::unique_ptr<Station>> stations_;
   Crew crew_;
+  Pacer pacer_;
   Engine engine_;
   check::Recorder recorder_;
   Chronicle chronicle_;

@@ -11,9 +11,6 @@
 
 namespace meshtime::lab {
 
-/// Calls a function with every running core's report, for those who study a protocol.
-using Probe = std::function<void(Nanos now, DeviceNumber device, const KeeperReport& report)>;
-
 struct SimOptions {
   CoreFactory cores;  ///< Such as `make_device`.
   LiarFactory liars;  ///< Needed only for `lie` events.
@@ -22,9 +19,11 @@ struct SimOptions {
   /// result.
   std::size_t threads = 1;
   std::size_t region_size = 0;  ///< Devices that one thread runs at a time; 0 to let it choose.
-  /// Called between epochs, with the time simulated so far.
-  std::function<void(Nanos)> progress;
-  Probe probe;  ///< Called in each round, in order of device.
+  /// Called between epochs, with the time simulated so far and the threads in use.
+  std::function<void(Nanos, std::size_t)> progress;
+  /// In each round, `probe` gets the report of each of the `watched` devices that is running.
+  std::vector<DeviceNumber> watched;
+  std::function<void(Nanos, DeviceNumber, const KeeperReport&)> probe;
 };
 
 struct SimResult {

@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "lab/world/layout.h"
+#include "provision/sheet.h"
 
 namespace meshtime::lab {
 namespace {
@@ -16,47 +17,34 @@ namespace {
 constexpr std::array<std::string_view, 4> kColumns{"tunnel", "from", "to", "length_m"};
 
 struct Header {
-  char separator = ',';
+  std::size_t width = 0;
   std::array<std::size_t, kColumns.size()> columns{};
 };
 
-std::vector<std::string> cells_of(std::string_view line, char separator) {
-  std::vector<std::string> cells(1);
-  bool quoted = false;
-  for (const char letter : line) {
-    if (letter == '"') {
-      quoted = !quoted;
-    } else if (letter == separator && !quoted) {
-      cells.emplace_back();
-    } else {
-      cells.back() += letter;
-    }
-  }
+std::optional<Header> header_in(std::vector<std::string> cells) {
   for (std::string& cell : cells) {
-    cell.erase(0, cell.find_first_not_of(" \t\r"));
-    cell.erase(cell.find_last_not_of(" \t\r") + 1);
-  }
-  return cells;
-}
-
-std::optional<Header> header_in(std::string line) {
-  for (char& letter : line) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
-  for (const char separator : {',', ';', '\t', '|'}) {
-    const std::vector<std::string> cells = cells_of(line, separator);
-    Header header{separator};
-    for (std::size_t i = 0; i < kColumns.size(); ++i) {
-      header.columns.at(i) =
-          static_cast<std::size_t>(std::find(cells.begin(), cells.end(), kColumns.at(i)) - cells.begin());
+    for (char& letter : cell) {
+      letter = letter == ' ' || letter == '-'
+                   ? '_'
+                   : static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
     }
-    if (*std::max_element(header.columns.begin(), header.columns.end()) < cells.size()) return header;
   }
-  return std::nullopt;
+  Header header{cells.size()};
+  for (std::size_t i = 0; i < kColumns.size(); ++i) {
+    const auto cell = std::find(cells.begin(), cells.end(), kColumns.at(i));
+    if (cell == cells.end()) return std::nullopt;
+    if (std::count(cell, cells.end(), *cell) > 1)
+      throw BadInput(fmt::format("two columns are called {}", *cell));
+    header.columns.at(i) = static_cast<std::size_t>(cell - cells.begin());
+  }
+  return header;
 }
 
-void add_row(Layout& layout, const Header& header, std::string_view line) {
-  std::vector<std::string> cells = cells_of(line, header.separator);
-  if (std::all_of(cells.begin(), cells.end(), [](auto& cell) { return cell.empty(); })) return;
-  cells.resize(*std::max_element(header.columns.begin(), header.columns.end()) + 1);
+void add_row(Layout& layout, const Header& header, std::vector<std::string> cells) {
+  if (cells.size() > header.width) {
+    throw BadInput(fmt::format("this row has {} cells, but the header has {}", cells.size(), header.width));
+  }
+  cells.resize(header.width);
   const std::string& length = cells[header.columns[3]];
   double metres = 0;
   const auto [stop, error] = std::from_chars(length.data(), length.data() + length.size(), metres);
@@ -66,26 +54,47 @@ void add_row(Layout& layout, const Header& header, std::string_view line) {
   layout.add_tunnel(cells[header.columns[0]], cells[header.columns[1]], cells[header.columns[2]], metres);
 }
 
+/// Absent if no row is a header with this separator.
+std::optional<Layout> read_rows(std::vector<SheetRow> rows, const std::string& file_name, double spacing_m) {
+  Layout layout(spacing_m);
+  std::optional<Header> header;
+  for (SheetRow& row : rows) {
+    try {
+      if (header) {
+        add_row(layout, *header, std::move(row.cells));
+      } else {
+        header = header_in(std::move(row.cells));
+      }
+    } catch (const BadInput& error) {
+      throw BadInput(fmt::format("{}:{}: {}", file_name, row.line, error.what()));
+    }
+  }
+  if (!header) return std::nullopt;
+  if (layout.tunnels().empty())
+    throw BadInput(fmt::format("{}:{}: the layout has no tunnels", file_name, rows.back().line));
+  return layout;
+}
+
 }  // namespace
 
 Layout parse_layout(std::string_view text, const std::string& file_name, double spacing_m) {
-  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
-  Layout layout(spacing_m);
-  std::optional<Header> header;
-  for (std::size_t number = 1; !text.empty(); ++number) {
-    const std::string_view line = text.substr(0, text.find('\n'));
-    text.remove_prefix(std::min(text.size(), line.size() + 1));
-    try {
-      if (header) add_row(layout, *header, line);
-    } catch (const BadInput& error) {
-      throw BadInput(fmt::format("{}:{}: {}", file_name, number, error.what()));
-    }
-    if (!header) header = header_in(std::string(line));
+  if (!is_utf8(text) || text.find('\0') != std::string_view::npos) {
+    throw BadInput(fmt::format("{}:1: the file is not UTF-8 text; save it as CSV UTF-8", file_name));
   }
-  if (!header)
-    throw BadInput(fmt::format("{}:1: no row has the columns tunnel, from, to and length_m", file_name));
-  if (layout.tunnels().empty()) throw BadInput(fmt::format("{}:1: the layout has no tunnels", file_name));
-  return layout;
+  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
+  std::string cause = "no row has the columns tunnel, from, to and length_m";
+  for (const char separator : {'|', '\t', ';', ','}) {
+    if (text.find(separator) == std::string_view::npos) continue;
+    std::vector<SheetRow> rows;
+    try {
+      rows = read_sheet(text, separator);
+    } catch (const BadInput& error) {
+      cause = error.what();
+    }
+    if (std::optional<Layout> layout = read_rows(std::move(rows), file_name, spacing_m))
+      return std::move(*layout);
+  }
+  throw BadInput(fmt::format("{}:1: {}", file_name, cause));
 }
 
 }  // namespace meshtime::lab
