@@ -32,6 +32,7 @@ int run_command(int argc, char** argv) {
   add_check_commands(app, exit_code);
 #ifndef MESHTIME_NO_KEEPER
   add_sim_command(app, exit_code);
+  add_run_commands(app, exit_code);
 #endif
   add_layout_command(app, exit_code);
   try {

@@ -46,7 +46,7 @@ class Control {
   virtual std::uint32_t inject(const std::string& toml) = 0;
   /// Ends an injected `cut` or `lie`.
   virtual void end(std::uint32_t number) = 0;
-  /// Waits up to 10 s. A stamp that was not issued has its `error` set.
+  /// Waits up to 10 s, and then throws. A stamp that was not issued has its `error` set.
   virtual ipc::Stamped stamp(DeviceNumber device, const Digest& digest) = 0;
 };
 

@@ -1,0 +1,241 @@
+#include "lab/device/air.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "lab/device/udp.h"
+
+namespace meshtime::lab::processes {
+namespace {
+
+constexpr std::size_t kBatch = 8;
+constexpr std::size_t kMaxHeld = 4096;
+/// A delayed frame is judged this long after its end at the latest, while the air of that time is known.
+constexpr Nanos kJudgedWithin = 100 * kMillisecond;
+/// Host time after which a datagram that is still on its way counts as lost.
+constexpr Nanos kHostPatience = 500 * kMillisecond;
+/// Host time for which a frame waits for news of an overlapping one from another host.
+constexpr Nanos kRemoteGrace = kMillisecond;
+constexpr Nanos kRemoteMemory = 10 * kSecond;
+
+}  // namespace
+
+Air::Air(const Board& board, Mine& mine, DeviceNumber device, Nanos started)
+    : board_(&board),
+      mine_(&mine),
+      device_(device),
+      started_(started),
+      radio_(mine.scenario(), device),
+      buffer_(kBatch * (sizeof(Envelope) + mine.scenario().radio.max_frame_bytes)) {
+  Route& route = board.route(device);
+  socket_ = bind_udp(board.bind_address(), route.fixed ? route.port.load() : 0);
+  route.port = port_of(socket_);
+}
+
+void Air::apply(const Event& event) {
+  radio_.apply(event);
+  if (event.action == Action::pause) pauses_.push_back({event.from, event.to});
+}
+
+void Air::send(AirFrame frame, Nanos now) {
+  transmit(now);
+  radio_.enqueue(std::move(frame), now);
+  transmit(now);
+}
+
+Nanos Air::arrival_of(const Leaving& leaving) const {
+  const RadioSettings& radio = mine_->scenario().radio;
+  return leaving.departure.transmission.end + static_cast<Nanos>(radio.fixed_delay_us * 1e3);
+}
+
+Nanos Air::next_due() const {
+  Nanos due = radio_.next_attempt();
+  if (!leaving_.empty()) due = std::min(due, arrival_of(leaving_.front()));
+  return held_.empty() ? due : std::min(due, held_.begin()->first);
+}
+
+void Air::advance(Nanos now, bool readable, Listener& listener) {
+  transmit(now);
+  while (!leaving_.empty() && arrival_of(leaving_.front()) <= now) {
+    const Leaving left = std::move(leaving_.front());
+    leaving_.pop_front();
+    post(left.departure, left.local_links);
+    const AirFrame& frame = left.departure.frame;
+    if (frame.stamp_token != 0) {
+      listener.on_departure(frame.stamp_token, left.departure.stamped, frame.air_bytes());
+    }
+  }
+  if (!readable && (held_.empty() || held_.begin()->first > now)) return;
+  listen();
+  hand_over(now, listener);
+  forget(now);
+}
+
+void Air::transmit(Nanos now) {
+  while (radio_.next_attempt() <= now) {
+    // The links come first, so that as little as possible lies between sensing the air and taking it.
+    mine_->plan(now);
+    std::vector<Link> links = mine_->links_from(device_, radio_.next_attempt());
+    listen();
+    std::optional<Departure> departure = radio_.attempt();
+    if (!departure) continue;
+
+    std::vector<Link> remote_links;
+    std::erase_if(links, [&](const Link& link) {
+      const bool local = board_->route(link.to).local;
+      if (local) board_->slot(link.to).antenna.post({departure->transmission, link});
+      if (!local) remote_links.push_back(link);
+      return !local;
+    });
+    post(*departure, remote_links);
+
+    const Nanos start = departure->transmission.start;
+    count(Count::all_frames, start);
+    count(Count::all_bytes, start, departure->frame.air_bytes());
+    if (departure->frame.kind != MessageKind::record) {
+      count(Count::time_frames, start);
+      count(Count::time_bytes, start, departure->frame.air_bytes());
+    }
+    leaving_.push_back({std::move(*departure), std::move(links)});
+  }
+}
+
+void Air::post(const Departure& departure, const std::vector<Link>& links) {
+  struct Letter {
+    Envelope envelope;
+    sockaddr_in to;
+    std::array<iovec, 2> parts;
+  };
+  const AirFrame& frame = departure.frame;
+  if (!frame.faces.empty() && !cast_) cast_.emplace(mine_->scenario());
+  std::vector<Letter> letters;
+  letters.reserve(links.size());
+  std::vector<mmsghdr> messages;
+  messages.reserve(links.size());
+  for (const Link& link : links) {
+    const Route& route = board_->route(link.to);
+    const std::uint16_t port = route.port;
+    if (port == 0) continue;
+    const Bytes& bytes = cast_ ? frame.bytes_for(cast_->id_of(link.to)) : frame.bytes;
+    Letter& letter = letters.emplace_back();
+    letter.envelope.run = board_->run();
+    letter.envelope.signal = {departure.transmission, link};
+    letter.to = endpoint(route.address, port);
+    letter.parts = {iovec{&letter.envelope, sizeof(Envelope)},
+                    iovec{const_cast<std::uint8_t*>(bytes.data()), bytes.size()}};
+    messages.push_back({.msg_hdr = {.msg_name = &letter.to,
+                                    .msg_namelen = sizeof letter.to,
+                                    .msg_iov = letter.parts.data(),
+                                    .msg_iovlen = letter.parts.size()}});
+  }
+  // A datagram that the host refuses is a lost frame, and must not hold back the rest.
+  for (std::size_t done = 0; done < messages.size();) {
+    const int sent = sendmmsg(fd(), &messages[done], static_cast<unsigned>(messages.size() - done), 0);
+    done += static_cast<std::size_t>(std::max(sent, 1));
+  }
+}
+
+void Air::listen() {
+  const std::size_t room = buffer_.size() / kBatch;
+  std::array<iovec, kBatch> parts{};
+  std::array<mmsghdr, kBatch> messages{};
+  for (std::size_t i = 0; i < kBatch; ++i) {
+    parts[i] = {&buffer_[i * room], room};
+    messages[i].msg_hdr = {.msg_iov = &parts[i], .msg_iovlen = 1};
+  }
+  // Datagrams first: after a pause they hold the oldest signals, which the antenna has since overwritten.
+  for (std::size_t got = kBatch, total = 0; got == kBatch && total < kMaxHeld; total += got) {
+    got = static_cast<std::size_t>(std::max(recvmmsg(fd(), messages.data(), kBatch, 0, nullptr), 0));
+    for (std::size_t i = 0; i < got; ++i) take_datagram({&buffer_[i * room], messages[i].msg_len});
+  }
+  while (const std::optional<Signal> signal = board_->slot(device_).antenna.read(cursor_)) {
+    if (const auto arrivals = hear(*signal)) expected_.push_back({signal->transmission, *arrivals});
+  }
+}
+
+void Air::take_datagram(ByteView datagram) {
+  Envelope envelope;
+  if (datagram.size() < sizeof envelope) return;
+  std::memcpy(&envelope, datagram.data(), sizeof envelope);
+  const Transmission& sent = envelope.signal.transmission;
+  if (envelope.version != Envelope{}.version || envelope.run != board_->run() ||
+      envelope.signal.link.to != device_ || sent.sender >= mine_->scenario().devices()) {
+    return;
+  }
+  if (!board_->route(sent.sender).local) remote_until_ = sent.start + kRemoteMemory;
+
+  const auto expected = std::find_if(expected_.begin(), expected_.end(), [&](const Expected& each) {
+    return each.transmission.sender == sent.sender && each.transmission.start == sent.start;
+  });
+  const auto arrivals = expected == expected_.end() ? hear(envelope.signal) : expected->arrivals;
+  if (expected != expected_.end()) expected_.erase(expected);
+  if (!arrivals) return;
+
+  const ByteView frame = datagram.subspan(sizeof envelope);
+  const Nanos grace = sent.start < remote_until_ ? board_->true_span(kRemoteGrace) : 0;
+  for (std::size_t i = 0; i < arrivals->count && held_.size() < kMaxHeld; ++i) {
+    const Nanos at = arrivals->at.at(i);
+    held_.emplace(std::min(at, sent.end + kJudgedWithin) + grace,
+                  Held{sent, at, false, {frame.begin(), frame.end()}});
+  }
+}
+
+std::optional<Arrivals> Air::hear(const Signal& signal) {
+  const Transmission& sent = signal.transmission;
+  Nanos& last = last_start_.try_emplace(sent.sender, started_ - 1).first->second;
+  if (sent.start <= last) return std::nullopt;
+  last = sent.start;
+  if (sent.start < last_handed_.end && last_handed_.start < sent.end) count(Count::misjudged, sent.start);
+  return radio_.hear(sent, signal.link);
+}
+
+void Air::hand_over(Nanos now, Listener& listener) {
+  while (!held_.empty() && held_.begin()->first <= now) {
+    auto node = held_.extract(held_.begin());
+    Held& frame = node.mapped();
+    if (!frame.judged && !survives(frame)) continue;
+    if (frame.at > now) {
+      node.key() = frame.at;
+      held_.insert(std::move(node));
+      continue;
+    }
+    const auto pause = std::find_if(pauses_.begin(), pauses_.end(), [&](const Pause& each) {
+      return each.from <= frame.at && frame.at < each.to;
+    });
+    if (pause != pauses_.end() && ++pause->waiting > kPausedFrames) continue;
+    if (pause == pauses_.end()) count(Count::late_ns, frame.at, static_cast<std::uint64_t>(now - frame.at));
+    listener.on_arrival(frame.bytes, frame.at);
+  }
+}
+
+bool Air::survives(Held& frame) {
+  frame.judged = true;
+  count(Count::reached, frame.at);
+  if (!radio_.clear(frame.transmission)) {
+    count(Count::collided, frame.at);
+    return false;
+  }
+  last_handed_ = frame.transmission;
+  return true;
+}
+
+void Air::forget(Nanos now) {
+  if (now < next_forget_) return;
+  next_forget_ = now + kSecond;
+  const Nanos before = now - kJudgedWithin - board_->true_span(kHostPatience);
+  radio_.forget_before(before);
+  std::erase_if(expected_, [&](const Expected& each) { return each.transmission.end < before; });
+  std::erase_if(last_start_, [&](const auto& each) { return each.second < before - kRemoteMemory; });
+}
+
+void Air::count(Count what, Nanos at, std::uint64_t amount) {
+  const Scenario& scenario = mine_->scenario();
+  if (at < scenario.settle || at >= scenario.duration) return;
+  board_->slot(device_)
+      .counts.at(static_cast<std::size_t>(what))
+      .fetch_add(amount, std::memory_order_relaxed);
+}
+
+}  // namespace meshtime::lab::processes

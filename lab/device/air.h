@@ -1,0 +1,97 @@
+// The emulated radio driver of one device process: the world's radio model, carried over UDP.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "lab/device/board.h"
+#include "lab/world/cast.h"
+
+namespace meshtime::lab::processes {
+
+/// A receiver on this host senses a frame on the board as it starts, and gets the datagram as it arrives, so
+/// that it wakes once. A receiver on another host gets the datagram as the frame starts, and holds it.
+/// It reads no clock: every instant comes from its caller or from the model. Not thread-safe.
+class Air {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_arrival(ByteView frame, Nanos at) = 0;
+    virtual void on_departure(std::uint32_t stamp_token, Nanos stamped, std::size_t frame_bytes) = 0;
+  };
+
+  /// Binds the device's socket. Frames that began before `started` are never handed over. The board and the
+  /// mine must outlive it.
+  Air(const Board& board, Mine& mine, DeviceNumber device, Nanos started);
+
+  /// Takes an event that chose this device.
+  void apply(const Event& event);
+  /// Queues a frame. A listener may call it.
+  void send(AirFrame frame, Nanos now);
+  /// Does all that is due by `now`. Call it at `next_due`, and with `readable` when `fd` has input.
+  void advance(Nanos now, bool readable, Listener& listener);
+
+  [[nodiscard]] Nanos next_due() const;
+  [[nodiscard]] int fd() const { return socket_.get(); }
+
+ private:
+  struct Envelope {
+    std::uint64_t version = 1;
+    std::uint64_t run = 0;
+    Signal signal;
+  };
+  /// Sensed, while its datagram is still to come.
+  struct Expected {
+    Transmission transmission;
+    Arrivals arrivals;
+  };
+  struct Held {
+    Transmission transmission;
+    Nanos at = 0;
+    bool judged = false;
+    Bytes bytes;
+  };
+  struct Leaving {
+    Departure departure;
+    std::vector<Link> local_links;
+  };
+  struct Pause {
+    Nanos from = 0;
+    Nanos to = 0;
+    std::size_t waiting = 0;
+  };
+
+  void transmit(Nanos now);
+  void post(const Departure& departure, const std::vector<Link>& links);
+  void listen();
+  void take_datagram(ByteView datagram);
+  std::optional<Arrivals> hear(const Signal& signal);
+  void hand_over(Nanos now, Listener& listener);
+  bool survives(Held& frame);
+  void forget(Nanos now);
+  void count(Count what, Nanos at, std::uint64_t amount = 1);
+  [[nodiscard]] Nanos arrival_of(const Leaving& leaving) const;
+
+  const Board* board_;
+  Mine* mine_;
+  DeviceNumber device_;
+  Nanos started_;
+  Descriptor socket_;
+  Radio radio_;
+  std::optional<Cast> cast_;  ///< Only for a liar with two faces.
+  Bytes buffer_;
+  std::uint64_t cursor_ = 0;
+  std::map<DeviceNumber, Nanos> last_start_;
+  std::vector<Expected> expected_;
+  std::multimap<Nanos, Held> held_;  ///< By when each next needs attention.
+  std::deque<Leaving> leaving_;
+  std::vector<Pause> pauses_;
+  Transmission last_handed_;
+  Nanos remote_until_ = 0;  ///< Until then, a neighbour on another host may be sending.
+  Nanos next_forget_ = 0;
+};
+
+}  // namespace meshtime::lab::processes

@@ -1,0 +1,184 @@
+#include "lab/device/hardware.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/error.h"
+#include "lab/world/chance.h"
+#include "provision/folder.h"
+
+namespace meshtime::lab::processes {
+
+void tell(News news) {
+  news.pid = getpid();
+  while (write(kNewsFd, &news, sizeof news) < 0 && errno == EINTR) {
+  }
+}
+
+Hardware::Hardware(const Board& board, Mine& mine, DeviceNumber device, std::filesystem::path folder,
+                   LiarFactory make_liar)
+    : board_(&board),
+      mine_(&mine),
+      device_(device),
+      folder_(std::move(folder)),
+      make_liar_(std::move(make_liar)),
+      started_(board.now()),
+      latest_(started_),
+      oscillator_(mine.scenario(), device),
+      air_(board, mine, device, started_),
+      feed_(mine.scenario(), device) {
+  const std::vector<DeviceNumber> anchors = anchor_devices(mine.scenario());
+  if (std::find(anchors.begin(), anchors.end(), device) != anchors.end()) {
+    next_pulse_ = Feed::next_pulse(started_);
+  }
+}
+
+Nanos Hardware::true_now() {
+  // The clock comes first: were the process frozen after the script was read, it could miss an event.
+  latest_ = board_->now();
+  if (board_->script().size() != script_read_) follow_script();
+  return latest_;
+}
+
+void Hardware::follow_script() {
+  const ByteView script = board_->script();
+  Reader records(script.subspan(script_read_));
+  if (script_read_ == 0) records.sized();  // The scenario.
+  script_read_ = script.size();
+  const Scenario& scenario = mine_->scenario();
+  while (!records.rest().empty()) {
+    const std::optional<Cue> cue = unpack<Cue>(records.sized());
+    ensure(cue.has_value(), "the script holds cues");
+    const bool chosen = cue->chosen.has(device_);
+    if (!chosen && !cue->injected()) continue;
+    const Event event = cue->event(scenario);
+    if (!chosen && event.action != Action::cut) continue;
+    const bool fresh = events_.insert_or_assign(cue->number, event).second;
+    if (event.action == Action::cut) {
+      mine_->set_cuts(with_injected(scenario, events_));
+    } else if (fresh) {
+      oscillator_.apply(event);
+      air_.apply(event);
+      feed_.apply(event);
+    }
+  }
+}
+
+const Event* Hardware::active(Action action, Nanos at) const {
+  const Event* latest = nullptr;
+  for (const auto& [number, event] : events_) {
+    if (event.action == action && event.active(at)) latest = &event;
+  }
+  return latest;
+}
+
+Nanos Hardware::instant_of(Counter reading) const {
+  if (reading == Counter::never()) return kForever;
+  return oscillator_.when(started_, reading, latest_);
+}
+
+HostTime Hardware::host_time(Counter at) { return board_->host_time(instant_of(at)); }
+
+void Hardware::start(Port& port) {
+  port_ = &port;
+  boot_ = port.answer(now()).boot;
+  port.watch(air_.fd(), [this] { advance(true); });
+  tell({.kind = News::Kind::listening, .device = device_, .at = started_, .boot = boot_});
+}
+
+HostTime Hardware::next_wake() const {
+  const Nanos liar_due = liar_ ? instant_of(liar_->next_timer()) : kForever;
+  return board_->host_time(std::min({air_.next_due(), next_pulse_, liar_due}));
+}
+
+void Hardware::advance(bool readable) {
+  const Nanos now = true_now();
+  air_.advance(now, readable, *this);
+  pulse(now);
+  if (Liar* lying = liar(latest_); lying != nullptr && lying->next_timer() <= counter(latest_)) {
+    lying->on_timer(counter(latest_));
+    send_lies();
+  }
+}
+
+void Hardware::pulse(Nanos now) {
+  if (next_pulse_ > now) return;
+  const Nanos at = Feed::next_pulse(now - kSecond);  // A capture unit keeps only the last pulse.
+  next_pulse_ = Feed::next_pulse(now);
+  if (const auto reading = feed_.pulse(at)) port_->on_feed({counter(at), reading->time, reading->error});
+}
+
+void Hardware::send(const OutgoingFrame& frame) {
+  const Nanos now = true_now();
+  if (Liar* lying = liar(now)) {
+    lying->on_outgoing(frame, counter(now));
+    send_lies();
+  } else {
+    air_.send({frame.bytes, frame.kind, frame.stamp_token, {}}, now);
+  }
+}
+
+void Hardware::on_arrival(ByteView frame, Nanos at) {
+  const Counter current = counter(latest_);
+  const Counter arrived = std::min(counter(at), current);  // A faulty counter can jump back.
+  if (Liar* lying = liar(latest_)) {
+    const bool passed = lying->on_frame(frame, arrived, current);
+    send_lies();
+    if (!passed) return;
+  }
+  port_->on_frame(frame, arrived);
+}
+
+void Hardware::on_departure(std::uint32_t stamp_token, Nanos stamped, std::size_t frame_bytes) {
+  if (Liar* lying = liar(latest_)) {
+    const bool passed = lying->on_sent(stamp_token, counter(stamped), frame_bytes);
+    send_lies();
+    if (!passed) return;
+  }
+  port_->on_sent(stamp_token, counter(stamped), frame_bytes);
+}
+
+void Hardware::on_disk_request(DiskRequest& request) {
+  if (Liar* lying = liar(latest_)) lying->on_disk_request(request);
+}
+
+void Hardware::on_disk_result(DiskResult& result) {
+  if (Liar* lying = liar(latest_)) lying->on_disk_result(result);
+}
+
+void Hardware::on_accusation(const Accusation& accusation) {
+  tell({.kind = accusation.cleared ? News::Kind::flag_cleared : News::Kind::flag_raised,
+        .verdict = static_cast<std::uint8_t>(accusation.verdict),
+        .device = device_,
+        .accused = accusation.accused,
+        .at = true_now()});
+}
+
+Liar* Hardware::liar(Nanos now) {
+  const Event* lie = port_ == nullptr ? nullptr : active(Action::lie, now);
+  if (lie == lie_) return liar_.get();
+  lie_ = lie;
+  liar_.reset();
+  if (lie == nullptr) return nullptr;
+
+  ensure(make_liar_ != nullptr, "a lab that tells lies has liars");
+  const DeviceFiles files = load_device(folder_);
+  const Cast cast(mine_->scenario());
+  LiarSetup setup{.identity = {files.device, boot_, files.key, files.roster},
+                  .lie = *lie,
+                  .now = counter(now),
+                  .elapsed = now - lie->from,
+                  .seed = chance(mine_->scenario().seed, Purpose::liar, device_, boot_).next()};
+  mine_->plan(now);
+  for (const Link& link : mine_->links_from(device_, now)) setup.neighbours.push_back(cast.id_of(link.to));
+  liar_ = make_liar_(setup);
+  return liar_.get();
+}
+
+void Hardware::send_lies() {
+  for (AirFrame& frame : std::exchange(liar_->frames(), {})) air_.send(std::move(frame), true_now());
+}
+
+}  // namespace meshtime::lab::processes

@@ -1,0 +1,74 @@
+// The emulated hardware of one device process, under the product's own daemon loop.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "daemon/platform.h"
+#include "lab/device/air.h"
+#include "lab/device/script.h"
+#include "lab/world/feed.h"
+#include "lab/world/liar.h"
+#include "lab/world/oscillator.h"
+
+namespace meshtime::lab::processes {
+
+/// Its counter starts when it is made. It follows the board's script before each reading, so an event that is
+/// published ahead of its instant takes effect exactly then.
+class Hardware final : public Platform, private Air::Listener {
+ public:
+  /// The board and the mine must outlive it.
+  Hardware(const Board& board, Mine& mine, DeviceNumber device, std::filesystem::path folder,
+           LiarFactory make_liar);
+
+  Counter now() override { return counter(true_now()); }
+  CalendarTime calendar() override { return oscillator_.calendar(true_now()); }
+  HostTime host_time(Counter at) override;
+  void start(Port& port) override;
+  void send(const OutgoingFrame& frame) override;
+  [[nodiscard]] HostTime next_wake() const override;
+  void on_wake() override { advance(false); }
+  void on_accusation(const Accusation& accusation) override;
+  bool disk_full() override { return active(Action::disk_full, true_now()) != nullptr; }
+  void on_disk_request(DiskRequest& request) override;
+  void on_disk_result(DiskResult& result) override;
+
+ private:
+  void on_arrival(ByteView frame, Nanos at) override;
+  void on_departure(std::uint32_t stamp_token, Nanos stamped, std::size_t frame_bytes) override;
+
+  Nanos true_now();
+  [[nodiscard]] Counter counter(Nanos at) const { return oscillator_.counter(started_, at); }
+  [[nodiscard]] Nanos instant_of(Counter reading) const;
+  void follow_script();
+  [[nodiscard]] const Event* active(Action action, Nanos at) const;
+  void advance(bool readable);
+  void pulse(Nanos now);
+  /// The liar in charge now, if any.
+  Liar* liar(Nanos now);
+  void send_lies();
+
+  const Board* board_;
+  Mine* mine_;
+  DeviceNumber device_;
+  std::filesystem::path folder_;
+  LiarFactory make_liar_;
+  Nanos started_;
+  Nanos latest_;  ///< The last reading of true time.
+  Oscillator oscillator_;
+  Air air_;
+  Feed feed_;
+  Nanos next_pulse_ = kForever;
+  std::size_t script_read_ = 0;
+  EventMap events_;  ///< Those that chose this device, and injected cuts.
+  Port* port_ = nullptr;
+  BootId boot_ = 0;
+  const Event* lie_ = nullptr;
+  std::unique_ptr<Liar> liar_;
+};
+
+/// Tells the conductor.
+void tell(News news);
+
+}  // namespace meshtime::lab::processes

@@ -1,0 +1,46 @@
+#include "lab/device/process.h"
+
+#include <malloc.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/error.h"
+#include "daemon/serve.h"
+#include "lab/device/hardware.h"
+#include "lab/device/volatile_writes.h"
+
+namespace meshtime::lab::processes {
+namespace {
+
+void sleep_until(HostTime at) {
+  const timespec time{.tv_sec = at.ns / kSecond, .tv_nsec = at.ns % kSecond};
+  while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &time, nullptr) == EINTR) {
+  }
+}
+
+}  // namespace
+
+void run_device(const std::filesystem::path& folder, const LiarFactory& make_liar) {
+  const Board board(kBoardFd);
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) != 0 || getppid() != board.conductor()) {
+    throw BadInput("the lab that started this device has gone");
+  }
+  prctl(PR_SET_NAME, "meshtime-device");
+  prctl(PR_SET_TIMERSLACK, kMicrosecond);
+
+  const Scenario scenario = unpack<Source>(Reader(board.script()).sized()).value().parse();
+  const auto device = static_cast<DeviceNumber>(std::stoul(folder.filename()));
+  Mine mine(scenario);
+  hold_unsynced_writes();
+  malloc_trim(0);
+  tell({.kind = News::Kind::loaded, .device = device});
+  board.wait_until_open();
+  sleep_until(board.host_time(switch_on_time(scenario, device)));
+
+  Hardware hardware(board, mine, device, folder, make_liar);
+  serve(folder, hardware);
+}
+
+}  // namespace meshtime::lab::processes

@@ -1,0 +1,263 @@
+#include "lab/run/conductor.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+
+#include "base/error.h"
+#include "keeper/report.h"
+#include "lab/run/console.h"
+#include "lab/run/progress.h"
+#include "lab/run/recovery.h"
+#include "lab/run/share.h"
+#include "lab/run/signals.h"
+#include "lab/world/cast.h"
+
+namespace meshtime::lab::processes {
+namespace {
+
+// Spans of host time.
+constexpr Nanos kTick = 50 * kMillisecond;
+constexpr Nanos kStartDelay = 100 * kMillisecond;
+constexpr Nanos kLastReplies = 5 * kSecond;
+constexpr Nanos kStopPatience = 2 * kSecond;
+constexpr Nanos kQuickestIdleRounds = kSecond;
+
+/// Requests between two looks at the replies, so that a round adds little to a stamp's wait.
+constexpr int kRequestsAtOnce = 16;
+
+}  // namespace
+
+class Conductor::Impl {
+ public:
+  explicit Impl(Plan plan)
+      : share_(std::move(plan)),
+        scenario_(share_.plan.scenario),
+        board_(share_.board),
+        cast_(scenario_),
+        progress_(share_.plan.quiet),
+        logbook_(share_.folder.path() / kLogbookFile, share_.history.sound_bytes),
+        fleet_(scenario_, board_, share_.folder, logbook_, share_.devices),
+        clients_(scenario_, board_, share_.folder, logbook_, share_.devices),
+        rounds_(scenario_),
+        stamps_(scenario_),
+        stage_(parts(), share_.plan.self == 0, share_.history.decided, share_.history.shared),
+        console_(parts(), stage_, share_.devices) {
+    if (share_.plan.host_count() > 1) peers_.emplace(share_.plan, share_.resumed(), stage_, clients_);
+  }
+
+  Control& control() { return console_; }
+
+  bool run() {
+    const std::optional<Epoch> epoch = load() ? meet() : std::nullopt;
+    if (epoch) {
+      open(*epoch);
+      while (!signals_.stop_wanted() && (share_.plan.stay_up || !played_out())) play();
+    }
+    const bool complete = epoch && !signals_.stop_wanted();
+    close(epoch.has_value(), complete);
+    return complete;
+  }
+
+ private:
+  Stage::Parts parts() { return {&share_.mine, &board_, &logbook_, &fleet_, &clients_, &stamps_}; }
+
+  /// Starts every process, so that all can be switched on at one instant. False if a signal came first.
+  bool load() {
+    while (fleet_.loaded() < share_.devices.size() && !signals_.stop_wanted()) {
+      wait(fleet_.start_some() ? host_now() : host_now() + kTick);
+      if (progress_.due())
+        progress_.show(fmt::format("{} of {} processes started", fleet_.loaded(), share_.devices.size()));
+    }
+    return !signals_.stop_wanted();
+  }
+
+  std::optional<Epoch> meet() {
+    if (!peers_) return share_.resumed().value_or(new_epoch(kStartDelay));
+    for (HostTime next = host_now(); !peers_->epoch() && !signals_.stop_wanted(); wait(next)) {
+      if (host_now() < next) continue;
+      next = host_now() + kTick;
+      peers_->tick(false);
+      if (progress_.due()) progress_.show("waiting for " + peers_->awaited());
+    }
+    return peers_->epoch();
+  }
+
+  void open(Epoch epoch) {
+    const Plan& plan = share_.plan;
+    board_.set_clock(epoch.run, epoch.origin);
+    const Nanos now = std::max<Nanos>(board_.now(), 0);
+    logbook_.add(entry::Opened{Source::of(scenario_), epoch.run, plan.speed, plan.self, plan.host_count(),
+                               DeviceSet::of(share_.devices), now});
+    stage_.catch_up(now);
+    for (; rounds_.next() < std::min(now, scenario_.duration); rounds_.pop()) ++round_;
+    while (stamps_.next() < std::min(now, scenario_.duration)) stamps_.pop();
+    opened_ = true;
+    board_.open();
+    progress_.say(fmt::format("{} device processes are running in {}{}", share_.devices.size(),
+                              plan.folder.string(),
+                              now > 0 ? fmt::format(", from {} s", now / kSecond) : ""));
+  }
+
+  /// After the scenario's end, rounds serve only the live page.
+  [[nodiscard]] Nanos next_round() const {
+    if (rounds_.next() < scenario_.duration) return rounds_.next();
+    return share_.plan.stay_up ? std::max(scenario_.duration, next_idle_round_) : kForever;
+  }
+  [[nodiscard]] Nanos next_stamp() const {
+    return stamps_.next() < scenario_.duration ? stamps_.next() : kForever;
+  }
+  [[nodiscard]] Nanos next_action() const {
+    return share_.plan.stay_up || stage_.next_action() < scenario_.duration ? stage_.next_action() : kForever;
+  }
+  [[nodiscard]] Nanos next_due() const { return std::min({next_round(), next_stamp(), next_action()}); }
+  [[nodiscard]] bool played_out() const {
+    return next_due() == kForever && board_.now() >= scenario_.duration;
+  }
+
+  void play() {
+    const Nanos now = board_.now();
+    stage_.decide(now);
+    for (int left = kRequestsAtOnce; left > 0 && next_action() <= std::min(now, next_stamp()); --left)
+      stage_.act();
+    for (int left = kRequestsAtOnce; left > 0 && next_stamp() <= std::min(now, next_action()); --left) {
+      const StampOrder order = stamps_.pop();
+      if (fleet_.running(order.device, order.at)) clients_.stamp(order);
+    }
+    for (int left = kRequestsAtOnce; left > 0 && next_round() <= std::min(now, next_action()); --left)
+      ask(now);
+    const bool starting = fleet_.start_some();
+    if (host_now() >= next_tick_) tick(now);
+    wait(starting ? host_now() : std::min(next_tick_, board_.host_time(next_due())));
+  }
+
+  void ask(Nanos now) {
+    const DeviceNumber device = share_.devices[asked_];
+    if (fleet_.running(device, now)) clients_.ask(device, round_, fleet_.frozen(device));
+    if (++asked_ < share_.devices.size()) return;
+    asked_ = 0;
+    ++round_;
+    if (rounds_.next() < scenario_.duration) rounds_.pop();
+    next_idle_round_ = now + std::max(scenario_.sample, board_.true_span(kQuickestIdleRounds));
+  }
+
+  void tick(Nanos now) {
+    next_tick_ = host_now() + kTick;
+    if (now >= scenario_.settle) fleet_.start_metering();
+    clients_.expire();
+    fleet_.take_start_requests();
+    console_.serve();
+    if (peers_) peers_->tick(stage_.wants_answers(now));
+    if (host_now() >= next_tally_) tally();
+    if (now < 0 || !progress_.due()) return;
+    const std::string end = share_.plan.stay_up ? "" : fmt::format(" of {}", scenario_.duration / kSecond);
+    progress_.show(fmt::format("{}{} s: {}, {} stamps", now / kSecond, end, describe_round(clients_.latest()),
+                               clients_.stamps_issued()));
+  }
+
+  void tally() {
+    next_tally_ = host_now() + kSecond;
+    entry::Tally sums{board_.now(), read_clock(CLOCK_REALTIME)};
+    for (const DeviceNumber device : share_.devices) {
+      for (std::size_t i = 0; i < kCounts; ++i) sums.counts.at(i) += board_.slot(device).counts.at(i);
+    }
+    logbook_.add(sums);
+  }
+
+  /// Sleeps until there is input or it is time, and handles the input.
+  void wait(HostTime until) {
+    std::array<pollfd, 4> inputs = {{{clients_.fd(), POLLIN, 0},
+                                     {fleet_.news_fd(), POLLIN, 0},
+                                     {signals_.fd(), POLLIN, 0},
+                                     {peers_ ? peers_->fd() : -1, POLLIN, 0}}};
+    const Nanos left = std::max<Nanos>(until - host_now(), 0);
+    const timespec timeout{.tv_sec = left / kSecond, .tv_nsec = left % kSecond};
+    if (ppoll(inputs.data(), inputs.size(), &timeout, nullptr) <= 0) return;
+    if (inputs[0].revents != 0) clients_.take_replies();
+    if (inputs[1].revents != 0) take_news();
+    if (inputs[2].revents != 0) take_signals();
+    if (inputs[3].revents != 0 && peers_) peers_->take_messages();
+  }
+
+  void take_news() {
+    for (const News& news : fleet_.take_news()) {
+      if (news.kind == News::Kind::listening) clients_.attach(news);
+      const bool raised = news.kind == News::Kind::flag_raised;
+      // A device that was enrolled after the mine was made has no number.
+      if ((!raised && news.kind != News::Kind::flag_cleared) || news.accused >= scenario_.devices()) continue;
+      const std::string_view reason = raised ? name(static_cast<Verdict>(news.verdict)) : "";
+      console_.note_flag({news.at, news.device, cast_.number_of(news.accused), std::string(reason)});
+    }
+  }
+
+  void take_signals() {
+    signals_.take();
+    for (const DeviceNumber device : fleet_.reap()) {
+      if (!opened_)
+        throw BadInput("a device could not start: see " + (share_.folder.of(device) / kLogFile).string());
+      clients_.detach(device);
+      console_.drop_flags(device);
+    }
+  }
+
+  void close(bool opened, bool complete) {
+    console_.close();
+    if (opened) fleet_.log_costs();
+    // A stamp that was ordered near the end may need neighbours on other hosts, so those stay up too.
+    const HostTime deadline = host_now() + kLastReplies;
+    while (complete && (peers_ || clients_.awaited() > 0) && host_now() < deadline) wait(host_now() + kTick);
+    clients_.give_up();
+    // A run ends as in a power cut, so that only what was synced can be recovered.
+    fleet_.stop(share_.plan.stay_up ? SIGTERM : SIGKILL, kStopPatience);
+    if (opened) tally();
+    if (peers_ && peers_->worst_offset() > kMillisecond) {
+      logbook_.add(entry::Note{fmt::format("the clock of host {} strayed {} ms from the first host's",
+                                           share_.plan.self, peers_->worst_offset() / kMillisecond)});
+    }
+    progress_.say(complete ? "reading the records back from the disks" : "stopped");
+    if (complete) {
+      signals_.release();
+      log_recovery();
+    }
+    if (opened) logbook_.add(entry::Closed{complete});
+    logbook_.close();
+  }
+
+  void log_recovery() {
+    const Recovery recovery = recover_records(share_.folder.path());
+    for (const std::string& problem : recovery.problems) logbook_.add(entry::Note{problem});
+    entry::Recovered some;
+    for (const std::uint64_t record : recovery.records) {
+      some.records.push_back(record);
+      if (some.records.size() == ipc::FieldReader::kMaxItems) logbook_.add(std::exchange(some, {}));
+    }
+    logbook_.add(some);
+  }
+
+  Signals signals_;
+  Share share_;
+  const Scenario& scenario_;
+  Board& board_;
+  Cast cast_;
+  Progress progress_;
+  Logbook logbook_;
+  Fleet fleet_;
+  Clients clients_;
+  RoundSchedule rounds_;
+  StampSchedule stamps_;
+  Stage stage_;
+  Console console_;
+  std::optional<Peers> peers_;
+  bool opened_ = false;
+  std::uint32_t round_ = 0;
+  std::size_t asked_ = 0;  ///< Devices so far in this round.
+  Nanos next_idle_round_ = 0;
+  HostTime next_tick_;
+  HostTime next_tally_;
+};
+
+Conductor::Conductor(Plan plan) : impl_(std::make_unique<Impl>(std::move(plan))) {}
+Conductor::~Conductor() = default;
+Control& Conductor::control() { return impl_->control(); }
+bool Conductor::run() { return impl_->run(); }
+
+}  // namespace meshtime::lab::processes

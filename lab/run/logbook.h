@@ -1,0 +1,166 @@
+// The logbook: all that one host's conductor saw, in an append-only file that survives a power cut.
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <variant>
+
+#include "base/answer.h"
+#include "lab/device/board.h"
+#include "lab/device/script.h"
+#include "lab/run/hosts.h"
+
+namespace meshtime::lab::processes {
+
+inline constexpr const char* kLogbookFile = "logbook";
+
+namespace entry {
+
+/// The first entry after each start of the conductor.
+struct Opened {
+  Source source;
+  std::uint64_t run = 0;
+  double speed = 1;
+  HostIndex host = 0;
+  HostIndex hosts = 1;
+  DeviceSet devices;
+  Nanos at = 0;
+  static void fields(auto& io, auto& v) { io(v.source, v.run, v.speed, v.host, v.hosts, v.devices, v.at); }
+};
+
+/// Written every second. `counts` are since `Opened`, and summed over the host's devices.
+struct Tally {
+  Nanos at = 0;
+  Nanos wall = 0;  ///< CLOCK_REALTIME.
+  std::array<std::uint64_t, kCounts> counts{};
+  static void fields(auto& io, auto& v) { io(v.at, v.wall, v.counts); }
+};
+
+/// A cue that only the first host can make, in the order that it made them.
+struct Shared {
+  Cue cue;
+  static void fields(auto& io, auto& v) { io(v.cue); }
+};
+
+/// What a device said about an instant, as the client protocol carries it.
+struct Seen {
+  Nanos at = 0;
+  DeviceNumber device = 0;
+  Bytes reply;
+
+  static Seen of(Nanos at, DeviceNumber device, const Answer& answer);
+  [[nodiscard]] Answer answer() const;
+  static void fields(auto& io, auto& v) { io(v.at, v.device, v.reply); }
+};
+
+struct Asked {
+  std::uint32_t round = 0;
+  Seen seen;
+  static void fields(auto& io, auto& v) { io(v.round, v.seen); }
+};
+
+struct Stamp {
+  Seen seen;
+  bool burst = false;
+  std::optional<Nanos> issued;
+  std::string id;
+  std::uint32_t copies = 0;
+  std::uint64_t record = 0;  ///< The `fingerprint` of the bytes that the client got.
+  static void fields(auto& io, auto& v) { io(v.seen, v.burst, v.issued, v.id, v.copies, v.record); }
+};
+
+struct Flag {
+  Nanos at = 0;
+  DeviceNumber accuser = 0;
+  DeviceNumber accused = 0;
+  std::string reason;  ///< Empty when the flag is cleared.
+  static void fields(auto& io, auto& v) { io(v.at, v.accuser, v.accused, v.reason); }
+};
+
+/// A process ended that no event had ended.
+struct Lost {
+  Nanos at = 0;
+  DeviceNumber device = 0;
+  bool crashed = false;  ///< Otherwise somebody stopped it.
+  std::string how;
+  static void fields(auto& io, auto& v) { io(v.at, v.device, v.crashed, v.how); }
+};
+
+/// A lost device was started again.
+struct Back {
+  Nanos at = 0;
+  DeviceNumber device = 0;
+  static void fields(auto& io, auto& v) { io(v.at, v.device); }
+};
+
+struct Cost {
+  DeviceNumber device = 0;
+  Nanos cpu = 0;
+  Nanos span = 0;  ///< The true time over which `cpu` was used.
+  std::uint64_t private_bytes = 0;
+  static void fields(auto& io, auto& v) { io(v.device, v.cpu, v.span, v.private_bytes); }
+};
+
+/// The fingerprints of some of the records that verified on this host's disks after the run.
+struct Recovered {
+  std::vector<std::uint64_t> records;
+  static void fields(auto& io, auto& v) { io(v.records); }
+};
+
+struct Note {
+  std::string text;
+  static void fields(auto& io, auto& v) { io(v.text); }
+};
+
+/// The conductor stopped in good order.
+struct Closed {
+  bool disks_read = false;
+  static void fields(auto& io, auto& v) { io(v.disks_read); }
+};
+
+}  // namespace entry
+
+/// An entry's kind in the file is its place in this list, so new ones go at the end.
+using Entry =
+    std::variant<entry::Opened, entry::Tally, Cue, entry::Shared, entry::Asked, entry::Stamp, entry::Flag,
+                 entry::Lost, entry::Back, entry::Cost, entry::Recovered, entry::Note, entry::Closed>;
+
+/// The first eight bytes of the SHA-256.
+std::uint64_t fingerprint(ByteView bytes);
+
+/// Returns how many bytes are sound, which is all but a torn tail. Throws BadInput on other damage.
+std::size_t read_logbook(const std::filesystem::path& file, const std::function<void(const Entry&)>& visit);
+
+/// Writes and syncs on a thread of its own, so that `add` never waits for the disk.
+class Logbook {
+ public:
+  /// Appends after the first `sound_bytes` of the file. Throws BadInput.
+  Logbook(std::filesystem::path file, std::size_t sound_bytes);
+  ~Logbook();
+  Logbook(const Logbook&) = delete;
+  Logbook& operator=(const Logbook&) = delete;
+
+  void add(const Entry& entry);
+  /// Waits until every entry is on the disk. Throws BadInput if some cannot be written.
+  void close();
+
+ private:
+  void write_blocks();
+  void stop();
+
+  std::filesystem::path file_;
+  Descriptor output_;
+  std::size_t size_;
+  std::mutex mutex_;
+  std::condition_variable stopping_changed_;
+  bool stopping_ = false;
+  Writer waiting_;
+  std::string error_;
+  std::thread writer_;
+};
+
+}  // namespace meshtime::lab::processes

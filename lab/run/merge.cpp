@@ -1,0 +1,185 @@
+#include "lab/run/merge.h"
+
+#include <fmt/core.h>
+
+#include <set>
+#include <unordered_set>
+
+#include "base/error.h"
+#include "lab/describe/describe.h"
+#include "lab/run/mine_folder.h"
+#include "lab/run/recovery.h"
+#include "lab/run/replay.h"
+
+namespace meshtime::lab::processes {
+namespace {
+
+constexpr std::size_t kOutagesNamed = 10;
+
+/// What the hosts have in common. Throws unless the histories are those of one run.
+entry::Opened check_same_run(const std::vector<History>& hosts, bool allow_missing) {
+  std::optional<entry::Opened> first;
+  std::set<HostIndex> seen;
+  for (const History& host : hosts) {
+    const std::string folder = host.folder.string();
+    if (!host.opened) throw BadInput(folder + " holds no logbook of a mine that has run");
+    if (!first) first = host.opened;
+    if (host.opened->run != first->run) {
+      throw BadInput(folder + " is of another run than " + hosts.front().folder.string());
+    }
+    if (!seen.insert(host.opened->host).second) {
+      throw BadInput(fmt::format("{} is a second folder of host {}", folder, host.opened->host));
+    }
+  }
+  if (!first) throw BadInput("there is no folder to merge");
+  std::string missing;
+  for (HostIndex host = 0; host < first->hosts; ++host) {
+    if (!seen.contains(host)) missing += fmt::format(" {}", host);
+  }
+  if (missing.empty() || allow_missing) return *first;
+  throw BadInput("no folder was given for host" + missing + "; --allow-missing goes on without");
+}
+
+/// Takes the rows of logbooks.
+struct Rows {
+  const Replay* replay;
+  Nanos end;
+  check::Recorder* recorder;
+  std::vector<std::pair<check::StampRow, std::uint64_t>> stamps;  ///< With their records' fingerprints.
+  std::unordered_set<std::uint64_t> recovered;
+
+  void operator()(const entry::Asked& asked) const {
+    const entry::Seen& seen = asked.seen;
+    // A process can answer in the moment between the instant of its `kill` and the signal.
+    if (seen.at >= end || !replay->director().running(seen.device, seen.at)) return;
+    recorder->add(check::AnswerRow{asked.round, replay->observe(seen)});
+  }
+  void operator()(const entry::Stamp& stamp) {
+    if (!stamp.issued && !replay->director().running(stamp.seen.device, stamp.seen.at)) return;
+    check::StampRow row{replay->observe(stamp.seen), std::nullopt, stamp.burst, stamp.id, stamp.copies};
+    if (stamp.issued) row.issued_ns = (kStart + *stamp.issued).ns;
+    stamps.emplace_back(std::move(row), stamp.record);
+  }
+  void operator()(const entry::Flag& flag) const {
+    if (flag.at >= end) return;
+    const Nanos at = (kStart + flag.at).ns;
+    if (flag.reason.empty()) return recorder->outcome().cleared.push_back({at, flag.accuser, flag.accused});
+    recorder->outcome().flags.push_back({at, flag.accuser, flag.accused, flag.reason});
+  }
+  void operator()(const entry::Cost& cost) const {
+    recorder->outcome().processes.push_back({cost.device, static_cast<double>(cost.cpu) / kSecond,
+                                             static_cast<double>(cost.span) / kSecond, cost.private_bytes});
+  }
+  void operator()(const entry::Recovered& some) {
+    recovered.insert(some.records.begin(), some.records.end());
+  }
+  void operator()(const entry::Note& note) const { recorder->outcome().notes.push_back(note.text); }
+  void operator()(const auto& /*other*/) const {}
+
+  void read(const History& host) {
+    read_logbook(host.folder / kLogbookFile, [this](const Entry& entry) { std::visit(*this, entry); });
+    if (host.closed && host.closed->disks_read) return;
+    if (!std::filesystem::is_directory(host.folder / kDevicesFolder)) {
+      return (*this)(
+          entry::Note{"the disks of " + host.folder.filename().string() + " were never read back"});
+    }
+    const Recovery recovery = recover_records(host.folder);
+    recovered.insert(recovery.records.begin(), recovery.records.end());
+    for (const std::string& problem : recovery.problems) (*this)(entry::Note{problem});
+  }
+
+  void finish() {
+    std::stable_sort(stamps.begin(), stamps.end(), [](const auto& a, const auto& b) {
+      return a.first.seen.true_ns < b.first.seen.true_ns;
+    });
+    for (auto& [row, record] : std::exchange(stamps, {})) {
+      row.recovered = row.issued_ns && recovered.contains(record);
+      recorder->outcome().stamps.push_back(std::move(row));
+    }
+  }
+};
+
+void add_radio(const std::vector<History>& hosts, check::Outcome& outcome) {
+  const auto sum = [&](Count what) {
+    std::uint64_t total = 0;
+    for (const History& host : hosts) {
+      for (const Shift& shift : host.shifts) total += shift.tally.counts.at(static_cast<std::size_t>(what));
+    }
+    return total;
+  };
+  const auto ratio = [](std::uint64_t part, std::uint64_t whole) {
+    return static_cast<double>(part) / static_cast<double>(std::max<std::uint64_t>(whole, 1));
+  };
+  outcome.radio.time_frames = sum(Count::time_frames);
+  outcome.radio.time_bytes = sum(Count::time_bytes);
+  outcome.radio.all_frames = sum(Count::all_frames);
+  outcome.radio.all_bytes = sum(Count::all_bytes);
+  const std::uint64_t reached = sum(Count::reached);
+  outcome.extra["collided_share"] = ratio(sum(Count::collided), reached);
+  outcome.extra["misjudged_share"] = ratio(sum(Count::misjudged), reached);
+  outcome.extra["handed_over_late_us"] =
+      ratio(sum(Count::late_ns), reached - sum(Count::collided)) / kMicrosecond;
+}
+
+/// Returns the number of crashes.
+std::size_t note_outages(const std::vector<History>& hosts, check::Outcome& outcome) {
+  std::size_t crashes = 0;
+  std::size_t lost = 0;
+  for (const History& host : hosts) {
+    const HostIndex index = host.opened ? host.opened->host : 0;
+    if (host.shifts.size() > 1)
+      outcome.notes.push_back(fmt::format("host {} started {} times", index, host.shifts.size()));
+    if (!host.closed) outcome.notes.push_back(fmt::format("the logbook of host {} ends abruptly", index));
+    for (const Outage& outage : host.outages) {
+      if (outage.lost.crashed) ++crashes;
+      if (++lost > kOutagesNamed) continue;
+      outcome.notes.push_back(fmt::format("device {} {} at {} s ({})", outage.lost.device,
+                                          outage.lost.crashed ? "crashed" : "was stopped from outside",
+                                          outage.lost.at / kSecond, outage.lost.how));
+    }
+  }
+  outcome.extra["crashes"] = static_cast<double>(crashes);
+  outcome.extra["stopped_from_outside"] = static_cast<double>(lost - crashes);
+  return crashes;
+}
+
+}  // namespace
+
+Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const std::filesystem::path& out,
+                      bool allow_missing) {
+  std::vector<History> hosts;
+  hosts.reserve(folders.size());
+  for (const std::filesystem::path& folder : folders) hosts.push_back(History::read(folder));
+  const entry::Opened run = check_same_run(hosts, allow_missing);
+  const Scenario scenario = run.source.parse();
+  Nanos end = 0;
+  for (const History& host : hosts) end = std::max(end, std::min(host.shifts.back().to, scenario.duration));
+
+  Mine mine(scenario);
+  const Replay replay(mine, hosts, end);
+  check::Setup setup = describe_setup(mine, "run");
+  setup.duration_ns = end;
+  check::Recorder recorder(std::move(setup), out);
+  Rows rows{&replay, end, &recorder};
+  for (const History& host : hosts) rows.read(host);
+  rows.finish();
+
+  check::Outcome& outcome = recorder.outcome();
+  for (const Event& event : replay.events()) {
+    outcome.events.push_back(
+        describe_event(scenario, event, event.choice.devices.value_or(std::vector<DeviceNumber>{})));
+  }
+  outcome.faults = describe_faults(replay.director());
+  add_radio(hosts, outcome);
+  outcome.radio.device_seconds = replay.device_seconds(scenario.settle, end);
+  outcome.extra["hosts"] = run.hosts;
+  outcome.extra["speed"] = run.speed;
+  if (hosts.size() < run.hosts)
+    outcome.notes.push_back(fmt::format("{} hosts left no logbook", run.hosts - hosts.size()));
+  if (end < scenario.duration)
+    outcome.notes.push_back(fmt::format("the run was stopped at {} s", end / kSecond));
+  const std::size_t crashes = note_outages(hosts, outcome);
+  return {recorder.finish(), crashes};
+}
+
+}  // namespace meshtime::lab::processes

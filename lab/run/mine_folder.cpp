@@ -1,0 +1,135 @@
+#include "lab/run/mine_folder.h"
+
+#include <fmt/core.h>
+
+#include <chrono>
+#include <fstream>
+#include <thread>
+
+#include "base/error.h"
+#include "ipc/connection.h"
+#include "lab/run/logbook.h"
+#include "lab/world/cast.h"
+#include "os/folder.h"
+#include "provision/folder.h"
+#include "provision/keys.h"
+#include "roster/builder.h"
+#include "store/store.h"
+
+namespace meshtime::lab::processes {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kOldDisks = "old-disks";
+constexpr const char* kAuthorityFile = "authority.key";
+constexpr Nanos kStartPatience = 10 * kSecond;
+
+std::array<std::string, 2> store_files() { return {kStoreFile, std::string(kStoreFile) + "-wal"}; }
+
+bool held_by_a_lab(const fs::path& folder) {
+  if (!fs::exists(folder / kLogbookFile)) return false;
+  try {
+    lock_folder(folder / kDevicesFolder, Hold::shared);
+    return false;
+  } catch (const BadInput&) {
+    return fs::is_directory(folder / kDevicesFolder);
+  }
+}
+
+bool answers(const fs::path& device_folder) {
+  try {
+    ipc::Connection(device_folder).call(ipc::Now{}, kSecond);
+    return true;
+  } catch (const ipc::Unreachable&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+MineFolder::MineFolder(const fs::path& path) : path_(fs::absolute(path)) {
+  if (held_by_a_lab(path_)) throw BadInput("another lab is running in " + path.string());
+  std::error_code error;
+  fs::create_directories(path_ / kDevicesFolder, error);
+  if (error) throw BadInput("cannot make the folder " + path.string() + ": " + error.message());
+  lock_ = lock_folder(path_ / kDevicesFolder, Hold::exclusive);
+}
+
+fs::path MineFolder::of(DeviceNumber device) const { return path_ / kDevicesFolder / std::to_string(device); }
+
+fs::path MineFolder::old_disk(DeviceNumber device, std::uint32_t kill) const {
+  return path_ / kOldDisks / fmt::format("{}-{}", device, kill);
+}
+
+void MineFolder::clear() const {
+  const bool occupied = !fs::is_empty(path_ / kDevicesFolder) || fs::exists(path_ / kRosterFile) ||
+                        fs::exists(path_ / kAuthorityFile) || fs::exists(path_ / kOldDisks);
+  if (occupied && !fs::exists(path_ / kLogbookFile)) {
+    throw BadInput(path_.string() +
+                   " holds devices or a roster that the lab did not make: use another folder");
+  }
+  for (const auto& device : fs::directory_iterator(path_ / kDevicesFolder)) fs::remove_all(device);
+  for (const char* name : {kOldDisks, kRosterFile, kAuthorityFile}) fs::remove_all(path_ / name);
+}
+
+void MineFolder::provision(const Scenario& scenario, std::span<const DeviceNumber> devices) const {
+  const Cast cast(scenario);
+  const Scheme& scheme = ed25519();
+  const fs::path roster = path_ / kRosterFile;
+  if (!fs::exists(path_ / kAuthorityFile)) write_key(path_ / kAuthorityFile, cast.authority(scheme));
+  if (!fs::exists(roster)) {
+    save_roster(roster, *open_roster(build_roster(cast.authority(scheme), cast.rules(), cast.entries(scheme)),
+                                     scheme));
+  }
+  for (const DeviceNumber device : devices) {
+    const fs::path folder = of(device);
+    fs::create_directory(folder);
+    fs::remove(folder / kStartFile);
+    // A link, so that every process maps the same pages.
+    if (!fs::exists(folder / kRosterFile)) fs::create_hard_link(roster, folder / kRosterFile);
+    if (!fs::exists(folder / kKeyFile)) write_key(folder / kKeyFile, cast.key_of(device, scheme));
+  }
+  sync_folder(path_ / kDevicesFolder);
+}
+
+void MineFolder::keep_old_disk(DeviceNumber device, std::uint32_t kill) const {
+  const fs::path copy = old_disk(device, kill);
+  if (!fs::create_directories(copy)) return;
+  for (const std::string& name : store_files()) {
+    if (fs::exists(of(device) / name)) fs::copy_file(of(device) / name, copy / name);
+  }
+}
+
+void MineFolder::strike(DeviceNumber device, std::uint32_t kill, const Happening& event) const {
+  const fs::path copy = old_disk(device, kill);
+  if (event.to == kForever) {
+    fs::remove_all(of(device));
+  } else if (event.disk == DiskFate::empty || (event.disk == DiskFate::old && fs::exists(copy))) {
+    for (const std::string& name : store_files()) {
+      fs::remove(of(device) / name);
+      if (fs::exists(copy / name) && fs::exists(of(device))) fs::rename(copy / name, of(device) / name);
+    }
+  }
+  fs::remove_all(copy);
+}
+
+void start_again(const fs::path& device_folder) {
+  if (answers(device_folder)) return;
+  if (!held_by_a_lab(fs::canonical(device_folder).parent_path().parent_path())) {
+    throw BadInput("no lab is running the mine of " + device_folder.string() + ": start it with `up`");
+  }
+  const fs::path request = device_folder / kStartFile;
+  if (!std::ofstream(request)) throw BadInput("cannot write " + request.string());
+  const HostTime deadline = host_now() + kStartPatience;
+  bool started = false;
+  while (!(started = answers(device_folder)) && host_now() < deadline) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  fs::remove(request);
+  if (started) return;
+  throw NotProven("the device did not start: it is frozen, an event of the scenario holds it off, or " +
+                  (device_folder / kLogFile).string() + " says why");
+}
+
+}  // namespace meshtime::lab::processes

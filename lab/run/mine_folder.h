@@ -1,0 +1,47 @@
+// The folder of one host's share of a mine: the roster, and a folder for each device.
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "lab/world/scenario.h"
+#include "os/descriptor.h"
+
+namespace meshtime::lab::processes {
+
+inline constexpr const char* kDevicesFolder = "devices";
+inline constexpr const char* kPidFile = "pid";
+inline constexpr const char* kLogFile = "log";
+/// Made in a device's folder, it asks the lab to start that device again.
+inline constexpr const char* kStartFile = "start";
+
+/// Holds the folder against other labs while it lives. Errors are BadInput or std::filesystem's.
+class MineFolder {
+ public:
+  /// Makes the folder if need be.
+  explicit MineFolder(const std::filesystem::path& path);
+
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] std::filesystem::path of(DeviceNumber device) const;
+
+  /// Removes an earlier mine. Refuses a folder whose devices or roster the lab did not make.
+  void clear() const;
+  /// Writes whatever is missing of the roster and the devices' keys.
+  void provision(const Scenario& scenario, std::span<const DeviceNumber> devices) const;
+
+  /// Copies a device's disk for the `kill` with this number. Its process must be frozen or gone.
+  void keep_old_disk(DeviceNumber device, std::uint32_t kill) const;
+  /// Does to a dead device's disk what that `kill` says.
+  void strike(DeviceNumber device, std::uint32_t kill, const Happening& event) const;
+
+ private:
+  [[nodiscard]] std::filesystem::path old_disk(DeviceNumber device, std::uint32_t kill) const;
+
+  std::filesystem::path path_;
+  Descriptor lock_;
+};
+
+/// Asks the lab that runs a device's mine to start it again, and waits until it answers. Throws BadInput.
+void start_again(const std::filesystem::path& device_folder);
+
+}  // namespace meshtime::lab::processes

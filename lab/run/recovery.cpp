@@ -1,0 +1,83 @@
+#include "lab/run/recovery.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <thread>
+#include <unordered_set>
+
+#include "lab/run/logbook.h"
+#include "lab/run/mine_folder.h"
+#include "provision/folder.h"
+#include "record/disk_reader.h"
+#include "record/verify.h"
+#include "store/store.h"
+
+namespace meshtime::lab::processes {
+namespace {
+
+constexpr std::size_t kProblemsKept = 5;
+
+/// Shared by the threads, so that a record is verified once however many disks hold it.
+class Finds {
+ public:
+  void read_disk(const std::filesystem::path& device, Verifier& verifier) {
+    try {
+      const StoreView store(device);
+      const DiskView disk = [&](const KeyRange& range) { return store.read(range); };
+      walk_stamp_ids(disk, [&](const StampId& id) { check(disk, to_string(id), verifier); });
+    } catch (const std::runtime_error& error) {
+      problem(fmt::format("the disk of device {}: {}", device.filename().string(), error.what()));
+    }
+  }
+  Recovery take() { return std::move(result_); }
+
+ private:
+  void check(const DiskView& disk, const std::string& id, Verifier& verifier) {
+    const std::optional<Bytes> record = find_record(disk, id);
+    if (!record) return;
+    const std::uint64_t print = fingerprint(*record);
+    if (const std::lock_guard lock(mutex_); !seen_.insert(print).second) return;
+    try {
+      verifier.verify(*record);
+      const std::lock_guard lock(mutex_);
+      result_.records.push_back(print);
+    } catch (const std::runtime_error& error) {
+      problem(fmt::format("record {} does not verify: {}", id, error.what()));
+    }
+  }
+  void problem(std::string text) {
+    const std::lock_guard lock(mutex_);
+    if (result_.problems.size() < kProblemsKept) result_.problems.push_back(std::move(text));
+  }
+
+  std::mutex mutex_;
+  std::unordered_set<std::uint64_t> seen_;
+  Recovery result_;
+};
+
+}  // namespace
+
+Recovery recover_records(const std::filesystem::path& folder) {
+  const RosterPtr roster = load_roster(folder / kRosterFile);
+  std::vector<std::filesystem::path> disks;
+  for (const auto& device : std::filesystem::directory_iterator(folder / kDevicesFolder)) {
+    if (std::filesystem::exists(device.path() / kStoreFile)) disks.push_back(device.path());
+  }
+  std::sort(disks.begin(), disks.end());
+  Finds finds;
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::thread> readers(std::max(1U, std::thread::hardware_concurrency()));
+  for (std::thread& reader : readers) {
+    reader = std::thread([&] {
+      Verifier verifier(roster);
+      for (std::size_t i = next++; i < disks.size(); i = next++) finds.read_disk(disks[i], verifier);
+    });
+  }
+  for (std::thread& reader : readers) reader.join();
+  return finds.take();
+}
+
+}  // namespace meshtime::lab::processes
