@@ -1,0 +1,1 @@
+meshtime_library(charter mt_neighbours mt_evidence)

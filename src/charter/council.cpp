@@ -1,0 +1,105 @@
+#include "charter/council.h"
+
+#include "charter/founding.h"
+#include "charter/renewal.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kMaxMotions = 4;
+constexpr int kRenewalSends = 12;
+constexpr int kFoundingSends = 2;
+
+void merge(std::vector<Endorsement>& into, const Endorsement& endorsement) {
+  const auto place = std::find_if(into.begin(), into.end(),
+                                  [&](const Endorsement& each) { return each.member >= endorsement.member; });
+  if (place == into.end() || place->member != endorsement.member) into.insert(place, endorsement);
+}
+
+}  // namespace
+
+bool Council::may_endorse(const Certificate& proposal, const Situation& situation) const {
+  if (proposal.number == 0) return acceptable_founding(proposal, situation);
+  if (!situation.place.member || situation.newest == nullptr) return false;
+  if (renewed_group_ == situation.place.group && renewed_number_ >= proposal.number) return false;
+  return acceptable_renewal(proposal, situation);
+}
+
+std::optional<Endorsed> Council::conclude(const Motion& motion, const Situation& situation) {
+  const Announcement& announcement = motion.announcement;
+  const int tolerated = situation.roster->rules().tolerated_faults;
+  if (announcement.endorsements.size() < endorsements_needed(announcement.certificate.lines.size(), tolerated)) {
+    return std::nullopt;
+  }
+  Endorsed endorsed{announcement, motion.digest};
+  settle(endorsed.digest);
+  return endorsed;
+}
+
+std::optional<Endorsed> Council::endorse(Announcement proposal, const Digest& digest, const Situation& situation,
+                                         const KeyPair& key) {
+  const Certificate& certificate = proposal.certificate;
+  const std::vector<Member>& members = certificate.charter.members;
+  const auto self = static_cast<std::size_t>(std::find(members.begin(), members.end(), situation.self) - members.begin());
+  const Nanos wait = proposal.endorsements.empty() ? 0 : random_.below(8 * pace_.slot);
+  merge(proposal.endorsements, {self, situation.roster->scheme().sign(key, endorsement_bytes(digest))});
+  if (certificate.number == 0) {
+    next_founding_ = situation.now + 4 * pace_.period;
+  } else {
+    renewed_group_ = situation.place.group;
+    renewed_number_ = certificate.number;
+  }
+  if (motions_.size() == kMaxMotions) motions_.erase(motions_.begin());
+  const int sends = certificate.number == 0 ? kFoundingSends : kRenewalSends;
+  motions_.push_back({std::move(proposal), digest, situation.now + wait + 2 * pace_.slot, sends});
+  return conclude(motions_.back(), situation);
+}
+
+std::optional<Endorsed> Council::deliberate(const Situation& situation, const KeyPair& key) {
+  std::optional<Certificate> draft;
+  if (situation.place.member && situation.newest != nullptr) {
+    // Members take turns, and each steps in a little later if those before it have not.
+    const Certificate& last = situation.newest->certificate;
+    const std::int64_t members = std::ssize(last.lines);
+    const std::int64_t turn = (static_cast<std::int64_t>(*situation.place.member) + last.number) % members;
+    const bool endorsed = renewed_group_ == situation.place.group && renewed_number_ > last.number;
+    if (!endorsed && renewal_lateness(situation) >= turn * std::max(pace_.lead / 10, 2 * pace_.period)) {
+      draft = draft_renewal(situation);
+    }
+  }
+  if (!draft && situation.now >= next_founding_) draft = draft_founding(situation, random_);
+  if (!draft) return std::nullopt;
+  const Digest digest = digest_of(*draft, situation.roster->scheme());
+  return endorse({std::move(*draft), {}}, digest, situation, key);
+}
+
+std::optional<Endorsed> Council::consider(Announcement proposal, const Digest& digest, const Situation& situation,
+                                          const KeyPair& key) {
+  for (Motion& motion : motions_) {
+    if (motion.digest != digest) continue;
+    for (const Endorsement& endorsement : proposal.endorsements) merge(motion.announcement.endorsements, endorsement);
+    return conclude(motion, situation);
+  }
+  if (proposal.endorsements.empty() || !may_endorse(proposal.certificate, situation)) return std::nullopt;
+  return endorse(std::move(proposal), digest, situation, key);
+}
+
+void Council::settle(const Digest& digest) {
+  std::erase_if(motions_, [&](const Motion& motion) { return motion.digest == digest; });
+}
+
+Counter Council::next_timer() const {
+  Counter next = Counter::never();
+  for (const Motion& motion : motions_) next = std::min(next, motion.due);
+  return next;
+}
+
+void Council::poll(std::vector<Message>& out, Counter now) {
+  for (Motion& motion : motions_) {
+    if (now < motion.due) continue;
+    out.push_back({MessageKind::certificate, encode(motion.announcement)});
+    motion.due = --motion.sends_left > 0 ? now + 40 * pace_.slot + random_.below(80 * pace_.slot) : Counter::never();
+  }
+}
+
+}  // namespace meshtime

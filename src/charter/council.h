@@ -1,0 +1,55 @@
+// How the members of a datum agree on a certificate: one proposes, and enough of the others endorse.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "charter/situation.h"
+
+namespace meshtime {
+
+/// A certificate that now has enough endorsements.
+struct Endorsed {
+  Announcement announcement;
+  Digest digest{};
+};
+
+class Council {
+ public:
+  Council(const MineRules& rules, std::uint64_t seed) : pace_(rules), random_(seed) {}
+
+  /// Call once a round. Proposes a renewal when it is this member's turn, or a new group when there is cause.
+  std::optional<Endorsed> deliberate(const Situation& situation, const KeyPair& key);
+  /// Takes a vetted proposal that names this device as a member.
+  std::optional<Endorsed> consider(Announcement proposal, const Digest& digest, const Situation& situation,
+                                   const KeyPair& key);
+  /// Stops asking for endorsements of a certificate that has them.
+  void settle(const Digest& digest);
+
+  [[nodiscard]] Counter next_timer() const;
+  void poll(std::vector<Message>& out, Counter now);
+
+ private:
+  /// A proposal that this device has endorsed.
+  struct Motion {
+    Announcement announcement;
+    Digest digest{};
+    Counter due;
+    int sends_left = 0;
+  };
+
+  [[nodiscard]] bool may_endorse(const Certificate& proposal, const Situation& situation) const;
+  std::optional<Endorsed> endorse(Announcement proposal, const Digest& digest, const Situation& situation,
+                                  const KeyPair& key);
+  std::optional<Endorsed> conclude(const Motion& motion, const Situation& situation);
+
+  Pace pace_;
+  Random random_;
+  std::vector<Motion> motions_;
+  /// The last renewal that it endorsed. It never endorses two with one number.
+  GroupId renewed_group_ = 0;
+  std::int64_t renewed_number_ = 0;
+  Counter next_founding_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,83 @@
+// The endorsed certificates that a device holds, with their votes.
+#pragma once
+
+#include <compare>
+#include <memory>
+#include <tuple>
+#include <vector>
+
+#include "evidence/part.h"
+#include "wire/gossip.h"
+
+namespace meshtime {
+
+/// A broadcast that is called off if enough neighbours make it first.
+struct Relay {
+  Counter due = Counter::never();
+  int spare_copies = 0;  ///< How many more to overhear before it is called off.
+};
+
+struct Entry {
+  Certificate certificate;
+  Digest digest{};
+  GroupId group = 0;
+  std::vector<Endorsement> endorsements;
+  std::vector<Vote> votes;   ///< In order of seat.
+  std::uint32_t seats = 0;   ///< One bit for each of those.
+  std::uint32_t bundle = 0;  ///< The quorum that makes it mine-wide; 0 until then.
+  Counter arrived;
+  Counter last_vote;
+
+  Relay announce;
+  Relay spread_bundle;
+  Counter bundle_due = Counter::never();  ///< When to name a quorum, if nobody else has.
+  std::uint32_t owed = 0;                 ///< Votes to pass towards the datum.
+  Counter owed_due = Counter::never();
+  int reminders = 0;
+
+  [[nodiscard]] bool mine_wide() const { return bundle != 0; }
+  [[nodiscard]] std::vector<Vote> votes_of(std::uint32_t wanted) const;
+  /// As evidence, for the mine or for its group.
+  [[nodiscard]] SharedBytes part(bool for_mine) const;
+
+ private:
+  mutable std::array<SharedBytes, 2> parts_;
+};
+
+/// Groups that meet follow the higher. Voters come first, so that the side that kept mesh time keeps its course.
+inline auto rank(const Entry& entry) {
+  const Certificate& certificate = entry.certificate;
+  return std::tuple(certificate.support, certificate.charter.generation, -certificate.charter.reach, entry.group);
+}
+
+/// Drops the endorsements that do not verify. False if the certificate itself is not fit to be endorsed.
+bool vet(Announcement& announcement, const Digest& digest, const Roster& roster);
+
+class Ledger {
+ public:
+  using List = std::vector<std::unique_ptr<Entry>>;
+
+  /// Takes a certificate that `vet` has left with enough endorsements. May drop older entries.
+  Entry& admit(Announcement announcement, const Digest& digest, const Roster& roster, Counter now);
+  /// Adds the votes that are new and verify, and returns their seats.
+  static std::uint32_t add_votes(Entry& entry, std::span<const Vote> votes, const Roster& roster, Counter now);
+  /// Makes an entry mine-wide, if it holds these votes and they are a quorum.
+  static bool close(Entry& entry, std::uint32_t bundle, const Roster& roster);
+  /// Names the group whose certificates are kept longest.
+  void follow(GroupId group) { followed_ = group; }
+
+  [[nodiscard]] const List& all() const { return entries_; }
+  [[nodiscard]] Entry* find(std::uint64_t name) const;
+  [[nodiscard]] Entry* find(GroupId group, std::int64_t number) const;
+  [[nodiscard]] Entry* newest(GroupId group) const;
+  /// The mine-wide certificate that ends last, of those that end before `before`.
+  [[nodiscard]] Entry* newest_mine_wide(MeshTime before = MeshTime::never()) const;
+
+ private:
+  void prune();
+
+  List entries_;  ///< In order of arrival.
+  GroupId followed_ = 0;
+};
+
+}  // namespace meshtime

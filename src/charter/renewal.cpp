@@ -1,0 +1,162 @@
+#include "charter/renewal.h"
+
+#include <cstdlib>
+
+#include "ensemble/rate_ensemble.h"
+#include "evidence/grounds.h"
+#include "survey/timeline.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::int64_t kEarlyPolls = 6;  // A young group polls quickly.
+constexpr Nanos kWaitForAnchors = 90 * kSecond;
+constexpr Nanos kAdmitWithin = 30 * kMicrosecond;
+constexpr Nanos kStayWithin = 300 * kMicrosecond;
+constexpr Nanos kLineTolerance = 50 * kMicrosecond;
+constexpr std::int64_t kVotesInFlight = 3;  // Members may hold slightly different votes.
+
+// The fastest slew that every device's clock can follow.
+std::int64_t slew_limit(const Ratings& ratings) {
+  return std::max(20 * kPpm, 500 * kPpm - 4 * ratings.offset_ppb);
+}
+
+std::int64_t quorum_of(const Situation& situation) { return static_cast<std::int64_t>(situation.roster->quorum()); }
+
+// One lost round of votes does not lower it.
+std::int64_t support_of(const Situation& situation) {
+  const Entry& newest = *situation.newest;
+  const std::int64_t before = newest.certificate.number == 0 ? newest.certificate.support
+                              : situation.previous != nullptr ? std::ssize(situation.previous->votes)
+                                                              : 0;
+  return std::min(quorum_of(situation), std::max(before, std::ssize(newest.votes)));
+}
+
+// Calendars differ by up to seconds, which would take hours to slew, so the first time waits for a feed.
+bool ready_to_bind(const Situation& situation) {
+  if (situation.history) return true;
+  if (situation.truth) return !should_restart_on_truth(situation);
+  return !situation.roster->has_anchors() || situation.uptime > kWaitForAnchors;
+}
+
+bool would_bind(const Situation& situation) {
+  return support_of(situation) == quorum_of(situation) && ready_to_bind(situation);
+}
+
+void steer_to_truth(Certificate& next, Trend& course, const Situation& situation, const Trend& truth) {
+  const Certificate& last = situation.newest->certificate;
+  const Nanos offset = truth.at(course.x) - course.y;
+  const auto limit = static_cast<double>(slew_limit(situation.roster->rules().ratings));
+  const double slew = std::clamp(static_cast<double>(offset) * 1e9 / static_cast<double>(next.span()), -limit, limit);
+  next.tracking = true;
+  next.slew_ppb = std::llround(slew);
+  course.ppb = truth.ppb + slew;
+  if (std::abs(offset) > situation.truth_half_width + (last.anchored_from ? kStayWithin : kAdmitWithin)) return;
+  // Voters saw the anchor admitted in the last certificate only if that one, or its parent, was put to them.
+  const bool admitted = last.anchored_from && (last.binding || (last.number == 0 && last.support > 0));
+  next.anchored_from = admitted ? next.from - kGrace : next.from + kGrace;
+}
+
+}  // namespace
+
+bool should_restart_on_truth(const Situation& situation) {
+  const auto& time = situation.place.time;
+  return !situation.history && situation.truth && time &&
+         std::abs(situation.truth->at(situation.now.ns) - time->ns) > kMillisecond + situation.truth_half_width;
+}
+
+bool at_feed(const Charter& charter, const Situation& situation) {
+  return situation.truth && std::any_of(charter.members.begin(), charter.members.end(), [&](const Member& member) {
+           return situation.roster->entry(member.device).value_or(RosterEntry{}).anchor;
+         });
+}
+
+std::optional<Nanos> end_of(const Certificate& certificate, const Situation& situation) {
+  auto course = course_of(certificate, situation.rulers, situation.now.ns);
+  for (int pass = 0; course && pass < 2; ++pass) {
+    course = course_of(certificate, situation.rulers, course->solve(certificate.until.ns));
+  }
+  return course ? std::optional(course->solve(certificate.until.ns)) : std::nullopt;
+}
+
+Nanos counter_at(MeshTime time, const Trend& course, const Trend& ruler, MeshTime last_time, Nanos last_counter,
+                 const Ratings& ratings) {
+  const Nanos span = time - last_time;
+  const Nanos room = drift(span, steering_limit(ratings) - kPpm) - 1;
+  return std::clamp(ruler.at(course.solve(time.ns)), last_counter + span - room, last_counter + span + room);
+}
+
+Nanos renewal_lateness(const Situation& situation) {
+  const Pace pace(situation.roster->rules());
+  const Certificate& last = situation.newest->certificate;
+  const bool quick = last.span() < 2 * pace.lead && !would_bind(situation);
+  return situation.place.time.value_or(last.from) - (last.until - (quick ? pace.lead / 3 : pace.lead));
+}
+
+std::optional<Certificate> draft_renewal(const Situation& situation) {
+  const Certificate& last = situation.newest->certificate;
+  const MineRules& rules = situation.roster->rules();
+  const Pace pace(rules);
+  const auto end = end_of(last, situation);
+  const auto natural = natural_ppb(last, situation.rulers);
+  if (!end || !natural) return std::nullopt;
+
+  Certificate next{.charter = last.charter, .number = last.number + 1, .from = last.until + kRenewalGap};
+  next.binding = would_bind(situation);
+  const bool quick = !next.binding && (next.number < kEarlyPolls || !situation.history);
+  next.until = next.from + (quick ? pace.lead : pace.span);
+  next.seating = situation.roster->seating();
+  next.support = support_of(situation);
+  next.reach = at_feed(last.charter, situation) ? 0 : situation.reach.value_or(kUnknownReach);
+
+  Trend course{*end, last.until.ns, *natural};
+  if (situation.truth) {
+    steer_to_truth(next, course, situation, *situation.truth);
+  } else {
+    // Inputs lag for a while after tracking, which moves the rate by itself.
+    next.turn_ppb = last.tracking ? 0 : turn_for(situation.newest->votes, last.turn_ppb);
+    course.ppb += static_cast<double>(next.turn_ppb);
+  }
+  for (std::size_t m = 0; m < last.lines.size(); ++m) {
+    const Nanos last_counter = last.lines[m].until;
+    const Trend ruler = situation.rulers[m].value_or(Trend{*end, last_counter, *natural});
+    const Nanos from = counter_at(next.from, course, ruler, last.until, last_counter, rules.ratings);
+    next.lines.push_back({from, counter_at(next.until, course, ruler, next.from, from, rules.ratings)});
+  }
+  return next;
+}
+
+bool acceptable_renewal(const Certificate& proposal, const Situation& situation) {
+  const MineRules& rules = situation.roster->rules();
+  const Pace pace(rules);
+  const Certificate& last = situation.newest->certificate;
+  const auto own = draft_renewal(situation);
+  if (!own || !follows(last, proposal, rules.ratings) || proposal.from != own->from) return false;
+  if (proposal.span() < pace.lead || proposal.span() > pace.span) return false;
+  if (last.until - situation.place.time.value_or(last.from) > pace.lead + kSecond) return false;
+
+  const bool near_quorum = own->support + kVotesInFlight >= quorum_of(situation) && ready_to_bind(situation);
+  if (proposal.binding ? !near_quorum : own->binding) return false;
+  if (std::abs(proposal.support - own->support) > kVotesInFlight || proposal.support > quorum_of(situation)) return false;
+  if (proposal.seating + 1 < own->seating || proposal.seating > own->seating) return false;
+  if (proposal.tracking != own->tracking || std::abs(proposal.turn_ppb - own->turn_ppb) > kPpm) return false;
+  if (own->reach != kUnknownReach && proposal.reach != kUnknownReach && std::abs(proposal.reach - own->reach) > 3) return false;
+  if (last.anchored_from && own->anchored_from && proposal.anchored_from != own->anchored_from) return false;
+  if (proposal.anchored_from && !own->tracking) return false;
+
+  // One member's line may differ, as that member may tell each of the others something else.
+  const Nanos tolerance = kLineTolerance + 6 * (situation.ruler_half_width + situation.truth_half_width);
+  const Nanos span = std::min(proposal.span(), own->span());
+  if (drift(span, std::abs(proposal.slew_ppb - own->slew_ppb)) > tolerance) return false;
+  std::size_t off = 0;
+  for (std::size_t m = 0; m < own->lines.size(); ++m) {
+    const auto after_span = [&](const Certificate& certificate) {
+      const Line& line = certificate.lines[m];
+      return line.from + divide_down(Wide{line.until - line.from} * span, certificate.span());
+    };
+    off += std::abs(after_span(proposal) - after_span(*own)) > tolerance ? 1U : 0U;
+  }
+  return off <= members_trimmed(own->lines.size(), rules.tolerated_faults);
+}
+
+}  // namespace meshtime

@@ -1,0 +1,41 @@
+// What a device knows when it drafts a certificate, or weighs another's draft.
+#pragma once
+
+#include <optional>
+
+#include "charter/courier.h"
+#include "ensemble/consensus.h"
+
+namespace meshtime {
+
+struct Situation {
+  const Roster* roster = nullptr;
+  const Neighbourhood* neighbourhood = nullptr;
+  Member self;
+  Counter now;
+  Nanos uptime = 0;
+  Place place;
+  Nanos orphan_for = 0;
+
+  const Entry* newest = nullptr;  ///< The followed group's newest certificate, and the one before.
+  const Entry* previous = nullptr;
+  RulerTrends rulers;
+  Nanos ruler_half_width = 0;
+  Nanos member_failing_for = 0;  ///< How long some member has been silent, flagged or far off its line.
+  std::optional<DeviceId> failing_member;
+
+  bool history = false;  ///< The mine may have had a time already, so a new group must carry it on.
+  /// The time and natural rate that a new group would start from, and how far another sound device's may be.
+  Trend course;
+  Nanos course_doubt = 0;
+
+  std::optional<Trend> truth;  ///< While feeds are live.
+  Nanos truth_half_width = 0;
+  Nanos truth_silence = 0;
+  bool own_feed = false;
+
+  std::optional<std::uint8_t> reach;
+  std::uint8_t last_reach = kUnknownReach;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(ensemble mt_survey)

@@ -1,0 +1,58 @@
+#include "ensemble/estimator.h"
+
+#include <cstdlib>
+
+namespace meshtime {
+namespace {
+
+constexpr double kFirstRateDoubtPpb = 100'000;
+constexpr double kWildestRatePpb = 1'000'000;
+constexpr double kRateNoise = 15.0 * 15.0;  // ppb squared for each second
+constexpr double kLeastNoiseNs = 300;
+constexpr double kNoiseShare = 0.02;    // Of the usual half-width, most of which is a steady bias.
+constexpr double kSurpriseSigmas = 4;   // A miss beyond this is taken for a shock.
+constexpr double kShockSeconds = 2;
+constexpr Nanos kLostBy = kMillisecond;
+
+double square(double value) { return value * value; }
+
+}  // namespace
+
+void Estimator::observe(Nanos x, Interval<Nanos> y) {
+  if (trend_ && x <= trend_->x) return;
+  const auto half_width = static_cast<double>(y.half_width());
+  const Nanos expected = trend_ ? trend_->at(x) : 0;
+  if (!trend_ || std::abs(y.middle() - expected) > y.half_width() + kLostBy + (x - trend_->x) / 2000) {
+    trend_ = Trend{x, y.middle(), 0};
+    variance_ = square(kLeastNoiseNs + half_width);
+    covariance_ = 0;
+    rate_variance_ = square(kFirstRateDoubtPpb);
+    usual_half_width_ = half_width;
+    return;
+  }
+
+  const double dt = static_cast<double>(x - trend_->x) * 1e-9;
+  variance_ += dt * (2 * covariance_ + dt * (rate_variance_ + dt * kRateNoise / 3));
+  covariance_ += dt * (rate_variance_ + dt * kRateNoise / 2);
+  rate_variance_ += dt * kRateNoise;
+
+  // An interval wider than usual has lost one edge, so its middle is off by about the difference.
+  usual_half_width_ = std::min(half_width, usual_half_width_ + 0.05 * (half_width - usual_half_width_));
+  const double noise = square(kLeastNoiseNs + kNoiseShare * usual_half_width_ + (half_width - usual_half_width_));
+  const auto miss = static_cast<double>(y.middle() - expected);
+  if (square(miss) > square(kSurpriseSigmas) * (variance_ + noise)) {
+    variance_ += square(miss);
+    covariance_ += square(miss) / kShockSeconds / 2;
+    rate_variance_ += square(miss / kShockSeconds);
+  }
+
+  const double gain = variance_ / (variance_ + noise);
+  const double rate_gain = covariance_ / (variance_ + noise);
+  trend_ = Trend{x, expected + std::llround(gain * miss),
+                 std::clamp(trend_->ppb + rate_gain * miss, -kWildestRatePpb, kWildestRatePpb)};
+  rate_variance_ = std::max(0.0, rate_variance_ - rate_gain * covariance_);
+  covariance_ -= gain * covariance_;
+  variance_ -= gain * variance_;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(neighbours mt_ensemble)

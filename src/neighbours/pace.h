@@ -1,0 +1,21 @@
+// How fast the protocol runs in a mine. Every device works this out alike from the roster.
+#pragma once
+
+#include <cstdint>
+
+#include "roster/roster.h"
+
+namespace meshtime {
+
+struct Pace {
+  explicit Pace(const MineRules& rules);
+
+  Nanos slot = 0;  ///< Room for one beacon.
+  std::int64_t slots = 0;
+  Nanos period = 0;   ///< Between a device's beacons: a whole number of slots.
+  Nanos silence = 0;  ///< A neighbour, datum or feed that is quiet for this long is taken to be gone.
+  Nanos span = 0;     ///< Of a certificate.
+  Nanos lead = 0;     ///< How long before one ends the next is proposed. Also the span of an early poll.
+};
+
+}  // namespace meshtime
