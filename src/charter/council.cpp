@@ -88,6 +88,11 @@ void Council::settle(const Digest& digest) {
   std::erase_if(motions_, [&](const Motion& motion) { return motion.digest == digest; });
 }
 
+void Council::restart_timers(Counter now) {
+  motions_.clear();
+  next_founding_ = now;
+}
+
 Counter Council::next_timer() const {
   Counter next = Counter::never();
   for (const Motion& motion : motions_) next = std::min(next, motion.due);

@@ -26,6 +26,9 @@ class Council {
   /// Stops asking for endorsements of a certificate that has them.
   void settle(const Digest& digest);
 
+  /// After the counter has jumped back.
+  void restart_timers(Counter now);
+
   [[nodiscard]] Counter next_timer() const;
   void poll(std::vector<Message>& out, Counter now);
 

@@ -115,11 +115,12 @@ std::optional<Certificate> draft_founding(const Situation& situation, Random& ra
   const Pace pace(rules);
   if (situation.uptime < 4 * pace.period || !has_cause(situation, pace, random)) return std::nullopt;
 
-  Certificate first{.charter = {.members = choose_datum(situation, situation.place.orphan, random),
-                                .nonce = static_cast<std::uint32_t>(random.next()),
-                                .map = static_cast<std::uint32_t>(random.next()) | 1U,
-                                .reach = own_reach(situation)},
-                    .seating = situation.roster->seating()};
+  Certificate first;
+  first.charter.members = choose_datum(situation, situation.place.orphan, random);
+  first.charter.nonce = static_cast<std::uint32_t>(random.next());
+  first.charter.map = static_cast<std::uint32_t>(random.next()) | 1U;
+  first.charter.reach = own_reach(situation);
+  first.seating = situation.roster->seating();
   // A thin datum is a last resort, as links that are only young would soon allow a full one.
   const bool thin = rules.tolerated_faults > 0 && first.charter.members.size() < kMaxMembers;
   if (thin && situation.place.orphan && situation.orphan_for < 2 * pace.silence) return std::nullopt;

@@ -35,6 +35,8 @@ struct KeeperOutput {
   std::optional<Bytes> save;
   /// Link samples for tracing, about every 20 s: see evidence/trail.h. To be signed and logged.
   std::vector<Bytes> trails;
+  /// It has heard something that a newer roster might explain. The owner clears this.
+  bool roster_doubt = false;
 };
 
 /// Not thread-safe. Calls take the current counter reading.

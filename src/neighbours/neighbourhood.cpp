@@ -62,8 +62,9 @@ Neighbour* Neighbourhood::admit(const Roster& roster, Counter now, bool echoes_s
   return neighbours_.insert(place, std::make_unique<Neighbour>(rules_.ratings, vehicle_, entry->vehicle))->get();
 }
 
-Neighbour* Neighbourhood::receive(ByteView body, Arrival arrival, const Roster& roster) {
+Neighbour* Neighbourhood::receive(ByteView body, Arrival arrival, const Roster& roster, bool& unverified) {
   const Opened opened = open_beacon(body, roster, scratch_);
+  unverified = unverified || opened == Opened::forged;
   const DeviceId sender = scratch_.statement.claim.device;
   if (opened == Opened::forged || sender == self_.device) return nullptr;
   if (opened == Opened::absurd) {
@@ -217,7 +218,7 @@ void Neighbourhood::heed(std::span<const Source> sources, const Roster& roster, 
   }
 }
 
-bool Neighbourhood::review(const Roster& roster, Counter now) {
+bool Neighbourhood::review(Counter now) {
   // Long enough for every neighbour to have shown a fault in this device's own clock.
   const Nanos patience = 3 * pace_.period;
   std::size_t links = 0;
@@ -243,10 +244,13 @@ bool Neighbourhood::review(const Roster& roster, Counter now) {
   std::erase_if(neighbours_, [&](const auto& each) {
     const Nanos quiet = now - each->heard.counter;
     if (each->flag || quiet <= pace_.silence) return false;
-    return quiet > kForgetAfter || each->vehicle || vehicle_ || !each->confirmed ||
-           roster.entry(device_of(each)).value_or(RosterEntry{}).revoked;
+    return quiet > kForgetAfter || each->vehicle || vehicle_ || !each->confirmed;
   });
   return false;
+}
+
+void Neighbourhood::drop_revoked(const Roster& roster) {
+  std::erase_if(neighbours_, [&](const auto& each) { return roster.entry(device_of(each)).value_or(RosterEntry{}).revoked; });
 }
 
 void Neighbourhood::forget_links() {

@@ -26,8 +26,8 @@ class Neighbourhood {
 
   Neighbourhood(Member self, bool vehicle, const MineRules& rules);
 
-  /// Takes an untrusted beacon. Returns its sender if it was news.
-  Neighbour* receive(ByteView body, Arrival arrival, const Roster& roster);
+  /// Takes an untrusted beacon. Returns its sender if it was news. Sets `unverified` if its signature fails.
+  Neighbour* receive(ByteView body, Arrival arrival, const Roster& roster, bool& unverified);
   /// Numbers the next beacon, and fills in its timestamps and echoes.
   void fill_exchange(Beacon& beacon, Counter now);
   void on_sent(std::uint32_t token, Counter sent, std::size_t frame_bytes);
@@ -38,9 +38,10 @@ class Neighbourhood {
   std::vector<Source> sources(Counter now);
   /// Flags the sources that a survey found impossible.
   void heed(std::span<const Source> sources, const Roster& roster, Counter now);
-  /// Raises and clears flags, and forgets neighbours that are long gone or revoked. True if it is this
+  /// Raises and clears flags, and forgets neighbours that are long gone. True if it is this
   /// device's own clock that has broken its ratings.
-  bool review(const Roster& roster, Counter now);
+  bool review(Counter now);
+  void drop_revoked(const Roster& roster);
   /// Drops every measurement, after a fault in this device's own clock.
   void forget_links();
   std::vector<Accusation> take_accusations() { return std::exchange(accusations_, {}); }

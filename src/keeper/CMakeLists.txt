@@ -1,0 +1,1 @@
+meshtime_library(keeper mt_charter)

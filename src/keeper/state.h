@@ -1,0 +1,81 @@
+// Everything that a timekeeper holds. The files beside this one each do one job on it.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "charter/council.h"
+#include "ensemble/mesh_clock.h"
+#include "ensemble/rate_ensemble.h"
+#include "keeper/saved.h"
+#include "keeper/surveyor.h"
+#include "keeper/timekeeper.h"
+#include "neighbours/landmarks.h"
+#include "neighbours/sweep.h"
+
+namespace meshtime {
+
+/// A group that the device has left, and how recent its news of it was.
+struct LeftGroup {
+  GroupId group = 0;
+  Origins origins{};
+  bool was_member = false;
+};
+
+struct Allegiance {
+  GroupId group = 0;
+  std::optional<std::size_t> member;
+  Counter joined;
+  std::optional<Counter> orphaned;  ///< Since when it has had no live group.
+  std::optional<std::pair<DeviceId, Counter>> failing;  ///< A member that is of no use, and since when.
+  std::deque<LeftGroup> left;
+};
+
+/// A binding vote, held back until the pledge behind it is on disk.
+struct HeldVote {
+  std::uint64_t certificate = 0;
+  Vote vote;
+  bool saving = false;
+};
+
+struct KeeperState {
+  KeeperState(Identity who, Counter now, CalendarTime calendar);
+
+  [[nodiscard]] const Roster& roster() const { return *identity.roster; }
+  [[nodiscard]] Member self() const { return {identity.device, identity.boot}; }
+  [[nodiscard]] bool distrusts_own_clock(Counter now) const { return clock_fault && now - *clock_fault < 2 * pace.silence; }
+
+  Identity identity;
+  MineRules rules;
+  bool vehicle;
+  Pace pace;
+  Counter started;
+  CalendarTime counter_zero;
+  Random random;
+
+  Neighbourhood neighbourhood;
+  Sweep sweep;
+  Landmarks landmarks;
+  Surveyor surveyor;
+  Ledger ledger;
+  Courier courier;
+  Council council;
+  Voter voter;
+  Allegiance allegiance;
+  RateEnsemble ensemble;
+  MeshClock clock;
+  Floor floor;
+
+  std::optional<double> natural_ppb;   ///< The last good measure of mesh time's rate against the counter.
+  std::optional<Counter> clock_fault;  ///< When its own clock last broke the ratings.
+
+  bool restored = false;
+  Saved saved;
+  bool unsaved = false;
+  std::optional<std::int64_t> saving_lead_s;  ///< Set while a write is under way.
+  std::optional<HeldVote> held_vote;
+
+  KeeperOutput output;
+};
+
+}  // namespace meshtime

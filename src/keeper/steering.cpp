@@ -1,0 +1,75 @@
+#include "keeper/steering.h"
+
+#include "keeper/allegiance.h"
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kStray = kMillisecond;
+constexpr Nanos kRecallGap = 600 * kSecond;
+
+// True time while an anchor is admitted, else the group's time, unless mesh time cannot be there.
+std::optional<Trend> target_at(const KeeperState& state, const Choice& choice, Counter when, Counter now) {
+  if (!choice.mine_wide) return std::nullopt;
+  const bool anchored = choice.mine_wide->anchored && state.surveyor.truth_is_live(now);
+  const auto target = anchored ? state.surveyor.truth().consensus.trends()[0]
+                               : group_course(state, state.allegiance.group, when.ns);
+  const Interval<MeshTime> line = choice.mine_wide->interval;
+  const Nanos stray = kStray + line.width() + drift(when - now, 1000 * kPpm);
+  const bool possible = target && Interval{line.earliest - stray, line.latest + stray}.contains({target->at(now.ns)});
+  return possible ? target : std::nullopt;
+}
+
+}  // namespace
+
+void steer_clock(KeeperState& state, const Choice& choice, Counter now) {
+  const Counter meet_at = now + 2 * state.pace.period;
+  const auto target = target_at(state, choice, meet_at, now);
+  const auto time = state.clock.at(now);
+  if (!time) {
+    if (state.clock.is_set() || !target || !state.restored || !choice.mine_wide) return;
+    const MeshTime first{target->at(now.ns)};
+    const Interval<MeshTime> line = choice.mine_wide->time_line;
+    if (first < state.floor.last_possible(line, now - state.started, state.neighbourhood, now)) return;
+    state.clock.set(now, first, target->ppb);
+    return;
+  }
+
+  const Trend coasting{now.ns, time->ns, state.natural_ppb.value_or(0)};
+  state.clock.steer(now, meet_at, {target.value_or(coasting).at(meet_at.ns)});
+  if (choice.mine_wide) state.floor.review(*time - choice.mine_wide->time_line.earliest, state.neighbourhood, now);
+
+  // After a fault of its own, the counter no longer keeps step with the calendar.
+  const auto& recall = state.saved.recall;
+  if (!target || !state.natural_ppb || state.clock_fault) return;
+  if (recall && recall->x >= state.started.ns && now.ns - recall->x < kRecallGap && recall->x <= now.ns &&
+      std::abs(recall->at(now.ns) - target->at(now.ns)) < 2 * kStray) {
+    return;
+  }
+  state.saved.recall = Trend{now.ns, target->at(now.ns), *state.natural_ppb};
+  state.unsaved = true;
+}
+
+void take_part_in_ensemble(KeeperState& state, Nanos elapsed, Counter now) {
+  const Watch* watch = state.surveyor.find(state.allegiance.group);
+  const Entry* newest = state.ledger.newest(state.allegiance.group);
+  if (watch == nullptr || newest == nullptr || state.allegiance.orphaned) return;
+  const bool settled = watch->consensus.steady() || now - state.allegiance.joined > state.pace.span;
+  const auto natural = natural_ppb(newest->certificate, watch->consensus.trends());
+  if (settled && natural && now - state.allegiance.joined > state.pace.lead) {
+    state.natural_ppb = natural;
+    // Until the mine has a time, groups and their rates come and go.
+    if (state.saved.history) state.ensemble.measure(*natural, newest->certificate.tracking, elapsed);
+  }
+
+  std::array<double, kMaxNeighbours> regions{};
+  std::size_t count = 0;
+  for (const auto& neighbour : state.neighbourhood.all()) {
+    const auto& regional = neighbour->standing().regional_ppb;
+    if (!regional || !state.neighbourhood.sound(*neighbour, now) || neighbour->group() != newest->group) continue;
+    regions[count++] = static_cast<double>(*regional);
+  }
+  state.ensemble.average(std::span(regions).first(count), static_cast<std::size_t>(state.rules.tolerated_faults), elapsed);
+}
+
+}  // namespace meshtime

@@ -1,0 +1,12 @@
+// Sets the mesh clock, steers it, and gives this oscillator its say in the ensemble.
+#pragma once
+
+#include "keeper/answers.h"
+
+namespace meshtime {
+
+/// Call each round, after the surveys.
+void steer_clock(KeeperState& state, const Choice& choice, Counter now);
+void take_part_in_ensemble(KeeperState& state, Nanos elapsed, Counter now);
+
+}  // namespace meshtime
