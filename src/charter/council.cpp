@@ -28,7 +28,8 @@ bool Council::may_endorse(const Certificate& proposal, const Situation& situatio
 std::optional<Endorsed> Council::conclude(const Motion& motion, const Situation& situation) {
   const Announcement& announcement = motion.announcement;
   const int tolerated = situation.roster->rules().tolerated_faults;
-  if (announcement.endorsements.size() < endorsements_needed(announcement.certificate.lines.size(), tolerated)) {
+  if (announcement.endorsements.size() <
+      endorsements_needed(announcement.certificate.lines.size(), tolerated)) {
     return std::nullopt;
   }
   Endorsed endorsed{announcement, motion.digest};
@@ -36,11 +37,12 @@ std::optional<Endorsed> Council::conclude(const Motion& motion, const Situation&
   return endorsed;
 }
 
-std::optional<Endorsed> Council::endorse(Announcement proposal, const Digest& digest, const Situation& situation,
-                                         const KeyPair& key) {
+std::optional<Endorsed> Council::endorse(Announcement proposal, const Digest& digest,
+                                         const Situation& situation, const KeyPair& key) {
   const Certificate& certificate = proposal.certificate;
   const std::vector<Member>& members = certificate.charter.members;
-  const auto self = static_cast<std::size_t>(std::find(members.begin(), members.end(), situation.self) - members.begin());
+  const auto self =
+      static_cast<std::size_t>(std::find(members.begin(), members.end(), situation.self) - members.begin());
   const Nanos wait = proposal.endorsements.empty() ? 0 : random_.below(8 * pace_.slot);
   merge(proposal.endorsements, {self, situation.roster->scheme().sign(key, endorsement_bytes(digest))});
   if (certificate.number == 0) {
@@ -73,11 +75,12 @@ std::optional<Endorsed> Council::deliberate(const Situation& situation, const Ke
   return endorse({std::move(*draft), {}}, digest, situation, key);
 }
 
-std::optional<Endorsed> Council::consider(Announcement proposal, const Digest& digest, const Situation& situation,
-                                          const KeyPair& key) {
+std::optional<Endorsed> Council::consider(Announcement proposal, const Digest& digest,
+                                          const Situation& situation, const KeyPair& key) {
   for (Motion& motion : motions_) {
     if (motion.digest != digest) continue;
-    for (const Endorsement& endorsement : proposal.endorsements) merge(motion.announcement.endorsements, endorsement);
+    for (const Endorsement& endorsement : proposal.endorsements)
+      merge(motion.announcement.endorsements, endorsement);
     return conclude(motion, situation);
   }
   if (proposal.endorsements.empty() || !may_endorse(proposal.certificate, situation)) return std::nullopt;
@@ -103,7 +106,8 @@ void Council::poll(std::vector<Message>& out, Counter now) {
   for (Motion& motion : motions_) {
     if (now < motion.due) continue;
     out.push_back({MessageKind::certificate, encode(motion.announcement)});
-    motion.due = --motion.sends_left > 0 ? now + 40 * pace_.slot + random_.below(80 * pace_.slot) : Counter::never();
+    motion.due =
+        --motion.sends_left > 0 ? now + 40 * pace_.slot + random_.below(80 * pace_.slot) : Counter::never();
   }
 }
 

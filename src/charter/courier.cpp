@@ -48,7 +48,9 @@ void Courier::schedule(Relay& relay, Counter from, Nanos window, int spare_copie
   relay = {from + random_.below(window), spare_copies};
 }
 
-void Courier::announce(Entry& entry, Counter now) { schedule(entry.announce, now, announce_window_, kFloodCopies); }
+void Courier::announce(Entry& entry, Counter now) {
+  schedule(entry.announce, now, announce_window_, kFloodCopies);
+}
 
 void Courier::overhear(Relay& relay) {
   if (--relay.spare_copies <= 0) relay = {};
@@ -63,7 +65,9 @@ void Courier::owe(Entry& entry, std::uint32_t seats, Counter due) {
 // Members name the quorum in turn, so that nearly every device ends up with the same one.
 void Courier::watch_for_quorum(Entry& entry, const Place& place, const Roster& roster, Counter now) const {
   const Seats* seats = roster.seats(entry.certificate.seating);
-  if (!entry.certificate.binding || entry.mine_wide() || seats == nullptr || entry.votes.size() < seats->quorum()) return;
+  if (!entry.certificate.binding || entry.mine_wide() || seats == nullptr ||
+      entry.votes.size() < seats->quorum())
+    return;
   const bool member = place.member && place.group == entry.group;
   const Nanos wait = member ? static_cast<Nanos>(*place.member) * bundle_window_ : pace_.lead / 4;
   entry.bundle_due = std::min(entry.bundle_due, now + wait);
@@ -77,7 +81,8 @@ bool Courier::on_ballots(const Ballots& ballots, Ledger& ledger, const Place& pl
 
   if (ballots.bundle != 0) {
     if (Ledger::close(*entry, ballots.bundle, roster)) {
-      if (entry == ledger.newest_mine_wide()) schedule(entry->spread_bundle, now, bundle_window_, kFloodCopies);
+      if (entry == ledger.newest_mine_wide())
+        schedule(entry->spread_bundle, now, bundle_window_, kFloodCopies);
       return true;
     }
     if (std::bit_floor(ballots.bundle) == 1U << ballots.votes.back().seat) overhear(entry->spread_bundle);
@@ -93,8 +98,10 @@ bool Courier::on_ballots(const Ballots& ballots, Ledger& ledger, const Place& pl
   return false;
 }
 
-void Courier::on_own_vote(Entry& entry, const Vote& vote, const Place& place, const Roster& roster, Counter now) {
-  owe(entry, Ledger::add_votes(entry, {&vote, 1}, roster, now), now + announce_window_ + random_.below(vote_window_));
+void Courier::on_own_vote(Entry& entry, const Vote& vote, const Place& place, const Roster& roster,
+                          Counter now) {
+  owe(entry, Ledger::add_votes(entry, {&vote, 1}, roster, now),
+      now + announce_window_ + random_.below(vote_window_));
   watch_for_quorum(entry, place, roster, now);
 }
 
@@ -104,10 +111,13 @@ void Courier::resend(Entry& entry, bool with_bundle, Counter now) {
 }
 
 // Whether the neighbour's latest beacon shows that it lacks something. If `act`, sends it.
-bool Courier::help(const Ledger& ledger, const Neighbour& neighbour, const Place& place, bool act, Counter now) {
+bool Courier::help(const Ledger& ledger, const Neighbour& neighbour, const Place& place, bool act,
+                   Counter now) {
   const Standing& standing = neighbour.standing();
   const Counter spoke = neighbour.heard.counter - 2 * bundle_window_;
-  const auto still_to_come = [&](const Entry& entry) { return place.time && *place.time < entry.certificate.from; };
+  const auto still_to_come = [&](const Entry& entry) {
+    return place.time && *place.time < entry.certificate.from;
+  };
   bool lacks = false;
 
   Entry* newest = place.orphan ? nullptr : ledger.newest(place.group);
@@ -146,7 +156,8 @@ void Courier::remind(Entry& entry, const Neighbourhood& neighbourhood, const Pla
   for (const auto& neighbour : neighbourhood.all()) {
     const Standing& standing = neighbour->standing();
     if (!neighbourhood.sound(*neighbour, now) || neighbour->group() != place.group) continue;
-    if (standing.newest != entry.certificate.number || (standing.depth >= place.depth && standing.depth > 0)) continue;
+    if (standing.newest != entry.certificate.number || (standing.depth >= place.depth && standing.depth > 0))
+      continue;
     if (neighbour->heard.counter < entry.last_vote + 2 * vote_window_) continue;
     held_by = {held_by[0] | standing.votes, held_by[1] | (held_by[0] & standing.votes)};
     ++shallower;
@@ -158,14 +169,16 @@ void Courier::remind(Entry& entry, const Neighbourhood& neighbourhood, const Pla
   owe(entry, missing, now + random_.below(4 * vote_window_));
 }
 
-void Courier::repair(const Ledger& ledger, const Neighbourhood& neighbourhood, const Place& place, Counter now) {
+void Courier::repair(const Ledger& ledger, const Neighbourhood& neighbourhood, const Place& place,
+                     Counter now) {
   if (vehicle_) return;
   // Waits for the sweep to pass, as a frame in it would spoil the next devices' timestamps.
   const Counter after = now + std::min(pace_.period / 4, 16 * pace_.slot);
   for (const auto& neighbour : neighbourhood.all()) {
     if (!neighbour->confirmed || now - neighbour->heard.counter > pace_.period) continue;
     Backoff& backoff = neighbour->repair;
-    if (const GroupId groups = place.group ^ neighbour->group(); groups != backoff.group) backoff = {now, 0, groups};
+    if (const GroupId groups = place.group ^ neighbour->group(); groups != backoff.group)
+      backoff = {now, 0, groups};
     const bool act = now >= backoff.due;
     if (!help(ledger, *neighbour, place, act, after)) {
       backoff.gap /= 2;
@@ -180,12 +193,14 @@ void Courier::repair(const Ledger& ledger, const Neighbourhood& neighbourhood, c
 Counter Courier::next_timer(const Ledger& ledger) {
   Counter next = Counter::never();
   for (const auto& entry : ledger.all()) {
-    next = std::min({next, entry->announce.due, entry->spread_bundle.due, entry->bundle_due, entry->owed_due});
+    next =
+        std::min({next, entry->announce.due, entry->spread_bundle.due, entry->bundle_due, entry->owed_due});
   }
   return next;
 }
 
-void Courier::send_votes(const Entry& entry, Ballots ballots, std::uint32_t seats, std::vector<Message>& out) const {
+void Courier::send_votes(const Entry& entry, Ballots ballots, std::uint32_t seats,
+                         std::vector<Message>& out) const {
   ballots.certificate = short_name(entry.digest);
   while (seats != 0) {
     const std::uint32_t some = lowest_seats(seats, votes_per_frame_);

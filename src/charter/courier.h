@@ -29,14 +29,16 @@ class Courier {
   void announce(Entry& entry, Counter now);
   static void overhear(Relay& relay);
   /// True if the ballots made their certificate mine-wide.
-  bool on_ballots(const Ballots& ballots, Ledger& ledger, const Place& place, const Roster& roster, Counter now);
+  bool on_ballots(const Ballots& ballots, Ledger& ledger, const Place& place, const Roster& roster,
+                  Counter now);
   void on_own_vote(Entry& entry, const Vote& vote, const Place& place, const Roster& roster, Counter now);
   /// Call once a round.
   void repair(const Ledger& ledger, const Neighbourhood& neighbourhood, const Place& place, Counter now);
 
   [[nodiscard]] static Counter next_timer(const Ledger& ledger);
   /// Sends what is due. True if that made a certificate mine-wide.
-  bool poll(const Ledger& ledger, const Place& place, const Roster& roster, std::vector<Message>& out, Counter now);
+  bool poll(const Ledger& ledger, const Place& place, const Roster& roster, std::vector<Message>& out,
+            Counter now);
 
   /// The longest that an announcement waits.
   [[nodiscard]] Nanos announce_window() const { return announce_window_; }

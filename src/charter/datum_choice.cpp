@@ -36,8 +36,8 @@ Clique largest_clique(const Clique& candidates, std::size_t wanted) {
 }  // namespace
 
 bool fit_for_datum(const Neighbour& neighbour, const Situation& situation) {
-  return situation.neighbourhood->sound(neighbour, situation.now) && !neighbour.suspicion && neighbour.link_width &&
-         neighbour.estimator.trend() &&
+  return situation.neighbourhood->sound(neighbour, situation.now) && !neighbour.suspicion &&
+         neighbour.link_width && neighbour.estimator.trend() &&
          (neighbour.estimator.rate_doubt_ppb() < kRateDoubtPpb || situation.uptime > 60 * kSecond);
 }
 
@@ -50,14 +50,18 @@ std::vector<Member> choose_datum(const Situation& situation, bool orphans_only, 
     const auto width = static_cast<double>(neighbour->link_width.value_or(0) + 1);
     ranked.emplace_back(width * (1 + 3 * random.unit()), neighbour.get());
   }
-  std::stable_sort(ranked.begin(), ranked.end(), [](const auto& a, const auto& b) { return a.first < b.first; });
+  std::stable_sort(ranked.begin(), ranked.end(),
+                   [](const auto& a, const auto& b) { return a.first < b.first; });
   Clique candidates;
-  for (std::size_t c = 0; c < std::min(ranked.size(), kMaxCandidates); ++c) candidates.push_back(ranked[c].second);
+  for (std::size_t c = 0; c < std::min(ranked.size(), kMaxCandidates); ++c)
+    candidates.push_back(ranked[c].second);
 
   const std::size_t others = situation.roster->rules().tolerated_faults > 0 ? kMaxMembers - 1 : 0;
   std::vector<Member> members{situation.self};
-  for (const Neighbour* neighbour : largest_clique(candidates, others)) members.push_back(neighbour->member());
-  std::sort(members.begin(), members.end(), [](const Member& a, const Member& b) { return a.device < b.device; });
+  for (const Neighbour* neighbour : largest_clique(candidates, others))
+    members.push_back(neighbour->member());
+  std::sort(members.begin(), members.end(),
+            [](const Member& a, const Member& b) { return a.device < b.device; });
   return members;
 }
 

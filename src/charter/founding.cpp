@@ -18,14 +18,16 @@ constexpr Nanos kBackdate = kSecond;
 
 bool overdue(const Situation& situation, const Pace& pace) {
   const Certificate& last = situation.newest->certificate;
-  return renewal_lateness(situation) > 0 && last.until - situation.place.time.value_or(last.from) < pace.lead / 8;
+  return renewal_lateness(situation) > 0 &&
+         last.until - situation.place.time.value_or(last.from) < pace.lead / 8;
 }
 
 // Early in a certificate's life, so that the successor has spread before the next renewal.
 bool good_moment(const Situation& situation, const Pace& pace, Nanos slack) {
   const Entry& newest = *situation.newest;
   if (std::abs(newest.certificate.slew_ppb) > kStillPpb && situation.history) return false;
-  if (!newest.certificate.binding) return newest.certificate.support < static_cast<std::int64_t>(situation.roster->quorum());
+  if (!newest.certificate.binding)
+    return newest.certificate.support < static_cast<std::int64_t>(situation.roster->quorum());
   return (newest.mine_wide() || slack > 0) && renewal_lateness(situation) < slack - pace.span / 2;
 }
 
@@ -61,7 +63,8 @@ bool has_cause(const Situation& situation, const Pace& pace, Random& random) {
   if (member && situation.member_failing_for > kReplaceAfter) {
     return situation.failing_member != situation.self.device && random.below(2) == 0;
   }
-  if (situation.own_feed && situation.truth) return situation.newest->certificate.reach != 0 && random.below(2) == 0;
+  if (situation.own_feed && situation.truth)
+    return situation.newest->certificate.reach != 0 && random.below(2) == 0;
   return situation.reach && worth_moving(*situation.reach, situation) &&
          (best_placed(situation, *situation.reach) || random.below(64) == 0);
 }
@@ -78,7 +81,8 @@ bool sees_cause(const Charter& charter, const Situation& situation, const Pace& 
 std::optional<Trend> ruler_of(const Member& member, const Situation& situation) {
   if (member == situation.self) return Trend{situation.now.ns, situation.now.ns, 0};
   const Neighbour* neighbour = situation.neighbourhood->find(member.device);
-  if (neighbour == nullptr || neighbour->member() != member || !situation.neighbourhood->live(*neighbour, situation.now)) {
+  if (neighbour == nullptr || neighbour->member() != member ||
+      !situation.neighbourhood->live(*neighbour, situation.now)) {
     return std::nullopt;
   }
   return neighbour->estimator.trend();
@@ -88,10 +92,12 @@ std::optional<Trend> ruler_of(const Member& member, const Situation& situation) 
 Nanos handover_gap(const Situation& situation, const Pace& pace) {
   const Entry* voted = situation.newest->votes.empty() ? situation.previous : situation.newest;
   std::vector<std::int64_t> half_widths{50};
-  for (const Vote& vote : voted != nullptr ? voted->votes : std::vector<Vote>{}) half_widths.push_back(vote.half_width_us);
+  for (const Vote& vote : voted != nullptr ? voted->votes : std::vector<Vote>{})
+    half_widths.push_back(vote.half_width_us);
   std::sort(half_widths.begin(), half_widths.end());
   const Nanos doubt = (4 * half_widths[half_widths.size() * 3 / 4] + 150) * kMicrosecond;
-  return std::min(divide_up(Wide{doubt} * kSecond, steering_limit(situation.roster->rules().ratings)), pace.span);
+  return std::min(divide_up(Wide{doubt} * kSecond, steering_limit(situation.roster->rules().ratings)),
+                  pace.span);
 }
 
 // Makes `first` take over from the followed group, and returns the course that it runs on.
@@ -143,16 +149,19 @@ bool acceptable_founding(const Certificate& proposal, const Situation& situation
   const MineRules& rules = situation.roster->rules();
   const Pace pace(rules);
   const Charter& charter = proposal.charter;
-  if (proposal.binding || proposal.span() > 3 * pace.span || proposal.slew_ppb != 0 || proposal.turn_ppb != 0) return false;
+  if (proposal.binding || proposal.span() > 3 * pace.span || proposal.slew_ppb != 0 || proposal.turn_ppb != 0)
+    return false;
   if (situation.place.orphan) {
     if (charter.generation != 0 || proposal.support != 0) return false;
   } else {
     const Certificate& parent = situation.newest->certificate;
-    if (charter.generation != parent.charter.generation + 1 || charter.map != parent.charter.map) return false;
+    if (charter.generation != parent.charter.generation + 1 || charter.map != parent.charter.map)
+      return false;
     if (proposal.support != parent.support || !sees_cause(charter, situation, pace)) return false;
   }
-  if (charter.reach == 0 ? !at_feed(charter, situation)
-                         : situation.last_reach != kUnknownReach && charter.reach + kReachSlack < situation.last_reach) {
+  if (charter.reach == 0
+          ? !at_feed(charter, situation)
+          : situation.last_reach != kUnknownReach && charter.reach + kReachSlack < situation.last_reach) {
     return false;
   }
   Random unused(0);

@@ -50,16 +50,19 @@ Entry& Ledger::admit(Announcement announcement, const Digest& digest, const Rost
   entry.digest = digest;
   entry.group = group_of(entry.certificate.charter, roster.scheme());
   entry.endorsements = std::move(announcement.endorsements);
-  entry.endorsements.resize(endorsements_needed(entry.certificate.lines.size(), roster.rules().tolerated_faults));
+  entry.endorsements.resize(
+      endorsements_needed(entry.certificate.lines.size(), roster.rules().tolerated_faults));
   entry.arrived = entry.last_vote = now;
   return entry;
 }
 
-std::uint32_t Ledger::add_votes(Entry& entry, std::span<const Vote> votes, const Roster& roster, Counter now) {
+std::uint32_t Ledger::add_votes(Entry& entry, std::span<const Vote> votes, const Roster& roster,
+                                Counter now) {
   const Seats* seats = roster.seats(entry.certificate.seating);
   std::uint32_t added = 0;
   for (const Vote& vote : votes) {
-    if (seats == nullptr || vote.seat >= seats->voters.size() || (entry.seats >> vote.seat & 1U) != 0) continue;
+    if (seats == nullptr || vote.seat >= seats->voters.size() || (entry.seats >> vote.seat & 1U) != 0)
+      continue;
     if (!roster.verify(seats->voters[vote.seat], vote_bytes(entry.digest, vote), vote.signature)) continue;
     const std::uint32_t bit = 1U << vote.seat;
     entry.votes.insert(entry.votes.begin() + std::popcount(entry.seats & (bit - 1)), vote);
@@ -74,10 +77,12 @@ bool Ledger::close(Entry& entry, std::uint32_t bundle, const Roster& roster) {
   const Certificate& certificate = entry.certificate;
   const Seats* seats = roster.seats(certificate.seating);
   // Only the quorums of consecutive seatings are sure to share a sound voter.
-  if (entry.mine_wide() || !certificate.binding || seats == nullptr || certificate.seating + 1 < roster.seating()) {
+  if (entry.mine_wide() || !certificate.binding || seats == nullptr ||
+      certificate.seating + 1 < roster.seating()) {
     return false;
   }
-  if ((bundle & ~entry.seats) != 0 || static_cast<std::size_t>(std::popcount(bundle)) != seats->quorum()) return false;
+  if ((bundle & ~entry.seats) != 0 || static_cast<std::size_t>(std::popcount(bundle)) != seats->quorum())
+    return false;
   entry.bundle = bundle;
   entry.bundle_due = Counter::never();
   return true;

@@ -44,10 +44,12 @@ struct Entry {
   mutable std::array<SharedBytes, 2> parts_;
 };
 
-/// Groups that meet follow the higher. Voters come first, so that the side that kept mesh time keeps its course.
+/// Groups that meet follow the higher. Voters come first, so that the side that kept mesh time keeps its
+/// course.
 inline auto rank(const Entry& entry) {
   const Certificate& certificate = entry.certificate;
-  return std::tuple(certificate.support, certificate.charter.generation, -certificate.charter.reach, entry.group);
+  return std::tuple(certificate.support, certificate.charter.generation, -certificate.charter.reach,
+                    entry.group);
 }
 
 /// Drops the endorsements that do not verify. False if the certificate itself is not fit to be endorsed.
@@ -60,7 +62,8 @@ class Ledger {
   /// Takes a certificate that `vet` has left with enough endorsements. May drop older entries.
   Entry& admit(Announcement announcement, const Digest& digest, const Roster& roster, Counter now);
   /// Adds the votes that are new and verify, and returns their seats.
-  static std::uint32_t add_votes(Entry& entry, std::span<const Vote> votes, const Roster& roster, Counter now);
+  static std::uint32_t add_votes(Entry& entry, std::span<const Vote> votes, const Roster& roster,
+                                 Counter now);
   /// Makes an entry mine-wide, if it holds these votes and they are a quorum.
   static bool close(Entry& entry, std::uint32_t bundle, const Roster& roster);
   /// Names the group whose certificates are kept longest.

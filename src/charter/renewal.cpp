@@ -21,12 +21,14 @@ std::int64_t slew_limit(const Ratings& ratings) {
   return std::max(20 * kPpm, 500 * kPpm - 4 * ratings.offset_ppb);
 }
 
-std::int64_t quorum_of(const Situation& situation) { return static_cast<std::int64_t>(situation.roster->quorum()); }
+std::int64_t quorum_of(const Situation& situation) {
+  return static_cast<std::int64_t>(situation.roster->quorum());
+}
 
 // One lost round of votes does not lower it.
 std::int64_t support_of(const Situation& situation) {
   const Entry& newest = *situation.newest;
-  const std::int64_t before = newest.certificate.number == 0 ? newest.certificate.support
+  const std::int64_t before = newest.certificate.number == 0  ? newest.certificate.support
                               : situation.previous != nullptr ? std::ssize(situation.previous->votes)
                                                               : 0;
   return std::min(quorum_of(situation), std::max(before, std::ssize(newest.votes)));
@@ -47,11 +49,13 @@ void steer_to_truth(Certificate& next, Trend& course, const Situation& situation
   const Certificate& last = situation.newest->certificate;
   const Nanos offset = truth.at(course.x) - course.y;
   const auto limit = static_cast<double>(slew_limit(situation.roster->rules().ratings));
-  const double slew = std::clamp(static_cast<double>(offset) * 1e9 / static_cast<double>(next.span()), -limit, limit);
+  const double slew =
+      std::clamp(static_cast<double>(offset) * 1e9 / static_cast<double>(next.span()), -limit, limit);
   next.tracking = true;
   next.slew_ppb = std::llround(slew);
   course.ppb = truth.ppb + slew;
-  if (std::abs(offset) > situation.truth_half_width + (last.anchored_from ? kStayWithin : kAdmitWithin)) return;
+  if (std::abs(offset) > situation.truth_half_width + (last.anchored_from ? kStayWithin : kAdmitWithin))
+    return;
   // Voters saw the anchor admitted in the last certificate only if that one, or its parent, was put to them.
   const bool admitted = last.anchored_from && (last.binding || (last.number == 0 && last.support > 0));
   next.anchored_from = admitted ? next.from - kGrace : next.from + kGrace;
@@ -62,11 +66,13 @@ void steer_to_truth(Certificate& next, Trend& course, const Situation& situation
 bool should_restart_on_truth(const Situation& situation) {
   const auto& time = situation.place.time;
   return !situation.history && situation.truth && time &&
-         std::abs(situation.truth->at(situation.now.ns) - time->ns) > kMillisecond + situation.truth_half_width;
+         std::abs(situation.truth->at(situation.now.ns) - time->ns) >
+             kMillisecond + situation.truth_half_width;
 }
 
 bool at_feed(const Charter& charter, const Situation& situation) {
-  return situation.truth && std::any_of(charter.members.begin(), charter.members.end(), [&](const Member& member) {
+  return situation.truth &&
+         std::any_of(charter.members.begin(), charter.members.end(), [&](const Member& member) {
            return situation.roster->entry(member.device).value_or(RosterEntry{}).anchor;
          });
 }
@@ -79,8 +85,8 @@ std::optional<Nanos> end_of(const Certificate& certificate, const Situation& sit
   return course ? std::optional(course->solve(certificate.until.ns)) : std::nullopt;
 }
 
-Nanos counter_at(MeshTime time, const Trend& course, const Trend& ruler, MeshTime last_time, Nanos last_counter,
-                 const Ratings& ratings) {
+Nanos counter_at(MeshTime time, const Trend& course, const Trend& ruler, MeshTime last_time,
+                 Nanos last_counter, const Ratings& ratings) {
   const Nanos span = time - last_time;
   const Nanos room = drift(span, steering_limit(ratings) - kPpm) - 1;
   return std::clamp(ruler.at(course.solve(time.ns)), last_counter + span - room, last_counter + span + room);
@@ -137,10 +143,13 @@ bool acceptable_renewal(const Certificate& proposal, const Situation& situation)
 
   const bool near_quorum = own->support + kVotesInFlight >= quorum_of(situation) && ready_to_bind(situation);
   if (proposal.binding ? !near_quorum : own->binding) return false;
-  if (std::abs(proposal.support - own->support) > kVotesInFlight || proposal.support > quorum_of(situation)) return false;
+  if (std::abs(proposal.support - own->support) > kVotesInFlight || proposal.support > quorum_of(situation))
+    return false;
   if (proposal.seating + 1 < own->seating || proposal.seating > own->seating) return false;
   if (proposal.tracking != own->tracking || std::abs(proposal.turn_ppb - own->turn_ppb) > kPpm) return false;
-  if (own->reach != kUnknownReach && proposal.reach != kUnknownReach && std::abs(proposal.reach - own->reach) > 3) return false;
+  if (own->reach != kUnknownReach && proposal.reach != kUnknownReach &&
+      std::abs(proposal.reach - own->reach) > 3)
+    return false;
   if (last.anchored_from && own->anchored_from && proposal.anchored_from != own->anchored_from) return false;
   if (proposal.anchored_from && !own->tracking) return false;
 

@@ -18,9 +18,10 @@ bool acceptable_renewal(const Certificate& proposal, const Situation& situation)
 
 /// This device's counter when a certificate of the followed group ends.
 std::optional<Nanos> end_of(const Certificate& certificate, const Situation& situation);
-/// A member's counter when mesh time, on `course`, reaches `time`; held to the steering limit from the last point.
-Nanos counter_at(MeshTime time, const Trend& course, const Trend& ruler, MeshTime last_time, Nanos last_counter,
-                 const Ratings& ratings);
+/// A member's counter when mesh time, on `course`, reaches `time`; held to the steering limit from the last
+/// point.
+Nanos counter_at(MeshTime time, const Trend& course, const Trend& ruler, MeshTime last_time,
+                 Nanos last_counter, const Ratings& ratings);
 /// Whether a datum with these members is at a live feed.
 bool at_feed(const Charter& charter, const Situation& situation);
 /// Whether a mine with no time yet has a group that is too far from a live feed to slew to it.

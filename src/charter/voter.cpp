@@ -37,8 +37,10 @@ Nanos Voter::furthest_signed() const { return pace_.span + pace_.lead + kGrace; 
 
 void Voter::pledge_to(const Entry& entry, const Fix& fix, Counter now) {
   const Certificate& certificate = entry.certificate;
-  const MeshTime unanchored = certificate.anchored_from ? *certificate.anchored_from - kGrace : certificate.until;
-  pledge_ = {entry.group, certificate.number, certificate.until, instant_of(certificate, fix, certificate.until, now),
+  const MeshTime unanchored =
+      certificate.anchored_from ? *certificate.anchored_from - kGrace : certificate.until;
+  pledge_ = {entry.group, certificate.number, certificate.until,
+             instant_of(certificate, fix, certificate.until, now),
              std::max(unanchored, pledge_ ? pledge_->unanchored_until : MeshTime{})};
 }
 

@@ -19,7 +19,8 @@ struct Pledge {
 };
 
 /// Bounds on the counter when a certificate's time line reaches `time`.
-std::optional<Interval<Counter>> instant_of(const Certificate& certificate, const Fix& fix, MeshTime time, Counter now);
+std::optional<Interval<Counter>> instant_of(const Certificate& certificate, const Fix& fix, MeshTime time,
+                                            Counter now);
 
 class Voter {
  public:
@@ -29,7 +30,8 @@ class Voter {
   void restore(bool history, const std::optional<Pledge>& pledge);
   /// Neither this device nor its neighbours know of an earlier time, so it cannot have signed anything.
   void note_cold_start() { ready_ = ready_ || !restored_history_; }
-  /// Call each round with the newest mine-wide certificate, and with that of the pledge, where they have a fix.
+  /// Call each round with the newest mine-wide certificate, and with that of the pledge, where they have a
+  /// fix.
   void observe(const Entry& entry, const Fix& fix, Counter now);
   void on_own_clock_fault();
 

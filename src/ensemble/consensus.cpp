@@ -66,17 +66,20 @@ void Consensus::average(const Viewpoint& view, std::span<const Source> sources) 
   count = 0;
   for (const Source& source : sources) {
     if (!source.trusted || !source.fresh || source.when.width() > widest || count == kMaxAveraged) continue;
-    if (const auto offset = offset_of(view, source)) offsets[count++] = static_cast<double>(*offset + correction_);
+    if (const auto offset = offset_of(view, source))
+      offsets[count++] = static_cast<double>(*offset + correction_);
   }
   const std::size_t trim = view.vouches_needed() - 1;
-  correction_ =
-      count > 2 * trim ? std::llround(kNeighbourWeight * trimmed_mean(std::span(offsets).first(count), trim)) : 0;
+  correction_ = count > 2 * trim
+                    ? std::llround(kNeighbourWeight * trimmed_mean(std::span(offsets).first(count), trim))
+                    : 0;
 }
 
 RulerTrends Consensus::trends() const {
   RulerTrends trends;
   for (std::size_t r = 0; r < kMaxMembers; ++r) {
-    if (const auto& trend = estimators_[r].trend()) trends[r] = Trend{trend->x, trend->y + correction_, trend->ppb};
+    if (const auto& trend = estimators_[r].trend())
+      trends[r] = Trend{trend->x, trend->y + correction_, trend->ppb};
   }
   return trends;
 }
@@ -128,7 +131,8 @@ std::optional<Trend> course_of(const Certificate& certificate, const RulerTrends
 std::optional<double> natural_ppb(const Certificate& certificate, const RulerTrends& rulers) {
   PerRuler<double> rates;
   for (std::size_t m = 0; m < certificate.lines.size(); ++m) {
-    const double natural = slope_ppb(certificate, certificate.lines[m]) - static_cast<double>(certificate.slew_ppb);
+    const double natural =
+        slope_ppb(certificate, certificate.lines[m]) - static_cast<double>(certificate.slew_ppb);
     if (const auto& ruler = rulers[m]) rates.add(chain(natural, ruler->ppb));
   }
   return rates.middle();

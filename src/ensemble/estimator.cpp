@@ -9,8 +9,8 @@ constexpr double kFirstRateDoubtPpb = 100'000;
 constexpr double kWildestRatePpb = 1'000'000;
 constexpr double kRateNoise = 15.0 * 15.0;  // ppb squared for each second
 constexpr double kLeastNoiseNs = 300;
-constexpr double kNoiseShare = 0.02;    // Of the usual half-width, most of which is a steady bias.
-constexpr double kSurpriseSigmas = 4;   // A miss beyond this is taken for a shock.
+constexpr double kNoiseShare = 0.02;   // Of the usual half-width, most of which is a steady bias.
+constexpr double kSurpriseSigmas = 4;  // A miss beyond this is taken for a shock.
 constexpr double kShockSeconds = 2;
 constexpr Nanos kLostBy = kMillisecond;
 
@@ -38,7 +38,8 @@ void Estimator::observe(Nanos x, Interval<Nanos> y) {
 
   // An interval wider than usual has lost one edge, so its middle is off by about the difference.
   usual_half_width_ = std::min(half_width, usual_half_width_ + 0.05 * (half_width - usual_half_width_));
-  const double noise = square(kLeastNoiseNs + kNoiseShare * usual_half_width_ + (half_width - usual_half_width_));
+  const double noise =
+      square(kLeastNoiseNs + kNoiseShare * usual_half_width_ + (half_width - usual_half_width_));
   const auto miss = static_cast<double>(y.middle() - expected);
   if (square(miss) > square(kSurpriseSigmas) * (variance_ + noise)) {
     variance_ += square(miss);

@@ -19,8 +19,8 @@ class MeshClock {
 
   [[nodiscard]] bool is_set() const { return !segments_.empty(); }
   void set(Counter now, MeshTime time, double ppb);
-  /// Turns the clock towards `target`, as fast as the slew limit lets it. The turn comes a little after `now`, so
-  /// that readers of the last outlook never see a rate that is no longer in force.
+  /// Turns the clock towards `target`, as fast as the slew limit lets it. The turn comes a little after
+  /// `now`, so that readers of the last outlook never see a rate that is no longer in force.
   void steer(Counter now, Counter meet_at, MeshTime target);
   /// Carries on from the last time given, after the counter has jumped back.
   void rebase(Counter was, Counter now);

@@ -12,8 +12,8 @@ namespace meshtime {
 /// average their inputs into a regional mean, and certificates steer the mine's mean of those to zero.
 class RateEnsemble {
  public:
-  /// `mesh_ppb` is the natural rate of mesh time against this oscillator. While mesh time tracks an anchor, the
-  /// prediction follows it closely, so that the rate holds when the anchor is lost.
+  /// `mesh_ppb` is the natural rate of mesh time against this oscillator. While mesh time tracks an anchor,
+  /// the prediction follows it closely, so that the rate holds when the anchor is lost.
   void measure(double mesh_ppb, bool tracking, Nanos elapsed);
   /// One round of averaging. Reorders the values.
   void average(std::span<double> neighbours_ppb, std::size_t trim, Nanos elapsed);

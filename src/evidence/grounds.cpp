@@ -94,7 +94,8 @@ Grounds grounds_of(std::span<const PartPtr> parts, const Reading& reading) {
     set_once(!stated.fix.view.charter ? grounds.truth : stated.followed ? followed : former, stated.fix);
   }
   const auto footing = [](const ProvenCertificate* proven, const Fix* fix) {
-    const bool match = proven != nullptr && fix != nullptr && fix->view.charter == proven->certificate.charter;
+    const bool match =
+        proven != nullptr && fix != nullptr && fix->view.charter == proven->certificate.charter;
     return match ? Footing{&proven->certificate, fix} : Footing{};
   };
   grounds.mine = footing(mine, followed) ? footing(mine, followed) : footing(mine, former);

@@ -46,7 +46,8 @@ std::optional<Interval<TrueTime>> true_bounds(const Fix* truth, Counter reading)
 /// The answer on these grounds. It is unsynchronized unless they bound mesh time and the reading has a time.
 Answer conclude(const Grounds& grounds, const Reading& reading);
 
-/// Sorts a record's parts into grounds. Throws NotProven if they conflict, or belong to another device or start.
+/// Sorts a record's parts into grounds. Throws NotProven if they conflict, or belong to another device or
+/// start.
 Grounds grounds_of(std::span<const PartPtr> parts, const Reading& reading);
 
 /// Explains the half-width of an answer that was concluded on these grounds.

@@ -9,8 +9,8 @@ namespace meshtime {
 namespace {
 
 // The first byte: the format's version, then the kind.
-constexpr std::uint8_t kMineCertificate = 0x10, kGroupCertificate = 0x11, kTrueFix = 0x12, kFollowedFix = 0x13,
-                       kFormerFix = 0x14;
+constexpr std::uint8_t kMineCertificate = 0x10, kGroupCertificate = 0x11, kTrueFix = 0x12,
+                       kFollowedFix = 0x13, kFormerFix = 0x14;
 constexpr std::size_t kMaxWitnesses = 16;
 constexpr std::size_t kMaxLeftOut = 64;
 
@@ -55,7 +55,8 @@ void require_signature(const Roster& roster, DeviceId signer, ByteView message, 
 
 void require_fixed(const Roster& roster, DeviceId device) {
   const auto entry = roster.entry(device);
-  if (!entry || entry->vehicle) throw NotProven(fmt::format("device {} is not a fixed device of the mine", device));
+  if (!entry || entry->vehicle)
+    throw NotProven(fmt::format("device {} is not a fixed device of the mine", device));
 }
 
 ProvenCertificate open_certificate(Reader& in, bool mine_wide, const Roster& roster) {
@@ -68,14 +69,16 @@ ProvenCertificate open_certificate(Reader& in, bool mine_wide, const Roster& ros
     proven.endorsements = read_endorsements(in, members.size());
   }
   require(in.done(), "a certificate is malformed");
-  require(well_formed(certificate, roster.rules()), "a certificate breaks the limits on its lines or its datum");
+  require(well_formed(certificate, roster.rules()),
+          "a certificate breaks the limits on its lines or its datum");
   for (const Member& member : members) require_fixed(roster, member.device);
   proven.group = group_of(certificate.charter, roster.scheme());
 
   const Digest digest = digest_of(certificate, roster.scheme());
   if (!mine_wide) {
-    require(proven.endorsements.size() >= endorsements_needed(members.size(), roster.rules().tolerated_faults),
-            "too few members endorse a certificate");
+    require(
+        proven.endorsements.size() >= endorsements_needed(members.size(), roster.rules().tolerated_faults),
+        "too few members endorse a certificate");
     for (const Endorsement& endorsement : proven.endorsements) {
       require_signature(roster, members[endorsement.member].device, endorsement_bytes(digest),
                         endorsement.signature, "endorsement");
@@ -84,7 +87,8 @@ ProvenCertificate open_certificate(Reader& in, bool mine_wide, const Roster& ros
   }
   const Seats* seats = roster.seats(certificate.seating);
   if (seats == nullptr) throw NotProven("a certificate names voters that the roster does not have");
-  require(certificate.binding && proven.votes.size() >= seats->quorum(), "a certificate has no binding quorum");
+  require(certificate.binding && proven.votes.size() >= seats->quorum(),
+          "a certificate has no binding quorum");
   for (const Vote& vote : proven.votes) {
     require(vote.seat < seats->voters.size(), "a vote is from a seat that does not exist");
     require_signature(roster, seats->voters[vote.seat], vote_bytes(digest, vote), vote.signature, "vote");
@@ -129,7 +133,8 @@ StatedFix open_fix(Reader& in, std::uint8_t kind, const Roster& roster) {
   std::optional<DeviceId> previous;
   for (const Witness& witness : fix.witnesses) {
     const DeviceId device = witness.statement.claim.device;
-    require(device != view.self.device && device > previous, "the witnesses of a fix are not distinct and in order");
+    require(device != view.self.device && device > previous,
+            "the witnesses of a fix are not distinct and in order");
     require_fixed(roster, device);
     require_signature(roster, device, signed_bytes(witness.statement), witness.statement.signature, "claim");
     previous = device;
@@ -214,7 +219,8 @@ Bytes encode_part(const StatedFix& stated) {
 PartPtr open_part(ByteView bytes, const Roster& roster) {
   Reader in(bytes);
   const std::uint8_t kind = in.byte();
-  require(kind >= kMineCertificate && kind <= kFormerFix, "a part of the evidence is of an unknown kind or version");
+  require(kind >= kMineCertificate && kind <= kFormerFix,
+          "a part of the evidence is of an unknown kind or version");
   if (kind >= kTrueFix) return std::make_shared<const Part>(Part{open_fix(in, kind, roster)});
   return std::make_shared<const Part>(Part{open_certificate(in, kind == kMineCertificate, roster)});
 }

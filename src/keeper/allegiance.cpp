@@ -39,7 +39,8 @@ bool may_return(const Allegiance& allegiance, const Survey& survey) {
   const Viewpoint& view = survey.view();
   return std::none_of(allegiance.left.begin(), allegiance.left.end(), [&](const LeftGroup& left) {
     std::size_t silent = 0;
-    for (std::size_t r = 0; r < view.rulers(); ++r) silent += survey.origins()[r] <= left.origins[r] ? 1U : 0U;
+    for (std::size_t r = 0; r < view.rulers(); ++r)
+      silent += survey.origins()[r] <= left.origins[r] ? 1U : 0U;
     return left.group == view.subject &&
            (left.was_member || silent > members_trimmed(view.rulers(), view.rules.tolerated_faults));
   });
@@ -55,7 +56,8 @@ void join(KeeperState& state, Entry& entry, Counter now) {
   std::erase_if(allegiance.left, [&](const LeftGroup& left) { return left.group == entry.group; });
   if (allegiance.group != 0) {
     const Watch* watch = state.surveyor.find(allegiance.group);
-    allegiance.left.push_back({allegiance.group, watch != nullptr ? watch->survey.origins() : Origins{}, allegiance.member.has_value()});
+    allegiance.left.push_back({allegiance.group, watch != nullptr ? watch->survey.origins() : Origins{},
+                               allegiance.member.has_value()});
     if (allegiance.left.size() > kRememberedGroups) allegiance.left.pop_front();
     if (watch != nullptr) watch->part.reset();
   }
@@ -70,7 +72,8 @@ void join(KeeperState& state, Entry& entry, Counter now) {
 }
 
 // A member that is silent, flagged, or far from the others' time.
-std::optional<DeviceId> failing_member(const KeeperState& state, const Watch& watch, const Entry& newest, Counter now) {
+std::optional<DeviceId> failing_member(const KeeperState& state, const Watch& watch, const Entry& newest,
+                                       Counter now) {
   const Certificate& certificate = newest.certificate;
   const RulerTrends rulers = watch.consensus.trends();
   const auto course = course_of(certificate, rulers, now.ns);
@@ -116,7 +119,8 @@ bool join_better_group(KeeperState& state, Counter now) {
   std::vector<Entry*> better;
   for (const auto& entry : state.ledger.all()) {
     if (entry->group == state.allegiance.group || (own != nullptr && rank(*entry) < rank(*own))) continue;
-    if (entry.get() == state.ledger.newest(entry->group) && might_survey(state, *entry, now)) better.push_back(entry.get());
+    if (entry.get() == state.ledger.newest(entry->group) && might_survey(state, *entry, now))
+      better.push_back(entry.get());
   }
   if (better.empty()) return false;
 
@@ -172,7 +176,8 @@ void choose_surveys(KeeperState& state, Counter now) {
   };
   want(state.ledger.newest(state.allegiance.group));
   for (const auto& entry : state.ledger.all()) {
-    if (usable != nullptr && entry->mine_wide() && entry->certificate.until >= usable->certificate.until) want(entry.get());
+    if (usable != nullptr && entry->mine_wide() && entry->certificate.until >= usable->certificate.until)
+      want(entry.get());
   }
   state.surveyor.keep_only(wanted);
 }

@@ -9,7 +9,9 @@ namespace {
 constexpr std::size_t kMaxLeftOut = 16;
 
 bool better(const MineWide& a, const MineWide& b) {
-  const auto key = [](const MineWide& each) { return std::tuple(!each.in_force, !each.anchored, each.interval.width()); };
+  const auto key = [](const MineWide& each) {
+    return std::tuple(!each.in_force, !each.anchored, each.interval.width());
+  };
   return key(a) < key(b);
 }
 
@@ -32,7 +34,8 @@ std::optional<Reason> hindrance(const KeeperState& state, const Choice& choice, 
 
 SharedBytes fix_part(const KeeperState& state, const Watch& watch, Counter at) {
   if (watch.part) return watch.part;
-  StatedFix stated{.fix = *watch.survey.fix(), .followed = watch.survey.view().subject == state.allegiance.group};
+  StatedFix stated{.fix = *watch.survey.fix(),
+                   .followed = watch.survey.view().subject == state.allegiance.group};
   for (const auto& neighbour : state.neighbourhood.all()) {
     const Verdict verdict = verdict_on(state, *neighbour, &stated.fix, at);
     if ((verdict == Verdict::silent || is_flag(verdict)) && stated.left_out.size() < kMaxLeftOut) {

@@ -27,12 +27,14 @@ void choose_course(Situation& situation, const KeeperState& state) {
   const Nanos now = situation.now.ns;
   std::optional<Trend> group = group_course(state, state.allegiance.group, now);
   const auto& recall = state.saved.recall;
-  const Nanos recall_doubt = recall ? kRecalledDoubt + drift(now - recall->x, 2 * state.rules.ratings.offset_ppb) : 0;
+  const Nanos recall_doubt =
+      recall ? kRecalledDoubt + drift(now - recall->x, 2 * state.rules.ratings.offset_ppb) : 0;
   if (group && situation.newest != nullptr) {
     const Certificate& newest = situation.newest->certificate;
     const bool measured = state.natural_ppb && situation.place.orphan;
     group->ppb = measured ? *state.natural_ppb : natural_ppb(newest, situation.rulers).value_or(group->ppb);
-    const bool stranger = recall && !newest.binding && !state.clock.is_set() && std::abs(group->y - recall->at(now)) > recall_doubt;
+    const bool stranger = recall && !newest.binding && !state.clock.is_set() &&
+                          std::abs(group->y - recall->at(now)) > recall_doubt;
     if (stranger) group.reset();
   }
 
@@ -42,12 +44,14 @@ void choose_course(Situation& situation, const KeeperState& state) {
   } else if (group) {
     situation.course = *group;
     const Nanos ageing = drift(situation.orphan_for, 2 * state.rules.ratings.offset_ppb);
-    situation.course_doubt = situation.history ? kSurveyedDoubt + 4 * situation.ruler_half_width + ageing : kCalendarDoubt;
+    situation.course_doubt =
+        situation.history ? kSurveyedDoubt + 4 * situation.ruler_half_width + ageing : kCalendarDoubt;
   } else if (recall) {
     situation.course = *recall;
     situation.course_doubt = recall_doubt;
   } else {
-    situation.course = {now, state.counter_zero.ns + now, situation.place.orphan ? local_rate_ppb(state, situation.now) : 0};
+    situation.course = {now, state.counter_zero.ns + now,
+                        situation.place.orphan ? local_rate_ppb(state, situation.now) : 0};
     situation.course_doubt = kCalendarDoubt;
   }
 }
@@ -56,7 +60,9 @@ void choose_course(Situation& situation, const KeeperState& state) {
 
 bool knows_of_history(const KeeperState& state, Counter now) {
   const auto& all = state.neighbourhood.all();
-  const auto told = [&](const auto& each) { return each->standing().history && state.neighbourhood.live(*each, now); };
+  const auto told = [&](const auto& each) {
+    return each->standing().history && state.neighbourhood.live(*each, now);
+  };
   return state.saved.history || std::count_if(all.begin(), all.end(), told) > state.rules.tolerated_faults;
 }
 

@@ -17,7 +17,8 @@ std::int64_t Floor::held_by_neighbours(const Neighbourhood& neighbourhood, Count
 
 void Floor::review(Nanos lead, const Neighbourhood& neighbourhood, Counter now) {
   // The margin gives the disk and the neighbours time to follow.
-  const std::int64_t needed = std::clamp(divide_up(lead + lead / 4 + kSecond, kSecond), kUsualLeadSeconds, kMaxLeadSeconds);
+  const std::int64_t needed =
+      std::clamp(divide_up(lead + lead / 4 + kSecond, kSecond), kUsualLeadSeconds, kMaxLeadSeconds);
   // A cap falls only once a neighbour that died under it has been overtaken.
   if (needed >= wanted_s_ || now - needed_at_ > (60 + 2 * wanted_s_) * kSecond) {
     wanted_s_ = needed;

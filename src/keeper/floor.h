@@ -10,8 +10,8 @@ namespace meshtime {
 /// Every device may lead mesh time by this much without telling anybody.
 inline constexpr std::int64_t kUsualLeadSeconds = 2;
 
-/// A device never gives a time that leads mesh time by more than a cap, which its disk and its neighbours hold.
-/// After a restart it waits for mesh time to pass that lead.
+/// A device never gives a time that leads mesh time by more than a cap, which its disk and its neighbours
+/// hold. After a restart it waits for mesh time to pass that lead.
 class Floor {
  public:
   explicit Floor(const MineRules& rules) : rules_(rules) {}
@@ -26,8 +26,8 @@ class Floor {
   [[nodiscard]] std::int64_t saved_s() const { return saved_s_; }
   [[nodiscard]] bool allows(Nanos lead) const { return lead <= allowed_s_ * kSecond; }
   /// No time given before this start was later than this.
-  [[nodiscard]] MeshTime last_possible(Interval<MeshTime> time_line, Nanos uptime, const Neighbourhood& neighbourhood,
-                                       Counter now) const;
+  [[nodiscard]] MeshTime last_possible(Interval<MeshTime> time_line, Nanos uptime,
+                                       const Neighbourhood& neighbourhood, Counter now) const;
 
  private:
   [[nodiscard]] std::int64_t held_by_neighbours(const Neighbourhood& neighbourhood, Counter now) const;

@@ -10,7 +10,8 @@ namespace {
 constexpr Nanos kRefuseAfterHorizon = 2'400 * kMillisecond;
 constexpr std::int64_t kGainUnit = std::int64_t{1} << 32U;
 
-// One edge at the start of the outlook and at its horizon. Between them it lies inside the chord, but for the bend.
+// One edge at the start of the outlook and at its horizon. Between them it lies inside the chord, but for the
+// bend.
 using Chord = std::array<Nanos, 2>;
 using Ends = std::array<Counter, 2>;
 
@@ -23,8 +24,10 @@ std::optional<Chord> time_line_chord(Side side, const Footing& footing, Ends end
   if (!footing) return std::nullopt;
   const MineRules& rules = footing.fix->view.rules;
   const std::size_t members = footing.certificate->lines.size();
-  const RulerBounds first = member_times(*footing.certificate, footing.fix->at_reading(ends[0]), rules.ratings);
-  const RulerBounds last = member_times(*footing.certificate, footing.fix->at_reading(ends[1]), rules.ratings);
+  const RulerBounds first =
+      member_times(*footing.certificate, footing.fix->at_reading(ends[0]), rules.ratings);
+  const RulerBounds last =
+      member_times(*footing.certificate, footing.fix->at_reading(ends[1]), rules.ratings);
   const auto left_out = member_left_out(side, first, members, rules.tolerated_faults);
   const auto from = outer_edge(side, first, members, left_out);
   const auto to = outer_edge(side, last, members, left_out);
@@ -35,7 +38,8 @@ std::optional<Chord> truth_chord(Side side, const Fix* truth, Ends ends) {
   const auto from = true_bounds(truth, ends[0]);
   const auto to = true_bounds(truth, ends[1]);
   if (!from || !to) return std::nullopt;
-  return side == Side::lower ? Chord{from->earliest.ns, to->earliest.ns} : Chord{from->latest.ns, to->latest.ns};
+  return side == Side::lower ? Chord{from->earliest.ns, to->earliest.ns}
+                             : Chord{from->latest.ns, to->latest.ns};
 }
 
 std::optional<Chord> covering_chord(Side side, const Grounds& grounds, Ends ends) {
@@ -72,7 +76,9 @@ Outlook make_outlook(const KeeperState& state, Counter now) {
                   .reason = answer.reason};
   Choice next = present;
   if (present.mine_wide) {
-    const auto left = [](const Choice& choice) { return choice.mine->certificate.until - choice.mine_wide->time_line.latest; };
+    const auto left = [](const Choice& choice) {
+      return choice.mine->certificate.until - choice.mine_wide->time_line.latest;
+    };
     if (left(present) <= kHandover) next = choose(state, now + 2 * kHandover);
     if (!next.mine_wide) next = present;
     if (left(present) > kHandover) outlook.horizon = std::min(outlook.horizon, left(present) - kMillisecond);
@@ -82,7 +88,8 @@ Outlook make_outlook(const KeeperState& state, Counter now) {
   const Ends ends{now, now + outlook.horizon};
   const Freedom freedom = between_devices(state.rules.ratings, state.vehicle, false);
   const Grounds& grounds = next.grounds;
-  outlook.true_interval = corridor(outlook.horizon, freedom, [&](Side side) { return truth_chord(side, grounds.truth, ends); });
+  outlook.true_interval =
+      corridor(outlook.horizon, freedom, [&](Side side) { return truth_chord(side, grounds.truth, ends); });
   const auto last_line = grounds.mine.at(ends[1]);
   if (answer.status == Status::unsynchronized || !present.mine_wide || !last_line) {
     outlook.status = Status::unsynchronized;
@@ -97,7 +104,8 @@ Outlook make_outlook(const KeeperState& state, Counter now) {
     return covers ? covering_chord(side, grounds, ends) : time_line_chord(side, grounds.mine, ends);
   });
   if (!outlook.interval.present) outlook.status = Status::unsynchronized;
-  outlook.group_interval = corridor(outlook.horizon, freedom, [&](Side side) { return time_line_chord(side, grounds.group, ends); });
+  outlook.group_interval = corridor(outlook.horizon, freedom,
+                                    [&](Side side) { return time_line_chord(side, grounds.group, ends); });
   outlook.group = outlook.group_interval.present ? state.allegiance.group : 0;
   outlook.anchored = answer.anchored && last.anchored;
   state.clock.describe(outlook);

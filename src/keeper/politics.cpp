@@ -33,10 +33,13 @@ bool on_announcement(KeeperState& state, Announcement announcement, Counter now)
     return false;
   }
   if (!vet(announcement, digest, roster)) return false;
-  state.output.roster_doubt = state.output.roster_doubt || announcement.certificate.seating > roster.seating();
-  if (announcement.endorsements.size() >= needed) return take_in(state, {std::move(announcement), digest}, now);
+  state.output.roster_doubt =
+      state.output.roster_doubt || announcement.certificate.seating > roster.seating();
+  if (announcement.endorsements.size() >= needed)
+    return take_in(state, {std::move(announcement), digest}, now);
   if (!member || !state.restored || state.distrusts_own_clock(now)) return false;
-  auto endorsed = state.council.consider(std::move(announcement), digest, brief(state, now), state.identity.key);
+  auto endorsed =
+      state.council.consider(std::move(announcement), digest, brief(state, now), state.identity.key);
   return endorsed && take_in(state, std::move(*endorsed), now);
 }
 
@@ -54,8 +57,10 @@ void keep_pledge_current(KeeperState& state, Counter now) {
 bool on_gossip(KeeperState& state, ByteView body, Counter now) {
   auto gossip = decode_gossip(body);
   if (!gossip) return false;
-  if (auto* announcement = std::get_if<Announcement>(&*gossip)) return on_announcement(state, std::move(*announcement), now);
-  if (state.courier.on_ballots(std::get<Ballots>(*gossip), state.ledger, place_of(state, now), state.roster(), now)) {
+  if (auto* announcement = std::get_if<Announcement>(&*gossip))
+    return on_announcement(state, std::move(*announcement), now);
+  if (state.courier.on_ballots(std::get<Ballots>(*gossip), state.ledger, place_of(state, now), state.roster(),
+                               now)) {
     choose_surveys(state, now);
   }
   return false;
@@ -72,7 +77,8 @@ void vote(KeeperState& state, Counter now) {
   if (!state.allegiance.orphaned && !knows_of_history(state, now)) state.voter.note_cold_start();
   const Roster& roster = state.roster();
   const auto voters = roster.voters();
-  const auto seat = static_cast<std::size_t>(std::find(voters.begin(), voters.end(), state.identity.device) - voters.begin());
+  const auto seat = static_cast<std::size_t>(std::find(voters.begin(), voters.end(), state.identity.device) -
+                                             voters.begin());
   if (seat == voters.size()) return;
   keep_pledge_current(state, now);
 
@@ -98,7 +104,8 @@ void vote(KeeperState& state, Counter now) {
 void release_vote(KeeperState& state, Counter now) {
   const auto held = std::exchange(state.held_vote, std::nullopt);
   Entry* entry = held ? state.ledger.find(held->certificate) : nullptr;
-  if (held && entry != nullptr) state.courier.on_own_vote(*entry, held->vote, place_of(state, now), state.roster(), now);
+  if (held && entry != nullptr)
+    state.courier.on_own_vote(*entry, held->vote, place_of(state, now), state.roster(), now);
 }
 
 }  // namespace meshtime

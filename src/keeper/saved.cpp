@@ -49,7 +49,8 @@ Saved decode_saved(ByteView bytes, CalendarTime counter_zero) {
   Saved saved{.history = (flags & kHistory) != 0, .lead_s = in.natural(kMaxLeadSeconds)};
   if ((flags & kHasRecall) != 0) {
     const auto counter = read_counter(in, counter_zero);
-    const Trend recall{counter.value_or(0), in.zigzag(kMaxTime), static_cast<double>(in.zigzag(kMaxInputPpb))};
+    const Trend recall{counter.value_or(0), in.zigzag(kMaxTime),
+                       static_cast<double>(in.zigzag(kMaxInputPpb))};
     if (counter) saved.recall = recall;
   }
   if ((flags & kHasPledge) != 0) {

@@ -11,7 +11,8 @@ bool worth_saying(const KeeperState& state, const Watch& watch, Counter now) {
   const auto& all = state.neighbourhood.all();
   return watch.survey.silence(now) < 2 * state.pace.silence ||
          std::any_of(all.begin(), all.end(), [&](const auto& each) {
-           return each->standing().lacks_time && each->confirmed && now - each->heard.counter < state.pace.silence;
+           return each->standing().lacks_time && each->confirmed &&
+                  now - each->heard.counter < state.pace.silence;
          });
 }
 
@@ -25,8 +26,11 @@ void fill_claims(const KeeperState& state, const Choice& choice, Beacon& beacon,
     claim.followed = {group, watch->survey.claims(claim.at)};
     beacon.standing.datum_lean = watch->consensus.lean(claim.followed->rulers, claim.at);
   }
-  const Watch* former = choice.mine != nullptr && choice.mine->group != group ? state.surveyor.find(choice.mine->group) : nullptr;
-  if (former != nullptr && worth_saying(state, *former, now)) claim.former = {choice.mine->group, former->survey.claims(claim.at)};
+  const Watch* former = choice.mine != nullptr && choice.mine->group != group
+                            ? state.surveyor.find(choice.mine->group)
+                            : nullptr;
+  if (former != nullptr && worth_saying(state, *former, now))
+    claim.former = {choice.mine->group, former->survey.claims(claim.at)};
 
   const Watch& truth = state.surveyor.truth();
   if (state.surveyor.pulse(now) || (truth.survey.fix() != nullptr && worth_saying(state, truth, now))) {
@@ -50,12 +54,15 @@ Message make_beacon(KeeperState& state, const Choice& choice, Nanos at, Counter 
                      .mine_until = mine != nullptr ? mine->certificate.until.ns >> kUntilShift : 0,
                      .depth = state.sweep.depth(),
                      .slot = state.sweep.slot(),
-                     .reach = state.surveyor.pulse(now) && state.surveyor.truth_is_live(now) ? std::uint8_t{0} : state.landmarks.last_reach(),
+                     .reach = state.surveyor.pulse(now) && state.surveyor.truth_is_live(now)
+                                  ? std::uint8_t{0}
+                                  : state.landmarks.last_reach(),
                      .lead_s = state.floor.saved_s(),
                      .regional_ppb = state.vehicle ? std::nullopt : state.ensemble.regional_ppb()};
   fill_claims(state, choice, beacon, now);
   state.neighbourhood.fill_exchange(beacon, now);
-  return {MessageKind::beacon, seal(beacon, state.identity.key, state.roster().scheme()), token_of(beacon.sequence)};
+  return {MessageKind::beacon, seal(beacon, state.identity.key, state.roster().scheme()),
+          token_of(beacon.sequence)};
 }
 
 std::optional<Bytes> make_trail(const KeeperState& state, Nanos after, Nanos until) {
@@ -74,7 +81,8 @@ std::optional<Bytes> make_trail(const KeeperState& state, Nanos after, Nanos unt
     const auto& trend = neighbour->estimator.trend();
     if (!trend || !neighbour->link_width || !state.neighbourhood.live(*neighbour, instant)) continue;
     const Nanos theirs = trend->at(instant.ns);
-    if (const auto crossing = neighbour->link.crossing(theirs)) trail.links.push_back({neighbour->member(), theirs, *crossing});
+    if (const auto crossing = neighbour->link.crossing(theirs))
+      trail.links.push_back({neighbour->member(), theirs, *crossing});
   }
   return encode_trail(trail);
 }

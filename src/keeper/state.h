@@ -26,7 +26,7 @@ struct Allegiance {
   GroupId group = 0;
   std::optional<std::size_t> member;
   Counter joined;
-  std::optional<Counter> orphaned;  ///< Since when it has had no live group.
+  std::optional<Counter> orphaned;                      ///< Since when it has had no live group.
   std::optional<std::pair<DeviceId, Counter>> failing;  ///< A member that is of no use, and since when.
   std::deque<LeftGroup> left;
 };
@@ -43,7 +43,9 @@ struct KeeperState {
 
   [[nodiscard]] const Roster& roster() const { return *identity.roster; }
   [[nodiscard]] Member self() const { return {identity.device, identity.boot}; }
-  [[nodiscard]] bool distrusts_own_clock(Counter now) const { return clock_fault && now - *clock_fault < 2 * pace.silence; }
+  [[nodiscard]] bool distrusts_own_clock(Counter now) const {
+    return clock_fault && now - *clock_fault < 2 * pace.silence;
+  }
 
   Identity identity;
   MineRules rules;

@@ -16,7 +16,8 @@ std::optional<Trend> target_at(const KeeperState& state, const Choice& choice, C
                                : group_course(state, state.allegiance.group, when.ns);
   const Interval<MeshTime> line = choice.mine_wide->interval;
   const Nanos stray = kStray + line.width() + drift(when - now, 1000 * kPpm);
-  const bool possible = target && Interval{line.earliest - stray, line.latest + stray}.contains({target->at(now.ns)});
+  const bool possible =
+      target && Interval{line.earliest - stray, line.latest + stray}.contains({target->at(now.ns)});
   return possible ? target : std::nullopt;
 }
 
@@ -37,7 +38,8 @@ void steer_clock(KeeperState& state, const Choice& choice, Counter now) {
 
   const Trend coasting{now.ns, time->ns, state.natural_ppb.value_or(0)};
   state.clock.steer(now, meet_at, {target.value_or(coasting).at(meet_at.ns)});
-  if (choice.mine_wide) state.floor.review(*time - choice.mine_wide->time_line.earliest, state.neighbourhood, now);
+  if (choice.mine_wide)
+    state.floor.review(*time - choice.mine_wide->time_line.earliest, state.neighbourhood, now);
 
   // After a fault of its own, the counter no longer keeps step with the calendar.
   const auto& recall = state.saved.recall;
@@ -66,10 +68,12 @@ void take_part_in_ensemble(KeeperState& state, Nanos elapsed, Counter now) {
   std::size_t count = 0;
   for (const auto& neighbour : state.neighbourhood.all()) {
     const auto& regional = neighbour->standing().regional_ppb;
-    if (!regional || !state.neighbourhood.sound(*neighbour, now) || neighbour->group() != newest->group) continue;
+    if (!regional || !state.neighbourhood.sound(*neighbour, now) || neighbour->group() != newest->group)
+      continue;
     regions[count++] = static_cast<double>(*regional);
   }
-  state.ensemble.average(std::span(regions).first(count), static_cast<std::size_t>(state.rules.tolerated_faults), elapsed);
+  state.ensemble.average(std::span(regions).first(count),
+                         static_cast<std::size_t>(state.rules.tolerated_faults), elapsed);
 }
 
 }  // namespace meshtime

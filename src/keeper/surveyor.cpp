@@ -23,7 +23,8 @@ Watch Surveyor::make(Subject subject, std::optional<Charter> charter) const {
 
 void Surveyor::update(std::span<Source> sources, Nanos at, Counter now) {
   const std::optional<Pulse> own = pulse(now);
-  if (own || std::any_of(sources.begin(), sources.end(), [](const Source& each) { return each.statement->claim.truth; })) {
+  if (own || std::any_of(sources.begin(), sources.end(),
+                         [](const Source& each) { return each.statement->claim.truth; })) {
     truth_.update(sources, own, at, now);
   }
   for (const auto& datum : datums_) datum->update(sources, {}, at, now);

@@ -30,12 +30,15 @@ class Timekeeper::Impl {
     check_counter(now);
     bool joined = false;
     if (kind == MessageKind::beacon) {
-      const Neighbour* sender = state.neighbourhood.receive(body, arrival, state.roster(), state.output.roster_doubt);
-      joined = sender != nullptr && sender->group() != state.allegiance.group && join_better_group(state, now);
+      const Neighbour* sender =
+          state.neighbourhood.receive(body, arrival, state.roster(), state.output.roster_doubt);
+      joined =
+          sender != nullptr && sender->group() != state.allegiance.group && join_better_group(state, now);
     } else if (kind == MessageKind::certificate) {
       joined = on_gossip(state, body, now);
     } else if (kind == MessageKind::map && !state.vehicle) {
-      if (const auto map = open_hop_map(body, state.roster())) state.landmarks.receive(*map, state.neighbourhood, now);
+      if (const auto map = open_hop_map(body, state.roster()))
+        state.landmarks.receive(*map, state.neighbourhood, now);
     }
     if (joined) hurry(now);
     if (joined || kind != MessageKind::beacon) reschedule();
@@ -79,7 +82,8 @@ class Timekeeper::Impl {
  private:
   void round(Counter now) {
     if (state.neighbourhood.review(now)) on_own_clock_fault(now);
-    // Until rates are known, every moment between two claims is costly, so a young survey keeps to the present.
+    // Until rates are known, every moment between two claims is costly, so a young survey keeps to the
+    // present.
     const auto sent = state.neighbourhood.sent(kBeaconsBack);
     const bool young = now - state.allegiance.joined < 4 * state.pace.period;
     const Nanos at = sent && !young && now - *sent < state.pace.silence ? sent->ns : now.ns;
@@ -96,7 +100,8 @@ class Timekeeper::Impl {
 
     const Entry* newest = state.ledger.newest(state.allegiance.group);
     state.sweep.update(state.neighbourhood, state.allegiance.group, state.allegiance.member.has_value(), now);
-    state.landmarks.follow(newest != nullptr ? newest->certificate.charter.map : 0, state.roster(), state.neighbourhood, now);
+    state.landmarks.follow(newest != nullptr ? newest->certificate.charter.map : 0, state.roster(),
+                           state.neighbourhood, now);
     take_part_in_ensemble(state, now - last_round_, now);
     const Choice choice = choose(state, now);
     steer_clock(state, choice, now);
@@ -107,7 +112,8 @@ class Timekeeper::Impl {
     KeeperOutput& output = state.output;
     output.messages.push_back(make_beacon(state, choice, at, now));
     state.courier.repair(state.ledger, state.neighbourhood, place_of(state, now), now);
-    for (Accusation& accusation : state.neighbourhood.take_accusations()) output.accusations.push_back(std::move(accusation));
+    for (Accusation& accusation : state.neighbourhood.take_accusations())
+      output.accusations.push_back(std::move(accusation));
 
     const Nanos settled = now.ns - state.pace.period * 3 / 2;
     if (settled > trailed_) {
@@ -118,14 +124,16 @@ class Timekeeper::Impl {
 
     last_round_ = now;
     next_round_ = state.sweep.next(now, group_course(state, state.allegiance.group, now.ns));
-    const Nanos left = choice.mine_wide ? choice.mine->certificate.until - choice.mine_wide->time_line.latest : 0;
+    const Nanos left =
+        choice.mine_wide ? choice.mine->certificate.until - choice.mine_wide->time_line.latest : 0;
     handover_ = left > kHandover ? now + left - kHandover * 3 / 4 : Counter::never();
   }
 
   // A new group crosses the mine at once, not at one hop each round.
   void hurry(Counter now) {
     const Nanos window = state.courier.announce_window();
-    next_round_ = std::min(next_round_, std::max(now + window, last_round_ + state.pace.period / 8) + state.random.below(2 * window));
+    next_round_ = std::min(next_round_, std::max(now + window, last_round_ + state.pace.period / 8) +
+                                            state.random.below(2 * window));
   }
 
   void on_own_clock_fault(Counter now) {
@@ -166,8 +174,8 @@ class Timekeeper::Impl {
   }
 
   void reschedule() {
-    next_timer_ = std::min({next_round_, handover_, state.council.next_timer(), Courier::next_timer(state.ledger),
-                            state.landmarks.next_timer()});
+    next_timer_ = std::min({next_round_, handover_, state.council.next_timer(),
+                            Courier::next_timer(state.ledger), state.landmarks.next_timer()});
   }
 
   Counter latest_;
@@ -206,7 +214,9 @@ void Timekeeper::on_sent(std::uint32_t stamp_token, Counter sent, std::size_t fr
 
 void Timekeeper::on_feed(const FeedPulse& pulse) {
   KeeperState& state = impl_->state;
-  if (pulse.error < 0 || pulse.error > kMaxCounter / 2 || pulse.time.ns < 0 || pulse.time.ns > kMaxTime - pulse.error) return;
+  if (pulse.error < 0 || pulse.error > kMaxCounter / 2 || pulse.time.ns < 0 ||
+      pulse.time.ns > kMaxTime - pulse.error)
+    return;
   if (!state.roster().entry(state.identity.device).value_or(RosterEntry{}).anchor) return;
   state.surveyor.on_pulse({pulse.counter.ns, {pulse.time.ns - pulse.error, pulse.time.ns + pulse.error}});
 }
@@ -224,14 +234,20 @@ Counter Timekeeper::next_timer() const { return impl_->next_timer(); }
 
 KeeperOutput& Timekeeper::output() { return impl_->state.output; }
 
-Answer Timekeeper::answer(Counter at) const { return answer_from(impl_->state, choose(impl_->state, at), at); }
+Answer Timekeeper::answer(Counter at) const {
+  return answer_from(impl_->state, choose(impl_->state, at), at);
+}
 
-Evidence Timekeeper::evidence(Counter at) const { return evidence_from(impl_->state, choose(impl_->state, at), at); }
+Evidence Timekeeper::evidence(Counter at) const {
+  return evidence_from(impl_->state, choose(impl_->state, at), at);
+}
 
 Outlook Timekeeper::outlook(Counter now) const { return make_outlook(impl_->state, now); }
 
 KeeperReport Timekeeper::report(Counter now) const { return make_report(impl_->state, now); }
 
-std::vector<NeighbourReport> Timekeeper::neighbours(Counter now) const { return report_neighbours(impl_->state, now); }
+std::vector<NeighbourReport> Timekeeper::neighbours(Counter now) const {
+  return report_neighbours(impl_->state, now);
+}
 
 }  // namespace meshtime

@@ -21,7 +21,8 @@ void Landmarks::speak_soon(int times, Counter now) {
   due_ = std::min(due_, soonest + random_.below(pace_.period));
 }
 
-void Landmarks::follow(std::uint32_t map, const Roster& roster, const Neighbourhood& neighbourhood, Counter now) {
+void Landmarks::follow(std::uint32_t map, const Roster& roster, const Neighbourhood& neighbourhood,
+                       Counter now) {
   last_reach_ = reach(now).value_or(last_reach_);
   const auto stride = static_cast<DeviceId>(divide_up(roster.size(), kMaxLandmarks));
   if (vehicle_ || (map == own_.map && stride == own_.stride)) return;
@@ -37,7 +38,8 @@ void Landmarks::follow(std::uint32_t map, const Roster& roster, const Neighbourh
 
 void Landmarks::receive(const HopMap& map, const Neighbourhood& neighbourhood, Counter now) {
   Neighbour* sender = neighbourhood.find(map.device);
-  if (own_.map == 0 || map.map != own_.map || map.stride != own_.stride || map.hops.size() != kMaxLandmarks) return;
+  if (own_.map == 0 || map.map != own_.map || map.stride != own_.stride || map.hops.size() != kMaxLandmarks)
+    return;
   if (sender == nullptr || !neighbourhood.sound(*sender, now) || sender->hops == map.hops) return;
   // A newcomer, or one that has started its map again, has missed what was said before.
   const auto unknown = [](const Bytes& hops) { return std::count(hops.begin(), hops.end(), kUnknownReach); };

@@ -43,8 +43,8 @@ struct Neighbour {
   std::uint32_t echoed_bits = 0;  ///< Which of this device's beacons it echoed.
 
   Link link;
-  Estimator estimator;               ///< Its counter against this device's.
-  std::optional<Nanos> link_width;   ///< At its latest claim.
+  Estimator estimator;              ///< Its counter against this device's.
+  std::optional<Nanos> link_width;  ///< At its latest claim.
 
   std::optional<Counter> contradicted;  ///< When its timestamps last broke the ratings.
   std::optional<Accusation> suspicion;  ///< Waits to see whether this device's own clock is to blame.

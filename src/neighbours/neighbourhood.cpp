@@ -39,7 +39,8 @@ Neighbour* Neighbourhood::find(DeviceId device) const {
 Neighbour* Neighbourhood::admit(const Roster& roster, Counter now, bool echoes_self) {
   const Claim& claim = scratch_.statement.claim;
   if (Neighbour* known = find(claim.device)) {
-    if (known->claim().boot == claim.boot) return scratch_.sequence > known->beacon.sequence ? known : nullptr;
+    if (known->claim().boot == claim.boot)
+      return scratch_.sequence > known->beacon.sequence ? known : nullptr;
     // Another start of the same device, or a replay of one. Only an echo tells which.
     if (!echoes_self && known->confirmed && now - known->heard.counter < 2 * pace_.period) return nullptr;
     Neighbour restarted(rules_.ratings, vehicle_, known->vehicle);
@@ -59,7 +60,8 @@ Neighbour* Neighbourhood::admit(const Roster& roster, Counter now, bool echoes_s
   }
   const auto place = std::find_if(neighbours_.begin(), neighbours_.end(),
                                   [&](const auto& each) { return device_of(each) > claim.device; });
-  return neighbours_.insert(place, std::make_unique<Neighbour>(rules_.ratings, vehicle_, entry->vehicle))->get();
+  return neighbours_.insert(place, std::make_unique<Neighbour>(rules_.ratings, vehicle_, entry->vehicle))
+      ->get();
 }
 
 Neighbour* Neighbourhood::receive(ByteView body, Arrival arrival, const Roster& roster, bool& unverified) {
@@ -71,7 +73,8 @@ Neighbour* Neighbourhood::receive(ByteView body, Arrival arrival, const Roster& 
     // It may be a replay from a liar that has since mended, unless it claims the present.
     Neighbour* known = find(sender);
     const Claim& claim = scratch_.statement.claim;
-    if (known != nullptr && known->confirmed && claim.boot == known->claim().boot && claim.at >= known->claim().at) {
+    if (known != nullptr && known->confirmed && claim.boot == known->claim().boot &&
+        claim.at >= known->claim().at) {
       flag(*known, {.verdict = Verdict::bad_frame, .statement = {body.begin(), body.end()}}, arrival.counter);
     }
     return nullptr;
@@ -124,7 +127,8 @@ void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival, const Echo* 
   neighbour.estimator.clear();
   neighbour.contradicted = arrival.counter;
   if (neighbour.suspicion) return;
-  neighbour.suspicion = {.verdict = Verdict::bad_clock, .at = arrival.counter, .excess = excess, .statement = neighbour.body};
+  neighbour.suspicion = {
+      .verdict = Verdict::bad_clock, .at = arrival.counter, .excess = excess, .statement = neighbour.body};
 }
 
 void Neighbourhood::fill_exchange(Beacon& beacon, Counter now) {
@@ -144,7 +148,8 @@ void Neighbourhood::fill_exchange(Beacon& beacon, Counter now) {
     const Nanos age = now - neighbour.heard.counter;
     if (age < 0 || age > 2 * pace_.period || beacon.echoes.size() == kMaxEchoes) continue;
     beacon.echoes.push_back({beacon_tag(neighbour.claim().boot, neighbour.beacon.sequence),
-                             neighbour.heard.counter.ns, neighbour.vehicle ? kNoSlot : neighbour.standing().slot});
+                             neighbour.heard.counter.ns,
+                             neighbour.vehicle ? kNoSlot : neighbour.standing().slot});
   }
 }
 
@@ -210,7 +215,8 @@ void Neighbourhood::heed(std::span<const Source> sources, const Roster& roster, 
     Neighbour& neighbour = *find(source.statement->claim.device);
     if (neighbour.flag) neighbour.flagged_until = now + kFlagHold;
     if (neighbour.flag || neighbour.suspicion) continue;
-    const bool feed = source.impossible_truth && roster.entry(neighbour.claim().device).value_or(RosterEntry{}).anchor;
+    const bool feed =
+        source.impossible_truth && roster.entry(neighbour.claim().device).value_or(RosterEntry{}).anchor;
     neighbour.suspicion = {.verdict = feed ? Verdict::bad_feed : Verdict::bad_claim,
                            .at = now,
                            .excess = source.impossible_by,
@@ -237,7 +243,8 @@ bool Neighbourhood::review(Counter now) {
       neighbour.suspicion.reset();
     }
     if (neighbour.flag && now > neighbour.flagged_until) {
-      accusations_.push_back({.accused = device_of(each), .verdict = *neighbour.flag, .cleared = true, .at = now});
+      accusations_.push_back(
+          {.accused = device_of(each), .verdict = *neighbour.flag, .cleared = true, .at = now});
       neighbour.flag.reset();
     }
   }
@@ -250,7 +257,9 @@ bool Neighbourhood::review(Counter now) {
 }
 
 void Neighbourhood::drop_revoked(const Roster& roster) {
-  std::erase_if(neighbours_, [&](const auto& each) { return roster.entry(device_of(each)).value_or(RosterEntry{}).revoked; });
+  std::erase_if(neighbours_, [&](const auto& each) {
+    return roster.entry(device_of(each)).value_or(RosterEntry{}).revoked;
+  });
 }
 
 void Neighbourhood::forget_links() {
@@ -274,8 +283,8 @@ bool Neighbourhood::sound(const Neighbour& neighbour, Counter now) const {
 }
 
 std::size_t Neighbourhood::count_sound(Counter now) const {
-  return static_cast<std::size_t>(
-      std::count_if(neighbours_.begin(), neighbours_.end(), [&](const auto& each) { return sound(*each, now); }));
+  return static_cast<std::size_t>(std::count_if(neighbours_.begin(), neighbours_.end(),
+                                                [&](const auto& each) { return sound(*each, now); }));
 }
 
 }  // namespace meshtime

@@ -16,7 +16,8 @@ constexpr Nanos kBackOff = kMillisecond;
 Pace::Pace(const MineRules& rules) {
   const Ratings& ratings = rules.ratings;
   const std::int64_t frames = divide_up(kUsualBeaconBytes, ratings.max_frame_bytes - kFragmentOverhead);
-  const Nanos air = ratings.air_time(static_cast<std::size_t>(kUsualBeaconBytes + frames * kFragmentOverhead));
+  const Nanos air =
+      ratings.air_time(static_cast<std::size_t>(kUsualBeaconBytes + frames * kFragmentOverhead));
   const Nanos room = air + air / 3 + frames * kBackOff;
   const Nanos budgeted = frames * 1000 * kSecond * 100 / (kBeaconPercent * rules.frames_per_ks);
   slots = std::clamp(budgeted / room, kFewestSlots, kMaxSlots - 1);

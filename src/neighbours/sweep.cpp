@@ -62,7 +62,8 @@ void Sweep::update(const Neighbourhood& neighbourhood, GroupId group, bool membe
     }
     // Two hidden devices in one slot drown each other, so nobody can report the clash.
     constexpr unsigned kRecent = (1U << kUnheardRounds) - 1;
-    unheard = unheard || ((neighbour->echoed_bits & kRecent) == 0 && now - neighbour->heard.counter < pace_.period);
+    unheard =
+        unheard || ((neighbour->echoed_bits & kRecent) == 0 && now - neighbour->heard.counter < pace_.period);
   }
 
   const std::int64_t wanted = depth_ * kSlotsPerHop / kDepthPerHop;
@@ -77,7 +78,8 @@ void Sweep::update(const Neighbourhood& neighbourhood, GroupId group, bool membe
 }
 
 Counter Sweep::next(Counter now, const std::optional<Trend>& course) {
-  if (slot_ == kNoSlot || !course) return now + pace_.period - pace_.period / 8 + random_.below(pace_.period / 4);
+  if (slot_ == kNoSlot || !course)
+    return now + pace_.period - pace_.period / 8 + random_.below(pace_.period / 4);
   const Counter soonest = now + pace_.period / 2;
   const Nanos phase = (course->at(soonest.ns) - slot_ * pace_.slot) % pace_.period;
   return soonest + (pace_.period - phase) % pace_.period;

@@ -21,7 +21,8 @@ Interval<Nanos> carry(Interval<Nanos> bounds, Interval<Nanos> when, const std::o
   return {project(Side::lower, lower, at, freedom), project(Side::upper, upper, at, freedom)};
 }
 
-Interval<Nanos> carry(const Pulse& pulse, const std::optional<Sample>& baseline, Nanos at, const Viewpoint& view) {
+Interval<Nanos> carry(const Pulse& pulse, const std::optional<Sample>& baseline, Nanos at,
+                      const Viewpoint& view) {
   const Interval<Nanos> when{pulse.reading, pulse.reading + view.rules.ratings.tick_ns};
   return carry(pulse.time, when, baseline, at, view.freedom());
 }
@@ -82,7 +83,8 @@ RulerBounds evaluate(const Fix& fix) {
     if (fix.pulse) sources.push_back({carry(*fix.pulse, fix.baselines[r], fix.at, view)});
     const auto lower = second_best(Side::lower, sources, view.vouches_needed());
     const auto upper = second_best(Side::upper, sources, view.vouches_needed());
-    if (lower && upper && RulerClaim::fits({lower->value, upper->value})) bounds[r] = {lower->value, upper->value};
+    if (lower && upper && RulerClaim::fits({lower->value, upper->value}))
+      bounds[r] = {lower->value, upper->value};
   }
   return bounds;
 }

@@ -38,7 +38,9 @@ struct Viewpoint {
   [[nodiscard]] bool is_ruler(std::size_t ruler, const Member& member) const {
     return charter && charter->members[ruler] == member;
   }
-  [[nodiscard]] std::size_t vouches_needed() const { return static_cast<std::size_t>(rules.tolerated_faults) + 1; }
+  [[nodiscard]] std::size_t vouches_needed() const {
+    return static_cast<std::size_t>(rules.tolerated_faults) + 1;
+  }
   [[nodiscard]] Freedom freedom() const;
   [[nodiscard]] Freedom link_freedom() const { return between_devices(rules.ratings, vehicle, false); }
 };
@@ -55,7 +57,8 @@ std::optional<RulerClaim> claimed(const Viewpoint& view, const Claim& claim, std
 /// Carries bounds that held at some counter value in `when` to the counter value `at`.
 Interval<Nanos> carry(Interval<Nanos> bounds, Interval<Nanos> when, const std::optional<Sample>& baseline,
                       Nanos at, const Freedom& freedom);
-Interval<Nanos> carry(const Pulse& pulse, const std::optional<Sample>& baseline, Nanos at, const Viewpoint& view);
+Interval<Nanos> carry(const Pulse& pulse, const std::optional<Sample>& baseline, Nanos at,
+                      const Viewpoint& view);
 
 /// An edge that holds if at most `needed` - 1 sources lie, and the one or two sources that it rests on.
 struct Ruling {

@@ -67,7 +67,8 @@ void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& wo
   Fix& fix = work.fix;
   const Freedom freedom = view_.freedom();
   const auto& carried = work.carried[ruler];
-  const std::optional<Sample> baseline = baselines_[ruler].best(fix.at, carried ? carried->width() : 0, freedom);
+  const std::optional<Sample> baseline =
+      baselines_[ruler].best(fix.at, carried ? carried->width() : 0, freedom);
 
   // The pulse, if any, takes the place after the sources.
   struct Heard {
@@ -83,7 +84,8 @@ void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& wo
     const auto said = claimed(view_, claim, ruler);
     if (!said) continue;
     const bool direct = view_.is_ruler(ruler, {claim.device, claim.boot});
-    heard.push_back({{carry(said->bounds, sources[s].when, baseline, fix.at, freedom), direct}, said->origin, s});
+    heard.push_back(
+        {{carry(said->bounds, sources[s].when, baseline, fix.at, freedom), direct}, said->origin, s});
     if (sources[s].trusted) newest.add(said->origin, direct);
   }
   if (work.pulse) {
@@ -94,7 +96,8 @@ void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& wo
   const std::int64_t origin = newest.value(view_.vouches_needed());
 
   const auto unused = std::partition(heard.begin(), heard.end(), [&](const Heard& each) {
-    return (each.source == sources.size() || sources[each.source].trusted) && each.origin >= origin - stale_origins_;
+    return (each.source == sources.size() || sources[each.source].trusted) &&
+           each.origin >= origin - stale_origins_;
   });
   std::vector<Reckoning> used;
   used.reserve(heard.size());
@@ -115,7 +118,8 @@ void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& wo
   work.origins[ruler] = origin;
   if (origin > origins_[ruler]) heard_[ruler] = now;
   origins_[ruler] = std::max(origins_[ruler], origin);
-  for (const std::size_t each : {lower->sources[0], lower->sources[1], upper->sources[0], upper->sources[1]}) {
+  for (const std::size_t each :
+       {lower->sources[0], lower->sources[1], upper->sources[0], upper->sources[1]}) {
     work.counts_for[heard[each].source] |= 1U << ruler;
   }
   for (const Heard& each : heard) {

@@ -26,8 +26,8 @@ using Origins = std::array<std::int64_t, kMaxMembers>;
 
 class Survey {
  public:
-  /// Claims whose news is more than `stale_after` older than the latest are left out. That flushes the echoes of
-  /// a ruler that has lied.
+  /// Claims whose news is more than `stale_after` older than the latest are left out. That flushes the echoes
+  /// of a ruler that has lied.
   Survey(Viewpoint view, Nanos stale_after);
 
   /// Takes over what another survey knows of the rates of the rulers that both have.

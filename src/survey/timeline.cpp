@@ -11,7 +11,8 @@ Nanos member_time(Side side, const Certificate& certificate, const Line& line, N
     const bool before = counter < line.from;
     const Nanos past = counter - (before ? line.from : line.until);
     const Nanos spread = drift(past, widening_rate(ratings));
-    return (before ? certificate.from : certificate.until).ns + past + (side == Side::lower ? -spread : spread);
+    return (before ? certificate.from : certificate.until).ns + past +
+           (side == Side::lower ? -spread : spread);
   }
   const Nanos length = line.until - line.from;
   const Wide gained = Wide{certificate.span() - length} * (counter - line.from);
@@ -28,7 +29,8 @@ bool reachable(Nanos counter, Nanos mesh, const Ratings& ratings) {
 
 bool well_formed(const Certificate& certificate, const MineRules& rules) {
   const std::size_t members = certificate.lines.size();
-  return certificate.span() >= kShortestSpan && endorsements_needed(members, rules.tolerated_faults) <= members &&
+  return certificate.span() >= kShortestSpan &&
+         endorsements_needed(members, rules.tolerated_faults) <= members &&
          std::all_of(certificate.lines.begin(), certificate.lines.end(), [&](const Line& line) {
            return reachable(line.until - line.from, certificate.span(), rules.ratings);
          });
@@ -37,7 +39,8 @@ bool well_formed(const Certificate& certificate, const MineRules& rules) {
 bool follows(const Certificate& previous, const Certificate& next, const Ratings& ratings) {
   if (next.charter != previous.charter || next.number != previous.number + 1) return false;
   for (std::size_t m = 0; m < next.lines.size(); ++m) {
-    if (!reachable(next.lines[m].from - previous.lines[m].until, next.from - previous.until, ratings)) return false;
+    if (!reachable(next.lines[m].from - previous.lines[m].until, next.from - previous.until, ratings))
+      return false;
   }
   return true;
 }

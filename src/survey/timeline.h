@@ -12,9 +12,13 @@ inline constexpr std::int64_t kTimelinePpb = 480 * kPpm;
 inline constexpr Nanos kShortestSpan = 5 * kSecond;
 
 /// The most that mesh time may gain on a sound counter, or lose, and surely keep within `kTimelinePpb`.
-constexpr std::int64_t steering_limit(const Ratings& ratings) { return kTimelinePpb - ratings.offset_ppb - kPpm; }
+constexpr std::int64_t steering_limit(const Ratings& ratings) {
+  return kTimelinePpb - ratings.offset_ppb - kPpm;
+}
 /// The most that mesh time can gain on a sound counter, or lose.
-constexpr std::int64_t widening_rate(const Ratings& ratings) { return kTimelinePpb + ratings.offset_ppb + kPpm; }
+constexpr std::int64_t widening_rate(const Ratings& ratings) {
+  return kTimelinePpb + ratings.offset_ppb + kPpm;
+}
 
 /// Whether mesh time may advance by `mesh` while a sound counter advances by `counter`.
 bool reachable(Nanos counter, Nanos mesh, const Ratings& ratings);

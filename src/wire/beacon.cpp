@@ -124,7 +124,8 @@ Opened open_beacon(ByteView body, const Roster& roster, Beacon& beacon) {
   if (!in.ok()) return Opened::forged;
   statement.rest = short_digest(in.rest(), roster.scheme());
   const ByteView claim = signed_part.first(signed_part.size() - in.rest().size());
-  if (!roster.verify(statement.claim.device, beacon_signed_bytes(claim, statement.rest), statement.signature)) {
+  if (!roster.verify(statement.claim.device, beacon_signed_bytes(claim, statement.rest),
+                     statement.signature)) {
     return Opened::forged;
   }
   read_rest(in, beacon);

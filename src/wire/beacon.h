@@ -34,11 +34,11 @@ struct Echo {
 
 /// Where the sender stands. No bound depends on any of it.
 struct Standing {
-  bool orphan = false;       ///< Its group has gone silent.
-  bool history = false;      ///< It knows that the mine has had a time.
-  bool lacks_time = false;   ///< It has no mine-wide interval.
-  std::int64_t newest = 0;   ///< The number of its group's newest certificate.
-  std::uint32_t votes = 0;   ///< The seats whose votes on that certificate it holds.
+  bool orphan = false;          ///< Its group has gone silent.
+  bool history = false;         ///< It knows that the mine has had a time.
+  bool lacks_time = false;      ///< It has no mine-wide interval.
+  std::int64_t newest = 0;      ///< The number of its group's newest certificate.
+  std::uint32_t votes = 0;      ///< The seats whose votes on that certificate it holds.
   std::int64_t mine_until = 0;  ///< When its newest mine-wide certificate ends; 0 for none.
   std::int64_t depth = kUnknownDepth;
   std::int64_t slot = kNoSlot;

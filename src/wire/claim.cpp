@@ -12,7 +12,8 @@ constexpr std::int64_t kMaxOriginLag = std::int64_t{1} << 40U;
 void write_ruler(Writer& out, const RulerClaim& ruler, Nanos at) {
   out.zigzag(ruler.bounds.earliest - at);
   out.varint(static_cast<std::uint64_t>(ruler.bounds.width()));
-  out.zigzag(std::clamp((ruler.bounds.earliest >> kOriginShift) - ruler.origin, -kMaxOriginLag, kMaxOriginLag));
+  out.zigzag(
+      std::clamp((ruler.bounds.earliest >> kOriginShift) - ruler.origin, -kMaxOriginLag, kMaxOriginLag));
 }
 
 RulerClaim read_ruler(Reader& in, Nanos at) {
