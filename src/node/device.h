@@ -1,15 +1,15 @@
 // One device, as a state machine with no I/O, clock, thread or global of its own.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/disk.h"
 #include "keeper/timekeeper.h"
+#include "lineage/requests.h"
+#include "record/receipt.h"
 
 namespace meshtime {
 
@@ -18,27 +18,6 @@ struct OutgoingFrame {
   Bytes bytes;
   MessageKind kind = MessageKind::beacon;
   std::uint32_t stamp_token = 0;  ///< If non-zero, report the transmit timestamp with `on_sent`.
-};
-
-struct StampRequest {
-  std::uint64_t ticket = 0;  ///< The caller's name for this request; it comes back in the result.
-  Digest digest{};           ///< SHA-256 of the event.
-  Counter at;                ///< The reading captured at the event, in this boot.
-  /// A request repeated with the same key gets the first stamp again, also after a restart.
-  std::optional<std::array<std::uint8_t, 16>> retry_key;
-  /// The boot that `at` counts from, if the caller knows. For an earlier one, only the retry key is looked
-  /// up.
-  std::optional<BootId> boot;
-};
-
-/// The outcome of `stamp` or `get`.
-struct StampResult {
-  std::uint64_t ticket = 0;
-  std::string error;  ///< Empty if the stamp was issued or found.
-  std::string id;
-  Answer answer;
-  int copies = 0;
-  Bytes record;  ///< Self-contained.
 };
 
 /// What the device asks of its driver, which takes and clears these after each call.
@@ -52,7 +31,7 @@ struct DeviceOutput {
 /// Not thread-safe. `now` is the counter at the call. Frames are untrusted.
 class Device {
  public:
-  Device(Identity identity, Counter now, CalendarTime calendar);
+  Device(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits = {});
   ~Device();
   Device(const Device&) = delete;
   Device& operator=(const Device&) = delete;
@@ -62,9 +41,13 @@ class Device {
   void on_feed(const FeedPulse& pulse);
   void on_disk(DiskResult result, Counter now);
   void on_timer(Counter now);
+  /// Requests made before the next `on_timer`, which may then be due at once, share a signature.
   void stamp(const StampRequest& request, Counter now);
   /// Looks up a record, issued here or held as a copy.
   void get(std::uint64_t ticket, const std::string& id, Counter now);
+  /// Frees the space of records that an archive holds. Throws NotProven unless a collector in the roster
+  /// signed it, and BadInput if the device is too busy.
+  void acknowledge(const Acknowledgement& acknowledgement, Counter now);
   /// Takes signed roster updates, laid end to end, and spreads them. Throws BadInput, and changes nothing.
   void offer_roster(ByteView updates, Counter now);
   /// A private key that a rotation has named, or will. The device moves to it by itself.
@@ -80,6 +63,7 @@ class Device {
   [[nodiscard]] Answer answer(Counter at) const;
   [[nodiscard]] Outlook outlook(Counter now) const;
   [[nodiscard]] KeeperReport report(Counter now) const;
+  [[nodiscard]] LogReport log_report(Counter now) const;
 
  private:
   class Impl;

@@ -43,7 +43,7 @@ struct LogVisitor {
 /// span.
 void walk_log(const DiskView& disk, const LogSpan& span, const LogVisitor& visitor);
 
-/// Visits the disk's checkpoints, its own and its neighbours', in order of log and size.
+/// Visits the disk's checkpoints: the latest that it has of each log, its own and its neighbours'.
 void walk_checkpoints(const DiskView& disk, const std::function<void(const Checkpoint&)>& visit);
 
 /// Visits the id of every stamp whose record is whole on the disk.

@@ -51,12 +51,6 @@ Bytes blob_key(const LogId& log, Seq seq, const Tag& tag) {
   return out.take();
 }
 
-Bytes checkpoint_key(const Checkpoint& checkpoint) {
-  Writer out = start(Table::checkpoints, checkpoint.log, checkpoint.size);
-  out.raw(ByteView(checkpoint.root).first(4));
-  return out.take();
-}
-
 KeyRange keys_under(const Bytes& prefix, std::size_t limit) {
   Bytes end = prefix;
   while (end.back() == 0xFF) end.pop_back();

@@ -33,7 +33,6 @@ Bytes fork_key(const LogId& log, Seq seq, const Digest& hash);
 Bytes receipt_key(const Receipt& receipt);
 Bytes block_key(const LogId& log, Seq seq);
 Bytes blob_key(const LogId& log, Seq seq, const Tag& tag);
-Bytes checkpoint_key(const Checkpoint& checkpoint);
 
 /// The keys that start with `prefix`, which must not be all 0xFF.
 KeyRange keys_under(const Bytes& prefix, std::size_t limit);

@@ -1,0 +1,1 @@
+meshtime_library(lineage mt_record mt_transport)

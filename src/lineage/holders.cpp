@@ -1,0 +1,72 @@
+#include "lineage/holders.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+constexpr double kUnknownSuccess = 0.7;
+
+}  // namespace
+
+bool Holders::is_silent(const Holder& holder) const {
+  const Nanos beacon_period =
+      1000 * kSecond / std::max<std::int64_t>(1, context_.roster().rules().frames_per_ks);
+  return context_.now - holder.heard > std::max(4 * kSecond, 6 * beacon_period);
+}
+
+Holders::Holder* Holders::find(DeviceId device) {
+  const auto found = std::find_if(known_.begin(), known_.end(),
+                                  [&](const Holder& holder) { return holder.device == device; });
+  return found == known_.end() ? nullptr : &*found;
+}
+
+Holders::Holder* Holders::admit(DeviceId device, double success) {
+  if (Holder* known = find(device)) return known;
+  if (known_.size() >= kMaxKnown) std::erase_if(known_, [&](const Holder& old) { return is_silent(old); });
+  if (known_.size() >= kMaxKnown || !context_.is_peer(device)) return nullptr;
+  const bool vehicle = context_.roster().entry(device).value_or(RosterEntry{}).vehicle;
+  return &known_.emplace_back(Holder{device, vehicle, Counter{-3600 * kSecond}, Counter{}, success});
+}
+
+void Holders::refresh() {
+  refresh_at_ = context_.now + kSecond / 2;
+  for (const NeighbourReport& report : context_.time.neighbours(context_.now)) {
+    const double exchanged = report.heard_share * report.echoed_share;
+    Holder* holder = admit(report.device, (exchanged + kUnknownSuccess) / 2);
+    if (holder == nullptr) continue;
+    holder->heard = std::max(holder->heard, context_.now - report.silent_for);
+    holder->poor =
+        is_flag(report.verdict) || context_.roster().entry(report.device).value_or(RosterEntry{}).vehicle;
+  }
+}
+
+std::vector<Holders::Holder> Holders::in_reach() {
+  if (context_.now >= refresh_at_) refresh();
+  std::vector<Holder> reach;
+  std::copy_if(known_.begin(), known_.end(), std::back_inserter(reach), [&](const Holder& holder) {
+    return !is_silent(holder) && context_.now >= holder.excused_until;
+  });
+  std::stable_sort(reach.begin(), reach.end(), [](const Holder& a, const Holder& b) {
+    return a.poor != b.poor ? b.poor : a.success > b.success;
+  });
+  return reach;
+}
+
+void Holders::heard(DeviceId device) {
+  if (Holder* holder = admit(device, kUnknownSuccess)) holder->heard = context_.now;
+}
+
+void Holders::rate(DeviceId device, bool answered) {
+  if (answered) heard(device);
+  Holder* holder = find(device);
+  if (holder == nullptr) return;
+  holder->success += ((answered ? 1 : 0) - holder->success) / 8;
+  if (answered) holder->excused_until = Counter{};
+}
+
+void Holders::excuse(DeviceId device, Nanos span) {
+  if (Holder* holder = find(device)) holder->excused_until = context_.now + span;
+}
+
+}  // namespace meshtime

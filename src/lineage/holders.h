@@ -1,0 +1,43 @@
+// Which neighbours are in reach, and which of them make the best holders of copies.
+#pragma once
+
+#include <vector>
+
+#include "lineage/context.h"
+
+namespace meshtime {
+
+class Holders {
+ public:
+  static constexpr std::size_t kMaxKnown = 64;
+
+  struct Holder {
+    DeviceId device = 0;
+    bool poor = false;  ///< A vehicle, which will drive off with its copy, or flagged.
+    Counter heard;
+    Counter excused_until;  ///< It has no room or never answers, so no stamp waits for it.
+    double success = 0;     ///< Roughly the chance that it answers when asked.
+  };
+
+  explicit Holders(Context& context) : context_(context) {}
+
+  /// Those in reach and not excused, best first.
+  std::vector<Holder> in_reach();
+
+  void heard(DeviceId device);
+  /// Whether a holder that was asked sent its receipt in time.
+  void rate(DeviceId device, bool answered);
+  void excuse(DeviceId device, Nanos span);
+
+ private:
+  void refresh();
+  Holder* find(DeviceId device);
+  Holder* admit(DeviceId device, double success);
+  [[nodiscard]] bool is_silent(const Holder& holder) const;
+
+  Context& context_;
+  std::vector<Holder> known_;
+  Counter refresh_at_;
+};
+
+}  // namespace meshtime

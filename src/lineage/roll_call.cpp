@@ -1,0 +1,69 @@
+#include "lineage/roll_call.h"
+
+#include "lineage/supplier.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kMaxNeighbours = 512;
+/// Queries sent whoever is known, so that a neighbour whose beacons have not yet been heard has its chance.
+constexpr std::uint64_t kBlindQueries = 3;
+constexpr int kMaxAsks = 16;
+constexpr int kMaxAbandoned = 5;
+constexpr Nanos kShortestGap = Supplier::kAnswerWithin + 100 * kMillisecond;
+constexpr Nanos kLongestGap = 60 * kSecond;
+
+}  // namespace
+
+void RollCall::start() { due_ = context_.now + context_.random.below(kShortestGap); }
+
+void RollCall::on_inventory(const Letter& letter) {
+  const auto inventory = decode_inventory(letter.body);
+  if (!inventory || inventory->boot != context_.boot()) return;
+  const auto known = neighbours_.find(letter.from);
+  const bool wanted =
+      known != neighbours_.end() ? !known->second.answered : neighbours_.size() < kMaxNeighbours;
+  if (!wanted || !context_.verify(letter)) return;
+  neighbours_[letter.from].answered = true;
+  holders_.heard(letter.from);
+  restorer_.add(letter.from, *inventory);
+}
+
+void RollCall::on_timer() {
+  if (context_.now < due_) return;
+  for (const DeviceId holder : restorer_.take_abandoned()) {
+    Neighbour& neighbour = neighbours_[holder];
+    if (neighbour.abandoned < kMaxAbandoned) neighbour = {.abandoned = neighbour.abandoned + 1};
+  }
+  const std::vector<Holders::Holder> reach = holders_.in_reach();
+  Query query{context_.boot(), queries_};
+  bool unanswered = false;
+  for (const Holders::Holder& holder : reach) {
+    const bool vehicle = context_.roster().entry(holder.device).value_or(RosterEntry{}).vehicle;
+    const auto known = neighbours_.find(holder.device);
+    if (known != neighbours_.end() && known->second.answered) {
+      if (query.answered.size() < kMaxAnswered) query.answered.push_back(holder.device);
+    } else if (!vehicle && (known != neighbours_.end() || neighbours_.size() < kMaxNeighbours)) {
+      unanswered = neighbours_[holder.device].asked++ < kMaxAsks || unanswered;
+    }
+  }
+  const bool ask = unanswered || queries_ < kBlindQueries;
+  if (ask) {
+    ++queries_;
+    const Bytes body = encode(query);
+    context_.send({context_.letter(Letter::Kind::query, context_.self(), body)});
+  }
+  confirm_if_ready(!reach.empty(), !ask);
+  gap_ = context_.head_confirmed && !ask ? std::min(2 * gap_, kLongestGap) : kShortestGap;
+  due_ = context_.now + gap_ + context_.random.below(gap_ / 2);
+}
+
+void RollCall::confirm_if_ready(bool anybody, bool all_answered) {
+  if (context_.head_confirmed) return;
+  const bool in_touch = anybody || context_.time.answer(context_.now).time.has_value();
+  in_touch_since_ = in_touch ? std::min(in_touch_since_, context_.now) : Counter::never();
+  const bool waited_enough = in_touch && context_.now - in_touch_since_ >= kLongestWait;
+  context_.head_confirmed = (anybody && all_answered && !restorer_.lacks_a_head()) || waited_enough;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,45 @@
+// Asks each neighbour which of this device's logs it holds, since no device can tell that its disk is old.
+#pragma once
+
+#include <map>
+
+#include "lineage/holders.h"
+#include "lineage/restorer.h"
+
+namespace meshtime {
+
+/// Sets `Context::head_confirmed` once the neighbours in reach have answered and the heads that they name are
+/// back. Later it asks each new fixed neighbour once.
+class RollCall {
+ public:
+  /// Neighbours that do not answer, or do not deliver, hold the device up for no longer than this.
+  static constexpr Nanos kLongestWait = 12 * kSecond;
+
+  RollCall(Context& context, Holders& holders, Restorer& restorer)
+      : context_(context), holders_(holders), restorer_(restorer) {}
+
+  void start();
+  void on_inventory(const Letter& letter);
+  void on_timer();
+  [[nodiscard]] Counter next_timer() const { return due_; }
+
+ private:
+  struct Neighbour {
+    bool answered = false;
+    int asked = 0;
+    int abandoned = 0;
+  };
+
+  void confirm_if_ready(bool anybody, bool all_answered);
+
+  Context& context_;
+  Holders& holders_;
+  Restorer& restorer_;
+  std::map<DeviceId, Neighbour> neighbours_;
+  std::uint64_t queries_ = 0;
+  Counter due_ = Counter::never();
+  Counter in_touch_since_ = Counter::never();
+  Nanos gap_ = 0;
+};
+
+}  // namespace meshtime
