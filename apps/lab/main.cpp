@@ -30,10 +30,8 @@ int run_command(int argc, char** argv) {
   app.require_subcommand(1);
   int exit_code = 0;
   add_check_commands(app, exit_code);
-#ifndef MESHTIME_NO_KEEPER
   add_sim_command(app, exit_code);
   add_run_commands(app, exit_code);
-#endif
   add_layout_command(app, exit_code);
   try {
     app.parse(argc, argv);
