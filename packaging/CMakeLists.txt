@@ -1,7 +1,4 @@
 # What `cmake --install` and `cpack` deliver, beside the client library that src/capi installs.
-if(NOT TARGET meshtimed)
-  return()
-endif()
 include(GNUInstallDirs)
 
 # Builds just what is installed.

@@ -50,6 +50,7 @@ class Device::Impl {
   void drain(Counter now) {
     last_call = now;
     KeeperOutput& asked = keeper.output();
+    if (std::exchange(asked.roster_doubt, false)) membership.on_doubt(now);
     for (const Message& message : asked.messages) send(message);
     asked.messages.clear();
     if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {
