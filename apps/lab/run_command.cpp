@@ -7,6 +7,7 @@
 #include "apps/lab/commands.h"
 #include "base/error.h"
 #include "lab/device/process.h"
+#include "lab/liar/liars.h"
 #include "lab/run/conductor.h"
 #include "lab/run/merge.h"
 #include "lab/run/mine_folder.h"
@@ -126,7 +127,7 @@ void add_commands(CLI::App& app, int& exit_code) {
 
   command = app.add_subcommand("device")->group("");
   command->add_option("DEVICE", *device)->required();
-  command->callback([device] { run_device(*device, LiarFactory{}); });
+  command->callback([device] { run_device(*device, make_liar); });
 }
 
 }  // namespace

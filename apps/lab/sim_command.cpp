@@ -8,6 +8,7 @@
 
 #include "apps/lab/commands.h"
 #include "base/error.h"
+#include "lab/liar/liars.h"
 #include "lab/sim/simulation.h"
 #include "lab/world/cast.h"
 
@@ -17,7 +18,7 @@ namespace {
 struct SimArguments {
   ScenarioArguments scenario;
   std::string out;
-  SimOptions options{.cores = make_device, .threads = 0};
+  SimOptions options{.cores = make_device, .liars = make_liar, .threads = 0};
   bool quiet = false;
 };
 

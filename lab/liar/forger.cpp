@@ -43,7 +43,8 @@ void Forger::on_outgoing(OutgoingFrame frame, Counter now) {
   if (frame.stamp_token != 0) stamp_token_ = frame.stamp_token;
   const auto whole = own_beacons_.add(frame.bytes, now);
   Beacon beacon;
-  if (whole && open_beacon(whole->body, roster(), beacon) == Opened::sound) on_beacon(std::move(beacon), stamp_token_, now);
+  if (whole && open_beacon(whole->body, roster(), beacon) == Opened::sound)
+    on_beacon(std::move(beacon), stamp_token_, now);
 }
 
 std::vector<Bytes> Forger::split(MessageKind kind, ByteView body) const {
@@ -51,7 +52,8 @@ std::vector<Bytes> Forger::split(MessageKind kind, ByteView body) const {
 }
 
 void Forger::send(MessageKind kind, ByteView body, std::uint32_t stamp_token) {
-  for (Bytes& frame : split(kind, body)) frames().push_back({std::move(frame), kind, std::exchange(stamp_token, 0), {}});
+  for (Bytes& frame : split(kind, body))
+    frames().push_back({std::move(frame), kind, std::exchange(stamp_token, 0), {}});
 }
 
 }  // namespace meshtime::lab

@@ -26,9 +26,15 @@ class Forger : public Liar {
 
   [[nodiscard]] const LiarSetup& setup() const { return setup_; }
   [[nodiscard]] const Roster& roster() const { return *setup_.identity.roster; }
-  [[nodiscard]] Nanos shift_at(Counter now) const { return setup_.lie.shift(setup_.elapsed + (now - setup_.now)); }
-  [[nodiscard]] Bytes sealed(const Beacon& beacon) const { return seal(beacon, setup_.identity.key, roster().scheme()); }
-  [[nodiscard]] Signature sign(ByteView message) const { return roster().scheme().sign(setup_.identity.key, message); }
+  [[nodiscard]] Nanos shift_at(Counter now) const {
+    return setup_.lie.shift(setup_.elapsed + (now - setup_.now));
+  }
+  [[nodiscard]] Bytes sealed(const Beacon& beacon) const {
+    return seal(beacon, setup_.identity.key, roster().scheme());
+  }
+  [[nodiscard]] Signature sign(ByteView message) const {
+    return roster().scheme().sign(setup_.identity.key, message);
+  }
   [[nodiscard]] std::vector<Bytes> split(MessageKind kind, ByteView body) const;
   void send(MessageKind kind, ByteView body, std::uint32_t stamp_token = 0);
   Random& random() { return random_; }

@@ -4,9 +4,11 @@ namespace meshtime::lab {
 
 void Garbler::mangle(Bytes& bytes) {
   for (std::int64_t flips = 1 + random().below(4); flips > 0 && !bytes.empty(); --flips) {
-    bytes[static_cast<std::size_t>(random().below(std::ssize(bytes)))] = static_cast<std::uint8_t>(random().next());
+    bytes[static_cast<std::size_t>(random().below(std::ssize(bytes)))] =
+        static_cast<std::uint8_t>(random().next());
   }
-  if (random().below(4) == 0) bytes.resize(static_cast<std::size_t>(1 + random().below(std::ssize(bytes) + 1)));
+  if (random().below(4) == 0)
+    bytes.resize(static_cast<std::size_t>(1 + random().below(std::ssize(bytes) + 1)));
 }
 
 std::int64_t Garbler::wild(std::int64_t most) {
@@ -62,7 +64,8 @@ void Garbler::on_beacon(Beacon beacon, std::uint32_t stamp_token, Counter /*now*
 void Garbler::on_outgoing(OutgoingFrame frame, Counter now) {
   if (frame.kind != MessageKind::beacon) {
     mangle(frame.bytes);
-    frame.bytes.resize(std::min(frame.bytes.size(), static_cast<std::size_t>(roster().rules().ratings.max_frame_bytes)));
+    frame.bytes.resize(
+        std::min(frame.bytes.size(), static_cast<std::size_t>(roster().rules().ratings.max_frame_bytes)));
   }
   Forger::on_outgoing(std::move(frame), now);
 }

@@ -37,7 +37,9 @@ class TwoFaced final : public Forger {
     shift(beacon, -2 * shift_at(now));
     std::vector<Bytes> less = split(MessageKind::beacon, sealed(beacon));
     for (std::size_t f = 0; f < std::max(more.size(), less.size()); ++f) {
-      frames().push_back({more[std::min(f, more.size() - 1)], MessageKind::beacon, f == 0 ? stamp_token : 0,
+      frames().push_back({more[std::min(f, more.size() - 1)],
+                          MessageKind::beacon,
+                          f == 0 ? stamp_token : 0,
                           {{told_less_, less[std::min(f, less.size() - 1)]}}});
     }
   }
@@ -45,13 +47,15 @@ class TwoFaced final : public Forger {
   std::vector<DeviceId> told_less_;
 };
 
-// Goes on exchanging timestamps and acknowledging copies, but claims nothing, relays nothing and keeps nothing.
+// Goes on exchanging timestamps and acknowledging copies, but claims nothing, relays nothing and keeps
+// nothing.
 class Mute final : public Forger {
  public:
   using Forger::Forger;
 
   void on_outgoing(OutgoingFrame frame, Counter now) override {
-    if (frame.kind == MessageKind::beacon || frame.kind == MessageKind::record) Forger::on_outgoing(std::move(frame), now);
+    if (frame.kind == MessageKind::beacon || frame.kind == MessageKind::record)
+      Forger::on_outgoing(std::move(frame), now);
   }
 
   void on_disk_request(DiskRequest& request) override {

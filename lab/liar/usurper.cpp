@@ -11,7 +11,8 @@ constexpr std::int64_t kRoundsBetweenPlots = 16;
 bool Usurper::on_frame(ByteView frame, Counter arrived, Counter /*now*/) {
   const auto message = heard_.add(frame, arrived);
   if (!message) return true;
-  if (Beacon beacon; message->kind == MessageKind::beacon && open_beacon(message->body, roster(), beacon) == Opened::sound) {
+  if (Beacon beacon;
+      message->kind == MessageKind::beacon && open_beacon(message->body, roster(), beacon) == Opened::sound) {
     const Member sender{beacon.statement.claim.device, beacon.statement.claim.boot};
     std::erase_if(neighbours_, [&](const Member& each) { return each.device == sender.device; });
     if (sender.device != self().device && neighbours_.size() < kRemembered) neighbours_.push_back(sender);
@@ -38,16 +39,19 @@ void Usurper::back(const Certificate& certificate, std::vector<Endorsement> endo
     std::erase_if(endorsements, [&](const Endorsement& each) { return each.member == m; });
     endorsements.push_back({m, sign(endorsement_bytes(digest))});
   }
-  std::sort(endorsements.begin(), endorsements.end(), [](const auto& a, const auto& b) { return a.member < b.member; });
+  std::sort(endorsements.begin(), endorsements.end(),
+            [](const auto& a, const auto& b) { return a.member < b.member; });
   if (std::find(members.begin(), members.end(), self()) != members.end()) {
     send(MessageKind::certificate, encode(Announcement{certificate, endorsements}));
   }
 
   const auto voters = roster().voters();
-  const auto seat = static_cast<std::size_t>(std::find(voters.begin(), voters.end(), self().device) - voters.begin());
+  const auto seat =
+      static_cast<std::size_t>(std::find(voters.begin(), voters.end(), self().device) - voters.begin());
   Vote vote{.seat = seat % voters.size(), .regional_ppb = kMaxInputPpb, .half_width_us = kMaxVoteHalfWidthUs};
   vote.signature = sign(vote_bytes(digest, vote));
-  send(MessageKind::certificate, encode(Ballots{.certificate = short_name(digest), .depth = kUnknownDepth, .votes = {vote}}));
+  send(MessageKind::certificate,
+       encode(Ballots{.certificate = short_name(digest), .depth = kUnknownDepth, .votes = {vote}}));
 }
 
 void Usurper::found(const Certificate& model, Counter now) {
@@ -57,7 +61,8 @@ void Usurper::found(const Certificate& model, Counter now) {
   for (const Member& neighbour : neighbours_) {
     if (members.size() < kMaxMembers) members.push_back(neighbour);
   }
-  std::sort(members.begin(), members.end(), [](const Member& a, const Member& b) { return a.device < b.device; });
+  std::sort(members.begin(), members.end(),
+            [](const Member& a, const Member& b) { return a.device < b.device; });
   first.charter.nonce = static_cast<std::uint32_t>(random().next());
   first.charter.generation = model.charter.generation + 1;
   first.charter.reach = first.reach = 0;
@@ -105,8 +110,8 @@ void Usurper::on_beacon(Beacon beacon, std::uint32_t stamp_token, Counter now) {
   } else {
     found(latest, now);
   }
-  const HopMap map{self().device, latest.charter.map, static_cast<DeviceId>(divide_up(roster().size(), kMaxLandmarks)),
-                   Bytes(kMaxLandmarks, 0)};
+  const HopMap map{self().device, latest.charter.map,
+                   static_cast<DeviceId>(divide_up(roster().size(), kMaxLandmarks)), Bytes(kMaxLandmarks, 0)};
   send(MessageKind::map, seal(map, setup().identity.key, roster().scheme()));
 }
 
