@@ -8,9 +8,10 @@ namespace meshtime {
 namespace {
 
 std::size_t bytes_written(const DiskRequest& request) {
+  constexpr std::size_t kOverhead = 64;
   std::size_t bytes = 0;
-  for (const Row& row : request.puts) bytes += sizeof row + row.key.size() + row.value.size();
-  for (const Bytes& key : request.erases) bytes += sizeof key + key.size();
+  for (const Row& row : request.puts) bytes += kOverhead + row.key.size() + row.value.size();
+  for (const Bytes& key : request.erases) bytes += kOverhead + key.size();
   return bytes;
 }
 

@@ -90,7 +90,7 @@ RawTime StampedSocket::latest_arrival(ForeignClock& clock, Nanos stamp) const {
   return latest < drained_ - kSecond ? now.raw.latest : std::min(latest, now.raw.latest);
 }
 
-bool StampedSocket::send(ByteView bytes, const Address& to) {
+bool StampedSocket::send(ByteView bytes, const Address& to) const {
   return sendto(fd(), bytes.data(), bytes.size(), MSG_DONTWAIT, to.get(), to.size) >= 0;
 }
 

@@ -26,7 +26,7 @@ class StampedSocket {
   void receive(const std::function<void(const Datagram&)>& take);
 
   /// Returns false, with `errno` set, if the datagram was dropped.
-  bool send(ByteView bytes, const Address& to);
+  bool send(ByteView bytes, const Address& to) const;
   /// The same, and this datagram becomes the one that `departure` is about.
   bool send_stamped(ByteView bytes, const Address& to);
   /// No later than the true departure. It can only get later, until `awaiting_stamp` is false.

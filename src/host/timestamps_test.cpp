@@ -17,7 +17,7 @@ TEST(ClockHistory, BoundsHoldHoweverTheClockIsSlewedWithinItsLimit) {
     Nanos raw = 1'000;
     Nanos foreign = 1'800'000'000 * kSecond;
     const auto advance = [&] {
-      const Nanos span = 100 + random.below(1LL << random.below(30));
+      const Nanos span = 100 + random.below(Nanos{1} << random.below(30));
       raw += span;
       foreign += span + (random.below(3) - 1) * (span * limit / kSecond);
     };

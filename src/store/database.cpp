@@ -204,30 +204,31 @@ std::vector<Row> Database::read(const KeyRange& range, std::vector<Bytes>& damag
   return rows;
 }
 
+bool Database::scan(std::int64_t& next, const std::function<void(Row)>& visit) {
+  std::optional<Query> query;
+  for (;;) {
+    try {
+      if (!query) query.emplace(*this, "SELECT key, value, sum, rowid FROM item WHERE rowid >= ?").bind(next);
+      if (!query->step()) return true;
+    } catch (const DatabaseError&) {
+      return false;
+    }
+    auto row = query->row();
+    if (!row) continue;
+    if (const std::int64_t id = query->number(3); id >= next && id - next < 1LL << 32U) next = id + 1;
+    visit(std::move(*row));
+  }
+}
+
 void Database::salvage(const std::function<void(Row)>& visit) {
-  // Goes by row id, which needs no index. It steps past a broken page one id at a time, then in growing
-  // strides.
+  // Row ids need no index. Step past a broken page one id at a time, then in growing strides.
   constexpr int kTriesPerStride = 512;
   std::int64_t next = 0;
-  for (int failures = 0; has_table_ && failures < 40 * kTriesPerStride;) {
-    std::optional<Query> query;
-    for (;;) {
-      try {
-        if (!query)
-          query.emplace(*this, "SELECT key, value, sum, rowid FROM item WHERE rowid >= ?").bind(next);
-        if (!query->step()) return;
-      } catch (const DatabaseError&) {
-        break;
-      }
-      auto row = query->row();
-      if (!row) continue;
-      if (const std::int64_t id = query->number(3); id >= next && id - next < 1LL << 32U) {
-        next = id + 1;
-        failures = 0;
-      }
-      visit(std::move(*row));
-    }
-    next += 1LL << (failures++ / kTriesPerStride);
+  for (int failures = 0; has_table_ && failures < 40 * kTriesPerStride; ++failures) {
+    const std::int64_t from = next;
+    if (scan(next, visit)) return;
+    if (next != from) failures = 0;
+    next += 1LL << (failures / kTriesPerStride);
   }
 }
 

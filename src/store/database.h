@@ -55,6 +55,8 @@ class Database {
   void check(int code) const;
   void run(const char* script);
   void check_format();
+  /// Visits sound rows from the id `next` on, and advances it. False if damage stopped it.
+  bool scan(std::int64_t& next, const std::function<void(Row)>& visit);
 
   std::filesystem::path file_;
   std::unique_ptr<sqlite3, Close> connection_;
