@@ -1,5 +1,2 @@
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/keeper/CMakeLists.txt)
-  return()
-endif()
 meshtime_program(meshtimed mt_host CLI11::CLI11)
 target_compile_definitions(meshtimed PRIVATE MESHTIME_VERSION="${PROJECT_VERSION}")
