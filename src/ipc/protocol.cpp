@@ -35,10 +35,14 @@ struct Fields<BoundTerms> {
   static void list(auto& io, auto& v) { io(v.upstream, v.link, v.age, v.datum, v.expiry, v.cover); }
 };
 template <>
+struct Fields<Forecast> {
+  static void list(auto& io, auto& v) { io(v.after, v.half_width, v.group_half_width); }
+};
+template <>
 struct Fields<KeeperReport> {
   static void list(auto& io, auto& v) {
     io(v.answer, v.terms, v.datum, v.depth, v.support, v.certificate_left, v.rate_ppm, v.slew_left, v.voter,
-       v.too_thin, v.beacon_period, v.neighbours);
+       v.too_thin, v.beacon_period, v.neighbours, v.forecast);
   }
 };
 template <>

@@ -29,6 +29,7 @@ Reply some_report() {
   Report report{.device = 7, .disk_error = "full", .flags = {{.accused = 3, .statement = {1, 2}}}};
   report.keeper = {.answer = some_answer(), .terms = BoundTerms{.cover = 6}, .datum = {1, 2}, .depth = 2.5};
   report.keeper.neighbours.push_back({.device = 4, .verdict = Verdict::bad_frame, .drift_ppm = -0.25});
+  report.keeper.forecast.push_back({.after = 8, .half_width = 3});
   report.counters.sent[4].bytes = 99;
   return {5, report};
 }
@@ -43,6 +44,7 @@ TEST(Protocol, MessagesSurviveARoundTrip) {
   const Report report = std::get<Report>(decode_reply(encode(some_report())).body);
   EXPECT_EQ(report.keeper.answer, some_answer());
   EXPECT_EQ(report.keeper.neighbours.at(0).drift_ppm, -0.25);
+  EXPECT_EQ(report.keeper.forecast.at(0).half_width, 3);
   EXPECT_EQ(report.counters.sent[4].bytes, 99);
   EXPECT_EQ(encode(Reply{5, report}), encode(some_report()));
 

@@ -65,6 +65,12 @@ class Gateway : public testing::Test {
     surface = std::jthread([this](const std::stop_token& stop) { run_surface(stop); });
   }
 
+  void TearDown() override {
+    for (const auto& daemon : daemons) {
+      if (daemon && HasFailure()) std::cerr << daemon->output() << '\n';
+    }
+  }
+
   void run_surface(const std::stop_token& stop) {
     for (int turn = 0; !stop.stop_requested(); ++turn) {
       std::this_thread::sleep_for(std::chrono::milliseconds(1));
