@@ -6,8 +6,10 @@
 
 #include "apps/lab/commands.h"
 #include "base/error.h"
+#include "lab/check/table_writer.h"
 #include "lab/device/process.h"
 #include "lab/liar/liars.h"
+#include "lab/page/live_page.h"
 #include "lab/run/conductor.h"
 #include "lab/run/merge.h"
 #include "lab/run/mine_folder.h"
@@ -83,9 +85,14 @@ int run(const PlanArguments& arguments) {
   return 0;
 }
 
-void up(const PlanArguments& arguments) {
-  Conductor conductor(arguments.plan(true));
+void up(const PlanArguments& arguments, std::uint16_t port) {
+  const Plan plan = arguments.plan(true);
+  Conductor conductor(plan);
+  const page::LivePage page(conductor.control(), port);
+  check::write_file(plan.folder / "url", page.url() + "\n");
+  if (!plan.quiet) fmt::print(stderr, "watch the mine at {}\n", page.url());
   conductor.run();
+  std::filesystem::remove(plan.folder / "url");
 }
 
 void add_merge_command(CLI::App& app, int& exit_code) {
@@ -116,7 +123,9 @@ void add_commands(CLI::App& app, int& exit_code) {
 
   command = app.add_subcommand("up", "Keeps a mine of processes up for clients, until SIGINT or SIGTERM");
   plan->add_to(*command, "--dir", "The folder for the roster and the devices");
-  command->callback([plan] { up(*plan); });
+  const auto port = std::make_shared<std::uint16_t>(0);
+  command->add_option("--port", *port, "Of the live page, on 127.0.0.1; by default a free one");
+  command->callback([plan, port] { up(*plan, *port); });
 
   add_merge_command(app, exit_code);
 
