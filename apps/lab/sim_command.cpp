@@ -11,6 +11,9 @@
 #include "lab/liar/liars.h"
 #include "lab/sim/simulation.h"
 #include "lab/world/cast.h"
+#include "provision/folder.h"
+#include "store/database.h"
+#include "store/store.h"
 
 namespace meshtime::lab {
 namespace {
@@ -20,7 +23,23 @@ struct SimArguments {
   std::string out;
   SimOptions options{.cores = make_device, .liars = make_liar, .threads = 0};
   bool quiet = false;
+  bool keep_disks = false;
 };
+
+/// Lays a disk out as a run of processes would leave it.
+void keep_disk(const std::filesystem::path& out, const Roster& roster, DeviceNumber device,
+               const DiskView& disk) {
+  if (device == 0) save_roster(out / kRosterFile, roster);
+  const std::vector<Row> rows = disk({.to = {0xFF}, .limit = std::numeric_limits<std::size_t>::max()});
+  if (rows.empty()) return;
+  const std::filesystem::path folder = out / "devices" / std::to_string(device);
+  std::filesystem::create_directories(folder);
+  Database store(folder / kStoreFile, Database::Access::write);
+  store.begin();
+  for (const Row& row : rows) store.put(row);
+  store.commit();
+  store.empty_log();
+}
 
 /// One line, with devices numbered as in the layout.
 void print_report(const Cast& cast, Nanos now, DeviceNumber device, const KeeperReport& report) {
@@ -51,6 +70,13 @@ int run_simulation(SimArguments& arguments) {
       throw BadInput(fmt::format("--watch {}: the devices are 0 to {}", device, scenario.devices() - 1));
   }
   arguments.options.probe = std::bind_front(print_report, Cast(scenario));
+  if (arguments.keep_disks) {
+    if (std::filesystem::exists(std::filesystem::path(arguments.out) / "devices"))
+      throw BadInput(
+          fmt::format("--keep-disks: {} already holds devices; use another folder", arguments.out));
+    arguments.options.real_signatures = true;
+    arguments.options.keep_disk = std::bind_front(keep_disk, arguments.out);
+  }
   const auto began = std::chrono::steady_clock::now();
   const auto wall_s = [&] {
     return std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count();
@@ -94,6 +120,8 @@ void add_sim_command(CLI::App& app, int& exit_code) {
       ->check(CLI::Range(1, 256));
   command.add_flag("--real-signatures", arguments->options.real_signatures,
                    "Use Ed25519 and SHA-256, which is much slower");
+  command.add_flag("--keep-disks", arguments->keep_disks,
+                   "Write DIR/roster and DIR/devices/N for `meshtime collect`; implies --real-signatures");
   command.add_option("--watch", arguments->options.watched, "Print these devices' reports in each round")
       ->delimiter(',')
       ->allow_extra_args(false)

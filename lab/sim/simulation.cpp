@@ -88,6 +88,7 @@ class Simulation {
       if (options_.progress) options_.progress(std::min(now, scenario_.duration), pacer_.hands());
     }
     chronicle_.close(crew_);
+    if (options_.keep_disk) hand_over_disks();
     recorder_.outcome().notes.emplace_back(
         options_.real_signatures
             ? "Signatures are real Ed25519."
@@ -97,6 +98,13 @@ class Simulation {
   }
 
  private:
+  void hand_over_disks() {
+    crew_.for_each(crew_.size(), stations_.size(), [&](std::size_t device) {
+      options_.keep_disk(*world_.roster, static_cast<DeviceNumber>(device),
+                         [&](const KeyRange& range) { return stations_[device]->disk().read(range); });
+    });
+  }
+
   [[nodiscard]] std::size_t region_size() const {
     if (options_.region_size > 0) return options_.region_size;
     return crew_.size() > 1 ? kRegionSize : scenario_.devices();

@@ -8,6 +8,7 @@
 #include "lab/check/recorder.h"
 #include "lab/sim/core.h"
 #include "lab/world/liar.h"
+#include "record/disk_reader.h"
 
 namespace meshtime::lab {
 
@@ -24,6 +25,8 @@ struct SimOptions {
   /// In each round, `probe` gets the report of each of the `watched` devices that is running.
   std::vector<DeviceNumber> watched;
   std::function<void(Nanos, DeviceNumber, const KeeperReport&)> probe;
+  /// After the run, gets each device's disk. It is called from several threads.
+  std::function<void(const Roster&, DeviceNumber, const DiskView&)> keep_disk;
 };
 
 struct SimResult {
