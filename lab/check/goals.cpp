@@ -8,7 +8,7 @@
 namespace meshtime::check {
 namespace {
 
-/// A stamp asked this long before its device stopped may have been caught by the stop.
+/// A stamp asked this long before its device, or the run, stopped may have been caught by the stop.
 constexpr Nanos kInFlight = 2 * kSecond;
 
 /// Stamps of sound devices that were not issued, though nothing stopped the device or its disk.
@@ -22,6 +22,7 @@ double unexcused_refusals(const Index& index) {
   for (const StampRow& stamp : index.outcome().stamps) {
     const Nanos asked = stamp.seen.true_ns;
     if (stamp.issued_ns || stamp.seen.faulty || asked < index.settled_ns()) continue;
+    if (asked >= index.end_ns() - kInFlight) continue;
     const auto [first, last] = stops.equal_range(stamp.seen.device);
     count += std::none_of(first, last, [&](const auto& stop) {
       return stop.second->from_ns - kInFlight <= asked && asked <= stop.second->to_ns.value_or(asked);

@@ -61,7 +61,7 @@ std::string_view main_reason(const Round& round) {
   }
   const auto most = std::max_element(counts.begin(), counts.end(),
                                      [](const auto& a, const auto& b) { return a.second < b.second; });
-  return most == counts.end() ? "" : describe(most->first).substr(0, 40);
+  return most == counts.end() ? "" : describe(most->first);
 }
 
 std::string timeline_lines(const Analysis& analysis) {
