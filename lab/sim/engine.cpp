@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <thread>
-#include <utility>
 
 namespace meshtime::lab {
 namespace {
@@ -11,9 +10,12 @@ namespace {
 /// core.
 template <class Ready>
 void spin_until(Ready ready) {
-  constexpr int kSpinsBeforeYielding = 2000;
+  constexpr int kSpinsBeforeYielding = 400;
   for (int spins = 0; !ready(); ++spins) {
     if (spins > kSpinsBeforeYielding) std::this_thread::yield();
+#ifdef __x86_64__
+    __builtin_ia32_pause();
+#endif
   }
 }
 
@@ -39,25 +41,29 @@ Engine::Engine(const Surroundings& world, std::span<const std::unique_ptr<Statio
     : least_hop_(world.least_hop),
       fixed_regions_(divide(world.scenario, region_size)),
       airwaves_(world.mine) {
-  desks_.resize(*std::max_element(fixed_regions_.begin(), fixed_regions_.end()) + 1);
-  for (std::uint32_t region = 0; region < desks_.size(); ++region)
+  standings_.resize(*std::max_element(fixed_regions_.begin(), fixed_regions_.end()) + 1);
+  for (std::uint32_t region = 0; region < standings_.size(); ++region)
     regions_.emplace_back(region, atlas_, airwaves_, stations);
+}
+
+void Engine::take_standing(std::uint32_t region, Standing& standing) const {
+  standing.next = regions_[region].next();
+  standing.earliest_frames.clear();
+  for (const std::uint32_t border : atlas_.regions[region].borders) {
+    standing.earliest_frames.push_back(regions_[region].earliest_frame(atlas_.borders[border]));
+  }
 }
 
 std::uint64_t Engine::run(Nanos from, Nanos until, Crew& crew, std::size_t hands) {
   if (airwaves_.prepare(from, until)) atlas_ = draw_atlas(fixed_regions_, airwaves_.contacts(), least_hop_);
-  last_instant_ = until - 1;
-  earliest_frames_.resize(atlas_.borders.size());
   for (std::uint32_t region = 0; region < regions_.size(); ++region) {
     regions_[region].reseat();
-    desks_[region].next = regions_[region].next();
+    take_standing(region, standings_[region]);
   }
-  for (std::size_t number = 0; number < atlas_.borders.size(); ++number) {
-    const Border& border = atlas_.borders[number];
-    earliest_frames_[number] = regions_[border.from].earliest_frame(border);
-  }
+  dispatcher_.open(until - 1, standings_);
   steps_ = 0;
-  over_ = false;
+  has_work_ = dispatcher_.has_work();
+  over_ = dispatcher_.finished();
   crew.share(hands, [&](std::size_t hand) {
     try {
       work(hand, hands);
@@ -70,86 +76,30 @@ std::uint64_t Engine::run(Nanos from, Nanos until, Crew& crew, std::size_t hands
 }
 
 void Engine::work(std::size_t hand, std::size_t hands) {
+  // A thread prefers its own share of the regions, whose stations are in its cache.
+  const auto first = static_cast<std::uint32_t>(hand * regions_.size() / hands);
+  const auto end = static_cast<std::uint32_t>((hand + 1) * regions_.size() / hands);
   std::optional<Shift> shift;
-  std::vector<Nanos> earliest_frames;
+  Standing standing;
   std::vector<Crossing> letters;
-  std::size_t steps = 0;
-  while (!over_) {
-    std::uint64_t seen = 0;
+  std::uint64_t steps = 0;
+  for (;;) {
+    if (!shift) spin_until([&] { return over_ || (has_work_ && !locked_); });
+    if (over_) break;
     {
       const Turnstile turnstile(locked_);
-      if (shift) release(shift->region, earliest_frames);
-      steps_ += std::exchange(steps, 0);
-      shift = claim(hand, hands);
-      if (shift) letters.swap(desks_[shift->region].letters);
-      if (!shift && running_ == 0) over_ = true;
-      seen = releases_;
+      if (shift) dispatcher_.release(shift->region, standing, regions_[shift->region].outbox());
+      shift = dispatcher_.claim(first, end, letters);
+      if (has_work_ != dispatcher_.has_work())
+        has_work_.store(dispatcher_.has_work(), std::memory_order_release);
+      if (dispatcher_.finished()) over_ = true;
     }
-    if (!shift) {
-      spin_until([&] { return releases_ != seen || over_; });
-      continue;
-    }
-    Region& region = regions_[shift->region];
-    region.admit(letters);
-    steps = region.run(shift->safe);
-    earliest_frames.clear();
-    for (const std::uint32_t border : atlas_.regions[shift->region].borders) {
-      earliest_frames.push_back(region.earliest_frame(atlas_.borders[border]));
-    }
+    if (!shift) continue;
+    regions_[shift->region].admit(letters);
+    steps += regions_[shift->region].run(shift->safe);
+    take_standing(shift->region, standing);
   }
-}
-
-Nanos Engine::safe_until(std::uint32_t region, Nanos soonest) const {
-  Nanos safe = last_instant_;
-  for (const Threat& threat : atlas_.regions[region].threats) {
-    if (soonest + threat.lag >= safe || safe < desks_[region].next) break;
-    safe = std::min(safe, earliest_frames_[threat.border] + threat.lag);
-  }
-  return safe;
-}
-
-std::optional<Engine::Shift> Engine::claim(std::size_t hand, std::size_t hands) {
-  Nanos soonest = kForever;
-  for (const Nanos earliest : earliest_frames_) soonest = std::min(soonest, earliest);
-  // A thread looks first at its own share of the regions, whose stations are in its cache.
-  const std::size_t count = desks_.size();
-  std::size_t region = hand * count / hands;
-  for (std::size_t tried = 0; tried < count; ++tried, region = region + 1 == count ? 0 : region + 1) {
-    Desk& desk = desks_[region];
-    if (desk.running || desk.next > last_instant_) continue;
-    const Shift shift{static_cast<std::uint32_t>(region),
-                      safe_until(static_cast<std::uint32_t>(region), soonest)};
-    if (shift.safe < desk.next) continue;
-    desk.running = true;
-    ++running_;
-    return shift;
-  }
-  return std::nullopt;
-}
-
-void Engine::post(const Crossing& letter) {
-  const Address address = atlas_.addresses[letter.link.to];
-  desks_[address.region].next = std::min(desks_[address.region].next, letter.start);
-  for (const std::uint32_t border : atlas_.regions[address.region].borders) {
-    Nanos& earliest = earliest_frames_[border];
-    earliest = std::min(earliest, letter.broadcast->first_effect + atlas_.borders[border].lead[address.seat]);
-  }
-}
-
-void Engine::release(std::uint32_t region, std::span<const Nanos> earliest_frames) {
-  Desk& desk = desks_[region];
-  desk.running = false;
-  desk.next = regions_[region].next();
-  const std::vector<std::uint32_t>& borders = atlas_.regions[region].borders;
-  for (std::size_t i = 0; i < borders.size(); ++i) earliest_frames_[borders[i]] = earliest_frames[i];
-  for (const Crossing& letter : desk.letters) post(letter);
-  for (Crossing& letter : regions_[region].outbox()) {
-    post(letter);
-    desks_[atlas_.addresses[letter.link.to].region].letters.push_back(std::move(letter));
-  }
-  regions_[region].outbox().clear();
-  --running_;
-  releases_.store(releases_ + 1, std::memory_order_release);
+  steps_ += steps;
 }
 
 }  // namespace meshtime::lab

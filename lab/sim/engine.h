@@ -3,12 +3,11 @@
 
 #include <atomic>
 #include <memory>
-#include <optional>
 #include <span>
 #include <vector>
 
 #include "lab/sim/crew.h"
-#include "lab/sim/region.h"
+#include "lab/sim/dispatcher.h"
 
 namespace meshtime::lab {
 
@@ -25,37 +24,22 @@ class Engine {
   std::uint64_t run(Nanos from, Nanos until, Crew& crew, std::size_t hands);
 
  private:
-  struct Desk {
-    Nanos next = kForever;  ///< The region's next step, or its first letter.
-    bool running = false;
-    std::vector<Crossing> letters;
-  };
-  struct Shift {
-    std::uint32_t region = 0;
-    Nanos safe = 0;
-  };
-
   void work(std::size_t hand, std::size_t hands);
-  std::optional<Shift> claim(std::size_t hand, std::size_t hands);
-  [[nodiscard]] Nanos safe_until(std::uint32_t region, Nanos soonest) const;
-  void release(std::uint32_t region, std::span<const Nanos> earliest_frames);
-  void post(const Crossing& letter);
+  void take_standing(std::uint32_t region, Standing& standing) const;
 
   Nanos least_hop_;
   std::vector<std::uint32_t> fixed_regions_;
   Airwaves airwaves_;
   Atlas atlas_;
   std::vector<Region> regions_;
-  Nanos last_instant_ = 0;
+  std::vector<Standing> standings_;
+  std::atomic<std::uint64_t> steps_ = 0;
 
-  // All below is guarded by `locked_`.
-  alignas(64) std::atomic<bool> locked_ = false;
-  alignas(64) std::atomic<std::uint64_t> releases_ = 0;
+  // Idle threads watch these two, and so leave the lock alone.
+  alignas(64) std::atomic<bool> has_work_ = false;
   std::atomic<bool> over_ = false;
-  alignas(64) std::size_t running_ = 0;
-  std::uint64_t steps_ = 0;
-  std::vector<Desk> desks_;
-  std::vector<Nanos> earliest_frames_;  ///< By border.
+  alignas(64) std::atomic<bool> locked_ = false;
+  alignas(64) Dispatcher dispatcher_{atlas_};  ///< Guarded by `locked_`.
 };
 
 }  // namespace meshtime::lab

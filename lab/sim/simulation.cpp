@@ -18,10 +18,16 @@ namespace {
 constexpr Nanos kLongestEpoch = kSecond;
 constexpr Nanos kTimeForLastStamps = 2 * kSecond;
 constexpr Nanos kBreakdownSamples = 8;
-/// Shorter frames keep their timestamps, but are handed over no sooner than a frame of this size would be.
-constexpr std::size_t kShortFrameBytes = 64;
+
 constexpr std::size_t kDevicesPerThread = 200;
-constexpr std::size_t kRegionSize = 48;
+constexpr std::size_t kRegionsPerThread = 8;
+constexpr std::size_t kSmallestRegion = 24;
+
+/// A short frame keeps its timestamp, but is handed over up to 1 ms late, as if it had 128 bytes. This is
+/// what lets regions run ahead of each other.
+Nanos least_hop(const Ratings& ratings) {
+  return ratings.fixed_delay_ns + std::clamp<Nanos>(ratings.air_time(128), 1, kMillisecond);
+}
 
 RosterPtr make_roster(const Cast& cast, const Scheme& scheme) {
   return open_roster(build_roster(cast.authority(scheme), cast.rules(), cast.entries(scheme), scheme),
@@ -65,7 +71,7 @@ class Simulation {
                make_roster(cast_, options.real_signatures ? ed25519() : cheap_scheme()),
                options.cores,
                options.liars,
-               std::max<Nanos>(1, ratings_of(scenario).floor(kShortFrameBytes))},
+               least_hop(ratings_of(scenario))},
         stations_(make_stations(world_)),
         crew_(thread_count(scenario, options)),
         pacer_(crew_.size()),
@@ -107,7 +113,8 @@ class Simulation {
 
   [[nodiscard]] std::size_t region_size() const {
     if (options_.region_size > 0) return options_.region_size;
-    return crew_.size() > 1 ? kRegionSize : scenario_.devices();
+    if (crew_.size() == 1) return scenario_.devices();
+    return std::max(kSmallestRegion, scenario_.devices() / (kRegionsPerThread * crew_.size()));
   }
 
   [[nodiscard]] Nanos next_event() const {

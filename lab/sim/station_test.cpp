@@ -41,7 +41,7 @@ class Diarist final : public Core {
   }
   void on_timer(Counter now) override {
     while (timer_ <= now) timer_ = timer_ + 100 * kMillisecond;
-    output_.frames.push_back({Bytes(100, 1)});
+    output_.frames.push_back({Bytes(150, 1)});
     output_.disk.push_back({.puts = {{{static_cast<std::uint8_t>(now.ns / (100 * kMillisecond))}, {1}}}});
   }
   [[nodiscard]] Counter next_timer() const override { return timer_; }
@@ -81,8 +81,8 @@ TEST(Station, HearsFramesAfterTheModelledDelay) {
   Trio trio("");
   ASSERT_EQ(trio.lives[1][0].frames.size(), 200U);
   const Heard first = trio.lives[1][0].frames[0];
-  EXPECT_GE(first.arrived, 11 * kMillisecond);
-  EXPECT_LE(first.arrived, 11 * kMillisecond + 3100);
+  EXPECT_GE(first.arrived, 11'400 * kMicrosecond);
+  EXPECT_LE(first.arrived, 11'400 * kMicrosecond + 3100);
   EXPECT_EQ(first.now, first.arrived);
 }
 
@@ -113,7 +113,7 @@ class TwoFaced final : public Liar {
  public:
   explicit TwoFaced(DeviceId fooled) : fooled_(fooled) {}
   void on_outgoing(OutgoingFrame frame, Counter /*now*/) override {
-    frames().push_back({.bytes = frame.bytes, .faces = {{{fooled_}, Bytes(100, 2)}}});
+    frames().push_back({.bytes = frame.bytes, .faces = {{{fooled_}, Bytes(150, 2)}}});
   }
 
  private:
