@@ -47,7 +47,6 @@ class Daemon final : public Port {
   void on_frame(ByteView frame, Counter arrived) override {
     count(status_.counters.received, frame);
     device_.on_frame(frame, arrived, platform_.now());
-    outlook_changed_ = true;
   }
 
   void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) override {

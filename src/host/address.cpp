@@ -43,6 +43,13 @@ Address Address::parse(const std::string& text, std::uint16_t default_port) {
   return address;
 }
 
+Address Address::bound_to(int socket) {
+  Address address{.size = sizeof address.storage};
+  if (getsockname(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size) != 0)
+    throw_errno("cannot name a socket");
+  return address;
+}
+
 std::string Address::text() const {
   std::array<char, 128> host{};
   std::array<char, 8> port{};

@@ -18,6 +18,9 @@ struct Address {
   /// nothing but the address itself is ever contacted. Throws BadInput.
   static Address parse(const std::string& text, std::uint16_t default_port);
 
+  /// The local address of a socket.
+  static Address bound_to(int socket);
+
   [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   [[nodiscard]] std::string text() const;
   friend bool operator==(const Address& a, const Address& b) { return a.text() == b.text(); }

@@ -47,9 +47,8 @@ TEST(ClockHistory, DistrustsTimestampsAroundAStepOrABrokenLimit) {
 
 TEST(StampedSocket, KernelTimestampsBracketTheFlightEvenWhenReadLate) {
   ForeignClock wall(kKernelSlewPpb);
-  Address address = Address::parse("127.0.0.1", 0);
-  StampedSocket receiver(udp_listener(address), wall);
-  ASSERT_EQ(getsockname(receiver.fd(), reinterpret_cast<sockaddr*>(&address.storage), &address.size), 0);
+  StampedSocket receiver(udp_listener(Address::parse("127.0.0.1", 0)), wall);
+  const Address address = Address::bound_to(receiver.fd());
   StampedSocket sender(udp_socket(address), wall);
 
   int from_the_kernel = 0;

@@ -20,12 +20,13 @@ constexpr std::int64_t kApplication = 0x4D540000;
 
 // One connection with an exclusive lock needs no shared-memory index, and cannot race a checkpoint.
 constexpr const char* kSettings =
-    "PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=16; PRAGMA trusted_schema=OFF;"
+    "PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=64; PRAGMA trusted_schema=OFF;"
     "PRAGMA cell_size_check=ON";
 constexpr const char* kWriterSettings =
+    "PRAGMA page_size=1024;"  // A commit logs a third of what it would with 4 KB pages.
     "PRAGMA synchronous=FULL; PRAGMA secure_delete=FAST; PRAGMA journal_mode=WAL;"
     "PRAGMA journal_size_limit=1048576";
-// With row ids, since a table without them gives each value over 1 KB an overflow page of its own.
+// With row ids, since a table without them gives all but small values an overflow page of their own.
 constexpr const char* kSchema =
     "BEGIN; CREATE TABLE item(key BLOB NOT NULL UNIQUE, value BLOB, sum INTEGER);"
     "PRAGMA user_version=1; PRAGMA application_id=0x4D540001; COMMIT";

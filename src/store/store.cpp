@@ -13,7 +13,7 @@
 namespace meshtime {
 namespace {
 
-constexpr int kLogPages = 128;
+constexpr int kLogPages = 512;
 
 bool writes(const DiskRequest& request) { return !request.puts.empty() || !request.erases.empty(); }
 

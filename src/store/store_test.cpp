@@ -20,6 +20,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using Contents = std::map<std::string, Bytes>;  // By the key in hexadecimal.
 
+constexpr std::size_t kPageBytes = 1024;
 const KeyRange everything{{}, {0xFF}, 1'000'000};
 const std::string log_file = std::string(kStoreFile) + "-wal";
 
@@ -167,10 +168,10 @@ TEST_F(StoreTest, ABrokenPageIsSetAsideAndTheRestCarriedOver) {
   fill(500);
   store.reset();
   std::string bytes = folder.read(kStoreFile);
-  bytes.replace(bytes.find("value 250;") / 4096 * 4096, 4096, 4096, '\0');
+  bytes.replace(bytes.find("value 250;") / kPageBytes * kPageBytes, kPageBytes, kPageBytes, '\0');
   folder.write(kStoreFile, bytes);
   open(folder.path);
-  EXPECT_THAT(stored().size(), testing::AllOf(testing::Ge(486), testing::Lt(500)));
+  EXPECT_THAT(stored().size(), testing::AllOf(testing::Ge(496), testing::Lt(500)));
   EXPECT_THAT(damage, ElementsAre(HasSubstr("damaged-1")));
   EXPECT_EQ(folder.read(std::string("damaged-1/") + kStoreFile), bytes);
   EXPECT_EQ(apply({.puts = {row(600)}}).error, "");
@@ -186,8 +187,9 @@ TEST_F(StoreTest, SurvivesDamageAnywhereAndReturnsNoWrongRow) {
     const TestFolder other;
     std::string bytes = original;
     // The starts of pages hold their structure.
-    const auto page = static_cast<std::size_t>(trial % 3 == 0 ? 0 : random.below(std::ssize(bytes) / 4096));
-    bytes[page * 4096 + static_cast<std::size_t>(random.below(110))] ^=
+    const auto page = static_cast<std::size_t>(
+        trial % 3 == 0 ? 0 : random.below(static_cast<std::int64_t>(bytes.size() / kPageBytes)));
+    bytes[page * kPageBytes + static_cast<std::size_t>(random.below(110))] ^=
         static_cast<char>(1 << random.below(8));
     other.write(kStoreFile, bytes);
     open(other.path);

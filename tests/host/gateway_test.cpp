@@ -27,12 +27,6 @@ TrueTime truth(RawTime raw = raw_now()) {
   return {raw.ns + offset};
 }
 
-Address address_of(int fd) {
-  Address address{.size = sizeof address.storage};
-  getsockname(fd, reinterpret_cast<sockaddr*>(&address.storage), &address.size);
-  return address;
-}
-
 Descriptor loopback_socket() { return udp_listener(Address::parse("127.0.0.1", 0)); }
 
 RosterPtr make_roster(const MineRules& rules) {
@@ -47,14 +41,14 @@ class Gateway : public testing::Test {
   void SetUp() override {
     const std::array<Descriptor, 4> held{loopback_socket(), loopback_socket(), loopback_socket(),
                                          loopback_socket()};
-    ntp_listen = address_of(held[3].get());
+    ntp_listen = Address::bound_to(held[3].get());
     const std::array<std::string, 3> roles{
         "[anchor]\nsocket = 'feed'",
-        fmt::format("[anchor]\nntp = '{}'\nerror_us = 1", address_of(upstream.fd()).text()),
+        fmt::format("[anchor]\nntp = '{}'\nerror_us = 1", Address::bound_to(upstream.fd()).text()),
         fmt::format("[ntp_server]\nlisten = '{}'", ntp_listen.text())};
     const RosterPtr roster = make_roster(
         {.ratings = {.fixed_delay_ns = 0, .bit_rate = 0}, .tolerated_faults = 0, .frames_per_ks = 10'000});
-    const auto address = [&](DeviceId device) { return address_of(held.at(device % 3).get()).text(); };
+    const auto address = [&](DeviceId device) { return Address::bound_to(held.at(device % 3).get()).text(); };
     for (DeviceId device = 0; device < 3; ++device) {
       devices.emplace_back(*roster, device)
           .folder.write(
