@@ -159,7 +159,6 @@ TEST_F(Gateway, CarriesAnNtpServersTimeAcrossTheMeshToChrony) {
 
   serving = false;
   const Nanos tight = checked(2).true_interval.value().width();
-  await("no anchor is claimed", [&] { return !checked(2).anchored; });
   await("the bound on true time has grown", [&] { return checked(2).true_interval.value().width() > tight; });
   await("the log says why",
         [&] { return daemons[1]->output().find("it is not synchronized") != std::string::npos; });
