@@ -127,6 +127,13 @@ TEST(Standing, ARevokedKeyCannotHideBehindAnOldVersion) {
   EXPECT_EQ(judge_witness(*newest, 2, kNoon - 1) + judge_witness(*newest, 1, kNoon), "");
 }
 
+TEST(Standing, ALaterRevocationDoesNotReachBackToARetirement) {
+  const TestMine mine(6);
+  const RosterPtr newest = RosterAuthority(mine.authority, kNoon + kSecond).revoke(*eventful(mine), {{1}});
+  EXPECT_THAT(judge_signature(*newest, 1, 1, statement(), signed_with(1), kNoon + 1), HasSubstr("backdated"));
+  EXPECT_THROW(judge_signature(*newest, 1, 1, statement(), signed_with(1), kNoon + kSecond), NotProven);
+}
+
 TEST(Voters, FollowTheSizeOfTheMine) {
   for (const auto [devices, faulty, quorum] :
        std::vector<std::array<DeviceId, 3>>{{1, 0, 1}, {3, 0, 2}, {4, 1, 3}, {7, 2, 5}, {100, 9, 21}}) {

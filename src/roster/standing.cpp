@@ -21,11 +21,14 @@ std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceI
     throw NotProven(fmt::format("it names roster version {}, and this roster file ends at version {}",
                                 version, newest.version()));
   }
-  for (const KeyTerm& term : newest.keys(device)) {
+  const std::vector<KeyTerm> held = newest.keys(device);
+  for (const KeyTerm& term : held) {
     if (!is_live(*named, device, term.key) || !newest.scheme().verify(term.key, message, signature)) continue;
     if (!term.ended) return {};
-    const bool late = made && *made >= *term.ended;
-    const std::string since = format_utc(term.ended->ns);
+    // A revocation dates from the end of the newest key, even if this one was retired before.
+    const TrueTime ended = held.front().ended.value_or(*term.ended);
+    const bool late = made && *made >= ended;
+    const std::string since = format_utc(ended.ns);
     if (term.revoked && late) {
       throw NotProven(fmt::format("it is dated after {}, when device {}'s key was revoked", since, device));
     }
