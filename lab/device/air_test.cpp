@@ -1,0 +1,177 @@
+#include "lab/device/air.h"
+
+#include <arpa/inet.h>
+#include <gtest/gtest.h>
+
+#include "lab/world/test_mines.h"
+
+namespace meshtime::lab::processes {
+namespace {
+
+struct Heard {
+  Bytes frame;
+  Nanos at = 0;
+  Nanos handed = 0;
+};
+
+struct Ear final : Air::Listener {
+  void on_arrival(ByteView frame, Nanos at) override {
+    heard.push_back({{frame.begin(), frame.end()}, at, now});
+  }
+  void on_departure(std::uint32_t /*stamp_token*/, Nanos stamped, std::size_t /*frame_bytes*/) override {
+    stamps.push_back(stamped);
+  }
+
+  Nanos now = 0;
+  std::vector<Heard> heard;
+  std::vector<Nanos> stamps;
+};
+
+constexpr std::size_t kBytes = 100;
+constexpr Nanos kAirTime = 800 * kMicrosecond;
+constexpr Nanos kFloor = 200 * kMicrosecond + kAirTime;
+
+/// The radios of a row of devices, on real sockets, under a clock that the test moves. The parameter says
+/// whether they take each other to be on the same host.
+class AirTest : public testing::TestWithParam<bool> {
+ protected:
+  void build(const std::string& more = "") {
+    scenario =
+        parse_scenario("[radio]\nloss = 0\nbackground_load = 0\nbad_link_share = 0\n" + more, kStraight);
+    mine.emplace(scenario);
+    board.emplace(scenario.devices(), 1, htonl(INADDR_LOOPBACK));
+    ears.resize(scenario.devices());
+    for (DeviceNumber device = 0; device < scenario.devices(); ++device) {
+      board->route(device).address = htonl(INADDR_LOOPBACK);
+      board->route(device).local = GetParam();
+      airs.push_back(std::make_unique<Air>(*board, *mine, device, 0));
+    }
+  }
+
+  void send(DeviceNumber device, std::uint8_t mark, Nanos at) {
+    run_until(at);
+    airs[device]->send({Bytes(kBytes, mark), MessageKind::beacon, 1, {}}, at);
+  }
+
+  /// Gives every radio but a frozen one its turn at each instant that any of them is due.
+  void run_until(Nanos end) {
+    for (;;) {
+      Nanos due = kForever;
+      for (int pass = 0; pass < 2; ++pass) {
+        due = kForever;
+        for (DeviceNumber device = 0; device < airs.size(); ++device) {
+          if (device == frozen) continue;
+          ears[device].now = now;
+          airs[device]->advance(now, true, ears[device]);
+          due = std::min(due, airs[device]->next_due());
+        }
+      }
+      if (now == end) return;
+      now = std::min(due, end);
+    }
+  }
+
+  Scenario scenario;
+  std::optional<Mine> mine;
+  std::optional<Board> board;
+  std::vector<std::unique_ptr<Air>> airs;
+  std::vector<Ear> ears;
+  Nanos now = 0;
+  std::optional<DeviceNumber> frozen;
+};
+
+TEST_P(AirTest, NeighboursAloneHearAFrameAndNeverBeforeItArrives) {
+  build();
+  send(10, 7, kSecond);
+  run_until(2 * kSecond);
+  EXPECT_EQ(ears[10].stamps, std::vector{kSecond});
+  for (DeviceNumber device = 0; device < ears.size(); ++device) {
+    const bool neighbour = device >= 6 && device <= 14 && device != 10;
+    ASSERT_EQ(ears[device].heard.size(), neighbour ? 1U : 0U) << device;
+    if (!neighbour) continue;
+    const Heard& heard = ears[device].heard.front();
+    EXPECT_EQ(heard.frame, Bytes(kBytes, 7));
+    EXPECT_GT(heard.at, kSecond + kFloor);
+    EXPECT_LT(heard.at, kSecond + kFloor + 4 * kMicrosecond);
+    EXPECT_GE(heard.handed, heard.at);
+  }
+}
+
+TEST_P(AirTest, ASenderWaitsForAFrameThatItCanHearAndMacTimestampsShowIt) {
+  build("timestamps = 'mac'");
+  send(10, 1, kSecond);
+  send(11, 2, kSecond + kAirTime / 2);
+  run_until(2 * kSecond);
+  ASSERT_EQ(ears[11].stamps.size(), 1U);
+  EXPECT_GE(ears[11].stamps[0], kSecond + kAirTime);
+  ASSERT_EQ(ears[12].heard.size(), 2U);
+  EXPECT_LT(ears[12].heard[1].at - ears[11].stamps[0], kFloor + 4 * kMicrosecond);
+}
+
+TEST_P(AirTest, HiddenSendersCollideOnlyWhereBothAreHeard) {
+  build();
+  send(5, 1, kSecond);
+  send(12, 2, kSecond + kAirTime - kMicrosecond);
+  run_until(2 * kSecond);
+  for (const DeviceNumber device : {8U, 9U}) EXPECT_TRUE(ears[device].heard.empty()) << device;
+  for (const DeviceNumber device : {7U, 10U}) EXPECT_EQ(ears[device].heard.size(), 1U) << device;
+}
+
+TEST_P(AirTest, AProcessThatWakesLateGetsTheSameTimestamps) {
+  const auto arrival = [&](bool late) {
+    airs.clear();
+    ears.clear();
+    now = 0;
+    build();
+    if (late) frozen = 11;
+    send(10, 1, kSecond);
+    run_until(kSecond + 300 * kMillisecond);
+    frozen.reset();
+    run_until(2 * kSecond);
+    return ears[11].heard.at(0);
+  };
+  const Heard prompt = arrival(false);
+  const Heard late = arrival(true);
+  EXPECT_EQ(late.at, prompt.at);
+  EXPECT_GT(late.handed, prompt.handed + 200 * kMillisecond);
+}
+
+TEST_P(AirTest, TheFirst32FramesWaitForAPausedDevice) {
+  build();
+  airs[11]->apply({{.action = Action::pause, .from = kSecond, .to = 60 * kSecond}});
+  frozen = 11;
+  for (std::uint8_t mark = 1; mark <= 50; ++mark) send(10, mark, mark * kSecond);
+  run_until(60 * kSecond);
+  frozen.reset();
+  run_until(61 * kSecond);
+  ASSERT_EQ(ears[11].heard.size(), kPausedFrames);
+  EXPECT_EQ(ears[11].heard.back().frame[0], kPausedFrames);
+  EXPECT_LT(ears[11].heard.front().at, kSecond + 2 * kFloor);
+}
+
+TEST_P(AirTest, DelayedDuplicatesOutlastTheMemoryOfTheAir) {
+  build();
+  airs[10]->apply({{.action = Action::link, .extra_delay_us = 5e6, .duplicate = 1}});
+  send(10, 1, kSecond);
+  for (Nanos at = 2 * kSecond; at < 10 * kSecond; at += kSecond) run_until(at);
+  ASSERT_EQ(ears[11].heard.size(), 2U);
+  for (const Heard& heard : ears[11].heard) EXPECT_GT(heard.at, 6 * kSecond);
+  for (const Heard& heard : ears[11].heard) EXPECT_GE(heard.handed, heard.at);
+}
+
+TEST_P(AirTest, ADatagramOfAnotherRunIsIgnored) {
+  build();
+  frozen = 11;
+  send(10, 1, kSecond);
+  run_until(kSecond + 10 * kMillisecond);
+  board->set_clock(board->run() + 1, {});
+  frozen.reset();
+  run_until(2 * kSecond);
+  EXPECT_TRUE(ears[11].heard.empty());
+  EXPECT_EQ(ears[12].heard.size(), 1U);
+}
+
+INSTANTIATE_TEST_SUITE_P(OnOneHostAndOnSeveral, AirTest, testing::Bool());
+
+}  // namespace
+}  // namespace meshtime::lab::processes

@@ -1,0 +1,205 @@
+"""Drives `meshtime-lab run`, `up`, `start` and `merge` as a user would. The argument is the folder of programs."""
+
+import csv
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+BIN = Path(sys.argv.pop(1))
+DEVICES = 13
+PATIENCE_S = 120
+SECOND = 10**9
+LAYOUT = "tunnel,from,to,length_m\nmain,portal,,360\n"
+EVERY_EVENT = """
+event = [
+  {at_s = 60, do = "anchor_lie", devices = [1], offset_us = 5000, for_s = 10},
+  {at_s = 70, do = "anchor_down", for_s = 5},
+  {at_s = 80, do = "kill", devices = [3], for_s = 5, disk = "old", disk_age_s = 20, rtc_step_s = -600},
+  {at_s = 80, do = "kill", devices = [12], for_s = 5, disk = "empty"},
+  {at_s = 90, do = "heat", ppb_s = 4, for_s = 20},
+  {at_s = 90, do = "shock", share = 0.5, ppm = 1},
+  {at_s = 100, do = "pause", devices = [5], for_s = 10},
+  {at_s = 100, do = "disk_full", devices = [9], for_s = 10},
+  {at_s = 102, do = "burst", devices = [5, 9], stamps_each = 3, within_s = 1},
+  {at_s = 115, do = "traffic", background_load = 0.5, for_s = 5},
+  {at_s = 115, do = "link", devices = [2], duplicate = 0.5, reorder = 0.5, for_s = 5},
+  {at_s = 125, do = "kill", most_relied_on = 1, for_s = 5},
+  {at_s = 135, do = "clock_fault", devices = [10], step_us = 10000, rate_ppm = 200, for_s = 20},
+  {at_s = 160, do = "cut", where = "main@195", for_s = 10},
+  {at_s = 175, do = "kill", devices = [7]},
+]
+[anchor]
+where = "portal"
+"""
+
+
+def until(condition: Callable[[], object], what: str) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        assert time.monotonic() < deadline, f"gave up waiting for {what}"
+        time.sleep(0.02)
+
+
+def alive(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1][0] != "Z"
+    except OSError:
+        return False
+
+
+def finish(program: str, *words: object) -> "subprocess.CompletedProcess[str]":
+    return subprocess.run([BIN / program, *map(str, words)], capture_output=True, text=True, timeout=PATIENCE_S,
+                          check=False)
+
+
+def now(device: Path) -> dict[str, Any]:
+    """Empty if the device gives no time."""
+    done = finish("meshtime", "--device", device, "now", "--json")
+    return dict(json.loads(done.stdout)) if done.returncode == 0 else {}
+
+
+class Report:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.figures = json.loads((folder / "report.json").read_text())
+
+    def rows(self, table: str, device: int | None = None, start: float = 0, end: float = 1e6) -> list[dict[str, str]]:
+        with open(self.folder / f"{table}.csv", newline="") as file:
+            rows = list(csv.DictReader(file))
+        origin = int(self.figures["start_ns"])
+        return [row for row in rows if (device is None or int(row["device"]) == device)
+                and start <= (int(row.get("true_ns", origin)) - origin) / SECOND < end]
+
+
+class LabTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(tempfile.mkdtemp(prefix="meshtime-"))
+        self.addCleanup(shutil.rmtree, self.folder)
+        (self.folder / "row.csv").write_text(LAYOUT)
+
+    def scenario(self, duration_s: int, more: str = "") -> Path:
+        file = self.folder / "row.toml"
+        file.write_text(f'layout = "row.csv"\nduration_s = {duration_s}\nsettle_s = 50\n'
+                        f"load.stamps_per_s = 2\n{more}")
+        return file
+
+    def launch(self, *words: object) -> "subprocess.Popen[bytes]":
+        lab = subprocess.Popen([BIN / "meshtime-lab", *map(str, words), "--quiet"], stdout=subprocess.DEVNULL)
+        self.addCleanup(lab.wait)
+        self.addCleanup(lab.kill)
+        return lab
+
+    def expect(self, code: int, *words: object, saying: str = "") -> None:
+        done = finish("meshtime-lab", *words)
+        self.assertEqual(done.returncode, code, done.stdout + done.stderr)
+        self.assertIn(saying, done.stderr)
+
+    def test_every_event_takes_effect(self) -> None:
+        out = self.folder / "out"
+        self.expect(0, "run", self.scenario(190, EVERY_EVENT), "--out", out, "--speed", 20)
+        report = Report(out)
+        self.assertEqual(report.figures["violations"], 0)
+        self.assertTrue(any(row["anchored"] == "1" for row in report.rows("answers")))
+        self.assertEqual(report.rows("answers", 3, 80, 85), [])
+        self.assertEqual(len({row["boot"] for row in report.rows("answers", 3) if row["time_ns"]}), 2)
+        self.assertEqual({row["status"] for row in report.rows("answers", 5, 100, 110)}, {"unsynchronized"})
+        self.assertEqual({row["component"] for row in report.rows("answers", None, 160, 170)}, {"0", "1"})
+        self.assertEqual({row["kind"] for row in report.rows("faults")}, {"anchor_lie", "clock_fault"})
+        self.assertIn("10", {row["accused"] for row in report.rows("flags")})
+        self.assertFalse((out / "devices/7").exists())
+
+        thaw = int(report.figures["start_ns"]) + 110 * SECOND
+        paused, full = (report.rows("stamps", device, 102, 103) for device in (5, 9))
+        self.assertGreaterEqual(min(len(paused), len(full)), 3)
+        self.assertTrue(all(int(row["issued_ns"]) >= thaw for row in paused))
+        self.assertFalse(any(row["issued_ns"] and int(row["issued_ns"]) < thaw for row in full))
+        copied = [row for row in report.rows("stamps") if row["copies"] == "3"]
+        self.assertIn("7", {row["device"] for row in copied})
+        self.assertEqual({row["recovered"] for row in copied}, {"1"})
+
+    def test_up_serves_clients_goes_on_later_and_leaves_no_process(self) -> None:
+        mine = self.folder / "mine"
+        words = ("up", self.scenario(60), "--dir", mine, "--speed", 20)
+        device = mine / "devices/4"
+
+        def pids() -> list[int]:
+            return [int(file.read_text()) for file in mine.glob("devices/*/pid")]
+
+        lab = self.launch(*words)
+        until(lambda: now(device), "the time")
+        self.expect(2, *words, saying="another lab")
+        first = now(device)
+        os.kill(int((device / "pid").read_text()), signal.SIGKILL)
+        until(lambda: not (device / "pid").exists(), "the lab to notice")
+        self.expect(0, "start", device)
+        until(lambda: now(device), "the time after a start")
+        second = now(device)
+        self.assertNotEqual(second["boot"], first["boot"])
+        before = pids()
+        self.assertEqual(len(before), DEVICES)
+        lab.terminate()
+        self.assertEqual(lab.wait(PATIENCE_S), 0)
+        self.assertFalse(any(map(alive, before)) or pids())
+        self.expect(2, "start", device, saying="no lab")
+        self.expect(2, *words, "--seed", 9, saying="another scenario")
+
+        lab = self.launch(*words)
+        until(lambda: now(device), "the time in a mine that goes on")
+        self.assertGreater(int(now(device)["time_ns"]), int(second["time_ns"]))
+        before = pids()
+        os.kill(before[0], signal.SIGSTOP)
+        lab.kill()
+        until(lambda: not any(map(alive, before)), "the devices to die with their lab")
+        self.expect(0, "merge", mine, "--out", self.folder / "report")
+
+    def test_three_hosts_make_one_report_though_one_loses_power(self) -> None:
+        # Addresses of this process's own, so that two test runs can share a machine.
+        network = f"127.{os.getpid() // 256 % 250 + 1}.{os.getpid() % 256}"
+        hosts = self.folder / "hosts"
+        hosts.write_text("".join(f"{network}.{host + 1}\n" for host in range(3)))
+        scenario = self.scenario(150, 'event = [{at_s = 120, do = "kill", most_relied_on = 3, for_s = 5}]')
+        shares = [self.folder / f"share{host}" for host in range(3)]
+
+        def launch(host: int) -> "subprocess.Popen[bytes]":
+            return self.launch("run", scenario, "--out", shares[host], "--speed", 15, "--hosts", hosts, "--host", host,
+                               "--placement", "spread")
+
+        labs = [launch(host) for host in range(3)]
+        until(lambda: now(shares[0] / "devices/0"), "the time")
+        labs[0].kill()
+        labs[0].wait()
+        labs[0] = launch(0)
+        self.assertEqual([lab.wait(PATIENCE_S) for lab in labs], [0, 0, 0])
+
+        out = self.folder / "out"
+        self.expect(2, "merge", *shares[:2], "--out", out, saying="host 2")
+        for share in shares:
+            shutil.rmtree(share / "devices")
+        self.expect(0, "merge", *shares, "--out", out)
+        report = Report(out)
+        self.assertIn("host 0 started 2 times", report.figures["notes"])
+        self.assertEqual(len({row["device"] for row in report.rows("answers", None, 120, 125)}), DEVICES - 3)
+        self.assertEqual(len({row["device"] for row in report.rows("answers", None, 130) if row["time_ns"]}), DEVICES)
+        self.assertEqual({row["recovered"] for row in report.rows("stamps") if row["issued_ns"]}, {"1"})
+
+    def test_bad_usage_harms_nothing(self) -> None:
+        scenario = self.scenario(60)
+        (self.folder / "roster").write_text("somebody's own")
+        self.expect(2, "run", scenario, "--out", self.folder, saying="did not make")
+        self.assertEqual((self.folder / "roster").read_text(), "somebody's own")
+        self.expect(2, "run", scenario, "--out", self.folder / "out", "--speed", "nan", saying="--speed")
+        self.expect(2, "merge", self.folder, "--out", self.folder / "out", saying="no logbook")
+        self.expect(2, "device", self.folder, saying="only the lab")
+
+
+if __name__ == "__main__":
+    unittest.main()
