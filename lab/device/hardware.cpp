@@ -167,7 +167,7 @@ Liar* Hardware::liar(Nanos now) {
   const DeviceFiles files = load_device(folder_);
   const Cast cast(mine_->scenario());
   LiarSetup setup{.identity = {files.device, boot_, files.key, files.roster},
-                  .lie = *lie,
+                  .lie = static_cast<const Happening&>(*lie),
                   .now = counter(now),
                   .elapsed = now - lie->from,
                   .seed = chance(mine_->scenario().seed, Purpose::liar, device_, boot_).next()};

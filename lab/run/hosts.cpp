@@ -106,7 +106,8 @@ std::uint32_t bind_address(const std::vector<Host>& hosts, HostIndex self) {
 
 std::vector<HostIndex> place_devices(const Mine& mine, std::size_t hosts, Placement placement) {
   const DeviceNumber fixed = mine.scenario().layout.fixed_devices();
-  if (hosts > fixed) throw BadInput(fmt::format("{} hosts are too many for {} devices", hosts, fixed));
+  if (hosts == 0 || hosts > fixed)
+    throw BadInput(fmt::format("{} hosts cannot share {} devices", hosts, fixed));
   std::vector<HostIndex> homes(mine.scenario().devices());
   for (std::size_t device = 0; device < homes.size(); ++device) {
     homes[device] = static_cast<HostIndex>(device < fixed ? device * hosts / fixed : device % hosts);

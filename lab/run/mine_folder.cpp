@@ -27,14 +27,27 @@ constexpr Nanos kStartPatience = 10 * kSecond;
 
 std::array<std::string, 2> store_files() { return {kStoreFile, std::string(kStoreFile) + "-wal"}; }
 
-bool held_by_a_lab(const fs::path& folder) {
-  if (!fs::exists(folder / kLogbookFile)) return false;
+bool locked(const fs::path& folder) {
   try {
-    lock_folder(folder / kDevicesFolder, Hold::shared);
+    lock_folder(folder, Hold::shared);
     return false;
   } catch (const BadInput&) {
-    return fs::is_directory(folder / kDevicesFolder);
+    return fs::is_directory(folder);
   }
+}
+
+bool held_by_a_lab(const fs::path& folder) {
+  return fs::exists(folder / kLogbookFile) && locked(folder / kDevicesFolder);
+}
+
+/// Polls for up to `kStartPatience`.
+bool comes_true(const std::function<bool()>& condition) {
+  const HostTime deadline = host_now() + kStartPatience;
+  while (!condition()) {
+    if (host_now() > deadline) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
+  return true;
 }
 
 bool answers(const fs::path& device_folder) {
@@ -71,6 +84,10 @@ void MineFolder::clear() const {
   }
   for (const auto& device : fs::directory_iterator(path_ / kDevicesFolder)) fs::remove_all(device);
   for (const char* name : {kOldDisks, kRosterFile, kAuthorityFile}) fs::remove_all(path_ / name);
+  // A run that is stopped writes no report, and must not seem to have written the last one.
+  if (occupied) {
+    for (const char* name : {"report.json", "report.html"}) fs::remove(path_ / name);
+  }
 }
 
 void MineFolder::provision(const Scenario& scenario, std::span<const DeviceNumber> devices) const {
@@ -85,7 +102,10 @@ void MineFolder::provision(const Scenario& scenario, std::span<const DeviceNumbe
   for (const DeviceNumber device : devices) {
     const fs::path folder = of(device);
     fs::create_directory(folder);
-    fs::remove(folder / kStartFile);
+    // The processes of a lab that has just been killed may still be dying.
+    if (!comes_true([&] { return !locked(folder); }))
+      throw BadInput(folder.string() + " is in use by a daemon");
+    for (const char* stale : {kStartFile, kPidFile}) fs::remove(folder / stale);
     // A link, so that every process maps the same pages.
     if (!fs::exists(folder / kRosterFile)) fs::create_hard_link(roster, folder / kRosterFile);
     if (!fs::exists(folder / kKeyFile)) write_key(folder / kKeyFile, cast.key_of(device, scheme));
@@ -121,11 +141,7 @@ void start_again(const fs::path& device_folder) {
   }
   const fs::path request = device_folder / kStartFile;
   if (!std::ofstream(request)) throw BadInput("cannot write " + request.string());
-  const HostTime deadline = host_now() + kStartPatience;
-  bool started = false;
-  while (!(started = answers(device_folder)) && host_now() < deadline) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-  }
+  const bool started = comes_true([&] { return answers(device_folder); });
   fs::remove(request);
   if (started) return;
   throw NotProven("the device did not start: it is frozen, an event of the scenario holds it off, or " +

@@ -24,7 +24,7 @@ std::string describe_round(const std::vector<Clients::Latest>& latest) {
     if (answer.status == Status::synchronized && answer.interval)
       half_widths.push_back(answer.interval->half_width());
   }
-  const std::string line = fmt::format("{} of {} synchronized", half_widths.size(), asked);
+  std::string line = fmt::format("{} of {} synchronized", half_widths.size(), asked);
   if (half_widths.empty()) return line;
   std::sort(half_widths.begin(), half_widths.end());
   return fmt::format("{}, p99 {} us", line, half_widths[half_widths.size() * 99 / 100] / kMicrosecond);
@@ -38,7 +38,7 @@ void Progress::show(const std::string& line) {
   put(terminal_ ? kClearLine + line : line + "\n");
 }
 
-void Progress::say(const std::string& line) {
+void Progress::say(const std::string& line) const {
   if (!quiet_) put((terminal_ ? kClearLine : "") + line + "\n");
 }
 

@@ -19,7 +19,7 @@ class Progress {
   [[nodiscard]] bool due() const { return !quiet_ && host_now() >= next_; }
   void show(const std::string& line);
   /// A line that stays.
-  void say(const std::string& line);
+  void say(const std::string& line) const;
 
  private:
   bool quiet_;

@@ -168,7 +168,7 @@ void Stage::schedule(const Cue& cue, const Event& event) {
   }
   if (event.action != Action::kill) return;
   const std::uint32_t kill = cue.number;
-  const Happening happening = event;
+  const Happening& happening = event;
   for (const DeviceNumber device : needs_old_disk(event) ? chosen : std::vector<DeviceNumber>{}) {
     // One action each, so that replies are read between the copies.
     actions_.emplace(event.from - event.disk_age, [=] { fleet->keep_old_disk(device, kill); });
