@@ -5,4 +5,5 @@ meshtime_program(meshtime-lab
   mt_page
   mt_run
   mt_sim
+  mt_sweep
 )

@@ -1,9 +1,16 @@
 #include "lab/sim/crew.h"
 
+#include <sched.h>
+
 #include <algorithm>
 #include <utility>
 
 namespace meshtime::lab {
+
+std::size_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? static_cast<std::size_t>(CPU_COUNT(&cores)) : 1;
+}
 
 Crew::Crew(std::size_t size) {
   for (std::size_t hand = 1; hand < size; ++hand) threads_.emplace_back([this, hand] { serve(hand); });
@@ -58,12 +65,9 @@ void Crew::share(std::size_t hands, const std::function<void(std::size_t)>& job)
 }
 
 void Crew::for_each(std::size_t hands, std::size_t count, const std::function<void(std::size_t)>& job) {
-  constexpr std::size_t kBatch = 32;
   std::atomic<std::size_t> claimed = 0;
   share(hands, [&](std::size_t /*hand*/) {
-    for (std::size_t first = claimed.fetch_add(kBatch); first < count; first = claimed.fetch_add(kBatch)) {
-      for (std::size_t item = first; item < std::min(count, first + kBatch); ++item) job(item);
-    }
+    for (std::size_t item = claimed++; item < count; item = claimed++) job(item);
   });
 }
 

@@ -1,7 +1,5 @@
 #include "lab/sim/simulation.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <chrono>
 
@@ -10,7 +8,6 @@
 #include "lab/sim/chronicle.h"
 #include "lab/sim/engine.h"
 #include "lab/sim/pacer.h"
-#include "roster/builder.h"
 
 namespace meshtime::lab {
 namespace {
@@ -29,16 +26,10 @@ Nanos least_hop(const Ratings& ratings) {
   return ratings.fixed_delay_ns + std::clamp<Nanos>(ratings.air_time(128), 1, kMillisecond);
 }
 
-RosterPtr make_roster(const Cast& cast, const Scheme& scheme) {
-  return open_roster(build_roster(cast.authority(scheme), cast.rules(), cast.entries(scheme), scheme),
-                     scheme);
-}
-
 std::size_t thread_count(const Scenario& scenario, const SimOptions& options) {
   if (options.threads > 0) return options.threads;
-  cpu_set_t cores;
-  const int usable = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-  return std::clamp<std::size_t>(scenario.devices() / kDevicesPerThread, 1, static_cast<std::size_t>(usable));
+
+  return std::clamp<std::size_t>(scenario.devices() / kDevicesPerThread, 1, usable_cores());
 }
 
 std::vector<std::unique_ptr<Station>> make_stations(const Surroundings& world) {
@@ -68,7 +59,7 @@ class Simulation {
                mine_,
                director_,
                cast_,
-               make_roster(cast_, options.real_signatures ? ed25519() : cheap_scheme()),
+               cast_.roster(options.real_signatures ? ed25519() : cheap_scheme()),
                options.cores,
                options.liars,
                least_hop(ratings_of(scenario))},

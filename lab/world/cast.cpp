@@ -6,6 +6,7 @@
 #include "lab/world/chance.h"
 #include "lab/world/feed.h"
 #include "lab/world/radio.h"
+#include "roster/builder.h"
 
 namespace meshtime::lab {
 namespace {
@@ -48,6 +49,10 @@ MineRules Cast::rules() const {
   return {.ratings = ratings_of(*scenario_),
           .tolerated_faults = scenario_->tolerated_faults,
           .frames_per_ks = std::llround(scenario_->frames_per_s * 1000)};
+}
+
+RosterPtr Cast::roster(const Scheme& scheme) const {
+  return open_roster(build_roster(authority(scheme), rules(), entries(scheme), scheme), scheme);
 }
 
 Nanos switch_on_time(const Scenario& scenario, DeviceNumber device) {

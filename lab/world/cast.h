@@ -20,6 +20,7 @@ class Cast {
   /// What the roster holds, in its order.
   [[nodiscard]] std::vector<RosterEntry> entries(const Scheme& scheme) const;
   [[nodiscard]] MineRules rules() const;
+  [[nodiscard]] RosterPtr roster(const Scheme& scheme) const;
 
  private:
   const Scenario* scenario_;

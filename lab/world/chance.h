@@ -32,6 +32,7 @@ enum class Purpose : std::uint8_t {
   load,
   burst,
   liar,
+  sweep,
 };
 
 inline Random chance(std::uint64_t seed, Purpose purpose, std::uint64_t about = 0, std::uint64_t detail = 0) {

@@ -1,0 +1,1 @@
+meshtime_library(sweep mt_sim mt_liar)

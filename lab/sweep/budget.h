@@ -1,0 +1,37 @@
+// Keeps a trial's faults within what the bounds may assume.
+#pragma once
+
+#include <vector>
+
+#include "lab/world/mine.h"
+
+namespace meshtime::lab {
+
+/// In each neighbourhood, one faulty device at a time, and one forgetful device (a wrong calendar, or a lost
+/// or old disk) in the whole trial. Among the voters, no more of both together than the roster allows for.
+class Budget {
+ public:
+  explicit Budget(const Scenario& scenario);
+
+  /// Each books the fault and says true, if it fits. Times are in seconds.
+  bool make_faulty(DeviceNumber device, double from_s, double to_s);
+  bool make_forgetful(DeviceNumber device);
+
+ private:
+  struct Fault {
+    DeviceNumber device = 0;
+    double from_s = 0;
+    double to_s = 0;  ///< With the aftermath.
+    bool forgetful = false;
+  };
+
+  bool book(const Fault& fault);
+  [[nodiscard]] bool share_neighbourhood(DeviceNumber a, DeviceNumber b) const;
+
+  Mine mine_;
+  std::vector<bool> votes_;
+  std::size_t faulty_voters_ = 0;
+  std::vector<Fault> faults_;
+};
+
+}  // namespace meshtime::lab

@@ -1,0 +1,198 @@
+#include "lab/sweep/faults.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "lab/sweep/budget.h"
+#include "lab/world/feed.h"
+
+namespace meshtime::lab {
+namespace {
+
+constexpr double kSecondsBetweenShocks = 61;
+
+class Saboteur {
+ public:
+  Saboteur(Trial& trial, const Scenario& scenario, Dice& dice)
+      : trial_(trial), scenario_(scenario), dice_(dice), budget_(scenario) {}
+
+  void add_random_fault() {
+    // Most come once the mine is up, some in the cold start, and some at the very instant of the last.
+    if (!dice_.odds(0.2)) at_s_ = dice_.odds(0.15) ? dice_.real(0, 40) : dice_.real(40, 130);
+    for_s_ = dice_.odds(0.3) ? dice_.real(0.1, 10) : dice_.real(10, 90);
+    using S = Saboteur;
+    (this->*dice_.pick({&S::cut, &S::cut, &S::cut, &S::lie, &S::lie, &S::lie, &S::break_clock, &S::restart,
+                        &S::restart, &S::forget, &S::forget, &S::freeze, &S::spoil_links, &S::strain_crystals,
+                        &S::spoil_feeds, &S::load}))();
+  }
+
+  void add_excess() {
+    at_s_ = dice_.real(60, 100);
+    for_s_ = dice_.real(10, 90);
+    if (trial_.excess == Excess::hard_shock)
+      return add("shock", fmt::format("share = {}\nppm = 5\n", dice_.pick({0.2, 0.5, 1.0})));
+    const int first = dice_.whole(0, static_cast<int>(scenario_.layout.tunnels()[0].devices) - 1);
+    const char* how = dice_.pick({"offset", "two_faced", "tight", "tight", "edge", "usurp"});
+    add("lie", fmt::format("devices = [{}, {}]\nhow = \"{}\"\noffset_us = {}\n", first, first + 1, how,
+                           dice_.magnitude(100, 1e5)));
+  }
+
+ private:
+  /// For a shock or a destruction, `for_s_` is 0.
+  void add(std::string_view action, std::string_view keys) {
+    trial_.settings += fmt::format("\n[[event]]\nat_s = {}\ndo = \"{}\"\n{}", at_s_, action, keys);
+    if (for_s_ > 0 && action != "shock") trial_.settings += fmt::format("for_s = {}\n", for_s_);
+    trial_.calm_from_s = std::max(trial_.calm_from_s, at_s_ + for_s_ + extra_s_);
+    extra_s_ = 0;
+  }
+
+  std::string place() {
+    const std::vector<Tunnel>& tunnels = scenario_.layout.tunnels();
+    const Tunnel& tunnel = tunnels[dice_.random().next() % tunnels.size()];
+    return fmt::format("\"{}@{}\"", tunnel.name, 15 * dice_.whole(1, static_cast<int>(tunnel.length_m) / 15));
+  }
+
+  std::string anyone() {
+    if (dice_.odds(0.3)) return fmt::format("most_relied_on = {}\n", dice_.whole(1, 5));
+    if (dice_.odds(0.5)) return fmt::format("share = {}\n", dice_.pick({0.1, 0.3, 0.6, 1.0}));
+    const std::string where = place();
+    return fmt::format("where = {}\nradius_m = {}\n", where, dice_.whole(20, 200));
+  }
+
+  /// One device, or as many as fit; empty if none does.
+  template <class Fits>
+  std::string within_budget(std::vector<DeviceNumber> candidates, Fits fits) {
+    if (candidates.empty()) {
+      candidates.resize(scenario_.devices());
+      std::iota(candidates.begin(), candidates.end(), 0);
+    }
+    shuffle(candidates, dice_.random());
+    const bool one = dice_.odds(0.4);
+    std::vector<DeviceNumber> chosen;
+    for (const DeviceNumber device : candidates) {
+      if ((!one || chosen.empty()) && fits(device)) chosen.push_back(device);
+    }
+    return chosen.empty() ? "" : fmt::format("devices = [{}]\n", fmt::join(chosen, ", "));
+  }
+
+  void add_faulty(std::string_view action, const std::string& keys,
+                  std::vector<DeviceNumber> candidates = {}) {
+    const std::string who = within_budget(
+        std::move(candidates), [&](DeviceNumber d) { return budget_.make_faulty(d, at_s_, at_s_ + for_s_); });
+    if (!who.empty()) add(action, who + keys);
+  }
+
+  std::string shift() {
+    const std::string offset = fmt::format("offset_us = {}\n", dice_.magnitude(5, 1e7));
+    return dice_.odds(0.3) ? offset + fmt::format("ramp_ppm = {}\n", dice_.magnitude(1, 500)) : offset;
+  }
+
+  void cut() {
+    std::string keys = "where = [" + place();
+    while (dice_.odds(0.4)) keys += ", " + place();
+    keys += "]\n";
+    if (for_s_ < 20 && dice_.odds(0.5)) {
+      const double every_s = std::ceil(for_s_) + dice_.whole(1, 12);
+      keys += fmt::format("every_s = {}\ntimes = 4\n", every_s);
+      extra_s_ = 3 * every_s;
+    }
+    add("cut", keys);
+  }
+
+  void lie() {
+    const char* how =
+        dice_.pick({"offset", "two_faced", "tight", "edge", "replay", "usurp", "mute", "garbage"});
+    add_faulty("lie", fmt::format("how = \"{}\"\n{}", how, shift()));
+  }
+
+  void break_clock() {
+    const double step_us = dice_.odds(0.7) ? dice_.magnitude(10, 1e6) : 0;
+    add_faulty("clock_fault", fmt::format("step_us = {}\nrate_ppm = {}\n", step_us,
+                                          dice_.odds(0.7) ? dice_.magnitude(2, 2000) : 0));
+  }
+
+  void restart() {
+    const std::string who = anyone();
+    trial_.long_slew = true;
+    add("kill", who);
+  }
+
+  void forget() {
+    const std::string who = within_budget({}, [&](DeviceNumber d) { return budget_.make_forgetful(d); });
+    if (who.empty()) return;
+    if (scenario_.mine.range_m > 100 && dice_.odds(0.15)) {
+      for_s_ = 0;
+      return add("kill", who);
+    }
+    const char* disk = dice_.pick({"kept", "old", "old", "empty", "empty"});
+    const int age_s = dice_.whole(1, 100);
+    add("kill", fmt::format("{}disk = \"{}\"\ndisk_age_s = {}\nrtc_step_s = {}\n", who, disk, age_s,
+                            dice_.odds(0.7) ? dice_.magnitude(1, 1e7) : 0));
+  }
+
+  void freeze() {
+    const char* action = dice_.pick({"pause", "pause", "disk_full"});
+    add(action, anyone());
+  }
+
+  void spoil_links() {
+    std::string keys = anyone();
+    if (dice_.odds(0.3))
+      return add("traffic", keys + fmt::format("background_load = {}\n", dice_.real(0.3, 0.97)));
+    if (dice_.odds(0.5)) keys += fmt::format("loss = {}\n", dice_.pick({0.3, 0.6, 0.9, 1.0}));
+    if (dice_.odds(0.5)) keys += fmt::format("extra_delay_us = {}\n", std::abs(dice_.magnitude(10, 1e5)));
+    if (dice_.odds(0.5)) keys += fmt::format("duplicate = {}\n", dice_.real(0, 0.5));
+    if (dice_.odds(0.5)) keys += fmt::format("reorder = {}\n", dice_.real(0, 0.5));
+    add("link", keys);
+  }
+
+  void strain_crystals() {
+    const std::string who = anyone();
+    if (!heated_ && dice_.odds(0.4)) {
+      heated_ = true;
+      return add("heat", fmt::format("{}ppb_s = {}\n", who,
+                                     scenario_.oscillator.wander_ppb_s * dice_.pick({-0.5, 0.5})));
+    }
+    if (std::any_of(shocks_s_.begin(), shocks_s_.end(),
+                    [&](double at) { return std::abs(at - at_s_) < kSecondsBetweenShocks; }))
+      return;
+    shocks_s_.push_back(at_s_);
+    for_s_ = 0;
+    add("shock", fmt::format("{}ppm = {}\n", who, scenario_.oscillator.shock_ppm));
+  }
+
+  void spoil_feeds() {
+    if (!scenario_.anchor) return;
+    if (dice_.odds(0.5)) return add_faulty("anchor_lie", shift(), anchor_devices(scenario_));
+    add("anchor_down", fmt::format("share = {}\n", dice_.pick({0.4, 1.0})));
+  }
+
+  void load() {
+    const std::string who = anyone();
+    for_s_ = 0;
+    extra_s_ = 1;
+    add("burst", fmt::format("{}stamps_each = {}\nwithin_s = 1\n", who, dice_.whole(1, 10)));
+  }
+
+  Trial& trial_;
+  const Scenario& scenario_;
+  Dice& dice_;
+  Budget budget_;
+  double at_s_ = 60;
+  double for_s_ = 0;
+  double extra_s_ = 0;  ///< How long the next event goes on after its first `for_s_`.
+  bool heated_ = false;
+  std::vector<double> shocks_s_;
+};
+
+}  // namespace
+
+void add_faults(Trial& trial, const Scenario& scenario, Dice& dice) {
+  Saboteur saboteur(trial, scenario, dice);
+  if (trial.excess != Excess::none) return saboteur.add_excess();
+  for (int left = dice.whole(1, 8); left > 0; --left) saboteur.add_random_fault();
+}
+
+}  // namespace meshtime::lab

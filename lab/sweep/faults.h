@@ -1,0 +1,12 @@
+// A trial's random faults.
+#pragma once
+
+#include "lab/sweep/dice.h"
+#include "lab/sweep/trial.h"
+
+namespace meshtime::lab {
+
+/// Appends events for the trial's mine, which is `scenario`, and sets when the calm begins.
+void add_faults(Trial& trial, const Scenario& scenario, Dice& dice);
+
+}  // namespace meshtime::lab

@@ -1,0 +1,121 @@
+#include "lab/sweep/sweep.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "lab/check/flags.h"
+#include "lab/check/promises.h"
+#include "lab/liar/liars.h"
+
+namespace meshtime::lab {
+namespace {
+
+/// Most mines mend in the first. The rest are run again.
+constexpr std::array<double, 2> kCalmSeconds{100, kLongestCalmSeconds};
+constexpr Nanos kLimitFactor = 2;
+
+/// What is wrong with an answer in the calm, if anything.
+std::string_view complaint(const Answer& answer, GroupId largest, Nanos allowed, bool long_slew) {
+  if (answer.status == Status::unsynchronized) return "unsynchronized";
+  if (answer.status == Status::holdover) return "in holdover";
+  if (!answer.group_interval || answer.group != largest) return "outside the largest group";
+  if (answer.group_interval->half_width() > allowed) return "wide in its group";
+  if (!long_slew && answer.interval && answer.interval->half_width() > allowed) return "wide";
+  return {};
+}
+
+GroupId largest_group(const check::Round& round) {
+  std::map<GroupId, std::size_t> sizes{{0, 0}};
+  for (const check::Observation* seen : round.sound)
+    sizes[seen->answer.group] += seen->answer.group_interval ? 1U : 0U;
+  return std::max_element(sizes.begin(), sizes.end(), [](auto& a, auto& b) { return a.second < b.second; })
+      ->first;
+}
+
+/// A device has mended if it is sound in most of the last rounds.
+void check_tightness(const Trial& trial, const check::Index& index, Nanos from_ns,
+                     std::vector<std::string>& failures) {
+  const std::vector<check::Site>& sites = index.setup().sites;
+  Nanos worst_limit = 0;
+  for (const check::Site& site : sites) worst_limit = std::max(worst_limit, site.limit_ns.value_or(0));
+  const Nanos allowed = trial.allowance + kLimitFactor * worst_limit;
+  const std::span<const check::Round> rounds = index.rounds(from_ns, index.end_ns());
+  std::map<check::Device, std::size_t> complaints;
+  std::string example;
+  for (const check::Round& round : rounds) {
+    const GroupId largest = largest_group(round);
+    for (const check::Observation* seen : round.sound) {
+      const Answer& answer = seen->answer;
+      const std::string_view wrong = complaint(answer, largest, allowed, trial.long_slew);
+      if (wrong.empty() || ++complaints[seen->device] != rounds.size() / 2 + 1) continue;
+      example = fmt::format("device {} is {}", seen->device, wrong);
+      if (answer.reason != Reason::none) example += fmt::format(" ({})", describe(answer.reason));
+      if (answer.interval && answer.group_interval) {
+        example +=
+            fmt::format(": {} us, {} us in its group, {} us allowed", answer.interval->half_width() / 1000,
+                        answer.group_interval->half_width() / 1000, allowed / 1000);
+      }
+    }
+  }
+  std::erase_if(complaints, [&](const auto& entry) { return entry.second <= rounds.size() / 2; });
+  if (!complaints.empty())
+    failures.push_back(
+        fmt::format("not_mended: {} of {} devices; {}", complaints.size(), sites.size(), example));
+}
+
+std::vector<std::string> signs_of_harm(const Trial& trial, const check::Index& index, Nanos from_ns) {
+  std::vector<std::string> failures;
+  check_tightness(trial, index, from_ns, failures);
+  for (const check::StampRow& stamp : index.outcome().stamps) {
+    // One asked at the very end may still be waiting for its copies.
+    if (stamp.issued_ns || stamp.seen.true_ns < from_ns || stamp.seen.true_ns > index.end_ns() - 10 * kSecond)
+      continue;
+    failures.push_back(fmt::format("not_issued: device {} at {:.3f} s", stamp.seen.device,
+                                   index.seconds(stamp.seen.true_ns)));
+    break;
+  }
+  check::StandingFlags flags(index.outcome());
+  if (const auto& accused = flags.at(index.end_ns()); !accused.empty()) {
+    failures.push_back(fmt::format("still_flagged: device {}", accused.begin()->first));
+  }
+  return failures;
+}
+
+}  // namespace
+
+TrialResult run_trial(const Trial& trial, const CoreFactory& cores) {
+  TrialResult result;
+  for (const double calm_s : kCalmSeconds) {
+    const Scenario scenario = parse_scenario(trial.toml(calm_s), trial.layout_csv);
+    SimResult run;
+    try {
+      run = simulate(scenario, {.cores = cores, .liars = make_liar});
+    } catch (const std::exception& error) {
+      return {{fmt::format("threw: {}", error.what())}, calm_s};
+    }
+    const check::Index index(run.outcome);
+    const Nanos from_ns = (kStart + scenario.settle).ns;
+    result = {signs_of_harm(trial, index, from_ns),
+              calm_s,
+              run.outcome.answers.size(),
+              run.outcome.stamps.size(),
+              run.judgement.violations,
+              !run.outcome.flags.empty()};
+    if (result.violations > 0) {
+      const check::Violations violations = check::check_promises(index);
+      for (const auto& [breach, tally] : violations.by_kind()) {
+        if (trial.excess != Excess::none && tally.last_ns < from_ns) continue;
+        const check::Violation& first = tally.first.front();
+        result.failures.push_back(fmt::format(
+            "{}: promise {} broken {} times, first by device {} at {:.3f} s: {}", breach.name, breach.promise,
+            tally.count, first.device, index.seconds(first.true_ns), first.detail));
+      }
+    }
+    if (result.failures.empty()) break;
+  }
+  return result;
+}
+
+}  // namespace meshtime::lab

@@ -1,0 +1,109 @@
+#include "lab/sweep/trial.h"
+
+#include <fmt/format.h>
+
+#include "lab/sweep/faults.h"
+
+namespace meshtime::lab {
+namespace {
+
+constexpr int kSpacing = 30;
+
+std::string draw_layout(Dice& dice, int devices) {
+  std::vector<int> steps{dice.whole(std::max(6, devices / 3), devices - 1)};
+  std::string csv = fmt::format("tunnel,from,to,length_m\nt0,portal,,{}\n", steps[0] * kSpacing);
+  const auto place = [&] {
+    const int tunnel = dice.whole(0, static_cast<int>(steps.size()) - 1);
+    return fmt::format("t{}@{}", tunnel, dice.whole(0, steps[static_cast<std::size_t>(tunnel)]) * kSpacing);
+  };
+  for (int left = devices - 1 - steps[0]; left > 0;) {
+    const int added = dice.whole(std::min(left, 2), left);
+    const std::string from = place();
+    const std::string to = dice.odds(0.4) ? place() : "";
+    const int length = added + (to.empty() ? 0 : 1);
+    csv += fmt::format("t{},{},{},{}\n", steps.size(), from, to, length * kSpacing);
+    steps.push_back(length);
+    left -= added;
+  }
+  return csv;
+}
+
+/// Appends `key = value` with the given odds.
+template <class Value>
+void maybe(std::string& toml, Dice& dice, double odds, std::string_view key, Value value) {
+  if (dice.odds(odds)) toml += fmt::format("{} = {}\n", key, value);
+}
+
+std::string draw_radio(Dice& dice) {
+  std::string toml = "\n[radio]\n";
+  maybe(toml, dice, 0.2, "timestamps", "\"mac\"");
+  if (dice.odds(0.5)) return toml;
+  maybe(toml, dice, 0.4, "max_frame_bytes", dice.pick({80, 127, 127, 255, 512}));
+  maybe(toml, dice, 0.3, "bit_rate", dice.pick({250'000, 2'000'000, 6'800'000}));
+  maybe(toml, dice, 0.2, "fixed_delay_us", dice.pick({0, 20, 1000}));
+  maybe(toml, dice, 0.3, "bias_us", dice.real(0, 20));
+  maybe(toml, dice, 0.2, "outward_bias_us", dice.real(0, 30));
+  maybe(toml, dice, 0.3, "jitter_us", dice.real(0, 10));
+  maybe(toml, dice, 0.3, "bad_link_share", dice.real(0, 0.2));
+  maybe(toml, dice, 0.4, "loss", dice.real(0, 0.2));
+  maybe(toml, dice, 0.3, "loss_burst", dice.real(1, 4));
+  maybe(toml, dice, 0.4, "background_load", dice.real(0, 0.5));
+  return toml;
+}
+
+std::string draw_hardware(Dice& dice, bool beyond) {
+  std::string toml = fmt::format("\n[mine]\nrange_m = {}\n", dice.pick({2, 3, 3, 4, 4, 4, 5}) * kSpacing + 5);
+  maybe(toml, dice, 0.3, "vehicles", dice.whole(1, 3));
+  maybe(toml, dice, 0.3, "start_within_s", dice.whole(1, 40));
+  toml += "\n[oscillator]\n";
+  maybe(toml, dice, 0.2, "offset_ppm", dice.pick({20, 100}));
+  maybe(toml, dice, 0.3, "batch_bias_ppm", dice.real(-15, 15));
+  maybe(toml, dice, 0.2, "wander_ppb_s", dice.pick({2, 30}));
+  maybe(toml, dice, beyond ? 0 : 0.3, "shock_ppm", dice.pick({0.0, 0.5, 5.0}));
+  maybe(toml, dice, 0.2, "tick_ns", dice.pick({1.0, 15.65, 1000.0}));
+  toml += draw_radio(dice);
+  toml += "\n[roster]\n";
+  maybe(toml, dice, beyond ? 0 : 0.1, "tolerated_faults", 0);
+  toml += "\n[disk]\n";
+  maybe(toml, dice, 0.2, "sync_ms", dice.pick({0.1, 20.0, 100.0}));
+  toml += fmt::format("\n[load]\nstamps_per_s = {}\n", dice.pick({0.2, 1.0, 3.0}));
+  if (dice.odds(0.5)) {
+    toml += fmt::format("\n[anchor]\ndevices = {}\n", dice.pick({2, 3, 3, 3, 4}));
+    maybe(toml, dice, 0.5, "where", fmt::format("\"t0@{}\"", dice.whole(0, 6) * kSpacing));
+  }
+  return toml;
+}
+
+/// 200 us on the default radio and crystals, and more by as much as they are worse.
+Nanos allowance_for(const Scenario& scenario) {
+  const RadioSettings& radio = scenario.radio;
+  const double hops = scenario.layout.fixed_devices() * scenario.layout.spacing_m() / scenario.mine.range_m;
+  const double noise_us =
+      std::max(0.0, radio.jitter_us - 1) + std::max(0.0, scenario.oscillator.tick_ns / 500 - 1);
+  const double crystal =
+      std::max({1.0, scenario.oscillator.shock_ppm / 2, scenario.oscillator.wander_ppb_s / 20});
+  const bool rough = radio.max_frame_bytes < 512 || radio.loss > 0.1 || radio.background_load > 0.25;
+  return static_cast<Nanos>((200 * crystal * (rough ? 3 : 1) + 2 * hops * noise_us) * 1e3);
+}
+
+}  // namespace
+
+std::string Trial::toml(double calm_s, std::string_view layout_file) const {
+  const double end_s = std::ceil(calm_from_s + calm_s);
+  return fmt::format("duration_s = {}\nsettle_s = {}\nlayout = \"{}\"\n{}", end_s, end_s - kVerdictSeconds,
+                     layout_file, settings);
+}
+
+Trial draw_trial(std::uint64_t seed, bool beyond) {
+  Dice dice(seed);
+  Trial trial;
+  trial.layout_csv = draw_layout(dice, dice.odds(0.05) ? dice.whole(25, 80) : dice.whole(8, 24));
+  trial.settings = fmt::format("seed = {}\nsample_s = 1\n{}", seed, draw_hardware(dice, beyond));
+  if (beyond) trial.excess = dice.pick({Excess::two_liars, Excess::hard_shock});
+  const Scenario scenario = parse_scenario(trial.settings, trial.layout_csv);
+  trial.allowance = allowance_for(scenario);
+  add_faults(trial, scenario, dice);
+  return trial;
+}
+
+}  // namespace meshtime::lab

@@ -1,0 +1,33 @@
+// From a seed: a small random mine, random faults, and then calm.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "lab/world/scenario.h"
+
+namespace meshtime::lab {
+
+/// Which of the bounds' assumptions a trial breaks, if any.
+enum class Excess : std::uint8_t { none, two_liars, hard_shock };
+
+struct Trial {
+  std::string settings;  ///< The scenario's tables and events.
+  std::string layout_csv;
+  Excess excess = Excess::none;
+  double calm_from_s = 0;  ///< Every fault has ended by then.
+  /// The half-width that the radio and crystals should allow, over and above what link biases cost.
+  Nanos allowance = 0;
+  /// Calendars may have set the time afresh, and slewing that away can outlast any calm.
+  bool long_slew = false;
+
+  /// The whole scenario with this much calm. Figures are taken from its last `kVerdictSeconds`.
+  [[nodiscard]] std::string toml(double calm_s, std::string_view layout_file = "layout.csv") const;
+};
+
+inline constexpr double kVerdictSeconds = 30;
+
+/// The faults are within the assumptions, but for one excess if `beyond`.
+Trial draw_trial(std::uint64_t seed, bool beyond);
+
+}  // namespace meshtime::lab
