@@ -106,6 +106,7 @@ Trend succeed(Certificate& first, const Situation& situation, const Pace& pace) 
   first.charter.map = parent.charter.map;
   first.charter.generation = parent.charter.generation + 1;
   first.support = parent.support;
+  first.turn_ppb = parent.turn_ppb;
   const auto end = end_of(parent, situation);
   if (!situation.history || !end) return situation.course;
   first.until = std::max(first.until, parent.until + handover_gap(situation, pace));
@@ -149,15 +150,16 @@ bool acceptable_founding(const Certificate& proposal, const Situation& situation
   const MineRules& rules = situation.roster->rules();
   const Pace pace(rules);
   const Charter& charter = proposal.charter;
-  if (proposal.binding || proposal.span() > 3 * pace.span || proposal.slew_ppb != 0 || proposal.turn_ppb != 0)
+  if (proposal.binding || proposal.span() > 3 * pace.span || proposal.slew_ppb != 0)
     return false;
   if (situation.place.orphan) {
-    if (charter.generation != 0 || proposal.support != 0) return false;
+    if (charter.generation != 0 || proposal.support != 0 || proposal.turn_ppb != 0) return false;
   } else {
     const Certificate& parent = situation.newest->certificate;
     if (charter.generation != parent.charter.generation + 1 || charter.map != parent.charter.map)
       return false;
-    if (proposal.support != parent.support || !sees_cause(charter, situation, pace)) return false;
+    if (proposal.support != parent.support || proposal.turn_ppb != parent.turn_ppb) return false;
+    if ( !sees_cause(charter, situation, pace)) return false;
   }
   if (charter.reach == 0
           ? !at_feed(charter, situation)

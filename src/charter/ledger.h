@@ -27,6 +27,7 @@ struct Entry {
   std::uint32_t bundle = 0;  ///< The quorum that makes it mine-wide; 0 until then.
   Counter arrived;
   Counter last_vote;
+  std::optional<std::int64_t> regional_ppb;  ///< This device's, when it arrived.
 
   Relay announce;
   Relay spread_bundle;

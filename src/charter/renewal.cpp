@@ -13,6 +13,7 @@ constexpr std::int64_t kEarlyPolls = 6;  // A young group polls quickly.
 constexpr Nanos kWaitForAnchors = 90 * kSecond;
 constexpr Nanos kAdmitWithin = 30 * kMicrosecond;
 constexpr Nanos kStayWithin = 300 * kMicrosecond;
+constexpr std::int64_t kSharpestTurnPpb = 2 * kPpm;
 constexpr Nanos kLineTolerance = 50 * kMicrosecond;
 constexpr std::int64_t kVotesInFlight = 3;  // Members may hold slightly different votes.
 
@@ -116,12 +117,13 @@ std::optional<Certificate> draft_renewal(const Situation& situation) {
   next.reach = at_feed(last.charter, situation) ? 0 : situation.reach.value_or(kUnknownReach);
 
   Trend course{*end, last.until.ns, *natural};
+  next.turn_ppb = last.turn_ppb;
   if (situation.truth) {
     steer_to_truth(next, course, situation, *situation.truth);
-  } else {
-    // Inputs lag for a while after tracking, which moves the rate by itself.
-    next.turn_ppb = last.tracking ? 0 : turn_for(situation.newest->votes, last.turn_ppb);
-    course.ppb += static_cast<double>(next.turn_ppb);
+  } else if (const auto turn = turn_for(situation.newest->votes, situation.regional_change_ppb); turn && !last.tracking) {
+    next.turn_ppb = std::clamp(*turn, last.turn_ppb - kSharpestTurnPpb, last.turn_ppb + kSharpestTurnPpb);
+    next.turn_ppb = std::clamp(next.turn_ppb, -kMaxInputPpb, kMaxInputPpb);
+    course.ppb += static_cast<double>(next.turn_ppb - last.turn_ppb);
   }
   for (std::size_t m = 0; m < last.lines.size(); ++m) {
     const Nanos last_counter = last.lines[m].until;

@@ -60,7 +60,8 @@ void Consensus::average(const Viewpoint& view, std::span<const Source> sources) 
   }
   if (count == 0) return;
   // A link much wider than the others hides a delay in one direction, which would shift its middle.
-  const Nanos widest = 2 * median(std::span(widths).first(count));
+  std::sort(widths.begin(), widths.begin() + static_cast<std::ptrdiff_t>(count));
+  const Nanos widest = 3 * widths[count / 4];
 
   std::array<double, kMaxAveraged> offsets{};
   count = 0;

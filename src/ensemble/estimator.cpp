@@ -36,11 +36,18 @@ void Estimator::observe(Nanos x, Interval<Nanos> y) {
   covariance_ += dt * (rate_variance_ + dt * kRateNoise / 2);
   rate_variance_ += dt * kRateNoise;
 
-  // An interval wider than usual has lost one edge, so its middle is off by about the difference.
-  usual_half_width_ = std::min(half_width, usual_half_width_ + 0.05 * (half_width - usual_half_width_));
-  const double noise =
-      square(kLeastNoiseNs + kNoiseShare * usual_half_width_ + (half_width - usual_half_width_));
-  const auto miss = static_cast<double>(y.middle() - expected);
+  // An interval wider than usual has lost one edge, so its middle may be off by up to the difference.
+  usual_half_width_ = std::min(half_width, usual_half_width_ + 0.03 * (half_width - usual_half_width_));
+  const double sigma = kLeastNoiseNs + kNoiseShare * usual_half_width_;
+  const double excess = half_width - usual_half_width_;
+  const double noise = square(sigma + std::min(excess, 2 * sigma));
+  const double excused = std::max(0.0, excess - 2 * sigma);
+  const auto apart = static_cast<double>(y.middle() - expected);
+  if (std::abs(apart) < excused) {
+    trend_ = Trend{x, expected, trend_->ppb};
+    return;
+  }
+  const double miss = apart - std::copysign(excused, apart);
   if (square(miss) > square(kSurpriseSigmas) * (variance_ + noise)) {
     variance_ += square(miss);
     covariance_ += square(miss) / kShockSeconds / 2;

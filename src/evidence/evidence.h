@@ -17,6 +17,9 @@ namespace meshtime {
 /// devices.
 using Evidence = std::vector<SharedBytes>;
 
+/// Whether a part is a certificate, which neighbours are likely to hold already.
+bool is_certificate(ByteView part);
+
 /// A decoded part whose signatures have been checked. Defined in evidence/part.h.
 struct Part;
 using PartPtr = std::shared_ptr<const Part>;

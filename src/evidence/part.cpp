@@ -216,6 +216,10 @@ Bytes encode_part(const StatedFix& stated) {
   return out.take();
 }
 
+bool is_certificate(ByteView part) {
+  return !part.empty() && (part[0] == kMineCertificate || part[0] == kGroupCertificate);
+}
+
 PartPtr open_part(ByteView bytes, const Roster& roster) {
   Reader in(bytes);
   const std::uint8_t kind = in.byte();

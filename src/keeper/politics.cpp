@@ -10,6 +10,7 @@ namespace {
 bool take_in(KeeperState& state, Endorsed endorsed, Counter now) {
   state.council.settle(endorsed.digest);
   Entry& entry = state.ledger.admit(std::move(endorsed.announcement), endorsed.digest, state.roster(), now);
+  if (entry.group == state.allegiance.group) entry.regional_ppb = state.ensemble.regional_ppb(entry.certificate.charter);
   if (entry.certificate.binding && !state.saved.history) state.saved.history = state.unsaved = true;
   if (entry.group != state.allegiance.group) return join_better_group(state, now);
   if (&entry == state.ledger.newest(entry.group)) state.courier.announce(entry, now);
@@ -90,7 +91,7 @@ void vote(KeeperState& state, Counter now) {
   if (!state.voter.agree(*entry, fix, now)) return;
 
   Vote cast{.seat = seat,
-            .regional_ppb = state.ensemble.regional_ppb(),
+            .regional_ppb = state.ensemble.regional_ppb(entry->certificate.charter),
             .half_width_us = std::min(usual_half_width(fix) / kMicrosecond, kMaxVoteHalfWidthUs)};
   cast.signature = roster.scheme().sign(state.identity.key, vote_bytes(entry->digest, cast));
   state.held_vote = {short_name(entry->digest), cast};

@@ -45,7 +45,7 @@ struct Certificate {
   std::uint32_t seating = 0;
   std::int64_t support = 0;   ///< Votes that the group lately won, up to the quorum.
   std::int64_t slew_ppb = 0;  ///< The part of the lines' slope that corrects an offset from true time.
-  std::int64_t turn_ppb = 0;  ///< The change of rate that the ensemble asked for.
+  std::int64_t turn_ppb = 0;  ///< The sum of the changes of rate that the ensemble has asked for.
   std::uint8_t reach = kUnknownReach;  ///< The datum's present reach; 0 beside a live feed.
 
   [[nodiscard]] Nanos span() const { return until - from; }
