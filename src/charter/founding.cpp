@@ -150,8 +150,7 @@ bool acceptable_founding(const Certificate& proposal, const Situation& situation
   const MineRules& rules = situation.roster->rules();
   const Pace pace(rules);
   const Charter& charter = proposal.charter;
-  if (proposal.binding || proposal.span() > 3 * pace.span || proposal.slew_ppb != 0)
-    return false;
+  if (proposal.binding || proposal.span() > 3 * pace.span || proposal.slew_ppb != 0) return false;
   if (situation.place.orphan) {
     if (charter.generation != 0 || proposal.support != 0 || proposal.turn_ppb != 0) return false;
   } else {
@@ -159,7 +158,7 @@ bool acceptable_founding(const Certificate& proposal, const Situation& situation
     if (charter.generation != parent.charter.generation + 1 || charter.map != parent.charter.map)
       return false;
     if (proposal.support != parent.support || proposal.turn_ppb != parent.turn_ppb) return false;
-    if ( !sees_cause(charter, situation, pace)) return false;
+    if (!sees_cause(charter, situation, pace)) return false;
   }
   if (charter.reach == 0
           ? !at_feed(charter, situation)

@@ -120,7 +120,8 @@ std::optional<Certificate> draft_renewal(const Situation& situation) {
   next.turn_ppb = last.turn_ppb;
   if (situation.truth) {
     steer_to_truth(next, course, situation, *situation.truth);
-  } else if (const auto turn = turn_for(situation.newest->votes, situation.regional_change_ppb); turn && !last.tracking) {
+  } else if (const auto turn = turn_for(situation.newest->votes, situation.regional_change_ppb);
+             turn && !last.tracking) {
     next.turn_ppb = std::clamp(*turn, last.turn_ppb - kSharpestTurnPpb, last.turn_ppb + kSharpestTurnPpb);
     next.turn_ppb = std::clamp(next.turn_ppb, -kMaxInputPpb, kMaxInputPpb);
     course.ppb += static_cast<double>(next.turn_ppb - last.turn_ppb);

@@ -24,7 +24,8 @@ struct Situation {
   Nanos member_failing_for = 0;  ///< How long some member has been silent, flagged or far off its line.
   std::optional<DeviceId> failing_member;
 
-  /// How far the regional mean here has moved since the newest certificate came, which is when votes were cast.
+  /// How far the regional mean here has moved since the newest certificate came, which is when votes were
+  /// cast.
   std::int64_t regional_change_ppb = 0;
 
   bool history = false;  ///< The mine may have had a time already, so a new group must carry it on.

@@ -41,13 +41,16 @@ void RateEnsemble::measure(double mesh_ppb, const Certificate& newest, Nanos ela
 
 void RateEnsemble::average(std::span<double> neighbours_ppb, std::size_t trim, Nanos elapsed) {
   if (!predicted_ppb_) return;
-  const double around =
-      neighbours_ppb.size() > 2 * trim ? trimmed_mean(neighbours_ppb, trim) : regional_ppb_.value_or(input_ppb_);
+  const double around = neighbours_ppb.size() > 2 * trim ? trimmed_mean(neighbours_ppb, trim)
+                                                         : regional_ppb_.value_or(input_ppb_);
   regional_ppb_ = around + (input_ppb_ - around) * share(elapsed, kRegionSeconds);
 }
 
 std::optional<std::int64_t> RateEnsemble::regional_ppb(const Charter& charter) const {
-  return regional_ppb_ && counts_turns_of(charter) ? std::optional(std::clamp<std::int64_t>(std::llround(*regional_ppb_), -kMaxInputPpb, kMaxInputPpb)) : std::nullopt;
+  return regional_ppb_ && counts_turns_of(charter)
+             ? std::optional(
+                   std::clamp<std::int64_t>(std::llround(*regional_ppb_), -kMaxInputPpb, kMaxInputPpb))
+             : std::nullopt;
 }
 
 std::optional<std::int64_t> turn_for(std::span<const Vote> votes, std::int64_t local_change_ppb) {

@@ -9,8 +9,8 @@
 namespace meshtime {
 
 /// A device's input is how much faster its oscillator runs, against mesh time, than it predicted. Neighbours
-/// average their inputs into a regional mean, and certificates steer the mine's mean of those to zero. Means are
-/// stated with the group's turns added back, so that steering does not disturb what it steers by.
+/// average their inputs into a regional mean, and certificates steer the mine's mean of those to zero. Means
+/// are stated with the group's turns added back, so that steering does not disturb what it steers by.
 class RateEnsemble {
  public:
   /// `mesh_ppb` is the natural rate of mesh time against this oscillator. While mesh time tracks an anchor,

@@ -96,7 +96,8 @@ Situation brief(const KeeperState& state, Counter now) {
     situation.previous = state.ledger.find(allegiance.group, situation.newest->certificate.number - 1);
     situation.rulers = watch->consensus.trends();
     const auto regional = state.ensemble.regional_ppb(situation.newest->certificate.charter);
-    if (const auto& then = situation.newest->regional_ppb; regional && then) situation.regional_change_ppb = *regional - *then;
+    if (const auto& then = situation.newest->regional_ppb; regional && then)
+      situation.regional_change_ppb = *regional - *then;
     situation.ruler_half_width = usual_half_width(*watch->survey.fix());
   } else {
     situation.place.orphan = true;

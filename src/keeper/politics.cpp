@@ -10,7 +10,8 @@ namespace {
 bool take_in(KeeperState& state, Endorsed endorsed, Counter now) {
   state.council.settle(endorsed.digest);
   Entry& entry = state.ledger.admit(std::move(endorsed.announcement), endorsed.digest, state.roster(), now);
-  if (entry.group == state.allegiance.group) entry.regional_ppb = state.ensemble.regional_ppb(entry.certificate.charter);
+  if (entry.group == state.allegiance.group)
+    entry.regional_ppb = state.ensemble.regional_ppb(entry.certificate.charter);
   if (entry.certificate.binding && !state.saved.history) state.saved.history = state.unsaved = true;
   if (entry.group != state.allegiance.group) return join_better_group(state, now);
   if (&entry == state.ledger.newest(entry.group)) state.courier.announce(entry, now);

@@ -58,7 +58,9 @@ Message make_beacon(KeeperState& state, const Choice& choice, Nanos at, Counter 
                                   ? std::uint8_t{0}
                                   : state.landmarks.last_reach(),
                      .lead_s = state.floor.saved_s(),
-                     .regional_ppb = state.vehicle || newest == nullptr ? std::nullopt : state.ensemble.regional_ppb(newest->certificate.charter)};
+                     .regional_ppb = state.vehicle || newest == nullptr
+                                         ? std::nullopt
+                                         : state.ensemble.regional_ppb(newest->certificate.charter)};
   fill_claims(state, choice, beacon, now);
   state.neighbourhood.fill_exchange(beacon, now);
   return {MessageKind::beacon, seal(beacon, state.identity.key, state.roster().scheme()),

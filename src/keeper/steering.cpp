@@ -30,11 +30,15 @@ std::optional<Trend> rough_course(const KeeperState& state, Counter now) {
   std::vector<Nanos> times;
   for (const auto& neighbour : state.neighbourhood.all()) {
     const Claim& claim = neighbour->claim();
-    if (!claim.followed || claim.followed->group != newest->group || now - neighbour->heard.counter > state.pace.period) continue;
-    const Nanos since_claim = neighbour->beacon.composed - claim.at + state.rules.ratings.floor(neighbour->heard.frame_bytes);
+    if (!claim.followed || claim.followed->group != newest->group ||
+        now - neighbour->heard.counter > state.pace.period)
+      continue;
+    const Nanos since_claim =
+        neighbour->beacon.composed - claim.at + state.rules.ratings.floor(neighbour->heard.frame_bytes);
     RulerTrends rulers;
     for (std::size_t r = 0; r < kMaxMembers; ++r) {
-      if (const auto& ruler = claim.followed->rulers[r]) rulers[r] = Trend{neighbour->heard.counter.ns, ruler->bounds.middle() + since_claim};
+      if (const auto& ruler = claim.followed->rulers[r])
+        rulers[r] = Trend{neighbour->heard.counter.ns, ruler->bounds.middle() + since_claim};
     }
     if (const auto course = course_of(newest->certificate, rulers, now.ns)) times.push_back(course->y);
   }

@@ -6,8 +6,9 @@
 namespace meshtime {
 namespace {
 
-constexpr std::int64_t kSlotsPerHop = 6;  // A hop passes about three devices, and a junction doubles that.
+constexpr std::int64_t kSlotsPerHop = 6;  // A hop passes about three devices.
 constexpr std::int64_t kSlack = 3;        // How far the wanted slot may move before the device follows it.
+constexpr std::int64_t kPlainTunnel = 8;  // Neighbours. More than that means branches, which share the air.
 constexpr int kUnheardRounds = 6;
 
 }  // namespace
@@ -19,8 +20,10 @@ Sweep::Sweep(const MineRules& rules, std::uint64_t seed)
 // device along a tunnel a depth of its own.
 std::int64_t Sweep::find_depth(const Neighbourhood& neighbourhood, GroupId group, Counter now) const {
   std::array<std::int64_t, 3> lowest{kUnknownDepth, kUnknownDepth, kUnknownDepth};
+  std::int64_t around = 0;
   for (const auto& neighbour : neighbourhood.all()) {
     if (!neighbourhood.sound(*neighbour, now) || neighbour->group() != group) continue;
+    ++around;
     std::int64_t depth = neighbour->standing().depth;
     for (std::int64_t& place : lowest) {
       if (depth < place) std::swap(depth, place);
@@ -28,7 +31,8 @@ std::int64_t Sweep::find_depth(const Neighbourhood& neighbourhood, GroupId group
   }
   const std::int64_t first = lowest[trim_];
   const std::int64_t second = std::min(lowest[trim_ + 1], first + kDepthPerHop);
-  return std::min((first + second) / 2 + kDepthPerHop, kUnknownDepth);
+  const std::int64_t hop = kDepthPerHop * std::clamp(around, kPlainTunnel, 3 * kPlainTunnel) / kPlainTunnel;
+  return std::min((first + second) / 2 + hop, kUnknownDepth);
 }
 
 void Sweep::choose_slot(const Slots& taken, std::int64_t wanted) {
