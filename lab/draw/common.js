@@ -66,11 +66,16 @@ function numberOf(figure) {
   return typeof figure === 'number' ? figure : NaN;
 }
 
-/** @param {Figure | undefined} figure */
+/**
+ * @param {Figure | undefined} figure
+ * @returns {string}
+ */
 function show(figure, unit = '') {
   const value = numberOf(figure);
   if (Number.isNaN(value)) return '–';
   if (value === Infinity) return '∞';
+  if (unit === 'µs' && Math.abs(value) >= 1e4)
+    return value < 1e6 ? show(value / 1e3, 'ms') : show(value / 1e6, 's');
   const digits =
       Math.abs(value) >= 100 ? Math.round(value).toLocaleString('en') : Number(value.toPrecision(3));
   return `${digits} ${unit}`.trim();

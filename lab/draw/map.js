@@ -1,6 +1,6 @@
 // The map of a mine: one dot for each device. Ctrl and the wheel zoom, dragging pans, a double click resets.
 
-const RAMP = ['#3b6fe0', '#2f95e0', '#22b8cf', '#2fd0a0', '#7fdf6a', '#d4e64a'];
+const RAMP = ['#5b6cf0', '#3596f0', '#1fc0dc', '#27d6a8', '#5fde70', '#9fe44e', '#d3e645', '#f7e14a'];
 const GROUP_COLOURS =
     ['#2fd0a0', '#f5a142', '#6f9bff', '#e879f9', '#d4e64a', '#22b8cf', '#ff8787', '#c0a6ff'];
 const NO_INTERVAL = '#7b8496';
@@ -169,7 +169,7 @@ class MineMap {
     const margin = 26;
     const {box, view} = this;
     const width = this.canvas.clientWidth;
-    const fit = Math.min((width - 2 * margin) / Math.max(box.width, 1), 560 / Math.max(box.height, 1));
+    const fit = Math.min((width - 2 * margin) / Math.max(box.width, 1), 480 / Math.max(box.height, 1));
     const height = Math.max(130, Math.round(box.height * fit) + 2 * margin);
     const left = (width - box.width * fit) / 2 - box.x * fit;
     const top = (height - box.height * fit) / 2 - box.y * fit;
@@ -181,7 +181,7 @@ class MineMap {
     for (const line of this.lines)
       line.forEach((point, i) => pen[i === 0 ? 'moveTo' : 'lineTo'](...this.toScreen(point)));
     pen.stroke();
-    const radius = Math.min(7, Math.max(1.2, fit * view.zoom * 0.55));
+    const radius = Math.min(7, Math.max(1.2, fit * view.zoom * (fit * view.zoom > 5 ? 0.4 : 0.55)));
     if (this.frame) {
       this.drawDevices(pen, this.frame, radius);
       this.drawMarks(pen, this.frame, radius);
@@ -196,12 +196,14 @@ class MineMap {
   drawDevices(pen, frame, radius) {
     const {key, colour} = COLOURINGS[this.colouring.value];
     showKey(this.key, key);
+    pen.strokeStyle = '#121826';
     this.points.forEach((point, device) => {
       if (!point) return;
       const [x, y] = this.toScreen(point);
       const half = this.mine.tunnel[device] < 0 ? radius + 1.5 : radius;
       pen.fillStyle = frame.state[device] & 3 ? colour(frame, device) : OFF;
       pen.fillRect(x - half, y - half, 2 * half, 2 * half);
+      if (half > radius) pen.strokeRect(x - half, y - half, 2 * half, 2 * half);
     });
   }
 
@@ -211,6 +213,7 @@ class MineMap {
    * @param {number} radius
    */
   drawMarks(pen, frame, radius) {
+    pen.lineWidth = 2;
     this.points.forEach((point, device) => {
       const state = frame.state[device];
       if (!point || (state < STATE_FAULTY && device !== this.picked)) return;

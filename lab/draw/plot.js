@@ -9,7 +9,8 @@
  * @property {'line' | 'dots' | 'area' | 'dashes'} [style]
  *
  * @typedef {{from: number, to: number, name: string}} Band
- * @typedef {{xUnit: string, log?: boolean, zero?: boolean, limit?: number, height?: number}} PlotOptions
+ * @typedef {{xUnit: string, log?: boolean, zero?: boolean, counts?: boolean, limit?: number,
+ *     height?: number}} PlotOptions
  * @typedef {{low: number, high: number, ticks: number[]}} Axis
  */
 
@@ -27,13 +28,14 @@ function extent(values) {
 
 /**
  * @param {[number, number]} range
- * @param {boolean} log The range is of logarithms, so ticks fall on whole numbers.
+ * @param {boolean} whole Ticks fall on whole numbers, as counts and logarithms need.
  * @returns {Axis}
  */
-function axisFor([least, most], log) {
+function axisFor([least, most], whole) {
   const span = Math.max(most - least, Math.abs(most) * 1e-3) || 1;
   const power = 10 ** Math.floor(Math.log10(span / 5));
-  const step = Math.max(log ? 1 : 0, power * ([1, 2, 5].find((times) => span / (times * power) <= 6) || 10));
+  const step =
+      Math.max(whole ? 1 : 0, power * ([1, 2, 5].find((times) => span / (times * power) <= 6) || 10));
   const first = Math.floor(least / step);
   const ticks = Array.from(
       {length: Math.max(1, Math.ceil(most / step - 1e-9) - first) + 1}, (_, i) => (first + i) * step);
@@ -82,7 +84,8 @@ class Plot {
     const log = Boolean(this.options.log) && extent(values)[1] > 10 * (limit || 20);
     const scaled = (/** @type {number} */ value) => log ? Math.log10(value) : value;
     const [x0, x1] = extent(this.series.flatMap((series) => series.x));
-    const yAxis = axisFor(extent(values.map(scaled).concat(zero && !log ? 0 : [])), log);
+    const yAxis = axisFor(
+        extent(values.map(scaled).concat(zero && !log ? 0 : [])), log || Boolean(this.options.counts));
     const toX = (/** @type {number} */ x) => left + (right - left) * (x - x0) / (x1 - x0 || 1);
     const toY = (/** @type {number} */ y) =>
         bottom - (bottom - top) * (scaled(y) - yAxis.low) / (yAxis.high - yAxis.low);
@@ -95,7 +98,7 @@ class Plot {
       pen.fillRect(left, Math.round(toY(value)), right - left, 1);
       pen.fillStyle = '#5d6779';
       pen.fillText(
-          Math.abs(value) >= 1e7 ? value.toExponential(0) : Number(value.toPrecision(6)).toString(), left - 6,
+          Math.abs(value) >= 1e6 ? value.toExponential(0) : Number(value.toPrecision(6)).toString(), left - 6,
           toY(value) + 4);
     }
     pen.textAlign = 'center';
@@ -186,8 +189,11 @@ const TIME_PLOTS = {
     times: 100,
     columns: {synchronized: 'synchronized', holdover: 'holdover', tight: 'tight', anchored: 'anchored'},
   },
-  groups:
-      {title: 'Groups', options: {zero: true}, columns: {groups: 'groups', components: 'connected parts'}},
+  groups: {
+    title: 'Groups',
+    options: {zero: true, counts: true},
+    columns: {groups: 'groups', components: 'connected parts'}
+  },
   spread: {
     title: 'Spread of synchronized clocks, µs',
     options: {log: true, zero: true},
@@ -196,7 +202,7 @@ const TIME_PLOTS = {
   rate: {title: 'Rate of mesh time against true time, ppm', options: {}, columns: {rate_ppm: 'median clock'}},
   faults: {
     title: 'Faulty and flagged devices',
-    options: {zero: true},
+    options: {zero: true, counts: true},
     columns: {faulty: 'faulty', flagged: 'flagged'}
   },
 };
