@@ -7,6 +7,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxMotions = 4;
+constexpr std::size_t kRememberedRenewals = 64;  // Far more than fit in the life of one certificate.
 constexpr int kRenewalSends = 12;
 constexpr int kFoundingSends = 2;
 
@@ -18,10 +19,15 @@ void merge(std::vector<Endorsement>& into, const Endorsement& endorsement) {
 
 }  // namespace
 
+bool Council::has_endorsed(GroupId group, std::int64_t number) const {
+  return std::any_of(renewed_.begin(), renewed_.end(),
+                     [&](const auto& each) { return each.first == group && each.second >= number; });
+}
+
 bool Council::may_endorse(const Certificate& proposal, const Situation& situation) const {
   if (proposal.number == 0) return acceptable_founding(proposal, situation);
   if (!situation.place.member || situation.newest == nullptr) return false;
-  if (renewed_group_ == situation.place.group && renewed_number_ >= proposal.number) return false;
+  if (has_endorsed(situation.place.group, proposal.number)) return false;
   return acceptable_renewal(proposal, situation);
 }
 
@@ -48,8 +54,8 @@ std::optional<Endorsed> Council::endorse(Announcement proposal, const Digest& di
   if (certificate.number == 0) {
     next_founding_ = situation.now + 4 * pace_.period;
   } else {
-    renewed_group_ = situation.place.group;
-    renewed_number_ = certificate.number;
+    renewed_.emplace_back(situation.place.group, certificate.number);
+    if (renewed_.size() > kRememberedRenewals) renewed_.pop_front();
   }
   if (motions_.size() == kMaxMotions) motions_.erase(motions_.begin());
   const int sends = certificate.number == 0 ? kFoundingSends : kRenewalSends;
@@ -64,7 +70,7 @@ std::optional<Endorsed> Council::deliberate(const Situation& situation, const Ke
     const Certificate& last = situation.newest->certificate;
     const std::int64_t members = std::ssize(last.lines);
     const std::int64_t turn = (static_cast<std::int64_t>(*situation.place.member) + last.number) % members;
-    const bool endorsed = renewed_group_ == situation.place.group && renewed_number_ > last.number;
+    const bool endorsed = has_endorsed(situation.place.group, last.number + 1);
     if (!endorsed && renewal_lateness(situation) >= turn * std::max(pace_.lead / 10, 2 * pace_.period)) {
       draft = draft_renewal(situation);
     }

@@ -1,6 +1,7 @@
 // How the members of a datum agree on a certificate: one proposes, and enough of the others endorse.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -41,6 +42,7 @@ class Council {
     int sends_left = 0;
   };
 
+  [[nodiscard]] bool has_endorsed(GroupId group, std::int64_t number) const;
   [[nodiscard]] bool may_endorse(const Certificate& proposal, const Situation& situation) const;
   std::optional<Endorsed> endorse(Announcement proposal, const Digest& digest, const Situation& situation,
                                   const KeyPair& key);
@@ -49,9 +51,8 @@ class Council {
   Pace pace_;
   Random random_;
   std::vector<Motion> motions_;
-  /// The last renewal that it endorsed. It never endorses two with one number.
-  GroupId renewed_group_ = 0;
-  std::int64_t renewed_number_ = 0;
+  /// The renewals that it endorsed lately, by group and number. It never endorses two that share both.
+  std::deque<std::pair<GroupId, std::int64_t>> renewed_;
   Counter next_founding_;
 };
 

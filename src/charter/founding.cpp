@@ -26,8 +26,7 @@ bool overdue(const Situation& situation, const Pace& pace) {
 bool good_moment(const Situation& situation, const Pace& pace, Nanos slack) {
   const Entry& newest = *situation.newest;
   if (std::abs(newest.certificate.slew_ppb) > kStillPpb && situation.history) return false;
-  if (!newest.certificate.binding)
-    return newest.certificate.support < static_cast<std::int64_t>(situation.roster->quorum());
+  if (!newest.certificate.binding) return !newest.quorate;
   return (newest.mine_wide() || slack > 0) && renewal_lateness(situation) < slack - pace.span / 2;
 }
 
@@ -107,10 +106,11 @@ Trend succeed(Certificate& first, const Situation& situation, const Pace& pace) 
   first.charter.generation = parent.charter.generation + 1;
   first.support = parent.support;
   first.turn_ppb = parent.turn_ppb;
+  first.tracking = parent.tracking;
   const auto end = end_of(parent, situation);
   if (!situation.history || !end) return situation.course;
   first.until = std::max(first.until, parent.until + handover_gap(situation, pace));
-  first.tracking = parent.tracking;
+
   if (parent.anchored_from) first.anchored_from = first.from;
   return {*end, parent.until.ns, situation.course.ppb};
 }
@@ -152,13 +152,14 @@ bool acceptable_founding(const Certificate& proposal, const Situation& situation
   const Charter& charter = proposal.charter;
   if (proposal.binding || proposal.span() > 3 * pace.span || proposal.slew_ppb != 0) return false;
   if (situation.place.orphan) {
-    if (charter.generation != 0 || proposal.support != 0 || proposal.turn_ppb != 0) return false;
+    if (charter.generation != 0 || proposal.support != 0 || proposal.tracking || proposal.turn_ppb != 0)
+      return false;
   } else {
     const Certificate& parent = situation.newest->certificate;
     if (charter.generation != parent.charter.generation + 1 || charter.map != parent.charter.map)
       return false;
     if (proposal.support != parent.support || proposal.turn_ppb != parent.turn_ppb) return false;
-    if (!sees_cause(charter, situation, pace)) return false;
+    if (proposal.tracking != parent.tracking || !sees_cause(charter, situation, pace)) return false;
   }
   if (charter.reach == 0
           ? !at_feed(charter, situation)

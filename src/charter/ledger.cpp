@@ -48,6 +48,7 @@ Entry& Ledger::admit(Announcement announcement, const Digest& digest, const Rost
   Entry& entry = *entries_.emplace_back(std::make_unique<Entry>());
   entry.certificate = std::move(announcement.certificate);
   entry.digest = digest;
+  entry.quorate = static_cast<std::size_t>(entry.certificate.support) >= roster.quorum();
   entry.group = group_of(entry.certificate.charter, roster.scheme());
   entry.endorsements = std::move(announcement.endorsements);
   entry.endorsements.resize(

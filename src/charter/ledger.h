@@ -21,6 +21,7 @@ struct Entry {
   Certificate certificate;
   Digest digest{};
   GroupId group = 0;
+  bool quorate = false;  ///< Its group lately won a quorum of votes.
   std::vector<Endorsement> endorsements;
   std::vector<Vote> votes;   ///< In order of seat.
   std::uint32_t seats = 0;   ///< One bit for each of those.
@@ -45,12 +46,12 @@ struct Entry {
   mutable std::array<SharedBytes, 2> parts_;
 };
 
-/// Groups that meet follow the higher. Voters come first, so that the side that kept mesh time keeps its
-/// course.
+/// Groups that meet follow the higher: the one that has kept mesh time, else one on true time, else the
+/// larger.
 inline auto rank(const Entry& entry) {
   const Certificate& certificate = entry.certificate;
-  return std::tuple(certificate.support, certificate.charter.generation, -certificate.charter.reach,
-                    entry.group);
+  return std::tuple(entry.quorate, certificate.tracking, certificate.support, certificate.charter.generation,
+                    -certificate.charter.reach, entry.group);
 }
 
 /// Drops the endorsements that do not verify. False if the certificate itself is not fit to be endorsed.

@@ -120,9 +120,11 @@ std::optional<Certificate> draft_renewal(const Situation& situation) {
   next.turn_ppb = last.turn_ppb;
   if (situation.truth) {
     steer_to_truth(next, course, situation, *situation.truth);
-  } else if (const auto turn = turn_for(situation.newest->votes, situation.regional_change_ppb);
+  } else if (const auto turn =
+                 turn_for(situation.newest->votes, situation.regional_change_ppb, !situation.history);
              turn && !last.tracking) {
-    next.turn_ppb = std::clamp(*turn, last.turn_ppb - kSharpestTurnPpb, last.turn_ppb + kSharpestTurnPpb);
+    const std::int64_t sharpest = situation.history ? kSharpestTurnPpb : 2 * rules.ratings.offset_ppb;
+    next.turn_ppb = std::clamp(*turn, last.turn_ppb - sharpest, last.turn_ppb + sharpest);
     next.turn_ppb = std::clamp(next.turn_ppb, -kMaxInputPpb, kMaxInputPpb);
     course.ppb += static_cast<double>(next.turn_ppb - last.turn_ppb);
   }
@@ -149,7 +151,9 @@ bool acceptable_renewal(const Certificate& proposal, const Situation& situation)
   if (std::abs(proposal.support - own->support) > kVotesInFlight || proposal.support > quorum_of(situation))
     return false;
   if (proposal.seating + 1 < own->seating || proposal.seating > own->seating) return false;
-  if (proposal.tracking != own->tracking || std::abs(proposal.turn_ppb - own->turn_ppb) > kPpm) return false;
+  const std::int64_t turn_tolerance = situation.history ? kPpm : 5 * kPpm;
+  if (proposal.tracking != own->tracking || std::abs(proposal.turn_ppb - own->turn_ppb) > turn_tolerance)
+    return false;
   if (own->reach != kUnknownReach && proposal.reach != kUnknownReach &&
       std::abs(proposal.reach - own->reach) > 3)
     return false;
@@ -157,7 +161,8 @@ bool acceptable_renewal(const Certificate& proposal, const Situation& situation)
   if (proposal.anchored_from && !own->tracking) return false;
 
   // One member's line may differ, as that member may tell each of the others something else.
-  const Nanos tolerance = kLineTolerance + 6 * (situation.ruler_half_width + situation.truth_half_width);
+  const Nanos tolerance = kLineTolerance + drift(proposal.span(), turn_tolerance - kPpm) +
+                          6 * (situation.ruler_half_width + situation.truth_half_width);
   const Nanos span = std::min(proposal.span(), own->span());
   if (drift(span, std::abs(proposal.slew_ppb - own->slew_ppb)) > tolerance) return false;
   std::size_t off = 0;

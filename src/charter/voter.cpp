@@ -80,7 +80,7 @@ bool Voter::continues(const Entry& entry, const Fix& fix, Counter now) const {
 bool Voter::agree(const Entry& entry, const Fix& fix, Counter now) {
   const Certificate& certificate = entry.certificate;
   // After a blackout every voter has restarted, and only their disks are left to go by.
-  const bool waited = restored_history_ && now - start_ > furthest_signed() + pace_.span;
+  const bool waited = now - start_ > furthest_signed() + pace_.span;
   if (!ready_ && !waited) return false;
 
   const auto ends = instant_of(certificate, fix, certificate.until, now);

@@ -34,12 +34,6 @@ void MeshClock::steer(Counter now, Counter meet_at, MeshTime target) {
   while (now - segments_[1].start > kHistory) segments_.pop_front();
 }
 
-void MeshClock::rebase(Counter was, Counter now) {
-  if (!is_set()) return;
-  const Segment last = segments_.back();
-  segments_ = {{now, {last.ray.at(std::max<Nanos>(was - last.start, 0)), last.ray.gain}}};
-}
-
 std::optional<MeshTime> MeshClock::at(Counter counter) const {
   const auto segment = std::find_if(segments_.rbegin(), segments_.rend(),
                                     [&](const Segment& each) { return each.start <= counter; });

@@ -22,8 +22,9 @@ class MeshClock {
   /// Turns the clock towards `target`, as fast as the slew limit lets it. The turn comes a little after
   /// `now`, so that readers of the last outlook never see a rate that is no longer in force.
   void steer(Counter now, Counter meet_at, MeshTime target);
-  /// Carries on from the last time given, after the counter has jumped back.
-  void rebase(Counter was, Counter now);
+  /// For a counter that has broken its ratings, which is as good as a restart: what it showed was never
+  /// justified.
+  void unset() { segments_.clear(); }
 
   /// Absent before the clock was set, or more than `kHistory` ago.
   [[nodiscard]] std::optional<MeshTime> at(Counter counter) const;

@@ -53,7 +53,7 @@ std::optional<std::int64_t> RateEnsemble::regional_ppb(const Charter& charter) c
              : std::nullopt;
 }
 
-std::optional<std::int64_t> turn_for(std::span<const Vote> votes, std::int64_t local_change_ppb) {
+std::optional<std::int64_t> turn_for(std::span<const Vote> votes, std::int64_t local_change_ppb, bool first) {
   std::vector<double> regions;
   for (const Vote& vote : votes) {
     if (vote.regional_ppb) regions.push_back(static_cast<double>(*vote.regional_ppb));
@@ -61,6 +61,7 @@ std::optional<std::int64_t> turn_for(std::span<const Vote> votes, std::int64_t l
   if (regions.empty()) return std::nullopt;
   // Pulling the ends in, not dropping them, leaves the mean of a half-warmed mine where it is.
   const double middle = median(std::span(regions));
+  if (first) return std::llround(trimmed_mean(regions, regions.size() / 4));
   const std::size_t pulled = (regions.size() + 5) / 8;
   const double low = std::max(regions[pulled], middle - kVoteCapPpb);
   const double high = std::min(regions[regions.size() - 1 - pulled], middle + kVoteCapPpb);

@@ -36,6 +36,8 @@ class RateEnsemble {
 
 /// The sum of turns that makes the mine's mean input zero, or nothing if no vote has a regional mean.
 /// `local_change_ppb` is how far the mean around the datum has moved since the votes were cast.
-std::optional<std::int64_t> turn_for(std::span<const Vote> votes, std::int64_t local_change_ppb);
+/// Before the mine has a time (`first`), votes carry plain means of oscillators, which lie much further
+/// apart.
+std::optional<std::int64_t> turn_for(std::span<const Vote> votes, std::int64_t local_change_ppb, bool first);
 
 }  // namespace meshtime

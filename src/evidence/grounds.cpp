@@ -123,6 +123,9 @@ std::optional<BoundTerms> terms_of(const Grounds& grounds, const Answer& answer)
   const Nanos member = member_times(*grounds.mine.certificate, rulers, fix.view.rules.ratings)[r]
                            .value_or(Interval<Nanos>{})
                            .half_width();
+  const Certificate& certificate = *grounds.mine.certificate;
+  const bool inside = time_line->earliest >= certificate.from && time_line->latest <= certificate.until;
+  const Nanos expiry = inside ? 0 : std::max<Nanos>(member - ruler, 0);
   Nanos upstream = 0;
   for (const Witness& witness : fix.witnesses) {
     const auto said = claimed(fix.view, witness.statement.claim, r);
@@ -132,8 +135,8 @@ std::optional<BoundTerms> terms_of(const Grounds& grounds, const Answer& answer)
   return BoundTerms{.upstream = upstream,
                     .link = surveyed - upstream,
                     .age = ruler - surveyed,
-                    .datum = time_line->half_width() - member,
-                    .expiry = member - ruler,
+                    .datum = time_line->half_width() - ruler - expiry,
+                    .expiry = expiry,
                     .cover = answer.interval->half_width() - time_line->half_width()};
 }
 

@@ -34,15 +34,14 @@ bool might_survey(const KeeperState& state, const Entry& entry, Counter now) {
   return followers > state.rules.tolerated_faults;
 }
 
-// A group that was left is joined again only on fresh news from its datum, and never by its own members.
+// A group that was left is joined again only on fresh news from its datum.
 bool may_return(const Allegiance& allegiance, const Survey& survey) {
   const Viewpoint& view = survey.view();
   return std::none_of(allegiance.left.begin(), allegiance.left.end(), [&](const LeftGroup& left) {
     std::size_t silent = 0;
     for (std::size_t r = 0; r < view.rulers(); ++r)
       silent += survey.origins()[r] <= left.origins[r] ? 1U : 0U;
-    return left.group == view.subject &&
-           (left.was_member || silent > members_trimmed(view.rulers(), view.rules.tolerated_faults));
+    return left.group == view.subject && silent > members_trimmed(view.rulers(), view.rules.tolerated_faults);
   });
 }
 
@@ -56,8 +55,7 @@ void join(KeeperState& state, Entry& entry, Counter now) {
   std::erase_if(allegiance.left, [&](const LeftGroup& left) { return left.group == entry.group; });
   if (allegiance.group != 0) {
     const Watch* watch = state.surveyor.find(allegiance.group);
-    allegiance.left.push_back({allegiance.group, watch != nullptr ? watch->survey.origins() : Origins{},
-                               allegiance.member.has_value()});
+    allegiance.left.push_back({allegiance.group, watch != nullptr ? watch->survey.origins() : Origins{}});
     if (allegiance.left.size() > kRememberedGroups) allegiance.left.pop_front();
     if (watch != nullptr) watch->part.reset();
   }

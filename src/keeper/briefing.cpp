@@ -12,16 +12,6 @@ constexpr Nanos kSurveyedDoubt = 2 * kMillisecond;
 constexpr Nanos kRecalledDoubt = 10 * kMillisecond;
 constexpr Nanos kCalendarDoubt = 3'600 * kSecond;
 
-// The rate of the oscillators in reach, against this one.
-double local_rate_ppb(const KeeperState& state, Counter now) {
-  std::vector<double> rates{0};
-  for (const auto& neighbour : state.neighbourhood.all()) {
-    const auto& trend = neighbour->estimator.trend();
-    if (trend && state.neighbourhood.sound(*neighbour, now)) rates.push_back(trend->ppb);
-  }
-  return trimmed_mean(rates, rates.size() > 2 ? 1 : 0);
-}
-
 // The best of: the time that it has been keeping, the time that it recalls, a live feed, and the calendar.
 void choose_course(Situation& situation, const KeeperState& state) {
   const Nanos now = situation.now.ns;
@@ -57,6 +47,15 @@ void choose_course(Situation& situation, const KeeperState& state) {
 }
 
 }  // namespace
+
+double local_rate_ppb(const KeeperState& state, Counter now) {
+  std::vector<double> rates{0};
+  for (const auto& neighbour : state.neighbourhood.all()) {
+    const auto& trend = neighbour->estimator.trend();
+    if (trend && state.neighbourhood.sound(*neighbour, now)) rates.push_back(trend->ppb);
+  }
+  return trimmed_mean(rates, rates.size() > 2 ? 1 : 0);
+}
 
 bool knows_of_history(const KeeperState& state, Counter now) {
   const auto& all = state.neighbourhood.all();

@@ -89,11 +89,20 @@ void vote(KeeperState& state, Counter now) {
   if (entry == nullptr || watch == nullptr || state.allegiance.orphaned || state.held_vote) return;
   if ((entry->seats >> seat & 1U) != 0 || entry->certificate.seating != roster.seating()) return;
   const Fix& fix = *watch->survey.fix();
+  // A mine's first rate is the plain mean of the oscillators around its voters.
+  const bool first = !knows_of_history(state, now);
+  const auto natural = natural_ppb(entry->certificate, watch->consensus.trends());
+  if (first && (!natural || now - state.allegiance.joined < state.pace.lead / 3)) return;
   if (!state.voter.agree(*entry, fix, now)) return;
 
   Vote cast{.seat = seat,
             .regional_ppb = state.ensemble.regional_ppb(entry->certificate.charter),
             .half_width_us = std::min(usual_half_width(fix) / kMicrosecond, kMaxVoteHalfWidthUs)};
+  if (first && natural) {
+    const std::int64_t turn =
+        entry->certificate.turn_ppb + std::llround(local_rate_ppb(state, now) - *natural);
+    cast.regional_ppb = std::clamp(turn, -kMaxInputPpb, kMaxInputPpb);
+  }
   cast.signature = roster.scheme().sign(state.identity.key, vote_bytes(entry->digest, cast));
   state.held_vote = {short_name(entry->digest), cast};
   if (entry->certificate.binding) {

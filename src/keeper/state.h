@@ -19,7 +19,6 @@ namespace meshtime {
 struct LeftGroup {
   GroupId group = 0;
   Origins origins{};
-  bool was_member = false;
 };
 
 struct Allegiance {

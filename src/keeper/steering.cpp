@@ -1,6 +1,5 @@
 #include "keeper/steering.h"
 
-#include "ensemble/averages.h"
 #include "keeper/allegiance.h"
 
 namespace meshtime {
@@ -22,30 +21,6 @@ std::optional<Trend> target_at(const KeeperState& state, const Choice& choice, C
   return possible ? target : std::nullopt;
 }
 
-// With a broken crystal no link holds, but the arrival of each beacon still tells the time roughly. Following
-// that leaves little to slew once the crystal has mended.
-std::optional<Trend> rough_course(const KeeperState& state, Counter now) {
-  const Entry* newest = state.ledger.newest(state.allegiance.group);
-  if (newest == nullptr) return std::nullopt;
-  std::vector<Nanos> times;
-  for (const auto& neighbour : state.neighbourhood.all()) {
-    const Claim& claim = neighbour->claim();
-    if (!claim.followed || claim.followed->group != newest->group ||
-        now - neighbour->heard.counter > state.pace.period)
-      continue;
-    const Nanos since_claim =
-        neighbour->beacon.composed - claim.at + state.rules.ratings.floor(neighbour->heard.frame_bytes);
-    RulerTrends rulers;
-    for (std::size_t r = 0; r < kMaxMembers; ++r) {
-      if (const auto& ruler = claim.followed->rulers[r])
-        rulers[r] = Trend{neighbour->heard.counter.ns, ruler->bounds.middle() + since_claim};
-    }
-    if (const auto course = course_of(newest->certificate, rulers, now.ns)) times.push_back(course->y);
-  }
-  if (std::ssize(times) <= 2 * std::int64_t{state.rules.tolerated_faults}) return std::nullopt;
-  return Trend{now.ns, median(std::span(times))};
-}
-
 }  // namespace
 
 void steer_clock(KeeperState& state, const Choice& choice, Counter now) {
@@ -57,13 +32,13 @@ void steer_clock(KeeperState& state, const Choice& choice, Counter now) {
     const MeshTime first{target->at(now.ns)};
     const Interval<MeshTime> line = choice.mine_wide->time_line;
     if (first < choice.mine->certificate.from) return;
-    if (first < state.floor.last_possible(line, now - state.started, state.neighbourhood, now)) return;
+    const Nanos silent_for = now - state.clock_fault.value_or(state.started);
+    if (first < state.floor.last_possible(line, silent_for, state.neighbourhood, now)) return;
     state.clock.set(now, first, target->ppb);
     return;
   }
 
-  const auto rough = state.distrusts_own_clock(now) ? rough_course(state, now) : std::nullopt;
-  const Trend coasting = rough.value_or(Trend{now.ns, time->ns, state.natural_ppb.value_or(0)});
+  const Trend coasting{now.ns, time->ns, state.natural_ppb.value_or(0)};
   state.clock.steer(now, meet_at, {target.value_or(coasting).at(meet_at.ns)});
   if (choice.mine_wide)
     state.floor.review(*time - choice.mine_wide->time_line.earliest, state.neighbourhood, now);

@@ -21,12 +21,11 @@ Watch Surveyor::make(Subject subject, std::optional<Charter> charter) const {
   return {Survey(std::move(view), std::max(3 * kSecond, 3 * pace_.period))};
 }
 
-void Surveyor::update(std::span<Source> sources, Nanos at, Counter now) {
+void Surveyor::update(std::span<Source> sources, bool mine_has_anchors, Nanos at, Counter now) {
   const std::optional<Pulse> own = pulse(now);
-  if (own || std::any_of(sources.begin(), sources.end(),
-                         [](const Source& each) { return each.statement->claim.truth; })) {
+  const auto tells = [](const Source& source) { return source.statement->claim.truth.has_value(); };
+  if (mine_has_anchors && (own || std::any_of(sources.begin(), sources.end(), tells)))
     truth_.update(sources, own, at, now);
-  }
   for (const auto& datum : datums_) datum->update(sources, {}, at, now);
 }
 

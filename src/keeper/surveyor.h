@@ -25,7 +25,7 @@ class Surveyor {
   Surveyor(Member self, bool vehicle, const MineRules& rules);
 
   void on_pulse(const Pulse& pulse) { pulse_ = pulse; }
-  void update(std::span<Source> sources, Nanos at, Counter now);
+  void update(std::span<Source> sources, bool mine_has_anchors, Nanos at, Counter now);
   /// The survey of a group's datum, begun if need be.
   Watch& watch(GroupId group, const Charter& charter);
   void keep_only(std::span<const GroupId> groups);

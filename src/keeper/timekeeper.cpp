@@ -90,7 +90,7 @@ class Timekeeper::Impl {
     std::vector<Source> sources = state.neighbourhood.sources(now);
     if (!state.distrusts_own_clock(now)) {
       choose_surveys(state, now);
-      state.surveyor.update(sources, at, now);
+      state.surveyor.update(sources, state.roster().has_anchors(), at, now);
       state.neighbourhood.heed(sources, state.roster(), now);
     }
     review_group(state, now);
@@ -138,6 +138,7 @@ class Timekeeper::Impl {
 
   void on_own_clock_fault(Counter now) {
     state.clock_fault = now;
+    state.clock.unset();
     state.neighbourhood.forget_links();
     state.surveyor.clear();
     state.voter.on_own_clock_fault();
@@ -148,7 +149,6 @@ class Timekeeper::Impl {
   // After a counter that jumped back, every timer is far off, so all that they belong to starts afresh.
   void check_counter(Counter now) {
     if (now < latest_ - kJumpedBack) {
-      state.clock.rebase(latest_, now);
       state.started = state.started - (latest_ - now);
       state.allegiance.joined = last_round_ = next_round_ = latest_ = retry_save_ = now;
       state.allegiance.orphaned = now;

@@ -15,6 +15,15 @@ DeviceId device_of(const std::unique_ptr<Neighbour>& neighbour) { return neighbo
 
 std::uint32_t shifted(std::uint32_t bits, std::uint64_t by) { return by < 32 ? bits << by : 0; }
 
+// Prolongs a flag, or notes the evidence for one.
+void suspect(Neighbour& neighbour, Accusation accusation, ByteView statement) {
+  if (neighbour.flag) neighbour.flagged_until = std::max(neighbour.flagged_until, accusation.at + kFlagHold);
+  if (neighbour.flag || neighbour.suspicion) return;
+  accusation.accused = neighbour.claim().device;
+  accusation.statement.assign(statement.begin(), statement.end());
+  neighbour.suspicion = std::move(accusation);
+}
+
 }  // namespace
 
 bool Neighbour::hears(const Neighbour& other) const {
@@ -75,7 +84,7 @@ Neighbour* Neighbourhood::receive(ByteView body, Arrival arrival, const Roster& 
     const Claim& claim = scratch_.statement.claim;
     if (known != nullptr && known->confirmed && claim.boot == known->claim().boot &&
         claim.at >= known->claim().at) {
-      flag(*known, {.verdict = Verdict::bad_frame, .statement = {body.begin(), body.end()}}, arrival.counter);
+      suspect(*known, {.verdict = Verdict::bad_frame, .at = arrival.counter}, body);
     }
     return nullptr;
   }
@@ -126,9 +135,8 @@ void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival, const Echo* 
   if (excess == 0) return;
   neighbour.estimator.clear();
   neighbour.contradicted = arrival.counter;
-  if (neighbour.suspicion) return;
-  neighbour.suspicion = {
-      .verdict = Verdict::bad_clock, .at = arrival.counter, .excess = excess, .statement = neighbour.body};
+  suspect(neighbour, {.verdict = Verdict::bad_clock, .at = arrival.counter, .excess = excess},
+          neighbour.body);
 }
 
 void Neighbourhood::fill_exchange(Beacon& beacon, Counter now) {
@@ -200,27 +208,34 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
   return sources;
 }
 
-void Neighbourhood::flag(Neighbour& neighbour, Accusation accusation, Counter now) {
-  neighbour.flagged_until = now + kFlagHold;
-  if (neighbour.flag) return;
-  neighbour.flag = accusation.verdict;
-  accusation.accused = neighbour.claim().device;
-  accusation.at = now;
-  accusations_.push_back(std::move(accusation));
-}
-
-void Neighbourhood::heed(std::span<const Source> sources, const Roster& roster, Counter now) {
+void Neighbourhood::heed(std::span<const Source> sources, const Roster& roster, Counter now) const {
   for (const Source& source : sources) {
     if (source.impossible_by == 0 || !source.fresh) continue;
-    Neighbour& neighbour = *find(source.statement->claim.device);
-    if (neighbour.flag) neighbour.flagged_until = now + kFlagHold;
-    if (neighbour.flag || neighbour.suspicion) continue;
-    const bool feed =
-        source.impossible_truth && roster.entry(neighbour.claim().device).value_or(RosterEntry{}).anchor;
-    neighbour.suspicion = {.verdict = feed ? Verdict::bad_feed : Verdict::bad_claim,
-                           .at = now,
-                           .excess = source.impossible_by,
-                           .statement = neighbour.body};
+    const DeviceId device = source.statement->claim.device;
+    const bool feed = source.impossible_truth && roster.entry(device).value_or(RosterEntry{}).anchor;
+    Neighbour& neighbour = *find(device);
+    suspect(
+        neighbour,
+        {.verdict = feed ? Verdict::bad_feed : Verdict::bad_claim, .at = now, .excess = source.impossible_by},
+        neighbour.body);
+  }
+}
+
+void Neighbourhood::judge(Neighbour& neighbour, Nanos patience, Counter now) {
+  auto& suspicion = neighbour.suspicion;
+  // After a pause the evidence may be so old that its author has mended.
+  if (suspicion && now - suspicion->at > patience + kFlagHold) suspicion.reset();
+  if (suspicion && now - suspicion->at >= patience) {
+    neighbour.flag = suspicion->verdict;
+    neighbour.flagged_until = now + kFlagHold;
+    accusations_.push_back(std::move(*suspicion));
+    accusations_.back().at = now;
+    suspicion.reset();
+  }
+  if (neighbour.flag && now > neighbour.flagged_until) {
+    accusations_.push_back(
+        {.accused = neighbour.claim().device, .verdict = *neighbour.flag, .cleared = true, .at = now});
+    neighbour.flag.reset();
   }
 }
 
@@ -236,18 +251,7 @@ bool Neighbourhood::review(Counter now) {
   }
   if (broken > static_cast<std::size_t>(rules_.tolerated_faults) && 2 * broken >= links) return true;
 
-  for (const auto& each : neighbours_) {
-    Neighbour& neighbour = *each;
-    if (neighbour.suspicion && now - neighbour.suspicion->at >= patience) {
-      flag(neighbour, std::move(*neighbour.suspicion), now);
-      neighbour.suspicion.reset();
-    }
-    if (neighbour.flag && now > neighbour.flagged_until) {
-      accusations_.push_back(
-          {.accused = device_of(each), .verdict = *neighbour.flag, .cleared = true, .at = now});
-      neighbour.flag.reset();
-    }
-  }
+  for (const auto& neighbour : neighbours_) judge(*neighbour, patience, now);
   std::erase_if(neighbours_, [&](const auto& each) {
     const Nanos quiet = now - each->heard.counter;
     if (each->flag || quiet <= pace_.silence) return false;

@@ -37,7 +37,7 @@ class Neighbourhood {
   /// The neighbours whose claims may be combined now, in order of device. Valid until the next `receive`.
   std::vector<Source> sources(Counter now);
   /// Flags the sources that a survey found impossible.
-  void heed(std::span<const Source> sources, const Roster& roster, Counter now);
+  void heed(std::span<const Source> sources, const Roster& roster, Counter now) const;
   /// Raises and clears flags, and forgets neighbours that are long gone. True if it is this
   /// device's own clock that has broken its ratings.
   bool review(Counter now);
@@ -66,7 +66,7 @@ class Neighbourhood {
 
   Neighbour* admit(const Roster& roster, Counter now, bool echoes_self);
   void exchange(Neighbour& neighbour, Arrival arrival, const Echo* echo, const Sent* echoed);
-  void flag(Neighbour& neighbour, Accusation accusation, Counter now);
+  void judge(Neighbour& neighbour, Nanos patience, Counter now);
 
   Member self_;
   bool vehicle_;

@@ -9,6 +9,7 @@ constexpr Nanos kShortest = 100 * kMillisecond;
 }  // namespace
 
 void Baselines::add(const Sample& sample) {
+  if (!samples_.empty() && sample.x < samples_.back().x - kBucket) samples_.clear();
   if (!samples_.empty() && sample.x <= samples_.back().x) return;
   if (samples_.empty() || sample.x - bucket_start_ >= kBucket) {
     std::erase_if(samples_, [&](const Sample& old) { return sample.x - old.x > kMemory; });

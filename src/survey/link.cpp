@@ -31,8 +31,10 @@ Nanos Link::add(Side side, Point point) {
     return std::abs(point.y - other->value);
   }
   Points& points = points_[index_of(side)];
-  if (points.count > 0 && point.x <= points.at[points.count - 1].x) return 0;
+  // A sound neighbour's readings only rise, so a point ahead of this one was a lie.
+  while (points.count > 0 && point.x < points.at[points.count - 1].x) --points.count;
   if (const auto same = find(side, point.x); same && !tighter(side, point.y, same->value)) return 0;
+  if (points.count > 0 && point.x == points.at[points.count - 1].x) --points.count;
   if (points.count == kKept) {
     std::shift_left(points.at.begin(), points.at.end(), 1);
     --points.count;
