@@ -22,3 +22,13 @@ planner over random growth and loss.
 
 A mine's first devices are enrolled into a draft, and the voters are drawn once at `seal`. Otherwise enrolling 31 devices one by one
 would need 30 certificates from a mine that is not yet running.
+
+## What failed
+
+At first a voter signed only in the newest seating that it knew. On `one-tunnel.toml` as processes at five times real time, 2 of 16
+changes of seat then put the mine in holdover for one certificate, with half-widths up to 31 ms: a certificate had been proposed in
+the old seating just before the update passed. Safety needs less: only that a voter never go back once it has voted in the new
+seating. With that rule, 0 of 20 did.
+
+Both runs ended with part or all of the mine in lasting holdover, which looked like a second fault. The test had revoked three
+devices out of four in a row, and so had cut the tunnel.

@@ -76,8 +76,8 @@ class Roster {
   [[nodiscard]] virtual std::size_t faulty_voters() const = 0;
   [[nodiscard]] std::size_t quorum() const { return (voters().size() + faulty_voters()) / 2 + 1; }
 
-  /// How many times the seats have changed. A certificate names its seating, and a voter signs only in its
-  /// newest one: a mine-wide certificate is then the proof that the seats may change again.
+  /// How many times the seats have changed. A certificate names its seating, and a voter never returns to
+  /// an earlier one: a mine-wide certificate is then the proof that the seats may change again.
   [[nodiscard]] virtual std::uint32_t seating() const = 0;
   /// This seating or an earlier one; null for a later one. Valid as long as the roster.
   [[nodiscard]] virtual const Seats* seats(std::uint32_t seating) const = 0;
