@@ -34,8 +34,13 @@ class Daemon final : public Port {
         desk_(loop_, folder, device_, platform, identity.boot, status_),
         roster_saver_(folder, loop_, disk_, device_, platform) {
     if (next_key) device_.add_key(*next_key, platform.now());
-    if (const auto counter = platform.host_counter())
-      page_.emplace(folder, *counter, device_.outlook(platform.now()));
+    try {
+      if (const auto counter = platform.host_counter()) {
+        page_.emplace(folder, *counter, device_.outlook(platform.now()));
+      }
+    } catch (const std::system_error& error) {
+      spdlog::warn("{}, so clients must ask the time over the socket", error.what());
+    }
     spdlog::info("device {} started as boot {}", identity.device, to_hex(identity.boot));
   }
 

@@ -23,7 +23,7 @@ constexpr const char* kSettings =
     "PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=64; PRAGMA trusted_schema=OFF;"
     "PRAGMA cell_size_check=ON";
 constexpr const char* kWriterSettings =
-    "PRAGMA page_size=1024;"  // A commit logs a third of what it would with 4 KB pages.
+    "PRAGMA page_size=1024;"  // A commit logs under half of what it would with 4 KB pages.
     "PRAGMA synchronous=FULL; PRAGMA secure_delete=FAST; PRAGMA journal_mode=WAL;"
     "PRAGMA journal_size_limit=1048576";
 // With row ids, since a table without them gives all but small values an overflow page of their own.
