@@ -38,7 +38,8 @@ def main() -> None:
     print("| layout | page | " + " | ".join(f"{size} B" for size in sizes) + " |")
     for name, schema in LAYOUTS.items():
         for page_bytes in (1024, 2048, 4096):
-            print(f"| {name} | {page_bytes} | " + " | ".join(measure(schema, page_bytes, size) for size in sizes) + " |")
+            cells = " | ".join(measure(schema, page_bytes, size) for size in sizes)
+            print(f"| {name} | {page_bytes} | {cells} |")
 
 
 if __name__ == "__main__":
