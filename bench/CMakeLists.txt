@@ -6,3 +6,4 @@ function(meshtime_bench name)
 endfunction()
 
 meshtime_bench(now meshtime::meshtime mt_ipc Threads::Threads)
+meshtime_bench(calls meshtime::meshtime)

@@ -4,3 +4,7 @@ add_executable(example_triggers triggers.cpp)
 foreach(example example_now example_triggers)
   target_link_libraries(${example} PRIVATE meshtime::meshtime meshtime_warnings)
 endforeach()
+
+add_executable(example_bare_device bare_device.cpp)
+meshtime_configure(example_bare_device PRIVATE)
+target_link_libraries(example_bare_device PRIVATE mt_node)

@@ -3,6 +3,7 @@
 
 #include <charconv>
 #include <set>
+#include <thread>
 
 #include "base/codec.h"
 #include "base/error.h"
@@ -111,23 +112,45 @@ int deliver_one(const client::Outcome& outcome, const Destination& place, bool j
   return kYes;
 }
 
+/// For each event, why its record was not written, or nothing. Syncs that overlap share their disk flushes.
+std::vector<std::string> save_all(const std::vector<client::Outcome>& outcomes,
+                                  const std::vector<Destination>& places) {
+  constexpr std::size_t kWriters = 16;
+  std::vector<std::string> errors(outcomes.size());
+  std::vector<std::jthread> writers;
+  while (writers.size() < std::min(kWriters, outcomes.size())) {
+    writers.emplace_back([&, first = writers.size()] {
+      for (std::size_t i = first; i < outcomes.size(); i += kWriters) {
+        try {
+          save(outcomes[i], places[i]);
+        } catch (const std::exception& error) {
+          errors[i] = error.what();
+        }
+      }
+    });
+  }
+  writers.clear();
+  return errors;
+}
+
 int deliver_batch(const std::vector<client::Outcome>& outcomes, const std::vector<Destination>& places,
                   const Arguments& arguments) {
+  const std::vector<std::string> errors = save_all(outcomes, places);
   Json stamps = Json::array();
   std::size_t failed = 0;
   for (std::size_t i = 0; i < outcomes.size(); ++i) {
     const std::string& file = arguments.list("FILE")[i];
     const ipc::Stamped& stamp = outcomes[i].stamp;
-    try {
-      save(outcomes[i], places[i]);
-      stamps.push(to_json(stamp, places[i]).set("file", file));
-      if (!arguments.json())
-        print_line(
-            fmt::format("{}  {}, {} copies  {}", stamp.id, name(stamp.answer.status), stamp.copies, file));
-    } catch (const std::runtime_error& error) {
-      ++failed;
-      stamps.push(Json::object().set("file", file).set("error", error.what()));
-      if (!arguments.json()) warn(fmt::format("{}: {}", file, error.what()));
+    const bool saved = errors[i].empty();
+    failed += saved ? 0 : 1;
+    if (arguments.json()) {
+      stamps.push(
+          (saved ? to_json(stamp, places[i]) : Json::object().set("error", errors[i])).set("file", file));
+    } else if (saved) {
+      print_line(
+          fmt::format("{}  {}, {} copies  {}", stamp.id, name(stamp.answer.status), stamp.copies, file));
+    } else {
+      warn(fmt::format("{}: {}", file, errors[i]));
     }
   }
   if (arguments.json()) print(Json::object().set("stamps", stamps).set("failed", failed));

@@ -21,9 +21,12 @@ std::filesystem::path pinned(const std::filesystem::path& folder) {
 Ratchet::Line line_of(const Outlook& outlook, Counter counter) {
   const bool turned = counter - outlook.base >= outlook.turn;
   const Ray& ray = turned ? outlook.time_after : outlook.time_before;
-  const auto start = static_cast<std::uint64_t>(outlook.base.ns + (turned ? outlook.turn : 0));
-  const std::uint64_t place = mix(outlook.boot + start) + static_cast<std::uint64_t>(ray.ns);
-  return mix(place) * 2 + 1 + 2 * static_cast<std::uint64_t>(ray.gain);
+  const Nanos start = outlook.base.ns + (turned ? outlook.turn : 0);
+  // A weighted sum, since its products run side by side.
+  const auto weigh = [](std::int64_t value, std::uint64_t weight) {
+    return static_cast<std::uint64_t>(value) * (weight | 1U);
+  };
+  return 2 * (outlook.boot + weigh(start, mix(1)) + weigh(ray.ns, mix(2)) + weigh(ray.gain, mix(3))) + 1;
 }
 
 }  // namespace
@@ -57,7 +60,9 @@ Answer Client::ask_now() {
 }
 
 void Client::now_into(void* storage) {
-  ipc::Snapshot snapshot;
+  // `read` writes every byte, so they are not zeroed first.
+  alignas(ipc::Snapshot) std::array<std::byte, sizeof(ipc::Snapshot)> room;
+  auto& snapshot = *reinterpret_cast<ipc::Snapshot*>(room.data());
   Counter counter;
   for (auto stage = ratchet_.stage(); page_.read(snapshot, counter); stage = ratchet_.stage()) {
     const Ratchet::Line line = line_of(snapshot.outlook, counter);

@@ -32,7 +32,8 @@ void Ratchet::lift_from_below(Answer& answer, MeshTime floor) {
 
 std::size_t Ratchet::thread_number() {
   static std::atomic<std::size_t> threads = 0;
-  thread_local const std::size_t number = threads++;
+  thread_local std::size_t number = 0;
+  if (number == 0) number = ++threads;
   return number;
 }
 

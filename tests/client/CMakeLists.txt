@@ -1,6 +1,11 @@
 # The command line and the client libraries, against real processes.
-foreach(topic usage install)
-  add_test(NAME client_${topic} COMMAND python3 -B -m unittest -v test_${topic} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(client_${topic} PROPERTIES ENVIRONMENT
+function(client_test name)
+  add_test(NAME client_${name} COMMAND python3 -B -m unittest -v ${ARGN} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(client_${name} PROPERTIES ENVIRONMENT
     "MESHTIME_BUILD=${PROJECT_BINARY_DIR};MESHTIME_LIBRARY=$<TARGET_FILE:meshtime_shared>;PYTHONPATH=${PROJECT_SOURCE_DIR}/python")
-endforeach()
+endfunction()
+
+client_test(usage test_usage)
+client_test(install test_install)
+client_test(daemons test_commands test_library test_faults)
+client_test(lab test_lab)

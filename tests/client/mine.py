@@ -1,8 +1,11 @@
 """Small mines of real processes on loopback, and the programs that talk to them."""
 
+import atexit
 import contextlib
+import functools
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -76,13 +79,12 @@ class HostMine:
                 [BUILD / "bin/meshtimed", "--config", device.with_suffix(".toml")], stderr=log)
         until(lambda: run(BUILD / "bin/meshtime", "--device", device, "metrics").returncode == 0, "the daemon")
 
-    def start_all(self) -> None:
-        for device in self.devices:
-            self.start(device)
-        self.settle()
-
     def settle(self) -> None:
-        for device in self._running:
+        """Starts every daemon that is not running, and waits until all are synchronized."""
+        for device in self.devices:
+            if device not in self._running:
+                self.start(device)
+        for device in self.devices:
             text("--device", device, "wait", "--within-us", LOOSE_US, "--timeout-s", PATIENCE_S)
 
     def stop(self, device: Path, how: signal.Signals = signal.SIGTERM) -> None:
@@ -119,17 +121,25 @@ class FolderTest(unittest.TestCase):
         path.write_text(content or name)
         return path
 
+    def check_with_promtool(self, metrics: str) -> None:
+        if not shutil.which("promtool"):
+            self.skipTest("only CI installs promtool, since its package starts a server")
+        done = run("promtool", "check", "metrics", stdin=metrics)
+        self.assertEqual((done.returncode, done.stdout + done.stderr), (0, ""))
+
+
+@functools.cache
+def shared_mine() -> HostMine:
+    """A cold start takes about 20 s, so all the tests in one process use the same five daemons."""
+    folder = tempfile.mkdtemp(prefix="meshtime-")
+    atexit.register(shutil.rmtree, folder)
+    mine = HostMine(Path(folder), 5)
+    atexit.register(mine.close)
+    return mine
+
 
 class MineTest(FolderTest):
-    """Its tests share five daemons."""
-
-    mine: HostMine
-    device: Path
-
-    @classmethod
-    def setUpClass(cls) -> None:
-        super().setUpClass()
-        cls.mine = HostMine(cls.folder, 5)
-        cls.addClassCleanup(cls.mine.close)
-        cls.device = cls.mine.devices[0]
-        cls.mine.start_all()
+    def setUp(self) -> None:
+        self.mine = shared_mine()
+        self.mine.settle()
+        self.device = self.mine.devices[0]

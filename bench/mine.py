@@ -1,0 +1,1 @@
+../tests/client/mine.py

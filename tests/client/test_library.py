@@ -1,0 +1,93 @@
+"""The C library through its Python client and the examples, against five real daemons."""
+
+import os
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import meshtime
+from meshtime import Client, Event, Moment, Stamp
+from mine import BUILD, LOOSE_US, SOURCE, MineTest, ask, run, text, until
+
+
+class LibraryTest(MineTest):
+    def test_answers_agree_with_the_command_line(self) -> None:
+        client = Client(self.device)
+        stamp = client.stamp(Event.of(b"roof bolt"))
+        (self.folder / "record").write_bytes(stamp.record)
+        told = ask("verify", self.folder / "record", "--roster", self.mine.roster)
+        answer = stamp.answer
+        self.assertEqual((answer.status.name.lower(), answer.time_ns), (told["status"], int(told["time_ns"])))
+        self.assertEqual(answer.interval, (int(told["earliest_ns"]), int(told["latest_ns"])))
+        self.assertEqual(answer.group_interval,
+                         (int(told["group"], 16), (int(told["group_earliest_ns"]), int(told["group_latest_ns"]))))
+        self.assertEqual(answer.moment, (int(told["counter_ns"]), int(told["boot"], 16)))
+        self.assertEqual((answer.anchored, answer.true_interval), (False, None))
+        self.assertEqual(client.get(stamp.id).record, stamp.record)
+
+    def test_surely_before_never_contradicts_the_order_of_calls(self) -> None:
+        clients = [Client(device) for device in self.mine.devices]
+        answers = [client.now() for client in clients * 2000]
+        self.assertFalse(any(later.surely_before(earlier) for earlier, later in zip(answers, answers[1:])))
+        first = answers[0]
+        until(lambda: clients[1].now().surely_after(first), "the intervals to part")
+        assert first.interval is not None
+        self.assertTrue(first.surely_before(first.interval.latest_ns + 1))
+        self.assertFalse(first.surely_before(first.interval.latest_ns))
+        self.assertTrue(first.surely_after(first.interval.earliest_ns - 1))
+        self.assertFalse(first.surely_after(first.interval.earliest_ns))
+
+    def test_wait(self) -> None:
+        self.assertIsNotNone(Client(self.device).wait(LOOSE_US, float("inf")))
+        self.assertIsNone(Client(self.device).wait(0.01, 0.05))
+
+    def test_a_batch_keeps_each_capture(self) -> None:
+        client = Client(self.device)
+        moments = [client.capture() for _ in range(1500)]
+        outcomes = client.stamp_all([Event.of(str(moment).encode(), moment) for moment in moments])
+        stamps = [outcome for outcome in outcomes if isinstance(outcome, Stamp)]
+        self.assertEqual([stamp.answer.moment for stamp in stamps], moments)
+        self.assertEqual(len({stamp.id for stamp in stamps}), len(moments))
+        self.assertEqual(client.stamp_all([]), [])
+
+    def test_threads_that_race_with_one_key_get_one_stamp(self) -> None:
+        client = Client(self.device)
+        events = [Event.of(b"alarm", retry_key=f"alarm {number // 8}") for number in range(32)]
+        with ThreadPoolExecutor(8) as pool:
+            self.assertEqual(len({stamp.id for stamp in pool.map(client.stamp, events)}), 4)
+
+    def test_a_forked_child_gets_its_own_replies(self) -> None:
+        client = Client(self.device)
+
+        def own_replies() -> bool:
+            moments = [client.capture() for _ in range(20)]
+            return all(client.stamp(Event.of(b"", moment)).answer.moment == moment for moment in moments)
+
+        client.stamp(Event.of(b"opens a connection"))
+        if (child := os.fork()) == 0:
+            try:
+                os._exit(0 if own_replies() else 1)
+            finally:
+                os._exit(1)
+        self.assertTrue(own_replies())
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+
+    def test_bad_input(self) -> None:
+        client = Client(self.device)
+        self.assertRaises(ValueError, client.stamp, Event(b"short"))
+        self.assertRaises(ValueError, client.stamp, Event.of(b"", retry_key="a\0b"))
+        self.assertRaises(ValueError, client.stamp, Event.of(b""), -1)
+        self.assertRaises(OverflowError, client.now().surely_before, 2**64)
+        self.assertRaises(meshtime.Refused, client.stamp, Event.of(b"", Moment(1, 1)))
+        self.assertRaises(meshtime.Refused, client.get, "0-0123456789abcdef-0-0")
+        self.assertRaises(meshtime.BadInput, Client, "")
+        self.assertRaises(meshtime.BadInput, Client(self.folder / "missing").capture)
+        self.assertIsInstance(client.stamp_all([Event.of(b"")] * 16385)[-1], meshtime.BadInput)
+
+    def test_examples(self) -> None:
+        two_times = r"20\d\d-.*Z .* 20\d\d-.*Z"
+        self.assertRegex(run(BUILD / "examples/example_now", self.device).stdout, two_times)
+        self.assertRegex(run(sys.executable, SOURCE / "examples/now.py", self.device).stdout, two_times)
+        self.assertIn("surely came first", run(BUILD / "examples/example_triggers", self.device).stdout)
+        run(sys.executable, SOURCE / "examples/gas_monitor.py", self.device, self.folder, stdin="0.4\n1.9\n")
+        text("verify", self.folder / "1.record", "--roster", self.mine.roster, "--event", "-", stdin="1.9\n")
+        self.assertRegex(run(BUILD / "examples/example_bare_device").stdout, r"ns, [345] copies")
