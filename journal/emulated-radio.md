@@ -1,0 +1,48 @@
+# A shared air between processes
+
+## The problem
+
+The radio model is one medium: a sender defers to any frame that it can hear, and two frames that overlap at a receiver
+are both lost. In the simulator one event queue decides that. Between processes nobody sees everything, each wakes late by
+an unknown time, and some neighbours are on other machines. None of that may enter a timestamp, or make the air kinder.
+
+A wake-up is also the main cost. With a stand-in timekeeper that only sent 280-byte beacons and checked no signature,
+a device process still used 0.10% of a core, at about 20 wake-ups a second. `perf` put 43% of that in two kernel
+functions, for waking a task and switching to it. The goal for a whole device is 0.15%.
+
+## What was kept
+
+Each process runs the world's own `Radio` for itself, and every instant comes from the model. A process that wakes late
+sends a frame whose start lies in the past. Carrier sense then has one extra rule: it also defers to a known frame that
+starts *later* and would overlap. Without it, lateness would turn deferrals into collisions.
+
+A neighbour must know of a frame when it starts, and gets its bytes only when it has arrived, some 2.5 ms later. Both
+ways of doing that are built, since only the first works between machines:
+
+| `one-tunnel.toml`, no stamps, 90 s, run side by side | CPU, median | collided | handed over late, mean |
+| --- | --- | --- | --- |
+| datagram at the start, and the receiver holds it (9 hosts on loopback, `--placement spread`) | 0.288% | 1.09% | 1,092 us, of which 1,000 is deliberate |
+| a mark in shared memory at the start, datagram at the arrival (one host) | 0.235% | 0.60% | 209 us |
+
+The second wakes each of eight receivers once instead of twice, and the sender once more. It also takes the air with
+a few stores to memory, where eight datagrams take long enough for a neighbour to start in between. That is the likely
+cause of the difference in collisions, but the two mines' schedules differed too.
+
+The marks are only advice. Every datagram repeats its envelope, so a ring that overflowed during a pause, or a writer
+that was killed half way, costs nothing but a deferral. No process ever waits for another.
+
+## What is left unfaithful
+
+A frame can be handed over before its receiver learns of one that overlapped it, if the other sender's process is late.
+Rather than assume that this is rare, each radio counts it, as `misjudged_share`: 4 in a million for `one-tunnel.toml`,
+and 534 in a million for 4,100 processes on an overloaded machine, where 2.6% of frames did collide.
+
+## Not built, or dropped
+
+- One process that routes all frames would be exact, but adds a hop and a wake-up to each, cannot span machines, and
+  is a master in a test of a masterless system.
+- Announcing a frame's start while it is still queued would save the sender a wake-up. Neighbours would then defer to a
+  frame that is not yet on the air, which the model does not allow.
+- Pinning neighbours to one core looked as if it should remove most of the cost of waking. On a busy machine it gave
+  0.177% against 0.192%, and batch scheduling 0.168%, in one 30 s run each. Pinning would also put a whole burst on one
+  core, so neither is used. By then half of a device's time was in libsodium.
