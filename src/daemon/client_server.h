@@ -47,7 +47,7 @@ class ClientServer {
   struct Client {
     explicit Client(Descriptor socket) : channel(std::move(socket)) {}
     ipc::Channel channel;
-    std::optional<Watch> watch;
+    std::optional<DescriptorWatch> watch;
     std::size_t owed = 0;
     std::size_t buffered = 0;  ///< Its share of `buffered_`.
     bool finished = false;     ///< It will send no more.
@@ -64,7 +64,7 @@ class ClientServer {
   std::filesystem::path path_;
   Handler handler_;
   Descriptor listener_;
-  Watch accepting_;
+  DescriptorWatch accepting_;
   std::map<std::uint64_t, Client> clients_;
   std::vector<std::uint64_t> touched_;
   std::size_t buffered_ = 0;

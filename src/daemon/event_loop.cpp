@@ -42,7 +42,7 @@ void EventLoop::set_timer(HostTime deadline) {
 
 void EventLoop::post(Callback callback) { asio::post(impl_->context, std::move(callback)); }
 
-class Watch::Impl : public std::enable_shared_from_this<Impl> {
+class DescriptorWatch::Impl : public std::enable_shared_from_this<Impl> {
  public:
   Impl(asio::io_context& context, int fd, EventLoop::Callback callback)
       : descriptor(context, fd), readable(std::move(callback)) {}
@@ -61,20 +61,20 @@ class Watch::Impl : public std::enable_shared_from_this<Impl> {
   bool awaiting_room = false;
 };
 
-Watch::Watch(EventLoop& loop, int fd, EventLoop::Callback readable)
+DescriptorWatch::DescriptorWatch(EventLoop& loop, int fd, EventLoop::Callback readable)
     : impl_(std::make_shared<Impl>(loop.impl_->context, fd, std::move(readable))) {
   impl_->await_input();
 }
 
-Watch::~Watch() {
+DescriptorWatch::~DescriptorWatch() {
   impl_->reading = false;
   impl_->awaiting_room = false;
   impl_->descriptor.release();
 }
 
-void Watch::stop_reading() { impl_->reading = false; }
+void DescriptorWatch::stop_reading() { impl_->reading = false; }
 
-void Watch::await_room(EventLoop::Callback writable) {
+void DescriptorWatch::await_room(EventLoop::Callback writable) {
   if (std::exchange(impl_->awaiting_room, true)) return;
   impl_->descriptor.async_wait(asio::posix::descriptor::wait_write,
                                [self = impl_, call = std::move(writable)](const asio::error_code& /*error*/) {

@@ -26,20 +26,20 @@ class EventLoop {
   void post(Callback callback);
 
  private:
-  friend class Watch;
+  friend class DescriptorWatch;
   class Impl;
   std::unique_ptr<Impl> impl_;
 };
 
 /// Waits on a descriptor that it does not own. No callback runs once it is destroyed, which one of its own
 /// callbacks may do. It must go before its descriptor and its loop.
-class Watch {
+class DescriptorWatch {
  public:
   /// Calls `readable` for as long as there is input or an error to read.
-  Watch(EventLoop& loop, int fd, EventLoop::Callback readable);
-  ~Watch();
-  Watch(const Watch&) = delete;
-  Watch& operator=(const Watch&) = delete;
+  DescriptorWatch(EventLoop& loop, int fd, EventLoop::Callback readable);
+  ~DescriptorWatch();
+  DescriptorWatch(const DescriptorWatch&) = delete;
+  DescriptorWatch& operator=(const DescriptorWatch&) = delete;
 
   void stop_reading();
   /// Calls `writable` once, unless an earlier call is still waiting.

@@ -157,7 +157,7 @@ class Daemon final : public Port {
   FrontDesk desk_;
   RosterSaver roster_saver_;
   std::optional<ipc::PageWriter> page_;
-  std::list<Watch> watches_;
+  std::list<DescriptorWatch> watches_;
   std::optional<Counter> device_due_;  ///< The reading that `device_wake_` was worked out for.
   HostTime device_wake_;
   Counter last_disk_error_;
