@@ -84,14 +84,18 @@ std::shared_ptr<const Broadcast> Station::step() {
   return broadcast;
 }
 
-void Station::hear(const std::shared_ptr<const Broadcast>& broadcast, const Link& link) {
-  const Transmission& transmission = broadcast->departure.transmission;
-  Nanos needed_from = transmission.start;
+void Station::forget_old_frames(Nanos now) {
+  Nanos needed_from = now;
   for (const Reception& reception : receptions_) {
     if (!reception.held)
       needed_from = std::min(needed_from, reception.broadcast->departure.transmission.start);
   }
   radio_.forget_before(needed_from);
+}
+
+void Station::hear(const std::shared_ptr<const Broadcast>& broadcast, const Link& link) {
+  const Transmission& transmission = broadcast->departure.transmission;
+  forget_old_frames(transmission.start);
 
   const auto rank = [](const Reception& r) {
     const Transmission& sent = r.broadcast->departure.transmission;
@@ -245,6 +249,7 @@ void Station::enqueue(AirFrame frame) {
 }
 
 std::shared_ptr<const Broadcast> Station::transmit() {
+  forget_old_frames(now_);
   std::optional<Departure> departure = radio_.attempt();
   if (!departure) return nullptr;
   const AirFrame& frame = departure->frame;

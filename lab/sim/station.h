@@ -86,6 +86,7 @@ class Station {
   // station.cpp: the running device.
   void plan();
   void set(Alarm& alarm, Counter reading);
+  void forget_old_frames(Nanos now);
   void receive();
   void report_sent();
   void take_result();
