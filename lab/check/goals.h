@@ -7,7 +7,7 @@
 namespace meshtime::check {
 
 struct Goal {
-  std::string about;  ///< `whole run`, or an event such as `cut at 600 s`.
+  std::string about;  ///< `whole run`, or an event such as `cut 600-900 s`.
   std::string figure;
   std::string unit;
   double value = kNotKnown;

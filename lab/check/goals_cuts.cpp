@@ -118,7 +118,11 @@ void add_heal_goals(EventGoals& goals) {
   }
   const bool warmed = goals.overlapped_by("heat", goals.event.from_ns, goals.end);
   goals.add("the sides end apart by", "ms", apart_us / 1e3, warmed ? kInfinity : 4);
-  goals.add("the side that does not slew leaves its course by", "us", steadiest_us, 100);
+  // A mine that finds its anchor again slews to that, every side of it.
+  const bool to_anchor =
+      goals.anchored(goals.end, goals.end + kCourse) && !goals.anchored(goals.end - kSettling, goals.end);
+  goals.add("the side that does not slew leaves its course by", "us", steadiest_us,
+            to_anchor ? kInfinity : 100);
 }
 
 }  // namespace

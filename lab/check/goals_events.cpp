@@ -80,10 +80,7 @@ double mine_rate(const EventGoals& goals, Nanos from, Nanos to) {
 void add_heat_goals(EventGoals& goals) {
   const Event& event = goals.event;
   const Nanos measured = goals.end + 300 * kSecond;
-  const auto rounds = goals.index.rounds(event.from_ns, measured);
-  const bool anchored = std::any_of(rounds.begin(), rounds.end(),
-                                    [&](const Round& round) { return goals.moment(round).anchored > 0; });
-  if (anchored || goals.overlapped_by("cut", event.from_ns, measured)) return;
+  if (goals.anchored(event.from_ns, measured) || goals.overlapped_by("cut", event.from_ns, measured)) return;
   const double moved = mine_rate(goals, measured - 45 * kSecond, measured + 45 * kSecond) -
                        mine_rate(goals, event.from_ns - 90 * kSecond, event.from_ns);
   // The limits are for a ramp of 2.5 ppm, and scale with it.

@@ -16,8 +16,9 @@ EventGoals::EventGoals(const Index& run, const std::vector<Moment>& timeline, co
       goals_(&goals) {}
 
 void EventGoals::add(std::string figure, std::string unit, double value, double most, double least) {
-  goals_->push_back({fmt::format("{} at {:g} s", kind_of(event), index.seconds(event.from_ns)),
-                     std::move(figure), std::move(unit), value, most, least});
+  std::string about = fmt::format("{} {:g}", kind_of(event), index.seconds(event.from_ns));
+  about += ends ? fmt::format("-{:g} s", index.seconds(end)) : " s";
+  goals_->push_back({std::move(about), std::move(figure), std::move(unit), value, most, least});
 }
 
 void EventGoals::add_recovery(std::string figure, Nanos from, Nanos until, double limit_s,
@@ -49,6 +50,12 @@ void EventGoals::add_half_width(std::string figure, Nanos from, Nanos to, Interv
 
 const Moment& EventGoals::moment(const Round& round) const {
   return (*timeline_)[static_cast<std::size_t>(&round - index.rounds().data())];
+}
+
+bool EventGoals::anchored(Nanos from, Nanos to) const {
+  const std::span<const Round> rounds = index.rounds(from, to);
+  return std::any_of(rounds.begin(), rounds.end(),
+                     [&](const Round& round) { return moment(round).anchored > 0; });
 }
 
 bool EventGoals::overlapped_by(std::string_view action, Nanos from, Nanos to) const {

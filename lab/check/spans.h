@@ -32,6 +32,8 @@ class EventGoals {
                       const DeviceFilter& counted = {});
 
   [[nodiscard]] const Moment& moment(const Round& round) const;
+  /// Whether any round of the span has an anchored device.
+  [[nodiscard]] bool anchored(Nanos from, Nanos to) const;
   /// Whether an event of this kind, other than this one, lasts into [from, to].
   [[nodiscard]] bool overlapped_by(std::string_view action, Nanos from, Nanos to) const;
   /// When the next event after `from` that may widen bounds begins or ends; else the end of the run.

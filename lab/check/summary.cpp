@@ -107,7 +107,7 @@ std::string title_line(const Setup& setup) {
 
 std::string goal_line(const Goal& goal) {
   const char* met = goal.judged() ? "pass" : "";
-  return fmt::format("  {:<4}  {:<22}{:<50}{:>9} {:<4}{}\n", goal.missed() ? "MISS" : met, goal.about,
+  return fmt::format("  {:<4}  {:<25}{:<50}{:>9} {:<4}{}\n", goal.missed() ? "MISS" : met, goal.about,
                      goal.figure, show(goal.value), goal.unit, limit_of(goal));
 }
 
