@@ -78,22 +78,25 @@ void vote(KeeperState& state, Counter now) {
   if (!state.restored) return;
   if (!state.allegiance.orphaned && !knows_of_history(state, now)) state.voter.note_cold_start();
   const Roster& roster = state.roster();
-  const auto voters = roster.voters();
+  Entry* entry = state.ledger.newest(state.allegiance.group);
+  const bool outgoing = entry != nullptr && entry->certificate.seating == state.outgoing_seating;
+  const std::uint32_t seating = outgoing ? entry->certificate.seating : roster.seating();
+  const std::vector<DeviceId>& voters = roster.seats(seating)->voters;
   const auto seat = static_cast<std::size_t>(std::find(voters.begin(), voters.end(), state.identity.device) -
                                              voters.begin());
   if (seat == voters.size()) return;
   keep_pledge_current(state, now);
 
-  Entry* entry = state.ledger.newest(state.allegiance.group);
   const Watch* watch = state.surveyor.find(state.allegiance.group);
   if (entry == nullptr || watch == nullptr || state.allegiance.orphaned || state.held_vote) return;
-  if ((entry->seats >> seat & 1U) != 0 || entry->certificate.seating != roster.seating()) return;
+  if ((entry->seats >> seat & 1U) != 0 || entry->certificate.seating != seating) return;
   const Fix& fix = *watch->survey.fix();
   // A mine's first rate is the plain mean of the oscillators around its voters.
   const bool first = !knows_of_history(state, now);
   const auto natural = natural_ppb(entry->certificate, watch->consensus.trends());
   if (first && (!natural || now - state.allegiance.joined < state.pace.lead / 3)) return;
   if (!state.voter.agree(*entry, fix, now)) return;
+  if (!outgoing) state.outgoing_seating.reset();
 
   Vote cast{.seat = seat,
             .regional_ppb = state.ensemble.regional_ppb(entry->certificate.charter),

@@ -75,6 +75,9 @@ struct KeeperState {
   bool unsaved = false;
   std::optional<std::int64_t> saving_lead_s;  ///< Set while a write is under way.
   std::optional<HeldVote> held_vote;
+  /// The seating before the roster's, until this device first votes in the new one. Without it, a certificate
+  /// proposed just before a change of seats would find no quorum.
+  std::optional<std::uint32_t> outgoing_seating;
 
   KeeperOutput output;
 };

@@ -225,6 +225,11 @@ void Timekeeper::on_timer(Counter now) { impl_->on_timer(now); }
 
 void Timekeeper::on_roster(RosterPtr roster, const KeyPair& key) {
   KeeperState& state = impl_->state;
+  if (const std::uint32_t seating = state.roster().seating(); roster->seating() != seating) {
+    // Before `restored`, the update comes from the disk, and an earlier boot may have voted in its seating.
+    const bool next = state.restored && roster->seating() == seating + 1;
+    state.outgoing_seating = next ? std::optional(seating) : std::nullopt;
+  }
   state.identity.roster = std::move(roster);
   state.identity.key = key;
   state.neighbourhood.drop_revoked(state.roster());
