@@ -10,6 +10,7 @@ constexpr std::size_t kVoteBytes = 70;
 constexpr std::size_t kBallotsOverhead = 18;
 constexpr int kFloodCopies = 2;  // One relay overheard may have come from behind.
 constexpr int kRepairCopies = 1;
+constexpr int kRepeats = 2;
 constexpr int kMaxReminders = 3;
 constexpr int kMaxRepairRounds = 32;
 
@@ -19,9 +20,9 @@ Nanos window_for(const Ratings& ratings, std::size_t bytes) {
   return 8 * (ratings.air_time(bytes) + frames * kMillisecond);
 }
 
-bool fire(Relay& relay, Counter now) {
+bool fire(Relay& relay, Nanos window, Counter now) {
   if (now < relay.due) return false;
-  relay.due = Counter::never();
+  relay = relay.repeats > 0 ? Relay{now + 2 * window, 1, relay.repeats - 1} : Relay{};
   return true;
 }
 
@@ -45,7 +46,7 @@ Courier::Courier(const MineRules& rules, bool vehicle, std::uint64_t seed)
 
 void Courier::schedule(Relay& relay, Counter from, Nanos window, int spare_copies) {
   if (vehicle_ || relay.due != Counter::never()) return;
-  relay = {from + random_.below(window), spare_copies};
+  relay = {from + random_.below(window), spare_copies, spare_copies == kFloodCopies ? kRepeats : 0};
 }
 
 void Courier::announce(Entry& entry, Counter now) {
@@ -53,12 +54,14 @@ void Courier::announce(Entry& entry, Counter now) {
 }
 
 void Courier::overhear(Relay& relay) {
+  relay.repeats = 0;
   if (--relay.spare_copies <= 0) relay = {};
 }
 
 void Courier::owe(Entry& entry, std::uint32_t seats, Counter due) {
   if (vehicle_ || seats == 0) return;
   entry.owed |= seats;
+  entry.owed_repeats = kRepeats;
   entry.owed_due = std::min(entry.owed_due, due);
 }
 
@@ -223,13 +226,15 @@ bool Courier::poll(const Ledger& ledger, const Place& place, const Roster& roste
         closed = true;
       }
     }
-    if (fire(entry.announce, now)) {
+    if (fire(entry.announce, announce_window_, now)) {
       out.push_back({MessageKind::certificate, encode(Announcement{entry.certificate, entry.endorsements})});
     }
-    if (fire(entry.spread_bundle, now)) send_votes(entry, {.bundle = entry.bundle}, entry.bundle, out);
+    if (fire(entry.spread_bundle, bundle_window_, now)) send_votes(entry, {.bundle = entry.bundle}, entry.bundle, out);
     if (now >= entry.owed_due) {
-      send_votes(entry, {.depth = place.depth}, std::exchange(entry.owed, 0), out);
-      entry.owed_due = Counter::never();
+      send_votes(entry, {.depth = place.depth}, entry.owed, out);
+      // They stay owed until a shallower device is heard to pass them on.
+      if (entry.owed_repeats-- == 0 || place.depth == 0) entry.owed = 0;
+      entry.owed_due = entry.owed != 0 ? now + 2 * vote_window_ + random_.below(vote_window_) : Counter::never();
     }
   }
   return closed;

@@ -70,6 +70,7 @@ std::uint32_t Ledger::add_votes(Entry& entry, std::span<const Vote> votes, const
     entry.seats |= bit;
     entry.last_vote = now;
     added |= bit;
+    if (entry.votes.size() == seats->quorum()) entry.quorum_after = now - entry.arrived;
   }
   return added;
 }

@@ -11,10 +11,11 @@
 
 namespace meshtime {
 
-/// A broadcast that is called off if enough neighbours make it first.
+/// A broadcast that is called off if enough neighbours make it first, and repeated if none makes it at all.
 struct Relay {
   Counter due = Counter::never();
   int spare_copies = 0;  ///< How many more to overhear before it is called off.
+  int repeats = 0;
 };
 
 struct Entry {
@@ -35,7 +36,9 @@ struct Entry {
   Counter bundle_due = Counter::never();  ///< When to name a quorum, if nobody else has.
   std::uint32_t owed = 0;                 ///< Votes to pass towards the datum.
   Counter owed_due = Counter::never();
+  int owed_repeats = 0;
   int reminders = 0;
+  std::optional<Nanos> quorum_after;  ///< How long a quorum of votes took to come here.
 
   [[nodiscard]] bool mine_wide() const { return bundle != 0; }
   [[nodiscard]] std::vector<Vote> votes_of(std::uint32_t wanted) const;

@@ -97,7 +97,9 @@ Nanos renewal_lateness(const Situation& situation) {
   const Pace pace(situation.roster->rules());
   const Certificate& last = situation.newest->certificate;
   const bool quick = last.span() < 2 * pace.lead && !would_bind(situation);
-  return situation.place.time.value_or(last.from) - (last.until - (quick ? pace.lead / 3 : pace.lead));
+  // The votes go out and back, and then the quorum goes out to the furthest device.
+  const Nanos lead = std::clamp(3 * situation.newest->quorum_after.value_or(0), pace.lead, pace.longest_lead);
+  return situation.place.time.value_or(last.from) - (last.until - (quick ? pace.lead / 3 : lead));
 }
 
 std::optional<Certificate> draft_renewal(const Situation& situation) {
@@ -144,7 +146,7 @@ bool acceptable_renewal(const Certificate& proposal, const Situation& situation)
   const auto own = draft_renewal(situation);
   if (!own || !follows(last, proposal, rules.ratings) || proposal.from != own->from) return false;
   if (proposal.span() < pace.lead || proposal.span() > pace.span) return false;
-  if (last.until - situation.place.time.value_or(last.from) > pace.lead + kSecond) return false;
+  if (last.until - situation.place.time.value_or(last.from) > pace.longest_lead + kSecond) return false;
 
   const bool near_quorum = own->support + kVotesInFlight >= quorum_of(situation) && ready_to_bind(situation);
   if (proposal.binding ? !near_quorum : own->binding) return false;

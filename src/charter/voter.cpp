@@ -33,7 +33,7 @@ void Voter::on_own_clock_fault() {
   if (pledge_) pledge_->ends.reset();
 }
 
-Nanos Voter::furthest_signed() const { return pace_.span + pace_.lead + kGrace; }
+Nanos Voter::furthest_signed() const { return pace_.span + pace_.longest_lead + kGrace; }
 
 void Voter::pledge_to(const Entry& entry, const Fix& fix, Counter now) {
   const Certificate& certificate = entry.certificate;

@@ -8,6 +8,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kRememberedGroups = 16;
+constexpr std::int64_t kPatientDepth = 120 * kDepthPerHop;
 constexpr Nanos kOffItsLine = 100 * kMicrosecond;
 constexpr Nanos kOtherCourse = 500 * kMicrosecond;
 
@@ -141,7 +142,9 @@ void review_group(KeeperState& state, Counter now) {
   const Watch* watch = state.surveyor.find(allegiance.group);
   const Entry* newest = state.ledger.newest(allegiance.group);
   const bool surveyed = watch != nullptr && newest != nullptr;
-  if (surveyed && watch->survey.silence(now) < state.pace.silence && !lapsed(state, *newest, now)) {
+  // News comes less evenly the further it has come.
+  const Nanos patience = state.pace.silence + state.pace.period * std::min(state.sweep.depth(), kPatientDepth) / (8 * kDepthPerHop);
+  if (surveyed && watch->survey.silence(now) < patience && !lapsed(state, *newest, now)) {
     allegiance.orphaned.reset();
   } else if (!allegiance.orphaned) {
     allegiance.orphaned = now;

@@ -29,6 +29,10 @@ void Surveyor::update(std::span<Source> sources, bool mine_has_anchors, Nanos at
   for (const auto& datum : datums_) datum->update(sources, {}, at, now);
 }
 
+bool Surveyor::blames_own_clock() const {
+  return std::any_of(datums_.begin(), datums_.end(), [](const auto& datum) { return datum->survey.blames_own_clock(); });
+}
+
 Watch& Surveyor::watch(GroupId group, const Charter& charter) {
   for (const auto& datum : datums_) {
     if (datum->survey.view().subject == group) return *datum;

@@ -26,6 +26,7 @@ class Surveyor {
 
   void on_pulse(const Pulse& pulse) { pulse_ = pulse; }
   void update(std::span<Source> sources, bool mine_has_anchors, Nanos at, Counter now);
+  [[nodiscard]] bool blames_own_clock() const;
   /// The survey of a group's datum, begun if need be.
   Watch& watch(GroupId group, const Charter& charter);
   void keep_only(std::span<const GroupId> groups);

@@ -92,6 +92,7 @@ class Timekeeper::Impl {
       choose_surveys(state, now);
       state.surveyor.update(sources, state.roster().has_anchors(), at, now);
       state.neighbourhood.heed(sources, state.roster(), now);
+      if (state.surveyor.blames_own_clock()) on_own_clock_fault(now);
     }
     review_group(state, now);
     join_better_group(state, now);

@@ -26,6 +26,7 @@ Pace::Pace(const MineRules& rules) {
   silence = std::max(5'500 * kMillisecond, 4 * period);
   span = std::clamp(40 * period, 30 * kSecond, 180 * kSecond);
   lead = span * 2 / 5;
+  longest_lead = 2 * lead;
 }
 
 }  // namespace meshtime

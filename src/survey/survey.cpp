@@ -111,6 +111,7 @@ void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& wo
     // The ruler itself is faulty, so what was learnt of its rate is worthless.
     baselines_[ruler].clear();
     work.contradicted = true;
+    jumped_ += RulerClaim::fits(bounds) ? 1U : 0U;
     return;
   }
   fix.bounds[ruler] = bounds;
@@ -157,6 +158,7 @@ bool Survey::improves(const Work& work) const {
 
 bool Survey::update(std::span<Source> sources, const std::optional<Pulse>& pulse, Nanos at, Counter now) {
   sources = sources.first(std::min(sources.size(), kMaxSources - 1));
+  jumped_ = 0;
   Work work{.fix = {.at = at}, .carried = fix_ ? fix_->exactly_at(at) : RulerBounds{}, .pulse = pulse};
   for (std::size_t r = 0; r < view_.rulers(); ++r) {
     if (view_.is_ruler(r, view_.self)) {

@@ -40,6 +40,8 @@ class Survey {
   [[nodiscard]] const Fix* fix() const { return fix_ ? &*fix_ : nullptr; }
   [[nodiscard]] RulerClaims claims(Nanos at) const;
   [[nodiscard]] const Origins& origins() const { return origins_; }
+  /// Whether the last update found that several rulers had all jumped, which only this device's clock can explain.
+  [[nodiscard]] bool blames_own_clock() const { return jumped_ > 1; }
   /// How long since news last came from that ruler.
   [[nodiscard]] Nanos silence(std::size_t ruler, Counter now) const { return now - heard_[ruler]; }
   /// How long since news came from enough rulers to bound the subject.
@@ -54,6 +56,7 @@ class Survey {
   Viewpoint view_;
   std::int64_t stale_origins_;
   std::optional<Fix> fix_;
+  std::size_t jumped_ = 0;
   Origins fix_origins_{};
   Origins origins_{};
   std::array<Counter, kMaxMembers> heard_{};
