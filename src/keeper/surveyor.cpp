@@ -73,7 +73,9 @@ std::optional<RulerClaim> Surveyor::truth_claim(Nanos at, Counter now) const {
   const std::optional<Pulse> own = pulse(now);
   if (!own) return truth_.survey.claims(at)[0];
   const Fix* fix = truth_.survey.fix();
-  const Interval<Nanos> bounds = carry(*own, fix != nullptr ? fix->baselines[0] : std::nullopt, at, view_);
+  Interval<Nanos> bounds = carry(*own, fix != nullptr ? fix->baselines[0] : std::nullopt, at, view_);
+  // A feed that contradicts the past is reported all the same, so that the neighbours can flag it.
+  if (bounds.width() < 0) bounds = carry(*own, std::nullopt, at, view_);
   if (!RulerClaim::fits(bounds)) return std::nullopt;
   return RulerClaim{bounds, own->time.earliest >> kOriginShift};
 }
