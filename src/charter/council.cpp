@@ -63,18 +63,24 @@ std::optional<Endorsed> Council::endorse(Announcement proposal, const Digest& di
   return conclude(motions_.back(), situation);
 }
 
-std::optional<Endorsed> Council::deliberate(const Situation& situation, const KeyPair& key) {
-  std::optional<Certificate> draft;
-  if (situation.place.member && situation.newest != nullptr) {
-    // Members take turns, and each steps in a little later if those before it have not.
-    const Certificate& last = situation.newest->certificate;
-    const std::int64_t members = std::ssize(last.lines);
-    const std::int64_t turn = (static_cast<std::int64_t>(*situation.place.member) + last.number) % members;
-    const bool endorsed = has_endorsed(situation.place.group, last.number + 1);
-    if (!endorsed && renewal_lateness(situation) >= turn * std::max(pace_.lead / 10, 2 * pace_.period)) {
-      draft = draft_renewal(situation);
-    }
+// Members take turns, and each steps in a little later if those before it have not. Two that proposed at once
+// could split the endorsements, so each counts from when it first saw the renewal due.
+bool Council::my_turn(const Situation& situation) {
+  if (!situation.place.member || situation.newest == nullptr) return false;
+  if (renewal_lateness(situation) < 0) return false;
+  const Certificate& last = situation.newest->certificate;
+  if (due_after_ != situation.newest->digest) {
+    due_after_ = situation.newest->digest;
+    due_since_ = situation.now;
   }
+  const std::int64_t turn =
+      (static_cast<std::int64_t>(*situation.place.member) + last.number) % std::ssize(last.lines);
+  return !has_endorsed(situation.place.group, last.number + 1) &&
+         situation.now - due_since_ >= turn * (pace_.period * 3 / 2);
+}
+
+std::optional<Endorsed> Council::deliberate(const Situation& situation, const KeyPair& key) {
+  std::optional<Certificate> draft = my_turn(situation) ? draft_renewal(situation) : std::nullopt;
   if (!draft && situation.now >= next_founding_) draft = draft_founding(situation, random_);
   if (!draft) return std::nullopt;
   const Digest digest = digest_of(*draft, situation.roster->scheme());
@@ -99,7 +105,7 @@ void Council::settle(const Digest& digest) {
 
 void Council::restart_timers(Counter now) {
   motions_.clear();
-  next_founding_ = now;
+  next_founding_ = due_since_ = now;
 }
 
 Counter Council::next_timer() const {

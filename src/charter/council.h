@@ -42,6 +42,7 @@ class Council {
     int sends_left = 0;
   };
 
+  bool my_turn(const Situation& situation);
   [[nodiscard]] bool has_endorsed(GroupId group, std::int64_t number) const;
   [[nodiscard]] bool may_endorse(const Certificate& proposal, const Situation& situation) const;
   std::optional<Endorsed> endorse(Announcement proposal, const Digest& digest, const Situation& situation,
@@ -53,6 +54,8 @@ class Council {
   std::vector<Motion> motions_;
   /// The renewals that it endorsed lately, by group and number. It never endorses two that share both.
   std::deque<std::pair<GroupId, std::int64_t>> renewed_;
+  Digest due_after_{};  ///< The certificate whose renewal has been due since `due_since_`.
+  Counter due_since_;
   Counter next_founding_;
 };
 

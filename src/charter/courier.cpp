@@ -229,12 +229,14 @@ bool Courier::poll(const Ledger& ledger, const Place& place, const Roster& roste
     if (fire(entry.announce, announce_window_, now)) {
       out.push_back({MessageKind::certificate, encode(Announcement{entry.certificate, entry.endorsements})});
     }
-    if (fire(entry.spread_bundle, bundle_window_, now)) send_votes(entry, {.bundle = entry.bundle}, entry.bundle, out);
+    if (fire(entry.spread_bundle, bundle_window_, now))
+      send_votes(entry, {.bundle = entry.bundle}, entry.bundle, out);
     if (now >= entry.owed_due) {
       send_votes(entry, {.depth = place.depth}, entry.owed, out);
       // They stay owed until a shallower device is heard to pass them on.
       if (entry.owed_repeats-- == 0 || place.depth == 0) entry.owed = 0;
-      entry.owed_due = entry.owed != 0 ? now + 2 * vote_window_ + random_.below(vote_window_) : Counter::never();
+      entry.owed_due =
+          entry.owed != 0 ? now + 2 * vote_window_ + random_.below(vote_window_) : Counter::never();
     }
   }
   return closed;

@@ -18,8 +18,8 @@ constexpr Nanos kBackdate = kSecond;
 
 bool overdue(const Situation& situation, const Pace& pace) {
   const Certificate& last = situation.newest->certificate;
-  return renewal_lateness(situation) > 0 &&
-         last.until - situation.place.time.value_or(last.from) < pace.lead / 8;
+  return renewal_lateness(situation) > 0 && last.until - situation.place.time.value_or(last.from) <
+                                                (last.binding ? pace.lead / 2 : pace.lead / 24);
 }
 
 // Early in a certificate's life, so that the successor has spread before the next renewal.

@@ -26,13 +26,11 @@ std::int64_t quorum_of(const Situation& situation) {
   return static_cast<std::int64_t>(situation.roster->quorum());
 }
 
-// One lost round of votes does not lower it.
+// One lost round of votes does not lower it. A successor's inherited support is only for its rank: were two
+// rivals to bind on it, each could tie up half the voters.
 std::int64_t support_of(const Situation& situation) {
-  const Entry& newest = *situation.newest;
-  const std::int64_t before = newest.certificate.number == 0  ? newest.certificate.support
-                              : situation.previous != nullptr ? std::ssize(situation.previous->votes)
-                                                              : 0;
-  return std::min(quorum_of(situation), std::max(before, std::ssize(newest.votes)));
+  const std::int64_t before = situation.previous != nullptr ? std::ssize(situation.previous->votes) : 0;
+  return std::min(quorum_of(situation), std::max(before, std::ssize(situation.newest->votes)));
 }
 
 // Calendars differ by up to seconds, which would take hours to slew, so the first time waits for a feed.
@@ -98,7 +96,9 @@ Nanos renewal_lateness(const Situation& situation) {
   const Certificate& last = situation.newest->certificate;
   const bool quick = last.span() < 2 * pace.lead && !would_bind(situation);
   // The votes go out and back, and then the quorum goes out to the furthest device.
-  const Nanos lead = std::clamp(3 * situation.newest->quorum_after.value_or(0), pace.lead, pace.longest_lead);
+  const Nanos lead =
+      last.binding ? std::clamp(3 * situation.newest->quorum_after.value_or(0), pace.lead, pace.longest_lead)
+                   : pace.lead;
   return situation.place.time.value_or(last.from) - (last.until - (quick ? pace.lead / 3 : lead));
 }
 

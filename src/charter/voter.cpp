@@ -69,11 +69,14 @@ bool Voter::continues(const Entry& entry, const Fix& fix, Counter now) const {
   // The members of a datum keep their own group's time line whole.
   if (pledge_->group == entry.group) return certificate.number >= pledge_->number;
 
-  // A poll asks whether the certificate after it could be signed.
   const MeshTime start = certificate.binding ? certificate.from : certificate.until;
   const auto starts = instant_of(certificate, fix, start, now);
   const auto& ends = pledge_->ends;
-  return starts && ends && reachable(starts->earliest - ends->latest, start - pledge_->until, ratings_) &&
+  if (!starts || !ends) return false;
+  // A poll only asks whether the certificate after it is likely to pass.
+  if (!certificate.binding)
+    return reachable(starts->middle() - ends->middle(), start - pledge_->until, ratings_);
+  return reachable(starts->earliest - ends->latest, start - pledge_->until, ratings_) &&
          reachable(starts->latest - ends->earliest, start - pledge_->until, ratings_);
 }
 

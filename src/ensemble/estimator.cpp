@@ -36,6 +36,11 @@ void Estimator::observe(Nanos x, Interval<Nanos> y) {
   covariance_ += dt * (rate_variance_ + dt * kRateNoise / 2);
   rate_variance_ += dt * kRateNoise;
 
+  // Earlier intervals that were much wider may all have been off the same way.
+  if (half_width < usual_half_width_ / 2) {
+    variance_ += square(usual_half_width_);
+    rate_variance_ += square(usual_half_width_ / kShockSeconds);
+  }
   // An interval wider than usual has lost one edge, so its middle may be off by up to the difference.
   usual_half_width_ = std::min(half_width, usual_half_width_ + 0.03 * (half_width - usual_half_width_));
   const double sigma = kLeastNoiseNs + kNoiseShare * usual_half_width_;

@@ -29,7 +29,7 @@ struct LeftOut {
 
 struct StatedFix {
   Fix fix;
-  bool followed = false;  ///< Its subject is the issuer's group.
+  bool followed = false;  ///< Its subject is the group of the issuer's group interval.
   std::vector<LeftOut> left_out;
 };
 

@@ -58,14 +58,13 @@ void join(KeeperState& state, Entry& entry, Counter now) {
     const Watch* watch = state.surveyor.find(allegiance.group);
     allegiance.left.push_back({allegiance.group, watch != nullptr ? watch->survey.origins() : Origins{}});
     if (allegiance.left.size() > kRememberedGroups) allegiance.left.pop_front();
-    if (watch != nullptr) watch->part.reset();
   }
   allegiance.group = entry.group;
   allegiance.member = index_in(entry.certificate.charter, state.self());
   allegiance.joined = now;
   allegiance.orphaned.reset();
   allegiance.failing.reset();
-  state.surveyor.find(entry.group)->part.reset();
+
   state.ledger.follow(entry.group);
   state.courier.announce(entry, now);
 }
@@ -143,7 +142,9 @@ void review_group(KeeperState& state, Counter now) {
   const Entry* newest = state.ledger.newest(allegiance.group);
   const bool surveyed = watch != nullptr && newest != nullptr;
   // News comes less evenly the further it has come.
-  const Nanos patience = state.pace.silence + state.pace.period * std::min(state.sweep.depth(), kPatientDepth) / (8 * kDepthPerHop);
+  const Nanos patience = state.pace.silence + state.pace.period *
+                                                  std::min(state.sweep.depth(), kPatientDepth) /
+                                                  (8 * kDepthPerHop);
   if (surveyed && watch->survey.silence(now) < patience && !lapsed(state, *newest, now)) {
     allegiance.orphaned.reset();
   } else if (!allegiance.orphaned) {

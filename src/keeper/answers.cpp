@@ -32,18 +32,20 @@ std::optional<Reason> hindrance(const KeeperState& state, const Choice& choice, 
   return state.ledger.newest_mine_wide() != nullptr ? Reason::no_survey : Reason::no_certificate;
 }
 
-SharedBytes fix_part(const KeeperState& state, const Watch& watch, Counter at) {
-  if (watch.part) return watch.part;
-  StatedFix stated{.fix = *watch.survey.fix(),
-                   .followed = watch.survey.view().subject == state.allegiance.group};
+SharedBytes fix_part(const KeeperState& state, const Watch& watch, const Choice& choice, Counter at) {
+  const Fix* fix = watch.survey.fix();
+  const bool followed = fix == choice.grounds.group.fix;
+  SharedBytes& part = watch.parts[followed ? 1 : 0];
+  if (part) return part;
+  StatedFix stated{.fix = *fix, .followed = followed};
   for (const auto& neighbour : state.neighbourhood.all()) {
     const Verdict verdict = verdict_on(state, *neighbour, &stated.fix, at);
     if ((verdict == Verdict::silent || is_flag(verdict)) && stated.left_out.size() < kMaxLeftOut) {
       stated.left_out.push_back({neighbour->claim().device, static_cast<std::uint8_t>(verdict)});
     }
   }
-  watch.part = std::make_shared<const Bytes>(encode_part(stated));
-  return watch.part;
+  part = std::make_shared<const Bytes>(encode_part(stated));
+  return part;
 }
 
 }  // namespace
@@ -77,6 +79,14 @@ Choice choose(const KeeperState& state, Counter at) {
     choice.grounds.mine = {&entry->certificate, fix};
     choice.mine_wide = mine_wide;
   }
+  // A successor's survey takes a while to learn its rates. Until then the parent is still the better group.
+  if (choice.mine_wide && choice.mine_wide->in_force &&
+      (choice.group == nullptr || choice.mine_wide->time_line.width() * 9 / 8 < group_width) &&
+      (choice.group == nullptr ||
+       choice.group->certificate.charter.map == choice.mine->certificate.charter.map)) {
+    choice.group = choice.mine;
+    choice.grounds.group = choice.grounds.mine;
+  }
   return choice;
 }
 
@@ -90,14 +100,14 @@ Answer answer_from(const KeeperState& state, const Choice& choice, Counter at) {
 
 Evidence evidence_from(const KeeperState& state, const Choice& choice, Counter at) {
   Evidence parts;
-  if (choice.grounds.truth != nullptr) parts.push_back(fix_part(state, state.surveyor.truth(), at));
+  if (choice.grounds.truth != nullptr) parts.push_back(fix_part(state, state.surveyor.truth(), choice, at));
   if (choice.mine == nullptr || hindrance(state, choice, at)) return parts;
   parts.push_back(choice.mine->part(true));
-  parts.push_back(fix_part(state, *state.surveyor.find(choice.mine->group), at));
+  parts.push_back(fix_part(state, *state.surveyor.find(choice.mine->group), choice, at));
   if (choice.group == nullptr || choice.group == choice.mine) return parts;
   parts.push_back(choice.group->part(false));
   if (choice.group->group != choice.mine->group) {
-    parts.push_back(fix_part(state, *state.surveyor.find(choice.group->group), at));
+    parts.push_back(fix_part(state, *state.surveyor.find(choice.group->group), choice, at));
   }
   return parts;
 }

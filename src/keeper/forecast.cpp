@@ -106,7 +106,7 @@ Outlook make_outlook(const KeeperState& state, Counter now) {
   if (!outlook.interval.present) outlook.status = Status::unsynchronized;
   outlook.group_interval = corridor(outlook.horizon, freedom,
                                     [&](Side side) { return time_line_chord(side, grounds.group, ends); });
-  outlook.group = outlook.group_interval.present ? state.allegiance.group : 0;
+  outlook.group = next.group != nullptr ? next.group->group : 0;
   outlook.anchored = answer.anchored && last.anchored;
   state.clock.describe(outlook);
   return outlook;

@@ -94,14 +94,16 @@ void vote(KeeperState& state, Counter now) {
   // A mine's first rate is the plain mean of the oscillators around its voters.
   const bool first = !knows_of_history(state, now);
   const auto natural = natural_ppb(entry->certificate, watch->consensus.trends());
-  if (first && (!natural || now - state.allegiance.joined < state.pace.lead / 3)) return;
+  // Rival groups sort themselves out within a round or two.
+  if (!natural || now - state.allegiance.joined < (first ? state.pace.lead / 3 : 2 * state.pace.period))
+    return;
   if (!state.voter.agree(*entry, fix, now)) return;
   if (!outgoing) state.outgoing_seating.reset();
 
   Vote cast{.seat = seat,
             .regional_ppb = state.ensemble.regional_ppb(entry->certificate.charter),
             .half_width_us = std::min(usual_half_width(fix) / kMicrosecond, kMaxVoteHalfWidthUs)};
-  if (first && natural) {
+  if (first) {
     const std::int64_t turn =
         entry->certificate.turn_ppb + std::llround(local_rate_ppb(state, now) - *natural);
     cast.regional_ppb = std::clamp(turn, -kMaxInputPpb, kMaxInputPpb);

@@ -79,6 +79,7 @@ std::optional<Bytes> make_trail(const KeeperState& state, Nanos after, Nanos unt
               .group = group ? state.allegiance.group : 0,
               .round = group ? round : 0,
               .pulse = state.surveyor.pulse(instant)};
+  if (trail.answer.group != trail.group) trail.answer.group_interval.reset();
   for (const auto& neighbour : state.neighbourhood.all()) {
     const auto& trend = neighbour->estimator.trend();
     if (!trend || !neighbour->link_width || !state.neighbourhood.live(*neighbour, instant)) continue;

@@ -12,8 +12,12 @@ constexpr Nanos kRecallGap = 600 * kSecond;
 std::optional<Trend> target_at(const KeeperState& state, const Choice& choice, Counter when, Counter now) {
   if (!choice.mine_wide) return std::nullopt;
   const bool anchored = choice.mine_wide->anchored && state.surveyor.truth_is_live(now);
-  const auto target = anchored ? state.surveyor.truth().consensus.trends()[0]
-                               : group_course(state, state.allegiance.group, when.ns);
+  // While the datum moves, the old one is the better known until its last certificate ends.
+  const bool kept = choice.mine_wide->in_force &&
+                    state.surveyor.find(choice.mine->group)->survey.silence(now) < state.pace.silence;
+  const GroupId group = kept ? choice.mine->group : state.allegiance.group;
+  const auto target =
+      anchored ? state.surveyor.truth().consensus.trends()[0] : group_course(state, group, when.ns);
   const Interval<MeshTime> line = choice.mine_wide->interval;
   const Nanos stray = kStray + line.width() + drift(when - now, 1000 * kPpm);
   const bool possible =

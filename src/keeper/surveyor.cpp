@@ -5,7 +5,7 @@ namespace meshtime {
 void Watch::update(std::span<Source> sources, const std::optional<Pulse>& pulse, Nanos at, Counter now) {
   const bool renewed = survey.update(sources, pulse, at, now);
   const Fix* fix = survey.fix();
-  if (renewed || fix == nullptr) part.reset();
+  if (renewed || fix == nullptr) parts = {};
   if (fix == nullptr) return;
   if (renewed) consensus.observe(*fix);
   consensus.average(survey.view(), sources);
@@ -30,7 +30,8 @@ void Surveyor::update(std::span<Source> sources, bool mine_has_anchors, Nanos at
 }
 
 bool Surveyor::blames_own_clock() const {
-  return std::any_of(datums_.begin(), datums_.end(), [](const auto& datum) { return datum->survey.blames_own_clock(); });
+  return std::any_of(datums_.begin(), datums_.end(),
+                     [](const auto& datum) { return datum->survey.blames_own_clock(); });
 }
 
 Watch& Surveyor::watch(GroupId group, const Charter& charter) {

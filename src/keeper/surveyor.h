@@ -15,7 +15,8 @@ namespace meshtime {
 struct Watch {
   Survey survey;
   Consensus consensus;
-  mutable SharedBytes part;  ///< The fix as evidence, once somebody has asked.
+  /// The fix as evidence, once somebody has asked: for the mine alone, and for the group too.
+  mutable std::array<SharedBytes, 2> parts;
 
   void update(std::span<Source> sources, const std::optional<Pulse>& pulse, Nanos at, Counter now);
 };

@@ -12,10 +12,10 @@ struct Pace {
 
   Nanos slot = 0;  ///< Room for one beacon.
   std::int64_t slots = 0;
-  Nanos period = 0;   ///< Between a device's beacons: a whole number of slots.
-  Nanos silence = 0;  ///< A neighbour, datum or feed that is quiet for this long is taken to be gone.
-  Nanos span = 0;     ///< Of a certificate.
-  Nanos lead = 0;     ///< How long before one ends the next is proposed. Also the span of an early poll.
+  Nanos period = 0;        ///< Between a device's beacons: a whole number of slots.
+  Nanos silence = 0;       ///< A neighbour, datum or feed that is quiet for this long is taken to be gone.
+  Nanos span = 0;          ///< Of a certificate.
+  Nanos lead = 0;          ///< How long before one ends the next is proposed. Also the span of an early poll.
   Nanos longest_lead = 0;  ///< The same, where votes are slow.
 };
 
