@@ -224,7 +224,7 @@ void Neighbourhood::heed(std::span<const Source> sources, const Roster& roster, 
 void Neighbourhood::judge(Neighbour& neighbour, Nanos patience, Counter now) {
   auto& suspicion = neighbour.suspicion;
   // After a pause the evidence may be so old that its author has mended.
-  if (suspicion && now - suspicion->at > patience + kFlagHold) suspicion.reset();
+  if (suspicion && now - suspicion->at > patience + pace_.period + kSecond) suspicion.reset();
   if (suspicion && now - suspicion->at >= patience) {
     neighbour.flag = suspicion->verdict;
     neighbour.flagged_until = now + kFlagHold;
@@ -241,13 +241,13 @@ void Neighbourhood::judge(Neighbour& neighbour, Nanos patience, Counter now) {
 
 bool Neighbourhood::review(Counter now) {
   // Long enough for every neighbour to have shown a fault in this device's own clock.
-  const Nanos patience = 3 * pace_.period;
+  const Nanos patience = std::min(3 * pace_.period, 3 * kSecond);
   std::size_t links = 0;
   std::size_t broken = 0;
   for (const auto& neighbour : neighbours_) {
     if (!live(*neighbour, now)) continue;
     ++links;
-    broken += neighbour->contradicted && now - *neighbour->contradicted < 2 * patience ? 1U : 0U;
+    broken += neighbour->contradicted && now - *neighbour->contradicted < 6 * pace_.period ? 1U : 0U;
   }
   if (broken > static_cast<std::size_t>(rules_.tolerated_faults) && 2 * broken >= links) return true;
 

@@ -12,7 +12,7 @@ void Baselines::add(const Sample& sample) {
   if (!samples_.empty() && sample.x < samples_.back().x - kBucket) samples_.clear();
   if (!samples_.empty() && sample.x <= samples_.back().x) return;
   if (samples_.empty() || sample.x - bucket_start_ >= kBucket) {
-    std::erase_if(samples_, [&](const Sample& old) { return sample.x - old.x > kMemory; });
+    std::erase_if(samples_, [&](const Sample& old) { return sample.x - old.x > memory_; });
     samples_.push_back(sample);
     bucket_start_ = sample.x;
   } else if (sample.y.width() < samples_.back().y.width() - samples_.back().y.width() / 8) {
@@ -25,7 +25,7 @@ std::optional<Sample> Baselines::best(Nanos x, Nanos width, const Freedom& freed
   double least = 0;
   for (const Sample& sample : samples_) {
     const Nanos span = x - sample.x;
-    if (span < kShortest || span > kMemory) continue;
+    if (span < kShortest || span > memory_) continue;
     const double seconds = static_cast<double>(span) * 1e-9;
     const double doubt_ppb = static_cast<double>(width + sample.y.width()) / seconds +
                              static_cast<double>(freedom.wander_ppb_s) * seconds;

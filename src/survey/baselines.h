@@ -13,12 +13,15 @@ inline constexpr Nanos kMemory = 54 * kSecond;
 
 class Baselines {
  public:
+  explicit Baselines(Nanos memory = kMemory) : memory_(memory) {}
+
   void add(const Sample& sample);
   void clear() { samples_.clear(); }
   /// The sample that bounds the rate best, beside one of this width at x.
   [[nodiscard]] std::optional<Sample> best(Nanos x, Nanos width, const Freedom& freedom) const;
 
  private:
+  Nanos memory_;
   std::vector<Sample> samples_;  ///< Oldest first.
   Nanos bucket_start_ = 0;
 };

@@ -50,14 +50,14 @@ std::optional<Link::Found> Link::find(Side side, Nanos x) const {
     const Nanos value = project(side, edge, x, freedom_);
     if (!best || tighter(side, value, best->value)) best = Found{edge, value};
   };
-  const bool recent = baseline_ && x - baseline_->x <= kMemory;
+  const bool recent = baseline_ && x - baseline_->x <= kLinkMemory;
   const std::optional<Sample> baseline = recent ? baseline_ : std::nullopt;
 
   std::size_t split = points.count;
   while (split > 0 && points.at[split - 1].x > x) --split;
   const std::size_t end = std::min(points.count, split + kLookAhead);
   for (std::size_t before = split - std::min(split, kLookBack); before < split; ++before) {
-    if (x - points.at[before].x > kMemory) continue;
+    if (x - points.at[before].x > kLinkMemory) continue;
     consider(edge_towards(side, points.at[before], baseline, x));
     for (std::size_t after = split; after < end; ++after) consider({points.at[before], points.at[after]});
   }

@@ -26,6 +26,9 @@ struct Passage {
   std::size_t bytes = 0;
 };
 
+/// A baseline can rest on a frame this much older than itself, so twice this must stay under `kMemory`.
+inline constexpr Nanos kLinkMemory = 24 * kSecond;
+
 class Link {
  public:
   Link(const Ratings& ratings, Freedom freedom) : ratings_(ratings), freedom_(freedom) {}
@@ -61,7 +64,7 @@ class Link {
   Ratings ratings_;
   Freedom freedom_;
   std::array<Points, 2> points_;
-  Baselines baselines_;
+  Baselines baselines_{kLinkMemory};
   std::optional<Sample> baseline_;
 };
 
