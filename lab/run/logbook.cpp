@@ -47,6 +47,7 @@ std::uint64_t fingerprint(ByteView bytes) {
 }
 
 std::size_t read_logbook(const std::filesystem::path& file, const std::function<void(const Entry&)>& visit) {
+  if (std::filesystem::is_empty(file)) return 0;
   const MappedFile mapped = map_file(file, std::numeric_limits<std::int64_t>::max());
   std::size_t sound = 0;
   for (Reader blocks(mapped.bytes); !blocks.rest().empty();

@@ -92,6 +92,13 @@ class LabTest(unittest.TestCase):
                         f"load.stamps_per_s = 2\n{more}")
         return file
 
+    def hosts(self, count: int) -> Path:
+        # Addresses of this process's own, so that two test runs can share a machine.
+        network = f"127.{os.getpid() // 256 % 250 + 1}.{os.getpid() % 256}"
+        file = self.folder / "hosts"
+        file.write_text("".join(f"{network}.{host + 1}\n" for host in range(count)))
+        return file
+
     def launch(self, *words: object) -> "subprocess.Popen[bytes]":
         lab = subprocess.Popen([BIN / "meshtime-lab", *map(str, words), "--quiet"], stdout=subprocess.DEVNULL)
         self.addCleanup(lab.wait)
@@ -162,10 +169,7 @@ class LabTest(unittest.TestCase):
         self.expect(0, "merge", mine, "--out", self.folder / "report")
 
     def test_three_hosts_make_one_report_though_one_loses_power(self) -> None:
-        # Addresses of this process's own, so that two test runs can share a machine.
-        network = f"127.{os.getpid() // 256 % 250 + 1}.{os.getpid() % 256}"
-        hosts = self.folder / "hosts"
-        hosts.write_text("".join(f"{network}.{host + 1}\n" for host in range(3)))
+        hosts = self.hosts(3)
         scenario = self.scenario(150, 'event = [{at_s = 120, do = "kill", most_relied_on = 3, for_s = 5}]')
         shares = [self.folder / f"share{host}" for host in range(3)]
 
@@ -190,6 +194,14 @@ class LabTest(unittest.TestCase):
         self.assertEqual(len({row["device"] for row in report.rows("answers", None, 120, 125)}), DEVICES - 3)
         self.assertEqual(len({row["device"] for row in report.rows("answers", None, 130) if row["time_ns"]}), DEVICES)
         self.assertEqual({row["recovered"] for row in report.rows("stamps") if row["issued_ns"]}, {"1"})
+
+    def test_a_host_that_waited_in_vain_can_try_again_but_not_with_another_seed(self) -> None:
+        words = ("run", self.scenario(60), "--hosts", self.hosts(2))
+        first = (*words, "--out", self.folder / "first", "--host", 0)
+        self.expect(2, *first, "--wait-s", 1, saying="still no start with: 127.")
+        second = self.launch(*words, "--out", self.folder / "second", "--host", 1, "--seed", 2)
+        self.expect(2, *first, saying="another scenario, seed")
+        self.assertEqual(second.wait(PATIENCE_S), 2)
 
     def test_bad_usage_harms_nothing(self) -> None:
         scenario = self.scenario(60)
