@@ -6,27 +6,32 @@
 #include <vector>
 
 #include "base/ratings.h"
+#include "lineage/crowding.h"
 #include "lineage/items.h"
 
 namespace meshtime {
 
+/// The air that a frame takes, with the usual back-off before it.
+Nanos turn_of(std::size_t bytes, const Ratings& ratings);
+
+/// Under heavy load it also falls silent around each of the device's beacons, when its neighbours send
+/// theirs.
 class Air {
  public:
   static constexpr std::size_t kMaxQueuedBytes = 128 * std::size_t{1024};
+
+  explicit Air(Crowding& crowding) : crowding_(crowding) {}
 
   /// Queues items, in order and in as few frames as they fit. Returns when the last should have arrived if
   /// the air is clear. Drops them all if the queue is full.
   Counter send(const std::vector<Item>& items, const Ratings& ratings, Counter now);
   /// Sends a short answer at `when`, ahead of the queue. Answers that fall due together share a frame.
   void answer(const Item& item, Counter when);
-  /// Counts a neighbour's message towards the load.
-  void heard(std::size_t bytes, const Ratings& ratings, Counter now);
+  void on_beacon(Counter now);
 
   /// Appends the frames that may go now.
   void pump(const Ratings& ratings, Counter now, std::vector<Bytes>& out);
   [[nodiscard]] Counter next_timer() const;
-  /// The share of the last quarter second or so that records have taken within earshot.
-  [[nodiscard]] double load(Counter now) const;
 
  private:
   struct Answer {
@@ -34,15 +39,19 @@ class Air {
     Bytes item;
   };
 
+  /// The silence that is in force or comes next, if the load calls for one.
+  [[nodiscard]] std::optional<Interval<Counter>> silence(const Ratings& ratings, Counter now) const;
   void transmit(Bytes frame, const Ratings& ratings, Counter now, std::vector<Bytes>& out);
 
+  Crowding& crowding_;
   std::list<Bytes> queue_;
   std::size_t queued_bytes_ = 0;
   Nanos queued_time_ = 0;
   std::vector<Answer> answers_;
   Counter clear_at_;  ///< When the radio should have sent all that it has been given.
-  double load_ = 0;
-  Counter load_at_;
+  Counter silent_until_;
+  Counter beacon_at_;
+  Nanos beacon_period_ = 0;
 };
 
 }  // namespace meshtime

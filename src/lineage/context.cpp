@@ -25,6 +25,11 @@ bool Context::is_peer(DeviceId device) const {
   return entry && !entry->revoked && device != self();
 }
 
+bool Context::is_vehicle(DeviceId device) const {
+  const auto entry = roster().entry(device);
+  return entry && entry->vehicle;
+}
+
 bool Context::verify(const Letter& letter) const {
   return letter.from != self() && roster().verify(letter.from, signed_bytes(letter), letter.signature);
 }

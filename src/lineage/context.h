@@ -38,6 +38,7 @@ class Context {
   [[nodiscard]] Signature sign(ByteView message) const { return scheme().sign(identity_.key, message); }
   /// In the roster, not revoked, and not this device.
   [[nodiscard]] bool is_peer(DeviceId device) const;
+  [[nodiscard]] bool is_vehicle(DeviceId device) const;
   [[nodiscard]] bool verify(const Letter& letter) const;
   /// The result points into `body`.
   [[nodiscard]] Letter letter(Letter::Kind kind, DeviceId to, ByteView body) const;
@@ -57,7 +58,8 @@ class Context {
   bool head_confirmed = false;
   Random random;
   DiskQueue disk;
-  Air air;
+  Crowding crowding;
+  Air air{crowding};
   std::vector<StampResult> results;
 
  private:

@@ -39,6 +39,9 @@ class DiskQueue {
 
   /// Why writes are failing; empty once it is worth trying again.
   [[nodiscard]] std::string_view failure(Counter now) const;
+  /// Why rows that must be kept are not yet on the disk; empty if none are waiting. Any write tries them
+  /// again.
+  [[nodiscard]] std::string_view blockage() const { return kept_.empty() ? std::string_view() : error_; }
   /// About how long a write has lately taken.
   [[nodiscard]] Nanos latency() const { return latency_; }
 

@@ -6,6 +6,9 @@ namespace meshtime {
 namespace {
 
 constexpr double kUnknownSuccess = 0.7;
+constexpr double kCostOfHidden = 0.2;
+
+double worth(const Holders::Holder& holder) { return holder.success - kCostOfHidden * holder.hidden; }
 
 }  // namespace
 
@@ -25,7 +28,7 @@ Holders::Holder* Holders::admit(DeviceId device, double success) {
   if (Holder* known = find(device)) return known;
   if (known_.size() >= kMaxKnown) std::erase_if(known_, [&](const Holder& old) { return is_silent(old); });
   if (known_.size() >= kMaxKnown || !context_.is_peer(device)) return nullptr;
-  const bool vehicle = context_.roster().entry(device).value_or(RosterEntry{}).vehicle;
+  const bool vehicle = context_.is_vehicle(device);
   return &known_.emplace_back(Holder{device, vehicle, Counter{-3600 * kSecond}, Counter{}, success});
 }
 
@@ -36,8 +39,7 @@ void Holders::refresh() {
     Holder* holder = admit(report.device, (exchanged + kUnknownSuccess) / 2);
     if (holder == nullptr) continue;
     holder->heard = std::max(holder->heard, context_.now - report.silent_for);
-    holder->poor =
-        is_flag(report.verdict) || context_.roster().entry(report.device).value_or(RosterEntry{}).vehicle;
+    holder->poor = is_flag(report.verdict) || context_.is_vehicle(report.device);
   }
 }
 
@@ -48,9 +50,28 @@ std::vector<Holders::Holder> Holders::in_reach() {
     return !is_silent(holder) && context_.now >= holder.excused_until;
   });
   std::stable_sort(reach.begin(), reach.end(), [](const Holder& a, const Holder& b) {
-    return a.poor != b.poor ? b.poor : a.success > b.success;
+    return a.poor != b.poor ? b.poor : worth(a) > worth(b);
   });
   return reach;
+}
+
+std::vector<DeviceId> Holders::earshot() const {
+  std::vector<DeviceId> devices;
+  for (const Holder& holder : known_) {
+    if (!is_silent(holder) && !context_.is_vehicle(holder.device)) devices.push_back(holder.device);
+  }
+  std::sort(devices.begin(), devices.end());
+  return devices;
+}
+
+void Holders::on_earshot(const EarshotItem& item) {
+  if (context_.now >= refresh_at_) refresh();
+  Holder* holder = find(item.device);
+  if (holder == nullptr) return;
+  holder->hidden = static_cast<int>(std::count_if(item.hears.begin(), item.hears.end(), [&](DeviceId device) {
+    const Holder* known = find(device);
+    return device != context_.self() && (known == nullptr || is_silent(*known));
+  }));
 }
 
 void Holders::heard(DeviceId device) {

@@ -9,7 +9,8 @@ namespace meshtime {
 
 class Holders {
  public:
-  static constexpr std::size_t kMaxKnown = 64;
+  static constexpr std::size_t kMaxKnown = kMaxEarshot;
+  static constexpr int kUnknownHidden = 3;
 
   struct Holder {
     DeviceId device = 0;
@@ -17,6 +18,8 @@ class Holders {
     Counter heard;
     Counter excused_until;  ///< It has no room or never answers, so no stamp waits for it.
     double success = 0;     ///< Roughly the chance that it answers when asked.
+    /// How many of its neighbours cannot hear this device, and so will talk over it. Few for a near holder.
+    int hidden = kUnknownHidden;
   };
 
   explicit Holders(Context& context) : context_(context) {}
@@ -24,6 +27,10 @@ class Holders {
   /// Those in reach and not excused, best first.
   std::vector<Holder> in_reach();
 
+  /// The fixed devices in reach, in order of number.
+  [[nodiscard]] std::vector<DeviceId> earshot() const;
+
+  void on_earshot(const EarshotItem& item);
   void heard(DeviceId device);
   /// Whether a holder that was asked sent its receipt in time.
   void rate(DeviceId device, bool answered);

@@ -128,7 +128,6 @@ TEST(Issue, AFullDiskRefusesClearlyAndLeavesNoGap) {
   mesh.run(5 * kSecond);
   EXPECT_THAT(mesh.await(mesh.stamp(0)).error, HasSubstr("no space left"));
   mesh.nodes[0].full = false;
-  mesh.run(2 * kSecond);
   EXPECT_EQ(mesh.await(mesh.stamp(0)).copies, 3);
   EXPECT_EQ(mesh.await(mesh.stamp(0, RetryKey{1})).copies, 3);
   EXPECT_EQ(entries_on(mesh.nodes[0].disk, {0, mesh.nodes[0].boot}).size(), 2U);
@@ -175,6 +174,7 @@ TEST(Issue, RefusesReadingsThatCannotBeAndAReusedKey) {
 
 TEST(Issue, AnIdleDeviceSendsAndSyncsNothing) {
   TestMesh mesh(4);
+  mesh.run(60 * kSecond);
   const std::size_t frames = mesh.sent.size();
   mesh.run(3600 * kSecond);
   EXPECT_EQ(mesh.sent.size(), frames);
@@ -183,6 +183,7 @@ TEST(Issue, AnIdleDeviceSendsAndSyncsNothing) {
 
 TEST(Journal, KeepsTrailsAndARationOfAccusationsOffTheAir) {
   TestMesh mesh(3);
+  mesh.run(60 * kSecond);
   const std::size_t frames = mesh.sent.size();
   for (int i = 0; i < 100; ++i) {
     KeeperOutput output{.accusations = {{.accused = 1, .cleared = i % 2 == 1, .statement = {9, 9}}}};

@@ -11,7 +11,11 @@ namespace meshtime {
 namespace {
 
 /// Entries that may wait for the disk, or for receipts, at once.
-constexpr std::size_t kWindow = 4;
+constexpr std::size_t kWindow = 8;
+/// The same for entries that are not full, when neighbours are competing for the air.
+constexpr std::size_t kCrowdedWindow = 2;
+/// How long stamps gather for each entry that is still out.
+constexpr Nanos kGatherBehind = 5 * kMillisecond;
 constexpr std::size_t kMaxHeadsPerEntry = 4;
 
 StampResult result_of(const OpenParcel& open, std::size_t index, int copies) {
@@ -45,10 +49,18 @@ void Issuer::stamp(const StampRequest& request) {
     }
   }
   ++waiting_;
-  if (!request.retry_key) return admit(std::move(pending));
+  if (!request.retry_key) return take_up(std::move(pending));
   const auto [key, first] = keys_in_progress_.try_emplace(*request.retry_key);
-  if (first) return look_up(std::move(pending));
+  if (first) return take_up(std::move(pending));
   key->second.push_back(std::move(pending));
+}
+
+void Issuer::take_up(Pending pending) {
+  const auto go_on = pending.request.retry_key ? &Issuer::look_up : &Issuer::admit;
+  if (context_.disk.blockage().empty()) return (this->*go_on)(std::move(pending));
+  // The disk may have mended since it last refused.
+  context_.disk.write({}, DiskQueue::OnFailure::drop,
+                      [this, go_on, pending = std::move(pending)](DiskResult&) { (this->*go_on)(pending); });
 }
 
 void Issuer::look_up(Pending pending) {
@@ -87,13 +99,14 @@ void Issuer::admit(Pending pending) {
   if (request.boot.value_or(context_.boot()) != context_.boot()) {
     return fail(request, "the counter was captured before the device last started");
   }
-  if (const std::string_view cause = context_.disk.failure(context_.now); !cause.empty()) {
+  if (const std::string_view cause = context_.disk.blockage(); !cause.empty()) {
     return fail(request, disk_error(cause));
   }
+  context_.crowding.on_stamp(context_.now);
   if (unsealed_.empty()) {
-    // When records crowd the air, stamps wait a little for others to share their entry.
-    const double crowding = std::clamp(context_.air.load(context_.now) - 0.2, 0.0, 0.5);
-    gather_until_ = context_.now + static_cast<Nanos>(crowding * 200 * kMillisecond);
+    // Devices that felt the same blast must not all stop gathering at the same instant.
+    gather_from_ = context_.now;
+    gather_share_ = 1 - context_.random.unit() / 2;
   }
   unsealed_.push_back(std::move(pending));
 }
@@ -107,7 +120,7 @@ void Issuer::answer(const StampRequest& request, StampResult result) {
   if (key->second.empty()) {
     keys_in_progress_.erase(key);
   } else {
-    look_up(std::move(key->second.front()));
+    take_up(std::move(key->second.front()));
     key->second.pop_front();
   }
 }
@@ -141,7 +154,9 @@ Counter Issuer::seal_at() const {
   if (unsealed_.empty() || !shelf_.loaded() || std::max(unsynced_, uncopied_) >= kWindow)
     return Counter::never();
   if (unsealed_.size() >= entry_capacity()) return Counter{};
-  return gather_until_ + static_cast<Nanos>(uncopied_) * static_cast<Nanos>(10 * kMillisecond);
+  if (uncopied_ >= kCrowdedWindow && context_.crowding.rivals(context_.now) > 0) return Counter::never();
+  const double gather = gather_share_ * static_cast<double>(context_.crowding.gather_time(context_.now));
+  return gather_from_ + static_cast<Nanos>(gather) + static_cast<Nanos>(uncopied_) * kGatherBehind;
 }
 
 void Issuer::on_timer() {
@@ -150,7 +165,7 @@ void Issuer::on_timer() {
 }
 
 void Issuer::seal() {
-  if (const std::string_view cause = context_.disk.failure(context_.now); !cause.empty()) {
+  if (const std::string_view cause = context_.disk.blockage(); !cause.empty()) {
     for (const Pending& pending : std::exchange(unsealed_, {})) fail(pending.request, disk_error(cause));
     return;
   }

@@ -40,6 +40,7 @@ class Issuer {
     int copies = 0;  ///< 0 until the neighbours have answered.
   };
 
+  void take_up(Pending pending);
   void look_up(Pending pending);
   void reissue(const StampRequest& request, const StampId& id);
   void admit(Pending pending);
@@ -65,7 +66,8 @@ class Issuer {
   std::map<RetryKey, std::list<Pending>> keys_in_progress_;
   std::size_t unsynced_ = 0;  ///< Entries.
   std::size_t uncopied_ = 0;
-  Counter gather_until_;
+  Counter gather_from_;
+  double gather_share_ = 1;
   Counter checkpoint_at_ = Counter::never();
 };
 

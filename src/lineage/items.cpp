@@ -3,7 +3,7 @@
 namespace meshtime {
 namespace {
 
-enum Type : std::uint8_t { kPart = 1, kEntry, kAsk, kReceipt, kNeed, kCheckpoint, kFirstLetter };
+enum Type : std::uint8_t { kPart = 1, kEntry, kAsk, kReceipt, kNeed, kCheckpoint, kEarshot, kFirstLetter };
 
 DeviceId read_device(Reader& in) { return static_cast<DeviceId>(in.varint(kMaxDevices)); }
 
@@ -39,6 +39,12 @@ void write(Writer& out, const CheckpointItem& item) {
   out.sized(item.bytes);
 }
 
+void write(Writer& out, const EarshotItem& item) {
+  out.byte(kEarshot);
+  out.varint(item.device);
+  write_devices(out, item.hears);
+}
+
 void write_unsigned(Writer& out, const Letter& letter) {
   out.byte(static_cast<std::uint8_t>(kFirstLetter + static_cast<std::uint8_t>(letter.kind)));
   out.varint(letter.from);
@@ -69,6 +75,8 @@ Item read_any(Reader& in) {
       return NeedItem{in.word<ShortTag>(), read_device(in), static_cast<std::uint32_t>(in.varint(~0U))};
     case kCheckpoint:
       return CheckpointItem{in.sized()};
+    case kEarshot:
+      return EarshotItem{read_device(in), read_devices(in, kMaxEarshot)};
     default:
       break;
   }

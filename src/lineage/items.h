@@ -11,6 +11,7 @@
 namespace meshtime {
 
 inline constexpr std::size_t kMaxAsked = 8;
+inline constexpr std::size_t kMaxEarshot = 64;
 
 /// Enough of an entry's tag for its issuer to tell which is meant.
 using ShortTag = std::uint32_t;
@@ -46,6 +47,12 @@ struct CheckpointItem {
   ByteView bytes;
 };
 
+/// The fixed neighbours that a device hears. It is unsigned, and only guides the choice of holders.
+struct EarshotItem {
+  DeviceId device = 0;
+  std::vector<DeviceId> hears;
+};
+
 /// A signed statement from one device to another.
 struct Letter {
   enum class Kind : std::uint8_t {
@@ -64,7 +71,7 @@ struct Letter {
 
 Bytes signed_bytes(const Letter& letter);
 
-using Item = std::variant<BlobItem, AskItem, ReceiptItem, NeedItem, CheckpointItem, Letter>;
+using Item = std::variant<BlobItem, AskItem, ReceiptItem, NeedItem, CheckpointItem, EarshotItem, Letter>;
 
 Bytes encode_item(const Item& item);
 /// The next item of an untrusted message, which its views point into. Absent at the end or at a bad item.

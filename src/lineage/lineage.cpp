@@ -14,13 +14,17 @@ struct Lineage::Parts {
       : context(std::move(identity), time, now), shelf(context, limits) {}
 
   void take(const BlobItem& item) { overheard.add(item); }
-  void take(const AskItem& item) { custodian.on_ask(item); }
+  void take(const AskItem& item) {
+    if (item.issuer != context.self()) context.crowding.on_rival(item.issuer, context.now);
+    custodian.on_ask(item);
+  }
   void take(const ReceiptItem& item) { replicator.on_receipt(item); }
   void take(const NeedItem& item) { replicator.on_need(item); }
+  void take(const EarshotItem& item) { holders.on_earshot(item); }
   void take(const CheckpointItem& item) { custodian.on_checkpoint(item); }
 
   void take(const Letter& letter) {
-    if (letter.kind == Letter::Kind::query) return supplier.on_query(letter);
+    if (letter.kind == Letter::Kind::query && supplier.on_query(letter)) roll_call.on_newcomer();
     if (letter.to != context.self()) return;
     if (letter.kind == Letter::Kind::decline) replicator.on_decline(letter);
     if (letter.kind == Letter::Kind::inventory) roll_call.on_inventory(letter);
@@ -119,7 +123,7 @@ void Lineage::on_message(ByteView body, Counter now) {
   Parts& parts = *parts_;
   if (!parts.shelf.loaded()) return;
   parts.context.now = now;
-  parts.context.air.heard(body.size(), parts.context.ratings(), now);
+  parts.context.crowding.on_frame(turn_of(body.size(), parts.context.ratings()), now);
   Reader in(body);
   while (const auto item = read_item(in)) std::visit([&](const auto& known) { parts.take(known); }, *item);
   finish();
@@ -140,6 +144,8 @@ void Lineage::on_timer(Counter now) {
   parts_->roll_call.on_timer();
   finish();
 }
+
+void Lineage::on_beacon(Counter now) { parts_->context.air.on_beacon(now); }
 
 bool Lineage::head_confirmed() const { return parts_->context.head_confirmed; }
 

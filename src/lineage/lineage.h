@@ -39,6 +39,8 @@ class Lineage {
   /// The body is untrusted.
   void on_message(ByteView body, Counter now);
   void on_disk(DiskResult result, Counter now);
+  /// The timekeeper has sent a beacon.
+  void on_beacon(Counter now);
   void on_timer(Counter now);
 
   [[nodiscard]] Counter next_timer() const { return next_timer_; }

@@ -16,6 +16,9 @@ constexpr Nanos kOpenCallGap = 2 * kSecond;
 constexpr int kAsksBeforeExcuse = 8;
 constexpr Nanos kSilenceExcuse = 30 * kSecond;
 constexpr Nanos kNoRoomExcuse = 5 * kSecond;
+constexpr int kAsksPerHidden = 3;
+constexpr double kPatiencePerLoad = 20 * kMillisecond;
+constexpr double kPatiencePerRival = kMillisecond;
 constexpr Nanos kLongestPatience = 400 * kMillisecond;
 
 std::uint32_t bit_of(std::size_t blob) { return 2U << blob; }
@@ -70,6 +73,7 @@ void Replicator::advance(Flights::iterator flight) {
     if (context_.now < next_open_call_) return settle(flight);
     ++flight->open_calls;
   }
+  if (flight->round > 0 && !chosen.empty()) context_.crowding.on_round(true, context_.now);
   ask(*flight, chosen);
 }
 
@@ -81,13 +85,16 @@ std::vector<DeviceId> Replicator::choose(Flight& flight) {
   if (flight.round < kChoosyRounds && reach.size() > missing && !reach[missing - 1].poor) {
     std::erase_if(reach, [](const Holders::Holder& holder) { return holder.poor; });
   }
+  // Near holders are asked again before far ones are asked at all, until the near ones seem to be gone.
   for (const Holders::Holder& holder : reach) asked_of(flight, holder.device);
-  std::stable_sort(reach.begin(), reach.end(), [&](const Holders::Holder& a, const Holders::Holder& b) {
-    return asked_of(flight, a.device).times < asked_of(flight, b.device).times;
-  });
+  const auto turn = [&](const Holders::Holder& holder) {
+    return asked_of(flight, holder.device).times + kAsksPerHidden * holder.hidden;
+  };
+  std::stable_sort(reach.begin(), reach.end(),
+                   [&](const auto& a, const auto& b) { return turn(a) < turn(b); });
   // A spare holder saves a round, but costs air that a busy neighbourhood lacks.
-  const bool quiet = context_.air.load(context_.now) < 0.2;
-  const auto spare = static_cast<std::size_t>(flight.round == 0 ? (quiet ? 1 : 0) : (quiet ? 2 : 1));
+  const std::size_t first_spare = context_.crowding.quiet(context_.now) ? 1 : 0;
+  const std::size_t spare = flight.round > 0 ? 2 : first_spare;
   std::vector<DeviceId> chosen(std::min(reach.size(), missing + spare));
   for (std::size_t i = 0; i < chosen.size(); ++i) chosen[i] = reach[i].device;
   return chosen;
@@ -108,15 +115,7 @@ void Replicator::ask(Flight& flight, const std::vector<DeviceId>& chosen) {
   const Parcel& parcel = flight.parcel;
   if (flight.round == 0) flight.fresh = first_blobs(parcel);
   std::uint32_t lacking = 0;
-  int needy = 0;
-  for (const Asked& asked : flight.asked) {
-    lacking |= asked.lacking;
-    needy += asked.lacking != 0 ? 1 : 0;
-  }
-  // One needy holder is cheaper to replace than to serve, while there are others to try.
-  const bool untried = std::any_of(chosen.begin(), chosen.end(),
-                                   [&](DeviceId device) { return asked_of(flight, device).times == 0; });
-  if (needy < 2 && untried) lacking = 0;
+  for (const Asked& asked : flight.asked) lacking |= asked.lacking;
   if (flight.round == 0 || (lacking & kEntryBit) != 0) lacking |= flight.fresh;
 
   std::vector<DeviceId> named;
@@ -149,12 +148,10 @@ void Replicator::ask(Flight& flight, const std::vector<DeviceId>& chosen) {
 }
 
 Nanos Replicator::patience(const Flight& flight, std::size_t asked) {
-  const auto crowding = static_cast<Nanos>(context_.air.load(context_.now) * 20 * kMillisecond);
-  Nanos wait = std::max(delay_ + static_cast<Nanos>(2 * static_cast<double>(spread_)),
-                        context_.disk.latency() * 3 / 2) +
-               crowding;
-  for (int round = static_cast<int>(2); round <= flight.round && wait < kLongestPatience; ++round)
-    wait += static_cast<Nanos>(static_cast<double>(wait) * 0.4);
+  const double crowding = context_.crowding.load(context_.now) * kPatiencePerLoad +
+                          context_.crowding.rivals(context_.now) * kPatiencePerRival;
+  Nanos wait = std::max(delay_ + 2 * spread_, context_.disk.latency() * 3 / 2) + static_cast<Nanos>(crowding);
+  for (int round = 2; round <= flight.round && wait < kLongestPatience; ++round) wait += wait * 2 / 5;
   wait = std::min(wait, kLongestPatience);
   // Two issuers that collided at a holder must not do so again.
   if (flight.round > 0) wait += context_.random.below(wait / 2 + 1);
@@ -204,7 +201,9 @@ void Replicator::on_receipt(const ReceiptItem& item) {
       delay_ += (late - delay_) / 8;
     }
     heard_from(*current, asked);
-    if (current->receipts.size() >= kWantedReceipts) settle(current);
+    if (current->receipts.size() < kWantedReceipts) continue;
+    context_.crowding.on_round(false, context_.now);
+    settle(current);
   }
 }
 

@@ -39,7 +39,7 @@ void RollCall::on_timer() {
   Query query{context_.boot(), queries_};
   bool unanswered = false;
   for (const Holders::Holder& holder : reach) {
-    const bool vehicle = context_.roster().entry(holder.device).value_or(RosterEntry{}).vehicle;
+    const bool vehicle = context_.is_vehicle(holder.device);
     const auto known = neighbours_.find(holder.device);
     if (known != neighbours_.end() && known->second.answered) {
       if (query.answered.size() < kMaxAnswered) query.answered.push_back(holder.device);
@@ -54,8 +54,19 @@ void RollCall::on_timer() {
     context_.send({context_.letter(Letter::Kind::query, context_.self(), body)});
   }
   confirm_if_ready(!reach.empty(), !ask);
+  if (context_.head_confirmed && !ask) tell_earshot();
   gap_ = context_.head_confirmed && !ask ? std::min(2 * gap_, kLongestGap) : kShortestGap;
   due_ = context_.now + gap_ + context_.random.below(gap_ / 2);
+}
+
+void RollCall::tell_earshot() {
+  if (context_.is_vehicle(context_.self())) return;
+  std::vector<DeviceId> earshot = holders_.earshot();
+  if (earshot != earshot_) earshots_owed_ = kEarshotRepeats;
+  earshot_ = std::move(earshot);
+  if (earshots_owed_ == 0) return;
+  --earshots_owed_;
+  context_.send({EarshotItem{context_.self(), earshot_}});
 }
 
 void RollCall::confirm_if_ready(bool anybody, bool all_answered) {

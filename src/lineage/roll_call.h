@@ -20,10 +20,14 @@ class RollCall {
 
   void start();
   void on_inventory(const Letter& letter);
+  /// A neighbour has started, and knows nothing of who hears whom.
+  void on_newcomer() { earshots_owed_ = kEarshotRepeats; }
   void on_timer();
   [[nodiscard]] Counter next_timer() const { return due_; }
 
  private:
+  static constexpr int kEarshotRepeats = 3;
+
   struct Neighbour {
     bool answered = false;
     int asked = 0;
@@ -31,6 +35,7 @@ class RollCall {
   };
 
   void confirm_if_ready(bool anybody, bool all_answered);
+  void tell_earshot();
 
   Context& context_;
   Holders& holders_;
@@ -40,6 +45,8 @@ class RollCall {
   Counter due_ = Counter::never();
   Counter in_touch_since_ = Counter::never();
   Nanos gap_ = 0;
+  std::vector<DeviceId> earshot_;  ///< As last told.
+  int earshots_owed_ = 0;
 };
 
 }  // namespace meshtime

@@ -19,10 +19,10 @@ bool Supplier::is_new(const Letter& letter) {
   return true;
 }
 
-void Supplier::on_query(const Letter& letter) {
+bool Supplier::on_query(const Letter& letter) {
   const auto query = decode_query(letter.body);
-  if (!query || std::count(query->answered.begin(), query->answered.end(), context_.self()) > 0) return;
-  if (!is_new(letter) || !queries_.take(context_.now)) return;
+  if (!query || std::count(query->answered.begin(), query->answered.end(), context_.self()) > 0) return false;
+  if (!is_new(letter) || !queries_.take(context_.now)) return false;
   Inventory inventory{query->boot};
   for (const auto& [log, state] : shelf_.logs_of(letter.from)) {
     if (log.boot != query->boot && inventory.logs.size() < kMaxInventory) {
@@ -32,6 +32,7 @@ void Supplier::on_query(const Letter& letter) {
   const Bytes body = encode(inventory);
   context_.air.answer(context_.letter(Letter::Kind::inventory, letter.from, body),
                       context_.now + context_.random.below(kAnswerWithin));
+  return true;
 }
 
 void Supplier::on_fetch(const Letter& letter) {

@@ -16,7 +16,8 @@ class Supplier {
 
   Supplier(Context& context, Shelf& shelf) : context_(context), shelf_(shelf) {}
 
-  void on_query(const Letter& letter);
+  /// True if it will be answered.
+  bool on_query(const Letter& letter);
   void on_fetch(const Letter& letter);
 
  private:

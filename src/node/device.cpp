@@ -51,7 +51,10 @@ class Device::Impl {
     last_call = now;
     KeeperOutput& asked = keeper.output();
     if (std::exchange(asked.roster_doubt, false)) membership.on_doubt(now);
-    for (const Message& message : asked.messages) send(message);
+    for (const Message& message : asked.messages) {
+      send(message);
+      if (message.kind == MessageKind::beacon) lineage.on_beacon(now);
+    }
     asked.messages.clear();
     if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {
       lineage.keep(
