@@ -12,7 +12,7 @@
 #include "daemon/disk_thread.h"
 #include "daemon/test_device.h"
 #include "os/folder.h"
-#include "store/test_disk.h"
+#include "store/test_hooks.h"
 
 namespace meshtime {
 namespace {
@@ -104,7 +104,7 @@ class Stall {
 
  private:
   std::promise<void> release_;
-  TestDisk disk_;
+  DiskHooks disk_;
 };
 
 class ServeTest : public testing::Test {

@@ -10,7 +10,7 @@
 #include "base/random.h"
 #include "os/folder.h"
 #include "os/test_folder.h"
-#include "store/test_disk.h"
+#include "store/test_hooks.h"
 
 namespace meshtime {
 namespace {
@@ -103,7 +103,7 @@ TEST_F(StoreTest, BehavesAsAnOrderedMapThroughRestarts) {
 TEST_F(StoreTest, AGroupSharesOneSync) {
   fill(1);
   int syncs = 0;
-  const TestDisk disk({}, [&](int /*fd*/) { return ++syncs * 0; });
+  const DiskHooks disk({}, [&](int /*fd*/) { return ++syncs * 0; });
   std::vector<DiskRequest> requests;
   for (std::uint32_t i = 0; i < 50; ++i) requests.push_back({.puts = {row(i)}});
   store->apply(requests);
@@ -112,7 +112,7 @@ TEST_F(StoreTest, AGroupSharesOneSync) {
 
 TEST_F(StoreTest, WhatWasAcknowledgedSurvivesTheLossOfAllUnsyncedBytes) {
   const TestFolder synced;
-  const TestDisk disk({}, [&](int fd) {
+  const DiskHooks disk({}, [&](int fd) {
     const fs::path file = fs::read_symlink("/proc/self/fd/" + std::to_string(fd));
     if (file.filename() == kStoreFile || file.filename() == log_file)
       synced.write(file.filename(), folder.read(file.filename()));
@@ -130,7 +130,7 @@ TEST_F(StoreTest, AFullDiskFailsWritesAloneAndMends) {
   for (const std::uint32_t held : {0U, 10U}) {
     if (held > 0) fill(held);
     open(folder.path);
-    const TestDisk disk([](int /*fd*/) { return ENOSPC; }, {});
+    const DiskHooks disk([](int /*fd*/) { return ENOSPC; }, {});
     const std::vector<DiskRequest> requests{{.puts = {row(99)}}, {.reads = {everything}}};
     const std::vector<DiskResult> results = store->apply(requests);
     EXPECT_THAT(results.at(0).error, HasSubstr("full"));
@@ -145,7 +145,7 @@ TEST_F(StoreTest, AFullDiskFailsWritesAloneAndMends) {
 TEST_F(StoreTest, AFailedSyncIsNotAcknowledged) {
   fill(10);
   {
-    const TestDisk disk({}, [](int /*fd*/) { return EIO; });
+    const DiskHooks disk({}, [](int /*fd*/) { return EIO; });
     EXPECT_THAT(apply({.puts = {row(50)}}).error, HasSubstr("I/O error"));
   }
   EXPECT_EQ(apply({.puts = {row(51)}}).error, "");
