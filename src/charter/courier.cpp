@@ -13,6 +13,8 @@ constexpr int kRepairCopies = 1;
 constexpr int kRepeats = 2;
 constexpr int kMaxReminders = 3;
 constexpr int kMaxRepairRounds = 32;
+constexpr std::int64_t kFramesAtOnce = 12;
+constexpr std::size_t kMaxBacklog = 3 * kMaxVoters;
 
 // Room for the few neighbours that heard the same thing to pass it on in turn.
 Nanos window_for(const Ratings& ratings, std::size_t bytes) {
@@ -35,6 +37,7 @@ std::uint32_t lowest_seats(std::uint32_t seats, std::size_t count) {
 
 Courier::Courier(const MineRules& rules, bool vehicle, std::uint64_t seed)
     : pace_(rules),
+      ratings_(rules.ratings),
       vehicle_(vehicle),
       vouches_needed_(static_cast<std::size_t>(rules.tolerated_faults) + 1),
       votes_per_frame_(std::max<std::size_t>(
@@ -193,8 +196,8 @@ void Courier::repair(const Ledger& ledger, const Neighbourhood& neighbourhood, c
   if (Entry* newest = ledger.newest(place.group)) remind(*newest, neighbourhood, place, after);
 }
 
-Counter Courier::next_timer(const Ledger& ledger) {
-  Counter next = Counter::never();
+Counter Courier::next_timer(const Ledger& ledger) const {
+  Counter next = backlog_due_;
   for (const auto& entry : ledger.all()) {
     next =
         std::min({next, entry->announce.due, entry->spread_bundle.due, entry->bundle_due, entry->owed_due});
@@ -202,13 +205,30 @@ Counter Courier::next_timer(const Ledger& ledger) {
   return next;
 }
 
-void Courier::send_votes(const Entry& entry, Ballots ballots, std::uint32_t seats,
-                         std::vector<Message>& out) const {
+void Courier::queue(Bytes gossip) {
+  if (backlog_.size() < kMaxBacklog && std::find(backlog_.begin(), backlog_.end(), gossip) == backlog_.end())
+    backlog_.push_back(std::move(gossip));
+}
+
+// In small frames a quorum is longer than a transmit queue, which would drop the same votes every time.
+void Courier::release(std::vector<Message>& out, Counter now) {
+  // One that is far off was set before the counter jumped back.
+  if (now < backlog_due_ && backlog_due_ < now + pace_.silence) return;
+  std::int64_t frames = 0;
+  for (; !backlog_.empty() && frames < kFramesAtOnce; backlog_.pop_front()) {
+    frames += divide_up(backlog_.front().size() + 1, ratings_.max_frame_bytes);
+    out.push_back({MessageKind::certificate, std::move(backlog_.front())});
+  }
+  const Nanos each = ratings_.air_time(static_cast<std::size_t>(ratings_.max_frame_bytes)) + kMillisecond;
+  backlog_due_ = backlog_.empty() ? Counter::never() : now + 2 * frames * each;
+}
+
+void Courier::send_votes(const Entry& entry, Ballots ballots, std::uint32_t seats) {
   ballots.certificate = short_name(entry.digest);
   while (seats != 0) {
     const std::uint32_t some = lowest_seats(seats, votes_per_frame_);
     ballots.votes = entry.votes_of(some);
-    out.push_back({MessageKind::certificate, encode(ballots)});
+    queue(encode(ballots));
     seats ^= some;
   }
 }
@@ -227,18 +247,19 @@ bool Courier::poll(const Ledger& ledger, const Place& place, const Roster& roste
       }
     }
     if (fire(entry.announce, announce_window_, now)) {
-      out.push_back({MessageKind::certificate, encode(Announcement{entry.certificate, entry.endorsements})});
+      queue(encode(Announcement{entry.certificate, entry.endorsements}));
     }
     if (fire(entry.spread_bundle, bundle_window_, now))
-      send_votes(entry, {.bundle = entry.bundle}, entry.bundle, out);
+      send_votes(entry, {.bundle = entry.bundle}, entry.bundle);
     if (now >= entry.owed_due) {
-      send_votes(entry, {.depth = place.depth}, entry.owed, out);
+      send_votes(entry, {.depth = place.depth}, entry.owed);
       // They stay owed until a shallower device is heard to pass them on.
       if (entry.owed_repeats-- == 0 || place.depth == 0) entry.owed = 0;
       entry.owed_due =
           entry.owed != 0 ? now + 2 * vote_window_ + random_.below(vote_window_) : Counter::never();
     }
   }
+  release(out, now);
   return closed;
 }
 

@@ -1,6 +1,7 @@
 // Carries certificates out from the datum, votes in to it, and each quorum out again.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -35,7 +36,7 @@ class Courier {
   /// Call once a round.
   void repair(const Ledger& ledger, const Neighbourhood& neighbourhood, const Place& place, Counter now);
 
-  [[nodiscard]] static Counter next_timer(const Ledger& ledger);
+  [[nodiscard]] Counter next_timer(const Ledger& ledger) const;
   /// Sends what is due. True if that made a certificate mine-wide.
   bool poll(const Ledger& ledger, const Place& place, const Roster& roster, std::vector<Message>& out,
             Counter now);
@@ -50,9 +51,12 @@ class Courier {
   void remind(Entry& entry, const Neighbourhood& neighbourhood, const Place& place, Counter now);
   void owe(Entry& entry, std::uint32_t seats, Counter due);
   void watch_for_quorum(Entry& entry, const Place& place, const Roster& roster, Counter now) const;
-  void send_votes(const Entry& entry, Ballots ballots, std::uint32_t seats, std::vector<Message>& out) const;
+  void send_votes(const Entry& entry, Ballots ballots, std::uint32_t seats);
+  void queue(Bytes gossip);
+  void release(std::vector<Message>& out, Counter now);
 
   Pace pace_;
+  Ratings ratings_;
   bool vehicle_;
   std::size_t vouches_needed_;
   std::size_t votes_per_frame_;
@@ -60,6 +64,8 @@ class Courier {
   Nanos bundle_window_;
   Nanos vote_window_;
   Random random_;
+  std::deque<Bytes> backlog_;  ///< What would overflow the radio's queue if it were sent at once.
+  Counter backlog_due_ = Counter::never();
 };
 
 }  // namespace meshtime

@@ -15,6 +15,8 @@ constexpr Nanos kAdmitWithin = 30 * kMicrosecond;
 constexpr Nanos kStayWithin = 300 * kMicrosecond;
 constexpr std::int64_t kSharpestTurnPpb = 2 * kPpm;
 constexpr Nanos kLineTolerance = 50 * kMicrosecond;
+constexpr Nanos kToleranceSpan =
+    30 * kSecond;                           // Lines differ by their rates, so a longer one is allowed more.
 constexpr std::int64_t kVotesInFlight = 3;  // Members may hold slightly different votes.
 
 // The fastest slew that every device's clock can follow.
@@ -163,8 +165,9 @@ bool acceptable_renewal(const Certificate& proposal, const Situation& situation)
   if (proposal.anchored_from && !own->tracking) return false;
 
   // One member's line may differ, as that member may tell each of the others something else.
-  const Nanos tolerance = kLineTolerance + drift(proposal.span(), turn_tolerance - kPpm) +
-                          6 * (situation.ruler_half_width + situation.truth_half_width);
+  const Nanos doubt = kLineTolerance + 6 * (situation.ruler_half_width + situation.truth_half_width);
+  const Nanos tolerance = divide_up(Wide{doubt} * std::max(proposal.span(), kToleranceSpan), kToleranceSpan) +
+                          drift(proposal.span(), turn_tolerance - kPpm);
   const Nanos span = std::min(proposal.span(), own->span());
   if (drift(span, std::abs(proposal.slew_ppb - own->slew_ppb)) > tolerance) return false;
   std::size_t off = 0;
