@@ -56,6 +56,8 @@ bool has_cause(const Situation& situation, const Pace& pace, Random& random) {
     if (situation.orphan_for > pace.silence + 6 * pace.period) return random.below(8) == 0;
     return best_placed(situation, own_reach(situation));
   }
+  // Its first poll is given time, in case this device's memory is the odd one out.
+  if (situation.stranger && situation.newest->certificate.number > 0) return random.below(8) == 0;
   const bool member = situation.place.member.has_value();
   if (member && (overdue(situation, pace) || should_restart_on_truth(situation))) return random.below(2) == 0;
   if (!good_moment(situation, pace, 0)) return false;
@@ -70,7 +72,7 @@ bool has_cause(const Situation& situation, const Pace& pace, Random& random) {
 
 // The same causes as a neighbour sees them, with room for its slightly different view.
 bool sees_cause(const Charter& charter, const Situation& situation, const Pace& pace) {
-  if (overdue(situation, pace) || should_restart_on_truth(situation)) return true;
+  if (overdue(situation, pace) || should_restart_on_truth(situation) || situation.stranger) return true;
   if (!good_moment(situation, pace, pace.span / 8)) return false;
   if (situation.member_failing_for > kReplaceAfter / 2) return true;
   if (at_feed(charter, situation)) return situation.newest->certificate.reach != 0;
@@ -108,7 +110,7 @@ Trend succeed(Certificate& first, const Situation& situation, const Pace& pace) 
   first.turn_ppb = parent.turn_ppb;
   first.tracking = parent.tracking;
   const auto end = end_of(parent, situation);
-  if (!situation.history || !end) return situation.course;
+  if (!situation.history || !end || situation.stranger) return situation.course;
   first.until = std::max(first.until, parent.until + handover_gap(situation, pace));
 
   if (parent.anchored_from) first.anchored_from = first.from;

@@ -32,6 +32,9 @@ struct Situation {
   /// The time and natural rate that a new group would start from, and how far another sound device's may be.
   Trend course;
   Nanos course_doubt = 0;
+  /// The followed group has no quorum, and keeps another time than the mine had. Voters could not sign it for
+  /// minutes, so it is to be replaced by one on `course`.
+  bool stranger = false;
 
   std::optional<Trend> truth;  ///< While feeds are live.
   Nanos truth_half_width = 0;

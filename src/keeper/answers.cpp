@@ -79,9 +79,12 @@ Choice choose(const KeeperState& state, Counter at) {
     choice.grounds.mine = {&entry->certificate, fix};
     choice.mine_wide = mine_wide;
   }
-  // A successor's survey takes a while to learn its rates. Until then the parent is still the better group.
+  // A successor's survey takes a while to learn its rates. So everybody keeps to the parent while it is
+  // heard, and all change group at once when it ends.
   if (choice.mine_wide && choice.mine_wide->in_force &&
-      (choice.group == nullptr || choice.mine_wide->time_line.width() * 9 / 8 < group_width) &&
+      (choice.group == nullptr || choice.mine_wide->time_line.width() * 9 / 8 < group_width ||
+       (choice.mine->group != choice.group->group &&
+        state.surveyor.find(choice.mine->group)->survey.silence(at) < state.pace.silence)) &&
       (choice.group == nullptr ||
        choice.group->certificate.charter.map == choice.mine->certificate.charter.map)) {
     choice.group = choice.mine;

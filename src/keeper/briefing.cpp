@@ -4,6 +4,7 @@
 
 #include "ensemble/averages.h"
 #include "keeper/allegiance.h"
+#include "keeper/answers.h"
 
 namespace meshtime {
 namespace {
@@ -11,6 +12,12 @@ namespace {
 constexpr Nanos kSurveyedDoubt = 2 * kMillisecond;
 constexpr Nanos kRecalledDoubt = 10 * kMillisecond;
 constexpr Nanos kCalendarDoubt = 3'600 * kSecond;
+
+// After a long split, the sides may be far apart and both be right.
+bool could_be_mesh_time(const KeeperState& state, MeshTime time, Counter now) {
+  const auto mine_wide = choose(state, now).mine_wide;
+  return mine_wide && mine_wide->time_line.contains(time);
+}
 
 // The best of: the time that it has been keeping, the time that it recalls, a live feed, and the calendar.
 void choose_course(Situation& situation, const KeeperState& state) {
@@ -23,9 +30,10 @@ void choose_course(Situation& situation, const KeeperState& state) {
     const Certificate& newest = situation.newest->certificate;
     const bool measured = state.natural_ppb && situation.place.orphan;
     group->ppb = measured ? *state.natural_ppb : natural_ppb(newest, situation.rulers).value_or(group->ppb);
-    const bool stranger = recall && !newest.binding && !state.clock.is_set() &&
-                          std::abs(group->y - recall->at(now)) > recall_doubt;
-    if (stranger) group.reset();
+    situation.stranger = recall && !newest.binding && !situation.newest->quorate &&
+                         std::abs(group->y - recall->at(now)) > recall_doubt &&
+                         !could_be_mesh_time(state, MeshTime{group->y}, situation.now);
+    if (situation.stranger) group.reset();
   }
 
   if (!situation.history && situation.truth) {

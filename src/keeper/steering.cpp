@@ -25,6 +25,18 @@ std::optional<Trend> target_at(const KeeperState& state, const Choice& choice, C
   return possible ? target : std::nullopt;
 }
 
+void remember(KeeperState& state, const Trend& course) {
+  // After a fault of its own, the counter no longer keeps step with the calendar.
+  if (state.clock_fault || std::abs(course.ppb) > kMaxInputPpb) return;
+  const auto& recall = state.saved.recall;
+  if (recall && recall->x >= state.started.ns && course.x - recall->x < kRecallGap && recall->x <= course.x &&
+      std::abs(recall->at(course.x) - course.y) < 2 * kStray) {
+    return;
+  }
+  state.saved.recall = course;
+  state.unsaved = true;
+}
+
 }  // namespace
 
 void steer_clock(KeeperState& state, const Choice& choice, Counter now) {
@@ -47,15 +59,18 @@ void steer_clock(KeeperState& state, const Choice& choice, Counter now) {
   if (choice.mine_wide)
     state.floor.review(*time - choice.mine_wide->time_line.earliest, state.neighbourhood, now);
 
-  // After a fault of its own, the counter no longer keeps step with the calendar.
-  const auto& recall = state.saved.recall;
-  if (!target || !state.natural_ppb || state.clock_fault) return;
-  if (recall && recall->x >= state.started.ns && now.ns - recall->x < kRecallGap && recall->x <= now.ns &&
-      std::abs(recall->at(now.ns) - target->at(now.ns)) < 2 * kStray) {
+  if (target && state.natural_ppb) remember(state, {now.ns, target->at(now.ns), *state.natural_ppb});
+}
+
+void remember_first_time(KeeperState& state, Counter now) {
+  const Entry* newest = state.ledger.newest(state.allegiance.group);
+  if (state.natural_ppb || newest == nullptr || !newest->certificate.binding || state.allegiance.orphaned)
     return;
-  }
-  state.saved.recall = Trend{now.ns, target->at(now.ns), *state.natural_ppb};
-  state.unsaved = true;
+  const auto course = group_course(state, newest->group, now.ns);
+  if (!course || !state.restored) return;
+  const RulerTrends rulers = state.surveyor.find(newest->group)->consensus.trends();
+  if (const auto natural = natural_ppb(newest->certificate, rulers))
+    remember(state, {now.ns, course->at(now.ns), *natural});
 }
 
 void take_part_in_ensemble(KeeperState& state, Nanos elapsed, Counter now) {

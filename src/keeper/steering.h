@@ -7,6 +7,9 @@ namespace meshtime {
 
 /// Call each round, after the surveys.
 void steer_clock(KeeperState& state, const Choice& choice, Counter now);
+/// Saves the course of a binding certificate before the clock runs on it, as voters are already pledged to
+/// it.
+void remember_first_time(KeeperState& state, Counter now);
 void take_part_in_ensemble(KeeperState& state, Nanos elapsed, Counter now);
 
 }  // namespace meshtime

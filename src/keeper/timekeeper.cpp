@@ -50,7 +50,7 @@ class Timekeeper::Impl {
     if (now >= handover_) handover_ = Counter::never();
     std::vector<Message>& out = state.output.messages;
     state.council.poll(out, now);
-    if (Courier::next_timer(state.ledger) <= now &&
+    if (state.courier.next_timer(state.ledger) <= now &&
         state.courier.poll(state.ledger, place_of(state, now), state.roster(), out, now)) {
       choose_surveys(state, now);
     }
@@ -97,6 +97,7 @@ class Timekeeper::Impl {
     review_group(state, now);
     join_better_group(state, now);
     deliberate(state, now);
+    remember_first_time(state, now);
     vote(state, now);
 
     const Entry* newest = state.ledger.newest(state.allegiance.group);
@@ -176,7 +177,7 @@ class Timekeeper::Impl {
 
   void reschedule() {
     next_timer_ = std::min({next_round_, handover_, state.council.next_timer(),
-                            Courier::next_timer(state.ledger), state.landmarks.next_timer()});
+                            state.courier.next_timer(state.ledger), state.landmarks.next_timer()});
   }
 
   Counter latest_;
