@@ -74,7 +74,7 @@ void Custodian::store_unless_held(const Request& request, Parcel parcel) {
       return decline(request);
     }
     for (const Row& row : result.rows[0]) {
-      const bool is_receipt = parse_place(row.key).value_or(Place{}).kind == Place::Kind::receipt;
+      const bool is_receipt = parse_place(row.key).value_or(RowPlace{}).kind == RowPlace::Kind::receipt;
       const auto receipt = is_receipt ? decode_receipt(row.value) : std::nullopt;
       if (receipt && receipt->hash == parcel.hash) return send_receipt(request, *receipt);
     }

@@ -7,6 +7,8 @@ namespace {
 
 constexpr double kUnknownSuccess = 0.7;
 constexpr double kCostOfHidden = 0.2;
+/// Anybody can forge a list, so it may only put a holder so far back.
+constexpr int kMostHidden = 6;
 
 double worth(const Holders::Holder& holder) { return holder.success - kCostOfHidden * holder.hidden; }
 
@@ -68,10 +70,11 @@ void Holders::on_earshot(const EarshotItem& item) {
   if (context_.now >= refresh_at_) refresh();
   Holder* holder = find(item.device);
   if (holder == nullptr) return;
-  holder->hidden = static_cast<int>(std::count_if(item.hears.begin(), item.hears.end(), [&](DeviceId device) {
+  const auto hidden = std::count_if(item.hears.begin(), item.hears.end(), [&](DeviceId device) {
     const Holder* known = find(device);
     return device != context_.self() && (known == nullptr || is_silent(*known));
-  }));
+  });
+  holder->hidden = std::min(static_cast<int>(hidden), kMostHidden);
 }
 
 void Holders::heard(DeviceId device) {

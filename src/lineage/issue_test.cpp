@@ -21,7 +21,7 @@ std::vector<Entry> entries_on(const TestDisk& disk, const LogId& log) {
 
 TEST(Issue, AStampIsOnThreeDisksAtTheMomentOfIssue) {
   for (const std::int64_t frame : {80, 127, 1024, 65'000}) {
-    TestMesh mesh(6, 1, {.ratings = {.max_frame_bytes = frame}});
+    LogMesh mesh(6, 1, {.ratings = {.max_frame_bytes = frame}});
     mesh.loss = 0.1;
     for (int i = 0; i < 30; ++i) {
       mesh.run(300 * kMillisecond);
@@ -36,7 +36,7 @@ TEST(Issue, AStampIsOnThreeDisksAtTheMomentOfIssue) {
 }
 
 TEST(Issue, AnyHolderReturnsTheSameBytesAndItsReceiptVerifies) {
-  TestMesh mesh(3);
+  LogMesh mesh(3);
   mesh.nodes[2].odd_certificate = true;
   const StampResult issued = mesh.await(mesh.stamp(0));
   mesh.stop(0);
@@ -57,7 +57,7 @@ TEST(Issue, AnyHolderReturnsTheSameBytesAndItsReceiptVerifies) {
 }
 
 TEST(Issue, ABatchSharesSignaturesInALinkedLogWithACheckpointOnNeighbours) {
-  TestMesh mesh(4);
+  LogMesh mesh(4);
   for (int i = 0; i < 200; ++i) mesh.stamp(0);
   mesh.run(100 * kSecond);
   std::set<std::string> ids;
@@ -83,7 +83,7 @@ TEST(Issue, ABatchSharesSignaturesInALinkedLogWithACheckpointOnNeighbours) {
 }
 
 TEST(Issue, TenStampsASecondTakeUnder500BytesEach) {
-  TestMesh mesh(4);
+  LogMesh mesh(4);
   for (int i = 0; i < 600; ++i) {
     mesh.stamp(0);
     mesh.run(100 * kMillisecond);
@@ -92,11 +92,11 @@ TEST(Issue, TenStampsASecondTakeUnder500BytesEach) {
 }
 
 TEST(Issue, AloneItStampsAndMakesItsCopiesLaterEvenAfterARestart) {
-  TestMesh mesh(4);
+  LogMesh mesh(4);
   mesh.nodes[0].cut_off = true;
   mesh.run(10 * kSecond);
-  std::vector<StampResult> issued;
-  for (int i = 0; i < 20; ++i) issued.push_back(mesh.await(mesh.stamp(0)));
+  std::vector<StampResult> issued(20);
+  for (StampResult& result : issued) result = mesh.await(mesh.stamp(0));
   EXPECT_EQ(issued.back().copies, 1);
   mesh.start(0);
   mesh.stop(2);
@@ -113,7 +113,7 @@ TEST(Issue, AloneItStampsAndMakesItsCopiesLaterEvenAfterARestart) {
 }
 
 TEST(Issue, JustAfterAStartAnEventIsRecordedWithNoIntervalAndStillCopied) {
-  TestMesh mesh(4);
+  LogMesh mesh(4);
   mesh.start(0);
   const StampResult result = mesh.await(mesh.stamp(0));
   EXPECT_EQ(result.answer.status, Status::unsynchronized);
@@ -122,7 +122,7 @@ TEST(Issue, JustAfterAStartAnEventIsRecordedWithNoIntervalAndStillCopied) {
 }
 
 TEST(Issue, AFullDiskRefusesClearlyAndLeavesNoGap) {
-  TestMesh mesh(4);
+  LogMesh mesh(4);
   mesh.nodes[0].full = true;
   EXPECT_THAT(mesh.await(mesh.stamp(0, RetryKey{1})).error, HasSubstr("disk is full"));
   mesh.run(5 * kSecond);
@@ -134,7 +134,7 @@ TEST(Issue, AFullDiskRefusesClearlyAndLeavesNoGap) {
 }
 
 TEST(Issue, FullAndFlaggedNeighboursArePassedOver) {
-  TestMesh mesh(7);
+  LogMesh mesh(7);
   mesh.nodes[1].full = mesh.nodes[2].full = mesh.nodes[3].full = true;
   mesh.nodes[4].flagged = true;
   mesh.run(kSecond);
@@ -144,7 +144,7 @@ TEST(Issue, FullAndFlaggedNeighboursArePassedOver) {
 
 TEST(Issue, ARetryKeyGivesTheFirstStampAgainWheneverThePowerFails) {
   for (Nanos cut = 0; cut < 16 * kMillisecond; cut += kMillisecond) {
-    TestMesh mesh(4);
+    LogMesh mesh(4);
     const std::uint64_t first = mesh.stamp(0, RetryKey{7});
     const std::uint64_t twin = mesh.stamp(0, RetryKey{7});
     mesh.run(cut);
@@ -161,7 +161,7 @@ TEST(Issue, ARetryKeyGivesTheFirstStampAgainWheneverThePowerFails) {
 }
 
 TEST(Issue, RefusesReadingsThatCannotBeAndAReusedKey) {
-  TestMesh mesh(3);
+  LogMesh mesh(3);
   mesh.await(mesh.stamp(0, RetryKey{1}));
   const Counter now = mesh.nodes[0].now();
   mesh.nodes[0].log->stamp({101, {}, now + 1}, now);
@@ -173,7 +173,7 @@ TEST(Issue, RefusesReadingsThatCannotBeAndAReusedKey) {
 }
 
 TEST(Issue, AnIdleDeviceSendsAndSyncsNothing) {
-  TestMesh mesh(4);
+  LogMesh mesh(4);
   mesh.run(60 * kSecond);
   const std::size_t frames = mesh.sent.size();
   mesh.run(3600 * kSecond);
@@ -182,7 +182,7 @@ TEST(Issue, AnIdleDeviceSendsAndSyncsNothing) {
 }
 
 TEST(Journal, KeepsTrailsAndARationOfAccusationsOffTheAir) {
-  TestMesh mesh(3);
+  LogMesh mesh(3);
   mesh.run(60 * kSecond);
   const std::size_t frames = mesh.sent.size();
   for (int i = 0; i < 100; ++i) {

@@ -76,7 +76,7 @@ void Pruner::erase_block(Seq first, DiskResult& block) {
   for (std::vector<Row>& rows : block.rows) {
     for (Row& row : rows) {
       const auto place = parse_place(row.key);
-      stays = stays || (place && (place->seq >= archived.end || place->kind == Place::Kind::fork));
+      stays = stays || (place && (place->seq >= archived.end || place->kind == RowPlace::Kind::fork));
       bytes += row.key.size() + row.value.size();
       keys.push_back(std::move(row.key));
     }

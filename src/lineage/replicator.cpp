@@ -121,7 +121,7 @@ void Replicator::ask(Flight& flight, const std::vector<DeviceId>& chosen) {
   std::vector<DeviceId> named;
   for (Asked& asked : flight.asked) {
     const bool served = lacking != 0 && std::exchange(asked.lacking, 0) != 0;
-    if (served && named.size() < chosen.size()) named.push_back(asked.device);
+    if (served && asked.times > 0 && named.size() < chosen.size()) named.push_back(asked.device);
   }
   for (const DeviceId device : chosen) {
     if (named.size() < chosen.size() && std::count(named.begin(), named.end(), device) == 0)

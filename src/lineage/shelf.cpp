@@ -109,12 +109,12 @@ void Shelf::load(const LogId& log, RangeSet::Range span, Loaded done) {
     if (!result.error.empty() || result.rows.empty()) return done(span.first, std::nullopt);
     std::vector<Row>& rows = result.rows[0];
     if (rows.empty()) return done(span.end, std::nullopt);
-    const Place first =
-        parse_place(rows[0].key).value_or(Place{.seq = span.first, .kind = Place::Kind::receipt});
-    if (first.kind == Place::Kind::receipt) return done(first.seq, std::nullopt);
+    const RowPlace first =
+        parse_place(rows[0].key).value_or(RowPlace{.seq = span.first, .kind = RowPlace::Kind::receipt});
+    if (first.kind == RowPlace::Kind::receipt) return done(first.seq, std::nullopt);
     std::vector<Receipt> receipts;
     for (const Row& row : rows) {
-      const bool is_receipt = parse_place(row.key).value_or(Place{}).kind == Place::Kind::receipt;
+      const bool is_receipt = parse_place(row.key).value_or(RowPlace{}).kind == RowPlace::Kind::receipt;
       const auto receipt = is_receipt ? decode_receipt(row.value) : std::nullopt;
       if (receipt && receipt->seq == first.seq) receipts.push_back(*receipt);
     }

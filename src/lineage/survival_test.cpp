@@ -8,7 +8,7 @@
 namespace meshtime {
 namespace {
 
-std::vector<StampResult> stamp_many(TestMesh& mesh, int count, bool keyed = false) {
+std::vector<StampResult> stamp_many(LogMesh& mesh, int count, bool keyed = false) {
   std::vector<StampResult> issued;
   for (int i = 0; i < count; ++i) {
     const RetryKey key{static_cast<std::uint8_t>(i), static_cast<std::uint8_t>(i / 256)};
@@ -26,14 +26,14 @@ Acknowledgement acknowledgement(const LogId& log, Seq end, DeviceId signer) {
 
 TEST(Recovery, AnOldOrEmptyDiskHasItsHeadBeforeItAnswersAndThenEveryRecord) {
   for (const std::int64_t frame : {127, 1024}) {
-    TestMesh mesh(6, 3, {.ratings = {.max_frame_bytes = frame}});
+    LogMesh mesh(6, 3, {.ratings = {.max_frame_bytes = frame}});
     mesh.loss = 0.08;
     mesh.nodes[1].keeps_no_copies = true;
     std::vector<StampResult> issued = stamp_many(mesh, 40);
     const TestDisk old = frame == 127 ? mesh.nodes[0].disk : TestDisk{};
     for (const StampResult& result : stamp_many(mesh, 80)) issued.push_back(result);
 
-    TestMesh::Node& node = mesh.nodes[0];
+    LogMesh::Node& node = mesh.nodes[0];
     node.disk = old;
     mesh.start(0);
     while (!node.log->head_confirmed()) mesh.run(10 * kMillisecond);
@@ -50,7 +50,7 @@ TEST(Recovery, AnOldOrEmptyDiskHasItsHeadBeforeItAnswersAndThenEveryRecord) {
 }
 
 TEST(Recovery, AHolderThatComesBackLaterIsAskedToo) {
-  TestMesh mesh(5);
+  LogMesh mesh(5);
   mesh.nodes[3].cut_off = mesh.nodes[4].cut_off = true;
   mesh.run(10 * kSecond);
   const StampResult issued = mesh.await(mesh.stamp(0));
@@ -66,7 +66,7 @@ TEST(Recovery, AHolderThatComesBackLaterIsAskedToo) {
 
 TEST(Survival, NoIssuedRecordIsLostToRandomPowerCutsAndFullDisks) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
-    TestMesh mesh(5, seed);
+    LogMesh mesh(5, seed);
     mesh.loss = 0.15;
     mesh.nodes[4].keeps_no_copies = true;
     for (int step = 0; step < 400; ++step) {
@@ -92,7 +92,7 @@ TEST(Survival, NoIssuedRecordIsLostToRandomPowerCutsAndFullDisks) {
 }
 
 TEST(Flood, ReplayedAndDamagedFramesCostNoSpaceAndStopNothing) {
-  TestMesh mesh(3);
+  LogMesh mesh(3);
   stamp_many(mesh, 40);
   mesh.run(100 * kSecond);
   const TestDisk before = mesh.nodes[1].disk;
@@ -111,7 +111,7 @@ TEST(Flood, ReplayedAndDamagedFramesCostNoSpaceAndStopNothing) {
 }
 
 TEST(Flood, OneIssuerCannotTakeMoreThanItsQuota) {
-  TestMesh mesh(4);
+  LogMesh mesh(4);
   mesh.nodes[1].limits.bytes_per_issuer = 20'000;
   mesh.start(1);
   mesh.stop(3);
@@ -122,9 +122,9 @@ TEST(Flood, OneIssuerCannotTakeMoreThanItsQuota) {
 }
 
 TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
-  TestMesh mesh(3);
+  LogMesh mesh(3);
   const StampResult issued = mesh.await(mesh.stamp(0));
-  const TestMesh::Node& liar = mesh.nodes[0];
+  const LogMesh::Node& liar = mesh.nodes[0];
   Context context({0, liar.boot, test_key(0), mesh.roster}, liar, Counter{});
   const Parcel rewrite = Chain(context, Stream::stamps).seal({.stamps = {Stamp{}}}, {}).parcel;
   mesh.nodes[1].log->on_message(encode_item(BlobItem{0, true, *rewrite.packed.bytes}), mesh.nodes[1].now());
@@ -140,7 +140,7 @@ TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
 }
 
 TEST(Prune, FreesOnlyWhatACollectorHasAcknowledged) {
-  TestMesh mesh(3);
+  LogMesh mesh(3);
   const std::vector<StampResult> issued = stamp_many(mesh, 300, true);
   const LogId log{0, mesh.nodes[0].boot};
   const auto tell_all = [&](Seq end) {
@@ -159,7 +159,7 @@ TEST(Prune, FreesOnlyWhatACollectorHasAcknowledged) {
 }
 
 TEST(Damage, AFlippedBitIsNamedAndANeighbourStillHasTheRecord) {
-  TestMesh mesh(3);
+  LogMesh mesh(3);
   const std::vector<StampResult> issued = stamp_many(mesh, 3);
   mesh.nodes[0].disk.rows.at(TestDisk::text(entry_key({0, mesh.nodes[0].boot}, 1))).at(60) ^= 1U;
   EXPECT_THAT(mesh.get(0, issued[1].id).error, testing::HasSubstr("damaged"));

@@ -13,13 +13,13 @@
 
 namespace meshtime {
 
-class TestMesh {
+class LogMesh {
  public:
   static constexpr Nanos kSync = 2 * kMillisecond;
 
   /// Evidence has the real sizes: a fix of 800 bytes every 0.55 s, and a certificate of 1,550 every 30 s.
   struct Node final : TimeSource {
-    Node(TestMesh& owner, DeviceId number) : mesh(owner), device(number) {}
+    Node(LogMesh& owner, DeviceId number) : mesh(owner), device(number) {}
 
     [[nodiscard]] Answer answer(Counter at) const override {
       const MeshTime time{1'800'000'000 * kSecond + started + at.ns};
@@ -52,7 +52,7 @@ class TestMesh {
       return last;
     }
 
-    TestMesh& mesh;
+    LogMesh& mesh;
     DeviceId device;
     BootId boot = 0;
     Nanos started = 0;
@@ -72,7 +72,7 @@ class TestMesh {
   };
 
   /// The device after the last is the roster's collector.
-  explicit TestMesh(DeviceId devices, std::uint64_t seed = 1, const MineRules& rules = {}) : random(seed) {
+  explicit LogMesh(DeviceId devices, std::uint64_t seed = 1, const MineRules& rules = {}) : random(seed) {
     std::vector<RosterEntry> entries;
     for (DeviceId device = 0; device <= devices; ++device) entries.push_back({test_key(device).public_key});
     entries.back().collector = true;

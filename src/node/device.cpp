@@ -18,7 +18,7 @@ class KeeperTime final : public TimeSource {
   [[nodiscard]] std::vector<NeighbourReport> neighbours(Counter now) const override {
     return keeper_.neighbours(now);
   }
-  [[nodiscard]] bool is_common(ByteView part) const override { return !part.empty() && part[0] < 0x12; }
+  [[nodiscard]] bool is_common(ByteView part) const override { return is_certificate(part); }
 
  private:
   const Timekeeper& keeper_;

@@ -50,12 +50,14 @@ cbor_callbacks make_callbacks() {
 class Head {
  public:
   template <class Encoder, class... Value>
-  explicit Head(Encoder encode, Value... value) : size_(encode(value..., bytes_.data(), bytes_.size())) {}
+  explicit Head(Encoder encode, Value... value) {
+    size_ = encode(value..., bytes_.data(), bytes_.size());
+  }
   [[nodiscard]] ByteView view() const { return {bytes_.data(), size_}; }
 
  private:
   std::array<std::uint8_t, 9> bytes_{};
-  std::size_t size_;
+  std::size_t size_ = 0;
 };
 
 constexpr std::uint8_t kNull = 0xF6;

@@ -25,7 +25,7 @@ class EntryBuilder {
   explicit EntryBuilder(const DiskView& disk) : disk_(disk) {}
 
   /// Throws std::runtime_error with the cause.
-  Entry build(const Place& place, ByteView packed) {
+  Entry build(const RowPlace& place, ByteView packed) {
     const auto head = peek_packed(packed);
     if (!head || head->log != place.log || head->seq != place.seq)
       throw std::runtime_error("its row is damaged");
@@ -38,7 +38,7 @@ class EntryBuilder {
   }
 
  private:
-  SharedBytes blob(const Place& place, const Tag& tag) {
+  SharedBytes blob(const RowPlace& place, const Tag& tag) {
     SharedBytes& kept = blobs_[{place.seq / kBlockEntries, tag}];
     if (kept) return kept;
     std::vector<Row> rows = disk_(keys_under(blob_key(place.log, place.seq, tag), 1));
@@ -80,7 +80,7 @@ class LogWalk {
   Seq visit_page(const std::vector<Row>& rows, Seq from, Seq to) {
     Seq next = to;
     if (rows.size() == kPageRows)
-      next = std::max(from + 1, parse_place(rows.back().key).value_or(Place{}).seq);
+      next = std::max(from + 1, parse_place(rows.back().key).value_or(RowPlace{}).seq);
     for (const Row& row : rows) {
       const auto place = parse_place(row.key);
       if (place && place->seq < next) visit(*place, row.value);
@@ -88,8 +88,8 @@ class LogWalk {
     return next;
   }
 
-  void visit(const Place& place, ByteView value) {
-    if (place.kind == Place::Kind::receipt) {
+  void visit(const RowPlace& place, ByteView value) {
+    if (place.kind == RowPlace::Kind::receipt) {
       const auto receipt = decode_receipt(value);
       if (!receipt) damaged(place.seq, "a receipt for it is damaged");
       if (receipt && visitor_.on_receipt) visitor_.on_receipt(*receipt);

@@ -18,7 +18,7 @@ Writer start(Table table, const LogId& log, Seq seq) {
   return out;
 }
 
-Writer start(const LogId& log, Seq seq, Place::Kind kind) {
+Writer start(const LogId& log, Seq seq, RowPlace::Kind kind) {
   Writer out = start(Table::entries, log, seq);
   out.byte(static_cast<std::uint8_t>(kind));
   return out;
@@ -29,17 +29,17 @@ Writer start(const LogId& log, Seq seq, Place::Kind kind) {
 Bytes table_key(Table table) { return {static_cast<std::uint8_t>(table)}; }
 Bytes log_key(Table table, const LogId& log) { return start(table, log).take(); }
 Bytes place_key(const LogId& log, Seq seq) { return start(Table::entries, log, seq).take(); }
-Bytes entry_key(const LogId& log, Seq seq) { return start(log, seq, Place::Kind::entry).take(); }
+Bytes entry_key(const LogId& log, Seq seq) { return start(log, seq, RowPlace::Kind::entry).take(); }
 Bytes block_key(const LogId& log, Seq seq) { return start(Table::blobs, log, seq).take(); }
 
 Bytes fork_key(const LogId& log, Seq seq, const Digest& hash) {
-  Writer out = start(log, seq, Place::Kind::fork);
+  Writer out = start(log, seq, RowPlace::Kind::fork);
   out.raw(hash);
   return out.take();
 }
 
 Bytes receipt_key(const Receipt& receipt) {
-  Writer out = start(receipt.log, receipt.seq, Place::Kind::receipt);
+  Writer out = start(receipt.log, receipt.seq, RowPlace::Kind::receipt);
   out.word(receipt.holder);
   out.raw(ByteView(receipt.hash).first(4));
   return out.take();
@@ -84,12 +84,12 @@ std::vector<Blob> blobs_from(const PackedHead& head, std::span<std::vector<Row>>
   return blobs;
 }
 
-std::optional<Place> parse_place(ByteView key) {
+std::optional<RowPlace> parse_place(ByteView key) {
   Reader in(key);
   if (in.byte() != static_cast<std::uint8_t>(Table::entries)) return std::nullopt;
-  Place place{.log = read_log_id(in), .seq = in.word<std::uint32_t>() * kBlockEntries};
+  RowPlace place{.log = read_log_id(in), .seq = in.word<std::uint32_t>() * kBlockEntries};
   place.seq += in.byte();
-  place.kind = static_cast<Place::Kind>(in.varint(static_cast<std::uint8_t>(Place::Kind::receipt)));
+  place.kind = static_cast<RowPlace::Kind>(in.varint(static_cast<std::uint8_t>(RowPlace::Kind::receipt)));
   return in.ok() ? std::optional(place) : std::nullopt;
 }
 

@@ -46,14 +46,14 @@ std::vector<KeyRange> blob_reads(const PackedHead& head);
 std::vector<Blob> blobs_from(const PackedHead& head, std::span<std::vector<Row>> results);
 
 /// What a key of the table `entries` says.
-struct Place {
+struct RowPlace {
   enum class Kind : std::uint8_t { entry, fork, receipt };
   LogId log;
   Seq seq = 0;
   Kind kind = Kind::entry;
 };
 
-std::optional<Place> parse_place(ByteView key);
+std::optional<RowPlace> parse_place(ByteView key);
 /// The device whose log a row belongs to; absent for rows of no log.
 std::optional<DeviceId> issuer_of(ByteView key);
 
