@@ -13,6 +13,7 @@ SYSTEM_HEADERS = re.compile(
     r"(chrono|thread|mutex|future|random|filesystem|fstream|iostream|ctime|time\.h|unistd\.h|fcntl\.h|sqlite3\.h"
     r"|asio.*|spdlog/.*|sys/.*)$")
 INCLUDE = re.compile(r'^\s*#\s*include\s*([<"])([^>"]+)[>"]')
+TYPE = re.compile(r"(?:class|struct|enum class) (\w+)(?: final)?(?: : .*)? \{")
 
 
 def folder_of(path: str) -> str:
@@ -66,8 +67,23 @@ def find_cycle() -> list[str]:
     return ring[ring.index(ring[-1]):] if ring else []
 
 
+def types_defined_twice() -> list[str]:
+    """Two types of one name in one namespace link without complaint, and then share each other's methods."""
+    homes: dict[str, set[str]] = {}
+    for path in [path for root in ("src", "lab", "apps") for path in Path(root).glob("*/*")]:
+        namespaces: list[str] = []
+        for line in path.read_text().splitlines() if path.suffix in (".h", ".cpp") else []:
+            if opened := re.match(r"namespace ?([\w:]*) \{$", line):
+                namespaces.append(opened[1])
+            elif line.startswith("}  // namespace"):
+                del namespaces[-1:]
+            elif (defined := TYPE.match(line)) and "" not in namespaces:
+                homes.setdefault("::".join([*namespaces, defined[1]]), set()).add(str(path))
+    return [f"{name} is defined in {' and '.join(sorted(paths))}" for name, paths in homes.items() if len(paths) > 1]
+
+
 def main(files: list[str]) -> int:
-    problems = []
+    problems = types_defined_twice()
     for name in files:
         for number, header, quoted in includes(Path(name)):
             if why := refusal(folder_of(name), header, quoted, "test" in Path(name).stem.split("_")):
