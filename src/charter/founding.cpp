@@ -96,7 +96,8 @@ Nanos handover_gap(const Situation& situation, const Pace& pace) {
   for (const Vote& vote : voted != nullptr ? voted->votes : std::vector<Vote>{})
     half_widths.push_back(vote.half_width_us);
   std::sort(half_widths.begin(), half_widths.end());
-  const Nanos doubt = (4 * half_widths[half_widths.size() * 3 / 4] + 150) * kMicrosecond;
+  const Nanos doubt =
+      doubt_over(pace.span, (4 * half_widths[half_widths.size() * 3 / 4] + 150) * kMicrosecond);
   return std::min(divide_up(Wide{doubt} * kSecond, steering_limit(situation.roster->rules().ratings)),
                   pace.span);
 }

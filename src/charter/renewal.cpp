@@ -9,14 +9,14 @@
 namespace meshtime {
 namespace {
 
-constexpr std::int64_t kEarlyPolls = 6;  // A young group polls quickly.
+constexpr std::int64_t kEarlyPolls =
+    10;  // A young group polls quickly, for as long as restarted voters sit out.
 constexpr Nanos kWaitForAnchors = 90 * kSecond;
 constexpr Nanos kAdmitWithin = 30 * kMicrosecond;
 constexpr Nanos kStayWithin = 300 * kMicrosecond;
 constexpr std::int64_t kSharpestTurnPpb = 2 * kPpm;
 constexpr Nanos kLineTolerance = 50 * kMicrosecond;
-constexpr Nanos kToleranceSpan =
-    30 * kSecond;                           // Lines differ by their rates, so a longer one is allowed more.
+
 constexpr std::int64_t kVotesInFlight = 3;  // Members may hold slightly different votes.
 
 // The fastest slew that every device's clock can follow.
@@ -63,6 +63,11 @@ void steer_to_truth(Certificate& next, Trend& course, const Situation& situation
 }
 
 }  // namespace
+
+Nanos doubt_over(Nanos span, Nanos usual) {
+  constexpr Nanos kUsualSpan = 30 * kSecond;
+  return divide_up(Wide{usual} * std::max(span, kUsualSpan), kUsualSpan);
+}
 
 bool should_restart_on_truth(const Situation& situation) {
   const auto& time = situation.place.time;
@@ -166,8 +171,7 @@ bool acceptable_renewal(const Certificate& proposal, const Situation& situation)
 
   // One member's line may differ, as that member may tell each of the others something else.
   const Nanos doubt = kLineTolerance + 6 * (situation.ruler_half_width + situation.truth_half_width);
-  const Nanos tolerance = divide_up(Wide{doubt} * std::max(proposal.span(), kToleranceSpan), kToleranceSpan) +
-                          drift(proposal.span(), turn_tolerance - kPpm);
+  const Nanos tolerance = doubt_over(proposal.span(), doubt) + drift(proposal.span(), turn_tolerance - kPpm);
   const Nanos span = std::min(proposal.span(), own->span());
   if (drift(span, std::abs(proposal.slew_ppb - own->slew_ppb)) > tolerance) return false;
   std::size_t off = 0;

@@ -22,6 +22,8 @@ std::optional<Nanos> end_of(const Certificate& certificate, const Situation& sit
 /// point.
 Nanos counter_at(MeshTime time, const Trend& course, const Trend& ruler, MeshTime last_time,
                  Nanos last_counter, const Ratings& ratings);
+/// Lines differ by their rates, so a doubt that is `usual` on a 30 s line is greater on a longer one.
+Nanos doubt_over(Nanos span, Nanos usual);
 /// Whether a datum with these members is at a live feed.
 bool at_feed(const Charter& charter, const Situation& situation);
 /// Whether a mine with no time yet has a group that is too far from a live feed to slew to it.

@@ -6,6 +6,7 @@ namespace meshtime {
 namespace {
 
 constexpr Nanos kStray = kMillisecond;
+constexpr Nanos kFirstWidth = 20 * kMillisecond;
 constexpr Nanos kRecallGap = 600 * kSecond;
 
 // True time while an anchor is admitted, else the group's time, unless mesh time cannot be there.
@@ -23,6 +24,14 @@ std::optional<Trend> target_at(const KeeperState& state, const Choice& choice, C
   const bool possible =
       target && Interval{line.earliest - stray, line.latest + stray}.contains({target->at(now.ns)});
   return possible ? target : std::nullopt;
+}
+
+// An error in the first setting can only be slewed away, so it is worth waiting about as long as that would
+// take.
+bool known_well_enough(const Choice& choice, Nanos waited, Counter now) {
+  const bool by_group = choice.group != nullptr && !choice.mine_wide->in_force;
+  const auto bounds = (by_group ? choice.grounds.group : choice.grounds.mine).at(now);
+  return bounds && bounds->width() <= kFirstWidth + drift(waited, 1000 * kPpm);
 }
 
 void remember(KeeperState& state, const Trend& course) {
@@ -49,6 +58,7 @@ void steer_clock(KeeperState& state, const Choice& choice, Counter now) {
     const Interval<MeshTime> line = choice.mine_wide->time_line;
     if (first < choice.mine->certificate.from) return;
     const Nanos silent_for = now - state.clock_fault.value_or(state.started);
+    if (!known_well_enough(choice, silent_for, now)) return;
     if (first < state.floor.last_possible(line, silent_for, state.neighbourhood, now)) return;
     state.clock.set(now, first, target->ppb);
     return;
