@@ -119,7 +119,6 @@ void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival, const Echo* 
     return neighbour.awaiting[sequence % neighbour.awaiting.size()];
   };
   slot_of(beacon.sequence) = {beacon.sequence, arrival};
-  if (neighbour.vehicle) return;
 
   Nanos excess = 0;
   for (std::uint64_t back = beacon.sent.size(); back > 0; --back) {
