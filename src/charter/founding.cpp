@@ -50,6 +50,15 @@ std::uint8_t own_reach(const Situation& situation) {
   return situation.own_feed && situation.truth ? 0 : situation.last_reach;
 }
 
+// A datum that was founded while few devices were up cannot outvote a faulty member. One at a feed stays
+// there.
+bool could_be_fuller(const Situation& situation, Random& random) {
+  const std::size_t members = situation.newest->certificate.lines.size();
+  if (members == kMaxMembers || situation.roster->rules().tolerated_faults == 0) return false;
+  if (situation.truth && !situation.own_feed) return false;
+  return random.below(4) == 0 && choose_datum(situation, false, random).size() > members;
+}
+
 bool has_cause(const Situation& situation, const Pace& pace, Random& random) {
   if (situation.place.orphan) {
     // The best placed may be a liar, so after a while anybody may try.
@@ -64,6 +73,7 @@ bool has_cause(const Situation& situation, const Pace& pace, Random& random) {
   if (member && situation.member_failing_for > kReplaceAfter) {
     return situation.failing_member != situation.self.device && random.below(2) == 0;
   }
+  if (member && could_be_fuller(situation, random)) return true;
   if (situation.own_feed && situation.truth)
     return situation.newest->certificate.reach != 0 && random.below(2) == 0;
   return situation.reach && worth_moving(*situation.reach, situation) &&
@@ -75,6 +85,7 @@ bool sees_cause(const Charter& charter, const Situation& situation, const Pace& 
   if (overdue(situation, pace) || should_restart_on_truth(situation) || situation.stranger) return true;
   if (!good_moment(situation, pace, pace.span / 8)) return false;
   if (situation.member_failing_for > kReplaceAfter / 2) return true;
+  if (charter.members.size() > situation.newest->certificate.lines.size()) return true;
   if (at_feed(charter, situation)) return situation.newest->certificate.reach != 0;
   return situation.reach && worth_moving(*situation.reach - kReachSlack / 2, situation);
 }
