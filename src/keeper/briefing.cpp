@@ -23,13 +23,15 @@ bool could_be_mesh_time(const KeeperState& state, MeshTime time, Counter now) {
 void choose_course(Situation& situation, const KeeperState& state) {
   const Nanos now = situation.now.ns;
   std::optional<Trend> group = group_course(state, state.allegiance.group, now);
-  const auto& recall = state.saved.recall;
+  const auto recall = state.clock_fault ? std::nullopt : state.saved.recall;
   const Nanos recall_doubt =
       recall ? kRecalledDoubt + drift(now - recall->x, 2 * state.rules.ratings.offset_ppb) : 0;
   if (group && situation.newest != nullptr) {
     const Certificate& newest = situation.newest->certificate;
     const bool measured = state.natural_ppb && situation.place.orphan;
     group->ppb = measured ? *state.natural_ppb : natural_ppb(newest, situation.rulers).value_or(group->ppb);
+    if (!state.plausible_rate(group->ppb))
+      group->ppb = state.natural_ppb.value_or(local_rate_ppb(state, situation.now));
     situation.stranger = recall && !newest.binding && !situation.newest->quorate &&
                          std::abs(group->y - recall->at(now)) > recall_doubt &&
                          !could_be_mesh_time(state, MeshTime{group->y}, situation.now);

@@ -1,6 +1,7 @@
 // Everything that a timekeeper holds. The files beside this one each do one job on it.
 #pragma once
 
+#include <cmath>
 #include <deque>
 #include <optional>
 
@@ -46,6 +47,11 @@ struct KeeperState {
     return clock_fault && now - *clock_fault < 2 * pace.silence;
   }
 
+  /// Mesh time is an average of oscillators, or true time. Any other rate was measured over bad links.
+  [[nodiscard]] bool plausible_rate(double ppb) const {
+    return std::abs(ppb) <= static_cast<double>(2 * rules.ratings.offset_ppb + 10 * kPpm);
+  }
+
   Identity identity;
   MineRules rules;
   bool vehicle;
@@ -67,7 +73,9 @@ struct KeeperState {
   MeshClock clock;
   Floor floor;
 
-  std::optional<double> natural_ppb;   ///< The last good measure of mesh time's rate against the counter.
+  std::optional<double> natural_ppb;  ///< The last good measure of mesh time's rate against the counter.
+  /// The furthest that the clock can have been from mesh time, and when.
+  std::optional<std::pair<Nanos, Counter>> clock_error;
   std::optional<Counter> clock_fault;  ///< When its own clock last broke the ratings.
 
   bool restored = false;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Nanos kStray = kMillisecond;
 constexpr Nanos kFirstWidth = 20 * kMillisecond;
+constexpr Nanos kJump = 5 * kMillisecond;  // Anything less is slewed away as soon.
 constexpr Nanos kRecallGap = 600 * kSecond;
 
 // True time while an anchor is admitted, else the group's time, unless mesh time cannot be there.
@@ -36,7 +37,7 @@ bool known_well_enough(const Choice& choice, Nanos waited, Counter now) {
 
 void remember(KeeperState& state, const Trend& course) {
   // After a fault of its own, the counter no longer keeps step with the calendar.
-  if (state.clock_fault || std::abs(course.ppb) > kMaxInputPpb) return;
+  if (state.clock_fault || !state.plausible_rate(course.ppb)) return;
   const auto& recall = state.saved.recall;
   if (recall && recall->x >= state.started.ns && course.x - recall->x < kRecallGap && recall->x <= course.x &&
       std::abs(recall->at(course.x) - course.y) < 2 * kStray) {
@@ -72,6 +73,22 @@ void steer_clock(KeeperState& state, const Choice& choice, Counter now) {
   if (target && state.natural_ppb) remember(state, {now.ns, target->at(now.ns), *state.natural_ppb});
 }
 
+bool clock_has_jumped(KeeperState& state, const Choice& choice, Counter now) {
+  const auto time = state.clock.at(now);
+  if (!time) state.clock_error.reset();
+  if (!time || !choice.mine_wide) return false;
+  const Interval<MeshTime> line = choice.mine_wide->time_line;
+  Nanos most = std::max(line.latest - *time, *time - line.earliest);
+  if (const auto& last = state.clock_error) {
+    // Each of the two is within 500 ppm of true time.
+    const Nanos possible = last->first + drift(now - last->second, 1100 * kPpm);
+    if (std::max(line.earliest - *time, *time - line.latest) > possible + kJump) return true;
+    most = std::min(most, possible);
+  }
+  state.clock_error = {most, now};
+  return false;
+}
+
 void remember_first_time(KeeperState& state, Counter now) {
   const Entry* newest = state.ledger.newest(state.allegiance.group);
   if (state.natural_ppb || newest == nullptr || !newest->certificate.binding || state.allegiance.orphaned)
@@ -89,7 +106,8 @@ void take_part_in_ensemble(KeeperState& state, Nanos elapsed, Counter now) {
   if (watch == nullptr || newest == nullptr || state.allegiance.orphaned) return;
   const bool settled = watch->consensus.steady() || now - state.allegiance.joined > state.pace.span;
   const auto natural = natural_ppb(newest->certificate, watch->consensus.trends());
-  if (settled && natural && now - state.allegiance.joined > state.pace.lead) {
+  if (settled && natural && state.plausible_rate(*natural) &&
+      now - state.allegiance.joined > state.pace.lead) {
     state.natural_ppb = natural;
     // Until the mine has a time, groups and their rates come and go.
     if (state.saved.history) state.ensemble.measure(*natural, newest->certificate, elapsed);

@@ -105,7 +105,11 @@ class Timekeeper::Impl {
     state.landmarks.follow(newest != nullptr ? newest->certificate.charter.map : 0, state.roster(),
                            state.neighbourhood, now);
     take_part_in_ensemble(state, now - last_round_, now);
-    const Choice choice = choose(state, now);
+    Choice choice = choose(state, now);
+    if (clock_has_jumped(state, choice, now)) {
+      on_own_clock_fault(now);
+      choice = choose(state, now);
+    }
     steer_clock(state, choice, now);
     speak(choice, at, now);
   }
