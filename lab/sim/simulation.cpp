@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "crypto/remembering.h"
 #include "lab/describe/describe.h"
 #include "lab/sim/cheap_scheme.h"
 #include "lab/sim/chronicle.h"
@@ -59,7 +60,7 @@ class Simulation {
                mine_,
                director_,
                cast_,
-               cast_.roster(options.real_signatures ? ed25519() : cheap_scheme()),
+               cast_.roster(options.real_signatures ? remembering_ed25519() : cheap_scheme()),
                options.cores,
                options.liars,
                least_hop(ratings_of(scenario))},
