@@ -12,13 +12,13 @@ constexpr std::size_t kMaxIdBytes = 256;
 }  // namespace
 
 FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Device& device, Platform& platform,
-                     BootId boot, ipc::Report& status)
+                     BootId boot, ipc::Report& status, DiskThread& disk)
     : device_(device),
       platform_(platform),
       boot_(boot),
       status_(status),
-      clients_(loop, folder, [this](std::uint64_t client, const auto& requests) { take(client, requests); }) {
-}
+      clients_(loop, folder, [this](std::uint64_t client, const auto& requests) { take(client, requests); }),
+      logs_(clients_, device, status.device, disk) {}
 
 void FrontDesk::take(std::uint64_t client, const std::vector<ipc::Request>& requests) {
   arrived_ = platform_.now();

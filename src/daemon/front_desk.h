@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "daemon/client_server.h"
+#include "daemon/log_desk.h"
 #include "daemon/platform.h"
 
 namespace meshtime {
@@ -12,9 +13,11 @@ class FrontDesk {
  public:
   /// `status` is the daemon's running account of itself, all but the timekeeper's part.
   FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Device& device, Platform& platform,
-            BootId boot, ipc::Report& status);
+            BootId boot, ipc::Report& status, DiskThread& disk);
 
   void finish(StampResult result);
+  /// Takes the result if it is a collector's, and says whether it was.
+  bool finish(DiskResult& result) { return logs_.finish(result); }
   void flush() { clients_.flush(); }
 
  private:
@@ -32,6 +35,8 @@ class FrontDesk {
   void handle(const ReplyTo& to, const ipc::Get& request);
   void handle(const ReplyTo& to, const ipc::AskReport& request);
   void handle(const ReplyTo& to, const ipc::OfferRoster& request);
+  /// The rest are a collector's.
+  void handle(const ReplyTo& to, const auto& request) { logs_.handle(to, request, arrived_); }
   /// A ticket for the device, or nothing if the client has been told that there is no room.
   std::optional<std::uint64_t> admit(const Pending& pending);
   void conclude(const Pending& pending, StampResult result);
@@ -41,6 +46,7 @@ class FrontDesk {
   BootId boot_;
   ipc::Report& status_;
   ClientServer clients_;
+  LogDesk logs_;
   std::unordered_map<std::uint64_t, Pending> pending_;
   std::uint64_t last_ticket_ = 0;
   Counter arrived_;  ///< When the requests in hand were read.

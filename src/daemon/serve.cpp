@@ -31,7 +31,7 @@ class Daemon final : public Port {
               [this](std::vector<DiskResult> results) {
                 loop_.post([this, done = std::move(results)]() mutable { on_disk(done); });
               }),
-        desk_(loop_, folder, device_, platform, identity.boot, status_),
+        desk_(loop_, folder, device_, platform, identity.boot, status_, disk_),
         roster_saver_(folder, loop_, disk_, device_, platform) {
     if (next_key) device_.add_key(*next_key, platform.now());
     try {
@@ -89,6 +89,7 @@ class Daemon final : public Port {
   void on_disk(std::vector<DiskResult>& results) {
     const Counter now = platform_.now();
     for (DiskResult& result : results) {
+      if (desk_.finish(result)) continue;
       platform_.on_disk_result(result);
       if (!result.error.empty()) {
         ++status_.counters.disk_errors;

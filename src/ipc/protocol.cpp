@@ -91,6 +91,34 @@ struct Fields<RosterTaken> {
   static void list(auto& io, auto& v) { io(v.version); }
 };
 template <>
+struct Fields<KeyRange> {
+  static void list(auto& io, auto& v) { io(v.from, v.to, v.limit, v.descending); }
+};
+template <>
+struct Fields<Row> {
+  static void list(auto& io, auto& v) { io(v.key, v.value); }
+};
+template <>
+struct Fields<ReadLogs> {
+  static void list(auto& io, auto& v) { io(v.collector, v.proof, v.range); }
+};
+template <>
+struct Fields<FreeLogs> {
+  static void list(auto& io, auto& v) { io(v.acknowledgement); }
+};
+template <>
+struct Fields<Challenge> {
+  static void list(auto& io, auto& v) { io(v.device, v.nonce); }
+};
+template <>
+struct Fields<LogRows> {
+  static void list(auto& io, auto& v) { io(v.rows, v.more); }
+};
+template <>
+struct Fields<Freeing> {
+  static void list(auto& io, auto& v) { io(v.busy); }
+};
+template <>
 struct Fields<Refusal> {
   static void list(auto& io, auto& v) { io(v.reason); }
 };
@@ -118,6 +146,14 @@ Message decode_message(ByteView bytes) {
 }
 
 }  // namespace
+
+Bytes signed_bytes(const Challenge& challenge) {
+  Writer out;
+  out.raw(bytes_of("meshtime collect"));
+  out.word(challenge.device);
+  out.raw(challenge.nonce);
+  return out.take();
+}
 
 Bytes encode(const Request& request) { return encode_message(request); }
 Bytes encode(const Reply& reply) { return encode_message(reply); }

@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/disk.h"
 #include "crypto/crypto.h"
 #include "keeper/report.h"
 
@@ -56,6 +57,19 @@ struct OfferRoster {
   Bytes update;
 };
 
+/// Answered by `Challenge`.
+struct AskChallenge {};
+/// Answered by `LogRows`, for a collector in the roster only.
+struct ReadLogs {
+  DeviceId collector = 0;
+  Signature proof{};  ///< Its signature on this connection's challenge.
+  KeyRange range;     ///< Within one of the tables of entries, evidence or checkpoints.
+};
+/// Answered by `Freeing`.
+struct FreeLogs {
+  Bytes acknowledgement;  ///< See record/receipt.h.
+};
+
 struct Stamped {
   std::uint32_t index = 0;  ///< The event's place in its batch.
   std::string error;        ///< Empty if the stamp was issued or found.
@@ -96,14 +110,33 @@ struct RosterTaken {
   std::uint32_t version = 0;
 };
 
+/// Differs for each connection and each start.
+struct Challenge {
+  DeviceId device = 0;
+  Digest nonce{};
+};
+/// What a collector signs.
+Bytes signed_bytes(const Challenge& challenge);
+
+struct LogRows {
+  std::vector<Row> rows;
+  bool more = false;  ///< The range may hold rows that did not fit.
+};
+
+struct Freeing {
+  bool busy = false;  ///< Nothing was done, so send it again later.
+};
+
 /// May answer any request.
 struct Refusal {
   std::string reason;
 };
 
 /// A message's kind on the wire is its place in these lists, so new ones go at the end.
-using RequestBody = std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster>;
-using ReplyBody = std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken>;
+using RequestBody =
+    std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs, FreeLogs>;
+using ReplyBody =
+    std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows, Freeing>;
 
 struct Request {
   std::uint64_t tag = 0;  ///< Any number but `kUntagged`; its replies repeat it.
