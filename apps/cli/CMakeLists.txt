@@ -3,6 +3,7 @@ meshtime_program(meshtime
   nlohmann_json::nlohmann_json
   mt_base
   mt_client
+  mt_inquiry
   mt_provision
   mt_record
   mt_utc

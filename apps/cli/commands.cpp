@@ -6,6 +6,10 @@ namespace meshtime::cli {
 void add_time_commands(Commands& commands);
 void add_stamp_commands(Commands& commands);
 void add_verify_command(Commands& commands);
+void add_explain_command(Commands& commands);
+void add_record_commands(Commands& commands);
+void add_collect_command(Commands& commands);
+void add_archive_commands(Commands& commands);
 void add_watch_commands(Commands& commands);
 void add_roster_commands(Commands& commands);
 
@@ -14,6 +18,10 @@ Commands all_commands() {
   add_time_commands(commands);
   add_stamp_commands(commands);
   add_verify_command(commands);
+  add_explain_command(commands);
+  add_record_commands(commands);
+  add_collect_command(commands);
+  add_archive_commands(commands);
   add_watch_commands(commands);
   add_roster_commands(commands);
   return commands;

@@ -1,0 +1,248 @@
+// The commands that work on a whole archive: audit, reconcile, export and timeline.
+#include <fmt/core.h>
+
+#include "base/error.h"
+#include "exhibits.h"
+#include "files.h"
+#include "inquiry/audit.h"
+#include "inquiry/reconcile.h"
+#include "inquiry/timeline.h"
+#include "output.h"
+
+namespace meshtime::cli {
+namespace {
+
+using namespace inquiry;
+
+constexpr std::size_t kMaxEvents = 100'000;
+
+/// Prints every finding, in sorted batches so that memory stays bounded. JSON is one object, whose list of
+/// findings comes first.
+class FindingPrinter {
+ public:
+  explicit FindingPrinter(bool json) : json_(json) {}
+
+  void add(Finding finding) {
+    const std::lock_guard lock(mutex_);
+    ++(is_fault(finding.kind) ? faults : cautions);
+    batch_.push_back(std::move(finding));
+    if (batch_.size() == kBatch) flush();
+  }
+
+  void flush() {
+    std::sort(batch_.begin(), batch_.end());
+    for (const Finding& each : std::exchange(batch_, {})) {
+      if (!json_) {
+        print_line(fmt::format("{} {}: {}: {}", is_fault(each.kind) ? "FAULT  " : "caution", name(each.kind),
+                               each.subject(), each.detail));
+        continue;
+      }
+      Json json = Json::object();
+      json.set("kind", name(each.kind)).set("fault", is_fault(each.kind)).set("subject", each.subject());
+      json.set("device", each.log.device)
+          .set("first", each.first)
+          .set("last", each.last)
+          .set("detail", each.detail);
+      fmt::print("{}{}", std::exchange(begun_, true) ? "," : kOpening, json.dump());
+    }
+  }
+
+  void finish_json(const Json& totals) const {
+    print_line(fmt::format("{}],{}", begun_ ? "" : kOpening, totals.dump().substr(1)));
+  }
+
+  std::uint64_t faults = 0;
+  std::uint64_t cautions = 0;
+
+ private:
+  static constexpr std::size_t kBatch = 10'000;
+  static constexpr const char* kOpening = R"({"findings":[)";
+
+  bool json_;
+  bool begun_ = false;
+  std::mutex mutex_;
+  std::vector<Finding> batch_;
+};
+
+int run_audit(const Arguments& arguments) {
+  const AuditOptions options{jobs_of(arguments), arguments.seconds("--late-s")};
+  const Archive archive = open_archive(arguments, "ARCHIVE");
+  AuditCounts counts{};
+  FindingPrinter findings(arguments.json());
+  {
+    const Progress progress([&] { return fmt::format("{} records verified", counts.records.load()); });
+    audit(archive, options, counts, [&](Finding finding) { findings.add(std::move(finding)); });
+  }
+  findings.flush();
+  const std::string authority = to_hex(archive.roster()->authority());
+  if (arguments.json()) {
+    findings.finish_json(Json::object()
+                             .set("sound", findings.faults == 0)
+                             .set("faults", findings.faults)
+                             .set("cautions", findings.cautions)
+                             .set("records", counts.records.load())
+                             .set("entries", counts.entries.load())
+                             .set("receipts", counts.receipts.load())
+                             .set("notes", counts.notes.load())
+                             .set("devices", counts.devices.load())
+                             .set("excerpt", archive.excerpt())
+                             .set("authority", authority));
+  } else {
+    print_line(findings.faults == 0
+                   ? fmt::format("SOUND: no fault, {} cautions", findings.cautions)
+                   : fmt::format("NOT SOUND: {} faults, {} cautions; records not named above still verify",
+                                 findings.faults, findings.cautions));
+    print_row("Verified", fmt::format("{} records, {} entries, {} receipts, {} notes", counts.records.load(),
+                                      counts.entries.load(), counts.receipts.load(), counts.notes.load()));
+    print_row("Logs of",
+              fmt::format("{} of the roster's {} devices{}", counts.devices.load(), archive.roster()->size(),
+                          archive.excerpt() ? ", each cut to this excerpt's span" : ""));
+    print_row("Authority", fmt::format("{}, roster version {}", authority, archive.roster()->version()));
+  }
+  return findings.faults == 0 ? kYes : kNo;
+}
+
+int run_reconcile(const Arguments& arguments) {
+  const Archive archive = open_archive(arguments, "ARCHIVE", Hold::exclusive);
+  const KeyPair key = arguments.has("--key") ? given_key(arguments) : archive.own_key();
+  ReconcileCounts counts{};
+  {
+    const Progress progress(
+        [&] { return fmt::format("{} devices, {} notes", counts.devices.load(), counts.notes.load()); });
+    reconcile(archive, key, jobs_of(arguments), counts);
+  }
+  if (arguments.json()) {
+    print(Json::object()
+              .set("records", counts.records.load())
+              .set("notes", counts.notes.load())
+              .set("narrower", counts.narrower.load())
+              .set("dated", counts.dated.load())
+              .set("narrower_true", counts.narrower_true.load())
+              .set("withheld", counts.withheld.load())
+              .set("signer", to_hex(key.public_key)));
+    return kYes;
+  }
+  print_row("Notes", fmt::format("{}, signed by {}", counts.notes.load(), to_hex(key.public_key)));
+  print_row("Mine-wide",
+            fmt::format("of {} records, {} are narrower, and {} that had no interval now have one",
+                        counts.records.load(), counts.narrower.load(), counts.dated.load()));
+  print_row("True time", fmt::format("{} are narrower or newly bounded", counts.narrower_true.load()));
+  if (counts.withheld > 0)
+    print_row("Withheld",
+              fmt::format("{} notes, as their issuers' clocks were in doubt", counts.withheld.load()));
+  return kYes;
+}
+
+/// Writes a record, and beside it the notes that narrow it.
+std::vector<std::string> export_record(const Archive& archive, const std::string& text,
+                                       const Destination& out) {
+  const auto id = parse_stamp_id(text);
+  if (!id) throw BadInput(fmt::format("'{}' is not a stamp's id, such as 17-9f3a6c01d2e4b587-42-0", text));
+  const Bytes bytes = archive.record(*id);
+  const VerifiedRecord record = verify_record(bytes, archive.roster());
+  out.write(bytes);
+  std::vector<std::string> files{out.path()};
+  const std::vector<Bytes> notes = archive.notes(id->log.device);
+  std::vector<std::string> problems;
+  Timing timing = timing_of(record.entry, record.index);
+  for (const std::size_t place : NoteBook(notes, archive.roster(), problems).apply(timing)) {
+    files.push_back(fmt::format("{}.{}.note", out.path().string(), files.size()));
+    Destination(files.back()).write(notes[place]);
+  }
+  for (const std::string& problem : problems) warn(problem);
+  return files;
+}
+
+int run_export(const Arguments& arguments) {
+  const Selection selection = selection_of(arguments);
+  if (arguments.has("ID") == (selection.during || !selection.devices.empty()))
+    throw BadInput("give either a stamp's id, or a span with --from, --to or --devices");
+  const Destination out(arguments.text("--out"));
+  const Archive archive = open_archive(arguments, "ARCHIVE");
+  if (out.path() == std::filesystem::canonical(arguments.text("ARCHIVE")))
+    throw BadInput("--out is the archive itself");
+  const bool single = arguments.has("ID");
+  const std::vector<std::string> files =
+      single ? export_record(archive, arguments.text("ID"), out) : std::vector{out.path().string()};
+  const std::uint64_t records = single ? 1 : write_excerpt(archive, selection, out.path());
+  Json names = Json::array();
+  for (const std::string& file : files) names.push(file);
+  if (arguments.json()) {
+    print(Json::object().set("records", records).set("files", names));
+    return kYes;
+  }
+  print_row(single ? "Record" : "Excerpt",
+            single ? files[0] : fmt::format("{}, with {} records", files[0], records));
+  for (std::size_t note = 1; note < files.size(); ++note) print_row("Note", files[note]);
+  return kYes;
+}
+
+int run_timeline(const Arguments& arguments) {
+  const Selection selection = selection_of(arguments);
+  std::optional<Destination> csv;
+  std::optional<Destination> page;
+  if (arguments.has("--csv")) csv.emplace(arguments.text("--csv"));
+  if (arguments.has("--html")) page.emplace(arguments.text("--html"));
+  if (arguments.json() && !csv && !page) throw BadInput("with --json, give --csv or --html");
+  const Archive archive = open_archive(arguments, "ARCHIVE");
+  Events events = select_events(archive, selection, kMaxEvents, jobs_of(arguments));
+  for (const std::string& problem : events.problems) warn(problem);
+  if (events.timeless > 0)
+    warn(fmt::format(
+        "{} unsynchronized stamps have no time to select them by; `meshtime reconcile` may find one",
+        events.timeless));
+
+  const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
+  const auto ordered = std::count_if(rows.begin(), rows.end(), [](const TimelineRow& row) {
+    return row.previous.order != Order::cannot_tell;
+  });
+  if (csv) csv->write(bytes_of(timeline_csv(rows)));
+  if (page) page->write(bytes_of(timeline_page(rows, format_span)));
+  if (arguments.json()) {
+    print(Json::object()
+              .set("events", rows.size())
+              .set("ordered", ordered)
+              .set("unproven", events.problems.size())
+              .set("timeless", events.timeless));
+  } else if (csv || page) {
+    print_line(fmt::format("{} events; {} are surely ordered against the one before", rows.size(), ordered));
+  } else {
+    fmt::print("{}", timeline_csv(rows));
+  }
+  return events.problems.empty() ? kYes : kNo;
+}
+
+}  // namespace
+
+void add_archive_commands(Commands& commands) {
+  const Parameter archive{"ARCHIVE", Parameter::required, "An archive's folder, or an excerpt"};
+  commands.push_back({"audit",
+                      "Check a whole archive: every record, and gaps, forks, rewrites, backdating and flags",
+                      with_trust({archive,
+                                  {"--late-s", Parameter::optional,
+                                   "How long after its event a stamp may be signed and witnessed", "60"},
+                                  jobs_parameter()}),
+                      run_audit});
+  commands.push_back(
+      {"reconcile", "Write signed notes that narrow stamps by later evidence; no record is changed",
+       with_trust(
+           {{"ARCHIVE", Parameter::required, "An archive's folder"},
+            {"--key", Parameter::optional, "The private key to sign with (default: the archive's own)"},
+            jobs_parameter()}),
+       run_reconcile});
+  commands.push_back({"export",
+                      "Write one record, or an excerpt of a span, as a file that verifies by itself",
+                      with_trust(with_selection({archive,
+                                                 {"ID", Parameter::optional, "A stamp's id"},
+                                                 {"--out", Parameter::required, "The file to write"}})),
+                      run_export});
+  commands.push_back(
+      {"timeline", "List events from all devices, with what is proven about their order",
+       with_trust(with_selection({archive,
+                                  {"--csv", Parameter::optional, "Write CSV here (default: standard output)"},
+                                  {"--html", Parameter::optional, "Write a page with error bars here"},
+                                  jobs_parameter()})),
+       run_timeline});
+}
+
+}  // namespace meshtime::cli

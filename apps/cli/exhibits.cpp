@@ -1,0 +1,141 @@
+#include "exhibits.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <charconv>
+
+#include "base/error.h"
+#include "inquiry/instant.h"
+#include "inquiry/workers.h"
+#include "provision/files.h"
+#include "provision/folder.h"
+#include "provision/keys.h"
+#include "roster/signed_roster.h"
+
+namespace meshtime::cli {
+namespace {
+
+std::vector<DeviceId> parse_devices(std::string_view text) {
+  std::vector<DeviceId> devices;
+  for (const char *next = text.begin(), *end = text.end();; ++next) {
+    while (next != end && *next == ' ') ++next;
+    const auto read = std::from_chars(next, end, devices.emplace_back());
+    next = read.ptr;
+    if (read.ec != std::errc() || (next != end && *next != ','))
+      throw BadInput(fmt::format("--devices must be numbers with commas between them, not '{}'", text));
+    if (next == end) return devices;
+  }
+}
+
+}  // namespace
+
+std::vector<Parameter> with_trust(std::vector<Parameter> parameters) {
+  parameters.push_back(
+      {"--roster", Parameter::optional, "The mine's roster; with an archive, the newer is used"});
+  parameters.push_back(
+      {"--authority", Parameter::optional, "Check the roster against this public key, in hex"});
+  return parameters;
+}
+
+Parameter jobs_parameter() {
+  return {"--jobs", Parameter::optional, "Threads to use (default: one for each core)"};
+}
+
+std::vector<Parameter> with_selection(std::vector<Parameter> parameters) {
+  parameters.push_back(
+      {"--from", Parameter::optional, "Start of the span: 2027-01-04T22:48:18.5Z, or TAI nanoseconds"});
+  parameters.push_back({"--to", Parameter::optional, "End of the span"});
+  parameters.push_back({"--devices", Parameter::optional, "Only these devices, as in 17,203"});
+  return parameters;
+}
+
+std::size_t jobs_of(const Arguments& arguments) {
+  return arguments.has("--jobs") ? static_cast<std::size_t>(arguments.integer("--jobs", 1, 256))
+                                 : inquiry::usable_cores();
+}
+
+inquiry::Selection selection_of(const Arguments& arguments) {
+  inquiry::Selection selection;
+  if (arguments.has("--devices")) selection.devices = parse_devices(arguments.text("--devices"));
+  if (!arguments.has("--from") && !arguments.has("--to")) return selection;
+  const auto edge = [&](const std::string& name, Nanos otherwise) {
+    return MeshTime{arguments.has(name) ? inquiry::parse_instant(arguments.text(name)) : otherwise};
+  };
+  const Interval<MeshTime> during{edge("--from", 0), edge("--to", kMaxTime)};
+  if (during.width() < 0) throw BadInput("--from is later than --to");
+  selection.during = during;
+  return selection;
+}
+
+RosterPtr given_roster(const Arguments& arguments) {
+  return arguments.has("--roster") ? load_roster(arguments.text("--roster")) : nullptr;
+}
+
+void check_authority(const Arguments& arguments, const Roster& roster) {
+  if (arguments.has("--authority"))
+    require_authority(roster, parse_public_key(arguments.text("--authority")));
+}
+
+inquiry::Archive open_archive(const Arguments& arguments, const std::string& parameter, Hold hold) {
+  inquiry::Archive archive(arguments.text(parameter), hold, given_roster(arguments));
+  check_authority(arguments, *archive.roster());
+  return archive;
+}
+
+KeyPair given_key(const Arguments& arguments) {
+  const std::filesystem::path path = arguments.text("--key");
+  return read_key(std::filesystem::is_directory(path) ? path / kKeyFile : path);
+}
+
+Exhibits::Exhibits(const Arguments& arguments) {
+  if (arguments.has("--archive")) {
+    archive_ = std::make_unique<inquiry::Archive>(open_archive(arguments, "--archive"));
+    roster_ = archive_->roster();
+    return;
+  }
+  roster_ = given_roster(arguments);
+  if (!roster_) throw BadInput("give --roster, or an --archive, which holds one");
+  check_authority(arguments, *roster_);
+}
+
+VerifiedRecord Exhibits::open(const std::string& name) const {
+  const auto id = std::filesystem::exists(name) ? std::nullopt : parse_stamp_id(name);
+  if (id && !archive_)
+    throw BadInput(fmt::format("there is no file {}; to look up an id, give --archive", name));
+  const Bytes archived = id ? archive_->record(*id) : Bytes();
+  const MappedFile file = id ? MappedFile{archived} : map_file(name, kMaxRecordBytes);
+  try {
+    return verify_record(file.bytes, roster_);
+  } catch (const NotProven& failure) {
+    throw NotProven(fmt::format("{} does not verify: {}", name, failure.what()));
+  } catch (const BadInput& failure) {
+    throw BadInput(fmt::format("{}: {}", name, failure.what()));
+  }
+}
+
+std::string Exhibits::describe(DeviceId device) const {
+  const std::string name = roster_->entry(device).value_or(RosterEntry{}).name;
+  return name.empty() ? fmt::format("device {}", device) : fmt::format("device {} ({})", device, name);
+}
+
+Progress::Progress(std::function<std::string()> line)
+    : thread_([this, line = std::move(line)] {
+        const bool terminal = isatty(STDERR_FILENO) == 1;
+        const std::chrono::milliseconds pause(terminal ? 500 : 10'000);
+        std::unique_lock lock(mutex_);
+        while (!finished_.wait_for(lock, pause, [this] { return done_; }))
+          (void)std::fputs((line() + (terminal ? "\033[K\r" : "\n")).c_str(), stderr);
+        if (terminal) (void)std::fputs("\033[K", stderr);
+      }) {}
+
+Progress::~Progress() {
+  {
+    const std::lock_guard lock(mutex_);
+    done_ = true;
+  }
+  finished_.notify_one();
+  thread_.join();
+}
+
+}  // namespace meshtime::cli

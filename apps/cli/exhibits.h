@@ -1,0 +1,64 @@
+// What the inquiry's commands share: their parameters, opening records and archives, and showing progress.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "command.h"
+#include "inquiry/selection.h"
+
+namespace meshtime::cli {
+
+/// `--roster` and `--authority`, after a command's own parameters.
+std::vector<Parameter> with_trust(std::vector<Parameter> parameters);
+Parameter jobs_parameter();
+/// `--from`, `--to` and `--devices`, after a command's own parameters.
+std::vector<Parameter> with_selection(std::vector<Parameter> parameters);
+
+std::size_t jobs_of(const Arguments& arguments);
+inquiry::Selection selection_of(const Arguments& arguments);
+/// Null without `--roster`.
+RosterPtr given_roster(const Arguments& arguments);
+/// Throws NotProven if `--authority` names another than the roster's.
+void check_authority(const Arguments& arguments, const Roster& roster);
+/// Opens the archive that a parameter names, with any newer `--roster`, and checks `--authority`.
+inquiry::Archive open_archive(const Arguments& arguments, const std::string& parameter,
+                              Hold hold = Hold::shared);
+/// A private key, from its file or from the folder that `meshtime roster keygen` made.
+KeyPair given_key(const Arguments& arguments);
+
+/// Records by file, or by id where there is an `--archive`.
+class Exhibits {
+ public:
+  /// Needs `--roster` or `--archive`.
+  explicit Exhibits(const Arguments& arguments);
+
+  /// Throws NotProven, naming the record, unless it verifies.
+  [[nodiscard]] VerifiedRecord open(const std::string& name) const;
+  [[nodiscard]] const RosterPtr& roster() const { return roster_; }
+  [[nodiscard]] const inquiry::Archive* archive() const { return archive_.get(); }
+  /// `device 17`, with its name if it has one.
+  [[nodiscard]] std::string describe(DeviceId device) const;
+
+ private:
+  std::unique_ptr<inquiry::Archive> archive_;
+  RosterPtr roster_;
+};
+
+/// Shows a line on standard error while it lives: twice a second on a terminal, otherwise every 10 s.
+class Progress {
+ public:
+  explicit Progress(std::function<std::string()> line);
+  ~Progress();
+  Progress(const Progress&) = delete;
+  Progress& operator=(const Progress&) = delete;
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable finished_;
+  bool done_ = false;
+  std::thread thread_;
+};
+
+}  // namespace meshtime::cli

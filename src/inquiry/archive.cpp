@@ -1,0 +1,180 @@
+#include "inquiry/archive.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <set>
+
+#include "base/error.h"
+#include "crypto/remembering.h"
+#include "inquiry/note.h"
+#include "provision/files.h"
+#include "provision/folder.h"
+#include "provision/keys.h"
+#include "roster/signed_roster.h"
+#include "store/store.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kMarkFile = "format";
+constexpr const char* kLogsFolder = "logs";
+constexpr const char* kNotesFolder = "notes";
+constexpr std::string_view kMark = "meshtime archive 1\n";
+
+RosterPtr roster_of_folder(const fs::path& path) {
+  if (!Archive::exists(path))
+    throw BadInput(fmt::format("{} is not an archive: make one with `meshtime collect`", path.string()));
+  const MappedFile mark = map_file(path / kMarkFile, 256);
+  if (std::string(mark.bytes.begin(), mark.bytes.end()) != kMark)
+    throw BadInput(
+        fmt::format("{} is in a format of archive that this program does not know", path.string()));
+  return load_roster(path / kRosterFile);
+}
+
+RosterPtr roster_of_excerpt(const fs::path& path) {
+  if (!fs::exists(path)) throw BadInput(fmt::format("there is no archive {}", path.string()));
+  StoredRows file(path);
+  const std::vector<Row> header = file.view()(keys_under(table_key(kHeaderTable), 1));
+  Reader in(header.empty() ? ByteView() : header[0].value);
+  if (in.byte() != kArchiveVersion) {
+    throw BadInput(fmt::format("{} is neither an archive's folder nor a sound excerpt from `meshtime export`",
+                               path.string()));
+  }
+  return open_roster(Bytes(in.rest().begin(), in.rest().end()));
+}
+
+/// Makes the folder's own name durable too.
+void make_durable_folder(const fs::path& folder) {
+  if (fs::exists(folder)) return;
+  make_folder(folder);
+  sync_folder(fs::canonical(folder).parent_path());
+}
+
+}  // namespace
+
+Archive::Archive(const fs::path& path, Hold hold, const RosterPtr& other) : path_(path) {
+  if (fs::is_directory(path)) {
+    lock_ = lock_folder(path, hold);
+  } else if (hold == Hold::exclusive && fs::exists(path)) {
+    throw BadInput(fmt::format("{} is a file: only an archive's folder can be added to", path.string()));
+  }
+  use_roster(excerpt() ? roster_of_excerpt(path) : roster_of_folder(path));
+  use_roster(other);
+}
+
+bool Archive::exists(const fs::path& path) { return fs::exists(path / kMarkFile); }
+
+void Archive::create(const fs::path& path, const Roster& roster) {
+  if (exists(path)) return;
+  // The folder of logs comes first, so that a creation that was cut short can be told from a stranger's
+  // folder.
+  if (fs::exists(path) && !fs::exists(path / kLogsFolder) && !(fs::is_directory(path) && fs::is_empty(path)))
+    throw BadInput(fmt::format("{} is not an archive, and not an empty folder", path.string()));
+  if (fs::exists(path / kRosterFile)) require_authority(*load_roster(path / kRosterFile), roster.authority());
+  make_durable_folder(path);
+  make_durable_folder(path / kLogsFolder);
+  make_durable_folder(path / kNotesFolder);
+  save_roster(path / kRosterFile, roster);
+  publish_file(path / kMarkFile, bytes_of(kMark), Publish::replace);
+}
+
+void Archive::use_roster(const RosterPtr& other) {
+  if (!other) return;
+  if (roster_) {
+    const RosterPtr theirs = other->at_version(std::min(other->version(), roster_->version()));
+    if (theirs->head() != roster_->at_version(theirs->version())->head())
+      throw BadInput(fmt::format("the roster is another mine's than that of {}", path_.string()));
+    if (other->version() <= roster_->version()) return;
+  }
+  roster_ = open_roster(roster_bytes(*other), remembering_ed25519());
+}
+
+void Archive::keep_roster(const RosterPtr& other) {
+  const std::uint32_t before = roster_->version();
+  use_roster(other);
+  if (roster_->version() > before) save_roster(path_ / kRosterFile, *roster_);
+}
+
+std::vector<DeviceId> Archive::devices() const {
+  std::set<DeviceId> devices;
+  if (excerpt()) {
+    for (const LogSpan& span : StoredRows(path_).logs()) devices.insert(span.log.device);
+    return {devices.begin(), devices.end()};
+  }
+  for (const fs::directory_entry& folder : fs::directory_iterator(path_ / kLogsFolder)) {
+    const std::string name = folder.path().filename();
+    DeviceId device = 0;
+    std::from_chars(name.data(), name.data() + name.size(), device);
+    if (std::to_string(device) == name) devices.insert(device);
+  }
+  return {devices.begin(), devices.end()};
+}
+
+std::vector<Bytes> Archive::notes(DeviceId device) const {
+  std::vector<Bytes> notes;
+  if (excerpt()) {
+    volume(device).scan(device_key(kNotesTable, device), [&](const Row& row) { notes.push_back(row.value); });
+  } else if (fs::exists(notes_folder(device))) {
+    const std::set<fs::path> files(fs::directory_iterator(notes_folder(device)), {});
+    for (const fs::path& file : files) {
+      if (file.extension() != ".note") continue;
+      const MappedFile note = map_file(file, kMaxSignedNoteBytes);
+      notes.emplace_back(note.bytes.begin(), note.bytes.end());
+    }
+  }
+  return notes;
+}
+
+Bytes Archive::record(const StampId& id) const {
+  auto found = find_record(volume(id.log.device).view(), to_string(id));
+  if (!found) throw NotProven(fmt::format("{} holds no whole record {}", path_.string(), to_string(id)));
+  return std::move(*found);
+}
+
+VolumeWriter Archive::writer(DeviceId device) const {
+  const fs::path file = volume_file(device);
+  if (!fs::exists(file)) {
+    make_durable_folder(file.parent_path());
+    publish_file(file, {}, Publish::new_secret);
+  }
+  return {file, roster_->scheme()};
+}
+
+void Archive::put_note(DeviceId device, const std::string& name, ByteView note) const {
+  make_durable_folder(notes_folder(device));
+  publish_file(notes_folder(device) / (name + ".note"), note, Publish::replace);
+}
+
+void Archive::drop_notes(DeviceId device) const { fs::remove_all(notes_folder(device)); }
+
+KeyPair Archive::own_key() const {
+  if (!fs::exists(path_ / kKeyFile)) write_key(path_ / kKeyFile, generate_key());
+  return read_key(path_ / kKeyFile);
+}
+
+fs::path Archive::volume_file(DeviceId device) const {
+  return excerpt() ? path_ : path_ / kLogsFolder / std::to_string(device) / kStoreFile;
+}
+
+fs::path Archive::notes_folder(DeviceId device) const {
+  return path_ / kNotesFolder / std::to_string(device);
+}
+
+Row excerpt_header(const Roster& roster) {
+  Writer out;
+  out.byte(kArchiveVersion);
+  out.raw(roster_bytes(roster));
+  return {table_key(kHeaderTable), out.take()};
+}
+
+Row excerpt_note(DeviceId device, const Bytes& note) {
+  Writer key;
+  key.raw(device_key(kNotesTable, device));
+  key.raw(sha256(note));
+  return {key.take(), note};
+}
+
+}  // namespace meshtime::inquiry

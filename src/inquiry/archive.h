@@ -1,0 +1,53 @@
+// An archive: a folder of collected logs with the mine's roster, or an excerpt of one in a single file.
+#pragma once
+
+#include "inquiry/volume.h"
+#include "os/folder.h"
+
+namespace meshtime::inquiry {
+
+/// Holds the folder's lock. Errors are BadInput. Const calls are safe from any thread.
+class Archive {
+ public:
+  /// `other` is any version of the same mine's roster, or null; the newer of it and the archive's is used.
+  Archive(const std::filesystem::path& path, Hold hold, const RosterPtr& other = nullptr);
+  /// Makes an empty archive, closed to other users, unless the path is one already.
+  static void create(const std::filesystem::path& path, const Roster& roster);
+  static bool exists(const std::filesystem::path& path);
+
+  [[nodiscard]] const RosterPtr& roster() const { return roster_; }
+  /// An excerpt holds only a stretch of each log.
+  [[nodiscard]] bool excerpt() const { return !lock_; }
+  /// Those whose logs it holds, in order.
+  [[nodiscard]] std::vector<DeviceId> devices() const;
+  [[nodiscard]] StoredRows volume(DeviceId device) const { return StoredRows(volume_file(device)); }
+  /// The bytes of each note about the device's stamps; see inquiry/note.h.
+  [[nodiscard]] std::vector<Bytes> notes(DeviceId device) const;
+  /// The record of a stamp, unverified. Throws NotProven if the archive lacks it.
+  [[nodiscard]] Bytes record(const StampId& id) const;
+
+  // The rest need the exclusive lock. Two threads must not write for the same device.
+
+  /// Saves the newer of `other` and the roster in use. Throws if it is another mine's. Not thread-safe.
+  void keep_roster(const RosterPtr& other);
+  [[nodiscard]] VolumeWriter writer(DeviceId device) const;
+  void put_note(DeviceId device, const std::string& name, ByteView note) const;
+  void drop_notes(DeviceId device) const;
+  /// The archive's own signing key, which is made when first asked for. Not thread-safe.
+  [[nodiscard]] KeyPair own_key() const;
+
+ private:
+  [[nodiscard]] std::filesystem::path volume_file(DeviceId device) const;
+  [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
+  void use_roster(const RosterPtr& other);
+
+  std::filesystem::path path_;
+  Descriptor lock_;
+  RosterPtr roster_;
+};
+
+/// The rows that make a volume an excerpt.
+Row excerpt_header(const Roster& roster);
+Row excerpt_note(DeviceId device, const Bytes& note);
+
+}  // namespace meshtime::inquiry

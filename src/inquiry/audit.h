@@ -1,0 +1,30 @@
+// Checks a whole archive.
+#pragma once
+
+#include <atomic>
+
+#include "inquiry/archive.h"
+#include "inquiry/findings.h"
+
+namespace meshtime::inquiry {
+
+struct AuditOptions {
+  std::size_t threads = 1;
+  /// How long after its instant a stamp may be signed and witnessed without remark.
+  Nanos allowed_delay = 60 * kSecond;
+};
+
+/// Each counts what has verified so far.
+struct AuditCounts {
+  std::atomic<std::uint64_t> records;
+  std::atomic<std::uint64_t> entries;
+  std::atomic<std::uint64_t> receipts;
+  std::atomic<std::uint64_t> notes;
+  std::atomic<std::uint64_t> devices;  ///< Finished.
+};
+
+/// Calls `report` from any thread, in no order. Memory grows with the numbers of logs and of accusations, but
+/// not of records.
+void audit(const Archive& archive, const AuditOptions& options, AuditCounts& counts, const Report& report);
+
+}  // namespace meshtime::inquiry

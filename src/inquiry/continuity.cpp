@@ -1,0 +1,231 @@
+#include "inquiry/continuity.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "inquiry/dating.h"
+#include "record/verify.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+/// Where the archive's copy of a log ends, and how long others say that it was.
+struct Ending {
+  Seq held = 0;
+  Seq attested = 0;
+  std::string witness;
+  std::map<Seq, Damage> unreadable;  ///< Places with no sound entry so far.
+
+  void attest(Seq size, std::string_view who) {
+    if (size <= attested) return;
+    attested = size;
+    witness = who;
+  }
+};
+
+/// One device's logs.
+struct Shared {
+  const Archive& archive;
+  const Report& report;
+  Verifier verifier;
+  std::map<LogId, Ending> endings;
+  std::vector<Head> heads;
+
+  [[nodiscard]] bool genuine(const Entry& entry) const { return is_signed(verifier, entry); }
+  [[nodiscard]] Digest hash(const Entry& entry) const {
+    return entry_hash(encode_payload(entry), archive.roster()->scheme());
+  }
+  void find(const LogId& log, Seq first, Seq last, FindingKind kind, std::string detail) const {
+    report({log, first, last, std::nullopt, kind, std::move(detail)});
+  }
+
+  /// Accounts for each place in [first, end), which holds no sound entry.
+  void miss(const LogId& log, Seq first, Seq end, FindingKind kind, const std::string& detail) {
+    auto& unreadable = endings[log].unreadable;
+    for (auto bad = unreadable.lower_bound(first); first < end; bad = unreadable.erase(bad)) {
+      const Seq next = bad == unreadable.end() ? end : std::min(end, bad->first);
+      if (next > first) find(log, first, next - 1, kind, detail);
+      if (next == end) return;
+      find(log, next, next, FindingKind::damaged, bad->second.problem);
+      first = next + 1;
+    }
+  }
+};
+
+class LogCheck {
+ public:
+  LogCheck(Shared& shared, Rows& volume, const LogId& log, Nanos allowed_delay)
+      : shared_(shared),
+        roster_(*shared.archive.roster()),
+        volume_(volume),
+        log_(log),
+        ending_(shared.endings[log]),
+        dating_(log, allowed_delay, roster_.rules().tolerated_faults, shared.report) {}
+
+  void run() {
+    for (const Checkpoint& checkpoint : checkpoints_of(volume_, log_)) {
+      if (!verify_checkpoint(checkpoint, roster_)) continue;
+      roots_.emplace(checkpoint.size, checkpoint.root);
+      ending_.attest(checkpoint.size, "its issuer's checkpoint");
+    }
+    for (const Damage& damage : recorded_damage(volume_, log_)) note_damage(damage);
+    volume_.blocks(log_, [&](const LogSpan& block) { take_block(block); });
+    dating_.finish();
+  }
+
+ private:
+  struct Held {
+    std::vector<Entry> entries;
+    std::vector<Receipt> receipts;
+  };
+
+  void note_damage(const Damage& damage) {
+    if (damage.problem.starts_with(kReceiptProblem))
+      return shared_.find(log_, damage.seq, damage.seq, FindingKind::spoilt_copy, damage.problem);
+    ending_.unreadable.emplace(damage.seq, damage);
+  }
+
+  void take_block(const LogSpan& block) {
+    std::map<Seq, Held> places;
+    volume_.walk(block,
+                 {.on_entry = [&](const Entry& entry) { places[entry.seq].entries.push_back(entry); },
+                  .on_receipt = [&](const Receipt& each) { places[each.seq].receipts.push_back(each); },
+                  .on_damage =
+                      [&](const LogId&, Seq seq, const std::string& why) {
+                        note_damage({seq, why + " in the archive"});
+                      }});
+    for (auto& [seq, held] : places) {
+      if (!held.entries.empty()) take_place(seq, held);
+      for (const Receipt& receipt : held.receipts) {
+        if (held.entries.empty() && verify_receipt(receipt, roster_))
+          ending_.attest(seq + 1, fmt::format("device {}'s receipt", receipt.holder));
+      }
+    }
+  }
+
+  void take_place(Seq seq, Held& held) {
+    const bool next = seq == ending_.held;
+    const bool left_out = shared_.archive.excerpt() && (ending_.held == 0 || log_.stream == Stream::journal);
+    if (!next && !left_out)
+      shared_.miss(log_, ending_.held, seq, FindingKind::gap, "no source had these entries");
+    if (const auto spoilt = ending_.unreadable.extract(seq))
+      shared_.find(log_, seq, seq, FindingKind::spoilt_copy,
+                   spoilt.mapped().problem + "; a sound copy is archived");
+    ending_.held = seq + 1;
+
+    std::vector<Digest> hashes;
+    for (const Entry& entry : held.entries) hashes.push_back(shared_.hash(entry));
+    const Entry& entry = held.entries[0];
+    const auto both_genuine = [&] { return shared_.genuine(entry) && (!last_ || shared_.genuine(*last_)); };
+    const bool linked = next && (seq == 0 || std::count(hashes_.begin(), hashes_.end(), entry.previous) > 0);
+    if (next && !linked && both_genuine()) {
+      shared_.find(log_, seq - 1, seq - 1, FindingKind::rewritten,
+                   "the next entry links to something else in this place");
+    }
+    const auto signed_by_issuer = [&](const Entry& each) { return shared_.genuine(each); };
+    if (hashes.size() > 1 && std::count_if(held.entries.begin(), held.entries.end(), signed_by_issuer) > 1)
+      shared_.find(log_, seq, seq, FindingKind::fork, "its issuer signed more than one entry for this place");
+    whole_ = whole_ && linked && hashes.size() == 1;
+    check_root(entry, hashes[0]);
+    dating_.take(entry, linked, both_genuine);
+    check_receipts(held, hashes);
+    if (!entry.follows.empty() && shared_.genuine(entry))
+      shared_.heads.insert(shared_.heads.end(), entry.follows.begin(), entry.follows.end());
+    hashes_ = std::move(hashes);
+    last_ = std::move(held.entries[0]);
+  }
+
+  void check_root(const Entry& entry, const Digest& hash) {
+    if (!whole_ || roots_.empty()) return;
+    tree_.append(hash, roster_.scheme());
+    for (auto [root, end] = roots_.equal_range(tree_.size()); root != end; ++root) {
+      if (root->second == tree_.root(roster_.scheme())) continue;
+      whole_ = false;
+      if (!shared_.genuine(entry)) return;
+      return shared_.find(log_, checked_, entry.seq, FindingKind::rewritten,
+                          "its issuer signed a checkpoint of other entries than these");
+    }
+    if (roots_.contains(tree_.size())) checked_ = tree_.size();
+  }
+
+  /// The other half of the audit reports a receipt whose signature is bad.
+  void check_receipts(Held& held, const std::vector<Digest>& hashes) {
+    const Entry& entry = held.entries[0];
+    std::set<DeviceId> others;
+    for (const Receipt& receipt : held.receipts) {
+      if (std::count(hashes.begin(), hashes.end(), receipt.hash) > 0) continue;
+      if (!verify_receipt(receipt, roster_) || !shared_.genuine(entry)) continue;
+      others.insert(receipt.holder);
+    }
+    if (!others.empty()) {
+      const bool proven = others.size() > static_cast<std::size_t>(roster_.rules().tolerated_faults);
+      shared_.find(
+          log_, entry.seq, entry.seq, proven ? FindingKind::rewritten : FindingKind::disputed,
+          fmt::format("{} of its neighbours, first device {}, signed for another entry in this place",
+                      others.size(), *others.begin()));
+    }
+    std::erase_if(held.receipts, [&](const Receipt& receipt) { return receipt.hash != hashes[0]; });
+    dating_.take(held.receipts);
+  }
+
+  Shared& shared_;
+  const Roster& roster_;
+  Rows& volume_;
+  LogId log_;
+  Ending& ending_;
+  Dating dating_;
+  std::multimap<Seq, Digest> roots_;
+  MerkleTree tree_;
+  Seq checked_ = 0;    ///< The size of the last checkpoint that held.
+  bool whole_ = true;  ///< Every entry so far is here, alone in its place, and linked.
+  std::optional<Entry> last_;
+  std::vector<Digest> hashes_;  ///< Of the entries in the last place.
+};
+
+void check_heads(Shared& shared, Rows& volume, DeviceId device) {
+  for (const Head& head : shared.heads) {
+    if (head.size == 0) continue;
+    const LogId log{device, head.boot};
+    shared.endings[log].attest(head.size, "its issuer's next log");
+    bool held = false;
+    bool same = false;
+    volume.walk({log, head.size - 1, head.size}, {.on_entry = [&](const Entry& entry) {
+                  held = held || shared.genuine(entry);
+                  same = same || shared.hash(entry) == head.hash;
+                }});
+    if (held && !same) {
+      shared.find(log, head.size - 1, head.size - 1, FindingKind::rewritten,
+                  "its issuer's next log names something else in this place");
+    }
+  }
+}
+
+void check_endings(Shared& shared) {
+  for (auto& [log, ending] : shared.endings) {
+    if (!shared.archive.excerpt()) {
+      shared.miss(
+          log, ending.held, ending.attested, FindingKind::lost_tail,
+          fmt::format("no source had these entries, though {} shows that they existed", ending.witness));
+    }
+    for (const auto& [seq, damage] : ending.unreadable)
+      shared.find(log, seq, seq, damage.unreadable ? FindingKind::torn_tail : FindingKind::damaged,
+                  damage.problem);
+  }
+}
+
+}  // namespace
+
+void check_continuity(const Archive& archive, DeviceId device, Nanos allowed_delay, const Report& report) {
+  StoredRows volume = archive.volume(device);
+  Shared shared{archive, report, Verifier(archive.roster())};
+  for (const LogId& log : logs_named(volume, device)) LogCheck(shared, volume, log, allowed_delay).run();
+  check_heads(shared, volume, device);
+  check_endings(shared);
+  if (!volume.breakage().empty()) {
+    shared.find({device}, 0, 0, FindingKind::damaged,
+                volume.breakage() + "; every row that could still be reached was checked");
+  }
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,80 @@
+#include "inquiry/dating.h"
+
+#include <fmt/core.h>
+
+#include "inquiry/order.h"
+#include "utc/utc.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+constexpr std::size_t kMaxUndated = 65'536;
+
+}  // namespace
+
+void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& genuine) {
+  if (!linked) {
+    give_up(0);
+    newest_.reset();
+  }
+  seq_ = entry.seq;
+  not_before_.reset();
+  std::optional<MeshTime> latest;
+  const std::optional<Counter> newest_before = newest_;
+  for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
+    const Answer& answer = entry.stamps[index].answer;
+    const Wide age = Wide{newest_before.value_or(answer.counter).ns} - answer.counter.ns;
+    if (age > allowed_ && genuine()) {
+      report_(
+          {log_, seq_, seq_, index, FindingKind::backdated,
+           fmt::format("it follows an entry whose event is {} s later, so it was signed at least that long "
+                       "after the instant that it names",
+                       divide_down(age, kSecond))});
+    }
+    newest_ = std::max(newest_.value_or(answer.counter), answer.counter);
+    if (!answer.interval || !in_range(answer.interval)) continue;
+    latest = std::min(latest.value_or(answer.interval->latest), answer.interval->latest);
+    not_before_ = std::max(not_before_.value_or(answer.interval->earliest), answer.interval->earliest);
+  }
+  if (latest) undated_.push_back({seq_, *latest});
+  give_up(kMaxUndated);
+}
+
+void Dating::take(const std::vector<Receipt>& receipts) {
+  std::optional<MeshTime> first;
+  std::vector<DeviceId> too_early;
+  for (const Receipt& receipt : receipts) {
+    if (!receipt.interval || !in_range(receipt.interval)) continue;
+    first = std::min(first.value_or(receipt.interval->earliest), receipt.interval->earliest);
+    if (not_before_ && receipt.interval->latest < *not_before_) too_early.push_back(receipt.holder);
+  }
+  if (!too_early.empty()) {
+    const bool proven = too_early.size() > static_cast<std::size_t>(tolerated_faults_);
+    report_({log_, seq_, seq_, std::nullopt, proven ? FindingKind::postdated : FindingKind::disputed,
+             fmt::format("device {}{} signed for it before the instant that it names", too_early[0],
+                         too_early.size() > 1 ? fmt::format(" and {} more", too_early.size() - 1) : "")});
+  }
+  if (!first) return;
+  for (const Undated& entry : std::exchange(undated_, {})) {
+    if (*first - entry.latest <= allowed_) continue;
+    runs_.add(
+        {log_, entry.seq, entry.seq, std::nullopt, FindingKind::unwitnessed,
+         fmt::format("first witnessed at {}Z, over {} s late: its neighbours were out of reach, or it was "
+                     "backdated",
+                     format_utc(first->ns).substr(0, 19), allowed_ / kSecond)});
+  }
+}
+
+void Dating::give_up(std::size_t keep) {
+  for (; undated_.size() > keep; undated_.pop_front()) {
+    runs_.add({log_, undated_.front().seq, undated_.front().seq, std::nullopt, FindingKind::unwitnessed,
+               "no neighbour's receipt dates it"});
+  }
+}
+
+void Dating::finish() {
+  give_up(0);
+  runs_.flush();
+}
+
+}  // namespace meshtime::inquiry

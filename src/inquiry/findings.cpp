@@ -1,0 +1,43 @@
+#include "inquiry/findings.h"
+
+#include <fmt/core.h>
+
+#include <tuple>
+
+namespace meshtime::inquiry {
+
+std::string_view name(FindingKind kind) {
+  constexpr std::array<std::string_view, kFindingKinds> kNames{
+      "damaged", "gap",         "lost tail", "fork", "rewritten", "backdated",  "postdated",
+      "flagged", "unwitnessed", "disputed",  "key",  "torn tail", "spoilt copy"};
+  return kNames.at(static_cast<std::size_t>(kind));
+}
+
+std::string Finding::subject() const {
+  if (stamp) return to_string({log, first, *stamp});
+  if (log.boot == 0) return fmt::format("device {}", log.device);
+  return fmt::format("{}{}-{}-{}{}", log.stream == Stream::journal ? "journal " : "", log.device,
+                     to_hex(log.boot), first, last > first ? fmt::format("..{}", last) : "");
+}
+
+bool operator<(const Finding& a, const Finding& b) {
+  return std::tie(a.log, a.first, a.stamp, a.kind, a.detail) <
+         std::tie(b.log, b.first, b.stamp, b.kind, b.detail);
+}
+
+void Runs::add(Finding finding) {
+  if (open_ && open_->log == finding.log && open_->kind == finding.kind && open_->detail == finding.detail &&
+      finding.first >= open_->first && finding.first <= open_->last + 1) {
+    open_->last = std::max(open_->last, finding.last);
+    return;
+  }
+  flush();
+  open_ = std::move(finding);
+}
+
+void Runs::flush() {
+  if (open_) report_(std::move(*open_));
+  open_.reset();
+}
+
+}  // namespace meshtime::inquiry

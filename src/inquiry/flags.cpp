@@ -1,0 +1,86 @@
+#include "inquiry/flags.h"
+
+#include "inquiry/order.h"
+#include "inquiry/workers.h"
+#include "record/accusation.h"
+#include "record/verify.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+using Spells = std::vector<std::pair<DeviceId, FlagSpell>>;
+
+/// Turns one journal's accusations into spells.
+class JournalFlags {
+ public:
+  JournalFlags(const RosterPtr& roster, Spells& spells) : verifier_(roster), spells_(spells) {}
+
+  void take(const Entry& entry) {
+    if (const auto trail = trail_in(entry)) pass_time(trail->answer.interval);
+    for (const Note& note : entry.notes) {
+      const auto logged = note.kind == NoteKind::accusation ? decode_accusation(note.body) : std::nullopt;
+      if (!logged || !is_signed(verifier_, entry)) continue;
+      const Accusation& accusation = logged->accusation;
+      pass_time(logged->when);
+      if (accusation.cleared) {
+        open_.erase(accusation.accused);
+      } else if (is_flag(accusation.verdict) && accusation.verdict <= Verdict::bad_frame &&
+                 open_.emplace(accusation.accused, spells_.size()).second) {
+        // An accuser that has never had a time accuses from the beginning.
+        spells_.emplace_back(accusation.accused, FlagSpell{entry.log.device, accusation.verdict, now_});
+      }
+    }
+  }
+
+  void finish() {
+    for (const auto& [accused, index] : open_) {
+      Interval<MeshTime>& during = spells_[index].second.during;
+      during.latest = during.latest + kTrailGap;
+    }
+  }
+
+ private:
+  void pass_time(const std::optional<Interval<MeshTime>>& when) {
+    if (!when || !in_range(when)) return;
+    now_ = *when;
+    for (const auto& [accused, index] : open_) {
+      Interval<MeshTime>& during = spells_[index].second.during;
+      during = during.hull(now_);
+    }
+  }
+
+  Verifier verifier_;
+  Spells& spells_;
+  std::map<DeviceId, std::size_t> open_;
+  Interval<MeshTime> now_;
+};
+
+}  // namespace
+
+FlagBook::FlagBook(const Archive& archive, std::size_t threads) {
+  const std::vector<DeviceId> devices = archive.devices();
+  std::vector<Spells> found(devices.size());
+  run_jobs(threads, devices.size(), [&](std::size_t job) {
+    StoredRows volume = archive.volume(devices[job]);
+    for (const LogSpan& span : volume.logs(devices[job])) {
+      if (span.log.stream != Stream::journal) continue;
+      JournalFlags journal(archive.roster(), found[job]);
+      volume.walk(span.log, {.on_entry = [&](const Entry& entry) { journal.take(entry); }});
+      journal.finish();
+    }
+  });
+  for (const Spells& each : found) {
+    for (const auto& [accused, spell] : each) spells_[accused].push_back(spell);
+  }
+}
+
+std::vector<FlagSpell> FlagBook::against(DeviceId accused, Interval<MeshTime> when) const {
+  std::vector<FlagSpell> spells;
+  if (const auto all = spells_.find(accused); all != spells_.end()) {
+    std::copy_if(all->second.begin(), all->second.end(), std::back_inserter(spells),
+                 [&](const FlagSpell& spell) { return spell.during.overlaps(when); });
+  }
+  return spells;
+}
+
+}  // namespace meshtime::inquiry

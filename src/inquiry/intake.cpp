@@ -1,0 +1,135 @@
+#include "inquiry/intake.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "base/error.h"
+#include "record/verify.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+/// A long log is committed in steps, which is all that an interruption can cost.
+constexpr std::size_t kBlocksPerCommit = 32;
+
+/// The merge of one issuer's logs from one source.
+class Merge {
+ public:
+  Merge(const Archive& archive, DeviceId issuer, Rows& source, const std::string& name, IntakeCounts& counts)
+      : roster_(*archive.roster()),
+        verifier_(archive.roster()),
+        volume_(archive.writer(issuer)),
+        source_(source),
+        name_(name),
+        counts_(counts) {}
+
+  void take(const LogId& log, std::vector<LogSpan>& safe) {
+    source_.blocks(log, [&](const LogSpan& block) {
+      for (const Seq seq : take_block(block)) {
+        if (safe.empty() || safe.back().log != log || safe.back().end != seq) safe.push_back({log, seq, seq});
+        ++safe.back().end;
+      }
+      if (++blocks_ % kBlocksPerCommit == 0) volume_.commit();
+    });
+    const std::vector<Checkpoint> held = checkpoints_of(volume_, log);
+    for (const Checkpoint& checkpoint : checkpoints_of(source_, log)) {
+      if (std::count(held.begin(), held.end(), checkpoint) > 0 || !verify_checkpoint(checkpoint, roster_))
+        continue;
+      volume_.put(checkpoint);
+      ++counts_.checkpoints;
+    }
+  }
+
+  void commit() { volume_.commit(); }
+
+ private:
+  /// Returns the places that the archive holds, and at which the source has nothing that it would miss.
+  std::set<Seq> take_block(const LogSpan& block) {
+    payloads_.clear();
+    receipts_.clear();
+    refused_.clear();
+    volume_.walk(
+        block,
+        {.on_entry = [&](const Entry& entry) { payloads_.emplace(entry.seq, encode_payload(entry)); },
+         .on_receipt = [&](const Receipt& receipt) { receipts_.insert(to_hex(encode_receipt(receipt))); }});
+    source_.walk(block, {.on_entry = [&](const Entry& entry) { take(entry); },
+                         .on_receipt = [&](const Receipt& receipt) { take(block, receipt); },
+                         .on_damage = [&](const LogId& log, Seq seq,
+                                          const std::string& problem) { set_aside(log, seq, problem, {}); }});
+    std::set<Seq> safe;
+    for (const auto& [seq, payload] : payloads_) {
+      if (!refused_.contains(seq)) safe.insert(seq);
+    }
+    return safe;
+  }
+
+  void take(const Entry& entry) {
+    Bytes payload = encode_payload(entry);
+    const auto [first, end] = payloads_.equal_range(entry.seq);
+    if (std::any_of(first, end, [&](const auto& held) { return held.second == payload; })) {
+      ++counts_.known;
+      return;
+    }
+    try {
+      (void)verifier_.check_signature(entry);
+      volume_.put(entry, first != end);
+    } catch (const NotProven& failure) {
+      refused_.insert(entry.seq);
+      return set_aside(entry.log, entry.seq, failure.what(), encode_record(entry, payload, 0));
+    }
+    payloads_.emplace(entry.seq, std::move(payload));
+    ++counts_.entries;
+    counts_.records += entry.stamps.size();
+  }
+
+  void take(const LogSpan& block, const Receipt& receipt) {
+    if (receipts_.contains(to_hex(encode_receipt(receipt)))) return;
+    if (receipt.log != block.log || !verify_receipt(receipt, roster_)) {
+      return set_aside(block.log, receipt.seq,
+                       fmt::format("{} is not signed by device {}", kReceiptProblem, receipt.holder), {});
+    }
+    volume_.put(receipt);
+    ++counts_.receipts;
+  }
+
+  void set_aside(const LogId& log, Seq seq, const std::string& problem, ByteView offered) {
+    volume_.put(log, {seq, fmt::format("{} (on {})", problem, name_)}, offered);
+    ++counts_.damaged;
+  }
+
+  const Roster& roster_;
+  Verifier verifier_;
+  VolumeWriter volume_;
+  Rows& source_;
+  const std::string& name_;
+  IntakeCounts& counts_;
+  std::size_t blocks_ = 0;
+  // Of the block in hand.
+  std::multimap<Seq, Bytes> payloads_;
+  std::set<std::string> receipts_;
+  std::set<Seq> refused_;
+};
+
+}  // namespace
+
+std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
+  std::map<DeviceId, std::set<LogId>> logs;
+  for (const LogSpan& span : source.logs()) logs[span.log.device].insert(span.log);
+  walk_checkpoints(source.view(), [&](const Checkpoint& each) { logs[each.log.device].insert(each.log); });
+
+  std::vector<LogSpan> safe;
+  for (const auto& [issuer, its_logs] : logs) {
+    if (!archive_.roster()->entry(issuer)) {
+      ++counts_.damaged;
+      continue;
+    }
+    const std::lock_guard lock(volumes_.at(issuer % volumes_.size()));
+    Merge merge(archive_, issuer, source, name, counts_);
+    for (const LogId& log : its_logs) merge.take(log, safe);
+    merge.commit();
+  }
+  return safe;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,39 @@
+// Merges the logs of any number of sources into an archive.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <mutex>
+
+#include "inquiry/archive.h"
+
+namespace meshtime::inquiry {
+
+struct IntakeCounts {
+  std::atomic<std::uint64_t> entries;  ///< New to the archive, as are the next three.
+  std::atomic<std::uint64_t> records;
+  std::atomic<std::uint64_t> receipts;
+  std::atomic<std::uint64_t> checkpoints;
+  std::atomic<std::uint64_t> known;    ///< Entries that it had already.
+  std::atomic<std::uint64_t> damaged;  ///< Things that could not be read, or were not soundly signed.
+};
+
+/// Takes only what is soundly signed, so that a forged copy cannot take a true one's place. Everything else
+/// is set aside for the audit. It only ever adds, so it can be stopped at any point and run again.
+class Intake {
+ public:
+  /// The archive must hold its exclusive lock, and outlive this.
+  explicit Intake(const Archive& archive) : archive_(archive) {}
+
+  /// Returns the spans of the source's logs that the archive now holds durably. `name` labels its damage. May
+  /// be called from several threads. Throws SourceLost and DatabaseError.
+  std::vector<LogSpan> take(Rows& source, const std::string& name);
+  [[nodiscard]] const IntakeCounts& counts() const { return counts_; }
+
+ private:
+  const Archive& archive_;
+  IntakeCounts counts_{};
+  std::array<std::mutex, 1024> volumes_;  ///< By device, modulo their number.
+};
+
+}  // namespace meshtime::inquiry

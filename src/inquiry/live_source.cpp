@@ -1,0 +1,63 @@
+#include "inquiry/live_source.h"
+
+#include <thread>
+
+#include "record/layout.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+constexpr Nanos kPatience = 30 * kSecond;
+constexpr auto kBusyPause = std::chrono::milliseconds(50);
+constexpr int kBusyTries = 600;
+
+template <class Wanted>
+Wanted expect(ipc::ReplyBody reply) {
+  if (auto* wanted = std::get_if<Wanted>(&reply)) return std::move(*wanted);
+  const auto* refusal = std::get_if<ipc::Refusal>(&reply);
+  throw SourceLost(refusal != nullptr ? "the device refused: " + refusal->reason
+                                      : "the device gave the wrong kind of reply");
+}
+
+}  // namespace
+
+LiveSource::LiveSource(const std::filesystem::path& folder, const Collector& collector)
+    : connection_(folder), collector_(collector) {
+  proof_ =
+      ed25519().sign(collector.key, ipc::signed_bytes(expect<ipc::Challenge>(call(ipc::AskChallenge{}))));
+}
+
+ipc::ReplyBody LiveSource::call(const ipc::RequestBody& request) {
+  try {
+    return connection_.call(request, kPatience);
+  } catch (const std::runtime_error& error) {
+    throw SourceLost(error.what());
+  }
+}
+
+std::vector<Row> LiveSource::read(const KeyRange& range, std::vector<Bytes>& /*damaged*/) {
+  std::vector<Row> rows;
+  for (KeyRange rest = range; rest.limit > 0 && rest.from < rest.to; rest.limit = range.limit - rows.size()) {
+    auto page = expect<ipc::LogRows>(call(ipc::ReadLogs{collector_.device, proof_, rest}));
+    for (Row& row : page.rows) {
+      if (row.key < rest.from || row.key >= rest.to || rows.size() == range.limit)
+        throw SourceLost("the device sent rows that were not asked for");
+      (rest.descending ? rest.to : rest.from) = rest.descending ? row.key : key_after(row.key);
+      rows.push_back(std::move(row));
+    }
+    if (!page.more || page.rows.empty()) break;
+  }
+  return rows;
+}
+
+void LiveSource::acknowledge(const LogSpan& span) {
+  Acknowledgement archived{span.log, span.first, span.end, collector_.device};
+  archived.signature = ed25519().sign(collector_.key, signed_bytes(archived));
+  for (int tries = 0; expect<ipc::Freeing>(call(ipc::FreeLogs{encode_acknowledgement(archived)})).busy;
+       ++tries) {
+    if (tries == kBusyTries) throw SourceLost("its logs are archived, but it stayed too busy to free them");
+    std::this_thread::sleep_for(kBusyPause);
+  }
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,32 @@
+// A running device as a source of logs, through its local socket.
+#pragma once
+
+#include "inquiry/rows.h"
+#include "ipc/connection.h"
+
+namespace meshtime::inquiry {
+
+struct Collector {
+  DeviceId device = 0;
+  KeyPair key;
+};
+
+/// Calls throw SourceLost if the device refuses or stops answering.
+class LiveSource final : public Rows {
+ public:
+  /// Signs the device's challenge. Throws ipc::Unreachable if no daemon listens in the folder.
+  LiveSource(const std::filesystem::path& folder, const Collector& collector);
+
+  std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
+  /// Lets the device free a span, which must be durable in the archive.
+  void acknowledge(const LogSpan& span);
+
+ private:
+  ipc::ReplyBody call(const ipc::RequestBody& request);
+
+  ipc::Connection connection_;
+  Collector collector_;
+  Signature proof_{};
+};
+
+}  // namespace meshtime::inquiry

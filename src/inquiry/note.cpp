@@ -1,0 +1,105 @@
+#include "inquiry/note.h"
+
+#include "base/error.h"
+#include "inquiry/volume.h"
+#include "survey/timeline.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+constexpr std::string_view kLabel = "meshtime note 1\n";
+
+Answer open_landmark(ByteView bytes, const Member& issuer, Verifier& verifier) {
+  const Record record = decode_record(bytes);
+  const Entry& entry = record.entry;
+  if (Member{entry.log.device, entry.log.boot} != issuer)
+    throw NotProven("a note's landmark is from another device or another start");
+  (void)verifier.check_signature(entry);
+  if (const auto trail = trail_in(entry); trail && entry.stamps.empty()) return trail->answer;
+  if (entry.stamps.empty()) throw NotProven("a note's landmark holds neither a stamp nor a trail");
+  verifier.check_stamp(entry, record.index);
+  return record.stamp().answer;
+}
+
+/// Narrows one scale of `answer` by the same scale of the landmarks, which moves this freely against the
+/// counter.
+template <class T>
+bool narrow_scale(std::optional<Interval<T>> Answer::*scale, Answer& answer,
+                  const std::vector<Answer>& landmarks, const Freedom& freedom, Nanos tick, bool smooth) {
+  std::optional<Sample> earlier;
+  for (const Answer& landmark : landmarks) {
+    const auto& known = landmark.*scale;
+    if (!in_range(known)) continue;
+    const Nanos x = landmark.counter.ns;
+    const Sample sample{
+        x, carry({known->earliest.ns, known->latest.ns}, {x, x + tick}, std::nullopt, x, freedom)};
+    for (const auto& baseline : {std::optional<Sample>(), earlier}) {
+      const Interval<T> bounds{{project(Side::lower, sample, baseline, answer.counter.ns, freedom)},
+                               {project(Side::upper, sample, baseline, answer.counter.ns + tick, freedom)}};
+      if (!narrow(answer.*scale, bounds)) return false;
+    }
+    if (smooth) earlier = sample;
+  }
+  return true;
+}
+
+}  // namespace
+
+Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<Bytes>& landmarks,
+                const KeyPair& key) {
+  Writer out;
+  out.raw(bytes_of(kLabel));
+  out.varint(issuer.device);
+  out.word(issuer.boot);
+  out.zigzag(span.earliest.ns);
+  out.zigzag(span.latest.ns);
+  out.varint(landmarks.size());
+  for (const Bytes& landmark : landmarks) out.sized(landmark);
+  out.raw(key.public_key);
+  out.raw(ed25519().sign(key, out.view()));
+  return out.take();
+}
+
+OpenNote open_note(ByteView note, Verifier& verifier) {
+  Reader in(note);
+  const ByteView label = in.raw(kLabel.size());
+  if (std::string(label.begin(), label.end()) != kLabel)
+    throw NotProven("this is not a note of a known version");
+  OpenNote open{.issuer = {static_cast<DeviceId>(in.varint(kMaxDevices)), in.word<BootId>()},
+                .span = {{in.zigzag(kMaxCounter)}, {in.zigzag(kMaxCounter)}}};
+  std::vector<ByteView> landmarks(in.varint(kMaxLandmarks));
+  for (ByteView& landmark : landmarks) landmark = in.sized();
+  open.signer = in.array<32>();
+  const Signature signature = in.array<64>();
+  if (!in.done() || !ed25519().verify(open.signer, note.first(note.size() - signature.size()), signature))
+    throw NotProven("a note is damaged: its signature does not hold");
+  try {
+    for (const ByteView landmark : landmarks)
+      open.landmarks.push_back(open_landmark(landmark, open.issuer, verifier));
+  } catch (const BadInput& error) {
+    throw NotProven(std::string("a note's landmark: ") + error.what());
+  }
+  std::sort(open.landmarks.begin(), open.landmarks.end(),
+            [](const Answer& a, const Answer& b) { return a.counter < b.counter; });
+  return open;
+}
+
+Narrowing apply_note(const OpenNote& note, const Roster& roster, Timing& timing) {
+  Answer answer = timing.answer;
+  if (note.issuer != Member{timing.device, answer.boot} || !note.span.contains(answer.counter))
+    return Narrowing::not_covered;
+  const Ratings& ratings = roster.rules().ratings;
+  const bool vehicle = roster.entry(timing.device).value_or(RosterEntry{.vehicle = true}).vehicle;
+  // Mesh time is steered, so only its greatest rate is known. True time against a counter also bends slowly.
+  const bool agrees = answer.reason != Reason::own_clock_fault &&
+                      narrow_scale(&Answer::interval, answer, note.landmarks, {widening_rate(ratings)},
+                                   ratings.tick_ns, false) &&
+                      narrow_scale(&Answer::true_interval, answer, note.landmarks,
+                                   against_true_time(ratings, vehicle), ratings.tick_ns, true);
+  if (!agrees) return Narrowing::conflict;
+  timing.answer = answer;
+  timing.landmarks.insert(timing.landmarks.end(), note.landmarks.begin(), note.landmarks.end());
+  return Narrowing::applied;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,33 @@
+// A note that ties a run of one device's stamps to its better answers before and after them. It carries those
+// answers as signed records, so its bounds are recomputed and not believed. See docs/formats-archive.md.
+#pragma once
+
+#include "inquiry/order.h"
+#include "record/verify.h"
+#include "wire/certificate.h"
+
+namespace meshtime::inquiry {
+
+inline constexpr std::size_t kMaxLandmarks = 2;
+inline constexpr std::size_t kMaxSignedNoteBytes = kMaxLandmarks * kMaxRecordBytes + 256;
+
+struct OpenNote {
+  Member issuer;
+  Interval<Counter> span;         ///< The stamps that it is about.
+  std::vector<Answer> landmarks;  ///< In the order of their counters.
+  /// It vouches only that it found no sign of a fault in the issuer's counter, from landmark to stamp.
+  PublicKey signer{};
+};
+
+/// Each landmark is the record of a stamp, or of a journal's entry that holds a trail.
+Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<Bytes>& landmarks,
+                const KeyPair& key);
+/// Checks the note's signature and its landmarks. Throws NotProven.
+OpenNote open_note(ByteView note, Verifier& verifier);
+
+enum class Narrowing : std::uint8_t { not_covered, applied, conflict };
+
+/// Narrows the mine-wide and true-time bounds of a stamp. Changes nothing unless it returns `applied`.
+Narrowing apply_note(const OpenNote& note, const Roster& roster, Timing& timing);
+
+}  // namespace meshtime::inquiry

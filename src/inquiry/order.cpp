@@ -1,0 +1,117 @@
+#include "inquiry/order.h"
+
+#include <cstdlib>
+
+#include "survey/timeline.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+using Gap = Interval<Nanos>;
+
+/// True time against mesh time: 1 / (1 - r) is less than 1 + r + 1 ppm.
+constexpr std::int64_t kAgainstTimeline = kTimelinePpb + kPpm;
+
+Gap stretched(Gap gap, std::int64_t ppb) {
+  return {gap.earliest - drift(gap.earliest, ppb), gap.latest + drift(gap.latest, ppb)};
+}
+
+/// The true time between two readings of one counter.
+Gap counted(Counter from, Counter to, const Ratings& ratings) {
+  return stretched({to - from - ratings.tick_ns, to - from + ratings.tick_ns},
+                   against_true_time(ratings, false).slope_ppb);
+}
+
+/// The overlap of every bound on one gap.
+class Tally {
+ public:
+  void add(Gap gap, Basis basis) {
+    if (result_.basis == Basis::none || Wide{gap.latest} - gap.earliest < narrowest_) {
+      result_.basis = basis;
+      narrowest_ = Wide{gap.latest} - gap.earliest;
+    }
+    result_.conflict = !narrow(result_.gap, gap) || result_.conflict;
+  }
+
+  /// Adds each scale that the answers share. The gap that is wanted is theirs plus `shift`.
+  void add_scales(const Answer& first, const Answer& second, std::optional<Gap> shift) {
+    const auto add_scale = [&](const auto& from, const auto& to, std::int64_t ppb, Basis basis) {
+      if (!in_range(from) || !in_range(to)) return;
+      const Gap gap = stretched({to->earliest - from->latest, to->latest - from->earliest}, ppb);
+      const Gap by = shift.value_or(Gap{});
+      add({gap.earliest + by.earliest, gap.latest + by.latest}, shift ? Basis::landmarks : basis);
+    };
+    add_scale(first.interval, second.interval, kAgainstTimeline, Basis::mine);
+    if (first.group == second.group)
+      add_scale(first.group_interval, second.group_interval, kAgainstTimeline, Basis::group);
+    add_scale(first.true_interval, second.true_interval, 0, Basis::true_time);
+  }
+
+  [[nodiscard]] bool empty() const { return !result_.gap; }
+
+  [[nodiscard]] Comparison result() const {
+    if (result_.conflict || !result_.gap) return {.conflict = result_.conflict};
+    Comparison result = result_;
+    if (result.gap->earliest > 0) result.order = Order::before;
+    if (result.gap->latest < 0) result.order = Order::after;
+    return result;
+  }
+
+ private:
+  Comparison result_;
+  Wide narrowest_ = 0;
+};
+
+/// Goes from the first event to a landmark by its counter, across by a shared scale, and on to the second.
+void add_landmarks(Tally& tally, const Timing& first, const Timing& second) {
+  for (const Answer& from : first.landmarks) {
+    const Gap out = counted(first.answer.counter, from.counter, first.ratings);
+    tally.add_scales(from, second.answer, out);
+    for (const Answer& to : second.landmarks) {
+      const Gap back = counted(to.counter, second.answer.counter, second.ratings);
+      tally.add_scales(from, to, Gap{out.earliest + back.earliest, out.latest + back.latest});
+    }
+  }
+  for (const Answer& to : second.landmarks)
+    tally.add_scales(first.answer, to, counted(to.counter, second.answer.counter, second.ratings));
+}
+
+}  // namespace
+
+Timing timing_of(const Entry& entry, std::size_t index) {
+  return {entry.log.device, entry.stamps.at(index).answer, entry.terms.ratings};
+}
+
+std::optional<Interval<MeshTime>> rough_interval(const Answer& answer) {
+  if (in_range(answer.interval)) return answer.interval;
+  const auto& truth = answer.true_interval;
+  if (!truth || !in_range(truth)) return std::nullopt;
+  return Interval<MeshTime>{{truth->earliest.ns}, {truth->latest.ns}};
+}
+
+Comparison compare(const Timing& first, const Timing& second) {
+  const Answer& a = first.answer;
+  const Answer& b = second.answer;
+  Tally tally;
+  tally.add_scales(a, b, std::nullopt);
+  add_landmarks(tally, first, second);
+  // A counter may have jumped between two sound stamps that are further apart than a fault's aftermath.
+  const bool one_counter = first.device == second.device && a.boot == b.boot &&
+                           a.reason != Reason::own_clock_fault && b.reason != Reason::own_clock_fault;
+  if (one_counter && (tally.empty() || std::abs(b.counter - a.counter) <= kMemory))
+    tally.add(counted(a.counter, b.counter, first.ratings), Basis::counter);
+  return tally.result();
+}
+
+std::string_view name(Order order) {
+  constexpr std::array<std::string_view, 3> kNames{"before", "after", "cannot tell"};
+  return kNames.at(static_cast<std::size_t>(order));
+}
+
+std::string_view name(Basis basis) {
+  constexpr std::array<std::string_view, 6> kNames{"none",      "counter",   "group",
+                                                   "mine-wide", "true time", "notes"};
+  return kNames.at(static_cast<std::size_t>(basis));
+}
+
+}  // namespace meshtime::inquiry

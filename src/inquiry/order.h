@@ -1,0 +1,62 @@
+// What stamps prove about the order of their events, and about the true time between them.
+#pragma once
+
+#include <vector>
+
+#include "record/record.h"
+#include "survey/track.h"
+
+namespace meshtime::inquiry {
+
+/// What is known about the instant of one event.
+struct Timing {
+  DeviceId device = 0;
+  Answer answer;  ///< The stamp's, narrowed by any notes.
+  Ratings ratings;
+  /// Other answers of the same start, to which notes tie the event through the issuer's counter.
+  std::vector<Answer> landmarks;
+};
+
+Timing timing_of(const Entry& entry, std::size_t index);
+
+enum class Order : std::uint8_t { before, after, cannot_tell };
+enum class Basis : std::uint8_t { none, counter, group, mine, true_time, landmarks };
+
+struct Comparison {
+  Order order = Order::cannot_tell;  ///< Of the first event, against the second.
+  /// Bounds on the second event's true time less the first's. Absent if they share no scale, or on a
+  /// conflict.
+  std::optional<Interval<Nanos>> gap;
+  Basis basis = Basis::none;  ///< The narrowest of the scales; `gap` is the overlap of them all.
+  bool conflict = false;      ///< Two scales contradict each other, so an issuer was faulty.
+};
+
+/// Right whenever both issuers were sound.
+Comparison compare(const Timing& first, const Timing& second);
+
+std::string_view name(Order order);
+std::string_view name(Basis basis);
+
+/// Whether sums on an interval stay inside 64 bits. No sound device gives one that fails.
+template <class T>
+constexpr bool in_range(const std::optional<Interval<T>>& interval) {
+  constexpr Nanos kSlack = Nanos{1} << 58U;
+  return interval && interval->earliest.ns >= -kSlack && interval->earliest <= interval->latest &&
+         interval->latest.ns <= 17 * kSlack;
+}
+
+/// Where an answer lies, for choosing and not for proving: its interval, or else its bounds on true time.
+std::optional<Interval<MeshTime>> rough_interval(const Answer& answer);
+
+/// Narrows `known` to its overlap with `more`. False, and no change, if they have none.
+template <class T>
+bool narrow(std::optional<Interval<T>>& known, const Interval<T>& more) {
+  const Interval<T> both =
+      known ? Interval<T>{std::max(known->earliest, more.earliest), std::min(known->latest, more.latest)}
+            : more;
+  if (both.earliest > both.latest) return false;
+  known = both;
+  return true;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,126 @@
+#include "inquiry/rows.h"
+
+#include <set>
+
+#include "base/error.h"
+#include "os/descriptor.h"
+#include "record/layout.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+constexpr std::size_t kPageRows = 256;
+
+}  // namespace
+
+DiskView Rows::view() {
+  return [this](const KeyRange& range) {
+    std::vector<Bytes> damaged;
+    return read(range, damaged);
+  };
+}
+
+void Rows::scan(const Bytes& prefix, const std::function<void(const Row&)>& visit) {
+  const DiskView disk = view();
+  KeyRange rest = keys_under(prefix, kPageRows);
+  for (std::vector<Row> page = disk(rest); !page.empty(); page = disk(rest)) {
+    rest.from = key_after(page.back().key);
+    for (const Row& row : page) visit(row);
+  }
+}
+
+std::vector<LogSpan> Rows::logs(std::optional<DeviceId> device) {
+  const DiskView disk = view();
+  if (!device) return list_logs(disk);
+  const Bytes first = log_key(Table::entries, {*device});
+  const Bytes end = log_key(Table::entries, {*device + 1});
+  return list_logs([&](KeyRange range) {
+    range.from = std::max(range.from, first);
+    range.to = std::min(range.to, end);
+    return disk(range);
+  });
+}
+
+void Rows::blocks(const LogId& log, const std::function<void(const LogSpan&)>& visit) {
+  for (Seq from = 0; from <= kMaxSeq;) {
+    std::vector<Bytes> keys;
+    for (Row& row : read(place_range(log, from, kMaxSeq + 1, 1), keys)) keys.push_back(std::move(row.key));
+    if (keys.empty()) return;
+    const Seq seq = parse_place(keys.front()).value_or(RowPlace{}).seq;
+    const Seq first = std::max(from, seq - seq % kBlockEntries);
+    from = first + kBlockEntries;
+    visit({log, first, from});
+  }
+}
+
+void Rows::walk(const LogSpan& span, const LogVisitor& visitor) {
+  std::vector<Bytes> damaged;
+  walk_log([&](const KeyRange& range) { return read(range, damaged); }, span, visitor);
+  if (!visitor.on_damage) return;
+  std::set<std::pair<Seq, bool>> places;
+  for (const Bytes& key : damaged) {
+    const auto place = parse_place(key);
+    if (place && place->log == span.log) places.emplace(place->seq, place->kind == RowPlace::Kind::receipt);
+  }
+  for (const auto& [seq, receipt] : places) {
+    visitor.on_damage(span.log, seq,
+                      std::string(receipt ? kReceiptProblem : "its row") + " fails its checksum");
+  }
+}
+
+void Rows::walk(const LogId& log, const LogVisitor& visitor) {
+  blocks(log, [&](const LogSpan& block) { walk(block, visitor); });
+}
+
+std::optional<Entry> Rows::entry(const LogId& log, Seq seq) {
+  std::optional<Entry> found;
+  walk({log, seq, seq + 1}, {.on_entry = [&](const Entry& each) {
+         if (!found) found = each;
+       }});
+  return found;
+}
+
+StoredRows::StoredRows(const std::filesystem::path& file) {
+  if (!std::filesystem::exists(file)) return;
+  try {
+    database_ = std::make_unique<Database>(file, Database::Access::read);
+  } catch (const DatabaseError& error) {
+    if (!error.damage) throw BadInput(error.what());
+    breakage_ = error.what();
+  }
+}
+
+StoredRows::~StoredRows() {
+  database_.reset();
+  std::error_code ignored;
+  if (!scratch_.empty()) std::filesystem::remove_all(scratch_, ignored);
+}
+
+std::vector<Row> StoredRows::read(const KeyRange& range, std::vector<Bytes>& damaged) {
+  if (!database_) return {};
+  try {
+    try {
+      return database_->read(range, damaged);
+    } catch (const DatabaseError& error) {
+      if (!error.damage || !breakage_.empty()) throw;
+      breakage_ = error.what();
+    }
+    salvage();
+    return database_->read(range, damaged);
+  } catch (const std::runtime_error& error) {
+    throw SourceLost(error.what());
+  }
+}
+
+void StoredRows::salvage() {
+  std::string folder = std::filesystem::temp_directory_path() / "meshtime-salvage-XXXXXX";
+  if (mkdtemp(folder.data()) == nullptr) throw_errno("cannot make " + folder);
+  scratch_ = folder;
+  auto copy = std::make_unique<Database>(scratch_ / "rows", Database::Access::write);
+  copy->begin();
+  database_->salvage([&](const Row& row) { copy->put(row); });
+  copy->commit();
+  database_ = std::move(copy);
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,69 @@
+// Somewhere to read logs from: a recovered disk, a running device, or one device's share of an archive.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "record/disk_reader.h"
+#include "store/database.h"
+
+namespace meshtime::inquiry {
+
+/// Not thread-safe.
+class Rows {
+ public:
+  virtual ~Rows() = default;
+  /// Leaves out rows that fail their checksum, and adds their keys to `damaged`.
+  virtual std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) = 0;
+
+  [[nodiscard]] DiskView view();
+  /// Visits the rows whose keys start with `prefix`.
+  void scan(const Bytes& prefix, const std::function<void(const Row&)>& visit);
+  /// Every log, or those of one device.
+  std::vector<LogSpan> logs(std::optional<DeviceId> device = std::nullopt);
+  /// Visits the span of each block of the log that holds any row, sound or not.
+  void blocks(const LogId& log, const std::function<void(const LogSpan&)>& visit);
+  /// As `walk_log`, but rows that fail their checksum are reported too, after the rest of the span.
+  void walk(const LogSpan& span, const LogVisitor& visitor);
+  /// The same for a whole log.
+  void walk(const LogId& log, const LogVisitor& visitor);
+  /// The entry at a place, unverified. Of a fork, the one that was stored first.
+  std::optional<Entry> entry(const LogId& log, Seq seq);
+};
+
+/// A store's file, which is never changed. A missing file reads as empty. If the file's structure turns out
+/// to be broken, reading goes on from a private copy of every row that can still be reached.
+class StoredRows final : public Rows {
+ public:
+  explicit StoredRows(const std::filesystem::path& file);
+  ~StoredRows() override;
+  StoredRows(const StoredRows&) = delete;
+  StoredRows& operator=(const StoredRows&) = delete;
+
+  std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
+  /// What was found wrong with the file's structure; empty if nothing was.
+  [[nodiscard]] const std::string& breakage() const { return breakage_; }
+
+ private:
+  void salvage();
+
+  std::unique_ptr<Database> database_;
+  std::filesystem::path scratch_;
+  std::string breakage_;
+};
+
+/// Thrown by a read that says nothing about the rows, as when a device stops answering. It is no
+/// std::runtime_error, which `walk_log` would take for damage.
+class SourceLost : public std::exception {
+ public:
+  explicit SourceLost(std::string cause) : cause_(std::move(cause)) {}
+  [[nodiscard]] const char* what() const noexcept override { return cause_.c_str(); }
+
+ private:
+  std::string cause_;
+};
+
+/// The problem that `Rows::walk` reports for a receipt starts with this, and that for an entry never does.
+inline constexpr std::string_view kReceiptProblem = "a receipt";
+
+}  // namespace meshtime::inquiry

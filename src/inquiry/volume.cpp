@@ -1,0 +1,161 @@
+#include "inquiry/volume.h"
+
+#include "base/error.h"
+#include "record/record.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+/// A key of the log's that goes on with a number, so that keys sort by it.
+Bytes numbered_key(Table table, const LogId& log, std::uint64_t number, ByteView rest = {}) {
+  Writer out;
+  out.raw(log_key(table, log));
+  out.word(number);
+  out.raw(rest);
+  return out.take();
+}
+
+std::uint64_t number_in(const Row& row) {
+  Reader in(row.key);
+  in.byte();
+  read_log_id(in);
+  return in.word<std::uint64_t>();
+}
+
+constexpr std::uint64_t kSignBit = std::uint64_t{1} << 63U;
+
+Bytes trail_key(const LogId& log, Nanos counter) {
+  return numbered_key(kTrailsTable, log, static_cast<std::uint64_t>(counter) ^ kSignBit);
+}
+
+}  // namespace
+
+Bytes device_key(Table table, DeviceId device) {
+  Writer out;
+  out.raw(table_key(table));
+  out.word(device);
+  return out.take();
+}
+
+std::set<LogId> logs_named(Rows& volume, DeviceId device) {
+  std::set<LogId> logs;
+  for (const LogSpan& span : volume.logs(device)) logs.insert(span.log);
+  for (const Table table : {Table::checkpoints, kDamageTable}) {
+    volume.scan(device_key(table, device), [&](const Row& row) {
+      Reader in(ByteView(row.key).subspan(1));
+      logs.insert(read_log_id(in));
+    });
+  }
+  return logs;
+}
+
+std::vector<Damage> recorded_damage(Rows& volume, const LogId& log) {
+  std::vector<Damage> all;
+  volume.scan(log_key(kDamageTable, log), [&](const Row& row) {
+    Reader in(row.value);
+    const ByteView problem = in.sized();
+    all.push_back({number_in(row), {problem.begin(), problem.end()}, in.done()});
+  });
+  return all;
+}
+
+std::vector<Checkpoint> checkpoints_of(Rows& volume, const LogId& log) {
+  std::vector<Checkpoint> all;
+  volume.scan(log_key(Table::checkpoints, log), [&](const Row& row) {
+    if (const auto read = decode_checkpoint(row.value); read && read->log == log) all.push_back(*read);
+  });
+  return all;
+}
+
+std::vector<std::pair<Nanos, Seq>> trails_beside(Rows& volume, const Member& member, Nanos counter, Side side,
+                                                 std::size_t most) {
+  const LogId log{member.device, member.boot, Stream::journal};
+  KeyRange range = keys_under(log_key(kTrailsTable, log), most);
+  range.descending = side == Side::lower;
+  (range.descending ? range.to : range.from) = trail_key(log, counter);
+  std::vector<std::pair<Nanos, Seq>> places;
+  for (const Row& row : volume.view()(range)) {
+    places.emplace_back(static_cast<Nanos>(number_in(row) ^ kSignBit), Reader(row.value).varint(kMaxSeq));
+  }
+  return places;
+}
+
+std::optional<Trail> trail_in(const Entry& entry) {
+  for (const Note& note : entry.notes) {
+    auto trail = note.kind == NoteKind::trail ? decode_trail(note.body) : std::nullopt;
+    if (trail && trail->answer.boot == entry.log.boot) return trail;
+  }
+  return std::nullopt;
+}
+
+bool is_signed(const Verifier& verifier, const Entry& entry) {
+  try {
+    (void)verifier.check_signature(entry);
+    return true;
+  } catch (const NotProven&) {
+    return false;
+  }
+}
+
+VolumeWriter::VolumeWriter(const std::filesystem::path& file, const Scheme& scheme)
+    : scheme_(scheme), database_(file, Database::Access::write) {}
+
+std::vector<Row> VolumeWriter::read(const KeyRange& range, std::vector<Bytes>& damaged) {
+  try {
+    return database_.read(range, damaged);
+  } catch (const DatabaseError& error) {
+    throw SourceLost(std::string("the archive cannot be added to: ") + error.what());
+  }
+}
+
+void VolumeWriter::put(const Entry& entry, bool fork) {
+  const auto terms = std::make_shared<const Bytes>(pack_terms(entry.terms));
+  std::vector<Blob> blobs{{tag_of(*terms, scheme_), terms}};
+  for (const SharedBytes& part : entry.parts) blobs.push_back({tag_of(*part, scheme_), part});
+  for (const Blob& blob : blobs) put_blob(entry, blob);
+  put(Row{fork ? fork_key(entry.log, entry.seq, entry_hash(encode_payload(entry), scheme_))
+               : entry_key(entry.log, entry.seq),
+          pack_entry(entry, blobs)});
+  if (const auto trail = trail_in(entry); trail && !fork) {
+    Writer seq;
+    seq.varint(entry.seq);
+    put(Row{trail_key(entry.log, trail->answer.counter.ns), seq.take()});
+  }
+}
+
+void VolumeWriter::put_blob(const Entry& entry, const Blob& blob) {
+  Bytes key = blob_key(entry.log, entry.seq, blob.tag);
+  if (const std::vector<Row> held = view()(keys_under(key, 1)); !held.empty()) {
+    if (held[0].value == *blob.bytes) return;
+    if (tag_of(held[0].value, scheme_) == blob.tag)
+      throw NotProven("its evidence has the tag of other evidence");
+  }
+  put(Row{std::move(key), *blob.bytes});
+}
+
+void VolumeWriter::put(const Receipt& receipt) { put(Row{receipt_key(receipt), encode_receipt(receipt)}); }
+
+void VolumeWriter::put(const Checkpoint& checkpoint) {
+  put(Row{numbered_key(Table::checkpoints, checkpoint.log, checkpoint.size, checkpoint.root),
+          encode_checkpoint(checkpoint)});
+}
+
+void VolumeWriter::put(const LogId& log, const Damage& damage, ByteView offered) {
+  Writer value;
+  value.sized(bytes_of(damage.problem));
+  value.raw(offered);
+  const Tag tag = tag_of(value.view(), scheme_);
+  put(Row{numbered_key(kDamageTable, log, damage.seq, tag), value.take()});
+}
+
+void VolumeWriter::put(const Row& row) {
+  if (!std::exchange(writing_, true)) database_.begin();
+  database_.put(row);
+}
+
+void VolumeWriter::commit() {
+  if (std::exchange(writing_, false)) database_.commit();
+  database_.empty_log();
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,70 @@
+// The file in which an archive keeps logs: a device's own tables, and three more. See
+// docs/formats-archive.md.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "evidence/trail.h"
+#include "inquiry/rows.h"
+#include "record/layout.h"
+#include "record/verify.h"
+
+namespace meshtime::inquiry {
+
+inline constexpr std::uint8_t kArchiveVersion = 1;
+
+inline constexpr Table kHeaderTable{'A'};  ///< An excerpt's version and roster.
+inline constexpr Table kDamageTable{'D'};  ///< What a source offered that could not be taken.
+inline constexpr Table kNotesTable{'N'};   ///< An excerpt's notes.
+inline constexpr Table kTrailsTable{'T'};  ///< The place of each trail, by its counter.
+
+/// A place in a log at which a source held something unusable.
+struct Damage {
+  Seq seq = 0;
+  std::string problem;
+  bool unreadable = false;  ///< The source's bytes made no entry, as after a write that was cut short.
+};
+
+/// The start of the keys of a device's rows.
+Bytes device_key(Table table, DeviceId device);
+/// The device's logs of which the volume holds an entry, a checkpoint or damage.
+std::set<LogId> logs_named(Rows& volume, DeviceId device);
+std::vector<Damage> recorded_damage(Rows& volume, const LogId& log);
+std::vector<Checkpoint> checkpoints_of(Rows& volume, const LogId& log);
+/// The places of the trails nearest to a counter value on one side of it, nearest first.
+std::vector<std::pair<Nanos, Seq>> trails_beside(Rows& volume, const Member& member, Nanos counter, Side side,
+                                                 std::size_t most);
+/// The trail that an entry holds, if it is one of that entry's start.
+std::optional<Trail> trail_in(const Entry& entry);
+
+/// Whether `Verifier::check_signature` passes.
+bool is_signed(const Verifier& verifier, const Entry& entry);
+
+/// Adds to a volume, and checks no signature. What is not committed is dropped. Calls may throw
+/// DatabaseError.
+class VolumeWriter final : public Rows {
+ public:
+  VolumeWriter(const std::filesystem::path& file, const Scheme& scheme);
+
+  std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
+  /// With `fork`, the place already holds another entry. Throws NotProven if storing its evidence would
+  /// replace another entry's.
+  void put(const Entry& entry, bool fork);
+  void put(const Receipt& receipt);
+  void put(const Checkpoint& checkpoint);
+  /// `offered` is the entry as a record, if it could be read at all.
+  void put(const LogId& log, const Damage& damage, ByteView offered);
+  void put(const Row& row);
+  /// Durable on return, and leaves no write-ahead log.
+  void commit();
+
+ private:
+  void put_blob(const Entry& entry, const Blob& blob);
+
+  const Scheme& scheme_;
+  Database database_;
+  bool writing_ = false;
+};
+
+}  // namespace meshtime::inquiry
