@@ -1,0 +1,167 @@
+// forge-records SCENARIO OUT RECORD...: writes bad variants of good records, as OUT/NAME.HOW.record. The
+// lab's keys follow from the scenario, so all but the flipped and cut ones carry a valid signature of their
+// issuer.
+#include <fmt/core.h>
+
+#include <functional>
+
+#include "base/random.h"
+#include "evidence/part.h"
+#include "lab/world/cast.h"
+#include "provision/files.h"
+#include "record/record.h"
+
+namespace meshtime {
+namespace {
+
+constexpr int kFlips = 24;
+
+class Forger {
+ public:
+  Forger(const lab::Cast& cast, RosterPtr roster, const std::filesystem::path& file,
+         const std::filesystem::path& out)
+      : cast_(cast),
+        roster_(std::move(roster)),
+        file_(map_file(file, kMaxRecordBytes)),
+        good_(decode_record(file_.bytes)),
+        stem_(out / file.stem()) {}
+
+  void forge() {
+    damage();
+    misstate();
+    alter_certificates();
+    alter_fixes();
+  }
+
+ private:
+  void write(const std::string& how, ByteView bytes) const {
+    publish_file(fmt::format("{}.{}.record", stem_, how), bytes, Publish::replace);
+  }
+
+  void sign(const std::string& how, Entry entry, DeviceId signer) const {
+    entry.signature = ed25519().sign(cast_.key_of(cast_.number_of(signer), ed25519()),
+                                     signed_bytes(entry.log.device, encode_payload(entry)));
+    write(how, encode_record(entry, good_.index));
+  }
+
+  void resign(const std::string& how, const std::function<void(Entry&)>& change) const {
+    Entry entry = good_.entry;
+    change(entry);
+    if (encode_payload(entry) != encode_payload(good_.entry)) sign(how, entry, entry.log.device);
+  }
+
+  void restate(const std::string& how, const std::function<void(Answer&)>& change) const {
+    resign(how, [&](Entry& entry) { change(entry.stamps[good_.index].answer); });
+  }
+
+  /// Changes each of the stamp's parts of one kind.
+  template <class Kind>
+  void alter(const std::string& how, const std::function<void(Kind&)>& change) const {
+    resign(how, [&](Entry& entry) {
+      for (const std::uint8_t index : good_.stamp().parts) {
+        Part part = *open_part(*entry.parts[index], *roster_);
+        Kind* wanted = std::get_if<Kind>(&part.content);
+        if (wanted == nullptr) continue;
+        change(*wanted);
+        entry.parts[index] = std::make_shared<const Bytes>(encode_part(*wanted));
+      }
+    });
+  }
+
+  void damage() const {
+    Random random(file_.bytes.size());
+    for (int flip = 0; flip < kFlips; ++flip) {
+      Bytes bytes(file_.bytes.begin(), file_.bytes.end());
+      const auto bit = static_cast<std::size_t>(random.below(static_cast<std::int64_t>(8 * bytes.size())));
+      bytes[bit / 8] ^= static_cast<std::uint8_t>(1U << bit % 8);
+      write(fmt::format("flipped-{}", bit), bytes);
+    }
+    write("cut-short", file_.bytes.first(file_.bytes.size() - 1));
+    Bytes longer(file_.bytes.begin(), file_.bytes.end());
+    longer.push_back(0);
+    write("trailing-byte", longer);
+    sign("another-key", good_.entry, (good_.entry.log.device + 1) % roster_->size());
+  }
+
+  void misstate() const {
+    const auto narrower = [](auto& interval) {
+      if (interval) interval->latest = interval->latest - 1;
+    };
+    restate("narrower-by-1ns", [&](Answer& answer) { narrower(answer.interval); });
+    restate("narrower-group", [&](Answer& answer) { narrower(answer.group_interval); });
+    restate("narrower-true", [&](Answer& answer) { narrower(answer.true_interval); });
+    restate("wider-by-1ns", [](Answer& answer) {
+      if (answer.interval) answer.interval->earliest = answer.interval->earliest - 1;
+    });
+    restate("other-group", [](Answer& answer) { answer.group ^= answer.group_interval ? 1U : 0U; });
+    restate("other-counter", [](Answer& answer) { answer.counter.ns -= answer.interval ? kMillisecond : 0; });
+    restate("anchored-mark", [](Answer& answer) { answer.anchored = answer.interval && !answer.anchored; });
+    restate("promoted", [](Answer& answer) {
+      answer.status = Status::synchronized;
+      if (answer.time) return;
+      answer.time = MeshTime{1'800'000'000 * kSecond};
+      answer.interval = {*answer.time - kMicrosecond, *answer.time + kMicrosecond};
+    });
+    resign("kinder-ratings", [](Entry& entry) { entry.terms.ratings.shock_ppb /= 2; });
+    resign("no-faults-tolerated", [](Entry& entry) { entry.terms.tolerated_faults = 0; });
+    resign("future-roster", [](Entry& entry) { ++entry.terms.roster_version; });
+    resign("other-authority", [](Entry& entry) { entry.terms.authority[0] ^= 1U; });
+    if (!good_.stamp().answer.interval) return;
+    resign("no-evidence", [&](Entry& entry) { entry.stamps[good_.index].parts.clear(); });
+    resign("other-start", [](Entry& entry) { entry.log.boot ^= 1U; });
+  }
+
+  void alter_certificates() const {
+    using Proven = ProvenCertificate;
+    alter<Proven>("short-quorum", [&](Proven& proven) {
+      if (proven.mine_wide()) proven.votes.resize(roster_->quorum() - 1);
+    });
+    alter<Proven>("few-endorsements",
+                  [](Proven& proven) { proven.endorsements.resize(proven.mine_wide() ? 0 : 2); });
+    alter<Proven>("forged-vote", [](Proven& proven) {
+      (proven.mine_wide() ? proven.votes.back().signature : proven.endorsements.back().signature)[5] ^= 1U;
+    });
+    alter<Proven>("other-number", [](Proven& proven) { ++proven.certificate.number; });
+  }
+
+  void alter_fixes() const {
+    if (!good_.stamp().answer.interval) return;
+    const auto alter_witnesses = [&](const std::string& how,
+                                     const std::function<void(std::vector<Witness>&)>& change) {
+      alter<StatedFix>(how, [&](StatedFix& stated) {
+        if (!stated.fix.witnesses.empty()) change(stated.fix.witnesses);
+      });
+    };
+    alter_witnesses("one-witness", [](auto& witnesses) { witnesses.resize(1); });
+    alter_witnesses("witness-twice",
+                    [](auto& witnesses) { witnesses.insert(witnesses.begin(), witnesses.front()); });
+    alter_witnesses("forged-claim", [](auto& witnesses) { witnesses.back().statement.signature[5] ^= 1U; });
+    alter_witnesses("moved-links", [](auto& witnesses) {
+      for (Witness& witness : witnesses) witness.crossing.upper.near.y += kMillisecond;
+    });
+  }
+
+  const lab::Cast& cast_;
+  RosterPtr roster_;
+  MappedFile file_;
+  Record good_;
+  std::string stem_;
+};
+
+}  // namespace
+}  // namespace meshtime
+
+int main(int argc, char** argv) try {
+  using namespace meshtime;
+  const std::vector<std::string> words(argv + 1, argv + argc);
+  if (words.size() < 3) throw std::runtime_error("usage: forge-records SCENARIO OUT RECORD...");
+  const lab::Scenario scenario = lab::load_scenario(words[0]);
+  const lab::Cast cast(scenario);
+  const RosterPtr roster = cast.roster(ed25519());
+  make_folder(words[1]);
+  for (std::size_t each = 2; each < words.size(); ++each) Forger(cast, roster, words[each], words[1]).forge();
+  return 0;
+} catch (const std::exception& error) {
+  (void)std::fprintf(stderr, "%s\n", error.what());
+  return 2;
+}
