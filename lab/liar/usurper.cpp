@@ -63,13 +63,14 @@ void Usurper::found(const Certificate& model, Counter now) {
   }
   std::sort(members.begin(), members.end(),
             [](const Member& a, const Member& b) { return a.device < b.device; });
-  first.charter.nonce = static_cast<std::uint32_t>(random().next());
+
   first.charter.generation = model.charter.generation + 1;
   first.charter.reach = first.reach = 0;
   first.number = 0;
   first.binding = false;
   first.support = static_cast<std::int64_t>(roster().quorum());
   first.lines.assign(members.size(), Line{now.ns + shift_at(now), now.ns + shift_at(now) + first.span()});
+  first.charter.birth = birth_of(first, roster().scheme());
   back(first, {});
 }
 

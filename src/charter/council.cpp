@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kMaxMotions = 4;
 constexpr std::size_t kRememberedRenewals = 64;  // Far more than fit in the life of one certificate.
 constexpr int kRenewalSends = 12;
-constexpr int kFoundingSends = 2;
+constexpr int kFoundingSends = 3;
 
 void merge(std::vector<Endorsement>& into, const Endorsement& endorsement) {
   const auto place = std::find_if(into.begin(), into.end(),

@@ -52,7 +52,7 @@ void Courier::schedule(Relay& relay, Counter from, Nanos window, int spare_copie
   relay = {from + random_.below(window), spare_copies, spare_copies == kFloodCopies ? kRepeats : 0};
 }
 
-void Courier::announce(Entry& entry, Counter now) {
+void Courier::announce(Filing& entry, Counter now) {
   schedule(entry.announce, now, announce_window_, kFloodCopies);
 }
 
@@ -61,7 +61,7 @@ void Courier::overhear(Relay& relay) {
   if (--relay.spare_copies <= 0) relay = {};
 }
 
-void Courier::owe(Entry& entry, std::uint32_t seats, Counter due) {
+void Courier::owe(Filing& entry, std::uint32_t seats, Counter due) const {
   if (vehicle_ || seats == 0) return;
   entry.owed |= seats;
   entry.owed_repeats = kRepeats;
@@ -69,7 +69,7 @@ void Courier::owe(Entry& entry, std::uint32_t seats, Counter due) {
 }
 
 // Members name the quorum in turn, so that nearly every device ends up with the same one.
-void Courier::watch_for_quorum(Entry& entry, const Place& place, const Roster& roster, Counter now) const {
+void Courier::watch_for_quorum(Filing& entry, const Place& place, const Roster& roster, Counter now) const {
   const Seats* seats = roster.seats(entry.certificate.seating);
   if (!entry.certificate.binding || entry.mine_wide() || seats == nullptr ||
       entry.votes.size() < seats->quorum())
@@ -81,7 +81,7 @@ void Courier::watch_for_quorum(Entry& entry, const Place& place, const Roster& r
 
 bool Courier::on_ballots(const Ballots& ballots, Ledger& ledger, const Place& place, const Roster& roster,
                          Counter now) {
-  Entry* entry = ledger.find(ballots.certificate);
+  Filing* entry = ledger.find(ballots.certificate);
   if (entry == nullptr || ballots.votes.empty()) return false;
   const std::uint32_t added = Ledger::add_votes(*entry, ballots.votes, roster, now);
 
@@ -104,14 +104,14 @@ bool Courier::on_ballots(const Ballots& ballots, Ledger& ledger, const Place& pl
   return false;
 }
 
-void Courier::on_own_vote(Entry& entry, const Vote& vote, const Place& place, const Roster& roster,
+void Courier::on_own_vote(Filing& entry, const Vote& vote, const Place& place, const Roster& roster,
                           Counter now) {
   owe(entry, Ledger::add_votes(entry, {&vote, 1}, roster, now),
       now + announce_window_ + random_.below(vote_window_));
   watch_for_quorum(entry, place, roster, now);
 }
 
-void Courier::resend(Entry& entry, bool with_bundle, Counter now) {
+void Courier::resend(Filing& entry, bool with_bundle, Counter now) {
   schedule(entry.announce, now, announce_window_, kRepairCopies);
   if (with_bundle) schedule(entry.spread_bundle, now + announce_window_, bundle_window_, kRepairCopies);
 }
@@ -121,19 +121,19 @@ bool Courier::help(const Ledger& ledger, const Neighbour& neighbour, const Place
                    Counter now) {
   const Standing& standing = neighbour.standing();
   const Counter spoke = neighbour.heard.counter - 2 * bundle_window_;
-  const auto still_to_come = [&](const Entry& entry) {
+  const auto still_to_come = [&](const Filing& entry) {
     return place.time && *place.time < entry.certificate.from;
   };
   bool lacks = false;
 
-  Entry* newest = place.orphan ? nullptr : ledger.newest(place.group);
+  Filing* newest = place.orphan ? nullptr : ledger.newest(place.group);
   if (newest != nullptr && newest->arrived < spoke) {
     const bool same = neighbour.group() == place.group;
-    const Entry* theirs = same || standing.orphan ? nullptr : ledger.newest(neighbour.group());
+    const Filing* theirs = same || standing.orphan ? nullptr : ledger.newest(neighbour.group());
     const std::int64_t number = newest->certificate.number;
     if (same ? standing.newest < number : theirs == nullptr || rank(*theirs) < rank(*newest)) {
       lacks = true;
-      Entry* before = ledger.find(place.group, number - 1);
+      Filing* before = ledger.find(place.group, number - 1);
       if (act) resend(*newest, false, now);
       if (act && before != nullptr && still_to_come(*newest) && (!same || standing.newest < number - 1)) {
         resend(*before, false, now);
@@ -141,13 +141,13 @@ bool Courier::help(const Ledger& ledger, const Neighbour& neighbour, const Place
     }
   }
 
-  const auto missed = [&](const Entry* entry) {
+  const auto missed = [&](const Filing* entry) {
     return entry != nullptr && standing.mine_until < entry->certificate.until.ns >> kUntilShift;
   };
-  Entry* mine = ledger.newest_mine_wide();
+  Filing* mine = ledger.newest_mine_wide();
   if (missed(mine) && mine->last_vote < spoke) {
     lacks = true;
-    Entry* before = ledger.newest_mine_wide(mine->certificate.until);
+    Filing* before = ledger.newest_mine_wide(mine->certificate.until);
     if (act) resend(*mine, true, now);
     if (act && missed(before) && still_to_come(*mine)) resend(*before, true, now);
   }
@@ -155,7 +155,7 @@ bool Courier::help(const Ledger& ledger, const Neighbour& neighbour, const Place
 }
 
 // Passes on again the votes that too few of the shallower neighbours hold.
-void Courier::remind(Entry& entry, const Neighbourhood& neighbourhood, const Place& place, Counter now) {
+void Courier::remind(Filing& entry, const Neighbourhood& neighbourhood, const Place& place, Counter now) {
   if (entry.seats == 0 || entry.mine_wide() || entry.reminders == kMaxReminders) return;
   std::array<std::uint32_t, 2> held_by{};  // One neighbour or more, and two or more.
   std::size_t shallower = 0;
@@ -186,14 +186,16 @@ void Courier::repair(const Ledger& ledger, const Neighbourhood& neighbourhood, c
     if (const GroupId groups = place.group ^ neighbour->group(); groups != backoff.group)
       backoff = {now, 0, groups};
     const bool act = now >= backoff.due;
-    if (!help(ledger, *neighbour, place, act, after)) {
+    // If that has failed, the air is busy, and the quietest moment is right behind the beacon.
+    const Counter from = backoff.gap > pace_.period ? now - 2 * bundle_window_ : after;
+    if (!help(ledger, *neighbour, place, act, from)) {
       backoff.gap /= 2;
     } else if (act) {
       backoff.gap = std::min(2 * backoff.gap + pace_.period / 2, kMaxRepairRounds * pace_.period);
       backoff.due = now + backoff.gap;
     }
   }
-  if (Entry* newest = ledger.newest(place.group)) remind(*newest, neighbourhood, place, after);
+  if (Filing* newest = ledger.newest(place.group)) remind(*newest, neighbourhood, place, after);
 }
 
 Counter Courier::next_timer(const Ledger& ledger) const {
@@ -223,7 +225,7 @@ void Courier::release(std::vector<Message>& out, Counter now) {
   backlog_due_ = backlog_.empty() ? Counter::never() : now + 2 * frames * each;
 }
 
-void Courier::send_votes(const Entry& entry, Ballots ballots, std::uint32_t seats) {
+void Courier::send_votes(const Filing& entry, Ballots ballots, std::uint32_t seats) {
   ballots.certificate = short_name(entry.digest);
   while (seats != 0) {
     const std::uint32_t some = lowest_seats(seats, votes_per_frame_);
@@ -237,7 +239,7 @@ bool Courier::poll(const Ledger& ledger, const Place& place, const Roster& roste
                    Counter now) {
   bool closed = false;
   for (const auto& each : ledger.all()) {
-    Entry& entry = *each;
+    Filing& entry = *each;
     if (now >= entry.bundle_due) {
       entry.bundle_due = Counter::never();
       const std::size_t quorum = roster.seats(entry.certificate.seating)->quorum();

@@ -27,12 +27,12 @@ class Courier {
   Courier(const MineRules& rules, bool vehicle, std::uint64_t seed);
 
   /// Passes on a certificate of the followed group.
-  void announce(Entry& entry, Counter now);
+  void announce(Filing& entry, Counter now);
   static void overhear(Relay& relay);
   /// True if the ballots made their certificate mine-wide.
   bool on_ballots(const Ballots& ballots, Ledger& ledger, const Place& place, const Roster& roster,
                   Counter now);
-  void on_own_vote(Entry& entry, const Vote& vote, const Place& place, const Roster& roster, Counter now);
+  void on_own_vote(Filing& entry, const Vote& vote, const Place& place, const Roster& roster, Counter now);
   /// Call once a round.
   void repair(const Ledger& ledger, const Neighbourhood& neighbourhood, const Place& place, Counter now);
 
@@ -46,12 +46,12 @@ class Courier {
 
  private:
   void schedule(Relay& relay, Counter from, Nanos window, int spare_copies);
-  void resend(Entry& entry, bool with_bundle, Counter now);
+  void resend(Filing& entry, bool with_bundle, Counter now);
   bool help(const Ledger& ledger, const Neighbour& neighbour, const Place& place, bool act, Counter now);
-  void remind(Entry& entry, const Neighbourhood& neighbourhood, const Place& place, Counter now);
-  void owe(Entry& entry, std::uint32_t seats, Counter due);
-  void watch_for_quorum(Entry& entry, const Place& place, const Roster& roster, Counter now) const;
-  void send_votes(const Entry& entry, Ballots ballots, std::uint32_t seats);
+  void remind(Filing& entry, const Neighbourhood& neighbourhood, const Place& place, Counter now);
+  void owe(Filing& entry, std::uint32_t seats, Counter due) const;
+  void watch_for_quorum(Filing& entry, const Place& place, const Roster& roster, Counter now) const;
+  void send_votes(const Filing& entry, Ballots ballots, std::uint32_t seats);
   void queue(Bytes gossip);
   void release(std::vector<Message>& out, Counter now);
 

@@ -14,6 +14,8 @@ constexpr Nanos kLeaveFeedAfter = 120 * kSecond;
 constexpr std::int64_t kStillPpb = 5 * kPpm;  // A datum does not move while it slews faster than this.
 constexpr int kReachSlack = 3;                // Between members of one datum.
 constexpr double kRateTolerancePpb = 20'000;
+constexpr Nanos kLineTolerance = 50 * kMicrosecond;
+constexpr double kLineTolerancePpb = 2'000;
 constexpr Nanos kBackdate = kSecond;
 
 bool overdue(const Situation& situation, const Pace& pace) {
@@ -24,7 +26,7 @@ bool overdue(const Situation& situation, const Pace& pace) {
 
 // Early in a certificate's life, so that the successor has spread before the next renewal.
 bool good_moment(const Situation& situation, const Pace& pace, Nanos slack) {
-  const Entry& newest = *situation.newest;
+  const Filing& newest = *situation.newest;
   if (std::abs(newest.certificate.slew_ppb) > kStillPpb && situation.history) return false;
   if (!newest.certificate.binding) return !newest.quorate;
   return (newest.mine_wide() || slack > 0) && renewal_lateness(situation) < slack - pace.span / 2;
@@ -100,9 +102,28 @@ std::optional<Trend> ruler_of(const Member& member, const Situation& situation) 
   return neighbour->estimator.trend();
 }
 
+// Whether every member's line is on the common course, as far as this device's links can tell.
+bool lines_agree(const Certificate& first, const RulerTrends& rulers, const Trend& course,
+                 const Situation& situation) {
+  Nanos tolerance = kLineTolerance;
+  double rate_tolerance = kLineTolerancePpb;
+  for (const Member& member : first.charter.members) {
+    const Neighbour* neighbour = situation.neighbourhood->find(member.device);
+    if (neighbour == nullptr) continue;
+    tolerance += neighbour->link_width.value_or(0);
+    rate_tolerance += 2 * neighbour->estimator.rate_doubt_ppb();
+  }
+  for (std::size_t m = 0; m < first.lines.size(); ++m) {
+    const Trend line = course_of(first, first.lines[m], rulers[m].value_or(Trend{}), course.x);
+    if (std::abs(line.y - course.y) > tolerance || std::abs(line.ppb - course.ppb) > rate_tolerance)
+      return false;
+  }
+  return true;
+}
+
 // Long enough for voters to prove that the successor can be reached from its parent, at their half-widths.
 Nanos handover_gap(const Situation& situation, const Pace& pace) {
-  const Entry* voted = situation.newest->votes.empty() ? situation.previous : situation.newest;
+  const Filing* voted = situation.newest->votes.empty() ? situation.previous : situation.newest;
   std::vector<std::int64_t> half_widths{50};
   for (const Vote& vote : voted != nullptr ? voted->votes : std::vector<Vote>{})
     half_widths.push_back(vote.half_width_us);
@@ -138,7 +159,7 @@ std::optional<Certificate> draft_founding(const Situation& situation, Random& ra
 
   Certificate first;
   first.charter.members = choose_datum(situation, situation.place.orphan, random);
-  first.charter.nonce = static_cast<std::uint32_t>(random.next());
+
   first.charter.map = static_cast<std::uint32_t>(random.next()) | 1U;
   first.charter.reach = own_reach(situation);
   first.seating = situation.roster->seating();
@@ -157,6 +178,7 @@ std::optional<Certificate> draft_founding(const Situation& situation, Random& ra
     const Nanos from = ruler->at(course.solve(first.from.ns));
     first.lines.push_back({from, counter_at(first.until, course, *ruler, first.from, from, rules.ratings)});
   }
+  first.charter.birth = birth_of(first, situation.roster->scheme());
   return well_formed(first, rules) ? std::optional(first) : std::nullopt;
 }
 
@@ -165,6 +187,8 @@ bool acceptable_founding(const Certificate& proposal, const Situation& situation
   const Pace pace(rules);
   const Charter& charter = proposal.charter;
   if (proposal.binding || proposal.span() > 3 * pace.span || proposal.slew_ppb != 0) return false;
+  if (charter.birth != birth_of(proposal, situation.roster->scheme())) return false;
+  if (proposal.anchored_from && proposal.anchored_from != proposal.from) return false;
   if (situation.place.orphan) {
     if (charter.generation != 0 || proposal.support != 0 || proposal.tracking || proposal.turn_ppb != 0)
       return false;
@@ -192,6 +216,7 @@ bool acceptable_founding(const Certificate& proposal, const Situation& situation
   const auto course = course_of(proposal, rulers, situation.now.ns);
   if (!course || course->y < proposal.from.ns || course->y > proposal.until.ns - pace.lead / 2) return false;
   if (std::abs(course->y - situation.course.at(situation.now.ns)) > situation.course_doubt) return false;
+  if (!lines_agree(proposal, rulers, *course, situation)) return false;
   return !situation.history || std::abs(course->ppb - situation.course.ppb) <= kRateTolerancePpb;
 }
 

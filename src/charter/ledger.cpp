@@ -12,14 +12,14 @@ constexpr std::size_t kKeptOthers = 8;
 
 }  // namespace
 
-std::vector<Vote> Entry::votes_of(std::uint32_t wanted) const {
+std::vector<Vote> Filing::votes_of(std::uint32_t wanted) const {
   std::vector<Vote> found;
   std::copy_if(votes.begin(), votes.end(), std::back_inserter(found),
                [&](const Vote& vote) { return (wanted >> vote.seat & 1U) != 0; });
   return found;
 }
 
-SharedBytes Entry::part(bool for_mine) const {
+SharedBytes Filing::part(bool for_mine) const {
   SharedBytes& part = parts_[for_mine ? 1 : 0];
   if (!part) {
     part = std::make_shared<const Bytes>(
@@ -42,10 +42,10 @@ bool vet(Announcement& announcement, const Digest& digest, const Roster& roster)
   return true;
 }
 
-Entry& Ledger::admit(Announcement announcement, const Digest& digest, const Roster& roster, Counter now) {
-  if (Entry* known = find(short_name(digest))) return *known;
+Filing& Ledger::admit(Announcement announcement, const Digest& digest, const Roster& roster, Counter now) {
+  if (Filing* known = find(short_name(digest))) return *known;
   prune();
-  Entry& entry = *entries_.emplace_back(std::make_unique<Entry>());
+  Filing& entry = *entries_.emplace_back(std::make_unique<Filing>());
   entry.certificate = std::move(announcement.certificate);
   entry.digest = digest;
   entry.quorate = static_cast<std::size_t>(entry.certificate.support) >= roster.quorum();
@@ -57,7 +57,7 @@ Entry& Ledger::admit(Announcement announcement, const Digest& digest, const Rost
   return entry;
 }
 
-std::uint32_t Ledger::add_votes(Entry& entry, std::span<const Vote> votes, const Roster& roster,
+std::uint32_t Ledger::add_votes(Filing& entry, std::span<const Vote> votes, const Roster& roster,
                                 Counter now) {
   const Seats* seats = roster.seats(entry.certificate.seating);
   std::uint32_t added = 0;
@@ -75,7 +75,7 @@ std::uint32_t Ledger::add_votes(Entry& entry, std::span<const Vote> votes, const
   return added;
 }
 
-bool Ledger::close(Entry& entry, std::uint32_t bundle, const Roster& roster) {
+bool Ledger::close(Filing& entry, std::uint32_t bundle, const Roster& roster) {
   const Certificate& certificate = entry.certificate;
   const Seats* seats = roster.seats(certificate.seating);
   // Only the quorums of consecutive seatings are sure to share a sound voter.
@@ -90,22 +90,22 @@ bool Ledger::close(Entry& entry, std::uint32_t bundle, const Roster& roster) {
   return true;
 }
 
-Entry* Ledger::find(std::uint64_t name) const {
+Filing* Ledger::find(std::uint64_t name) const {
   for (const auto& entry : entries_) {
     if (short_name(entry->digest) == name) return entry.get();
   }
   return nullptr;
 }
 
-Entry* Ledger::find(GroupId group, std::int64_t number) const {
+Filing* Ledger::find(GroupId group, std::int64_t number) const {
   for (const auto& entry : entries_) {
     if (entry->group == group && entry->certificate.number == number) return entry.get();
   }
   return nullptr;
 }
 
-Entry* Ledger::newest(GroupId group) const {
-  Entry* found = nullptr;
+Filing* Ledger::newest(GroupId group) const {
+  Filing* found = nullptr;
   for (const auto& entry : entries_) {
     if (entry->group != group) continue;
     if (found == nullptr || entry->certificate.number > found->certificate.number) found = entry.get();
@@ -113,8 +113,8 @@ Entry* Ledger::newest(GroupId group) const {
   return found;
 }
 
-Entry* Ledger::newest_mine_wide(MeshTime before) const {
-  Entry* found = nullptr;
+Filing* Ledger::newest_mine_wide(MeshTime before) const {
+  Filing* found = nullptr;
   for (const auto& entry : entries_) {
     if (!entry->mine_wide() || entry->certificate.until >= before) continue;
     if (found == nullptr || entry->certificate.until > found->certificate.until) found = entry.get();
@@ -123,19 +123,19 @@ Entry* Ledger::newest_mine_wide(MeshTime before) const {
 }
 
 void Ledger::prune() {
-  const auto among_latest = [&](const Entry& entry, const auto& alike) {
+  const auto among_latest = [&](const Filing& entry, const auto& alike) {
     const auto later = std::count_if(entries_.begin(), entries_.end(), [&](const auto& other) {
       return other && alike(*other) && other->certificate.until > entry.certificate.until;
     });
     return alike(entry) && static_cast<std::size_t>(later) < kKeptOwn;
   };
-  const auto followed = [&](const Entry& entry) { return entry.group == followed_; };
-  const auto mine_wide = [](const Entry& entry) { return entry.mine_wide(); };
+  const auto followed = [&](const Filing& entry) { return entry.group == followed_; };
+  const auto mine_wide = [](const Filing& entry) { return entry.mine_wide(); };
   std::size_t others = 0;
-  for (auto each = entries_.rbegin(); each != entries_.rend(); ++each) {
-    const Entry& entry = **each;
+  for (std::size_t e = entries_.size(); e-- > 0;) {
+    const Filing& entry = *entries_[e];
     if (among_latest(entry, followed) || among_latest(entry, mine_wide)) continue;
-    if (followed(entry) || mine_wide(entry) || ++others >= kKeptOthers) each->reset();
+    if (followed(entry) || mine_wide(entry) || ++others >= kKeptOthers) entries_[e].reset();
   }
   std::erase(entries_, nullptr);
 }

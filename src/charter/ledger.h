@@ -18,7 +18,7 @@ struct Relay {
   int repeats = 0;
 };
 
-struct Entry {
+struct Filing {
   Certificate certificate;
   Digest digest{};
   GroupId group = 0;
@@ -51,7 +51,7 @@ struct Entry {
 
 /// Groups that meet follow the higher: the one that has kept mesh time, else one on true time, else the
 /// larger.
-inline auto rank(const Entry& entry) {
+inline auto rank(const Filing& entry) {
   const Certificate& certificate = entry.certificate;
   return std::tuple(entry.quorate, certificate.tracking, certificate.support, certificate.charter.generation,
                     -certificate.charter.reach, entry.group);
@@ -62,24 +62,24 @@ bool vet(Announcement& announcement, const Digest& digest, const Roster& roster)
 
 class Ledger {
  public:
-  using List = std::vector<std::unique_ptr<Entry>>;
+  using List = std::vector<std::unique_ptr<Filing>>;
 
   /// Takes a certificate that `vet` has left with enough endorsements. May drop older entries.
-  Entry& admit(Announcement announcement, const Digest& digest, const Roster& roster, Counter now);
+  Filing& admit(Announcement announcement, const Digest& digest, const Roster& roster, Counter now);
   /// Adds the votes that are new and verify, and returns their seats.
-  static std::uint32_t add_votes(Entry& entry, std::span<const Vote> votes, const Roster& roster,
+  static std::uint32_t add_votes(Filing& entry, std::span<const Vote> votes, const Roster& roster,
                                  Counter now);
   /// Makes an entry mine-wide, if it holds these votes and they are a quorum.
-  static bool close(Entry& entry, std::uint32_t bundle, const Roster& roster);
+  static bool close(Filing& entry, std::uint32_t bundle, const Roster& roster);
   /// Names the group whose certificates are kept longest.
   void follow(GroupId group) { followed_ = group; }
 
   [[nodiscard]] const List& all() const { return entries_; }
-  [[nodiscard]] Entry* find(std::uint64_t name) const;
-  [[nodiscard]] Entry* find(GroupId group, std::int64_t number) const;
-  [[nodiscard]] Entry* newest(GroupId group) const;
+  [[nodiscard]] Filing* find(std::uint64_t name) const;
+  [[nodiscard]] Filing* find(GroupId group, std::int64_t number) const;
+  [[nodiscard]] Filing* newest(GroupId group) const;
   /// The mine-wide certificate that ends last, of those that end before `before`.
-  [[nodiscard]] Entry* newest_mine_wide(MeshTime before = MeshTime::never()) const;
+  [[nodiscard]] Filing* newest_mine_wide(MeshTime before = MeshTime::never()) const;
 
  private:
   void prune();

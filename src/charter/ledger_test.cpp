@@ -13,7 +13,7 @@ Announcement endorsed(std::uint32_t nonce, std::int64_t number) {
   Certificate certificate{
       .number = number, .from = {number * span}, .until = {(number + 1) * span}, .binding = true};
   certificate.charter.members = {{0, 1}, {1, 1}, {2, 1}, {3, 1}};
-  certificate.charter.nonce = nonce;
+  certificate.charter.birth = nonce;
   certificate.lines.assign(kMaxMembers, {0, span});
   Announcement announcement{certificate};
   const Bytes message = endorsement_bytes(digest_of(announcement.certificate, ed25519()));
@@ -24,16 +24,16 @@ Announcement endorsed(std::uint32_t nonce, std::int64_t number) {
 
 class Ledgers : public testing::Test {
  protected:
-  Entry& admit(const Announcement& announcement) {
+  Filing& admit(const Announcement& announcement) {
     return ledger.admit(announcement, digest_of(announcement.certificate, ed25519()), roster, {});
   }
   /// Offers a vote for the seat, signed by the holder of another or the same.
-  std::uint32_t vote(Entry& entry, std::size_t seat, std::size_t signer) {
+  std::uint32_t vote(Filing& entry, std::size_t seat, std::size_t signer) {
     Vote vote{.seat = seat};
     vote.signature = ed25519().sign(test_key(roster.voters()[signer]), vote_bytes(entry.digest, vote));
     return Ledger::add_votes(entry, {&vote, 1}, roster, {});
   }
-  bool win(Entry& entry) {
+  bool win(Filing& entry) {
     for (std::size_t seat = 0; seat < roster.quorum(); ++seat) vote(entry, seat, seat);
     return Ledger::close(entry, entry.seats, roster);
   }
@@ -53,7 +53,7 @@ TEST_F(Ledgers, AnEndorsementInAnothersPlaceIsDropped) {
 }
 
 TEST_F(Ledgers, OnlyAQuorumOfDistinctSeatsMakesACertificateMineWide) {
-  Entry& entry = admit(endorsed(1, 1));
+  Filing& entry = admit(endorsed(1, 1));
   for (std::size_t seat = 0; seat + 1 < roster.quorum(); ++seat) EXPECT_NE(vote(entry, seat, seat), 0U);
   EXPECT_EQ(vote(entry, 0, 0), 0U);
   EXPECT_EQ(vote(entry, roster.quorum() - 1, 0), 0U);
@@ -68,7 +68,7 @@ TEST_F(Ledgers, OnlyAQuorumOfDistinctSeatsMakesACertificateMineWide) {
 TEST_F(Ledgers, APollIsNeverMineWide) {
   Announcement poll = endorsed(1, 1);
   poll.certificate.binding = false;
-  Entry& entry = admit(poll);
+  Filing& entry = admit(poll);
   EXPECT_FALSE(win(entry));
   EXPECT_THROW(open_part(encode_part(ProvenCertificate{entry.certificate, 0, entry.votes}), roster),
                NotProven);

@@ -167,22 +167,24 @@ bool acceptable_renewal(const Certificate& proposal, const Situation& situation)
       std::abs(proposal.reach - own->reach) > 3)
     return false;
   if (last.anchored_from && own->anchored_from && proposal.anchored_from != own->anchored_from) return false;
-  if (proposal.anchored_from && !own->tracking) return false;
+  if (const auto& from = proposal.anchored_from) {
+    if (!own->tracking || (*from != proposal.from + kGrace && from != own->anchored_from)) return false;
+  }
 
-  // One member's line may differ, as that member may tell each of the others something else.
   const Nanos doubt = kLineTolerance + 6 * (situation.ruler_half_width + situation.truth_half_width);
   const Nanos tolerance = doubt_over(proposal.span(), doubt) + drift(proposal.span(), turn_tolerance - kPpm);
   const Nanos span = std::min(proposal.span(), own->span());
   if (drift(span, std::abs(proposal.slew_ppb - own->slew_ppb)) > tolerance) return false;
-  std::size_t off = 0;
+  // Only a failing member's line may differ. A proposer that could bend another could then bend its own too.
   for (std::size_t m = 0; m < own->lines.size(); ++m) {
     const auto after_span = [&](const Certificate& certificate) {
       const Line& line = certificate.lines[m];
       return line.from + divide_down(Wide{line.until - line.from} * span, certificate.span());
     };
-    off += std::abs(after_span(proposal) - after_span(*own)) > tolerance ? 1U : 0U;
+    const bool excused = last.charter.members[m].device == situation.failing_member;
+    if (!excused && std::abs(after_span(proposal) - after_span(*own)) > tolerance) return false;
   }
-  return off <= members_trimmed(own->lines.size(), rules.tolerated_faults);
+  return true;
 }
 
 }  // namespace meshtime

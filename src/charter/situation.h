@@ -17,8 +17,8 @@ struct Situation {
   Place place;
   Nanos orphan_for = 0;
 
-  const Entry* newest = nullptr;  ///< The followed group's newest certificate, and the one before.
-  const Entry* previous = nullptr;
+  const Filing* newest = nullptr;  ///< The followed group's newest certificate, and the one before.
+  const Filing* previous = nullptr;
   RulerTrends rulers;
   Nanos ruler_half_width = 0;
   Nanos member_failing_for = 0;  ///< How long some member has been silent, flagged or far off its line.

@@ -35,16 +35,16 @@ void Voter::on_own_clock_fault() {
 
 Nanos Voter::furthest_signed() const { return pace_.span + pace_.longest_lead + kGrace; }
 
-void Voter::pledge_to(const Entry& entry, const Fix& fix, Counter now) {
+void Voter::pledge_to(const Filing& entry, const Fix& fix, Counter now) {
   const Certificate& certificate = entry.certificate;
   const MeshTime unanchored =
-      certificate.anchored_from ? *certificate.anchored_from - kGrace : certificate.until;
+      std::min(certificate.anchored_from.value_or(MeshTime::never()) - kGrace, certificate.until);
   pledge_ = {entry.group, certificate.number, certificate.until,
              instant_of(certificate, fix, certificate.until, now),
              std::max(unanchored, pledge_ ? pledge_->unanchored_until : MeshTime{})};
 }
 
-void Voter::observe(const Entry& entry, const Fix& fix, Counter now) {
+void Voter::observe(const Filing& entry, const Fix& fix, Counter now) {
   const Certificate& certificate = entry.certificate;
   if (pledge_ && pledge_->group == entry.group && pledge_->number == certificate.number) {
     const auto ends = instant_of(certificate, fix, certificate.until, now);
@@ -58,7 +58,7 @@ void Voter::observe(const Entry& entry, const Fix& fix, Counter now) {
   ready_ = pledge_->until == certificate.until && pledge_->ends->earliest - start_ > furthest_signed();
 }
 
-bool Voter::continues(const Entry& entry, const Fix& fix, Counter now) const {
+bool Voter::continues(const Filing& entry, const Fix& fix, Counter now) const {
   const Certificate& certificate = entry.certificate;
   if (!pledge_) return true;
   const bool pledged = pledge_->group == entry.group && pledge_->number == certificate.number;
@@ -80,7 +80,7 @@ bool Voter::continues(const Entry& entry, const Fix& fix, Counter now) const {
          reachable(starts->latest - ends->earliest, start - pledge_->until, ratings_);
 }
 
-bool Voter::agree(const Entry& entry, const Fix& fix, Counter now) {
+bool Voter::agree(const Filing& entry, const Fix& fix, Counter now) {
   const Certificate& certificate = entry.certificate;
   // After a blackout every voter has restarted, and only their disks are left to go by.
   const bool waited = now - start_ > furthest_signed() + pace_.span;

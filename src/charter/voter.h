@@ -32,19 +32,19 @@ class Voter {
   void note_cold_start() { ready_ = ready_ || !restored_history_; }
   /// Call each round with the newest mine-wide certificate, and with that of the pledge, where they have a
   /// fix.
-  void observe(const Entry& entry, const Fix& fix, Counter now);
+  void observe(const Filing& entry, const Fix& fix, Counter now);
   void on_own_clock_fault();
 
   /// Whether to vote for this certificate of the followed group. If so and it is binding, it becomes the
   /// pledge, which must be saved before the vote leaves.
-  bool agree(const Entry& entry, const Fix& fix, Counter now);
+  bool agree(const Filing& entry, const Fix& fix, Counter now);
 
   [[nodiscard]] const std::optional<Pledge>& pledge() const { return pledge_; }
 
  private:
-  [[nodiscard]] bool continues(const Entry& entry, const Fix& fix, Counter now) const;
+  [[nodiscard]] bool continues(const Filing& entry, const Fix& fix, Counter now) const;
   [[nodiscard]] Nanos furthest_signed() const;
-  void pledge_to(const Entry& entry, const Fix& fix, Counter now);
+  void pledge_to(const Filing& entry, const Fix& fix, Counter now);
 
   Ratings ratings_;
   Pace pace_;

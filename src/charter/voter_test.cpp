@@ -36,7 +36,7 @@ struct Offer {
   /// Ten seconds before it starts.
   bool put_to(Voter& voter) const { return put_to(voter, entry.certificate.lines[0].from - 10 * kSecond); }
 
-  Entry entry;
+  Filing entry;
 };
 
 Voter cold_voter() {

@@ -18,13 +18,13 @@ std::optional<std::size_t> index_in(const Charter& charter, const Member& member
   return static_cast<std::size_t>(found - charter.members.begin());
 }
 
-bool lapsed(const KeeperState& state, const Entry& newest, Counter now) {
+bool lapsed(const KeeperState& state, const Filing& newest, Counter now) {
   const auto course = group_course(state, newest.group, now.ns);
   return !course || course->y > newest.certificate.until.ns + state.pace.silence;
 }
 
 // A quick test, before the cost of a survey.
-bool might_survey(const KeeperState& state, const Entry& entry, Counter now) {
+bool might_survey(const KeeperState& state, const Filing& entry, Counter now) {
   const Charter& charter = entry.certificate.charter;
   if (index_in(charter, state.self())) return true;
   int followers = 0;
@@ -46,7 +46,7 @@ bool may_return(const Allegiance& allegiance, const Survey& survey) {
   });
 }
 
-void join(KeeperState& state, Entry& entry, Counter now) {
+void join(KeeperState& state, Filing& entry, Counter now) {
   Allegiance& allegiance = state.allegiance;
   const auto before = group_course(state, allegiance.group, now.ns);
   const auto after = group_course(state, entry.group, now.ns);
@@ -70,7 +70,7 @@ void join(KeeperState& state, Entry& entry, Counter now) {
 }
 
 // A member that is silent, flagged, or far from the others' time.
-std::optional<DeviceId> failing_member(const KeeperState& state, const Watch& watch, const Entry& newest,
+std::optional<DeviceId> failing_member(const KeeperState& state, const Watch& watch, const Filing& newest,
                                        Counter now) {
   const Certificate& certificate = newest.certificate;
   const RulerTrends rulers = watch.consensus.trends();
@@ -92,12 +92,12 @@ std::optional<DeviceId> failing_member(const KeeperState& state, const Watch& wa
 
 std::optional<Trend> group_course(const KeeperState& state, GroupId group, Nanos x) {
   const Watch* watch = state.surveyor.find(group);
-  const Entry* entry = state.ledger.newest(group);
+  const Filing* entry = state.ledger.newest(group);
   if (watch == nullptr || entry == nullptr) return std::nullopt;
   const RulerTrends rulers = watch->consensus.trends();
   const auto course = course_of(entry->certificate, rulers, x);
   if (!course || course->y >= entry->certificate.from.ns) return course;
-  const Entry* before = state.ledger.find(group, entry->certificate.number - 1);
+  const Filing* before = state.ledger.find(group, entry->certificate.number - 1);
   return before != nullptr ? course_of(before->certificate, rulers, x) : course;
 }
 
@@ -113,8 +113,8 @@ Place place_of(const KeeperState& state, Counter now) {
 
 bool join_better_group(KeeperState& state, Counter now) {
   if (state.distrusts_own_clock(now)) return false;
-  const Entry* own = state.allegiance.orphaned ? nullptr : state.ledger.newest(state.allegiance.group);
-  std::vector<Entry*> better;
+  const Filing* own = state.allegiance.orphaned ? nullptr : state.ledger.newest(state.allegiance.group);
+  std::vector<Filing*> better;
   for (const auto& entry : state.ledger.all()) {
     if (entry->group == state.allegiance.group || (own != nullptr && rank(*entry) < rank(*own))) continue;
     if (entry.get() == state.ledger.newest(entry->group) && might_survey(state, *entry, now))
@@ -122,9 +122,10 @@ bool join_better_group(KeeperState& state, Counter now) {
   }
   if (better.empty()) return false;
 
-  std::sort(better.begin(), better.end(), [](const Entry* a, const Entry* b) { return rank(*a) > rank(*b); });
+  std::sort(better.begin(), better.end(),
+            [](const Filing* a, const Filing* b) { return rank(*a) > rank(*b); });
   std::vector<Source> sources = state.neighbourhood.sources(now);
-  const auto usable = std::find_if(better.begin(), better.end(), [&](const Entry* entry) {
+  const auto usable = std::find_if(better.begin(), better.end(), [&](const Filing* entry) {
     Watch& watch = state.surveyor.watch(entry->group, entry->certificate.charter);
     watch.update(sources, {}, now.ns, now);
     return watch.survey.silence(now) < state.pace.silence && !lapsed(state, *entry, now) &&
@@ -139,7 +140,7 @@ bool join_better_group(KeeperState& state, Counter now) {
 void review_group(KeeperState& state, Counter now) {
   Allegiance& allegiance = state.allegiance;
   const Watch* watch = state.surveyor.find(allegiance.group);
-  const Entry* newest = state.ledger.newest(allegiance.group);
+  const Filing* newest = state.ledger.newest(allegiance.group);
   const bool surveyed = watch != nullptr && newest != nullptr;
   // News comes less evenly the further it has come.
   const Nanos patience = state.pace.silence + state.pace.period *
@@ -161,17 +162,17 @@ void review_group(KeeperState& state, Counter now) {
 }
 
 void choose_surveys(KeeperState& state, Counter now) {
-  const Entry* newest = state.ledger.newest_mine_wide();
+  const Filing* newest = state.ledger.newest_mine_wide();
   // The latest certificate that it can bound mesh time by, until a later one has begun.
-  const Entry* usable = newest;
+  const Filing* usable = newest;
   while (usable != nullptr) {
-    const Entry* before = state.ledger.newest_mine_wide(usable->certificate.until);
+    const Filing* before = state.ledger.newest_mine_wide(usable->certificate.until);
     const auto course = group_course(state, usable->group, now.ns);
     if (before == nullptr || (course && course->y > usable->certificate.from.ns + kSecond)) break;
     usable = before;
   }
   std::vector<GroupId> wanted;
-  const auto want = [&](const Entry* entry) {
+  const auto want = [&](const Filing* entry) {
     if (entry == nullptr) return;
     state.surveyor.watch(entry->group, entry->certificate.charter);
     wanted.push_back(entry->group);

@@ -8,8 +8,8 @@ namespace meshtime {
 
 /// The certificates that give the best answer at one reading.
 struct Choice {
-  const Entry* mine = nullptr;
-  const Entry* group = nullptr;
+  const Filing* mine = nullptr;
+  const Filing* group = nullptr;
   Grounds grounds;
   std::optional<MineWide> mine_wide;
 };

@@ -9,7 +9,7 @@ namespace {
 
 bool take_in(KeeperState& state, Endorsed endorsed, Counter now) {
   state.council.settle(endorsed.digest);
-  Entry& entry = state.ledger.admit(std::move(endorsed.announcement), endorsed.digest, state.roster(), now);
+  Filing& entry = state.ledger.admit(std::move(endorsed.announcement), endorsed.digest, state.roster(), now);
   if (entry.group == state.allegiance.group)
     entry.regional_ppb = state.ensemble.regional_ppb(entry.certificate.charter);
   if (entry.certificate.binding && !state.saved.history) state.saved.history = state.unsaved = true;
@@ -26,7 +26,7 @@ bool on_announcement(KeeperState& state, Announcement announcement, Counter now)
   if (announcement.endorsements.size() < needed && !member) return false;
 
   const Digest digest = digest_of(announcement.certificate, roster.scheme());
-  if (Entry* known = state.ledger.find(short_name(digest))) {
+  if (Filing* known = state.ledger.find(short_name(digest))) {
     if (announcement.endorsements.size() >= needed) {
       Courier::overhear(known->announce);
     } else {
@@ -46,7 +46,7 @@ bool on_announcement(KeeperState& state, Announcement announcement, Counter now)
 }
 
 void keep_pledge_current(KeeperState& state, Counter now) {
-  const auto observe = [&](const Entry* entry) {
+  const auto observe = [&](const Filing* entry) {
     const Watch* watch = entry != nullptr ? state.surveyor.find(entry->group) : nullptr;
     if (watch != nullptr) state.voter.observe(*entry, *watch->survey.fix(), now);
   };
@@ -78,7 +78,7 @@ void vote(KeeperState& state, Counter now) {
   if (!state.restored) return;
   if (!state.allegiance.orphaned && !knows_of_history(state, now)) state.voter.note_cold_start();
   const Roster& roster = state.roster();
-  Entry* entry = state.ledger.newest(state.allegiance.group);
+  Filing* entry = state.ledger.newest(state.allegiance.group);
   const bool outgoing = entry != nullptr && entry->certificate.seating == state.outgoing_seating;
   const std::uint32_t seating = outgoing ? entry->certificate.seating : roster.seating();
   const std::vector<DeviceId>& voters = roster.seats(seating)->voters;
@@ -119,7 +119,7 @@ void vote(KeeperState& state, Counter now) {
 
 void release_vote(KeeperState& state, Counter now) {
   const auto held = std::exchange(state.held_vote, std::nullopt);
-  Entry* entry = held ? state.ledger.find(held->certificate) : nullptr;
+  Filing* entry = held ? state.ledger.find(held->certificate) : nullptr;
   if (held && entry != nullptr)
     state.courier.on_own_vote(*entry, held->vote, place_of(state, now), state.roster(), now);
 }

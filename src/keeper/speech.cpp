@@ -42,8 +42,8 @@ void fill_claims(const KeeperState& state, const Choice& choice, Beacon& beacon,
 }  // namespace
 
 Message make_beacon(KeeperState& state, const Choice& choice, Nanos at, Counter now) {
-  const Entry* newest = state.ledger.newest(state.allegiance.group);
-  const Entry* mine = state.ledger.newest_mine_wide();
+  const Filing* newest = state.ledger.newest(state.allegiance.group);
+  const Filing* mine = state.ledger.newest_mine_wide();
   Beacon beacon;
   beacon.statement.claim = {.device = state.identity.device, .boot = state.identity.boot, .at = at};
   beacon.standing = {.orphan = state.allegiance.orphaned.has_value(),

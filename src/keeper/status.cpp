@@ -74,7 +74,7 @@ KeeperReport make_report(const KeeperState& state, Counter now) {
                       .beacon_period = state.pace.period,
                       .neighbours = report_neighbours(state, now)};
   report.terms = terms_of(choice.grounds, report.answer);
-  if (const Entry* newest = state.ledger.newest(state.allegiance.group)) {
+  if (const Filing* newest = state.ledger.newest(state.allegiance.group)) {
     for (const Member& member : newest->certificate.charter.members) report.datum.push_back(member.device);
     report.support = std::max(newest->votes.size(), static_cast<std::size_t>(newest->certificate.support));
   }
@@ -83,7 +83,7 @@ KeeperReport make_report(const KeeperState& state, Counter now) {
   const auto& time = report.answer.time;
   if (!time) return report;
 
-  if (const Entry* mine = state.ledger.newest_mine_wide();
+  if (const Filing* mine = state.ledger.newest_mine_wide();
       mine != nullptr && mine->certificate.until > *time) {
     report.certificate_left = mine->certificate.until - *time;
   }

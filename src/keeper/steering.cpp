@@ -23,7 +23,7 @@ std::optional<Trend> target_at(const KeeperState& state, const Choice& choice, C
   const Interval<MeshTime> line = choice.mine_wide->interval;
   const Nanos stray = kStray + line.width() + drift(when - now, 1000 * kPpm);
   const bool possible =
-      target && Interval{line.earliest - stray, line.latest + stray}.contains({target->at(now.ns)});
+      target && Interval<MeshTime>{line.earliest - stray, line.latest + stray}.contains({target->at(now.ns)});
   return possible ? target : std::nullopt;
 }
 
@@ -90,7 +90,7 @@ bool clock_has_jumped(KeeperState& state, const Choice& choice, Counter now) {
 }
 
 void remember_first_time(KeeperState& state, Counter now) {
-  const Entry* newest = state.ledger.newest(state.allegiance.group);
+  const Filing* newest = state.ledger.newest(state.allegiance.group);
   if (state.natural_ppb || newest == nullptr || !newest->certificate.binding || state.allegiance.orphaned)
     return;
   const auto course = group_course(state, newest->group, now.ns);
@@ -102,7 +102,7 @@ void remember_first_time(KeeperState& state, Counter now) {
 
 void take_part_in_ensemble(KeeperState& state, Nanos elapsed, Counter now) {
   const Watch* watch = state.surveyor.find(state.allegiance.group);
-  const Entry* newest = state.ledger.newest(state.allegiance.group);
+  const Filing* newest = state.ledger.newest(state.allegiance.group);
   if (watch == nullptr || newest == nullptr || state.allegiance.orphaned) return;
   const bool settled = watch->consensus.steady() || now - state.allegiance.joined > state.pace.span;
   const auto natural = natural_ppb(newest->certificate, watch->consensus.trends());

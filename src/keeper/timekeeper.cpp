@@ -100,7 +100,7 @@ class Timekeeper::Impl {
     remember_first_time(state, now);
     vote(state, now);
 
-    const Entry* newest = state.ledger.newest(state.allegiance.group);
+    const Filing* newest = state.ledger.newest(state.allegiance.group);
     state.sweep.update(state.neighbourhood, state.allegiance.group, state.allegiance.member.has_value(), now);
     state.landmarks.follow(newest != nullptr ? newest->certificate.charter.map : 0, state.roster(),
                            state.neighbourhood, now);

@@ -109,7 +109,8 @@ Neighbour* Neighbourhood::receive(ByteView body, Arrival arrival, const Roster& 
   return neighbour;
 }
 
-void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival, const Echo* echo, const Sent* echoed) {
+void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival, const Echo* echo,
+                             const Sent* echoed) const {
   const Beacon& beacon = neighbour.beacon;
   if (echoed != nullptr) {
     neighbour.confirmed = true;
@@ -187,7 +188,7 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
   for (const auto& each : neighbours_) {
     Neighbour& neighbour = *each;
     neighbour.link_width.reset();
-    if (neighbour.vehicle || !neighbour.confirmed || newest - neighbour.heard.counter > window) continue;
+    if (!neighbour.confirmed || newest - neighbour.heard.counter > window) continue;
     const Nanos theirs = neighbour.claim().at;
     const auto crossing = neighbour.link.crossing(theirs);
     if (!crossing) continue;
@@ -195,6 +196,7 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
     // A claim about any other time is of no use, and would not fit the evidence.
     if (when.earliest < now.ns - kMemory || when.latest > now.ns + kMemory) continue;
     neighbour.link.settle({theirs, when});
+    if (neighbour.vehicle) continue;
     neighbour.link_width = when.width();
     neighbour.estimator.observe(when.middle(), {theirs - when.half_width(), theirs + when.half_width()});
     sources.push_back({.statement = &neighbour.beacon.statement,
@@ -253,7 +255,7 @@ bool Neighbourhood::review(Counter now) {
   for (const auto& neighbour : neighbours_) judge(*neighbour, patience, now);
   std::erase_if(neighbours_, [&](const auto& each) {
     const Nanos quiet = now - each->heard.counter;
-    if (each->flag || quiet <= pace_.silence) return false;
+    if (each->flag || each->suspicion || quiet <= pace_.silence) return false;
     return quiet > kForgetAfter || each->vehicle || vehicle_ || !each->confirmed;
   });
   return false;

@@ -65,7 +65,7 @@ class Neighbourhood {
   };
 
   Neighbour* admit(const Roster& roster, Counter now, bool echoes_self);
-  void exchange(Neighbour& neighbour, Arrival arrival, const Echo* echo, const Sent* echoed);
+  void exchange(Neighbour& neighbour, Arrival arrival, const Echo* echo, const Sent* echoed) const;
   void judge(Neighbour& neighbour, Nanos patience, Counter now);
 
   Member self_;

@@ -29,7 +29,7 @@ void write(Writer& out, const Charter& charter) {
     out.varint(member.device);
     out.word(member.boot);
   }
-  out.word(charter.nonce);
+  out.word(charter.birth);
   out.word(charter.map);
   out.natural(charter.generation);
   out.byte(charter.reach);
@@ -43,7 +43,7 @@ Charter read_charter(Reader& in) {
     charter.members[m] = {.device = static_cast<DeviceId>(in.varint(kMaxDevices)), .boot = in.word<BootId>()};
     if (m > 0 && charter.members[m].device <= charter.members[m - 1].device) in.fail();
   }
-  charter.nonce = in.word<std::uint32_t>();
+  charter.birth = in.word<std::uint64_t>();
   charter.map = in.word<std::uint32_t>();
   charter.generation = in.natural(kMaxNumber);
   charter.reach = in.byte();
@@ -105,6 +105,13 @@ Digest digest_of(const Certificate& certificate, const Scheme& scheme) {
   Writer out;
   write(out, certificate);
   return scheme.digest(out.view());
+}
+
+std::uint64_t birth_of(const Certificate& first, const Scheme& scheme) {
+  Certificate unborn = first;
+  unborn.charter.birth = 0;
+  const Digest digest = digest_of(unborn, scheme);
+  return Reader(digest).word<std::uint64_t>();
 }
 
 Bytes endorsement_bytes(const Digest& certificate) {

@@ -18,7 +18,7 @@ struct Member {
 /// What never changes in a group. Its digest is the group's name.
 struct Charter {
   std::vector<Member> members;  ///< One to `kMaxMembers` mutual neighbours.
-  std::uint32_t nonce = 0;
+  std::uint64_t birth = 0;      ///< See `birth_of`.
   std::uint32_t map = 0;        ///< Names the landmark map, which a successor inherits.
   std::int64_t generation = 0;  ///< One more than its parent's, or 0.
   std::uint8_t reach = kUnknownReach;
@@ -58,6 +58,9 @@ GroupId group_of(const Charter& charter, const Scheme& scheme);
 void write(Writer& out, const Certificate& certificate);
 Certificate read_certificate(Reader& in);
 Digest digest_of(const Certificate& certificate, const Scheme& scheme);
+
+/// Ties a charter to the time line of its first certificate, so that no group can be founded twice.
+std::uint64_t birth_of(const Certificate& first, const Scheme& scheme);
 
 /// A member's signature.
 struct Endorsement {
