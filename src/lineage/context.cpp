@@ -10,7 +10,11 @@ constexpr std::size_t kMaxTagged = 6;
 }  // namespace
 
 Context::Context(Identity identity, const TimeSource& source, Counter start)
-    : time(source), now(start), random(~identity.boot), identity_(std::move(identity)) {
+    : time(source),
+      now(start),
+      random(~identity.boot),
+      crowding(identity.roster->rules().ratings),
+      identity_(std::move(identity)) {
   set_credentials(identity_.roster, identity_.key);
 }
 

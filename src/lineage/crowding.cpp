@@ -6,7 +6,8 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxRivals = 9;
-constexpr Nanos kRivalSpan = 300 * kMillisecond;
+constexpr double kSlowest = 8;
+constexpr double kSpan = 275 * kMillisecond;
 constexpr double kGatherPerRival = 28 * kMillisecond;
 constexpr double kQuietLoad = 0.2;
 /// Above this many stamps a second, each one more adds to the wait, up to a limit.
@@ -32,8 +33,12 @@ double Fading::at(Counter now) const {
   return sum_ / (1 + age * (1 + age / 2 * (1 + age / 3)));
 }
 
+Crowding::Crowding(const Ratings& ratings)
+    : slowness_(std::min(kSlowest, static_cast<double>(ratings.air_time(125)) / kMillisecond)),
+      span_(static_cast<Nanos>(std::max(1.0, slowness_) * kSpan)) {}
+
 void Crowding::on_frame(Nanos air_time, Counter now) {
-  load_.add(static_cast<double>(air_time) / kLoadSpan, now);
+  load_.add(static_cast<double>(air_time) / static_cast<double>(span_), now);
 }
 
 void Crowding::on_rival(DeviceId issuer, Counter now) {
@@ -49,7 +54,7 @@ void Crowding::on_round(bool failed, Counter now) {
 
 double Crowding::rivals(Counter now) const {
   const auto heard = std::count_if(issuers_.begin(), issuers_.end(),
-                                   [&](const auto& issuer) { return now - issuer.second < kRivalSpan; });
+                                   [&](const auto& issuer) { return now - issuer.second < span_; });
   // When the air is at its worst few rivals are heard at all, but this device's own rounds fail.
   const double failures = failed_rounds_.at(now) / (rounds_.at(now) + kAssumedRounds);
   return std::max(
@@ -59,8 +64,9 @@ double Crowding::rivals(Counter now) const {
 bool Crowding::quiet(Counter now) const { return load(now) < kQuietLoad && rivals(now) == 0; }
 
 Nanos Crowding::gather_time(Counter now) const {
-  const double own = std::clamp((stamps_.at(now) - kFreeRate) * kGatherPerStamp, 0.0, kLongestOwnGather);
-  return static_cast<Nanos>(std::max(own, rivals(now) * kGatherPerRival));
+  const double own =
+      std::clamp((slowness_ * stamps_.at(now) - kFreeRate) * kGatherPerStamp, 0.0, kLongestOwnGather);
+  return static_cast<Nanos>(slowness_ * std::max(own, rivals(now) * kGatherPerRival));
 }
 
 }  // namespace meshtime

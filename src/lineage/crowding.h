@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "base/time.h"
+#include "base/ratings.h"
 
 namespace meshtime {
 
@@ -26,6 +26,8 @@ class Fading {
 /// frames. Past a point that feeds on itself, and takes the beacons with it. Only sending less often helps.
 class Crowding {
  public:
+  explicit Crowding(const Ratings& ratings);
+
   /// A frame of records, sent or heard, took this much air.
   void on_frame(Nanos air_time, Counter now);
   /// A neighbour asked for copies.
@@ -43,12 +45,13 @@ class Crowding {
   [[nodiscard]] Nanos gather_time(Counter now) const;
 
  private:
-  static constexpr Nanos kLoadSpan = 250 * kMillisecond;
-
-  Fading load_{kLoadSpan};
+  double
+      slowness_;  ///< Of the radio, against 1 Mbit/s. Waits grow with it, and are 0 where air costs nothing.
+  Nanos span_;    ///< How long the air is remembered.
+  Fading load_{span_};
   Fading stamps_{kSecond};
-  Fading rounds_{kSecond / 2};
-  Fading failed_rounds_{kSecond / 2};
+  Fading rounds_{2 * span_};
+  Fading failed_rounds_{2 * span_};
   std::vector<std::pair<DeviceId, Counter>> issuers_;  ///< Most recently heard last.
 };
 

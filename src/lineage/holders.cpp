@@ -57,6 +57,12 @@ std::vector<Holders::Holder> Holders::in_reach() {
   return reach;
 }
 
+bool Holders::has_lost_any() const {
+  return std::any_of(known_.begin(), known_.end(), [&](const Holder& holder) {
+    return is_silent(holder) || context_.now < holder.excused_until;
+  });
+}
+
 std::vector<DeviceId> Holders::earshot() const {
   std::vector<DeviceId> devices;
   for (const Holder& holder : known_) {

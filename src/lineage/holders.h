@@ -27,6 +27,8 @@ class Holders {
   /// Those in reach and not excused, best first.
   std::vector<Holder> in_reach();
 
+  /// Whether a neighbour that was once in reach is now silent or excused.
+  [[nodiscard]] bool has_lost_any() const;
   /// The fixed devices in reach, in order of number.
   [[nodiscard]] std::vector<DeviceId> earshot() const;
 

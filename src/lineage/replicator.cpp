@@ -70,7 +70,8 @@ void Replicator::advance(Flights::iterator flight) {
   const std::vector<DeviceId> chosen = choose(*flight);
   if (chosen.empty()) {
     if (flight->open_calls == kOpenCalls) next_open_call_ = context_.now + kOpenCallGap;
-    if (context_.now < next_open_call_) return settle(flight);
+    const bool knows_all = context_.head_confirmed && !holders_.has_lost_any();
+    if (knows_all || context_.now < next_open_call_) return settle(flight);
     ++flight->open_calls;
   }
   if (flight->round > 0 && !chosen.empty()) context_.crowding.on_round(true, context_.now);
