@@ -19,6 +19,9 @@ class TimeSource {
   [[nodiscard]] virtual Answer answer(Counter at) const = 0;
   [[nodiscard]] virtual Evidence evidence(Counter at) const = 0;
   [[nodiscard]] virtual std::vector<NeighbourReport> neighbours(Counter now) const = 0;
+  /// What earlier evidence of this device's gives for the same reading and mesh clock, if anything.
+  [[nodiscard]] virtual std::optional<Answer> rederive(const Answer& answer,
+                                                       const Evidence& evidence) const = 0;
   /// True for a part that neighbours are likely to have in their own evidence.
   [[nodiscard]] virtual bool is_common(ByteView part) const = 0;
 };

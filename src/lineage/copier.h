@@ -10,7 +10,7 @@ class Copier {
  public:
   /// Of entries copied on time, the issuer keeps one pair of receipts in each such span: the last, which
   /// dates the earlier entries too. Holders keep all of their own.
-  static constexpr Nanos kReceiptSpan = kSecond;
+  static constexpr Nanos kReceiptSpan = 2 * kSecond;
 
   Copier(Context& context, Shelf& shelf, Holders& holders, Replicator& replicator)
       : context_(context), shelf_(shelf), holders_(holders), replicator_(replicator) {}

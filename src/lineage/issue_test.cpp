@@ -82,13 +82,19 @@ TEST(Issue, ABatchSharesSignaturesInALinkedLogWithACheckpointOnNeighbours) {
   EXPECT_GE(kept, 3);
 }
 
-TEST(Issue, TenStampsASecondTakeUnder500BytesEach) {
-  LogMesh mesh(4);
-  for (int i = 0; i < 600; ++i) {
-    mesh.stamp(0);
-    mesh.run(100 * kMillisecond);
+TEST(Issue, StampsShareEvidenceToSaveSpaceButNotAtTheCostOfTheirBound) {
+  for (const Nanos ageing : {kMicrosecond, 20 * kMicrosecond}) {
+    LogMesh mesh(4);
+    mesh.nodes[0].ageing = ageing;
+    for (int i = 0; i < 300; ++i) {
+      mesh.stamp(0);
+      mesh.run(100 * kMillisecond);
+    }
+    EXPECT_LT(mesh.nodes[0].disk.bytes() / 300, ageing == kMicrosecond ? 330U : 450U);
+    for (const auto& [ticket, result] : mesh.results) {
+      EXPECT_LT(result.answer.interval.value_or(Interval<MeshTime>{}).width(), 172 * kMicrosecond);
+    }
   }
-  EXPECT_LT(mesh.nodes[0].disk.bytes() / 600, 500U);
 }
 
 TEST(Issue, AloneItStampsAndMakesItsCopiesLaterEvenAfterARestart) {

@@ -41,12 +41,7 @@ void Issuer::stamp(const StampRequest& request) {
       return context_.refuse(request.ticket,
                              "the counter has never had that reading since the device started");
     }
-    pending.answer = context_.time.answer(request.at);
-    if (context_.head_confirmed) {
-      pending.evidence = context_.time.evidence(request.at);
-    } else {
-      pending.answer = withheld(pending.answer);
-    }
+    pending.backed = backing_.at(request.at);
   }
   ++waiting_;
   if (!request.retry_key) return take_up(std::move(pending));
@@ -175,9 +170,9 @@ void Issuer::seal() {
   std::vector<Row> retry_rows;
   for (; !unsealed_.empty() && entry.stamps.size() < entry_capacity(); unsealed_.pop_front()) {
     const Pending& pending = unsealed_.front();
-    if (!parts.empty() && parts.size() + pending.evidence.size() > kMaxParts) break;
-    Stamp stamp{pending.request.digest, pending.answer};
-    for (const SharedBytes& part : pending.evidence) {
+    if (!parts.empty() && parts.size() + pending.backed.evidence.size() > kMaxParts) break;
+    Stamp stamp{pending.request.digest, pending.backed.answer};
+    for (const SharedBytes& part : pending.backed.evidence) {
       const Blob blob = context_.tagged(part);
       if (find_blob(parts, blob.tag) == nullptr) parts.push_back(blob);
       stamp.parts.push_back(static_cast<std::uint8_t>(find_blob(parts, blob.tag) - parts.data()));

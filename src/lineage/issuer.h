@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 
+#include "lineage/backing.h"
 #include "lineage/chain.h"
 #include "lineage/copier.h"
 
@@ -30,8 +31,7 @@ class Issuer {
   /// A request, with the answer and evidence as they were when it came.
   struct Pending {
     StampRequest request;
-    Answer answer;
-    Evidence evidence;
+    BackedAnswer backed;
   };
   struct Batch {
     OpenParcel sealed;
@@ -59,6 +59,7 @@ class Issuer {
   Shelf& shelf_;
   Copier& copier_;
   Chain chain_;
+  Backing backing_{context_};
   MerkleTree tree_;
   std::size_t waiting_ = 0;
   std::list<Pending> unsealed_;

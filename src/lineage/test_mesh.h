@@ -39,6 +39,13 @@ class LogMesh {
       }
       return heard;
     }
+    /// Earlier evidence gives an answer that is wider by `ageing`.
+    [[nodiscard]] std::optional<Answer> rederive(const Answer& fresh,
+                                                 const Evidence& /*parts*/) const override {
+      Answer aged = fresh;
+      if (aged.interval) aged.interval->latest.ns += ageing;
+      return aged;
+    }
     [[nodiscard]] bool is_common(ByteView bytes) const override { return bytes[0] == 0; }
     [[nodiscard]] Counter now() const { return {mesh.now - started}; }
 
@@ -61,6 +68,7 @@ class LogMesh {
     TestDisk disk;
     std::deque<std::pair<Nanos, DiskRequest>> requests;
     CopyLimits limits;
+    Nanos ageing = kMicrosecond;
     bool full = false;
     bool cut_off = false;
     bool flagged = false;
@@ -185,16 +193,12 @@ class LogMesh {
     }
   }
 
-  static DiskResult apply(Node& node, const DiskRequest& request) {
+  static DiskResult apply(Node& node, DiskRequest& request) {
     if (node.full && !request.puts.empty()) return {request.token, "no space left"};
     node.syncs += request.puts.empty() ? 0U : 1U;
-    for (const Bytes& key : request.erases) node.disk.rows.erase(TestDisk::text(key));
-    for (const Row& row : request.puts) {
-      if (!node.keeps_no_copies || issuer_of(row.key) == node.device) node.disk.put(row);
-    }
-    DiskResult result{request.token};
-    for (const KeyRange& range : request.reads) result.rows.push_back(node.disk.read(range));
-    return result;
+    if (node.keeps_no_copies)
+      std::erase_if(request.puts, [&](const Row& row) { return issuer_of(row.key) != node.device; });
+    return node.disk.apply(request);
   }
 
   Nanos busy_until_ = 0;

@@ -3,26 +3,12 @@
 #include <utility>
 
 #include "lineage/lineage.h"
+#include "node/keeper_time.h"
 #include "roster/membership.h"
 #include "transport/transport.h"
 
 namespace meshtime {
 namespace {
-
-class KeeperTime final : public TimeSource {
- public:
-  explicit KeeperTime(const Timekeeper& keeper) : keeper_(keeper) {}
-
-  [[nodiscard]] Answer answer(Counter at) const override { return keeper_.answer(at); }
-  [[nodiscard]] Evidence evidence(Counter at) const override { return keeper_.evidence(at); }
-  [[nodiscard]] std::vector<NeighbourReport> neighbours(Counter now) const override {
-    return keeper_.neighbours(now);
-  }
-  [[nodiscard]] bool is_common(ByteView part) const override { return is_certificate(part); }
-
- private:
-  const Timekeeper& keeper_;
-};
 
 template <class T>
 void move_all(std::vector<T>& from, std::vector<T>& to) {
@@ -37,7 +23,7 @@ class Device::Impl {
   Impl(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits)
       : membership(identity.device, {identity.roster, identity.key}, identity.boot, now),
         keeper(identity, now, calendar),
-        time(keeper),
+        time(keeper, membership.roster(), identity.device),
         lineage(std::move(identity), time, now, limits),
         last_call(now) {
     // Saved roster updates are read first, so that the timekeeper never votes under an older roster.

@@ -1,1 +1,1 @@
-meshtime_library(record mt_roster PkgConfig::cbor $<TARGET_NAME_IF_EXISTS:mt_evidence>)
+meshtime_library(record mt_evidence mt_roster PkgConfig::cbor)

@@ -26,6 +26,14 @@ struct TestDisk {
     return found;
   }
 
+  DiskResult apply(const DiskRequest& request) {
+    for (const Bytes& key : request.erases) rows.erase(text(key));
+    for (const Row& row : request.puts) put(row);
+    DiskResult result{request.token};
+    for (const KeyRange& range : request.reads) result.rows.push_back(read(range));
+    return result;
+  }
+
   [[nodiscard]] DiskView view() const {
     return [this](const KeyRange& range) { return read(range); };
   }
