@@ -86,6 +86,7 @@ class Conductor::Impl {
     const Plan& plan = share_.plan;
     board_.set_clock(epoch.run, epoch.origin);
     const Nanos now = std::max<Nanos>(board_.now(), 0);
+    share_.folder.publish_clock(epoch.origin, plan.speed);
     logbook_.add(entry::Opened{Source::of(scenario_), epoch.run, plan.speed, plan.self, plan.host_count(),
                                DeviceSet::of(share_.devices), now});
     stage_.catch_up(now);

@@ -11,6 +11,7 @@
 #include "lab/run/logbook.h"
 #include "lab/world/cast.h"
 #include "os/folder.h"
+#include "provision/files.h"
 #include "provision/folder.h"
 #include "provision/keys.h"
 #include "roster/builder.h"
@@ -23,6 +24,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kOldDisks = "old-disks";
 constexpr const char* kAuthorityFile = "authority.key";
+constexpr const char* kClockFile = "clock";
 constexpr Nanos kStartPatience = 10 * kSecond;
 
 std::array<std::string, 2> store_files() { return {kStoreFile, std::string(kStoreFile) + "-wal"}; }
@@ -77,7 +79,8 @@ fs::path MineFolder::old_disk(DeviceNumber device, std::uint32_t kill) const {
 
 void MineFolder::clear() const {
   const bool occupied = !fs::is_empty(path_ / kDevicesFolder) || fs::exists(path_ / kRosterFile) ||
-                        fs::exists(path_ / kAuthorityFile) || fs::exists(path_ / kOldDisks);
+                        fs::exists(path_ / kAuthorityFile) || fs::exists(path_ / kOldDisks) ||
+                        fs::exists(path_ / kClockFile);
   if (occupied && !fs::exists(path_ / kLogbookFile)) {
     throw BadInput(path_.string() +
                    " holds devices or a roster that the lab did not make: use another folder");
@@ -94,6 +97,7 @@ void MineFolder::provision(const Scenario& scenario, std::span<const DeviceNumbe
   const Cast cast(scenario);
   const Scheme& scheme = ed25519();
   const fs::path roster = path_ / kRosterFile;
+  fs::remove(path_ / kClockFile);
   if (!fs::exists(path_ / kAuthorityFile)) write_key(path_ / kAuthorityFile, cast.authority(scheme));
   if (!fs::exists(roster)) {
     save_roster(roster, *open_roster(build_roster(cast.authority(scheme), cast.rules(), cast.entries(scheme)),
@@ -111,6 +115,12 @@ void MineFolder::provision(const Scenario& scenario, std::span<const DeviceNumbe
     if (!fs::exists(folder / kKeyFile)) write_key(folder / kKeyFile, cast.key_of(device, scheme));
   }
   sync_folder(path_ / kDevicesFolder);
+}
+
+void MineFolder::publish_clock(HostTime origin, double speed) const {
+  const std::string line = fmt::format(R"({{"version":1,"start_ns":"{}","origin_ns":"{}","speed":{}}})",
+                                       kStart.ns, origin.ns, speed);
+  publish_file(path_ / kClockFile, bytes_of(line + "\n"), Publish::replace);
 }
 
 void MineFolder::keep_old_disk(DeviceNumber device, std::uint32_t kill) const {

@@ -6,6 +6,7 @@
 
 #include "lab/world/scenario.h"
 #include "os/descriptor.h"
+#include "os/host_clock.h"
 
 namespace meshtime::lab::processes {
 
@@ -28,6 +29,9 @@ class MineFolder {
   void clear() const;
   /// Writes whatever is missing of the roster and the devices' keys.
   void provision(const Scenario& scenario, std::span<const DeviceNumber> devices) const;
+
+  /// Says how this host's monotonic clock gives true time, for checkers outside the lab.
+  void publish_clock(HostTime origin, double speed) const;
 
   /// Copies a device's disk for the `kill` with this number. Its process must be frozen or gone.
   void keep_old_disk(DeviceNumber device, std::uint32_t kill) const;

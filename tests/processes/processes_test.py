@@ -117,7 +117,7 @@ class LabTest(unittest.TestCase):
         self.assertEqual(report.figures["violations"], 0)
         self.assertTrue(any(row["anchored"] == "1" for row in report.rows("answers")))
         self.assertEqual(report.rows("answers", 3, 80, 85), [])
-        self.assertEqual(len({row["boot"] for row in report.rows("answers", 3) if row["time_ns"]}), 2)
+        self.assertEqual(len({row["boot"] for row in report.rows("answers", 3)} - {"", "0" * 16}), 2)
         self.assertEqual({row["status"] for row in report.rows("answers", 5, 100, 110)}, {"unsynchronized"})
         self.assertEqual({row["component"] for row in report.rows("answers", None, 160, 170)}, {"0", "1"})
         self.assertEqual({row["kind"] for row in report.rows("faults")}, {"anchor_lie", "clock_fault"})
@@ -144,7 +144,12 @@ class LabTest(unittest.TestCase):
         lab = self.launch(*words)
         until(lambda: now(device), "the time")
         self.expect(2, *words, saying="another lab")
+        clock = json.loads((mine / "clock").read_text())
+        elapsed = (time.monotonic_ns() - int(clock["origin_ns"])) * clock["speed"]
         first = now(device)
+        # With no anchor, mesh time is as near to true time as the calendars are.
+        self.assertGreater(int(first["time_ns"]), int(clock["start_ns"]) + elapsed - SECOND)
+        self.assertGreater(elapsed, 0)
         os.kill(int((device / "pid").read_text()), signal.SIGKILL)
         until(lambda: not (device / "pid").exists(), "the lab to notice")
         self.expect(0, "start", device)
