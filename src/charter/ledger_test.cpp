@@ -8,12 +8,12 @@
 namespace meshtime {
 namespace {
 
-Announcement endorsed(std::uint32_t nonce, std::int64_t number) {
+Announcement endorsed(std::uint32_t birth, std::int64_t number) {
   const Nanos span = 30 * kSecond;
   Certificate certificate{
       .number = number, .from = {number * span}, .until = {(number + 1) * span}, .binding = true};
   certificate.charter.members = {{0, 1}, {1, 1}, {2, 1}, {3, 1}};
-  certificate.charter.birth = nonce;
+  certificate.charter.birth = birth;
   certificate.lines.assign(kMaxMembers, {0, span});
   Announcement announcement{certificate};
   const Bytes message = endorsement_bytes(digest_of(announcement.certificate, ed25519()));
@@ -78,7 +78,7 @@ TEST_F(Ledgers, AFloodOfOtherGroupsNeitherFillsItNorDisplacesWhatMatters) {
   ASSERT_TRUE(win(admit(endorsed(1, 1))));
   const GroupId followed = admit(endorsed(2, 1)).group;
   ledger.follow(followed);
-  for (std::uint32_t nonce = 3; nonce < 300; ++nonce) admit(endorsed(nonce, 1000 + nonce));
+  for (std::uint32_t birth = 3; birth < 300; ++birth) admit(endorsed(birth, 1000 + birth));
   EXPECT_LE(ledger.all().size(), 24U);
   EXPECT_NE(ledger.newest_mine_wide(), nullptr);
   EXPECT_NE(ledger.newest(followed), nullptr);

@@ -118,5 +118,15 @@ TEST(Voter, AdmitsAnAnchorOnlyAfterTheGrace) {
   EXPECT_TRUE(next.put_to(voter));
 }
 
+TEST(Voter, AnAnchorAdmittedFromTheFarFutureDoesNotBarLaterOnes) {
+  Voter voter = cold_voter();
+  Offer odd(1, 100 * kSecond, 0);
+  odd.entry.certificate.anchored_from = MeshTime{kMaxTime};
+  odd.put_to(voter);
+  Offer next(1, 130 * kSecond, 0);
+  next.entry.certificate.anchored_from = next.entry.certificate.from + kGrace;
+  EXPECT_TRUE(next.put_to(voter));
+}
+
 }  // namespace
 }  // namespace meshtime

@@ -78,6 +78,7 @@ class TestRoom {
   Nanos now = 0;
   bool feeds = true;
   std::vector<Accusation> accusations;
+  Bytes last_trail;
   /// Sees each message that a device sends. False keeps it off the air.
   std::function<bool(DeviceId, const Message&)> tap;
 
@@ -92,6 +93,7 @@ class TestRoom {
       node.keeper->on_saved(true, counter(device));
     }
     accusations.insert(accusations.end(), output.accusations.begin(), output.accusations.end());
+    if (!output.trails.empty()) last_trail = output.trails.back();
     for (const Message& message : output.messages) {
       if (message.stamp_token != 0)
         node.keeper->on_sent(message.stamp_token, counter(device), message.body.size());
