@@ -1,0 +1,53 @@
+# Running one mine on many threads
+
+## The problem
+
+The real device code costs about 0.55 CPU seconds for each simulated second of `reference.toml`: on one thread that is 1.8 times
+real time, against a need of 5, and `six-hours.toml` would take hours. The simulator's own share, taken with a protocol that does
+next to nothing, is 0.2 us a reception on 161 devices and 0.45 us on 4,100. So tuning it could not help, and threads were needed.
+The output must not depend on their number.
+
+Carrier sense has no lookahead: a frame that starts now holds back a neighbour now. A device's state cannot be copied, so nothing
+can be rolled back.
+
+## Options
+
+| option | why not, or what it gave |
+| --- | --- |
+| Lockstep windows of the least frame delay | Not built. A window of 200 us holds 1.6 frames of the whole mine, less work than a barrier costs |
+| Wider windows, with frames handed over at each boundary | Not built. It delays every beacon by milliseconds, and the sweep of beacons is what is being measured |
+| Regions with their own clocks | Chosen |
+
+A region may run up to the earliest instant at which another could start a frame into it. That is the least, over the other's
+devices, of a device's next step plus its hops to the border times the least delay of a frame. Most of a region is several hops from
+a border, so this is milliseconds ahead. Each device sees the same things in the same order as on one thread, so the division can
+follow the number of threads freely, and a test compares several divisions.
+
+The least delay of a frame is that of an empty one, which leaves little lookahead. So a short frame is handed over as late as one of
+128 bytes would be, with its true timestamp. That is up to 1 ms harsher than the model needs, and never kinder.
+
+## Measurements
+
+Few cores were free, so the ceiling was measured on one thread that timed each region's shift and replayed them on imaginary
+threads (`six-hours.toml`, 45 to 57 s). This leaves out contention for the lock.
+
+| devices in a region | imaginary threads | 64-byte floor, every region scanned | 128-byte floor, waiting lists |
+| --- | --- | --- | --- |
+| 96 | 20 | 6.6 times | 11.0 |
+| 48 | 20 | 11.3 | 14.1 |
+| 24 | 20 | 14.7 | 17.5 |
+| 24 | 32 | 18.1 | 21.1 |
+
+With 24 devices a shift lasts about 18 us. Scanning every region for work took 2 to 3 us of that under the lock, which alone
+would cap the gain below 10. Now a region that must wait is looked at again only when the region that held it up moves, which takes
+0.6 us.
+
+On real cores of a machine that others were using, the first 70 s of `reference.toml` took 42.2 s on one thread and 10.6 s on six.
+With 16 threads allowed on 2 cores it took 27.1 s, because the number in use follows the measured speed.
+
+## Wrong guesses
+
+Huge pages were expected to help, as a device costs 2.5 times more in the large mine than in the tunnel. They made no difference
+(10.8 s either way on four threads).
+
+Real signatures make the first 120 s of `one-tunnel.toml` cost 21.2 CPU seconds in place of 1.5, so a keyed hash is the default.
