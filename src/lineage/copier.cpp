@@ -9,31 +9,67 @@ constexpr Nanos kShortestRest = 2 * kSecond;
 constexpr Nanos kLongestRest = 30 * kSecond;
 /// After each late copy, the air is left alone for this many times as long as the copy took.
 constexpr Nanos kPause = 3;
+constexpr Nanos kLossPeriod = 3600 * kSecond;
+
+void lend(std::vector<Loan>& loans, const Receipt& receipt, BootId holder_boot) {
+  const auto loan =
+      std::find_if(loans.begin(), loans.end(), [&](const Loan& one) { return one.holder == receipt.holder; });
+  if (loan != loans.end()) {
+    loan->span = {std::min(loan->span.first, receipt.seq), std::max(loan->span.end, receipt.seq + 1)};
+    return;
+  }
+  if (loans.size() == kMaxLoans) loans.erase(loans.begin());
+  loans.push_back({receipt.holder, holder_boot, {receipt.seq, receipt.seq + 1}});
+}
 
 }  // namespace
 
-void Copier::copy(const Parcel& parcel, std::vector<Receipt> receipts, std::function<void(int copies)> done) {
+void Copier::copy(const Parcel& parcel, std::function<void(int copies)> done) {
   awaited_.emplace_back(parcel.log, parcel.seq);
-  replicator_.start(
-      parcel, std::move(receipts), [this, parcel, done = std::move(done)](std::vector<Receipt> got) {
-        awaited_.erase(std::find(awaited_.begin(), awaited_.end(), std::pair(parcel.log, parcel.seq)));
-        account(parcel, got);
-        const int copies = 1 + static_cast<int>(got.size());
-        if (got.size() < kWantedReceipts) {
-          save(got);
-          if (!catching_up_) catch_up_at_ = std::min(catch_up_at_, context_.now + kShortestRest);
-        } else if (unsaved_.empty() || unsaved_[0].log != parcel.log || unsaved_[0].seq < parcel.seq) {
-          unsaved_ = std::move(got);
-          save_at_ = std::min(save_at_, context_.now + kReceiptSpan);
-        }
-        done(copies);
-      });
+  replicator_.start(parcel, {}, [this, parcel, done = std::move(done)](std::vector<Receipt> got) {
+    awaited_.erase(std::find(awaited_.begin(), awaited_.end(), std::pair(parcel.log, parcel.seq)));
+    account(parcel, got);
+    const int copies = 1 + static_cast<int>(got.size());
+    if (got.size() < kWantedReceipts) {
+      save(got);
+      wake();
+    } else if (unsaved_.empty() || unsaved_[0].log != parcel.log || unsaved_[0].seq < parcel.seq) {
+      unsaved_ = std::move(got);
+      save_at_ = std::min(save_at_, context_.now + kReceiptSpan);
+    }
+    done(copies);
+  });
 }
 
 void Copier::account(const Parcel& parcel, const std::vector<Receipt>& receipts) {
   some_bare_ = some_bare_ || receipts.empty();
-  if (receipts.size() < kWantedReceipts) return;
-  shelf_.update(parcel.log, [&](LogState& state) { state.copied.add({parcel.seq, parcel.seq + 1}); });
+  shelf_.update(parcel.log, [&](LogState& state) {
+    if (receipts.size() >= kWantedReceipts) state.copied.add({parcel.seq, parcel.seq + 1});
+    for (const Receipt& receipt : receipts) lend(state.loans, receipt, holders_.boot_of(receipt.holder));
+  });
+}
+
+void Copier::on_inventory(DeviceId holder, const Inventory& inventory) {
+  std::optional<bool> believed;
+  for (const auto& [log, state] : shelf_.logs_of(context_.self())) {
+    const auto loan = std::find_if(state->loans.begin(), state->loans.end(),
+                                   [&](const Loan& one) { return one.holder == holder; });
+    if (loan == state->loans.end() || loan->boot == inventory.holder_boot) continue;
+    const auto held = std::find_if(inventory.logs.begin(), inventory.logs.end(),
+                                   [boot = log.boot](const Inventory::Held& one) { return one.log == boot; });
+    if (held == inventory.logs.end() && inventory.logs.size() == kMaxInventory) continue;
+    const Seq kept = held == inventory.logs.end() ? 0 : held->end_at_start;
+    const RangeSet::Range lost{std::max({kept, loan->span.first, state->archived}), loan->span.end};
+    const bool large = lost.first + kBlockEntries < lost.end;
+    if (large && !believed) {
+      if (losses_.size() >= Holders::kMaxKnown) losses_.erase(losses_.begin());
+      believed = losses_.try_emplace(holder, kLossPeriod, 2).first->second.take(context_.now);
+    }
+    shelf_.update(log, [&, index = static_cast<std::size_t>(loan - state->loans.begin())](LogState& changed) {
+      changed.loans[index].boot = inventory.holder_boot;
+      if (!large || believed == true) changed.copied.remove(lost);
+    });
+  }
 }
 
 void Copier::save(const std::vector<Receipt>& receipts) {
@@ -45,14 +81,16 @@ void Copier::save(const std::vector<Receipt>& receipts) {
 int Copier::copies_of(const Stored& stored) const {
   const Parcel& parcel = stored.parcel;
   if (parcel.log.device != context_.self()) return 1;
-  const int signed_for = 1 + static_cast<int>(stored.receipts.size());
   const LogState* state = shelf_.find(parcel.log);
-  if (state == nullptr || !state->copied.contains(parcel.seq)) return signed_for;
-  return std::max(signed_for, state->restored ? 2 : 1 + static_cast<int>(kWantedReceipts));
+  const bool copied = state != nullptr && state->copied.contains(parcel.seq);
+  // An entry that is owed copies may have receipts from a holder that has since lost it.
+  return 1 +
+         static_cast<int>(copied ? kWantedReceipts : std::min(stored.receipts.size(), kWantedReceipts - 1));
 }
 
-void Copier::start() {
-  if (next_owed()) catch_up_at_ = context_.now + kShortestRest;
+void Copier::wake() {
+  if (!catching_up_ && catch_up_at_ == Counter::never() && next_owed())
+    catch_up_at_ = context_.now + kShortestRest;
 }
 
 void Copier::on_timer() {
@@ -116,6 +154,9 @@ void Copier::catch_up_with(Stored stored) {
     if (got.size() >= kWantedReceipts) rest_ = 0;
     catch_up_at_ = context_.now + std::clamp(kPause * (context_.now - started), kMillisecond, kSecond);
   };
+  // Old receipts may be stale, and a holder that still has the entry soon says so again.
+  if (stored.receipts.size() >= kWantedReceipts || holders_.in_reach().size() >= kWantedReceipts)
+    stored.receipts.clear();
   replicator_.start(std::move(stored.parcel), std::move(stored.receipts), done);
 }
 

@@ -1,6 +1,10 @@
 // Sees that every entry of the device's own gets its two copies: at once if it can, and otherwise later.
 #pragma once
 
+#include <map>
+
+#include "lineage/allowance.h"
+#include "lineage/letters.h"
 #include "lineage/replicator.h"
 #include "lineage/shelf.h"
 
@@ -16,9 +20,11 @@ class Copier {
       : context_(context), shelf_(shelf), holders_(holders), replicator_(replicator) {}
 
   /// Copies an entry that a client waits for. `done` gets the number of copies, this disk's included.
-  void copy(const Parcel& parcel, std::vector<Receipt> receipts, std::function<void(int copies)> done);
-  /// Looks for entries that an earlier start left short of copies.
-  void start();
+  void copy(const Parcel& parcel, std::function<void(int copies)> done);
+  /// Starts on any entries that are short of copies, if it is not already at work.
+  void wake();
+  /// If the holder has come back with an old or empty disk, what it has lost is owed again.
+  void on_inventory(DeviceId holder, const Inventory& inventory);
   /// How many copies an entry of any log on this disk is known to have.
   [[nodiscard]] int copies_of(const Stored& stored) const;
 
@@ -38,6 +44,8 @@ class Copier {
   Holders& holders_;
   Replicator& replicator_;
 
+  /// A liar could say again and again that it has lost everything.
+  std::map<DeviceId, Allowance> losses_;
   std::vector<Receipt> unsaved_;
   Counter save_at_ = Counter::never();
 

@@ -40,6 +40,7 @@ void Holders::refresh() {
     const double exchanged = report.heard_share * report.echoed_share;
     Holder* holder = admit(report.device, (exchanged + kUnknownSuccess) / 2);
     if (holder == nullptr) continue;
+    holder->boot = report.boot;
     holder->heard = std::max(holder->heard, context_.now - report.silent_for);
     holder->poor = is_flag(report.verdict) || context_.is_vehicle(report.device);
   }
@@ -83,8 +84,16 @@ void Holders::on_earshot(const EarshotItem& item) {
   holder->hidden = std::min(static_cast<int>(hidden), kMostHidden);
 }
 
-void Holders::heard(DeviceId device) {
-  if (Holder* holder = admit(device, kUnknownSuccess)) holder->heard = context_.now;
+void Holders::heard(DeviceId device, BootId boot) {
+  Holder* holder = admit(device, kUnknownSuccess);
+  if (holder == nullptr) return;
+  holder->heard = context_.now;
+  if (holder->boot == 0) holder->boot = boot;
+}
+
+BootId Holders::boot_of(DeviceId device) {
+  const Holder* holder = find(device);
+  return holder == nullptr ? 0 : holder->boot;
 }
 
 void Holders::rate(DeviceId device, bool answered) {

@@ -20,6 +20,7 @@ class Holders {
     double success = 0;     ///< Roughly the chance that it answers when asked.
     /// How many of its neighbours cannot hear this device, and so will talk over it. Few for a near holder.
     int hidden = kUnknownHidden;
+    BootId boot = 0;  ///< 0 until it is known.
   };
 
   explicit Holders(Context& context) : context_(context) {}
@@ -33,7 +34,9 @@ class Holders {
   [[nodiscard]] std::vector<DeviceId> earshot() const;
 
   void on_earshot(const EarshotItem& item);
-  void heard(DeviceId device);
+  /// `boot` is 0 if it is not known.
+  void heard(DeviceId device, BootId boot = 0);
+  [[nodiscard]] BootId boot_of(DeviceId device);
   /// Whether a holder that was asked sent its receipt in time.
   void rate(DeviceId device, bool answered);
   void excuse(DeviceId device, Nanos span);

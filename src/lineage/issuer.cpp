@@ -82,7 +82,7 @@ void Issuer::reissue(const StampRequest& request, const StampId& id) {
     StampResult result = result_of(*stored, id.index, copier_.copies_of(*stored));
     if (result.copies > static_cast<int>(kWantedReceipts)) return answer(request, std::move(result));
     // The first try may have been cut off before its copies were made.
-    copier_.copy(stored->parcel, stored->receipts, [this, request, result](int copies) mutable {
+    copier_.copy(stored->parcel, [this, request, result](int copies) mutable {
       result.copies = copies;
       answer(request, std::move(result));
     });
@@ -211,7 +211,7 @@ void Issuer::issue(const std::shared_ptr<Batch>& batch, std::vector<Row> retry_r
     if (batch->synced) return release(*batch);
     for (const StampRequest& request : batch->requests) fail(request, disk_error(result.error));
   });
-  copier_.copy(batch->sealed.parcel, {}, [this, batch](int copies) {
+  copier_.copy(batch->sealed.parcel, [this, batch](int copies) {
     --uncopied_;
     batch->copies = copies;
     release(*batch);

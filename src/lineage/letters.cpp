@@ -36,10 +36,13 @@ Bytes encode(const Query& query) {
 }
 
 Bytes encode(const Inventory& inventory) {
-  Writer out = start(inventory.boot, {inventory.logs.size()});
+  Writer out = start(inventory.boot, {});
+  out.word(inventory.holder_boot);
+  out.varint(inventory.logs.size());
   for (const Inventory::Held& held : inventory.logs) {
     out.word(held.log);
     out.varint(held.end);
+    out.varint(held.end_at_start);
   }
   return out.take();
 }
@@ -63,9 +66,10 @@ std::optional<Query> decode_query(ByteView body) {
 
 std::optional<Inventory> decode_inventory(ByteView body) {
   Reader in(body);
-  Inventory inventory{in.word<BootId>()};
+  Inventory inventory{in.word<BootId>(), in.word<BootId>()};
   inventory.logs.resize(in.varint(kMaxInventory));
-  for (Inventory::Held& held : inventory.logs) held = {in.word<BootId>(), in.varint(kMaxSeq + 1)};
+  for (Inventory::Held& held : inventory.logs)
+    held = {in.word<BootId>(), in.varint(kMaxSeq + 1), in.varint(kMaxSeq + 1)};
   return if_whole(in, std::move(inventory));
 }
 

@@ -21,8 +21,10 @@ struct Inventory {
   struct Held {
     BootId log = 0;
     Seq end = 0;
+    Seq end_at_start = 0;  ///< What the holder found on its disk when it started.
   };
   BootId boot = 0;
+  BootId holder_boot = 0;
   std::vector<Held> logs;  ///< Most recently written first.
 };
 

@@ -43,16 +43,13 @@ struct Lineage::Parts {
   Custodian custodian{context, shelf, overheard};
   Supplier supplier{context, shelf};
   Restorer restorer{context, shelf, overheard};
-  RollCall roll_call{context, holders, restorer};
+  RollCall roll_call{context, holders, restorer, copier};
   Pruner pruner{context, shelf};
 };
 
 Lineage::Lineage(Identity identity, const TimeSource& time, Counter now, CopyLimits limits)
     : parts_(std::make_unique<Parts>(std::move(identity), time, now, limits)) {
-  parts_->shelf.open([&parts = *parts_] {
-    parts.roll_call.start();
-    parts.copier.start();
-  });
+  parts_->shelf.open([&parts = *parts_] { parts.roll_call.start(); });
   finish();
 }
 

@@ -30,6 +30,7 @@ void Pruner::begin() {
   if (archived.log.device == context_.self()) {
     // What an archive has need be neither fetched back nor copied.
     shelf_.update(archived.log, [&](LogState& state) {
+      if (archived.first <= state.archived) state.archived = std::max(state.archived, archived.end);
       const bool live = archived.log.boot == context_.boot();
       state.have.add({archived.first, live ? std::min(archived.end, state.end) : archived.end});
       state.copied.add({archived.first, live ? std::min(archived.end, state.end) : archived.end});

@@ -1,6 +1,7 @@
 #include "lineage/range_set.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace meshtime {
 
@@ -15,6 +16,14 @@ void RangeSet::add(Range range) {
   if (ranges_.size() <= kMaxRanges) return;
   ranges_.erase(std::min_element(ranges_.begin(), ranges_.end(),
                                  [](Range a, Range b) { return a.end - a.first < b.end - b.first; }));
+}
+
+void RangeSet::remove(Range range) {
+  if (range.first >= range.end) return;
+  for (const Range old : std::exchange(ranges_, {})) {
+    add({old.first, std::min(old.end, range.first)});
+    add({std::max(old.first, range.end), old.end});
+  }
 }
 
 RangeSet::Range RangeSet::gap_from(Seq seq) const {

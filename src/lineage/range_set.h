@@ -19,6 +19,7 @@ class RangeSet {
   };
 
   void add(Range range);
+  void remove(Range range);
   [[nodiscard]] bool contains(Seq seq) const { return gap_from(seq).first != seq; }
   /// The first run of absent places at or after `seq`. The last run ends at `kMaxSeq` + 1.
   [[nodiscard]] Range gap_from(Seq seq) const;

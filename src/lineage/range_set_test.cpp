@@ -20,6 +20,8 @@ TEST(RangeSet, AgreesWithAPlainSet) {
       sets.at(i % 2).add({first, end});
       for (Seq seq = first; seq < end; ++seq) plain.at(i % 2).insert(seq);
     }
+    sets[0].remove({20, 30});
+    std::erase_if(plain[0], [](Seq seq) { return seq >= 20 && seq < 30; });
     for (Seq seq = 0; seq < 110; ++seq) ASSERT_EQ(sets[0].contains(seq), plain[0].contains(seq));
     for (const Seq seq : plain[1]) plain[0].erase(seq);
     EXPECT_EQ(sets[0].count_without(sets[1]), plain[0].size());

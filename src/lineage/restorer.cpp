@@ -95,10 +95,6 @@ std::optional<Seq> Restorer::restore(const Task& task, const Tag& entry, std::si
   ++restored_;
   ++storing_;
   shelf_.put(parcel, false, {}, [this](DiskResult&) { --storing_; });
-  shelf_.update(parcel.log, [&](LogState& state) {
-    state.restored = true;
-    state.copied.add({parcel.seq, parcel.seq + 1});
-  });
   return parcel.seq;
 }
 

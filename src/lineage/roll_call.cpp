@@ -11,11 +11,18 @@ constexpr std::uint64_t kBlindQueries = 3;
 constexpr int kMaxAsks = 16;
 constexpr int kMaxAbandoned = 5;
 constexpr Nanos kShortestGap = Supplier::kAnswerWithin + 100 * kMillisecond;
+constexpr Nanos kGapAfterNewcomer = 4 * kSecond;
 constexpr Nanos kLongestGap = 60 * kSecond;
 
 }  // namespace
 
 void RollCall::start() { due_ = context_.now + context_.random.below(kShortestGap); }
+
+void RollCall::on_newcomer() {
+  earshots_owed_ = kEarshotRepeats;
+  gap_ = std::min(gap_, kGapAfterNewcomer);
+  due_ = std::min(due_, context_.now + kGapAfterNewcomer + context_.random.below(kGapAfterNewcomer));
+}
 
 void RollCall::on_inventory(const Letter& letter) {
   const auto inventory = decode_inventory(letter.body);
@@ -24,8 +31,11 @@ void RollCall::on_inventory(const Letter& letter) {
   const bool wanted =
       known != neighbours_.end() ? !known->second.answered : neighbours_.size() < kMaxNeighbours;
   if (!wanted || !context_.verify(letter)) return;
-  neighbours_[letter.from].answered = true;
-  holders_.heard(letter.from);
+  Neighbour& neighbour = neighbours_[letter.from];
+  neighbour.answered = true;
+  if (neighbour.boot == 0) neighbour.boot = inventory->holder_boot;
+  holders_.heard(letter.from, inventory->holder_boot);
+  copier_.on_inventory(letter.from, *inventory);
   restorer_.add(letter.from, *inventory);
 }
 
@@ -41,6 +51,9 @@ void RollCall::on_timer() {
   for (const Holders::Holder& holder : reach) {
     const bool vehicle = context_.is_vehicle(holder.device);
     const auto known = neighbours_.find(holder.device);
+    if (known != neighbours_.end() && holder.boot != 0 && known->second.boot != holder.boot) {
+      known->second = {.abandoned = known->second.abandoned, .boot = holder.boot};
+    }
     if (known != neighbours_.end() && known->second.answered) {
       if (query.answered.size() < kMaxAnswered) query.answered.push_back(holder.device);
     } else if (!vehicle && (known != neighbours_.end() || neighbours_.size() < kMaxNeighbours)) {
@@ -54,6 +67,7 @@ void RollCall::on_timer() {
     context_.send({context_.letter(Letter::Kind::query, context_.self(), body)});
   }
   confirm_if_ready(!reach.empty(), !ask);
+  if (!restorer_.busy()) copier_.wake();
   if (context_.head_confirmed && !ask) tell_earshot();
   gap_ = context_.head_confirmed && !ask ? std::min(2 * gap_, kLongestGap) : kShortestGap;
   due_ = context_.now + gap_ + context_.random.below(gap_ / 2);

@@ -17,9 +17,16 @@ Row index_row(const LogId& log, const LogState& state, bool own) {
   if (own) {
     out.raw(state.head);
     out.varint(state.linked);
-    out.byte(state.restored ? 1 : 0);
+    out.varint(state.archived);
     state.have.write(out);
     state.copied.write(out);
+    out.varint(state.loans.size());
+    for (const Loan& loan : state.loans) {
+      out.word(loan.holder);
+      out.word(loan.boot);
+      out.varint(loan.span.first);
+      out.varint(loan.span.end);
+    }
   }
   return {log_key(Table::index, log), out.take()};
 }
@@ -31,10 +38,14 @@ std::optional<LogState> decode_state(ByteView value, bool own) {
   if (own) {
     state.head = in.array<32>();
     state.linked = in.varint();
-    state.restored = in.varint(1) == 1;
+    state.archived = in.varint();
     state.have = RangeSet::read(in);
     state.copied = RangeSet::read(in);
+    state.loans.resize(in.varint(kMaxLoans));
+    for (Loan& loan : state.loans)
+      loan = {in.word<DeviceId>(), in.word<BootId>(), {in.varint(), in.varint()}};
   }
+  state.end_at_start = state.end;
   return in.done() ? std::optional(std::move(state)) : std::nullopt;
 }
 

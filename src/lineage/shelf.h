@@ -10,19 +10,30 @@
 
 namespace meshtime {
 
+/// The span of a log in which one neighbour has signed for entries.
+struct Loan {
+  DeviceId holder = 0;
+  BootId boot = 0;  ///< The holder's start in which it was last known to have them.
+  RangeSet::Range span;
+};
+
+inline constexpr std::size_t kMaxLoans = 16;
+
 /// What is known of one log of stamps without reading it.
 struct LogState {
   std::uint64_t order = 0;  ///< Greater for logs written to later.
   Seq end = 0;              ///< One more than the highest place stored.
   std::uint64_t bytes = 0;
-  Seq checkpoint = 0;  ///< The size of the checkpoint that is kept.
+  Seq checkpoint = 0;    ///< The size of the checkpoint that is kept.
+  Seq end_at_start = 0;  ///< What `end` was when this device started.
 
   // The rest are kept for the device's own logs.
-  Digest head{};          ///< The hash of entry `end` - 1.
-  Seq linked = 0;         ///< The size that a later log has said it follows.
-  bool restored = false;  ///< Some entries came back from neighbours, without their receipts.
-  RangeSet have;          ///< On this disk, or in an archive.
-  RangeSet copied;        ///< Owed no more copies.
+  Digest head{};     ///< The hash of entry `end` - 1.
+  Seq linked = 0;    ///< The size that a later log has said it follows.
+  Seq archived = 0;  ///< An archive has every entry before this.
+  RangeSet have;     ///< On this disk, or in an archive.
+  RangeSet copied;   ///< Owed no more copies.
+  std::vector<Loan> loans;
 };
 
 /// An entry as read back and verified.

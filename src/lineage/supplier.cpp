@@ -23,11 +23,10 @@ bool Supplier::on_query(const Letter& letter) {
   const auto query = decode_query(letter.body);
   if (!query || std::count(query->answered.begin(), query->answered.end(), context_.self()) > 0) return false;
   if (!is_new(letter) || !queries_.take(context_.now)) return false;
-  Inventory inventory{query->boot};
+  Inventory inventory{query->boot, context_.boot()};
   for (const auto& [log, state] : shelf_.logs_of(letter.from)) {
-    if (log.boot != query->boot && inventory.logs.size() < kMaxInventory) {
-      inventory.logs.push_back({log.boot, state->end});
-    }
+    if (inventory.logs.size() < kMaxInventory)
+      inventory.logs.push_back({log.boot, state->end, state->end_at_start});
   }
   const Bytes body = encode(inventory);
   context_.air.answer(context_.letter(Letter::Kind::inventory, letter.from, body),

@@ -64,6 +64,27 @@ TEST(Recovery, AHolderThatComesBackLaterIsAskedToo) {
   EXPECT_EQ(mesh.get(0, issued.id).record, issued.record);
 }
 
+TEST(Recovery, RecordsOutliveEveryDiskBeingLostInTurn) {
+  LogMesh mesh(4);
+  mesh.loss = 0.05;
+  const std::vector<StampResult> issued = stamp_many(mesh, 300);
+  for (const DeviceId device : {1U, 2U, 3U, 0U, 1U, 2U, 3U, 0U}) {
+    mesh.nodes[device].disk = {};
+    mesh.start(device);
+    mesh.run(120 * kSecond);
+  }
+  for (const StampResult& result : issued) ASSERT_GE(mesh.disks_with(result), 3) << result.id;
+}
+
+TEST(Recovery, AHolderThatRestartsWithItsDiskIsSentNothingAgain) {
+  LogMesh mesh(3);
+  stamp_many(mesh, 100);
+  const std::size_t frames = mesh.nodes[0].frames;
+  mesh.start(1);
+  mesh.run(200 * kSecond);
+  EXPECT_LT(mesh.nodes[0].frames - frames, 12U);
+}
+
 TEST(Survival, NoIssuedRecordIsLostToRandomPowerCutsAndFullDisks) {
   for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     LogMesh mesh(5, seed);
