@@ -1,0 +1,44 @@
+"""One machine's share of a running mine, as a client sees it."""
+import json
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+from rows import VERSION, Start, Writer
+
+
+class Host:
+    """`mine` is the folder of `meshtime-lab up`, and `command` is the `meshtime` program."""
+
+    def __init__(self, name: str, mine: Path, command: Path, record: Path) -> None:
+        self.name = name
+        self.mine = mine
+        self.record = record
+        self._command = command
+        clock = json.loads((mine / "clock").read_text())
+        self.zero = int(clock["start_ns"])
+        self.speed = float(clock["speed"])
+        self._origin = int(clock["origin_ns"])
+        self.devices = sorted(int(folder.name) for folder in (mine / "devices").iterdir() if folder.name.isdigit())
+
+    def true(self) -> int:
+        """True time now, which the lab defines from this host's monotonic clock."""
+        return self.zero + int((time.monotonic_ns() - self._origin) * self.speed)
+
+    def folder(self, device: int) -> Path:
+        return self.mine / "devices" / str(device)
+
+    def writer(self, job: str) -> Writer:
+        start = Start(VERSION, self.name, self.devices, self.zero, self.speed, self.true(), time.time())
+        return Writer(self.record, job, start)
+
+    def meshtime(self, *words: object, timeout_s: float = 60) -> dict[str, Any]:
+        """The command's JSON, which has `error` if it failed."""
+        try:
+            done = subprocess.run([str(self._command), "--json", *map(str, words)], capture_output=True,
+                                  timeout=timeout_s)
+        except subprocess.TimeoutExpired:
+            return {"error": "no reply"}
+        result: dict[str, Any] = json.loads(done.stdout or '{"error": "no output"}')
+        return result

@@ -1,0 +1,82 @@
+"""Checks a history against every promise, and counts what was checked."""
+from collections import Counter
+from typing import Any
+
+import record_promises
+import service_promises
+import time_promises
+from audit import STATUSES, VERIFIED
+from history import BACK_WITHIN, KINDS, LIES, OUTAGES, Breach, History
+from rows import SECOND, Asked, Told
+from service_promises import half_width_us, in_calm, percentile, time_to_flag
+
+SHOWN = 5
+
+
+def breaches(history: History, readings: list[Told]) -> list[Breach]:
+    return [*time_promises.breaches(readings), *record_promises.breaches(history),
+            *service_promises.breaches(history, readings)]
+
+
+def spread(values: list[float]) -> dict[str, Any]:
+    return {"count": len(values), "p50": percentile(values, 0.5), "p99": percentile(values, 0.99),
+            "max": percentile(values, 1)}
+
+
+def circumstance(history: History, ask: Asked, until: int) -> str:
+    """What was wrong with the stamp's own device, or else anywhere in the mine, while it waited."""
+    for kind in (*OUTAGES, *KINDS):
+        if history.struck([kind], ask.device, ask.at, until, BACK_WITHIN if kind in OUTAGES else 0):
+            return f"own {kind}"
+    if any(fault.kind in KINDS and fault.since <= until and ask.at <= fault.until for fault in history.faults):
+        return "fault elsewhere"
+    return "no fault"
+
+
+def waits(history: History) -> dict[str, Any]:
+    """A stamp that was never issued counts as infinitely slow."""
+    classes: dict[str, list[tuple[float, int]]] = {}
+    ended = {failure.key: failure.at for failure in history.failures[::-1]}
+    for key, ask in history.asks.items():
+        first = history.replies[key][0] if key in history.replies else None
+        name = circumstance(history, ask, first.at if first else ended.get(key, ask.at + SECOND))
+        classes.setdefault(name + (", burst" if ask.burst else ""), []).append(
+            ((first.at - ask.at) / 1e6, first.copies) if first else (float("inf"), 0))
+    return {name: {**spread([wait for wait, _ in stamps]), "not_issued": sum(copies == 0 for _, copies in stamps),
+                   "three_copies": sum(copies >= record_promises.FULL_COPIES for _, copies in stamps)}
+            for name, stamps in sorted(classes.items())}
+
+
+def report(history: History) -> dict[str, Any]:
+    readings = history.readings()
+    found = breaches(history, readings)
+    kinds = Counter(f"{breach.promise} {breach.kind}" for breach in found)
+    calm = in_calm(history, readings)
+    return {
+        "version": 1,
+        "broken": dict(kinds),
+        "hosts": len({start.host for start in history.starts}),
+        "devices": len({row.device for row in history.answers}),
+        "seconds": (max(row.until for row in readings) - history.starts[0].zero) // SECOND,
+        "faults": dict(Counter(fault.kind for fault in history.faults)),
+        "answers": dict(Counter(STATUSES[row.answer.status] for row in history.answers)),
+        "anchored": sum(row.answer.anchored for row in history.answers),
+        "silences": len(history.silences),
+        "boots": len({(row.device, row.answer.boot) for row in readings}),
+        "bracket_us": spread([(row.until - row.since) / 1000 for row in history.answers]),
+        "stamps_asked": len(history.asks),
+        "stamps_issued": len(history.stamps),
+        "stamps_repeated": sum(len(replies) - 1 for replies in history.replies.values()),
+        "records_verified": sum(any(row.verdict == VERIFIED for row in history.fetches[stamp.id])
+                                for stamp in history.stamps),
+        "records_of_emptied_disks": sum(history.struck(["empty"], stamp.device, stamp.at, 2 * stamp.at)
+                                        for stamp in history.stamps),
+        "records_lost": len(record_promises.unrecovered(history)),
+        "refusals": dict(Counter(failure.error[:70] for failure in history.failures).most_common(SHOWN)),
+        "flagged_after_ns": [time_to_flag(history, lie) for lie in history.faults if lie.kind in LIES],
+        "calm_half_width_us": spread([half_width_us(row.answer.interval) for row in calm]),
+        "calm_group_half_width_us": spread([half_width_us(row.answer.group_interval) for row in calm]),
+        "wait_ms": waits(history),
+        "evidence": {kind: [breach.evidence for breach in found if f"{breach.promise} {breach.kind}" == kind][:SHOWN]
+                     for kind in kinds},
+    }

@@ -1,0 +1,71 @@
+"""Promise 4, retry keys, and promise 7's rule that stamping never stops."""
+from collections.abc import Iterator
+
+from audit import VERIFIED
+from history import BACK_WITHIN, EXEMPT_AFTER, LIES, NEVER, OUTAGES, Breach, History
+from rows import Asked, Issued
+
+FULL_COPIES = 3
+
+
+def covered(history: History) -> list[Issued]:
+    return [stamp for stamp in history.stamps
+            if not history.struck(LIES, stamp.device, history.asks[stamp.key].at, stamp.at, EXEMPT_AFTER)]
+
+
+def unrecovered(history: History) -> list[Issued]:
+    """Stamps that no audit has found, with any verdict."""
+    return [stamp for stamp in covered(history) if not any(row.verdict for row in history.fetches[stamp.id])]
+
+
+def kept(history: History) -> Iterator[Breach]:
+    for stamp in unrecovered(history):
+        if stamp.copies >= FULL_COPIES or not history.struck(["empty"], stamp.device, stamp.at, NEVER):
+            yield Breach(4, "lost", str(stamp))
+    for stamp in covered(history):
+        for row in history.fetches[stamp.id]:
+            if row.sha not in ("", stamp.sha):
+                yield Breach(4, "changed", f"{stamp} then {row}")
+            if row.verdict not in ("", VERIFIED):
+                yield Breach(4, "not_verified", f"{stamp} then {row}")
+            if (not row.sha and row.device == stamp.device
+                    and not history.struck(["empty"], stamp.device, stamp.at, row.at)):
+                yield Breach(4, "forgotten", f"{stamp} then {row}")
+
+
+def one_stamp_for_each_key(history: History) -> Iterator[Breach]:
+    """A retry key lives on its device's disk, so an emptied disk may give it a second stamp."""
+    keys: dict[str, str] = {}
+    for stamp in history.stamps:
+        if keys.setdefault(stamp.id, stamp.key) != stamp.key:
+            yield Breach(4, "id_twice", f"{keys[stamp.id]} and {stamp}")
+        captured = history.asks[stamp.key].captured
+        if stamp.copies < 1 or (captured and captured[:2] != [stamp.answer.counter, stamp.answer.boot]):
+            yield Breach(4, "not_as_asked", f"{history.asks[stamp.key]} gave {stamp}")
+    for replies in history.replies.values():
+        for first, again in zip(replies, replies[1:]):
+            if again.id == first.id and (again.sha, again.answer) != (first.sha, first.answer):
+                yield Breach(4, "changed", f"{first} then {again}")
+            if again.id != first.id and not history.struck(["empty"], first.device, first.at, again.at):
+                yield Breach(4, "stamped_twice", f"{first} then {again}")
+
+
+def excused(history: History, ask: Asked, until: int) -> bool:
+    since = ask.captured[2] if ask.captured else ask.at
+    return (history.struck(OUTAGES, ask.device, since, until, BACK_WITHIN)
+            or history.struck(LIES, ask.device, since, until, EXEMPT_AFTER))
+
+
+def stamping_goes_on(history: History) -> Iterator[Breach]:
+    for failure in history.failures:
+        if not excused(history, history.asks[failure.key], failure.at):
+            yield Breach(7, "not_issued", f"{history.asks[failure.key]} gave {failure}")
+    failed = {failure.key for failure in history.failures}
+    for key, ask in history.asks.items():
+        if key not in history.replies and key not in failed and not excused(history, ask, NEVER):
+            yield Breach(7, "not_issued", f"{ask} had no outcome")
+
+
+def breaches(history: History) -> Iterator[Breach]:
+    for check in (kept, one_stamp_for_each_key, stamping_goes_on):
+        yield from check(history)

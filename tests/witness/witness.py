@@ -1,0 +1,111 @@
+#!/usr/bin/env python3
+"""Records what the clients of a running mine see, and checks it against every promise: see docs/reliability.md."""
+import argparse
+import json
+import multiprocessing
+import signal
+import sys
+from pathlib import Path
+from types import FrameType
+from typing import Optional
+
+import judge
+import rows
+from audit import audit
+from history import History
+from host import Host
+from load import Shape, stamp_events
+from probe import ask_the_time, watch_flags
+from record_promises import unrecovered
+
+
+def record(host: Host, options: argparse.Namespace) -> int:
+    """Runs until SIGTERM or SIGINT, and then lets the stamps in hand finish."""
+    signals = []
+
+    def stop(number: int, _: Optional[FrameType]) -> None:
+        signals.append(number)
+        for child in multiprocessing.active_children():
+            child.terminate()
+
+    def stopped() -> bool:
+        return bool(signals)
+
+    signal.signal(signal.SIGTERM, stop)
+    signal.signal(signal.SIGINT, stop)
+    fork = multiprocessing.get_context("fork")
+    shape = Shape(options.stamps_per_s, options.burst_every_s, options.district, options.longest_delay_s)
+    jobs = [fork.Process(target=ask_the_time, args=(host, options.answers_per_s, stopped)),
+            fork.Process(target=watch_flags, args=(host, options.watch_every_s, stopped)),
+            fork.Process(target=stamp_events, args=(host, shape, stopped))]
+    for job in jobs:
+        job.start()
+    for job in jobs:
+        job.join()
+    return int(any(job.exitcode for job in jobs))
+
+
+def fetch_again(host: Host, options: argparse.Namespace) -> int:
+    found = rows.read([host.record, *options.also], "missing" if options.missing else "stamps")
+    audit(host, [row for row in found if isinstance(row, rows.Issued)], options.missing)
+    return 0
+
+
+def check(options: argparse.Namespace) -> int:
+    history = History(rows.read(options.records))
+    if not history.answers or not history.stamps:
+        raise ValueError("the record holds no answers or no stamps")
+    if options.faults:
+        history.add_faults(options.faults)
+    if options.scenario:
+        history.add_lies(options.scenario)
+    if options.missing:
+        out = rows.Writer(options.missing, "missing", history.starts[0])
+        for stamp in unrecovered(history):
+            out.add(stamp)
+        out.close()
+    report = judge.report(history)
+    print(json.dumps(report, indent=1))
+    return int(bool(report["broken"]))
+
+
+def parser() -> argparse.ArgumentParser:
+    on_host = argparse.ArgumentParser(add_help=False)
+    on_host.add_argument("mine", type=Path, help="the folder of `meshtime-lab up`")
+    on_host.add_argument("--record", type=Path, required=True, help="a folder on a disk that will not fail")
+    on_host.add_argument("--host", default="local", help="this machine's name in the list of faults")
+    on_host.add_argument("--meshtime", type=Path, default=Path("meshtime"), help="the client program")
+    top = argparse.ArgumentParser(description=__doc__)
+    commands = top.add_subparsers(dest="command", required=True)
+    load = commands.add_parser("record", parents=[on_host], help="load this machine's devices until SIGTERM")
+    load.add_argument("--answers-per-s", type=float, default=0.4, help="for each device")
+    load.add_argument("--stamps-per-s", type=float, default=0.05, help="the mean for each device, outside bursts")
+    load.add_argument("--burst-every-s", type=float, default=30)
+    load.add_argument("--district", type=int, default=100, help="how many consecutive devices burst together")
+    load.add_argument("--longest-delay-s", type=float, default=60, help="from a capture or a stamp to its next use")
+    load.add_argument("--watch-every-s", type=float, default=15, help="how often each device's flags are read")
+    again = commands.add_parser("audit", parents=[on_host], help="fetch and verify the records issued here")
+    again.add_argument("--also", type=Path, nargs="*", default=[], help="other folders, such as a replaced machine's")
+    again.add_argument("--missing", action="store_true", help="ask every device for what `check --missing` listed")
+    verdict = commands.add_parser("check", help="check the records of all machines; exits 1 if a promise is broken")
+    verdict.add_argument("records", type=Path, nargs="+")
+    verdict.add_argument("--faults", type=Path, help="the faults that were injected")
+    verdict.add_argument("--scenario", type=Path, help="the scenario, for its liars")
+    verdict.add_argument("--missing", type=Path, help="a folder in which to list the records not yet found")
+    return top
+
+
+def main() -> int:
+    options = parser().parse_args()
+    try:
+        if options.command == "check":
+            return check(options)
+        host = Host(options.host, options.mine, options.meshtime, options.record)
+        return record(host, options) if options.command == "record" else fetch_again(host, options)
+    except (OSError, ValueError) as error:
+        print(f"witness: {error}", file=sys.stderr)
+        return 2
+
+
+if __name__ == "__main__":
+    sys.exit(main())
