@@ -217,7 +217,9 @@ bool acceptable_founding(const Certificate& proposal, const Situation& situation
   if (!course || course->y < proposal.from.ns || course->y > proposal.until.ns - pace.lead / 2) return false;
   if (std::abs(course->y - situation.course.at(situation.now.ns)) > situation.course_doubt) return false;
   if (!lines_agree(proposal, rulers, *course, situation)) return false;
-  return !situation.history || std::abs(course->ppb - situation.course.ppb) <= kRateTolerancePpb;
+  // Each second without a group allows one more ppm, as the rates that devices recall may never agree.
+  const double tolerance = kRateTolerancePpb + static_cast<double>(situation.orphan_for) * 1e-6;
+  return !situation.history || std::abs(course->ppb - situation.course.ppb) <= tolerance;
 }
 
 }  // namespace meshtime

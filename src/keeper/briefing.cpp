@@ -48,7 +48,8 @@ void choose_course(Situation& situation, const KeeperState& state) {
         situation.history ? kSurveyedDoubt + 4 * situation.ruler_half_width + ageing : kCalendarDoubt;
   } else if (recall) {
     situation.course = *recall;
-    situation.course_doubt = recall_doubt;
+    // Memories that were taken over bad links disagree, and must not keep the mine without a group for ever.
+    situation.course_doubt = recall_doubt + drift(situation.orphan_for, 1000 * kPpm);
   } else {
     situation.course = {now, state.counter_zero.ns + now,
                         situation.place.orphan ? local_rate_ppb(state, situation.now) : 0};

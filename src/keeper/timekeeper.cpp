@@ -82,6 +82,8 @@ class Timekeeper::Impl {
  private:
   void round(Counter now) {
     if (state.neighbourhood.review(now)) on_own_clock_fault(now);
+    // Old fixes hold only if this counter kept to its ratings since.
+    if (state.neighbourhood.disputed(now)) state.surveyor.clear();
     // Until rates are known, every moment between two claims is costly, so a young survey keeps to the
     // present.
     const auto sent = state.neighbourhood.sent(kBeaconsBack);

@@ -104,6 +104,11 @@ Neighbour* Neighbourhood::receive(ByteView body, Arrival arrival, const Roster& 
   neighbour->heard_bits = shifted(neighbour->heard_bits, scratch_.sequence - neighbour->beacon.sequence) | 1U;
   std::swap(neighbour->beacon, scratch_);  // `echo` points into the vector, which moves with it.
   neighbour->body.assign(body.begin(), body.end());
+  // A contradiction across so long a silence could be one that its author has long since mended.
+  if (arrival.counter - neighbour->heard.counter > 2 * kLinkMemory) {
+    neighbour->link.clear();
+    neighbour->awaiting = {};
+  }
   neighbour->heard = arrival;
   exchange(*neighbour, arrival, echo, echoed);
   return neighbour;
@@ -240,6 +245,10 @@ void Neighbourhood::judge(Neighbour& neighbour, Nanos patience, Counter now) {
   }
 }
 
+bool Neighbourhood::contradicts(const Neighbour& neighbour, Counter now) const {
+  return neighbour.contradicted && now - *neighbour.contradicted < 6 * pace_.period;
+}
+
 bool Neighbourhood::review(Counter now) {
   // Long enough for every neighbour to have shown a fault in this device's own clock.
   const Nanos patience = std::min(3 * pace_.period, 3 * kSecond);
@@ -248,7 +257,7 @@ bool Neighbourhood::review(Counter now) {
   for (const auto& neighbour : neighbours_) {
     if (!live(*neighbour, now)) continue;
     ++links;
-    broken += neighbour->contradicted && now - *neighbour->contradicted < 6 * pace_.period ? 1U : 0U;
+    broken += contradicts(*neighbour, now) ? 1U : 0U;
   }
   if (broken > static_cast<std::size_t>(rules_.tolerated_faults) && 2 * broken >= links) return true;
 
@@ -259,6 +268,16 @@ bool Neighbourhood::review(Counter now) {
     return quiet > kForgetAfter || each->vehicle || vehicle_ || !each->confirmed;
   });
   return false;
+}
+
+bool Neighbourhood::disputed(Counter now) const {
+  std::size_t broken = 0;
+  for (const auto& neighbour : neighbours_) {
+    if (!live(*neighbour, now)) continue;
+    if (!contradicts(*neighbour, now)) return false;
+    ++broken;
+  }
+  return broken > 0;
 }
 
 void Neighbourhood::drop_revoked(const Roster& roster) {

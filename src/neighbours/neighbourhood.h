@@ -41,6 +41,9 @@ class Neighbourhood {
   /// Raises and clears flags, and forgets neighbours that are long gone. True if it is this
   /// device's own clock that has broken its ratings.
   bool review(Counter now);
+  /// True if no neighbour bears its clock out and one contradicts it, so that either of the two may be
+  /// broken.
+  [[nodiscard]] bool disputed(Counter now) const;
   void drop_revoked(const Roster& roster);
   /// Drops every measurement, after a fault in this device's own clock.
   void forget_links();
@@ -57,6 +60,7 @@ class Neighbourhood {
   [[nodiscard]] bool is_own_tag(std::uint64_t tag) const;
 
  private:
+  [[nodiscard]] bool contradicts(const Neighbour& neighbour, Counter now) const;
   struct Sent {
     std::uint64_t sequence = 0;
     std::uint64_t tag = 0;
