@@ -1,9 +1,12 @@
 #include "neighbours/landmarks.h"
 
+#include <numeric>
+
 namespace meshtime {
 namespace {
 
 constexpr int kRepeats = 2;
+constexpr std::size_t kFurthest = 4;
 
 }  // namespace
 
@@ -70,11 +73,16 @@ std::optional<HopMap> Landmarks::poll(Counter now) {
 
 std::optional<std::uint8_t> Landmarks::reach(Counter now) const {
   if (own_.map == 0 || now - changed_ < 2 * pace_.silence) return std::nullopt;
-  std::uint8_t furthest = 1;  // 0 stands for a device with a feed.
-  for (const std::uint8_t hops : own_.hops) {
-    if (hops != kUnknownReach) furthest = std::max(furthest, hops);
+  // The few furthest say more about the mine's deepest hundredth than the single furthest does.
+  std::array<std::uint8_t, kFurthest> furthest{};
+  for (std::uint8_t hops : own_.hops) {
+    if (hops == kUnknownReach || hops <= furthest.back()) continue;
+    for (std::uint8_t& place : furthest) {
+      if (hops > place) std::swap(hops, place);
+    }
   }
-  return furthest;
+  const std::size_t sum = std::accumulate(furthest.begin(), furthest.end(), kFurthest / 2);
+  return static_cast<std::uint8_t>(std::max<std::size_t>(sum / kFurthest, 1));  // 0 stands for a device with a feed.
 }
 
 }  // namespace meshtime

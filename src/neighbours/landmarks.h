@@ -23,7 +23,7 @@ class Landmarks {
   /// The map to broadcast, once it is due.
   std::optional<HopMap> poll(Counter now);
 
-  /// Hops to the furthest landmark, once the counts have stopped changing.
+  /// Hops to the furthest few landmarks, once the counts have stopped changing.
   [[nodiscard]] std::optional<std::uint8_t> reach(Counter now) const;
   /// The last such figure, perhaps from an earlier map.
   [[nodiscard]] std::uint8_t last_reach() const { return last_reach_; }

@@ -9,6 +9,7 @@ constexpr std::int64_t kUsualBeaconBytes = 270;
 constexpr std::int64_t kFragmentOverhead = 8;
 constexpr std::int64_t kBeaconPercent = 88;  // Of the budget. Certificates and votes have the rest.
 constexpr std::int64_t kFewestSlots = 64;    // Enough for every device within two hops, at a junction.
+constexpr std::int64_t kRoundsInSpan = 20;
 constexpr Nanos kBackOff = kMillisecond;
 
 }  // namespace
@@ -24,7 +25,7 @@ Pace::Pace(const MineRules& rules) {
   slot = std::max(room, divide_up(budgeted, slots));
   period = slot * slots;
   silence = std::max(5'500 * kMillisecond, 4 * period);
-  span = std::clamp(40 * period, 30 * kSecond, 180 * kSecond);
+  span = std::clamp(kRoundsInSpan * period, 30 * kSecond, 180 * kSecond);
   lead = span * 2 / 5;
   longest_lead = 2 * lead;
 }

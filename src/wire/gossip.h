@@ -31,7 +31,7 @@ Bytes encode(const Announcement& announcement);
 Bytes encode(const Ballots& ballots);
 std::optional<Gossip> decode_gossip(ByteView body);
 
-inline constexpr std::size_t kMaxLandmarks = 128;
+inline constexpr std::size_t kMaxLandmarks = 240;
 
 /// A device's hop count to each landmark, or `kUnknownReach`.
 struct HopMap {
