@@ -12,6 +12,9 @@ constexpr double kLeastNoiseNs = 300;
 constexpr double kNoiseShare = 0.02;   // Of the usual half-width, most of which is a steady bias.
 constexpr double kSurpriseSigmas = 4;  // A miss beyond this is taken for a shock.
 constexpr double kShockSeconds = 2;
+constexpr double kShockRounds = 4;
+constexpr double kMissShare = 1.2;
+constexpr double kLearning = 0.1;
 constexpr Nanos kLostBy = kMillisecond;
 
 double square(double value) { return value * value; }
@@ -28,10 +31,12 @@ void Estimator::observe(Nanos x, Interval<Nanos> y) {
     covariance_ = 0;
     rate_variance_ = square(kFirstRateDoubtPpb);
     usual_half_width_ = half_width;
+    usual_miss_ = 0;
     return;
   }
 
   const double dt = static_cast<double>(x - trend_->x) * 1e-9;
+  const double shock_seconds = std::max(kShockSeconds, kShockRounds * dt);
   variance_ += dt * (2 * covariance_ + dt * (rate_variance_ + dt * kRateNoise / 3));
   covariance_ += dt * (rate_variance_ + dt * kRateNoise / 2);
   rate_variance_ += dt * kRateNoise;
@@ -39,15 +44,16 @@ void Estimator::observe(Nanos x, Interval<Nanos> y) {
   // Earlier intervals that were much wider may all have been off the same way.
   if (half_width < usual_half_width_ / 2) {
     variance_ += square(usual_half_width_);
-    rate_variance_ += square(usual_half_width_ / kShockSeconds);
+    rate_variance_ += square(usual_half_width_ / shock_seconds);
   }
   // An interval wider than usual has lost one edge, so its middle may be off by up to the difference.
   usual_half_width_ = std::min(half_width, usual_half_width_ + 0.03 * (half_width - usual_half_width_));
-  const double sigma = kLeastNoiseNs + kNoiseShare * usual_half_width_;
+  const double sigma = std::max(kLeastNoiseNs + kNoiseShare * usual_half_width_, kMissShare * usual_miss_);
   const double excess = half_width - usual_half_width_;
   const double noise = square(sigma + std::min(excess, 2 * sigma));
   const double excused = std::max(0.0, excess - 2 * sigma);
   const auto apart = static_cast<double>(y.middle() - expected);
+  usual_miss_ += kLearning * (std::min(std::abs(apart), 3 * sigma) - usual_miss_);
   if (std::abs(apart) < excused) {
     trend_ = Trend{x, expected, trend_->ppb};
     return;
@@ -55,8 +61,8 @@ void Estimator::observe(Nanos x, Interval<Nanos> y) {
   const double miss = apart - std::copysign(excused, apart);
   if (square(miss) > square(kSurpriseSigmas) * (variance_ + noise)) {
     variance_ += square(miss);
-    covariance_ += square(miss) / kShockSeconds / 2;
-    rate_variance_ += square(miss / kShockSeconds);
+    covariance_ += square(miss) / shock_seconds / 2;
+    rate_variance_ += square(miss / shock_seconds);
   }
 
   const double gain = variance_ / (variance_ + noise);

@@ -47,6 +47,7 @@ class Estimator {
   double covariance_ = 0;
   double rate_variance_ = 0;
   double usual_half_width_ = 0;
+  double usual_miss_ = 0;
 };
 
 }  // namespace meshtime

@@ -10,9 +10,6 @@
 namespace meshtime {
 namespace {
 
-// A round surveys the instant of its last beacon but one, as frames have since passed on both sides of it. With
-// a longer period than this, that would cost more in age than it saves, and it surveys the last one.
-constexpr Nanos kLongPeriod = kSecond;
 // Calls may come slightly out of order with the readings that they carry.
 constexpr Nanos kJumpedBack = 100 * kMillisecond;
 
@@ -87,7 +84,8 @@ class Timekeeper::Impl {
     if (state.neighbourhood.disputed(now)) state.surveyor.clear();
     // Until rates are known, every moment between two claims is costly, so a young survey keeps to the
     // present.
-    const auto sent = state.neighbourhood.sent(state.pace.period < kLongPeriod ? 1 : 0);
+    // An older one surveys the instant of an earlier beacon, as frames have since passed on both sides of it.
+    const auto sent = state.neighbourhood.sent(state.pace.slow ? 0 : 1);
     const bool young = now - state.allegiance.joined < 4 * state.pace.period;
     const Nanos at = sent && !young && now - *sent < state.pace.silence ? sent->ns : now.ns;
     std::vector<Source> sources = state.neighbourhood.sources(now);

@@ -24,6 +24,7 @@ Pace::Pace(const MineRules& rules) {
   slots = std::clamp(budgeted / room, kFewestSlots, kMaxSlots - 1);
   slot = std::max(room, divide_up(budgeted, slots));
   period = slot * slots;
+  slow = period > kSecond;
   silence = std::max(5'500 * kMillisecond, 4 * period);
   span = std::clamp(kRoundsInSpan * period, 30 * kSecond, 180 * kSecond);
   lead = span * 2 / 5;

@@ -7,6 +7,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::int64_t kSlotsPerHop = 6;  // A hop passes about three devices.
+constexpr std::int64_t kSlowSlotsPerHop = 10;
 constexpr std::int64_t kSlack = 3;        // How far the wanted slot may move before the device follows it.
 constexpr std::int64_t kPlainTunnel = 8;  // Neighbours. More than that means branches, which share the air.
 constexpr int kUnheardRounds = 6;
@@ -70,7 +71,7 @@ void Sweep::update(const Neighbourhood& neighbourhood, GroupId group, bool membe
         unheard || ((neighbour->echoed_bits & kRecent) == 0 && now - neighbour->heard.counter < pace_.period);
   }
 
-  const std::int64_t wanted = depth_ * kSlotsPerHop / kDepthPerHop;
+  const std::int64_t wanted = depth_ * (pace_.slow ? kSlowSlotsPerHop : kSlotsPerHop) / kDepthPerHop;
   ++held_for_;
   if (slot_ == kNoSlot || std::abs(wanted - wanted_) > kSlack) {
     choose_slot(taken, wanted);
