@@ -34,7 +34,8 @@ bool good_moment(const Situation& situation, const Pace& pace, Nanos slack) {
 
 bool worth_moving(int reach, const Situation& situation) {
   const int datum = situation.newest->certificate.reach;
-  return situation.truth_silence > kLeaveFeedAfter && datum != kUnknownReach && reach + reach / 16 + 1 < datum;
+  return situation.truth_silence > kLeaveFeedAfter && datum != kUnknownReach &&
+         reach + reach / 16 + 1 < datum;
 }
 
 // Whether no neighbour is better placed to found a group.

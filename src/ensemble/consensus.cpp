@@ -7,6 +7,7 @@ namespace {
 
 // The weight of the neighbours' mean. The rest goes to the survey's midpoint, which is the long-range path.
 constexpr double kNeighbourWeight = 0.9;
+constexpr Nanos kWidestLink = 3;
 constexpr double kSteadyDoubtPpb = 250;
 constexpr std::size_t kMaxAveraged = 32;
 
@@ -53,27 +54,24 @@ std::optional<Nanos> Consensus::offset_of(const Viewpoint& view, const Source& s
 }
 
 void Consensus::average(const Viewpoint& view, std::span<const Source> sources) {
-  std::array<Nanos, kMaxAveraged> widths{};
-  std::size_t count = 0;
+  const auto usable = [](const Source& source) { return source.trusted && source.fresh; };
+  std::array<Nanos, 2> narrowest{kMaxCounter, kMaxCounter};
   for (const Source& source : sources) {
-    if (source.trusted && source.fresh && count < kMaxAveraged) widths[count++] = source.when.width();
+    const Nanos width = usable(source) ? source.when.width() : kMaxCounter;
+    narrowest = {std::min(narrowest[0], width), std::min(narrowest[1], std::max(narrowest[0], width))};
   }
-  if (count == 0) return;
-  // A link much wider than the others hides a delay in one direction, which would shift its middle.
-  std::sort(widths.begin(), widths.begin() + static_cast<std::ptrdiff_t>(count));
-  const Nanos widest = 3 * widths[count / 4];
+  // A link much wider than a good one hides a delay in one direction, which would shift its middle.
+  const std::size_t trim = view.vouches_needed() - 1;
+  good_link_ = std::min(narrowest[trim], good_link_ + good_link_ / 16 + 1);
 
   std::array<double, kMaxAveraged> offsets{};
-  count = 0;
+  std::size_t count = 0;
   for (const Source& source : sources) {
-    if (!source.trusted || !source.fresh || source.when.width() > widest || count == kMaxAveraged) continue;
-    if (const auto offset = offset_of(view, source))
-      offsets[count++] = static_cast<double>(*offset + correction_);
+    if (!usable(source) || source.when.width() > kWidestLink * good_link_ || count == kMaxAveraged) continue;
+    if (const auto offset = offset_of(view, source)) offsets[count++] = static_cast<double>(*offset);
   }
-  const std::size_t trim = view.vouches_needed() - 1;
-  correction_ = count > 2 * trim
-                    ? std::llround(kNeighbourWeight * trimmed_mean(std::span(offsets).first(count), trim))
-                    : 0;
+  const double around = count > 2 * trim ? trimmed_mean(std::span(offsets).first(count), trim) : 0;
+  correction_ = std::llround(kNeighbourWeight * (static_cast<double>(correction_) + around));
 }
 
 RulerTrends Consensus::trends() const {

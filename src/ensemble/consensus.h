@@ -30,7 +30,8 @@ class Consensus {
 
  private:
   std::array<Estimator, kMaxMembers> estimators_;
-  Nanos correction_ = 0;  ///< What averaging adds to every estimator.
+  Nanos good_link_ = kMaxCounter;  ///< The width of a good link lately. It rises only slowly.
+  Nanos correction_ = 0;           ///< What averaging adds to every estimator.
 };
 
 /// Mesh time against this device's counter at x, by a certificate's lines. Outside the span they run straight

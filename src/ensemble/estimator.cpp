@@ -12,6 +12,8 @@ constexpr double kLeastNoiseNs = 300;
 constexpr double kNoiseShare = 0.02;   // Of the usual half-width, most of which is a steady bias.
 constexpr double kSurpriseSigmas = 4;  // A miss beyond this is taken for a shock.
 constexpr double kShockSeconds = 2;
+constexpr double kWidening = 0.03;
+constexpr double kFastestWidening = 0.01;  // Each second.
 constexpr double kShockRounds = 4;
 constexpr double kMissShare = 1.2;
 constexpr double kLearning = 0.1;
@@ -47,13 +49,16 @@ void Estimator::observe(Nanos x, Interval<Nanos> y) {
     rate_variance_ += square(usual_half_width_ / shock_seconds);
   }
   // An interval wider than usual has lost one edge, so its middle may be off by up to the difference.
-  usual_half_width_ = std::min(half_width, usual_half_width_ + 0.03 * (half_width - usual_half_width_));
+  // The usual width follows only slowly, so that through congestion the trend coasts.
+  usual_half_width_ += std::min(
+      half_width - usual_half_width_,
+      std::min(kWidening * (half_width - usual_half_width_), kFastestWidening * dt * usual_half_width_ + 1));
   const double sigma = std::max(kLeastNoiseNs + kNoiseShare * usual_half_width_, kMissShare * usual_miss_);
   const double excess = half_width - usual_half_width_;
   const double noise = square(sigma + std::min(excess, 2 * sigma));
   const double excused = std::max(0.0, excess - 2 * sigma);
   const auto apart = static_cast<double>(y.middle() - expected);
-  usual_miss_ += kLearning * (std::min(std::abs(apart), 3 * sigma) - usual_miss_);
+  usual_miss_ += kLearning * (std::min({std::abs(apart), 3 * sigma, usual_half_width_}) - usual_miss_);
   if (std::abs(apart) < excused) {
     trend_ = Trend{x, expected, trend_->ppb};
     return;

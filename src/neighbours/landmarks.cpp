@@ -82,7 +82,8 @@ std::optional<std::uint8_t> Landmarks::reach(Counter now) const {
     }
   }
   const std::size_t sum = std::accumulate(furthest.begin(), furthest.end(), kFurthest / 2);
-  return static_cast<std::uint8_t>(std::max<std::size_t>(sum / kFurthest, 1));  // 0 stands for a device with a feed.
+  return static_cast<std::uint8_t>(
+      std::max<std::size_t>(sum / kFurthest, 1));  // 0 stands for a device with a feed.
 }
 
 }  // namespace meshtime

@@ -12,7 +12,7 @@ struct Pace {
 
   Nanos slot = 0;  ///< Room for one beacon.
   std::int64_t slots = 0;
-  Nanos period = 0;        ///< Between a device's beacons: a whole number of slots.
+  Nanos period = 0;  ///< Between a device's beacons: a whole number of slots.
   /// With rounds this far apart, a device that speaks out of turn costs more than a slower sweep does, and a
   /// claim's age costs more than the frames that waiting would put on both sides of it.
   bool slow = false;
