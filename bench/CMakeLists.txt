@@ -7,3 +7,5 @@ endfunction()
 
 meshtime_bench(now meshtime::meshtime mt_ipc Threads::Threads)
 meshtime_bench(calls meshtime::meshtime)
+meshtime_bench(inquest mt_inquest)
+meshtime_bench(swell mt_inquiry mt_world)

@@ -1,10 +1,9 @@
-// The commands that work on a whole archive: audit, reconcile, export and timeline.
+// The commands that draw on a whole archive: reconcile, export and timeline.
 #include <fmt/core.h>
 
 #include "base/error.h"
 #include "exhibits.h"
 #include "files.h"
-#include "inquiry/audit.h"
 #include "inquiry/reconcile.h"
 #include "inquiry/timeline.h"
 #include "output.h"
@@ -15,92 +14,6 @@ namespace {
 using namespace inquiry;
 
 constexpr std::size_t kMaxEvents = 100'000;
-
-/// Prints every finding, in sorted batches so that memory stays bounded. JSON is one object, whose list of
-/// findings comes first.
-class FindingPrinter {
- public:
-  explicit FindingPrinter(bool json) : json_(json) {}
-
-  void add(Finding finding) {
-    const std::lock_guard lock(mutex_);
-    ++(is_fault(finding.kind) ? faults : cautions);
-    batch_.push_back(std::move(finding));
-    if (batch_.size() == kBatch) flush();
-  }
-
-  void flush() {
-    std::sort(batch_.begin(), batch_.end());
-    for (const Finding& each : std::exchange(batch_, {})) {
-      if (!json_) {
-        print_line(fmt::format("{} {}: {}: {}", is_fault(each.kind) ? "FAULT  " : "caution", name(each.kind),
-                               each.subject(), each.detail));
-        continue;
-      }
-      Json json = Json::object();
-      json.set("kind", name(each.kind)).set("fault", is_fault(each.kind)).set("subject", each.subject());
-      json.set("device", each.log.device)
-          .set("first", each.first)
-          .set("last", each.last)
-          .set("detail", each.detail);
-      fmt::print("{}{}", std::exchange(begun_, true) ? "," : kOpening, json.dump());
-    }
-  }
-
-  void finish_json(const Json& totals) const {
-    print_line(fmt::format("{}],{}", begun_ ? "" : kOpening, totals.dump().substr(1)));
-  }
-
-  std::uint64_t faults = 0;
-  std::uint64_t cautions = 0;
-
- private:
-  static constexpr std::size_t kBatch = 10'000;
-  static constexpr const char* kOpening = R"({"findings":[)";
-
-  bool json_;
-  bool begun_ = false;
-  std::mutex mutex_;
-  std::vector<Finding> batch_;
-};
-
-int run_audit(const Arguments& arguments) {
-  const AuditOptions options{jobs_of(arguments), arguments.seconds("--late-s")};
-  const Archive archive = open_archive(arguments, "ARCHIVE");
-  AuditCounts counts{};
-  FindingPrinter findings(arguments.json());
-  {
-    const Progress progress([&] { return fmt::format("{} records verified", counts.records.load()); });
-    audit(archive, options, counts, [&](Finding finding) { findings.add(std::move(finding)); });
-  }
-  findings.flush();
-  const std::string authority = to_hex(archive.roster()->authority());
-  if (arguments.json()) {
-    findings.finish_json(Json::object()
-                             .set("sound", findings.faults == 0)
-                             .set("faults", findings.faults)
-                             .set("cautions", findings.cautions)
-                             .set("records", counts.records.load())
-                             .set("entries", counts.entries.load())
-                             .set("receipts", counts.receipts.load())
-                             .set("notes", counts.notes.load())
-                             .set("devices", counts.devices.load())
-                             .set("excerpt", archive.excerpt())
-                             .set("authority", authority));
-  } else {
-    print_line(findings.faults == 0
-                   ? fmt::format("SOUND: no fault, {} cautions", findings.cautions)
-                   : fmt::format("NOT SOUND: {} faults, {} cautions; records not named above still verify",
-                                 findings.faults, findings.cautions));
-    print_row("Verified", fmt::format("{} records, {} entries, {} receipts, {} notes", counts.records.load(),
-                                      counts.entries.load(), counts.receipts.load(), counts.notes.load()));
-    print_row("Logs of",
-              fmt::format("{} of the roster's {} devices{}", counts.devices.load(), archive.roster()->size(),
-                          archive.excerpt() ? ", each cut to this excerpt's span" : ""));
-    print_row("Authority", fmt::format("{}, roster version {}", authority, archive.roster()->version()));
-  }
-  return findings.faults == 0 ? kYes : kNo;
-}
 
 int run_reconcile(const Arguments& arguments) {
   const Archive archive = open_archive(arguments, "ARCHIVE", Hold::exclusive);
@@ -216,13 +129,6 @@ int run_timeline(const Arguments& arguments) {
 
 void add_archive_commands(Commands& commands) {
   const Parameter archive{"ARCHIVE", Parameter::required, "An archive's folder, or an excerpt"};
-  commands.push_back({"audit",
-                      "Check a whole archive: every record, and gaps, forks, rewrites, backdating and flags",
-                      with_trust({archive,
-                                  {"--late-s", Parameter::optional,
-                                   "How long after its event a stamp may be signed and witnessed", "60"},
-                                  jobs_parameter()}),
-                      run_audit});
   commands.push_back(
       {"reconcile", "Write signed notes that narrow stamps by later evidence; no record is changed",
        with_trust(

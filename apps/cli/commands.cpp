@@ -9,6 +9,7 @@ void add_verify_command(Commands& commands);
 void add_explain_command(Commands& commands);
 void add_record_commands(Commands& commands);
 void add_collect_command(Commands& commands);
+void add_audit_command(Commands& commands);
 void add_archive_commands(Commands& commands);
 void add_watch_commands(Commands& commands);
 void add_roster_commands(Commands& commands);
@@ -21,6 +22,7 @@ Commands all_commands() {
   add_explain_command(commands);
   add_record_commands(commands);
   add_collect_command(commands);
+  add_audit_command(commands);
   add_archive_commands(commands);
   add_watch_commands(commands);
   add_roster_commands(commands);

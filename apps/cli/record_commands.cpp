@@ -90,9 +90,7 @@ int run_compare(const Arguments& arguments) {
   print_row("Order", found.order == Order::cannot_tell
                          ? "cannot tell"
                          : fmt::format("{0}: the first event came {0} the second", name(found.order)));
-  if (gap)
-    print_row("Gap", fmt::format("second minus first is {} to {} of true time", format_span(gap->earliest),
-                                 format_span(gap->latest)));
+  if (gap) print_row("Gap", fmt::format("second minus first is {} of true time", format_gap(*gap)));
   print_row("Rests on", found.conflict
                             ? "nothing: their scales contradict each other, so an issuer was faulty"
                             : describe(found.basis));

@@ -75,6 +75,7 @@ void Archive::create(const fs::path& path, const Roster& roster) {
     throw BadInput(fmt::format("{} is not an archive, and not an empty folder", path.string()));
   if (fs::exists(path / kRosterFile)) require_authority(*load_roster(path / kRosterFile), roster.authority());
   make_durable_folder(path);
+  fs::permissions(path, fs::perms::owner_all);
   make_durable_folder(path / kLogsFolder);
   make_durable_folder(path / kNotesFolder);
   save_roster(path / kRosterFile, roster);

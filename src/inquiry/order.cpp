@@ -1,5 +1,7 @@
 #include "inquiry/order.h"
 
+#include <fmt/core.h>
+
 #include <cstdlib>
 
 #include "survey/timeline.h"
@@ -101,6 +103,18 @@ Comparison compare(const Timing& first, const Timing& second) {
   if (one_counter && (tally.empty() || std::abs(b.counter - a.counter) <= kMemory))
     tally.add(counted(a.counter, b.counter, first.ratings), Basis::counter);
   return tally.result();
+}
+
+std::string format_gap(Interval<Nanos> gap) {
+  const bool small = gap.earliest > -10 * kMillisecond && gap.latest < 10 * kMillisecond;
+  const Nanos step = small ? 100 : kMicrosecond;
+  const Nanos steps_in_unit = (small ? kMicrosecond : kSecond) / step;
+  const auto decimal = [&](Nanos steps) {
+    return fmt::format("{}{}.{:0{}}", steps < 0 ? "-" : "", std::abs(steps) / steps_in_unit,
+                       std::abs(steps) % steps_in_unit, small ? 1 : 6);
+  };
+  return fmt::format("{} to {} {}", decimal(divide_down(gap.earliest, step)),
+                     decimal(divide_up(gap.latest, step)), small ? "us" : "s");
 }
 
 std::string_view name(Order order) {

@@ -34,6 +34,8 @@ struct Comparison {
 /// Right whenever both issuers were sound.
 Comparison compare(const Timing& first, const Timing& second);
 
+/// As in `-12.5 to 310.2 us` or `1.830121 to 1.830977 s`, rounded outward.
+std::string format_gap(Interval<Nanos> gap);
 std::string_view name(Order order);
 std::string_view name(Basis basis);
 

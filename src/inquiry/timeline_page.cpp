@@ -88,9 +88,7 @@ class Page {
       if (span != outer) bound += ", group &plusmn;" + format_span_(span->half_width());
     }
     std::string order = index == 0 ? "" : std::string(relation(row));
-    if (const auto& gap = row.previous.gap)
-      order +=
-          fmt::format(" <small>{} to {}</small>", format_span_(gap->earliest), format_span_(gap->latest));
+    if (const auto& gap = row.previous.gap) order += fmt::format(" <small>{}</small>", format_gap(*gap));
     text_ += fmt::format(
         R"(<tr><td>{}</td><td>{} {}</td><td><code>{}</code></td><td>{}{}</td><td class="{}">{}</td><td class="bar">{}</td></tr>)"
         "\n",

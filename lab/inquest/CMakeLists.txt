@@ -1,0 +1,1 @@
+meshtime_library(inquest mt_check mt_inquiry)

@@ -1,0 +1,208 @@
+// One real log, spoilt in each way that an audit must name.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include "tests/inquiry/accident.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class Tampering : public testing::Test {
+ protected:
+  void SetUp() override {
+    StoredRows volume = accident.archive().volume(log.device);
+    log = *logs_named(volume, log.device).begin();
+    log.stream = Stream::stamps;
+    volume.walk(log, {.on_entry = [&](const Entry& entry) { entries.push_back(entry); },
+                      .on_receipt = [&](const Receipt& receipt) { receipts.push_back(receipt); }});
+    checkpoints = checkpoints_of(volume, log);
+    ASSERT_GT(entries.size(), 50U);
+    Archive::create(folder.path / "archive", *accident.roster);
+    archive = std::make_unique<Archive>(folder.path / "archive", Hold::exclusive);
+  }
+
+  void sign(Entry& entry) const {
+    entry.signature =
+        ed25519().sign(accident.key(log.device), signed_bytes(log.device, encode_payload(entry)));
+  }
+  /// Signs and links everything from a place on, as the issuer could.
+  void rewrite_from(Seq first) {
+    for (Seq seq = first; seq < entries.size(); ++seq) {
+      entries[seq].seq = seq;
+      entries[seq].previous = entry_hash(encode_payload(entries[seq - 1]), ed25519());
+      sign(entries[seq]);
+    }
+  }
+  void forget_witnesses_from(Seq first) {
+    std::erase_if(receipts, [&](const Receipt& receipt) { return receipt.seq >= first; });
+    std::erase_if(checkpoints, [&](const Checkpoint& checkpoint) { return checkpoint.size > first; });
+  }
+
+  void write(VolumeWriter file, const std::vector<Row>& overwritten = {}) const {
+    for (const Entry& entry : entries) file.put(entry, false);
+    for (const Receipt& receipt : receipts) file.put(receipt);
+    for (const Checkpoint& checkpoint : checkpoints) file.put(checkpoint);
+    for (const Row& row : overwritten) file.put(row);
+    file.commit();
+  }
+  /// Collects the log as it now stands, from a disk of its own.
+  std::vector<LogSpan> collect(const std::vector<Row>& overwritten = {}) {
+    const std::filesystem::path disk = folder.path / fmt::format("disk{}", ++disks);
+    write({disk, ed25519()}, overwritten);
+    StoredRows rows(disk);
+    return Intake(*archive).take(rows, "a disk");
+  }
+  [[nodiscard]] Row garbled(Seq seq) const { return {entry_key(log, seq), {1, 2, 3}}; }
+
+  /// Each as `kind FIRST LAST`, with those about late witnesses left out unless asked for.
+  std::vector<std::string> found(bool late = false) {
+    AuditCounts counts{};
+    std::vector<std::string> lines;
+    for (const Finding& finding : findings_in(*archive, counts)) {
+      if (late || finding.kind != FindingKind::unwitnessed)
+        lines.push_back(line(name(finding.kind), finding.first, finding.last));
+    }
+    sound_entries = counts.entries;
+    return lines;
+  }
+  static std::string line(std::string_view kind, Seq first, Seq last) {
+    return fmt::format("{} {} {}", kind, first, last);
+  }
+  [[nodiscard]] Seq last() const { return entries.size() - 1; }
+
+  const Accident& accident = Accident::get();
+  TestFolder folder;
+  LogId log{accident.cast.id_of(4)};
+  std::vector<Entry> entries;
+  std::vector<Receipt> receipts;
+  std::vector<Checkpoint> checkpoints;
+  std::unique_ptr<Archive> archive;
+  std::uint64_t sound_entries = 0;
+  int disks = 0;
+};
+
+TEST_F(Tampering, AnUntouchedLogIsCleanHoweverOftenItIsCollected) {
+  collect();
+  EXPECT_EQ(collect().size(), 1U);
+  EXPECT_THAT(found(true), IsEmpty());
+  EXPECT_EQ(sound_entries, entries.size());
+}
+
+TEST_F(Tampering, AGapIsNamedAndTheRestVerifies) {
+  entries.erase(entries.begin() + 20, entries.begin() + 23);
+  collect();
+  EXPECT_THAT(found(), ElementsAre("gap 20 22"));
+  EXPECT_EQ(sound_entries, entries.size());
+}
+
+TEST_F(Tampering, AWithheldTailIsShownByItsWitnesses) {
+  const Seq end = last();
+  entries.resize(30);
+  collect();
+  EXPECT_THAT(found(), ElementsAre(line("lost tail", 30, end)));
+}
+
+TEST_F(Tampering, ATornTailIsToldFromDamageInTheMiddle) {
+  forget_witnesses_from(last());
+  const std::vector<LogSpan> safe = collect({garbled(20), garbled(last())});
+  EXPECT_THAT(found(), ElementsAre("damaged 20 20", line("torn tail", last(), last())));
+  ASSERT_EQ(safe.size(), 2U) << "a device must not be told to free what was not read";
+  EXPECT_EQ(safe[0].end, 20U);
+  EXPECT_EQ(safe[1].first, 21U);
+  EXPECT_EQ(safe[1].end, last());
+}
+
+TEST_F(Tampering, ALastEntryThatANeighbourSignedForIsDamagedAndNotTorn) {
+  collect({garbled(last())});
+  EXPECT_THAT(found(), ElementsAre(line("damaged", last(), last())));
+}
+
+TEST_F(Tampering, AForgedCopyDoesNotTakeTheTrueOnesPlace) {
+  entries[20].stamps[0].digest[0] ^= 1U;
+  collect();
+  EXPECT_THAT(found(), ElementsAre("damaged 20 20"));
+  entries[20].stamps[0].digest[0] ^= 1U;
+  collect();
+  EXPECT_THAT(found(), ElementsAre("spoilt copy 20 20"));
+  EXPECT_EQ(archive->record({log, 20}), accident.archive().record({log, 20}));
+}
+
+TEST_F(Tampering, AnEditOfTheArchiveIsNotBlamedOnTheIssuer) {
+  entries[20].stamps[0].digest[0] ^= 1U;
+  write(archive->writer(log.device));
+  EXPECT_THAT(found(), ElementsAre("damaged 20 20"));
+}
+
+TEST_F(Tampering, TwoEntriesForOnePlaceAreAFork) {
+  collect();
+  entries[20].stamps[0].digest[0] ^= 1U;
+  sign(entries[20]);
+  collect();
+  EXPECT_THAT(found(), ElementsAre("fork 20 20"));
+}
+
+TEST_F(Tampering, ARewriteBreaksALinkOrAReceiptOrACheckpoint) {
+  entries[20].stamps[0].digest[0] ^= 1U;
+  sign(entries[20]);
+  const std::vector<Receipt> all = std::exchange(receipts, {});
+  write(archive->writer(log.device));
+  EXPECT_THAT(found(), Contains("rewritten 20 20"));
+
+  rewrite_from(20);
+  write(archive->writer(log.device));
+  EXPECT_THAT(found(), ElementsAre(testing::StartsWith("rewritten"))) << "only a checkpoint can show it";
+
+  receipts = all;
+  write(archive->writer(log.device));
+  EXPECT_THAT(found(), Contains(line("rewritten", last(), last())));
+}
+
+TEST_F(Tampering, AWrongBoundIsNamedEvenIfItIsSigned) {
+  forget_witnesses_from(last());
+  auto& interval = entries.back().stamps[0].answer.interval;
+  interval = Interval<MeshTime>{interval.value().earliest, interval.value().latest - 1};
+  sign(entries.back());
+  collect();
+  EXPECT_THAT(found(), ElementsAre(line("damaged", last(), last())));
+}
+
+TEST_F(Tampering, AStampMadeLaterOnOldEvidenceIsBackdated) {
+  entries.push_back(entries[20]);
+  rewrite_from(last());
+  collect();
+  EXPECT_THAT(found(), ElementsAre(line("backdated", last(), last())));
+}
+
+TEST_F(Tampering, ReceiptsDateAnEntryFromBothSides) {
+  for (Receipt& receipt : receipts) {
+    const Nanos shift = receipt.seq == 20 ? -kSecond : receipt.seq == last() ? 600 * kSecond : 0;
+    if (receipt.interval)
+      receipt.interval = {receipt.interval->earliest + shift, receipt.interval->latest + shift};
+    receipt.signature = ed25519().sign(accident.key(receipt.holder), signed_bytes(receipt));
+  }
+  collect();
+  EXPECT_THAT(found(true), ElementsAre("postdated 20 20", line("unwitnessed", last(), last())));
+}
+
+TEST_F(Tampering, RotInAnyPageOfTheArchiveIsReportedAndSparesOtherRecords) {
+  collect();
+  const std::string file = fmt::format("archive/logs/{}/store.db", log.device);
+  const std::string sound = folder.read(file);
+  constexpr std::size_t kPage = 4096;
+  std::size_t mostly_spared = 0;
+  std::size_t pages = 0;
+  for (std::size_t at = 0; at < sound.size(); at += (at < 4 * kPage ? 1 : 7) * kPage, ++pages) {
+    folder.write(file, std::string(sound).replace(at, kPage, kPage, 'x'));
+    const bool noticed = !found().empty();
+    EXPECT_TRUE(noticed || sound_entries == entries.size()) << "page " << at / kPage;
+    if (sound_entries > entries.size() / 2) ++mostly_spared;
+  }
+  EXPECT_GT(mostly_spared, pages * 3 / 4);
+}
+
+}  // namespace
+}  // namespace meshtime::inquiry

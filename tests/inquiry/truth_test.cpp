@@ -1,0 +1,154 @@
+// What the inquiry concludes about the accident, against what really happened.
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "evidence/part.h"
+#include "inquiry/reconcile.h"
+#include "inquiry/timeline.h"
+#include "inquiry/trace.h"
+#include "lab/inquest/inquest.h"
+#include "tests/inquiry/accident.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class Inquest : public testing::Test {
+ protected:
+  [[nodiscard]] lab::Recovered recover(const Archive& archive) const {
+    return lab::recover_stamps(archive, accident.stamps, 2);
+  }
+
+  const Accident& accident = Accident::get();
+  TestFolder folder;
+};
+
+TEST_F(Inquest, EveryStampVerifiesAndTracesWithDisksGone) {
+  const Archive archive = accident.collect(folder.path / "archive", {3, 14, 30});
+  const lab::Recovered found = recover(archive);
+  EXPECT_GT(found.issued, 2000U);
+  EXPECT_EQ(found.stamps.size(), found.issued);
+
+  const lab::TraceTally traces = lab::trace_stamps(archive, found.stamps, 400, 2);
+  EXPECT_THAT(traces.failed, IsEmpty());
+  EXPECT_EQ(traces.in_full, 400U);
+  EXPECT_GT(traces.by_witnesses, 10U);
+  EXPECT_LT(traces.widening[traces.widening.size() / 2], 4);
+}
+
+TEST_F(Inquest, ATraceExposesAnIssuerThatMovedItsLinks) {
+  const lab::Recovered found = recover(accident.archive());
+  const auto chosen =
+      std::find_if(found.stamps.begin(), found.stamps.end(), [&](const lab::KnownStamp& each) {
+        return each.event.timing.answer.anchored && each.event.id.log.device == accident.cast.id_of(32);
+      });
+  ASSERT_NE(chosen, found.stamps.end());
+  Record record = decode_record(accident.archive().record(chosen->event.id));
+  EXPECT_TRUE(traced_in_full(Tracer(accident.archive()).trace(record)));
+
+  for (SharedBytes& bytes : record.entry.parts) {
+    Part part = *open_part(*bytes, *accident.roster);
+    auto* stated = std::get_if<StatedFix>(&part.content);
+    if (stated == nullptr) continue;
+    stated->fix.baselines = {};
+    stated->fix.at += 5 * kMillisecond;
+    for (Witness& witness : stated->fix.witnesses) {
+      for (Edge* edge : {&witness.crossing.lower, &witness.crossing.upper}) {
+        edge->near.y += 5 * kMillisecond;
+        if (edge->far) edge->far->y += 5 * kMillisecond;
+      }
+    }
+    bytes = std::make_shared<const Bytes>(encode_part(*stated));
+  }
+  const std::vector<Strand> strands = Tracer(accident.archive()).trace(record);
+  EXPECT_FALSE(traced_in_full(strands));
+  EXPECT_TRUE(strands.at(0).traced && !strands.at(0).agrees());
+}
+
+TEST_F(Inquest, NotesOrderMorePairsAndNoneWrongly) {
+  const Archive archive = accident.collect(folder.path / "archive");
+  const lab::PairTally before = lab::compare_pairs(recover(archive).stamps, 200'000, kSecond);
+  ReconcileCounts counts{};
+  reconcile(archive, archive.own_key(), 2, counts);
+  const lab::Recovered found = recover(archive);
+  const lab::PairTally after = lab::compare_pairs(found.stamps, 200'000, kSecond);
+
+  EXPECT_EQ(before.wrong, 0U);
+  EXPECT_EQ(after.wrong, 0U);
+  EXPECT_GT(after.ordered, before.ordered);
+  EXPECT_EQ(lab::compare_pairs(found.stamps, 200'000, std::nullopt).wrong, 0U);
+  EXPECT_EQ(found.off_true_time, 0U);
+  EXPECT_GT(counts.dated, 0U);
+  EXPECT_GT(counts.narrower, 0U);
+  EXPECT_GT(counts.narrower_true, 0U);
+  EXPECT_GT(counts.withheld, 0U) << "the device whose clock jumped must get no note across the jump";
+  for (const lab::KnownStamp& stamp : found.stamps)
+    ASSERT_EQ(archive.record(stamp.event.id), accident.archive().record(stamp.event.id));
+
+  const DeviceId cut_off = accident.cast.id_of(30);
+  const std::vector<Bytes> notes = archive.notes(cut_off);
+  Verifier verifier(accident.roster);
+  for (std::size_t byte = 0; byte < notes.at(0).size(); byte += 7) {
+    Bytes altered = notes[0];
+    altered[byte] ^= 1U;
+    EXPECT_THROW(open_note(altered, verifier), NotProven);
+  }
+}
+
+TEST_F(Inquest, TheTimelineClaimsOnlyTrueOrder) {
+  std::map<StampId, Nanos> truth;
+  std::vector<Event> events;
+  for (const lab::KnownStamp& stamp : recover(accident.archive()).stamps) {
+    truth[stamp.event.id] = stamp.true_ns;
+    events.push_back(stamp.event);
+  }
+  events[0].device_name = "=<b>\"x\"";
+  const std::vector<TimelineRow> rows = arrange(events);
+  std::size_t proven = 0;
+  for (const TimelineRow& row : rows) {
+    if (!row.surely_after) continue;
+    ++proven;
+    ASSERT_LT(truth[rows[*row.surely_after].event.id], truth[row.event.id]);
+  }
+  EXPECT_GT(proven, rows.size() * 9 / 10);
+  EXPECT_THAT(timeline_csv(rows), HasSubstr(R"(,"'=<b>""x""",)"));
+  EXPECT_THAT(timeline_page(rows, [](Nanos span) { return std::to_string(span); }),
+              HasSubstr("=&#60;b&#62;&#34;x"));
+}
+
+TEST_F(Inquest, AnExcerptStandsAlone) {
+  const lab::Recovered found = recover(accident.archive());
+  const auto blast =
+      std::find_if(accident.stamps.begin(), accident.stamps.end(), [](const auto& row) { return row.burst; });
+  const MeshTime at{blast->seen.true_ns};
+  const Selection around{Interval<MeshTime>{at - kSecond, at + kSecond}};
+  const std::uint64_t records = write_excerpt(accident.archive(), around, folder.path / "excerpt");
+  EXPECT_GE(records, 35U);
+  EXPECT_LT(records, found.issued / 10);
+
+  const Archive excerpt(folder.path / "excerpt", Hold::shared);
+  AuditCounts counts{};
+  for (const Finding& finding : findings_in(excerpt, counts))
+    EXPECT_FALSE(is_fault(finding.kind)) << finding.detail;
+  EXPECT_EQ(counts.records, records);
+  const lab::TraceTally traces = lab::trace_stamps(excerpt, recover(excerpt).stamps, records, 1);
+  EXPECT_GE(traces.in_full, 35U);
+  EXPECT_THAT(traces.failed, IsEmpty());
+}
+
+TEST_F(Inquest, TheAuditFindsNoFaultAndNamesOnlyFlaggedDevices) {
+  AuditCounts counts{};
+  std::set<DeviceId> flagged;
+  for (const Finding& finding : findings_in(accident.archive(), counts)) {
+    EXPECT_FALSE(is_fault(finding.kind)) << finding.subject() << ": " << finding.detail;
+    if (finding.kind == FindingKind::flagged) flagged.insert(finding.log.device);
+  }
+  flagged.erase(accident.cast.id_of(kBrokenClock));  // It gives no time once it notices.
+  EXPECT_EQ(flagged, std::set{accident.cast.id_of(kLiar)});
+  EXPECT_GE(counts.records, recover(accident.archive()).issued);
+}
+
+}  // namespace
+}  // namespace meshtime::inquiry
