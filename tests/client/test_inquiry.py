@@ -3,7 +3,6 @@
 import csv
 import json
 import stat
-import unittest
 from pathlib import Path
 
 from mine import BUILD, SOURCE, FolderTest, MineTest, ask, run, text, until
@@ -85,7 +84,3 @@ class Live(MineTest):
     def is_freed(self, stamp: str) -> bool:
         return run(BUILD / "bin/meshtime", "--device", self.device, "get", stamp, "--out",
                    self.folder / "freed").returncode == 1
-
-
-if __name__ == "__main__":
-    unittest.main()
