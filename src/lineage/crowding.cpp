@@ -8,7 +8,9 @@ namespace {
 constexpr std::size_t kMaxRivals = 9;
 constexpr double kSlowest = 8;
 constexpr double kSpan = 275 * kMillisecond;
-constexpr double kGatherPerRival = 28 * kMillisecond;
+constexpr double kGatherPerRival = 34 * kMillisecond;
+/// Two neighbours often stamp together by chance, which calls for only a short wait.
+constexpr double kRivalsByChance = 0.7;
 constexpr double kQuietLoad = 0.2;
 /// Above this many stamps a second, each one more adds to the wait, up to a limit.
 constexpr double kFreeRate = 30;
@@ -66,7 +68,8 @@ bool Crowding::quiet(Counter now) const { return load(now) < kQuietLoad && rival
 Nanos Crowding::gather_time(Counter now) const {
   const double own =
       std::clamp((slowness_ * stamps_.at(now) - kFreeRate) * kGatherPerStamp, 0.0, kLongestOwnGather);
-  return static_cast<Nanos>(slowness_ * std::max(own, rivals(now) * kGatherPerRival));
+  return static_cast<Nanos>(slowness_ *
+                            std::max(own, std::max(0.0, rivals(now) - kRivalsByChance) * kGatherPerRival));
 }
 
 }  // namespace meshtime

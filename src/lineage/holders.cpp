@@ -9,6 +9,7 @@ constexpr double kUnknownSuccess = 0.7;
 constexpr double kCostOfHidden = 0.2;
 /// Anybody can forge a list, so it may only put a holder so far back.
 constexpr int kMostHidden = 6;
+constexpr int kMostMisses = 24;
 
 double worth(const Holders::Holder& holder) { return holder.success - kCostOfHidden * holder.hidden; }
 
@@ -101,6 +102,7 @@ void Holders::rate(DeviceId device, bool answered) {
   Holder* holder = find(device);
   if (holder == nullptr) return;
   holder->success += ((answered ? 1 : 0) - holder->success) / 8;
+  holder->misses = answered ? 0 : std::min(holder->misses + 1, kMostMisses);
   if (answered) holder->excused_until = Counter{};
 }
 

@@ -20,6 +20,7 @@ class Holders {
     double success = 0;     ///< Roughly the chance that it answers when asked.
     /// How many of its neighbours cannot hear this device, and so will talk over it. Few for a near holder.
     int hidden = kUnknownHidden;
+    int misses = 0;   ///< Asks in a row that brought no receipt.
     BootId boot = 0;  ///< 0 until it is known.
   };
 

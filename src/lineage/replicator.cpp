@@ -89,7 +89,8 @@ std::vector<DeviceId> Replicator::choose(Flight& flight) {
   // Near holders are asked again before far ones are asked at all, until the near ones seem to be gone.
   for (const Holders::Holder& holder : reach) asked_of(flight, holder.device);
   const auto turn = [&](const Holders::Holder& holder) {
-    return asked_of(flight, holder.device).times + kAsksPerHidden * holder.hidden;
+    return std::max(asked_of(flight, holder.device).times, holder.misses / 2) +
+           kAsksPerHidden * holder.hidden;
   };
   std::stable_sort(reach.begin(), reach.end(),
                    [&](const auto& a, const auto& b) { return turn(a) < turn(b); });
