@@ -64,8 +64,8 @@ TEST(Link, WithNoExtraDelayIsGoodToAMicrosecond) {
   std::optional<Interval<Nanos>> bounds;
   for (Nanos time = kSecond; time < 30 * kSecond; time += kSecond / 2) {
     wire.hear(time, 0);
-    wire.say(time + kSecond / 4, 0);
-    bounds = wire.settle(wire.theirs.reading(time - kSecond / 2));
+    wire.say(time + 250 * kMillisecond, 0);
+    bounds = wire.settle(wire.theirs.reading(time - 500 * kMillisecond));
   }
   EXPECT_LE(bounds.value_or(Interval<Nanos>{0, kSecond}).half_width(), kMicrosecond);
 }

@@ -90,7 +90,7 @@ TEST(Survey, OneLiarNeverMakesABoundWrongOrASoundNeighbourSuspect) {
       const Fix* fix = post.survey.fix();
       ASSERT_NE(fix, nullptr) << round;
       ASSERT_EQ(evaluate(*fix), fix->bounds) << round;
-      const Exact asked =
+      const Nanos asked =
           time + post.random.below(100 * kSecond) / (1 + post.random.below(100)) - 2 * kSecond;
       const RulerBounds bounds = fix->at_reading(Counter{post.own.reading(asked)});
       for (std::size_t r = 0; r < kMaxMembers; ++r)
