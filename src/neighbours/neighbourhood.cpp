@@ -55,6 +55,7 @@ Neighbour* Neighbourhood::admit(const Roster& roster, Counter now, bool echoes_s
     Neighbour restarted(rules_.ratings, vehicle_, known->vehicle);
     restarted.flag = known->flag;
     restarted.flagged_until = known->flagged_until;
+    restarted.suspicion = std::move(known->suspicion);
     *known = std::move(restarted);
     return known;
   }

@@ -77,6 +77,18 @@ TEST_F(Neighbours, OneCounterThatJumpsIsFlaggedAndLaterCleared) {
   EXPECT_TRUE(accusations[1].cleared);
 }
 
+TEST_F(Neighbours, ALiarCannotShakeOffASuspicionByPosingAsRestarted) {
+  for (int n = 0; n < 5; ++n) round({0, 0, 0});
+  round({0, 0, 10 * kMillisecond});
+  Beacon reborn = kept.back();
+  reborn.statement.claim.boot += 1;
+  ASSERT_NE(hear(reborn), nullptr);
+  for (int n = 0; n < 5; ++n) round({0, 0});
+  const std::vector<Accusation> accusations = own.take_accusations();
+  ASSERT_EQ(accusations.size(), 1U);
+  EXPECT_EQ(accusations[0].accused, 3U);
+}
+
 TEST_F(Neighbours, WhenAllCountersJumpItBlamesItsOwn) {
   for (int n = 0; n < 5; ++n) round({0, 0, 0});
   EXPECT_TRUE(round(std::vector<Nanos>(3, -10 * kMillisecond)));
