@@ -80,8 +80,11 @@ class Timekeeper::Impl {
  private:
   void round(Counter now) {
     if (state.neighbourhood.review(now)) on_own_clock_fault(now);
-    // Old fixes hold only if this counter kept to its ratings since.
-    if (state.neighbourhood.disputed(now)) state.surveyor.clear();
+    // Old fixes and links hold only if this counter kept to its ratings since.
+    if (state.neighbourhood.disputed(now)) {
+      state.neighbourhood.forget_silent(now);
+      state.surveyor.clear();
+    }
     // Until rates are known, every moment between two claims is costly, so a young survey keeps to the
     // present.
     // An older one surveys the instant of an earlier beacon, as frames have since passed on both sides of it.

@@ -281,6 +281,10 @@ bool Neighbourhood::disputed(Counter now) const {
   return broken > 0;
 }
 
+void Neighbourhood::forget_silent(Counter now) {
+  std::erase_if(neighbours_, [&](const auto& each) { return !each->flag && !live(*each, now); });
+}
+
 void Neighbourhood::drop_revoked(const Roster& roster) {
   std::erase_if(neighbours_, [&](const auto& each) {
     return roster.entry(device_of(each)).value_or(RosterEntry{}).revoked;

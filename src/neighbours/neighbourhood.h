@@ -44,6 +44,8 @@ class Neighbourhood {
   /// True if no neighbour bears its clock out and one contradicts it, so that either of the two may be
   /// broken.
   [[nodiscard]] bool disputed(Counter now) const;
+  /// Forgets the unflagged neighbours that are not `live`, with their links.
+  void forget_silent(Counter now);
   void drop_revoked(const Roster& roster);
   /// Drops every measurement, after a fault in this device's own clock.
   void forget_links();
