@@ -41,6 +41,20 @@ bool silenced(const Outcome& outcome, const FaultRow& fault) {
   });
 }
 
+/// How far a clock could move unseen behind the delay that `link` events add in the fault's first 60 s. The
+/// checker does not know who is whose neighbour, so it counts only what is added to the faulty device's own
+/// frames.
+double hidden_us(const Outcome& outcome, const FaultRow& fault) {
+  double hidden = 0;
+  for (const Event& event : outcome.events) {
+    const bool throughout =
+        event.from_ns <= fault.from_ns && (!event.to_ns || *event.to_ns >= fault.from_ns + kGrace / 2);
+    if (event.action == "link" && throughout && chose(event, fault.device))
+      hidden += value_of(event, "extra_delay_us");
+  }
+  return hidden;
+}
+
 /// Whether the device ran beside at least three sound ones in a round of the fault's first 60 s, and the
 /// last.
 bool witnessed(const Index& index, const FaultRow& fault) {
@@ -67,7 +81,8 @@ bool flag_is_owed(const Index& index, const FaultRow& fault) {
   const auto before = index.track(fault.device, setup.start_ns, fault.from_ns);
   if (before.empty() || before.back()->faulty) return false;
   const double half_width = half_width_us(before.back()->answer.group_interval);
-  return shift_us(index.outcome(), fault) > kProvableHalfWidths * half_width &&
+  return shift_us(index.outcome(), fault) >
+             kProvableHalfWidths * half_width + hidden_us(index.outcome(), fault) &&
          !silenced(index.outcome(), fault) && witnessed(index, fault);
 }
 

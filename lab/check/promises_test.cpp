@@ -209,6 +209,15 @@ TEST(Promise6, AProvableLieIsFlaggedWithinAMinute) {
   EXPECT_THAT(broken(run), IsEmpty());
 }
 
+TEST(Promise6, AShiftThatAddedDelayHidesIsOnlyTolerated) {
+  Outcome run = calm_run();
+  add_lie(run, 4, "offset", 5'000, 20, 150);
+  run.events.push_back({"link", at(10), at(120), {4}, "", {{"extra_delay_us", 11'000}}});
+  EXPECT_THAT(broken(run), IsEmpty());
+  run.events.back().values["extra_delay_us"] = 1'000;
+  EXPECT_THAT(broken(run), ElementsAre("unflagged"));
+}
+
 TEST(Promise6, SmallShortAndUnheardLiesAreOnlyTolerated) {
   Outcome run = calm_run();
   add_lie(run, 1, "offset", 50, 20, 150);
