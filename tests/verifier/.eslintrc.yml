@@ -1,0 +1,3 @@
+root: true
+extends: ../../lab/.eslintrc.yml
+env: {browser: false, node: true}

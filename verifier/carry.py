@@ -1,0 +1,86 @@
+"""Carries a bound on one clock from one reading of another to the next: "Freedom", "project" and "towards"."""
+
+from typing import NamedTuple
+
+from .roster import Terms
+from .wire import SECOND, Bounds
+
+LOWER, UPPER = -1, 1
+SHOCK_GAP = 59 * SECOND
+LONGEST = 10**14
+
+
+class Point(NamedTuple):
+    x: int
+    y: int
+
+
+class Sample(NamedTuple):
+    x: int
+    bounds: Bounds
+
+    def edge(self, side: int) -> Point:
+        return Point(self.x, self.bounds.earliest if side == LOWER else self.bounds.latest)
+
+
+def up(a: int, b: int) -> int:
+    return -(-a // b)
+
+
+def outward(side: int, a: int, b: int) -> int:
+    return a // b if side == LOWER else up(a, b)
+
+
+def drift(span: int, ppb: int) -> int:
+    return up(abs(span) * ppb, SECOND)
+
+
+def tightest_first(side: int, edges: list[int]) -> list[int]:
+    return sorted(edges, reverse=side == LOWER)
+
+
+class Freedom(NamedTuple):
+    slope: int
+    shock: int
+    wander: int
+
+    def project(self, side: int, near: Point, far: Point | None, x: int) -> int:
+        step = x - near.x
+        level = near.y + step
+        crude = level + side * drift(step, self.slope)
+        if far is None:
+            return crude
+        run = far.x - near.x
+        rise = far.y - near.y - run
+        reach, base, between = abs(step), abs(run), (step < 0) == (run < 0)
+        if base == 0 or max(base, reach) > LONGEST or abs(rise) > base or between and reach > base:
+            return crude
+        if between:
+            rest = base - reach
+            shock, along = up(self.shocks(reach, rest) * rest, base), rise * reach
+        else:
+            rest = base + reach
+            shock, along = self.shocks(reach, base), -rise * reach
+        bend = shock + up(self.wander * rest, 2 * SECOND)
+        refined = level + outward(side, along, base) + side * drift(reach, bend)
+        return tightest_first(side, [refined, crude])[0]
+
+    def shocks(self, *gaps: int) -> int:
+        return self.shock + up(self.shock * sum(gap for gap in gaps if gap > SHOCK_GAP), 2 * SHOCK_GAP)
+
+    def towards(self, side: int, near: Point, sample: Sample | None, x: int) -> int:
+        far = None
+        if sample is not None and sample.x != near.x:
+            if x == near.x or (x < near.x) != (sample.x < near.x):
+                far = sample.edge(-side)
+            elif abs(x - near.x) <= abs(sample.x - near.x):
+                far = sample.edge(side)
+        return self.project(side, near, far, x)
+
+
+def freedom(terms: Terms, issuer_is_fixed: bool, against_true_time: bool) -> Freedom:
+    wander = terms.wander_ppb_s if issuer_is_fixed else terms.vehicle_wander_ppb_s
+    rates = (terms.offset_ppb, terms.shock_ppb, wander)
+    if not against_true_time:
+        rates = (2 * terms.offset_ppb, 2 * terms.shock_ppb, wander + terms.wander_ppb_s)
+    return Freedom(*(rate + up(rate, 1000) for rate in rates))
