@@ -11,7 +11,7 @@ KeeperState::KeeperState(Identity who, Counter now, CalendarTime calendar)
       counter_zero(calendar - now.ns),
       random(identity.boot + identity.device),
       neighbourhood(self(), vehicle, rules),
-      sweep(rules, random.next()),
+      sweep(rules, vehicle, random.next()),
       landmarks(identity.device, vehicle, rules, random.next()),
       surveyor(self(), vehicle, rules),
       courier(rules, vehicle, random.next()),

@@ -42,6 +42,8 @@ struct Neighbour {
   std::uint32_t heard_bits = 0;   ///< Which of its beacons arrived; the latest is bit 0.
   std::uint32_t echoed_bits = 0;  ///< Which of this device's beacons it echoed.
 
+  int delayed_run = 0;  ///< How many of those in a row seem to have waited for the air.
+
   Link link;
   Estimator estimator;              ///< Its counter against this device's.
   std::optional<Nanos> link_width;  ///< At its latest claim.

@@ -137,6 +137,7 @@ void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival, const Echo* 
   }
   if (echo != nullptr && echoed != nullptr && echoed->at) {
     excess += neighbour.link.add_outbound({echoed->at->ns, echo->received, echoed->frame_bytes});
+    neighbour.delayed_run = neighbour.link.outbound_slack() > pace_.slot / 8 ? neighbour.delayed_run + 1 : 0;
   }
   if (excess == 0) return;
   neighbour.estimator.clear();

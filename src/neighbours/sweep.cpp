@@ -10,12 +10,17 @@ constexpr std::int64_t kSlotsPerHop = 6;  // A hop passes about three devices.
 constexpr std::int64_t kSlowSlotsPerHop = 10;
 constexpr std::int64_t kSlack = 3;        // How far the wanted slot may move before the device follows it.
 constexpr std::int64_t kPlainTunnel = 8;  // Neighbours. More than that means branches, which share the air.
-constexpr int kUnheardRounds = 6;
+// How long a slot must seem bad before it is given up. A vehicle gives way first.
+constexpr int kFixedPatience = 6;
+constexpr int kVehiclePatience = 2;
 
 }  // namespace
 
-Sweep::Sweep(const MineRules& rules, std::uint64_t seed)
-    : pace_(rules), trim_(static_cast<std::size_t>(rules.tolerated_faults)), random_(seed) {}
+Sweep::Sweep(const MineRules& rules, bool vehicle, std::uint64_t seed)
+    : pace_(rules),
+      patience_(vehicle ? kVehiclePatience : kFixedPatience),
+      trim_(static_cast<std::size_t>(rules.tolerated_faults)),
+      random_(seed) {}
 
 // One hop past the shallowest neighbours that a liar cannot have made up. Averaging two of them gives each
 // device along a tunnel a depth of its own.
@@ -59,23 +64,26 @@ void Sweep::update(const Neighbourhood& neighbourhood, GroupId group, bool membe
     if (slot != kNoSlot) taken[static_cast<std::size_t>(slot)] = true;
   };
   bool unheard = false;
+  int delayed = 0;  // Neighbours that get its beacons late, less those that get them on time.
   for (const auto& neighbour : neighbourhood.all()) {
     if (!neighbourhood.sound(*neighbour, now) || neighbour->group() != group) continue;
     take(neighbour->standing().slot);
     for (const Echo& echo : neighbour->beacon.echoes) {
       if (echo.slot != slot_ || !neighbourhood.is_own_tag(echo.tag)) take(echo.slot);
     }
+    delayed += neighbour->delayed_run >= patience_ ? 1 : -1;
     // Two hidden devices in one slot drown each other, so nobody can report the clash.
-    constexpr unsigned kRecent = (1U << kUnheardRounds) - 1;
+    const unsigned recent = (2U << static_cast<unsigned>(patience_)) - 1;
     unheard =
-        unheard || ((neighbour->echoed_bits & kRecent) == 0 && now - neighbour->heard.counter < pace_.period);
+        unheard || ((neighbour->echoed_bits & recent) == 0 && now - neighbour->heard.counter < pace_.period);
   }
 
   const std::int64_t wanted = depth_ * (pace_.slow ? kSlowSlotsPerHop : kSlotsPerHop) / kDepthPerHop;
   ++held_for_;
   if (slot_ == kNoSlot || std::abs(wanted - wanted_) > kSlack) {
     choose_slot(taken, wanted);
-  } else if ((taken[static_cast<std::size_t>(slot_)] || (unheard && held_for_ > kUnheardRounds)) &&
+  } else if ((taken[static_cast<std::size_t>(slot_)] ||
+              ((unheard || delayed > 0) && held_for_ > patience_)) &&
              random_.below(2) == 0) {
     take(slot_);
     choose_slot(taken, wanted);

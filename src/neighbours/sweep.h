@@ -11,7 +11,7 @@ namespace meshtime {
 
 class Sweep {
  public:
-  Sweep(const MineRules& rules, std::uint64_t seed);
+  Sweep(const MineRules& rules, bool vehicle, std::uint64_t seed);
 
   /// Works out this device's depth in `group`, and moves to another slot if it must.
   void update(const Neighbourhood& neighbourhood, GroupId group, bool member, Counter now);
@@ -27,6 +27,7 @@ class Sweep {
   void choose_slot(const Slots& taken, std::int64_t wanted);
 
   Pace pace_;
+  int patience_;
   std::size_t trim_;
   Random random_;
   std::int64_t depth_ = kUnknownDepth;

@@ -26,7 +26,9 @@ Nanos Link::add_outbound(const Passage& frame) {
 }
 
 Nanos Link::add(Side side, Point point) {
-  if (const auto other = find(opposite(side), point.x); other && tighter(side, point.y, other->value)) {
+  const auto other = find(opposite(side), point.x);
+  if (other && side == Side::lower) outbound_slack_ = other->value - point.y;
+  if (other && tighter(side, point.y, other->value)) {
     clear();
     return std::abs(point.y - other->value);
   }

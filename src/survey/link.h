@@ -43,6 +43,8 @@ class Link {
   /// Keeps bounds that `crossing` gave, to bound the rate later.
   void settle(const Sample& sample);
   void clear();
+  /// How much longer than `floor` the last outbound frame may have taken.
+  [[nodiscard]] Nanos outbound_slack() const { return outbound_slack_; }
   [[nodiscard]] const Freedom& freedom() const { return freedom_; }
 
  private:
@@ -66,6 +68,7 @@ class Link {
   std::array<Points, 2> points_;
   Baselines baselines_{kLinkMemory};
   std::optional<Sample> baseline_;
+  Nanos outbound_slack_ = 0;
 };
 
 }  // namespace meshtime
