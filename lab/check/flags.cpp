@@ -21,8 +21,11 @@ double shift_us(const Outcome& outcome, const FaultRow& fault) {
   for (const Event& event : outcome.events) {
     if (!caused(event, fault)) continue;
     if (fault.kind == "clock_fault") {
+      // Between two sound crystals the rate may change by a shock and some wander of each.
+      const double rated_ppm = 2 * (value_of(event, "rated_shock_ppm") +
+                                    value_of(event, "rated_wander_ppb_s") * kRampSeconds / 1000);
       return std::max(std::abs(value_of(event, "step_us")),
-                      std::abs(value_of(event, "rate_ppm")) * kRampSeconds);
+                      (std::abs(value_of(event, "rate_ppm")) - rated_ppm) * kRampSeconds);
     }
     for (const char* shifted : {"offset", "two_faced", "tight", "usurp", "anchor_lie"}) {
       if (fault.kind != shifted) continue;

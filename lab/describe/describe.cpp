@@ -103,6 +103,11 @@ check::Event describe_event(const Scenario& scenario, const Event& event,
                    .to_ns = absolute(event.to),
                    .devices = {chosen.begin(), chosen.end()},
                    .values = values_of(event)};
+  if (event.action == Action::clock_fault) {
+    row.values["rated_shock_ppm"] = scenario.oscillator.shock_ppm;
+    row.values["rated_wander_ppb_s"] =
+        std::max(scenario.oscillator.wander_ppb_s, scenario.oscillator.vehicle_wander_ppb_s);
+  }
   if (event.action == Action::lie) row.detail = name(event.how);
   if (event.action == Action::kill) row.detail = name(event.disk);
   if (event.action == Action::cut) {

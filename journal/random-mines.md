@@ -1,0 +1,41 @@
+# What random mines found
+
+The fixed scenarios passed with no promise broken. The first 300 seeds of `meshtime-lab sweep` then failed 18 times, mostly on a
+mine that never mended. Each cause below was found by tracing a failing seed's proposals, refusals and votes. A change to the device
+changes what a seed does, so a seed that passes again is weak evidence; the count over thousands is the measure.
+
+## Wrong answers and false flags
+
+| seed | what happened | cause | remedy |
+| --- | --- | --- | --- |
+| 6662 | a mended device gave bounds that missed true time by 1 ms | Its counter ran fast while it had one neighbour. It blamed that neighbour, and kept fixes from before the fault | When every live link is contradicted, drop all fixes and silent links. Dropping the fixes alone failed a direct test: they were rebuilt from the old links |
+| 210, 4564 | a mended liar was accused | frames that waited through a pause contradicted fresh ones a minute later | old suspicions lapse, and a link is forgotten after 48 s of silence |
+| 104, 807 | a lying feed, or a vehicle with a broken clock, was never flagged | the feed was outvoted inside its own device; nobody checked links to vehicles | the feed's own word is sent; links to vehicles are checked |
+
+A counter that jumps while its device hears nobody cannot be noticed by anything until a neighbour returns.
+
+## Mines that did not mend
+
+| seed | cause | remedy |
+| --- | --- | --- |
+| 144 | a datum's member that had been cut off was barred from its own group | it may return on fresh news |
+| 294 | a voter that restarted before the first certificate waited for ever | it waits a fixed time |
+| 281 | a mended liar's absurd counter stayed in its neighbour's link | the link is reset |
+| 236, 380, 609 | Devices restarted before their clocks were set, founded a group on their calendars, and outranked the rest. Voters were pledged to a time 0.2 s away, 500 s of slew | The time is saved at the first binding certificate. A group without a quorum that keeps another time is founded again on the remembered one |
+| 4928 | remembered times and rates disagreed, so every founding was refused | the tolerance grows with the wait |
+| 2816 | a rate measured across 51 ms of added delay outran what voters could sign | a rate that no average of oscillators could have is not used |
+| 2925 | a datum of two, founded in a staggered start, stayed that thin until a member broke | a thin datum fills up |
+| 555 | a quorum in 80-byte frames is longer than the transmit queue, which dropped the same votes each time | gossip is paced |
+| 80, 796 | tolerances meant for 30 s lines were applied to 90 s lines | they grow with the span |
+| 333, 567 | in a handover each device chose parent or successor by width, so two groups stood for a whole certificate | all keep to the parent while it is heard |
+| 131, 899 | a liar in a thin datum put first settings of the clock seconds out | the first setting waits for a narrow bound |
+| 205, 722 | a counter jumped during a pause or cut, and the clock then slewed for a quarter of an hour | a clock further from mesh time than any slew could take it is treated as broken |
+
+## Where the checker was wrong
+
+It demanded flags that nobody could justify: for a 54 us step behind 11 ms of added delay (seed 359), and for a rate fault of 2 ppm
+(seed 9120), which two sound crystals rated for 1 ppm shocks can show. Both now count as only tolerated.
+
+## What is left
+
+The seeds that still fail are in [the sweep's page](../docs/sweep.md). The sweep's limits were not moved for them.
