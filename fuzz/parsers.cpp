@@ -1,0 +1,116 @@
+// The targets that read one thing at a time.
+#include "fuzz/checks.h"
+#include "fuzz/small_mine.h"
+#include "fuzz/targets.h"
+#include "host/feed_socket.h"
+#include "inquiry/instant.h"
+#include "inquiry/note.h"
+#include "ipc/protocol.h"
+#include "lineage/letters.h"
+#include "neighbours/pace.h"
+#include "ntp/exchange.h"
+#include "provision/device_list.h"
+#include "record/accusation.h"
+#include "record/checkpoint.h"
+#include "record/verify.h"
+#include "roster/builder.h"
+#include "transport/transport.h"
+#include "wire/gossip.h"
+
+namespace meshtime::fuzz {
+namespace {
+
+std::string_view text_of(ByteView bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+void read_frames(ByteView input) {
+  Reassembler reassembler;
+  Counter now;
+  for (Reader in(input); !in.rest().empty(); now = now + 100 * kMillisecond) {
+    const auto message = reassembler.add(in.sized(), now);
+    ensure(!message || message->body.size() <= kMaxMessageBytes, "a message is no longer than the limit");
+    ensure(reassembler.held_bytes() <= Reassembler::kMaxHeldBytes, "fragments take limited memory");
+  }
+}
+
+// As an inquiry does, with the record as its own landmark.
+void use_record(ByteView bytes) {
+  Verifier verifier(sample_roster());
+  const VerifiedRecord record = verifier.verify(bytes);
+  inquiry::Timing timing = inquiry::timing_of(record.entry, record.index);
+  const inquiry::OpenNote note{
+      {timing.device, timing.answer.boot}, {{-kMaxCounter}, {kMaxCounter}}, {timing.answer}};
+  const inquiry::Timing plain = timing;
+  (void)inquiry::apply_note(note, *sample_roster(), timing);
+  ensure(inquiry::compare(plain, timing).order == inquiry::Order::cannot_tell, "no event precedes itself");
+}
+
+void use_roster(const Roster& roster) {
+  for (DeviceId device = 0; device <= std::min<DeviceId>(roster.size(), 64); ++device) {
+    ensure(roster.entry(device).has_value() == (device < roster.size()), "a roster lists its devices");
+    (void)roster.keys(device);
+  }
+  for (const DeviceId voter : roster.voters()) ensure(voter < roster.size(), "voters are in the roster");
+  ensure(open_roster(roster_bytes(roster), credulous_scheme())->head() == roster.head(), "a roster reopens");
+  (void)next_voters(roster);
+  ensure(Pace(roster.rules()).period > 0, "any rules that a roster may state give a pace");
+}
+
+}  // namespace
+
+void messages(ByteView input) {
+  const Roster& roster = *sample_roster();
+  read_frames(input);
+  if (Beacon beacon; open_beacon(input, roster, beacon) == Opened::sound) {
+    const Bytes again = seal(beacon, {}, roster.scheme());
+    ensure_same(ByteView(again).subspan(sizeof(Signature)), input.subspan(sizeof(Signature)));
+  }
+  if (const auto gossip = decode_gossip(input)) {
+    ensure_same(std::visit([](const auto& each) { return encode(each); }, *gossip), input);
+  }
+  (void)open_hop_map(input, roster);
+  Reader in(input);
+  while (const auto item = read_item(in)) (void)encode_item(*item);
+  (void)decode_query(input);
+  (void)decode_inventory(input);
+  (void)decode_fetch(input);
+  (void)decode_supply(input);
+}
+
+void records(ByteView input) {
+  allowing_refusal([&] { use_record(input); });
+  allowing_refusal([&] { ensure_same(encode_payload(decode_payload(input)), input); });
+  if (const auto head = peek_packed(input)) {
+    const auto terms = std::make_shared<const Bytes>(pack_terms(terms_of(*sample_roster())));
+    std::vector<Blob> blobs;
+    for (const Tag& tag : head->tags) blobs.push_back({tag, terms});
+    if (const auto entry = unpack_entry(input, blobs)) (void)encode_payload(*entry);
+  }
+  if (const auto receipt = decode_receipt(input)) ensure_same(encode_receipt(*receipt), input);
+  if (const auto checkpoint = decode_checkpoint(input)) (void)checkpoint_note(*checkpoint, *sample_roster());
+  (void)decode_acknowledgement(input);
+  (void)decode_accusation(input);
+}
+
+void rosters(ByteView input) {
+  allowing_refusal([&] { use_roster(*open_roster(input, nullptr, credulous_scheme())); });
+  allowing_refusal([&] { use_roster(*sample_roster()->extended(input)); });
+  allowing_refusal([&] { (void)new_entries(*sample_roster(), parse_device_list(text_of(input)).devices); });
+}
+
+void local(ByteView input) {
+  allowing_refusal([&] { (void)ipc::decode_request(ipc::encode(ipc::decode_request(input))); });
+  allowing_refusal([&] { (void)ipc::decode_reply(ipc::encode(ipc::decode_reply(input))); });
+  allowing_refusal([&] { (void)inquiry::parse_instant(std::string(text_of(input))); });
+  allowing_refusal([&] { (void)parse_feed_line(text_of(input)); });
+  if (const auto packet = ntp::decode(input)) {
+    ensure_same(ntp::encode(*packet), input.first(48));
+    const ntp::Sample sample = ntp::ReplyJudge(0).judge(*packet, kMillisecond);
+    ensure(!sample.problem.empty() || sample.time.width() >= 0, "an accepted reply gives an interval");
+    const Interval<TrueTime> now{{1'800'000'000 * kSecond}, {1'800'000'000 * kSecond + kMillisecond}};
+    (void)ntp::reply_to(*packet, now, now);
+  }
+}
+
+}  // namespace meshtime::fuzz

@@ -1,0 +1,74 @@
+#include "fuzz/small_mine.h"
+
+#include <fmt/format.h>
+
+#include "lab/liar/liars.h"
+#include "lab/sim/cheap_scheme.h"
+#include "lab/sim/simulation.h"
+#include "roster/signed_roster.h"
+
+namespace meshtime::fuzz {
+namespace {
+
+class Credulous final : public Scheme {
+ public:
+  [[nodiscard]] KeyPair key_from_seed(const std::array<std::uint8_t, 32>& seed) const override {
+    return lab::cheap_scheme().key_from_seed(seed);
+  }
+  [[nodiscard]] Signature sign(const KeyPair& key, ByteView message) const override {
+    return lab::cheap_scheme().sign(key, message);
+  }
+  [[nodiscard]] bool verify(const PublicKey& /*key*/, ByteView /*message*/,
+                            const Signature& /*signature*/) const override {
+    return true;
+  }
+  [[nodiscard]] Digest digest(ByteView bytes) const override { return lab::cheap_scheme().digest(bytes); }
+};
+
+constexpr std::string_view kScenario = R"(
+duration_s = 60
+settle_s = 50
+[radio]
+max_frame_bytes = {}
+[load]
+stamps_per_s = 0.5
+{}
+[[event]]
+at_s = {}
+do = "lie"
+how = "garbage"
+devices = [{}]
+)";
+
+}  // namespace
+
+lab::Scenario small_mine(std::uint8_t variant) {
+  const auto bit = [&](unsigned index) { return (unsigned{variant} >> index & 1U) != 0; };
+  const std::string_view anchor = bit(4) ? "" : "[anchor]\nwhere = \"portal\"\ndevices = 3";
+  return lab::parse_scenario(
+      fmt::format(kScenario, bit(5) && bit(6) ? 200 : 1024, anchor, bit(3) ? 20 : 0, variant % 8 % 6),
+      "tunnel,from,to,length_m\nmain,portal,,150\n");
+}
+
+const Scheme& credulous_scheme() {
+  static const Credulous scheme;
+  return scheme;
+}
+
+RosterPtr made_credulous(const Roster& roster) {
+  return open_roster(roster_bytes(roster), credulous_scheme());
+}
+
+const RosterPtr& sample_roster() {
+  static const RosterPtr sample = [] {
+    RosterPtr found;
+    const auto keep = [&](const Roster& roster, lab::DeviceNumber /*device*/, const DiskView& /*disk*/) {
+      found = made_credulous(roster);
+    };
+    lab::simulate(small_mine(0), {.cores = lab::make_device, .liars = lab::make_liar, .keep_disk = keep});
+    return found;
+  }();
+  return sample;
+}
+
+}  // namespace meshtime::fuzz

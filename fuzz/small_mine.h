@@ -1,0 +1,19 @@
+// The mine that the fuzz targets run in.
+#pragma once
+
+#include "lab/world/scenario.h"
+#include "roster/roster.h"
+
+namespace meshtime::fuzz {
+
+/// Six devices, with stamps and one liar. The bits of `variant` choose who lies and from when, the size of
+/// frames, and whether there are anchors.
+lab::Scenario small_mine(std::uint8_t variant);
+
+/// The simulator's scheme, except that every signature passes. It stands for a sender that signs anything.
+const Scheme& credulous_scheme();
+RosterPtr made_credulous(const Roster& roster);
+/// The roster of `small_mine(0)`, made credulous.
+const RosterPtr& sample_roster();
+
+}  // namespace meshtime::fuzz

@@ -1,0 +1,36 @@
+// What can be fuzzed. Each target takes any bytes, and stops the program if the product mishandles them.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace meshtime::fuzz {
+
+/// Frames, and the bodies of beacons, certificates, ballots, maps and record messages.
+void messages(ByteView input);
+/// Evidence parts, trails and the timekeeper's saved state.
+void evidence(ByteView input);
+/// Records, through the verifier, and all else that a log stores.
+void records(ByteView input);
+/// Roster files, updates and device lists.
+void rosters(ByteView input);
+/// The client protocol, typed instants, feed lines and NTP packets.
+void local(ByteView input);
+/// A mine with one liar, whose messages the input bends and who signs them again. Every promise must hold.
+void liar(ByteView input);
+/// The same with a liar that can sign for everybody, so that nothing is owed but not to crash.
+void forger(ByteView input);
+
+struct Target {
+  std::string_view name;
+  void (*run)(ByteView);
+};
+
+inline constexpr std::array kTargets{Target{"messages", messages}, Target{"evidence", evidence},
+                                     Target{"records", records},   Target{"rosters", rosters},
+                                     Target{"local", local},       Target{"liar", liar},
+                                     Target{"forger", forger}};
+
+}  // namespace meshtime::fuzz
