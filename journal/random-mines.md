@@ -9,6 +9,7 @@ changes what a seed does, so a seed that passes again is weak evidence; the coun
 | seed | what happened | cause | remedy |
 | --- | --- | --- | --- |
 | 6662 | a mended device gave bounds that missed true time by 1 ms | Its counter ran fast while it had one neighbour. It blamed that neighbour, and kept fixes from before the fault | When every live link is contradicted, drop all fixes and silent links. Dropping the fixes alone failed a direct test: they were rebuilt from the old links |
+| 1181 | the same, for a jump at the instant of a cut | the neighbours just lost still counted as bearing the clock out | a contradiction stands until they have fallen silent |
 | 210, 4564 | a mended liar was accused | frames that waited through a pause contradicted fresh ones a minute later | old suspicions lapse, and a link is forgotten after 48 s of silence |
 | 104, 807 | a lying feed, or a vehicle with a broken clock, was never flagged | the feed was outvoted inside its own device; nobody checked links to vehicles | the feed's own word is sent; links to vehicles are checked |
 
@@ -29,6 +30,7 @@ A counter that jumps while its device hears nobody cannot be noticed by anything
 | 80, 796 | tolerances meant for 30 s lines were applied to 90 s lines | they grow with the span |
 | 333, 567 | in a handover each device chose parent or successor by width, so two groups stood for a whole certificate | all keep to the parent while it is heard |
 | 131, 899 | a liar in a thin datum put first settings of the clock seconds out | the first setting waits for a narrow bound |
+| 80 | a vehicle on a lossy radio forgot each link after four lost beacons | it keeps them three times as long. Over seven seeds its wide answers fell from 12% to 9% |
 | 205, 722 | a counter jumped during a pause or cut, and the clock then slewed for a quarter of an hour | a clock further from mesh time than any slew could take it is treated as broken |
 
 ## Where the checker was wrong

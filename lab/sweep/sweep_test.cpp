@@ -32,18 +32,21 @@ std::vector<std::uint64_t> first_seeds(std::size_t count) {
 TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) { expect_to_pass(first_seeds(200), false); }
 
 TEST(Sweep, SeedsThatOnceFailedPass) {
-  expect_to_pass(
-      {205, 210, 236, 281, 294, 333, 340, 380, 555, 609, 722, 807, 899, 928, 2816, 2925, 4564, 4928, 6662},
-      false);
+  expect_to_pass({205, 210, 236, 281,  294,  333,  340,  380,  555,  609, 722,
+                  807, 899, 928, 1181, 2528, 2816, 2925, 4564, 4928, 6662},
+                 false);
 }
 
 TEST(Sweep, AClockThatJumpsBesideOneNeighbourDropsItsOldBounds) {
-  const Scenario scenario = parse_scenario(
-      "duration_s = 200\nanchor.devices = 3\nevent = [{at_s = 60, do = 'cut', where = 'main@555'},"
-      "{at_s = 70, for_s = 1, do = 'clock_fault', devices = [20], step_us = 50000}]",
-      kStraight);
-  const check::Judgement judgement = simulate(scenario, {.cores = make_device}).judgement;
-  EXPECT_EQ(judgement.violations, 0U) << judgement.summary;
+  for (const std::string jump_s : {"60", "70"}) {
+    const Scenario scenario = parse_scenario(
+        "duration_s = 200\nanchor.devices = 3\nevent = [{at_s = 60, do = 'cut', where = 'main@555'},"
+        "{for_s = 1, do = 'clock_fault', devices = [20], step_us = 50000, at_s = " +
+            jump_s + "}]",
+        kStraight);
+    const check::Judgement judgement = simulate(scenario, {.cores = make_device}).judgement;
+    EXPECT_EQ(judgement.violations, 0U) << judgement.summary;
+  }
 }
 
 TEST(Sweep, MinesMendAfterTheAssumptionsAreBroken) { expect_to_pass(first_seeds(20), true); }

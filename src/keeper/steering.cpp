@@ -62,6 +62,7 @@ void steer_clock(KeeperState& state, const Choice& choice, Counter now) {
     if (!known_well_enough(choice, silent_for, now)) return;
     if (first < state.floor.last_possible(line, silent_for, state.neighbourhood, now)) return;
     state.clock.set(now, first, target->ppb);
+    state.clock_error = {std::max(line.latest - first, first - line.earliest), now};
     return;
   }
 

@@ -247,8 +247,8 @@ void Neighbourhood::judge(Neighbour& neighbour, Nanos patience, Counter now) {
   }
 }
 
-bool Neighbourhood::contradicts(const Neighbour& neighbour, Counter now) const {
-  return neighbour.contradicted && now - *neighbour.contradicted < 6 * pace_.period;
+bool Neighbourhood::contradicts(const Neighbour& neighbour, Nanos within, Counter now) {
+  return neighbour.contradicted && now - *neighbour.contradicted < within;
 }
 
 bool Neighbourhood::review(Counter now) {
@@ -259,7 +259,7 @@ bool Neighbourhood::review(Counter now) {
   for (const auto& neighbour : neighbours_) {
     if (!live(*neighbour, now)) continue;
     ++links;
-    broken += contradicts(*neighbour, now) ? 1U : 0U;
+    broken += contradicts(*neighbour, 6 * pace_.period, now) ? 1U : 0U;
   }
   if (broken > static_cast<std::size_t>(rules_.tolerated_faults) && 2 * broken >= links) return true;
 
@@ -267,7 +267,9 @@ bool Neighbourhood::review(Counter now) {
   std::erase_if(neighbours_, [&](const auto& each) {
     const Nanos quiet = now - each->heard.counter;
     if (each->flag || each->suspicion || quiet <= pace_.silence) return false;
-    return quiet > kForgetAfter || each->vehicle || vehicle_ || !each->confirmed;
+    // A link is worth keeping through a run of losses, even if one end moves.
+    const bool moving = each->vehicle || vehicle_;
+    return quiet > kForgetAfter || (moving && quiet > 3 * pace_.silence) || !each->confirmed;
   });
   return false;
 }
@@ -275,9 +277,10 @@ bool Neighbourhood::review(Counter now) {
 bool Neighbourhood::disputed(Counter now) const {
   std::size_t broken = 0;
   for (const auto& neighbour : neighbours_) {
-    if (!live(*neighbour, now)) continue;
-    if (!contradicts(*neighbour, now)) return false;
-    ++broken;
+    // Long enough for those that were last heard before the contradiction to fall silent.
+    const bool against = contradicts(*neighbour, 2 * pace_.silence, now);
+    if (!against && live(*neighbour, now)) return false;
+    broken += against && !neighbour->vehicle ? 1U : 0U;
   }
   return broken > 0;
 }

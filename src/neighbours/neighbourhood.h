@@ -62,7 +62,7 @@ class Neighbourhood {
   [[nodiscard]] bool is_own_tag(std::uint64_t tag) const;
 
  private:
-  [[nodiscard]] bool contradicts(const Neighbour& neighbour, Counter now) const;
+  static bool contradicts(const Neighbour& neighbour, Nanos within, Counter now);
   struct Sent {
     std::uint64_t sequence = 0;
     std::uint64_t tag = 0;
