@@ -15,6 +15,7 @@ namespace meshtime::lab::processes {
 namespace {
 
 constexpr std::size_t kOutagesNamed = 10;
+constexpr Nanos kOverloadedWhenLate = 10 * kMillisecond;
 
 /// What the hosts have in common. Throws unless the histories are those of one run.
 entry::Opened check_same_run(const std::vector<History>& hosts, bool allow_missing) {
@@ -117,8 +118,13 @@ void add_radio(const std::vector<History>& hosts, check::Outcome& outcome) {
   const std::uint64_t reached = sum(Count::reached);
   outcome.extra["collided_share"] = ratio(sum(Count::collided), reached);
   outcome.extra["misjudged_share"] = ratio(sum(Count::misjudged), reached);
-  outcome.extra["handed_over_late_us"] =
-      ratio(sum(Count::late_ns), reached - sum(Count::collided)) / kMicrosecond;
+  const double late_ns = ratio(sum(Count::late_ns), reached - sum(Count::collided));
+  outcome.extra["handed_over_late_us"] = late_ns / kMicrosecond;
+  if (late_ns < kOverloadedWhenLate) return;
+  outcome.notes.push_back(
+      fmt::format("the machine did not keep up: frames were handed over {:.0f} ms late on average, which "
+                  "widens intervals and lengthens waits",
+                  late_ns / kMillisecond));
 }
 
 /// Returns the number of crashes.

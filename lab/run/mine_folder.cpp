@@ -106,9 +106,7 @@ void MineFolder::provision(const Scenario& scenario, std::span<const DeviceNumbe
   for (const DeviceNumber device : devices) {
     const fs::path folder = of(device);
     fs::create_directory(folder);
-    // The processes of a lab that has just been killed may still be dying.
-    if (!comes_true([&] { return !locked(folder); }))
-      throw BadInput(folder.string() + " is in use by a daemon");
+    await_stopped(folder);
     for (const char* stale : {kStartFile, kPidFile}) fs::remove(folder / stale);
     // A link, so that every process maps the same pages.
     if (!fs::exists(folder / kRosterFile)) fs::create_hard_link(roster, folder / kRosterFile);
@@ -142,6 +140,11 @@ void MineFolder::strike(DeviceNumber device, std::uint32_t kill, const Happening
     }
   }
   fs::remove_all(copy);
+}
+
+void await_stopped(const fs::path& device_folder) {
+  if (comes_true([&] { return !locked(device_folder); })) return;
+  throw BadInput(device_folder.string() + " is in use by a daemon: stop the mine first");
 }
 
 void start_again(const fs::path& device_folder) {

@@ -45,6 +45,10 @@ class MineFolder {
   Descriptor lock_;
 };
 
+/// Waits for a device's daemon to be gone, since those of a lab that was killed take a moment to die. Throws
+/// BadInput if it stays.
+void await_stopped(const std::filesystem::path& device_folder);
+
 /// Asks the lab that runs a device's mine to start it again, and waits until it answers. Throws BadInput.
 void start_again(const std::filesystem::path& device_folder);
 

@@ -64,6 +64,7 @@ Recovery recover_records(const std::filesystem::path& folder) {
   const RosterPtr roster = load_roster(folder / kRosterFile);
   std::vector<std::filesystem::path> disks;
   for (const auto& device : std::filesystem::directory_iterator(folder / kDevicesFolder)) {
+    await_stopped(device.path());
     if (std::filesystem::exists(device.path() / kStoreFile)) disks.push_back(device.path());
   }
   std::sort(disks.begin(), disks.end());
