@@ -197,7 +197,7 @@ class LabTest(unittest.TestCase):
         report = Report(out)
         self.assertIn("host 0 started 2 times", report.figures["notes"])
         self.assertEqual(len({row["device"] for row in report.rows("answers", None, 120, 125)}), DEVICES - 3)
-        self.assertEqual(len({row["device"] for row in report.rows("answers", None, 130) if row["time_ns"]}), DEVICES)
+        self.assertEqual(len({row["device"] for row in report.rows("answers", None, 130) if row["boot"]}), DEVICES)
         self.assertEqual({row["recovered"] for row in report.rows("stamps") if row["issued_ns"]}, {"1"})
 
     def test_a_host_that_waited_in_vain_can_try_again_but_not_with_another_seed(self) -> None:
