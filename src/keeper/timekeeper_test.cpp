@@ -54,6 +54,8 @@ class Asker {
     last_[device] = answer.time.value_or(last_[device]);
     if (room_.random.below(30) == 0 || outlooks_[device].boot != answer.boot)
       outlooks_[device] = keeper.outlook(answer.counter);
+    const auto fresh = keeper.outlook(answer.counter).at(answer.counter).true_interval;
+    EXPECT_TRUE(!fresh || (answer.true_interval && fresh->hull(*answer.true_interval) == *fresh));
     answers.insert(answers.end(), {answer, outlooks_[device].at(answer.counter)});
     if (room_.random.below(100) != 0) return;
     const Answer past =

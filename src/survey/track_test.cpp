@@ -95,5 +95,15 @@ TEST(Carry, HoldsWhereverTheInstantLayWithinItsBounds) {
   }
 }
 
+TEST(Carry, HoldsTrueTimeWhereverInItsTickAPulseFell) {
+  Random random(3);
+  for (int round = 0; round < 10'000; ++round) {
+    const Viewpoint view{.rules = {some_ratings(round)}};
+    const TestClock clock = TestClock::extreme(view.rules.ratings, kPivot, random);
+    const Nanos at = clock.reading(kPivot) + any_span(random);
+    ASSERT_GE(room(carry({clock.reading(kPivot), around(kPivot)}, {}, at, view), clock.when(at)), 0) << round;
+  }
+}
+
 }  // namespace
 }  // namespace meshtime
