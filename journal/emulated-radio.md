@@ -37,6 +37,11 @@ A frame can be handed over before its receiver learns of one that overlapped it,
 Rather than assume that this is rare, each radio counts it, as `misjudged_share`: 4 in a million for `one-tunnel.toml`,
 and 534 in a million for 4,100 processes on an overloaded machine, where 2.6% of frames did collide.
 
+Between machines it is worse than was expected. The guess was that a 1 ms hold would cover the error in the hosts'
+offsets. Their clocks in fact drifted up to 15 ms apart in 900 s, and with every neighbour on another host 0.5% of frames
+were misjudged. More collided too, as senders could not sense each other: 2.5%, against 1.4% by district in a shorter
+run with no burst. The world defines the offsets as fixed, so they are reported and not steered.
+
 ## Not built, or dropped
 
 - One process that routes all frames would be exact, but adds a hop and a wake-up to each, cannot span machines, and
