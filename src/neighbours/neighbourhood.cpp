@@ -1,6 +1,7 @@
 #include "neighbours/neighbourhood.h"
 
 #include <bit>
+#include <cstdlib>
 
 namespace meshtime {
 namespace {
@@ -9,6 +10,7 @@ constexpr Nanos kFlagHold = 20 * kSecond;
 constexpr Nanos kForgetAfter = 60 * kSecond;
 // Claims that are combined must come from one neighbourhood, which has one faulty device at a time.
 constexpr Nanos kFixedWindow = 20 * kSecond;
+constexpr Nanos kHeadroomLife = 3 * kSecond;
 constexpr Nanos kVehicleWindow = 2 * kSecond;
 
 DeviceId device_of(const std::unique_ptr<Neighbour>& neighbour) { return neighbour->claim().device; }
@@ -132,11 +134,13 @@ void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival, const Echo* 
     auto& waiting = slot_of(beacon.sequence - back);
     const auto& sent = beacon.sent[back - 1];
     if (!sent || !waiting || waiting->first != beacon.sequence - back) continue;
-    excess += neighbour.link.add_inbound({*sent, waiting->second.counter.ns, waiting->second.frame_bytes});
+    excess += neighbour.link.add_inbound({*sent, waiting->second.counter.ns, waiting->second.frame_bytes,
+                                          headroom_at(waiting->second.counter)});
     waiting.reset();
   }
   if (echo != nullptr && echoed != nullptr && echoed->at) {
-    excess += neighbour.link.add_outbound({echoed->at->ns, echo->received, echoed->frame_bytes});
+    excess += neighbour.link.add_outbound(
+        {echoed->at->ns, echo->received, echoed->frame_bytes, headroom_at(*echoed->at)});
     neighbour.delayed_run = neighbour.link.outbound_slack() > pace_.slot / 8 ? neighbour.delayed_run + 1 : 0;
   }
   if (excess == 0) return;
@@ -190,6 +194,7 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
   for (const auto& neighbour : neighbours_) {
     if (!neighbour->vehicle) newest = std::max(newest, neighbour->heard.counter);
   }
+  std::array<std::int64_t, 2> gains{};
   std::vector<Source> sources;
   sources.reserve(neighbours_.size());
   for (const auto& each : neighbours_) {
@@ -204,6 +209,10 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
     if (when.earliest < now.ns - kMemory || when.latest > now.ns + kMemory) continue;
     neighbour.link.settle({theirs, when});
     if (neighbour.vehicle) continue;
+    if (!neighbour.flag && now.ns - when.earliest < kHeadroomLife && when.latest < now.ns + kSecond) {
+      const std::int64_t gain = neighbour.link.least_gain_ppb(3 * kHeadroomLife);
+      gains = {std::max(gains[0], gain), std::max(gains[1], std::min(gains[0], gain))};
+    }
     neighbour.link_width = when.width();
     neighbour.estimator.observe(when.middle(), {theirs - when.half_width(), theirs + when.half_width()});
     sources.push_back({.statement = &neighbour.beacon.statement,
@@ -213,7 +222,16 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
                        .trusted = !neighbour.flag,
                        .fresh = now - neighbour.heard.counter < 2 * pace_.period});
   }
+  // No sound neighbour is slower than its rating, so a counter that gains on one is that much above its own.
+  const std::int64_t gain =
+      std::min(gains[static_cast<std::size_t>(rules_.tolerated_faults)], 2 * rules_.ratings.offset_ppb);
+  headroom_ppb_ = gain - divide_up(gain, 1000);
+  headroom_found_ = now;
   return sources;
+}
+
+std::int64_t Neighbourhood::headroom_at(Counter when) const {
+  return std::abs(when - headroom_found_) < kHeadroomLife ? headroom_ppb_ : 0;
 }
 
 void Neighbourhood::heed(std::span<const Source> sources, const Roster& roster, Counter now) const {
@@ -304,6 +322,7 @@ void Neighbourhood::forget_links() {
     neighbour->suspicion.reset();
   }
   for (Sent& beacon : sent_) beacon.at.reset();
+  headroom_ppb_ = 0;
 }
 
 bool Neighbourhood::live(const Neighbour& neighbour, Counter now) const {

@@ -72,6 +72,7 @@ class Neighbourhood {
 
   Neighbour* admit(const Roster& roster, Counter now, bool echoes_self);
   void exchange(Neighbour& neighbour, Arrival arrival, const Echo* echo, const Sent* echoed) const;
+  [[nodiscard]] std::int64_t headroom_at(Counter when) const;
   void judge(Neighbour& neighbour, Nanos patience, Counter now);
 
   Member self_;
@@ -80,7 +81,9 @@ class Neighbourhood {
   Pace pace_;
   List neighbours_;  ///< In order of device.
   std::uint64_t sequence_ = 0;
-  std::array<Sent, 8> sent_{};  ///< Indexed by sequence.
+  std::array<Sent, 8> sent_{};     ///< Indexed by sequence.
+  std::int64_t headroom_ppb_ = 0;  ///< See `Passage`.
+  Counter headroom_found_;
   Beacon scratch_;
   std::vector<Accusation> accusations_;
 };

@@ -10,15 +10,14 @@ constexpr std::int64_t kSlotsPerHop = 6;  // A hop passes about three devices.
 constexpr std::int64_t kSlowSlotsPerHop = 10;
 constexpr std::int64_t kSlack = 3;        // How far the wanted slot may move before the device follows it.
 constexpr std::int64_t kPlainTunnel = 8;  // Neighbours. More than that means branches, which share the air.
-// How long a slot must seem bad before it is given up. A vehicle gives way first.
-constexpr int kFixedPatience = 6;
-constexpr int kVehiclePatience = 2;
+constexpr int kPatience = 6;              // How many rounds a slot must seem bad before it is given up.
+constexpr std::int64_t kSweepPassed = 4 * kSlotsPerHop;
 
 }  // namespace
 
 Sweep::Sweep(const MineRules& rules, bool vehicle, std::uint64_t seed)
     : pace_(rules),
-      patience_(vehicle ? kVehiclePatience : kFixedPatience),
+      vehicle_(vehicle),
       trim_(static_cast<std::size_t>(rules.tolerated_faults)),
       random_(seed) {}
 
@@ -59,6 +58,13 @@ void Sweep::update(const Neighbourhood& neighbourhood, GroupId group, bool membe
     slot_ = kNoSlot;
     return;
   }
+  const std::int64_t wanted = depth_ * (pace_.slow ? kSlowSlotsPerHop : kSlotsPerHop) / kDepthPerHop;
+  // Nobody waits for a vehicle, and no slot would stay free for it, so it speaks at random once the sweep is
+  // past.
+  if (vehicle_) {
+    slot_ = (wanted + kSweepPassed + random_.below(kSweepPassed)) % pace_.slots;
+    return;
+  }
   Slots taken;
   const auto take = [&](std::int64_t slot) {
     if (slot != kNoSlot) taken[static_cast<std::size_t>(slot)] = true;
@@ -71,19 +77,18 @@ void Sweep::update(const Neighbourhood& neighbourhood, GroupId group, bool membe
     for (const Echo& echo : neighbour->beacon.echoes) {
       if (echo.slot != slot_ || !neighbourhood.is_own_tag(echo.tag)) take(echo.slot);
     }
-    delayed += neighbour->delayed_run >= patience_ ? 1 : -1;
+    delayed += neighbour->delayed_run >= kPatience ? 1 : -1;
     // Two hidden devices in one slot drown each other, so nobody can report the clash.
-    const unsigned recent = (2U << static_cast<unsigned>(patience_)) - 1;
+    constexpr unsigned kRecent = (1U << kPatience) - 1;
     unheard =
-        unheard || ((neighbour->echoed_bits & recent) == 0 && now - neighbour->heard.counter < pace_.period);
+        unheard || ((neighbour->echoed_bits & kRecent) == 0 && now - neighbour->heard.counter < pace_.period);
   }
 
-  const std::int64_t wanted = depth_ * (pace_.slow ? kSlowSlotsPerHop : kSlotsPerHop) / kDepthPerHop;
   ++held_for_;
   if (slot_ == kNoSlot || std::abs(wanted - wanted_) > kSlack) {
     choose_slot(taken, wanted);
   } else if ((taken[static_cast<std::size_t>(slot_)] ||
-              ((unheard || delayed > 0) && held_for_ > patience_)) &&
+              ((unheard || delayed > 0) && held_for_ > kPatience)) &&
              random_.below(2) == 0) {
     take(slot_);
     choose_slot(taken, wanted);

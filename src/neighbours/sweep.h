@@ -27,7 +27,7 @@ class Sweep {
   void choose_slot(const Slots& taken, std::int64_t wanted);
 
   Pace pace_;
-  int patience_;
+  bool vehicle_;
   std::size_t trim_;
   Random random_;
   std::int64_t depth_ = kUnknownDepth;

@@ -12,17 +12,17 @@ std::size_t index_of(Side side) { return static_cast<std::size_t>(side); }
 
 }  // namespace
 
-Nanos Link::least_delay(std::size_t bytes) const {
-  const Nanos floor = ratings_.floor(bytes);
-  return floor - drift(floor, ratings_.offset_ppb);
+Nanos Link::least_delay(const Passage& frame) const {
+  const Nanos floor = ratings_.floor(frame.bytes);
+  return floor + divide_down(Wide{floor} * (frame.headroom_ppb - ratings_.offset_ppb), kSecond);
 }
 
 Nanos Link::add_inbound(const Passage& frame) {
-  return add(Side::upper, {frame.sent, frame.received + ratings_.tick_ns - least_delay(frame.bytes)});
+  return add(Side::upper, {frame.sent, frame.received + ratings_.tick_ns - least_delay(frame)});
 }
 
 Nanos Link::add_outbound(const Passage& frame) {
-  return add(Side::lower, {frame.received + ratings_.tick_ns, frame.sent + least_delay(frame.bytes)});
+  return add(Side::lower, {frame.received + ratings_.tick_ns, frame.sent + least_delay(frame)});
 }
 
 Nanos Link::add(Side side, Point point) {
@@ -74,7 +74,17 @@ std::optional<Crossing> Link::crossing(Nanos theirs) const {
   return Crossing{lower->edge, upper->edge};
 }
 
+std::int64_t Link::least_gain_ppb(Nanos span) const {
+  if (!settled_ || !baseline_) return -freedom_.slope_ppb;
+  const Nanos base = settled_->x - baseline_->x;
+  const std::int64_t mean =
+      divide_down(Wide{settled_->y.earliest - baseline_->y.latest - base} * kSecond, base);
+  // Both spans together are shorter than the gap between two shocks.
+  return mean - freedom_.shock_ppb - drift(base + span, freedom_.wander_ppb_s);
+}
+
 void Link::settle(const Sample& sample) {
+  settled_ = sample;
   baselines_.add(sample);
   baseline_ = baselines_.best(sample.x, sample.y.width(), freedom_);
 }
@@ -83,6 +93,7 @@ void Link::clear() {
   points_ = {};
   baselines_.clear();
   baseline_.reset();
+  settled_.reset();
 }
 
 }  // namespace meshtime

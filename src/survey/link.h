@@ -24,6 +24,8 @@ struct Passage {
   Nanos sent = 0;
   Nanos received = 0;
   std::size_t bytes = 0;
+  /// How far above its slowest rated speed this device's counter is known to have been running.
+  std::int64_t headroom_ppb = 0;
 };
 
 /// A baseline can rest on a frame this much older than itself, so twice this must stay under `kMemory`.
@@ -40,6 +42,9 @@ class Link {
 
   /// The tightest support at that reading. Absent until frames have passed both ways.
   [[nodiscard]] std::optional<Crossing> crossing(Nanos theirs) const;
+  /// The least that this device's counter can gain on the neighbour's, at any instant within `span` of the
+  /// last `settle`. The span is at most 15 s.
+  [[nodiscard]] std::int64_t least_gain_ppb(Nanos span) const;
   /// Keeps bounds that `crossing` gave, to bound the rate later.
   void settle(const Sample& sample);
   void clear();
@@ -60,7 +65,7 @@ class Link {
   };
 
   Nanos add(Side side, Point point);
-  [[nodiscard]] Nanos least_delay(std::size_t bytes) const;
+  [[nodiscard]] Nanos least_delay(const Passage& frame) const;
   [[nodiscard]] std::optional<Found> find(Side side, Nanos x) const;
 
   Ratings ratings_;
@@ -68,6 +73,7 @@ class Link {
   std::array<Points, 2> points_;
   Baselines baselines_{kLinkMemory};
   std::optional<Sample> baseline_;
+  std::optional<Sample> settled_;
   Nanos outbound_slack_ = 0;
 };
 
