@@ -1,0 +1,39 @@
+# Steering the rate
+
+## Problem
+
+Mesh time must follow the mean of 4,000 oscillators, and hardly feel the four that it is measured by. Those four wander by up to 5 ppb each second, and
+a certificate fixes their lines up to 42 s ahead.
+
+## First try: feedback
+
+Each vote carried its region's mean input against the present rate, and each certificate turned by 0.7 of the mean, less the last turn. The rate swung by ±0.2 ppm in
+`reference.toml`, and `no-master.toml` measured -0.29 ppm after warming 40 devices, against a limit of 0.15. The delays add up to about 80 s: the
+regional average, the 30 s between a vote and its use, the lead and half a span. A turn also reached the regional means 14 s late, so subtracting it was only roughly right.
+
+## Second: open loop
+
+Inputs are now stated with the group's turns added back, so they measure the unsteered datum, and steering does not disturb them. The sum of turns is set to the
+mean of the votes, outright. The stale part is made up from the regional mean around the datum, which is fresh, and is carried on for as long again.
+
+## Combining votes
+
+Trimming the nine possible liars from each end leaves nearly the median, and the median of a half-warmed mine is either 0 or the whole warming. So the ends are pulled in, not
+dropped, and no vote counts for more than 3 ppm from the median.
+
+## The first rate
+
+A newcomer's input is zero, so the mine kept whatever rate its first founder saw: up to 37 ppm from the oscillators' mean. Votes in the first polls now carry the plain mean of each voter's
+neighbourhood. Six seeds of `one-tunnel.toml` then started between -7 and +12 ppm of true. Predictions also fade over 30 days, which in the end ties the rate to the plain mean.
+
+## The clock
+
+Giving the neighbours' mean nine tenths of the weight took the spread from 8 µs to 6. It also caused every large excursion, each time through a link whose middle was far off:
+
+| case | spread before | cause | after |
+| --- | --- | --- | --- |
+| vehicles, as processes | 1,175 µs | "wide" was judged against the lower quartile of the links, and a vehicle often has only two good ones | see docs/performance.md |
+| 0.5 frames a second | 117 to 136 µs | the same | 14 to 54 µs |
+
+Links are now compared with the second-narrowest that the device has had lately. A related wrong guess was to give a wide interval less weight. Its error is not noise: it has lost one edge, so its middle is off the
+same way each time, and the filter converges on that. A guess is now corrected only by as much as it lies outside what the extra width can explain.
