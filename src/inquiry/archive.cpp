@@ -1,6 +1,7 @@
 #include "inquiry/archive.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <set>
@@ -46,6 +47,16 @@ RosterPtr roster_of_excerpt(const fs::path& path) {
   return open_roster(Bytes(in.rest().begin(), in.rest().end()));
 }
 
+Descriptor lock_archive(const fs::path& path, Hold hold) {
+  try {
+    return lock_folder(path, hold);
+  } catch (const BadInput&) {
+    if (access(path.c_str(), R_OK) != 0) throw;
+    throw BadInput(fmt::format("{} is in use: while one program adds to an archive, no other may open it",
+                               path.string()));
+  }
+}
+
 /// Makes the folder's own name durable too.
 void make_durable_folder(const fs::path& folder) {
   if (fs::exists(folder)) return;
@@ -57,7 +68,7 @@ void make_durable_folder(const fs::path& folder) {
 
 Archive::Archive(const fs::path& path, Hold hold, const RosterPtr& other) : path_(path) {
   if (fs::is_directory(path)) {
-    lock_ = lock_folder(path, hold);
+    lock_ = lock_archive(path, hold);
   } else if (hold == Hold::exclusive && fs::exists(path)) {
     throw BadInput(fmt::format("{} is a file: only an archive's folder can be added to", path.string()));
   }
