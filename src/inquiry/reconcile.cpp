@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "inquiry/flags.h"
+#include "inquiry/landmarks.h"
 #include "inquiry/workers.h"
 #include "survey/timeline.h"
 
@@ -12,14 +13,14 @@ namespace {
 
 /// A fault is flagged within this long.
 constexpr Nanos kFlagDelay = 60 * kSecond;
-/// Of stamps that follow each other more closely than this, only the first is a landmark.
-constexpr Nanos kLandmarkGap = 5 * kSecond;
+/// Splits shorter than this are not bridged, nor are more than the longest few.
+constexpr Nanos kShortestSplit = 200 * kSecond;
+constexpr std::size_t kMaxSplits = 16;
+/// The devices on one side of a split date its ends this differently.
+constexpr Nanos kSameInstant = 120 * kSecond;
 
-/// An answer that is good enough to narrow others, and where it is kept.
-struct Landmark {
-  Counter counter;
-  StampId place;
-};
+/// Spans in which some device was not synchronized.
+using Splits = std::vector<Interval<MeshTime>>;
 
 /// The stamps between two neighbouring landmarks that they might narrow.
 struct Run {
@@ -29,15 +30,13 @@ struct Run {
   Bytes signed_note;
 };
 
-/// Mesh time, or true time.
+/// One kind of note.
 struct Scale {
-  bool truth = false;
+  std::string_view name;
   std::vector<Landmark> landmarks;
-  std::map<std::size_t, Run> runs;  ///< By how many landmarks come before them.
+  std::function<bool(const Answer&)> wants;  ///< Whether a stamp may gain from it.
+  std::map<std::size_t, Run> runs;           ///< By how many landmarks come before them.
 
-  [[nodiscard]] bool firm(const Answer& answer) const {
-    return truth ? answer.anchored : answer.status == Status::synchronized;
-  }
   [[nodiscard]] std::size_t run_of(Counter counter) const {
     const auto next = std::partition_point(landmarks.begin(), landmarks.end(),
                                            [&](const Landmark& each) { return each.counter <= counter; });
@@ -45,79 +44,74 @@ struct Scale {
   }
 };
 
-template <class T>
-bool is_narrower(const std::optional<Interval<T>>& now, const std::optional<Interval<T>>& before) {
-  return now && now != before;
-}
-
 /// Reconciles the stamps of one start of one device.
 class Reconciler {
  public:
-  Reconciler(const Archive& archive, Rows& volume, const Member& issuer, ReconcileCounts& counts)
-      : archive_(archive), verifier_(archive.roster()), volume_(volume), issuer_(issuer), counts_(counts) {}
+  Reconciler(const Archive& archive, const FlagBook& flags, const KeyPair& key, Rows& volume,
+             const Member& issuer, ReconcileCounts& counts)
+      : archive_(archive),
+        flags_(flags),
+        key_(key),
+        verifier_(archive.roster()),
+        volume_(volume),
+        issuer_(issuer),
+        counts_(counts) {}
 
-  void run(const FlagBook& flags, const KeyPair& key) {
-    find_landmarks();
-    each_stamp([&](const Entry& entry, std::size_t index) { join_run(entry.stamps[index].answer); });
-    for (Scale& scale : scales_) {
-      for (auto& [place, run] : scale.runs) draft(scale, place, run, flags, key);
+  /// Narrows the stamps that lacked mesh time or an anchor, and adds the long spans without the former to
+  /// `splits`.
+  void narrow(Splits& splits) {
+    Landmarks landmarks = find_landmarks(volume_, issuer_);
+    scales_ = {{"mesh", std::move(landmarks.mesh),
+                [](const Answer& each) { return each.status != Status::synchronized; }},
+               {"true", std::move(landmarks.truth), [](const Answer& each) { return !each.anchored; }}};
+    write_notes();
+    each_stamp(volume_, issuer_,
+               [&](const Entry& entry, std::size_t index) { count(timing_of(entry, index)); });
+    const std::vector<Landmark>& mesh = scales_[0].landmarks;
+    for (const auto& [place, run] : scales_[0].runs) {
+      if (run.doubted || place == 0 || place == mesh.size()) continue;
+      if (mesh[place].counter - mesh[place - 1].counter >= kShortestSplit)
+        splits.push_back({mesh[place - 1].time, mesh[place].time});
     }
-    each_stamp([&](const Entry& entry, std::size_t index) { try_notes(timing_of(entry, index), false); });
-    for (Scale& scale : scales_) {
-      for (auto& [place, run] : scale.runs) publish(scale, run);
-    }
-    each_stamp([&](const Entry& entry, std::size_t index) { try_notes(timing_of(entry, index), true); });
+  }
+
+  /// Ties the stamps of the side that stayed synchronized to the ends of each split too. Two counters keep
+  /// far closer to each other than mesh time must keep to one, so this orders more stamps across the split.
+  void bridge(const Splits& splits) {
+    const auto wants = [&](const Answer& answer) {
+      const auto holds = [&](const Interval<MeshTime>& split) {
+        return answer.time && split.contains(*answer.time);
+      };
+      return answer.status == Status::synchronized && std::any_of(splits.begin(), splits.end(), holds);
+    };
+    scales_ = {{"split", landmarks_around(find_landmarks(volume_, issuer_).mesh, splits), wants}};
+    write_notes();
   }
 
  private:
-  void each_stamp(const std::function<void(const Entry&, std::size_t)>& visit) {
-    volume_.walk(LogId{issuer_.device, issuer_.boot}, {.on_entry = [&](const Entry& entry) {
-                   for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
-                     const Nanos counter = entry.stamps[index].answer.counter.ns;
-                     if (counter >= -kMaxCounter && counter <= kMaxCounter) visit(entry, index);
-                   }
-                 }});
-  }
-
-  void find_landmarks() {
-    each_stamp([&](const Entry& entry, std::size_t index) {
-      const Answer& answer = entry.stamps[index].answer;
-      for (Scale& scale : scales_) {
-        if (scale.firm(answer) &&
-            (scale.landmarks.empty() || answer.counter - scale.landmarks.back().counter > kLandmarkGap))
-          scale.landmarks.push_back({answer.counter, {entry.log, entry.seq, index}});
-      }
-    });
-    std::optional<Interval<TrueTime>> last;
-    volume_.walk(LogId{issuer_.device, issuer_.boot, Stream::journal}, {.on_entry = [&](const Entry& entry) {
-                   const auto trail = trail_in(entry);
-                   if (!trail) return;
-                   // A feed is heard of well before it is admitted.
-                   const auto& truth = trail->answer.true_interval;
-                   const bool news = truth && (!last || truth->width() < last->width() / 4);
-                   last = truth;
-                   for (Scale& scale : scales_) {
-                     if (scale.firm(trail->answer) || (scale.truth && news))
-                       scale.landmarks.push_back({trail->answer.counter, {entry.log, entry.seq}});
-                   }
-                 }});
+  void write_notes() {
+    each_stamp(volume_, issuer_,
+               [&](const Entry& entry, std::size_t index) { join_run(entry.stamps[index].answer); });
     for (Scale& scale : scales_) {
-      std::stable_sort(scale.landmarks.begin(), scale.landmarks.end(),
-                       [](const Landmark& a, const Landmark& b) { return a.counter < b.counter; });
+      for (auto& [place, run] : scale.runs) draft(scale, place, run);
+    }
+    each_stamp(volume_, issuer_,
+               [&](const Entry& entry, std::size_t index) { try_notes(timing_of(entry, index)); });
+    for (const Scale& scale : scales_) {
+      for (const auto& [place, run] : scale.runs) publish(scale, run);
     }
   }
 
   void join_run(const Answer& answer) {
-    ++counts_.records;
     for (Scale& scale : scales_) {
-      if (scale.firm(answer) || scale.landmarks.empty()) continue;
+      if (!scale.wants(answer) || scale.landmarks.empty()) continue;
       const Interval<Counter> instant{answer.counter, answer.counter};
       Run& run = scale.runs.try_emplace(scale.run_of(answer.counter), Run{instant}).first->second;
       run.span = run.span.hull(instant);
     }
   }
 
-  void draft(const Scale& scale, std::size_t place, Run& run, const FlagBook& flags, const KeyPair& key) {
+  void draft(const Scale& scale, std::size_t place, Run& run) {
     std::vector<Bytes> records;
     for (std::size_t each = std::max<std::size_t>(place, 1) - 1;
          each <= place && each < scale.landmarks.size(); ++each) {
@@ -125,17 +119,17 @@ class Reconciler {
       if (const auto entry = volume_.entry(id.log, id.seq))
         records.push_back(encode_record(*entry, id.index));
     }
-    run.signed_note = sign_note(issuer_, run.span, records, key);
+    run.signed_note = sign_note(issuer_, run.span, records, key_);
     try {
       run.note = open_note(run.signed_note, verifier_);
-      run.doubted = flagged(*run.note, flags);
+      run.doubted = flagged(*run.note);
     } catch (const NotProven&) {
       run.doubted = true;
     }
   }
 
   /// Whether the issuer's clock was accused at any time from the note's first instant to its last.
-  [[nodiscard]] bool flagged(const OpenNote& note, const FlagBook& flags) const {
+  [[nodiscard]] bool flagged(const OpenNote& note) const {
     Interval<Counter> reach = note.span;
     for (const Answer& landmark : note.landmarks) reach = reach.hull({landmark.counter, landmark.counter});
     const Nanos margin = kFlagDelay + drift(reach.width(), widening_rate(archive_.roster()->rules().ratings));
@@ -144,7 +138,7 @@ class Reconciler {
       if (!around) return true;
       const Interval<MeshTime> when{around->earliest + (reach.earliest - landmark.counter) - margin,
                                     around->latest + (reach.latest - landmark.counter) + margin};
-      for (const FlagSpell& spell : flags.against(issuer_.device, when)) {
+      for (const FlagSpell& spell : flags_.against(issuer_.device, when)) {
         if (spell.verdict != Verdict::bad_feed) return true;
       }
     }
@@ -152,51 +146,81 @@ class Reconciler {
   }
 
   /// A note that contradicts any of its stamps is doubted for them all.
-  void try_notes(Timing timing, bool count) {
-    const Answer before = timing.answer;
+  Answer try_notes(Timing timing) {
     for (Scale& scale : scales_) {
-      const auto found = scale.runs.find(scale.run_of(before.counter));
+      const auto found = scale.runs.find(scale.run_of(timing.answer.counter));
       if (found == scale.runs.end()) continue;
       Run& run = found->second;
       if (run.note && !run.doubted)
         run.doubted = apply_note(*run.note, *archive_.roster(), timing) == Narrowing::conflict;
     }
-    if (!count) return;
-    if (is_narrower(timing.answer.interval, before.interval))
-      ++(before.interval ? counts_.narrower : counts_.dated);
-    if (is_narrower(timing.answer.true_interval, before.true_interval)) ++counts_.narrower_true;
+    return timing.answer;
+  }
+
+  void count(const Timing& timing) {
+    const Answer& before = timing.answer;
+    const Answer after = try_notes(timing);
+    ++counts_.records;
+    if (after.interval != before.interval) ++(before.interval ? counts_.narrower : counts_.dated);
+    if (after.true_interval != before.true_interval) ++counts_.narrower_true;
   }
 
   void publish(const Scale& scale, const Run& run) {
     ++(run.doubted ? counts_.withheld : counts_.notes);
     if (run.doubted) return;
-    const std::string name =
-        fmt::format("{}-{}-{}", to_hex(issuer_.boot), scale.truth ? "true" : "mesh", run.span.earliest.ns);
+    const std::string name = fmt::format("{}-{}-{}", to_hex(issuer_.boot), scale.name, run.span.earliest.ns);
     archive_.put_note(issuer_.device, name, run.signed_note);
   }
 
   const Archive& archive_;
+  const FlagBook& flags_;
+  const KeyPair& key_;
   Verifier verifier_;
   Rows& volume_;
   Member issuer_;
   ReconcileCounts& counts_;
-  std::array<Scale, 2> scales_{Scale{.truth = false}, Scale{.truth = true}};
+  std::vector<Scale> scales_;
 };
+
+Splits longest_distinct(const std::vector<Splits>& by_device) {
+  Splits all;
+  for (const Splits& each : by_device) all.insert(all.end(), each.begin(), each.end());
+  std::erase_if(all, [](const Interval<MeshTime>& split) { return !in_range(std::optional(split)); });
+  std::stable_sort(all.begin(), all.end(),
+                   [](const auto& a, const auto& b) { return a.width() > b.width(); });
+  Splits kept;
+  for (const Interval<MeshTime>& split : all) {
+    const auto same = [&](const Interval<MeshTime>& other) {
+      return std::abs(other.earliest - split.earliest) < kSameInstant &&
+             std::abs(other.latest - split.latest) < kSameInstant;
+    };
+    if (kept.size() < kMaxSplits && std::none_of(kept.begin(), kept.end(), same)) kept.push_back(split);
+  }
+  return kept;
+}
 
 }  // namespace
 
 void reconcile(const Archive& archive, const KeyPair& key, std::size_t threads, ReconcileCounts& counts) {
   const FlagBook flags(archive, threads);
   const std::vector<DeviceId> devices = archive.devices();
+  const auto each_start = [&](DeviceId device, const std::function<void(Reconciler)>& step) {
+    StoredRows volume = archive.volume(device);
+    for (const LogSpan& span : volume.logs(device)) {
+      if (span.log.stream == Stream::stamps)
+        step({archive, flags, key, volume, {device, span.log.boot}, counts});
+    }
+  };
+  std::vector<Splits> seen(devices.size());
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     // Logs collected since the last run may have put one of its notes in doubt.
     archive.drop_notes(devices[job]);
-    StoredRows volume = archive.volume(devices[job]);
-    for (const LogSpan& span : volume.logs(devices[job])) {
-      if (span.log.stream == Stream::stamps)
-        Reconciler(archive, volume, {span.log.device, span.log.boot}, counts).run(flags, key);
-    }
+    each_start(devices[job], [&](Reconciler start) { start.narrow(seen[job]); });
     ++counts.devices;
+  });
+  const Splits splits = longest_distinct(seen);
+  run_jobs(threads, splits.empty() ? 0 : devices.size(), [&](std::size_t job) {
+    each_start(devices[job], [&](Reconciler start) { start.bridge(splits); });
   });
 }
 

@@ -1,0 +1,29 @@
+// The answers of one start of one device that are good enough to narrow its others.
+#pragma once
+
+#include "inquiry/volume.h"
+
+namespace meshtime::inquiry {
+
+struct Landmark {
+  Counter counter;
+  MeshTime time;  ///< Zero if it had none.
+  StampId place;  ///< Of a stamp, or of a journal's entry with a trail.
+};
+
+/// Each in the order of their counters. Nothing in them has been verified.
+struct Landmarks {
+  std::vector<Landmark> mesh;   ///< Synchronized.
+  std::vector<Landmark> truth;  ///< Anchored, or with fresh news of a feed.
+};
+
+Landmarks find_landmarks(Rows& volume, const Member& issuer);
+/// The last landmark before each span of mesh time, and the first after it.
+std::vector<Landmark> landmarks_around(const std::vector<Landmark>& all,
+                                       const std::vector<Interval<MeshTime>>& spans);
+
+/// Visits the stamps of one start, but for any whose counter is out of range.
+void each_stamp(Rows& volume, const Member& issuer,
+                const std::function<void(const Entry&, std::size_t)>& visit);
+
+}  // namespace meshtime::inquiry
