@@ -46,16 +46,19 @@ int run_reconcile(const Arguments& arguments) {
   return kYes;
 }
 
+StampId id_in(const Arguments& arguments) {
+  if (const auto id = parse_stamp_id(arguments.text("ID"))) return *id;
+  throw BadInput(
+      fmt::format("'{}' is not a stamp's id, such as 17-9f3a6c01d2e4b587-42-0", arguments.text("ID")));
+}
+
 /// Writes a record, and beside it the notes that narrow it.
-std::vector<std::string> export_record(const Archive& archive, const std::string& text,
-                                       const Destination& out) {
-  const auto id = parse_stamp_id(text);
-  if (!id) throw BadInput(fmt::format("'{}' is not a stamp's id, such as 17-9f3a6c01d2e4b587-42-0", text));
-  const Bytes bytes = archive.record(*id);
+std::vector<std::string> export_record(const Archive& archive, const StampId& id, const Destination& out) {
+  const Bytes bytes = archive.record(id);
   const VerifiedRecord record = verify_record(bytes, archive.roster());
   out.write(bytes);
   std::vector<std::string> files{out.path()};
-  const std::vector<Bytes> notes = archive.notes(id->log.device);
+  const std::vector<Bytes> notes = archive.notes(id.log.device);
   std::vector<std::string> problems;
   Timing timing = timing_of(record.entry, record.index);
   for (const std::size_t place : NoteBook(notes, archive.roster(), problems).apply(timing)) {
@@ -66,6 +69,24 @@ std::vector<std::string> export_record(const Archive& archive, const std::string
   return files;
 }
 
+/// Writes the latest checkpoint that covers a stamp, as a C2SP note.
+int export_checkpoint(const Archive& archive, const Arguments& arguments, const Destination& out) {
+  const StampId id = id_in(arguments);
+  StoredRows volume = archive.volume(id.log.device);
+  const std::vector<Checkpoint> all = checkpoints_of(volume, id.log);
+  const auto note = !all.empty() && all.back().size > id.seq ? checkpoint_note(all.back(), *archive.roster())
+                                                             : std::nullopt;
+  if (!note) throw NotProven("the archive holds no sound checkpoint that covers that stamp");
+  out.write(bytes_of(note->text));
+  if (arguments.json()) {
+    print(Json::object().set("entries", all.back().size).set("verifier_key", note->verifier_key));
+  } else {
+    print_row("Checkpoint", fmt::format("{}, of {} entries", out.path().string(), all.back().size));
+    print_row("Verifier key", note->verifier_key);
+  }
+  return kYes;
+}
+
 int run_export(const Arguments& arguments) {
   const Selection selection = selection_of(arguments);
   if (arguments.has("ID") == (selection.during || !selection.devices.empty()))
@@ -74,9 +95,10 @@ int run_export(const Arguments& arguments) {
   const Archive archive = open_archive(arguments, "ARCHIVE");
   if (out.path() == std::filesystem::canonical(arguments.text("ARCHIVE")))
     throw BadInput("--out is the archive itself");
+  if (arguments.has("--checkpoint")) return export_checkpoint(archive, arguments, out);
   const bool single = arguments.has("ID");
   const std::vector<std::string> files =
-      single ? export_record(archive, arguments.text("ID"), out) : std::vector{out.path().string()};
+      single ? export_record(archive, id_in(arguments), out) : std::vector{out.path().string()};
   const std::uint64_t records = single ? 1 : write_excerpt(archive, selection, out.path());
   Json names = Json::array();
   for (const std::string& file : files) names.push(file);
@@ -136,12 +158,14 @@ void add_archive_commands(Commands& commands) {
             {"--key", Parameter::optional, "The private key to sign with (default: the archive's own)"},
             jobs_parameter()}),
        run_reconcile});
-  commands.push_back({"export",
-                      "Write one record, or an excerpt of a span, as a file that verifies by itself",
-                      with_trust(with_selection({archive,
-                                                 {"ID", Parameter::optional, "A stamp's id"},
-                                                 {"--out", Parameter::required, "The file to write"}})),
-                      run_export});
+  commands.push_back(
+      {"export", "Write one record, or an excerpt of a span, as a file that verifies by itself",
+       with_trust(with_selection(
+           {archive,
+            {"ID", Parameter::optional, "A stamp's id"},
+            {"--checkpoint", Parameter::flag, "Write the C2SP checkpoint of the stamp's log instead"},
+            {"--out", Parameter::required, "The file to write"}})),
+       run_export});
   commands.push_back(
       {"timeline", "List events from all devices, with what is proven about their order",
        with_trust(with_selection({archive,

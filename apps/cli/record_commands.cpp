@@ -19,7 +19,7 @@ using namespace inquiry;
 struct Party {
   VerifiedRecord record;
   Timing timing;
-  std::vector<std::string> signers;  ///< Of the notes that were applied.
+  std::set<std::string> signers;  ///< Of the notes that were applied.
 };
 
 Party party_of(const Exhibits& exhibits, const Arguments& arguments, const std::string& name) {
@@ -35,7 +35,7 @@ Party party_of(const Exhibits& exhibits, const Arguments& arguments, const std::
   const NoteBook book(notes, exhibits.roster(), problems);
   if (!problems.empty()) throw NotProven(problems[0]);
   for (const std::size_t place : book.apply(party.timing))
-    party.signers.push_back(to_hex(book.at(place).signer));
+    party.signers.insert(to_hex(book.at(place).signer));
   return party;
 }
 
@@ -55,7 +55,7 @@ void print_party(std::string_view label, const Party& party) {
                                when ? fmt::format(", {} +- {}", format_utc(when->middle().ns),
                                                   format_span(when->half_width()))
                                     : ""));
-  for (const std::string& signer : party.signers) print_row("", "with a note signed by " + signer);
+  for (const std::string& signer : party.signers) print_row("", "with notes signed by " + signer);
   if (!party.record.caution.empty()) print_row("Caution", party.record.caution);
 }
 

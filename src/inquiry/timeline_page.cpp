@@ -16,7 +16,7 @@ using Span = Interval<MeshTime>;
 using FormatSpan = std::function<std::string(Nanos)>;
 
 /// A cluster's axis is at most this many times as long as its narrowest bar.
-constexpr Nanos kLongestAxis = 200;
+constexpr Nanos kLongestAxis = 40;
 constexpr std::size_t kColours = 6;
 
 std::string escaped(std::string_view text) {
@@ -65,7 +65,7 @@ class Page {
       if (axis->hull(*span).width() / kLongestAxis > narrowest) break;
       axis = axis->hull(*span);
     }
-    text_ += fmt::format(R"(<tbody><tr class="axis"><th colspan="5">{}</th><th>{}</th></tr>)",
+    text_ += fmt::format(R"(<tbody><tr class="axis"><th colspan="6">{}</th><th>{}</th></tr>)",
                          axis ? "From " + format_utc(axis->earliest.ns) : "No time is known",
                          axis ? "&larr; " + format_span_(axis->width()) + " &rarr;" : "");
     for (std::size_t row = first; row < end; ++row) write_row(row, axis);
@@ -89,12 +89,12 @@ class Page {
     }
     std::string order = index == 0 ? "" : std::string(relation(row));
     if (const auto& gap = row.previous.gap) order += fmt::format(" <small>{}</small>", format_gap(*gap));
-    text_ += fmt::format(
-        R"(<tr><td>{}</td><td>{} {}</td><td><code>{}</code></td><td>{}{}</td><td class="{}">{}</td><td class="bar">{}</td></tr>)"
-        "\n",
-        index + 1, event.id.log.device, escaped(event.device_name), to_string(event.id), bound,
-        event.reconciled ? " *" : "", row.previous.order == Order::cannot_tell ? "unsure" : "sure", order,
-        bars);
+    text_ += fmt::format("<tr><td>{}</td><td>{} {}</td><td><code>{}</code></td><td>{}{}</td>", index + 1,
+                         event.id.log.device, escaped(event.device_name), to_string(event.id), bound,
+                         event.reconciled ? " *" : "");
+    text_ += fmt::format("<td class=\"{}\">{}</td><td>{}</td><td class=\"bar\">{}</td></tr>\n",
+                         row.previous.order == Order::cannot_tell ? "unsure" : "sure", order,
+                         row.surely_after ? fmt::format("row {}", *row.surely_after + 1) : "", bars);
   }
 
   std::size_t colour_of(GroupId group) {
