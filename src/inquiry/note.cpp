@@ -97,7 +97,9 @@ Narrowing apply_note(const OpenNote& note, const Roster& roster, Timing& timing)
                       narrow_scale(&Answer::true_interval, answer, note.landmarks,
                                    against_true_time(ratings, vehicle), ratings.tick_ns, true);
   if (!agrees) return Narrowing::conflict;
-  timing.answer = answer;
+  // A bound that was good at the time stays as its own evidence gave it.
+  if (answer.status != Status::synchronized) timing.answer.interval = answer.interval;
+  if (!answer.anchored) timing.answer.true_interval = answer.true_interval;
   timing.landmarks.insert(timing.landmarks.end(), note.landmarks.begin(), note.landmarks.end());
   return Narrowing::applied;
 }
