@@ -101,6 +101,7 @@ class BlockCheck {
 std::vector<Job> plan(const Archive& archive, std::size_t threads) {
   // Following a log's links costs about this much less than checking its proofs.
   constexpr Seq kLinksPerProof = 8;
+  constexpr Seq kPlacesPerLane = 8 * kBlockPlaces;
   const std::vector<DeviceId> devices = archive.devices();
   std::vector<std::vector<LogSpan>> logs(devices.size());
   run_jobs(threads, devices.size(),
@@ -110,7 +111,7 @@ std::vector<Job> plan(const Archive& archive, std::size_t threads) {
     Seq entries = 0;
     for (const LogSpan& span : logs[each]) {
       const Seq length = span.end - span.first;
-      const std::size_t lanes = std::clamp<Seq>(length / kBlockEntries, 1, 4 * threads);
+      const std::size_t lanes = std::clamp<Seq>(length / kPlacesPerLane, 1, 4 * threads);
       for (std::size_t lane = 0; lane < lanes; ++lane)
         jobs.push_back({span.log, lane, lanes, length / lanes});
       entries += length;
@@ -144,7 +145,7 @@ void audit(const Archive& archive, const AuditOptions& options, AuditCounts& cou
     }
     StoredRows volume = archive.volume(job.log.device);
     volume.blocks(job.log, [&](const LogSpan& block) {
-      if (block.first / kBlockEntries % job.lanes == job.lane)
+      if (block.first / kBlockPlaces % job.lanes == job.lane)
         BlockCheck(archive, flags, counts, report).run(volume, block);
     });
   });

@@ -11,7 +11,7 @@ namespace meshtime::inquiry {
 namespace {
 
 /// A long log is committed in steps, which is all that an interruption can cost.
-constexpr std::size_t kBlocksPerCommit = 32;
+constexpr std::size_t kBlocksPerCommit = 256;
 
 /// The merge of one issuer's logs from one source.
 class Merge {

@@ -47,8 +47,8 @@ void Rows::blocks(const LogId& log, const std::function<void(const LogSpan&)>& v
     for (Row& row : read(place_range(log, from, kMaxSeq + 1, 1), keys)) keys.push_back(std::move(row.key));
     if (keys.empty()) return;
     const Seq seq = parse_place(keys.front()).value_or(RowPlace{}).seq;
-    const Seq first = std::max(from, seq - seq % kBlockEntries);
-    from = first + kBlockEntries;
+    const Seq first = std::max(from, seq - seq % kBlockPlaces);
+    from = first + kBlockPlaces;
     visit({log, first, from});
   }
 }

@@ -9,6 +9,9 @@
 
 namespace meshtime::inquiry {
 
+/// Logs are worked through in blocks of this many places, which bounds the memory of each thread.
+inline constexpr Seq kBlockPlaces = 32;
+
 /// Not thread-safe.
 class Rows {
  public:
