@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "roster/builder.h"
 #include "tests/inquiry/accident.h"
 
 namespace meshtime::inquiry {
@@ -186,6 +187,43 @@ TEST_F(Tampering, ReceiptsDateAnEntryFromBothSides) {
   }
   collect();
   EXPECT_THAT(found(true), ElementsAre("postdated 20 20", line("unwitnessed", last(), last())));
+}
+
+TEST_F(Tampering, RecordsOutliveTheirKeyUpToItsRevocation) {
+  collect();
+  const TrueTime stolen = entries[40].stamps[0].answer.true_interval.value().earliest;
+  const RosterAuthority authority(accident.cast.authority(ed25519()), stolen);
+  archive->keep_roster(authority.revoke(*accident.roster, std::array{log.device}));
+  const std::vector<std::string> lines = found();
+  EXPECT_EQ(sound_entries, 40U);
+  EXPECT_THAT(lines, Contains(testing::StartsWith("key 0 ")));
+  EXPECT_THAT(lines, Contains("damaged 40 40"));
+}
+
+/// A source that is lost after so many reads.
+class FailingRows final : public Rows {
+ public:
+  FailingRows(Rows& rows, int reads) : rows_(rows), reads_(reads) {}
+  std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override {
+    if (reads_-- == 0) throw SourceLost("gone");
+    return rows_.read(range, damaged);
+  }
+
+ private:
+  Rows& rows_;
+  int reads_;
+};
+
+TEST_F(Tampering, ASourceThatIsLostMidwayIsNotTakenForDamage) {
+  write({folder.path / "disk", ed25519()});
+  StoredRows disk(folder.path / "disk");
+  for (const int reads : {0, 5, 20, 90}) {
+    FailingRows failing(disk, reads);
+    EXPECT_THROW(Intake(*archive).take(failing, "a device"), SourceLost);
+  }
+  collect();
+  EXPECT_THAT(found(true), IsEmpty());
+  EXPECT_EQ(sound_entries, entries.size());
 }
 
 TEST_F(Tampering, RotInAnyPageOfTheArchiveIsReportedAndSparesOtherRecords) {

@@ -80,6 +80,11 @@ TEST_F(Inquest, NotesOrderMorePairsAndNoneWrongly) {
   EXPECT_GT(after.ordered, before.ordered);
   EXPECT_EQ(lab::compare_pairs(found.stamps, 200'000, std::nullopt).wrong, 0U);
   EXPECT_EQ(found.off_true_time, 0U);
+  const auto bridged = [](const lab::KnownStamp& each) {
+    return each.event.reconciled && each.event.timing.answer.anchored;
+  };
+  EXPECT_TRUE(std::any_of(found.stamps.begin(), found.stamps.end(), bridged))
+      << "both sides of the split get notes";
   EXPECT_GT(counts.dated, 0U);
   EXPECT_GT(counts.narrower, 0U);
   EXPECT_GT(counts.narrower_true, 0U);
