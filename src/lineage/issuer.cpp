@@ -12,8 +12,6 @@ namespace {
 
 /// Entries that may wait for the disk, or for receipts, at once.
 constexpr std::size_t kWindow = 8;
-/// The same for entries that are not full, when neighbours are competing for the air.
-constexpr std::size_t kCrowdedWindow = 2;
 /// How long stamps gather for each entry that is still out.
 constexpr Nanos kGatherBehind = 5 * kMillisecond;
 constexpr std::size_t kMaxHeadsPerEntry = 4;
@@ -149,7 +147,6 @@ Counter Issuer::seal_at() const {
   if (unsealed_.empty() || !shelf_.loaded() || std::max(unsynced_, uncopied_) >= kWindow)
     return Counter::never();
   if (unsealed_.size() >= entry_capacity()) return Counter{};
-  if (uncopied_ >= kCrowdedWindow && context_.crowding.rivals(context_.now) > 0) return Counter::never();
   const double gather = gather_share_ * static_cast<double>(context_.crowding.gather_time(context_.now));
   return gather_from_ + static_cast<Nanos>(gather) + static_cast<Nanos>(uncopied_) * kGatherBehind;
 }

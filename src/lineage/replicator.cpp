@@ -153,7 +153,7 @@ Nanos Replicator::patience(const Flight& flight, std::size_t asked) {
   const double crowding = context_.crowding.load(context_.now) * kPatiencePerLoad +
                           context_.crowding.rivals(context_.now) * kPatiencePerRival;
   Nanos wait = std::max(delay_ + 2 * spread_, context_.disk.latency() * 3 / 2) + static_cast<Nanos>(crowding);
-  for (int round = 2; round <= flight.round && wait < kLongestPatience; ++round) wait += wait * 2 / 5;
+  for (int round = 2; round <= flight.round && wait < kLongestPatience; ++round) wait += wait / 5;
   wait = std::min(wait, kLongestPatience);
   // Two issuers that collided at a holder must not do so again.
   if (flight.round > 0) wait += context_.random.below(wait / 2 + 1);
