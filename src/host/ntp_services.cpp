@@ -6,7 +6,6 @@
 namespace meshtime {
 namespace {
 
-constexpr Nanos kBackOff = 64 * kSecond;
 constexpr int kSilentPolls = 5;
 
 }  // namespace
@@ -36,7 +35,11 @@ void NtpAnchor::take(const Datagram& datagram) {
   if (!reply || reply->mode != ntp::kServerMode || reply->origin != nonce_) return;
   nonce_.reset();
   unanswered_ = 0;
-  if (ntp::asks_to_back_off(*reply)) next_poll_ = host_now() + std::max(kBackOff, config_.poll);
+  if (const auto poll = ntp::poll_after(*reply, config_.poll); poll != config_.poll) {
+    config_.poll = poll.value_or(config_.poll);
+    next_poll_ = poll ? host_now() + *poll : HostTime::never();
+    if (!poll) trouble_.listen();
+  }
 
   const ntp::Sample sample = judge_.judge(*reply, datagram.arrived - socket_.departure());
   trouble_.note(sample.problem);

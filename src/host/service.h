@@ -23,6 +23,9 @@ class Trouble {
  public:
   explicit Trouble(std::string subject) : subject_(std::move(subject)) {}
 
+  /// Lets the next note through at once, as no other will follow it.
+  void listen() { quiet_until_ = {}; }
+
   /// An empty `problem` means that all is well.
   void note(std::string_view problem) {
     if (problem == logged_ || host_now() < quiet_until_) return;

@@ -9,12 +9,19 @@ namespace {
 /// Past any rating that a roster may give a counter.
 constexpr std::int64_t kCounterErrorPpb = 250 * kPpm;
 constexpr Nanos kWidestSample = kSecond;
-constexpr Nanos kWidestServed = 16 * kSecond;  // MAXDISP in RFC 5905.
+constexpr Nanos kWidestServed = 16 * kSecond;   // MAXDISP in RFC 5905.
+constexpr Nanos kLongestPoll = kSecond << 17U;  // MAXPOLL.
 constexpr std::int64_t kShortUnits = 65'536;
 constexpr std::uint8_t kLastStratum = 15;
 constexpr std::int8_t kPrecision = -24;
 
 std::uint32_t code(std::string_view letters) { return Reader(bytes_of(letters)).word<std::uint32_t>(); }
+
+bool kisses(const Packet& reply, std::string_view letters) {
+  return reply.stratum == 0 && reply.reference_id == code(letters);
+}
+
+bool denies(const Packet& reply) { return kisses(reply, "DENY") || kisses(reply, "RSTR"); }
 
 /// The server's root distance and precision.
 Nanos stated_error(const Packet& reply) {
@@ -26,7 +33,9 @@ Nanos stated_error(const Packet& reply) {
 }  // namespace
 
 Sample ReplyJudge::judge(const Packet& reply, Nanos round_trip) {
-  if (asks_to_back_off(reply)) return {.problem = "it refuses this client, or asks for fewer requests"};
+  if (denies(reply)) return {.problem = "it refuses this client, so it is not asked again until a restart"};
+  if (kisses(reply, "RATE"))
+    return {.problem = "it asks for fewer requests, and gets half as many each time"};
   if (reply.leap == Leap::unsynchronized || reply.stratum == 0 || reply.stratum > kLastStratum ||
       reply.receive == 0 || reply.transmit == 0) {
     return {.problem = "it is not synchronized"};
@@ -60,9 +69,9 @@ bool ReplyJudge::past_unknown_leap(Leap warning, Nanos posix_ns) {
   return false;
 }
 
-bool asks_to_back_off(const Packet& reply) {
-  const std::uint32_t id = reply.reference_id;
-  return reply.stratum == 0 && (id == code("RATE") || id == code("DENY") || id == code("RSTR"));
+std::optional<Nanos> poll_after(const Packet& reply, Nanos poll) {
+  if (denies(reply)) return std::nullopt;
+  return kisses(reply, "RATE") ? std::max(poll, std::min(2 * poll, kLongestPoll)) : poll;
 }
 
 std::optional<Packet> reply_to(const Packet& request, const std::optional<Interval<TrueTime>>& at_arrival,
@@ -89,7 +98,7 @@ std::optional<Packet> reply_to(const Packet& request, const std::optional<Interv
   reply.leap = leap_ends_day(sent) ? Leap::insert : Leap::none;
   reply.stratum = 1;
   reply.root_dispersion = static_cast<std::uint32_t>(divide_up(Wide{error} * kShortUnits, kSecond));
-  reply.reference_id = code("MESH");
+  reply.reference_id = code("XMSH");  // Codes that IANA has not registered start with X.
   reply.reference = reply.receive = timestamp_from_posix(received);
   reply.transmit = timestamp_from_posix(sent);
   return reply;

@@ -31,8 +31,9 @@ class ReplyJudge {
   std::optional<Nanos> unknown_leap_;  ///< The POSIX time for which one is announced.
 };
 
-/// True for the kiss codes RATE, DENY and RSTR.
-bool asks_to_back_off(const Packet& reply);
+/// The gap between requests from this reply on, as RFC 5905 section 7.4 demands: longer after each kiss code
+/// RATE, and absent after DENY or RSTR, which end the requests for good.
+std::optional<Nanos> poll_after(const Packet& reply, Nanos poll);
 
 /// The reply to `request`, from the bounds on true time as it arrived and as the reply is about to leave.
 /// Says "unsynchronized" if either is absent or too wide. Nothing, if it is not a client's request.

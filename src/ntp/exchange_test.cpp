@@ -85,6 +85,18 @@ TEST(NtpSample, RefusesWhatProvesNothing) {
   EXPECT_THAT(problem([](Packet& p) { p = reply_at(kNewYear2030 - kSecond); }), HasSubstr("leap second"));
 }
 
+TEST(NtpClient, ObeysKissCodes) {
+  constexpr std::uint32_t kRate = 0x52415445;
+  constexpr std::uint32_t kDeny = 0x44454E59;
+  constexpr std::uint32_t kRestricted = 0x52535452;
+  EXPECT_EQ(poll_after({.reference_id = kRate}, 4 * kSecond), 8 * kSecond);
+  EXPECT_EQ(poll_after({.reference_id = kRate}, 131'072 * kSecond), 131'072 * kSecond);
+  EXPECT_EQ(poll_after({.reference_id = kDeny}, kSecond), std::nullopt);
+  EXPECT_EQ(poll_after({.reference_id = kRestricted}, kSecond), std::nullopt);
+  EXPECT_EQ(poll_after({.stratum = 2, .reference_id = kDeny}, kSecond), kSecond);
+  EXPECT_EQ(poll_after({.reference_id = 0x494E4954}, kSecond), kSecond);
+}
+
 TEST(NtpSample, StopsAtALeapSecondThatTheTableLacks) {
   ReplyJudge mistaken(0);
   ReplyJudge leaping(0);

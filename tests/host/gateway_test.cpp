@@ -71,8 +71,12 @@ class Gateway : public testing::Test {
       upstream.receive([&](const Datagram& request) {
         const Interval<TrueTime> now{truth(), truth()};
         const auto bounds = serving ? std::optional(now) : std::nullopt;
-        upstream.send(encode(ntp::reply_to(ntp::decode(request.bytes).value(), bounds, bounds).value()),
-                      request.from);
+        ntp::Packet reply = ntp::reply_to(ntp::decode(request.bytes).value(), bounds, bounds).value();
+        if (denying) {
+          reply = {.mode = ntp::kServerMode, .reference_id = 0x44454E59, .origin = reply.origin};
+          ++denied;
+        }
+        upstream.send(encode(reply), request.from);
       });
       if (!feeding || turn % 300 != 0) continue;
       const RawTime raw = raw_now();
@@ -138,6 +142,8 @@ class Gateway : public testing::Test {
   std::array<std::optional<Process>, 3> daemons;
   std::atomic<bool> feeding = false;
   std::atomic<bool> serving = false;
+  std::atomic<bool> denying = false;
+  std::atomic<int> denied = 0;
   std::jthread surface;
 };
 
@@ -162,6 +168,15 @@ TEST_F(Gateway, CarriesAnNtpServersTimeAcrossTheMeshToChrony) {
   await("the bound on true time has grown", [&] { return checked(2).true_interval.value().width() > tight; });
   await("the log says why",
         [&] { return daemons[1]->output().find("it is not synchronized") != std::string::npos; });
+}
+
+TEST_F(Gateway, StopsAskingAServerThatDeniesIt) {
+  denying = true;
+  launch(1);
+  await("the log says why",
+        [&] { return daemons[1]->output().find("not asked again") != std::string::npos; });
+  std::this_thread::sleep_for(std::chrono::milliseconds(1500));
+  EXPECT_EQ(denied, 1);
 }
 
 TEST_F(Gateway, ReadersStayRightWhileTheDaemonIsPausedKilledAndRestarted) {
