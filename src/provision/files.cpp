@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <system_error>
+#include <vector>
 
 #include "base/error.h"
 #include "os/descriptor.h"
@@ -60,9 +61,16 @@ MappedFile map_file(const fs::path& file, std::size_t max_bytes) {
 
 void make_folder(const fs::path& folder) {
   std::error_code error;
+  std::vector<fs::path> missing;
+  for (fs::path step = fs::absolute(folder, error); step.has_relative_path() && !exists(step, error);
+       step = step.parent_path())
+    missing.push_back(step);
   if (create_directories(folder, error))
     permissions(folder, fs::perms::others_all, fs::perm_options::remove, error);
   if (error) throw BadInput(fmt::format("cannot make the folder {}: {}", folder.string(), error.message()));
+  // Syncing a file does not save the names of the folders above it.
+  for (const fs::path& made : missing)
+    require(fsync(open_folder_of(made).get()) == 0, "make the folder", made);
 }
 
 void publish_file(const fs::path& file, ByteView bytes, Publish how) {

@@ -15,7 +15,8 @@ struct MappedFile {
 };
 MappedFile map_file(const std::filesystem::path& file, std::size_t max_bytes);
 
-/// Makes a folder and its parents, unless it exists. A new one is closed to other users.
+/// Makes a folder and its parents, unless it exists, and syncs their names. A new one is closed to other
+/// users.
 void make_folder(const std::filesystem::path& folder);
 
 enum class Publish : std::uint8_t {

@@ -1,11 +1,24 @@
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "base/error.h"
 #include "provision/device_list.h"
+#include "provision/files.h"
 #include "provision/folder.h"
 #include "provision/keys.h"
 #include "provision/mine.h"
 #include "roster/test_mine.h"
+
+namespace {
+std::vector<std::filesystem::path> synced;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
+extern "C" int fsync(int fd) {
+  synced.push_back(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd)));
+  return static_cast<int>(syscall(SYS_fsync, fd));
+}
 
 namespace meshtime {
 namespace {
@@ -32,6 +45,13 @@ TEST_F(Folder, APrivateKeyIsItsOwnersAloneAndIsNeverOverwritten) {
   EXPECT_EQ(std::distance(fs::directory_iterator(folder), {}), 1);
   permissions(folder / kKeyFile, fs::perms::group_read, fs::perm_options::add);
   EXPECT_THAT([&] { read_key(folder / kKeyFile); }, refusal("chmod 600"));
+}
+
+TEST_F(Folder, TheNamesOfNewFoldersAreSynced) {
+  synced.clear();
+  make_folder(folder / "mine" / "device");
+  make_folder(folder / "mine");
+  EXPECT_THAT(synced, testing::UnorderedElementsAre(canonical(folder), canonical(folder / "mine")));
 }
 
 TEST_F(Folder, FollowsARotationAndNeverGoesBack) {
