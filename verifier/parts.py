@@ -109,7 +109,7 @@ class Opener(Reader):
         first = self.place
         members = [self.start() for _ in range(self.v(4))]
         require(members and _rising([member.device for member in members]), "a charter's members are out of order")
-        self.u(64), self.u(32), self.v(2**32 - 1), self.u(8)  # birth, map, generation, reach
+        self.u(64), self.u(32), self.v(2**40), self.u(8)  # birth, map, generation, reach
         encoded = self.since(first)
         return Charter(members, int.from_bytes(sha256(encoded).digest()[:8], "big") | 1, encoded)
 
@@ -125,10 +125,10 @@ class Opener(Reader):
             require(self.is_fixed(member.device), "a datum's member is not a fixed device")
             require(length >= 0 and abs(span - length) * SECOND <= length * (479_000 - self.roster.terms.offset_ppb),
                     "a certificate's line is too steep")
-            lines.append(Bounds(first, counter(first + length)))
+            lines.append(Bounds(first, first + length))
         flags = self.v(7)
         anchored_from = self.v(2**62) if flags & ANCHORED else None
-        seating = self.v()
+        seating = self.v(2**32 - 1)
         self.v(31), self.z(MAX_FIGURE), self.z(MAX_FIGURE), self.u(8)  # support, slew, turn, reach
         require(self.endorsements_needed(charter) <= len(lines), "a datum is too small to outvote a fault")
         return Certificate(charter, start, start + span, lines, bool(flags & BINDING), anchored_from, seating)
