@@ -8,7 +8,7 @@ rows, and the disk is often flash. So both the bytes kept and the bytes written 
 ## Options
 
 `experiments/store-layout/layouts.py` commits 1,000 rows one at a time, each with a small index row. Cells are bytes
-kept for each row / bytes logged for each commit, by the value's mean size.
+kept for each row / bytes logged for each commit, by the value's mean size. These are with SQLite's default, `psow=1`.
 
 | layout | page | 200 B | 1200 B | 2500 B | 5000 B |
 | --- | --- | --- | --- | --- | --- |
@@ -24,6 +24,10 @@ kept for each row / bytes logged for each commit, by the value's mean size.
 Row ids and 1 KB pages. `WITHOUT ROWID` is the usual advice for a key-value table, but it spills a value of over a
 quarter of a page onto a page of its own: 4,653 bytes for 1,200. We began with the default 4 KB pages, expecting small
 ones to waste space. They cost 9% more for the smallest rows, less for the others, and log under half the bytes.
+
+That saving did not last. It relied on a cut write sparing the rest of its sector, which
+[spec-review.md](spec-review.md) would not assume. With `psow=0`, 1 KB pages log 20,562, 24,716, 27,058 and 29,606 bytes, and
+4 KB pages 18,404, 20,719, 25,861 and 27,196. The small pages stay, as they keep larger rows in less.
 
 The log is folded into the file at 512 KB, after results have been handed on. SQLite's default of 1,000 pages does it
 inside a commit, and with 4 KB pages would leave 16 GB of logs in a lab of 4,000 devices.

@@ -7,6 +7,7 @@ import os
 import random
 import sqlite3
 import tempfile
+from itertools import product
 from pathlib import Path
 
 ROWS = 1000
@@ -16,12 +17,12 @@ LAYOUTS = {
 }
 
 
-def measure(schema: str, page_bytes: int, value_bytes: int) -> str:
+def measure(schema: str, page_bytes: int, value_bytes: int, psow: int) -> str:
     draw = random.Random(1)
     with tempfile.TemporaryDirectory() as folder:
         file = Path(folder, "store.db")
-        store = sqlite3.connect(file)
-        store.executescript(f"PRAGMA page_size={page_bytes}; PRAGMA journal_mode=WAL; PRAGMA synchronous=OFF;"
+        store = sqlite3.connect(f"file:{file}?psow={psow}", uri=True)
+        store.executescript(f"PRAGMA page_size={page_bytes}; PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL;"
                             f"PRAGMA wal_autocheckpoint=0; {schema}")
         for number in range(ROWS):
             key = bytes([draw.randrange(8)]) * 12 + number.to_bytes(8, "big")
@@ -35,11 +36,11 @@ def measure(schema: str, page_bytes: int, value_bytes: int) -> str:
 
 def main() -> None:
     sizes = (200, 1200, 2500, 5000)
-    print("| layout | page | " + " | ".join(f"{size} B" for size in sizes) + " |")
+    print("| layout | page | psow | " + " | ".join(f"{size} B" for size in sizes) + " |")
     for name, schema in LAYOUTS.items():
-        for page_bytes in (1024, 2048, 4096):
-            cells = " | ".join(measure(schema, page_bytes, size) for size in sizes)
-            print(f"| {name} | {page_bytes} | {cells} |")
+        for psow, page_bytes in product((1, 0), (1024, 2048, 4096)):
+            cells = " | ".join(measure(schema, page_bytes, size, psow) for size in sizes)
+            print(f"| {name} | {page_bytes} | {psow} | {cells} |")
 
 
 if __name__ == "__main__":

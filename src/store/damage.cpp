@@ -5,6 +5,7 @@
 
 #include <array>
 #include <fstream>
+#include <utility>
 
 #include "base/codec.h"
 #include "os/folder.h"
@@ -40,7 +41,29 @@ std::size_t copy_sound_rows(const std::filesystem::path& from, const std::filesy
   return rows;
 }
 
+std::filesystem::path rebuilt_file(const std::filesystem::path& folder) {
+  return (folder / kStoreFile) += ".rebuilt";
+}
+
+/// Each step may be repeated, so this can be cut short anywhere.
+void swap_in_rebuilt(const std::filesystem::path& folder, const std::filesystem::path& aside) {
+  const std::filesystem::path file = folder / kStoreFile;
+  sync_folder(folder);
+  for (const std::filesystem::path& old : {log_of(file), file}) {
+    if (std::filesystem::exists(old)) std::filesystem::rename(old, aside / old.filename());
+  }
+  // The old log must be gone for good, or it would be replayed into the new file.
+  sync_folder(aside);
+  sync_folder(folder);
+  std::filesystem::rename(rebuilt_file(folder), file);
+  sync_folder(folder);
+}
+
 }  // namespace
+
+void finish_rebuild(const std::filesystem::path& folder) {
+  if (std::filesystem::exists(rebuilt_file(folder))) swap_in_rebuilt(folder, make_damage_folder(folder));
+}
 
 int commits_beyond(const std::filesystem::path& log, std::int64_t sound_pages) {
   // The layout is section 4.1 of SQLite's file format.
@@ -56,8 +79,13 @@ int commits_beyond(const std::filesystem::path& log, std::int64_t sound_pages) {
   const std::int64_t stride = kPageHeader + field(8).word<std::uint32_t>();
   const auto salt = field(16).word<std::uint64_t>();
   int commits = 0;
-  for (std::int64_t page = sound_pages; load(kLogHeader + page * stride); ++page) {
-    if (field(8).word<std::uint64_t>() == salt && field(4).word<std::uint32_t>() != 0) ++commits;
+  // A commit's last page is repeated to fill its sector, so a run of marked pages is one commit.
+  bool marked = false;
+  for (std::int64_t page = std::max<std::int64_t>(sound_pages - 1, 0); load(kLogHeader + page * stride);
+       ++page) {
+    if (field(8).word<std::uint64_t>() != salt) continue;
+    const bool follows_mark = std::exchange(marked, field(4).word<std::uint32_t>() != 0);
+    if (marked && !follows_mark && page >= sound_pages) ++commits;
   }
   return commits;
 }
@@ -87,15 +115,9 @@ std::string rebuild_store(const std::filesystem::path& folder) {
     std::filesystem::remove(aside);
     throw;
   }
-  // The old log goes first and for good, since it must never be replayed into the new file.
-  if (std::filesystem::exists(log_of(file)))
-    std::filesystem::rename(log_of(file), log_of(aside / kStoreFile));
-  sync_folder(folder);
-  std::filesystem::rename(file, aside / kStoreFile);
-  std::filesystem::rename(fresh, file);
+  std::filesystem::rename(fresh, rebuilt_file(folder));
   remove_fresh();
-  sync_folder(aside);
-  sync_folder(folder);
+  swap_in_rebuilt(folder, aside);
   return fmt::format("{} sound rows were carried over, and the old files are in {}", rows, aside.string());
 }
 

@@ -14,7 +14,10 @@ int commits_beyond(const std::filesystem::path& log, std::int64_t sound_pages);
 std::filesystem::path make_damage_folder(const std::filesystem::path& folder);
 
 /// Replaces the folder's store with one of its sound rows, and moves the old files to a damage folder.
-/// Returns what it did, in words. If it throws, the old store stays.
+/// Returns what it did, in words. If it throws or is cut short, the old store stays or the new one is
+/// complete.
 std::string rebuild_store(const std::filesystem::path& folder);
+/// Puts such a complete new store in place, if there is one. Call it before opening the store.
+void finish_rebuild(const std::filesystem::path& folder);
 
 }  // namespace meshtime

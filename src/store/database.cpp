@@ -23,7 +23,7 @@ constexpr const char* kSettings =
     "PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=64; PRAGMA trusted_schema=OFF;"
     "PRAGMA cell_size_check=ON";
 constexpr const char* kWriterSettings =
-    "PRAGMA page_size=1024;"  // A commit logs under half of what it would with 4 KB pages.
+    "PRAGMA page_size=1024;"  // Larger pages would waste more of the file.
     "PRAGMA synchronous=FULL; PRAGMA secure_delete=FAST; PRAGMA journal_mode=WAL;"
     "PRAGMA journal_size_limit=1048576";
 // With row ids, since a table without them gives all but small values an overflow page of their own.
@@ -40,10 +40,12 @@ std::int64_t checksum(const Row& row) {
   return static_cast<std::int32_t>(Reader(digest).word<std::uint32_t>());
 }
 
-/// Opens without locks, and without making a log where there is none.
-std::string read_only_uri(const std::filesystem::path& file) {
+std::string uri_of(const std::filesystem::path& file, bool writes) {
   std::string uri = "file:";
   for (const char next : file.string()) uri += fmt::format("%{:02x}", static_cast<std::uint8_t>(next));
+  // By default SQLite trusts that a write cut short spares the rest of its sector, where earlier commits are.
+  if (writes) return uri + "?psow=0";
+  // A reader takes no locks, and makes no log where there is none.
   std::error_code error;
   const bool logged = std::filesystem::exists(log_of(file), error) && !std::filesystem::is_empty(file, error);
   return uri + (logged ? "?vfs=unix-none" : "?immutable=1");
@@ -122,9 +124,8 @@ Database::Database(const std::filesystem::path& file, Access access)
   }
   sqlite3* opened = nullptr;
   const int flags =
-      SQLITE_OPEN_NOMUTEX | (writes ? SQLITE_OPEN_READWRITE : SQLITE_OPEN_READONLY | SQLITE_OPEN_URI);
-  const int code =
-      sqlite3_open_v2((writes ? file_.string() : read_only_uri(file_)).c_str(), &opened, flags, nullptr);
+      SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_URI | (writes ? SQLITE_OPEN_READWRITE : SQLITE_OPEN_READONLY);
+  const int code = sqlite3_open_v2(uri_of(file_, writes).c_str(), &opened, flags, nullptr);
   connection_.reset(opened);
   check(code);
   check(sqlite3_db_config(opened, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr));

@@ -70,6 +70,7 @@ class Store::Impl {
 
   void transact(std::span<const DiskRequest> requests, std::vector<DiskResult>& results) {
     const bool writing = std::any_of(requests.begin(), requests.end(), writes);
+    if (!database_) finish_rebuild(folder_);
     // Reading a store that was never written needs no space, so a device can start on a full disk.
     if (!database_ && (writing || exists())) open();
     if (writing) database_->begin();

@@ -126,6 +126,37 @@ TEST_F(StoreTest, WhatWasAcknowledgedSurvivesTheLossOfAllUnsyncedBytes) {
   EXPECT_LT(fs::file_size(folder.path / log_file), 600'000);
 }
 
+TEST_F(StoreTest, WhatWasAcknowledgedSurvivesTheLossOfTheNextSectorToBeWritten) {
+  constexpr std::size_t kSectorBytes = 4096;
+  for (std::uint32_t i = 0; i < 12; ++i) {
+    ASSERT_EQ(apply({.puts = {row(i)}}).error, "");
+    const TestFolder cut;
+    copy_to(cut);
+    std::string log = cut.read(log_file);
+    log.resize(log.size() / kSectorBytes * kSectorBytes);
+    cut.write(log_file, log);
+    ASSERT_EQ(StoreView(cut.path).read(everything).size(), i + 1);
+  }
+}
+
+TEST_F(StoreTest, ARebuildThatIsCutShortAtAnyStepIsFinishedByTheNextStart) {
+  fill(20);
+  const TestFolder old;
+  copy_to(old);
+  apply({.puts = {row(20)}});
+  store.reset();
+  const std::vector<std::vector<std::string>> not_yet_moved{{kStoreFile, log_file}, {kStoreFile}, {}};
+  for (const auto& names : not_yet_moved) {
+    const TestFolder cut;
+    cut.write(std::string(kStoreFile) + ".rebuilt", folder.read(kStoreFile));
+    for (const std::string& name : names) cut.write(name, old.read(name));
+    open(cut.path);
+    EXPECT_EQ(stored().size(), 21);
+    for (const std::string& name : names) EXPECT_TRUE(cut.read("damaged-1/" + name) == old.read(name));
+    store.reset();
+  }
+}
+
 TEST_F(StoreTest, AFullDiskFailsWritesAloneAndMends) {
   for (const std::uint32_t held : {0U, 10U}) {
     if (held > 0) fill(held);
