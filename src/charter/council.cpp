@@ -17,7 +17,21 @@ void merge(std::vector<Endorsement>& into, const Endorsement& endorsement) {
   if (place == into.end() || place->member != endorsement.member) into.insert(place, endorsement);
 }
 
+Nanos wait_for_turn(std::size_t member, const Certificate& last, const Pace& pace) {
+  return (static_cast<std::int64_t>(member) + last.number) % std::ssize(last.lines) * (pace.period * 3 / 2);
+}
+
 }  // namespace
+
+// A liar that could propose every renewal would push the rate a little each time.
+bool Council::in_turn(const Announcement& proposal, const Situation& situation) const {
+  if (proposal.certificate.number == 0) return true;
+  const Nanos due_for = due_after_ == situation.newest->digest ? situation.now - due_since_ : 0;
+  return std::any_of(
+      proposal.endorsements.begin(), proposal.endorsements.end(), [&](const Endorsement& each) {
+        return wait_for_turn(each.member, situation.newest->certificate, pace_) <= due_for + pace_.period / 2;
+      });
+}
 
 bool Council::has_endorsed(GroupId group, std::int64_t number) const {
   return std::any_of(renewed_.begin(), renewed_.end(),
@@ -73,10 +87,9 @@ bool Council::my_turn(const Situation& situation) {
     due_after_ = situation.newest->digest;
     due_since_ = situation.now;
   }
-  const std::int64_t turn =
-      (static_cast<std::int64_t>(*situation.place.member) + last.number) % std::ssize(last.lines);
+
   return !has_endorsed(situation.place.group, last.number + 1) &&
-         situation.now - due_since_ >= turn * (pace_.period * 3 / 2);
+         situation.now - due_since_ >= wait_for_turn(*situation.place.member, last, pace_);
 }
 
 std::optional<Endorsed> Council::deliberate(const Situation& situation, const KeyPair& key) {
@@ -96,6 +109,7 @@ std::optional<Endorsed> Council::consider(Announcement proposal, const Digest& d
     return conclude(motion, situation);
   }
   if (proposal.endorsements.empty() || !may_endorse(proposal.certificate, situation)) return std::nullopt;
+  if (!in_turn(proposal, situation)) return std::nullopt;
   return endorse(std::move(proposal), digest, situation, key);
 }
 

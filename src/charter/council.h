@@ -43,6 +43,7 @@ class Council {
   };
 
   bool my_turn(const Situation& situation);
+  [[nodiscard]] bool in_turn(const Announcement& proposal, const Situation& situation) const;
   [[nodiscard]] bool has_endorsed(GroupId group, std::int64_t number) const;
   [[nodiscard]] bool may_endorse(const Certificate& proposal, const Situation& situation) const;
   std::optional<Endorsed> endorse(Announcement proposal, const Digest& digest, const Situation& situation,

@@ -1,5 +1,6 @@
 #include "ensemble/consensus.h"
 
+#include "base/extremes.h"
 #include "ensemble/averages.h"
 
 namespace meshtime {
@@ -55,14 +56,13 @@ std::optional<Nanos> Consensus::offset_of(const Viewpoint& view, const Source& s
 
 void Consensus::average(const Viewpoint& view, std::span<const Source> sources) {
   const auto usable = [](const Source& source) { return source.trusted && source.fresh; };
-  std::array<Nanos, 2> narrowest{kMaxCounter, kMaxCounter};
+  Lowest<Nanos> narrowest(kMaxCounter);
   for (const Source& source : sources) {
-    const Nanos width = usable(source) ? source.when.width() : kMaxCounter;
-    narrowest = {std::min(narrowest[0], width), std::min(narrowest[1], std::max(narrowest[0], width))};
+    if (usable(source)) narrowest.add(source.when.width());
   }
   // A link much wider than a good one hides a delay in one direction, which would shift its middle.
   const std::size_t trim = view.vouches_needed() - 1;
-  good_link_ = std::min(narrowest[trim], good_link_ + good_link_ / 16 + 1);
+  good_link_ = std::min(narrowest.without(trim), good_link_ + good_link_ / 16 + 1);
 
   std::array<double, kMaxAveraged> offsets{};
   std::size_t count = 0;

@@ -118,14 +118,15 @@ std::optional<BoundTerms> terms_of(const Grounds& grounds, const Answer& answer)
   const Fix& fix = *grounds.mine.fix;
   const RulerBounds rulers = fix.at_reading(answer.counter);
   const std::size_t r = typical_ruler(rulers).value_or(0);
-  const Nanos ruler = rulers[r].value_or(Interval<Nanos>{}).half_width();
-  const Nanos surveyed = fix.bounds[r].value_or(Interval<Nanos>{}).half_width();
+  // Trimming can leave the time line narrower than this ruler.
+  const Nanos ruler = std::min(rulers[r].value_or(Interval<Nanos>{}).half_width(), time_line->half_width());
+  const Nanos surveyed = std::min(fix.bounds[r].value_or(Interval<Nanos>{}).half_width(), ruler);
   const Nanos member = member_times(*grounds.mine.certificate, rulers, fix.view.rules.ratings)[r]
                            .value_or(Interval<Nanos>{})
                            .half_width();
   const Certificate& certificate = *grounds.mine.certificate;
   const bool inside = time_line->earliest >= certificate.from && time_line->latest <= certificate.until;
-  const Nanos expiry = inside ? 0 : std::max<Nanos>(member - ruler, 0);
+  const Nanos expiry = inside ? 0 : std::clamp<Nanos>(member - ruler, 0, time_line->half_width() - ruler);
   Nanos upstream = 0;
   for (const Witness& witness : fix.witnesses) {
     const auto said = claimed(fix.view, witness.statement.claim, r);

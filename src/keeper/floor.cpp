@@ -1,18 +1,23 @@
 #include "keeper/floor.h"
 
+#include "base/extremes.h"
 #include "survey/timeline.h"
 
 namespace meshtime {
 
-// The highest cap that one liar cannot have made up.
-std::int64_t Floor::held_by_neighbours(const Neighbourhood& neighbourhood, Counter now) const {
-  std::array<std::int64_t, 2> highest{};
+// A cap counts once three neighbours hold it, so that two still do if a liar withdraws, and a restart goes by
+// the second-highest. With only two neighbours both must hold it, and a restart goes by the higher.
+Floor::Held Floor::held_by_neighbours(const Neighbourhood& neighbourhood, Counter now) const {
+  Highest<std::int64_t, 3> caps(kUsualLeadSeconds);
+  std::size_t count = 0;
   for (const auto& neighbour : neighbourhood.all()) {
     if (!neighbourhood.live(*neighbour, now)) continue;
-    const std::int64_t cap = neighbour->standing().lead_s;
-    highest = {std::max(highest[0], cap), std::max(highest[1], std::min(highest[0], cap))};
+    caps.add(neighbour->standing().lead_s);
+    ++count;
   }
-  return std::max(kUsualLeadSeconds, highest[static_cast<std::size_t>(rules_.tolerated_faults)]);
+  const auto liars = static_cast<std::size_t>(rules_.tolerated_faults);
+  const std::size_t spare = count > 2 * liars ? liars : 0;
+  return {.safely = caps.without(liars + spare), .at_most = caps.without(spare)};
 }
 
 void Floor::review(Nanos lead, const Neighbourhood& neighbourhood, Counter now) {
@@ -24,13 +29,14 @@ void Floor::review(Nanos lead, const Neighbourhood& neighbourhood, Counter now) 
     wanted_s_ = needed;
     needed_at_ = now;
   }
-  allowed_s_ = std::min({wanted_s_, saved_s_, std::max(allowed_s_, held_by_neighbours(neighbourhood, now))});
+  allowed_s_ =
+      std::min({wanted_s_, saved_s_, std::max(allowed_s_, held_by_neighbours(neighbourhood, now).safely)});
 }
 
 MeshTime Floor::last_possible(Interval<MeshTime> time_line, Nanos uptime, const Neighbourhood& neighbourhood,
                               Counter now) const {
   const MeshTime at_start = time_line.latest - uptime + drift(uptime, widening_rate(rules_.ratings));
-  return at_start + std::max(saved_s_, held_by_neighbours(neighbourhood, now)) * kSecond;
+  return at_start + std::max(saved_s_, held_by_neighbours(neighbourhood, now).at_most) * kSecond;
 }
 
 }  // namespace meshtime

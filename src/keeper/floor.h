@@ -30,7 +30,12 @@ class Floor {
                                        const Neighbourhood& neighbourhood, Counter now) const;
 
  private:
-  [[nodiscard]] std::int64_t held_by_neighbours(const Neighbourhood& neighbourhood, Counter now) const;
+  /// The cap that may be used, and the highest that may have been.
+  struct Held {
+    std::int64_t safely = 0;
+    std::int64_t at_most = 0;
+  };
+  [[nodiscard]] Held held_by_neighbours(const Neighbourhood& neighbourhood, Counter now) const;
 
   MineRules rules_;
   std::int64_t wanted_s_ = kUsualLeadSeconds;

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/extremes.h"
+
 namespace meshtime {
 namespace {
 
@@ -51,12 +53,11 @@ void Landmarks::receive(const HopMap& map, const Neighbourhood& neighbourhood, C
 
   for (std::size_t landmark = 0; landmark < kMaxLandmarks; ++landmark) {
     if (map.hops[landmark] + 1 >= own_.hops[landmark]) continue;
-    std::array<int, 2> lowest{kUnknownReach, kUnknownReach};
+    Lowest<int> lowest(kUnknownReach);
     for (const auto& neighbour : neighbourhood.all()) {
-      const int hops = neighbour->hops.empty() ? kUnknownReach : neighbour->hops[landmark];
-      lowest = {std::min(lowest[0], hops), std::min(lowest[1], std::max(lowest[0], hops))};
+      if (!neighbour->hops.empty()) lowest.add(neighbour->hops[landmark]);
     }
-    const int hops = map.device == landmark * own_.stride ? 1 : lowest[trim_] + 1;
+    const int hops = map.device == landmark * own_.stride ? 1 : lowest.without(trim_) + 1;
     if (hops >= own_.hops[landmark]) continue;
     own_.hops[landmark] = static_cast<std::uint8_t>(hops);
     changed_ = now;
@@ -74,14 +75,11 @@ std::optional<HopMap> Landmarks::poll(Counter now) {
 std::optional<std::uint8_t> Landmarks::reach(Counter now) const {
   if (own_.map == 0 || now - changed_ < 2 * pace_.silence) return std::nullopt;
   // The few furthest say more about the mine's deepest hundredth than the single furthest does.
-  std::array<std::uint8_t, kFurthest> furthest{};
-  for (std::uint8_t hops : own_.hops) {
-    if (hops == kUnknownReach || hops <= furthest.back()) continue;
-    for (std::uint8_t& place : furthest) {
-      if (hops > place) std::swap(hops, place);
-    }
+  Highest<std::uint8_t, kFurthest> furthest(0);
+  for (const std::uint8_t hops : own_.hops) {
+    if (hops != kUnknownReach && hops > furthest.all().back()) furthest.add(hops);
   }
-  const std::size_t sum = std::accumulate(furthest.begin(), furthest.end(), kFurthest / 2);
+  const std::size_t sum = std::accumulate(furthest.all().begin(), furthest.all().end(), kFurthest / 2);
   return static_cast<std::uint8_t>(
       std::max<std::size_t>(sum / kFurthest, 1));  // 0 stands for a device with a feed.
 }

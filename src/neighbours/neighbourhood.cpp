@@ -3,6 +3,8 @@
 #include <bit>
 #include <cstdlib>
 
+#include "base/extremes.h"
+
 namespace meshtime {
 namespace {
 
@@ -194,7 +196,7 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
   for (const auto& neighbour : neighbours_) {
     if (!neighbour->vehicle) newest = std::max(newest, neighbour->heard.counter);
   }
-  std::array<std::int64_t, 2> gains{};
+  Highest<std::int64_t> gains(0);
   std::vector<Source> sources;
   sources.reserve(neighbours_.size());
   for (const auto& each : neighbours_) {
@@ -210,8 +212,7 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
     neighbour.link.settle({theirs, when});
     if (neighbour.vehicle) continue;
     if (!neighbour.flag && now.ns - when.earliest < kHeadroomLife && when.latest < now.ns + kSecond) {
-      const std::int64_t gain = neighbour.link.least_gain_ppb(3 * kHeadroomLife);
-      gains = {std::max(gains[0], gain), std::max(gains[1], std::min(gains[0], gain))};
+      gains.add(neighbour.link.least_gain_ppb(3 * kHeadroomLife));
     }
     neighbour.link_width = when.width();
     neighbour.estimator.observe(when.middle(), {theirs - when.half_width(), theirs + when.half_width()});
@@ -223,8 +224,8 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
                        .fresh = now - neighbour.heard.counter < 2 * pace_.period});
   }
   // No sound neighbour is slower than its rating, so a counter that gains on one is that much above its own.
-  const std::int64_t gain =
-      std::min(gains[static_cast<std::size_t>(rules_.tolerated_faults)], 2 * rules_.ratings.offset_ppb);
+  const std::int64_t gain = std::min(gains.without(static_cast<std::size_t>(rules_.tolerated_faults)),
+                                     2 * rules_.ratings.offset_ppb);
   headroom_ppb_ = gain - divide_up(gain, 1000);
   headroom_found_ = now;
   return sources;

@@ -3,6 +3,8 @@
 #include <bit>
 #include <cstdlib>
 
+#include "base/extremes.h"
+
 namespace meshtime {
 namespace {
 
@@ -24,18 +26,15 @@ Sweep::Sweep(const MineRules& rules, bool vehicle, std::uint64_t seed)
 // One hop past the shallowest neighbours that a liar cannot have made up. Averaging two of them gives each
 // device along a tunnel a depth of its own.
 std::int64_t Sweep::find_depth(const Neighbourhood& neighbourhood, GroupId group, Counter now) const {
-  std::array<std::int64_t, 3> lowest{kUnknownDepth, kUnknownDepth, kUnknownDepth};
+  Lowest<std::int64_t, 3> lowest(kUnknownDepth);
   std::int64_t around = 0;
   for (const auto& neighbour : neighbourhood.all()) {
     if (!neighbourhood.sound(*neighbour, now) || neighbour->group() != group) continue;
     ++around;
-    std::int64_t depth = neighbour->standing().depth;
-    for (std::int64_t& place : lowest) {
-      if (depth < place) std::swap(depth, place);
-    }
+    lowest.add(neighbour->standing().depth);
   }
-  const std::int64_t first = lowest[trim_];
-  const std::int64_t second = std::min(lowest[trim_ + 1], first + kDepthPerHop);
+  const std::int64_t first = lowest.without(trim_);
+  const std::int64_t second = std::min(lowest.without(trim_ + 1), first + kDepthPerHop);
   const std::int64_t hop = kDepthPerHop * std::clamp(around, kPlainTunnel, 3 * kPlainTunnel) / kPlainTunnel;
   return std::min((first + second) / 2 + hop, kUnknownDepth);
 }

@@ -2,6 +2,7 @@
 
 #include <limits>
 
+#include "base/extremes.h"
 #include "survey/timeline.h"
 
 namespace meshtime {
@@ -15,16 +16,14 @@ class NewestOrigin {
  public:
   void add(std::int64_t origin, bool direct) {
     if (direct) direct_ = origin;
-    second_ = std::max(second_, std::min(first_, origin));
-    first_ = std::max(first_, origin);
+    newest_.add(origin);
   }
   [[nodiscard]] std::int64_t value(std::size_t needed) const {
-    return std::max(direct_, needed == 1 ? first_ : second_);
+    return std::max(direct_, newest_.without(needed - 1));
   }
 
  private:
-  std::int64_t first_ = kNoOrigin;
-  std::int64_t second_ = kNoOrigin;
+  Highest<std::int64_t> newest_{kNoOrigin};
   std::int64_t direct_ = kNoOrigin;
 };
 
