@@ -37,6 +37,10 @@ devices stamp too seldom to learn anything before the blast.
 Waiting for the second neighbour heard hurt everyday stamps, since two often stamp together by chance. At 50 stamps a
 second in the tunnel, a short wait for it and a longer one for the rest took p99 from 54 to 45 ms.
 
+Junctions are worst, as more devices share the air. In a mine of four crossings with a live anchor (five seeds),
+lengthening each round by a fifth instead of two fifths took the blast from 640 to 559 ms. Allowing only two entries
+out while crowded gained nothing over four (644), and was removed.
+
 ## Quiet air
 
 A third holder asked at once made no difference that one seed could show (37.5 against 35.9 ms). It is kept as a fourth

@@ -44,5 +44,5 @@ only 8% there (419 to 387 ms at p99). It came back for the disk.
 200 bytes is out of reach in this layout: the digest, signature and link of a lone stamp are 128 bytes before any key or
 evidence. Rewriting each finished block as one row without its links might come near it.
 
-Deflating the second fix against the first left 120 of 500 to 680 bytes when both had the same witnesses, and saved under
-a tenth to a quarter when they did not, which was half the time in 14 samples. It was not built.
+Deflating the second fix against the first left about 120 of 500 to 680 bytes in 6 of 14 samples, and saved a quarter at
+most in the rest. It was not built.
