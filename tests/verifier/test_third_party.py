@@ -1,13 +1,12 @@
 """Libraries from elsewhere read the records as COSE, and the checkpoints as C2SP notes over RFC 6962 trees."""
 
+import csv
 import json
 import shutil
-import sqlite3
 import subprocess
 import tempfile
 import unittest
 from base64 import b64encode
-from contextlib import closing
 from hashlib import sha256
 from pathlib import Path
 from typing import Any
@@ -15,7 +14,6 @@ from typing import Any
 from both import BIN, SAMPLES, agreed_verdict, samples
 from verifier import read_roster, verify
 from verifier.record import decode
-from verifier.wire import Reader
 
 HERE = Path(__file__).resolve().parent
 PACKAGES = BIN.parent / "third-party-readers"
@@ -79,8 +77,6 @@ class Cose(unittest.TestCase):
 
 
 class Checkpoints(unittest.TestCase):
-    """Device 0 of a small mine keeps its neighbours' checkpoints. Only their disks' formats are relied on."""
-
     def setUp(self) -> None:
         scratch = tempfile.TemporaryDirectory()
         self.addCleanup(scratch.cleanup)
@@ -96,22 +92,22 @@ class Checkpoints(unittest.TestCase):
         self.assertTrue(agreed_verdict(record, (self.mine / "roster").read_bytes())["verified"])
         return bytes(decode(record[1:])[2])
 
-    def inclusions(self, short_form: bytes) -> list[dict[str, Any]]:
-        roster, reader = read_roster((self.mine / "roster").read_bytes()), Reader(short_form)
-        _, device, boot, _, size = reader.u(8), reader.u(32), reader.u(64), reader.u(8), reader.v()
-        root, signature = reader.take(32), reader.take(64)
-        key = roster.devices[device].keys[0].public
-        origin = f"meshtime/{roster.authority[:8].hex()}/{device}/{boot:016x}"
-        key_id = sha256(origin.encode() + b"\n\x01" + key).digest()[:4]
-        note = f"{origin}\n{size}\n{base64(root)}\n\n\N{EM DASH} {origin} {base64(key_id + signature)}\n"
-        leaves = [self.payload(f"{device}-{boot:016x}-{seq}-0") for seq in range(size)]
+    def inclusions(self, log: str) -> list[dict[str, Any]]:
+        told = subprocess.check_output([BIN / "meshtime", "--json", "export", self.mine / "archive", f"{log}-0-0",
+                                        "--checkpoint", "--out", self.mine / "note"])
+        note = (self.mine / "note").read_text("utf-8")
+        origin, size = note.split("\n")[:2]
+        key = read_roster((self.mine / "roster").read_bytes()).devices[int(log.split("-")[0])].keys[0].public
+        key_id = sha256(origin.encode() + b"\n\1" + key).digest()[:4]
+        self.assertEqual(json.loads(told)["verifier_key"], "+".join([origin, key_id.hex(), base64(b"\1" + key)]))
+        leaves = [self.payload(f"{log}-{seq}-0") for seq in range(int(size))]
         return [{"key": key, "keyId": key_id, "note": note, "leaf": leaf, "index": index,
                  "path": audit_path(index, leaves)} for index, leaf in enumerate(leaves)]
 
     def test_every_entry_is_proven_to_be_in_its_checkpoint(self) -> None:
-        with closing(sqlite3.connect(self.mine / "devices" / "0" / "store.db")) as disk:
-            rows = disk.execute("SELECT value FROM item WHERE key >= x'43' AND key < x'44'").fetchall()
-        good = [case for (short_form,) in rows for case in self.inclusions(short_form)]
+        with (self.mine / "stamps.csv").open() as table:
+            logs = {row["id"].rsplit("-", 2)[0] for row in csv.DictReader(table) if row["id"]}
+        good = [case for log in sorted(logs) for case in self.inclusions(log)]
         self.assertGreater(len(good), 20)
         self.assertEqual(refusals(good), [None] * len(good))
         for why in refusals([{**case, "leaf": flipped(case["leaf"], 5)} for case in good]):
