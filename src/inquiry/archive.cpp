@@ -57,13 +57,6 @@ Descriptor lock_archive(const fs::path& path, Hold hold) {
   }
 }
 
-/// Makes the folder's own name durable too.
-void make_durable_folder(const fs::path& folder) {
-  if (fs::exists(folder)) return;
-  make_folder(folder);
-  sync_folder(fs::canonical(folder).parent_path());
-}
-
 }  // namespace
 
 Archive::Archive(const fs::path& path, Hold hold, const RosterPtr& other) : path_(path) {
@@ -85,10 +78,10 @@ void Archive::create(const fs::path& path, const Roster& roster) {
   if (fs::exists(path) && !fs::exists(path / kLogsFolder) && !(fs::is_directory(path) && fs::is_empty(path)))
     throw BadInput(fmt::format("{} is not an archive, and not an empty folder", path.string()));
   if (fs::exists(path / kRosterFile)) require_authority(*load_roster(path / kRosterFile), roster.authority());
-  make_durable_folder(path);
+  make_folder(path);
   fs::permissions(path, fs::perms::owner_all);
-  make_durable_folder(path / kLogsFolder);
-  make_durable_folder(path / kNotesFolder);
+  make_folder(path / kLogsFolder);
+  make_folder(path / kNotesFolder);
   save_roster(path / kRosterFile, roster);
   publish_file(path / kMarkFile, bytes_of(kMark), Publish::replace);
 }
@@ -149,14 +142,14 @@ Bytes Archive::record(const StampId& id) const {
 VolumeWriter Archive::writer(DeviceId device) const {
   const fs::path file = volume_file(device);
   if (!fs::exists(file)) {
-    make_durable_folder(file.parent_path());
+    make_folder(file.parent_path());
     publish_file(file, {}, Publish::new_secret);
   }
   return {file, roster_->scheme()};
 }
 
 void Archive::put_note(DeviceId device, const std::string& name, ByteView note) const {
-  make_durable_folder(notes_folder(device));
+  make_folder(notes_folder(device));
   publish_file(notes_folder(device) / (name + ".note"), note, Publish::replace);
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "inquiry/order.h"
 #include "utc/utc.h"
 
@@ -42,16 +44,16 @@ void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& 
 
 void Dating::take(const std::vector<Receipt>& receipts) {
   std::optional<MeshTime> first;
-  std::vector<DeviceId> too_early;
+  std::set<DeviceId> too_early;
   for (const Receipt& receipt : receipts) {
     if (!receipt.interval || !in_range(receipt.interval)) continue;
     first = std::min(first.value_or(receipt.interval->earliest), receipt.interval->earliest);
-    if (not_before_ && receipt.interval->latest < *not_before_) too_early.push_back(receipt.holder);
+    if (not_before_ && receipt.interval->latest < *not_before_) too_early.insert(receipt.holder);
   }
   if (!too_early.empty()) {
     const bool proven = too_early.size() > static_cast<std::size_t>(tolerated_faults_);
     report_({log_, seq_, seq_, std::nullopt, proven ? FindingKind::postdated : FindingKind::disputed,
-             fmt::format("device {}{} signed for it before the instant that it names", too_early[0],
+             fmt::format("device {}{} signed for it before the instant that it names", *too_early.begin(),
                          too_early.size() > 1 ? fmt::format(" and {} more", too_early.size() - 1) : "")});
   }
   if (!first) return;

@@ -133,7 +133,13 @@ void VolumeWriter::put_blob(const Entry& entry, const Blob& blob) {
   put(Row{std::move(key), *blob.bytes});
 }
 
-void VolumeWriter::put(const Receipt& receipt) { put(Row{receipt_key(receipt), encode_receipt(receipt)}); }
+void VolumeWriter::put(const Receipt& receipt) {
+  // A holder may sign again for the same entry, as after a restart, and the earlier receipt must stay.
+  Writer key;
+  key.raw(receipt_key(receipt));
+  key.raw(ByteView(receipt.signature).first(sizeof(Tag)));
+  put(Row{key.take(), encode_receipt(receipt)});
+}
 
 void VolumeWriter::put(const Checkpoint& checkpoint) {
   put(Row{numbered_key(Table::checkpoints, checkpoint.log, checkpoint.size, checkpoint.root),

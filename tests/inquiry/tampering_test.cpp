@@ -189,6 +189,18 @@ TEST_F(Tampering, ReceiptsDateAnEntryFromBothSides) {
   EXPECT_THAT(found(true), ElementsAre("postdated 20 20", line("unwitnessed", last(), last())));
 }
 
+TEST_F(Tampering, AHoldersLaterReceiptDoesNotReplaceItsFirst) {
+  collect();
+  for (Receipt& receipt : receipts) {
+    if (receipt.interval)
+      receipt.interval = {receipt.interval->earliest + 600 * kSecond,
+                          receipt.interval->latest + 600 * kSecond};
+    receipt.signature = ed25519().sign(accident.key(receipt.holder), signed_bytes(receipt));
+  }
+  collect();
+  EXPECT_THAT(found(true), IsEmpty());
+}
+
 TEST_F(Tampering, RecordsOutliveTheirKeyUpToItsRevocation) {
   collect();
   const TrueTime stolen = entries[40].stamps[0].answer.true_interval.value().earliest;
