@@ -1,4 +1,5 @@
 // The targets that read one thing at a time.
+#include "base/text.h"
 #include "fuzz/checks.h"
 #include "fuzz/small_mine.h"
 #include "fuzz/targets.h"
@@ -19,10 +20,6 @@
 
 namespace meshtime::fuzz {
 namespace {
-
-std::string_view text_of(ByteView bytes) {
-  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
-}
 
 void read_frames(ByteView input) {
   Reassembler reassembler;
@@ -96,14 +93,14 @@ void records(ByteView input) {
 void rosters(ByteView input) {
   allowing_refusal([&] { use_roster(*open_roster(input, nullptr, credulous_scheme())); });
   allowing_refusal([&] { use_roster(*sample_roster()->extended(input)); });
-  allowing_refusal([&] { (void)new_entries(*sample_roster(), parse_device_list(text_of(input)).devices); });
+  allowing_refusal([&] { (void)new_entries(*sample_roster(), parse_device_list(as_text(input)).devices); });
 }
 
 void local(ByteView input) {
   allowing_refusal([&] { (void)ipc::decode_request(ipc::encode(ipc::decode_request(input))); });
   allowing_refusal([&] { (void)ipc::decode_reply(ipc::encode(ipc::decode_reply(input))); });
-  allowing_refusal([&] { (void)inquiry::parse_instant(std::string(text_of(input))); });
-  allowing_refusal([&] { (void)parse_feed_line(text_of(input)); });
+  allowing_refusal([&] { (void)inquiry::parse_instant(std::string(as_text(input))); });
+  allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {
     ensure_same(ntp::encode(*packet), input.first(48));
     const ntp::Sample sample = ntp::ReplyJudge(0).judge(*packet, kMillisecond);

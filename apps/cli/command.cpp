@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <cmath>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "client/client.h"
 
 namespace meshtime::cli {
@@ -13,13 +13,11 @@ namespace {
 
 template <class Number>
 Number parse(const std::string& name, const std::string& text, Number least, Number most, const char* kind) {
-  Number value{};
-  const char* end = text.data() + text.size();
-  const auto [stop, error] = std::from_chars(text.data(), end, value);
-  if (error != std::errc{} || stop != end || !(least <= value && value <= most)) {
+  const auto value = parse_number<Number>(text);
+  if (!value || !(least <= *value && *value <= most)) {
     throw BadInput(fmt::format("{} must be {} from {} to {}, not '{}'", name, kind, least, most, text));
   }
-  return value;
+  return *value;
 }
 
 }  // namespace

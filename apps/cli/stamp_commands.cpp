@@ -1,12 +1,12 @@
 // Commands that make and fetch stamps.
 #include <fmt/core.h>
 
-#include <charconv>
 #include <set>
 #include <thread>
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "base/text.h"
 #include "client/client.h"
 #include "command.h"
 #include "files.h"
@@ -19,12 +19,10 @@ namespace {
 namespace fs = std::filesystem;
 
 ipc::Captured parse_moment(std::string_view text) {
-  ipc::Captured moment;
   const auto boot = from_hex(text.substr(0, 16));
   if (boot && text.size() > 17 && text[16] == ':') {
-    moment.boot = Reader(*boot).word<BootId>();
-    const auto [stop, error] = std::from_chars(text.begin() + 17, text.end(), moment.counter.ns);
-    if (error == std::errc{} && stop == text.end() && moment.counter.ns >= 0) return moment;
+    const auto counter = parse_number<Nanos>(text.substr(17));
+    if (counter && *counter >= 0) return {{*counter}, Reader(*boot).word<BootId>()};
   }
   throw BadInput(
       fmt::format("--at must be BOOT:COUNTER_NS, as `meshtime capture` prints it, not '{}'", text));

@@ -1,13 +1,14 @@
 // Reads CSV files by column name, one row at a time.
 #pragma once
 
-#include <charconv>
 #include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "base/text.h"
 
 namespace meshtime::check {
 
@@ -36,11 +37,9 @@ class TableRow {
  private:
   template <class Integer>
   static Integer parse(std::string_view column, const std::string& cell, int base) {
-    Integer value{};
-    const auto [end, error] = std::from_chars(cell.data(), cell.data() + cell.size(), value, base);
-    if (error != std::errc{} || end != cell.data() + cell.size())
-      refuse(column, cell, "a whole number in range");
-    return value;
+    const auto value = parse_number<Integer>(cell, base);
+    if (!value) refuse(column, cell, "a whole number in range");
+    return *value;
   }
 
   const std::vector<std::string>* header_;

@@ -5,11 +5,11 @@
 #include <netinet/in.h>
 
 #include <algorithm>
-#include <charconv>
 #include <optional>
 #include <sstream>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "provision/files.h"
 
 namespace meshtime::lab::processes {
@@ -17,17 +17,10 @@ namespace {
 
 constexpr std::size_t kMaxListBytes = 1U << 20U;
 
-std::optional<std::uint16_t> small_number(std::string_view text) {
-  std::uint16_t number = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc{} || end != text.data() + text.size()) return std::nullopt;
-  return number;
-}
-
 Host parse_host(const std::string& word, const std::string& where) {
   Host host{.name = word};
   const std::size_t colon = word.find(':');
-  if (colon != std::string::npos) host.port = small_number(word.substr(colon + 1)).value_or(0);
+  if (colon != std::string::npos) host.port = parse_number<std::uint16_t>(word.substr(colon + 1)).value_or(0);
   if (host.port == 0) throw BadInput(fmt::format("{}: the port in '{}' must be 1 to 65535", where, word));
   const std::string name = word.substr(0, colon);
   const addrinfo wanted{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
@@ -88,7 +81,8 @@ HostIndex find_host(const std::vector<Host>& hosts, std::string_view name) {
   std::vector<HostIndex> matches;
   for (std::size_t i = 0; i < hosts.size(); ++i) {
     const std::string& listed = hosts[i].name;
-    if (listed == name || listed.substr(0, listed.find(':')) == name || small_number(name) == i) {
+    if (listed == name || listed.substr(0, listed.find(':')) == name ||
+        parse_number<std::uint16_t>(name) == i) {
       matches.push_back(static_cast<HostIndex>(i));
     }
   }

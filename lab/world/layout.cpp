@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 #include <functional>
 #include <queue>
@@ -11,6 +10,7 @@
 #include <unordered_set>
 
 #include "base/error.h"
+#include "base/text.h"
 
 namespace meshtime::lab {
 namespace {
@@ -54,10 +54,8 @@ Place Layout::parse_place(std::string_view text) const {
   if (tunnel == tunnels_.end()) {
     throw BadInput(fmt::format("the place '{}' does not exist: there is no tunnel '{}'", text, name));
   }
-  double metres = 0;
-  const char* const end = text.data() + text.size();
-  const auto [stop, error] = std::from_chars(text.data() + at + 1, end, metres);
-  if (error != std::errc{} || stop != end || !std::isfinite(metres)) {
+  const double metres = parse_number<double>(text.substr(at + 1)).value_or(NAN);
+  if (!std::isfinite(metres)) {
     throw BadInput(fmt::format("'{}' is not a place: a number of metres must follow the @", text));
   }
   if (metres < 0 || metres > tunnel->length_m + kRounding) {

@@ -4,10 +4,10 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
-#include <charconv>
 #include <cmath>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "lab/world/layout.h"
 #include "provision/sheet.h"
 
@@ -46,9 +46,8 @@ void add_row(Layout& layout, const Header& header, std::vector<std::string> cell
   }
   cells.resize(header.width);
   const std::string& length = cells[header.columns[3]];
-  double metres = 0;
-  const auto [stop, error] = std::from_chars(length.data(), length.data() + length.size(), metres);
-  if (error != std::errc{} || stop != length.data() + length.size() || !std::isfinite(metres)) {
+  const double metres = parse_number<double>(length).value_or(NAN);
+  if (!std::isfinite(metres)) {
     throw BadInput(fmt::format("length_m is '{}', which is not a plain number such as 2700", length));
   }
   layout.add_tunnel(cells[header.columns[0]], cells[header.columns[1]], cells[header.columns[2]], metres);

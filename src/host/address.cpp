@@ -5,10 +5,10 @@
 #include <netinet/in.h>
 
 #include <array>
-#include <charconv>
 #include <cstring>
 
 #include "base/error.h"
+#include "base/text.h"
 
 namespace meshtime {
 
@@ -17,9 +17,8 @@ Address Address::parse(const std::string& text, std::uint16_t default_port) {
   std::uint16_t port = default_port;
   const std::size_t colon = text.rfind(':');
   if (colon != std::string::npos && colon > 0 && (text.find(':') == colon || text[colon - 1] == ']')) {
-    const char* end = text.data() + text.size();
-    const auto parsed = std::from_chars(&text[colon + 1], end, port);
-    if (parsed.ec != std::errc() || parsed.ptr != end || port == 0) {
+    port = parse_number<std::uint16_t>(text.substr(colon + 1)).value_or(0);
+    if (port == 0) {
       throw BadInput(fmt::format("the port in \"{}\" must be from 1 to 65535", text));
     }
     host.resize(colon);

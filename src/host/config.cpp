@@ -9,6 +9,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "ntp/packet.h"
 #include "provision/files.h"
 
@@ -164,8 +165,7 @@ void read_anchor(const Section& anchor, Config& config) {
 toml::table parse(const std::filesystem::path& file) {
   const MappedFile mapped = map_file(file, kMaxFileBytes);
   try {
-    return toml::parse(
-        std::string_view(reinterpret_cast<const char*>(mapped.bytes.data()), mapped.bytes.size()));
+    return toml::parse(as_text(mapped.bytes));
   } catch (const toml::parse_error& error) {
     throw BadInput(fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
   }

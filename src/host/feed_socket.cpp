@@ -2,10 +2,10 @@
 
 #include <unistd.h>
 
-#include <charconv>
 #include <sstream>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "ntp/packet.h"
 #include "os/folder.h"
 #include "utc/utc.h"
@@ -19,12 +19,11 @@ constexpr Nanos kYear2020 = 1'577'836'800 * kSecond;
 constexpr Nanos kYear2200 = 7'258'118'400 * kSecond;
 
 Nanos number(const std::string& word, const char* what, Nanos least, Nanos most) {
-  Nanos value = 0;
-  const auto parsed = std::from_chars(word.data(), word.data() + word.size(), value);
-  if (parsed.ec != std::errc() || parsed.ptr != word.data() + word.size() || value < least || value > most) {
+  const auto value = parse_number<Nanos>(word);
+  if (!value || *value < least || *value > most) {
     throw BadInput(fmt::format("{} must be whole nanoseconds, from {} to {}", what, least, most));
   }
-  return value;
+  return *value;
 }
 
 }  // namespace
@@ -58,8 +57,7 @@ void FeedSocket::start(Port& port) {
   socket_.emplace(bind_local(path_, SOCK_DGRAM, 0600), wall_);
   const auto take = [this, &port](const Datagram& datagram) {
     try {
-      port.on_feed(pulse_of(
-          parse_feed_line({reinterpret_cast<const char*>(datagram.bytes.data()), datagram.bytes.size()})));
+      port.on_feed(pulse_of(parse_feed_line(as_text(datagram.bytes))));
       trouble_.note("");
     } catch (const BadInput& error) {
       trouble_.note(error.what());

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "crypto/remembering.h"
 #include "inquiry/note.h"
 #include "provision/files.h"
@@ -29,7 +30,7 @@ RosterPtr roster_of_folder(const fs::path& path) {
   if (!Archive::exists(path))
     throw BadInput(fmt::format("{} is not an archive: make one with `meshtime collect`", path.string()));
   const MappedFile mark = map_file(path / kMarkFile, 256);
-  if (std::string(mark.bytes.begin(), mark.bytes.end()) != kMark)
+  if (as_text(mark.bytes) != kMark)
     throw BadInput(
         fmt::format("{} is in a format of archive that this program does not know", path.string()));
   return load_roster(path / kRosterFile);

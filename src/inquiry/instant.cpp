@@ -1,9 +1,9 @@
 #include "inquiry/instant.h"
 
-#include <charconv>
 #include <ctime>
 
 #include "base/error.h"
+#include "base/text.h"
 #include "utc/utc.h"
 #include "wire/claim.h"
 
@@ -35,9 +35,7 @@ std::optional<Nanos> parse_utc(std::string text) {
 }  // namespace
 
 Nanos parse_instant(const std::string& text) {
-  Nanos ns = 0;
-  const auto read = std::from_chars(text.data(), text.data() + text.size(), ns);
-  if (read.ec == std::errc() && read.ptr == text.data() + text.size() && ns >= 0 && ns <= kMaxTime) return ns;
+  if (const auto ns = parse_number<Nanos>(text); ns && *ns >= 0 && *ns <= kMaxTime) return *ns;
   if (const auto instant = parse_utc(text)) return *instant;
   throw BadInput("'" + text +
                  "' is not an instant: write UTC, as in 2027-01-04T22:48:18.5Z, or TAI nanoseconds");

@@ -1,6 +1,7 @@
 #include "inquiry/note.h"
 
 #include "base/error.h"
+#include "base/text.h"
 #include "inquiry/volume.h"
 #include "survey/timeline.h"
 
@@ -63,8 +64,7 @@ Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<
 OpenNote open_note(ByteView note, Verifier& verifier) {
   Reader in(note);
   const ByteView label = in.raw(kLabel.size());
-  if (std::string(label.begin(), label.end()) != kLabel)
-    throw NotProven("this is not a note of a known version");
+  if (as_text(label) != kLabel) throw NotProven("this is not a note of a known version");
   OpenNote open{.issuer = {static_cast<DeviceId>(in.varint(kMaxDevices)), in.word<BootId>()},
                 .span = {{in.zigzag(kMaxCounter)}, {in.zigzag(kMaxCounter)}}};
   std::vector<ByteView> landmarks(in.varint(kMaxLandmarks));

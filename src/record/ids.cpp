@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
+#include "base/text.h"
 
 namespace meshtime {
 namespace {
@@ -13,8 +13,9 @@ bool take_field(std::string_view& text, Number& number, int base, bool last) {
   if (size == std::string_view::npos || (base == 16 && size != 16)) return false;
   const std::string_view field = text.substr(0, size);
   text.remove_prefix(last ? size : size + 1);
-  const auto [end, error] = std::from_chars(field.begin(), field.end(), number, base);
-  return error == std::errc{} && end == field.end();
+  const auto parsed = parse_number<Number>(field, base);
+  number = parsed.value_or(0);
+  return parsed.has_value();
 }
 
 }  // namespace
