@@ -5,10 +5,6 @@ namespace {
 
 constexpr Nanos kReadTime = 50 * kMicrosecond;
 
-std::string text_of(const Bytes& key) { return {key.begin(), key.end()}; }
-
-bool writes(const DiskRequest& request) { return !request.puts.empty() || !request.erases.empty(); }
-
 }  // namespace
 
 void SimulatedDisk::submit(DiskRequest request, Nanos now) {
@@ -34,8 +30,8 @@ DiskResult SimulatedDisk::finish(bool full) {
     result.error = "the disk is full";
     return result;
   }
-  for (const Bytes& key : request.erases) write(text_of(key), std::nullopt, now);
-  for (Row& row : request.puts) write(text_of(row.key), std::move(row.value), now);
+  for (const Bytes& key : request.erases) write(memory_key(key), std::nullopt, now);
+  for (Row& row : request.puts) write(memory_key(row.key), std::move(row.value), now);
   for (const KeyRange& range : request.reads) result.rows.push_back(read(range));
   return result;
 }
@@ -70,24 +66,8 @@ void SimulatedDisk::wipe(Nanos now) {
   while (!rows_.empty()) write(rows_.begin()->first, std::nullopt, now);
 }
 
-std::vector<Row> SimulatedDisk::read(const KeyRange& range) const {
-  std::vector<Row> found;
-  const std::string from = text_of(range.from);
-  const std::string to = text_of(range.to);
-  if (to <= from) return found;
-  auto first = rows_.lower_bound(from);
-  auto last = rows_.lower_bound(to);
-  while (first != last && found.size() < range.limit) {
-    const auto row = range.descending ? --last : first++;
-    found.push_back({Bytes(row->first.begin(), row->first.end()), row->second});
-  }
-  return found;
-}
+std::vector<Row> SimulatedDisk::read(const KeyRange& range) const { return read_range(rows_, range); }
 
-std::size_t SimulatedDisk::stored_bytes() const {
-  std::size_t total = 0;
-  for (const auto& [key, value] : rows_) total += key.size() + value.size();
-  return total;
-}
+std::size_t SimulatedDisk::stored_bytes() const { return total_bytes(rows_); }
 
 }  // namespace meshtime::lab

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <optional>
 
 #include "base/disk.h"
+#include "base/memory_rows.h"
 #include "lab/world/scenario.h"
 
 namespace meshtime::lab {
@@ -44,7 +44,7 @@ class SimulatedDisk {
   Nanos sync_;
   Nanos memory_;
   std::deque<DiskRequest> requests_;
-  std::map<std::string, Bytes> rows_;
+  MemoryRows rows_;
   std::deque<Undo> undo_;
 };
 

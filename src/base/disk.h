@@ -32,6 +32,8 @@ struct DiskRequest {
   std::vector<KeyRange> reads;
 };
 
+inline bool writes(const DiskRequest& request) { return !request.puts.empty() || !request.erases.empty(); }
+
 struct DiskResult {
   std::uint64_t token = 0;
   std::string error;                   ///< Empty on success.

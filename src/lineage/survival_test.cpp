@@ -182,7 +182,7 @@ TEST(Prune, FreesOnlyWhatACollectorHasAcknowledged) {
 TEST(Damage, AFlippedBitIsNamedAndANeighbourStillHasTheRecord) {
   LogMesh mesh(3);
   const std::vector<StampResult> issued = stamp_many(mesh, 3);
-  mesh.nodes[0].disk.rows.at(TestDisk::text(entry_key({0, mesh.nodes[0].boot}, 1))).at(60) ^= 1U;
+  mesh.nodes[0].disk.rows.at(memory_key(entry_key({0, mesh.nodes[0].boot}, 1))).at(60) ^= 1U;
   EXPECT_THAT(mesh.get(0, issued[1].id).error, testing::HasSubstr("damaged"));
   EXPECT_EQ(mesh.get(0, issued[2].id).record, issued[2].record);
   EXPECT_EQ(mesh.get(1, issued[1].id).record, issued[1].record);

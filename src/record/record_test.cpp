@@ -150,11 +150,11 @@ TEST(DiskReader, NamesDamagedPlacesAndVisitsTheRest) {
   Entry entry = untimed_entry(*mine.roster);
   for (entry.seq = 0; entry.seq < 1500; ++entry.seq) store(disk, entry);
   disk.put({entry_key(entry.log, 3), {1, 2, 3}});
-  const std::string refused = TestDisk::text(entry_key(entry.log, 700));
+  const std::string refused = memory_key(entry_key(entry.log, 700));
   const DiskView view = [&](const KeyRange& range) {
     std::vector<Row> rows = disk.read(range);
     for (const Row& row : rows) {
-      if (TestDisk::text(row.key) == refused) throw std::runtime_error("bad checksum");
+      if (memory_key(row.key) == refused) throw std::runtime_error("bad checksum");
     }
     return rows;
   };

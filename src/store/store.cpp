@@ -15,8 +15,6 @@ namespace {
 
 constexpr int kLogPages = 512;
 
-bool writes(const DiskRequest& request) { return !request.puts.empty() || !request.erases.empty(); }
-
 }  // namespace
 
 class Store::Impl {

@@ -1,0 +1,38 @@
+// A disk's rows in memory, for the simulator and for tests.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/disk.h"
+#include "base/text.h"
+
+namespace meshtime {
+
+using MemoryRows = std::map<std::string, Bytes>;
+
+inline std::string memory_key(ByteView key) { return std::string(as_text(key)); }
+
+inline std::vector<Row> read_range(const MemoryRows& rows, const KeyRange& range) {
+  std::vector<Row> found;
+  const std::string from = memory_key(range.from);
+  const std::string to = memory_key(range.to);
+  if (to <= from) return found;
+  auto first = rows.lower_bound(from);
+  auto last = rows.lower_bound(to);
+  while (first != last && found.size() < range.limit) {
+    const auto row = range.descending ? --last : first++;
+    found.push_back({Bytes(row->first.begin(), row->first.end()), row->second});
+  }
+  return found;
+}
+
+/// Keys and values together.
+inline std::size_t total_bytes(const MemoryRows& rows) {
+  std::size_t total = 0;
+  for (const auto& [key, value] : rows) total += key.size() + value.size();
+  return total;
+}
+
+}  // namespace meshtime
