@@ -3,14 +3,14 @@
 
 #include <fmt/core.h>
 
-#include "inquiry/workers.h"
 #include "lab/check/tables.h"
+#include "os/workers.h"
 
 int main(int argc, char** argv) try {
   using namespace meshtime;
   const std::vector<std::string> words(argv + 1, argv + argc);
   if (words.size() < 4) throw std::runtime_error("usage: bench_inquest RUN ARCHIVE PAIRS TRACES [THREADS]");
-  const std::size_t threads = words.size() > 4 ? std::stoul(words[4]) : inquiry::usable_cores();
+  const std::size_t threads = words.size() > 4 ? std::stoul(words[4]) : usable_cores();
   check::Outcome outcome;
   check::read_tables(words[0], outcome);
   const inquiry::Archive archive(words[1], Hold::shared);

@@ -4,8 +4,8 @@
 #include <fmt/core.h>
 
 #include "inquiry/archive.h"
-#include "inquiry/workers.h"
 #include "lab/world/cast.h"
+#include "os/workers.h"
 
 namespace meshtime {
 namespace {
@@ -90,7 +90,7 @@ int main(int argc, char** argv) try {
   inquiry::Archive::create(words[2], *real.roster());
   const inquiry::Archive swollen(words[2], Hold::exclusive);
   const std::vector<DeviceId> devices = real.devices();
-  inquiry::run_jobs(inquiry::usable_cores(), devices.size(), [&](std::size_t job) {
+  run_jobs(usable_cores(), devices.size(), [&](std::size_t job) {
     inquiry::StoredRows volume = real.volume(devices[job]);
     inquiry::VolumeWriter out = swollen.writer(devices[job]);
     for (const LogSpan& span : volume.logs())

@@ -39,7 +39,7 @@ def refusal(folder: str, header: str, quoted: bool, test: bool) -> str:
         return "the device must not depend on its host"
     if folder in ("lab/check", "lab/draw") and used not in ("src/base", "lab/check", "lab/draw"):
         return "the checker shares no logic with the device or the world"
-    if folder == "lab/sim" and host and used != "src/provision" and not test:
+    if folder == "lab/sim" and host and header != "os/workers.h" and not test:
         return "the simulator uses no real clock, socket or disk"
     return ""
 

@@ -7,7 +7,7 @@
 #include "exhibits.h"
 #include "inquiry/intake.h"
 #include "inquiry/live_source.h"
-#include "inquiry/workers.h"
+#include "os/workers.h"
 #include "output.h"
 #include "provision/folder.h"
 #include "roster/signed_roster.h"

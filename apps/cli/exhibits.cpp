@@ -7,8 +7,8 @@
 
 #include "base/error.h"
 #include "inquiry/instant.h"
-#include "inquiry/workers.h"
-#include "provision/files.h"
+#include "os/files.h"
+#include "os/workers.h"
 #include "provision/folder.h"
 #include "provision/keys.h"
 #include "roster/signed_roster.h"
@@ -52,7 +52,7 @@ std::vector<Parameter> with_selection(std::vector<Parameter> parameters) {
 
 std::size_t jobs_of(const Arguments& arguments) {
   return arguments.has("--jobs") ? static_cast<std::size_t>(arguments.integer("--jobs", 1, 256))
-                                 : inquiry::usable_cores();
+                                 : usable_cores();
 }
 
 inquiry::Selection selection_of(const Arguments& arguments) {

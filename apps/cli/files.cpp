@@ -7,7 +7,7 @@
 
 #include "base/error.h"
 #include "os/descriptor.h"
-#include "provision/files.h"
+#include "os/files.h"
 
 namespace meshtime::cli {
 namespace {

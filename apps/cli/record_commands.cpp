@@ -6,8 +6,8 @@
 #include "inquiry/note.h"
 #include "inquiry/reconcile.h"
 #include "inquiry/trace.h"
+#include "os/files.h"
 #include "output.h"
-#include "provision/files.h"
 #include "utc/utc.h"
 
 namespace meshtime::cli {

@@ -3,8 +3,8 @@
 
 #include "base/error.h"
 #include "ipc/connection.h"
+#include "os/files.h"
 #include "output.h"
-#include "provision/files.h"
 #include "provision/folder.h"
 #include "provision/keys.h"
 #include "roster_commands.h"

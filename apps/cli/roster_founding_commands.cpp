@@ -5,9 +5,9 @@
 #include <numeric>
 
 #include "base/error.h"
+#include "os/files.h"
 #include "output.h"
 #include "provision/device_list.h"
-#include "provision/files.h"
 #include "roster_commands.h"
 
 namespace meshtime::cli {

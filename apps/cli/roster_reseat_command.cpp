@@ -3,7 +3,7 @@
 
 #include "base/error.h"
 #include "evidence/part.h"
-#include "provision/files.h"
+#include "os/files.h"
 #include "record/verify.h"
 #include "roster_commands.h"
 

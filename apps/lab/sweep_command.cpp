@@ -11,7 +11,8 @@
 #include "apps/lab/commands.h"
 #include "lab/sim/crew.h"
 #include "lab/sweep/sweep.h"
-#include "provision/files.h"
+#include "os/files.h"
+#include "os/workers.h"
 
 namespace meshtime::lab {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/random.h"
 #include "inquiry/trace.h"
-#include "inquiry/workers.h"
+#include "os/workers.h"
 
 namespace meshtime::lab {
 

@@ -10,7 +10,7 @@
 
 #include "base/error.h"
 #include "base/text.h"
-#include "provision/files.h"
+#include "os/files.h"
 
 namespace meshtime::lab::processes {
 namespace {

@@ -1,7 +1,6 @@
 #include "lab/run/limits.h"
 
 #include <fmt/core.h>
-#include <sched.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
 
@@ -10,6 +9,7 @@
 #include <limits>
 
 #include "base/error.h"
+#include "os/workers.h"
 
 namespace meshtime::lab::processes {
 namespace {
@@ -53,10 +53,8 @@ std::uint64_t available_memory() {
   return kUnlimited;
 }
 
-double usable_cores() {
-  cpu_set_t allowed;
-  const double cores =
-      sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : get_nprocs();
+double cores_within_quota() {
+  const auto cores = static_cast<double>(usable_cores());
   const std::uint64_t quota = number_in("/sys/fs/cgroup/cpu.max");
   if (quota == kUnlimited) return cores;
   const std::uint64_t period = number_in("/sys/fs/cgroup/cpu.max", 1);
@@ -77,7 +75,7 @@ Capacity measure_capacity(const std::filesystem::path& folder) {
           .memory_bytes = std::min(available_memory(), number_in("/sys/fs/cgroup/memory.max")),
           .disk_bytes = std::filesystem::space(folder).available,
           .free_ports = less(number_in(ports, 1), number_in(ports)),
-          .cores = usable_cores()};
+          .cores = cores_within_quota()};
 }
 
 std::vector<std::string> check_capacity(const Capacity& capacity, const Plan& plan, std::size_t devices) {

@@ -9,7 +9,7 @@
 
 #include "base/error.h"
 #include "ipc/protocol.h"
-#include "provision/files.h"
+#include "os/files.h"
 
 namespace meshtime::lab::processes {
 namespace {

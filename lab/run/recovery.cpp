@@ -5,11 +5,11 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
-#include <thread>
 #include <unordered_set>
 
 #include "lab/run/logbook.h"
 #include "lab/run/mine_folder.h"
+#include "os/workers.h"
 #include "provision/folder.h"
 #include "record/disk_reader.h"
 #include "record/verify.h"
@@ -70,14 +70,12 @@ Recovery recover_records(const std::filesystem::path& folder) {
   std::sort(disks.begin(), disks.end());
   Finds finds;
   std::atomic<std::size_t> next = 0;
-  std::vector<std::thread> readers(std::max(1U, std::thread::hardware_concurrency()));
-  for (std::thread& reader : readers) {
-    reader = std::thread([&] {
-      Verifier verifier(roster);
-      for (std::size_t i = next++; i < disks.size(); i = next++) finds.read_disk(disks[i], verifier);
-    });
-  }
-  for (std::thread& reader : readers) reader.join();
+  // A verifier remembers the evidence that it has checked, so each thread keeps one for all its disks.
+  const std::size_t threads = usable_cores();
+  run_jobs(threads, threads, [&](std::size_t /*thread*/) {
+    Verifier verifier(roster);
+    for (std::size_t i = next++; i < disks.size(); i = next++) finds.read_disk(disks[i], verifier);
+  });
   return finds.take();
 }
 

@@ -1,16 +1,9 @@
 #include "lab/sim/crew.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <utility>
 
 namespace meshtime::lab {
-
-std::size_t usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? static_cast<std::size_t>(CPU_COUNT(&cores)) : 1;
-}
 
 Crew::Crew(std::size_t size) {
   for (std::size_t hand = 1; hand < size; ++hand) threads_.emplace_back([this, hand] { serve(hand); });

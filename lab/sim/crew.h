@@ -12,9 +12,6 @@
 
 namespace meshtime::lab {
 
-/// The cores that this process may run on.
-std::size_t usable_cores();
-
 class Crew {
  public:
   /// The caller is one of the `size` threads.

@@ -9,6 +9,7 @@
 #include "lab/sim/chronicle.h"
 #include "lab/sim/engine.h"
 #include "lab/sim/pacer.h"
+#include "os/workers.h"
 
 namespace meshtime::lab {
 namespace {

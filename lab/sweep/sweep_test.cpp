@@ -8,6 +8,7 @@
 #include "lab/sim/test_core.h"
 #include "lab/world/director.h"
 #include "lab/world/test_mines.h"
+#include "os/workers.h"
 
 namespace meshtime::lab {
 namespace {

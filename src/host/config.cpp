@@ -11,7 +11,7 @@
 #include "base/error.h"
 #include "base/text.h"
 #include "ntp/packet.h"
-#include "provision/files.h"
+#include "os/files.h"
 
 namespace meshtime {
 namespace {

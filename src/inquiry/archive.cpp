@@ -10,7 +10,7 @@
 #include "base/text.h"
 #include "crypto/remembering.h"
 #include "inquiry/note.h"
-#include "provision/files.h"
+#include "os/files.h"
 #include "provision/folder.h"
 #include "provision/keys.h"
 #include "roster/signed_roster.h"

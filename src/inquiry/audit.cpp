@@ -6,7 +6,7 @@
 #include "inquiry/continuity.h"
 #include "inquiry/flags.h"
 #include "inquiry/reconcile.h"
-#include "inquiry/workers.h"
+#include "os/workers.h"
 
 namespace meshtime::inquiry {
 namespace {

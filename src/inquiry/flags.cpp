@@ -1,7 +1,7 @@
 #include "inquiry/flags.h"
 
 #include "inquiry/order.h"
-#include "inquiry/workers.h"
+#include "os/workers.h"
 #include "record/accusation.h"
 #include "record/verify.h"
 

@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "inquiry/flags.h"
 #include "inquiry/landmarks.h"
-#include "inquiry/workers.h"
+#include "os/workers.h"
 #include "survey/timeline.h"
 
 namespace meshtime::inquiry {

@@ -6,9 +6,9 @@
 
 #include "base/error.h"
 #include "inquiry/reconcile.h"
-#include "inquiry/workers.h"
 #include "os/entropy.h"
-#include "provision/files.h"
+#include "os/files.h"
+#include "os/workers.h"
 
 namespace meshtime::inquiry {
 namespace {

@@ -1,1 +1,1 @@
-meshtime_library(os mt_base)
+meshtime_library(os mt_base Threads::Threads)

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
-#include "provision/files.h"
+#include "os/files.h"
 #include "provision/keys.h"
 #include "roster/format.h"
 #include "roster/signed_roster.h"

@@ -5,7 +5,7 @@
 
 #include "base/codec.h"
 #include "base/error.h"
-#include "provision/files.h"
+#include "os/files.h"
 
 namespace meshtime {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/error.h"
-#include "provision/files.h"
+#include "os/files.h"
 #include "provision/folder.h"
 #include "provision/keys.h"
 

@@ -3,8 +3,8 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "os/files.h"
 #include "provision/device_list.h"
-#include "provision/files.h"
 #include "provision/folder.h"
 #include "provision/keys.h"
 #include "provision/mine.h"

@@ -8,7 +8,7 @@
 #include "base/random.h"
 #include "evidence/part.h"
 #include "lab/world/cast.h"
-#include "provision/files.h"
+#include "os/files.h"
 #include "record/record.h"
 
 namespace meshtime {

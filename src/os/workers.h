@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <functional>
 
-namespace meshtime::inquiry {
+namespace meshtime {
 
 /// The cores that this process may use.
 std::size_t usable_cores();
@@ -13,4 +13,4 @@ std::size_t usable_cores();
 /// started, and the exception is rethrown here.
 void run_jobs(std::size_t threads, std::size_t count, const std::function<void(std::size_t)>& job);
 
-}  // namespace meshtime::inquiry
+}  // namespace meshtime

@@ -1,4 +1,4 @@
-#include "provision/files.h"
+#include "os/files.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>

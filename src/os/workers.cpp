@@ -1,4 +1,4 @@
-#include "inquiry/workers.h"
+#include "os/workers.h"
 
 #include <sched.h>
 
@@ -7,7 +7,7 @@
 #include <future>
 #include <vector>
 
-namespace meshtime::inquiry {
+namespace meshtime {
 
 std::size_t usable_cores() {
   cpu_set_t cores;
@@ -29,4 +29,4 @@ void run_jobs(std::size_t threads, std::size_t count, const std::function<void(s
   for (auto& worker : workers) worker.get();
 }
 
-}  // namespace meshtime::inquiry
+}  // namespace meshtime
