@@ -18,18 +18,16 @@ namespace fs = std::filesystem;
   throw BadInput(fmt::format("cannot {} {}: {}", action, file, cause));
 }
 
-std::string last_error() { return std::generic_category().message(errno); }
-
 }  // namespace
 
 Digest digest_file(const std::string& file) {
   const Descriptor input(file == "-" ? dup(STDIN_FILENO) : open(file.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!input) refuse("read", file, last_error());
+  if (!input) refuse("read", file, errno_text());
   crypto_hash_sha256_state state;
   crypto_hash_sha256_init(&state);
   std::array<std::uint8_t, 65'536> block;
   while (const ssize_t size = read(input.get(), block.data(), block.size())) {
-    if (size < 0) refuse("read", file, last_error());
+    if (size < 0) refuse("read", file, errno_text());
     crypto_hash_sha256_update(&state, block.data(), static_cast<std::size_t>(size));
   }
   Digest digest{};
@@ -44,7 +42,7 @@ Destination::Destination(const fs::path& file) {
     refuse("write", file, "it is not a regular file");
   path_ = fs::weakly_canonical(fs::absolute(file), error);
   if (error) refuse("write", file, error.message());
-  if (access((path_.parent_path() / ".").c_str(), W_OK | X_OK) != 0) refuse("write", file, last_error());
+  if (access((path_.parent_path() / ".").c_str(), W_OK | X_OK) != 0) refuse("write", file, errno_text());
 }
 
 void Destination::write(ByteView bytes) const { publish_file(path_, bytes, Publish::replace); }

@@ -4,7 +4,6 @@
 
 #include <cerrno>
 #include <string>
-#include <system_error>
 
 #include "base/error.h"
 
@@ -18,7 +17,7 @@ Descriptor bind_udp(std::uint32_t address, std::uint16_t port) {
   Descriptor udp(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_in here = endpoint(address, port);
   if (!udp || bind(udp.get(), reinterpret_cast<const sockaddr*>(&here), sizeof here) != 0) {
-    const std::string cause = std::generic_category().message(errno);
+    const std::string cause = errno_text();
     throw BadInput("cannot listen on UDP port " + std::to_string(port) + ": " + cause);
   }
   return udp;

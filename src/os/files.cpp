@@ -20,7 +20,7 @@ namespace fs = std::filesystem;
 
 void require(bool done, const char* action, const fs::path& file) {
   if (done) return;
-  const std::string cause = std::generic_category().message(errno);
+  const std::string cause = errno_text();
   throw BadInput(fmt::format("cannot {} {}: {}", action, file.string(), cause));
 }
 
