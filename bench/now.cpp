@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "bench/per_call.h"
 #include "ipc/page.h"
+#include "os/test_folder.h"
 
 namespace meshtime {
 namespace {
@@ -52,10 +53,8 @@ void run(const std::filesystem::path& folder) {
 }  // namespace meshtime
 
 int main() try {
-  std::string folder = std::filesystem::temp_directory_path() / "meshtime-bench-XXXXXX";
-  meshtime::ensure(mkdtemp(folder.data()) != nullptr, "a temporary folder can be made");
-  meshtime::run(folder);
-  std::filesystem::remove_all(folder);
+  const meshtime::TestFolder folder;
+  meshtime::run(folder.path);
 } catch (const std::exception& error) {
   (void)std::puts(error.what());
   return 1;

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "os/folder.h"
+#include "os/test_folder.h"
 
 namespace meshtime::client {
 namespace {
@@ -83,14 +84,8 @@ Outlook steady(Nanos time, BootId boot) {
 
 class ClientTest : public testing::Test {
  protected:
-  void TearDown() override { std::filesystem::remove_all(folder); }
-
-  static std::filesystem::path make_folder() {
-    std::string name = testing::TempDir() + "meshtime-client-XXXXXX";
-    return mkdtemp(name.data());
-  }
-
-  const std::filesystem::path folder = make_folder();
+  const TestFolder temporary;
+  const std::filesystem::path folder = temporary.path;
   Client client{folder};
 };
 

@@ -4,7 +4,6 @@ Usage: live_test.py FOLDER_OF_PROGRAMS
 """
 
 import json
-import socket
 import subprocess
 import sys
 import tempfile
@@ -13,22 +12,14 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
+from mine import free_ports
+
 FOUNDERS = 6
 NEWCOMER = 6
 REACH = 3
 PATIENCE_S = 180
 
 Reply = dict[str, Any]
-
-
-def free_ports(count: int) -> list[int]:
-    sockets = [socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for _ in range(count)]
-    for held in sockets:
-        held.bind(("127.0.0.1", 0))
-    ports = [held.getsockname()[1] for held in sockets]
-    for held in sockets:
-        held.close()
-    return ports
 
 
 class Tunnel:
