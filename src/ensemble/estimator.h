@@ -28,8 +28,6 @@ struct Trend {
 constexpr double chain(double outer_ppb, double inner_ppb) {
   return outer_ppb + inner_ppb + outer_ppb * inner_ppb * 1e-9;
 }
-/// The rate of z against y, from each against x.
-constexpr double relative(double z_ppb, double y_ppb) { return (z_ppb - y_ppb) / (1 + y_ppb * 1e-9); }
 
 /// A Kalman filter of offset and rate, fed with the middles of intervals.
 class Estimator {

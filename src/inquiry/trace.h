@@ -13,8 +13,8 @@ enum class Traced : std::uint8_t { mine, group, true_time };
 /// The way from one source to the stamp.
 struct Strand {
   Traced scale = Traced::mine;
-  bool required =
-      true;  ///< Otherwise the stamp had only an ageing memory of this source, which may be out of reach.
+  /// If not, the stamp had only an ageing memory of this source, which may be out of reach.
+  bool required = true;
   Interval<Nanos> stated;                 ///< What the record's own evidence gives.
   std::optional<Interval<Nanos>> traced;  ///< Absent if the archive lacks the trails for it.
   std::vector<Hop> hops;                  ///< For one ruler in one round, from the source on.

@@ -45,9 +45,9 @@ class Crowding {
   [[nodiscard]] Nanos gather_time(Counter now) const;
 
  private:
-  double
-      slowness_;  ///< Of the radio, against 1 Mbit/s. Waits grow with it, and are 0 where air costs nothing.
-  Nanos span_;    ///< How long the air is remembered.
+  /// Of the radio, against 1 Mbit/s. Waits grow with it, and are 0 where air costs nothing.
+  double slowness_;
+  Nanos span_;  ///< How long the air is remembered.
   Fading load_{span_};
   Fading stamps_{kSecond};
   Fading rounds_{2 * span_};
