@@ -21,6 +21,7 @@ portal), in the simulator. Figures are the p99 group half-width in µs, for two 
 | claim the last beacon but one (chosen) | 131 to 144 |
 | claim the last beacon | 131 to 133 |
 | claim the last but two | 134 to 138 |
+| slots at random, not in order of depth | 228 to 238 |
 | 4 slots a hop, not 6 | 167 to 169 |
 | 9 slots a hop | 132 to 133 |
 | slots 1 ms shorter | 127 to 131 |
