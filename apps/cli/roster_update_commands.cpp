@@ -1,8 +1,6 @@
 // `meshtime roster rotate`, `retire` and `revoke`.
 #include <fmt/format.h>
 
-#include <ctime>
-
 #include "base/error.h"
 #include "provision/device_list.h"
 #include "provision/keys.h"
@@ -19,16 +17,13 @@ std::vector<DeviceId> named_devices(const Arguments& arguments, const Roster& ro
 }
 
 TrueTime parse_past_time(const std::string& text) {
-  constexpr const char* kForm = "%Y-%m-%dT%H:%M:%SZ";
-  std::tm given{};
-  const char* rest = strptime(text.c_str(), kForm, &given);
-  const int day = given.tm_mday;
-  const std::time_t seconds = timegm(&given);
-  if (rest == nullptr || *rest != '\0' || given.tm_mday != day || seconds < 0) {
+  const std::optional<Nanos> tai = parse_utc(text);
+  const bool plain = text.find('T') != std::string::npos && text.find('.') == std::string::npos;
+  if (!tai || !plain || !text.ends_with('Z')) {
     throw BadInput(fmt::format("--effective must be a UTC time like 2027-01-31T06:26:00Z, not '{}'", text));
   }
-  if (seconds > std::time(nullptr)) throw BadInput("--effective is in the future: a revocation cannot wait");
-  return {tai_from_posix(seconds * kSecond)};
+  if (*tai > calendar_now().ns) throw BadInput("--effective is in the future: a revocation cannot wait");
+  return {*tai};
 }
 
 int run_rotate(const Arguments& arguments) {
