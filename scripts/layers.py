@@ -7,8 +7,8 @@ from typing import Iterator
 
 # The device: a state machine with no I/O, clock, thread or entropy of its own.
 CORE = {"base", "crypto", "wire", "survey", "charter", "ensemble", "evidence", "keeper", "transport", "record",
-        "lineage", "node", "roster"}
-HOST = {"os", "store", "ipc", "daemon", "ntp", "host", "client", "provision", "inquiry"}
+        "lineage", "neighbours", "node", "roster"}
+HOST = {"os", "store", "ipc", "daemon", "ntp", "host", "client", "capi", "provision", "inquiry"}
 SYSTEM_HEADERS = re.compile(
     r"(chrono|thread|mutex|future|random|filesystem|fstream|iostream|ctime|time\.h|unistd\.h|fcntl\.h|sqlite3\.h"
     r"|asio.*|spdlog/.*|sys/.*)$")
