@@ -14,7 +14,6 @@ constexpr Nanos kLeaveFeedAfter = 120 * kSecond;
 constexpr std::int64_t kStillPpb = 5 * kPpm;  // A datum does not move while it slews faster than this.
 constexpr int kReachSlack = 3;                // Between members of one datum.
 constexpr double kRateTolerancePpb = 20'000;
-constexpr Nanos kLineTolerance = 50 * kMicrosecond;
 constexpr double kLineTolerancePpb = 2'000;
 constexpr Nanos kBackdate = kSecond;
 

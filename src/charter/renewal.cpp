@@ -15,7 +15,6 @@ constexpr Nanos kWaitForAnchors = 90 * kSecond;
 constexpr Nanos kAdmitWithin = 30 * kMicrosecond;
 constexpr Nanos kStayWithin = 300 * kMicrosecond;
 constexpr std::int64_t kSharpestTurnPpb = 2 * kPpm;
-constexpr Nanos kLineTolerance = 50 * kMicrosecond;
 
 constexpr std::int64_t kVotesInFlight = 3;  // Members may hold slightly different votes.
 

@@ -9,6 +9,8 @@ namespace meshtime {
 
 /// The pause between a group's certificates, in which each line may step back onto the common course.
 inline constexpr Nanos kRenewalGap = 40 * kMillisecond;
+/// How far a proposed line may be from a member's own measurement, before the doubt in that is added.
+inline constexpr Nanos kLineTolerance = 50 * kMicrosecond;
 
 /// How long ago the next certificate fell due; negative before that.
 Nanos renewal_lateness(const Situation& situation);
