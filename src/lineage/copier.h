@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "lineage/allowance.h"
+#include "base/allowance.h"
 #include "lineage/letters.h"
 #include "lineage/replicator.h"
 #include "lineage/shelf.h"

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "lineage/allowance.h"
+#include "base/allowance.h"
 #include "lineage/overheard.h"
 #include "lineage/shelf.h"
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "lineage/allowance.h"
+#include "base/allowance.h"
 #include "lineage/chain.h"
 #include "lineage/shelf.h"
 

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "lineage/allowance.h"
+#include "base/allowance.h"
 #include "lineage/letters.h"
 #include "lineage/shelf.h"
 

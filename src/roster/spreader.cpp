@@ -31,7 +31,7 @@ Writer start_message(Body kind, const Roster& roster) {
 }  // namespace
 
 Spreader::Spreader(RosterPtr roster, std::uint64_t seed, Counter now)
-    : roster_(std::move(roster)), random_(seed), owed_(kOwedAfterChange), announcements_(now), updates_(now) {
+    : roster_(std::move(roster)), random_(seed), owed_(kOwedAfterChange) {
   // A whole mine may start at once, and its first seconds belong to timekeeping.
   start_interval(4 * kShortestInterval, now);
 }

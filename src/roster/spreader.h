@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/allowance.h"
 #include "base/message.h"
 #include "base/random.h"
 #include "roster/roster.h"
@@ -17,7 +18,7 @@ class Spreader {
   static constexpr Nanos kShortestInterval = 500 * kMillisecond;
   static constexpr Nanos kLongestInterval = 256 * kSecond;
   /// Announcements, and updates, are each limited to a burst and then a steady rate.
-  static constexpr std::int64_t kBurst = 1024;
+  static constexpr int kBurst = 1024;
   static constexpr Nanos kSteadyGap = 5 * kSecond;
 
   Spreader(RosterPtr roster, std::uint64_t seed, Counter now);
@@ -36,16 +37,6 @@ class Spreader {
   [[nodiscard]] const RosterPtr& roster() const { return roster_; }
 
  private:
-  class Budget {
-   public:
-    explicit Budget(Counter now) : spent_until_(now) {}
-    [[nodiscard]] Counter ready_at() const { return spent_until_ - (kBurst - 1) * kSteadyGap; }
-    void spend(Counter now) { spent_until_ = std::max(spent_until_, now) + kSteadyGap; }
-
-   private:
-    Counter spent_until_;
-  };
-
   void on_announcement(std::uint32_t version, Counter now);
   void on_update(ByteView bytes, Counter now);
   void start_interval(Nanos length, Counter now);
@@ -67,8 +58,8 @@ class Spreader {
   Counter quiet_until_;  ///< Keeps updates to a small share of the air.
   Counter doubt_ignored_until_;
   Nanos doubt_gap_ = kShortestInterval;
-  Budget announcements_;
-  Budget updates_;
+  Allowance announcements_{kSteadyGap, kBurst};
+  Allowance updates_{kSteadyGap, kBurst};
 };
 
 }  // namespace meshtime

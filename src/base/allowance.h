@@ -10,10 +10,14 @@ class Allowance {
  public:
   constexpr Allowance(Nanos period, int burst) : period_(period), depth_(period * burst) {}
 
+  /// When the next action is allowed.
+  [[nodiscard]] Counter ready_at() const { return full_at_ - (depth_ - period_); }
+  void spend(Counter now) { full_at_ = std::max(full_at_, now) + period_; }
+
+  /// Spends, unless it is too soon.
   bool take(Counter now) {
-    const Counter full_at = std::max(full_at_, now) + period_;
-    if (full_at - now > depth_) return false;
-    full_at_ = full_at;
+    if (now < ready_at()) return false;
+    spend(now);
     return true;
   }
 
