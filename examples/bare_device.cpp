@@ -7,6 +7,7 @@
 #include <map>
 #include <utility>
 
+#include "base/memory_rows.h"
 #include "node/device.h"
 #include "roster/test_mine.h"
 
@@ -20,24 +21,10 @@ constexpr CalendarTime kCalendar{1'800'000'000 * kSecond};
 /// Stands in for flash. A real one must apply each request whole or not at all, before it reports back.
 class Flash {
  public:
-  DiskResult apply(const DiskRequest& request) {
-    for (const Bytes& key : request.erases) rows_.erase(to_hex(key));
-    for (const Row& row : request.puts) rows_[to_hex(row.key)] = row;
-    DiskResult result{.token = request.token};
-    for (const KeyRange& range : request.reads) {
-      std::vector<Row>& found = result.rows.emplace_back();
-      const std::string end = to_hex(range.to);
-      for (auto row = rows_.lower_bound(to_hex(range.from)); row != rows_.end() && row->first < end; ++row) {
-        found.push_back(row->second);
-      }
-      if (range.descending) std::reverse(found.begin(), found.end());
-      found.resize(std::min(found.size(), range.limit));
-    }
-    return result;
-  }
+  DiskResult apply(const DiskRequest& request) { return apply_request(rows_, request); }
 
  private:
-  std::map<std::string, Row> rows_;  ///< By key, in hex.
+  MemoryRows rows_;
 };
 
 struct Transmission {

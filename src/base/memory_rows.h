@@ -1,4 +1,4 @@
-// A disk's rows in memory, for the simulator and for tests.
+// A disk's rows in memory, for the simulator, tests and examples.
 #pragma once
 
 #include <map>
@@ -26,6 +26,14 @@ inline std::vector<Row> read_range(const MemoryRows& rows, const KeyRange& range
     found.push_back({Bytes(row->first.begin(), row->first.end()), row->second});
   }
   return found;
+}
+
+inline DiskResult apply_request(MemoryRows& rows, const DiskRequest& request) {
+  for (const Bytes& key : request.erases) rows.erase(memory_key(key));
+  for (const Row& row : request.puts) rows[memory_key(row.key)] = row.value;
+  DiskResult result{request.token};
+  for (const KeyRange& range : request.reads) result.rows.push_back(read_range(rows, range));
+  return result;
 }
 
 /// Keys and values together.

@@ -11,13 +11,7 @@ struct TestDisk {
 
   [[nodiscard]] std::vector<Row> read(const KeyRange& range) const { return read_range(rows, range); }
 
-  DiskResult apply(const DiskRequest& request) {
-    for (const Bytes& key : request.erases) rows.erase(memory_key(key));
-    for (const Row& row : request.puts) put(row);
-    DiskResult result{request.token};
-    for (const KeyRange& range : request.reads) result.rows.push_back(read(range));
-    return result;
-  }
+  DiskResult apply(const DiskRequest& request) { return apply_request(rows, request); }
 
   [[nodiscard]] DiskView view() const {
     return [this](const KeyRange& range) { return read(range); };

@@ -88,7 +88,7 @@ TEST(Membership, DamagedRowsAreReplacedFromANeighbour) {
   TestMesh mesh(2, 1, 0);
   mesh.offer(0, *grown(mesh, 3));
   mesh.run(kMinute);
-  mesh.nodes[1].disk.begin()->second.value[60] ^= 1U;
+  mesh.nodes[1].disk.begin()->second[60] ^= 1U;
   EXPECT_EQ(mesh.start(1).roster()->version(), 1U);
   mesh.run(kMinute);
   EXPECT_EQ(mesh.start(1).roster()->version(), 4U);

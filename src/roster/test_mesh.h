@@ -1,8 +1,7 @@
 // Memberships along a tunnel, with a lossy radio and a disk each, for tests and measurements.
 #pragma once
 
-#include <map>
-
+#include "base/memory_rows.h"
 #include "roster/membership.h"
 #include "roster/test_mine.h"
 
@@ -13,7 +12,7 @@ class TestMesh {
   struct Node {
     std::optional<Membership> running;
     std::optional<Credentials> credentials;
-    std::map<std::string, Row> disk;  ///< By the key in hexadecimal.
+    MemoryRows disk;
     bool disk_full = false;
     std::size_t sent = 0;
   };
@@ -96,17 +95,7 @@ class TestMesh {
  private:
   static DiskResult serve(Node& node, const DiskRequest& request) {
     if (node.disk_full && !request.puts.empty()) return {request.token, "the disk is full"};
-    for (const Row& row : request.puts) node.disk[to_hex(row.key)] = row;
-    DiskResult result{request.token};
-    for (const KeyRange& range : request.reads) {
-      std::vector<Row>& rows = result.rows.emplace_back();
-      for (const auto& [key, row] : node.disk) {
-        if (key >= to_hex(range.from) && key < to_hex(range.to) && rows.size() < range.limit) {
-          rows.push_back(row);
-        }
-      }
-    }
-    return result;
+    return apply_request(node.disk, request);
   }
 
   void broadcast(DeviceId sender, const Message& message, std::vector<DeviceId>& heard) {
