@@ -59,8 +59,6 @@ struct Note {
   friend bool operator==(const Note&, const Note&) = default;
 };
 
-// The inner namespace keeps this type's symbols apart from those of the ledger's entries.
-inline namespace logs {
 struct Entry {
   LogId log;
   Seq seq = 0;
@@ -72,7 +70,6 @@ struct Entry {
   std::vector<Note> notes;
   Signature signature{};
 };
-}  // namespace logs
 
 /// Everything but the signature, as deterministic CBOR: the payload of the entry's records.
 Bytes encode_payload(const Entry& entry);
