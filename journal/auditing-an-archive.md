@@ -1,0 +1,33 @@
+# Auditing and tracing from an archive
+
+## Problem
+
+An audit must check everything in memory that does not grow, on all cores, although the busiest device issues a ninth of all stamps
+(40,357 of 362,385 in `collapse.toml`). A trace must work when the disks nearest the accident are gone.
+
+## Choices
+
+**One store for each issuer, in a device's own layout.** The same code then reads disks, archives and excerpts, threads share no file,
+and a broken file costs one device's logs.
+
+**Two passes over each log.** Links, checkpoints and receipts need the entries in order, but only hashes. Signatures and bounds cost far
+more, and need no order, so they are dealt out in blocks. One pass for each log would have limited the speed-up to nine.
+
+**Signatures are checked on the way in too.** Otherwise the first disk to be read could put a forged copy in a true entry's place.
+
+**Short signatures are remembered.** One vote is in the records of the whole mine. The same 16 MB table took a simulation of 165 devices
+with real signatures from 6 times real time on two threads to 17 on one.
+
+**A trace uses links, not claims.** A trail holds only link timestamps, which is 2.6 MB a day, and bounds are worked out afresh,
+narrowest first. That goes round a missing disk by itself, and no echo can enter.
+
+## What failed
+
+The archive first kept one receipt for each holder and entry, as a device does. In `restarts.toml`, collecting took 353,198 receipts and the audit
+found 352,375: holders had signed twice for one entry, and one receipt had replaced the other. Now every one is kept.
+
+## Not done
+
+An archive of lone stamps costs 453 us a record, which misses 100,000 a second on 32 cores. It has about three receipts and one trail for
+each record. Checking only each entry's earliest receipt, and only the last signature of a run of trails, would save signatures, but an
+audit would then pass rows that `trace` or a later reader refuses.
