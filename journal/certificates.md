@@ -7,7 +7,7 @@ And each renewal must be invisible at p99: one bad half-second in each 30 s woul
 
 ## Decisions
 
-**A group is one fixed datum.** The starting design lets a chain of certificates change its members. Here any change of members
+**A group is one fixed datum.** Our first design let a chain of certificates change its members. Here any change of members
 is a new group of higher rank, so failover, moving and merging are one mechanism: the better group spreads. The price is that the group's name changes
 when the datum moves.
 

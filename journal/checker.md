@@ -14,9 +14,8 @@ never shares one with anything. A check by rounds would need a tolerance, and wo
 | One pass in order of true time, keeping the one lower and one upper edge that can still bind | Chosen. Exact, in integers. It agrees with the pairs on random sets of ten rows, of which about half fit |
 
 The pass needs its rows in order. A stamp is known late, and whether it was recovered only at the end, and the goals need
-each device's whole track. So the rows are written as they come but judged at the end, from memory. For `collapse.toml`
-(1,541,302 answers, 362,503 stamps), reading the tables back and judging them took 4.2 s and 446 MB, and 6.3 s with the
-tables and report written again. The price is that a violation shows when the run ends. Changes of rate, 15.8 million in
+each device's whole track. So the rows are written as they come but judged at the end, from memory. [checking.md](../docs/checking.md)
+has the time and memory that this takes for `collapse.toml`. The price is that a violation shows when the run ends. Changes of rate, 15.8 million in
 that run, are not kept: only each device's most extreme one is.
 
 ## Where the promises were read strictly

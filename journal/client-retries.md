@@ -22,4 +22,4 @@ Python binds the C library instead of speaking the socket's protocol, so these r
 
 Timing each call through C, Python and the command line showed one large gap: a batch of 1,000 took 837 ms from the command
 line and 55 ms from C, since each record's file and folder were synced in turn. Sixteen writers, whose syncs share flushes, took
-359 to 599 ms in three runs on a busy machine. One `syncfs` was not tried, as it would wait for everybody else's writes too.
+359 to 599 ms in three runs on a busy machine. One `syncfs` was not tried, as it would wait for every other program's writes too.

@@ -16,8 +16,8 @@ their crosscuts 780 m long. The report must also be one file that fetches nothin
 | Updates | The page asks twice a second and gets only what is new | A socket adds a protocol for 58 KB a second on loopback |
 | Serving | cpp-httplib, with 6 workers | Its threads rule it out for a device, but cost the lab nothing |
 
-A redraw of 4,100 devices took 5.8 ms at the median and 12.8 ms at p99, in headless Chromium without a GPU on a loaded
-machine. That is inside a frame at 60 Hz, so nothing faster was tried. The report of that run is 2.8 MB, with 48 frames.
+A redraw of 4,100 devices ([live-page.md](../docs/live-page.md#what-it-shows) has the time) fits
+inside a frame at 60 Hz, so nothing faster was tried. The report of that run is 2.8 MB, with 48 frames.
 
 The first interface between the page and the lab was a queue of orders and a log of replies. It was replaced by direct
 calls, because a refused order could not be matched to its request.

@@ -32,7 +32,7 @@ Giving the neighbours' mean nine tenths of the weight took the spread from 8 µs
 
 | case | spread before | cause | after |
 | --- | --- | --- | --- |
-| vehicles, as processes | 1,175 µs | "wide" was judged against the lower quartile of the links, and a vehicle often has only two good ones | see docs/performance.md |
+| vehicles, as processes | 1,175 µs | "wide" was judged against the lower quartile of the links, and a vehicle often has only two good ones | see [performance.md](../docs/performance.md) |
 | 0.5 frames a second | 117 to 136 µs | the same | 14 to 54 µs |
 
 Links are now compared with the second-narrowest that the device has had lately. A related wrong guess was to give a wide interval less weight. Its error is not noise: it has lost one edge, so its middle is off the

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The starting design surveys one quantity: the median of the datum members' lines. To carry a bound on it for even a
+Our first design surveyed one quantity: the median of the datum members' lines. To carry a bound on it for even a
 second, a device needs a bound on its *rate*, and it can only get one from two of its own bounds some time apart. That
 needs a limit on how the median can bend. The median changes slope whenever two lines cross, and at each new certificate.
 

@@ -42,7 +42,7 @@ With 24 devices a shift lasts about 18 us. Scanning every region for work took 2
 would cap the gain below 10. Now a region that must wait is looked at again only when the region that held it up moves, which takes
 0.6 us.
 
-On real cores of a machine that others were using, the first 70 s of `reference.toml` took 42.2 s on one thread and 10.6 s on six.
+On real cores of a busy machine, the first 70 s of `reference.toml` took 42.2 s on one thread and 10.6 s on six.
 With 16 threads allowed on 2 cores it took 27.1 s, because the number in use follows the measured speed.
 
 ## Wrong guesses

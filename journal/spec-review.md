@@ -27,7 +27,7 @@ correction. The pages did:
 | `record/{cbor,entry}.cpp` | RFC 8949 4.2.1, as quoted likewise; cbor2 | agrees. Keys are in bytewise order of their encodings, and decoding encodes again and compares |
 | `record/checkpoint.cpp` | C2SP signed-note and tlog-checkpoint; RFC 6962 2.1, as quoted; `@sigstore/verify` | text, key id and tree agree. A log lasts one start and its tree only grows, so no two checkpoints conflict. No command gave out the note; `export --checkpoint` now does |
 | `ntp/`, `host/ntp_services.cpp` | RFC 5905, 7.3, 7.4 and the checks in 8 | **two faults**, below. Origin check, replay and root distance agree |
-| `store/`, `provision/files.cpp` | SQLite 3.40's pages on `synchronous`, WAL and powersafe overwrite | `FULL` syncs the log at each commit. **Three faults**, below |
+| `store/`, `os/files.cpp` | SQLite 3.40's pages on `synchronous`, WAL and powersafe overwrite | `FULL` syncs the log at each commit. **Three faults**, below |
 | `host/{stamped_socket,card}.cpp` | Linux's `timestamping.rst` | agrees. Software transmit stamps precede the hand-over, and `SO_TIMESTAMP`, which would forge missing stamps, is never set |
 | `crypto/` | libsodium's `ref10/open.c` | agrees. It refuses non-canonical signatures and keys of small order. Signing is given only a public key derived from its seed. No context text is a prefix of another |
 

@@ -4,7 +4,7 @@
 rated wander, and every frame takes longer than the floor, so a missing tick or shock hides in the slack.
 
 **Choice.** Test each step alone on clocks that sit exactly at the ratings, with no extra delay. No step failed. To see
-whether the tests could fail, 13 faults were put in by hand, one at a time: a tick, a later shock or a third of the wander
+whether the tests could fail, 13 faults were put in, one at a time: a tick, a later shock or a third of the wander
 left out, the best edge for the second best, a condition dropped from the cover rule, and so on. The tests caught 11.
 The two that passed, the tick of a feed's pulse and the sign of an outlook's margin, each got a test that now catches it.
 
