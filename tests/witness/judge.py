@@ -19,8 +19,8 @@ def breaches(history: History, readings: list[Told]) -> list[Breach]:
 
 
 def spread(values: list[float]) -> dict[str, Any]:
-    return {"count": len(values), "p50": percentile(values, 0.5), "p99": percentile(values, 0.99),
-            "max": percentile(values, 1)}
+    ranks = {name: percentile(values, share) for name, share in (("p50", 0.5), ("p99", 0.99), ("max", 1))}
+    return {"count": len(values), **{name: "inf" if value == float("inf") else value for name, value in ranks.items()}}
 
 
 def circumstance(history: History, ask: Asked, until: int) -> str:

@@ -48,10 +48,11 @@ def flags(history: History) -> Iterator[Breach]:
 
 
 def in_calm(history: History, readings: list[Told]) -> list[Told]:
-    """The readings from 120 s after the last fault of a machine or the network."""
-    ends = [fault.until for fault in history.faults if fault.kind not in LIES]
-    calm = max(ends, default=history.starts[0].zero) + TIGHT_WITHIN
-    return [row for row in readings if row.since >= calm]
+    """The readings with no fault of a machine or the network, nor the mine's start, in the 120 s before them."""
+    spans = [(fault.since, fault.until) for fault in history.faults if fault.kind not in LIES]
+    for since, until in [(0, history.starts[0].zero), *spans]:
+        readings = [row for row in readings if row.until < since or row.since >= until + TIGHT_WITHIN]
+    return readings
 
 
 def breaches(history: History, readings: list[Told]) -> Iterator[Breach]:

@@ -143,7 +143,7 @@ class Planted(unittest.TestCase):
     def test_tight_again(self) -> None:
         for second, half, expected in ((149, 999, ""), (150, 200, ""), (150, 201, "not_tight")):
             answer = told(0, second * SECOND, group=1, group_interval=(0, 2 * half * US))
-            self.gives(expected, answer, faults=(fault("power"),))
+            self.gives(expected, answer, faults=(fault("power"), fault("cut", 1, 151 * SECOND, 160 * SECOND)))
 
     def test_a_record_reads_back_without_its_torn_line(self) -> None:
         record = [told(0, AT), *stamp(), found()]
