@@ -11,6 +11,7 @@ changes what a seed does, so a seed that passes again is weak evidence; the coun
 | 6662 | a mended device gave bounds that missed true time by 1 ms | Its counter ran fast while it had one neighbour. It blamed that neighbour, and kept fixes from before the fault | When every live link is contradicted, drop all fixes and silent links. Dropping the fixes alone failed a direct test: they were rebuilt from the old links |
 | 1181 | the same, for a jump at the instant of a cut | the neighbours just lost still counted as bearing the clock out | a contradiction stands until they have fallen silent |
 | 3484 | a mended device stepped its clock back 0.2 s | the remedy for seed 722, below, fired 150 s after the jump, when the device was held to its promises again | it fires only within 60 s of a fresh fix that bore the clock out; later, the clock slews |
+| 7136 | a mended device missed true time by 3 ms | It was cut off while it distrusted its clock, and afterwards made a fix from frames timed during the fault | only neighbours heard after that probation are sources |
 | 210, 4564 | a mended liar was accused | frames that waited through a pause contradicted fresh ones a minute later | old suspicions lapse, and a link is forgotten after 48 s of silence |
 | 104, 807 | a lying feed, or a vehicle with a broken clock, was never flagged | the feed was outvoted inside its own device; nobody checked links to vehicles | the feed's own word is sent; links to vehicles are checked |
 

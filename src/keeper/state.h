@@ -44,7 +44,7 @@ struct KeeperState {
   [[nodiscard]] const Roster& roster() const { return *identity.roster; }
   [[nodiscard]] Member self() const { return {identity.device, identity.boot}; }
   [[nodiscard]] bool distrusts_own_clock(Counter now) const {
-    return clock_fault && now - *clock_fault < 2 * pace.silence;
+    return clock_fault && now - *clock_fault < pace.probation();
   }
 
   /// Mesh time is an average of oscillators, or true time. Any other rate was measured over bad links.

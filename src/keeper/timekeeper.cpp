@@ -149,7 +149,7 @@ class Timekeeper::Impl {
   void on_own_clock_fault(Counter now) {
     state.clock_fault = now;
     state.clock.unset();
-    state.neighbourhood.forget_links();
+    state.neighbourhood.forget_links(now + state.pace.probation());
     state.surveyor.clear();
     state.voter.on_own_clock_fault();
     state.ensemble.enrol_afresh();

@@ -210,7 +210,7 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
     // A claim about any other time is of no use, and would not fit the evidence.
     if (when.earliest < now.ns - kMemory || when.latest > now.ns + kMemory) continue;
     neighbour.link.settle({theirs, when});
-    if (neighbour.vehicle) continue;
+    if (neighbour.vehicle || neighbour.heard.counter < trust_from_) continue;
     if (!neighbour.flag && now.ns - when.earliest < kHeadroomLife && when.latest < now.ns + kSecond) {
       gains.add(neighbour.link.least_gain_ppb(3 * kHeadroomLife));
     }
@@ -314,7 +314,8 @@ void Neighbourhood::drop_revoked(const Roster& roster) {
   });
 }
 
-void Neighbourhood::forget_links() {
+void Neighbourhood::forget_links(Counter trust_from) {
+  trust_from_ = trust_from;
   std::erase_if(neighbours_, [](const auto& each) { return !each->flag; });
   for (const auto& neighbour : neighbours_) {
     neighbour->link.clear();

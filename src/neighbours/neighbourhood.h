@@ -47,8 +47,9 @@ class Neighbourhood {
   /// Forgets the unflagged neighbours that are not `live`, with their links.
   void forget_silent(Counter now);
   void drop_revoked(const Roster& roster);
-  /// Drops every measurement, after a fault in this device's own clock.
-  void forget_links();
+  /// Drops every measurement, after a fault in this device's own clock. Until `trust_from`, links only show
+  /// whether the fault goes on: a neighbour not heard since then is no source.
+  void forget_links(Counter trust_from);
   std::vector<Accusation> take_accusations() { return std::exchange(accusations_, {}); }
 
   [[nodiscard]] const List& all() const { return neighbours_; }
@@ -84,6 +85,7 @@ class Neighbourhood {
   std::array<Sent, 8> sent_{};     ///< Indexed by sequence.
   std::int64_t headroom_ppb_ = 0;  ///< See `Passage`.
   Counter headroom_found_;
+  Counter trust_from_{-kMaxCounter};
   Beacon scratch_;
   std::vector<Accusation> accusations_;
 };

@@ -10,6 +10,9 @@ namespace meshtime {
 struct Pace {
   explicit Pace(const MineRules& rules);
 
+  /// How long a device's links must bear its clock out, after a fault in it.
+  [[nodiscard]] Nanos probation() const { return 2 * silence; }
+
   Nanos slot = 0;  ///< Room for one beacon.
   std::int64_t slots = 0;
   Nanos period = 0;  ///< Between a device's beacons: a whole number of slots.
