@@ -22,6 +22,7 @@ The real twins were short and worded differently. Listing functions by name, and
 | Two token buckets, for records and for roster updates | `base/allowance.h` |
 | Four counts of the cores, and a second loop over worker threads. The first loop lay in `src/inquiry` | `os/workers.h` |
 | Whole-file I/O lay in `src/provision`, though the daemon, the inquiry and the lab all use it | `os/files.h` |
+| `neighbours/neighbourhood.cpp` held both the exchanges and the flags, in 343 lines | the flags are in `neighbourhood_flags.cpp` |
 | Two parsers of UTC, neither beside the formatter | `parse_utc` in `utc/utc.h` |
 | Copies of `errno_text`, of the test for a disk write, of a tolerance, of the tests' temporary folder and of their port finder | one of each |
 | The archive synced new folders that `make_folder` had already synced | once |
@@ -40,7 +41,6 @@ Two things do differ. `revoke --effective` now accepts a leap second, and `run` 
 | Seven backoffs that double | Each is one line, and their floors, ceilings and resets differ |
 | The simulator and the lab of processes each recover records | One looks up known ids on disks in memory. The other walks SQLite files on a host that may not have issued them |
 | `Crew` beside `run_jobs` | The simulator hands work to threads that stay, many times a second |
-| `src/neighbours/neighbourhood.cpp` holds both the exchanges and the flags, in over 300 lines | It should be split. The flags read the exchange's state at several points, so that is more than moving functions |
 | `neighbours/pace.cpp` reckons 8 bytes for a fragment's header, and the transport allows for 9 | The first is an estimate. Changing it would move the slots, and so the measured figures |
 | Two Python `until` loops | Their patience differs, and is part of each test |
 | *Sweep* and *landmark* each have two meanings, and three files are called `timeline` | Commands use the words. The architecture page now defines the first two |

@@ -63,7 +63,6 @@ class Neighbourhood {
   [[nodiscard]] bool is_own_tag(std::uint64_t tag) const;
 
  private:
-  static bool contradicts(const Neighbour& neighbour, Nanos within, Counter now);
   struct Sent {
     std::uint64_t sequence = 0;
     std::uint64_t tag = 0;
@@ -74,6 +73,9 @@ class Neighbourhood {
   Neighbour* admit(const Roster& roster, Counter now, bool echoes_self);
   void exchange(Neighbour& neighbour, Arrival arrival, const Echo* echo, const Sent* echoed) const;
   [[nodiscard]] std::int64_t headroom_at(Counter when) const;
+  /// Prolongs a flag, or notes the evidence for one.
+  static void suspect(Neighbour& neighbour, Accusation accusation, ByteView statement);
+  static bool contradicts(const Neighbour& neighbour, Nanos within, Counter now);
   void judge(Neighbour& neighbour, Nanos patience, Counter now);
 
   Member self_;
