@@ -21,7 +21,7 @@ The cap is one small number that almost never changes, so neighbours can hold it
 ## Costs
 
 - In holdover the *possible* lead grows with the interval, so the cap must rise. A device that restarts six hours into a split waits about 40 s.
-- A device alone cannot raise its cap, and answers `unsynchronized` after about an hour, when its interval is ±2 s.
+- A device alone cannot raise its cap. Where no other rule stops it sooner, it answers `unsynchronized` after about an hour, when its interval is ±2 s.
 
 ## A broken crystal
 

@@ -12,12 +12,14 @@ changes what a seed does, so a seed that passes again is weak evidence; the coun
 | 1181 | the same, for a jump at the instant of a cut | the neighbours just lost still counted as bearing the clock out | a contradiction stands until they have fallen silent |
 | 3484 | a mended device stepped its clock back 0.2 s | the remedy for seed 722, below, fired 150 s after the jump, when the device was held to its promises again | it fires only within 60 s of a fresh fix that bore the clock out; later, the clock slews |
 | 7136 | a mended device missed true time by 3 ms | It was cut off while it distrusted its clock, and afterwards made a fix from frames timed during the fault | only neighbours heard after that probation are sources |
+| 51567, 52375 | a mended device missed true time by up to 15 ms | Its crystal broke and mended while it was paused or alone for over a minute, and it then answered from its old fixes | after 54 s that no neighbour has witnessed, all fixes are dropped. The price is that a lone device no longer holds over |
+| 45358 | a mended liar was accused | behind 49 ms of added delay, each link baseline was drawn through the last, which kept the lie alive | a sample that wide is no baseline |
 | 210, 4564 | a mended liar was accused | frames that waited through a pause contradicted fresh ones a minute later | old suspicions lapse, and a link is forgotten after 48 s of silence |
 | 104, 807 | a lying feed, or a vehicle with a broken clock, was never flagged | the feed was outvoted inside its own device; nobody checked links to vehicles | the feed's own word is sent; links to vehicles are checked |
 
 Seed 2500, a false flag 62 s after a `garbage` liar mended behind 37 ms of added delay, was seen once and not explained.
 
-A counter that jumps while its device hears nobody cannot be noticed by anything until a neighbour returns.
+A counter that jumps while its device hears nobody cannot be noticed by anything until a neighbour returns, so such a device stops answering before its 60 s of grace could end.
 
 ## Mines that did not mend
 

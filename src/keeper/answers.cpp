@@ -20,11 +20,12 @@ std::optional<Reason> hindrance(const KeeperState& state, const Choice& choice, 
   if (state.distrusts_own_clock(at)) return Reason::own_clock_fault;
   const auto time = state.clock.at(at);
   if (state.clock.is_set() && !time) return Reason::before_history;
-  if (time && choice.mine_wide) {
+  if (time && choice.mine_wide && !state.clock_unchecked) {
     if (state.floor.allows(*time - choice.mine_wide->time_line.earliest)) return std::nullopt;
     return Reason::alone_too_long;
   }
   if (choice.mine_wide) return Reason::confirming_floor;
+  if (state.unwitnessed(at)) return Reason::too_few_neighbours;
   if (!state.restored || at - state.started < 4 * state.pace.period) return Reason::starting;
   if (state.neighbourhood.count_sound(at) <= static_cast<std::size_t>(state.rules.tolerated_faults)) {
     return Reason::too_few_neighbours;
@@ -52,6 +53,7 @@ SharedBytes fix_part(const KeeperState& state, const Watch& watch, const Choice&
 
 Choice choose(const KeeperState& state, Counter at) {
   Choice choice;
+  if (state.unwitnessed(at)) return choice;
   choice.grounds.truth = state.surveyor.truth().survey.fix();
   const auto truth = true_bounds(choice.grounds.truth, at);
   const Fix* fix = nullptr;

@@ -47,6 +47,12 @@ struct KeeperState {
     return clock_fault && now - *clock_fault < pace.probation();
   }
 
+  /// Whether no neighbour has seen the counter for so long that it could have broken and mended meanwhile.
+  /// The device would then be held to its promises again, on fixes from before the fault.
+  [[nodiscard]] bool unwitnessed(Counter now) const {
+    return rules.tolerated_faults > 0 && now - witnessed > kMemory;
+  }
+
   /// Mesh time is an average of oscillators, or true time. Any other rate was measured over bad links.
   [[nodiscard]] bool plausible_rate(double ppb) const {
     return std::abs(ppb) <= static_cast<double>(2 * rules.ratings.offset_ppb + 10 * kPpm);
@@ -77,6 +83,10 @@ struct KeeperState {
   /// The furthest that the clock can have been from mesh time, and when.
   std::optional<std::pair<Nanos, Counter>> clock_error;
   std::optional<Counter> clock_fault;  ///< When its own clock last broke the ratings.
+
+  Counter witnessed = started;  ///< When a link last bore its clock out.
+
+  bool clock_unchecked = false;  ///< It was unwitnessed, and gives no time until the clock has met a new fix.
 
   bool restored = false;
   Saved saved;

@@ -8,7 +8,8 @@ namespace {
 constexpr Nanos kStray = kMillisecond;
 constexpr Nanos kFirstWidth = 20 * kMillisecond;
 constexpr Nanos kJump = 5 * kMillisecond;  // Anything less is slewed away as soon.
-// Any later after a jump, the device is held to its promises again, and may only slew.
+// Any later after a jump, the device is held to its promises again, and may only slew, unless it has given no
+// time since.
 constexpr Nanos kJumpExcused = 60 * kSecond;
 constexpr Nanos kRecallGap = 600 * kSecond;
 
@@ -79,9 +80,12 @@ void steer_clock(KeeperState& state, const Choice& choice, Counter now) {
 bool clock_has_jumped(KeeperState& state, const Choice& choice, Counter now) {
   const auto time = state.clock.at(now);
   if (!time) state.clock_error.reset();
-  if (!time || !choice.mine_wide) return false;
+  if (!choice.mine_wide) return false;
+  const bool withheld = std::exchange(state.clock_unchecked, false);
+  if (!time) return false;
   // An old fix jumps with the counter, so it shows nothing.
-  if (state.surveyor.find(choice.mine->group)->survey.silence(now) > state.pace.silence) return false;
+  if (!withheld && state.surveyor.find(choice.mine->group)->survey.silence(now) > state.pace.silence)
+    return false;
   const Interval<MeshTime> line = choice.mine_wide->time_line;
   const Nanos most = std::max(line.latest - *time, *time - line.earliest);
   if (const auto& last = state.clock_error) {
@@ -89,7 +93,7 @@ bool clock_has_jumped(KeeperState& state, const Choice& choice, Counter now) {
     const Nanos since = now - last->second;
     const Nanos possible = last->first + drift(since, 1100 * kPpm);
     const bool jumped = std::max(line.earliest - *time, *time - line.latest) > possible + kJump;
-    if (jumped && since + state.pace.silence < kJumpExcused) return true;
+    if (jumped && (withheld || since + state.pace.silence < kJumpExcused)) return true;
     if (!jumped && possible < most) return false;
   }
   state.clock_error = {most, now};

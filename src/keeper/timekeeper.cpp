@@ -79,6 +79,10 @@ class Timekeeper::Impl {
 
  private:
   void round(Counter now) {
+    if (state.unwitnessed(now)) {
+      forget_measurements(now);
+      state.clock_unchecked = true;
+    }
     if (state.neighbourhood.review(now)) on_own_clock_fault(now);
     // Old fixes and links hold only if this counter kept to its ratings since.
     if (state.neighbourhood.disputed(now)) {
@@ -92,6 +96,8 @@ class Timekeeper::Impl {
     const bool young = now - state.allegiance.joined < 4 * state.pace.period;
     const Nanos at = sent && !young && now - *sent < state.pace.silence ? sent->ns : now.ns;
     std::vector<Source> sources = state.neighbourhood.sources(now);
+    if (std::any_of(sources.begin(), sources.end(), [](const Source& each) { return each.fresh; }))
+      state.witnessed = now;
     if (!state.distrusts_own_clock(now)) {
       choose_surveys(state, now);
       state.surveyor.update(sources, state.roster().has_anchors(), at, now);
@@ -146,12 +152,17 @@ class Timekeeper::Impl {
                                             state.random.below(2 * window));
   }
 
+  void forget_measurements(Counter trust_from) {
+    state.neighbourhood.forget_links(trust_from);
+    state.surveyor.clear();
+    state.witnessed = trust_from;
+  }
+
   void on_own_clock_fault(Counter now) {
     state.clock_fault = now;
     state.clock.unset();
-    state.neighbourhood.forget_links(now + state.pace.probation());
-    state.surveyor.clear();
     state.voter.on_own_clock_fault();
+    forget_measurements(now + state.pace.probation());
     state.ensemble.enrol_afresh();
     state.natural_ppb.reset();
   }

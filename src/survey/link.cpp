@@ -84,6 +84,11 @@ std::int64_t Link::least_gain_ppb(Nanos span) const {
 }
 
 void Link::settle(const Sample& sample) {
+  // So wide a sample says nothing of the rate, and cannot show that an older baseline was a lie.
+  if (sample.y.width() > drift(kLinkMemory, freedom_.slope_ppb)) {
+    settled_.reset();
+    return;
+  }
   settled_ = sample;
   baselines_.add(sample);
   baseline_ = baselines_.best(sample.x, sample.y.width(), freedom_);
