@@ -42,7 +42,7 @@ def runs() -> dict[str, list[str]]:
     for seed in SEEDS:
         planned[f"reference-{seed}"] = command("reference", seed)
         planned[f"shock5-{seed}"] = command("reference", seed, "oscillator.shock_ppm=5")
-        planned[f"battery-{seed}"] = command("reference", seed, "roster.frames_per_s=0.5")
+        planned[f"battery-{seed}"] = command("reference", seed, "roster.frames_per_s=0.6")
         planned[f"like-chrony-{seed}"] = command("like-chrony", seed)
         planned[f"one-tunnel-{seed}"] = command("one-tunnel", seed)
     planned["staggered"] = command("reference", SEEDS[0], "mine.start_within_s=60")

@@ -28,6 +28,7 @@ class RateEnsemble {
 
  private:
   std::optional<double> predicted_ppb_;
+  Nanos enrolled_for_ = 0;
   double input_ppb_ = 0;
   std::optional<double> regional_ppb_;
   std::uint32_t map_ = 0;  ///< Of the groups whose turns are in those two.
