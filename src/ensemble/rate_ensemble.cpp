@@ -33,8 +33,8 @@ void RateEnsemble::measure(double mesh_ppb, const Certificate& newest, Nanos ela
   turn_ppb_ = turn_ppb;
 
   double predicted = predicted_ppb_.value_or(mesh_ppb);
-  // A young prediction is the mean of all that was measured. The first measure alone is off alike across a whole
-  // region, and a split would turn that into a difference of rate.
+  // A young prediction is the mean of all that was measured. The first measure alone is off alike across a
+  // whole region, and a split would turn that into a difference of rate.
   enrolled_for_ += elapsed;
   const double memory = std::min(static_cast<double>(enrolled_for_) * 1e-9 / 2 + 1, kForgetSeconds);
   predicted += (mesh_ppb - predicted) * share(elapsed, newest.tracking ? kTrackingSeconds : memory);

@@ -28,7 +28,9 @@ void choose_course(Situation& situation, const KeeperState& state) {
       recall ? kRecalledDoubt + drift(now - recall->x, 2 * state.rules.ratings.offset_ppb) : 0;
   if (group && situation.newest != nullptr) {
     const Certificate& newest = situation.newest->certificate;
-    const bool measured = state.natural_ppb && situation.place.orphan;
+    // A survey that has just begun does not know its rates yet.
+    const bool young = situation.now - state.allegiance.joined < state.pace.lead;
+    const bool measured = state.natural_ppb && (situation.place.orphan || young);
     group->ppb = measured ? *state.natural_ppb : natural_ppb(newest, situation.rulers).value_or(group->ppb);
     if (!state.plausible_rate(group->ppb))
       group->ppb = state.natural_ppb.value_or(local_rate_ppb(state, situation.now));
