@@ -43,6 +43,6 @@ same way each time, and the filter converges on that. A guess is now corrected o
 Both long splits of the full mine kept every promise, and both showed a fault in the rate that the small ones had hidden.
 
 - `six-hours-calm.toml`: the halves ran 0.72 ppm apart from the cut on, one up and one down, which is 15 ms in six hours against a limit of 4. Each prediction was a
-  device's *first* measure, taken from a young filter whose error is shared along a branch. The mine's mean input was zero, but each half's was not. A young prediction is now a running mean.
+  device's *first* measure, taken from a young filter whose error is shared along a branch. The mine's mean input was zero, but each half's was not. A young prediction is now a running mean, and the halves ended 0.13 ms apart.
 - `six-hours.toml`: the east half jumped by 43 ppm and ended 82 ms away, not 40. A successor lost one vote, so its abandoned parent outranked it for a moment. Devices went back, began their surveys again,
   and founded the next successor on rates that they had not yet learnt. A device that has only just joined a group now founds on the rate that it last measured.
