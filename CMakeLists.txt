@@ -16,7 +16,7 @@ include(cmake/Targets.cmake)
 
 # Every folder with a CMakeLists.txt is one component.
 file(GLOB components CONFIGURE_DEPENDS
-     src/*/CMakeLists.txt apps/*/CMakeLists.txt lab/*/CMakeLists.txt
+     src/*/CMakeLists.txt src/*/*/CMakeLists.txt apps/*/CMakeLists.txt lab/*/CMakeLists.txt
      examples/CMakeLists.txt tests/*/CMakeLists.txt experiments/*/CMakeLists.txt
      fuzz/CMakeLists.txt bench/CMakeLists.txt packaging/CMakeLists.txt)
 foreach(component IN LISTS components)

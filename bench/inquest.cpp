@@ -3,8 +3,8 @@
 
 #include <fmt/core.h>
 
+#include "host/os/workers.h"
 #include "lab/check/tables.h"
-#include "os/workers.h"
 
 int main(int argc, char** argv) try {
   using namespace meshtime;

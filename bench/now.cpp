@@ -3,10 +3,10 @@
 
 #include <thread>
 
-#include "base/error.h"
 #include "bench/per_call.h"
-#include "ipc/page.h"
-#include "os/test_folder.h"
+#include "common/base/error.h"
+#include "host/ipc/page.h"
+#include "host/os/test_folder.h"
 
 namespace meshtime {
 namespace {

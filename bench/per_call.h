@@ -7,8 +7,8 @@
 #include <thread>
 #include <vector>
 
-#include "base/error.h"
-#include "os/host_clock.h"
+#include "common/base/error.h"
+#include "host/os/host_clock.h"
 
 namespace meshtime {
 

@@ -3,9 +3,9 @@
 // evidence, and entries, receipts and checkpoints are signed afresh with the lab's keys.
 #include <fmt/core.h>
 
+#include "host/os/workers.h"
 #include "inquiry/archive.h"
 #include "lab/world/cast.h"
-#include "os/workers.h"
 
 namespace meshtime {
 namespace {

@@ -7,9 +7,9 @@
 #include <map>
 #include <utility>
 
-#include "base/memory_rows.h"
-#include "node/device.h"
-#include "roster/test_mine.h"
+#include "common/base/memory_rows.h"
+#include "device/node/device.h"
+#include "device/roster/test_mine.h"
 
 namespace meshtime {
 namespace {

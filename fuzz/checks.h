@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "base/bytes.h"
-#include "base/error.h"
+#include "common/base/bytes.h"
+#include "common/base/error.h"
 
 namespace meshtime::fuzz {
 

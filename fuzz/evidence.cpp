@@ -1,11 +1,11 @@
 // The target that reads what a timekeeper stores, and computes with it.
-#include "evidence/grounds.h"
-#include "evidence/part.h"
-#include "evidence/trail.h"
+#include "device/evidence/grounds.h"
+#include "device/evidence/part.h"
+#include "device/evidence/trail.h"
+#include "device/timekeeper/saved.h"
 #include "fuzz/checks.h"
 #include "fuzz/small_mine.h"
 #include "fuzz/targets.h"
-#include "keeper/saved.h"
 
 namespace meshtime::fuzz {
 namespace {

@@ -1,12 +1,12 @@
 // The targets that run whole devices.
 #include <cstdio>
 
-#include "base/error.h"
+#include "common/base/error.h"
+#include "device/wire/gossip.h"
 #include "fuzz/small_mine.h"
 #include "fuzz/targets.h"
 #include "lab/liar/forger.h"
 #include "lab/sim/simulation.h"
-#include "wire/gossip.h"
 
 namespace meshtime::fuzz {
 namespace {

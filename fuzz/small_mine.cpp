@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "device/roster/signed_roster.h"
 #include "lab/liar/liars.h"
 #include "lab/sim/cheap_scheme.h"
 #include "lab/sim/simulation.h"
-#include "roster/signed_roster.h"
 
 namespace meshtime::fuzz {
 namespace {

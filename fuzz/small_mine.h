@@ -1,8 +1,8 @@
 // The mine that the fuzz targets run in.
 #pragma once
 
+#include "device/roster/roster.h"
 #include "lab/world/scenario.h"
-#include "roster/roster.h"
 
 namespace meshtime::fuzz {
 

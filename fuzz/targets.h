@@ -4,7 +4,7 @@
 #include <array>
 #include <string_view>
 
-#include "base/bytes.h"
+#include "common/base/bytes.h"
 
 namespace meshtime::fuzz {
 

@@ -1,4 +1,4 @@
-# What `cmake --install` and `cpack` deliver, beside the client library that src/capi installs.
+# What `cmake --install` and `cpack` deliver, beside the client library that src/client/capi installs.
 include(GNUInstallDirs)
 
 # Builds just what is installed.

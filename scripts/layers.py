@@ -6,9 +6,8 @@ from pathlib import Path
 from typing import Iterator
 
 # The device: a state machine with no I/O, clock, thread or entropy of its own.
-CORE = {"base", "crypto", "wire", "survey", "charter", "ensemble", "evidence", "keeper", "transport", "record",
-        "lineage", "neighbours", "node", "roster"}
-HOST = {"os", "store", "ipc", "daemon", "ntp", "host", "client", "capi", "provision", "inquiry"}
+CORE = ("src/common/base", "src/common/crypto", "src/device/")
+HOST = ("src/host/", "src/client/", "src/inquiry")
 SYSTEM_HEADERS = re.compile(
     r"(chrono|thread|mutex|future|random|filesystem|fstream|iostream|ctime|time\.h|unistd\.h|fcntl\.h|sqlite3\.h"
     r"|asio.*|spdlog/.*|sys/.*)$")
@@ -17,29 +16,26 @@ TYPE = re.compile(r"(?:class|struct|enum class) (\w+)(?: final)?(?: : .*)? \{")
 
 
 def folder_of(path: str) -> str:
-    """`src/base/time.h` and `base/time.h` are both in `src/base`."""
-    parts = path.split("/")
-    if Path("src", path).exists():
-        parts.insert(0, "src")
-    return "/".join(parts[:2])
+    """`src/common/base/time.h` and `common/base/time.h` are both in `src/common/base`."""
+    return str((Path("src", path) if Path("src", path).exists() else Path(path)).parent)
 
 
 def refusal(folder: str, header: str, quoted: bool, test: bool) -> str:
     """Why `folder` may not include `header`; empty if it may."""
-    core = folder.startswith("src/") and folder[4:] in CORE and not test
+    core = folder.startswith(CORE) and not test
     if not quoted:
         return "the device does no I/O and has no clock" if core and SYSTEM_HEADERS.match(header) else ""
     used = folder_of(header)
-    host = used.startswith("src/") and used[4:] in HOST
+    host = used.startswith(HOST)
     if ".." in header:
         return "name headers from the root of src/ or of the checkout"
     if used.startswith("lab/") and re.match(r"src/|include/|examples/|apps/(cli|daemon)", folder):
         return "the product must not see the lab"
     if core and host:
         return "the device must not depend on its host"
-    if folder in ("lab/check", "lab/draw") and used not in ("src/base", "lab/check", "lab/draw"):
+    if folder in ("lab/check", "lab/draw") and used not in ("src/common/base", "lab/check", "lab/draw"):
         return "the checker shares no logic with the device or the world"
-    if folder == "lab/sim" and host and header != "os/workers.h" and not test:
+    if folder == "lab/sim" and host and header != "host/os/workers.h" and not test:
         return "the simulator uses no real clock, socket or disk"
     return ""
 
@@ -53,7 +49,7 @@ def includes(path: Path) -> Iterator[tuple[int, str, bool]]:
 def find_cycle() -> list[str]:
     """Folders that depend on each other in a ring, if any do."""
     uses: dict[str, set[str]] = {}
-    for path in [*Path("src").glob("*/*"), *Path("lab").glob("*/*")]:
+    for path in [*Path("src").rglob("*"), *Path("lab").glob("*/*")]:
         if path.suffix in (".h", ".cpp") and "test" not in path.stem.split("_"):
             folder = str(path.parent)
             used = {folder_of(header) for _, header, quoted in includes(path) if quoted}
@@ -70,7 +66,7 @@ def find_cycle() -> list[str]:
 def types_defined_twice() -> list[str]:
     """Two types of one name in one namespace link without complaint, and then share each other's methods."""
     homes: dict[str, set[str]] = {}
-    for path in [path for root in ("src", "lab", "apps") for path in Path(root).glob("*/*")]:
+    for path in [path for root in ("src", "lab", "apps") for path in Path(root).rglob("*")]:
         namespaces: list[str] = []
         for line in path.read_text().splitlines() if path.suffix in (".h", ".cpp") else []:
             if opened := re.match(r"namespace ?([\w:]*) \{$", line):

@@ -1,7 +1,7 @@
 // The commands that draw on a whole archive: reconcile, export and timeline.
 #include <fmt/core.h>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "exhibits.h"
 #include "files.h"
 #include "inquiry/reconcile.h"

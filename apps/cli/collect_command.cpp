@@ -3,15 +3,15 @@
 
 #include <set>
 
-#include "base/error.h"
+#include "common/base/error.h"
+#include "device/roster/signed_roster.h"
 #include "exhibits.h"
+#include "host/os/workers.h"
+#include "host/provision/folder.h"
+#include "host/store/store.h"
 #include "inquiry/intake.h"
 #include "inquiry/live_source.h"
-#include "os/workers.h"
 #include "output.h"
-#include "provision/folder.h"
-#include "roster/signed_roster.h"
-#include "store/store.h"
 
 namespace meshtime::cli {
 namespace {

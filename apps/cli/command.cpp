@@ -4,9 +4,9 @@
 
 #include <cmath>
 
-#include "base/error.h"
-#include "base/text.h"
-#include "client/client.h"
+#include "client/cpp/client.h"
+#include "common/base/error.h"
+#include "common/base/text.h"
 
 namespace meshtime::cli {
 namespace {

@@ -5,13 +5,13 @@
 
 #include <charconv>
 
-#include "base/error.h"
+#include "common/base/error.h"
+#include "device/roster/signed_roster.h"
+#include "host/os/files.h"
+#include "host/os/workers.h"
+#include "host/provision/folder.h"
+#include "host/provision/keys.h"
 #include "inquiry/instant.h"
-#include "os/files.h"
-#include "os/workers.h"
-#include "provision/folder.h"
-#include "provision/keys.h"
-#include "roster/signed_roster.h"
 
 namespace meshtime::cli {
 namespace {

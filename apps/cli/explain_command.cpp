@@ -1,14 +1,14 @@
 // The command that says in plain words how a stamp was derived.
 #include <fmt/format.h>
 
-#include "evidence/grounds.h"
-#include "evidence/part.h"
+#include "common/utc/utc.h"
+#include "device/evidence/grounds.h"
+#include "device/evidence/part.h"
+#include "device/roster/standing.h"
 #include "exhibits.h"
 #include "inquiry/reconcile.h"
 #include "output.h"
 #include "report_text.h"
-#include "roster/standing.h"
-#include "utc/utc.h"
 
 namespace meshtime::cli {
 namespace {

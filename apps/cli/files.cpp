@@ -5,9 +5,9 @@
 #include <sodium.h>
 #include <unistd.h>
 
-#include "base/error.h"
-#include "os/descriptor.h"
-#include "os/files.h"
+#include "common/base/error.h"
+#include "host/os/descriptor.h"
+#include "host/os/files.h"
 
 namespace meshtime::cli {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "crypto/crypto.h"
+#include "common/crypto/crypto.h"
 
 namespace meshtime::cli {
 

@@ -4,8 +4,8 @@
 #include <CLI/Formatter.hpp>
 #include <algorithm>
 
-#include "base/error.h"
 #include "command.h"
+#include "common/base/error.h"
 #include "output.h"
 
 namespace meshtime::cli {

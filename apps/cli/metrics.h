@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "ipc/protocol.h"
+#include "host/ipc/protocol.h"
 #include "json.h"
 
 namespace meshtime::cli {

@@ -4,8 +4,8 @@
 
 #include <cstdio>
 
-#include "base/bytes.h"
-#include "utc/utc.h"
+#include "common/base/bytes.h"
+#include "common/utc/utc.h"
 
 namespace meshtime::cli {
 namespace {

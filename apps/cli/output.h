@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/answer.h"
+#include "common/base/answer.h"
 #include "json.h"
 
 namespace meshtime::cli {

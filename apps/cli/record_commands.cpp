@@ -1,14 +1,14 @@
 // The commands that question single records: compare and trace.
 #include <fmt/core.h>
 
-#include "base/error.h"
+#include "common/base/error.h"
+#include "common/utc/utc.h"
 #include "exhibits.h"
+#include "host/os/files.h"
 #include "inquiry/note.h"
 #include "inquiry/reconcile.h"
 #include "inquiry/trace.h"
-#include "os/files.h"
 #include "output.h"
-#include "utc/utc.h"
 
 namespace meshtime::cli {
 namespace {

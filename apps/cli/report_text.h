@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "keeper/report.h"
+#include "device/timekeeper/report.h"
 
 namespace meshtime::cli {
 

@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
-#include "os/host_clock.h"
+#include "common/utc/utc.h"
+#include "host/os/host_clock.h"
 #include "output.h"
-#include "utc/utc.h"
 
 namespace meshtime::cli {
 

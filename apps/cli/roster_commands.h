@@ -2,7 +2,7 @@
 #pragma once
 
 #include "command.h"
-#include "provision/mine.h"
+#include "host/provision/mine.h"
 
 namespace meshtime::cli {
 

@@ -1,12 +1,12 @@
 // `meshtime roster keygen` and `install`, which run on a device.
 #include <fmt/core.h>
 
-#include "base/error.h"
-#include "ipc/connection.h"
-#include "os/files.h"
+#include "common/base/error.h"
+#include "host/ipc/connection.h"
+#include "host/os/files.h"
+#include "host/provision/folder.h"
+#include "host/provision/keys.h"
 #include "output.h"
-#include "provision/folder.h"
-#include "provision/keys.h"
 #include "roster_commands.h"
 
 namespace meshtime::cli {

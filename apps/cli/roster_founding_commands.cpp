@@ -4,10 +4,10 @@
 #include <cmath>
 #include <numeric>
 
-#include "base/error.h"
-#include "os/files.h"
+#include "common/base/error.h"
+#include "host/os/files.h"
+#include "host/provision/device_list.h"
 #include "output.h"
-#include "provision/device_list.h"
 #include "roster_commands.h"
 
 namespace meshtime::cli {

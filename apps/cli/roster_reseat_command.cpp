@@ -1,10 +1,10 @@
 // `meshtime roster reseat`.
 #include <fmt/core.h>
 
-#include "base/error.h"
-#include "evidence/part.h"
-#include "os/files.h"
-#include "record/verify.h"
+#include "common/base/error.h"
+#include "device/evidence/part.h"
+#include "device/record/verify.h"
+#include "host/os/files.h"
 #include "roster_commands.h"
 
 namespace meshtime::cli {

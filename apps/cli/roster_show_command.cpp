@@ -1,13 +1,13 @@
 // `meshtime roster show`.
 #include <fmt/format.h>
 
-#include "base/error.h"
+#include "common/base/error.h"
+#include "common/utc/utc.h"
+#include "host/provision/device_list.h"
+#include "host/provision/folder.h"
+#include "host/provision/keys.h"
 #include "output.h"
-#include "provision/device_list.h"
-#include "provision/folder.h"
-#include "provision/keys.h"
 #include "roster_commands.h"
-#include "utc/utc.h"
 
 namespace meshtime::cli {
 namespace {

@@ -1,11 +1,11 @@
 // `meshtime roster rotate`, `retire` and `revoke`.
 #include <fmt/format.h>
 
-#include "base/error.h"
-#include "provision/device_list.h"
-#include "provision/keys.h"
+#include "common/base/error.h"
+#include "common/utc/utc.h"
+#include "host/provision/device_list.h"
+#include "host/provision/keys.h"
 #include "roster_commands.h"
-#include "utc/utc.h"
 
 namespace meshtime::cli {
 namespace {

@@ -4,14 +4,14 @@
 #include <set>
 #include <thread>
 
-#include "base/codec.h"
-#include "base/error.h"
-#include "base/text.h"
-#include "client/client.h"
+#include "client/cpp/client.h"
 #include "command.h"
+#include "common/base/codec.h"
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "device/record/ids.h"
 #include "files.h"
 #include "output.h"
-#include "record/ids.h"
 
 namespace meshtime::cli {
 namespace {

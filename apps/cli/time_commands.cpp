@@ -3,7 +3,7 @@
 
 #include <cmath>
 
-#include "client/client.h"
+#include "client/cpp/client.h"
 #include "command.h"
 #include "output.h"
 #include "report_text.h"

@@ -1,15 +1,15 @@
 // The command that checks one record offline.
 #include <fmt/core.h>
 
-#include "base/error.h"
 #include "command.h"
+#include "common/base/error.h"
+#include "device/record/verify.h"
+#include "device/roster/signed_roster.h"
 #include "files.h"
-#include "os/files.h"
+#include "host/os/files.h"
+#include "host/provision/folder.h"
+#include "host/provision/keys.h"
 #include "output.h"
-#include "provision/folder.h"
-#include "provision/keys.h"
-#include "record/verify.h"
-#include "roster/signed_roster.h"
 
 namespace meshtime::cli {
 namespace {

@@ -1,7 +1,7 @@
 // Commands that show an operator how a device is doing.
 #include <fmt/format.h>
 
-#include "client/client.h"
+#include "client/cpp/client.h"
 #include "command.h"
 #include "metrics.h"
 #include "output.h"

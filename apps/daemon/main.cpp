@@ -7,8 +7,8 @@
 #include <cstdlib>
 #include <iostream>
 
-#include "base/error.h"
-#include "host/linux_host.h"
+#include "common/base/error.h"
+#include "host/linux/linux_host.h"
 
 namespace {
 

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "apps/lab/commands.h"
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/check/analysis.h"
 #include "lab/check/folders.h"
 

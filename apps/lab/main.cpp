@@ -5,7 +5,7 @@
 #include <exception>
 
 #include "apps/lab/commands.h"
-#include "base/error.h"
+#include "common/base/error.h"
 
 namespace meshtime::lab {
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "apps/lab/commands.h"
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/check/table_writer.h"
 #include "lab/device/process.h"
 #include "lab/liar/liars.h"

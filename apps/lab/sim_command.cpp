@@ -7,13 +7,13 @@
 #include <memory>
 
 #include "apps/lab/commands.h"
-#include "base/error.h"
+#include "common/base/error.h"
+#include "host/provision/folder.h"
+#include "host/store/database.h"
+#include "host/store/store.h"
 #include "lab/liar/liars.h"
 #include "lab/sim/simulation.h"
 #include "lab/world/cast.h"
-#include "provision/folder.h"
-#include "store/database.h"
-#include "store/store.h"
 
 namespace meshtime::lab {
 namespace {

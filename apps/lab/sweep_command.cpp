@@ -9,10 +9,10 @@
 #include <mutex>
 
 #include "apps/lab/commands.h"
+#include "host/os/files.h"
+#include "host/os/workers.h"
 #include "lab/sim/crew.h"
 #include "lab/sweep/sweep.h"
-#include "os/files.h"
-#include "os/workers.h"
 
 namespace meshtime::lab {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "experiments/naive/naive_core.h"
 #include "lab/liar/liars.h"
 #include "lab/sim/simulation.h"

@@ -6,8 +6,8 @@
 #include <map>
 #include <tuple>
 
-#include "base/codec.h"
-#include "base/random.h"
+#include "common/base/codec.h"
+#include "common/base/random.h"
 #include "experiments/naive/peer.h"
 
 namespace meshtime::naive {

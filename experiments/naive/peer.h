@@ -4,7 +4,7 @@
 #include <deque>
 #include <optional>
 
-#include "base/time.h"
+#include "common/base/time.h"
 
 namespace meshtime::naive {
 

@@ -1,6 +1,7 @@
-// The rival to client/ratchet.h: one shared word that every call raises. Both guard the same bare clock read.
+// The rival to client/cpp/ratchet.h: one shared word that every call raises. Both guard the same bare clock
+// read.
 #include "bench/per_call.h"
-#include "client/ratchet.h"
+#include "client/cpp/ratchet.h"
 
 namespace meshtime {
 namespace {

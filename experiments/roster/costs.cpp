@@ -4,9 +4,9 @@
 
 #include <functional>
 
-#include "os/host_clock.h"
-#include "provision/folder.h"
-#include "roster/test_mesh.h"
+#include "device/roster/test_mesh.h"
+#include "host/os/host_clock.h"
+#include "host/provision/folder.h"
 
 namespace meshtime {
 namespace {

@@ -5,12 +5,12 @@
 #include <filesystem>
 #include <fstream>
 
+#include "device/roster/builder.h"
+#include "device/transport/transport.h"
 #include "fuzz/small_mine.h"
-#include "ipc/protocol.h"
+#include "host/ipc/protocol.h"
+#include "host/ntp/packet.h"
 #include "lab/sim/simulation.h"
-#include "ntp/packet.h"
-#include "roster/builder.h"
-#include "transport/transport.h"
 
 namespace meshtime::fuzz {
 namespace {

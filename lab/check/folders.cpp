@@ -7,7 +7,7 @@
 #include <tuple>
 #include <utility>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/check/manifest.h"
 #include "lab/check/tables.h"
 

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/check/test_mine.h"
 
 namespace meshtime::check::test {

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/check/table_writer.h"
 
 template <>

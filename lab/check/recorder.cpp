@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/check/manifest.h"
 #include "lab/check/report.h"
 #include "lab/check/tables.h"

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "base/answer.h"
+#include "common/base/answer.h"
 
 namespace meshtime::check {
 

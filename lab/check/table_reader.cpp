@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "base/error.h"
+#include "common/base/error.h"
 
 namespace meshtime::check {
 namespace {

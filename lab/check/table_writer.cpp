@@ -6,7 +6,7 @@
 #include <cmath>
 #include <system_error>
 
-#include "base/error.h"
+#include "common/base/error.h"
 
 namespace meshtime::check {
 namespace {

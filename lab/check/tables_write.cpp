@@ -1,4 +1,4 @@
-#include "base/bytes.h"
+#include "common/base/bytes.h"
 #include "lab/check/tables.h"
 
 namespace meshtime::check {

@@ -9,8 +9,8 @@
 #include <climits>
 #include <cmath>
 
-#include "base/codec.h"
-#include "base/error.h"
+#include "common/base/codec.h"
+#include "common/base/error.h"
 
 namespace meshtime::lab::processes {
 namespace {

@@ -8,9 +8,9 @@
 #include <optional>
 #include <span>
 
+#include "host/os/descriptor.h"
+#include "host/os/host_clock.h"
 #include "lab/world/radio.h"
-#include "os/descriptor.h"
-#include "os/host_clock.h"
 
 namespace meshtime::lab::processes {
 

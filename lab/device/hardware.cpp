@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "base/error.h"
+#include "common/base/error.h"
+#include "host/provision/folder.h"
 #include "lab/world/chance.h"
-#include "provision/folder.h"
 
 namespace meshtime::lab::processes {
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "daemon/platform.h"
+#include "host/daemon/platform.h"
 #include "lab/device/air.h"
 #include "lab/device/script.h"
 #include "lab/world/feed.h"

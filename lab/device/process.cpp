@@ -6,8 +6,8 @@
 
 #include <csignal>
 
-#include "base/error.h"
-#include "daemon/serve.h"
+#include "common/base/error.h"
+#include "host/daemon/serve.h"
 #include "lab/device/hardware.h"
 #include "lab/device/volatile_writes.h"
 

@@ -1,6 +1,6 @@
 #include "lab/device/script.h"
 
-#include "base/error.h"
+#include "common/base/error.h"
 
 namespace meshtime::lab::processes {
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "ipc/fields.h"
+#include "host/ipc/fields.h"
 #include "lab/world/scenario.h"
 
 namespace meshtime::lab::processes {

@@ -5,7 +5,7 @@
 #include <cerrno>
 #include <string>
 
-#include "base/error.h"
+#include "common/base/error.h"
 
 namespace meshtime::lab::processes {
 

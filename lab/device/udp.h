@@ -5,7 +5,7 @@
 
 #include <cstdint>
 
-#include "os/descriptor.h"
+#include "host/os/descriptor.h"
 
 namespace meshtime::lab::processes {
 

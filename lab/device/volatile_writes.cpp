@@ -8,9 +8,9 @@
 #include <utility>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/error.h"
-#include "store/database.h"
+#include "common/base/bytes.h"
+#include "common/base/error.h"
+#include "host/store/database.h"
 
 namespace meshtime::lab::processes {
 namespace {

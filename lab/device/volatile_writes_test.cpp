@@ -5,7 +5,7 @@
 
 #include <csignal>
 
-#include "os/test_folder.h"
+#include "host/os/test_folder.h"
 
 namespace meshtime::lab::processes {
 namespace {

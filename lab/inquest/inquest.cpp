@@ -3,9 +3,9 @@
 #include <mutex>
 #include <unordered_map>
 
-#include "base/random.h"
+#include "common/base/random.h"
+#include "host/os/workers.h"
 #include "inquiry/trace.h"
-#include "os/workers.h"
 
 namespace meshtime::lab {
 

@@ -1,1 +1,1 @@
-meshtime_library(liar mt_world mt_node mt_record mt_keeper)
+meshtime_library(liar mt_world mt_node mt_record mt_timekeeper)

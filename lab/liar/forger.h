@@ -1,10 +1,10 @@
 // The common ground of liars that rewrite whole messages.
 #pragma once
 
-#include "base/random.h"
+#include "common/base/random.h"
+#include "device/transport/transport.h"
+#include "device/wire/beacon.h"
 #include "lab/world/liar.h"
-#include "transport/transport.h"
-#include "wire/beacon.h"
 
 namespace meshtime::lab {
 

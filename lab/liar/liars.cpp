@@ -2,9 +2,9 @@
 
 #include <deque>
 
+#include "device/record/layout.h"
 #include "lab/liar/garbler.h"
 #include "lab/liar/usurper.h"
-#include "record/layout.h"
 
 namespace meshtime::lab {
 namespace {

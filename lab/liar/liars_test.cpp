@@ -5,11 +5,11 @@
 #include <map>
 #include <set>
 
-#include "record/layout.h"
-#include "roster/test_mine.h"
-#include "transport/transport.h"
-#include "wire/gossip.h"
-#include "wire/test_beacon.h"
+#include "device/record/layout.h"
+#include "device/roster/test_mine.h"
+#include "device/transport/transport.h"
+#include "device/wire/gossip.h"
+#include "device/wire/test_beacon.h"
 
 namespace meshtime::lab {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <deque>
 
+#include "device/wire/gossip.h"
 #include "lab/liar/forger.h"
-#include "wire/gossip.h"
 
 namespace meshtime::lab {
 

@@ -10,7 +10,7 @@
 #include <future>
 #include <thread>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/page/orders.h"
 #include "lab/page/view.h"
 

@@ -5,7 +5,7 @@
 
 #include <mutex>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/page/view.h"
 
 namespace meshtime::page {

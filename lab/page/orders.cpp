@@ -4,10 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/error.h"
+#include "common/base/error.h"
+#include "common/utc/utc.h"
 #include "lab/check/index.h"
 #include "lab/describe/describe.h"
-#include "utc/utc.h"
 
 namespace meshtime::page {
 namespace {

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 
-#include "base/time.h"
+#include "common/base/time.h"
 
 namespace meshtime::lab::processes {
 

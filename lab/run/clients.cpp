@@ -2,7 +2,7 @@
 
 #include <sys/epoll.h>
 
-#include "base/error.h"
+#include "common/base/error.h"
 
 namespace meshtime::lab::processes {
 namespace {

@@ -7,7 +7,7 @@
 #include <optional>
 #include <span>
 
-#include "ipc/connection.h"
+#include "host/ipc/connection.h"
 #include "lab/run/logbook.h"
 #include "lab/run/mine_folder.h"
 #include "lab/world/oscillator.h"

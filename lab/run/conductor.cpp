@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 #include <poll.h>
 
-#include "base/error.h"
-#include "keeper/report.h"
+#include "common/base/error.h"
+#include "device/timekeeper/report.h"
 #include "lab/run/console.h"
 #include "lab/run/progress.h"
 #include "lab/run/recovery.h"

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "base/answer.h"
-#include "crypto/crypto.h"
-#include "ipc/protocol.h"
+#include "common/base/answer.h"
+#include "common/crypto/crypto.h"
+#include "host/ipc/protocol.h"
 #include "lab/world/scenario.h"
 
 namespace meshtime::lab {

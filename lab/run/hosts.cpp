@@ -8,9 +8,9 @@
 #include <optional>
 #include <sstream>
 
-#include "base/error.h"
-#include "base/text.h"
-#include "os/files.h"
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "host/os/files.h"
 
 namespace meshtime::lab::processes {
 namespace {

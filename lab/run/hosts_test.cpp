@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/run/limits.h"
 #include "lab/world/test_mines.h"
 

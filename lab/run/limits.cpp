@@ -8,8 +8,8 @@
 #include <fstream>
 #include <limits>
 
-#include "base/error.h"
-#include "os/workers.h"
+#include "common/base/error.h"
+#include "host/os/workers.h"
 
 namespace meshtime::lab::processes {
 namespace {

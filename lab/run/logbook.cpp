@@ -7,9 +7,9 @@
 #include <chrono>
 #include <limits>
 
-#include "base/error.h"
-#include "ipc/protocol.h"
-#include "os/files.h"
+#include "common/base/error.h"
+#include "host/ipc/protocol.h"
+#include "host/os/files.h"
 
 namespace meshtime::lab::processes {
 namespace {

@@ -9,7 +9,7 @@
 #include <thread>
 #include <variant>
 
-#include "base/answer.h"
+#include "common/base/answer.h"
 #include "lab/device/board.h"
 #include "lab/device/script.h"
 #include "lab/run/hosts.h"

@@ -4,8 +4,8 @@
 
 #include <fstream>
 
-#include "base/error.h"
-#include "os/test_folder.h"
+#include "common/base/error.h"
+#include "host/os/test_folder.h"
 
 namespace meshtime::lab::processes {
 namespace {

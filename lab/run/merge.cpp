@@ -5,7 +5,7 @@
 #include <set>
 #include <unordered_set>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/describe/describe.h"
 #include "lab/run/mine_folder.h"
 #include "lab/run/recovery.h"

@@ -6,16 +6,16 @@
 #include <fstream>
 #include <thread>
 
-#include "base/error.h"
-#include "ipc/connection.h"
+#include "common/base/error.h"
+#include "device/roster/builder.h"
+#include "host/ipc/connection.h"
+#include "host/os/files.h"
+#include "host/os/folder.h"
+#include "host/provision/folder.h"
+#include "host/provision/keys.h"
+#include "host/store/store.h"
 #include "lab/run/logbook.h"
 #include "lab/world/cast.h"
-#include "os/files.h"
-#include "os/folder.h"
-#include "provision/folder.h"
-#include "provision/keys.h"
-#include "roster/builder.h"
-#include "store/store.h"
 
 namespace meshtime::lab::processes {
 namespace {

@@ -4,9 +4,9 @@
 #include <filesystem>
 #include <span>
 
+#include "host/os/descriptor.h"
+#include "host/os/host_clock.h"
 #include "lab/world/scenario.h"
-#include "os/descriptor.h"
-#include "os/host_clock.h"
 
 namespace meshtime::lab::processes {
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <random>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/device/udp.h"
 
 namespace meshtime::lab::processes {

@@ -7,13 +7,13 @@
 #include <mutex>
 #include <unordered_set>
 
+#include "device/record/disk_reader.h"
+#include "device/record/verify.h"
+#include "host/os/workers.h"
+#include "host/provision/folder.h"
+#include "host/store/store.h"
 #include "lab/run/logbook.h"
 #include "lab/run/mine_folder.h"
-#include "os/workers.h"
-#include "provision/folder.h"
-#include "record/disk_reader.h"
-#include "record/verify.h"
-#include "store/store.h"
 
 namespace meshtime::lab::processes {
 namespace {

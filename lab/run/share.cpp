@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/run/limits.h"
 
 namespace meshtime::lab::processes {

@@ -3,7 +3,7 @@
 
 #include <csignal>
 
-#include "os/descriptor.h"
+#include "host/os/descriptor.h"
 
 namespace meshtime::lab::processes {
 

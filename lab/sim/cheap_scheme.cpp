@@ -5,7 +5,7 @@
 
 #include <cstring>
 
-#include "base/random.h"
+#include "common/base/random.h"
 
 namespace meshtime::lab {
 namespace {

@@ -1,7 +1,7 @@
 // A stand-in for Ed25519 and SHA-256 that costs nanoseconds.
 #pragma once
 
-#include "crypto/crypto.h"
+#include "common/crypto/crypto.h"
 
 namespace meshtime::lab {
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <optional>
 
-#include "node/device.h"
+#include "device/node/device.h"
 
 namespace meshtime::lab {
 

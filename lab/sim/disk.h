@@ -4,8 +4,8 @@
 #include <deque>
 #include <optional>
 
-#include "base/disk.h"
-#include "base/memory_rows.h"
+#include "common/base/disk.h"
+#include "common/base/memory_rows.h"
 #include "lab/world/scenario.h"
 
 namespace meshtime::lab {

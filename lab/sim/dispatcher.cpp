@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/error.h"
+#include "common/base/error.h"
 
 namespace meshtime::lab {
 

@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "base/outlook.h"
-#include "crypto/crypto.h"
-#include "keeper/report.h"
+#include "common/base/outlook.h"
+#include "common/crypto/crypto.h"
+#include "device/timekeeper/report.h"
 #include "lab/check/rows.h"
 
 namespace meshtime::lab {

@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "base/error.h"
+#include "common/base/error.h"
+#include "device/record/disk_reader.h"
+#include "device/record/verify.h"
 #include "lab/sim/cheap_scheme.h"
-#include "record/disk_reader.h"
-#include "record/verify.h"
 
 namespace meshtime::lab {
 namespace {

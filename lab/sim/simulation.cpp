@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <chrono>
 
-#include "crypto/remembering.h"
+#include "common/crypto/remembering.h"
+#include "host/os/workers.h"
 #include "lab/describe/describe.h"
 #include "lab/sim/cheap_scheme.h"
 #include "lab/sim/chronicle.h"
 #include "lab/sim/engine.h"
 #include "lab/sim/pacer.h"
-#include "os/workers.h"
 
 namespace meshtime::lab {
 namespace {

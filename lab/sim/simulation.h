@@ -5,10 +5,10 @@
 #include <filesystem>
 #include <functional>
 
+#include "device/record/disk_reader.h"
 #include "lab/check/recorder.h"
 #include "lab/sim/core.h"
 #include "lab/world/liar.h"
-#include "record/disk_reader.h"
 
 namespace meshtime::lab {
 

@@ -1,7 +1,7 @@
 // The part of a station that events act on: power, pauses and lies.
 #include <algorithm>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/sim/station.h"
 #include "lab/world/chance.h"
 

@@ -4,7 +4,7 @@
 #include <functional>
 #include <memory>
 
-#include "base/random.h"
+#include "common/base/random.h"
 #include "lab/sim/core.h"
 
 namespace meshtime::lab {

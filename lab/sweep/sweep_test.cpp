@@ -4,11 +4,11 @@
 
 #include <set>
 
+#include "host/os/workers.h"
 #include "lab/sim/crew.h"
 #include "lab/sim/test_core.h"
 #include "lab/world/director.h"
 #include "lab/world/test_mines.h"
-#include "os/workers.h"
 
 namespace meshtime::lab {
 namespace {

@@ -3,10 +3,10 @@
 #include <cmath>
 #include <numeric>
 
+#include "device/roster/builder.h"
 #include "lab/world/chance.h"
 #include "lab/world/feed.h"
 #include "lab/world/radio.h"
-#include "roster/builder.h"
 
 namespace meshtime::lab {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "device/roster/roster.h"
 #include "lab/world/scenario.h"
-#include "roster/roster.h"
 
 namespace meshtime::lab {
 

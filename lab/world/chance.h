@@ -8,8 +8,8 @@
 #include <utility>
 #include <vector>
 
-#include "base/random.h"
-#include "base/time.h"
+#include "common/base/random.h"
+#include "common/base/time.h"
 
 namespace meshtime::lab {
 

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/answer.h"
+#include "common/base/answer.h"
 #include "lab/world/mine.h"
 
 namespace meshtime::lab {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/error.h"
+#include "common/base/error.h"
 
 namespace meshtime::lab {
 namespace {

@@ -9,8 +9,8 @@
 #include <tuple>
 #include <unordered_set>
 
-#include "base/error.h"
-#include "base/text.h"
+#include "common/base/error.h"
+#include "common/base/text.h"
 
 namespace meshtime::lab {
 namespace {

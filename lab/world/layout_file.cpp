@@ -6,10 +6,10 @@
 #include <cctype>
 #include <cmath>
 
-#include "base/error.h"
-#include "base/text.h"
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "host/provision/sheet.h"
 #include "lab/world/layout.h"
-#include "provision/sheet.h"
 
 namespace meshtime::lab {
 namespace {

@@ -5,8 +5,8 @@
 #include <memory>
 #include <vector>
 
+#include "device/node/device.h"
 #include "lab/world/radio.h"
-#include "node/device.h"
 
 namespace meshtime::lab {
 

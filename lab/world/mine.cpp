@@ -5,7 +5,7 @@
 #include <limits>
 #include <numeric>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/world/chance.h"
 
 namespace meshtime::lab {

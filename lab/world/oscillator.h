@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <vector>
 
-#include "base/random.h"
+#include "common/base/random.h"
 #include "lab/world/scenario.h"
 
 namespace meshtime::lab {

@@ -7,10 +7,10 @@
 #include <optional>
 #include <vector>
 
-#include "base/ids.h"
-#include "base/message.h"
-#include "base/random.h"
-#include "base/ratings.h"
+#include "common/base/ids.h"
+#include "common/base/message.h"
+#include "common/base/random.h"
+#include "common/base/ratings.h"
 #include "lab/world/mine.h"
 
 namespace meshtime::lab {

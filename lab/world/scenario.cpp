@@ -7,7 +7,7 @@
 #include <fstream>
 #include <functional>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/world/keys.h"
 
 namespace meshtime::lab {

@@ -10,7 +10,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/time.h"
+#include "common/base/time.h"
 #include "lab/world/layout.h"
 
 namespace meshtime::lab {

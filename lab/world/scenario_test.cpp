@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/error.h"
+#include "common/base/error.h"
 #include "lab/world/test_mines.h"
 
 namespace meshtime::lab {

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "base/codec.h"
+#include "common/base/codec.h"
 #include "lab/world/chance.h"
 
 namespace meshtime::lab {

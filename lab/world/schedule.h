@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "base/random.h"
-#include "crypto/crypto.h"
+#include "common/base/random.h"
+#include "common/crypto/crypto.h"
 #include "lab/world/scenario.h"
 
 namespace meshtime::lab {

@@ -6,15 +6,15 @@
 #include <charconv>
 #include <set>
 
-#include "base/error.h"
-#include "base/text.h"
-#include "crypto/remembering.h"
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "common/crypto/remembering.h"
+#include "device/roster/signed_roster.h"
+#include "host/os/files.h"
+#include "host/provision/folder.h"
+#include "host/provision/keys.h"
+#include "host/store/store.h"
 #include "inquiry/note.h"
-#include "os/files.h"
-#include "provision/folder.h"
-#include "provision/keys.h"
-#include "roster/signed_roster.h"
-#include "store/store.h"
 
 namespace meshtime::inquiry {
 namespace {

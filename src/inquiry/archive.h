@@ -1,8 +1,8 @@
 // An archive: a folder of collected logs with the mine's roster, or an excerpt of one in a single file.
 #pragma once
 
+#include "host/os/folder.h"
 #include "inquiry/volume.h"
-#include "os/folder.h"
 
 namespace meshtime::inquiry {
 

@@ -2,11 +2,11 @@
 
 #include <fmt/format.h>
 
-#include "base/error.h"
+#include "common/base/error.h"
+#include "host/os/workers.h"
 #include "inquiry/continuity.h"
 #include "inquiry/flags.h"
 #include "inquiry/reconcile.h"
-#include "os/workers.h"
 
 namespace meshtime::inquiry {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <set>
 
+#include "device/record/verify.h"
 #include "inquiry/dating.h"
-#include "record/verify.h"
 
 namespace meshtime::inquiry {
 namespace {

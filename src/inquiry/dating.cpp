@@ -4,8 +4,8 @@
 
 #include <set>
 
+#include "common/utc/utc.h"
 #include "inquiry/order.h"
-#include "utc/utc.h"
 
 namespace meshtime::inquiry {
 namespace {

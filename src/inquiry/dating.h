@@ -3,9 +3,9 @@
 
 #include <deque>
 
+#include "device/record/entry.h"
+#include "device/record/receipt.h"
 #include "inquiry/findings.h"
-#include "record/entry.h"
-#include "record/receipt.h"
 
 namespace meshtime::inquiry {
 

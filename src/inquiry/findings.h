@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "record/ids.h"
+#include "device/record/ids.h"
 
 namespace meshtime::inquiry {
 

@@ -1,9 +1,9 @@
 #include "inquiry/flags.h"
 
+#include "device/record/accusation.h"
+#include "device/record/verify.h"
+#include "host/os/workers.h"
 #include "inquiry/order.h"
-#include "os/workers.h"
-#include "record/accusation.h"
-#include "record/verify.h"
 
 namespace meshtime::inquiry {
 namespace {

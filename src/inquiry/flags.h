@@ -1,7 +1,7 @@
 // When each device stood accused, according to the journals in an archive.
 #pragma once
 
-#include "base/verdict.h"
+#include "common/base/verdict.h"
 #include "inquiry/archive.h"
 
 namespace meshtime::inquiry {

@@ -1,9 +1,9 @@
 #include "inquiry/instant.h"
 
-#include "base/error.h"
-#include "base/text.h"
-#include "utc/utc.h"
-#include "wire/claim.h"
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "common/utc/utc.h"
+#include "device/wire/claim.h"
 
 namespace meshtime::inquiry {
 

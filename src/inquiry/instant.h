@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "base/time.h"
+#include "common/base/time.h"
 
 namespace meshtime::inquiry {
 

@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "base/error.h"
-#include "record/verify.h"
+#include "common/base/error.h"
+#include "device/record/verify.h"
 
 namespace meshtime::inquiry {
 namespace {

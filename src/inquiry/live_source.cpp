@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "record/layout.h"
+#include "device/record/layout.h"
 
 namespace meshtime::inquiry {
 namespace {

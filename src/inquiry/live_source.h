@@ -1,8 +1,8 @@
 // A running device as a source of logs, through its local socket.
 #pragma once
 
+#include "host/ipc/connection.h"
 #include "inquiry/rows.h"
-#include "ipc/connection.h"
 
 namespace meshtime::inquiry {
 

@@ -1,9 +1,9 @@
 #include "inquiry/note.h"
 
-#include "base/error.h"
-#include "base/text.h"
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "device/bounds/timeline.h"
 #include "inquiry/volume.h"
-#include "survey/timeline.h"
 
 namespace meshtime::inquiry {
 namespace {

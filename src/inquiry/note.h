@@ -2,9 +2,9 @@
 // answers as signed records, so its bounds are recomputed and not believed. See docs/formats-archive.md.
 #pragma once
 
+#include "device/record/verify.h"
+#include "device/wire/certificate.h"
 #include "inquiry/order.h"
-#include "record/verify.h"
-#include "wire/certificate.h"
 
 namespace meshtime::inquiry {
 

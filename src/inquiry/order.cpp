@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#include "survey/timeline.h"
+#include "device/bounds/timeline.h"
 
 namespace meshtime::inquiry {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "record/record.h"
-#include "survey/track.h"
+#include "device/bounds/track.h"
+#include "device/record/record.h"
 
 namespace meshtime::inquiry {
 

@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
-#include "base/error.h"
+#include "common/base/error.h"
+#include "common/utc/utc.h"
 #include "inquiry/instant.h"
-#include "utc/utc.h"
 
 namespace meshtime::inquiry {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <fmt/core.h>
 
-#include "base/error.h"
+#include "common/base/error.h"
+#include "device/bounds/timeline.h"
+#include "host/os/workers.h"
 #include "inquiry/flags.h"
 #include "inquiry/landmarks.h"
-#include "os/workers.h"
-#include "survey/timeline.h"
 
 namespace meshtime::inquiry {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "base/error.h"
-#include "os/descriptor.h"
-#include "record/layout.h"
+#include "common/base/error.h"
+#include "device/record/layout.h"
+#include "host/os/descriptor.h"
 
 namespace meshtime::inquiry {
 namespace {

@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <memory>
 
-#include "record/disk_reader.h"
-#include "store/database.h"
+#include "device/record/disk_reader.h"
+#include "host/store/database.h"
 
 namespace meshtime::inquiry {
 

@@ -4,11 +4,11 @@
 
 #include <mutex>
 
-#include "base/error.h"
+#include "common/base/error.h"
+#include "host/os/entropy.h"
+#include "host/os/files.h"
+#include "host/os/workers.h"
 #include "inquiry/reconcile.h"
-#include "os/entropy.h"
-#include "os/files.h"
-#include "os/workers.h"
 
 namespace meshtime::inquiry {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "utc/utc.h"
+#include "common/utc/utc.h"
 
 namespace meshtime::inquiry {
 namespace {

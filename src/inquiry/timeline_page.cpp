@@ -2,8 +2,8 @@
 // together form a cluster with an axis of its own.
 #include <fmt/format.h>
 
+#include "common/utc/utc.h"
 #include "inquiry/timeline.h"
-#include "utc/utc.h"
 
 namespace meshtime {
 extern const char* const kTimelineHead;

@@ -1,6 +1,6 @@
 #include "inquiry/trace.h"
 
-#include "survey/timeline.h"
+#include "device/bounds/timeline.h"
 
 namespace meshtime::inquiry {
 namespace {

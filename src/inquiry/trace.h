@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "evidence/grounds.h"
+#include "device/evidence/grounds.h"
 #include "inquiry/round.h"
 
 namespace meshtime::inquiry {

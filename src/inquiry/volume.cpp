@@ -1,7 +1,7 @@
 #include "inquiry/volume.h"
 
-#include "base/error.h"
-#include "record/record.h"
+#include "common/base/error.h"
+#include "device/record/record.h"
 
 namespace meshtime::inquiry {
 namespace {

@@ -5,10 +5,10 @@
 #include <map>
 #include <set>
 
-#include "evidence/trail.h"
+#include "device/evidence/trail.h"
+#include "device/record/layout.h"
+#include "device/record/verify.h"
 #include "inquiry/rows.h"
-#include "record/layout.h"
-#include "record/verify.h"
 
 namespace meshtime::inquiry {
 

@@ -5,13 +5,13 @@
 #include <atomic>
 #include <deque>
 
-#include "daemon/test_device.h"
-#include "host/stamped_socket.h"
-#include "ipc/page.h"
-#include "ntp/exchange.h"
-#include "os/folder.h"
+#include "common/utc/utc.h"
+#include "host/daemon/test_device.h"
+#include "host/ipc/page.h"
+#include "host/linux/stamped_socket.h"
+#include "host/ntp/exchange.h"
+#include "host/os/folder.h"
 #include "tests/host/process.h"
-#include "utc/utc.h"
 
 namespace meshtime {
 namespace {

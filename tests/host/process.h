@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "os/test_folder.h"
+#include "host/os/test_folder.h"
 
 namespace meshtime {
 

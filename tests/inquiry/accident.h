@@ -3,12 +3,12 @@
 
 #include <mutex>
 
+#include "host/os/test_folder.h"
 #include "inquiry/audit.h"
 #include "inquiry/intake.h"
 #include "lab/liar/liars.h"
 #include "lab/sim/simulation.h"
 #include "lab/world/cast.h"
-#include "os/test_folder.h"
 
 namespace meshtime::inquiry {
 

@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
-#include "roster/builder.h"
+#include "device/roster/builder.h"
 #include "tests/inquiry/accident.h"
 
 namespace meshtime::inquiry {

@@ -1,8 +1,8 @@
 // What the inquiry concludes about the accident, against what really happened.
 #include <gmock/gmock.h>
 
-#include "base/error.h"
-#include "evidence/part.h"
+#include "common/base/error.h"
+#include "device/evidence/part.h"
 #include "inquiry/reconcile.h"
 #include "inquiry/timeline.h"
 #include "inquiry/trace.h"

@@ -5,11 +5,11 @@
 
 #include <functional>
 
-#include "base/random.h"
-#include "evidence/part.h"
+#include "common/base/random.h"
+#include "device/evidence/part.h"
+#include "device/record/record.h"
+#include "host/os/files.h"
 #include "lab/world/cast.h"
-#include "os/files.h"
-#include "record/record.h"
 
 namespace meshtime {
 namespace {

@@ -1,1 +1,0 @@
-meshtime_library(charter mt_neighbours mt_evidence)

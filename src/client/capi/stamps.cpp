@@ -1,0 +1,98 @@
+// The C functions that make and fetch stamps.
+#include <memory>
+#include <span>
+
+#include "client/capi/bridge.h"
+
+using meshtime::capi::checked_timeout;
+using meshtime::capi::client_of;
+using meshtime::capi::fail_by_exception;
+using meshtime::client::Fate;
+using meshtime::client::Outcome;
+
+namespace {
+
+static_assert(MESHTIME_MAX_BATCH == meshtime::client::kMaxEvents);
+
+meshtime::ipc::Event to_event(const meshtime_event& given) {
+  meshtime::ipc::Event event{.digest = std::to_array(given.digest)};
+  if (given.at != nullptr) event.at = {{given.at->counter_ns}, given.at->boot};
+  if (given.retry_key != nullptr)
+    event.retry_key = meshtime::client::retry_key(given.retry_key, event.digest);
+  return event;
+}
+
+meshtime_result result_of(Fate fate) {
+  if (fate == Fate::issued) return MESHTIME_OK;
+  if (fate == Fate::refused) return MESHTIME_REFUSED;
+  return fate == Fate::unsent ? MESHTIME_UNREACHABLE : MESHTIME_IN_DOUBT;
+}
+
+meshtime_stamp to_stamp(meshtime_result result, meshtime::ipc::Stamped stamped) {
+  auto* owner = new (std::nothrow) meshtime::ipc::Stamped(std::move(stamped));
+  if (owner == nullptr) return {.result = MESHTIME_IN_DOUBT, .error = "out of memory", .id = ""};
+  return {.result = result,
+          .error = owner->error.c_str(),
+          .id = owner->id.c_str(),
+          .answer = meshtime::capi::pack(owner->answer),
+          .copies = owner->copies,
+          .record = owner->record.data(),
+          .record_size = owner->record.size(),
+          .owner = owner};
+}
+
+/// Fills every stamp from the outcomes that `call` gives, or from its exception.
+template <class Call>
+meshtime_result fill(std::span<meshtime_stamp> stamps, const Call& call) noexcept {
+  try {
+    std::vector<Outcome> outcomes = call();
+    for (std::size_t i = 0; i < stamps.size(); ++i) {
+      stamps[i] = to_stamp(result_of(outcomes[i].fate), std::move(outcomes[i].stamp));
+    }
+  } catch (const std::exception&) {
+    const meshtime_result result = fail_by_exception();
+    for (meshtime_stamp& stamp : stamps) stamp = to_stamp(result, {.error = meshtime_error()});
+  }
+  for (const meshtime_stamp& stamp : stamps) {
+    if (stamp.result != MESHTIME_OK) return meshtime::capi::fail(stamp.result, stamp.error);
+  }
+  return MESHTIME_OK;
+}
+
+}  // namespace
+
+void meshtime_sha256(const void* bytes, size_t size, uint8_t* digest) {
+  const meshtime::Digest found = meshtime::sha256({static_cast<const std::uint8_t*>(bytes), size});
+  std::copy(found.begin(), found.end(), digest);
+}
+
+meshtime_result meshtime_capture(meshtime_client* client, meshtime_moment* out) try {
+  *out = {};
+  const meshtime::ipc::Captured captured = client_of(client).capture();
+  *out = {captured.counter.ns, captured.boot};
+  return MESHTIME_OK;
+} catch (const std::exception&) {
+  return fail_by_exception();
+}
+
+meshtime_result meshtime_stamp_events(meshtime_client* client, const meshtime_event* events, size_t count,
+                                      int64_t timeout_ns, meshtime_stamp* stamps) {
+  return fill({stamps, count}, [&] {
+    std::vector<meshtime::ipc::Event> batch(count);
+    std::transform(events, events + count, batch.begin(), to_event);
+    return client_of(client).stamp(std::move(batch), checked_timeout(timeout_ns));
+  });
+}
+
+meshtime_result meshtime_get(meshtime_client* client, const char* id, int64_t timeout_ns,
+                             meshtime_stamp* stamp) {
+  return fill({stamp, 1},
+              [&] { return std::vector{client_of(client).get(id, checked_timeout(timeout_ns))}; });
+}
+
+void meshtime_release(meshtime_stamp* stamps, size_t count) {
+  for (meshtime_stamp& stamp : std::span(stamps, count)) {
+    delete static_cast<meshtime::ipc::Stamped*>(stamp.owner);
+    stamp = {.result = MESHTIME_BAD_INPUT, .error = "the stamp was released", .id = ""};
+  }
+}

@@ -1,0 +1,117 @@
+#include "client/cpp/client.h"
+
+#include <cstdlib>
+#include <thread>
+
+#include "common/base/error.h"
+#include "common/base/random.h"
+
+namespace meshtime::client {
+namespace {
+
+constexpr Nanos kPollPeriod = 20 * kMillisecond;
+
+/// Fixed now, so that a later change of the working directory cannot point a client at another device.
+std::filesystem::path pinned(const std::filesystem::path& folder) {
+  if (folder.empty()) throw BadInput("the name of the device's folder is empty");
+  return std::filesystem::absolute(folder);
+}
+
+/// A digest of the straight piece of the mesh clock that is in force at this reading.
+Ratchet::Line line_of(const Outlook& outlook, Counter counter) {
+  const bool turned = counter - outlook.base >= outlook.turn;
+  const Ray& ray = turned ? outlook.time_after : outlook.time_before;
+  const Nanos start = outlook.base.ns + (turned ? outlook.turn : 0);
+  // A weighted sum, since its products run side by side.
+  const auto weigh = [](std::int64_t value, std::uint64_t weight) {
+    return static_cast<std::uint64_t>(value) * (weight | 1U);
+  };
+  return 2 * (outlook.boot + weigh(start, mix(1)) + weigh(ray.ns, mix(2)) + weigh(ray.gain, mix(3))) + 1;
+}
+
+}  // namespace
+
+std::filesystem::path default_folder() {
+  const char* named = secure_getenv("MESHTIME_DEVICE");
+  return named != nullptr ? named : "/var/lib/meshtime";
+}
+
+Client::Client(const std::filesystem::path& folder) : page_(pinned(folder)), connections_(pinned(folder)) {}
+
+template <class Expected>
+Expected Client::ask(ipc::RequestBody request, Nanos timeout) {
+  ipc::Connection connection = connections_.take();
+  ipc::ReplyBody reply = connection.call(std::move(request), timeout);
+  connections_.give_back(std::move(connection));
+  if (auto* expected = std::get_if<Expected>(&reply)) return std::move(*expected);
+  const auto* refusal = std::get_if<ipc::Refusal>(&reply);
+  throw std::runtime_error(refusal != nullptr ? refusal->reason : "the daemon's reply fits no request");
+}
+
+Answer Client::ask_now() {
+  try {
+    const MeshTime floor = ratchet_.gather();
+    auto answer = ask<Answer>(ipc::Now{}, kPatience);
+    ratchet_.settle(answer, floor);
+    return answer;
+  } catch (const ipc::Unreachable&) {
+    return {.reason = Reason::daemon_silent};
+  }
+}
+
+void Client::now_into(void* storage) {
+  // `read` writes every byte, so they are not zeroed first.
+  alignas(ipc::Snapshot) std::array<std::byte, sizeof(ipc::Snapshot)> room;
+  auto& snapshot = *reinterpret_cast<ipc::Snapshot*>(room.data());
+  Counter counter;
+  for (auto stage = ratchet_.stage(); page_.read(snapshot, counter); stage = ratchet_.stage()) {
+    const Ratchet::Line line = line_of(snapshot.outlook, counter);
+    if (line != stage.line) {
+      ratchet_.follow(line);
+    } else if (ratchet_.settle(*new (storage) Answer(snapshot.outlook.at(counter)), stage)) {
+      return;
+    }
+  }
+  new (storage) Answer(ask_now());
+}
+
+Answer Client::wait(Tightness demand, Nanos timeout) {
+  const HostTime deadline = host_now() + timeout;
+  for (;;) {
+    try {
+      const Answer answer = now();
+      if (demand.met_by(answer) || host_now() >= deadline) return answer;
+    } catch (const BadInput&) {
+      // Whatever starts the daemon may not have made its folder yet.
+      if (host_now() >= deadline) throw;
+    }
+    std::this_thread::sleep_for(std::chrono::nanoseconds(std::min(kPollPeriod, deadline - host_now())));
+  }
+}
+
+ipc::Captured Client::capture() {
+  const std::optional<ipc::Captured> mapped = page_.capture();
+  return mapped ? *mapped : ask<ipc::Captured>(ipc::Capture{}, kPatience);
+}
+
+ipc::Report Client::report() { return ask<ipc::Report>(ipc::AskReport{}, kPatience); }
+
+Outcome Client::get(const std::string& id, Nanos timeout) {
+  return outcome_of(ask<ipc::Stamped>(ipc::Get{id}, timeout));
+}
+
+std::vector<Outcome> Client::stamp(std::vector<ipc::Event> events, Nanos timeout) {
+  if (events.size() > kMaxEvents) {
+    throw BadInput("one batch holds at most " + std::to_string(kMaxEvents) + " events");
+  }
+  const HostTime deadline = host_now() + timeout;
+  std::optional<ipc::Captured> moment = page_.capture();
+  for (ipc::Event& event : events) {
+    if (event.at) continue;
+    if (!moment) moment = ask<ipc::Captured>(ipc::Capture{}, timeout);
+    event.at = moment;
+  }
+  return stamp_all(connections_, events, deadline);
+}
+
+}  // namespace meshtime::client

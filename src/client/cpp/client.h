@@ -1,0 +1,55 @@
+// One device as its local clients see it. The C library and the `meshtime` command are both built on this.
+#pragma once
+
+#include <filesystem>
+
+#include "client/cpp/order.h"
+#include "client/cpp/ratchet.h"
+#include "client/cpp/stamping.h"
+#include "host/ipc/page.h"
+
+namespace meshtime::client {
+
+/// How long a daemon has to answer a question that needs neither its disk nor its radio.
+inline constexpr Nanos kPatience = kSecond;
+
+/// $MESHTIME_DEVICE, or else the installed daemon's folder.
+std::filesystem::path default_folder();
+
+/// Safe to share between threads. It outlives restarts of the daemon, and may be made before the first start.
+/// Any call throws BadInput if it needs the socket and the folder is missing or closed to this user.
+class Client {
+ public:
+  explicit Client(const std::filesystem::path& folder);
+
+  /// The answer for an instant during the call. Its time is no less than that of any call to this client that
+  /// had returned before. A daemon that cannot be reached gives `unsynchronized`.
+  Answer now() {
+    Answer answer;
+    now_into(&answer);
+    return answer;
+  }
+  /// The same, built in storage that fits an `Answer`. Copying one costs a fifth of the whole call.
+  void now_into(void* storage);
+
+  /// The first answer that meets the demand, or the last one before the timeout.
+  Answer wait(Tightness demand, Nanos timeout);
+
+  /// These throw `ipc::Unreachable`, or std::runtime_error if the daemon refuses.
+  ipc::Captured capture();
+  ipc::Report report();
+  Outcome get(const std::string& id, Nanos timeout);
+  /// See `stamp_all`. Events with no capture get one now. At most `kMaxEvents`.
+  std::vector<Outcome> stamp(std::vector<ipc::Event> events, Nanos timeout);
+
+ private:
+  Answer ask_now();
+  template <class Expected>
+  Expected ask(ipc::RequestBody request, Nanos timeout);
+
+  Ratchet ratchet_;
+  ipc::PageReader page_;
+  Connections connections_;
+};
+
+}  // namespace meshtime::client

@@ -1,0 +1,26 @@
+#include "client/cpp/order.h"
+
+namespace meshtime::client {
+namespace {
+
+template <class T>
+bool precedes(const std::optional<Interval<T>>& first, const std::optional<Interval<T>>& second) {
+  return first && second && first->latest < second->earliest;
+}
+
+}  // namespace
+
+bool surely_before(const Answer& first, const Answer& second) {
+  // Only a device that gives a time stands by its own counter.
+  const bool same_counter = first.boot == second.boot && first.time && second.time;
+  return (same_counter && first.counter < second.counter) || precedes(first.interval, second.interval) ||
+         (first.group == second.group && precedes(first.group_interval, second.group_interval)) ||
+         precedes(first.true_interval, second.true_interval);
+}
+
+bool Tightness::met_by(const Answer& answer) const {
+  const auto& bound = interval(answer);
+  return bound && bound->half_width() <= within && (group || answer.status == Status::synchronized);
+}
+
+}  // namespace meshtime::client

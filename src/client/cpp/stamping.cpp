@@ -1,0 +1,131 @@
+#include "client/cpp/stamping.h"
+
+#include <deque>
+#include <map>
+#include <numeric>
+#include <thread>
+
+#include "common/base/codec.h"
+#include "common/base/error.h"
+
+namespace meshtime::client {
+namespace {
+
+/// Leaves most of the daemon's room for pending stamps to other clients.
+constexpr std::size_t kWindow = ipc::kMaxPending / 4;
+constexpr auto kReconnectPause = std::chrono::milliseconds(20);
+
+class Batch {
+ public:
+  explicit Batch(std::span<const ipc::Event> events)
+      : events_(events), outcomes_(events.size()), to_send_(events.size()) {
+    std::iota(to_send_.begin(), to_send_.end(), 0);
+  }
+
+  /// True once every event has had its reply; false at the deadline.
+  bool exchange(ipc::Connection& connection, HostTime deadline) {
+    while (in_flight_ > 0 || !to_send_.empty()) {
+      while (!to_send_.empty() && in_flight_ + ipc::kMaxBatch <= kWindow) send_some(connection);
+      auto reply = connection.receive(std::max<Nanos>(deadline - host_now(), 0));
+      if (reply) accept(std::move(*reply));
+      if (!reply && host_now() >= deadline) return false;
+    }
+    return true;
+  }
+
+  /// Forgets a lost connection. False if nothing is left that can safely be sent on another.
+  bool requeue() {
+    for (const auto& [tag, places] : requests_) {
+      for (const std::size_t place : places) {
+        if (outcomes_[place].fate == Fate::unknown && events_[place].retry_key) to_send_.push_back(place);
+      }
+    }
+    requests_.clear();
+    in_flight_ = 0;
+    return !to_send_.empty();
+  }
+
+  std::vector<Outcome> finish(const std::string& cause) {
+    for (Outcome& outcome : outcomes_) {
+      if (outcome.fate == Fate::unsent) outcome.stamp.error = cause + "; the event was not stamped";
+      if (outcome.fate == Fate::unknown) outcome.stamp.error = cause + "; the stamp may have been issued";
+    }
+    return std::move(outcomes_);
+  }
+
+ private:
+  void send_some(ipc::Connection& connection) {
+    ipc::Stamp request;
+    std::vector<std::size_t> places;
+    for (; !to_send_.empty() && places.size() < ipc::kMaxBatch; to_send_.pop_front()) {
+      places.push_back(to_send_.front());
+      request.events.push_back(events_[places.back()]);
+      outcomes_[places.back()].fate = Fate::unknown;
+    }
+    in_flight_ += places.size();
+    requests_[connection.send(std::move(request))] = std::move(places);
+  }
+
+  void accept(ipc::Reply reply) {
+    const auto request = requests_.find(reply.tag);
+    const auto* refusal = std::get_if<ipc::Refusal>(&reply.body);
+    auto* stamped = std::get_if<ipc::Stamped>(&reply.body);
+    if (request != requests_.end() && refusal != nullptr) {
+      for (const std::size_t place : request->second) settle(place, {.error = refusal->reason});
+    } else if (request != requests_.end() && stamped != nullptr && stamped->index < request->second.size()) {
+      const std::size_t place = request->second[stamped->index];
+      settle(place, std::move(*stamped));
+    } else {
+      throw BadInput(refusal != nullptr ? refusal->reason : "the daemon's reply fits no request");
+    }
+  }
+
+  void settle(std::size_t place, ipc::Stamped reply) {
+    if (outcomes_[place].fate != Fate::unknown) return;
+    outcomes_[place] = outcome_of(std::move(reply));
+    --in_flight_;
+  }
+
+  std::span<const ipc::Event> events_;
+  std::vector<Outcome> outcomes_;
+  std::deque<std::size_t> to_send_;
+  std::map<std::uint64_t, std::vector<std::size_t>> requests_;  ///< By tag, the places of their events.
+  std::size_t in_flight_ = 0;
+};
+
+}  // namespace
+
+Outcome outcome_of(ipc::Stamped reply) {
+  if (reply.error.empty()) return {Fate::issued, std::move(reply)};
+  return {Fate::refused, {.error = std::move(reply.error)}};
+}
+
+std::array<std::uint8_t, 16> retry_key(std::string_view name, const Digest& digest) {
+  Writer writer;
+  writer.raw(digest);
+  writer.raw(bytes_of(name));
+  const Digest whole = sha256(writer.view());
+  return Reader(whole).array<16>();
+}
+
+std::vector<Outcome> stamp_all(Connections& connections, std::span<const ipc::Event> events,
+                               HostTime deadline) {
+  Batch batch(events);
+  std::optional<ipc::Connection> connection = connections.take();
+  for (;;) {
+    try {
+      if (!connection) connection = connections.take();
+      if (!batch.exchange(*connection, deadline)) return batch.finish("the daemon did not reply in time");
+      connections.give_back(std::move(*connection));
+      return batch.finish("the daemon went away");
+    } catch (const ipc::Unreachable&) {
+      connection.reset();
+      if (!batch.requeue() || host_now() >= deadline) return batch.finish("the daemon went away");
+      std::this_thread::sleep_for(kReconnectPause);
+    } catch (const std::runtime_error& error) {
+      return batch.finish(error.what());
+    }
+  }
+}
+
+}  // namespace meshtime::client

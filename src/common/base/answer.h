@@ -1,0 +1,60 @@
+// What a device says when it is asked the time.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+#include "common/base/ids.h"
+#include "common/base/time.h"
+
+namespace meshtime {
+
+enum class Status : std::uint8_t { unsynchronized, holdover, synchronized };
+
+/// Why an answer is not `synchronized`.
+enum class Reason : std::uint8_t {
+  none,
+  starting,
+  too_few_neighbours,
+  no_certificate,
+  no_survey,
+  confirming_floor,
+  certificate_expired,
+  own_clock_fault,
+  alone_too_long,
+  before_history,
+  daemon_silent,
+};
+
+struct Answer {
+  Status status = Status::unsynchronized;
+  Reason reason = Reason::starting;
+  Counter counter;
+  BootId boot = 0;
+  /// `time`, `interval` and `group_interval` are all absent when the status is `unsynchronized`.
+  std::optional<MeshTime> time;
+  std::optional<Interval<MeshTime>> interval;
+  bool anchored = false;
+  GroupId group = 0;  ///< Meaningful only with `group_interval`.
+  std::optional<Interval<MeshTime>> group_interval;
+  std::optional<Interval<TrueTime>> true_interval;
+
+  friend bool operator==(const Answer&, const Answer&) = default;
+};
+
+/// The parts of a half-width. They add up to it.
+struct BoundTerms {
+  Nanos upstream = 0;  ///< What the vouching neighbours claimed.
+  Nanos link = 0;      ///< The last hop.
+  Nanos age = 0;       ///< Wander, shock and doubt about the rate, since the instant that was surveyed.
+  Nanos datum = 0;     ///< Disagreement between the datum's members.
+  Nanos expiry = 0;    ///< Widening outside the certificate's span.
+  Nanos cover = 0;     ///< Stretching to hold true time and the device's own clock.
+};
+
+std::string_view name(Status status);
+/// One line for people.
+std::string_view describe(Reason reason);
+
+}  // namespace meshtime

@@ -1,0 +1,43 @@
+// The disk as a device sees it: an ordered map of byte strings, behind requests that finish later and in
+// order.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/base/bytes.h"
+
+namespace meshtime {
+
+struct Row {
+  Bytes key;
+  Bytes value;
+};
+
+/// Keys in [from, to), in byte order.
+struct KeyRange {
+  Bytes from;
+  Bytes to;
+  std::size_t limit = 1;
+  bool descending = false;
+};
+
+/// Erases and puts apply together or not at all, and are durable when the result arrives. Reads follow them.
+struct DiskRequest {
+  std::uint64_t token = 0;
+  std::vector<Bytes> erases;
+  std::vector<Row> puts;
+  std::vector<KeyRange> reads;
+};
+
+inline bool writes(const DiskRequest& request) { return !request.puts.empty() || !request.erases.empty(); }
+
+struct DiskResult {
+  std::uint64_t token = 0;
+  std::string error;                   ///< Empty on success.
+  std::vector<std::vector<Row>> rows;  ///< One list for each of the reads.
+};
+
+}  // namespace meshtime

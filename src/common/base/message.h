@@ -1,0 +1,33 @@
+// The kinds of message that devices exchange. A message longer than one frame travels in fragments.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "common/base/bytes.h"
+#include "common/base/time.h"
+
+namespace meshtime {
+
+enum class MessageKind : std::uint8_t {
+  beacon = 0,       ///< A time exchange with every neighbour.
+  certificate = 1,  ///< A certificate and signatures on it.
+  map = 2,          ///< Hop counts to landmarks.
+  roster = 3,       ///< Roster updates.
+  record = 4,       ///< Records, their copies and their acknowledgements.
+};
+
+struct Message {
+  MessageKind kind = MessageKind::beacon;
+  Bytes body;
+  /// Non-zero if the sender needs the transmit timestamp of the first frame.
+  std::uint32_t stamp_token = 0;
+};
+
+/// When the first frame of a message arrived, and how long that frame was on the air.
+struct Arrival {
+  Counter counter;
+  std::size_t frame_bytes = 0;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,23 @@
+// The leap second table: between TAI, on which every answer is given, and UTC, which people and hosts use.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/base/time.h"
+
+namespace meshtime {
+
+/// TAI for a POSIX time (CLOCK_REALTIME). Before 1972 the offset is taken as 10 s.
+Nanos tai_from_posix(Nanos posix_ns);
+
+/// POSIX time for TAI. An inserted leap second repeats 23:59:59, as Linux does.
+Nanos posix_from_tai(Nanos tai_ns);
+
+/// As in `2027-01-04T22:48:18.123456789Z`. A leap second is shown as second 60.
+std::string format_utc(Nanos tai_ns);
+
+/// The inverse, from 1970 on. The `T` may be a space, and the fraction and the `Z` may be left out.
+std::optional<Nanos> parse_utc(std::string text);
+
+}  // namespace meshtime

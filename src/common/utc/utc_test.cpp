@@ -1,0 +1,35 @@
+#include "common/utc/utc.h"
+
+#include <gtest/gtest.h>
+
+#include "common/base/random.h"
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kNewYear2017 = 1'483'228'800 * kSecond;
+
+TEST(Utc, ShowsALeapSecondAsSecondSixty) {
+  const Nanos tai = tai_from_posix(kNewYear2017);
+  EXPECT_EQ(tai - kNewYear2017, 37 * kSecond);
+  EXPECT_EQ(format_utc(tai), "2017-01-01T00:00:00.000000000Z");
+  EXPECT_EQ(format_utc(tai - 1), "2016-12-31T23:59:60.999999999Z");
+  EXPECT_EQ(format_utc(tai - kSecond - 1), "2016-12-31T23:59:59.999999999Z");
+}
+
+TEST(Utc, ShowsTimesBefore1970AndTheEndsOfTheRange) {
+  EXPECT_EQ(format_utc(-1), "1969-12-31T23:59:49.999999999Z");
+  EXPECT_EQ(format_utc(std::numeric_limits<Nanos>::max()), "2262-04-11T23:46:39.854775807Z");
+  EXPECT_EQ(format_utc(std::numeric_limits<Nanos>::min()), "1677-09-21T00:12:33.145224192Z");
+}
+
+TEST(Utc, PosixTimeSurvivesARoundTrip) {
+  Random random(1);
+  for (int i = 0; i < 10'000; ++i) {
+    const Nanos posix = random.below(2 * kNewYear2017);
+    ASSERT_EQ(posix_from_tai(tai_from_posix(posix)), posix);
+  }
+}
+
+}  // namespace
+}  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(bounds mt_wire)

@@ -1,0 +1,94 @@
+// A fix: everything that bounds a subject's rulers at one instant, and the second-best rule that combines it.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "device/bounds/link.h"
+#include "device/wire/certificate.h"
+
+namespace meshtime {
+
+/// A neighbour's signed claim, and the link that carries it to this device's counter.
+struct Witness {
+  Statement statement;
+  Crossing crossing;
+  unsigned rulers = 0;  ///< One bit for each ruler that it counts for.
+};
+
+/// One pulse of a device's own feed: true time was within `time` when its counter read `reading`.
+struct Pulse {
+  Nanos reading = 0;
+  Interval<Nanos> time;
+};
+
+using RulerBounds = std::array<std::optional<Interval<Nanos>>, kMaxMembers>;
+
+/// Who surveys what.
+struct Viewpoint {
+  Member self;
+  bool vehicle = false;
+  MineRules rules;
+  Subject subject = kTrueTime;
+  std::optional<Charter> charter;  ///< Absent for true time.
+
+  [[nodiscard]] std::size_t rulers() const { return charter ? charter->members.size() : 1; }
+  /// Whether that ruler is this member's own counter.
+  [[nodiscard]] bool is_ruler(std::size_t ruler, const Member& member) const {
+    return charter && charter->members[ruler] == member;
+  }
+  [[nodiscard]] std::size_t vouches_needed() const {
+    return static_cast<std::size_t>(rules.tolerated_faults) + 1;
+  }
+  [[nodiscard]] Freedom freedom() const;
+  [[nodiscard]] Freedom link_freedom() const { return between_devices(rules.ratings, vehicle, false); }
+};
+
+/// One source's bounds on a ruler, carried to the instant of a fix.
+struct Reckoning {
+  Interval<Nanos> bounds;
+  bool direct = false;  ///< From the ruler's own device, whose word on it needs no second.
+};
+
+/// What a claim says of a ruler, or nothing. A member's claim always gives its own counter.
+std::optional<RulerClaim> claimed(const Viewpoint& view, const Claim& claim, std::size_t ruler);
+
+/// Carries bounds that held at some counter value in `when` to the counter value `at`.
+Interval<Nanos> carry(Interval<Nanos> bounds, Interval<Nanos> when, const std::optional<Sample>& baseline,
+                      Nanos at, const Freedom& freedom);
+Interval<Nanos> carry(const Pulse& pulse, const std::optional<Sample>& baseline, Nanos at,
+                      const Viewpoint& view);
+
+/// An edge that holds if at most `needed` - 1 sources lie, and the one or two sources that it rests on.
+struct Ruling {
+  Nanos value = 0;
+  std::array<std::size_t, 2> sources{};
+};
+
+/// The tighter of a direct source's edge and the `needed`-th best edge. `needed` is 1 or 2.
+std::optional<Ruling> second_best(Side side, std::span<const Reckoning> sources, std::size_t needed);
+
+struct Fix {
+  Viewpoint view;
+  Nanos at = 0;
+  std::array<std::optional<Sample>, kMaxMembers> baselines;
+  std::vector<Witness> witnesses;
+  std::optional<Pulse> pulse;
+  RulerBounds bounds;  ///< At `at`: what `evaluate` gives.
+
+  /// Bounds on the rulers at exactly that counter value.
+  [[nodiscard]] RulerBounds exactly_at(Nanos counter) const { return across(counter, counter); }
+  /// Bounds on the rulers whenever the counter reads this.
+  [[nodiscard]] RulerBounds at_reading(Counter reading) const {
+    return across(reading.ns, reading.ns + view.rules.ratings.tick_ns);
+  }
+
+ private:
+  [[nodiscard]] RulerBounds across(Nanos first, Nanos last) const;
+};
+
+/// Applies the rule to a fix's witnesses. A ruler with too few, or with edges that cross, has no bounds.
+RulerBounds evaluate(const Fix& fix);
+
+}  // namespace meshtime

@@ -1,0 +1,104 @@
+#include "device/bounds/link.h"
+
+#include <cstdlib>
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kLookBack = 3;  // How many points to try on each side of the wanted reading.
+constexpr std::size_t kLookAhead = 2;
+
+std::size_t index_of(Side side) { return static_cast<std::size_t>(side); }
+
+}  // namespace
+
+Nanos Link::least_delay(const Passage& frame) const {
+  const Nanos floor = ratings_.floor(frame.bytes);
+  return floor + divide_down(Wide{floor} * (frame.headroom_ppb - ratings_.offset_ppb), kSecond);
+}
+
+Nanos Link::add_inbound(const Passage& frame) {
+  return add(Side::upper, {frame.sent, frame.received + ratings_.tick_ns - least_delay(frame)});
+}
+
+Nanos Link::add_outbound(const Passage& frame) {
+  return add(Side::lower, {frame.received + ratings_.tick_ns, frame.sent + least_delay(frame)});
+}
+
+Nanos Link::add(Side side, Point point) {
+  const auto other = find(opposite(side), point.x);
+  if (other && side == Side::lower) outbound_slack_ = other->value - point.y;
+  if (other && tighter(side, point.y, other->value)) {
+    clear();
+    return std::abs(point.y - other->value);
+  }
+  Points& points = points_[index_of(side)];
+  // A sound neighbour's readings only rise, so a point ahead of this one was a lie.
+  while (points.count > 0 && point.x < points.at[points.count - 1].x) --points.count;
+  if (const auto same = find(side, point.x); same && !tighter(side, point.y, same->value)) return 0;
+  if (points.count > 0 && point.x == points.at[points.count - 1].x) --points.count;
+  if (points.count == kKept) {
+    std::shift_left(points.at.begin(), points.at.end(), 1);
+    --points.count;
+  }
+  points.at[points.count++] = point;
+  return 0;
+}
+
+std::optional<Link::Found> Link::find(Side side, Nanos x) const {
+  const Points& points = points_[index_of(side)];
+  std::optional<Found> best;
+  const auto consider = [&](const Edge& edge) {
+    const Nanos value = project(side, edge, x, freedom_);
+    if (!best || tighter(side, value, best->value)) best = Found{edge, value};
+  };
+  const bool recent = baseline_ && x - baseline_->x <= kLinkMemory;
+  const std::optional<Sample> baseline = recent ? baseline_ : std::nullopt;
+
+  std::size_t split = points.count;
+  while (split > 0 && points.at[split - 1].x > x) --split;
+  const std::size_t end = std::min(points.count, split + kLookAhead);
+  for (std::size_t before = split - std::min(split, kLookBack); before < split; ++before) {
+    if (x - points.at[before].x > kLinkMemory) continue;
+    consider(edge_towards(side, points.at[before], baseline, x));
+    for (std::size_t after = split; after < end; ++after) consider({points.at[before], points.at[after]});
+  }
+  if (split < end) consider(edge_towards(side, points.at[split], baseline, x));
+  return best;
+}
+
+std::optional<Crossing> Link::crossing(Nanos theirs) const {
+  const auto lower = find(Side::lower, theirs);
+  const auto upper = find(Side::upper, theirs);
+  if (!lower || !upper || lower->value > upper->value) return std::nullopt;
+  return Crossing{lower->edge, upper->edge};
+}
+
+std::int64_t Link::least_gain_ppb(Nanos span) const {
+  if (!settled_ || !baseline_) return -freedom_.slope_ppb;
+  const Nanos base = settled_->x - baseline_->x;
+  const std::int64_t mean =
+      divide_down(Wide{settled_->y.earliest - baseline_->y.latest - base} * kSecond, base);
+  // Both spans together are shorter than the gap between two shocks.
+  return mean - freedom_.shock_ppb - drift(base + span, freedom_.wander_ppb_s);
+}
+
+void Link::settle(const Sample& sample) {
+  // So wide a sample says nothing of the rate, and cannot show that an older baseline was a lie.
+  if (sample.y.width() > drift(kLinkMemory, freedom_.slope_ppb)) {
+    settled_.reset();
+    return;
+  }
+  settled_ = sample;
+  baselines_.add(sample);
+  baseline_ = baselines_.best(sample.x, sample.y.width(), freedom_);
+}
+
+void Link::clear() {
+  points_ = {};
+  baselines_.clear();
+  baseline_.reset();
+  settled_.reset();
+}
+
+}  // namespace meshtime

@@ -1,0 +1,80 @@
+// Hard bounds on this device's counter as a function of one neighbour's, from the frames between them.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <optional>
+
+#include "device/bounds/baselines.h"
+
+namespace meshtime {
+
+/// The support for both bounds at one reading of the neighbour's counter.
+struct Crossing {
+  Edge lower;
+  Edge upper;
+
+  [[nodiscard]] Interval<Nanos> at(Nanos theirs, const Freedom& freedom) const {
+    return {project(Side::lower, lower, theirs, freedom), project(Side::upper, upper, theirs, freedom)};
+  }
+};
+
+/// A frame's timestamps at its two ends, each on that end's counter, and its length.
+struct Passage {
+  Nanos sent = 0;
+  Nanos received = 0;
+  std::size_t bytes = 0;
+  /// How far above its slowest rated speed this device's counter is known to have been running.
+  std::int64_t headroom_ppb = 0;
+};
+
+/// A baseline can rest on a frame this much older than itself, so twice this must stay under `kMemory`.
+inline constexpr Nanos kLinkMemory = 24 * kSecond;
+
+class Link {
+ public:
+  Link(const Ratings& ratings, Freedom freedom) : ratings_(ratings), freedom_(freedom) {}
+
+  /// Each returns by how much the frame contradicts the earlier ones, or 0. A contradiction means that one
+  /// of the two devices is faulty, and empties the link.
+  Nanos add_inbound(const Passage& frame);
+  Nanos add_outbound(const Passage& frame);
+
+  /// The tightest support at that reading. Absent until frames have passed both ways.
+  [[nodiscard]] std::optional<Crossing> crossing(Nanos theirs) const;
+  /// The least that this device's counter can gain on the neighbour's, at any instant within `span` of the
+  /// last `settle`. The span is at most 15 s.
+  [[nodiscard]] std::int64_t least_gain_ppb(Nanos span) const;
+  /// Keeps bounds that `crossing` gave, to bound the rate later.
+  void settle(const Sample& sample);
+  void clear();
+  /// How much longer than `floor` the last outbound frame may have taken.
+  [[nodiscard]] Nanos outbound_slack() const { return outbound_slack_; }
+  [[nodiscard]] const Freedom& freedom() const { return freedom_; }
+
+ private:
+  static constexpr std::size_t kKept = 5;
+  /// The latest points that said something new, oldest first.
+  struct Points {
+    std::array<Point, kKept> at;
+    std::size_t count = 0;
+  };
+  struct Found {
+    Edge edge;
+    Nanos value = 0;
+  };
+
+  Nanos add(Side side, Point point);
+  [[nodiscard]] Nanos least_delay(const Passage& frame) const;
+  [[nodiscard]] std::optional<Found> find(Side side, Nanos x) const;
+
+  Ratings ratings_;
+  Freedom freedom_;
+  std::array<Points, 2> points_;
+  Baselines baselines_{kLinkMemory};
+  std::optional<Sample> baseline_;
+  std::optional<Sample> settled_;
+  Nanos outbound_slack_ = 0;
+};
+
+}  // namespace meshtime

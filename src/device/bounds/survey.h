@@ -1,0 +1,67 @@
+// One device's running survey of one subject: it turns neighbours' claims into a fix, and a fix into claims.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "device/bounds/fix.h"
+
+namespace meshtime {
+
+/// A fixed neighbour's latest beacon, with its link. The survey writes its findings back here.
+struct Source {
+  const Statement* statement = nullptr;
+  const Standing* standing = nullptr;
+  Crossing crossing;
+  Interval<Nanos> when;  ///< This device's counter at the claim's instant.
+  bool trusted = true;   ///< A flagged neighbour is checked, but has no say.
+  bool fresh = false;    ///< Heard in the last round or two.
+
+  Nanos impossible_by = 0;  ///< By how much its claim misses, if no sound device could have made it.
+  bool impossible_truth = false;
+};
+
+using Origins = std::array<std::int64_t, kMaxMembers>;
+
+class Survey {
+ public:
+  /// Claims whose news is more than `stale_after` older than the latest are left out. That flushes the echoes
+  /// of a ruler that has lied.
+  Survey(Viewpoint view, Nanos stale_after);
+
+  /// Takes over what another survey knows of the rates of the rulers that both have.
+  void inherit(const Survey& other);
+  /// Surveys the counter value `at`. Sources must be in order of device. True if there is a new fix.
+  bool update(std::span<Source> sources, const std::optional<Pulse>& pulse, Nanos at, Counter now);
+
+  [[nodiscard]] const Viewpoint& view() const { return view_; }
+  /// Null until enough rulers have bounds.
+  [[nodiscard]] const Fix* fix() const { return fix_ ? &*fix_ : nullptr; }
+  [[nodiscard]] RulerClaims claims(Nanos at) const;
+  [[nodiscard]] const Origins& origins() const { return origins_; }
+  /// Whether the last update found that several rulers had all jumped, which only this device's clock can
+  /// explain.
+  [[nodiscard]] bool blames_own_clock() const { return jumped_ > 1; }
+  /// How long since news last came from that ruler.
+  [[nodiscard]] Nanos silence(std::size_t ruler, Counter now) const { return now - heard_[ruler]; }
+  /// How long since news came from enough rulers to bound the subject.
+  [[nodiscard]] Nanos silence(Counter now) const;
+
+ private:
+  struct Work;
+  void survey_ruler(std::size_t ruler, std::span<Source> sources, Work& work, Counter now);
+  [[nodiscard]] bool improves(const Work& work) const;
+  [[nodiscard]] std::size_t rulers_needed() const;
+
+  Viewpoint view_;
+  std::int64_t stale_origins_;
+  std::optional<Fix> fix_;
+  std::size_t jumped_ = 0;
+  Origins fix_origins_{};
+  Origins origins_{};
+  std::array<Counter, kMaxMembers> heard_{};
+  std::array<Baselines, kMaxMembers> baselines_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,104 @@
+#include "device/bounds/survey.h"
+
+#include <gtest/gtest.h>
+
+#include "device/bounds/test_clock.h"
+
+namespace meshtime {
+namespace {
+
+TEST(SecondBest, IgnoresALiarThatShrinksTheOverlap) {
+  const std::vector<Reckoning> sources{{{0, 10}}, {{0, 10}}, {{9, 10}}, {{0, 10}}};
+  EXPECT_EQ(second_best(Side::lower, sources, 2).value_or(Ruling{-1}).value, 0);
+  EXPECT_EQ(second_best(Side::lower, sources, 1).value_or(Ruling{-1}).value, 9);
+  EXPECT_FALSE(second_best(Side::lower, std::span(sources).first(1), 2));
+}
+
+TEST(SecondBest, WithOneLiarLiesBetweenTheBestTwoSoundEdges) {
+  Random random(1);
+  for (int round = 0; round < 20'000; ++round) {
+    std::vector<Reckoning> sources(static_cast<std::size_t>(2 + random.below(5)));
+    std::vector<Nanos> uppers;
+    for (Reckoning& source : sources)
+      source.bounds = {-random.below(9), uppers.emplace_back(random.below(9))};
+    sources[0].direct = random.below(2) == 0;
+    std::sort(uppers.begin(), uppers.end());
+    const Reckoning liar{{random.below(41) - 20, random.below(41) - 20}};
+    sources.insert(sources.begin() + random.below(std::ssize(sources) + 1), liar);
+    const Nanos upper = second_best(Side::upper, sources, 2).value_or(Ruling{-1}).value;
+    ASSERT_TRUE(upper >= uppers[0] && upper <= uppers[1]) << round;
+    ASSERT_LE(second_best(Side::lower, sources, 2).value_or(Ruling{1}).value, 0) << round;
+  }
+}
+
+constexpr GroupId kGroup = 77;
+constexpr Exact kPivot = 500e9L;
+
+/// A device far from a datum, with four neighbours whose counters equal its own.
+struct Outpost {
+  Outpost(const Ratings& ratings, std::uint64_t seed)
+      : random(seed),
+        own(TestClock::extreme(ratings, kPivot, random)),
+        survey({.self = {9, 9},
+                .rules = {ratings},
+                .subject = kGroup,
+                .charter = Charter{{{20, 1}, {21, 1}, {22, 1}, {23, 1}}}},
+               3 * kSecond) {
+    for (TestClock& ruler : rulers) ruler = TestClock::extreme(ratings, kPivot, random);
+  }
+
+  /// A sound claim often has the truth on one edge. A liar's is a point just beside the truth, or far off.
+  RulerClaim claim(Exact truth, bool lying) {
+    const Nanos doubt = random.below(50 * kMicrosecond);
+    const bool low = random.below(2) == 0;
+    const Nanos lie = (low ? -1 : 1) * (random.below(kSecond * 1000) >> random.below(40));
+    const Interval<Nanos> bounds =
+        lying ? around(truth + lie) : around(truth, low ? doubt : 0, low ? 0 : doubt);
+    return {bounds, bounds.earliest >> kOriginShift};
+  }
+
+  void hear(Nanos now, std::size_t liar) {
+    for (std::size_t n = 0; n < sources.size(); ++n) {
+      const Nanos at = now - random.below(kSecond);
+      DatumClaim datum{kGroup};
+      for (std::size_t r = 0; r < kMaxMembers; ++r)
+        datum.rulers[r] = claim(rulers[r].at(own.when(at)), n == liar);
+      statements[n].claim = {.device = static_cast<DeviceId>(n), .at = at, .followed = datum};
+      sources[n] = {.statement = &statements[n], .crossing = {{{at, at}}, {{at, at}}}, .when = {at, at}};
+    }
+    survey.update(sources, {}, now - kSecond / 2, Counter{now});
+  }
+
+  Random random;
+  TestClock own;
+  std::array<TestClock, kMaxMembers> rulers;
+  Survey survey;
+  std::array<Statement, 4> statements;
+  std::array<Source, 4> sources;
+};
+
+TEST(Survey, OneLiarNeverMakesABoundWrongOrASoundNeighbourSuspect) {
+  for (int round = 0; round < 60; ++round) {
+    Outpost post(some_ratings(round), static_cast<std::uint64_t>(round));
+    const auto liar = static_cast<std::size_t>(round % 5);  // The fifth is nobody.
+    bool caught = false;
+    for (Nanos time = 430 * kSecond; time < 570 * kSecond; time += kSecond / 2) {
+      post.hear(post.own.reading(time), liar);
+      for (std::size_t n = 0; n < post.sources.size(); ++n)
+        ASSERT_TRUE(n == liar || post.sources[n].impossible_by == 0) << round;
+      caught = caught || liar == 4 || post.sources[liar].impossible_by > 0;
+      const Fix* fix = post.survey.fix();
+      ASSERT_NE(fix, nullptr) << round;
+      ASSERT_EQ(evaluate(*fix), fix->bounds) << round;
+      const Nanos asked =
+          time + post.random.below(100 * kSecond) / (1 + post.random.below(100)) - 2 * kSecond;
+      const RulerBounds bounds = fix->at_reading(Counter{post.own.reading(asked)});
+      for (std::size_t r = 0; r < kMaxMembers; ++r)
+        ASSERT_GE(room(bounds[r].value_or(Interval<Nanos>{}), post.rulers[r].at(asked)), 0) << round;
+    }
+    EXPECT_TRUE(caught) << round;
+  }
+}
+
+}  // namespace
+}  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(evidence mt_bounds)

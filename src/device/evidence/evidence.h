@@ -1,0 +1,42 @@
+// The evidence behind an answer, and the one function that turns evidence into an answer.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "common/base/answer.h"
+#include "common/base/bytes.h"
+#include "device/roster/roster.h"
+
+namespace meshtime {
+
+/// Up to five self-describing parts: certificates, and fixes of a datum or of true time. An unchanged part is
+/// the same pointer from call to call. Fixes change with each beacon; certificates are the same on many
+/// devices.
+using Evidence = std::vector<SharedBytes>;
+
+/// Whether a part is a certificate, which neighbours are likely to hold already.
+bool is_certificate(ByteView part);
+
+/// A decoded part whose signatures have been checked. Defined in device/evidence/part.h.
+struct Part;
+using PartPtr = std::shared_ptr<const Part>;
+
+/// Decodes a part and checks every signature in it. Throws NotProven. The result may be cached by digest.
+PartPtr open_part(ByteView bytes, const Roster& roster);
+
+/// What only the issuer can say about an answer.
+struct Reading {
+  DeviceId device = 0;
+  BootId boot = 0;
+  Counter counter;
+  std::optional<MeshTime> time;  ///< Its mesh clock; absent if it was unsynchronized.
+};
+
+/// Recomputes an answer. It equals the issuer's in every field but `reason`. Throws NotProven if the reading
+/// has a time that the parts cannot bound.
+Answer derive_answer(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster);
+
+}  // namespace meshtime

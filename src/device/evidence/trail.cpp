@@ -1,0 +1,95 @@
+#include "device/evidence/trail.h"
+
+#include "device/evidence/part.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::uint8_t kTrailVersion = 1;
+constexpr std::size_t kMaxLinks = 64;
+constexpr unsigned kAnchored = 1, kHasTime = 2, kHasGroup = 4, kHasTruth = 8, kHasPulse = 16;
+
+template <class T>
+void write_interval(Writer& out, Interval<T> interval, Nanos near) {
+  out.zigzag(interval.earliest.ns - near);
+  out.natural(interval.width());
+}
+
+template <class T>
+Interval<T> read_interval(Reader& in, Nanos near) {
+  const Wide earliest = Wide{near} + in.zigzag(kMaxTime);
+  const Nanos width = in.natural(kMaxCounter);
+  if (earliest >= -kMaxCounter && earliest <= kMaxTime) {
+    return {{static_cast<Nanos>(earliest)}, {static_cast<Nanos>(earliest) + width}};
+  }
+  in.fail();
+  return {};
+}
+
+}  // namespace
+
+Bytes encode_trail(const Trail& trail) {
+  const Answer& answer = trail.answer;
+  const bool has_time = answer.time && answer.interval;
+  const Nanos near = trail.round * kTrailGap;
+  Writer out;
+  out.byte(kTrailVersion);
+  out.varint(static_cast<unsigned>(answer.status));
+  out.varint((answer.anchored ? kAnchored : 0U) | (has_time ? kHasTime : 0U) |
+             (answer.group_interval ? kHasGroup : 0U) | (answer.true_interval ? kHasTruth : 0U) |
+             (trail.pulse ? kHasPulse : 0U));
+  out.word(answer.boot);
+  out.zigzag(answer.counter.ns);
+  out.word(trail.group);
+  out.natural(trail.round);
+  if (answer.time && answer.interval) {
+    write_interval(out, *answer.interval, near);
+    out.natural(*answer.time - answer.interval->earliest);
+  }
+  if (answer.group_interval) write_interval(out, *answer.group_interval, near);
+  if (answer.true_interval) write_interval(out, *answer.true_interval, near);
+  if (trail.pulse) write(out, *trail.pulse, answer.counter.ns);
+  out.varint(trail.links.size());
+  for (const TrailLink& link : trail.links) {
+    out.varint(link.neighbour.device);
+    out.word(link.neighbour.boot);
+    out.zigzag(link.theirs);
+    write(out, link.crossing, link.theirs, answer.counter.ns);
+  }
+  return out.take();
+}
+
+std::optional<Trail> decode_trail(ByteView bytes) {
+  Trail trail;
+  Answer& answer = trail.answer;
+  Reader in(bytes);
+  if (in.byte() != kTrailVersion) return std::nullopt;
+  answer.status = static_cast<Status>(in.varint(static_cast<unsigned>(Status::synchronized)));
+  answer.reason = Reason::none;
+  const std::uint64_t flags = in.varint(2 * kHasPulse - 1);
+  answer.anchored = (flags & kAnchored) != 0;
+  answer.boot = in.word<BootId>();
+  answer.counter.ns = in.zigzag(kMaxCounter);
+  trail.group = in.word<GroupId>();
+  trail.round = in.natural(kMaxTime / kTrailGap);
+  const Nanos near = trail.round * kTrailGap;
+  if ((flags & kHasTime) != 0) {
+    const Interval<MeshTime> interval = answer.interval.emplace(read_interval<MeshTime>(in, near));
+    answer.time = interval.earliest + in.natural(interval.width());
+  }
+  if ((flags & kHasGroup) != 0) {
+    answer.group = trail.group;
+    answer.group_interval = read_interval<MeshTime>(in, near);
+  }
+  if ((flags & kHasTruth) != 0) answer.true_interval = read_interval<TrueTime>(in, near);
+  if ((flags & kHasPulse) != 0) trail.pulse = read_pulse(in, answer.counter.ns);
+  trail.links.resize(in.varint(kMaxLinks));
+  for (TrailLink& link : trail.links) {
+    link.neighbour = {.device = static_cast<DeviceId>(in.varint(kMaxDevices)), .boot = in.word<BootId>()};
+    link.theirs = in.zigzag(kMaxCounter);
+    link.crossing = read_crossing(in, link.theirs, answer.counter.ns);
+  }
+  return in.done() ? std::optional(std::move(trail)) : std::nullopt;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(groups mt_links mt_evidence)

@@ -1,0 +1,31 @@
+// Chooses the answer and the evidence for a stamp.
+#pragma once
+
+#include "device/lineage/context.h"
+
+namespace meshtime {
+
+struct BackedAnswer {
+  Answer answer;
+  Evidence evidence;
+};
+
+/// Evidence changes with each beacon, and is most of what a stamp costs on disks and on the air. So a stamp
+/// reuses the last stamp's, as long as that gives the same status and nearly as tight a bound.
+class Backing {
+ public:
+  static constexpr Nanos kLongestReuse = 3 * kSecond;
+  /// An interval may be wider than the newest evidence allows by a 25th, or by this if it is more.
+  static constexpr Nanos kSlack = 4 * kMicrosecond;
+
+  explicit Backing(const Context& context) : context_(context) {}
+
+  BackedAnswer at(Counter reading);
+
+ private:
+  const Context& context_;
+  Evidence last_;
+  Counter reuse_until_;
+};
+
+}  // namespace meshtime

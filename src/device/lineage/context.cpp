@@ -1,0 +1,75 @@
+#include "device/lineage/context.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kMaxTagged = 6;
+
+}  // namespace
+
+Context::Context(Identity identity, const TimeSource& source, Counter start)
+    : time(source),
+      now(start),
+      random(~identity.boot),
+      crowding(identity.roster->rules().ratings),
+      identity_(std::move(identity)) {
+  set_credentials(identity_.roster, identity_.key);
+}
+
+void Context::set_credentials(RosterPtr roster, const KeyPair& key) {
+  identity_.roster = std::move(roster);
+  identity_.key = key;
+  terms_ = make_blob(pack_terms(terms_of(*identity_.roster)), scheme());
+}
+
+bool Context::is_peer(DeviceId device) const {
+  const auto entry = roster().entry(device);
+  return entry && !entry->revoked && device != self();
+}
+
+bool Context::is_vehicle(DeviceId device) const {
+  const auto entry = roster().entry(device);
+  return entry && entry->vehicle;
+}
+
+bool Context::verify(const Letter& letter) const {
+  return letter.from != self() && roster().verify(letter.from, signed_bytes(letter), letter.signature);
+}
+
+Letter Context::letter(Letter::Kind kind, DeviceId to, ByteView body) const {
+  Letter letter{kind, self(), to, body};
+  letter.signature = sign(signed_bytes(letter));
+  return letter;
+}
+
+Blob Context::tagged(const SharedBytes& part) {
+  const auto found =
+      std::find_if(tagged_.begin(), tagged_.end(), [&](const Blob& blob) { return blob.bytes == part; });
+  if (found != tagged_.end()) {
+    std::rotate(found, found + 1, tagged_.end());
+  } else {
+    if (tagged_.size() == kMaxTagged) tagged_.erase(tagged_.begin());
+    tagged_.push_back({tag_of(*part, scheme()), part});
+  }
+  return tagged_.back();
+}
+
+std::optional<Blob> Context::find_common(const Tag& tag) {
+  if (tag == terms_.tag) return terms_;
+  if (const Blob* known = find_blob(tagged_, tag)) return *known;
+  for (const Nanos age : {Nanos{0}, 2 * kSecond}) {
+    for (const SharedBytes& part : time.evidence(now - age)) {
+      if (time.is_common(*part) && tagged(part).tag == tag) return tagged_.back();
+    }
+  }
+  return std::nullopt;
+}
+
+Answer withheld(const Answer& answer) {
+  const Reason reason = answer.status == Status::unsynchronized ? answer.reason : Reason::confirming_floor;
+  return {.reason = reason, .counter = answer.counter, .boot = answer.boot};
+}
+
+}  // namespace meshtime

@@ -1,0 +1,77 @@
+// What the parts of a device's log share: who it is, the time, its disk and its radio.
+#pragma once
+
+#include <vector>
+
+#include "common/base/random.h"
+#include "device/lineage/air.h"
+#include "device/lineage/disk_queue.h"
+#include "device/lineage/parcel.h"
+#include "device/lineage/requests.h"
+#include "device/timekeeper/timekeeper.h"
+
+namespace meshtime {
+
+/// What the log needs of the timekeeper, whose header gives the contracts.
+class TimeSource {
+ public:
+  virtual ~TimeSource() = default;
+  [[nodiscard]] virtual Answer answer(Counter at) const = 0;
+  [[nodiscard]] virtual Evidence evidence(Counter at) const = 0;
+  [[nodiscard]] virtual std::vector<NeighbourReport> neighbours(Counter now) const = 0;
+  /// What earlier evidence of this device's gives for the same reading and mesh clock, if anything.
+  [[nodiscard]] virtual std::optional<Answer> rederive(const Answer& answer,
+                                                       const Evidence& evidence) const = 0;
+  /// True for a part that neighbours are likely to have in their own evidence.
+  [[nodiscard]] virtual bool is_common(ByteView part) const = 0;
+};
+
+class Context {
+ public:
+  Context(Identity identity, const TimeSource& source, Counter start);
+
+  /// Takes a newer roster, and the key to sign with under it.
+  void set_credentials(RosterPtr roster, const KeyPair& key);
+
+  [[nodiscard]] DeviceId self() const { return identity_.device; }
+  [[nodiscard]] BootId boot() const { return identity_.boot; }
+  [[nodiscard]] const Roster& roster() const { return *identity_.roster; }
+  [[nodiscard]] const Scheme& scheme() const { return roster().scheme(); }
+  [[nodiscard]] const Ratings& ratings() const { return roster().rules().ratings; }
+  [[nodiscard]] Signature sign(ByteView message) const { return scheme().sign(identity_.key, message); }
+  /// In the roster, not revoked, and not this device.
+  [[nodiscard]] bool is_peer(DeviceId device) const;
+  [[nodiscard]] bool is_vehicle(DeviceId device) const;
+  [[nodiscard]] bool verify(const Letter& letter) const;
+  /// The result points into `body`.
+  [[nodiscard]] Letter letter(Letter::Kind kind, DeviceId to, ByteView body) const;
+
+  [[nodiscard]] const Blob& terms() const { return terms_; }
+  /// A part of this device's own evidence, with its tag.
+  Blob tagged(const SharedBytes& part);
+  /// A blob that this device has of its own accord: its terms, or a recent certificate.
+  std::optional<Blob> find_common(const Tag& tag);
+
+  Counter send(const std::vector<Item>& items) { return air.send(items, ratings(), now); }
+  void refuse(std::uint64_t ticket, std::string error) { results.push_back({ticket, std::move(error)}); }
+
+  const TimeSource& time;
+  Counter now;  ///< Of the call in progress.
+  /// Until neighbours have been asked for the head of its log, the device gives no time.
+  bool head_confirmed = false;
+  Random random;
+  DiskQueue disk;
+  Crowding crowding;
+  Air air{crowding};
+  std::vector<StampResult> results;
+
+ private:
+  Identity identity_;
+  Blob terms_;
+  std::vector<Blob> tagged_;  ///< Most recently used last.
+};
+
+/// The answer of a device that has not yet confirmed the head of its log, given the timekeeper's.
+Answer withheld(const Answer& answer);
+
+}  // namespace meshtime

@@ -1,0 +1,61 @@
+// Sees that every entry of the device's own gets its two copies: at once if it can, and otherwise later.
+#pragma once
+
+#include <map>
+
+#include "common/base/allowance.h"
+#include "device/lineage/letters.h"
+#include "device/lineage/replicator.h"
+#include "device/lineage/shelf.h"
+
+namespace meshtime {
+
+class Copier {
+ public:
+  /// Of entries copied on time, the issuer keeps one pair of receipts in each such span: the last, which
+  /// dates the earlier entries too. Holders keep all of their own.
+  static constexpr Nanos kReceiptSpan = 2 * kSecond;
+
+  Copier(Context& context, Shelf& shelf, Holders& holders, Replicator& replicator)
+      : context_(context), shelf_(shelf), holders_(holders), replicator_(replicator) {}
+
+  /// Copies an entry that a client waits for. `done` gets the number of copies, this disk's included.
+  void copy(const Parcel& parcel, std::function<void(int copies)> done);
+  /// Starts on any entries that are short of copies, if it is not already at work.
+  void wake();
+  /// If the holder has come back with an old or empty disk, what it has lost is owed again.
+  void on_inventory(DeviceId holder, const Inventory& inventory);
+  /// How many copies an entry of any log on this disk is known to have.
+  [[nodiscard]] int copies_of(const Stored& stored) const;
+
+  void on_timer();
+  [[nodiscard]] Counter next_timer() const { return std::min(save_at_, catch_up_at_); }
+
+ private:
+  void account(const Parcel& parcel, const std::vector<Receipt>& receipts);
+  void save(const std::vector<Receipt>& receipts);
+  void catch_up();
+  void catch_up_with(Stored stored);
+  void rest();
+  [[nodiscard]] std::optional<std::pair<LogId, Seq>> next_owed() const;
+
+  Context& context_;
+  Shelf& shelf_;
+  Holders& holders_;
+  Replicator& replicator_;
+
+  /// A liar could say again and again that it has lost everything.
+  std::map<DeviceId, Allowance> losses_;
+  std::vector<Receipt> unsaved_;
+  Counter save_at_ = Counter::never();
+
+  std::vector<std::pair<LogId, Seq>> awaited_;  ///< In the hands of `copy`.
+  std::pair<LogId, Seq> cursor_;                ///< Where the pass over owed entries has got to.
+  bool catching_up_ = false;                    ///< One owed entry is being read or sent.
+  bool some_bare_ = true;  ///< An entry may have no copy, so one neighbour is worth a pass.
+  bool passing_ = false;
+  Nanos rest_ = 0;
+  Counter catch_up_at_ = Counter::never();
+};
+
+}  // namespace meshtime

@@ -1,0 +1,58 @@
+// How crowded the air is with records, and so how long stamps should wait for others to share their entry.
+#pragma once
+
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/base/ratings.h"
+
+namespace meshtime {
+
+/// A sum whose terms fade away over about `span`.
+class Fading {
+ public:
+  explicit Fading(Nanos span) : span_(span) {}
+
+  void add(double term, Counter now);
+  [[nodiscard]] double at(Counter now) const;
+
+ private:
+  Nanos span_;
+  double sum_ = 0;
+  Counter updated_;
+};
+
+/// Devices that cannot hear each other collide at the holders between them, and each collision brings more
+/// frames. Past a point that feeds on itself, and takes the beacons with it. Only sending less often helps.
+class Crowding {
+ public:
+  explicit Crowding(const Ratings& ratings);
+
+  /// A frame of records, sent or heard, took this much air.
+  void on_frame(Nanos air_time, Counter now);
+  /// A neighbour asked for copies.
+  void on_rival(DeviceId issuer, Counter now);
+  /// A round of this device's own ended, with or without its receipts.
+  void on_round(bool failed, Counter now);
+  void on_stamp(Counter now) { stamps_.add(1, now); }
+
+  /// The share of the air that records have lately taken.
+  [[nodiscard]] double load(Counter now) const { return load_.at(now); }
+  /// About how many neighbours are competing for the air, beyond the one that does no harm.
+  [[nodiscard]] double rivals(Counter now) const;
+  [[nodiscard]] bool quiet(Counter now) const;
+  /// The longest that a stamp should wait for others. It is 0 on quiet air.
+  [[nodiscard]] Nanos gather_time(Counter now) const;
+
+ private:
+  /// Of the radio, against 1 Mbit/s. Waits grow with it, and are 0 where air costs nothing.
+  double slowness_;
+  Nanos span_;  ///< How long the air is remembered.
+  Fading load_{span_};
+  Fading stamps_{kSecond};
+  Fading rounds_{2 * span_};
+  Fading failed_rounds_{2 * span_};
+  std::vector<std::pair<DeviceId, Counter>> issuers_;  ///< Most recently heard last.
+};
+
+}  // namespace meshtime

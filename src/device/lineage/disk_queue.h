@@ -1,0 +1,72 @@
+// The device's reads and writes, in order, with writes that wait together sharing one sync.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <string>
+#include <vector>
+
+#include "common/base/disk.h"
+#include "common/base/time.h"
+
+namespace meshtime {
+
+class DiskQueue {
+ public:
+  using Done = std::function<void(DiskResult& result)>;
+
+  /// How long rows that nobody waits for may stay in memory, in the hope of sharing a sync.
+  static constexpr Nanos kIdleFlush = 30 * kSecond;
+  static constexpr Nanos kRetryAfter = kSecond;
+
+  /// What becomes of the rows of a write that fails. `done` hears of the failure either way.
+  enum class OnFailure : std::uint8_t {
+    drop,
+    keep,  ///< They go with every later write, so no later write succeeds without them.
+  };
+
+  void write(std::vector<Row> rows, OnFailure on_failure, Done done);
+  /// Replaces a waiting row of the same key. Lost if the power or the write fails.
+  void write_lazily(Row row, Counter now);
+  void erase(std::vector<Bytes> keys, Done done);
+  /// Sees every earlier write that succeeds, lazy ones aside.
+  void read(std::vector<KeyRange> ranges, Done done);
+
+  /// Appends the requests that may start now.
+  void pump(Counter now, std::vector<DiskRequest>& out);
+  void on_result(DiskResult& result, Counter now);
+  [[nodiscard]] Counter next_timer() const;
+
+  /// Why writes are failing; empty once it is worth trying again.
+  [[nodiscard]] std::string_view failure(Counter now) const;
+  /// Why rows that must be kept are not yet on the disk; empty if none are waiting. Any write tries them
+  /// again.
+  [[nodiscard]] std::string_view blockage() const { return kept_.empty() ? std::string_view() : error_; }
+  /// About how long a write has lately taken.
+  [[nodiscard]] Nanos latency() const { return latency_; }
+
+ private:
+  enum class Kind : std::uint8_t { read, write, erase };
+  struct Job {
+    Kind kind = Kind::read;
+    DiskRequest request;
+    std::vector<Row> kept;
+    std::vector<Done> done;
+  };
+
+  Job& open_write();
+
+  std::list<Job> waiting_;
+  std::list<Job> running_;
+  std::vector<Row> lazy_;
+  std::vector<Row> kept_;
+  std::uint64_t last_token_ = 0;
+  bool writing_ = false;
+  Counter write_started_;
+  Counter flush_at_ = Counter::never();
+  Counter failing_until_;
+  std::string error_;
+  Nanos latency_ = 0;
+};
+
+}  // namespace meshtime

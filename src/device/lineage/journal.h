@@ -1,0 +1,37 @@
+// The log that a device keeps for itself alone: trails, and accusations with their evidence.
+#pragma once
+
+#include <map>
+
+#include "common/base/allowance.h"
+#include "device/lineage/chain.h"
+#include "device/lineage/shelf.h"
+
+namespace meshtime {
+
+/// While the disk is full or stalled it leaves notes out, so that the log itself has no gap.
+class Journal {
+ public:
+  Journal(Context& context, Shelf& shelf)
+      : context_(context), shelf_(shelf), chain_(context, Stream::journal) {}
+
+  void add_trail(Bytes trail);
+  /// Rationed for each accused, so that a liar cannot fill the disk by mending and lying again.
+  void add_accusation(const Accusation& accusation, const Answer& answer);
+
+ private:
+  struct Accused {
+    Allowance allowance{300 * kSecond, 8};
+    bool logged_as_flagged = false;
+  };
+
+  bool add(Note note);
+
+  Context& context_;
+  Shelf& shelf_;
+  Chain chain_;
+  std::size_t unsynced_ = 0;
+  std::map<DeviceId, Accused> accused_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,32 @@
+// An entry in the form that is stored and sent.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "device/record/packed.h"
+
+namespace meshtime {
+
+struct Parcel {
+  LogId log;
+  Seq seq = 0;
+  Digest hash{};
+  Blob packed;
+  std::vector<Blob> blobs;  ///< Its terms, then its parts.
+};
+
+/// A parcel, with the forms from which its records are made.
+struct OpenParcel {
+  Parcel parcel;
+  Entry entry;
+  Bytes payload;
+};
+
+Blob make_blob(Bytes bytes, const Scheme& scheme);
+const Blob* find_blob(const std::vector<Blob>& blobs, const Tag& tag);
+
+/// Absent unless the entry is well formed and signed by its issuer, with any key that it has held.
+std::optional<OpenParcel> open_parcel(Blob packed, std::vector<Blob> blobs, const Roster& roster);
+
+}  // namespace meshtime

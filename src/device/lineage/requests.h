@@ -1,0 +1,54 @@
+// What clients ask of a device's log, and what they get back.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "common/base/answer.h"
+#include "common/crypto/crypto.h"
+
+namespace meshtime {
+
+using RetryKey = std::array<std::uint8_t, 16>;
+
+struct StampRequest {
+  std::uint64_t ticket = 0;  ///< The caller's name for this request; it comes back in the result.
+  Digest digest{};           ///< SHA-256 of the event.
+  Counter at;                ///< The reading captured at the event.
+  /// A request repeated with the same key gets the first stamp again, also after a restart.
+  std::optional<RetryKey> retry_key;
+  /// The boot that `at` counts from, if the caller knows. For an earlier one, only the retry key is looked
+  /// up.
+  std::optional<BootId> boot;
+};
+
+/// The outcome of `stamp` or `get`.
+struct StampResult {
+  std::uint64_t ticket = 0;
+  std::string error;  ///< Empty if the stamp was issued or found.
+  std::string id;
+  Answer answer;
+  int copies = 0;  ///< This disk, and the others that are known to have been given the record.
+  Bytes record;    ///< Self-contained.
+};
+
+/// How much of its disk a device lends to its neighbours. Past these it declines their copies.
+struct CopyLimits {
+  std::uint64_t bytes_per_issuer = std::uint64_t{256} << 20U;
+  std::uint64_t bytes = std::uint64_t{2} << 30U;
+};
+
+/// The state of a device's log, for an operator.
+struct LogReport {
+  std::uint64_t entries = 0;          ///< Entries of stamps signed since this start.
+  std::uint64_t short_of_copies = 0;  ///< Own entries that fewer than two neighbours have signed for.
+  std::uint64_t copy_bytes = 0;       ///< Held for neighbours.
+  std::uint64_t restored = 0;         ///< Own entries fetched back from neighbours since this start.
+  bool head_confirmed = false;        ///< Neighbours have been asked for the head of the log.
+  bool restoring = false;
+  std::string disk_error;  ///< Why stamps are being refused, if they are.
+};
+
+}  // namespace meshtime

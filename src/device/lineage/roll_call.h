@@ -1,0 +1,54 @@
+// Asks each neighbour which of this device's logs it holds, since no device can tell that its disk is old.
+#pragma once
+
+#include <map>
+
+#include "device/lineage/copier.h"
+#include "device/lineage/restorer.h"
+
+namespace meshtime {
+
+/// Sets `Context::head_confirmed` once the neighbours in reach have answered and the heads that they name are
+/// back. Later it asks each fixed neighbour that is new or has restarted, as that may have lost its copies.
+class RollCall {
+ public:
+  /// Neighbours that do not answer, or do not deliver, hold the device up for no longer than this.
+  static constexpr Nanos kLongestWait = 12 * kSecond;
+
+  RollCall(Context& context, Holders& holders, Restorer& restorer, Copier& copier)
+      : context_(context), holders_(holders), restorer_(restorer), copier_(copier) {}
+
+  void start();
+  void on_inventory(const Letter& letter);
+  /// A neighbour has started, and knows nothing of who hears whom.
+  void on_newcomer();
+  void on_timer();
+  [[nodiscard]] Counter next_timer() const { return due_; }
+
+ private:
+  static constexpr int kEarshotRepeats = 3;
+
+  struct Neighbour {
+    bool answered = false;
+    int asked = 0;
+    int abandoned = 0;
+    BootId boot = 0;
+  };
+
+  void confirm_if_ready(bool anybody, bool all_answered);
+  void tell_earshot();
+
+  Context& context_;
+  Holders& holders_;
+  Restorer& restorer_;
+  Copier& copier_;
+  std::map<DeviceId, Neighbour> neighbours_;
+  std::uint64_t queries_ = 0;
+  Counter due_ = Counter::never();
+  Counter in_touch_since_ = Counter::never();
+  Nanos gap_ = 0;
+  std::vector<DeviceId> earshot_;  ///< As last told.
+  int earshots_owed_ = 0;
+};
+
+}  // namespace meshtime

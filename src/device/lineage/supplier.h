@@ -1,0 +1,45 @@
+// Gives a neighbour its own entries back. Only the issuer of a log may ask for it.
+#pragma once
+
+#include <memory>
+
+#include "common/base/allowance.h"
+#include "device/lineage/letters.h"
+#include "device/lineage/shelf.h"
+
+namespace meshtime {
+
+class Supplier {
+ public:
+  /// Answers to a query are spread over this long, as every neighbour sends one.
+  static constexpr Nanos kAnswerWithin = 300 * kMillisecond;
+
+  Supplier(Context& context, Shelf& shelf) : context_(context), shelf_(shelf) {}
+
+  /// True if it will be answered.
+  bool on_query(const Letter& letter);
+  void on_fetch(const Letter& letter);
+
+ private:
+  struct Order {
+    DeviceId issuer = 0;
+    Fetch fetch;  ///< Its span shrinks, and its known blobs grow, as entries are found.
+    std::vector<std::pair<Blob, bool>> blobs;  ///< With whether each is an entry.
+    std::size_t bytes = 0;
+    std::size_t reads = 0;
+  };
+
+  /// True for a signed letter that has not been seen lately.
+  bool is_new(const Letter& letter);
+  void fill(const std::shared_ptr<Order>& order);
+  void deliver(const Order& order);
+
+  Context& context_;
+  Shelf& shelf_;
+  std::vector<std::uint64_t> seen_;
+  std::size_t filling_ = 0;
+  Allowance queries_{25 * kMillisecond, 64};
+  Counter free_at_;  ///< Supplies take at most a share of the air.
+};
+
+}  // namespace meshtime

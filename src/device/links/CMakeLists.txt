@@ -1,0 +1,1 @@
+meshtime_library(links mt_steering)

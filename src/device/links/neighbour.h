@@ -1,0 +1,60 @@
+// All that a device keeps about one neighbour.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "common/base/message.h"
+#include "common/base/verdict.h"
+#include "device/bounds/link.h"
+#include "device/steering/estimator.h"
+#include "device/wire/certificate.h"
+
+namespace meshtime {
+
+/// Spaces out help for a neighbour that stays behind, so that one that never catches up costs little.
+struct Backoff {
+  Counter due;
+  Nanos gap = 0;
+  GroupId group = 0;  ///< The groups that the two followed, mixed. Any change starts it afresh.
+};
+
+struct Neighbour {
+  Neighbour(const Ratings& ratings, bool self_is_vehicle, bool is_vehicle)
+      : vehicle(is_vehicle), link(ratings, between_devices(ratings, self_is_vehicle, is_vehicle)) {}
+
+  [[nodiscard]] const Claim& claim() const { return beacon.statement.claim; }
+  [[nodiscard]] const Standing& standing() const { return beacon.standing; }
+  [[nodiscard]] Member member() const { return {claim().device, claim().boot}; }
+  /// The group that it follows, or 0.
+  [[nodiscard]] GroupId group() const { return claim().followed ? claim().followed->group : 0; }
+  /// Whether its latest beacon echoes a recent one of `other`.
+  [[nodiscard]] bool hears(const Neighbour& other) const;
+
+  bool vehicle;
+  bool confirmed = false;  ///< It has echoed this start of this device, so it is no replay.
+  Beacon beacon;           ///< Its latest.
+  Bytes body;              ///< The same, as it was signed.
+  Arrival heard;
+  /// The arrivals of its last beacons, which wait for their transmit timestamps. Indexed by sequence.
+  std::array<std::optional<std::pair<std::uint64_t, Arrival>>, 4> awaiting;
+  std::uint32_t heard_bits = 0;   ///< Which of its beacons arrived; the latest is bit 0.
+  std::uint32_t echoed_bits = 0;  ///< Which of this device's beacons it echoed.
+
+  int delayed_run = 0;  ///< How many of those in a row seem to have waited for the air.
+
+  Link link;
+  Estimator estimator;              ///< Its counter against this device's.
+  std::optional<Nanos> link_width;  ///< At its latest claim.
+
+  std::optional<Counter> contradicted;  ///< When its timestamps last broke the ratings.
+  std::optional<Accusation> suspicion;  ///< Waits to see whether this device's own clock is to blame.
+  std::optional<Verdict> flag;
+  Counter flagged_until;
+
+  Backoff repair;
+  Bytes hops;  ///< Its landmark map, if it is on the same one.
+};
+
+}  // namespace meshtime

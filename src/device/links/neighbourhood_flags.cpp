@@ -1,0 +1,89 @@
+// The part of a neighbourhood that judges: suspicions, flags, and doubts about its own clock.
+#include "device/links/neighbourhood.h"
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kFlagHold = 20 * kSecond;
+constexpr Nanos kForgetAfter = 60 * kSecond;
+
+}  // namespace
+
+void Neighbourhood::suspect(Neighbour& neighbour, Accusation accusation, ByteView statement) {
+  if (neighbour.flag) neighbour.flagged_until = std::max(neighbour.flagged_until, accusation.at + kFlagHold);
+  if (neighbour.flag || neighbour.suspicion) return;
+  accusation.accused = neighbour.claim().device;
+  accusation.statement.assign(statement.begin(), statement.end());
+  neighbour.suspicion = std::move(accusation);
+}
+
+void Neighbourhood::heed(std::span<const Source> sources, const Roster& roster, Counter now) const {
+  for (const Source& source : sources) {
+    if (source.impossible_by == 0 || !source.fresh) continue;
+    const DeviceId device = source.statement->claim.device;
+    const bool feed = source.impossible_truth && roster.entry(device).value_or(RosterEntry{}).anchor;
+    Neighbour& neighbour = *find(device);
+    suspect(
+        neighbour,
+        {.verdict = feed ? Verdict::bad_feed : Verdict::bad_claim, .at = now, .excess = source.impossible_by},
+        neighbour.body);
+  }
+}
+
+void Neighbourhood::judge(Neighbour& neighbour, Nanos patience, Counter now) {
+  auto& suspicion = neighbour.suspicion;
+  // After a pause the evidence may be so old that its author has mended.
+  if (suspicion && now - suspicion->at > patience + pace_.period + kSecond) suspicion.reset();
+  if (suspicion && now - suspicion->at >= patience) {
+    neighbour.flag = suspicion->verdict;
+    neighbour.flagged_until = now + kFlagHold;
+    accusations_.push_back(std::move(*suspicion));
+    accusations_.back().at = now;
+    suspicion.reset();
+  }
+  if (neighbour.flag && now > neighbour.flagged_until) {
+    accusations_.push_back(
+        {.accused = neighbour.claim().device, .verdict = *neighbour.flag, .cleared = true, .at = now});
+    neighbour.flag.reset();
+  }
+}
+
+bool Neighbourhood::contradicts(const Neighbour& neighbour, Nanos within, Counter now) {
+  return neighbour.contradicted && now - *neighbour.contradicted < within;
+}
+
+bool Neighbourhood::review(Counter now) {
+  // Long enough for every neighbour to have shown a fault in this device's own clock.
+  const Nanos patience = std::min(3 * pace_.period, 3 * kSecond);
+  std::size_t links = 0;
+  std::size_t broken = 0;
+  for (const auto& neighbour : neighbours_) {
+    if (!live(*neighbour, now)) continue;
+    ++links;
+    broken += contradicts(*neighbour, 6 * pace_.period, now) ? 1U : 0U;
+  }
+  if (broken > static_cast<std::size_t>(rules_.tolerated_faults) && 2 * broken >= links) return true;
+
+  for (const auto& neighbour : neighbours_) judge(*neighbour, patience, now);
+  std::erase_if(neighbours_, [&](const auto& each) {
+    const Nanos quiet = now - each->heard.counter;
+    if (each->flag || each->suspicion || quiet <= pace_.silence) return false;
+    // A link is worth keeping through a run of losses, even if one end moves.
+    const bool moving = each->vehicle || vehicle_;
+    return quiet > kForgetAfter || (moving && quiet > 3 * pace_.silence) || !each->confirmed;
+  });
+  return false;
+}
+
+bool Neighbourhood::disputed(Counter now) const {
+  std::size_t broken = 0;
+  for (const auto& neighbour : neighbours_) {
+    // Long enough for those that were last heard before the contradiction to fall silent.
+    const bool against = contradicts(*neighbour, 2 * pace_.silence, now);
+    if (!against && live(*neighbour, now)) return false;
+    broken += against && !neighbour->vehicle ? 1U : 0U;
+  }
+  return broken > 0;
+}
+
+}  // namespace meshtime

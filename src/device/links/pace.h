@@ -1,0 +1,28 @@
+// How fast the protocol runs in a mine. Every device works this out alike from the roster.
+#pragma once
+
+#include <cstdint>
+
+#include "device/roster/roster.h"
+
+namespace meshtime {
+
+struct Pace {
+  explicit Pace(const MineRules& rules);
+
+  /// How long a device's links must bear its clock out, after a fault in it.
+  [[nodiscard]] Nanos probation() const { return 2 * silence; }
+
+  Nanos slot = 0;  ///< Room for one beacon.
+  std::int64_t slots = 0;
+  Nanos period = 0;  ///< Between a device's beacons: a whole number of slots.
+  /// With rounds this far apart, a device that speaks out of turn costs more than a slower sweep does, and a
+  /// claim's age costs more than the frames that waiting would put on both sides of it.
+  bool slow = false;
+  Nanos silence = 0;       ///< A neighbour, datum or feed that is quiet for this long is taken to be gone.
+  Nanos span = 0;          ///< Of a certificate.
+  Nanos lead = 0;          ///< How long before one ends the next is proposed. Also the span of an early poll.
+  Nanos longest_lead = 0;  ///< The same, where votes are slow.
+};
+
+}  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(node mt_timekeeper mt_lineage mt_roster mt_transport)

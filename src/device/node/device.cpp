@@ -1,0 +1,196 @@
+#include "device/node/device.h"
+
+#include <utility>
+
+#include "device/lineage/lineage.h"
+#include "device/node/keeper_time.h"
+#include "device/roster/membership.h"
+#include "device/transport/transport.h"
+
+namespace meshtime {
+namespace {
+
+template <class T>
+void move_all(std::vector<T>& from, std::vector<T>& to) {
+  for (T& item : from) to.push_back(std::move(item));
+  from.clear();
+}
+
+}  // namespace
+
+class Device::Impl {
+ public:
+  Impl(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits)
+      : membership(identity.device, {identity.roster, identity.key}, identity.boot, now),
+        keeper(identity, now, calendar),
+        time(keeper, membership.roster(), identity.device),
+        lineage(std::move(identity), time, now, limits),
+        last_call(now) {
+    // Saved roster updates are read first, so that the timekeeper never votes under an older roster.
+    drain_membership();
+    lineage.load_state([this](ByteView state) { keeper.restore(state, last_call); }, now);
+    drain(now);
+  }
+
+  /// Passes on what the timekeeper and the log have asked for.
+  void drain(Counter now) {
+    last_call = now;
+    KeeperOutput& asked = keeper.output();
+    if (std::exchange(asked.roster_doubt, false)) membership.on_doubt(now);
+    for (const Message& message : asked.messages) {
+      send(message);
+      if (message.kind == MessageKind::beacon) lineage.on_beacon(now);
+    }
+    asked.messages.clear();
+    if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {
+      lineage.keep(
+          asked, [this](bool durable) { keeper.on_saved(durable, last_call); }, now);
+      move_all(asked.accusations, output.accusations);
+    }
+    LineageOutput& logged = lineage.output();
+    for (Bytes& frame : logged.frames) output.frames.push_back({std::move(frame), MessageKind::record});
+    logged.frames.clear();
+    move_all(logged.disk, output.disk);
+    move_all(logged.stamps, output.stamps);
+  }
+
+  void drain_membership() {
+    MembershipOutput asked = std::exchange(membership.output(), {});
+    for (const Message& message : asked.messages) send(message);
+    move_all(asked.disk, output.disk);
+    if (!asked.credentials) return;
+    keeper.on_roster(asked.credentials->roster, asked.credentials->key);
+    lineage.set_credentials(asked.credentials->roster, asked.credentials->key);
+  }
+
+  void send(const Message& message) {
+    const auto limit = static_cast<std::size_t>(membership.roster()->rules().ratings.max_frame_bytes);
+    std::uint32_t token = message.stamp_token;
+    for (Bytes& frame : split_message(message.kind, message.body, limit)) {
+      output.frames.push_back({std::move(frame), message.kind, std::exchange(token, 0)});
+    }
+  }
+
+  Membership membership;
+  Timekeeper keeper;
+  KeeperTime time;
+  Lineage lineage;
+  Counter last_call;
+  Reassembler reassembler;
+  DeviceOutput output;
+};
+
+Device::Device(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits)
+    : impl_(std::make_unique<Impl>(std::move(identity), now, calendar, limits)) {}
+
+Device::~Device() = default;
+
+void Device::on_frame(ByteView frame, Counter arrived, Counter now) {
+  const auto message = impl_->reassembler.add(frame, arrived);
+  if (!message) return;
+  if (message->kind == MessageKind::record) {
+    impl_->lineage.on_message(message->body, now);
+  } else if (message->kind == MessageKind::roster) {
+    impl_->membership.on_message(message->body, now);
+    impl_->drain_membership();
+  } else {
+    impl_->keeper.on_message(message->kind, message->body, message->arrival, now);
+  }
+  impl_->drain(now);
+}
+
+void Device::on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) {
+  impl_->keeper.on_sent(stamp_token, sent, frame_bytes);
+  impl_->drain(impl_->last_call);
+}
+
+void Device::on_feed(const FeedPulse& pulse) {
+  impl_->keeper.on_feed(pulse);
+  impl_->drain(impl_->last_call);
+}
+
+void Device::on_disk(DiskResult result, Counter now) {
+  impl_->last_call = now;
+  if ((result.token & Membership::kDiskToken) != 0) {
+    impl_->membership.on_disk(result, now);
+    impl_->drain_membership();
+  } else {
+    impl_->lineage.on_disk(std::move(result), now);
+  }
+  impl_->drain(now);
+}
+
+void Device::on_timer(Counter now) {
+  if (now >= impl_->keeper.next_timer()) impl_->keeper.on_timer(now);
+  impl_->membership.on_timer(now);
+  impl_->drain_membership();
+  impl_->lineage.on_timer(now);
+  impl_->drain(now);
+}
+
+void Device::stamp(const StampRequest& request, Counter now) {
+  if (impl_->membership.has_live_key()) {
+    impl_->lineage.stamp(request, now);
+  } else {
+    impl_->output.stamps.push_back({request.ticket, "this device has been revoked, or its key retired"});
+  }
+  impl_->drain(now);
+}
+
+void Device::get(std::uint64_t ticket, const std::string& id, Counter now) {
+  impl_->lineage.get(ticket, id, now);
+  impl_->drain(now);
+}
+
+void Device::acknowledge(const Acknowledgement& acknowledgement, Counter now) {
+  impl_->lineage.acknowledge(acknowledgement, now);
+  impl_->drain(now);
+}
+
+void Device::offer_roster(ByteView updates, Counter now) {
+  impl_->membership.offer(updates, now);
+  impl_->drain_membership();
+  impl_->drain(now);
+}
+
+void Device::add_key(const KeyPair& key, Counter now) {
+  impl_->membership.add_key(key, now);
+  impl_->drain_membership();
+  impl_->drain(now);
+}
+
+const RosterPtr& Device::roster() const { return impl_->membership.roster(); }
+
+Counter Device::next_timer() const {
+  return std::min({impl_->keeper.next_timer(), impl_->membership.next_timer(), impl_->lineage.next_timer()});
+}
+
+DeviceOutput& Device::output() { return impl_->output; }
+
+Answer Device::answer(Counter at) const {
+  const Answer answer = impl_->keeper.answer(at);
+  return impl_->lineage.head_confirmed() ? answer : withheld(answer);
+}
+
+Outlook Device::outlook(Counter now) const {
+  const Outlook outlook = impl_->keeper.outlook(now);
+  if (impl_->lineage.head_confirmed()) return outlook;
+  return {.base = outlook.base,
+          .horizon = outlook.horizon,
+          .refuse_after = outlook.refuse_after,
+          .boot = outlook.boot,
+          .reason = answer(now).reason};
+}
+
+KeeperReport Device::report(Counter now) const {
+  KeeperReport report = impl_->keeper.report(now);
+  if (!impl_->lineage.head_confirmed()) {
+    report.answer = withheld(report.answer);
+    report.terms.reset();
+  }
+  return report;
+}
+
+LogReport Device::log_report(Counter now) const { return impl_->lineage.report(now); }
+
+}  // namespace meshtime

@@ -1,0 +1,73 @@
+// One device, as a state machine with no I/O, clock, thread or global of its own.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/base/disk.h"
+#include "device/lineage/requests.h"
+#include "device/record/receipt.h"
+#include "device/timekeeper/timekeeper.h"
+
+namespace meshtime {
+
+/// A frame to broadcast to every neighbour.
+struct OutgoingFrame {
+  Bytes bytes;
+  MessageKind kind = MessageKind::beacon;
+  std::uint32_t stamp_token = 0;  ///< If non-zero, report the transmit timestamp with `on_sent`.
+};
+
+/// What the device asks of its driver, which takes and clears these after each call.
+struct DeviceOutput {
+  std::vector<OutgoingFrame> frames;
+  std::vector<DiskRequest> disk;
+  std::vector<StampResult> stamps;
+  std::vector<Accusation> accusations;
+};
+
+/// Not thread-safe. `now` is the counter at the call. Frames are untrusted.
+class Device {
+ public:
+  Device(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits = {});
+  ~Device();
+  Device(const Device&) = delete;
+  Device& operator=(const Device&) = delete;
+
+  void on_frame(ByteView frame, Counter arrived, Counter now);
+  void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes);
+  void on_feed(const FeedPulse& pulse);
+  void on_disk(DiskResult result, Counter now);
+  void on_timer(Counter now);
+  /// Requests made before the next `on_timer`, which may then be due at once, share a signature.
+  void stamp(const StampRequest& request, Counter now);
+  /// Looks up a record, issued here or held as a copy.
+  void get(std::uint64_t ticket, const std::string& id, Counter now);
+  /// Frees the space of records that an archive holds. Throws NotProven unless a collector in the roster
+  /// signed it, and BadInput if the device is too busy.
+  void acknowledge(const Acknowledgement& acknowledgement, Counter now);
+  /// Takes signed roster updates, laid end to end, and spreads them. Throws BadInput, and changes nothing.
+  void offer_roster(ByteView updates, Counter now);
+  /// A private key that a rotation has named, or will. The device moves to it by itself.
+  void add_key(const KeyPair& key, Counter now);
+  /// The newest roster heard of.
+  [[nodiscard]] const RosterPtr& roster() const;
+
+  /// When `on_timer` is next due. It can change with any call.
+  [[nodiscard]] Counter next_timer() const;
+  DeviceOutput& output();
+
+  /// The answer as a client must be given it.
+  [[nodiscard]] Answer answer(Counter at) const;
+  [[nodiscard]] Outlook outlook(Counter now) const;
+  [[nodiscard]] KeeperReport report(Counter now) const;
+  [[nodiscard]] LogReport log_report(Counter now) const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace meshtime

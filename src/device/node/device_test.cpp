@@ -1,0 +1,114 @@
+#include "device/node/device.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "device/record/test_disk.h"
+#include "device/record/verify.h"
+#include "device/roster/test_mine.h"
+
+namespace meshtime {
+namespace {
+
+/// Whole devices that all hear each other, with perfect clocks and instant disks.
+class Room {
+ public:
+  static constexpr DeviceId kDevices = 6;
+
+  Room() {
+    for (DeviceId device = 0; device < kDevices; ++device) start(device);
+  }
+
+  void start(DeviceId device) {
+    const Identity identity{device, ++boots_, test_key(device), mine.roster};
+    started_.at(device) = now_;
+    devices.at(device) =
+        std::make_unique<Device>(identity, Counter{}, CalendarTime{1'800'000'000 * kSecond + now_});
+  }
+
+  [[nodiscard]] Counter now(DeviceId device) const { return {now_ - started_.at(device)}; }
+
+  void run(Nanos span) {
+    for (const Nanos end = now_ + span; now_ < end; now_ += kMillisecond) {
+      for (; !in_air_.empty() && in_air_.begin()->first <= now_; in_air_.erase(in_air_.begin())) {
+        const auto& [arrives, frame] = *in_air_.begin();
+        for (DeviceId to = 0; to < kDevices; ++to) {
+          if (to != frame.first) devices.at(to)->on_frame(frame.second, now(to) - (now_ - arrives), now(to));
+        }
+      }
+      for (DeviceId device = 0; device < kDevices; ++device) serve(device);
+    }
+  }
+
+  StampResult stamp(DeviceId device, Nanos ago = 0) {
+    last_ = {.error = "no answer"};
+    devices.at(device)->stamp({.digest = sha256(bytes_of(std::to_string(now_))), .at = now(device) - ago},
+                              now(device));
+    run(200 * kMillisecond);
+    return last_;
+  }
+
+  TestMine mine{kDevices};
+  std::array<std::unique_ptr<Device>, kDevices> devices;
+  std::array<TestDisk, kDevices> disks;
+
+ private:
+  void serve(DeviceId number) {
+    Device& device = *devices.at(number);
+    if (device.next_timer() <= now(number)) device.on_timer(now(number));
+    const DeviceOutput output = std::exchange(device.output(), {});
+    for (const OutgoingFrame& frame : output.frames) {
+      const Nanos delay = mine.roster->rules().ratings.floor(frame.bytes.size()) + kMicrosecond;
+      in_air_.emplace(now_ + delay, std::pair(number, frame.bytes));
+      if (frame.stamp_token != 0) device.on_sent(frame.stamp_token, now(number), frame.bytes.size());
+    }
+    for (const DiskRequest& request : output.disk)
+      device.on_disk(disks.at(number).apply(request), now(number));
+    if (!output.stamps.empty()) last_ = output.stamps.back();
+  }
+
+  Nanos now_ = 0;
+  BootId boots_ = 0;
+  std::array<Nanos, kDevices> started_{};
+  std::multimap<Nanos, std::pair<DeviceId, Bytes>> in_air_;
+  StampResult last_;
+};
+
+TEST(Device, EveryStampVerifiesFromItsRecordAndOutlivesTheDisk) {
+  Room room;
+  std::vector<StampResult> issued{room.stamp(0)};
+  EXPECT_EQ(issued[0].answer.status, Status::unsynchronized);
+  room.run(60 * kSecond);
+  for (int i = 0; i < 30; ++i) issued.push_back(room.stamp(0, i % 3 * 5 * kSecond));
+  EXPECT_EQ(issued.back().answer.status, Status::synchronized);
+
+  room.disks[0] = {};
+  room.start(0);
+  while (!room.devices[0]->log_report(room.now(0)).head_confirmed) {
+    ASSERT_FALSE(room.devices[0]->answer(room.now(0)).time);
+    ASSERT_FALSE(room.devices[0]->outlook(room.now(0)).at(room.now(0)).time);
+    room.run(10 * kMillisecond);
+  }
+  EXPECT_EQ(find_record(room.disks[0].view(), issued.back().id), issued.back().record);
+  room.run(10 * kSecond);
+
+  Verifier verifier(room.mine.roster);
+  for (const StampResult& result : issued) {
+    EXPECT_EQ(verifier.verify(result.record).stamp().answer, result.answer) << result.error;
+    EXPECT_EQ(find_record(room.disks[0].view(), result.id), result.record);
+  }
+}
+
+TEST(Device, ARevokedDeviceRefusesToStamp) {
+  Room room;
+  room.run(kSecond);
+  const RosterPtr newer =
+      RosterAuthority(room.mine.authority, TrueTime{}).revoke(*room.mine.roster, std::array{0U});
+  room.devices[0]->offer_roster(newer->section(newer->version()), room.now(0));
+  EXPECT_THAT(room.stamp(0).error, testing::HasSubstr("revoked"));
+}
+
+}  // namespace
+}  // namespace meshtime

@@ -1,0 +1,94 @@
+#include "device/record/checkpoint.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include "device/record/entry.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::uint8_t kEd25519Note = 1;
+
+Bytes joined(std::initializer_list<ByteView> pieces) {
+  Writer out;
+  for (const ByteView piece : pieces) out.raw(piece);
+  return out.take();
+}
+
+Digest parent(const Digest& left, const Digest& right, const Scheme& scheme) {
+  return scheme.digest(joined({Bytes{1}, left, right}));
+}
+
+std::string base64(ByteView bytes) {
+  std::string text(sodium_base64_encoded_len(bytes.size(), sodium_base64_VARIANT_ORIGINAL), '\0');
+  sodium_bin2base64(text.data(), text.size(), bytes.data(), bytes.size(), sodium_base64_VARIANT_ORIGINAL);
+  text.pop_back();
+  return text;
+}
+
+}  // namespace
+
+void MerkleTree::append(const Digest& leaf, const Scheme& scheme) {
+  Digest peak = leaf;
+  for (Seq below = size_++; below % 2 == 1; below /= 2) {
+    peak = parent(peaks_.back(), peak, scheme);
+    peaks_.pop_back();
+  }
+  peaks_.push_back(peak);
+}
+
+Digest MerkleTree::root(const Scheme& scheme) const {
+  if (peaks_.empty()) return scheme.digest({});
+  Digest root = peaks_.back();
+  for (std::size_t i = peaks_.size() - 1; i-- > 0;) root = parent(peaks_[i], root, scheme);
+  return root;
+}
+
+std::string checkpoint_origin(const LogId& log, const PublicKey& authority) {
+  return fmt::format("meshtime/{}/{}/{:016x}", to_hex(ByteView(authority).first(8)), log.device, log.boot);
+}
+
+std::string checkpoint_text(const Checkpoint& checkpoint, const PublicKey& authority) {
+  return fmt::format("{}\n{}\n{}\n", checkpoint_origin(checkpoint.log, authority), checkpoint.size,
+                     base64(checkpoint.root));
+}
+
+bool verify_checkpoint(const Checkpoint& checkpoint, const Roster& roster) {
+  return roster.verify_past(checkpoint.log.device, bytes_of(checkpoint_text(checkpoint, roster.authority())),
+                            checkpoint.signature);
+}
+
+std::optional<SignedNote> checkpoint_note(const Checkpoint& checkpoint, const Roster& roster) {
+  const std::string name = checkpoint_origin(checkpoint.log, roster.authority());
+  const std::string text = checkpoint_text(checkpoint, roster.authority());
+  for (const KeyTerm& term : roster.keys(checkpoint.log.device)) {
+    if (!roster.scheme().verify(term.key, bytes_of(text), checkpoint.signature)) continue;
+    const Bytes key = joined({Bytes{kEd25519Note}, term.key});
+    const Digest digest = sha256(joined({bytes_of(name + "\n"), key}));
+    const ByteView id = ByteView(digest).first(4);
+    return SignedNote{
+        fmt::format("{}\n\u2014 {} {}\n", text, name, base64(joined({id, checkpoint.signature}))),
+        fmt::format("{}+{}+{}", name, to_hex(id), base64(key))};
+  }
+  return std::nullopt;
+}
+
+Bytes encode_checkpoint(const Checkpoint& checkpoint) {
+  Writer out;
+  out.byte(kRecordVersion);
+  write_log_id(out, checkpoint.log);
+  out.varint(checkpoint.size);
+  out.raw(checkpoint.root);
+  out.raw(checkpoint.signature);
+  return out.take();
+}
+
+std::optional<Checkpoint> decode_checkpoint(ByteView bytes) {
+  Reader in(bytes);
+  if (in.byte() != kRecordVersion) return std::nullopt;
+  const Checkpoint read{read_log_id(in), in.varint(kMaxSeq + 1), in.array<32>(), in.array<64>()};
+  return in.done() && read.log.stream == Stream::stamps ? std::optional(read) : std::nullopt;
+}
+
+}  // namespace meshtime

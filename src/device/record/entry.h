@@ -1,0 +1,82 @@
+// One signed step of a device's log. Stamps close in time share an entry, and so its signature and evidence.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/base/answer.h"
+#include "device/record/ids.h"
+#include "device/roster/roster.h"
+
+namespace meshtime {
+
+inline constexpr std::uint8_t kRecordVersion = 1;
+inline constexpr std::size_t kMaxParts = 15;
+inline constexpr std::size_t kMaxPartBytes = 16'384;
+inline constexpr std::size_t kMaxNotes = 16;
+inline constexpr std::size_t kMaxNoteBytes = 8'192;
+inline constexpr std::size_t kMaxFollows = 16;
+
+/// The roster that an entry was signed under, and what its bounds assumed.
+struct Terms {
+  PublicKey authority{};
+  std::uint32_t roster_version = 0;
+  Ratings ratings;
+  int tolerated_faults = 1;
+
+  friend bool operator==(const Terms&, const Terms&) = default;
+};
+
+Terms terms_of(const Roster& roster);
+
+struct Stamp {
+  Digest digest{};  ///< SHA-256 of the event.
+  Answer answer;    ///< Its `boot` is the log's.
+  /// The entry's parts that the answer derives from, in the order that `derive_answer` takes them.
+  std::vector<std::uint8_t> parts;
+
+  friend bool operator==(const Stamp&, const Stamp&) = default;
+};
+
+/// Says that the same device's log of stamps from an earlier start had at least `size` entries.
+struct Head {
+  BootId boot = 0;
+  Seq size = 0;
+  Digest hash{};  ///< Of entry `size` - 1.
+
+  friend bool operator==(const Head&, const Head&) = default;
+};
+
+enum class NoteKind : std::uint8_t {
+  trail = 0,       ///< See device/evidence/trail.h.
+  accusation = 1,  ///< See device/record/accusation.h.
+};
+
+struct Note {
+  NoteKind kind = NoteKind::trail;
+  Bytes body;
+
+  friend bool operator==(const Note&, const Note&) = default;
+};
+
+struct Entry {
+  LogId log;
+  Seq seq = 0;
+  Digest previous{};  ///< The hash of entry `seq` - 1; zeros in the first.
+  std::vector<Head> follows;
+  Terms terms;
+  std::vector<SharedBytes> parts;  ///< Evidence, as `open_part` takes it.
+  std::vector<Stamp> stamps;
+  std::vector<Note> notes;
+  Signature signature{};
+};
+
+/// Everything but the signature, as deterministic CBOR: the payload of the entry's records.
+Bytes encode_payload(const Entry& entry);
+/// Throws NotProven unless `encode_payload` gives exactly these bytes for the result.
+Entry decode_payload(ByteView payload);
+
+/// The RFC 6962 leaf hash of a payload. It links entries, and names them in receipts and checkpoints.
+Digest entry_hash(ByteView payload, const Scheme& scheme);
+
+}  // namespace meshtime

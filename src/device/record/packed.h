@@ -1,0 +1,39 @@
+// An entry as it is stored and sent: its evidence is named by tag, so that each part is kept only once.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "device/record/entry.h"
+
+namespace meshtime {
+
+/// The start of a blob's digest. It only finds the blob: the entry's signature covers the whole of it.
+using Tag = std::array<std::uint8_t, 8>;
+Tag tag_of(ByteView blob, const Scheme& scheme);
+
+/// Bytes that entries share: evidence parts, and packed terms.
+struct Blob {
+  Tag tag{};
+  SharedBytes bytes;
+};
+
+Bytes pack_terms(const Terms& terms);
+
+/// `blobs` are the entry's packed terms, then its parts.
+Bytes pack_entry(const Entry& entry, std::span<const Blob> blobs);
+
+/// What can be read of a packed entry without its blobs.
+struct PackedHead {
+  LogId log;
+  Seq seq = 0;
+  std::vector<Tag> tags;  ///< Of its terms, then its parts.
+};
+
+/// These two take untrusted bytes, and check no signature.
+std::optional<PackedHead> peek_packed(ByteView packed);
+std::optional<Entry> unpack_entry(ByteView packed, std::span<const Blob> blobs);
+
+}  // namespace meshtime

@@ -1,0 +1,90 @@
+#include "device/record/verify.h"
+
+#include <fmt/format.h>
+
+#include "common/base/error.h"
+#include "device/roster/standing.h"
+
+namespace meshtime {
+namespace {
+
+/// The name of the first field in which two answers differ, `reason` aside; empty if there is none.
+std::string_view first_difference(const Answer& stated, const Answer& derived) {
+  if (stated.status != derived.status) return "status";
+  if (stated.time != derived.time) return "time";
+  if (stated.interval != derived.interval) return "interval";
+  if (stated.anchored != derived.anchored) return "anchored mark";
+  if (stated.group != derived.group) return "group";
+  if (stated.group_interval != derived.group_interval) return "group interval";
+  if (stated.true_interval != derived.true_interval) return "bound on true time";
+  return {};
+}
+
+}  // namespace
+
+RosterPtr Verifier::roster_of(const Entry& entry) const {
+  if (entry.terms.authority != newest_->authority()) {
+    throw NotProven("the record names another mine's authority than the roster's");
+  }
+  RosterPtr roster = newest_->at_version(entry.terms.roster_version);
+  if (!roster) {
+    throw NotProven(
+        fmt::format("the record was signed under roster version {}, and this roster is version {}",
+                    entry.terms.roster_version, newest_->version()));
+  }
+  return roster;
+}
+
+SignatureCheck Verifier::check_signature(const Entry& entry) const {
+  const RosterPtr roster = roster_of(entry);
+  const Bytes payload = encode_payload(entry);
+  std::optional<TrueTime> made;
+  for (const Stamp& stamp : entry.stamps) made = std::max(made, earliest_instant(stamp.answer));
+  std::string caution = judge_signature(*newest_, roster->version(), entry.log.device,
+                                        signed_bytes(entry.log.device, payload), entry.signature, made);
+  if (entry.terms != terms_of(*roster)) throw NotProven("the record's ratings are not the roster's");
+  if (entry.seq == 0 && entry.previous != Digest{}) throw NotProven("a log's first entry links to another");
+  return {entry_hash(payload, roster->scheme()), std::move(caution)};
+}
+
+std::vector<PartPtr> Verifier::open_parts(const Entry& entry, std::size_t index) {
+  const RosterPtr roster = roster_of(entry);
+  std::vector<PartPtr> opened;
+  for (const std::uint8_t part : entry.stamps.at(index).parts) {
+    const Bytes& bytes = *entry.parts.at(part);
+    std::pair key{roster->version(), std::string(bytes.begin(), bytes.end())};
+    auto found = fresh_.find(key);
+    if (found == fresh_.end()) {
+      const auto old = stale_.find(key);
+      PartPtr value = old != stale_.end() ? old->second : open_part(bytes, *roster);
+      if (fresh_.size() >= kMaxCachedParts / 2) stale_ = std::exchange(fresh_, {});
+      found = fresh_.emplace(std::move(key), std::move(value)).first;
+    }
+    opened.push_back(found->second);
+  }
+  return opened;
+}
+
+void Verifier::check_stamp(const Entry& entry, std::size_t index) {
+  const Answer& stated = entry.stamps.at(index).answer;
+  const Reading reading{entry.log.device, entry.log.boot, stated.counter, stated.time};
+  const Answer derived = derive_answer(open_parts(entry, index), reading, *roster_of(entry));
+  if (const std::string_view field = first_difference(stated, derived); !field.empty()) {
+    throw NotProven(fmt::format("the record's {} is not the one that its evidence gives", field));
+  }
+}
+
+VerifiedRecord Verifier::verify(ByteView record) {
+  Record decoded = decode_record(record);
+  SignatureCheck checked = check_signature(decoded.entry);
+  if (decoded.entry.stamps.empty())
+    throw NotProven("this entry of a log is soundly signed, but holds no stamp");
+  check_stamp(decoded.entry, decoded.index);
+  return {std::move(decoded), std::move(checked)};
+}
+
+VerifiedRecord verify_record(ByteView record, RosterPtr newest) {
+  return Verifier(std::move(newest)).verify(record);
+}
+
+}  // namespace meshtime

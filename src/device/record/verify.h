@@ -1,0 +1,50 @@
+// Checks a record offline: its signatures, then its answer, recomputed from its evidence.
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+
+#include "device/evidence/evidence.h"
+#include "device/record/record.h"
+
+namespace meshtime {
+
+struct SignatureCheck {
+  Digest hash{};        ///< The entry's.
+  std::string caution;  ///< To show to the user, if the key has since been revoked or was already retired.
+};
+
+struct VerifiedRecord : Record, SignatureCheck {};
+
+/// Each entry is judged by the version of the roster that it names, so it outlives its key. Failures throw
+/// NotProven with the cause. Remembers opened parts, so it is not thread-safe: use one for each thread.
+class Verifier {
+ public:
+  static constexpr std::size_t kMaxCachedParts = 4096;
+
+  /// `newest` is any version of the mine's roster that is no older than the records.
+  explicit Verifier(RosterPtr newest) : newest_(std::move(newest)) {}
+
+  /// Checks everything about the record of a stamp. Throws BadInput for what is no record at all.
+  VerifiedRecord verify(ByteView record);
+
+  /// Checks an entry's terms and signature, and that its device had not been revoked by then.
+  [[nodiscard]] SignatureCheck check_signature(const Entry& entry) const;
+  /// Checks the signatures in a stamp's evidence, and that they give exactly its answer.
+  void check_stamp(const Entry& entry, std::size_t index);
+  /// The evidence of a stamp, opened.
+  std::vector<PartPtr> open_parts(const Entry& entry, std::size_t index);
+  /// The roster that an entry was signed under.
+  [[nodiscard]] RosterPtr roster_of(const Entry& entry) const;
+
+ private:
+  RosterPtr newest_;
+  /// By roster version and content. When the first is full it replaces the second.
+  std::map<std::pair<std::uint32_t, std::string>, PartPtr> fresh_, stale_;
+};
+
+/// `Verifier::verify`, for one record.
+VerifiedRecord verify_record(ByteView record, RosterPtr newest);
+
+}  // namespace meshtime

@@ -1,0 +1,163 @@
+#include "device/roster/builder.h"
+
+#include <fmt/core.h>
+
+#include <map>
+
+#include "common/base/error.h"
+#include "device/roster/rules.h"
+
+namespace meshtime {
+namespace {
+
+using roster_format::Change;
+
+/// Refuses a key that anybody has held before: its holder would speak for two devices.
+class KeyOwners {
+ public:
+  KeyOwners() = default;
+  explicit KeyOwners(const Roster& roster) {
+    for (DeviceId device = 0; device < roster.size(); ++device) {
+      for (const KeyTerm& term : roster.keys(device)) owners_.emplace(term.key, device);
+    }
+  }
+
+  void add(const PublicKey& key, DeviceId device) {
+    const auto [found, fresh] = owners_.emplace(key, device);
+    if (!fresh) throw BadInput(fmt::format("the key {} is already device {}'s", to_hex(key), found->second));
+  }
+
+ private:
+  std::map<PublicKey, DeviceId> owners_;
+};
+
+/// The candidates with the lowest tickets, lowest first. A ticket depends on no key that a device chooses.
+std::vector<DeviceId> draw_voters(const std::vector<DeviceId>& candidates, const PublicKey& authority,
+                                  const Scheme& scheme) {
+  std::vector<std::pair<Digest, DeviceId>> tickets;
+  for (const DeviceId device : candidates) {
+    Writer out;
+    out.raw(authority);
+    out.word(device);
+    tickets.emplace_back(scheme.digest(out.view()), device);
+  }
+  std::sort(tickets.begin(), tickets.end());
+  std::vector<DeviceId> voters(std::min(tickets.size(), kMaxVoters));
+  for (std::size_t seat = 0; seat < voters.size(); ++seat) voters[seat] = tickets[seat].second;
+  return voters;
+}
+
+Bytes device_list(std::span<const DeviceId> devices) {
+  Writer out;
+  for (const DeviceId device : devices) out.word(device);
+  return out.take();
+}
+
+bool among(const std::vector<DeviceId>& devices, DeviceId device) {
+  return std::find(devices.begin(), devices.end(), device) != devices.end();
+}
+
+}  // namespace
+
+Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
+                   const Scheme& scheme, TrueTime effective, std::uint32_t version) {
+  validate(rules);
+  if (entries.size() > kMaxDevices)
+    throw BadInput(fmt::format("a roster holds at most {} devices", kMaxDevices));
+  const auto devices = static_cast<DeviceId>(entries.size());
+  KeyOwners owners;
+  std::vector<DeviceId> fixed;
+  for (DeviceId device = 0; device < devices; ++device) {
+    owners.add(entries[device].key, device);
+    if (!entries[device].vehicle && !entries[device].collector) fixed.push_back(device);
+  }
+  Writer out;
+  roster_format::write_header(out, {version, authority.public_key, effective, rules, devices,
+                                    draw_voters(fixed, authority.public_key, scheme)});
+  for (const RosterEntry& entry : entries) roster_format::write_entry(out, entry);
+  out.raw(scheme.sign(authority, roster_format::founding_message(scheme.digest(out.view()))));
+  return out.take();
+}
+
+std::optional<std::vector<DeviceId>> next_voters(const Roster& roster) {
+  std::vector<DeviceId> fixed;
+  for (DeviceId device = 0; device < roster.size(); ++device) {
+    const auto entry = roster.entry(device);
+    if (entry && !entry->vehicle && !entry->revoked) fixed.push_back(device);
+  }
+  const std::vector<DeviceId> drawn = draw_voters(fixed, roster.authority(), roster.scheme());
+  const Seats& now = *roster.seats(roster.seating());
+  std::vector<DeviceId> next = now.voters;
+  const auto joining = std::find_if(drawn.begin(), drawn.end(), [&](DeviceId d) { return !among(next, d); });
+  // A revoked voter leaves before one that has only lost the draw.
+  auto leaving = std::find_if(next.begin(), next.end(), [&](DeviceId d) { return !among(fixed, d); });
+  if (leaving == next.end()) {
+    leaving = std::find_if(next.begin(), next.end(), [&](DeviceId d) { return !among(drawn, d); });
+  }
+  if (joining != drawn.end() && next.size() < kMaxVoters) {
+    next.push_back(*joining);
+    return next;
+  }
+  if (leaving == next.end() || drawn.empty()) return std::nullopt;
+  if (joining != drawn.end()) {
+    *leaving = *joining;
+    if (quorums_intersect(now, seats_of(next, roster.rules()))) return next;
+  }
+  *leaving = next.back();
+  next.pop_back();
+  return next;
+}
+
+RosterPtr RosterAuthority::enrol(const Roster& roster, std::span<const RosterEntry> entries) const {
+  KeyOwners owners(roster);
+  DeviceId device = roster.size();
+  Writer items;
+  for (const RosterEntry& entry : entries) {
+    owners.add(entry.key, device++);
+    roster_format::write_entry(items, entry);
+  }
+  return sign(roster, Change::enrol, items.view());
+}
+
+RosterPtr RosterAuthority::rotate(const Roster& roster, std::span<const NewKey> keys) const {
+  KeyOwners owners(roster);
+  Writer items;
+  for (const NewKey& next : keys) {
+    owners.add(next.key, next.device);
+    items.word(next.device);
+    items.raw(next.key);
+  }
+  return sign(roster, Change::rotate, items.view());
+}
+
+RosterPtr RosterAuthority::retire(const Roster& roster, std::span<const DeviceId> devices) const {
+  return sign(roster, Change::retire, device_list(devices));
+}
+
+RosterPtr RosterAuthority::revoke(const Roster& roster, std::span<const DeviceId> devices) const {
+  return sign(roster, Change::revoke, device_list(devices));
+}
+
+RosterPtr RosterAuthority::reseat(const Roster& roster, std::span<const DeviceId> voters) const {
+  return sign(roster, Change::reseat, device_list(voters));
+}
+
+RosterPtr RosterAuthority::sign(const Roster& roster, Change change, ByteView items) const {
+  if (key_.public_key != roster.authority()) throw BadInput("that key is not this roster's authority");
+  const std::size_t each = roster_format::item_bytes(change);
+  const std::size_t most = roster_format::kMaxPayloadBytes / each * each;
+  roster_format::Update update{roster.version(), roster.head(), effective_, change};
+  Writer all;
+  for (; !items.empty(); items = items.subspan(update.items.size())) {
+    ++update.version;
+    update.items = items.first(std::min(items.size(), most));
+    Writer one;
+    roster_format::write_update(one, update);
+    one.raw(roster.scheme().sign(key_, one.view()));
+    update.previous = roster.scheme().digest(one.view());
+    all.raw(one.view());
+  }
+  return roster.extended(all.view());
+}
+
+}  // namespace meshtime

@@ -1,0 +1,48 @@
+// What the mine's authority signs: the founding roster, and each update.
+#pragma once
+
+#include <span>
+
+#include "device/roster/format.h"
+#include "device/roster/signed_roster.h"
+
+namespace meshtime {
+
+/// The file of a new roster, for `open_roster`. A device's number is its index in `entries`, and the voters
+/// are drawn by hash. Like everything here, it throws BadInput.
+Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
+                   const Scheme& scheme = ed25519(), TrueTime effective = {},
+                   std::uint32_t version = roster_format::kFirstVersion);
+
+/// The voters of the next seating, one safe step nearer to those that a fresh draw would give. Absent when
+/// they are those already.
+std::optional<std::vector<DeviceId>> next_voters(const Roster& roster);
+
+struct NewKey {
+  DeviceId device = 0;
+  PublicKey key{};
+};
+
+/// Each call gives the roster after a change, made in as many updates as it needs.
+class RosterAuthority {
+ public:
+  /// `effective` is the time that the updates state.
+  RosterAuthority(const KeyPair& key, TrueTime effective) : key_(key), effective_(effective) {}
+
+  [[nodiscard]] RosterPtr enrol(const Roster& roster, std::span<const RosterEntry> entries) const;
+  /// Gives devices a second live key.
+  [[nodiscard]] RosterPtr rotate(const Roster& roster, std::span<const NewKey> keys) const;
+  /// Ends a rotation: the older key no longer counts.
+  [[nodiscard]] RosterPtr retire(const Roster& roster, std::span<const DeviceId> devices) const;
+  [[nodiscard]] RosterPtr revoke(const Roster& roster, std::span<const DeviceId> devices) const;
+  /// The caller must first have seen a mine-wide certificate of the roster's present seating.
+  [[nodiscard]] RosterPtr reseat(const Roster& roster, std::span<const DeviceId> voters) const;
+
+ private:
+  [[nodiscard]] RosterPtr sign(const Roster& roster, roster_format::Change change, ByteView items) const;
+
+  KeyPair key_;
+  TrueTime effective_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,59 @@
+// The bytes of a roster file: a founding list, then signed updates. docs/roster.md gives the layout.
+#pragma once
+
+#include "common/base/codec.h"
+#include "device/roster/roster.h"
+
+namespace meshtime::roster_format {
+
+inline constexpr std::uint8_t kFormat = 1;
+inline constexpr std::size_t kEntryBytes = 64;
+inline constexpr std::size_t kMaxPayloadBytes = 768;  ///< Keeps an update within a frame of 1,024 bytes.
+inline constexpr std::uint32_t kMaxVersion = 200'000;
+inline constexpr std::size_t kMaxFileBytes = std::size_t{256} << 20U;
+/// A roster that is still being put together, and that no device may run on.
+inline constexpr std::uint32_t kDraftVersion = 0;
+inline constexpr std::uint32_t kFirstVersion = 1;
+
+/// What precedes the founding entries.
+struct Header {
+  std::uint32_t version = kFirstVersion;
+  PublicKey authority{};
+  TrueTime effective;
+  MineRules rules;
+  std::uint32_t devices = 0;
+  std::vector<DeviceId> voters;
+};
+
+enum class Change : std::uint8_t { enrol = 1, rotate = 2, retire = 3, revoke = 4, reseat = 5 };
+
+struct Update {
+  std::uint32_t version = 0;
+  Digest previous{};
+  TrueTime effective;
+  Change change = Change::enrol;
+  ByteView items;  ///< A whole number of items, each of `item_bytes(change)`.
+};
+
+/// 0 for a value that is no change.
+std::size_t item_bytes(Change change);
+
+// Readers throw BadInput. None of them checks a signature.
+void write_header(Writer& out, const Header& header);
+Header read_header(Reader& in);
+/// What the authority signs for a founding list whose header and entries have this digest.
+Bytes founding_message(const Digest& digest);
+
+void write_entry(Writer& out, const RosterEntry& entry);
+/// Both take `kEntryBytes` bytes.
+RosterEntry read_entry(ByteView bytes);
+PublicKey entry_key(ByteView bytes);
+/// Checks the flags of entries laid end to end, and says whether any is an anchor.
+bool any_anchor(ByteView entries);
+
+/// The update without its signature, which is what the authority signs.
+void write_update(Writer& out, const Update& update);
+/// Leaves `in` at the signature.
+Update read_update(Reader& in);
+
+}  // namespace meshtime::roster_format

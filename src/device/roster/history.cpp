@@ -1,0 +1,154 @@
+#include "device/roster/history.h"
+
+#include <fmt/core.h>
+
+#include "common/base/error.h"
+#include "device/roster/rules.h"
+
+namespace meshtime {
+
+using roster_format::Change;
+using roster_format::kEntryBytes;
+
+namespace {
+
+/// Bounds the work of checking one signature against every key that a device has held.
+constexpr std::size_t kMaxKeysPerDevice = 256;
+
+ByteView consumed(ByteView whole, const Reader& in) { return whole.first(whole.size() - in.rest().size()); }
+
+}  // namespace
+
+RosterHistory::RosterHistory(ByteView file, std::shared_ptr<const void> owner, const Scheme& scheme)
+    : scheme_(&scheme) {
+  if (file.size() > roster_format::kMaxFileBytes) throw BadInput("the roster is larger than 256 MiB");
+  Reader in(file);
+  header_ = roster_format::read_header(in);
+  const ByteView entries = in.raw(header_.devices * kEntryBytes);
+  const ByteView body = consumed(file, in);
+  const auto signature = in.array<sizeof(Signature)>();
+  if (!in.ok()) throw BadInput("the roster is cut short in its list of devices");
+  founding_digest_ = scheme.digest(body);
+  if (!scheme.verify(header_.authority, roster_format::founding_message(founding_digest_), signature)) {
+    throw BadInput("the roster is damaged: the authority's signature does not match");
+  }
+  validate(header_.rules);
+  blocks_.push_back({0, entries});
+  versions_.push_back({consumed(file, in), header_.devices, 0, roster_format::any_anchor(entries)});
+  seat(header_.voters);
+  append(in.rest(), std::move(owner));
+}
+
+void RosterHistory::append(ByteView updates, std::shared_ptr<const void> owner) {
+  owners_.push_back(std::move(owner));
+  for (Reader in(updates); !in.rest().empty();) {
+    const ByteView start = in.rest();
+    const roster_format::Update update = roster_format::read_update(in);
+    const ByteView body = consumed(start, in);
+    const auto signature = in.array<sizeof(Signature)>();
+    if (header_.version == roster_format::kDraftVersion) throw BadInput("a draft roster takes no updates");
+    if (update.version != newest() + 1 || update.previous != head(newest())) {
+      throw BadInput(fmt::format("roster update {} does not follow from this roster's version {}",
+                                 update.version, newest()));
+    }
+    // Each update holds the digest of the one before, so the last signature answers for them all.
+    if (in.rest().empty() && !scheme_->verify(header_.authority, body, signature)) {
+      throw BadInput(fmt::format("roster update {} is not signed by the mine's authority", update.version));
+    }
+    apply(update, consumed(start, in));
+  }
+}
+
+Digest RosterHistory::head(std::uint32_t version) const {
+  return version == header_.version ? founding_digest_ : scheme_->digest(at(version).section);
+}
+
+void RosterHistory::apply(const roster_format::Update& update, ByteView section) {
+  if (update.version > roster_format::kMaxVersion) {
+    throw BadInput(fmt::format("a roster has at most {} versions", roster_format::kMaxVersion));
+  }
+  versions_.push_back(versions_.back());
+  Version& next = versions_.back();
+  next.section = section;
+  if (update.change == Change::enrol) {
+    blocks_.push_back({next.size, update.items});
+    next.size += static_cast<DeviceId>(update.items.size() / kEntryBytes);
+    next.has_anchors = roster_format::any_anchor(update.items) || next.has_anchors;
+    if (next.size > kMaxDevices)
+      throw BadInput(fmt::format("a roster holds at most {} devices", kMaxDevices));
+  } else if (update.change == Change::reseat) {
+    std::vector<DeviceId> voters;
+    for (Reader in(update.items); !in.rest().empty();) voters.push_back(in.word<DeviceId>());
+    seat(std::move(voters));
+    ++next.seating;
+  } else {
+    change_keys(update);
+  }
+}
+
+void RosterHistory::change_keys(const roster_format::Update& update) {
+  for (Reader in(update.items); !in.rest().empty();) {
+    const auto device = in.word<DeviceId>();
+    if (device >= versions_.back().size)
+      throw BadInput(fmt::format("device {} is not in the roster", device));
+    const std::vector<KeyTerm> held = keys(device, update.version);
+    const bool rotating = held.size() > 1 && !held[1].ended;
+    if (held.front().revoked) throw BadInput(fmt::format("device {} has been revoked", device));
+    KeyEvent event{update.version, update.change, update.effective};
+    if (update.change == Change::rotate) {
+      if (rotating)
+        throw BadInput(fmt::format("device {} still has two live keys: retire the older", device));
+      if (held.size() >= kMaxKeysPerDevice) {
+        throw BadInput(fmt::format("device {} has had {} keys: enrol it anew", device, kMaxKeysPerDevice));
+      }
+      event.key = in.array<sizeof(PublicKey)>();
+    } else if (update.change == Change::retire && !rotating) {
+      throw BadInput(fmt::format("device {} has no old key to retire", device));
+    }
+    events_[device].push_back(event);
+  }
+}
+
+void RosterHistory::seat(std::vector<DeviceId> voters) {
+  if (voters.size() > kMaxVoters) throw BadInput(fmt::format("a roster has at most {} voters", kMaxVoters));
+  for (const DeviceId voter : voters) {
+    if (voter >= versions_.back().size || roster_format::read_entry(entry_bytes(voter)).vehicle ||
+        std::count(voters.begin(), voters.end(), voter) != 1) {
+      throw BadInput(fmt::format("device {} cannot hold that voter's seat", voter));
+    }
+  }
+  Seats next = seats_of(std::move(voters), header_.rules);
+  if (!seatings_.empty() && !quorums_intersect(seatings_.back(), next)) {
+    throw BadInput("the voters change too much at once: an old and a new quorum could disagree");
+  }
+  seatings_.push_back(std::move(next));
+}
+
+ByteView RosterHistory::entry_bytes(DeviceId device) const {
+  const auto after =
+      std::upper_bound(blocks_.begin(), blocks_.end(), device,
+                       [](DeviceId wanted, const Block& block) { return wanted < block.first; });
+  const Block& block = *std::prev(after);
+  return block.entries.subspan((device - block.first) * kEntryBytes, kEntryBytes);
+}
+
+std::vector<KeyTerm> RosterHistory::keys(DeviceId device, std::uint32_t version) const {
+  std::vector<KeyTerm> held{{roster_format::entry_key(entry_bytes(device))}};
+  const auto found = events_.find(device);
+  if (found == events_.end()) return held;
+  for (const KeyEvent& event : found->second) {
+    if (event.version > version) break;
+    if (event.change == Change::rotate) {
+      held.insert(held.begin(), {event.key});
+    } else if (event.change == Change::retire) {
+      held[1].ended = event.effective;
+    } else {
+      for (KeyTerm& term : held) {
+        term = {term.key, std::min(term.ended.value_or(event.effective), event.effective), true};
+      }
+    }
+  }
+  return held;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,74 @@
+// A running device's roster and signing key, kept up to date and across restarts. No I/O.
+#pragma once
+
+#include "common/base/disk.h"
+#include "device/roster/spreader.h"
+
+namespace meshtime {
+
+/// A roster, and a key of this device's that is live in it.
+struct Credentials {
+  RosterPtr roster;
+  KeyPair key;
+};
+
+/// What a membership asks of its owner, who takes these after each call.
+struct MembershipOutput {
+  std::vector<Message> messages;
+  std::vector<DiskRequest> disk;
+  /// To use from now on. Held back while the device has no live key, so that it never signs in the name of a
+  /// version under which the signature would fail.
+  std::optional<Credentials> credentials;
+};
+
+class Membership {
+ public:
+  /// The first byte of its keys on the disk, and the bit that marks its disk tokens.
+  static constexpr std::uint8_t kDiskPrefix = 0xF0;
+  static constexpr std::uint64_t kDiskToken = std::uint64_t{1} << 63U;
+  /// How long the old key stays in use after a rotation arrives, so that the whole mine has heard first.
+  static constexpr Nanos kKeyOverlap = 300 * kSecond;
+
+  /// Starts by asking the disk for the updates that it saved before.
+  Membership(DeviceId device, Credentials start, std::uint64_t seed, Counter now);
+
+  void on_message(ByteView body, Counter now);
+  /// See `Spreader::on_doubt`.
+  void on_doubt(Counter now) { spreader_.on_doubt(now); }
+  /// For results whose token has the bit `kDiskToken`.
+  void on_disk(const DiskResult& result, Counter now);
+  void on_timer(Counter now);
+  /// Takes signed updates laid end to end, skipping those that it holds. Throws BadInput, and changes
+  /// nothing.
+  void offer(ByteView updates, Counter now);
+  /// A private key that a rotation has named, or will.
+  void add_key(const KeyPair& key, Counter now);
+
+  [[nodiscard]] Counter next_timer() const;
+  MembershipOutput& output() { return output_; }
+  /// The newest version heard of.
+  [[nodiscard]] const RosterPtr& roster() const { return spreader_.roster(); }
+  /// False once the device is revoked, or its key is retired and it lacks the next.
+  [[nodiscard]] bool has_live_key() const { return in_use_.roster == roster(); }
+
+ private:
+  void load();
+  /// True if the disk may hold more.
+  bool restore(const std::vector<Row>& rows, Counter now);
+  void save(Counter now);
+  void choose_key(Counter now);
+  void settle(Counter now);
+
+  DeviceId device_;
+  Spreader spreader_;
+  Credentials in_use_;
+  std::optional<KeyPair> next_key_;
+  Counter switch_at_ = Counter::never();
+  std::uint32_t saved_;       ///< Versions up to this are on the disk, or came with the start.
+  std::uint32_t saving_ = 0;  ///< What `saved_` becomes if the write in hand succeeds.
+  bool disk_busy_ = false;
+  Counter retry_at_ = Counter::never();
+  MembershipOutput output_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,107 @@
+// The signed list of a mine's devices, and the rules that they share.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/base/ratings.h"
+#include "common/crypto/crypto.h"
+
+namespace meshtime {
+
+struct RosterEntry {
+  PublicKey key{};
+  bool vehicle = false;  ///< Moves, so it never vouches, votes or joins a datum.
+  bool anchor = false;   ///< Has a feed of true time.
+  bool revoked = false;
+  /// Only fetches logs. It is read back as a `vehicle` too, as it has no say in the time.
+  bool collector = false;
+  std::string name;  ///< Optional, for people: UTF-8, at most `kMaxNameBytes`.
+};
+
+/// One of the keys that a device has held.
+struct KeyTerm {
+  PublicKey key{};
+  /// When the authority stopped answering for the key. Absent while it is live.
+  std::optional<TrueTime> ended;
+  bool revoked = false;  ///< The device was revoked, as opposed to the key being retired after a rotation.
+};
+
+/// What every device in a mine must agree on.
+struct MineRules {
+  Ratings ratings;
+  int tolerated_faults = 1;  ///< In each neighbourhood: 0 or 1.
+  /// The budget of time frames for each device, in frames per 1,000 s.
+  std::int64_t frames_per_ks = 2'000;
+};
+
+inline constexpr std::size_t kMaxVoters = 31;
+inline constexpr DeviceId kMaxDevices = 1'000'000;
+inline constexpr std::size_t kMaxNameBytes = 31;
+
+/// The voters from one change of seats to the next. Quorums of consecutive seatings share a sound voter.
+struct Seats {
+  std::vector<DeviceId> voters;
+  std::size_t faulty = 0;
+  [[nodiscard]] std::size_t quorum() const { return (voters.size() + faulty) / 2 + 1; }
+};
+
+class Roster;
+using RosterPtr = std::shared_ptr<const Roster>;
+
+/// One version of a roster, with the history that led to it. Immutable, and safe to share between threads.
+/// Made by device/roster/builder.h, and read by device/roster/signed_roster.h.
+class Roster {
+ public:
+  virtual ~Roster() = default;
+
+  [[nodiscard]] virtual const PublicKey& authority() const = 0;
+  [[nodiscard]] virtual std::uint32_t version() const = 0;
+  [[nodiscard]] virtual const MineRules& rules() const = 0;
+  /// Devices are numbered from 0. A number is never reused.
+  [[nodiscard]] virtual DeviceId size() const = 0;
+  /// Absent for a number that is not in the roster.
+  [[nodiscard]] virtual std::optional<RosterEntry> entry(DeviceId device) const = 0;
+  [[nodiscard]] virtual bool has_anchors() const = 0;
+
+  /// Up to `kMaxVoters` fixed devices, drawn by hash. A voter's seat is its index here.
+  [[nodiscard]] virtual std::span<const DeviceId> voters() const = 0;
+  /// The most faulty voters that the mine-wide interval allows for.
+  [[nodiscard]] virtual std::size_t faulty_voters() const = 0;
+  [[nodiscard]] std::size_t quorum() const { return (voters().size() + faulty_voters()) / 2 + 1; }
+
+  /// How many times the seats have changed. A certificate names its seating, and a voter never returns to
+  /// an earlier one: a mine-wide certificate is then the proof that the seats may change again.
+  [[nodiscard]] virtual std::uint32_t seating() const = 0;
+  /// This seating or an earlier one; null for a later one. Valid as long as the roster.
+  [[nodiscard]] virtual const Seats* seats(std::uint32_t seating) const = 0;
+
+  [[nodiscard]] virtual const Scheme& scheme() const = 0;
+  /// For live statements. True if `device` is in good standing and signed `message`. During a rotation, both
+  /// of its keys count.
+  [[nodiscard]] virtual bool verify(DeviceId device, ByteView message, const Signature& signature) const = 0;
+  /// For statements kept as evidence. Also true for keys since retired or revoked, so whatever `verify`
+  /// accepted under an earlier version passes here.
+  [[nodiscard]] virtual bool verify_past(DeviceId device, ByteView message,
+                                         const Signature& signature) const = 0;
+  /// Every key that `device` has held, newest first.
+  [[nodiscard]] virtual std::vector<KeyTerm> keys(DeviceId device) const = 0;
+
+  /// The roster as it was at an earlier version, or this one; null for any other. Takes constant time.
+  [[nodiscard]] virtual RosterPtr at_version(std::uint32_t version) const = 0;
+  /// Names this version and all its history. The next update starts from it.
+  [[nodiscard]] virtual Digest head() const = 0;
+  /// The bytes that `version` adds to the file: the founding list for the first, else one signed update.
+  /// Empty for a version that this roster does not hold. Valid as long as the roster.
+  [[nodiscard]] virtual ByteView section(std::uint32_t version) const = 0;
+  /// This roster after one or more signed updates, laid end to end. Throws BadInput.
+  [[nodiscard]] virtual RosterPtr extended(ByteView updates) const = 0;
+};
+
+}  // namespace meshtime

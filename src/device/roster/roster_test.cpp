@@ -1,0 +1,186 @@
+#include <gmock/gmock.h>
+#include <rapidcheck.h>
+
+#include "common/base/error.h"
+#include "device/roster/rules.h"
+#include "device/roster/standing.h"
+#include "device/roster/test_mine.h"
+
+namespace meshtime {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr TrueTime kNoon{1'800'000'000 * kSecond};
+
+ByteView statement() { return bytes_of("a statement"); }
+Signature signed_with(std::uint32_t key) { return ed25519().sign(test_key(key), statement()); }
+
+/// Version 2 enrols device 6, 3 rotates device 1 to key 101, 4 retires its old key, and 5 revokes device 2.
+RosterPtr eventful(const TestMine& mine) {
+  const RosterAuthority authority(mine.authority, kNoon);
+  RosterPtr roster =
+      authority.enrol(*mine.roster, {{{.key = test_key(6).public_key, .anchor = true, .name = "six"}}});
+  roster = authority.rotate(*roster, {{{1, test_key(101).public_key}}});
+  roster = authority.retire(*roster, {{1}});
+  return authority.revoke(*roster, {{2}});
+}
+
+TEST(Roster, KeepsWhatItWasBuiltFrom) {
+  const MineRules rules{
+      .ratings = {.offset_ppb = 7, .bit_rate = 0}, .tolerated_faults = 0, .frames_per_ks = 250};
+  const std::vector<RosterEntry> entries{{.key = test_key(0).public_key, .name = std::string(31, 'n')},
+                                         {.key = test_key(1).public_key, .vehicle = true},
+                                         {.key = test_key(2).public_key, .collector = true}};
+  const RosterPtr roster = open_roster(build_roster(test_key(9), rules, entries));
+  EXPECT_EQ(roster->rules().ratings, rules.ratings);
+  EXPECT_EQ(roster->rules().frames_per_ks, 250);
+  EXPECT_EQ(roster->entry(0).value_or(RosterEntry{}).name, entries[0].name);
+  EXPECT_TRUE(roster->entry(2).value_or(RosterEntry{}).vehicle);
+  EXPECT_FALSE(roster->entry(3));
+  EXPECT_THAT(std::vector(roster->voters().begin(), roster->voters().end()), testing::ElementsAre(0));
+  EXPECT_FALSE(roster->verify(3, statement(), signed_with(3)));
+  EXPECT_THROW(require_authority(*roster, test_key(8).public_key), NotProven);
+}
+
+TEST(Roster, RefusesRulesOutOfRangeAndSharedKeys) {
+  EXPECT_THROW(validate({.ratings = {.offset_ppb = 200 * kPpm + 1}}), BadInput);
+  EXPECT_THROW(validate({.ratings = {.max_frame_bytes = 79}}), BadInput);
+  EXPECT_THROW(validate({.frames_per_ks = 99}), BadInput);
+  EXPECT_THROW(validate({.frames_per_ks = 20'001}), BadInput);
+  const TestMine mine(6);
+  const RosterAuthority authority(mine.authority, kNoon);
+  // Key 1 is retired, and still may not come back.
+  EXPECT_THROW((void)authority.enrol(*eventful(mine), {{{test_key(1).public_key}}}), BadInput);
+  EXPECT_THROW((void)authority.rotate(*eventful(mine), {{{2, test_key(102).public_key}}}), BadInput);
+  EXPECT_THROW((void)authority.retire(*mine.roster, {{0}}), BadInput);
+  EXPECT_THROW((void)authority.revoke(*mine.roster, {{6}}), BadInput);
+}
+
+TEST(Roster, AnswersForEveryVersionInItsFile) {
+  const RosterPtr newest = open_roster(roster_bytes(*eventful(TestMine(6))));
+  const auto live = [&](DeviceId device, std::uint32_t key) {
+    std::string versions;
+    for (std::uint32_t version = 1; version <= 5; ++version) {
+      if (newest->at_version(version)->verify(device, statement(), signed_with(key)))
+        versions += std::to_string(version);
+    }
+    return versions;
+  };
+  EXPECT_EQ(live(0, 0), "12345");
+  EXPECT_EQ(live(6, 6), "2345");
+  EXPECT_EQ(live(1, 1), "123");
+  EXPECT_EQ(live(1, 101), "345");
+  EXPECT_EQ(live(2, 2), "1234");
+  EXPECT_EQ(live(0, 1), "");
+  EXPECT_TRUE(newest->verify_past(1, statement(), signed_with(1)));
+  EXPECT_TRUE(newest->verify_past(2, statement(), signed_with(2)));
+  EXPECT_FALSE(newest->verify_past(2, statement(), signed_with(1)));
+  EXPECT_FALSE(newest->at_version(1)->has_anchors());
+  EXPECT_TRUE(newest->has_anchors());
+  EXPECT_EQ(newest->at_version(0), nullptr);
+  EXPECT_EQ(newest->at_version(3)->at_version(4), nullptr);
+  EXPECT_EQ(newest->at_version(3)->extended(newest->section(4))->head(), newest->at_version(4)->head());
+}
+
+TEST(Roster, NoticesAnyFlippedBitAndAnyCutInsideASection) {
+  const Bytes file = roster_bytes(*eventful(TestMine(6)));
+  int whole_prefixes = 0;
+  for (std::size_t at = 0; at < file.size(); ++at) {
+    Bytes damaged = file;
+    damaged[at] ^= static_cast<std::uint8_t>(1U << (at % 8));
+    EXPECT_THROW(open_roster(damaged), BadInput) << at;
+    try {
+      open_roster(ByteView(file).first(at), nullptr);
+      ++whole_prefixes;
+    } catch (const BadInput&) {
+      continue;
+    }
+  }
+  EXPECT_EQ(whole_prefixes, 4);
+}
+
+TEST(Roster, RefusesUpdatesFromAnotherHistory) {
+  const TestMine mine(6);
+  const RosterPtr fork = RosterAuthority(mine.authority, kNoon).revoke(*mine.roster, {{0}});
+  EXPECT_THAT([&] { (void)fork->extended(eventful(mine)->section(3)); },
+              ThrowsMessage<BadInput>(HasSubstr("does not follow")));
+  EXPECT_THROW((void)RosterAuthority(test_key(0), kNoon).revoke(*mine.roster, {{1}}), BadInput);
+}
+
+TEST(Standing, ARevokedKeyCannotHideBehindAnOldVersion) {
+  const RosterPtr newest = eventful(TestMine(6));
+  const auto judge = [&](DeviceId device, std::uint32_t version, std::optional<TrueTime> made) {
+    return judge_signature(*newest, version, device, statement(), signed_with(device), made);
+  };
+  EXPECT_EQ(judge(0, 1, kNoon + 1), "");
+  EXPECT_THAT([&] { judge(2, 1, kNoon); }, ThrowsMessage<NotProven>(HasSubstr("revoked")));
+  EXPECT_THAT(judge(2, 1, kNoon - 1), HasSubstr("backdated"));
+  EXPECT_THAT(judge(2, 1, std::nullopt), HasSubstr("backdated"));
+  EXPECT_THROW(judge(2, 5, kNoon - 1), NotProven);
+  EXPECT_THROW(judge(0, 6, kNoon), NotProven);
+  // A sound device that was cut off goes on with a key that it does not know to be retired.
+  EXPECT_EQ(judge(1, 1, kNoon - 1), "");
+  EXPECT_THAT(judge(1, 1, kNoon + 1), HasSubstr("retired"));
+  EXPECT_THAT(judge_witness(*newest, 2, kNoon), HasSubstr("revoked"));
+  EXPECT_EQ(judge_witness(*newest, 2, kNoon - 1) + judge_witness(*newest, 1, kNoon), "");
+}
+
+TEST(Standing, ALaterRevocationDoesNotReachBackToARetirement) {
+  const TestMine mine(6);
+  const RosterPtr newest = RosterAuthority(mine.authority, kNoon + kSecond).revoke(*eventful(mine), {{1}});
+  EXPECT_THAT(judge_signature(*newest, 1, 1, statement(), signed_with(1), kNoon + 1), HasSubstr("backdated"));
+  EXPECT_THROW(judge_signature(*newest, 1, 1, statement(), signed_with(1), kNoon + kSecond), NotProven);
+}
+
+TEST(Voters, FollowTheSizeOfTheMine) {
+  for (const auto [devices, faulty, quorum] :
+       std::vector<std::array<DeviceId, 3>>{{1, 0, 1}, {3, 0, 2}, {4, 1, 3}, {7, 2, 5}, {100, 9, 21}}) {
+    const TestMine mine(devices);
+    EXPECT_EQ(mine.roster->faulty_voters(), faulty);
+    EXPECT_EQ(mine.roster->quorum(), quorum);
+    EXPECT_FALSE(next_voters(*mine.roster));
+  }
+  EXPECT_EQ(TestMine(100, {.tolerated_faults = 0}).roster->quorum(), 16U);
+}
+
+TEST(Voters, CannotChangeSoFastThatQuorumsMiss) {
+  const TestMine mine(100);
+  std::vector<DeviceId> voters(mine.roster->voters().begin(), mine.roster->voters().end());
+  const auto replace = [&](std::size_t seat) {
+    DeviceId spare = 0;
+    while (std::count(voters.begin(), voters.end(), spare) +
+               std::count(mine.roster->voters().begin(), mine.roster->voters().end(), spare) >
+           0)
+      ++spare;
+    voters[seat] = spare;
+    return RosterAuthority(mine.authority, kNoon).reseat(*mine.roster, voters);
+  };
+  EXPECT_EQ(replace(0)->seating(), 1U);
+  EXPECT_THROW(replace(1), BadInput);
+}
+
+TEST(Voters, ReachAFreshDrawBySafeStepsAfterAnyGrowthAndLoss) {
+  EXPECT_TRUE(rc::check([] {
+    const DeviceId founders = *rc::gen::inRange<DeviceId>(1, 40);
+    const DeviceId total = founders + *rc::gen::inRange<DeviceId>(1, 40);
+    const TestMine mine(founders, {.tolerated_faults = *rc::gen::element(0, 1)});
+    const RosterAuthority authority(mine.authority, kNoon);
+    std::vector<RosterEntry> more;
+    for (DeviceId device = founders; device < total; ++device) more.push_back({test_key(device).public_key});
+    const DeviceId lost = *rc::gen::inRange<DeviceId>(0, total);
+    RosterPtr roster = authority.revoke(*authority.enrol(*mine.roster, more), {{lost}});
+    // `reseat` throws on a step whose quorums do not intersect.
+    while (const auto voters = next_voters(*roster)) {
+      roster = authority.reseat(*roster, *voters);
+      RC_ASSERT(roster->seating() <= 2 * kMaxVoters + 2);
+    }
+    RC_ASSERT(roster->voters().size() == std::min<std::size_t>(total - 1, kMaxVoters));
+    RC_ASSERT(std::count(roster->voters().begin(), roster->voters().end(), lost) == 0);
+    RC_ASSERT(roster->seats(0)->voters == mine.roster->seats(0)->voters);
+  }));
+}
+
+}  // namespace
+}  // namespace meshtime

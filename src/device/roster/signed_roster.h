@@ -1,0 +1,27 @@
+// Opening the bytes of a roster file.
+#pragma once
+
+#include "device/roster/roster.h"
+
+namespace meshtime {
+
+/// Checks a roster file against the authority that it names, and gives its newest version. The roster reads
+/// `file` in place, and holds `owner` to keep it alive. Throws BadInput.
+RosterPtr open_roster(ByteView file, std::shared_ptr<const void> owner, const Scheme& scheme = ed25519());
+RosterPtr open_roster(Bytes file, const Scheme& scheme = ed25519());
+
+/// The file that holds this version and its history.
+Bytes roster_bytes(const Roster& roster);
+
+/// When the authority says that a version, which the roster holds, took effect.
+TrueTime effective_time(const Roster& roster, std::uint32_t version);
+
+/// The pin: throws NotProven unless the roster is this authority's.
+void require_authority(const Roster& roster, const PublicKey& authority);
+
+/// The device that holds, or once held, `key`. Reads the whole roster.
+std::optional<DeviceId> find_device(const Roster& roster, const PublicKey& key);
+/// True if `device` may sign with `key` under this version.
+bool is_live(const Roster& roster, DeviceId device, const PublicKey& key);
+
+}  // namespace meshtime

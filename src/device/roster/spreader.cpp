@@ -1,0 +1,150 @@
+#include "device/roster/spreader.h"
+
+#include "common/base/error.h"
+#include "device/roster/format.h"
+
+namespace meshtime {
+namespace {
+
+enum class Body : std::uint8_t { announcement = 0, update = 1 };
+
+constexpr int kEnoughAgreeing = 2;
+/// After a start or a new version. A neighbour that hears only this device depends on these.
+constexpr int kOwedAfterChange = 3;
+constexpr std::size_t kMaxWanted = 8;
+constexpr Nanos kLeastReplyDelay = 20 * kMillisecond;
+constexpr Nanos kReplySpread = 200 * kMillisecond;
+constexpr std::int64_t kQuietPerAirTime = 20;
+constexpr std::size_t kMineTagBytes = 4;
+
+/// Tells apart mines whose radios hear each other.
+ByteView mine_tag(const Roster& roster) { return ByteView(roster.authority()).first(kMineTagBytes); }
+
+Writer start_message(Body kind, const Roster& roster) {
+  Writer out;
+  out.byte(roster_format::kFormat);
+  out.raw(mine_tag(roster));
+  out.byte(static_cast<std::uint8_t>(kind));
+  return out;
+}
+
+}  // namespace
+
+Spreader::Spreader(RosterPtr roster, std::uint64_t seed, Counter now)
+    : roster_(std::move(roster)), random_(seed), owed_(kOwedAfterChange) {
+  // A whole mine may start at once, and its first seconds belong to timekeeping.
+  start_interval(4 * kShortestInterval, now);
+}
+
+void Spreader::on_message(ByteView body, Counter now) {
+  Reader in(body);
+  const std::uint8_t format = in.byte();
+  const auto tag = in.array<kMineTagBytes>();
+  const auto kind = static_cast<Body>(in.byte());
+  if (!in.ok() || format != roster_format::kFormat) return;
+  if (!std::equal(tag.begin(), tag.end(), mine_tag(*roster_).begin())) return;
+  if (kind == Body::update) return on_update(in.rest(), now);
+  const auto version = static_cast<std::uint32_t>(in.varint(roster_format::kMaxVersion));
+  if (kind == Body::announcement && in.done() && version >= roster_format::kFirstVersion) {
+    on_announcement(version, now);
+  }
+}
+
+void Spreader::on_announcement(std::uint32_t version, Counter now) {
+  if (version == roster_->version()) {
+    agreeing_ = std::min(agreeing_ + 1, kEnoughAgreeing);
+    return;
+  }
+  if (interval_ > kShortestInterval) start_interval(kShortestInterval, now);
+  if (version > roster_->version()) {
+    highest_heard_ = version;
+    return ask_soon(now);
+  }
+  if (std::find(wanted_.begin(), wanted_.end(), version + 1) != wanted_.end()) return;
+  // Chance decides who is dropped and who is served, so that no one asker can shut the others out.
+  if (wanted_.size() == kMaxWanted) wanted_.erase(wanted_.begin() + random_.below(kMaxWanted));
+  wanted_.push_back(version + 1);
+  if (send_at_ == Counter::never()) send_at_ = soon(std::max({now, quiet_until_, updates_.ready_at()}));
+}
+
+void Spreader::on_update(ByteView bytes, Counter now) {
+  try {
+    Reader in(bytes);
+    const std::uint32_t version = roster_format::read_update(in).version;
+    const ByteView body = bytes.first(bytes.size() - in.rest().size());
+    const auto signature = in.array<sizeof(Signature)>();
+    const ByteView held = roster_->section(version);
+    if (std::equal(held.begin(), held.end(), bytes.begin(), bytes.end())) {
+      std::erase(wanted_, version);
+    } else if (version == roster_->version() + 1 && in.done() &&
+               roster_->scheme().verify(roster_->authority(), body, signature)) {
+      adopt(roster_->extended(bytes), now);
+    }
+  } catch (const BadInput&) {
+    // Malformed, or from another history: as if it had been lost.
+  }
+}
+
+void Spreader::adopt(RosterPtr roster, Counter now) {
+  roster_ = std::move(roster);
+  owed_ = kOwedAfterChange;
+  const Counter due = announce_at_;
+  start_interval(kShortestInterval, now);
+  announce_at_ = std::min(announce_at_, std::max(due, announcements_.ready_at()));
+  if (highest_heard_ > roster_->version()) ask_soon(now);
+}
+
+void Spreader::on_doubt(Counter now) {
+  if (now < doubt_ignored_until_) return;
+  const bool fresh = now - doubt_ignored_until_ > kLongestInterval;
+  doubt_gap_ = fresh ? kShortestInterval : std::min(2 * doubt_gap_, kLongestInterval);
+  doubt_ignored_until_ = now + doubt_gap_;
+  ask_soon(now);
+}
+
+void Spreader::on_timer(Counter now, std::vector<Message>& out) {
+  if (now >= announce_at_) announce(now, out);
+  if (now >= interval_ends_) start_interval(std::min(2 * interval_, kLongestInterval), now);
+  if (now >= send_at_) send_update(now, out);
+}
+
+Counter Spreader::next_timer() const { return std::min({announce_at_, interval_ends_, send_at_}); }
+
+void Spreader::start_interval(Nanos length, Counter now) {
+  interval_ = length;
+  agreeing_ = 0;
+  announce_at_ = std::max(now + length / 2 + random_.below(length / 2), announcements_.ready_at());
+  interval_ends_ = std::max(now + length, announce_at_);
+}
+
+void Spreader::ask_soon(Counter now) {
+  owed_ = std::max(owed_, 1);
+  announce_at_ = std::min(announce_at_, soon(std::max(now, announcements_.ready_at())));
+}
+
+void Spreader::announce(Counter now, std::vector<Message>& out) {
+  announce_at_ = Counter::never();
+  if (owed_ == 0 && agreeing_ >= kEnoughAgreeing) return;
+  owed_ = std::max(owed_ - 1, 0);
+  Writer body = start_message(Body::announcement, *roster_);
+  body.varint(roster_->version());
+  out.push_back({MessageKind::roster, body.take()});
+  announcements_.spend(now);
+}
+
+void Spreader::send_update(Counter now, std::vector<Message>& out) {
+  if (!wanted_.empty()) {
+    const auto chosen = wanted_.begin() + random_.below(static_cast<std::int64_t>(wanted_.size()));
+    Writer body = start_message(Body::update, *roster_);
+    body.raw(roster_->section(*chosen));
+    wanted_.erase(chosen);
+    quiet_until_ = now + kQuietPerAirTime * roster_->rules().ratings.air_time(body.view().size());
+    out.push_back({MessageKind::roster, body.take()});
+    updates_.spend(now);
+  }
+  send_at_ = wanted_.empty() ? Counter::never() : soon(std::max(quiet_until_, updates_.ready_at()));
+}
+
+Counter Spreader::soon(Counter now) { return now + kLeastReplyDelay + random_.below(kReplySpread); }
+
+}  // namespace meshtime

@@ -1,0 +1,59 @@
+#include "device/roster/standing.h"
+
+#include <fmt/core.h>
+
+#include "common/base/error.h"
+#include "common/utc/utc.h"
+#include "device/roster/signed_roster.h"
+
+namespace meshtime {
+
+std::optional<TrueTime> earliest_instant(const Answer& answer) {
+  if (answer.true_interval) return answer.true_interval->earliest;
+  if (answer.interval) return TrueTime{answer.interval->earliest.ns};
+  return std::nullopt;
+}
+
+std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceId device, ByteView message,
+                            const Signature& signature, std::optional<TrueTime> made) {
+  const RosterPtr named = newest.at_version(version);
+  if (!named) {
+    throw NotProven(fmt::format("it names roster version {}, and this roster file ends at version {}",
+                                version, newest.version()));
+  }
+  const std::vector<KeyTerm> held = newest.keys(device);
+  for (const KeyTerm& term : held) {
+    if (!is_live(*named, device, term.key) || !newest.scheme().verify(term.key, message, signature)) continue;
+    if (!term.ended) return {};
+    // A revocation dates from the end of the newest key, even if this one was retired before.
+    const TrueTime ended = held.front().ended.value_or(*term.ended);
+    const bool late = made && *made >= ended;
+    const std::string since = format_utc(ended.ns);
+    if (term.revoked && late) {
+      throw NotProven(fmt::format("it is dated after {}, when device {}'s key was revoked", since, device));
+    }
+    if (term.revoked) {
+      return fmt::format(
+          "device {}'s key was revoked from {}; whoever holds it could have backdated this, so rely on it "
+          "only "
+          "with a neighbour's receipt or an archive from before then",
+          device, since);
+    }
+    if (!late) return {};
+    return fmt::format(
+        "device {} signed with a key that was retired from {}; either it had not yet heard, or somebody else "
+        "holds that key",
+        device, since);
+  }
+  throw NotProven(fmt::format("the signature is not device {}'s in roster version {}", device, version));
+}
+
+std::string judge_witness(const Roster& newest, DeviceId device, std::optional<TrueTime> made) {
+  const std::vector<KeyTerm> held = newest.keys(device);
+  if (held.empty() || !made) return {};
+  const KeyTerm& last = held.front();
+  if (!last.ended || *made < *last.ended) return {};
+  return fmt::format("it relies on device {}, which was revoked from {}", device, format_utc(last.ended->ns));
+}
+
+}  // namespace meshtime

@@ -1,0 +1,25 @@
+// What a signature is worth, given everything that the authority has said since it was made.
+#pragma once
+
+#include "common/base/answer.h"
+#include "device/roster/roster.h"
+
+namespace meshtime {
+
+/// The earliest that an answer can have been given: by true time, or by mesh time where it has no other.
+std::optional<TrueTime> earliest_instant(const Answer& answer);
+
+/// Checks a statement that names roster `version` and dates itself no earlier than `made`. A thief can name
+/// any old version, so the key is also held against `newest`.
+///
+/// Throws NotProven if `newest` lacks `version`, if no key that was live in it made the signature, or if the
+/// device had been revoked by `made`. Otherwise returns a caution to show, which is empty for a key in good
+/// standing, and for one that was retired after `made`.
+std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceId device, ByteView message,
+                            const Signature& signature, std::optional<TrueTime> made);
+
+/// For a device whose statements are evidence for an answer: a caution if it had been revoked by `made`,
+/// which a sound issuer may not yet have heard. Otherwise empty.
+std::string judge_witness(const Roster& newest, DeviceId device, std::optional<TrueTime> made);
+
+}  // namespace meshtime

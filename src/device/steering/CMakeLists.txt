@@ -1,0 +1,1 @@
+meshtime_library(steering mt_bounds)

@@ -1,0 +1,140 @@
+#include "device/steering/consensus.h"
+
+#include "common/base/extremes.h"
+#include "device/steering/averages.h"
+
+namespace meshtime {
+namespace {
+
+// The weight of the neighbours' mean. The rest goes to the survey's midpoint, which is the long-range path.
+constexpr double kNeighbourWeight = 0.9;
+constexpr Nanos kWidestLink = 3;
+constexpr double kSteadyDoubtPpb = 250;
+constexpr std::size_t kMaxAveraged = 32;
+
+// Up to one value for each ruler.
+template <class T>
+class PerRuler {
+ public:
+  void add(T value) { values_[count_++] = value; }
+  std::optional<T> middle() {
+    return count_ == 0 ? std::nullopt : std::optional(median(std::span(values_).first(count_)));
+  }
+
+ private:
+  std::array<T, kMaxMembers> values_{};
+  std::size_t count_ = 0;
+};
+
+double slope_ppb(const Certificate& certificate, const Line& line) {
+  const Nanos length = line.until - line.from;
+  return static_cast<double>(certificate.span() - length) * 1e9 / static_cast<double>(length);
+}
+
+}  // namespace
+
+void Consensus::observe(const Fix& fix) {
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    if (const auto& bounds = fix.bounds[r]) estimators_[r].observe(fix.at, *bounds);
+  }
+}
+
+std::optional<Nanos> Consensus::offset_of(const Viewpoint& view, const Source& source) const {
+  const Nanos lean = view.charter ? source.standing->datum_lean : source.standing->truth_lean;
+  const Claim& claim = source.statement->claim;
+  if (view.charter && (!claim.followed || claim.followed->group != view.subject)) return std::nullopt;
+  PerRuler<Nanos> offsets;
+  for (std::size_t r = 0; r < view.rulers(); ++r) {
+    const RulerClaim* said = claim.find(view.subject, r);
+    const auto& trend = estimators_[r].trend();
+    if (said == nullptr || !trend) continue;
+    const Nanos ahead = said->bounds.middle() - trend->at(source.when.middle());
+    offsets.add(std::clamp(ahead, -kSecond, kSecond) + lean - correction_);
+  }
+  return offsets.middle();
+}
+
+void Consensus::average(const Viewpoint& view, std::span<const Source> sources) {
+  const auto usable = [](const Source& source) { return source.trusted && source.fresh; };
+  Lowest<Nanos> narrowest(kMaxCounter);
+  for (const Source& source : sources) {
+    if (usable(source)) narrowest.add(source.when.width());
+  }
+  // A link much wider than a good one hides a delay in one direction, which would shift its middle.
+  const std::size_t trim = view.vouches_needed() - 1;
+  good_link_ = std::min(narrowest.without(trim), good_link_ + good_link_ / 16 + 1);
+
+  std::array<double, kMaxAveraged> offsets{};
+  std::size_t count = 0;
+  for (const Source& source : sources) {
+    if (!usable(source) || source.when.width() > kWidestLink * good_link_ || count == kMaxAveraged) continue;
+    if (const auto offset = offset_of(view, source)) offsets[count++] = static_cast<double>(*offset);
+  }
+  const double around = count > 2 * trim ? trimmed_mean(std::span(offsets).first(count), trim) : 0;
+  correction_ = std::llround(kNeighbourWeight * (static_cast<double>(correction_) + around));
+}
+
+RulerTrends Consensus::trends() const {
+  RulerTrends trends;
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    if (const auto& trend = estimators_[r].trend())
+      trends[r] = Trend{trend->x, trend->y + correction_, trend->ppb};
+  }
+  return trends;
+}
+
+Nanos Consensus::lean(const RulerClaims& claims, Nanos at) const {
+  PerRuler<Nanos> leans;
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    const auto& trend = estimators_[r].trend();
+    const auto& claim = claims[r];
+    if (!trend || !claim) continue;
+    const Nanos guess = std::clamp(trend->at(at) + correction_, claim->bounds.earliest, claim->bounds.latest);
+    leans.add(guess - claim->bounds.middle());
+  }
+  return leans.middle().value_or(0);
+}
+
+bool Consensus::steady() const {
+  PerRuler<double> doubts;
+  for (const Estimator& estimator : estimators_) {
+    if (estimator.trend()) doubts.add(estimator.rate_doubt_ppb());
+  }
+  return doubts.middle().value_or(2 * kSteadyDoubtPpb) < kSteadyDoubtPpb;
+}
+
+Trend course_of(const Certificate& certificate, const Line& line, const Trend& ruler, Nanos x) {
+  const Nanos counter = ruler.at(x);
+  const double slope = slope_ppb(certificate, line);
+  const double natural = slope - static_cast<double>(certificate.slew_ppb);
+  const Trend mesh = counter > line.until  ? Trend{line.until, certificate.until.ns, natural}
+                     : counter < line.from ? Trend{line.from, certificate.from.ns, natural}
+                                           : Trend{line.from, certificate.from.ns, slope};
+  return {x, mesh.at(std::clamp(counter, -kMaxCounter, kMaxCounter)), chain(mesh.ppb, ruler.ppb)};
+}
+
+std::optional<Trend> course_of(const Certificate& certificate, const RulerTrends& rulers, Nanos x) {
+  PerRuler<Nanos> times;
+  PerRuler<double> rates;
+  for (std::size_t m = 0; m < certificate.lines.size(); ++m) {
+    const auto& ruler = rulers[m];
+    if (!ruler) continue;
+    const Trend course = course_of(certificate, certificate.lines[m], *ruler, x);
+    times.add(course.y);
+    rates.add(course.ppb);
+  }
+  const auto time = times.middle();
+  return time ? std::optional(Trend{x, *time, rates.middle().value_or(0)}) : std::nullopt;
+}
+
+std::optional<double> natural_ppb(const Certificate& certificate, const RulerTrends& rulers) {
+  PerRuler<double> rates;
+  for (std::size_t m = 0; m < certificate.lines.size(); ++m) {
+    const double natural =
+        slope_ppb(certificate, certificate.lines[m]) - static_cast<double>(certificate.slew_ppb);
+    if (const auto& ruler = rulers[m]) rates.add(chain(natural, ruler->ppb));
+  }
+  return rates.middle();
+}
+
+}  // namespace meshtime

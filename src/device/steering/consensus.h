@@ -1,0 +1,45 @@
+// A device's best guess of a subject's rulers: a trimmed mean of its neighbours' guesses, tied to the survey.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+
+#include "device/bounds/survey.h"
+#include "device/steering/estimator.h"
+
+namespace meshtime {
+
+using RulerTrends = std::array<std::optional<Trend>, kMaxMembers>;
+
+class Consensus {
+ public:
+  /// Call once for each new fix that brings news.
+  void observe(const Fix& fix);
+  /// One round of averaging.
+  void average(const Viewpoint& view, std::span<const Source> sources);
+
+  /// Each ruler against this device's counter.
+  [[nodiscard]] RulerTrends trends() const;
+  /// The guess less the middle of these claims, for neighbours to average.
+  [[nodiscard]] Nanos lean(const RulerClaims& claims, Nanos at) const;
+  /// How far a source's guess is ahead of this device's.
+  [[nodiscard]] std::optional<Nanos> offset_of(const Viewpoint& view, const Source& source) const;
+  /// Whether most rulers' rates are known well enough for the ensemble.
+  [[nodiscard]] bool steady() const;
+
+ private:
+  std::array<Estimator, kMaxMembers> estimators_;
+  Nanos good_link_ = kMaxCounter;  ///< The width of a good link lately. It rises only slowly.
+  Nanos correction_ = 0;           ///< What averaging adds to every estimator.
+};
+
+/// Mesh time against this device's counter at x, by a certificate's lines. Outside the span they run straight
+/// on, without the slew.
+std::optional<Trend> course_of(const Certificate& certificate, const RulerTrends& rulers, Nanos x);
+/// One member's line, likewise.
+Trend course_of(const Certificate& certificate, const Line& line, const Trend& ruler, Nanos x);
+/// The rate of `course_of` without the slew: the ensemble's rate, or true time's.
+std::optional<double> natural_ppb(const Certificate& certificate, const RulerTrends& rulers);
+
+}  // namespace meshtime

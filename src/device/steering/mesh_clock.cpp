@@ -1,0 +1,58 @@
+#include "device/steering/mesh_clock.h"
+
+#include "common/base/error.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::int64_t kSlewLimitPpb = 500 * kPpm;
+constexpr Nanos kNotice = 20 * kMillisecond;
+constexpr double kGainPerPpb = 0x1p32 * 1e-9;
+
+}  // namespace
+
+// The limit holds against true time too, which the counter may itself be off.
+MeshClock::MeshClock(const Ratings& ratings)
+    : limit_ppb_(static_cast<double>(kSlewLimitPpb - ratings.offset_ppb - 2 * kPpm)) {}
+
+std::int64_t MeshClock::gain_for(double ppb) const {
+  return std::llround(std::clamp(ppb, -limit_ppb_, limit_ppb_) * kGainPerPpb);
+}
+
+void MeshClock::set(Counter now, MeshTime time, double ppb) {
+  ensure(!is_set(), "the mesh clock is set once");
+  segments_.push_back({now, {time.ns, gain_for(ppb)}});
+}
+
+void MeshClock::steer(Counter now, Counter meet_at, MeshTime target) {
+  const Segment last = segments_.back();
+  const Counter turn = now + kNotice;
+  if (last.start > now || meet_at <= turn) return;
+  const Nanos time = last.ray.at(turn - last.start);
+  const auto span = static_cast<double>(meet_at - turn);
+  segments_.push_back({turn, {time, gain_for((static_cast<double>(target.ns - time) - span) * 1e9 / span)}});
+  while (now - segments_[1].start > kHistory) segments_.pop_front();
+}
+
+std::optional<MeshTime> MeshClock::at(Counter counter) const {
+  const auto segment = std::find_if(segments_.rbegin(), segments_.rend(),
+                                    [&](const Segment& each) { return each.start <= counter; });
+  if (segment == segments_.rend()) return std::nullopt;
+  return MeshTime{segment->ray.at(counter - segment->start)};
+}
+
+double MeshClock::rate_ppb() const {
+  return is_set() ? static_cast<double>(segments_.back().ray.gain) / kGainPerPpb : 0;
+}
+
+void MeshClock::describe(Outlook& outlook) const {
+  const Segment& last = segments_.back();
+  outlook.time_after = last.ray;
+  outlook.time_before = last.ray;
+  outlook.turn = last.start - outlook.base;
+  if (outlook.turn <= 0 || segments_.size() < 2) return;
+  const Segment& before = segments_[segments_.size() - 2];
+  outlook.time_before = {before.ray.at(outlook.base - before.start), before.ray.gain};
+}
+
+}  // namespace meshtime

@@ -1,0 +1,46 @@
+// The mesh clock: set once, and from then on only slewed.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "common/base/outlook.h"
+#include "common/base/ratings.h"
+#include "device/steering/estimator.h"
+
+namespace meshtime {
+
+/// How long past readings stay answerable.
+inline constexpr Nanos kHistory = 120 * kSecond;
+
+class MeshClock {
+ public:
+  explicit MeshClock(const Ratings& ratings);
+
+  [[nodiscard]] bool is_set() const { return !segments_.empty(); }
+  void set(Counter now, MeshTime time, double ppb);
+  /// Turns the clock towards `target`, as fast as the slew limit lets it. The turn comes a little after
+  /// `now`, so that readers of the last outlook never see a rate that is no longer in force.
+  void steer(Counter now, Counter meet_at, MeshTime target);
+  /// For a counter that has broken its ratings, which is as good as a restart: what it showed was never
+  /// justified.
+  void unset() { segments_.clear(); }
+
+  /// Absent before the clock was set, or more than `kHistory` ago.
+  [[nodiscard]] std::optional<MeshTime> at(Counter counter) const;
+  [[nodiscard]] double rate_ppb() const;
+  /// Fills in the clock's rays from the outlook's base.
+  void describe(Outlook& outlook) const;
+
+ private:
+  struct Segment {
+    Counter start;
+    Ray ray;
+  };
+  [[nodiscard]] std::int64_t gain_for(double ppb) const;
+
+  double limit_ppb_;
+  std::deque<Segment> segments_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,1 @@
+meshtime_library(timekeeper mt_groups)

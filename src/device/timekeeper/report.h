@@ -1,0 +1,48 @@
+// What a device can tell an operator about its timekeeping.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/base/answer.h"
+#include "common/base/verdict.h"
+
+namespace meshtime {
+
+struct NeighbourReport {
+  DeviceId device = 0;
+  BootId boot = 0;
+  Verdict verdict = Verdict::unconfirmed;
+  Nanos silent_for = 0;
+  double heard_share = 0;                ///< Of its recent beacons, those that arrived here.
+  double echoed_share = 0;               ///< Of this device's recent beacons, those that it received.
+  std::optional<Nanos> link_half_width;  ///< The bound on its counter, from here.
+  std::optional<Nanos> offset;           ///< Its estimate of group time, less this device's.
+  std::optional<double> drift_ppm;       ///< Its oscillator's rate, less this device's.
+};
+
+/// The half-widths that the device would state some time from now, if no frame ever arrived again.
+struct Forecast {
+  Nanos after = 0;
+  std::optional<Nanos> half_width;
+  std::optional<Nanos> group_half_width;
+};
+
+struct KeeperReport {
+  Answer answer;
+  std::optional<BoundTerms> terms;
+  std::vector<DeviceId> datum;  ///< The members of the group's datum.
+  std::optional<double> depth;  ///< Roughly the hops to the datum, by second-best paths.
+  std::size_t support = 0;      ///< Voters known to back the group.
+  std::optional<Nanos> certificate_left;
+  double rate_ppm = 0;  ///< The mesh clock's rate against the counter.
+  Nanos slew_left = 0;  ///< The correction that the mesh clock still owes.
+  bool voter = false;
+  bool too_thin = false;  ///< Too few fixed neighbours to keep a tight bound beside one silent liar.
+  Nanos beacon_period = 0;
+  std::vector<NeighbourReport> neighbours;
+  std::vector<Forecast> forecast;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,113 @@
+// Timekeepers that all hear each other, on extreme clocks and a radio with no delay but the floor.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "device/bounds/test_clock.h"
+#include "device/roster/test_mine.h"
+#include "device/timekeeper/timekeeper.h"
+
+namespace meshtime {
+
+class TestRoom {
+ public:
+  static constexpr Nanos kEpoch = 1'800'000'000 * kSecond;
+  static constexpr Nanos kFeedError = kMicrosecond;
+
+  struct Node {
+    TestClock clock;
+    std::unique_ptr<Timekeeper> keeper;
+    BootId boot = 0;
+    Bytes disk;
+    bool cut_off = false;
+  };
+
+  /// The first `anchors` devices have feeds, which are as far off as they admit. Runs may last 400 s.
+  TestRoom(DeviceId devices, DeviceId anchors, std::uint64_t seed) : random(seed), anchors_(anchors) {
+    std::vector<RosterEntry> entries;
+    for (DeviceId device = 0; device < devices; ++device)
+      entries.push_back({.key = test_key(device).public_key, .anchor = device < anchors});
+    roster = open_roster(build_roster(test_key(~0U), {}, entries));
+    nodes.resize(devices);
+    for (DeviceId device = 0; device < devices; ++device) {
+      nodes[device].clock = TestClock::extreme({}, 100e9L + random.below(kSecond), random);
+      start(device, random.below(kSecond) - kSecond / 2);
+    }
+  }
+
+  /// Starts a device afresh, from its disk.
+  void start(DeviceId device, Nanos calendar_error) {
+    Node& node = nodes[device];
+    node.clock.at_pivot -= node.clock.at(now) - 0.5L;
+    node.boot = random.next();
+    node.keeper = std::make_unique<Timekeeper>(Identity{device, node.boot, test_key(device), roster},
+                                               Counter{}, CalendarTime{kEpoch + now + calendar_error});
+    node.keeper->restore(node.disk, {});
+  }
+
+  [[nodiscard]] Counter counter(DeviceId device) const { return {nodes[device].clock.reading(now)}; }
+  [[nodiscard]] Answer answer(DeviceId device) const { return nodes[device].keeper->answer(counter(device)); }
+
+  /// Sends a message from outside, now.
+  void inject(DeviceId to, const Message& message) {
+    in_air_.emplace(now + Ratings{}.floor(message.body.size()), std::pair(to, message));
+  }
+
+  void run(Nanos span) {
+    for (const Nanos end = now + span; now < end;) {
+      Nanos next = std::min(end, (now / kSecond + 1) * kSecond);
+      for (DeviceId device = 0; device < nodes.size(); ++device) next = std::min(next, serve(device));
+      now = in_air_.empty() ? next : std::min(next, in_air_.begin()->first);
+      for (; !in_air_.empty() && in_air_.begin()->first <= now; in_air_.erase(in_air_.begin())) {
+        const auto& [to, message] = in_air_.begin()->second;
+        nodes[to].keeper->on_message(message.kind, message.body, {counter(to), message.body.size()},
+                                     counter(to));
+      }
+      for (DeviceId device = 0; feeds && now % kSecond == 0 && device < anchors_; ++device) {
+        const Nanos error = random.below(2) == 0 ? kFeedError : -kFeedError;
+        nodes[device].keeper->on_feed({counter(device), {kEpoch + now + error}, kFeedError});
+      }
+    }
+  }
+
+  Random random;
+  RosterPtr roster;
+  std::deque<Node> nodes;
+  Nanos now = 0;
+  bool feeds = true;
+  std::vector<Accusation> accusations;
+  Bytes last_trail;
+  /// Sees each message that a device sends. False keeps it off the air.
+  std::function<bool(DeviceId, const Message&)> tap;
+
+ private:
+  /// Returns when the device next needs serving.
+  Nanos serve(DeviceId device) {
+    Node& node = nodes[device];
+    if (counter(device) >= node.keeper->next_timer()) node.keeper->on_timer(counter(device));
+    KeeperOutput output = std::exchange(node.keeper->output(), {});
+    if (output.save) {
+      node.disk = *output.save;
+      node.keeper->on_saved(true, counter(device));
+    }
+    accusations.insert(accusations.end(), output.accusations.begin(), output.accusations.end());
+    if (!output.trails.empty()) last_trail = output.trails.back();
+    for (const Message& message : output.messages) {
+      if (message.stamp_token != 0)
+        node.keeper->on_sent(message.stamp_token, counter(device), message.body.size());
+      if (node.cut_off || (tap && !tap(device, message))) continue;
+      for (DeviceId to = 0; to < nodes.size(); ++to) {
+        if (to != device && !nodes[to].cut_off) inject(to, message);
+      }
+    }
+    return std::max<Nanos>(now, std::llround(node.clock.when(node.keeper->next_timer().ns))) +
+           2 * node.clock.tick;
+  }
+
+  DeviceId anchors_;
+  std::multimap<Nanos, std::pair<DeviceId, Message>> in_air_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,279 @@
+#include "device/timekeeper/timekeeper.h"
+
+#include "device/timekeeper/allegiance.h"
+#include "device/timekeeper/forecast.h"
+#include "device/timekeeper/politics.h"
+#include "device/timekeeper/speech.h"
+#include "device/timekeeper/status.h"
+#include "device/timekeeper/steering.h"
+
+namespace meshtime {
+namespace {
+
+// Calls may come slightly out of order with the readings that they carry.
+constexpr Nanos kJumpedBack = 100 * kMillisecond;
+
+}  // namespace
+
+class Timekeeper::Impl {
+ public:
+  Impl(Identity identity, Counter now, CalendarTime calendar)
+      : state(std::move(identity), now, calendar),
+        latest_(now),
+        last_round_(now),
+        trailed_(now.ns),
+        next_round_(now + state.random.below(state.pace.period)) {}
+
+  void on_message(MessageKind kind, ByteView body, Arrival arrival, Counter now) {
+    check_counter(now);
+    bool joined = false;
+    if (kind == MessageKind::beacon) {
+      const Neighbour* sender =
+          state.neighbourhood.receive(body, arrival, state.roster(), state.output.roster_doubt);
+      joined =
+          sender != nullptr && sender->group() != state.allegiance.group && join_better_group(state, now);
+    } else if (kind == MessageKind::certificate) {
+      joined = on_gossip(state, body, now);
+    } else if (kind == MessageKind::map && !state.vehicle) {
+      if (const auto map = open_hop_map(body, state.roster()))
+        state.landmarks.receive(*map, state.neighbourhood, now);
+    }
+    if (joined) hurry(now);
+    if (joined || kind != MessageKind::beacon) reschedule();
+  }
+
+  void on_timer(Counter now) {
+    check_counter(now);
+    if (now >= next_round_) round(now);
+    if (now >= handover_) handover_ = Counter::never();
+    std::vector<Message>& out = state.output.messages;
+    state.council.poll(out, now);
+    if (state.courier.next_timer(state.ledger) <= now &&
+        state.courier.poll(state.ledger, place_of(state, now), state.roster(), out, now)) {
+      choose_surveys(state, now);
+    }
+    if (const auto map = state.landmarks.poll(now)) {
+      out.push_back({MessageKind::map, seal(*map, state.identity.key, state.roster().scheme())});
+    }
+    save();
+    reschedule();
+  }
+
+  void on_saved(bool durable, Counter now) {
+    const auto lead_s = std::exchange(state.saving_lead_s, std::nullopt);
+    if (durable && lead_s) state.floor.on_saved(*lead_s);
+    if (state.held_vote && state.held_vote->saving) {
+      if (durable) release_vote(state, now);
+      state.held_vote.reset();
+    }
+    if (!durable) {
+      state.unsaved = true;
+      retry_save_ = now + state.pace.silence;
+    }
+    reschedule();
+  }
+
+  [[nodiscard]] Counter next_timer() const { return next_timer_; }
+
+  KeeperState state;
+
+ private:
+  void round(Counter now) {
+    if (state.unwitnessed(now)) {
+      forget_measurements(now);
+      state.clock_unchecked = true;
+    }
+    if (state.neighbourhood.review(now)) on_own_clock_fault(now);
+    // Old fixes and links hold only if this counter kept to its ratings since.
+    if (state.neighbourhood.disputed(now)) {
+      state.neighbourhood.forget_silent(now);
+      state.surveyor.clear();
+    }
+    // Until rates are known, every moment between two claims is costly, so a young survey keeps to the
+    // present.
+    // An older one surveys the instant of an earlier beacon, as frames have since passed on both sides of it.
+    const auto sent = state.neighbourhood.sent(state.pace.slow ? 0 : 1);
+    const bool young = now - state.allegiance.joined < 4 * state.pace.period;
+    const Nanos at = sent && !young && now - *sent < state.pace.silence ? sent->ns : now.ns;
+    std::vector<Source> sources = state.neighbourhood.sources(now);
+    if (std::any_of(sources.begin(), sources.end(), [](const Source& each) { return each.fresh; }))
+      state.witnessed = now;
+    if (!state.distrusts_own_clock(now)) {
+      choose_surveys(state, now);
+      state.surveyor.update(sources, state.roster().has_anchors(), at, now);
+      state.neighbourhood.heed(sources, state.roster(), now);
+      if (state.surveyor.blames_own_clock()) on_own_clock_fault(now);
+    }
+    review_group(state, now);
+    join_better_group(state, now);
+    deliberate(state, now);
+    remember_first_time(state, now);
+    vote(state, now);
+
+    const Filing* newest = state.ledger.newest(state.allegiance.group);
+    state.sweep.update(state.neighbourhood, state.allegiance.group, state.allegiance.member.has_value(), now);
+    state.landmarks.follow(newest != nullptr ? newest->certificate.charter.map : 0, state.roster(),
+                           state.neighbourhood, now);
+    take_part_in_ensemble(state, now - last_round_, now);
+    Choice choice = choose(state, now);
+    if (clock_has_jumped(state, choice, now)) {
+      on_own_clock_fault(now);
+      choice = choose(state, now);
+    }
+    steer_clock(state, choice, now);
+    speak(choice, at, now);
+  }
+
+  void speak(const Choice& choice, Nanos at, Counter now) {
+    KeeperOutput& output = state.output;
+    output.messages.push_back(make_beacon(state, choice, at, now));
+    state.courier.repair(state.ledger, state.neighbourhood, place_of(state, now), now);
+    for (Accusation& accusation : state.neighbourhood.take_accusations())
+      output.accusations.push_back(std::move(accusation));
+
+    const Nanos settled = now.ns - state.pace.period * 3 / 2;
+    if (settled > trailed_) {
+      auto trail = make_trail(state, trailed_, settled);
+      trailed_ = trail ? settled + kSecond : settled;
+      if (trail) output.trails.push_back(std::move(*trail));
+    }
+
+    last_round_ = now;
+    next_round_ = state.sweep.next(now, group_course(state, state.allegiance.group, now.ns));
+    const Nanos left =
+        choice.mine_wide ? choice.mine->certificate.until - choice.mine_wide->time_line.latest : 0;
+    handover_ = left > kHandover ? now + left - kHandover * 3 / 4 : Counter::never();
+  }
+
+  // A new group crosses the mine at once, not at one hop each round.
+  void hurry(Counter now) {
+    const Nanos window = state.courier.announce_window();
+    next_round_ = std::min(next_round_, std::max(now + window, last_round_ + state.pace.period / 8) +
+                                            state.random.below(2 * window));
+  }
+
+  void forget_measurements(Counter trust_from) {
+    state.neighbourhood.forget_links(trust_from);
+    state.surveyor.clear();
+    state.witnessed = trust_from;
+  }
+
+  void on_own_clock_fault(Counter now) {
+    state.clock_fault = now;
+    state.clock.unset();
+    state.voter.on_own_clock_fault();
+    forget_measurements(now + state.pace.probation());
+    state.ensemble.enrol_afresh();
+    state.natural_ppb.reset();
+  }
+
+  // After a counter that jumped back, every timer is far off, so all that they belong to starts afresh.
+  void check_counter(Counter now) {
+    if (now < latest_ - kJumpedBack) {
+      state.started = state.started - (latest_ - now);
+      state.allegiance.joined = last_round_ = next_round_ = latest_ = retry_save_ = now;
+      state.allegiance.orphaned = now;
+      state.council.restart_timers(now);
+      trailed_ = now.ns;
+      on_own_clock_fault(now);
+      reschedule();
+    }
+    latest_ = std::max(latest_, now);
+  }
+
+  void save() {
+    const std::int64_t lead_s = state.floor.wanted_s();
+    if (!state.restored || state.saving_lead_s || latest_ < retry_save_) return;
+    if (!state.unsaved && lead_s == state.floor.saved_s()) return;
+    state.saved.lead_s = lead_s;
+    state.saved.pledge = state.voter.pledge();
+    if (state.saved.pledge && state.clock_fault) state.saved.pledge->ends.reset();
+    if (state.held_vote) state.held_vote->saving = true;
+    state.output.save = encode_saved(state.saved, state.counter_zero);
+    state.saving_lead_s = lead_s;
+    state.unsaved = false;
+  }
+
+  void reschedule() {
+    next_timer_ = std::min({next_round_, handover_, state.council.next_timer(),
+                            state.courier.next_timer(state.ledger), state.landmarks.next_timer()});
+  }
+
+  Counter latest_;
+  Counter last_round_;
+  Nanos trailed_;
+  Counter next_round_;
+  Counter next_timer_ = next_round_;
+  Counter handover_ = Counter::never();
+  Counter retry_save_ = latest_;
+};
+
+Timekeeper::Timekeeper(Identity identity, Counter now, CalendarTime calendar)
+    : impl_(std::make_unique<Impl>(std::move(identity), now, calendar)) {}
+
+Timekeeper::~Timekeeper() = default;
+
+void Timekeeper::restore(ByteView saved, Counter /*now*/) {
+  KeeperState& state = impl_->state;
+  const Saved restored = decode_saved(saved, state.counter_zero);
+  state.saved.history = state.saved.history || restored.history;
+  state.saved.recall = restored.recall;
+  state.floor.restore(restored.lead_s);
+  state.voter.restore(restored.history, restored.pledge);
+  state.restored = true;
+}
+
+void Timekeeper::on_saved(bool durable, Counter now) { impl_->on_saved(durable, now); }
+
+void Timekeeper::on_message(MessageKind kind, ByteView body, Arrival arrival, Counter now) {
+  impl_->on_message(kind, body, arrival, now);
+}
+
+void Timekeeper::on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) {
+  impl_->state.neighbourhood.on_sent(stamp_token, sent, frame_bytes);
+}
+
+void Timekeeper::on_feed(const FeedPulse& pulse) {
+  KeeperState& state = impl_->state;
+  if (pulse.error < 0 || pulse.error > kMaxCounter / 2 || pulse.time.ns < 0 ||
+      pulse.time.ns > kMaxTime - pulse.error)
+    return;
+  if (!state.roster().entry(state.identity.device).value_or(RosterEntry{}).anchor) return;
+  state.surveyor.on_pulse({pulse.counter.ns, {pulse.time.ns - pulse.error, pulse.time.ns + pulse.error}});
+}
+
+void Timekeeper::on_timer(Counter now) { impl_->on_timer(now); }
+
+void Timekeeper::on_roster(RosterPtr roster, const KeyPair& key) {
+  KeeperState& state = impl_->state;
+  if (const std::uint32_t seating = state.roster().seating(); roster->seating() != seating) {
+    // Before `restored`, the update comes from the disk, and an earlier boot may have voted in its seating.
+    const bool next = state.restored && roster->seating() == seating + 1;
+    state.outgoing_seating = next ? std::optional(seating) : std::nullopt;
+  }
+  state.identity.roster = std::move(roster);
+  state.identity.key = key;
+  state.neighbourhood.drop_revoked(state.roster());
+}
+
+Counter Timekeeper::next_timer() const { return impl_->next_timer(); }
+
+KeeperOutput& Timekeeper::output() { return impl_->state.output; }
+
+Answer Timekeeper::answer(Counter at) const {
+  return answer_from(impl_->state, choose(impl_->state, at), at);
+}
+
+Evidence Timekeeper::evidence(Counter at) const {
+  return evidence_from(impl_->state, choose(impl_->state, at), at);
+}
+
+Outlook Timekeeper::outlook(Counter now) const { return make_outlook(impl_->state, now); }
+
+KeeperReport Timekeeper::report(Counter now) const { return make_report(impl_->state, now); }
+
+std::vector<NeighbourReport> Timekeeper::neighbours(Counter now) const {
+  return report_neighbours(impl_->state, now);
+}
+
+}  // namespace meshtime

@@ -1,0 +1,80 @@
+// The timekeeping half of a device: links, survey, certificates and the mesh clock. No I/O.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "common/base/message.h"
+#include "common/base/outlook.h"
+#include "device/evidence/evidence.h"
+#include "device/roster/roster.h"
+#include "device/timekeeper/report.h"
+
+namespace meshtime {
+
+struct Identity {
+  DeviceId device = 0;
+  BootId boot = 0;  ///< Fresh random bits at every start.
+  KeyPair key;
+  RosterPtr roster;
+};
+
+/// One pulse of an anchor feed: at `counter`, true time was within `error` of `time`.
+struct FeedPulse {
+  Counter counter;
+  TrueTime time;
+  Nanos error = 0;
+};
+
+/// What the timekeeper asks of its owner, who takes these after each call.
+struct KeeperOutput {
+  std::vector<Message> messages;
+  std::vector<Accusation> accusations;
+  /// State to save durably and give to `restore` at the next start. Answer each with one `on_saved`.
+  std::optional<Bytes> save;
+  /// Link samples for tracing, about every 20 s: see device/evidence/trail.h. To be signed and logged.
+  std::vector<Bytes> trails;
+  /// It has heard something that a newer roster might explain. The owner clears this.
+  bool roster_doubt = false;
+};
+
+/// Not thread-safe. Calls take the current counter reading.
+class Timekeeper {
+ public:
+  Timekeeper(Identity identity, Counter now, CalendarTime calendar);
+  ~Timekeeper();
+  Timekeeper(const Timekeeper&) = delete;
+  Timekeeper& operator=(const Timekeeper&) = delete;
+
+  /// Hands over the last saved state, or nothing for an empty disk. Until then it neither votes nor gives a
+  /// time.
+  void restore(ByteView saved, Counter now);
+  void on_saved(bool durable, Counter now);
+  /// For the kinds `beacon`, `certificate` and `map`. The body is untrusted.
+  void on_message(MessageKind kind, ByteView body, Arrival arrival, Counter now);
+  /// The transmit timestamp and length of the first frame of the message with this token.
+  void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes);
+  void on_feed(const FeedPulse& pulse);
+  void on_timer(Counter now);
+  /// Takes a newer roster, and the key to sign with from now on.
+  void on_roster(RosterPtr roster, const KeyPair& key);
+
+  [[nodiscard]] Counter next_timer() const;
+  KeeperOutput& output();
+
+  /// The answer for the current reading, or for one up to two minutes old.
+  [[nodiscard]] Answer answer(Counter at) const;
+  /// The parts from which `derive_answer` recomputes `answer(at)`.
+  [[nodiscard]] Evidence evidence(Counter at) const;
+  /// Valid until the next `on_timer`, and safe after it.
+  [[nodiscard]] Outlook outlook(Counter now) const;
+  [[nodiscard]] KeeperReport report(Counter now) const;
+  [[nodiscard]] std::vector<NeighbourReport> neighbours(Counter now) const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,177 @@
+#include "device/timekeeper/timekeeper.h"
+
+#include <gtest/gtest.h>
+
+#include "device/timekeeper/test_room.h"
+#include "device/wire/gossip.h"
+
+namespace meshtime {
+namespace {
+
+void expect_true_together(const std::vector<Answer>& answers, Nanos truth) {
+  const bool anchored =
+      std::any_of(answers.begin(), answers.end(), [](const Answer& a) { return a.anchored; });
+  for (const Answer& one : answers) {
+    EXPECT_TRUE(!one.true_interval || one.true_interval->contains({truth}));
+    EXPECT_TRUE(!anchored || !one.interval || one.interval->contains({truth}));
+    for (const Answer& other : answers) {
+      EXPECT_TRUE(!one.interval || !other.interval || one.interval->overlaps(*other.interval));
+      if (!one.group_interval || !other.group_interval || one.group != other.group) continue;
+      EXPECT_TRUE(one.group_interval->overlaps(*other.group_interval));
+    }
+  }
+}
+
+Answer derived(const TestRoom& room, DeviceId device, const Answer& answer) {
+  std::vector<PartPtr> parts;
+  for (const SharedBytes& part : room.nodes[device].keeper->evidence(answer.counter))
+    parts.push_back(open_part(*part, *room.roster));
+  Answer again = derive_answer(parts, {device, answer.boot, answer.counter, answer.time}, *room.roster);
+  again.reason = answer.reason;
+  return again;
+}
+
+/// Asks every device, and reads outlooks as old as a paused daemon would leave them.
+class Asker {
+ public:
+  explicit Asker(TestRoom& room) : room_(room), outlooks_(room.nodes.size()), last_(room.nodes.size()) {}
+
+  void run(Nanos span) {
+    for (const Nanos end = room_.now + span; room_.now < end && !testing::Test::HasFailure();) {
+      room_.run(1 + room_.random.below(100 * kMillisecond));
+      SCOPED_TRACE(room_.now);
+      std::vector<Answer> answers;
+      for (DeviceId device = 0; device < room_.nodes.size(); ++device) ask(device, answers);
+      expect_true_together(answers, TestRoom::kEpoch + room_.now);
+    }
+  }
+
+ private:
+  void ask(DeviceId device, std::vector<Answer>& answers) {
+    const Timekeeper& keeper = *room_.nodes[device].keeper;
+    const Answer answer = room_.answer(device);
+    EXPECT_GE(answer.time.value_or(last_[device]), last_[device]);
+    last_[device] = answer.time.value_or(last_[device]);
+    if (room_.random.below(30) == 0 || outlooks_[device].boot != answer.boot)
+      outlooks_[device] = keeper.outlook(answer.counter);
+    const auto fresh = keeper.outlook(answer.counter).at(answer.counter).true_interval;
+    EXPECT_TRUE(!fresh || (answer.true_interval && fresh->hull(*answer.true_interval) == *fresh));
+    answers.insert(answers.end(), {answer, outlooks_[device].at(answer.counter)});
+    if (room_.random.below(100) != 0) return;
+    const Answer past =
+        keeper.answer(answer.counter - (room_.random.below(100 * kSecond) >> room_.random.below(12)));
+    EXPECT_EQ(derived(room_, device, answer), answer);
+    EXPECT_EQ(derived(room_, device, past), past);
+  }
+
+  TestRoom& room_;
+  std::vector<Outlook> outlooks_;
+  std::vector<MeshTime> last_;
+};
+
+void expect_all_synchronized(const TestRoom& room) {
+  for (DeviceId device = 0; device < room.nodes.size(); ++device)
+    EXPECT_EQ(room.answer(device).status, Status::synchronized) << device << " at " << room.now;
+}
+
+TEST(Timekeeper, OnExtremeClocksAnswersOutlooksAndEvidenceHoldThroughACutAndALostFeed) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    TestRoom room(6, 3, seed);
+    Asker asker(room);
+    asker.run(95 * kSecond);
+    expect_all_synchronized(room);
+    EXPECT_TRUE(room.answer(5).anchored);
+    room.nodes[5].cut_off = true;
+    asker.run(20 * kSecond);
+    room.feeds = false;
+    asker.run(60 * kSecond);
+    room.nodes[5].cut_off = false;
+    asker.run(30 * kSecond);
+    expect_all_synchronized(room);
+    EXPECT_TRUE(room.accusations.empty());
+  }
+}
+
+TEST(Timekeeper, TimeNeverRunsBackwardAcrossARestartWithAnEmptyOrDamagedDiskAndAWrongCalendar) {
+  TestRoom room(6, 0, 3);
+  Asker asker(room);
+  asker.run(60 * kSecond);
+  for (const Bytes& disk : {Bytes{}, Bytes{9, 9}}) {
+    expect_all_synchronized(room);
+    room.nodes[2].disk = disk;
+    room.start(2, disk.empty() ? -86'400 * kSecond : 86'400 * kSecond);
+    asker.run(40 * kSecond);
+  }
+  expect_all_synchronized(room);
+}
+
+TEST(Timekeeper, ADeviceOutsideTheRosterHasNoSay) {
+  TestRoom room(5, 0, 4);
+  room.tap = [&](DeviceId /*sender*/, const Message& message) {
+    Beacon beacon;
+    if (message.kind != MessageKind::beacon ||
+        open_beacon(message.body, *room.roster, beacon) != Opened::sound)
+      return true;
+    // Under a number of its own, and under the sender's.
+    beacon.sequence += 1000;
+    beacon.statement.claim.at += kSecond;
+    room.inject(0, {MessageKind::beacon, seal(beacon, test_key(5), ed25519())});
+    beacon.statement.claim.device = 5;
+    room.inject(0, {MessageKind::beacon, seal(beacon, test_key(5), ed25519())});
+    return true;
+  };
+  Asker(room).run(50 * kSecond);
+  expect_all_synchronized(room);
+  EXPECT_EQ(room.nodes[0].keeper->neighbours(room.counter(0)).size(), 4U);
+  EXPECT_TRUE(room.accusations.empty());
+}
+
+/// Whoever proposes a certificate signs a slightly different one too. Notes what the others endorse.
+class Equivocation {
+ public:
+  explicit Equivocation(TestRoom& room) : room_(room) {}
+
+  bool operator()(DeviceId sender, const Message& message) {
+    const auto gossip = message.kind == MessageKind::certificate ? decode_gossip(message.body) : std::nullopt;
+    const auto* announcement = gossip ? std::get_if<Announcement>(&*gossip) : nullptr;
+    if (announcement == nullptr) return true;
+    const Certificate& certificate = announcement->certificate;
+    if (announcement->endorsements.size() == 1) {
+      send_twin(sender, *announcement);
+      return true;
+    }
+    const std::pair name(group_of(certificate.charter, ed25519()), certificate.number);
+    const Digest digest = digest_of(certificate, ed25519());
+    if (announcement->endorsements.size() >= endorsements_needed(certificate.lines.size(), 1)) {
+      EXPECT_TRUE(endorsed.try_emplace(name, digest).first->second == digest) << "number " << name.second;
+    }
+    return true;
+  }
+
+  std::map<std::pair<GroupId, std::int64_t>, Digest> endorsed;
+
+ private:
+  void send_twin(DeviceId sender, Announcement twin) {
+    for (Line& line : twin.certificate.lines) line.until += 10 * kMicrosecond;
+    twin.endorsements[0].signature =
+        ed25519().sign(test_key(sender), endorsement_bytes(digest_of(twin.certificate, ed25519())));
+    std::size_t told = 0;
+    for (const Member& member : twin.certificate.charter.members) {
+      if (member.device != sender && told++ < 2)
+        room_.inject(member.device, {MessageKind::certificate, encode(twin)});
+    }
+  }
+
+  TestRoom& room_;
+};
+
+TEST(Timekeeper, AProposerThatEquivocatesNeverGetsTwoCertificatesWithOneNumber) {
+  TestRoom room(6, 0, 5);
+  Equivocation equivocation(room);
+  room.tap = std::ref(equivocation);
+  room.run(90 * kSecond);
+  EXPECT_GT(equivocation.endorsed.size(), 3U);
+}
+
+}  // namespace
+}  // namespace meshtime

@@ -1,0 +1,76 @@
+// A device's signed bounds on rulers: the part of a beacon that can stand alone as evidence.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "common/base/codec.h"
+#include "common/base/ids.h"
+#include "common/base/time.h"
+#include "common/crypto/crypto.h"
+
+namespace meshtime {
+
+/// Limits on decoded numbers, which keep all later sums inside 64 bits.
+inline constexpr Nanos kMaxCounter = Nanos{1} << 58U;
+inline constexpr Nanos kMaxTime = Nanos{1} << 62U;
+
+inline constexpr std::size_t kMaxMembers = 4;
+
+/// What a survey measures: a group's datum, whose rulers are its members' raw counters, or true time.
+using Subject = GroupId;
+inline constexpr Subject kTrueTime = 0;
+
+/// Origins count in units of 2^27 ns, about an eighth of a second.
+inline constexpr unsigned kOriginShift = 27;
+
+struct RulerClaim {
+  Interval<Nanos> bounds;
+  /// The ruler's own reading when the news behind the bounds left it. It plays no part in any bound.
+  std::int64_t origin = 0;
+
+  /// Whether a claim can carry these bounds.
+  [[nodiscard]] static constexpr bool fits(Interval<Nanos> bounds) {
+    return bounds.earliest >= -kMaxCounter && bounds.earliest <= bounds.latest && bounds.latest <= kMaxTime &&
+           bounds.width() <= kMaxCounter;
+  }
+};
+
+using RulerClaims = std::array<std::optional<RulerClaim>, kMaxMembers>;
+
+struct DatumClaim {
+  GroupId group = 0;
+  RulerClaims rulers;
+};
+
+/// "When my counter was exactly `at`, each ruler lay within these bounds."
+struct Claim {
+  DeviceId device = 0;
+  BootId boot = 0;
+  Nanos at = 0;
+  std::optional<DatumClaim> followed;  ///< The group that the device follows.
+  std::optional<DatumClaim> former;    ///< Another, whose certificate is still the mine's latest.
+  std::optional<RulerClaim> truth;
+
+  [[nodiscard]] const RulerClaim* find(Subject subject, std::size_t ruler) const;
+};
+
+void write(Writer& out, const Claim& claim);
+Claim read_claim(Reader& in);
+
+/// A claim with its beacon's signature, and a digest that stands in for the rest of that beacon.
+struct Statement {
+  Claim claim;
+  std::array<std::uint8_t, 16> rest{};
+  Signature signature{};
+};
+
+/// The bytes that a beacon's signature covers.
+Bytes beacon_signed_bytes(ByteView encoded_claim, const std::array<std::uint8_t, 16>& rest);
+
+void write(Writer& out, const Statement& statement);
+Statement read_statement(Reader& in);
+Bytes signed_bytes(const Statement& statement);
+
+}  // namespace meshtime

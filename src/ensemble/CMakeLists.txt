@@ -1,1 +1,0 @@
-meshtime_library(ensemble mt_survey)

@@ -1,1 +1,0 @@
-meshtime_library(evidence mt_survey)

@@ -1,0 +1,115 @@
+#include "host/daemon/client_server.h"
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/base/error.h"
+#include "host/os/folder.h"
+
+namespace meshtime {
+namespace {
+
+Descriptor listen_at(const std::filesystem::path& path) {
+  Descriptor listener = bind_local(path, SOCK_STREAM, 0660);
+  if (listen(listener.get(), ClientServer::kMaxClients) != 0)
+    throw_errno("cannot listen on " + path.string());
+  return listener;
+}
+
+}  // namespace
+
+ClientServer::ClientServer(EventLoop& loop, const std::filesystem::path& folder, Handler handler)
+    : loop_(loop),
+      path_(folder / ipc::kSocketFile),
+      handler_(std::move(handler)),
+      listener_(listen_at(path_)),
+      accepting_(loop, listener_.get(), [this] { accept(); }) {}
+
+ClientServer::~ClientServer() { unlink(path_.c_str()); }
+
+void ClientServer::accept() {
+  Descriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket) return;
+  if (clients_.size() >= kMaxClients) {
+    ipc::Channel channel(std::move(socket));
+    refuse(channel, "the daemon already has its limit of " + std::to_string(kMaxClients) + " clients");
+    channel.flush();
+    return;
+  }
+  const std::uint64_t id = ++last_id_;
+  Client& client = clients_.try_emplace(id, std::move(socket)).first->second;
+  client.watch.emplace(loop_, client.channel.fd(), [this, id, &client] { read(id, client); });
+}
+
+void ClientServer::read(std::uint64_t id, Client& client) {
+  client.finished = !client.channel.fill();
+  std::vector<ipc::Request> requests;
+  try {
+    while (const auto message = client.channel.next()) requests.push_back(ipc::decode_request(*message));
+  } catch (const BadInput& error) {
+    refuse(client.channel, error.what());
+    client.finished = true;
+  }
+  if (client.finished) client.watch->stop_reading();
+  client.owed += requests.size();
+  touch(id, client);
+  if (!requests.empty()) handler_(id, requests);
+}
+
+void ClientServer::owe(const ReplyTo& to, std::size_t more) {
+  if (const auto found = clients_.find(to.client); found != clients_.end()) found->second.owed += more;
+}
+
+void ClientServer::reply(const ReplyTo& to, ipc::ReplyBody body) {
+  const auto found = clients_.find(to.client);
+  if (found == clients_.end()) return;
+  Client& client = found->second;
+  --client.owed;
+  // One that is past the limit by itself is dropped at the next flush.
+  if (client.channel.unsent() <= kMaxBufferedBytes)
+    client.channel.queue(encode(ipc::Reply{to.tag, std::move(body)}));
+  touch(to.client, client);
+}
+
+void ClientServer::touch(std::uint64_t id, Client& client) {
+  if (!std::exchange(client.touched, true)) touched_.push_back(id);
+}
+
+void ClientServer::refuse(ipc::Channel& channel, std::string reason) {
+  ++dropped_;
+  channel.queue(encode(ipc::Reply{ipc::kUntagged, ipc::Refusal{std::move(reason)}}));
+}
+
+void ClientServer::flush() {
+  for (const std::uint64_t id : touched_) {
+    Client& client = clients_.at(id);
+    client.touched = false;
+    const bool overflowed = client.channel.unsent() > kMaxBufferedBytes;
+    const bool alive = !overflowed && client.channel.flush();
+    const std::size_t buffered = client.channel.unsent() + client.channel.unread();
+    buffered_ = buffered_ - std::exchange(client.buffered, buffered) + buffered;
+    if (!alive || (client.finished && client.owed == 0 && client.channel.unsent() == 0)) {
+      dropped_ += overflowed ? 1 : 0;
+      close(id);
+    } else if (client.channel.unsent() > 0) {
+      client.watch->await_room([this, id, &client] { touch(id, client); });
+    }
+  }
+  touched_.clear();
+  while (buffered_ > kMaxBufferedBytes) {
+    const auto holds_less = [](const auto& a, const auto& b) {
+      return a.second.buffered < b.second.buffered;
+    };
+    ++dropped_;
+    close(std::max_element(clients_.begin(), clients_.end(), holds_less)->first);
+  }
+}
+
+void ClientServer::close(std::uint64_t id) {
+  buffered_ -= clients_.at(id).buffered;
+  clients_.erase(id);
+}
+
+}  // namespace meshtime

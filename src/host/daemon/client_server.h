@@ -1,0 +1,75 @@
+// The listening socket and its clients' connections.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "host/daemon/event_loop.h"
+#include "host/ipc/channel.h"
+#include "host/ipc/protocol.h"
+
+namespace meshtime {
+
+/// Where a request's replies go. It stays safe to use after its client has gone.
+struct ReplyTo {
+  std::uint64_t client = 0;
+  std::uint64_t tag = 0;
+};
+
+class ClientServer {
+ public:
+  static constexpr std::size_t kMaxClients = 256;
+  /// Past this in all buffers together, the client that holds most is dropped.
+  static constexpr std::size_t kMaxBufferedBytes = 32U << 20U;
+
+  /// Takes the requests that one read brought in, and owes each its replies.
+  using Handler = std::function<void(std::uint64_t client, const std::vector<ipc::Request>&)>;
+
+  /// Listens in the folder, for its user and group. The caller holds the folder's lock.
+  ClientServer(EventLoop& loop, const std::filesystem::path& folder, Handler handler);
+  ~ClientServer();
+  ClientServer(const ClientServer&) = delete;
+  ClientServer& operator=(const ClientServer&) = delete;
+
+  /// Notes that a request has `more` replies beyond the usual one.
+  void owe(const ReplyTo& to, std::size_t more);
+  void reply(const ReplyTo& to, ipc::ReplyBody body);
+  /// Writes the replies so far, and closes connections that are finished.
+  void flush();
+
+  /// Connections that were closed for breaking the protocol or a limit.
+  [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
+
+ private:
+  struct Client {
+    explicit Client(Descriptor socket) : channel(std::move(socket)) {}
+    ipc::Channel channel;
+    std::optional<DescriptorWatch> watch;
+    std::size_t owed = 0;
+    std::size_t buffered = 0;  ///< Its share of `buffered_`.
+    bool finished = false;     ///< It will send no more.
+    bool touched = false;
+  };
+
+  void accept();
+  void read(std::uint64_t id, Client& client);
+  void touch(std::uint64_t id, Client& client);
+  void refuse(ipc::Channel& channel, std::string reason);
+  void close(std::uint64_t id);
+
+  EventLoop& loop_;
+  std::filesystem::path path_;
+  Handler handler_;
+  Descriptor listener_;
+  DescriptorWatch accepting_;
+  std::map<std::uint64_t, Client> clients_;
+  std::vector<std::uint64_t> touched_;
+  std::size_t buffered_ = 0;
+  std::uint64_t last_id_ = 0;
+  std::uint64_t dropped_ = 0;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,111 @@
+#include "host/daemon/front_desk.h"
+
+#include <fmt/core.h>
+
+#include "common/base/error.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kMaxIdBytes = 256;
+
+}  // namespace
+
+FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Device& device, Platform& platform,
+                     BootId boot, ipc::Report& status, DiskThread& disk)
+    : device_(device),
+      platform_(platform),
+      boot_(boot),
+      status_(status),
+      clients_(loop, folder, [this](std::uint64_t client, const auto& requests) { take(client, requests); }),
+      logs_(clients_, device, status.device, disk) {}
+
+void FrontDesk::take(std::uint64_t client, const std::vector<ipc::Request>& requests) {
+  arrived_ = platform_.now();
+  for (const ipc::Request& request : requests) {
+    std::visit([&](const auto& body) { handle({client, request.tag}, body); }, request.body);
+  }
+}
+
+void FrontDesk::handle(const ReplyTo& to, const ipc::Now& /*request*/) {
+  clients_.reply(to, device_.answer(platform_.now()));
+}
+
+void FrontDesk::handle(const ReplyTo& to, const ipc::Capture& /*request*/) {
+  clients_.reply(to, ipc::Captured{arrived_, boot_});
+}
+
+void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
+  if (request.events.empty() || request.events.size() > ipc::kMaxBatch) {
+    clients_.reply(to, ipc::Refusal{fmt::format("a batch must have 1 to {} events, not {}", ipc::kMaxBatch,
+                                                request.events.size())});
+    return;
+  }
+  clients_.owe(to, request.events.size() - 1);
+  const Counter now = platform_.now();
+  std::uint32_t index = 0;
+  for (const ipc::Event& event : request.events) {
+    const auto ticket = admit({to, index++, true, request.want_records});
+    if (!ticket) continue;
+    const ipc::Captured at = event.at.value_or(ipc::Captured{arrived_, boot_});
+    device_.stamp({.ticket = *ticket,
+                   .digest = event.digest,
+                   .at = at.counter,
+                   .retry_key = event.retry_key,
+                   .boot = at.boot},
+                  now);
+  }
+}
+
+void FrontDesk::handle(const ReplyTo& to, const ipc::Get& request) {
+  if (request.id.size() > kMaxIdBytes) {
+    clients_.reply(to, ipc::Refusal{"that is too long to be a stamp's id"});
+  } else if (const auto ticket = admit({to})) {
+    device_.get(*ticket, request.id, platform_.now());
+  }
+}
+
+void FrontDesk::handle(const ReplyTo& to, const ipc::AskReport& /*request*/) {
+  ipc::Report report = status_;
+  report.roster_version = device_.roster()->version();
+  report.keeper = device_.report(platform_.now());
+  report.counters.clients_dropped = clients_.dropped();
+  clients_.reply(to, std::move(report));
+}
+
+void FrontDesk::handle(const ReplyTo& to, const ipc::OfferRoster& request) {
+  try {
+    device_.offer_roster(request.update, platform_.now());
+    clients_.reply(to, ipc::RosterTaken{device_.roster()->version()});
+  } catch (const BadInput& error) {
+    clients_.reply(to, ipc::Refusal{error.what()});
+  }
+}
+
+std::optional<std::uint64_t> FrontDesk::admit(const Pending& pending) {
+  if (pending_.size() >= ipc::kMaxPending) {
+    conclude(pending,
+             {.error = fmt::format("the device is busy with {} requests: try again", ipc::kMaxPending)});
+    return std::nullopt;
+  }
+  pending_.emplace(++last_ticket_, pending);
+  return last_ticket_;
+}
+
+void FrontDesk::finish(StampResult result) {
+  if (const auto entry = pending_.extract(result.ticket)) conclude(entry.mapped(), std::move(result));
+}
+
+void FrontDesk::conclude(const Pending& pending, StampResult result) {
+  if (pending.is_stamp)
+    ++(result.error.empty() ? status_.counters.stamps_issued : status_.counters.stamps_failed);
+  clients_.reply(pending.to,
+                 ipc::Stamped{.index = pending.index,
+                              .error = std::move(result.error),
+                              .id = std::move(result.id),
+                              .answer = result.answer,
+                              .copies = result.copies,
+                              .record = pending.want_record ? std::move(result.record) : Bytes()});
+}
+
+}  // namespace meshtime

@@ -1,0 +1,55 @@
+// Turns clients' requests into calls on the device, and its results into replies.
+#pragma once
+
+#include <unordered_map>
+
+#include "host/daemon/client_server.h"
+#include "host/daemon/log_desk.h"
+#include "host/daemon/platform.h"
+
+namespace meshtime {
+
+class FrontDesk {
+ public:
+  /// `status` is the daemon's running account of itself, all but the timekeeper's part.
+  FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Device& device, Platform& platform,
+            BootId boot, ipc::Report& status, DiskThread& disk);
+
+  void finish(StampResult result);
+  /// Takes the result if it is a collector's, and says whether it was.
+  bool finish(DiskResult& result) { return logs_.finish(result); }
+  void flush() { clients_.flush(); }
+
+ private:
+  struct Pending {
+    ReplyTo to;
+    std::uint32_t index = 0;
+    bool is_stamp = false;
+    bool want_record = true;
+  };
+
+  void take(std::uint64_t client, const std::vector<ipc::Request>& requests);
+  void handle(const ReplyTo& to, const ipc::Now& request);
+  void handle(const ReplyTo& to, const ipc::Capture& request);
+  void handle(const ReplyTo& to, const ipc::Stamp& request);
+  void handle(const ReplyTo& to, const ipc::Get& request);
+  void handle(const ReplyTo& to, const ipc::AskReport& request);
+  void handle(const ReplyTo& to, const ipc::OfferRoster& request);
+  /// The rest are a collector's.
+  void handle(const ReplyTo& to, const auto& request) { logs_.handle(to, request, arrived_); }
+  /// A ticket for the device, or nothing if the client has been told that there is no room.
+  std::optional<std::uint64_t> admit(const Pending& pending);
+  void conclude(const Pending& pending, StampResult result);
+
+  Device& device_;
+  Platform& platform_;
+  BootId boot_;
+  ipc::Report& status_;
+  ClientServer clients_;
+  LogDesk logs_;
+  std::unordered_map<std::uint64_t, Pending> pending_;
+  std::uint64_t last_ticket_ = 0;
+  Counter arrived_;  ///< When the requests in hand were read.
+};
+
+}  // namespace meshtime

@@ -1,0 +1,64 @@
+// What the daemon's loop needs from the world: an oscillator, a calendar, a radio and perhaps a feed.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "device/node/device.h"
+#include "host/os/host_clock.h"
+
+namespace meshtime {
+
+/// The running loop, as its platform sees it. For use on the loop's thread only, from any call that the loop
+/// makes to the platform, `send` included.
+class Port {
+ public:
+  virtual ~Port() = default;
+
+  /// `arrived` is the receive timestamp. It may err late, never early, and is not after `Platform::now`.
+  virtual void on_frame(ByteView frame, Counter arrived) = 0;
+  /// The transmit timestamp of a frame that had a `stamp_token`. It may err early, never late.
+  virtual void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) = 0;
+  virtual void on_feed(const FeedPulse& pulse) = 0;
+
+  /// Calls `ready` whenever `fd` has input or a queued error. The platform keeps `fd` open until `serve`
+  /// returns. Input that is left unread causes another call.
+  virtual void watch(int fd, std::function<void()> ready) = 0;
+  /// The answer that a client would be given for this reading.
+  [[nodiscard]] virtual Answer answer(Counter at) const = 0;
+  /// Makes `serve` return, after a clean shutdown.
+  virtual void stop() = 0;
+};
+
+/// Called on the loop's thread only.
+class Platform {
+ public:
+  virtual ~Platform() = default;
+
+  /// Reads the oscillator.
+  virtual Counter now() = 0;
+  virtual CalendarTime calendar() = 0;
+  /// About when the counter will read `at`. The loop checks on waking, so early costs only another sleep.
+  virtual HostTime host_time(Counter at) = 0;
+  /// Present if any process can read the counter from the host's clock. Only then is there a shared page.
+  virtual std::optional<HostCounter> host_counter() { return std::nullopt; }
+
+  /// Called once, when the device exists and its socket listens. `port` lives until `serve` returns.
+  virtual void start(Port& port) = 0;
+  /// Broadcasts a frame without blocking. It may be dropped.
+  virtual void send(const OutgoingFrame& frame) = 0;
+
+  /// When `on_wake` is next due. The loop asks again after everything that it does.
+  [[nodiscard]] virtual HostTime next_wake() const { return HostTime::never(); }
+  virtual void on_wake() {}
+
+  /// Told of each flag that the device raises or clears.
+  virtual void on_accusation(const Accusation& /*accusation*/) {}
+  /// Asked as each write is queued. While true, writes fail as on a full disk, and reads still work.
+  virtual bool disk_full() { return false; }
+  /// These may alter a request before it is queued, and a result before the device sees it.
+  virtual void on_disk_request(DiskRequest& /*request*/) {}
+  virtual void on_disk_result(DiskResult& /*result*/) {}
+};
+
+}  // namespace meshtime

@@ -1,0 +1,179 @@
+#include "host/daemon/serve.h"
+
+#include <spdlog/spdlog.h>
+
+#include <list>
+
+#include "host/daemon/disk_thread.h"
+#include "host/daemon/front_desk.h"
+#include "host/daemon/roster_saver.h"
+#include "host/ipc/page.h"
+#include "host/os/entropy.h"
+#include "host/os/folder.h"
+#include "host/provision/folder.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kFlagsKept = 32;
+/// A disk counts as mended after this long without a failure.
+constexpr Nanos kDiskErrorMemory = 60 * kSecond;
+
+class Daemon final : public Port {
+ public:
+  Daemon(const std::filesystem::path& folder, const Identity& identity,
+         const std::optional<KeyPair>& next_key, Platform& platform)
+      : platform_(platform),
+        status_{.device = identity.device},
+        loop_([this] { on_timer(); }, [this] { stop(); }),
+        device_(identity, platform.now(), platform.calendar()),
+        disk_(folder,
+              [this](std::vector<DiskResult> results) {
+                loop_.post([this, done = std::move(results)]() mutable { on_disk(done); });
+              }),
+        desk_(loop_, folder, device_, platform, identity.boot, status_, disk_),
+        roster_saver_(folder, loop_, disk_, device_, platform) {
+    if (next_key) device_.add_key(*next_key, platform.now());
+    try {
+      if (const auto counter = platform.host_counter()) {
+        page_.emplace(folder, *counter, device_.outlook(platform.now()));
+      }
+    } catch (const std::system_error& error) {
+      spdlog::warn("{}, so clients must ask the time over the socket", error.what());
+    }
+    spdlog::info("device {} started as boot {}", identity.device, to_hex(identity.boot));
+  }
+
+  void run() {
+    platform_.start(*this);
+    for (settle(); !stopping_; settle()) loop_.run_one();
+  }
+
+  void on_frame(ByteView frame, Counter arrived) override {
+    count(status_.counters.received, frame);
+    device_.on_frame(frame, arrived, platform_.now());
+  }
+
+  void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) override {
+    device_.on_sent(stamp_token, sent, frame_bytes);
+  }
+
+  void on_feed(const FeedPulse& pulse) override {
+    ++status_.counters.feed_pulses;
+    device_.on_feed(pulse);
+  }
+
+  void watch(int fd, std::function<void()> ready) override {
+    watches_.emplace_back(loop_, fd, std::move(ready));
+  }
+  [[nodiscard]] Answer answer(Counter at) const override { return device_.answer(at); }
+  void stop() override { stopping_ = true; }
+
+ private:
+  static void count(ipc::Traffic& traffic, ByteView frame) {
+    ++traffic.frames;
+    traffic.bytes += frame.size();
+  }
+
+  void on_timer() {
+    if (platform_.next_wake() <= host_now()) platform_.on_wake();
+    device_due_.reset();
+    const Counter now = platform_.now();
+    if (device_.next_timer() > now) return;
+    device_.on_timer(now);
+    outlook_changed_ = true;
+    if (now - last_disk_error_ > kDiskErrorMemory) status_.disk_error.clear();
+    note_status(now);
+  }
+
+  void on_disk(std::vector<DiskResult>& results) {
+    const Counter now = platform_.now();
+    for (DiskResult& result : results) {
+      if (desk_.finish(result)) continue;
+      platform_.on_disk_result(result);
+      if (!result.error.empty()) {
+        ++status_.counters.disk_errors;
+        last_disk_error_ = now;
+        if (std::exchange(status_.disk_error, result.error) != result.error)
+          spdlog::error("{}", result.error);
+      }
+      device_.on_disk(std::move(result), now);
+    }
+    outlook_changed_ = true;
+  }
+
+  /// Does all that the device has asked for, and sets the timer.
+  void settle() {
+    DeviceOutput& output = device_.output();
+    // Sending can call back into the device, which may then ask for more.
+    while (!output.frames.empty()) {
+      for (const OutgoingFrame& frame : std::exchange(output.frames, {})) {
+        count(status_.counters.sent.at(static_cast<std::size_t>(frame.kind)), frame.bytes);
+        platform_.send(frame);
+      }
+    }
+    if (!output.disk.empty()) {
+      status_.counters.disk_requests += output.disk.size();
+      for (DiskRequest& request : output.disk) platform_.on_disk_request(request);
+      disk_.submit(std::exchange(output.disk, {}), platform_.disk_full());
+    }
+    if (page_ && std::exchange(outlook_changed_, false)) {
+      page_->publish(*platform_.host_counter(), device_.outlook(platform_.now()));
+    }
+    for (StampResult& result : std::exchange(output.stamps, {})) desk_.finish(std::move(result));
+    for (Accusation& accusation : std::exchange(output.accusations, {})) note_flag(std::move(accusation));
+    desk_.flush();
+    roster_saver_.check();
+
+    if (const Counter due = device_.next_timer(); device_due_ != due) {
+      device_due_ = due;
+      device_wake_ = due == Counter::never() ? HostTime::never() : platform_.host_time(due);
+    }
+    loop_.set_timer(std::min(device_wake_, platform_.next_wake()));
+  }
+
+  void note_flag(Accusation accusation) {
+    platform_.on_accusation(accusation);
+    spdlog::warn("device {} is {} as {}", accusation.accused,
+                 accusation.cleared ? "no longer flagged" : "flagged", name(accusation.verdict));
+    status_.counters.flags_raised += accusation.cleared ? 0 : 1;
+    if (status_.flags.size() == kFlagsKept) status_.flags.erase(status_.flags.begin());
+    status_.flags.push_back(std::move(accusation));
+  }
+
+  void note_status(Counter now) {
+    if (now < next_status_note_ || !spdlog::should_log(spdlog::level::info)) return;
+    next_status_note_ = now + 2 * kSecond;
+    const Answer answer = device_.answer(now);
+    if (std::exchange(noted_reason_, answer.reason) == answer.reason) return;
+    spdlog::info("{}{}{}", name(answer.status), answer.reason == Reason::none ? "" : ": ",
+                 answer.reason == Reason::none ? "" : describe(answer.reason));
+  }
+
+  Platform& platform_;
+  ipc::Report status_;
+  EventLoop loop_;
+  Device device_;
+  DiskThread disk_;
+  FrontDesk desk_;
+  RosterSaver roster_saver_;
+  std::optional<ipc::PageWriter> page_;
+  std::list<DescriptorWatch> watches_;
+  std::optional<Counter> device_due_;  ///< The reading that `device_wake_` was worked out for.
+  HostTime device_wake_;
+  Counter last_disk_error_;
+  Counter next_status_note_;
+  Reason noted_reason_ = Reason::starting;
+  bool outlook_changed_ = false;
+  bool stopping_ = false;
+};
+
+}  // namespace
+
+void serve(const std::filesystem::path& folder, Platform& platform) {
+  const Descriptor lock = lock_folder(folder, Hold::exclusive);
+  const DeviceFiles files = load_device(folder);
+  Daemon(folder, {files.device, random_word(), files.key, files.roster}, files.next_key, platform).run();
+}
+
+}  // namespace meshtime

@@ -1,0 +1,163 @@
+#include "host/ipc/protocol.h"
+
+#include "common/base/error.h"
+#include "host/ipc/fields.h"
+
+namespace meshtime::ipc {
+
+template <>
+inline constexpr Status kLast<Status> = Status::synchronized;
+template <>
+inline constexpr Reason kLast<Reason> = Reason::daemon_silent;
+template <>
+inline constexpr Verdict kLast<Verdict> = Verdict::bad_frame;
+
+template <>
+struct Fields<Answer> {
+  static void list(auto& io, auto& v) {
+    io(v.status, v.reason, v.counter, v.boot, v.time, v.interval, v.anchored, v.group, v.group_interval,
+       v.true_interval);
+  }
+};
+template <>
+struct Fields<Accusation> {
+  static void list(auto& io, auto& v) { io(v.accused, v.verdict, v.cleared, v.at, v.excess, v.statement); }
+};
+template <>
+struct Fields<NeighbourReport> {
+  static void list(auto& io, auto& v) {
+    io(v.device, v.boot, v.verdict, v.silent_for, v.heard_share, v.echoed_share, v.link_half_width, v.offset,
+       v.drift_ppm);
+  }
+};
+template <>
+struct Fields<BoundTerms> {
+  static void list(auto& io, auto& v) { io(v.upstream, v.link, v.age, v.datum, v.expiry, v.cover); }
+};
+template <>
+struct Fields<Forecast> {
+  static void list(auto& io, auto& v) { io(v.after, v.half_width, v.group_half_width); }
+};
+template <>
+struct Fields<KeeperReport> {
+  static void list(auto& io, auto& v) {
+    io(v.answer, v.terms, v.datum, v.depth, v.support, v.certificate_left, v.rate_ppm, v.slew_left, v.voter,
+       v.too_thin, v.beacon_period, v.neighbours, v.forecast);
+  }
+};
+template <>
+struct Fields<Captured> {
+  static void list(auto& io, auto& v) { io(v.counter, v.boot); }
+};
+template <>
+struct Fields<Event> {
+  static void list(auto& io, auto& v) { io(v.digest, v.at, v.retry_key); }
+};
+template <>
+struct Fields<Stamp> {
+  static void list(auto& io, auto& v) { io(v.events, v.want_records); }
+};
+template <>
+struct Fields<Get> {
+  static void list(auto& io, auto& v) { io(v.id); }
+};
+template <>
+struct Fields<OfferRoster> {
+  static void list(auto& io, auto& v) { io(v.update); }
+};
+template <>
+struct Fields<Stamped> {
+  static void list(auto& io, auto& v) { io(v.index, v.error, v.id, v.answer, v.copies, v.record); }
+};
+template <>
+struct Fields<Traffic> {
+  static void list(auto& io, auto& v) { io(v.frames, v.bytes); }
+};
+template <>
+struct Fields<Counters> {
+  static void list(auto& io, auto& v) {
+    io(v.sent, v.received, v.feed_pulses, v.stamps_issued, v.stamps_failed, v.disk_requests, v.disk_errors,
+       v.flags_raised, v.clients_dropped);
+  }
+};
+template <>
+struct Fields<Report> {
+  static void list(auto& io, auto& v) {
+    io(v.device, v.roster_version, v.keeper, v.counters, v.disk_error, v.flags);
+  }
+};
+template <>
+struct Fields<RosterTaken> {
+  static void list(auto& io, auto& v) { io(v.version); }
+};
+template <>
+struct Fields<KeyRange> {
+  static void list(auto& io, auto& v) { io(v.from, v.to, v.limit, v.descending); }
+};
+template <>
+struct Fields<Row> {
+  static void list(auto& io, auto& v) { io(v.key, v.value); }
+};
+template <>
+struct Fields<ReadLogs> {
+  static void list(auto& io, auto& v) { io(v.collector, v.proof, v.range); }
+};
+template <>
+struct Fields<FreeLogs> {
+  static void list(auto& io, auto& v) { io(v.acknowledgement); }
+};
+template <>
+struct Fields<Challenge> {
+  static void list(auto& io, auto& v) { io(v.device, v.nonce); }
+};
+template <>
+struct Fields<LogRows> {
+  static void list(auto& io, auto& v) { io(v.rows, v.more); }
+};
+template <>
+struct Fields<Freeing> {
+  static void list(auto& io, auto& v) { io(v.busy); }
+};
+template <>
+struct Fields<Refusal> {
+  static void list(auto& io, auto& v) { io(v.reason); }
+};
+
+namespace {
+
+Bytes encode_message(const auto& message) {
+  FieldWriter out;
+  out(kVersion, message.tag, message.body);
+  return out.take();
+}
+
+template <class Message>
+Message decode_message(ByteView bytes) {
+  FieldReader in(bytes);
+  std::uint8_t version = 0;
+  Message message;
+  in(version, message.tag, message.body);
+  if (version != kVersion) {
+    throw BadInput("a message is in version " + std::to_string(version) + " of the local protocol, not " +
+                   std::to_string(kVersion));
+  }
+  if (!in.done()) throw BadInput("a message is malformed, or of an unknown kind");
+  return message;
+}
+
+}  // namespace
+
+Bytes signed_bytes(const Challenge& challenge) {
+  Writer out;
+  out.raw(bytes_of("meshtime collect"));
+  out.word(challenge.device);
+  out.raw(challenge.nonce);
+  return out.take();
+}
+
+Bytes encode(const Request& request) { return encode_message(request); }
+Bytes encode(const Reply& reply) { return encode_message(reply); }
+Request decode_request(ByteView message) { return decode_message<Request>(message); }
+Reply decode_reply(ByteView message) { return decode_message<Reply>(message); }
+
+}  // namespace meshtime::ipc

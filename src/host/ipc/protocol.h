@@ -1,0 +1,158 @@
+// What clients and the daemon say over the device's socket. docs/formats-local.md has the bytes.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "common/base/disk.h"
+#include "common/crypto/crypto.h"
+#include "device/timekeeper/report.h"
+
+namespace meshtime::ipc {
+
+inline constexpr std::uint8_t kVersion = 1;
+inline constexpr const char* kSocketFile = "socket";
+inline constexpr std::size_t kMaxBatch = 256;
+/// Stamps and look-ups that one daemon has in hand. Any more fail at once, and may be retried.
+inline constexpr std::size_t kMaxPending = 4096;
+inline constexpr std::size_t kMaxMessageBytes = 4U << 20U;
+inline constexpr std::size_t kMessageKinds = 5;
+/// The tag of a `Refusal` of the whole connection, which the daemon then closes.
+inline constexpr std::uint64_t kUntagged = 0;
+
+/// A counter reading, and the start that it counts from.
+struct Captured {
+  Counter counter;
+  BootId boot = 0;
+  friend bool operator==(const Captured&, const Captured&) = default;
+};
+
+struct Event {
+  Digest digest{};
+  std::optional<Captured> at;  ///< If absent, the counter is captured when the request arrives.
+  std::optional<std::array<std::uint8_t, 16>> retry_key;
+};
+
+/// Answered by `Answer`.
+struct Now {};
+/// Answered by `Captured`.
+struct Capture {};
+/// Answered by one `Stamped` for each event, in any order, or by one `Refusal`.
+struct Stamp {
+  std::vector<Event> events;  ///< 1 to `kMaxBatch`.
+  bool want_records = true;
+};
+/// Answered by `Stamped`.
+struct Get {
+  std::string id;
+};
+/// Answered by `Report`.
+struct AskReport {};
+/// Answered by `RosterTaken`.
+struct OfferRoster {
+  Bytes update;
+};
+
+/// Answered by `Challenge`.
+struct AskChallenge {};
+/// Answered by `LogRows`, for a collector in the roster only.
+struct ReadLogs {
+  DeviceId collector = 0;
+  Signature proof{};  ///< Its signature on this connection's challenge.
+  KeyRange range;     ///< Within one of the tables of entries, evidence or checkpoints.
+};
+/// Answered by `Freeing`.
+struct FreeLogs {
+  Bytes acknowledgement;  ///< See device/record/receipt.h.
+};
+
+struct Stamped {
+  std::uint32_t index = 0;  ///< The event's place in its batch.
+  std::string error;        ///< Empty if the stamp was issued or found.
+  std::string id;
+  Answer answer;
+  int copies = 0;
+  Bytes record;
+};
+
+struct Traffic {
+  std::uint64_t frames = 0;
+  std::uint64_t bytes = 0;
+};
+
+/// Totals since this boot.
+struct Counters {
+  std::array<Traffic, kMessageKinds> sent{};  ///< By `MessageKind`.
+  Traffic received;
+  std::uint64_t feed_pulses = 0;
+  std::uint64_t stamps_issued = 0;
+  std::uint64_t stamps_failed = 0;
+  std::uint64_t disk_requests = 0;
+  std::uint64_t disk_errors = 0;
+  std::uint64_t flags_raised = 0;
+  std::uint64_t clients_dropped = 0;
+};
+
+struct Report {
+  DeviceId device = 0;
+  std::uint32_t roster_version = 0;
+  KeeperReport keeper;
+  Counters counters;
+  std::string disk_error;         ///< The latest failure of the disk, if there was one in the last minute.
+  std::vector<Accusation> flags;  ///< The latest that were raised or cleared, oldest first.
+};
+
+struct RosterTaken {
+  std::uint32_t version = 0;
+};
+
+/// Differs for each connection and each start.
+struct Challenge {
+  DeviceId device = 0;
+  Digest nonce{};
+};
+/// What a collector signs.
+Bytes signed_bytes(const Challenge& challenge);
+
+struct LogRows {
+  std::vector<Row> rows;
+  bool more = false;  ///< The range may hold rows that did not fit.
+};
+
+struct Freeing {
+  bool busy = false;  ///< Nothing was done, so send it again later.
+};
+
+/// May answer any request.
+struct Refusal {
+  std::string reason;
+};
+
+/// A message's kind on the wire is its place in these lists, so new ones go at the end.
+using RequestBody =
+    std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs, FreeLogs>;
+using ReplyBody =
+    std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows, Freeing>;
+
+struct Request {
+  std::uint64_t tag = 0;  ///< Any number but `kUntagged`; its replies repeat it.
+  RequestBody body;
+};
+
+struct Reply {
+  std::uint64_t tag = 0;
+  ReplyBody body;
+};
+
+/// A message without its length prefix.
+Bytes encode(const Request& request);
+Bytes encode(const Reply& reply);
+/// These throw BadInput, naming the cause.
+Request decode_request(ByteView message);
+Reply decode_reply(ByteView message);
+
+}  // namespace meshtime::ipc

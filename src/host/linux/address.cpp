@@ -1,0 +1,84 @@
+#include "host/linux/address.h"
+
+#include <fmt/core.h>
+#include <netdb.h>
+#include <netinet/in.h>
+
+#include <array>
+#include <cstring>
+
+#include "common/base/error.h"
+#include "common/base/text.h"
+
+namespace meshtime {
+
+Address Address::parse(const std::string& text, std::uint16_t default_port) {
+  std::string host = text;
+  std::uint16_t port = default_port;
+  const std::size_t colon = text.rfind(':');
+  if (colon != std::string::npos && colon > 0 && (text.find(':') == colon || text[colon - 1] == ']')) {
+    port = parse_number<std::uint16_t>(text.substr(colon + 1)).value_or(0);
+    if (port == 0) {
+      throw BadInput(fmt::format("the port in \"{}\" must be from 1 to 65535", text));
+    }
+    host.resize(colon);
+  }
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+
+  const addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  Address address;
+  if (getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &found) == 0) {
+    address.size = found->ai_addrlen;
+    std::memcpy(&address.storage, found->ai_addr, address.size);
+    freeaddrinfo(found);
+  }
+  // The library also takes forms such as 10.1 and 010.0.0.1, which are more likely slips than meant.
+  if (address.size == 0 ||
+      (address.storage.ss_family == AF_INET && !address.text().starts_with(host + ":"))) {
+    throw BadInput(
+        fmt::format("\"{}\" is not an IP address such as 192.0.2.1 (names are not looked up)", text));
+  }
+  return address;
+}
+
+Address Address::bound_to(int socket) {
+  Address address{.size = sizeof address.storage};
+  if (getsockname(socket, reinterpret_cast<sockaddr*>(&address.storage), &address.size) != 0)
+    throw_errno("cannot name a socket");
+  return address;
+}
+
+std::string Address::text() const {
+  std::array<char, 128> host{};
+  std::array<char, 8> port{};
+  getnameinfo(get(), size, host.data(), host.size(), port.data(), port.size(),
+              NI_NUMERICHOST | NI_NUMERICSERV);
+  return fmt::format(fmt::runtime(storage.ss_family == AF_INET6 ? "[{}]:{}" : "{}:{}"), host.data(),
+                     port.data());
+}
+
+Descriptor udp_socket(const Address& of_family) {
+  Descriptor made(socket(of_family.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!made) throw_errno("cannot make a socket for " + of_family.text());
+  if (of_family.storage.ss_family == AF_INET6) set_option(made, IPPROTO_IPV6, IPV6_V6ONLY, 1);
+  return made;
+}
+
+Descriptor udp_listener(const Address& local) {
+  Descriptor listener = udp_socket(local);
+  bind_to(listener, local);
+  return listener;
+}
+
+void set_option(const Descriptor& socket, int level, int option, int value) {
+  if (setsockopt(socket.get(), level, option, &value, sizeof value) != 0) {
+    throw_errno(fmt::format("cannot set socket option {} at level {}", option, level));
+  }
+}
+
+void bind_to(const Descriptor& socket, const Address& local) {
+  if (bind(socket.get(), local.get(), local.size) != 0) throw_errno("cannot listen on " + local.text());
+}
+
+}  // namespace meshtime

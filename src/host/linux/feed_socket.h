@@ -1,0 +1,44 @@
+// The socket through which a GNSS or PPS bridge feeds an anchor. docs/formats-local.md has the format.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "host/linux/oscillator.h"
+#include "host/linux/service.h"
+#include "host/linux/stamped_socket.h"
+
+namespace meshtime {
+
+/// When one of the host's clocks read `reading`, true time was within `error` of `time`.
+struct FeedLine {
+  bool wall_clock = false;  ///< CLOCK_REALTIME, not CLOCK_MONOTONIC_RAW.
+  Nanos reading = 0;
+  TrueTime time;
+  Nanos error = 0;
+};
+
+/// Throws BadInput, naming the cause.
+FeedLine parse_feed_line(std::string_view line);
+
+class FeedSocket final : public Service {
+ public:
+  FeedSocket(std::filesystem::path path, Oscillator& oscillator, ForeignClock& wall);
+  ~FeedSocket() override;
+  FeedSocket(const FeedSocket&) = delete;
+  FeedSocket& operator=(const FeedSocket&) = delete;
+
+  /// The socket is made only now, when the folder is locked, so that a second daemon cannot displace it.
+  void start(Port& port) override;
+
+ private:
+  FeedPulse pulse_of(const FeedLine& line);
+
+  std::filesystem::path path_;
+  Oscillator& oscillator_;
+  ForeignClock& wall_;
+  std::optional<StampedSocket> socket_;
+  Trouble trouble_{"the feed socket"};
+};
+
+}  // namespace meshtime

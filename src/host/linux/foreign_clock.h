@@ -1,0 +1,69 @@
+// Bounds on the raw clock for timestamps that were taken on another clock: the wall clock, which something
+// else may step and slew, or a network card's.
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+
+#include "common/base/time.h"
+#include "host/os/descriptor.h"
+
+namespace meshtime {
+
+/// CLOCK_MONOTONIC_RAW.
+using RawTime = Instant<struct RawScale>;
+
+RawTime raw_now();
+
+/// The most that Linux lets the wall clock's rate be bent: 10% by the tick, 12.5% by the phase-locked loop,
+/// and 0.1% by the frequency and adjtime.
+inline constexpr std::int64_t kKernelSlewPpb = 230'000 * kPpm;
+
+/// A reading of the foreign clock, taken between two of the raw clock.
+struct ClockPair {
+  Interval<RawTime> raw;
+  Nanos foreign = 0;
+};
+
+/// What is known of a foreign clock from the pairs so far. No I/O.
+class ClockHistory {
+ public:
+  /// `slew_ppb` bounds how far its rate is from the raw clock's.
+  ClockHistory(const ClockPair& first, std::int64_t slew_ppb) : last_(first), slew_ppb_(slew_ppb) {}
+
+  /// Returns false if the clock broke its slew limit since the last pair.
+  bool add(const ClockPair& pair, bool stepped);
+
+  /// When the foreign clock read `stamp`, provided that it ran steadily between then and `pair`.
+  [[nodiscard]] Interval<RawTime> locate(Nanos stamp, const ClockPair& pair) const;
+  /// True if the clock has run steadily from well before `since` until the last pair.
+  [[nodiscard]] bool steady_since(RawTime since) const { return since >= steady_from_; }
+  [[nodiscard]] const ClockPair& last() const { return last_; }
+
+ private:
+  ClockPair last_;
+  std::int64_t slew_ppb_;
+  RawTime steady_from_;
+};
+
+class ForeignClock {
+ public:
+  /// CLOCK_REALTIME. The kernel reports each step of it.
+  explicit ForeignClock(std::int64_t slew_ppb);
+  /// A network card's clock, /dev/ptpN, which nothing else may steer.
+  explicit ForeignClock(Descriptor card);
+
+  /// Reads both clocks now.
+  const ClockPair& sample();
+  [[nodiscard]] const ClockHistory& history() const { return history_; }
+
+ private:
+  bool stepped();
+
+  Descriptor descriptor_;  ///< The card's clock, or a timer that a step of the wall clock cancels.
+  clockid_t clock_;
+  Nanos wall_offset_ = 0;
+  ClockHistory history_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,102 @@
+#include "host/linux/linux_host.h"
+
+#include "common/base/error.h"
+#include "common/utc/utc.h"
+#include "host/daemon/serve.h"
+#include "host/linux/feed_socket.h"
+#include "host/linux/notify.h"
+#include "host/linux/ntp_services.h"
+#include "host/linux/udp_radio.h"
+#include "host/os/folder.h"
+#include "host/provision/folder.h"
+
+namespace meshtime {
+namespace {
+
+class LinuxHost final : public Platform {
+ public:
+  explicit LinuxHost(const Config& config)
+      : wall_(config.host_slew_ppb), radio_(add<UdpRadio>(config.radio, oscillator_, wall_)) {
+    if (config.ntp_anchor) add<NtpAnchor>(*config.ntp_anchor, oscillator_, wall_);
+    if (config.feed_socket) add<FeedSocket>(*config.feed_socket, oscillator_, wall_);
+    if (config.ntp_listen) add<NtpServer>(*config.ntp_listen, oscillator_, wall_);
+    add<Notifier>();
+  }
+
+  Counter now() override { return oscillator_.now(); }
+  CalendarTime calendar() override { return {tai_from_posix(read_clock(CLOCK_REALTIME))}; }
+  std::optional<HostCounter> host_counter() override { return oscillator_.counter(); }
+
+  HostTime host_time(Counter at) override {
+    // The timer's clock is steered and the counter is not. Waking a little late is cheaper than waking twice.
+    const Nanos wait = std::clamp<Nanos>(at - now(), 0, 60 * kSecond);
+    return host_now() + wait + drift(wait, 200 * kPpm);
+  }
+
+  void start(Port& port) override {
+    for (const auto& service : services_) service->start(port);
+  }
+
+  void send(const OutgoingFrame& frame) override {
+    oscillator_.now();  // Throws rather than speak for a counter that has slept.
+    radio_.send(frame);
+  }
+
+  [[nodiscard]] HostTime next_wake() const override {
+    HostTime next = HostTime::never();
+    for (const auto& service : services_) next = std::min(next, service->next_wake());
+    return next;
+  }
+
+  void on_wake() override {
+    for (const auto& service : services_) {
+      if (service->next_wake() <= host_now()) service->on_wake();
+    }
+  }
+
+ private:
+  template <class Kind, class... Arguments>
+  Kind& add(Arguments&... arguments) {
+    return static_cast<Kind&>(*services_.emplace_back(std::make_unique<Kind>(arguments...)));
+  }
+
+  Oscillator oscillator_;
+  ForeignClock wall_;
+  std::vector<std::unique_ptr<Service>> services_;
+  UdpRadio& radio_;
+};
+
+}  // namespace
+
+void check_device(const Config& config) {
+  const DeviceFiles files = load_device(config.folder);
+  if ((config.ntp_anchor || config.feed_socket) && !files.roster->entry(files.device)->anchor) {
+    throw BadInput(fmt::format(
+        "the configuration has an [anchor], but the roster does not list device {} as one", files.device));
+  }
+  // UDP promises no least delay, and a bound that counted on one would be too tight.
+  const Ratings& ratings = files.roster->rules().ratings;
+  if (ratings.floor(1) > 0 && !config.radio.has_floor) {
+    throw BadInput(
+        fmt::format("the roster says that no frame takes less than {} ns, which is not so on an ordinary "
+                    "network. Make the roster "
+                    "with a fixed delay and a bit rate of 0, or, if this radio does guarantee it, set "
+                    "has_floor = true in [radio]",
+                    ratings.floor(1)));
+  }
+}
+
+void run_on_host(const Config& config) {
+  lock_folder(config.folder, Hold::exclusive);  // A second daemon should hear of the first, not of its ports.
+  for (;;) {
+    try {
+      LinuxHost host(config);
+      serve(config.folder, host);
+      return;
+    } catch (const CounterBroken& broken) {
+      spdlog::warn("{}, so the device starts again", broken.what());
+    }
+  }
+}
+
+}  // namespace meshtime

@@ -1,0 +1,14 @@
+// A device on a real Linux host.
+#pragma once
+
+#include "host/linux/config.h"
+
+namespace meshtime {
+
+/// Checks the configuration against the key and roster in its folder. Throws BadInput.
+void check_device(const Config& config);
+
+/// Serves until SIGINT or SIGTERM. After the host has been suspended, it starts again as a new boot.
+void run_on_host(const Config& config);
+
+}  // namespace meshtime

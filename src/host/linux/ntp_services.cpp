@@ -1,0 +1,65 @@
+#include "host/linux/ntp_services.h"
+
+#include "host/ntp/exchange.h"
+#include "host/os/entropy.h"
+
+namespace meshtime {
+namespace {
+
+constexpr int kSilentPolls = 5;
+
+}  // namespace
+
+NtpAnchor::NtpAnchor(const NtpAnchorConfig& config, Oscillator& oscillator, ForeignClock& wall)
+    : config_(config),
+      oscillator_(oscillator),
+      socket_(udp_socket(config.server), wall),
+      trouble_("the NTP server " + config.server.text()) {}
+
+void NtpAnchor::start(Port& port) {
+  port_ = &port;
+  port.watch(socket_.fd(), [this] { socket_.receive([this](const Datagram& datagram) { take(datagram); }); });
+}
+
+void NtpAnchor::on_wake() {
+  next_poll_ = host_now() + config_.poll;
+  if (nonce_ && ++unanswered_ >= kSilentPolls) trouble_.note("it does not reply");
+  // The nonce stands in for the transmit time. It ties a reply to this one request, and tells nothing.
+  nonce_ = random_word();
+  connected_ = connected_ || connect(socket_.fd(), config_.server.get(), config_.server.size) == 0;
+  if (connected_) socket_.send_stamped(encode(ntp::Packet{.transmit = *nonce_}), config_.server);
+}
+
+void NtpAnchor::take(const Datagram& datagram) {
+  const auto reply = ntp::decode(datagram.bytes);
+  if (!reply || reply->mode != ntp::kServerMode || reply->origin != nonce_) return;
+  nonce_.reset();
+  unanswered_ = 0;
+  if (const auto poll = ntp::poll_after(*reply, config_.poll); poll != config_.poll) {
+    config_.poll = poll.value_or(config_.poll);
+    next_poll_ = poll ? host_now() + *poll : HostTime::never();
+    if (!poll) trouble_.listen();
+  }
+
+  const ntp::Sample sample = judge_.judge(*reply, datagram.arrived - socket_.departure());
+  trouble_.note(sample.problem);
+  if (!sample.problem.empty()) return;
+  oscillator_.now();  // Throws if the host slept during the exchange.
+  port_->on_feed({oscillator_.at(datagram.arrived), sample.time.middle(), sample.time.half_width()});
+}
+
+NtpServer::NtpServer(const Address& listen, Oscillator& oscillator, ForeignClock& wall)
+    : oscillator_(oscillator), socket_(udp_listener(listen), wall) {}
+
+void NtpServer::start(Port& port) {
+  const auto serve = [this, &port](const Datagram& datagram) {
+    const auto request = ntp::decode(datagram.bytes);
+    if (!request) return;
+    const auto at_arrival = port.answer(oscillator_.at(datagram.arrived)).true_interval;
+    const auto reply = ntp::reply_to(*request, at_arrival, port.answer(oscillator_.now()).true_interval);
+    if (reply) socket_.send(encode(*reply), datagram.from);
+  };
+  port.watch(socket_.fd(), [this, serve] { socket_.receive(serve); });
+}
+
+}  // namespace meshtime

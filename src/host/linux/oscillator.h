@@ -1,0 +1,32 @@
+// The host's raw monotonic clock as a device's oscillator.
+#pragma once
+
+#include <stdexcept>
+
+#include "host/linux/foreign_clock.h"
+#include "host/os/host_clock.h"
+
+namespace meshtime {
+
+/// The host was suspended, so the counter has missed time and the device must start again as a new boot.
+struct CounterBroken : std::runtime_error {
+  CounterBroken() : std::runtime_error("the host was suspended") {}
+};
+
+class Oscillator {
+ public:
+  /// Throws CounterBroken rather than give a reading from after a suspend.
+  Counter now() {
+    const Counter reading = counter_.now();
+    if (!counter_.refresh()) throw CounterBroken();
+    return reading;
+  }
+
+  [[nodiscard]] Counter at(RawTime raw) const { return {raw.ns - counter_.origin}; }
+  [[nodiscard]] const HostCounter& counter() const { return counter_; }
+
+ private:
+  HostCounter counter_ = HostCounter::start();
+};
+
+}  // namespace meshtime

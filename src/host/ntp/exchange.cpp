@@ -1,0 +1,107 @@
+#include "host/ntp/exchange.h"
+
+#include "common/base/codec.h"
+#include "common/utc/utc.h"
+
+namespace meshtime::ntp {
+namespace {
+
+/// Past any rating that a roster may give a counter.
+constexpr std::int64_t kCounterErrorPpb = 250 * kPpm;
+constexpr Nanos kWidestSample = kSecond;
+constexpr Nanos kWidestServed = 16 * kSecond;   // MAXDISP in RFC 5905.
+constexpr Nanos kLongestPoll = kSecond << 17U;  // MAXPOLL.
+constexpr std::int64_t kShortUnits = 65'536;
+constexpr std::uint8_t kLastStratum = 15;
+constexpr std::int8_t kPrecision = -24;
+
+std::uint32_t code(std::string_view letters) { return Reader(bytes_of(letters)).word<std::uint32_t>(); }
+
+bool kisses(const Packet& reply, std::string_view letters) {
+  return reply.stratum == 0 && reply.reference_id == code(letters);
+}
+
+bool denies(const Packet& reply) { return kisses(reply, "DENY") || kisses(reply, "RSTR"); }
+
+/// The server's root distance and precision.
+Nanos stated_error(const Packet& reply) {
+  const Wide half_units = Wide{reply.root_delay} + 2 * Wide{reply.root_dispersion};
+  const int shift = std::clamp(-reply.precision, 0, 62);
+  return divide_up(half_units * kSecond, 2 * kShortUnits) + (kSecond >> shift) + 1;
+}
+
+}  // namespace
+
+Sample ReplyJudge::judge(const Packet& reply, Nanos round_trip) {
+  if (denies(reply)) return {.problem = "it refuses this client, so it is not asked again until a restart"};
+  if (kisses(reply, "RATE"))
+    return {.problem = "it asks for fewer requests, and gets half as many each time"};
+  if (reply.leap == Leap::unsynchronized || reply.stratum == 0 || reply.stratum > kLastStratum ||
+      reply.receive == 0 || reply.transmit == 0) {
+    return {.problem = "it is not synchronized"};
+  }
+  if (reply.reference_id >> 24U == 254 && reply.stratum > 1)
+    return {.problem = "it is smearing a leap second"};
+  const Nanos received = posix_from_timestamp(reply.receive);
+  const Nanos sent = posix_from_timestamp(reply.transmit);
+  if (near_month_end(received) || near_month_end(sent))
+    return {.problem = "a leap second is possible just now"};
+  if (past_unknown_leap(reply.leap, sent)) {
+    return {.problem = "it has had a leap second that this version does not know: upgrade meshtime"};
+  }
+
+  const Nanos error = error_ + stated_error(reply);
+  // The reply left before the moment in question, and the request arrived after the round trip began.
+  const Interval<TrueTime> time{
+      {tai_from_posix(sent) - error},
+      {tai_from_posix(received) + 1 + error + round_trip + drift(round_trip, kCounterErrorPpb)}};
+  if (sent < received || time.width() < 0) return {.problem = "its timestamps are impossible"};
+  if (time.half_width() > kWidestSample) return {.problem = "its error is more than a second"};
+  return {time};
+}
+
+bool ReplyJudge::past_unknown_leap(Leap warning, Nanos posix_ns) {
+  if (unknown_leap_ && posix_ns >= *unknown_leap_) return true;
+  // Some servers are slow to clear the warning, so on the first day of a month it is about the one before.
+  const bool known = leap_ends_month(posix_ns) || leap_ends_month(posix_ns - 86'400 * kSecond);
+  unknown_leap_.reset();
+  if (warning == Leap::remove || (warning == Leap::insert && !known)) unknown_leap_ = end_of_month(posix_ns);
+  return false;
+}
+
+std::optional<Nanos> poll_after(const Packet& reply, Nanos poll) {
+  if (denies(reply)) return std::nullopt;
+  return kisses(reply, "RATE") ? std::max(poll, std::min(2 * poll, kLongestPoll)) : poll;
+}
+
+std::optional<Packet> reply_to(const Packet& request, const std::optional<Interval<TrueTime>>& at_arrival,
+                               const std::optional<Interval<TrueTime>>& at_departure) {
+  if (request.mode != kClientMode) return std::nullopt;
+  Packet reply{.leap = Leap::unsynchronized,
+               .version = request.version,
+               .mode = kServerMode,
+               .poll = request.poll,
+               .precision = kPrecision,
+               .root_dispersion = kWidestServed / kSecond * kShortUnits,
+               .reference_id = code("INIT"),
+               .origin = request.transmit};
+  if (!at_arrival || !at_departure) return reply;
+
+  const Nanos received = posix_from_tai(at_arrival->middle().ns);
+  const Nanos middle = posix_from_tai(at_departure->middle().ns);
+  const Nanos sent = std::max(received, middle);
+  const Nanos error = std::max(at_arrival->half_width(), at_departure->half_width() + sent - middle) + 2;
+  const bool leap_in_reach =
+      leap_ends_day(received - error - kSecond) && !leap_ends_day(sent + error + kSecond);
+  if (error >= kWidestServed || leap_in_reach) return reply;
+
+  reply.leap = leap_ends_day(sent) ? Leap::insert : Leap::none;
+  reply.stratum = 1;
+  reply.root_dispersion = static_cast<std::uint32_t>(divide_up(Wide{error} * kShortUnits, kSecond));
+  reply.reference_id = code("XMSH");  // Codes that IANA has not registered start with X.
+  reply.reference = reply.receive = timestamp_from_posix(received);
+  reply.transmit = timestamp_from_posix(sent);
+  return reply;
+}
+
+}  // namespace meshtime::ntp

@@ -1,0 +1,43 @@
+// What one NTP exchange proves to a client, and what a server may honestly say in it. No I/O.
+#pragma once
+
+#include <string_view>
+
+#include "host/ntp/packet.h"
+
+namespace meshtime::ntp {
+
+/// Bounds on true time at the moment when a reply arrived, or why the reply proves nothing.
+struct Sample {
+  Interval<TrueTime> time;
+  std::string_view problem;  ///< Empty if `time` holds.
+};
+
+/// Judges one server's replies.
+class ReplyJudge {
+ public:
+  /// `error` is added to what the server states.
+  explicit ReplyJudge(Nanos error) : error_(error) {}
+
+  /// `round_trip` is on the counter, from no later than the request left to the moment in question, which is
+  /// no earlier than the reply came. Nothing is assumed of the path.
+  Sample judge(const Packet& reply, Nanos round_trip);
+
+ private:
+  /// True once a leap second that the table lacks has passed, after which UTC cannot be converted.
+  bool past_unknown_leap(Leap warning, Nanos posix_ns);
+
+  Nanos error_;
+  std::optional<Nanos> unknown_leap_;  ///< The POSIX time for which one is announced.
+};
+
+/// The gap between requests from this reply on, as RFC 5905 section 7.4 demands: longer after each kiss code
+/// RATE, and absent after DENY or RSTR, which end the requests for good.
+std::optional<Nanos> poll_after(const Packet& reply, Nanos poll);
+
+/// The reply to `request`, from the bounds on true time as it arrived and as the reply is about to leave.
+/// Says "unsynchronized" if either is absent or too wide. Nothing, if it is not a client's request.
+std::optional<Packet> reply_to(const Packet& request, const std::optional<Interval<TrueTime>>& at_arrival,
+                               const std::optional<Interval<TrueTime>>& at_departure);
+
+}  // namespace meshtime::ntp

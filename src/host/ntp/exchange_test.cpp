@@ -1,0 +1,140 @@
+#include "host/ntp/exchange.h"
+
+#include <gmock/gmock.h>
+
+#include "common/base/random.h"
+#include "common/utc/utc.h"
+
+namespace meshtime::ntp {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Nanos kDay = 86'400 * kSecond;
+constexpr Nanos kNewYear2017 = 1'483'228'800 * kSecond;
+constexpr Nanos kNewYear2030 = 1'893'456'000 * kSecond;
+constexpr Nanos kEraWrap = 2'085'978'496 * kSecond;
+constexpr Nanos kSomeDay = kNewYear2030 - 10 * kDay;
+
+Packet reply_at(Nanos posix, Leap leap = Leap::none) {
+  return {.leap = leap,
+          .mode = kServerMode,
+          .stratum = 1,
+          .precision = -30,
+          .receive = timestamp_from_posix(posix),
+          .transmit = timestamp_from_posix(posix)};
+}
+
+std::optional<Interval<TrueTime>> around(Nanos tai, Nanos error) { return {{{tai - error}, {tai + error}}}; }
+
+TEST(NtpPacket, HasTheLayoutOfRfc5905) {
+  const Packet packet{
+      Leap::insert, 4, kServerMode, 2, 6, -20, 1, 2, 3, 4, 5, 6, timestamp_from_posix(kSecond / 2)};
+  const Bytes bytes = encode(packet);
+  EXPECT_EQ(to_hex(bytes),
+            "640206ec000000010000000200000003"
+            "00000000000000040000000000000005"
+            "000000000000000683aa7e8080000000");
+  EXPECT_EQ(encode(decode(bytes).value()), bytes);
+  EXPECT_FALSE(decode(ByteView(bytes).first(47)));
+}
+
+TEST(NtpPacket, TimestampsCrossTheWrapOf2036) {
+  EXPECT_EQ(timestamp_from_posix(kEraWrap + kSecond), 1ULL << 32U);
+  for (const Nanos posix : {kEraWrap - 1, kEraWrap, kEraWrap + 123'456'789}) {
+    EXPECT_THAT(posix - posix_from_timestamp(timestamp_from_posix(posix)), testing::AnyOf(0, 1));
+  }
+}
+
+TEST(NtpSample, HoldsTrueTimeOnAnyPathAndAnyRatedCounter) {
+  Random random(1);
+  ReplyJudge judge(10 * kMicrosecond);
+  for (int i = 0; i < 20'000; ++i) {
+    const auto delay = [&] { return random.below(2) * random.below(200 * kMillisecond); };
+    const Nanos left = kSomeDay + random.below(kDay);
+    const Nanos received = left + delay();
+    const Nanos sent = received + delay();
+    const Nanos back = sent + delay();
+    const Nanos wrong = (random.below(3) - 1) * (10 * kMicrosecond + kSecond / 64 + kSecond / 256);
+    Packet reply = reply_at(received + wrong);
+    reply.transmit = timestamp_from_posix(sent + wrong);
+    reply.root_delay = 65'536 / 32;
+    reply.root_dispersion = 65'536 / 256;
+    const Sample sample =
+        judge.judge(reply, back - left + (random.below(3) - 1) * drift(back - left, 200 * kPpm));
+    ASSERT_EQ(sample.problem, "");
+    ASSERT_TRUE(sample.time.contains({back + 37 * kSecond})) << i;
+  }
+}
+
+TEST(NtpSample, RefusesWhatProvesNothing) {
+  ReplyJudge judge(0);
+  const auto problem = [&](auto change) {
+    Packet reply = reply_at(kSomeDay);
+    change(reply);
+    return std::string(judge.judge(reply, kMillisecond).problem);
+  };
+  EXPECT_EQ(problem([](Packet&) {}), "");
+  EXPECT_THAT(problem([](Packet& p) { p.leap = Leap::unsynchronized; }), HasSubstr("not synchronized"));
+  EXPECT_THAT(problem([](Packet& p) { p.stratum = 16; }), HasSubstr("not synchronized"));
+  EXPECT_THAT(problem([](Packet& p) { p = {.reference_id = 0x52415445}; }), HasSubstr("fewer requests"));
+  EXPECT_THAT(problem([](Packet& p) { p.transmit += 1ULL << 32U; }), HasSubstr("impossible"));
+  EXPECT_THAT(problem([](Packet& p) { p.transmit -= 1ULL << 20U; }), HasSubstr("impossible"));
+  EXPECT_THAT(problem([](Packet& p) { p.root_dispersion = ~0U; }), HasSubstr("more than a second"));
+  EXPECT_THAT(problem([](Packet& p) { p.precision = 127; }), HasSubstr("more than a second"));
+  EXPECT_THAT(problem([](Packet& p) { p = reply_at(kNewYear2030 - kSecond); }), HasSubstr("leap second"));
+}
+
+TEST(NtpClient, ObeysKissCodes) {
+  constexpr std::uint32_t kRate = 0x52415445;
+  constexpr std::uint32_t kDeny = 0x44454E59;
+  constexpr std::uint32_t kRestricted = 0x52535452;
+  EXPECT_EQ(poll_after({.reference_id = kRate}, 4 * kSecond), 8 * kSecond);
+  EXPECT_EQ(poll_after({.reference_id = kRate}, 131'072 * kSecond), 131'072 * kSecond);
+  EXPECT_EQ(poll_after({.reference_id = kDeny}, kSecond), std::nullopt);
+  EXPECT_EQ(poll_after({.reference_id = kRestricted}, kSecond), std::nullopt);
+  EXPECT_EQ(poll_after({.stratum = 2, .reference_id = kDeny}, kSecond), kSecond);
+  EXPECT_EQ(poll_after({.reference_id = 0x494E4954}, kSecond), kSecond);
+}
+
+TEST(NtpSample, StopsAtALeapSecondThatTheTableLacks) {
+  ReplyJudge mistaken(0);
+  ReplyJudge leaping(0);
+  EXPECT_EQ(mistaken.judge(reply_at(kSomeDay, Leap::insert), 0).problem, "");
+  EXPECT_EQ(mistaken.judge(reply_at(kSomeDay + kDay), 0).problem, "");
+  EXPECT_EQ(mistaken.judge(reply_at(kNewYear2030 + kDay), 0).problem, "");
+  EXPECT_EQ(leaping.judge(reply_at(kNewYear2030 - 9 * kSecond, Leap::insert), 0).problem, "");
+  EXPECT_THAT(std::string(leaping.judge(reply_at(kNewYear2030 + kDay), 0).problem), HasSubstr("upgrade"));
+}
+
+TEST(NtpReply, CarriesTheBoundRoundedUp) {
+  const Nanos tai = tai_from_posix(kSomeDay);
+  const Packet reply =
+      reply_to({.version = 3, .transmit = 77}, around(tai, 16'000), around(tai + 500, 15'000)).value();
+  EXPECT_EQ(std::tuple(reply.leap, reply.version, reply.origin, reply.root_dispersion),
+            std::tuple(Leap::none, 3, 77, 2));
+  EXPECT_EQ(posix_from_timestamp(reply.receive), kSomeDay);
+  EXPECT_TRUE(ReplyJudge(0).judge(reply, 500).time.contains({tai + 500 + 15'000}));
+}
+
+TEST(NtpReply, IsUnsynchronizedWithoutABoundAndAnswersOnlyClients) {
+  const Nanos tai = tai_from_posix(kSomeDay);
+  const Packet reply = reply_to({}, std::nullopt, std::nullopt).value();
+  EXPECT_EQ(std::tuple(reply.leap, reply.stratum, reply.transmit), std::tuple(Leap::unsynchronized, 0, 0));
+  EXPECT_EQ(reply_to({}, around(tai, 20 * kSecond), around(tai, 20 * kSecond))->leap, Leap::unsynchronized);
+  EXPECT_FALSE(reply_to({.mode = kServerMode}, around(tai, 1), around(tai, 1)));
+}
+
+TEST(NtpReply, WarnsOfALeapSecondAndSitsItOut) {
+  const auto leap_at = [](Nanos offset) {
+    const auto bounds = around(tai_from_posix(kNewYear2017) + offset, kMillisecond);
+    return reply_to({}, bounds, bounds)->leap;
+  };
+  EXPECT_EQ(leap_at(-2 * kDay), Leap::none);
+  EXPECT_EQ(leap_at(-60 * kSecond), Leap::insert);
+  EXPECT_EQ(leap_at(-kSecond / 2), Leap::unsynchronized);
+  EXPECT_EQ(leap_at(60 * kSecond), Leap::none);
+}
+
+}  // namespace
+}  // namespace meshtime::ntp

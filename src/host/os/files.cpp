@@ -1,0 +1,109 @@
+#include "host/os/files.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <system_error>
+#include <vector>
+
+#include "common/base/error.h"
+#include "host/os/descriptor.h"
+
+namespace meshtime {
+namespace {
+
+namespace fs = std::filesystem;
+
+void require(bool done, const char* action, const fs::path& file) {
+  if (done) return;
+  const std::string cause = errno_text();
+  throw BadInput(fmt::format("cannot {} {}: {}", action, file.string(), cause));
+}
+
+Descriptor own(int fd, const char* action, const fs::path& file) {
+  require(fd >= 0, action, file);
+  return Descriptor(fd);
+}
+
+Descriptor open_folder_of(const fs::path& file) {
+  const fs::path folder = file.has_parent_path() ? file.parent_path() : ".";
+  return own(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open the folder", folder);
+}
+
+void give_to_folder_owner(int fd, const fs::path& file) {
+  if (geteuid() != 0) return;
+  struct stat folder {};
+  require(fstat(open_folder_of(file).get(), &folder) == 0, "write", file);
+  // In a container, root may have no name for the owner, or no right to give files away.
+  require(fchown(fd, folder.st_uid, folder.st_gid) == 0 || errno == EINVAL || errno == EPERM,
+          "set the owner of", file);
+}
+
+}  // namespace
+
+MappedFile map_file(const fs::path& file, std::size_t max_bytes) {
+  const Descriptor fd = own(open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), "read", file);
+  struct stat status {};
+  require(fstat(fd.get(), &status) == 0, "read", file);
+  const auto size = static_cast<std::size_t>(status.st_size);
+  if (!S_ISREG(status.st_mode)) throw BadInput(fmt::format("{} is not a regular file", file.string()));
+  if (size == 0) throw BadInput(fmt::format("{} is empty", file.string()));
+  if (size > max_bytes) throw BadInput(fmt::format("{} is larger than {} bytes", file.string(), max_bytes));
+  void* start = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, fd.get(), 0);
+  require(start != MAP_FAILED, "map", file);  // NOLINT(performance-no-int-to-ptr): the system's macro
+  return {{static_cast<const std::uint8_t*>(start), size},
+          std::shared_ptr<void>(start, [size](void* mapped) { munmap(mapped, size); })};
+}
+
+void make_folder(const fs::path& folder) {
+  std::error_code error;
+  std::vector<fs::path> missing;
+  for (fs::path step = fs::absolute(folder, error); step.has_relative_path() && !exists(step, error);
+       step = step.parent_path())
+    missing.push_back(step);
+  if (create_directories(folder, error))
+    permissions(folder, fs::perms::others_all, fs::perm_options::remove, error);
+  if (error) throw BadInput(fmt::format("cannot make the folder {}: {}", folder.string(), error.message()));
+  // Syncing a file does not save the names of the folders above it.
+  for (const fs::path& made : missing)
+    require(fsync(open_folder_of(made).get()) == 0, "make the folder", made);
+}
+
+void publish_file(const fs::path& file, ByteView bytes, Publish how) {
+  std::string draft = file.string() + ".XXXXXX";
+  const Descriptor fd = own(mkostemp(draft.data(), O_CLOEXEC), "write", file);
+  const std::unique_ptr<const char, int (*)(const char*)> remove_draft(draft.c_str(), unlink);
+  give_to_folder_owner(fd.get(), file);
+  require(fchmod(fd.get(), how == Publish::replace ? 0644 : 0600) == 0, "set the mode of", file);
+  while (!bytes.empty()) {
+    const ssize_t written = write(fd.get(), bytes.data(), bytes.size());
+    require(written > 0, "write", file);
+    bytes = bytes.subspan(static_cast<std::size_t>(written));
+  }
+  require(fsync(fd.get()) == 0, "write", file);
+  if (how == Publish::replace) return rename_durably(draft, file);
+  require(link(draft.c_str(), file.c_str()) == 0 && unlink(draft.c_str()) == 0, "create", file);
+  require(fsync(open_folder_of(file).get()) == 0, "write", file);
+}
+
+void rename_durably(const fs::path& from, const fs::path& to) {
+  require(rename(from.c_str(), to.c_str()) == 0 && fsync(open_folder_of(to).get()) == 0, "write", to);
+}
+
+std::shared_ptr<const void> lock_file(const fs::path& file) {
+  Descriptor fd(open(file.c_str(), O_RDONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (fd) {
+    give_to_folder_owner(fd.get(), file);
+  } else {
+    require(errno == EEXIST, "create", file);
+    fd = own(open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW), "open", file);
+  }
+  require(flock(fd.get(), LOCK_EX) == 0, "lock", file);
+  return std::make_shared<const Descriptor>(std::move(fd));
+}
+
+}  // namespace meshtime

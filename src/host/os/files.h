@@ -1,0 +1,34 @@
+// Whole files that survive a power cut. Errors are BadInput, and name the file.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "common/base/bytes.h"
+
+namespace meshtime {
+
+/// A regular file, mapped read-only for as long as `owner` lives.
+struct MappedFile {
+  ByteView bytes;
+  std::shared_ptr<const void> owner;
+};
+MappedFile map_file(const std::filesystem::path& file, std::size_t max_bytes);
+
+/// Makes a folder and its parents, unless it exists, and syncs their names. A new one is closed to other
+/// users.
+void make_folder(const std::filesystem::path& folder);
+
+enum class Publish : std::uint8_t {
+  replace,     ///< Readable by all. Readers see the old file or the new one.
+  new_secret,  ///< Mode 0600. Refuses to replace a file.
+};
+
+/// Writes a file whole or not at all, durably. When root writes, the file goes to the owner of its folder.
+void publish_file(const std::filesystem::path& file, ByteView bytes, Publish how);
+void rename_durably(const std::filesystem::path& from, const std::filesystem::path& to);
+
+/// Waits until no other holder has the lock on `file`, which it creates, and holds it while the result lives.
+std::shared_ptr<const void> lock_file(const std::filesystem::path& file);
+
+}  // namespace meshtime

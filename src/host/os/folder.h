@@ -1,0 +1,27 @@
+// A device's folder: locking it, syncing it, and the Unix sockets in it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+
+#include "host/os/descriptor.h"
+
+namespace meshtime {
+
+enum class Hold { shared, exclusive };
+
+/// Locks a folder until the result is closed or the process ends. Throws BadInput if it cannot.
+Descriptor lock_folder(const std::filesystem::path& folder, Hold hold);
+
+/// Makes the folder's entries durable. Throws std::system_error.
+void sync_folder(const std::filesystem::path& folder);
+
+/// A non-blocking Unix socket of `type`, bound in place of any socket at `path`, and at no time open to more
+/// than `mode` allows. The path's folder may be of any length. Throws std::system_error.
+Descriptor bind_local(const std::filesystem::path& path, int type, mode_t mode);
+
+/// A non-blocking Unix socket of `type`, connected to `path`. Throws std::system_error.
+Descriptor connect_local(const std::filesystem::path& path, int type);
+
+}  // namespace meshtime

@@ -1,0 +1,66 @@
+#include "host/os/host_clock.h"
+
+#include <fstream>
+#include <limits>
+#include <string>
+
+#include "common/base/random.h"
+
+namespace meshtime {
+namespace {
+
+/// How long the host has been suspended in all, as [least, most].
+Interval<Nanos> time_asleep() {
+  constexpr int kTries = 8;
+  Interval<Nanos> asleep{std::numeric_limits<Nanos>::min(), std::numeric_limits<Nanos>::max()};
+  for (int i = 0; i < kTries; ++i) {
+    const Nanos before = read_clock(CLOCK_MONOTONIC);
+    const Nanos boot = read_clock(CLOCK_BOOTTIME);
+    const Nanos after = read_clock(CLOCK_MONOTONIC);
+    asleep = {std::max(asleep.earliest, boot - after), std::min(asleep.latest, boot - before)};
+  }
+  return asleep;
+}
+
+}  // namespace
+
+Nanos wall_offset() {
+  // Coarse clocks move only at a tick, so between ticks their difference is exact.
+  for (;;) {
+    const Nanos before = read_clock(CLOCK_MONOTONIC_COARSE);
+    const Nanos wall = read_clock(CLOCK_REALTIME_COARSE);
+    if (read_clock(CLOCK_MONOTONIC_COARSE) == before) return wall - before;
+  }
+}
+
+std::uint64_t host_id() {
+  std::uint64_t id = 0;
+  const auto absorb = [&id](const char* path) {
+    std::ifstream file(path);
+    for (char next = 0; file.get(next);) id = mix(id + static_cast<std::uint8_t>(next));
+  };
+  absorb("/proc/sys/kernel/random/boot_id");
+  if (id != 0) absorb("/proc/self/timens_offsets");
+  return id;
+}
+
+HostCounter HostCounter::start() {
+  const Nanos wall = wall_offset();
+  const Nanos slept = time_asleep().latest;
+  return {.origin = read_clock(CLOCK_MONOTONIC_RAW), .slept = slept, .wall = wall};
+}
+
+bool HostCounter::unbroken() const {
+  // A tick between these two reads only sends this call the slower way.
+  if (read_clock(CLOCK_REALTIME_COARSE) - read_clock(CLOCK_MONOTONIC_COARSE) == wall) return true;
+  return time_asleep().earliest <= slept;
+}
+
+bool HostCounter::refresh() {
+  const Nanos present = wall_offset();
+  if (present != wall && time_asleep().earliest > slept) return false;
+  wall = present;
+  return true;
+}
+
+}  // namespace meshtime

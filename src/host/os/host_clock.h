@@ -1,0 +1,48 @@
+// The host's clocks, and how its raw monotonic clock becomes a device's counter.
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+#include <optional>
+
+#include "common/base/time.h"
+
+namespace meshtime {
+
+/// CLOCK_MONOTONIC. It schedules wake-ups and timeouts, and never enters a bound.
+using HostTime = Instant<struct HostScale>;
+
+constexpr Nanos to_nanos(const timespec& time) { return time.tv_sec * kSecond + time.tv_nsec; }
+
+inline Nanos read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return to_nanos(time);
+}
+
+inline HostTime host_now() { return {read_clock(CLOCK_MONOTONIC)}; }
+
+/// CLOCK_REALTIME less CLOCK_MONOTONIC, exactly. Slewing leaves it alone; a step or a suspend changes it.
+Nanos wall_offset();
+
+/// Names this run of the kernel and this process's time namespace: equal ids mean equal monotonic clocks.
+/// Zero if it cannot be told.
+std::uint64_t host_id();
+
+/// A counter that is CLOCK_MONOTONIC_RAW less an origin. Plain data, shared with readers of the page.
+struct HostCounter {
+  Nanos origin = 0;
+  Nanos slept = 0;  ///< An upper bound on CLOCK_BOOTTIME less CLOCK_MONOTONIC, at the origin.
+  Nanos wall = 0;   ///< A value of `wall_offset` under which the host is known not to have slept since.
+
+  /// A counter that reads zero now.
+  static HostCounter start();
+
+  [[nodiscard]] Counter now() const { return {read_clock(CLOCK_MONOTONIC_RAW) - origin}; }
+  /// False once the host has been suspended, which stops the raw clock. Call it after `now`.
+  [[nodiscard]] bool unbroken() const;
+  /// The same, and it brings `wall` up to date, which keeps `unbroken` quick after the host's clock is set.
+  bool refresh();
+};
+
+}  // namespace meshtime

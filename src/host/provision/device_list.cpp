@@ -1,0 +1,193 @@
+#include "host/provision/device_list.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+#include "common/base/error.h"
+#include "host/provision/keys.h"
+#include "host/provision/sheet.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+/// Lower case, without spaces, hyphens and underscores.
+std::string folded(std::string_view text) {
+  std::string out;
+  for (const char letter : text) {
+    if (letter == ' ' || letter == '-' || letter == '_') continue;
+    out += static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  }
+  return out;
+}
+
+enum Column : std::uint8_t { key_column, name_column, role_column, other_column };
+
+Column column_of(std::string_view title) {
+  const std::string word = folded(title);
+  if (word == "key" || word == "publickey") return key_column;
+  if (word == "name" || word == "devicename") return name_column;
+  return word == "role" ? role_column : other_column;
+}
+
+bool is_header(const SheetRow& row) {
+  return std::any_of(row.cells.begin(), row.cells.end(),
+                     [](const std::string& cell) { return column_of(cell) == key_column; });
+}
+
+std::string on_line(std::size_t line, std::string_view message) {
+  return line == 0 ? std::string(message) : fmt::format("line {}: {}", line, message);
+}
+
+/// The header and the rows below it, split by the separator that gives a header.
+std::vector<SheetRow> find_table(std::string_view text) {
+  std::string problem = "no row has a column called `key`: the header must be like `key,name,role`";
+  for (const char separator : {',', ';', '\t', '|'}) {
+    try {
+      std::vector<SheetRow> rows = read_sheet(text, separator);
+      rows.erase(rows.begin(), std::find_if(rows.begin(), rows.end(), is_header));
+      if (!rows.empty()) return rows;
+    } catch (const BadInput& error) {
+      if (separator == ',') problem = error.what();
+    }
+  }
+  throw BadInput(problem);
+}
+
+/// The title of a column that holds roles in another form. To skip it would enrol vehicles as fixed devices.
+bool looks_like_roles(std::string_view title) {
+  const std::string word = folded(title);
+  return word == "vehicle" || word == "anchor" || word == "collector" || word == "type" || word == "kind" ||
+         word == "roles";
+}
+
+std::vector<Column> read_header(const SheetRow& header, std::vector<std::string>& ignored) {
+  std::vector<Column> columns;
+  for (const std::string& title : header.cells) {
+    const Column column = column_of(title);
+    if (column != other_column && std::find(columns.begin(), columns.end(), column) != columns.end()) {
+      throw BadInput(on_line(header.line, fmt::format("the column `{}` is there twice", title)));
+    }
+    if (column == other_column && !title.empty()) ignored.push_back(title);
+    columns.push_back(column);
+  }
+  const auto doubtful = std::find_if(ignored.begin(), ignored.end(), looks_like_roles);
+  if (doubtful != ignored.end() && std::find(columns.begin(), columns.end(), role_column) == columns.end()) {
+    throw BadInput(on_line(header.line, fmt::format("there is a column `{}` but none called `role`: add one, "
+                                                    "holding fixed, anchor, vehicle or collector",
+                                                    *doubtful)));
+  }
+  return columns;
+}
+
+RosterEntry read_row(const SheetRow& row, const std::vector<Column>& columns) {
+  if (row.cells.size() > columns.size()) throw BadInput("the row has more cells than the header");
+  std::array<std::string_view, other_column + 1> cells{};
+  for (std::size_t i = 0; i < row.cells.size(); ++i) cells.at(columns[i]) = row.cells[i];
+  if (cells[key_column].empty()) throw BadInput("the row has no key");
+  return parse_entry(cells[key_column], cells[name_column], cells[role_column]);
+}
+
+}  // namespace
+
+RosterEntry parse_entry(std::string_view key, std::string_view name, std::string_view role) {
+  const std::string word = folded(role);
+  RosterEntry entry{.key = parse_public_key(key),
+                    .vehicle = word == "vehicle" || word == "collector",
+                    .anchor = word == "anchor",
+                    .collector = word == "collector",
+                    .name = std::string(name)};
+  if (!word.empty() && word != role_of(entry)) {
+    throw BadInput(fmt::format("the role must be fixed, anchor, vehicle or collector, not '{}'", role));
+  }
+  const auto is_control = [](char letter) { return std::iscntrl(static_cast<unsigned char>(letter)) != 0; };
+  if (!is_utf8(name) || std::any_of(name.begin(), name.end(), is_control)) {
+    throw BadInput("a name must be one line of UTF-8 text");
+  }
+  if (name.size() > kMaxNameBytes) {
+    throw BadInput(fmt::format("the name '{}' is longer than {} bytes", name, kMaxNameBytes));
+  }
+  return entry;
+}
+
+std::string_view role_of(const RosterEntry& entry) {
+  if (entry.collector) return "collector";
+  if (entry.vehicle) return "vehicle";
+  return entry.anchor ? "anchor" : "fixed";
+}
+
+DeviceList parse_device_list(std::string_view text) {
+  if (text.find('\0') != std::string_view::npos || !is_utf8(text)) {
+    throw BadInput("it is not UTF-8 text: save it as \"CSV UTF-8\"");
+  }
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  const std::vector<SheetRow> rows = find_table(text);
+  DeviceList list;
+  const std::vector<Column> columns = read_header(rows.front(), list.ignored_columns);
+  for (const SheetRow& row : std::span(rows).subspan(1)) {
+    if (row.cells == rows.front().cells) continue;
+    try {
+      list.devices.push_back({row.line, read_row(row, columns)});
+    } catch (const BadInput& error) {
+      throw BadInput(on_line(row.line, error.what()));
+    }
+  }
+  if (list.devices.empty()) throw BadInput("there are no devices below the header");
+  return list;
+}
+
+std::vector<RosterEntry> new_entries(const Roster& roster, std::span<const ListedDevice> listed) {
+  struct Holder {
+    std::string who;
+    std::optional<RosterEntry> enrolled;
+  };
+  std::map<PublicKey, Holder> keys;
+  std::map<std::string, std::string> names;
+  for (DeviceId device = 0; device < roster.size(); ++device) {
+    const RosterEntry entry = roster.entry(device).value_or(RosterEntry{});
+    const std::string who = fmt::format("device {}", device);
+    for (const KeyTerm& term : roster.keys(device)) keys[term.key] = {who, entry};
+    if (!entry.revoked) names[entry.name] = who;
+  }
+  std::vector<RosterEntry> fresh;
+  for (const auto& [line, entry] : listed) {
+    const std::string who = fmt::format("line {}", line);
+    if (const auto [held, unused] = keys.emplace(entry.key, Holder{who}); !unused) {
+      const auto& [holder, same] = held->second;
+      if (same && !same->revoked && same->name == entry.name && role_of(*same) == role_of(entry)) continue;
+      const char* state = same && same->revoked ? ", which has been revoked" : ", with another name or role";
+      throw BadInput(
+          on_line(line, fmt::format("the key is already that of {}{}", holder, same ? state : "")));
+    }
+    if (const auto [held, unused] = names.emplace(entry.name, who); !unused && !entry.name.empty()) {
+      throw BadInput(
+          on_line(line, fmt::format("the name '{}' is already that of {}", entry.name, held->second)));
+    }
+    fresh.push_back(entry);
+  }
+  return fresh;
+}
+
+DeviceId resolve_device(const Roster& roster, std::string_view text) {
+  const Bytes key = from_hex(text).value_or(Bytes{});
+  std::vector<DeviceId> matches;
+  for (DeviceId device = 0; device < roster.size(); ++device) {
+    const RosterEntry entry = roster.entry(device).value_or(RosterEntry{});
+    bool match = text == std::to_string(device) || (!text.empty() && !entry.revoked && text == entry.name);
+    for (const KeyTerm& term : roster.keys(device)) {
+      match = match || std::equal(key.begin(), key.end(), term.key.begin(), term.key.end());
+    }
+    if (match) matches.push_back(device);
+  }
+  if (matches.empty()) throw BadInput(fmt::format("no device in good standing is called '{}'", text));
+  if (matches.size() > 1) {
+    throw BadInput(fmt::format("'{}' could be device {} or device {}: give its public key", text, matches[0],
+                               matches[1]));
+  }
+  return matches.front();
+}
+
+}  // namespace meshtime

@@ -1,0 +1,40 @@
+// The key and roster files in a device's folder. Errors are BadInput, and name the file.
+#pragma once
+
+#include <filesystem>
+
+#include "device/roster/roster.h"
+
+namespace meshtime {
+
+inline constexpr const char* kKeyFile = "key";
+/// The key that a rotation will bring in. It becomes `key` once the old one is retired.
+inline constexpr const char* kNextKeyFile = "key.next";
+inline constexpr const char* kRosterFile = "roster";
+inline constexpr const char* kRosterLockFile = "roster.lock";
+
+/// Maps a roster file and checks it against the authority that it names. Refuses a draft.
+RosterPtr load_roster(const std::filesystem::path& file);
+/// The same, but takes a draft too.
+RosterPtr load_roster_or_draft(const std::filesystem::path& file);
+/// Replaces the file in one durable step, so that processes which have mapped the old one are undisturbed.
+void save_roster(const std::filesystem::path& file, const Roster& roster);
+
+struct DeviceFiles {
+  DeviceId device = 0;
+  KeyPair key;  ///< Live in `roster`.
+  RosterPtr roster;
+  std::optional<KeyPair> next_key;
+};
+
+/// Also throws if the device is not enrolled, or has no live key.
+DeviceFiles load_device(const std::filesystem::path& folder);
+
+/// `key.next` if there is one, else `key`.
+KeyPair newest_key(const std::filesystem::path& folder);
+
+/// Brings a folder up to `roster`: saves it unless the folder's is as new, and drops a retired key for the
+/// next. Throws if the folder is another mine's.
+void update_folder(const std::filesystem::path& folder, const Roster& roster);
+
+}  // namespace meshtime

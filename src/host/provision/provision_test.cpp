@@ -1,0 +1,151 @@
+#include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "common/base/error.h"
+#include "device/roster/test_mine.h"
+#include "host/os/files.h"
+#include "host/provision/device_list.h"
+#include "host/provision/folder.h"
+#include "host/provision/keys.h"
+#include "host/provision/mine.h"
+
+namespace {
+std::vector<std::filesystem::path> synced;
+}
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
+extern "C" int fsync(int fd) {
+  synced.push_back(std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd)));
+  return static_cast<int>(syscall(SYS_fsync, fd));
+}
+
+namespace meshtime {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+auto refusal(const char* cause) { return testing::ThrowsMessage<BadInput>(HasSubstr(cause)); }
+std::string hex_key(std::uint32_t number) { return to_hex(test_key(number).public_key); }
+
+class Folder : public testing::Test {
+ protected:
+  void SetUp() override { create_directory(folder); }
+  void TearDown() override { remove_all(folder); }
+
+  fs::path folder = fs::temp_directory_path() / ("meshtime-" + to_hex(generate_key().public_key));
+};
+
+TEST_F(Folder, APrivateKeyIsItsOwnersAloneAndIsNeverOverwritten) {
+  write_key(folder / kKeyFile, test_key(1));
+  EXPECT_EQ(status(folder / kKeyFile).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_THROW(write_key(folder / kKeyFile, test_key(2)), BadInput);
+  EXPECT_EQ(read_key(folder / kKeyFile).seed, test_key(1).seed);
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder), {}), 1);
+  permissions(folder / kKeyFile, fs::perms::group_read, fs::perm_options::add);
+  EXPECT_THAT([&] { read_key(folder / kKeyFile); }, refusal("chmod 600"));
+}
+
+TEST_F(Folder, TheNamesOfNewFoldersAreSynced) {
+  synced.clear();
+  make_folder(folder / "mine" / "device");
+  make_folder(folder / "mine");
+  EXPECT_THAT(synced, testing::UnorderedElementsAre(canonical(folder), canonical(folder / "mine")));
+}
+
+TEST_F(Folder, FollowsARotationAndNeverGoesBack) {
+  const TestMine mine(4);
+  const RosterAuthority authority(mine.authority, {});
+  write_key(folder / kKeyFile, test_key(2));
+  write_key(folder / kNextKeyFile, test_key(102));
+  const RosterPtr rotated = authority.rotate(*mine.roster, {{{2, test_key(102).public_key}}});
+  update_folder(folder, *rotated);
+  const DeviceFiles during = load_device(folder);
+  EXPECT_EQ(during.device, 2U);
+  EXPECT_EQ(during.key.seed, test_key(2).seed);
+  EXPECT_EQ(newest_key(folder).seed, test_key(102).seed);
+
+  // As after a power cut between the two steps of `update_folder`.
+  const RosterPtr retired = authority.retire(*rotated, {{2}});
+  save_roster(folder / kRosterFile, *retired);
+  EXPECT_EQ(load_device(folder).key.seed, test_key(102).seed);
+  update_folder(folder, *retired);
+  EXPECT_EQ(read_key(folder / kKeyFile).seed, test_key(102).seed);
+  EXPECT_EQ(during.roster->head(), rotated->head());
+
+  update_folder(folder, *mine.roster);
+  EXPECT_EQ(load_device(folder).roster->version(), 3U);
+  EXPECT_THAT([&] { update_folder(folder, *TestMine(5).roster); }, refusal("another mine"));
+  update_folder(folder, *authority.revoke(*retired, {{2}}));
+  EXPECT_THAT([&] { load_device(folder); }, refusal("revoked"));
+}
+
+TEST_F(Folder, NoDeviceRunsOnADraft) {
+  Mine mine = Mine::create(folder, {}, {});
+  EXPECT_THAT([&] { mine.seal({}); }, refusal("no fixed device"));
+  mine.enrol({{{test_key(0).public_key}}}, {});
+  EXPECT_THAT([&] { load_roster(mine.roster_file()); }, refusal("draft"));
+  mine.seal({});
+  mine.enrol({{{test_key(1).public_key}}}, {});
+  EXPECT_EQ(load_roster(mine.roster_file())->version(), 2U);
+  EXPECT_THAT([&] { Mine::create(folder, {}, {}); }, refusal("already holds a mine"));
+}
+
+std::string summary(const std::string& text) {
+  std::string out;
+  for (const auto& [line, entry] : parse_device_list(text).devices) {
+    out += to_hex(entry.key).substr(0, 4) + "/" + entry.name + "/" + std::string(role_of(entry)) + " ";
+  }
+  return out;
+}
+
+TEST(DeviceList, ReadsAFileAsSpreadsheetsSaveIt) {
+  const std::string a = hex_key(0);
+  const std::string b = hex_key(1);
+  const std::string expected = a.substr(0, 4) + "/gas, é/fixed " + b.substr(0, 4) + "//vehicle ";
+  EXPECT_EQ(summary("key,name,role\n" + a + ",\"gas, é\",fixed\n" + b + ",,vehicle\n"), expected);
+  EXPECT_EQ(summary("\xEF\xBB\xBFRole;Name;Public Key\r\n;gas, é;" + a + "\r\n;;\r\nVEHICLE;;" + b),
+            expected);
+  EXPECT_EQ(
+      summary("Level 3, east\r\rkey\tnotes\tname\trole\r " + a + " \tx\tgas, é\r" + b + "\t\t\tVehicle"),
+      expected);
+}
+
+TEST(DeviceList, NamesTheLineAndTheCause) {
+  const std::string start = "key,name,role\n\n" + hex_key(0);
+  EXPECT_THAT([&] { summary(start + ",a,truck\n"); }, refusal("line 3: the role"));
+  EXPECT_THAT([&] { summary(start + "0\n"); }, refusal("line 3: a public key has 64"));
+  EXPECT_THAT([&] { summary(start + ",a,fixed,b\n"); }, refusal("more cells"));
+  EXPECT_THAT([&] { summary(start + ",\"a\n"); }, refusal("never closed"));
+  EXPECT_THAT([&] { summary(start + ",\xE9\n"); }, refusal("UTF-8"));
+  EXPECT_THAT([&] { summary(start + "," + std::string(32, 'n')); }, refusal("longer than 31"));
+  EXPECT_THAT([&] { summary("key\n" + std::string(64, '0')); }, refusal("not a possible public key"));
+  EXPECT_THAT([&] { summary("key,vehicle\n" + hex_key(0) + ",yes"); }, refusal("none called `role`"));
+  EXPECT_THAT([&] { summary(hex_key(0)); }, refusal("no row has a column called `key`"));
+}
+
+TEST(DeviceList, CanGrowAndBeEnrolledAgain) {
+  const TestMine mine(2);
+  const auto fresh = [&](const std::string& rows) {
+    return new_entries(*mine.roster, parse_device_list("key,name\n" + rows).devices).size();
+  };
+  EXPECT_EQ(fresh(hex_key(1) + "\n" + hex_key(2)), 1U);
+  EXPECT_THAT([&] { fresh(hex_key(1) + ",renamed"); }, refusal("device 1, with another name"));
+  EXPECT_THAT([&] { fresh(hex_key(2) + "\n" + hex_key(2)); },
+              refusal("line 3: the key is already that of line 2"));
+  EXPECT_THAT([&] { fresh(hex_key(2) + ",a\n" + hex_key(3) + ",a"); }, refusal("the name 'a'"));
+}
+
+TEST(DeviceList, ANameThatIsAlsoANumberIsNotGuessedAt) {
+  const TestMine mine(2);
+  const RosterPtr roster = RosterAuthority(mine.authority, {})
+                               .enrol(*mine.roster, {{{.key = test_key(2).public_key, .name = "1"}}});
+  EXPECT_EQ(resolve_device(*roster, "0"), 0U);
+  EXPECT_EQ(resolve_device(*roster, hex_key(1)), 1U);
+  EXPECT_THAT([&] { resolve_device(*roster, "1"); }, refusal("could be"));
+  EXPECT_THAT([&] { resolve_device(*roster, ""); }, refusal("no device"));
+}
+
+}  // namespace
+}  // namespace meshtime

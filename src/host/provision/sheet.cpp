@@ -1,0 +1,92 @@
+#include "host/provision/sheet.h"
+
+#include <csv.h>
+#include <fmt/core.h>
+#include <iconv.h>
+
+#include <algorithm>
+#include <memory>
+
+#include "common/base/error.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kMaxColumns = 256;
+constexpr std::size_t kMaxCells = 2'000'000;
+
+struct Progress {
+  std::vector<SheetRow> rows;
+  SheetRow row;
+  std::size_t cells = 0;
+};
+
+std::string_view trimmed(std::string_view cell) {
+  for (std::size_t before = 0; before != cell.size();) {
+    before = cell.size();
+    for (const std::string_view space : {" ", "\t", "\u00A0"}) {
+      if (cell.starts_with(space)) cell.remove_prefix(space.size());
+      if (cell.ends_with(space)) cell.remove_suffix(space.size());
+    }
+  }
+  return cell;
+}
+
+void on_cell(void* text, std::size_t size, void* context) {
+  std::vector<std::string>& cells = static_cast<Progress*>(context)->row.cells;
+  if (cells.size() <= kMaxColumns) cells.emplace_back(trimmed({static_cast<const char*>(text), size}));
+}
+
+void on_row(int /*terminator*/, void* context) {
+  auto& [rows, row, cells] = *static_cast<Progress*>(context);
+  while (!row.cells.empty() && row.cells.back().empty()) row.cells.pop_back();
+  cells += row.cells.size();
+  if (!row.cells.empty()) rows.push_back(row);
+  row.cells.clear();
+}
+
+}  // namespace
+
+std::vector<SheetRow> read_sheet(std::string_view text, char separator) {
+  csv_parser parser{};
+  ensure(csv_init(&parser, 0) == 0, "libcsv starts");
+  const std::unique_ptr<csv_parser, void (*)(csv_parser*)> release(&parser, csv_free);
+  csv_set_delim(&parser, static_cast<unsigned char>(separator));
+  csv_set_blk_size(&parser, text.size() + 2);
+  Progress progress;
+  while (!text.empty()) {
+    ++progress.row.line;
+    std::size_t size = std::min(text.find_first_of("\r\n"), text.size() - 1) + 1;
+    if (text.substr(size - 1).starts_with("\r\n")) ++size;
+    if (csv_parse(&parser, text.data(), size, on_cell, on_row, &progress) != size) {
+      throw BadInput(fmt::format("line {}: {}", progress.row.line, csv_strerror(csv_error(&parser))));
+    }
+    if (progress.cells > kMaxCells)
+      throw BadInput(fmt::format("it has more than {} cells: split it", kMaxCells));
+    text.remove_prefix(size);
+  }
+  csv_set_opts(&parser, CSV_STRICT | CSV_STRICT_FINI);
+  if (csv_fini(&parser, on_cell, on_row, &progress) != 0) {
+    const std::size_t last = progress.rows.empty() ? 0 : progress.rows.back().line;
+    throw BadInput(fmt::format("a quotation mark after line {} is never closed", last));
+  }
+  for (const SheetRow& row : progress.rows) {
+    if (row.cells.size() <= kMaxColumns) continue;
+    throw BadInput(fmt::format("line {}: more than {} columns", row.line, kMaxColumns));
+  }
+  return std::move(progress.rows);
+}
+
+bool is_utf8(std::string_view text) {
+  const std::unique_ptr<void, int (*)(iconv_t)> converter(iconv_open("UTF-8", "UTF-8"), iconv_close);
+  std::string copy(text);
+  std::string result(text.size(), '\0');
+  char* from = copy.data();
+  char* to = result.data();
+  std::size_t left = copy.size();
+  std::size_t room = result.size();
+  iconv(converter.get(), &from, &left, &to, &room);
+  return left == 0;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,296 @@
+#include "host/store/store.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <optional>
+
+#include "common/base/codec.h"
+#include "common/base/error.h"
+#include "common/base/random.h"
+#include "host/os/folder.h"
+#include "host/os/test_folder.h"
+#include "host/store/test_hooks.h"
+
+namespace meshtime {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Contents = std::map<std::string, Bytes>;  // By the key in hexadecimal.
+
+constexpr std::size_t kPageBytes = 1024;
+const KeyRange everything{{}, {0xFF}, 1'000'000};
+const std::string log_file = std::string(kStoreFile) + "-wal";
+
+Row row(std::uint32_t number) {
+  Writer key;
+  key.word(number);
+  std::string value = "value " + std::to_string(number) + ";";
+  value.resize(300, '.');
+  return {key.take(), {value.begin(), value.end()}};
+}
+
+Contents contents(const std::vector<Row>& rows) {
+  Contents all;
+  for (const Row& next : rows) all[to_hex(next.key)] = next.value;
+  return all;
+}
+
+class StoreTest : public testing::Test {
+ protected:
+  void open(const fs::path& where) {
+    store.reset();
+    store.emplace(where, [this](const std::string& text) { damage.push_back(text); });
+  }
+  void SetUp() override { open(folder.path); }
+
+  DiskResult apply(const DiskRequest& request) { return store->apply({&request, 1}).at(0); }
+  Contents stored() { return contents(apply({.reads = {everything}}).rows.at(0)); }
+  void fill(std::uint32_t count) {
+    DiskRequest request;
+    for (std::uint32_t i = 0; i < count; ++i) request.puts.push_back(row(i));
+    ASSERT_EQ(apply(request).error, "");
+  }
+  /// The files as a killed daemon would leave them.
+  void copy_to(const TestFolder& other) const { fs::copy(folder.path, other.path); }
+  static void flip(const TestFolder& where, const std::string& name, const std::string& text) {
+    std::string bytes = where.read(name);
+    bytes.at(bytes.find(text) + 20) ^= 1;
+    where.write(name, bytes);
+  }
+
+  TestFolder folder;
+  std::vector<std::string> damage;
+  std::optional<Store> store;
+};
+
+TEST_F(StoreTest, BehavesAsAnOrderedMapThroughRestarts) {
+  Random random(1);
+  const auto key = [&] {
+    return Bytes(static_cast<std::size_t>(random.below(4)), static_cast<std::uint8_t>(random.below(6) * 51));
+  };
+  Contents model;
+  for (int round = 0; round < 60; ++round) {
+    std::vector<DiskRequest> requests;
+    std::vector<std::vector<Row>> expected;
+    for (std::uint64_t token = 0; token < 5; ++token) {
+      const Row put{key(), Bytes(static_cast<std::size_t>(random.below(3) * 3000), 7)};
+      const KeyRange range{key(), key(), static_cast<std::size_t>(random.below(5)), random.below(2) == 0};
+      requests.push_back({token, {key()}, {put}, {range}});
+      model.erase(to_hex(requests.back().erases[0]));
+      model[to_hex(put.key)] = put.value;
+      std::vector<Row>& rows = expected.emplace_back();
+      for (const auto& [name, value] : model) {
+        if (name >= to_hex(range.from) && name < to_hex(range.to)) rows.push_back({*from_hex(name), value});
+      }
+      if (range.descending) std::reverse(rows.begin(), rows.end());
+      rows.resize(std::min(rows.size(), range.limit));
+    }
+    const std::vector<DiskResult> results = store->apply(requests);
+    for (std::size_t i = 0; i < requests.size(); ++i) {
+      ASSERT_EQ(results.at(i).token, i);
+      ASSERT_EQ(contents(results[i].rows.at(0)), contents(expected[i]));
+      ASSERT_TRUE(expected[i].empty() || results[i].rows[0][0].key == expected[i][0].key);
+    }
+    store->tidy();
+    if (round % 20 == 19) open(folder.path);
+  }
+  EXPECT_THAT(damage, testing::IsEmpty());
+}
+
+TEST_F(StoreTest, AGroupSharesOneSync) {
+  fill(1);
+  int syncs = 0;
+  const DiskHooks disk({}, [&](int /*fd*/) { return ++syncs * 0; });
+  std::vector<DiskRequest> requests;
+  for (std::uint32_t i = 0; i < 50; ++i) requests.push_back({.puts = {row(i)}});
+  store->apply(requests);
+  EXPECT_EQ(syncs, 1);
+}
+
+TEST_F(StoreTest, WhatWasAcknowledgedSurvivesTheLossOfAllUnsyncedBytes) {
+  const TestFolder synced;
+  const DiskHooks disk({}, [&](int fd) {
+    const fs::path file = fs::read_symlink("/proc/self/fd/" + std::to_string(fd));
+    if (file.filename() == kStoreFile || file.filename() == log_file)
+      synced.write(file.filename(), folder.read(file.filename()));
+    return 0;
+  });
+  for (std::uint32_t i = 0; i < 200; ++i) {
+    ASSERT_EQ(apply({.puts = {row(i)}}).error, "");
+    ASSERT_EQ(StoreView(synced.path).read(everything).size(), i + 1);
+    store->tidy();
+  }
+  EXPECT_LT(fs::file_size(folder.path / log_file), 600'000);
+}
+
+TEST_F(StoreTest, WhatWasAcknowledgedSurvivesTheLossOfTheNextSectorToBeWritten) {
+  constexpr std::size_t kSectorBytes = 4096;
+  for (std::uint32_t i = 0; i < 12; ++i) {
+    ASSERT_EQ(apply({.puts = {row(i)}}).error, "");
+    const TestFolder cut;
+    copy_to(cut);
+    std::string log = cut.read(log_file);
+    log.resize(log.size() / kSectorBytes * kSectorBytes);
+    cut.write(log_file, log);
+    ASSERT_EQ(StoreView(cut.path).read(everything).size(), i + 1);
+  }
+}
+
+TEST_F(StoreTest, ARebuildThatIsCutShortAtAnyStepIsFinishedByTheNextStart) {
+  fill(20);
+  const TestFolder old;
+  copy_to(old);
+  apply({.puts = {row(20)}});
+  store.reset();
+  const std::vector<std::vector<std::string>> not_yet_moved{{kStoreFile, log_file}, {kStoreFile}, {}};
+  for (const auto& names : not_yet_moved) {
+    const TestFolder cut;
+    cut.write(std::string(kStoreFile) + ".rebuilt", folder.read(kStoreFile));
+    for (const std::string& name : names) cut.write(name, old.read(name));
+    open(cut.path);
+    EXPECT_EQ(stored().size(), 21);
+    for (const std::string& name : names) EXPECT_TRUE(cut.read("damaged-1/" + name) == old.read(name));
+    store.reset();
+  }
+}
+
+TEST_F(StoreTest, AFullDiskFailsWritesAloneAndMends) {
+  for (const std::uint32_t held : {0U, 10U}) {
+    if (held > 0) fill(held);
+    open(folder.path);
+    const DiskHooks disk([](int /*fd*/) { return ENOSPC; }, {});
+    const std::vector<DiskRequest> requests{{.puts = {row(99)}}, {.reads = {everything}}};
+    const std::vector<DiskResult> results = store->apply(requests);
+    EXPECT_THAT(results.at(0).error, HasSubstr("full"));
+    ASSERT_EQ(results.at(1).error, "");
+    EXPECT_EQ(results[1].rows.at(0).size(), held);
+  }
+  EXPECT_EQ(apply({.puts = {row(99)}}).error, "");
+  EXPECT_EQ(stored().size(), 11);
+  EXPECT_THAT(damage, testing::IsEmpty());
+}
+
+TEST_F(StoreTest, AFailedSyncIsNotAcknowledged) {
+  fill(10);
+  {
+    const DiskHooks disk({}, [](int /*fd*/) { return EIO; });
+    EXPECT_THAT(apply({.puts = {row(50)}}).error, HasSubstr("I/O error"));
+  }
+  EXPECT_EQ(apply({.puts = {row(51)}}).error, "");
+  EXPECT_GE(stored().size(), 11);
+}
+
+TEST_F(StoreTest, AFlippedBitIsNamedAndCostsOneRow) {
+  fill(100);
+  store.reset();
+  flip(folder, kStoreFile, "value 42;");
+  std::vector<Bytes> keys;
+  EXPECT_EQ(StoreView(folder.path).read(everything, &keys).size(), 99);
+  EXPECT_THAT(keys, ElementsAre(row(42).key));
+  open(folder.path);
+  EXPECT_EQ(stored().size(), 99);
+  EXPECT_THAT(damage, ElementsAre(HasSubstr("0000002a")));
+}
+
+TEST_F(StoreTest, ABrokenPageIsSetAsideAndTheRestCarriedOver) {
+  fill(500);
+  store.reset();
+  std::string bytes = folder.read(kStoreFile);
+  bytes.replace(bytes.find("value 250;") / kPageBytes * kPageBytes, kPageBytes, kPageBytes, '\0');
+  folder.write(kStoreFile, bytes);
+  open(folder.path);
+  EXPECT_THAT(stored().size(), testing::AllOf(testing::Ge(496), testing::Lt(500)));
+  EXPECT_THAT(damage, ElementsAre(HasSubstr("damaged-1")));
+  EXPECT_EQ(folder.read(std::string("damaged-1/") + kStoreFile), bytes);
+  EXPECT_EQ(apply({.puts = {row(600)}}).error, "");
+}
+
+TEST_F(StoreTest, SurvivesDamageAnywhereAndReturnsNoWrongRow) {
+  fill(60);
+  const Contents good = stored();
+  store.reset();
+  const std::string original = folder.read(kStoreFile);
+  Random random(2);
+  for (int trial = 0; trial < 150; ++trial) {
+    const TestFolder other;
+    std::string bytes = original;
+    // The starts of pages hold their structure.
+    const auto page = static_cast<std::size_t>(
+        trial % 3 == 0 ? 0 : random.below(static_cast<std::int64_t>(bytes.size() / kPageBytes)));
+    bytes[page * kPageBytes + static_cast<std::size_t>(random.below(110))] ^=
+        static_cast<char>(1 << random.below(8));
+    other.write(kStoreFile, bytes);
+    open(other.path);
+    const DiskResult result = apply({.puts = {row(0)}, .reads = {everything}});
+    ASSERT_EQ(result.error, "") << trial;
+    for (const Row& found : result.rows.at(0)) ASSERT_EQ(found.value, good.at(to_hex(found.key))) << trial;
+    store.reset();
+  }
+}
+
+TEST_F(StoreTest, LeavesAStoreOfALaterVersionAlone) {
+  fill(1);
+  store.reset();
+  std::string bytes = folder.read(kStoreFile);
+  bytes[63] = bytes[71] = 2;
+  folder.write(kStoreFile, bytes);
+  open(folder.path);
+  EXPECT_THAT(apply({.puts = {row(1)}}).error, HasSubstr("version 2"));
+  EXPECT_EQ(folder.read(kStoreFile), bytes);
+}
+
+TEST_F(StoreTest, TellsATornTailFromDamageInsideTheLog) {
+  for (std::uint32_t i = 0; i < 8; ++i) apply({.puts = {row(i)}});
+  const TestFolder torn;
+  const TestFolder inner;
+  copy_to(torn);
+  copy_to(inner);
+  flip(torn, log_file, "value 7;");
+  flip(inner, log_file, "value 3;");
+
+  open(torn.path);
+  EXPECT_EQ(stored().size(), 7);
+  EXPECT_THAT(damage, testing::IsEmpty());
+  open(inner.path);
+  EXPECT_EQ(stored().size(), 3);
+  EXPECT_THAT(damage, ElementsAre(HasSubstr("hides 5 later commits")));
+  EXPECT_THAT(inner.read("damaged-1/" + log_file), HasSubstr("value 7;"));
+  store.reset();
+}
+
+TEST_F(StoreTest, AViewReplaysTheLogAndChangesNothing) {
+  fill(20);
+  const TestFolder killed;
+  copy_to(killed);
+  store.reset();
+  fs::remove(folder.path / log_file);
+  for (const TestFolder* where : {&killed, &std::as_const(folder)}) {
+    const auto state = [&] {
+      return std::tuple(where->read(kStoreFile), where->read(log_file),
+                        std::distance(fs::directory_iterator(where->path), {}));
+    };
+    const auto before = state();
+    EXPECT_EQ(StoreView(where->path).read(everything).size(), 20);
+    EXPECT_EQ(state(), before);
+  }
+}
+
+TEST_F(StoreTest, AViewRefusesAMissingStoreAndARunningDaemon) {
+  EXPECT_THROW(StoreView{folder.path}, BadInput);
+  fill(1);
+  const Descriptor lock = lock_folder(folder.path, Hold::exclusive);
+  EXPECT_THROW(StoreView{folder.path}, BadInput);
+}
+
+TEST_F(StoreTest, OtherUsersCannotReadItsFiles) {
+  fill(1);
+  for (const auto& entry : fs::directory_iterator(folder.path)) {
+    EXPECT_EQ(entry.status().permissions(), fs::perms::owner_read | fs::perms::owner_write) << entry;
+  }
+}
+
+}  // namespace
+}  // namespace meshtime

@@ -1,1 +1,0 @@
-meshtime_library(keeper mt_charter)

@@ -1,1 +1,0 @@
-meshtime_library(neighbours mt_ensemble)

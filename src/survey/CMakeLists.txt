@@ -1,1 +1,0 @@
-meshtime_library(survey mt_wire)
