@@ -18,6 +18,12 @@ class Credulous final : public Scheme {
   [[nodiscard]] Signature sign(const KeyPair& key, ByteView message) const override {
     return lab::cheap_scheme().sign(key, message);
   }
+  [[nodiscard]] std::optional<SharedKey> agree(const KeyPair& own, const PublicKey& theirs) const override {
+    return ed25519().agree(own, theirs);
+  }
+  [[nodiscard]] std::uint64_t mac(const SharedKey& key, ByteView message) const override {
+    return ed25519().mac(key, message);
+  }
   [[nodiscard]] bool verify(const PublicKey& /*key*/, ByteView /*message*/,
                             const Signature& /*signature*/) const override {
     return true;

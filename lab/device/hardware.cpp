@@ -166,7 +166,8 @@ Liar* Hardware::liar(Nanos now) {
   ensure(make_liar_ != nullptr, "a lab that tells lies has liars");
   const DeviceFiles files = load_device(folder_);
   const Cast cast(mine_->scenario());
-  LiarSetup setup{.identity = {files.device, boot_, files.key, files.roster},
+  const Identity identity{files.device, boot_, files.key, files.roster};
+  LiarSetup setup{.identity = identity,
                   .lie = static_cast<const Happening&>(*lie),
                   .now = counter(now),
                   .elapsed = now - lie->from,

@@ -34,6 +34,13 @@ class CheapScheme final : public Scheme {
   [[nodiscard]] Signature sign(const KeyPair& key, ByteView message) const override {
     return tag(key.public_key, message);
   }
+  [[nodiscard]] std::optional<SharedKey> agree(const KeyPair& own, const PublicKey& theirs) const override {
+    const auto [low, high] = std::minmax(own.public_key, theirs);
+    return stretched<sizeof(SharedKey)>(low, XXH3_64bits(high.data(), high.size()));
+  }
+  [[nodiscard]] std::uint64_t mac(const SharedKey& key, ByteView message) const override {
+    return XXH3_64bits_withSeed(message.data(), message.size(), XXH3_64bits(key.data(), key.size()));
+  }
   [[nodiscard]] bool verify(const PublicKey& key, ByteView message,
                             const Signature& signature) const override {
     return tag(key, message) == signature;

@@ -32,6 +32,7 @@ struct Answer {
   Reason reason = Reason::starting;
   Counter counter;
   BootId boot = 0;
+  std::uint32_t era = 0;  ///< Intervals of different eras cannot be compared.
   /// `time`, `interval` and `group_interval` are all absent when the status is `unsynchronized`.
   std::optional<MeshTime> time;
   std::optional<Interval<MeshTime>> interval;

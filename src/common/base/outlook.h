@@ -40,13 +40,14 @@ struct Outlook {
   Corridor true_interval;
   GroupId group = 0;
   BootId boot = 0;
+  std::uint32_t era = 0;
   Status status = Status::unsynchronized;
   Reason reason = Reason::starting;
   bool anchored = false;
 
   /// The answer at a reading no earlier than `base`.
   [[nodiscard]] Answer at(Counter counter) const {
-    Answer answer{.counter = counter, .boot = boot};
+    Answer answer{.counter = counter, .boot = boot, .era = era};
     const Nanos elapsed = counter - base;
     if (elapsed < 0 || elapsed > refuse_after) {
       answer.reason = elapsed < 0 ? Reason::before_history : Reason::daemon_silent;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/base/codec.h"
 #include "common/base/error.h"
 
 namespace meshtime {
@@ -40,6 +41,29 @@ class Ed25519 final : public Scheme {
   }
 
   [[nodiscard]] Digest digest(ByteView bytes) const override { return sha256(bytes); }
+
+  [[nodiscard]] std::optional<SharedKey> agree(const KeyPair& own, const PublicKey& theirs) const override {
+    // libsodium derives the X25519 secret from the seed, which is the first half of its secret key.
+    std::array<std::uint8_t, crypto_scalarmult_BYTES> secret{};
+    std::array<std::uint8_t, crypto_scalarmult_BYTES> point{};
+    std::array<std::uint8_t, crypto_scalarmult_BYTES> shared{};
+    SodiumSecret signing{};
+    std::copy(own.seed.begin(), own.seed.end(), signing.begin());
+    const bool valid = crypto_sign_ed25519_pk_to_curve25519(point.data(), theirs.data()) == 0 &&
+                       crypto_sign_ed25519_sk_to_curve25519(secret.data(), signing.data()) == 0 &&
+                       crypto_scalarmult(shared.data(), secret.data(), point.data()) == 0;
+    const Digest digest = sha256(shared);
+    sodium_memzero(signing.data(), signing.size());
+    sodium_memzero(secret.data(), secret.size());
+    sodium_memzero(shared.data(), shared.size());
+    return valid ? std::optional(Reader(digest).array<sizeof(SharedKey)>()) : std::nullopt;
+  }
+
+  [[nodiscard]] std::uint64_t mac(const SharedKey& key, ByteView message) const override {
+    std::array<std::uint8_t, crypto_shorthash_siphash24_BYTES> tag{};
+    crypto_shorthash_siphash24(tag.data(), message.data(), message.size(), key.data());
+    return Reader(tag).word<std::uint64_t>();
+  }
 };
 
 }  // namespace

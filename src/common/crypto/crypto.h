@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "common/base/bytes.h"
 
@@ -11,6 +12,8 @@ namespace meshtime {
 using Digest = std::array<std::uint8_t, 32>;
 using PublicKey = std::array<std::uint8_t, 32>;
 using Signature = std::array<std::uint8_t, 64>;
+
+using SharedKey = std::array<std::uint8_t, 16>;
 
 /// An Ed25519 seed with its public key.
 struct KeyPair {
@@ -29,9 +32,12 @@ class Scheme {
   [[nodiscard]] virtual bool verify(const PublicKey& key, ByteView message,
                                     const Signature& signature) const = 0;
   [[nodiscard]] virtual Digest digest(ByteView bytes) const = 0;
+  /// A secret that only the holders of the two keys can work out. Absent if `theirs` is no valid key.
+  [[nodiscard]] virtual std::optional<SharedKey> agree(const KeyPair& own, const PublicKey& theirs) const = 0;
+  [[nodiscard]] virtual std::uint64_t mac(const SharedKey& key, ByteView message) const = 0;
 };
 
-/// Ed25519 with SHA-256.
+/// Ed25519, SHA-256, X25519 and SipHash-2-4.
 const Scheme& ed25519();
 
 }  // namespace meshtime

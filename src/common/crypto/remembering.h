@@ -21,6 +21,12 @@ class RememberingScheme final : public Scheme {
     return inner_.sign(key, message);
   }
   [[nodiscard]] Digest digest(ByteView bytes) const override { return inner_.digest(bytes); }
+  [[nodiscard]] std::optional<SharedKey> agree(const KeyPair& own, const PublicKey& theirs) const override {
+    return inner_.agree(own, theirs);
+  }
+  [[nodiscard]] std::uint64_t mac(const SharedKey& key, ByteView message) const override {
+    return inner_.mac(key, message);
+  }
   [[nodiscard]] bool verify(const PublicKey& key, ByteView message,
                             const Signature& signature) const override;
 

@@ -26,6 +26,9 @@ struct DeviceOutput {
   std::vector<DiskRequest> disk;
   std::vector<StampResult> stamps;
   std::vector<Accusation> accusations;
+  /// When the receiver must be able to hear a frame begin, in order and without overlap. It replaces the last
+  /// plan from now on. Until the first plan the receiver is always on, and a device on mains makes none.
+  std::optional<std::vector<Interval<Counter>>> listen;
 };
 
 /// Not thread-safe. `now` is the counter at the call. Frames are untrusted.

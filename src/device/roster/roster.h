@@ -33,12 +33,27 @@ struct KeyTerm {
   bool revoked = false;  ///< The device was revoked, as opposed to the key being retired after a rotation.
 };
 
+/// What a calendar clock does while its device has no power.
+enum class CalendarKind : std::uint8_t {
+  none,     ///< It is worthless after a power cut.
+  saved,    ///< It stands still.
+  battery,  ///< It runs on, at the rate of the device's oscillator.
+};
+
+/// A fresh start of mine-wide time. Era 0 begins when the roster is sealed.
+struct Era {
+  std::uint32_t number = 0;
+  TrueTime date;  ///< When the authority signed it, by its own clock.
+};
+
 /// What every device in a mine must agree on.
 struct MineRules {
   Ratings ratings;
   int tolerated_faults = 1;  ///< In each neighbourhood: 0 or 1.
   /// The budget of time frames for each device, in frames per 1,000 s.
   std::int64_t frames_per_ks = 2'000;
+  CalendarKind calendar = CalendarKind::none;
+  Nanos calendar_tick = kSecond;  ///< A reading of the calendar is less than this behind it.
 };
 
 inline constexpr std::size_t kMaxVoters = 31;
@@ -64,6 +79,10 @@ class Roster {
   [[nodiscard]] virtual const PublicKey& authority() const = 0;
   [[nodiscard]] virtual std::uint32_t version() const = 0;
   [[nodiscard]] virtual const MineRules& rules() const = 0;
+  /// When the roster was first sealed. No feed or calendar that reads earlier is believed.
+  [[nodiscard]] virtual TrueTime sealed() const = 0;
+  [[nodiscard]] virtual Era era() const = 0;
+
   /// Devices are numbered from 0. A number is never reused.
   [[nodiscard]] virtual DeviceId size() const = 0;
   /// Absent for a number that is not in the roster.

@@ -19,6 +19,8 @@ class SignedRoster final : public Roster {
   [[nodiscard]] const PublicKey& authority() const override { return history_->header().authority; }
   [[nodiscard]] std::uint32_t version() const override { return version_; }
   [[nodiscard]] const MineRules& rules() const override { return history_->header().rules; }
+  [[nodiscard]] TrueTime sealed() const override { return history_->header().effective; }
+  [[nodiscard]] Era era() const override { return {0, sealed()}; }
   [[nodiscard]] DeviceId size() const override { return state_.size; }
   [[nodiscard]] bool has_anchors() const override { return state_.has_anchors; }
   [[nodiscard]] std::span<const DeviceId> voters() const override { return seats_->voters; }

@@ -18,6 +18,7 @@ struct Identity {
   BootId boot = 0;  ///< Fresh random bits at every start.
   KeyPair key;
   RosterPtr roster;
+  bool on_battery = false;  ///< Its receiver sleeps when it can. On mains it is always on.
 };
 
 /// One pulse of an anchor feed: at `counter`, true time was within `error` of `time`.
