@@ -90,9 +90,10 @@ void Station::follow_lie() {
   if (lie == nullptr) return;
   if (!world_.liars) throw BadInput("this simulation was given no liars, so it cannot run a lie event");
   const Scenario& scenario = world_.scenario;
+  const Identity identity{id_, boot_id(scenario, device_, started_),
+                          world_.cast.key_of(device_, world_.roster->scheme()), world_.roster};
   LiarSetup setup{
-      .identity = {id_, boot_id(scenario, device_, started_),
-                   world_.cast.key_of(device_, world_.roster->scheme()), world_.roster},
+      .identity = identity,
       .lie = *lie,
       .now = counter(now_),
       .elapsed = now_ - lie->from,

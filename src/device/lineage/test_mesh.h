@@ -24,7 +24,7 @@ class LogMesh {
     [[nodiscard]] Answer answer(Counter at) const override {
       const MeshTime time{1'800'000'000 * kSecond + started + at.ns};
       const Interval<MeshTime> around{time - 90'000 - at.ns % 500, time + 80'000};
-      return {Status::synchronized, Reason::none, at, boot, time, around, false, 77, around};
+      return {Status::synchronized, Reason::none, at, boot, 0, time, around, false, 77, around};
     }
     [[nodiscard]] Evidence evidence(Counter at) const override {
       const Nanos now = started + at.ns;
