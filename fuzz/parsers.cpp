@@ -1,6 +1,6 @@
 // The targets that read one thing at a time.
 #include "common/base/text.h"
-#include "device/lineage/letters.h"
+#include "device/lineage/restore_messages.h"
 #include "device/links/pace.h"
 #include "device/record/accusation.h"
 #include "device/record/checkpoint.h"

@@ -13,7 +13,7 @@ Context::Context(Identity identity, const TimeSource& source, Counter start)
     : time(source),
       now(start),
       random(~identity.boot),
-      crowding(identity.roster->rules().ratings),
+      air_load(identity.roster->rules().ratings),
       identity_(std::move(identity)) {
   set_credentials(identity_.roster, identity_.key);
 }
@@ -34,12 +34,12 @@ bool Context::is_vehicle(DeviceId device) const {
   return entry && entry->vehicle;
 }
 
-bool Context::verify(const Letter& letter) const {
+bool Context::verify(const SignedItem& letter) const {
   return letter.from != self() && roster().verify(letter.from, signed_bytes(letter), letter.signature);
 }
 
-Letter Context::letter(Letter::Kind kind, DeviceId to, ByteView body) const {
-  Letter letter{kind, self(), to, body};
+SignedItem Context::letter(SignedItem::Kind kind, DeviceId to, ByteView body) const {
+  SignedItem letter{kind, self(), to, body};
   letter.signature = sign(signed_bytes(letter));
   return letter;
 }

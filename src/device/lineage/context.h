@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "common/base/random.h"
-#include "device/lineage/air.h"
 #include "device/lineage/disk_queue.h"
-#include "device/lineage/parcel.h"
+#include "device/lineage/packed_entry.h"
 #include "device/lineage/requests.h"
+#include "device/lineage/send_queue.h"
 #include "device/timekeeper/timekeeper.h"
 
 namespace meshtime {
@@ -42,9 +42,9 @@ class Context {
   /// In the roster, not revoked, and not this device.
   [[nodiscard]] bool is_peer(DeviceId device) const;
   [[nodiscard]] bool is_vehicle(DeviceId device) const;
-  [[nodiscard]] bool verify(const Letter& letter) const;
+  [[nodiscard]] bool verify(const SignedItem& letter) const;
   /// The result points into `body`.
-  [[nodiscard]] Letter letter(Letter::Kind kind, DeviceId to, ByteView body) const;
+  [[nodiscard]] SignedItem letter(SignedItem::Kind kind, DeviceId to, ByteView body) const;
 
   [[nodiscard]] const Blob& terms() const { return terms_; }
   /// A part of this device's own evidence, with its tag.
@@ -61,8 +61,8 @@ class Context {
   bool head_confirmed = false;
   Random random;
   DiskQueue disk;
-  Crowding crowding;
-  Air air{crowding};
+  AirLoad air_load;
+  SendQueue air{air_load};
   std::vector<StampResult> results;
 
  private:

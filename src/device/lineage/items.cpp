@@ -39,20 +39,20 @@ void write(Writer& out, const CheckpointItem& item) {
   out.sized(item.bytes);
 }
 
-void write(Writer& out, const EarshotItem& item) {
+void write(Writer& out, const NeighbourListItem& item) {
   out.byte(kEarshot);
   out.varint(item.device);
   write_devices(out, item.hears);
 }
 
-void write_unsigned(Writer& out, const Letter& letter) {
+void write_unsigned(Writer& out, const SignedItem& letter) {
   out.byte(static_cast<std::uint8_t>(kFirstLetter + static_cast<std::uint8_t>(letter.kind)));
   out.varint(letter.from);
   out.varint(letter.to);
   out.sized(letter.body);
 }
 
-void write(Writer& out, const Letter& letter) {
+void write(Writer& out, const SignedItem& letter) {
   write_unsigned(out, letter);
   out.raw(letter.signature);
 }
@@ -76,20 +76,20 @@ Item read_any(Reader& in) {
     case kCheckpoint:
       return CheckpointItem{in.sized()};
     case kEarshot:
-      return EarshotItem{read_device(in), read_devices(in, kMaxEarshot)};
+      return NeighbourListItem{read_device(in), read_devices(in, kMaxListedNeighbours)};
     default:
       break;
   }
-  const auto kind = static_cast<Letter::Kind>(type - kFirstLetter);
-  if (kind > Letter::Kind::supply) in.fail();
-  return Letter{kind, read_device(in), read_device(in), in.sized(), in.array<64>()};
+  const auto kind = static_cast<SignedItem::Kind>(type - kFirstLetter);
+  if (kind > SignedItem::Kind::supply) in.fail();
+  return SignedItem{kind, read_device(in), read_device(in), in.sized(), in.array<64>()};
 }
 
 }  // namespace
 
 ShortTag shorten(const Tag& tag) { return Reader(tag).word<ShortTag>(); }
 
-Bytes signed_bytes(const Letter& letter) {
+Bytes signed_bytes(const SignedItem& letter) {
   Writer out;
   out.raw(bytes_of("meshtime letter"));
   write_unsigned(out, letter);

@@ -11,7 +11,7 @@
 namespace meshtime {
 
 inline constexpr std::size_t kMaxAsked = 8;
-inline constexpr std::size_t kMaxEarshot = 64;
+inline constexpr std::size_t kMaxListedNeighbours = 64;
 
 /// Enough of an entry's tag for its issuer to tell which is meant.
 using ShortTag = std::uint32_t;
@@ -48,13 +48,13 @@ struct CheckpointItem {
 };
 
 /// The fixed neighbours that a device hears. It is unsigned, and only guides the choice of holders.
-struct EarshotItem {
+struct NeighbourListItem {
   DeviceId device = 0;
   std::vector<DeviceId> hears;
 };
 
 /// A signed statement from one device to another.
-struct Letter {
+struct SignedItem {
   enum class Kind : std::uint8_t {
     decline,    ///< "I have no room for this entry."
     query,      ///< "Which of my logs do you hold?" It goes to all, so `to` is the sender.
@@ -69,9 +69,10 @@ struct Letter {
   Signature signature{};
 };
 
-Bytes signed_bytes(const Letter& letter);
+Bytes signed_bytes(const SignedItem& letter);
 
-using Item = std::variant<BlobItem, AskItem, ReceiptItem, NeedItem, CheckpointItem, EarshotItem, Letter>;
+using Item =
+    std::variant<BlobItem, AskItem, ReceiptItem, NeedItem, CheckpointItem, NeighbourListItem, SignedItem>;
 
 Bytes encode_item(const Item& item);
 /// The next item of an untrusted message, which its views point into. Absent at the end or at a bad item.

@@ -26,8 +26,8 @@ bool Journal::add(Note note) {
   const bool writable = unsynced_ < kMaxUnsynced && context_.disk.failure(context_.now).empty();
   if (!writable || note.body.size() > kMaxNoteBytes) return false;
   ++unsynced_;
-  const OpenParcel sealed = chain_.seal({.notes = {std::move(note)}}, {});
-  shelf_.put(sealed.parcel, false, {}, [this](DiskResult&) { --unsynced_; });
+  const OpenedEntry sealed = writer_.seal({.notes = {std::move(note)}}, {});
+  store_.put(sealed.parcel, false, {}, [this](DiskResult&) { --unsynced_; });
   return true;
 }
 

@@ -4,16 +4,16 @@
 #include <map>
 
 #include "common/base/allowance.h"
-#include "device/lineage/chain.h"
-#include "device/lineage/shelf.h"
+#include "device/lineage/log_store.h"
+#include "device/lineage/log_writer.h"
 
 namespace meshtime {
 
 /// While the disk is full or stalled it leaves notes out, so that the log itself has no gap.
 class Journal {
  public:
-  Journal(Context& context, Shelf& shelf)
-      : context_(context), shelf_(shelf), chain_(context, Stream::journal) {}
+  Journal(Context& context, LogStore& store)
+      : context_(context), store_(store), writer_(context, Stream::journal) {}
 
   void add_trail(Bytes trail);
   /// Rationed for each accused, so that a liar cannot fill the disk by mending and lying again.
@@ -28,8 +28,8 @@ class Journal {
   bool add(Note note);
 
   Context& context_;
-  Shelf& shelf_;
-  Chain chain_;
+  LogStore& store_;
+  LogWriter writer_;
   std::size_t unsynced_ = 0;
   std::map<DeviceId, Accused> accused_;
 };

@@ -1,55 +1,55 @@
 #include "device/lineage/lineage.h"
 
-#include "device/lineage/custodian.h"
-#include "device/lineage/issuer.h"
+#include "device/lineage/copy_receiver.h"
+#include "device/lineage/inventory_poll.h"
 #include "device/lineage/journal.h"
 #include "device/lineage/pruner.h"
-#include "device/lineage/roll_call.h"
-#include "device/lineage/supplier.h"
+#include "device/lineage/restore_server.h"
+#include "device/lineage/stamp_issuer.h"
 
 namespace meshtime {
 
 struct Lineage::Parts {
   Parts(Identity identity, const TimeSource& time, Counter now, CopyLimits limits)
-      : context(std::move(identity), time, now), shelf(context, limits) {}
+      : context(std::move(identity), time, now), store(context, limits) {}
 
-  void take(const BlobItem& item) { overheard.add(item); }
+  void take(const BlobItem& item) { cache.add(item); }
   void take(const AskItem& item) {
-    if (item.issuer != context.self()) context.crowding.on_rival(item.issuer, context.now);
-    custodian.on_ask(item);
+    if (item.issuer != context.self()) context.air_load.on_rival(item.issuer, context.now);
+    receiver.on_ask(item);
   }
-  void take(const ReceiptItem& item) { replicator.on_receipt(item); }
-  void take(const NeedItem& item) { replicator.on_need(item); }
-  void take(const EarshotItem& item) { holders.on_earshot(item); }
-  void take(const CheckpointItem& item) { custodian.on_checkpoint(item); }
+  void take(const ReceiptItem& item) { sender.on_receipt(item); }
+  void take(const NeedItem& item) { sender.on_need(item); }
+  void take(const NeighbourListItem& item) { holders.on_neighbour_list(item); }
+  void take(const CheckpointItem& item) { receiver.on_checkpoint(item); }
 
-  void take(const Letter& letter) {
-    if (letter.kind == Letter::Kind::query && supplier.on_query(letter)) roll_call.on_newcomer();
+  void take(const SignedItem& letter) {
+    if (letter.kind == SignedItem::Kind::query && restore_server.on_query(letter)) poll.on_newcomer();
     if (letter.to != context.self()) return;
-    if (letter.kind == Letter::Kind::decline) replicator.on_decline(letter);
-    if (letter.kind == Letter::Kind::inventory) roll_call.on_inventory(letter);
-    if (letter.kind == Letter::Kind::fetch) supplier.on_fetch(letter);
-    if (letter.kind == Letter::Kind::supply) restorer.on_supply(letter);
+    if (letter.kind == SignedItem::Kind::decline) sender.on_decline(letter);
+    if (letter.kind == SignedItem::Kind::inventory) poll.on_inventory(letter);
+    if (letter.kind == SignedItem::Kind::fetch) restore_server.on_fetch(letter);
+    if (letter.kind == SignedItem::Kind::supply) restore_client.on_supply(letter);
   }
 
   Context context;
-  Shelf shelf;
-  Holders holders{context};
-  Overheard overheard{context};
-  Replicator replicator{context, holders};
-  Copier copier{context, shelf, holders, replicator};
-  Issuer issuer{context, shelf, copier};
-  Journal journal{context, shelf};
-  Custodian custodian{context, shelf, overheard};
-  Supplier supplier{context, shelf};
-  Restorer restorer{context, shelf, overheard};
-  RollCall roll_call{context, holders, restorer, copier};
-  Pruner pruner{context, shelf};
+  LogStore store;
+  HolderTable holders{context};
+  BlobCache cache{context};
+  CopySender sender{context, holders};
+  CopyTracker tracker{context, store, holders, sender};
+  StampIssuer issuer{context, store, tracker};
+  Journal journal{context, store};
+  CopyReceiver receiver{context, store, cache};
+  RestoreServer restore_server{context, store};
+  RestoreClient restore_client{context, store, cache};
+  InventoryPoll poll{context, holders, restore_client, tracker};
+  Pruner pruner{context, store};
 };
 
 Lineage::Lineage(Identity identity, const TimeSource& time, Counter now, CopyLimits limits)
     : parts_(std::make_unique<Parts>(std::move(identity), time, now, limits)) {
-  parts_->shelf.open([&parts = *parts_] { parts.roll_call.start(); });
+  parts_->store.open([&parts = *parts_] { parts.poll.start(); });
   finish();
 }
 
@@ -58,14 +58,14 @@ Lineage::~Lineage() = default;
 void Lineage::finish() {
   Parts& parts = *parts_;
   Context& context = parts.context;
-  parts.replicator.on_timer();
+  parts.sender.on_timer();
   context.disk.pump(context.now, output_.disk);
   context.air.pump(context.ratings(), context.now, output_.frames);
   for (StampResult& result : context.results) output_.stamps.push_back(std::move(result));
   context.results.clear();
   const Counter due =
-      std::min({parts.issuer.next_timer(), parts.replicator.next_timer(), parts.copier.next_timer(),
-                parts.restorer.next_timer(), parts.roll_call.next_timer(), context.disk.next_timer(),
+      std::min({parts.issuer.next_timer(), parts.sender.next_timer(), parts.tracker.next_timer(),
+                parts.restore_client.next_timer(), parts.poll.next_timer(), context.disk.next_timer(),
                 context.air.next_timer()});
   next_timer_ = std::max(due, context.now);
 }
@@ -118,9 +118,9 @@ void Lineage::keep(KeeperOutput& output, std::function<void(bool durable)> saved
 
 void Lineage::on_message(ByteView body, Counter now) {
   Parts& parts = *parts_;
-  if (!parts.shelf.loaded()) return;
+  if (!parts.store.loaded()) return;
   parts.context.now = now;
-  parts.context.crowding.on_frame(turn_of(body.size(), parts.context.ratings()), now);
+  parts.context.air_load.on_frame(turn_of(body.size(), parts.context.ratings()), now);
   Reader in(body);
   while (const auto item = read_item(in)) std::visit([&](const auto& known) { parts.take(known); }, *item);
   finish();
@@ -136,9 +136,9 @@ void Lineage::on_timer(Counter now) {
   if (now < next_timer_) return;
   parts_->context.now = now;
   parts_->issuer.on_timer();
-  parts_->copier.on_timer();
-  parts_->restorer.on_timer();
-  parts_->roll_call.on_timer();
+  parts_->tracker.on_timer();
+  parts_->restore_client.on_timer();
+  parts_->poll.on_timer();
   finish();
 }
 
@@ -149,12 +149,12 @@ bool Lineage::head_confirmed() const { return parts_->context.head_confirmed; }
 LogReport Lineage::report(Counter now) const {
   const Parts& parts = *parts_;
   LogReport report{.entries = parts.issuer.entries(),
-                   .copy_bytes = parts.shelf.copy_bytes(),
-                   .restored = parts.restorer.restored(),
+                   .copy_bytes = parts.store.copy_bytes(),
+                   .restored = parts.restore_client.restored(),
                    .head_confirmed = head_confirmed(),
-                   .restoring = parts.restorer.busy(),
+                   .restoring = parts.restore_client.busy(),
                    .disk_error = std::string(parts.context.disk.failure(now))};
-  for (const auto& [log, state] : parts.shelf.logs_of(parts.context.self())) {
+  for (const auto& [log, state] : parts.store.logs_of(parts.context.self())) {
     report.short_of_copies += state->have.count_without(state->copied);
   }
   return report;

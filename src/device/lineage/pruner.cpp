@@ -1,7 +1,7 @@
 #include "device/lineage/pruner.h"
 
 #include "common/base/error.h"
-#include "device/lineage/retry.h"
+#include "device/lineage/retry_keys.h"
 
 namespace meshtime {
 namespace {
@@ -17,7 +17,7 @@ void Pruner::acknowledge(const Acknowledgement& acknowledgement) {
   if (!verify_acknowledgement(acknowledgement, context_.roster())) {
     throw NotProven("the acknowledgement is not signed by a collector in this device's roster");
   }
-  if (!shelf_.loaded() || queue_.size() >= kMaxQueued) {
+  if (!store_.loaded() || queue_.size() >= kMaxQueued) {
     throw BadInput("the device is too busy to free space: send the acknowledgement again later");
   }
   queue_.push_back(acknowledgement);
@@ -29,7 +29,7 @@ void Pruner::begin() {
   freed_ = {};
   if (archived.log.device == context_.self()) {
     // What an archive has need be neither fetched back nor copied.
-    shelf_.update(archived.log, [&](LogState& state) {
+    store_.update(archived.log, [&](LogState& state) {
       if (archived.first <= state.archived) state.archived = std::max(state.archived, archived.end);
       const bool live = archived.log.boot == context_.boot();
       state.have.add({archived.first, live ? std::min(archived.end, state.end) : archived.end});
@@ -62,7 +62,7 @@ void Pruner::find_block(Seq from) {
 
 void Pruner::free_block(Seq first) {
   const LogId& log = queue_.front().log;
-  shelf_.set_freeing(log);
+  store_.set_freeing(log);
   context_.disk.read({place_range(log, first, first + kBlockEntries, kMaxBlockRows),
                       keys_under(block_key(log, first), kMaxBlockRows)},
                      [this, first](DiskResult& block) { erase_block(first, block); });
@@ -84,10 +84,10 @@ void Pruner::erase_block(Seq first, DiskResult& block) {
   }
   if (stays) keys.clear();
   context_.disk.erase(std::move(keys), [this, first, bytes, stays](DiskResult& result) {
-    shelf_.set_freeing(std::nullopt);
+    store_.set_freeing(std::nullopt);
     if (!stays && result.error.empty()) {
       freed_.add({first, first + kBlockEntries});
-      shelf_.update(queue_.front().log,
+      store_.update(queue_.front().log,
                     [&](LogState& state) { state.bytes -= std::min(bytes, state.bytes); });
     }
     find_block(first + kBlockEntries);
@@ -113,12 +113,12 @@ void Pruner::sweep_retries(Bytes from) {
 void Pruner::end() {
   const LogId log = queue_.front().log;
   const bool copy = log.device != context_.self();
-  if (copy) shelf_.set_freeing(log);
+  if (copy) store_.set_freeing(log);
   context_.disk.read({keys_under(log_key(Table::entries, log), 1)}, [this, log, copy](DiskResult& result) {
     if (copy && !result.rows.empty() && result.rows[0].empty()) {
-      context_.disk.erase(shelf_.forget(log), [](DiskResult&) {});
+      context_.disk.erase(store_.forget(log), [](DiskResult&) {});
     }
-    shelf_.set_freeing(std::nullopt);
+    store_.set_freeing(std::nullopt);
     queue_.pop_front();
     if (!queue_.empty()) begin();
   });

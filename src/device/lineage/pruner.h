@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "device/lineage/shelf.h"
+#include "device/lineage/log_store.h"
 
 namespace meshtime {
 
@@ -12,7 +12,7 @@ class Pruner {
  public:
   static constexpr std::size_t kMaxQueued = 1024;
 
-  Pruner(Context& context, Shelf& shelf) : context_(context), shelf_(shelf) {}
+  Pruner(Context& context, LogStore& store) : context_(context), store_(store) {}
 
   /// Throws NotProven unless a collector in the roster signed it, and BadInput if too many are waiting.
   void acknowledge(const Acknowledgement& acknowledgement);
@@ -28,7 +28,7 @@ class Pruner {
   [[nodiscard]] Seq limit() const;
 
   Context& context_;
-  Shelf& shelf_;
+  LogStore& store_;
   std::list<Acknowledgement> queue_;  ///< The first is being worked on.
   RangeSet freed_;                    ///< By the first.
 };

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "device/lineage/chain.h"
+#include "device/lineage/log_writer.h"
 #include "device/lineage/test_mesh.h"
 #include "device/record/record.h"
 
@@ -147,7 +147,7 @@ TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
   const StampResult issued = mesh.await(mesh.stamp(0));
   const LogMesh::Node& liar = mesh.nodes[0];
   Context context({0, liar.boot, test_key(0), mesh.roster}, liar, Counter{});
-  const Parcel rewrite = Chain(context, Stream::stamps).seal({.stamps = {Stamp{}}}, {}).parcel;
+  const PackedEntry rewrite = LogWriter(context, Stream::stamps).seal({.stamps = {Stamp{}}}, {}).parcel;
   mesh.nodes[1].log->on_message(encode_item(BlobItem{0, true, *rewrite.packed.bytes}), mesh.nodes[1].now());
   mesh.nodes[1].log->on_message(encode_item(AskItem{0, rewrite.packed.tag, {1}}), mesh.nodes[1].now());
   mesh.run(kSecond);

@@ -8,7 +8,7 @@
 
 namespace meshtime {
 
-struct Parcel {
+struct PackedEntry {
   LogId log;
   Seq seq = 0;
   Digest hash{};
@@ -17,8 +17,8 @@ struct Parcel {
 };
 
 /// A parcel, with the forms from which its records are made.
-struct OpenParcel {
-  Parcel parcel;
+struct OpenedEntry {
+  PackedEntry parcel;
   Entry entry;
   Bytes payload;
 };
@@ -27,6 +27,6 @@ Blob make_blob(Bytes bytes, const Scheme& scheme);
 const Blob* find_blob(const std::vector<Blob>& blobs, const Tag& tag);
 
 /// Absent unless the entry is well formed and signed by its issuer, with any key that it has held.
-std::optional<OpenParcel> open_parcel(Blob packed, std::vector<Blob> blobs, const Roster& roster);
+std::optional<OpenedEntry> open_entry(Blob packed, std::vector<Blob> blobs, const Roster& roster);
 
 }  // namespace meshtime

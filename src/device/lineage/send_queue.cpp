@@ -1,4 +1,4 @@
-#include "device/lineage/air.h"
+#include "device/lineage/send_queue.h"
 
 #include <algorithm>
 
@@ -44,7 +44,7 @@ Nanos turn_of(std::size_t bytes, const Ratings& ratings) {
   return ratings.bit_rate == 0 ? 0 : ratings.air_time(bytes) + kBackOff;
 }
 
-Counter Air::send(const std::vector<Item>& items, const Ratings& ratings, Counter now) {
+Counter SendQueue::send(const std::vector<Item>& items, const Ratings& ratings, Counter now) {
   if (queued_bytes_ < kMaxQueuedBytes) {
     std::vector<Bytes> encoded(items.size());
     std::transform(items.begin(), items.end(), encoded.begin(), encode_item);
@@ -61,18 +61,18 @@ Counter Air::send(const std::vector<Item>& items, const Ratings& ratings, Counte
   return start + queued_time_ + pause + ratings.fixed_delay_ns;
 }
 
-void Air::answer(const Item& item, Counter when) {
+void SendQueue::answer(const Item& item, Counter when) {
   if (answers_.size() < kMaxAnswers) answers_.push_back({when, encode_item(item)});
 }
 
-void Air::on_beacon(Counter now) {
+void SendQueue::on_beacon(Counter now) {
   beacon_period_ = now - beacon_at_;
   beacon_at_ = now;
 }
 
-std::optional<Interval<Counter>> Air::silence(const Ratings& ratings, Counter now) const {
+std::optional<Interval<Counter>> SendQueue::silence(const Ratings& ratings, Counter now) const {
   const Nanos reach = std::min(ratings.air_time(kSilentBytes), beacon_period_ / 8);
-  if (reach <= 0 || crowding_.load(now) < kLoadForSilence || crowding_.rivals(now) > kMostRivalsForSilence)
+  if (reach <= 0 || air_load_.load(now) < kLoadForSilence || air_load_.rivals(now) > kMostRivalsForSilence)
     return std::nullopt;
   for (const Counter beacon : {beacon_at_, beacon_at_ + beacon_period_}) {
     if (now < beacon + reach) return Interval<Counter>{beacon - reach, beacon + reach};
@@ -80,13 +80,13 @@ std::optional<Interval<Counter>> Air::silence(const Ratings& ratings, Counter no
   return std::nullopt;
 }
 
-void Air::transmit(Bytes frame, const Ratings& ratings, Counter now, std::vector<Bytes>& out) {
+void SendQueue::transmit(Bytes frame, const Ratings& ratings, Counter now, std::vector<Bytes>& out) {
   clear_at_ = std::max(clear_at_, now) + turn_of(frame.size(), ratings);
-  crowding_.on_frame(turn_of(frame.size(), ratings), now);
+  air_load_.on_frame(turn_of(frame.size(), ratings), now);
   out.push_back(std::move(frame));
 }
 
-void Air::pump(const Ratings& ratings, Counter now, std::vector<Bytes>& out) {
+void SendQueue::pump(const Ratings& ratings, Counter now, std::vector<Bytes>& out) {
   if (now < next_timer()) return;
   std::vector<Bytes> due;
   for (Answer& answer : answers_) {
@@ -108,7 +108,7 @@ void Air::pump(const Ratings& ratings, Counter now, std::vector<Bytes>& out) {
   if (queue_.empty()) queued_time_ = 0;
 }
 
-Counter Air::next_timer() const {
+Counter SendQueue::next_timer() const {
   Counter wanted = queue_.empty() ? Counter::never() : silent_until_;
   for (const Answer& answer : answers_) wanted = std::min(wanted, answer.when);
   return std::max(wanted, clear_at_ - kLead);

@@ -5,36 +5,36 @@
 #include <list>
 #include <map>
 
-#include "device/lineage/backing.h"
-#include "device/lineage/chain.h"
-#include "device/lineage/copier.h"
+#include "device/lineage/copy_tracker.h"
+#include "device/lineage/evidence_chooser.h"
+#include "device/lineage/log_writer.h"
 
 namespace meshtime {
 
-class Issuer {
+class StampIssuer {
  public:
   static constexpr std::size_t kMaxWaiting = 16'384;  ///< Requests not yet answered.
   /// A checkpoint is signed this long after the first entry that the last one does not cover.
   static constexpr Nanos kCheckpointAfter = 60 * kSecond;
 
-  Issuer(Context& context, Shelf& shelf, Copier& copier)
-      : context_(context), shelf_(shelf), copier_(copier), chain_(context, Stream::stamps) {}
+  StampIssuer(Context& context, LogStore& store, CopyTracker& tracker)
+      : context_(context), store_(store), tracker_(tracker), writer_(context, Stream::stamps) {}
 
   void stamp(const StampRequest& request);
   void get(std::uint64_t ticket, const std::string& id);
 
   void on_timer();
   [[nodiscard]] Counter next_timer() const { return std::min(seal_at(), checkpoint_at_); }
-  [[nodiscard]] Seq entries() const { return chain_.size(); }
+  [[nodiscard]] Seq entries() const { return writer_.size(); }
 
  private:
   /// A request, with the answer and evidence as they were when it came.
   struct Pending {
     StampRequest request;
-    BackedAnswer backed;
+    AnswerWithEvidence backed;
   };
   struct Batch {
-    OpenParcel sealed;
+    OpenedEntry sealed;
     std::vector<StampRequest> requests;
     bool synced = false;
     int copies = 0;  ///< 0 until the neighbours have answered.
@@ -56,10 +56,10 @@ class Issuer {
   void sign_checkpoint();
 
   Context& context_;
-  Shelf& shelf_;
-  Copier& copier_;
-  Chain chain_;
-  Backing backing_{context_};
+  LogStore& store_;
+  CopyTracker& tracker_;
+  LogWriter writer_;
+  EvidenceChooser chooser_{context_};
   MerkleTree tree_;
   std::size_t waiting_ = 0;
   std::list<Pending> unsealed_;

@@ -4,45 +4,45 @@
 #include <map>
 
 #include "common/base/allowance.h"
-#include "device/lineage/letters.h"
-#include "device/lineage/replicator.h"
-#include "device/lineage/shelf.h"
+#include "device/lineage/copy_sender.h"
+#include "device/lineage/log_store.h"
+#include "device/lineage/restore_messages.h"
 
 namespace meshtime {
 
-class Copier {
+class CopyTracker {
  public:
   /// Of entries copied on time, the issuer keeps one pair of receipts in each such span: the last, which
   /// dates the earlier entries too. Holders keep all of their own.
   static constexpr Nanos kReceiptSpan = 2 * kSecond;
 
-  Copier(Context& context, Shelf& shelf, Holders& holders, Replicator& replicator)
-      : context_(context), shelf_(shelf), holders_(holders), replicator_(replicator) {}
+  CopyTracker(Context& context, LogStore& store, HolderTable& holders, CopySender& sender)
+      : context_(context), store_(store), holders_(holders), sender_(sender) {}
 
   /// Copies an entry that a client waits for. `done` gets the number of copies, this disk's included.
-  void copy(const Parcel& parcel, std::function<void(int copies)> done);
+  void copy(const PackedEntry& parcel, std::function<void(int copies)> done);
   /// Starts on any entries that are short of copies, if it is not already at work.
   void wake();
   /// If the holder has come back with an old or empty disk, what it has lost is owed again.
   void on_inventory(DeviceId holder, const Inventory& inventory);
   /// How many copies an entry of any log on this disk is known to have.
-  [[nodiscard]] int copies_of(const Stored& stored) const;
+  [[nodiscard]] int copies_of(const StoredEntry& stored) const;
 
   void on_timer();
   [[nodiscard]] Counter next_timer() const { return std::min(save_at_, catch_up_at_); }
 
  private:
-  void account(const Parcel& parcel, const std::vector<Receipt>& receipts);
+  void account(const PackedEntry& parcel, const std::vector<Receipt>& receipts);
   void save(const std::vector<Receipt>& receipts);
   void catch_up();
-  void catch_up_with(Stored stored);
+  void catch_up_with(StoredEntry stored);
   void rest();
   [[nodiscard]] std::optional<std::pair<LogId, Seq>> next_owed() const;
 
   Context& context_;
-  Shelf& shelf_;
-  Holders& holders_;
-  Replicator& replicator_;
+  LogStore& store_;
+  HolderTable& holders_;
+  CopySender& sender_;
 
   /// A liar could say again and again that it has lost everything.
   std::map<DeviceId, Allowance> losses_;

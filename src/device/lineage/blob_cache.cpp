@@ -1,16 +1,16 @@
-#include "device/lineage/overheard.h"
+#include "device/lineage/blob_cache.h"
 
 #include <algorithm>
 
 namespace meshtime {
 
-Overheard::Share* Overheard::find(DeviceId issuer) {
+BlobCache::Share* BlobCache::find(DeviceId issuer) {
   const auto found = std::find_if(shares_.begin(), shares_.end(),
                                   [&](const Share& share) { return share.issuer == issuer; });
   return found == shares_.end() ? nullptr : &*found;
 }
 
-const Blob* Overheard::use(Share& share, const Tag& tag) const {
+const Blob* BlobCache::use(Share& share, const Tag& tag) const {
   const auto found = std::find_if(share.blobs.begin(), share.blobs.end(),
                                   [&](const Kept& kept) { return kept.blob.tag == tag; });
   if (found == share.blobs.end()) return nullptr;
@@ -19,7 +19,7 @@ const Blob* Overheard::use(Share& share, const Tag& tag) const {
   return &share.blobs.back().blob;
 }
 
-void Overheard::add(const BlobItem& item) {
+void BlobCache::add(const BlobItem& item) {
   Share* share = find(item.issuer);
   if (share == nullptr) {
     if (item.issuer >= context_.roster().size()) return;
@@ -45,7 +45,7 @@ void Overheard::add(const BlobItem& item) {
   }
 }
 
-Overheard::Gathered Overheard::gather(DeviceId issuer, const Tag& entry) {
+BlobCache::Gathered BlobCache::gather(DeviceId issuer, const Tag& entry) {
   Share* share = find(issuer);
   const Blob* packed = share != nullptr ? use(*share, entry) : nullptr;
   auto head = packed != nullptr ? peek_packed(*packed->bytes) : std::nullopt;
@@ -61,7 +61,7 @@ Overheard::Gathered Overheard::gather(DeviceId issuer, const Tag& entry) {
   return gathered;
 }
 
-void Overheard::drop(DeviceId issuer, const Tag& tag) {
+void BlobCache::drop(DeviceId issuer, const Tag& tag) {
   if (Share* share = find(issuer)) {
     std::erase_if(share->blobs, [&](const Kept& kept) { return kept.blob.tag == tag; });
   }

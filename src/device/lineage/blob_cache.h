@@ -8,7 +8,7 @@
 namespace meshtime {
 
 /// Each issuer has its own capped share, so a flood in one name displaces nothing of another's.
-class Overheard {
+class BlobCache {
  public:
   static constexpr std::size_t kMaxIssuers = 32;
   static constexpr std::size_t kMaxBlobsEach = 40;
@@ -24,7 +24,7 @@ class Overheard {
     std::uint32_t lacking = 0;  ///< As in `NeedItem`. If it is 0, the rest is whole.
   };
 
-  explicit Overheard(Context& context) : context_(context) {}
+  explicit BlobCache(Context& context) : context_(context) {}
 
   void add(const BlobItem& item);
   Gathered gather(DeviceId issuer, const Tag& entry);

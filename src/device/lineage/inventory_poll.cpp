@@ -1,6 +1,6 @@
-#include "device/lineage/roll_call.h"
+#include "device/lineage/inventory_poll.h"
 
-#include "device/lineage/supplier.h"
+#include "device/lineage/restore_server.h"
 
 namespace meshtime {
 namespace {
@@ -10,21 +10,21 @@ constexpr std::size_t kMaxNeighbours = 512;
 constexpr std::uint64_t kBlindQueries = 3;
 constexpr int kMaxAsks = 16;
 constexpr int kMaxAbandoned = 5;
-constexpr Nanos kShortestGap = Supplier::kAnswerWithin + 100 * kMillisecond;
+constexpr Nanos kShortestGap = RestoreServer::kAnswerWithin + 100 * kMillisecond;
 constexpr Nanos kGapAfterNewcomer = 4 * kSecond;
 constexpr Nanos kLongestGap = 60 * kSecond;
 
 }  // namespace
 
-void RollCall::start() { due_ = context_.now + context_.random.below(kShortestGap); }
+void InventoryPoll::start() { due_ = context_.now + context_.random.below(kShortestGap); }
 
-void RollCall::on_newcomer() {
+void InventoryPoll::on_newcomer() {
   earshots_owed_ = kEarshotRepeats;
   gap_ = std::min(gap_, kGapAfterNewcomer);
   due_ = std::min(due_, context_.now + kGapAfterNewcomer + context_.random.below(kGapAfterNewcomer));
 }
 
-void RollCall::on_inventory(const Letter& letter) {
+void InventoryPoll::on_inventory(const SignedItem& letter) {
   const auto inventory = decode_inventory(letter.body);
   if (!inventory || inventory->boot != context_.boot()) return;
   const auto known = neighbours_.find(letter.from);
@@ -35,20 +35,20 @@ void RollCall::on_inventory(const Letter& letter) {
   neighbour.answered = true;
   if (neighbour.boot == 0) neighbour.boot = inventory->holder_boot;
   holders_.heard(letter.from, inventory->holder_boot);
-  copier_.on_inventory(letter.from, *inventory);
-  restorer_.add(letter.from, *inventory);
+  tracker_.on_inventory(letter.from, *inventory);
+  restore_client_.add(letter.from, *inventory);
 }
 
-void RollCall::on_timer() {
+void InventoryPoll::on_timer() {
   if (context_.now < due_) return;
-  for (const DeviceId holder : restorer_.take_abandoned()) {
+  for (const DeviceId holder : restore_client_.take_abandoned()) {
     Neighbour& neighbour = neighbours_[holder];
     if (neighbour.abandoned < kMaxAbandoned) neighbour = {.abandoned = neighbour.abandoned + 1};
   }
-  const std::vector<Holders::Holder> reach = holders_.in_reach();
+  const std::vector<HolderTable::Holder> reach = holders_.in_reach();
   Query query{context_.boot(), queries_};
   bool unanswered = false;
-  for (const Holders::Holder& holder : reach) {
+  for (const HolderTable::Holder& holder : reach) {
     const bool vehicle = context_.is_vehicle(holder.device);
     const auto known = neighbours_.find(holder.device);
     if (known != neighbours_.end() && holder.boot != 0 && known->second.boot != holder.boot) {
@@ -64,31 +64,31 @@ void RollCall::on_timer() {
   if (ask) {
     ++queries_;
     const Bytes body = encode(query);
-    context_.send({context_.letter(Letter::Kind::query, context_.self(), body)});
+    context_.send({context_.letter(SignedItem::Kind::query, context_.self(), body)});
   }
   confirm_if_ready(!reach.empty(), !ask);
-  if (!restorer_.busy()) copier_.wake();
-  if (context_.head_confirmed && !ask) tell_earshot();
+  if (!restore_client_.busy()) tracker_.wake();
+  if (context_.head_confirmed && !ask) tell_neighbours();
   gap_ = context_.head_confirmed && !ask ? std::min(2 * gap_, kLongestGap) : kShortestGap;
   due_ = context_.now + gap_ + context_.random.below(gap_ / 2);
 }
 
-void RollCall::tell_earshot() {
+void InventoryPoll::tell_neighbours() {
   if (context_.is_vehicle(context_.self())) return;
   std::vector<DeviceId> earshot = holders_.earshot();
   if (earshot != earshot_) earshots_owed_ = kEarshotRepeats;
   earshot_ = std::move(earshot);
   if (earshots_owed_ == 0) return;
   --earshots_owed_;
-  context_.send({EarshotItem{context_.self(), earshot_}});
+  context_.send({NeighbourListItem{context_.self(), earshot_}});
 }
 
-void RollCall::confirm_if_ready(bool anybody, bool all_answered) {
+void InventoryPoll::confirm_if_ready(bool anybody, bool all_answered) {
   if (context_.head_confirmed) return;
   const bool in_touch = anybody || context_.time.answer(context_.now).time.has_value();
   in_touch_since_ = in_touch ? std::min(in_touch_since_, context_.now) : Counter::never();
   const bool waited_enough = in_touch && context_.now - in_touch_since_ >= kLongestWait;
-  context_.head_confirmed = (anybody && all_answered && !restorer_.lacks_a_head()) || waited_enough;
+  context_.head_confirmed = (anybody && all_answered && !restore_client_.lacks_a_head()) || waited_enough;
 }
 
 }  // namespace meshtime

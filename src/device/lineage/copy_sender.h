@@ -4,7 +4,7 @@
 #include <functional>
 #include <list>
 
-#include "device/lineage/holders.h"
+#include "device/lineage/holder_table.h"
 
 namespace meshtime {
 
@@ -13,7 +13,7 @@ inline constexpr std::size_t kWantedReceipts = 2;
 /// An entry is broadcast once, and every neighbour keeps it for a moment. So a holder that misses it, or
 /// whose receipt is lost, is replaced by a few bytes that ask another. Only what a holder says it lacks is
 /// sent again.
-class Replicator {
+class CopySender {
  public:
   /// How long neighbours that are in reach are waited for.
   static constexpr Nanos kGiveUpAfter = 8 * kSecond;
@@ -21,14 +21,14 @@ class Replicator {
   /// Called once, with two receipts, or with fewer when nobody is left to wait for.
   using Settled = std::function<void(std::vector<Receipt> receipts)>;
 
-  Replicator(Context& context, Holders& holders) : context_(context), holders_(holders) {}
+  CopySender(Context& context, HolderTable& holders) : context_(context), holders_(holders) {}
 
   /// `receipts` are those that the entry already has. `done` is never called from within this.
-  void start(Parcel parcel, std::vector<Receipt> receipts, Settled done);
+  void start(PackedEntry parcel, std::vector<Receipt> receipts, Settled done);
 
   void on_receipt(const ReceiptItem& item);
   void on_need(const NeedItem& item);
-  void on_decline(const Letter& letter);
+  void on_decline(const SignedItem& letter);
   void on_timer();
   [[nodiscard]] Counter next_timer() const;
 
@@ -41,7 +41,7 @@ class Replicator {
     std::uint32_t lacking = 0;  ///< As it last said, unless that has since been sent.
   };
   struct Flight {
-    Parcel parcel;
+    PackedEntry parcel;
     std::vector<Receipt> receipts;
     Settled done;
     Counter started;
@@ -55,7 +55,7 @@ class Replicator {
 
   void advance(Flights::iterator flight);
   std::vector<DeviceId> choose(Flight& flight);
-  std::uint32_t first_blobs(const Parcel& parcel);
+  std::uint32_t first_blobs(const PackedEntry& parcel);
   void ask(Flight& flight, const std::vector<DeviceId>& chosen);
   [[nodiscard]] Nanos patience(const Flight& flight, std::size_t asked);
   void settle(Flights::iterator flight);
@@ -63,7 +63,7 @@ class Replicator {
   static Asked& asked_of(Flight& flight, DeviceId device);
 
   Context& context_;
-  Holders& holders_;
+  HolderTable& holders_;
   Flights flights_;
   std::vector<Blob> last_sent_;  ///< The blobs of the last entry sent, which neighbours still have.
   Counter next_open_call_;

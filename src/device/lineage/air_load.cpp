@@ -1,4 +1,4 @@
-#include "device/lineage/crowding.h"
+#include "device/lineage/air_load.h"
 
 #include <algorithm>
 
@@ -24,37 +24,37 @@ constexpr double kAssumedRounds = 2;
 
 }  // namespace
 
-void Fading::add(double term, Counter now) {
+void FadingSum::add(double term, Counter now) {
   sum_ = at(now) + term;
   updated_ = now;
 }
 
-double Fading::at(Counter now) const {
+double FadingSum::at(Counter now) const {
   // Close to an exponential decay, and the same on every platform.
   const double age = static_cast<double>(std::max<Nanos>(0, now - updated_)) / static_cast<double>(span_);
   return sum_ / (1 + age * (1 + age / 2 * (1 + age / 3)));
 }
 
-Crowding::Crowding(const Ratings& ratings)
+AirLoad::AirLoad(const Ratings& ratings)
     : slowness_(std::min(kSlowest, static_cast<double>(ratings.air_time(125)) / kMillisecond)),
       span_(static_cast<Nanos>(std::max(1.0, slowness_) * kSpan)) {}
 
-void Crowding::on_frame(Nanos air_time, Counter now) {
+void AirLoad::on_frame(Nanos air_time, Counter now) {
   load_.add(static_cast<double>(air_time) / static_cast<double>(span_), now);
 }
 
-void Crowding::on_rival(DeviceId issuer, Counter now) {
+void AirLoad::on_rival(DeviceId issuer, Counter now) {
   std::erase_if(issuers_, [&](const auto& old) { return old.first == issuer; });
   if (issuers_.size() == kMaxRivals) issuers_.erase(issuers_.begin());
   issuers_.emplace_back(issuer, now);
 }
 
-void Crowding::on_round(bool failed, Counter now) {
+void AirLoad::on_round(bool failed, Counter now) {
   rounds_.add(1, now);
   if (failed) failed_rounds_.add(1, now);
 }
 
-double Crowding::rivals(Counter now) const {
+double AirLoad::rivals(Counter now) const {
   const auto heard = std::count_if(issuers_.begin(), issuers_.end(),
                                    [&](const auto& issuer) { return now - issuer.second < span_; });
   // When the air is at its worst few rivals are heard at all, but this device's own rounds fail.
@@ -63,9 +63,9 @@ double Crowding::rivals(Counter now) const {
       {0.0, static_cast<double>(heard - 1), (failures - kUsualFailures) * kRivalsPerFailureShare});
 }
 
-bool Crowding::quiet(Counter now) const { return load(now) < kQuietLoad && rivals(now) == 0; }
+bool AirLoad::quiet(Counter now) const { return load(now) < kQuietLoad && rivals(now) == 0; }
 
-Nanos Crowding::gather_time(Counter now) const {
+Nanos AirLoad::gather_time(Counter now) const {
   const double own =
       std::clamp((slowness_ * stamps_.at(now) - kFreeRate) * kGatherPerStamp, 0.0, kLongestOwnGather);
   return static_cast<Nanos>(slowness_ *

@@ -1,4 +1,4 @@
-#include "device/lineage/letters.h"
+#include "device/lineage/restore_messages.h"
 
 namespace meshtime {
 namespace {

@@ -4,21 +4,21 @@
 #include <memory>
 
 #include "common/base/allowance.h"
-#include "device/lineage/letters.h"
-#include "device/lineage/shelf.h"
+#include "device/lineage/log_store.h"
+#include "device/lineage/restore_messages.h"
 
 namespace meshtime {
 
-class Supplier {
+class RestoreServer {
  public:
   /// Answers to a query are spread over this long, as every neighbour sends one.
   static constexpr Nanos kAnswerWithin = 300 * kMillisecond;
 
-  Supplier(Context& context, Shelf& shelf) : context_(context), shelf_(shelf) {}
+  RestoreServer(Context& context, LogStore& store) : context_(context), store_(store) {}
 
   /// True if it will be answered.
-  bool on_query(const Letter& letter);
-  void on_fetch(const Letter& letter);
+  bool on_query(const SignedItem& letter);
+  void on_fetch(const SignedItem& letter);
 
  private:
   struct Order {
@@ -30,12 +30,12 @@ class Supplier {
   };
 
   /// True for a signed letter that has not been seen lately.
-  bool is_new(const Letter& letter);
+  bool is_new(const SignedItem& letter);
   void fill(const std::shared_ptr<Order>& order);
   void deliver(const Order& order);
 
   Context& context_;
-  Shelf& shelf_;
+  LogStore& store_;
   std::vector<std::uint64_t> seen_;
   std::size_t filling_ = 0;
   Allowance queries_{25 * kMillisecond, 64};

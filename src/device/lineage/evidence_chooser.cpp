@@ -1,4 +1,4 @@
-#include "device/lineage/backing.h"
+#include "device/lineage/evidence_chooser.h"
 
 namespace meshtime {
 namespace {
@@ -7,7 +7,7 @@ template <class T>
 bool nearly_as_tight(const std::optional<Interval<T>>& older, const std::optional<Interval<T>>& newer) {
   if (!older || !newer) return !older && !newer;
   return older->overlaps(*newer) &&
-         older->width() <= newer->width() + std::max(Backing::kSlack, newer->width() / 25);
+         older->width() <= newer->width() + std::max(EvidenceChooser::kSlack, newer->width() / 25);
 }
 
 bool nearly_as_good(const Answer& older, const Answer& newer) {
@@ -19,7 +19,7 @@ bool nearly_as_good(const Answer& older, const Answer& newer) {
 
 }  // namespace
 
-BackedAnswer Backing::at(Counter reading) {
+AnswerWithEvidence EvidenceChooser::at(Counter reading) {
   const Answer answer = context_.time.answer(reading);
   if (!context_.head_confirmed) return {withheld(answer)};
   Evidence evidence = context_.time.evidence(reading);

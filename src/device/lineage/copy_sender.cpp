@@ -1,4 +1,4 @@
-#include "device/lineage/replicator.h"
+#include "device/lineage/copy_sender.h"
 
 #include <algorithm>
 #include <utility>
@@ -30,30 +30,30 @@ bool has_receipt(const std::vector<Receipt>& receipts, DeviceId holder) {
 
 }  // namespace
 
-void Replicator::start(Parcel parcel, std::vector<Receipt> receipts, Settled done) {
+void CopySender::start(PackedEntry parcel, std::vector<Receipt> receipts, Settled done) {
   flights_.push_back({std::move(parcel), std::move(receipts), std::move(done), context_.now, context_.now});
 }
 
-void Replicator::on_timer() {
+void CopySender::on_timer() {
   for (auto flight = flights_.begin(); flight != flights_.end();) {
     const auto current = flight++;
     if (current->due <= context_.now) advance(current);
   }
 }
 
-Counter Replicator::next_timer() const {
+Counter CopySender::next_timer() const {
   Counter next = Counter::never();
   for (const Flight& flight : flights_) next = std::min(next, flight.due);
   return next;
 }
 
-Replicator::Asked& Replicator::asked_of(Flight& flight, DeviceId device) {
+CopySender::Asked& CopySender::asked_of(Flight& flight, DeviceId device) {
   const auto found = std::find_if(flight.asked.begin(), flight.asked.end(),
                                   [&](const Asked& asked) { return asked.device == device; });
   return found != flight.asked.end() ? *found : flight.asked.emplace_back(Asked{device});
 }
 
-void Replicator::advance(Flights::iterator flight) {
+void CopySender::advance(Flights::iterator flight) {
   for (Asked& asked : flight->asked) {
     if (std::exchange(asked.awaited, false)) holders_.rate(asked.device, false);
   }
@@ -74,35 +74,35 @@ void Replicator::advance(Flights::iterator flight) {
     if (knows_all || context_.now < next_open_call_) return settle(flight);
     ++flight->open_calls;
   }
-  if (flight->round > 0 && !chosen.empty()) context_.crowding.on_round(true, context_.now);
+  if (flight->round > 0 && !chosen.empty()) context_.air_load.on_round(true, context_.now);
   ask(*flight, chosen);
 }
 
-std::vector<DeviceId> Replicator::choose(Flight& flight) {
-  std::vector<Holders::Holder> reach = holders_.in_reach();
-  std::erase_if(reach,
-                [&](const Holders::Holder& holder) { return has_receipt(flight.receipts, holder.device); });
+std::vector<DeviceId> CopySender::choose(Flight& flight) {
+  std::vector<HolderTable::Holder> reach = holders_.in_reach();
+  std::erase_if(
+      reach, [&](const HolderTable::Holder& holder) { return has_receipt(flight.receipts, holder.device); });
   const std::size_t missing = kWantedReceipts - flight.receipts.size();
   if (flight.round < kChoosyRounds && reach.size() > missing && !reach[missing - 1].poor) {
-    std::erase_if(reach, [](const Holders::Holder& holder) { return holder.poor; });
+    std::erase_if(reach, [](const HolderTable::Holder& holder) { return holder.poor; });
   }
   // Near holders are asked again before far ones are asked at all, until the near ones seem to be gone.
-  for (const Holders::Holder& holder : reach) asked_of(flight, holder.device);
-  const auto turn = [&](const Holders::Holder& holder) {
+  for (const HolderTable::Holder& holder : reach) asked_of(flight, holder.device);
+  const auto turn = [&](const HolderTable::Holder& holder) {
     return std::max(asked_of(flight, holder.device).times, holder.misses / 2) +
            kAsksPerHidden * holder.hidden;
   };
   std::stable_sort(reach.begin(), reach.end(),
                    [&](const auto& a, const auto& b) { return turn(a) < turn(b); });
   // A spare holder saves a round, but costs air that a busy neighbourhood lacks.
-  const std::size_t first_spare = context_.crowding.quiet(context_.now) ? 1 : 0;
+  const std::size_t first_spare = context_.air_load.quiet(context_.now) ? 1 : 0;
   const std::size_t spare = flight.round > 0 ? 2 : first_spare;
   std::vector<DeviceId> chosen(std::min(reach.size(), missing + spare));
   for (std::size_t i = 0; i < chosen.size(); ++i) chosen[i] = reach[i].device;
   return chosen;
 }
 
-std::uint32_t Replicator::first_blobs(const Parcel& parcel) {
+std::uint32_t CopySender::first_blobs(const PackedEntry& parcel) {
   std::uint32_t fresh = kEntryBit;
   for (std::size_t i = 0; i < parcel.blobs.size(); ++i) {
     const Blob& blob = parcel.blobs[i];
@@ -113,8 +113,8 @@ std::uint32_t Replicator::first_blobs(const Parcel& parcel) {
   return fresh;
 }
 
-void Replicator::ask(Flight& flight, const std::vector<DeviceId>& chosen) {
-  const Parcel& parcel = flight.parcel;
+void CopySender::ask(Flight& flight, const std::vector<DeviceId>& chosen) {
+  const PackedEntry& parcel = flight.parcel;
   if (flight.round == 0) flight.fresh = first_blobs(parcel);
   std::uint32_t lacking = 0;
   for (const Asked& asked : flight.asked) lacking |= asked.lacking;
@@ -149,10 +149,10 @@ void Replicator::ask(Flight& flight, const std::vector<DeviceId>& chosen) {
   ++flight.round;
 }
 
-Nanos Replicator::patience(const Flight& flight, std::size_t asked) {
-  const double crowding = context_.crowding.load(context_.now) * kPatiencePerLoad +
-                          context_.crowding.rivals(context_.now) * kPatiencePerRival;
-  Nanos wait = std::max(delay_ + 2 * spread_, context_.disk.latency() * 3 / 2) + static_cast<Nanos>(crowding);
+Nanos CopySender::patience(const Flight& flight, std::size_t asked) {
+  const double air_load = context_.air_load.load(context_.now) * kPatiencePerLoad +
+                          context_.air_load.rivals(context_.now) * kPatiencePerRival;
+  Nanos wait = std::max(delay_ + 2 * spread_, context_.disk.latency() * 3 / 2) + static_cast<Nanos>(air_load);
   for (int round = 2; round <= flight.round && wait < kLongestPatience; ++round) wait += wait / 5;
   wait = std::min(wait, kLongestPatience);
   // Two issuers that collided at a holder must not do so again.
@@ -160,14 +160,14 @@ Nanos Replicator::patience(const Flight& flight, std::size_t asked) {
   return wait + static_cast<Nanos>(asked) * receipt_slot(context_.ratings());
 }
 
-void Replicator::settle(Flights::iterator flight) {
+void CopySender::settle(Flights::iterator flight) {
   Flight settled = std::move(*flight);
   flights_.erase(flight);
   settled.done(std::move(settled.receipts));
 }
 
 /// Ends the round early once nobody else is awaited.
-void Replicator::heard_from(Flight& flight, Asked& asked) const {
+void CopySender::heard_from(Flight& flight, Asked& asked) const {
   if (!std::exchange(asked.awaited, false)) return;
   if (std::none_of(flight.asked.begin(), flight.asked.end(),
                    [](const Asked& other) { return other.awaited; }) &&
@@ -176,10 +176,10 @@ void Replicator::heard_from(Flight& flight, Asked& asked) const {
   }
 }
 
-void Replicator::on_receipt(const ReceiptItem& item) {
+void CopySender::on_receipt(const ReceiptItem& item) {
   for (auto flight = flights_.begin(); flight != flights_.end();) {
     const auto current = flight++;
-    const Parcel& parcel = current->parcel;
+    const PackedEntry& parcel = current->parcel;
     if (shorten(parcel.packed.tag) != item.entry || has_receipt(current->receipts, item.receipt.holder))
       continue;
     const Receipt receipt{parcel.log,
@@ -204,16 +204,16 @@ void Replicator::on_receipt(const ReceiptItem& item) {
     }
     heard_from(*current, asked);
     if (current->receipts.size() < kWantedReceipts) continue;
-    context_.crowding.on_round(false, context_.now);
+    context_.air_load.on_round(false, context_.now);
     settle(current);
   }
 }
 
-void Replicator::on_need(const NeedItem& item) {
+void CopySender::on_need(const NeedItem& item) {
   for (Flight& flight : flights_) {
     if (shorten(flight.parcel.packed.tag) != item.entry || has_receipt(flight.receipts, item.holder))
       continue;
-    if (flight.asked.size() >= 2 * Holders::kMaxKnown || !context_.is_peer(item.holder)) continue;
+    if (flight.asked.size() >= 2 * HolderTable::kMaxKnown || !context_.is_peer(item.holder)) continue;
     // Anybody can forge this, so it only ever causes more to be sent.
     if (flight.open_calls > 0) holders_.heard(item.holder);
     Asked& asked = asked_of(flight, item.holder);
@@ -223,7 +223,7 @@ void Replicator::on_need(const NeedItem& item) {
   }
 }
 
-void Replicator::on_decline(const Letter& letter) {
+void CopySender::on_decline(const SignedItem& letter) {
   const Tag tag = Reader(letter.body).array<sizeof(Tag)>();
   for (Flight& flight : flights_) {
     if (flight.parcel.packed.tag != tag || !context_.verify(letter)) continue;

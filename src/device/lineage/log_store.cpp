@@ -1,4 +1,4 @@
-#include "device/lineage/shelf.h"
+#include "device/lineage/log_store.h"
 
 #include <algorithm>
 
@@ -20,8 +20,8 @@ Row index_row(const LogId& log, const LogState& state, bool own) {
     out.varint(state.archived);
     state.have.write(out);
     state.copied.write(out);
-    out.varint(state.loans.size());
-    for (const Loan& loan : state.loans) {
+    out.varint(state.held_spans.size());
+    for (const HeldSpan& loan : state.held_spans) {
       out.word(loan.holder);
       out.word(loan.boot);
       out.varint(loan.span.first);
@@ -41,8 +41,8 @@ std::optional<LogState> decode_state(ByteView value, bool own) {
     state.archived = in.varint();
     state.have = RangeSet::read(in);
     state.copied = RangeSet::read(in);
-    state.loans.resize(in.varint(kMaxLoans));
-    for (Loan& loan : state.loans)
+    state.held_spans.resize(in.varint(kMaxHeldSpans));
+    for (HeldSpan& loan : state.held_spans)
       loan = {in.word<DeviceId>(), in.word<BootId>(), {in.varint(), in.varint()}};
   }
   state.end_at_start = state.end;
@@ -51,7 +51,7 @@ std::optional<LogState> decode_state(ByteView value, bool own) {
 
 }  // namespace
 
-void Shelf::open(std::function<void()> done) {
+void LogStore::open(std::function<void()> done) {
   // An index that cannot be read is started afresh. That costs some repeated copying, and loses no record.
   context_.disk.read({keys_under(table_key(Table::index), 2 * kMaxLogs)},
                      [this, done = std::move(done)](DiskResult& result) {
@@ -69,7 +69,7 @@ void Shelf::open(std::function<void()> done) {
                      });
 }
 
-void Shelf::put(const Parcel& parcel, bool fork, std::vector<Row> more, DiskQueue::Done done) {
+void LogStore::put(const PackedEntry& parcel, bool fork, std::vector<Row> more, DiskQueue::Done done) {
   const LogId& log = parcel.log;
   const bool own = log.device == context_.self();
   std::vector<Row> rows = std::move(more);
@@ -104,7 +104,7 @@ void Shelf::put(const Parcel& parcel, bool fork, std::vector<Row> more, DiskQueu
   context_.disk.write(std::move(rows), own ? DiskQueue::OnFailure::keep : DiskQueue::OnFailure::drop, finish);
 }
 
-void Shelf::note_stored(const Parcel& parcel) {
+void LogStore::note_stored(const PackedEntry& parcel) {
   if (recent_.size() >= kMaxRecentLogs && !recent_.contains(parcel.log)) recent_.clear();
   Recent& recent = recent_[parcel.log];
   if (recent.block != parcel.seq / kBlockEntries) recent = {parcel.seq / kBlockEntries};
@@ -115,7 +115,7 @@ void Shelf::note_stored(const Parcel& parcel) {
   }
 }
 
-void Shelf::load(const LogId& log, RangeSet::Range span, Loaded done) {
+void LogStore::load(const LogId& log, RangeSet::Range span, Loaded done) {
   const auto take = [this, span, done = std::move(done)](DiskResult& result) {
     if (!result.error.empty() || result.rows.empty()) return done(span.first, std::nullopt);
     std::vector<Row>& rows = result.rows[0];
@@ -134,20 +134,20 @@ void Shelf::load(const LogId& log, RangeSet::Range span, Loaded done) {
   context_.disk.read({place_range(log, span.first, span.end, kRowsPerPlace)}, take);
 }
 
-void Shelf::load_blobs(Row row, std::vector<Receipt> receipts, Seq seq, Loaded done) {
+void LogStore::load_blobs(Row row, std::vector<Receipt> receipts, Seq seq, Loaded done) {
   const auto head = peek_packed(row.value);
   if (!head || head->seq != seq) return done(seq, std::nullopt);
   auto take = [this, head = *head, packed = make_blob(std::move(row.value), context_.scheme()),
                receipts = std::move(receipts), done = std::move(done)](DiskResult& result) mutable {
-    auto open = open_parcel(packed, blobs_from(head, result.rows), context_.roster());
+    auto open = open_entry(packed, blobs_from(head, result.rows), context_.roster());
     if (!open) return done(head.seq, std::nullopt);
     std::erase_if(receipts, [&](const Receipt& receipt) { return receipt.hash != open->parcel.hash; });
-    done(head.seq, Stored{std::move(*open), std::move(receipts)});
+    done(head.seq, StoredEntry{std::move(*open), std::move(receipts)});
   };
   context_.disk.read(blob_reads(*head), std::move(take));
 }
 
-void Shelf::keep(const Checkpoint& checkpoint) {
+void LogStore::keep(const Checkpoint& checkpoint) {
   const LogState* state = find(checkpoint.log);
   if (state == nullptr || checkpoint.size <= state->checkpoint) return;
   context_.disk.write_lazily({log_key(Table::checkpoints, checkpoint.log), encode_checkpoint(checkpoint)},
@@ -155,7 +155,7 @@ void Shelf::keep(const Checkpoint& checkpoint) {
   update(checkpoint.log, [&](LogState& changed) { changed.checkpoint = checkpoint.size; });
 }
 
-bool Shelf::has_room(const LogId& log, std::size_t bytes) const {
+bool LogStore::has_room(const LogId& log, std::size_t bytes) const {
   std::uint64_t issuer_bytes = bytes;
   std::size_t issuer_logs = 0;
   for (auto at = logs_.lower_bound({log.device}); at != logs_.end() && at->first.device == log.device; ++at) {
@@ -166,18 +166,18 @@ bool Shelf::has_room(const LogId& log, std::size_t bytes) const {
   return fits_index && issuer_bytes <= limits_.bytes_per_issuer && copy_bytes() + bytes <= limits_.bytes;
 }
 
-std::uint64_t Shelf::copy_bytes() const {
+std::uint64_t LogStore::copy_bytes() const {
   std::uint64_t bytes = 0;
   for (const auto& [log, state] : logs_) bytes += log.device == context_.self() ? 0 : state.bytes;
   return bytes;
 }
 
-const LogState* Shelf::find(const LogId& log) const {
+const LogState* LogStore::find(const LogId& log) const {
   const auto found = logs_.find(log);
   return found == logs_.end() ? nullptr : &found->second;
 }
 
-std::vector<std::pair<LogId, const LogState*>> Shelf::logs_of(DeviceId device) const {
+std::vector<std::pair<LogId, const LogState*>> LogStore::logs_of(DeviceId device) const {
   std::vector<std::pair<LogId, const LogState*>> logs;
   for (auto at = logs_.lower_bound({device}); at != logs_.end() && at->first.device == device; ++at) {
     logs.emplace_back(at->first, &at->second);
@@ -187,19 +187,19 @@ std::vector<std::pair<LogId, const LogState*>> Shelf::logs_of(DeviceId device) c
   return logs;
 }
 
-void Shelf::update(const LogId& log, const std::function<void(LogState&)>& change) {
+void LogStore::update(const LogId& log, const std::function<void(LogState&)>& change) {
   const auto found = logs_.find(log);
   if (found == logs_.end()) return;
   change(found->second);
   context_.disk.write_lazily(index_row(log, found->second, log.device == context_.self()), context_.now);
 }
 
-std::vector<Bytes> Shelf::forget(const LogId& log) {
+std::vector<Bytes> LogStore::forget(const LogId& log) {
   logs_.erase(log);
   return {log_key(Table::index, log), log_key(Table::checkpoints, log)};
 }
 
-void Shelf::set_freeing(std::optional<LogId> log) {
+void LogStore::set_freeing(std::optional<LogId> log) {
   if (freeing_) recent_.erase(*freeing_);
   freeing_ = log;
 }

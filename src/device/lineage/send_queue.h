@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "common/base/ratings.h"
-#include "device/lineage/crowding.h"
+#include "device/lineage/air_load.h"
 #include "device/lineage/items.h"
 
 namespace meshtime {
@@ -16,11 +16,11 @@ Nanos turn_of(std::size_t bytes, const Ratings& ratings);
 
 /// Under heavy load it also falls silent around each of the device's beacons, when its neighbours send
 /// theirs.
-class Air {
+class SendQueue {
  public:
   static constexpr std::size_t kMaxQueuedBytes = 128 * std::size_t{1024};
 
-  explicit Air(Crowding& crowding) : crowding_(crowding) {}
+  explicit SendQueue(AirLoad& air_load) : air_load_(air_load) {}
 
   /// Queues items, in order and in as few frames as they fit. Returns when the last should have arrived if
   /// the air is clear. Drops them all if the queue is full.
@@ -43,7 +43,7 @@ class Air {
   [[nodiscard]] std::optional<Interval<Counter>> silence(const Ratings& ratings, Counter now) const;
   void transmit(Bytes frame, const Ratings& ratings, Counter now, std::vector<Bytes>& out);
 
-  Crowding& crowding_;
+  AirLoad& air_load_;
   std::list<Bytes> queue_;
   std::size_t queued_bytes_ = 0;
   Nanos queued_time_ = 0;

@@ -1,4 +1,4 @@
-#include "device/lineage/holders.h"
+#include "device/lineage/holder_table.h"
 
 #include <algorithm>
 
@@ -11,23 +11,23 @@ constexpr double kCostOfHidden = 0.2;
 constexpr int kMostHidden = 6;
 constexpr int kMostMisses = 24;
 
-double worth(const Holders::Holder& holder) { return holder.success - kCostOfHidden * holder.hidden; }
+double worth(const HolderTable::Holder& holder) { return holder.success - kCostOfHidden * holder.hidden; }
 
 }  // namespace
 
-bool Holders::is_silent(const Holder& holder) const {
+bool HolderTable::is_silent(const Holder& holder) const {
   const Nanos beacon_period =
       1000 * kSecond / std::max<std::int64_t>(1, context_.roster().rules().frames_per_ks);
   return context_.now - holder.heard > std::max(4 * kSecond, 6 * beacon_period);
 }
 
-Holders::Holder* Holders::find(DeviceId device) {
+HolderTable::Holder* HolderTable::find(DeviceId device) {
   const auto found = std::find_if(known_.begin(), known_.end(),
                                   [&](const Holder& holder) { return holder.device == device; });
   return found == known_.end() ? nullptr : &*found;
 }
 
-Holders::Holder* Holders::admit(DeviceId device, double success) {
+HolderTable::Holder* HolderTable::admit(DeviceId device, double success) {
   if (Holder* known = find(device)) return known;
   if (known_.size() >= kMaxKnown) std::erase_if(known_, [&](const Holder& old) { return is_silent(old); });
   if (known_.size() >= kMaxKnown || !context_.is_peer(device)) return nullptr;
@@ -35,7 +35,7 @@ Holders::Holder* Holders::admit(DeviceId device, double success) {
   return &known_.emplace_back(Holder{device, vehicle, Counter{-3600 * kSecond}, Counter{}, success});
 }
 
-void Holders::refresh() {
+void HolderTable::refresh() {
   refresh_at_ = context_.now + kSecond / 2;
   for (const NeighbourReport& report : context_.time.neighbours(context_.now)) {
     const double exchanged = report.heard_share * report.echoed_share;
@@ -47,7 +47,7 @@ void Holders::refresh() {
   }
 }
 
-std::vector<Holders::Holder> Holders::in_reach() {
+std::vector<HolderTable::Holder> HolderTable::in_reach() {
   if (context_.now >= refresh_at_) refresh();
   std::vector<Holder> reach;
   std::copy_if(known_.begin(), known_.end(), std::back_inserter(reach), [&](const Holder& holder) {
@@ -59,13 +59,13 @@ std::vector<Holders::Holder> Holders::in_reach() {
   return reach;
 }
 
-bool Holders::has_lost_any() const {
+bool HolderTable::has_lost_any() const {
   return std::any_of(known_.begin(), known_.end(), [&](const Holder& holder) {
     return is_silent(holder) || context_.now < holder.excused_until;
   });
 }
 
-std::vector<DeviceId> Holders::earshot() const {
+std::vector<DeviceId> HolderTable::earshot() const {
   std::vector<DeviceId> devices;
   for (const Holder& holder : known_) {
     if (!is_silent(holder) && !context_.is_vehicle(holder.device)) devices.push_back(holder.device);
@@ -74,7 +74,7 @@ std::vector<DeviceId> Holders::earshot() const {
   return devices;
 }
 
-void Holders::on_earshot(const EarshotItem& item) {
+void HolderTable::on_neighbour_list(const NeighbourListItem& item) {
   if (context_.now >= refresh_at_) refresh();
   Holder* holder = find(item.device);
   if (holder == nullptr) return;
@@ -85,19 +85,19 @@ void Holders::on_earshot(const EarshotItem& item) {
   holder->hidden = std::min(static_cast<int>(hidden), kMostHidden);
 }
 
-void Holders::heard(DeviceId device, BootId boot) {
+void HolderTable::heard(DeviceId device, BootId boot) {
   Holder* holder = admit(device, kUnknownSuccess);
   if (holder == nullptr) return;
   holder->heard = context_.now;
   if (holder->boot == 0) holder->boot = boot;
 }
 
-BootId Holders::boot_of(DeviceId device) {
+BootId HolderTable::boot_of(DeviceId device) {
   const Holder* holder = find(device);
   return holder == nullptr ? 0 : holder->boot;
 }
 
-void Holders::rate(DeviceId device, bool answered) {
+void HolderTable::rate(DeviceId device, bool answered) {
   if (answered) heard(device);
   Holder* holder = find(device);
   if (holder == nullptr) return;
@@ -106,7 +106,7 @@ void Holders::rate(DeviceId device, bool answered) {
   if (answered) holder->excused_until = Counter{};
 }
 
-void Holders::excuse(DeviceId device, Nanos span) {
+void HolderTable::excuse(DeviceId device, Nanos span) {
   if (Holder* holder = find(device)) holder->excused_until = context_.now + span;
 }
 

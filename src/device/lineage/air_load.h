@@ -9,9 +9,9 @@
 namespace meshtime {
 
 /// A sum whose terms fade away over about `span`.
-class Fading {
+class FadingSum {
  public:
-  explicit Fading(Nanos span) : span_(span) {}
+  explicit FadingSum(Nanos span) : span_(span) {}
 
   void add(double term, Counter now);
   [[nodiscard]] double at(Counter now) const;
@@ -24,9 +24,9 @@ class Fading {
 
 /// Devices that cannot hear each other collide at the holders between them, and each collision brings more
 /// frames. Past a point that feeds on itself, and takes the beacons with it. Only sending less often helps.
-class Crowding {
+class AirLoad {
  public:
-  explicit Crowding(const Ratings& ratings);
+  explicit AirLoad(const Ratings& ratings);
 
   /// A frame of records, sent or heard, took this much air.
   void on_frame(Nanos air_time, Counter now);
@@ -48,10 +48,10 @@ class Crowding {
   /// Of the radio, against 1 Mbit/s. Waits grow with it, and are 0 where air costs nothing.
   double slowness_;
   Nanos span_;  ///< How long the air is remembered.
-  Fading load_{span_};
-  Fading stamps_{kSecond};
-  Fading rounds_{2 * span_};
-  Fading failed_rounds_{2 * span_};
+  FadingSum load_{span_};
+  FadingSum stamps_{kSecond};
+  FadingSum rounds_{2 * span_};
+  FadingSum failed_rounds_{2 * span_};
   std::vector<std::pair<DeviceId, Counter>> issuers_;  ///< Most recently heard last.
 };
 

@@ -3,23 +3,23 @@
 
 #include <map>
 
-#include "device/lineage/copier.h"
-#include "device/lineage/restorer.h"
+#include "device/lineage/copy_tracker.h"
+#include "device/lineage/restore_client.h"
 
 namespace meshtime {
 
 /// Sets `Context::head_confirmed` once the neighbours in reach have answered and the heads that they name are
 /// back. Later it asks each fixed neighbour that is new or has restarted, as that may have lost its copies.
-class RollCall {
+class InventoryPoll {
  public:
   /// Neighbours that do not answer, or do not deliver, hold the device up for no longer than this.
   static constexpr Nanos kLongestWait = 12 * kSecond;
 
-  RollCall(Context& context, Holders& holders, Restorer& restorer, Copier& copier)
-      : context_(context), holders_(holders), restorer_(restorer), copier_(copier) {}
+  InventoryPoll(Context& context, HolderTable& holders, RestoreClient& restore_client, CopyTracker& tracker)
+      : context_(context), holders_(holders), restore_client_(restore_client), tracker_(tracker) {}
 
   void start();
-  void on_inventory(const Letter& letter);
+  void on_inventory(const SignedItem& letter);
   /// A neighbour has started, and knows nothing of who hears whom.
   void on_newcomer();
   void on_timer();
@@ -36,12 +36,12 @@ class RollCall {
   };
 
   void confirm_if_ready(bool anybody, bool all_answered);
-  void tell_earshot();
+  void tell_neighbours();
 
   Context& context_;
-  Holders& holders_;
-  Restorer& restorer_;
-  Copier& copier_;
+  HolderTable& holders_;
+  RestoreClient& restore_client_;
+  CopyTracker& tracker_;
   std::map<DeviceId, Neighbour> neighbours_;
   std::uint64_t queries_ = 0;
   Counter due_ = Counter::never();

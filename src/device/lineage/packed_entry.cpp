@@ -1,4 +1,4 @@
-#include "device/lineage/parcel.h"
+#include "device/lineage/packed_entry.h"
 
 #include "device/record/record.h"
 
@@ -15,15 +15,15 @@ const Blob* find_blob(const std::vector<Blob>& blobs, const Tag& tag) {
   return found == blobs.end() ? nullptr : &*found;
 }
 
-std::optional<OpenParcel> open_parcel(Blob packed, std::vector<Blob> blobs, const Roster& roster) {
+std::optional<OpenedEntry> open_entry(Blob packed, std::vector<Blob> blobs, const Roster& roster) {
   auto entry = unpack_entry(*packed.bytes, blobs);
   if (!entry) return std::nullopt;
   Bytes payload = encode_payload(*entry);
   const DeviceId issuer = entry->log.device;
   if (!roster.verify_past(issuer, signed_bytes(issuer, payload), entry->signature)) return std::nullopt;
-  Parcel parcel{entry->log, entry->seq, entry_hash(payload, roster.scheme()), std::move(packed),
-                std::move(blobs)};
-  return OpenParcel{std::move(parcel), std::move(*entry), std::move(payload)};
+  PackedEntry parcel{entry->log, entry->seq, entry_hash(payload, roster.scheme()), std::move(packed),
+                     std::move(blobs)};
+  return OpenedEntry{std::move(parcel), std::move(*entry), std::move(payload)};
 }
 
 }  // namespace meshtime

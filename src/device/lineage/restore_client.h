@@ -3,20 +3,20 @@
 
 #include <list>
 
-#include "device/lineage/letters.h"
-#include "device/lineage/overheard.h"
-#include "device/lineage/shelf.h"
+#include "device/lineage/blob_cache.h"
+#include "device/lineage/log_store.h"
+#include "device/lineage/restore_messages.h"
 
 namespace meshtime {
 
 /// Believes nothing but entries that bear the device's own signature, so a liar can only waste a little time.
-class Restorer {
+class RestoreClient {
  public:
-  Restorer(Context& context, Shelf& shelf, Overheard& overheard)
-      : context_(context), shelf_(shelf), overheard_(overheard) {}
+  RestoreClient(Context& context, LogStore& store, BlobCache& cache)
+      : context_(context), store_(store), cache_(cache) {}
 
   void add(DeviceId holder, const Inventory& inventory);
-  void on_supply(const Letter& letter);
+  void on_supply(const SignedItem& letter);
   void on_timer();
   [[nodiscard]] Counter next_timer() const {
     return tasks_.empty() || storing_ > 0 ? Counter::never() : due_;
@@ -44,8 +44,8 @@ class Restorer {
   void note_failure();
 
   Context& context_;
-  Shelf& shelf_;
-  Overheard& overheard_;
+  LogStore& store_;
+  BlobCache& cache_;
   std::list<Task> tasks_;  ///< The first is being worked on.
   std::uint64_t serial_ = 0;
   std::optional<RangeSet::Range> asked_;

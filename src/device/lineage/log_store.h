@@ -11,13 +11,13 @@
 namespace meshtime {
 
 /// The span of a log in which one neighbour has signed for entries.
-struct Loan {
+struct HeldSpan {
   DeviceId holder = 0;
   BootId boot = 0;  ///< The holder's start in which it was last known to have them.
   RangeSet::Range span;
 };
 
-inline constexpr std::size_t kMaxLoans = 16;
+inline constexpr std::size_t kMaxHeldSpans = 16;
 
 /// What is known of one log of stamps without reading it.
 struct LogState {
@@ -33,24 +33,24 @@ struct LogState {
   Seq archived = 0;  ///< An archive has every entry before this.
   RangeSet have;     ///< On this disk, or in an archive.
   RangeSet copied;   ///< Owed no more copies.
-  std::vector<Loan> loans;
+  std::vector<HeldSpan> held_spans;
 };
 
 /// An entry as read back and verified.
-struct Stored : OpenParcel {
+struct StoredEntry : OpenedEntry {
   std::vector<Receipt> receipts;
 };
 
-class Shelf {
+class LogStore {
  public:
   static constexpr std::size_t kMaxLogs = 4096;
   static constexpr std::size_t kMaxLogsPerIssuer = 256;
 
   /// `seq` is the first place in the span that has a row, or the span's end. With no `stored` there, it is
   /// damaged.
-  using Loaded = std::function<void(Seq seq, std::optional<Stored> stored)>;
+  using Loaded = std::function<void(Seq seq, std::optional<StoredEntry> stored)>;
 
-  Shelf(Context& context, CopyLimits limits) : context_(context), limits_(limits) {}
+  LogStore(Context& context, CopyLimits limits) : context_(context), limits_(limits) {}
 
   /// Reads the index. Nothing else may be called until `loaded`.
   void open(std::function<void()> done);
@@ -59,7 +59,7 @@ class Shelf {
   /// Stores an entry with whichever of its blobs the block lacks, and with `more`, all or nothing. The
   /// device's own entries are written again until they stay. A `fork` goes beside the entry already in its
   /// place.
-  void put(const Parcel& parcel, bool fork, std::vector<Row> more, DiskQueue::Done done);
+  void put(const PackedEntry& parcel, bool fork, std::vector<Row> more, DiskQueue::Done done);
   void load(const LogId& log, RangeSet::Range span, Loaded done);
   /// Keeps a verified checkpoint, if it is the largest so far of a log that is here.
   void keep(const Checkpoint& checkpoint);
@@ -81,7 +81,7 @@ class Shelf {
   [[nodiscard]] bool is_freeing(const LogId& log) const { return freeing_ == log; }
 
  private:
-  void note_stored(const Parcel& parcel);
+  void note_stored(const PackedEntry& parcel);
   void load_blobs(Row row, std::vector<Receipt> receipts, Seq seq, Loaded done);
 
   /// The blobs that a log's latest block is known to hold.

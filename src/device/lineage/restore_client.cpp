@@ -1,4 +1,4 @@
-#include "device/lineage/restorer.h"
+#include "device/lineage/restore_client.h"
 
 #include <algorithm>
 
@@ -12,7 +12,7 @@ constexpr Nanos kPause = 3;
 
 }  // namespace
 
-void Restorer::add(DeviceId holder, const Inventory& inventory) {
+void RestoreClient::add(DeviceId holder, const Inventory& inventory) {
   // Heads go before all else, but behind a fetch that is out.
   const auto first = std::next(tasks_.begin(), asked_ ? 1 : 0);
   for (const Inventory::Held& held : inventory.logs) {
@@ -24,19 +24,19 @@ void Restorer::add(DeviceId holder, const Inventory& inventory) {
   }
 }
 
-RangeSet::Range Restorer::first_gap(const Task& task) const {
-  const LogState* state = shelf_.find(task.log);
+RangeSet::Range RestoreClient::first_gap(const Task& task) const {
+  const LogState* state = store_.find(task.log);
   if (state == nullptr) return task.span;
   if (task.head && state->end >= task.span.end) return {};
   const RangeSet::Range gap = state->have.gap_from(task.span.first);
   return {gap.first, std::min(gap.end, task.span.end)};
 }
 
-bool Restorer::lacks_a_head() const {
+bool RestoreClient::lacks_a_head() const {
   return std::any_of(tasks_.begin(), tasks_.end(), [](const Task& task) { return task.head; });
 }
 
-void Restorer::on_timer() {
+void RestoreClient::on_timer() {
   if (context_.now < next_timer()) return;
   if (std::exchange(asked_, std::nullopt)) note_failure();
   if (!context_.disk.failure(context_.now).empty()) {
@@ -51,7 +51,7 @@ void Restorer::on_timer() {
     for (const Blob& blob : last_blobs_) fetch.known.push_back(blob.tag);
     const Bytes body = encode(fetch);
     const Nanos supply_time = 2 * context_.ratings().air_time(6000) + 30 * context_.disk.latency();
-    due_ = context_.send({context_.letter(Letter::Kind::fetch, task.holder, body)}) + supply_time +
+    due_ = context_.send({context_.letter(SignedItem::Kind::fetch, task.holder, body)}) + supply_time +
            context_.random.below(50 * kMillisecond * (1 + task.failures));
     asked_ = gap;
     return;
@@ -60,7 +60,7 @@ void Restorer::on_timer() {
 }
 
 /// Lets the other holders go first, and in the end gives this one up.
-void Restorer::note_failure() {
+void RestoreClient::note_failure() {
   const DeviceId holder = tasks_.front().holder;
   if (++tasks_.front().failures >= kMaxFailures) {
     std::erase_if(tasks_, [&](const Task& task) { return task.holder == holder; });
@@ -77,28 +77,28 @@ void Restorer::note_failure() {
   }
 }
 
-std::optional<Seq> Restorer::restore(const Task& task, const Tag& entry, std::size_t& bytes) {
-  Overheard::Gathered found = overheard_.gather(context_.self(), entry);
-  if (!found.packed.bytes || found.head.log != task.log || shelf_.is_freeing(task.log)) return std::nullopt;
+std::optional<Seq> RestoreClient::restore(const Task& task, const Tag& entry, std::size_t& bytes) {
+  BlobCache::Gathered found = cache_.gather(context_.self(), entry);
+  if (!found.packed.bytes || found.head.log != task.log || store_.is_freeing(task.log)) return std::nullopt;
   bytes += found.packed.bytes->size();
   for (std::size_t i = 0; i < found.blobs.size(); ++i) {
     const Blob* known = find_blob(last_blobs_, found.head.tags[i]);
     if (known != nullptr) found.blobs[i] = *known;
     if (known == nullptr && found.blobs[i].bytes) bytes += found.blobs[i].bytes->size();
   }
-  const auto open = open_parcel(std::move(found.packed), std::move(found.blobs), context_.roster());
+  const auto open = open_entry(std::move(found.packed), std::move(found.blobs), context_.roster());
   if (!open || !asked_ || open->parcel.seq < asked_->first || open->parcel.seq >= asked_->end)
     return std::nullopt;
 
-  const Parcel& parcel = open->parcel;
+  const PackedEntry& parcel = open->parcel;
   last_blobs_ = parcel.blobs;
   ++restored_;
   ++storing_;
-  shelf_.put(parcel, false, {}, [this](DiskResult&) { --storing_; });
+  store_.put(parcel, false, {}, [this](DiskResult&) { --storing_; });
   return parcel.seq;
 }
 
-void Restorer::on_supply(const Letter& letter) {
+void RestoreClient::on_supply(const SignedItem& letter) {
   const auto supply = decode_supply(letter.body);
   if (!supply || !asked_ || supply->boot != context_.boot() || supply->serial != serial_) return;
   Task& task = tasks_.front();

@@ -7,9 +7,9 @@
 
 namespace meshtime {
 
-class Holders {
+class HolderTable {
  public:
-  static constexpr std::size_t kMaxKnown = kMaxEarshot;
+  static constexpr std::size_t kMaxKnown = kMaxListedNeighbours;
   static constexpr int kUnknownHidden = 3;
 
   struct Holder {
@@ -24,7 +24,7 @@ class Holders {
     BootId boot = 0;  ///< 0 until it is known.
   };
 
-  explicit Holders(Context& context) : context_(context) {}
+  explicit HolderTable(Context& context) : context_(context) {}
 
   /// Those in reach and not excused, best first.
   std::vector<Holder> in_reach();
@@ -34,7 +34,7 @@ class Holders {
   /// The fixed devices in reach, in order of number.
   [[nodiscard]] std::vector<DeviceId> earshot() const;
 
-  void on_earshot(const EarshotItem& item);
+  void on_neighbour_list(const NeighbourListItem& item);
   /// `boot` is 0 if it is not known.
   void heard(DeviceId device, BootId boot = 0);
   [[nodiscard]] BootId boot_of(DeviceId device);

@@ -5,22 +5,22 @@
 
 namespace meshtime {
 
-struct BackedAnswer {
+struct AnswerWithEvidence {
   Answer answer;
   Evidence evidence;
 };
 
 /// Evidence changes with each beacon, and is most of what a stamp costs on disks and on the air. So a stamp
 /// reuses the last stamp's, as long as that gives the same status and nearly as tight a bound.
-class Backing {
+class EvidenceChooser {
  public:
   static constexpr Nanos kLongestReuse = 3 * kSecond;
   /// An interval may be wider than the newest evidence allows by a 25th, or by this if it is more.
   static constexpr Nanos kSlack = 4 * kMicrosecond;
 
-  explicit Backing(const Context& context) : context_(context) {}
+  explicit EvidenceChooser(const Context& context) : context_(context) {}
 
-  BackedAnswer at(Counter reading);
+  AnswerWithEvidence at(Counter reading);
 
  private:
   const Context& context_;

@@ -5,15 +5,15 @@
 #include <vector>
 
 #include "common/base/allowance.h"
-#include "device/lineage/overheard.h"
-#include "device/lineage/shelf.h"
+#include "device/lineage/blob_cache.h"
+#include "device/lineage/log_store.h"
 
 namespace meshtime {
 
-class Custodian {
+class CopyReceiver {
  public:
-  Custodian(Context& context, Shelf& shelf, Overheard& overheard)
-      : context_(context), shelf_(shelf), overheard_(overheard) {}
+  CopyReceiver(Context& context, LogStore& store, BlobCache& cache)
+      : context_(context), store_(store), cache_(cache) {}
 
   void on_ask(const AskItem& ask);
   void on_checkpoint(const CheckpointItem& item);
@@ -31,8 +31,8 @@ class Custodian {
     Receipt receipt;
   };
 
-  void store_unless_held(const Request& request, Parcel parcel);
-  void store(const Request& request, const Parcel& parcel, bool fork);
+  void store_unless_held(const Request& request, PackedEntry parcel);
+  void store(const Request& request, const PackedEntry& parcel, bool fork);
   void send_receipt(const Request& request, const Receipt& receipt);
   void decline(const Request& request);
   void finish(const Request& request);
@@ -40,8 +40,8 @@ class Custodian {
   bool may_repeat(DeviceId issuer);
 
   Context& context_;
-  Shelf& shelf_;
-  Overheard& overheard_;
+  LogStore& store_;
+  BlobCache& cache_;
   std::vector<Request> working_;  ///< Waiting for the disk.
   std::vector<Signed> lately_signed_;
   std::map<DeviceId, Allowance> repeats_;

@@ -1,8 +1,8 @@
-#include "device/lineage/custodian.h"
+#include "device/lineage/copy_receiver.h"
 
 #include <algorithm>
 
-#include "device/lineage/replicator.h"
+#include "device/lineage/copy_sender.h"
 
 namespace meshtime {
 namespace {
@@ -13,7 +13,7 @@ constexpr std::size_t kMaxLatelySigned = 16;
 constexpr std::size_t kMaxRationed = 64;
 constexpr std::size_t kMaxRowsAtPlace = 16;
 
-std::size_t size_of(const Parcel& parcel) {
+std::size_t size_of(const PackedEntry& parcel) {
   std::size_t bytes = parcel.packed.bytes->size();
   for (const Blob& blob : parcel.blobs) bytes += blob.bytes->size();
   return bytes;
@@ -21,12 +21,12 @@ std::size_t size_of(const Parcel& parcel) {
 
 }  // namespace
 
-bool Custodian::may_repeat(DeviceId issuer) {
+bool CopyReceiver::may_repeat(DeviceId issuer) {
   if (repeats_.size() >= kMaxRationed && !repeats_.contains(issuer)) repeats_.erase(repeats_.begin());
   return repeats_.try_emplace(issuer, 10 * kMillisecond, 32).first->second.take(context_.now);
 }
 
-void Custodian::on_ask(const AskItem& ask) {
+void CopyReceiver::on_ask(const AskItem& ask) {
   const auto named = std::find(ask.holders.begin(), ask.holders.end(), context_.self());
   if ((named == ask.holders.end() && !ask.holders.empty()) || !context_.is_peer(ask.issuer)) return;
   const Nanos rank = ask.holders.empty() ? context_.random.below(kMaxAsked) : named - ask.holders.begin();
@@ -45,7 +45,7 @@ void Custodian::on_ask(const AskItem& ask) {
   }
   if (!context_.disk.failure(context_.now).empty()) return decline(request);
 
-  Overheard::Gathered found = overheard_.gather(ask.issuer, ask.entry);
+  BlobCache::Gathered found = cache_.gather(ask.issuer, ask.entry);
   if (found.lacking != 0) {
     if (!may_repeat(ask.issuer)) return;
     return context_.air.answer(NeedItem{shorten(ask.entry), context_.self(), found.lacking},
@@ -53,14 +53,14 @@ void Custodian::on_ask(const AskItem& ask) {
   }
   const LogId& log = found.head.log;
   if (log.device != ask.issuer || log.stream != Stream::stamps) return;
-  auto open = open_parcel(std::move(found.packed), std::move(found.blobs), context_.roster());
-  if (!open) return overheard_.drop(ask.issuer, ask.entry);
+  auto open = open_entry(std::move(found.packed), std::move(found.blobs), context_.roster());
+  if (!open) return cache_.drop(ask.issuer, ask.entry);
   request.seq = open->parcel.seq;
   store_unless_held(request, std::move(open->parcel));
 }
 
-void Custodian::store_unless_held(const Request& request, Parcel parcel) {
-  const LogState* state = shelf_.find(parcel.log);
+void CopyReceiver::store_unless_held(const Request& request, PackedEntry parcel) {
+  const LogState* state = store_.find(parcel.log);
   if (state == nullptr || parcel.seq >= state->end) return store(request, parcel, false);
   if (!may_repeat(request.issuer)) return;
 
@@ -85,15 +85,15 @@ void Custodian::store_unless_held(const Request& request, Parcel parcel) {
   });
 }
 
-void Custodian::store(const Request& request, const Parcel& parcel, bool fork) {
-  if (shelf_.is_freeing(parcel.log)) return;
-  if (!shelf_.has_room(parcel.log, size_of(parcel))) return decline(request);
+void CopyReceiver::store(const Request& request, const PackedEntry& parcel, bool fork) {
+  if (store_.is_freeing(parcel.log)) return;
+  if (!store_.has_room(parcel.log, size_of(parcel))) return decline(request);
   Receipt receipt{parcel.log, parcel.seq, parcel.hash, context_.self()};
   if (context_.head_confirmed) receipt.interval = context_.time.answer(context_.now).interval;
   receipt.signature = context_.sign(signed_bytes(receipt));
 
   working_.push_back(request);
-  shelf_.put(parcel, fork, {{receipt_key(receipt), encode_receipt(receipt)}},
+  store_.put(parcel, fork, {{receipt_key(receipt), encode_receipt(receipt)}},
              [this, request, receipt](DiskResult& result) {
                finish(request);
                if (!result.error.empty()) return decline(request);
@@ -103,25 +103,25 @@ void Custodian::store(const Request& request, const Parcel& parcel, bool fork) {
              });
 }
 
-void Custodian::finish(const Request& request) {
+void CopyReceiver::finish(const Request& request) {
   std::erase_if(working_, [&](const Request& other) { return other.entry == request.entry; });
 }
 
-void Custodian::send_receipt(const Request& request, const Receipt& receipt) {
+void CopyReceiver::send_receipt(const Request& request, const Receipt& receipt) {
   context_.air.answer(ReceiptItem{shorten(request.entry), receipt}, context_.now + request.turn);
 }
 
-void Custodian::decline(const Request& request) {
+void CopyReceiver::decline(const Request& request) {
   if (!may_repeat(request.issuer)) return;
-  context_.air.answer(context_.letter(Letter::Kind::decline, request.issuer, request.entry),
+  context_.air.answer(context_.letter(SignedItem::Kind::decline, request.issuer, request.entry),
                       context_.now + request.turn);
 }
 
-void Custodian::on_checkpoint(const CheckpointItem& item) {
+void CopyReceiver::on_checkpoint(const CheckpointItem& item) {
   const auto checkpoint = decode_checkpoint(item.bytes);
-  const LogState* state = checkpoint ? shelf_.find(checkpoint->log) : nullptr;
+  const LogState* state = checkpoint ? store_.find(checkpoint->log) : nullptr;
   if (state == nullptr || checkpoint->size <= state->checkpoint || !checkpoints_.take(context_.now)) return;
-  if (verify_checkpoint(*checkpoint, context_.roster())) shelf_.keep(*checkpoint);
+  if (verify_checkpoint(*checkpoint, context_.roster())) store_.keep(*checkpoint);
 }
 
 }  // namespace meshtime

@@ -5,12 +5,13 @@
 
 namespace meshtime {
 
-class Chain {
+class LogWriter {
  public:
-  Chain(Context& context, Stream stream) : context_(context), log_{context.self(), context.boot(), stream} {}
+  LogWriter(Context& context, Stream stream)
+      : context_(context), log_{context.self(), context.boot(), stream} {}
 
   /// Gives an entry its place, link, terms and signature. `parts` become its evidence.
-  OpenParcel seal(Entry entry, const std::vector<Blob>& parts);
+  OpenedEntry seal(Entry entry, const std::vector<Blob>& parts);
 
   [[nodiscard]] const LogId& log() const { return log_; }
   [[nodiscard]] Seq size() const { return size_; }

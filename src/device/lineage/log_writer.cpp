@@ -1,10 +1,10 @@
-#include "device/lineage/chain.h"
+#include "device/lineage/log_writer.h"
 
 #include "device/record/record.h"
 
 namespace meshtime {
 
-OpenParcel Chain::seal(Entry entry, const std::vector<Blob>& parts) {
+OpenedEntry LogWriter::seal(Entry entry, const std::vector<Blob>& parts) {
   entry.log = log_;
   entry.seq = size_++;
   entry.previous = head_;
@@ -18,7 +18,7 @@ OpenParcel Chain::seal(Entry entry, const std::vector<Blob>& parts) {
   entry.signature = context_.sign(signed_bytes(log_.device, payload));
   head_ = entry_hash(payload, context_.scheme());
   Blob packed = make_blob(pack_entry(entry, blobs), context_.scheme());
-  Parcel parcel{log_, entry.seq, head_, std::move(packed), std::move(blobs)};
+  PackedEntry parcel{log_, entry.seq, head_, std::move(packed), std::move(blobs)};
   return {std::move(parcel), std::move(entry), std::move(payload)};
 }
 
