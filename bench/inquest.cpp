@@ -13,7 +13,7 @@ int main(int argc, char** argv) try {
   const std::size_t threads = words.size() > 4 ? std::stoul(words[4]) : usable_cores();
   check::Outcome outcome;
   check::read_tables(words[0], outcome);
-  const inquiry::Archive archive(words[1], Hold::shared);
+  const inquiry::Archive archive(words[1]);
 
   const lab::Recovered found = lab::recover_stamps(archive, outcome.stamps, threads);
   fmt::print("{} of {} issued stamps verify from the archive; {} miss true time\n", found.stamps.size(),

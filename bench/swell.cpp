@@ -86,9 +86,9 @@ int main(int argc, char** argv) try {
   if (words.size() != 4) throw std::runtime_error("usage: bench_swell SCENARIO ARCHIVE OUT FACTOR");
   const lab::Scenario scenario = lab::load_scenario(words[0]);
   const lab::Cast cast(scenario);
-  const inquiry::Archive real(words[1], Hold::shared);
+  const inquiry::Archive real(words[1]);
   inquiry::Archive::create(words[2], *real.roster());
-  const inquiry::Archive swollen(words[2], Hold::exclusive);
+  const inquiry::Archive swollen(words[2]);
   const std::vector<DeviceId> devices = real.devices();
   run_jobs(usable_cores(), devices.size(), [&](std::size_t job) {
     inquiry::StoredRows volume = real.volume(devices[job]);

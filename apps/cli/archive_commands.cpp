@@ -16,7 +16,7 @@ using namespace inquiry;
 constexpr std::size_t kMaxEvents = 100'000;
 
 int run_reconcile(const Arguments& arguments) {
-  const Archive archive = open_archive(arguments, "ARCHIVE", Hold::exclusive);
+  const Archive archive = open_archive(arguments, "ARCHIVE");
   const KeyPair key = arguments.has("--key") ? given_key(arguments) : archive.own_key();
   ReconcileCounts counts{};
   {

@@ -18,6 +18,7 @@ class FindingPrinter {
 
   void add(Finding finding) {
     const std::lock_guard lock(mutex_);
+    if (is_blind_spot(finding.kind)) return;
     ++(is_fault(finding.kind) ? faults : cautions);
     batch_.push_back(std::move(finding));
     if (batch_.size() == kBatch) flush();

@@ -6,6 +6,7 @@
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
 #include "exhibits.h"
+#include "host/os/folder.h"
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "host/store/store.h"
@@ -69,7 +70,7 @@ class Collection {
  public:
   Collection(const Arguments& arguments, std::vector<fs::path> sources)
       : arguments_(arguments),
-        archive_(arguments.text("ARCHIVE"), Hold::exclusive),
+        archive_(arguments.text("ARCHIVE")),
         intake_(archive_),
         sources_(std::move(sources)),
         failures_(sources_.size()) {

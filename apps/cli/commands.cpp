@@ -7,6 +7,7 @@ void add_time_commands(Commands& commands);
 void add_stamp_commands(Commands& commands);
 void add_verify_command(Commands& commands);
 void add_explain_command(Commands& commands);
+void add_compare_command(Commands& commands);
 void add_record_commands(Commands& commands);
 void add_collect_command(Commands& commands);
 void add_audit_command(Commands& commands);
@@ -20,6 +21,7 @@ Commands all_commands() {
   add_stamp_commands(commands);
   add_verify_command(commands);
   add_explain_command(commands);
+  add_compare_command(commands);
   add_record_commands(commands);
   add_collect_command(commands);
   add_audit_command(commands);

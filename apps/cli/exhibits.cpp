@@ -12,6 +12,8 @@
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
 #include "inquiry/instant.h"
+#include "inquiry/names.h"
+#include "output.h"
 
 namespace meshtime::cli {
 namespace {
@@ -77,8 +79,8 @@ void check_authority(const Arguments& arguments, const Roster& roster) {
     require_authority(roster, parse_public_key(arguments.text("--authority")));
 }
 
-inquiry::Archive open_archive(const Arguments& arguments, const std::string& parameter, Hold hold) {
-  inquiry::Archive archive(arguments.text(parameter), hold, given_roster(arguments));
+inquiry::Archive open_archive(const Arguments& arguments, const std::string& parameter) {
+  inquiry::Archive archive(arguments.text(parameter), given_roster(arguments));
   check_authority(arguments, *archive.roster());
   return archive;
 }
@@ -91,6 +93,7 @@ KeyPair given_key(const Arguments& arguments) {
 Exhibits::Exhibits(const Arguments& arguments) {
   if (arguments.has("--archive")) {
     archive_ = std::make_unique<inquiry::Archive>(open_archive(arguments, "--archive"));
+    judge_ = std::make_unique<inquiry::Judge>(*archive_, usable_cores());
     roster_ = archive_->roster();
     return;
   }
@@ -114,10 +117,26 @@ VerifiedRecord Exhibits::open(const std::string& name) const {
   }
 }
 
-std::string Exhibits::describe(DeviceId device) const {
-  const std::string name = roster_->entry(device).value_or(RosterEntry{}).name;
-  return name.empty() ? fmt::format("device {}", device) : fmt::format("device {} ({})", device, name);
+inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
+  return judge_ ? judge_->on(record) : inquiry::Judgement{record.caution};
 }
+
+bool Exhibits::checks_flags() const { return judge_ && judge_->knows_of_flags(); }
+
+void Exhibits::print_judgement(const inquiry::Judgement& judgement) const {
+  if (!judgement.caution.empty()) print_row(judgement.in_doubt ? "IN DOUBT" : "Caution", judgement.caution);
+  if (checks_flags()) return;
+  print_row("Flags", judge_ ? "not checked for flags: the archive holds no device's journal"
+                            : "not checked for flags against its issuer: give --archive");
+}
+
+Json Exhibits::with_judgement(Json json, const inquiry::Judgement& judgement) const {
+  return json.set("caution", judgement.caution.empty() ? Json() : Json(judgement.caution))
+      .set("in_doubt", judgement.in_doubt)
+      .set("flags_checked", checks_flags());
+}
+
+std::string Exhibits::describe(DeviceId device) const { return inquiry::describe_device(*roster_, device); }
 
 Progress::Progress(std::function<std::string()> line)
     : thread_([this, line = std::move(line)] {

@@ -6,7 +6,9 @@
 #include <thread>
 
 #include "command.h"
+#include "inquiry/judge.h"
 #include "inquiry/selection.h"
+#include "json.h"
 
 namespace meshtime::cli {
 
@@ -23,8 +25,7 @@ RosterPtr given_roster(const Arguments& arguments);
 /// Throws NotProven if `--authority` names another than the roster's.
 void check_authority(const Arguments& arguments, const Roster& roster);
 /// Opens the archive that a parameter names, with any newer `--roster`, and checks `--authority`.
-inquiry::Archive open_archive(const Arguments& arguments, const std::string& parameter,
-                              Hold hold = Hold::shared);
+inquiry::Archive open_archive(const Arguments& arguments, const std::string& parameter);
 /// A private key, from its file or from the folder that `meshtime roster keygen` made.
 KeyPair given_key(const Arguments& arguments);
 
@@ -36,6 +37,14 @@ class Exhibits {
 
   /// Throws NotProven, naming the record, unless it verifies.
   [[nodiscard]] VerifiedRecord open(const std::string& name) const;
+  /// What the archive holds against a record. With none, only the record's own caution.
+  [[nodiscard]] inquiry::Judgement judge(const VerifiedRecord& record) const;
+  /// False with no archive, or one with no journal in it.
+  [[nodiscard]] bool checks_flags() const;
+  /// Rows for any caution, and for flags that were not checked.
+  void print_judgement(const inquiry::Judgement& judgement) const;
+  /// Sets `caution`, `in_doubt` and `flags_checked`.
+  Json with_judgement(Json json, const inquiry::Judgement& judgement) const;
   [[nodiscard]] const RosterPtr& roster() const { return roster_; }
   [[nodiscard]] const inquiry::Archive* archive() const { return archive_.get(); }
   /// `device 17`, with its name if it has one.
@@ -43,6 +52,7 @@ class Exhibits {
 
  private:
   std::unique_ptr<inquiry::Archive> archive_;
+  std::unique_ptr<inquiry::Judge> judge_;
   RosterPtr roster_;
 };
 

@@ -1,16 +1,19 @@
 #include "inquiry/archive.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
-#include <unistd.h>
+#include <sys/file.h>
 
 #include <charconv>
 #include <set>
+#include <thread>
 
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "common/crypto/remembering.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/files.h"
+#include "host/os/folder.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
 #include "host/store/store.h"
@@ -24,6 +27,9 @@ namespace fs = std::filesystem;
 constexpr const char* kMarkFile = "format";
 constexpr const char* kLogsFolder = "logs";
 constexpr const char* kNotesFolder = "notes";
+constexpr const char* kSourcesFile = "sources";
+constexpr const char* kLockFile = "lock";
+constexpr std::size_t kMaxSourcesBytes = std::size_t{1} << 30U;
 constexpr std::string_view kMark = "meshtime archive 1\n";
 
 RosterPtr roster_of_folder(const fs::path& path) {
@@ -48,26 +54,34 @@ RosterPtr roster_of_excerpt(const fs::path& path) {
   return open_roster(Bytes(in.rest().begin(), in.rest().end()));
 }
 
-Descriptor lock_archive(const fs::path& path, Hold hold) {
-  try {
-    return lock_folder(path, hold);
-  } catch (const BadInput&) {
-    if (access(path.c_str(), R_OK) != 0) throw;
-    throw BadInput(fmt::format("{} is in use: while one program adds to an archive, no other may open it",
-                               path.string()));
+/// Empty if there is no such folder yet.
+Descriptor lock_volume(const fs::path& folder, Hold hold) {
+  Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock && errno != ENOENT)
+    throw BadInput(fmt::format("cannot open {}: {}", folder.string(), errno_text()));
+  // A writer gives up in the end, so that two programs that each read what the other adds to cannot hang.
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
+  while (lock && flock(lock.get(), hold == Hold::shared ? LOCK_SH : LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK && errno != EINTR)
+      throw BadInput(fmt::format("cannot lock {}: {}", folder.string(), errno_text()));
+    if (std::chrono::steady_clock::now() > deadline)
+      throw SourceLost(fmt::format("another program has kept {} open for a minute", folder.string()));
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
+  return lock;
 }
 
 }  // namespace
 
-Archive::Archive(const fs::path& path, Hold hold, const RosterPtr& other) : path_(path) {
-  if (fs::is_directory(path)) {
-    lock_ = lock_archive(path, hold);
-  } else if (hold == Hold::exclusive && fs::exists(path)) {
-    throw BadInput(fmt::format("{} is a file: only an archive's folder can be added to", path.string()));
-  }
-  use_roster(excerpt() ? roster_of_excerpt(path) : roster_of_folder(path));
+Archive::Archive(const fs::path& path, const RosterPtr& other)
+    : path_(path), excerpt_(!fs::is_directory(path)) {
+  use_roster(excerpt_ ? roster_of_excerpt(path) : roster_of_folder(path));
   use_roster(other);
+}
+
+void Archive::require_folder() const {
+  if (excerpt_)
+    throw BadInput(fmt::format("{} is a file: only an archive's folder can be added to", path_.string()));
 }
 
 bool Archive::exists(const fs::path& path) { return fs::exists(path / kMarkFile); }
@@ -99,9 +113,13 @@ void Archive::use_roster(const RosterPtr& other) {
 }
 
 void Archive::keep_roster(const RosterPtr& other) {
-  const std::uint32_t before = roster_->version();
+  require_folder();
+  if (other && other->head() == roster_->head()) return;
+  const auto alone = lock_file(path_ / kLockFile);
+  const RosterPtr saved = load_roster(path_ / kRosterFile);
+  use_roster(saved);
   use_roster(other);
-  if (roster_->version() > before) save_roster(path_ / kRosterFile, *roster_);
+  if (roster_->version() > saved->version()) save_roster(path_ / kRosterFile, *roster_);
 }
 
 std::vector<DeviceId> Archive::devices() const {
@@ -119,16 +137,58 @@ std::vector<DeviceId> Archive::devices() const {
   return {devices.begin(), devices.end()};
 }
 
+StoredRows Archive::volume(DeviceId device) const {
+  if (excerpt_) return StoredRows(path_);
+  const fs::path file = volume_file(device);
+  Descriptor lock = lock_volume(file.parent_path(), Hold::shared);
+  const bool held = static_cast<bool>(lock);
+  return StoredRows(held ? file : fs::path(), std::move(lock));
+}
+
+std::vector<Provenance> Archive::sources() const {
+  std::vector<Provenance> sources;
+  if (excerpt_ || !fs::exists(path_ / kSourcesFile)) return sources;
+  const MappedFile list = map_file(path_ / kSourcesFile, kMaxSourcesBytes);
+  for (const std::string& line : split_text(as_text(list.bytes), '\n')) {
+    if (!line.empty()) sources.push_back(parse_source(line));
+  }
+  return sources;
+}
+
+void Archive::add_sources(const std::vector<Provenance>& taken) const {
+  require_folder();
+  const auto alone = lock_file(path_ / kLockFile);
+  std::vector<Provenance> all = sources();
+  all.insert(all.end(), taken.begin(), taken.end());
+  std::set<std::string> listed;
+  std::string text;
+  for (const Provenance& source : all) {
+    if (const auto [line, fresh] = listed.insert(to_line(source)); fresh) text += *line + '\n';
+  }
+  publish_file(path_ / kSourcesFile, bytes_of(text), Publish::replace);
+}
+
+std::shared_ptr<const void> Archive::lock_notes() const {
+  require_folder();
+  make_folder(path_ / kNotesFolder);
+  return lock_file(path_ / kNotesFolder / kLockFile);
+}
+
 std::vector<Bytes> Archive::notes(DeviceId device) const {
   std::vector<Bytes> notes;
   if (excerpt()) {
     volume(device).scan(device_key(kNotesTable, device), [&](const Row& row) { notes.push_back(row.value); });
-  } else if (fs::exists(notes_folder(device))) {
-    const std::set<fs::path> files(fs::directory_iterator(notes_folder(device)), {});
+  } else {
+    std::error_code none;
+    const std::set<fs::path> files(fs::directory_iterator(notes_folder(device), none), {});
     for (const fs::path& file : files) {
       if (file.extension() != ".note") continue;
-      const MappedFile note = map_file(file, kMaxSignedNoteBytes);
-      notes.emplace_back(note.bytes.begin(), note.bytes.end());
+      try {
+        const MappedFile note = map_file(file, kMaxSignedNoteBytes);
+        notes.emplace_back(note.bytes.begin(), note.bytes.end());
+      } catch (const BadInput&) {
+        if (fs::exists(file)) throw;  // Else `reconcile` is replacing it.
+      }
     }
   }
   return notes;
@@ -141,12 +201,12 @@ Bytes Archive::record(const StampId& id) const {
 }
 
 VolumeWriter Archive::writer(DeviceId device) const {
+  require_folder();
   const fs::path file = volume_file(device);
-  if (!fs::exists(file)) {
-    make_folder(file.parent_path());
-    publish_file(file, {}, Publish::new_secret);
-  }
-  return {file, roster_->scheme()};
+  make_folder(file.parent_path());
+  Descriptor lock = lock_volume(file.parent_path(), Hold::exclusive);
+  if (!fs::exists(file)) publish_file(file, {}, Publish::new_secret);
+  return {file, roster_->scheme(), std::move(lock)};
 }
 
 void Archive::put_note(DeviceId device, const std::string& name, ByteView note) const {
@@ -157,12 +217,13 @@ void Archive::put_note(DeviceId device, const std::string& name, ByteView note) 
 void Archive::drop_notes(DeviceId device) const { fs::remove_all(notes_folder(device)); }
 
 KeyPair Archive::own_key() const {
+  require_folder();
   if (!fs::exists(path_ / kKeyFile)) write_key(path_ / kKeyFile, generate_key());
   return read_key(path_ / kKeyFile);
 }
 
 fs::path Archive::volume_file(DeviceId device) const {
-  return excerpt() ? path_ : path_ / kLogsFolder / std::to_string(device) / kStoreFile;
+  return path_ / kLogsFolder / std::to_string(device) / kStoreFile;
 }
 
 fs::path Archive::notes_folder(DeviceId device) const {

@@ -1,36 +1,46 @@
 // An archive: a folder of collected logs with the mine's roster, or an excerpt of one in a single file.
 #pragma once
 
-#include "host/os/folder.h"
+#include "inquiry/sources.h"
 #include "inquiry/volume.h"
 
 namespace meshtime::inquiry {
 
-/// Holds the folder's lock. Errors are BadInput. Const calls are safe from any thread.
+/// Any number of programs may read a folder and add to it at once: each device's volume is locked while it
+/// is open. Errors are BadInput. Const calls are safe from any thread.
 class Archive {
  public:
   /// `other` is any version of the same mine's roster, or null; the newer of it and the archive's is used.
-  Archive(const std::filesystem::path& path, Hold hold, const RosterPtr& other = nullptr);
+  explicit Archive(const std::filesystem::path& path, const RosterPtr& other = nullptr);
   /// Makes an empty archive, closed to other users, unless the path is one already.
   static void create(const std::filesystem::path& path, const Roster& roster);
   static bool exists(const std::filesystem::path& path);
 
   [[nodiscard]] const RosterPtr& roster() const { return roster_; }
   /// An excerpt holds only a stretch of each log.
-  [[nodiscard]] bool excerpt() const { return !lock_; }
+  [[nodiscard]] bool excerpt() const { return excerpt_; }
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   /// Those whose logs it holds, in order.
   [[nodiscard]] std::vector<DeviceId> devices() const;
-  [[nodiscard]] StoredRows volume(DeviceId device) const { return StoredRows(volume_file(device)); }
+  /// Waits for any writer of the same device, and keeps writers out for as long as it lives.
+  [[nodiscard]] StoredRows volume(DeviceId device) const;
+  /// In the order that they were added.
+  [[nodiscard]] std::vector<Provenance> sources() const;
   /// The bytes of each note about the device's stamps; see inquiry/note.h.
   [[nodiscard]] std::vector<Bytes> notes(DeviceId device) const;
   /// The record of a stamp, unverified. Throws NotProven if the archive lacks it.
   [[nodiscard]] Bytes record(const StampId& id) const;
 
-  // The rest need the exclusive lock. Two threads must not write for the same device.
+  // The rest refuse an excerpt.
 
   /// Saves the newer of `other` and the roster in use. Throws if it is another mine's. Not thread-safe.
   void keep_roster(const RosterPtr& other);
+  /// Throws SourceLost if others keep the device's volume open for a minute.
   [[nodiscard]] VolumeWriter writer(DeviceId device) const;
+  /// Adds those that it does not list yet.
+  void add_sources(const std::vector<Provenance>& taken) const;
+  /// Held by whoever replaces the notes.
+  [[nodiscard]] std::shared_ptr<const void> lock_notes() const;
   void put_note(DeviceId device, const std::string& name, ByteView note) const;
   void drop_notes(DeviceId device) const;
   /// The archive's own signing key, which is made when first asked for. Not thread-safe.
@@ -40,9 +50,10 @@ class Archive {
   [[nodiscard]] std::filesystem::path volume_file(DeviceId device) const;
   [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
   void use_roster(const RosterPtr& other);
+  void require_folder() const;
 
   std::filesystem::path path_;
-  Descriptor lock_;
+  bool excerpt_;
   RosterPtr roster_;
 };
 

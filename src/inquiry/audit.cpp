@@ -4,8 +4,6 @@
 
 #include "common/base/error.h"
 #include "host/os/workers.h"
-#include "inquiry/continuity.h"
-#include "inquiry/flags.h"
 #include "inquiry/reconcile.h"
 
 namespace meshtime::inquiry {
@@ -22,20 +20,17 @@ struct Job {
 /// Checks the signatures and bounds in one block.
 class BlockCheck {
  public:
-  BlockCheck(const Archive& archive, const FlagBook& flags, AuditCounts& counts, const Report& report)
+  BlockCheck(const Archive& archive, AuditCounts& counts, const Report& report)
       : roster_(*archive.roster()),
         verifier_(archive.roster()),
-        flags_(flags),
         counts_(counts),
         report_(report),
-        keys_(report),
-        accused_(report) {}
+        keys_(report) {}
 
   void run(Rows& volume, const LogSpan& block) {
     volume.walk(block, {.on_entry = [&](const Entry& entry) { take(entry); },
                         .on_receipt = [&](const Receipt& receipt) { take(receipt); }});
     keys_.flush();
-    accused_.flush();
   }
 
  private:
@@ -50,32 +45,15 @@ class BlockCheck {
     }
     ++counts_.entries;
     std::uint64_t sound = 0;
-    std::optional<Interval<MeshTime>> when;
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       try {
         verifier_.check_stamp(entry, index);
         ++sound;
-        if (const auto interval = rough_interval(entry.stamps[index].answer))
-          when = interval->hull(when.value_or(*interval));
       } catch (const NotProven& failure) {
         report_({entry.log, entry.seq, entry.seq, index, FindingKind::damaged, failure.what()});
       }
     }
     counts_.records += sound;
-    if (when) check_flags(entry, *when);
-  }
-
-  void check_flags(const Entry& entry, Interval<MeshTime> when) {
-    std::set<DeviceId> accusers;
-    std::set<std::string_view> verdicts;
-    for (const FlagSpell& spell : flags_.against(entry.log.device, when)) {
-      accusers.insert(spell.accuser);
-      verdicts.insert(name(spell.verdict));
-    }
-    if (accusers.empty()) return;
-    accused_.add({entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::flagged,
-                  fmt::format("its issuer stood flagged ({}) by device {}", fmt::join(verdicts, ", "),
-                              fmt::join(accusers, ", "))});
   }
 
   void take(const Receipt& receipt) {
@@ -90,19 +68,18 @@ class BlockCheck {
 
   const Roster& roster_;
   Verifier verifier_;
-  const FlagBook& flags_;
   AuditCounts& counts_;
   const Report& report_;
   Runs keys_;
-  Runs accused_;
 };
 
 /// Longest first, so that the threads finish together.
-std::vector<Job> plan(const Archive& archive, std::size_t threads) {
+std::vector<Job> plan(const Judge& judge, std::size_t threads) {
+  const Archive& archive = judge.archive();
   // Following a log's links costs about this much less than checking its proofs.
   constexpr Seq kLinksPerProof = 8;
   constexpr Seq kPlacesPerLane = 8 * kBlockPlaces;
-  const std::vector<DeviceId> devices = archive.devices();
+  const std::vector<DeviceId> devices = judge.devices();
   std::vector<std::vector<LogSpan>> logs(devices.size());
   run_jobs(threads, devices.size(),
            [&](std::size_t job) { logs[job] = archive.volume(devices[job]).logs(devices[job]); });
@@ -133,20 +110,21 @@ void check_notes(const Archive& archive, DeviceId device, AuditCounts& counts, c
 }  // namespace
 
 void audit(const Archive& archive, const AuditOptions& options, AuditCounts& counts, const Report& report) {
-  const FlagBook flags(archive, options.threads);
-  const std::vector<Job> jobs = plan(archive, options.threads);
+  const Judge judge(archive, options.threads, options.allowed_delay);
+  for (Finding& finding : judge.general_findings()) report(std::move(finding));
+  counts.devices = archive.devices().size();
+  const std::vector<Job> jobs = plan(judge, options.threads);
   run_jobs(options.threads, jobs.size(), [&](std::size_t index) {
     const Job& job = jobs[index];
     if (job.lanes == 0) {
-      check_continuity(archive, job.log.device, options.allowed_delay, report);
+      judge.examine(job.log.device, report);
       check_notes(archive, job.log.device, counts, report);
-      ++counts.devices;
       return;
     }
     StoredRows volume = archive.volume(job.log.device);
     volume.blocks(job.log, [&](const LogSpan& block) {
       if (block.first / kBlockPlaces % job.lanes == job.lane)
-        BlockCheck(archive, flags, counts, report).run(volume, block);
+        BlockCheck(archive, counts, report).run(volume, block);
     });
   });
 }

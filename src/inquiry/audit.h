@@ -3,15 +3,13 @@
 
 #include <atomic>
 
-#include "inquiry/archive.h"
-#include "inquiry/findings.h"
+#include "inquiry/judge.h"
 
 namespace meshtime::inquiry {
 
 struct AuditOptions {
   std::size_t threads = 1;
-  /// How long after its instant a stamp may be signed and witnessed without remark.
-  Nanos allowed_delay = 60 * kSecond;
+  Nanos allowed_delay = kAllowedDelay;
 };
 
 /// Each counts what has verified so far.
@@ -20,7 +18,7 @@ struct AuditCounts {
   std::atomic<std::uint64_t> entries;
   std::atomic<std::uint64_t> receipts;
   std::atomic<std::uint64_t> notes;
-  std::atomic<std::uint64_t> devices;  ///< Finished.
+  std::atomic<std::uint64_t> devices;  ///< Whose logs are held.
 };
 
 /// Calls `report` from any thread, in no order. Memory grows with the numbers of logs and of accusations, but

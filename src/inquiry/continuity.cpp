@@ -6,6 +6,9 @@
 
 #include "device/record/verify.h"
 #include "inquiry/dating.h"
+#include "inquiry/order.h"
+#include "inquiry/starts.h"
+#include "inquiry/suspicion.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -15,6 +18,7 @@ struct Ending {
   Seq held = 0;
   Seq attested = 0;
   std::string witness;
+  MeshTime last_time;                ///< Of the last entry so far that had one.
   std::map<Seq, Damage> unreadable;  ///< Places with no sound entry so far.
 
   void attest(Seq size, std::string_view who) {
@@ -27,8 +31,10 @@ struct Ending {
 /// One device's logs.
 struct Shared {
   const Archive& archive;
+  const FlagBook& flags;
   const Report& report;
   Verifier verifier;
+  Starts starts;
   std::map<LogId, Ending> endings;
   std::vector<Head> heads;
 
@@ -36,18 +42,22 @@ struct Shared {
   [[nodiscard]] Digest hash(const Entry& entry) const {
     return entry_hash(encode_payload(entry), archive.roster()->scheme());
   }
-  void find(const LogId& log, Seq first, Seq last, FindingKind kind, std::string detail) const {
-    report({log, first, last, std::nullopt, kind, std::move(detail)});
+  void find(const LogId& log, Seq first, Seq last, FindingKind kind, std::string detail,
+            Interval<MeshTime> when = kAllTime) const {
+    report({log, first, last, std::nullopt, kind, std::move(detail), when});
   }
 
   /// Accounts for each place in [first, end), which holds no sound entry.
-  void miss(const LogId& log, Seq first, Seq end, FindingKind kind, const std::string& detail) {
+  void miss(const LogId& log, Seq first, Seq end, FindingKind kind, const std::string& detail,
+            MeshTime until = kAllTime.latest) {
+    const MeshTime since = endings[log].last_time;
+    const Interval<MeshTime> when{std::min(since, until), std::max(since, until)};
     auto& unreadable = endings[log].unreadable;
     for (auto bad = unreadable.lower_bound(first); first < end; bad = unreadable.erase(bad)) {
       const Seq next = bad == unreadable.end() ? end : std::min(end, bad->first);
-      if (next > first) find(log, first, next - 1, kind, detail);
+      if (next > first) find(log, first, next - 1, kind, detail, when);
       if (next == end) return;
-      find(log, next, next, FindingKind::damaged, bad->second.problem);
+      find(log, next, next, FindingKind::damaged, bad->second.problem, when);
       first = next + 1;
     }
   }
@@ -61,7 +71,8 @@ class LogCheck {
         volume_(volume),
         log_(log),
         ending_(shared.endings[log]),
-        dating_(log, allowed_delay, roster_.rules().tolerated_faults, shared.report) {}
+        dating_(log, allowed_delay, roster_.rules().tolerated_faults, shared.report),
+        suspicion_(shared.flags, shared.report) {}
 
   void run() {
     for (const Checkpoint& checkpoint : checkpoints_of(volume_, log_)) {
@@ -72,6 +83,7 @@ class LogCheck {
     for (const Damage& damage : recorded_damage(volume_, log_)) note_damage(damage);
     volume_.blocks(log_, [&](const LogSpan& block) { take_block(block); });
     dating_.finish();
+    suspicion_.finish();
   }
 
  private:
@@ -104,11 +116,21 @@ class LogCheck {
     }
   }
 
+  /// An excerpt starts in the middle of a log, and a gateway is sent a journal's accusations alone.
+  [[nodiscard]] bool may_skip() const {
+    if (log_.stream == Stream::stamps) return shared_.archive.excerpt() && ending_.held == 0;
+    return shared_.archive.excerpt() ||
+           trails_beside(volume_, {log_.device, log_.boot}, last_counter_, Side::upper, 1).empty();
+  }
+
   void take_place(Seq seq, Held& held) {
     const bool next = seq == ending_.held;
-    const bool left_out = shared_.archive.excerpt() && (ending_.held == 0 || log_.stream == Stream::journal);
-    if (!next && !left_out)
-      shared_.miss(log_, ending_.held, seq, FindingKind::gap, "no source had these entries");
+    const auto stated = stated_span(held.entries[0]);
+    if (!next && !may_skip()) {
+      shared_.miss(log_, ending_.held, seq, FindingKind::gap, "no source had these entries",
+                   stated.value_or(kAllTime).latest);
+    }
+    if (stated) ending_.last_time = stated->earliest;
     if (const auto spoilt = ending_.unreadable.extract(seq))
       shared_.find(log_, seq, seq, FindingKind::spoilt_copy,
                    spoilt.mapped().problem + "; a sound copy is archived");
@@ -130,6 +152,12 @@ class LogCheck {
     check_root(entry, hashes[0]);
     dating_.take(entry, linked, both_genuine);
     check_receipts(held, hashes);
+    for (const Entry& each : held.entries) {
+      suspicion_.take(each, held.receipts);
+      shared_.starts.take(each);
+    }
+    if (const auto trail = trail_in(entry))
+      last_counter_ = std::min(trail->answer.counter.ns, kMaxCounter) + 1;
     if (!entry.follows.empty() && shared_.genuine(entry))
       shared_.heads.insert(shared_.heads.end(), entry.follows.begin(), entry.follows.end());
     hashes_ = std::move(hashes);
@@ -175,6 +203,8 @@ class LogCheck {
   LogId log_;
   Ending& ending_;
   Dating dating_;
+  Suspicion suspicion_;
+  Nanos last_counter_ = -kMaxCounter;  ///< Just after the last trail so far.
   std::multimap<Seq, Digest> roots_;
   MerkleTree tree_;
   Seq checked_ = 0;    ///< The size of the last checkpoint that held.
@@ -203,6 +233,7 @@ void check_heads(Shared& shared, Rows& volume, DeviceId device) {
 
 void check_endings(Shared& shared) {
   for (auto& [log, ending] : shared.endings) {
+    if (log.stream == Stream::stamps) shared.starts.attest(log.boot, std::max(ending.held, ending.attested));
     if (!shared.archive.excerpt()) {
       shared.miss(
           log, ending.held, ending.attested, FindingKind::lost_tail,
@@ -216,12 +247,15 @@ void check_endings(Shared& shared) {
 
 }  // namespace
 
-void check_continuity(const Archive& archive, DeviceId device, Nanos allowed_delay, const Report& report) {
+void check_continuity(const Archive& archive, const FlagBook& flags, DeviceId device, Nanos allowed_delay,
+                      const Report& report) {
   StoredRows volume = archive.volume(device);
-  Shared shared{archive, report, Verifier(archive.roster())};
+  Shared shared{archive, flags, report, Verifier(archive.roster()), Starts(archive, device)};
   for (const LogId& log : logs_named(volume, device)) LogCheck(shared, volume, log, allowed_delay).run();
   check_heads(shared, volume, device);
   check_endings(shared);
+  shared.starts.report_overlaps(volume, report);
+  if (!archive.excerpt()) shared.starts.report_uncovered(report);
   if (!volume.breakage().empty()) {
     shared.find({device}, 0, 0, FindingKind::damaged,
                 volume.breakage() + "; every row that could still be reached was checked");

@@ -1,14 +1,15 @@
 // Checks that one device's logs are whole and were never rewritten.
 #pragma once
 
-#include "inquiry/archive.h"
 #include "inquiry/findings.h"
+#include "inquiry/flags.h"
 
 namespace meshtime::inquiry {
 
-/// Follows the hash links, and holds them against receipts, checkpoints and the heads that later logs name.
-/// It checks an entry's signature only before it accuses the issuer, and reports no bad signature of an
+/// Follows the hash links, and holds them against receipts, checkpoints, flags and the heads that later logs
+/// name. It checks an entry's signature only before it accuses the issuer, and reports no bad signature of an
 /// entry.
-void check_continuity(const Archive& archive, DeviceId device, Nanos allowed_delay, const Report& report);
+void check_continuity(const Archive& archive, const FlagBook& flags, DeviceId device, Nanos allowed_delay,
+                      const Report& report);
 
 }  // namespace meshtime::inquiry

@@ -8,16 +8,21 @@ namespace meshtime::inquiry {
 
 std::string_view name(FindingKind kind) {
   constexpr std::array<std::string_view, kFindingKinds> kNames{
-      "damaged", "gap",         "lost tail", "fork", "rewritten", "backdated",  "postdated",
-      "flagged", "unwitnessed", "disputed",  "key",  "torn tail", "spoilt copy"};
+      "damaged",   "gap",       "lost tail",    "unread",       "left out", "fork",     "rewritten",
+      "backdated", "postdated", "contradicted", "overlap",      "flagged",  "disputed", "unwitnessed",
+      "key",       "torn tail", "spoilt copy",  "missing disk", "uncovered"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 
 std::string Finding::subject() const {
   if (stamp) return to_string({log, first, *stamp});
+  if (log == kWholeArchive) return "the archive";
   if (log.boot == 0) return fmt::format("device {}", log.device);
   return fmt::format("{}{}-{}-{}{}", log.stream == Stream::journal ? "journal " : "", log.device,
-                     to_hex(log.boot), first, last > first ? fmt::format("..{}", last) : "");
+                     to_hex(log.boot), first,
+                     last == kMaxSeq ? ".."
+                     : last > first  ? fmt::format("..{}", last)
+                                     : "");
 }
 
 bool operator<(const Finding& a, const Finding& b) {

@@ -5,30 +5,47 @@
 #include <optional>
 #include <string>
 
+#include "common/base/time.h"
 #include "device/record/ids.h"
 
 namespace meshtime::inquiry {
 
-/// Those before `flagged` are faults. The rest are cautions: the records that they name still verify.
+/// Those before `flagged` are faults. Those from `missing_disk` on only say what the archive cannot know. The
+/// rest are cautions: the records that they name still verify.
 enum class FindingKind : std::uint8_t {
-  damaged,      ///< An entry or stamp that cannot be read, or does not verify.
-  gap,          ///< Entries are missing before the end of a log.
-  lost_tail,    ///< A receipt, checkpoint or later log shows that the log went on.
-  fork,         ///< The issuer signed two entries for one place.
-  rewritten,    ///< A link, receipt or checkpoint shows that a place once held something else.
-  backdated,    ///< Signed long after the instant that it names.
-  postdated,    ///< Neighbours held it before the instant that it names.
-  flagged,      ///< Its issuer stood accused at the time.
-  unwitnessed,  ///< No neighbour's receipt dates it closely.
-  disputed,     ///< One receipt contradicts it, so the issuer or that holder was faulty.
-  key,          ///< Signed with a key that has since been revoked, or was already retired.
-  torn_tail,    ///< Unreadable, after the last entry that anybody vouches for.
-  spoilt_copy,  ///< One copy or receipt was damaged, but the entry survives.
+  damaged,       ///< An entry or stamp that cannot be read, or does not verify.
+  gap,           ///< Entries are missing before the end of a log.
+  lost_tail,     ///< A receipt, checkpoint or later log shows that the log went on.
+  unread,        ///< A source was not read in full.
+  left_out,      ///< Something that the archive's root covers is not here.
+  fork,          ///< The issuer signed two entries for one place.
+  rewritten,     ///< A link, receipt or checkpoint shows that a place once held something else.
+  backdated,     ///< Signed long after the instant that it names.
+  postdated,     ///< Neighbours held it before the instant that it names.
+  contradicted,  ///< Neighbours signed for another time at its counter reading.
+  overlap,       ///< Two starts of one device ran at once.
+  flagged,       ///< Its issuer was accused, at the time or just after.
+  disputed,      ///< One receipt contradicts it, so the issuer or that holder was faulty.
+  unwitnessed,   ///< No neighbour's receipt dates it closely.
+  key,           ///< Signed with a key that has since been revoked, or was already retired.
+  torn_tail,     ///< Unreadable, after the last entry that anybody vouches for.
+  spoilt_copy,   ///< One copy or receipt was damaged, but the entry survives.
+  missing_disk,  ///< The device's own disk is not here, so its log may have gone on.
+  uncovered,     ///< The same for a start that the disk that is here does not cover.
 };
-inline constexpr std::size_t kFindingKinds = 13;
+inline constexpr std::size_t kFindingKinds = 19;
 
 constexpr bool is_fault(FindingKind kind) { return kind < FindingKind::flagged; }
+/// Something that existed is missing or damaged.
+constexpr bool is_loss(FindingKind kind) { return kind < FindingKind::fork; }
+/// The time of the stamps that it names may be false.
+constexpr bool casts_doubt(FindingKind kind) { return !is_loss(kind) && kind <= FindingKind::disputed; }
+constexpr bool is_blind_spot(FindingKind kind) { return kind >= FindingKind::missing_disk; }
 std::string_view name(FindingKind kind);
+
+/// In place of a log, for a finding about no one device.
+inline constexpr LogId kWholeArchive{~DeviceId{0}};
+inline constexpr Interval<MeshTime> kAllTime{MeshTime{0}, MeshTime::never()};
 
 struct Finding {
   LogId log;  ///< Only its device is set if the finding is about a whole file.
@@ -37,8 +54,10 @@ struct Finding {
   std::optional<std::size_t> stamp;  ///< Set if it is about one stamp of the entry.
   FindingKind kind = FindingKind::damaged;
   std::string detail;
+  /// For what is missing: the time between the entries on either side of it.
+  Interval<MeshTime> when = kAllTime;
 
-  /// A stamp's id; DEVICE-BOOT-SEQ or DEVICE-BOOT-FIRST..LAST for entries; or `device N`.
+  /// A stamp's id; DEVICE-BOOT-SEQ or DEVICE-BOOT-FIRST..LAST for entries; `device N`; or `the archive`.
   [[nodiscard]] std::string subject() const;
   friend bool operator<(const Finding& a, const Finding& b);
 };

@@ -1,8 +1,13 @@
 #include "inquiry/flags.h"
 
+#include <fmt/format.h>
+
+#include <atomic>
+
 #include "device/record/accusation.h"
 #include "device/record/verify.h"
 #include "host/os/workers.h"
+#include "inquiry/names.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {
@@ -16,7 +21,7 @@ class JournalFlags {
   JournalFlags(const RosterPtr& roster, Spells& spells) : verifier_(roster), spells_(spells) {}
 
   void take(const Entry& entry) {
-    if (const auto trail = trail_in(entry)) pass_time(trail->answer.interval);
+    if (const auto trail = trail_in(entry)) pass_time(rough_interval(trail->answer));
     for (const Note& note : entry.notes) {
       const auto logged = note.kind == NoteKind::accusation ? decode_accusation(note.body) : std::nullopt;
       if (!logged || !is_signed(verifier_, entry)) continue;
@@ -52,14 +57,15 @@ class JournalFlags {
   Verifier verifier_;
   Spells& spells_;
   std::map<DeviceId, std::size_t> open_;
-  Interval<MeshTime> now_;
+  Interval<MeshTime> now_ = kTimeless;
 };
 
 }  // namespace
 
-FlagBook::FlagBook(const Archive& archive, std::size_t threads) {
+FlagBook::FlagBook(const Archive& archive, std::size_t threads) : roster_(archive.roster()) {
   const std::vector<DeviceId> devices = archive.devices();
   std::vector<Spells> found(devices.size());
+  std::atomic<std::size_t> journals = 0;
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     StoredRows volume = archive.volume(devices[job]);
     for (const LogSpan& span : volume.logs(devices[job])) {
@@ -67,8 +73,10 @@ FlagBook::FlagBook(const Archive& archive, std::size_t threads) {
       JournalFlags journal(archive.roster(), found[job]);
       volume.walk(span.log, {.on_entry = [&](const Entry& entry) { journal.take(entry); }});
       journal.finish();
+      ++journals;
     }
   });
+  journals_ = journals;
   for (const Spells& each : found) {
     for (const auto& [accused, spell] : each) spells_[accused].push_back(spell);
   }
@@ -81,6 +89,34 @@ std::vector<FlagSpell> FlagBook::against(DeviceId accused, Interval<MeshTime> wh
                  [&](const FlagSpell& spell) { return spell.during.overlaps(when); });
   }
   return spells;
+}
+
+bool FlagBook::convicting(const std::vector<FlagSpell>& spells) const {
+  std::set<DeviceId> accusers;
+  for (const FlagSpell& spell : spells) accusers.insert(spell.accuser);
+  return std::ssize(accusers) > roster_->rules().tolerated_faults;
+}
+
+std::string FlagBook::case_against(DeviceId accused, Interval<MeshTime> when) const {
+  std::vector<FlagSpell> spells = against(accused, {when.earliest, when.latest + kFlagDelay});
+  if (!convicting(spells)) {
+    // Two neighbours are never faulty at once, so the word of one that was shown faulty counts for nothing.
+    std::erase_if(spells, [&](const FlagSpell& spell) {
+      const MeshTime raised = spell.during.earliest;
+      return convicting(against(spell.accuser, {raised - kFlagDelay, raised + kFlagDelay}));
+    });
+  }
+  if (spells.empty()) return {};
+  std::vector<std::string> accusers;
+  std::set<std::string_view> verdicts;
+  for (const FlagSpell& spell : spells) {
+    accusers.push_back(describe_device(*roster_, spell.accuser));
+    verdicts.insert(name(spell.verdict));
+  }
+  accusers.erase(std::unique(accusers.begin(), accusers.end()), accusers.end());
+  return fmt::format("its issuer was accused ({}), then or within a minute, on the signed word of {}{}",
+                     fmt::join(verdicts, ", "), fmt::join(accusers, ", "),
+                     accusers.size() == 1 ? " alone" : "");
 }
 
 }  // namespace meshtime::inquiry

@@ -6,6 +6,11 @@
 
 namespace meshtime::inquiry {
 
+/// A fault is flagged within this long, so it may have begun this long before its flag.
+inline constexpr Nanos kFlagDelay = 60 * kSecond;
+/// Where an accuser or a stamp that has never had a time is placed.
+inline constexpr Interval<MeshTime> kTimeless{};
+
 struct FlagSpell {
   DeviceId accuser = 0;
   Verdict verdict = Verdict::bad_clock;
@@ -19,9 +24,17 @@ class FlagBook {
 
   /// The spells against a device that overlap `when`, in order of accuser.
   [[nodiscard]] std::vector<FlagSpell> against(DeviceId accused, Interval<MeshTime> when) const;
+  /// Why the device may have been faulty at some instant of `when`, in words. Empty if nobody says so but a
+  /// lone accuser that was itself shown to be faulty.
+  [[nodiscard]] std::string case_against(DeviceId accused, Interval<MeshTime> when) const;
+  [[nodiscard]] std::size_t journals() const { return journals_; }
 
  private:
+  [[nodiscard]] bool convicting(const std::vector<FlagSpell>& spells) const;
+
+  RosterPtr roster_;
   std::map<DeviceId, std::vector<FlagSpell>> spells_;
+  std::size_t journals_ = 0;
 };
 
 }  // namespace meshtime::inquiry

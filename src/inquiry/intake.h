@@ -22,7 +22,7 @@ struct IntakeCounts {
 /// is set aside for the audit. It only ever adds, so it can be stopped at any point and run again.
 class Intake {
  public:
-  /// The archive must hold its exclusive lock, and outlive this.
+  /// The archive must outlive this.
   explicit Intake(const Archive& archive) : archive_(archive) {}
 
   /// Returns the spans of the source's logs that the archive now holds durably. `name` labels its damage. May

@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "device/bounds/timeline.h"
+#include "inquiry/volume.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -43,8 +44,8 @@ class Tally {
       const Gap by = shift.value_or(Gap{});
       add({gap.earliest + by.earliest, gap.latest + by.latest}, shift ? Basis::landmarks : basis);
     };
-    add_scale(first.interval, second.interval, kAgainstTimeline, Basis::mine);
-    if (first.group == second.group)
+    if (first.era == second.era) add_scale(first.interval, second.interval, kAgainstTimeline, Basis::mine);
+    if (first.era == second.era && first.group == second.group)
       add_scale(first.group_interval, second.group_interval, kAgainstTimeline, Basis::group);
     add_scale(first.true_interval, second.true_interval, 0, Basis::true_time);
   }
@@ -87,11 +88,22 @@ Timing timing_of(const Entry& entry, std::size_t index) {
 std::optional<Interval<MeshTime>> rough_interval(const Answer& answer) {
   if (in_range(answer.interval)) return answer.interval;
   const auto& truth = answer.true_interval;
-  if (!truth || !in_range(truth)) return std::nullopt;
+  if (!truth || !in_range(truth))
+    return in_range(answer.group_interval) ? answer.group_interval : std::nullopt;
   return Interval<MeshTime>{{truth->earliest.ns}, {truth->latest.ns}};
 }
 
+std::optional<Interval<MeshTime>> stated_span(const Entry& entry) {
+  if (const auto trail = trail_in(entry); trail && entry.stamps.empty()) return rough_interval(trail->answer);
+  std::optional<Interval<MeshTime>> span;
+  for (const Stamp& stamp : entry.stamps) {
+    if (const auto interval = rough_interval(stamp.answer)) span = interval->hull(span.value_or(*interval));
+  }
+  return span;
+}
+
 Comparison compare(const Timing& first, const Timing& second) {
+  if (first.in_doubt || second.in_doubt) return {};
   const Answer& a = first.answer;
   const Answer& b = second.answer;
   Tally tally;

@@ -15,6 +15,7 @@ struct Timing {
   Ratings ratings;
   /// Other answers of the same start, to which notes tie the event through the issuer's counter.
   std::vector<Answer> landmarks;
+  bool in_doubt = false;  ///< By its judgement; see inquiry/judge.h.
 };
 
 Timing timing_of(const Entry& entry, std::size_t index);
@@ -31,7 +32,7 @@ struct Comparison {
   bool conflict = false;      ///< Two scales contradict each other, so an issuer was faulty.
 };
 
-/// Right whenever both issuers were sound.
+/// Right whenever both issuers were sound. Says nothing of an event that is in doubt.
 Comparison compare(const Timing& first, const Timing& second);
 
 /// As in `-12.5 to 310.2 us` or `1.830121 to 1.830977 s`, rounded outward.
@@ -47,8 +48,12 @@ constexpr bool in_range(const std::optional<Interval<T>>& interval) {
          interval->latest.ns <= 17 * kSlack;
 }
 
-/// Where an answer lies, for choosing and not for proving: its interval, or else its bounds on true time.
+/// Where an answer lies, for choosing and not for proving: its interval, or else its bounds on true time,
+/// or else its group interval.
 std::optional<Interval<MeshTime>> rough_interval(const Answer& answer);
+
+/// The hull of the rough intervals of an entry's stamps, or its trail's.
+std::optional<Interval<MeshTime>> stated_span(const Entry& entry);
 
 /// Narrows `known` to its overlap with `more`. False, and no change, if they have none.
 template <class T>

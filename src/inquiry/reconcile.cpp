@@ -5,14 +5,12 @@
 #include "common/base/error.h"
 #include "device/bounds/timeline.h"
 #include "host/os/workers.h"
-#include "inquiry/flags.h"
+#include "inquiry/judge.h"
 #include "inquiry/landmarks.h"
 
 namespace meshtime::inquiry {
 namespace {
 
-/// A fault is flagged within this long.
-constexpr Nanos kFlagDelay = 60 * kSecond;
 /// Splits shorter than this are not bridged, nor are more than the longest few.
 constexpr Nanos kShortestSplit = 200 * kSecond;
 constexpr std::size_t kMaxSplits = 16;
@@ -47,10 +45,11 @@ struct Scale {
 /// Reconciles the stamps of one start of one device.
 class Reconciler {
  public:
-  Reconciler(const Archive& archive, const FlagBook& flags, const KeyPair& key, Rows& volume,
-             const Member& issuer, ReconcileCounts& counts)
+  Reconciler(const Archive& archive, const FlagBook& flags, const Dossier& dossier, const KeyPair& key,
+             Rows& volume, const Member& issuer, ReconcileCounts& counts)
       : archive_(archive),
         flags_(flags),
+        dossier_(dossier),
         key_(key),
         verifier_(archive.roster()),
         volume_(volume),
@@ -116,13 +115,14 @@ class Reconciler {
     for (std::size_t each = std::max<std::size_t>(place, 1) - 1;
          each <= place && each < scale.landmarks.size(); ++each) {
       const StampId& id = scale.landmarks[each].place;
+      run.doubted = run.doubted || dossier_.on(id).in_doubt;
       if (const auto entry = volume_.entry(id.log, id.seq))
         records.push_back(encode_record(*entry, id.index));
     }
     run.signed_note = sign_note(issuer_, run.span, records, key_);
     try {
       run.note = open_note(run.signed_note, verifier_);
-      run.doubted = flagged(*run.note);
+      run.doubted = run.doubted || flagged(*run.note);
     } catch (const NotProven&) {
       run.doubted = true;
     }
@@ -174,6 +174,7 @@ class Reconciler {
 
   const Archive& archive_;
   const FlagBook& flags_;
+  const Dossier& dossier_;
   const KeyPair& key_;
   Verifier verifier_;
   Rows& volume_;
@@ -202,13 +203,15 @@ Splits longest_distinct(const std::vector<Splits>& by_device) {
 }  // namespace
 
 void reconcile(const Archive& archive, const KeyPair& key, std::size_t threads, ReconcileCounts& counts) {
-  const FlagBook flags(archive, threads);
+  const auto alone = archive.lock_notes();
+  const Judge judge(archive, threads);
   const std::vector<DeviceId> devices = archive.devices();
   const auto each_start = [&](DeviceId device, const std::function<void(Reconciler)>& step) {
     StoredRows volume = archive.volume(device);
+    const Dossier dossier = judge.dossier(device);
     for (const LogSpan& span : volume.logs(device)) {
       if (span.log.stream == Stream::stamps)
-        step({archive, flags, key, volume, {device, span.log.boot}, counts});
+        step({archive, judge.flags(), dossier, key, volume, {device, span.log.boot}, counts});
     }
   };
   std::vector<Splits> seen(devices.size());

@@ -18,7 +18,7 @@ struct ReconcileCounts {
   std::atomic<std::uint64_t> withheld;       ///< Notes not written, as the issuer's counter is in doubt.
 };
 
-/// Touches no log. The archive must hold its exclusive lock. A later run replaces the notes of an earlier
+/// Touches no log. A later run replaces the notes of an earlier
 /// one.
 void reconcile(const Archive& archive, const KeyPair& key, std::size_t threads, ReconcileCounts& counts);
 

@@ -80,7 +80,7 @@ std::optional<Entry> Rows::entry(const LogId& log, Seq seq) {
   return found;
 }
 
-StoredRows::StoredRows(const std::filesystem::path& file) {
+StoredRows::StoredRows(const std::filesystem::path& file, Descriptor lock) : lock_(std::move(lock)) {
   if (!std::filesystem::exists(file)) return;
   try {
     database_ = std::make_unique<Database>(file, Database::Access::read);

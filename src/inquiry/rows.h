@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "device/record/disk_reader.h"
+#include "host/os/descriptor.h"
 #include "host/store/database.h"
 
 namespace meshtime::inquiry {
@@ -38,7 +39,8 @@ class Rows {
 /// to be broken, reading goes on from a private copy of every row that can still be reached.
 class StoredRows final : public Rows {
  public:
-  explicit StoredRows(const std::filesystem::path& file);
+  /// Keeps `lock` for as long as it reads.
+  explicit StoredRows(const std::filesystem::path& file, Descriptor lock = {});
   ~StoredRows() override;
   StoredRows(const StoredRows&) = delete;
   StoredRows& operator=(const StoredRows&) = delete;
@@ -50,6 +52,7 @@ class StoredRows final : public Rows {
  private:
   void salvage();
 
+  Descriptor lock_;
   std::unique_ptr<Database> database_;
   std::filesystem::path scratch_;
   std::string breakage_;

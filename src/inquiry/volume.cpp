@@ -97,8 +97,8 @@ bool is_signed(const Verifier& verifier, const Entry& entry) {
   }
 }
 
-VolumeWriter::VolumeWriter(const std::filesystem::path& file, const Scheme& scheme)
-    : scheme_(scheme), database_(file, Database::Access::write) {}
+VolumeWriter::VolumeWriter(const std::filesystem::path& file, const Scheme& scheme, Descriptor lock)
+    : lock_(std::move(lock)), scheme_(scheme), database_(file, Database::Access::write) {}
 
 std::vector<Row> VolumeWriter::read(const KeyRange& range, std::vector<Bytes>& damaged) {
   try {

@@ -45,7 +45,7 @@ bool is_signed(const Verifier& verifier, const Entry& entry);
 /// DatabaseError.
 class VolumeWriter final : public Rows {
  public:
-  VolumeWriter(const std::filesystem::path& file, const Scheme& scheme);
+  VolumeWriter(const std::filesystem::path& file, const Scheme& scheme, Descriptor lock = {});
 
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
   /// With `fork`, the place already holds another entry. Throws NotProven if storing its evidence would
@@ -62,6 +62,7 @@ class VolumeWriter final : public Rows {
  private:
   void put_blob(const Entry& entry, const Blob& blob);
 
+  Descriptor lock_;
   const Scheme& scheme_;
   Database database_;
   bool writing_ = false;

@@ -26,7 +26,7 @@ class Accident {
   [[nodiscard]] Archive collect(const std::filesystem::path& folder,
                                 const std::set<lab::DeviceNumber>& lost = {}) const {
     Archive::create(folder, *roster);
-    Archive made(folder, Hold::exclusive);
+    Archive made(folder);
     Intake intake(made);
     for (lab::DeviceNumber device = 0; device < scenario.devices(); ++device) {
       StoredRows rows(disk(device));

@@ -133,7 +133,7 @@ TEST_F(Inquest, AnExcerptStandsAlone) {
   EXPECT_GE(records, 35U);
   EXPECT_LT(records, found.issued / 10);
 
-  const Archive excerpt(folder.path / "excerpt", Hold::shared);
+  const Archive excerpt(folder.path / "excerpt");
   AuditCounts counts{};
   for (const Finding& finding : findings_in(excerpt, counts))
     EXPECT_FALSE(is_fault(finding.kind)) << finding.detail;

@@ -1,0 +1,104 @@
+#include "inquiry/judge.h"
+
+#include <fmt/core.h>
+
+#include "inquiry/continuity.h"
+#include "inquiry/order.h"
+
+namespace meshtime::inquiry {
+
+void Judgement::add(const std::string& reason, bool doubt) {
+  in_doubt = in_doubt || doubt;
+  if (!reason.empty()) caution += (caution.empty() ? "" : "; ") + reason;
+}
+
+Dossier::Dossier(std::vector<Finding> findings) : findings_(std::move(findings)) {
+  std::sort(findings_.begin(), findings_.end(),
+            [](const Finding& a, const Finding& b) { return a.kind != b.kind ? a.kind < b.kind : a < b; });
+  for (std::size_t each = 0; each < findings_.size(); ++each) {
+    const Finding& finding = findings_[each];
+    const bool goes_on =
+        each > 0 && findings_[each - 1].kind == finding.kind && findings_[each - 1].log == finding.log;
+    reach_.push_back(std::max(finding.last, goes_on ? reach_.back() : 0));
+  }
+}
+
+Judgement Dossier::on(const StampId& id, const std::string& caution) const {
+  Judgement judgement;
+  for (std::size_t number = 0; number < kFindingKinds && !findings_.empty(); ++number) {
+    const auto kind = static_cast<FindingKind>(number);
+    if (!casts_doubt(kind) && kind != FindingKind::unwitnessed) continue;
+    const auto end = std::partition_point(findings_.begin(), findings_.end(), [&](const Finding& each) {
+      return std::tie(each.kind, each.log, each.first) <= std::tie(kind, id.log, id.seq);
+    });
+    for (auto each = static_cast<std::size_t>(end - findings_.begin()); each-- > 0;) {
+      const Finding& finding = findings_[each];
+      if (finding.kind != kind || finding.log != id.log || reach_[each] < id.seq) break;
+      if (finding.last < id.seq || finding.stamp.value_or(id.index) != id.index) continue;
+      judgement.add(fmt::format("{}: {}", name(kind), finding.detail), casts_doubt(kind));
+      break;
+    }
+  }
+  judgement.add(caution, false);
+  return judgement;
+}
+
+Judge::Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay)
+    : archive_(archive), flags_(archive, threads), allowed_delay_(allowed_delay) {}
+
+void Judge::examine(DeviceId device, const Report& report) const {
+  check_continuity(archive_, flags_, device, allowed_delay_, report);
+}
+
+Dossier Judge::dossier(DeviceId device) const {
+  std::vector<Finding> findings;
+  examine(device, [&](Finding finding) { findings.push_back(std::move(finding)); });
+  return Dossier(std::move(findings));
+}
+
+Judgement Judge::on(const VerifiedRecord& record) const {
+  const Entry& entry = record.entry;
+  Judgement judgement = dossier(entry.log.device).on(record.id(), record.caution);
+  const Verifier verifier(archive_.roster());
+  const Bytes payload = encode_payload(entry);
+  bool same = false;
+  bool other = false;
+  archive_.volume(entry.log.device)
+      .walk({entry.log, entry.seq, entry.seq + 1}, {.on_entry = [&](const Entry& held) {
+              const bool equal = encode_payload(held) == payload;
+              same = same || equal;
+              other = other || (!equal && is_signed(verifier, held));
+            }});
+  if (same) return judgement;
+  if (other) {
+    judgement.add("fork: the archive holds another entry that its issuer signed under this id", true);
+    return judgement;
+  }
+  judgement.add("the archive does not hold it", false);
+  const std::string accusation =
+      flags_.case_against(entry.log.device, stated_span(entry).value_or(kTimeless));
+  if (!accusation.empty()) judgement.add("flagged: " + accusation, true);
+  return judgement;
+}
+
+std::vector<Finding> Judge::general_findings() const {
+  std::vector<Finding> findings;
+  for (const Provenance& source : unread_sources(archive_.sources())) {
+    findings.push_back({.log = kWholeArchive,
+                        .kind = FindingKind::unread,
+                        .detail = fmt::format("{} was not read in full: {}", source.name, source.problem)});
+  }
+  if (archive_.devices().empty())
+    findings.push_back(
+        {.log = kWholeArchive, .kind = FindingKind::unread, .detail = "it holds no log at all"});
+  return findings;
+}
+
+std::vector<DeviceId> Judge::devices() const {
+  const std::vector<DeviceId> held = archive_.devices();
+  std::set<DeviceId> all(held.begin(), held.end());
+  for (DeviceId device = 0; device < archive_.roster()->size(); ++device) all.insert(device);
+  return {all.begin(), all.end()};
+}
+
+}  // namespace meshtime::inquiry

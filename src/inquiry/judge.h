@@ -1,0 +1,63 @@
+// The one judgement of a stamp: what an archive holds against it, beyond whether its record verifies.
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "inquiry/findings.h"
+#include "inquiry/flags.h"
+
+namespace meshtime::inquiry {
+
+/// How long after its instant a stamp may be signed and witnessed without remark.
+inline constexpr Nanos kAllowedDelay = 60 * kSecond;
+
+struct Judgement {
+  std::string caution;    ///< For people. Empty for a sound stamp.
+  bool in_doubt = false;  ///< Its time may be false, so it proves no order.
+
+  void add(const std::string& reason, bool doubt);
+};
+
+/// The findings about one device's logs.
+class Dossier {
+ public:
+  explicit Dossier(std::vector<Finding> findings);
+
+  /// `caution` is what checking the record's signature gave.
+  [[nodiscard]] Judgement on(const StampId& id, const std::string& caution = "") const;
+  [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
+
+ private:
+  std::vector<Finding> findings_;  ///< By kind, then by place.
+  std::vector<Seq> reach_;         ///< The last place that any so far of that kind and log names.
+};
+
+/// Safe from any thread. The archive must outlive it.
+class Judge {
+ public:
+  /// Reads every journal.
+  Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay = kAllowedDelay);
+
+  /// Reads all of the device's logs. It checks a signature only before it accuses the issuer.
+  void examine(DeviceId device, const Report& report) const;
+  [[nodiscard]] Dossier dossier(DeviceId device) const;
+  /// For a record from anywhere, which is also held against the archive's entry of the same id.
+  [[nodiscard]] Judgement on(const VerifiedRecord& record) const;
+
+  /// The findings that are about no one device: sources that were not read in full, or an empty archive.
+  [[nodiscard]] std::vector<Finding> general_findings() const;
+  /// Every device that the roster or the archive names, in order.
+  [[nodiscard]] std::vector<DeviceId> devices() const;
+  /// False if the archive holds no journal, so that it could not know of any flag.
+  [[nodiscard]] bool knows_of_flags() const { return flags_.journals() > 0; }
+  [[nodiscard]] const FlagBook& flags() const { return flags_; }
+  [[nodiscard]] const Archive& archive() const { return archive_; }
+
+ private:
+  const Archive& archive_;
+  FlagBook flags_;
+  Nanos allowed_delay_;
+};
+
+}  // namespace meshtime::inquiry

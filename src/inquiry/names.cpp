@@ -1,0 +1,43 @@
+#include "inquiry/names.h"
+
+#include <fmt/core.h>
+
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "inquiry/sources.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+/// A device that was replaced may have passed its name on.
+std::vector<DeviceId> named(std::string_view name, const Roster& roster) {
+  if (const auto number = parse_number<DeviceId>(name); number && roster.entry(*number)) return {*number};
+  std::vector<DeviceId> devices;
+  for (DeviceId device = 0; device < roster.size() && !name.empty(); ++device) {
+    if (roster.entry(device).value_or(RosterEntry{}).name == name) devices.push_back(device);
+  }
+  return devices;
+}
+
+}  // namespace
+
+std::string describe_device(const Roster& roster, DeviceId device) {
+  const std::string name = roster.entry(device).value_or(RosterEntry{}).name;
+  return name.empty() ? fmt::format("device {}", device) : fmt::format("device {} ({})", device, name);
+}
+
+std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster) {
+  std::vector<DeviceId> devices = named(text, roster);  // A name may hold a comma.
+  if (!devices.empty()) return devices;
+  for (std::string name : split_text(text, ',')) {
+    name.erase(0, name.find_first_not_of(' '));
+    name.erase(name.find_last_not_of(' ') + 1);
+    const std::vector<DeviceId> found = named(name, roster);
+    if (found.empty())
+      throw BadInput(fmt::format("no device in the roster has the name or number '{}'", name));
+    devices.insert(devices.end(), found.begin(), found.end());
+  }
+  return devices;
+}
+
+}  // namespace meshtime::inquiry

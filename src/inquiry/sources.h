@@ -1,0 +1,37 @@
+// The list of where an archive's contents came from. See docs/formats-archive.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/time.h"
+#include "common/crypto/crypto.h"
+
+namespace meshtime::inquiry {
+
+/// One file, running device or other archive, on one occasion.
+struct Provenance {
+  std::string taken;  ///< UTC, by the collecting host's clock.
+  std::string kind;   ///< `disk`, `device`, `archive` or `gateway`.
+  std::optional<Digest> digest;
+  std::string name;
+  std::string problem;  ///< Empty if it was read in full.
+
+  friend auto operator<=>(const Provenance&, const Provenance&) = default;
+};
+
+Provenance taken_now(std::string kind, std::string name, std::optional<Digest> digest = std::nullopt);
+
+/// Fields with tabs between them, and no newline. Control characters in a field become spaces.
+std::string join_fields(const std::vector<std::string>& fields);
+std::vector<std::string> split_text(std::string_view text, char separator);
+
+std::string to_line(const Provenance& source);
+/// A line that is malformed gives a source whose problem says so.
+Provenance parse_source(std::string_view line);
+
+/// The sources whose latest reading was not in full.
+std::vector<Provenance> unread_sources(const std::vector<Provenance>& all);
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,90 @@
+#include "inquiry/starts.h"
+
+#include <fmt/core.h>
+
+#include "inquiry/order.h"
+
+namespace meshtime::inquiry {
+
+void Starts::take(const Entry& entry) {
+  Start& start = starts_[entry.log.boot];
+  const auto mark = [&](const Answer& answer) {
+    if (!answer.interval || !in_range(answer.interval)) return;
+    start.era = answer.era;
+    if (!start.running_by || answer.interval->latest < start.running_by->time)
+      start.running_by = {answer.interval->latest, entry.log, entry.seq};
+    if (!start.running_until || answer.interval->earliest > start.running_until->time)
+      start.running_until = {answer.interval->earliest, entry.log, entry.seq};
+  };
+  for (const Stamp& stamp : entry.stamps) {
+    mark(stamp.answer);
+    start.last_stamp = std::max(start.last_stamp, std::optional(stamp.answer.counter));
+  }
+  if (const auto stated = stated_span(entry)) start.last_stamped = stated->earliest;
+  if (const auto trail = trail_in(entry)) {
+    mark(trail->answer);
+    start.last_trail = trail->answer.counter;
+  }
+  for (const Head& head : entry.follows) starts_[head.boot].followed = true;
+}
+
+void Starts::attest(BootId boot, Seq size) { starts_[boot].entries = std::max(starts_[boot].entries, size); }
+
+void Starts::report_overlaps(Rows& volume, const Report& report) const {
+  const Verifier verifier(archive_.roster());
+  const auto genuine = [&](const Mark& mark) {
+    const auto entry = volume.entry(mark.log, mark.seq);
+    return entry && is_signed(verifier, *entry);
+  };
+  // Whether the first was surely running before the second had stopped.
+  const auto began_before_end = [](const Start& first, const Start& second) {
+    return first.running_by && second.running_until && first.running_by->time < second.running_until->time;
+  };
+  const auto sound = [&](const Start& start) {
+    return start.running_by && start.running_until && genuine(*start.running_by) &&
+           genuine(*start.running_until);
+  };
+  for (const auto& [boot, start] : starts_) {
+    for (const auto& [other_boot, other] : starts_) {
+      if (boot == other_boot || start.era != other.era || !began_before_end(start, other) ||
+          !began_before_end(other, start) || !sound(start) || !sound(other))
+        continue;
+      report({{device_, boot},
+              0,
+              std::max<Seq>(start.entries, 1) - 1,
+              std::nullopt,
+              FindingKind::overlap,
+              fmt::format("by its issuer's own signatures, this start ran at the same time as start {}",
+                          to_hex(other_boot))});
+      break;
+    }
+  }
+}
+
+void Starts::report_uncovered(const Report& report) const {
+  if (archive_.roster()->entry(device_).value_or(RosterEntry{.collector = true}).collector) return;
+  // Trails are kept only on their author's disk.
+  const bool disk = std::any_of(starts_.begin(), starts_.end(),
+                                [](const auto& each) { return each.second.last_trail.has_value(); });
+  bool reported = false;
+  for (const auto& [boot, start] : starts_) {
+    const bool covered = start.last_trail
+                             ? Wide{start.last_stamp.value_or(*start.last_trail).ns} - start.last_trail->ns <=
+                                   3 * Wide{kTrailGap}
+                             : start.followed;
+    if (covered || start.entries == 0) continue;
+    reported = true;
+    Finding finding{{device_, boot}, start.entries, kMaxSeq};
+    finding.kind = disk ? FindingKind::uncovered : FindingKind::missing_disk;
+    finding.detail = fmt::format("{}, and no copy or checkpoint covers what it may have stamped from here on",
+                                 disk ? "its disk was not read after this" : "its own disk is not here");
+    finding.when.earliest = start.last_stamped.value_or(MeshTime{});
+    report(std::move(finding));
+  }
+  if (disk || reported) return;
+  report({.log = {device_},
+          .kind = FindingKind::missing_disk,
+          .detail = "its own disk is not here, so it may have made stamps that nobody copied"});
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,45 @@
+// What one device's logs say about each of its starts: whether two ran at once, and which its disk covers.
+#pragma once
+
+#include "inquiry/archive.h"
+#include "inquiry/findings.h"
+
+namespace meshtime::inquiry {
+
+class Starts {
+ public:
+  Starts(const Archive& archive, DeviceId device) : archive_(archive), device_(device) {}
+
+  /// Takes each log's entries in order.
+  void take(const Entry& entry);
+  /// Somebody's signature shows that a log of stamps had this many entries.
+  void attest(BootId boot, Seq size);
+
+  void report_overlaps(Rows& volume, const Report& report) const;
+  /// Reports each log that may have gone on unseen, as the device's own disk was not read after it.
+  void report_uncovered(const Report& report) const;
+
+ private:
+  /// An instant that a start says it had reached, or had not yet passed.
+  struct Mark {
+    MeshTime time;
+    LogId log;
+    Seq seq = 0;
+  };
+  struct Start {
+    std::uint32_t era = 0;
+    std::optional<Mark> running_by;
+    std::optional<Mark> running_until;
+    std::optional<Counter> last_stamp;
+    std::optional<Counter> last_trail;
+    std::optional<MeshTime> last_stamped;
+    Seq entries = 0;
+    bool followed = false;  ///< A later start named its head.
+  };
+
+  const Archive& archive_;
+  DeviceId device_;
+  std::map<BootId, Start> starts_;
+};
+
+}  // namespace meshtime::inquiry

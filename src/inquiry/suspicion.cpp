@@ -1,0 +1,38 @@
+#include "inquiry/suspicion.h"
+
+#include "inquiry/order.h"
+
+namespace meshtime::inquiry {
+
+void Suspicion::take(const Entry& entry, const std::vector<Receipt>& receipts) {
+  if (entry.stamps.empty()) return;
+  // A faulty issuer's own time may be far out, so the first receipt dates the entry too.
+  std::optional<Interval<MeshTime>> held;
+  for (const Receipt& receipt : receipts) {
+    if (receipt.interval && in_range(receipt.interval) && (!held || receipt.interval->latest < held->latest))
+      held = receipt.interval;
+  }
+  const Interval<MeshTime> stated = stated_span(entry).value_or(held.value_or(kTimeless));
+  std::string accusation = flags_.case_against(entry.log.device, stated.hull(held.value_or(stated)));
+  if (!accusation.empty())
+    accused_.add(
+        {entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::flagged, std::move(accusation)});
+
+  const Counter now = entry.stamps.back().answer.counter;
+  const bool admits = std::any_of(entry.stamps.begin(), entry.stamps.end(), [](const Stamp& stamp) {
+    return stamp.answer.reason == Reason::own_clock_fault;
+  });
+  recent_.emplace_back(entry.seq, now);
+  while (Wide{now.ns} - recent_.front().second.ns > kFlagDelay) recent_.pop_front();
+  if (!admits) return;
+  admitted_.add({entry.log, recent_.front().first, entry.seq, std::nullopt, FindingKind::flagged,
+                 "its issuer found its own clock at fault, then or within a minute"});
+  recent_.clear();
+}
+
+void Suspicion::finish() {
+  accused_.flush();
+  admitted_.flush();
+}
+
+}  // namespace meshtime::inquiry
