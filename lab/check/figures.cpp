@@ -181,6 +181,7 @@ Figures figures_of(const Index& index, const std::vector<Moment>& timeline,
   add_rounds(index, timeline, figures);
   add_stamps(index, figures);
   add_costs(outcome, figures);
+  add_power(outcome, figures);
   add_faults(index, figures);
   return figures;
 }

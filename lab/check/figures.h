@@ -20,6 +20,9 @@ std::vector<DeviceFigures> device_figures(const Index& index);
 Figures figures_of(const Index& index, const std::vector<Moment>& timeline,
                    const std::vector<DeviceFigures>& devices);
 
+/// Adds nothing without battery devices.
+void add_power(const Outcome& outcome, Figures& figures);
+
 /// In milliseconds. A stamp that was not issued is infinitely slow.
 double wait_ms(const StampRow& stamp);
 

@@ -20,7 +20,8 @@ struct nlohmann::adl_serializer<std::optional<meshtime::Nanos>> {
 namespace meshtime::check {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Event, action, from_ns, to_ns, devices, detail, values)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Site, tunnel, metres, vehicle, anchor, depth, limit_ns, terms)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Site, tunnel, metres, vehicle, anchor, depth, limit_ns, terms,
+                                                gateway)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tunnel, name, from, to, length_m)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Setup, scenario, mode, seed, start_ns, duration_ns, settle_ns,
                                    tolerated_faults, tick_ns, tunnels, sites)
@@ -29,7 +30,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RadioTotals, device_seconds, time_frames, tim
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessCost, device, cpu_s, true_s, private_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateChange, true_ns, device, against_counter_ppb, against_true_ppb)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateExtremes, count, furthest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, setup, events, radio, rates, processes, notes, extra)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PowerRow, device, listening_ma, sending_ma, cryptography_ma, calls_ma,
+                                   flash_ma, base_ma, busy_share, battery_mah)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outcome, setup, events, radio, rates, processes, power, notes,
+                                                extra)
 
 constexpr int kManifestVersion = 1;
 

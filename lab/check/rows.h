@@ -38,6 +38,7 @@ struct StampRow {
   std::string id;  ///< Empty if the stamp was never issued.
   std::uint32_t copies = 0;
   bool recovered = false;
+  std::optional<Nanos> archived_ns;  ///< When the record reached the archive through a gateway.
 };
 
 /// A row of flags.csv. An accusation is one row when it is raised; `accuser == accused` is a device that
@@ -87,6 +88,7 @@ struct Site {
   std::optional<Nanos> limit_ns;
   /// Mean parts of this device's half-width in nanoseconds, by the name of the term, if known.
   std::map<std::string, double> terms;
+  bool gateway = false;
 };
 
 /// A row of the layout, with places as the layout writes them: `portal` or `tunnel@metres`.
@@ -128,6 +130,23 @@ struct ProcessCost {
   std::uint64_t private_bytes = 0;
 };
 
+/// A row of power.csv: what one battery device drew, on average, while it ran from `settle_s` on.
+struct PowerRow {
+  Device device = 0;
+  double listening_ma = 0;
+  double sending_ma = 0;
+  double cryptography_ma = 0;
+  double calls_ma = 0;
+  double flash_ma = 0;
+  double base_ma = 0;
+  double busy_share = 0;  ///< Of its processor's time.
+  double battery_mah = 0;
+
+  [[nodiscard]] double current_ma() const {
+    return listening_ma + sending_ma + cryptography_ma + calls_ma + flash_ma + base_ma;
+  }
+};
+
 /// A mesh clock took a new rate. Both figures are errors in parts per billion.
 struct RateChange {
   Nanos true_ns = 0;
@@ -156,6 +175,7 @@ struct Outcome {
   RadioTotals radio;
   RateExtremes rates;
   std::vector<ProcessCost> processes;
+  std::vector<PowerRow> power;
   std::vector<std::string> notes;       ///< What a reader must know, such as "signatures were replaced".
   std::map<std::string, double> extra;  ///< Further figures for report.json, such as `wall_s`.
 };

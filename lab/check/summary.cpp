@@ -40,6 +40,16 @@ std::string figure_lines(const Figures& figures) {
   }
   line("radio", fmt::format("{} time frames and {} time bytes a second; {} bytes in all",
                             f("time_frames_per_s"), f("time_bytes_per_s"), f("all_bytes_per_s")));
+  for (const std::string at : {"p50", "p99"}) {
+    if (!figures.contains("current_" + at + "_ma")) continue;
+    const auto ma = [&](const char* part) { return figures.at("current_" + at + part + "_ma"); };
+    line(("current " + at).c_str(),
+         fmt::format("{:.3f} mA, {:.2f} years: listening {:.3f}, sending {:.3f}, cryptography {:.3f}, calls "
+                     "{:.3f}, flash {:.3f}, base {:.3f}; busy {:.1f}%",
+                     ma(""), figures.at("battery_" + at + "_years"), ma("_listening"), ma("_sending"),
+                     ma("_cryptography"), ma("_calls"), ma("_flash"), ma("_base"),
+                     100 * figures.at("busy_" + at + "_share")));
+  }
   if (!std::isnan(figures.at("cpu_p50_percent"))) {
     line("process",
          fmt::format("CPU p50 {}%, max {}%; private memory p50 {} MB, max {} MB", f("cpu_p50_percent"),

@@ -1,6 +1,7 @@
 // Reads CSV files by column name, one row at a time.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <functional>
 #include <optional>
@@ -18,6 +19,9 @@ class TableRow {
   TableRow(const std::vector<std::string>& header, const std::vector<std::string>& cells)
       : header_(&header), cells_(&cells) {}
 
+  [[nodiscard]] bool has(std::string_view column) const {
+    return std::find(header_->begin(), header_->end(), column) != header_->end();
+  }
   [[nodiscard]] const std::string& text(std::string_view column) const;
 
   template <class Integer>

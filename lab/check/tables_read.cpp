@@ -45,6 +45,7 @@ Observation observation_in(const TableRow& row) {
                 .group = row.optional<GroupId>("group", 16).value_or(0),
                 .group_interval = interval_in<MeshTime>(row, "group_earliest_ns", "group_latest_ns"),
                 .true_interval = interval_in<TrueTime>(row, "true_earliest_ns", "true_latest_ns")};
+  if (row.has("era")) answer.era = row.number<std::uint32_t>("era");
   if (const auto time = optional_time(row, "time_ns")) answer.time = MeshTime{*time};
   return {time_in(row, "true_ns"), row.number<Device>("device"), row.number<std::uint32_t>("component"),
           row.flag("faulty"), answer};
@@ -59,6 +60,7 @@ void read_tables(const std::filesystem::path& folder, Outcome& outcome) {
   read_table(folder / "stamps.csv", [&](const TableRow& row) {
     outcome.stamps.push_back({observation_in(row), optional_time(row, "issued_ns"), row.flag("burst"),
                               row.text("id"), row.number<std::uint32_t>("copies"), row.flag("recovered")});
+    if (row.has("archived_ns")) outcome.stamps.back().archived_ns = optional_time(row, "archived_ns");
   });
   read_table(folder / "flags.csv", [&](const TableRow& row) {
     outcome.flags.push_back({time_in(row, "true_ns"), row.number<Device>("accuser"),

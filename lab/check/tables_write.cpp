@@ -5,7 +5,7 @@ namespace meshtime::check {
 namespace {
 
 constexpr std::string_view kAnswerColumns =
-    "status,time_ns,earliest_ns,latest_ns,anchored,group,group_earliest_ns,group_latest_ns,"
+    "status,time_ns,earliest_ns,latest_ns,anchored,group,group_earliest_ns,group_latest_ns,era,"
     "true_earliest_ns,true_latest_ns,counter_ns,boot,reason_code";
 
 template <class T>
@@ -13,18 +13,18 @@ void write_interval(TableWriter& table, const std::optional<Interval<T>>& interv
   interval ? table.cells(interval->earliest.ns, interval->latest.ns) : table.cells("", "");
 }
 
-void end_with_answer(TableWriter& table, const Answer& answer) {
+void write_answer(TableWriter& table, const Answer& answer) {
   table.cell(name(answer.status));
   answer.time ? table.cell(answer.time->ns) : table.cell("");
   write_interval(table, answer.interval);
   table.cell(answer.anchored);
   table.cell(answer.group_interval ? to_hex(answer.group) : "");
   write_interval(table, answer.group_interval);
+  table.cell(answer.era);
   write_interval(table, answer.true_interval);
   const bool answered = answer.boot != 0 || answer.counter.ns != 0;
   answered ? table.cells(answer.counter.ns, to_hex(answer.boot)) : table.cells("", "");
   table.cell(static_cast<int>(answer.reason));
-  table.end_row();
 }
 
 }  // namespace
@@ -35,17 +35,20 @@ TableWriter open_answers(const std::filesystem::path& folder) {
 
 void write_row(TableWriter& answers, const AnswerRow& row) {
   answers.cells(row.round, row.seen.true_ns, row.seen.device, row.seen.component, row.seen.faulty);
-  end_with_answer(answers, row.seen.answer);
+  write_answer(answers, row.seen.answer);
+  answers.end_row();
 }
 
 void write_tables(const Outcome& outcome, const std::filesystem::path& folder) {
-  TableWriter stamps(
-      folder / "stamps.csv",
-      "true_ns,issued_ns,device,component,faulty,burst,id,copies,recovered," + std::string(kAnswerColumns));
+  TableWriter stamps(folder / "stamps.csv",
+                     "true_ns,issued_ns,device,component,faulty,burst,id,copies,recovered," +
+                         std::string(kAnswerColumns) + ",archived_ns");
   for (const StampRow& row : outcome.stamps) {
     stamps.cells(row.seen.true_ns, row.issued_ns, row.seen.device, row.seen.component, row.seen.faulty,
                  row.burst, row.id, row.copies, row.recovered);
-    end_with_answer(stamps, row.seen.answer);
+    write_answer(stamps, row.seen.answer);
+    stamps.cells(row.archived_ns);
+    stamps.end_row();
   }
   stamps.close();
 
@@ -69,6 +72,17 @@ void write_tables(const Outcome& outcome, const std::filesystem::path& folder) {
     faults.end_row();
   }
   faults.close();
+
+  if (outcome.power.empty()) return;
+  TableWriter power(
+      folder / "power.csv",
+      "device,current_ma,listening_ma,sending_ma,cryptography_ma,calls_ma,flash_ma,base_ma,busy_share");
+  for (const PowerRow& row : outcome.power) {
+    power.cells(row.device, row.current_ma(), row.listening_ma, row.sending_ma, row.cryptography_ma,
+                row.calls_ma, row.flash_ma, row.base_ma, row.busy_share);
+    power.end_row();
+  }
+  power.close();
 }
 
 void write_tables(const Analysis& analysis, const std::filesystem::path& folder) {

@@ -93,6 +93,7 @@ check::Setup describe_setup(const Mine& mine, std::string mode) {
                            .depth = static_cast<std::uint32_t>(depths[device].value_or(0))};
   }
   for (const DeviceNumber device : anchor_devices(scenario)) setup.sites[device].anchor = true;
+  for (const DeviceNumber device : scenario.gateways) setup.sites[device].gateway = true;
   return setup;
 }
 
@@ -122,6 +123,15 @@ std::vector<check::FaultRow> describe_faults(const Director& director) {
   for (const Spell& spell : director.spells())
     rows.push_back({spell.device, (kStart + spell.from).ns, absolute(spell.to), std::string(spell.kind)});
   return rows;
+}
+
+std::optional<check::PowerRow> describe_power(const Scenario& scenario, DeviceNumber device, const Work& work,
+                                              Nanos running) {
+  if (!scenario.power || !on_battery(scenario, device) || running <= 0) return std::nullopt;
+  const Currents drawn = currents_of(work, running, *scenario.power);
+  return check::PowerRow{
+      device,      drawn.listening, drawn.sending,    drawn.cryptography,         drawn.calls,
+      drawn.flash, drawn.base,      drawn.busy_share, scenario.power->battery_mah};
 }
 
 std::vector<std::optional<Nanos>> physical_limits(const Mine& mine, std::span<const DeviceNumber> datum,

@@ -7,6 +7,7 @@
 
 #include "lab/check/rows.h"
 #include "lab/world/director.h"
+#include "lab/world/power.h"
 
 namespace meshtime::lab {
 
@@ -23,5 +24,9 @@ std::vector<check::FaultRow> describe_faults(const Director& director);
 /// from the `datum`, or of the best where no fault is tolerated. Absent where there are too few paths.
 std::vector<std::optional<Nanos>> physical_limits(const Mine& mine, std::span<const DeviceNumber> datum,
                                                   Nanos at);
+
+/// Absent for a device on mains, and for one that was never `running` from `settle_s` on.
+std::optional<check::PowerRow> describe_power(const Scenario& scenario, DeviceNumber device, const Work& work,
+                                              Nanos running);
 
 }  // namespace meshtime::lab

@@ -27,7 +27,7 @@ Air::Air(const Board& board, Mine& mine, DeviceNumber device, Nanos started)
       mine_(&mine),
       device_(device),
       started_(started),
-      radio_(mine.scenario(), device),
+      radio_(mine.scenario().radio, mine.scenario().seed, device),
       buffer_(kBatch * (sizeof(Envelope) + mine.scenario().radio.max_frame_bytes)) {
   Route& route = board.route(device);
   socket_ = bind_udp(board.bind_address(), route.fixed ? route.port.load() : 0);

@@ -132,9 +132,7 @@ std::unique_ptr<Liar> make_liar(const LiarSetup& setup) {
       return std::make_unique<Mute>(setup);
     case Lie::garbage:
       return std::make_unique<Garbler>(setup);
-    case Lie::offset:
-    case Lie::tight:
-    case Lie::edge:
+    default:
       break;
   }
   return std::make_unique<Shifter>(setup);

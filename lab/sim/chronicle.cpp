@@ -97,9 +97,11 @@ void Chronicle::add_totals() {
   }
   outcome.rates.count = rates_seen;
   for (DeviceNumber device = 0; device < stations_.size(); ++device) {
-    outcome.radio.device_seconds += static_cast<double>(world_.director.time_running(
-                                        device, world_.scenario.settle, world_.scenario.duration)) /
-                                    1e9;
+    const Nanos running =
+        world_.director.time_running(device, world_.scenario.settle, world_.scenario.duration);
+    outcome.radio.device_seconds += static_cast<double>(running) / 1e9;
+    if (const auto row = describe_power(world_.scenario, device, stations_[device]->spent(), running))
+      outcome.power.push_back(*row);
   }
 }
 

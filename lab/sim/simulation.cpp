@@ -24,8 +24,11 @@ constexpr std::size_t kSmallestRegion = 24;
 
 /// A short frame keeps its timestamp, but is handed over up to 1 ms late, as if it had 128 bytes. This is
 /// what lets regions run ahead of each other.
-Nanos least_hop(const Ratings& ratings) {
-  return ratings.fixed_delay_ns + std::clamp<Nanos>(ratings.air_time(128), 1, kMillisecond);
+Nanos least_hop(const Scenario& scenario) {
+  const Ratings ratings = ratings_of(scenario);
+  const Nanos overhead = ratings.air_time(scenario.radio.overhead_bytes);
+  const Nanos least_air = std::clamp<Nanos>(ratings.air_time(128), 1, kMillisecond);
+  return ratings.fixed_delay_ns + std::max<Nanos>(least_air - overhead, 0);
 }
 
 std::size_t thread_count(const Scenario& scenario, const SimOptions& options) {
@@ -57,14 +60,9 @@ class Simulation {
         mine_(scenario),
         director_(mine_),
         cast_(scenario),
-        world_{scenario,
-               mine_,
-               director_,
-               cast_,
-               cast_.roster(options.real_signatures ? remembering_ed25519() : cheap_scheme()),
-               options.cores,
-               options.liars,
-               least_hop(ratings_of(scenario))},
+        scheme_(options.real_signatures ? remembering_ed25519() : cheap_scheme()),
+        world_{scenario,      mine_,         director_,          cast_, cast_.roster(scheme_),
+               options.cores, options.liars, least_hop(scenario)},
         stations_(make_stations(world_)),
         crew_(thread_count(scenario, options)),
         pacer_(crew_.size()),
@@ -185,6 +183,7 @@ class Simulation {
   Mine mine_;
   Director director_;
   Cast cast_;
+  MeteredScheme scheme_;
   Surroundings world_;
   std::vector<std::unique_ptr<Station>> stations_;
   Crew crew_;

@@ -16,11 +16,17 @@ Station::Station(const Surroundings& world, DeviceNumber device, bool has_feed, 
       id_(world.cast.id_of(device)),
       next_change_(switch_on_time(world.scenario, device)),
       oscillator_(world.scenario, device),
-      radio_(world.scenario, device),
+      radio_(world.scenario, device, oscillator_),
       disk_(world.scenario.disk_sync, disk_memory) {
   if (has_feed) feed_.emplace(world.scenario, device);
   plan();
 }
+
+Work& Station::bill() {
+  return now_ >= world_.scenario.settle && now_ < world_.scenario.duration ? spent_ : uncounted_;
+}
+
+Work Station::spent() { return spent_ += radio_.take_work(std::max(now_, world_.scenario.duration)); }
 
 void Station::plan() {
   next_ = next_change_;
@@ -115,7 +121,8 @@ void Station::hear(const std::shared_ptr<const Broadcast>& broadcast, const Link
 void Station::receive() {
   const auto place = receptions_.end() - 1 - static_cast<std::ptrdiff_t>(held_frames_);
   const Transmission& transmission = place->broadcast->departure.transmission;
-  const bool listening = core_ && transmission.start >= started_ && !place->broadcast->cut_short;
+  const bool listening = core_ && transmission.start >= started_ && !place->broadcast->cut_short &&
+                         (place->held || radio_.awake_for(transmission));
   const bool intact = listening && (place->held || radio_.clear(transmission));
   if (listening && !intact) ++logbook_.collisions;
   if (intact && paused_ && held_frames_ < kPausedFrames) {
@@ -131,15 +138,20 @@ void Station::receive() {
   const ByteView bytes = reception.broadcast->departure.frame.bytes_for(id_);
   const Counter arrived = counter(reception.arrived);
   const Counter now = reception.arrived == now_ ? arrived : counter(now_);
-  if (!liar_ || liar_->on_frame(bytes, arrived, now)) core_->on_frame(bytes, arrived, now);
+  if (!liar_ || liar_->on_frame(bytes, arrived, now)) {
+    const MeteredCall call(bill());
+    core_->on_frame(bytes, arrived, now);
+  }
   drain();
 }
 
 void Station::report_sent() {
   const Sent sent = sent_.front();
   sent_.erase(sent_.begin());
-  if (!liar_ || liar_->on_sent(sent.token, sent.at, sent.bytes))
+  if (!liar_ || liar_->on_sent(sent.token, sent.at, sent.bytes)) {
+    const MeteredCall call(bill());
     core_->on_sent(sent.token, sent.at, sent.bytes);
+  }
   drain();
 }
 
@@ -147,6 +159,7 @@ void Station::take_result() {
   DiskResult result = std::move(results_.front());
   results_.erase(results_.begin());
   if (liar_) liar_->on_disk_result(result);
+  const MeteredCall call(bill());
   core_->on_disk(std::move(result), counter(now_));
   drain();
 }
@@ -154,6 +167,7 @@ void Station::take_result() {
 void Station::take_pulse() {
   next_pulse_ = Feed::next_pulse(now_);
   if (const std::optional<FeedReading> reading = feed_->pulse(now_)) {
+    const MeteredCall call(bill());
     core_->on_feed({counter(now_), reading->time, reading->error});
     drain();
   }
@@ -169,7 +183,9 @@ void Station::take_order() {
   const StampOrder order = orders_.front();
   orders_.pop_front();
   next_order_ = orders_.empty() ? kForever : orders_.front().at;
-  core_->stamp({.ticket = order.ticket, .digest = order.digest(), .at = counter(order.at)}, counter(now_));
+  const StampRequest request{.ticket = order.ticket, .digest = order.digest(), .at = counter(order.at)};
+  const MeteredCall call(bill());
+  core_->stamp(request, counter(now_));
   drain();
 }
 
@@ -179,6 +195,7 @@ void Station::ring() {
   const Counter now = counter(now_);
   alarm = {};
   if (task_ == Task::timer) {
+    const MeteredCall call(bill());
     core_->on_timer(now);
     watch_rate();
   } else {
@@ -205,6 +222,9 @@ void Station::set(Alarm& alarm, Counter reading) {
 
 void Station::drain() {
   DeviceOutput& asked = *output_;
+  // A liar does not spare its battery.
+  if (asked.listen && !liar_) radio_.listen(std::move(*asked.listen), now_);
+  asked.listen.reset();
   for (OutgoingFrame& frame : asked.frames) {
     if (liar_) {
       liar_->on_outgoing(std::move(frame), counter(now_));
@@ -214,6 +234,7 @@ void Station::drain() {
   }
   for (DiskRequest& request : asked.disk) {
     if (liar_) liar_->on_disk_request(request);
+    bill() += writing_of(request);
     disk_.submit(std::move(request), now_);
   }
   for (StampResult& stamp : asked.stamps) {

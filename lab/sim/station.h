@@ -61,6 +61,8 @@ class Station {
   [[nodiscard]] std::optional<KeeperReport> report(Nanos now) const;
   [[nodiscard]] Counter counter(Nanos now) const { return oscillator_.counter(started_, now); }
   [[nodiscard]] const SimulatedDisk& disk() const { return disk_; }
+  /// What it has spent from `settle_s` on. Ask once, after the run.
+  [[nodiscard]] Work spent();
   Logbook& logbook() { return logbook_; }
 
  private:
@@ -85,6 +87,8 @@ class Station {
 
   // station.cpp: the running device.
   void plan();
+  /// Where work that is done now is counted.
+  Work& bill();
   void set(Alarm& alarm, Counter reading);
   void forget_old_frames(Nanos now);
   void receive();
@@ -128,6 +132,8 @@ class Station {
   Radio radio_;
   SimulatedDisk disk_;
   Logbook logbook_;
+  Work spent_;
+  Work uncounted_;  ///< Before `settle_s`, and after the end.
 
   std::size_t stuck_rings_ = 0;
   std::size_t held_frames_ = 0;  ///< Receptions that wait for the end of a pause.

@@ -54,10 +54,11 @@ void Station::change() {
 
 void Station::power_on() {
   started_ = now_;
-  const RosterPtr& roster = world_.roster;
-  core_ = world_.cores(
-      {id_, boot_id(world_.scenario, device_, now_), world_.cast.key_of(device_, roster->scheme()), roster},
-      counter(now_), oscillator_.calendar(now_));
+  radio_.power_on(now_);
+  Identity identity = world_.cast.identity(device_, now_, world_.roster);
+  bill() += opening_of(*world_.roster);
+  const MeteredCall call(bill());
+  core_ = world_.cores(std::move(identity), counter(now_), oscillator_.calendar(now_));
   output_ = &core_->output();
 }
 
@@ -67,7 +68,7 @@ void Station::power_off() {
   output_ = nullptr;
   liar_.reset();
   lie_from_ = -1;
-  radio_.power_off();
+  radio_.power_off(now_);
   disk_.lose_power();
   paused_ = false;
   held_frames_ = 0;
@@ -90,8 +91,7 @@ void Station::follow_lie() {
   if (lie == nullptr) return;
   if (!world_.liars) throw BadInput("this simulation was given no liars, so it cannot run a lie event");
   const Scenario& scenario = world_.scenario;
-  const Identity identity{id_, boot_id(scenario, device_, started_),
-                          world_.cast.key_of(device_, world_.roster->scheme()), world_.roster};
+  const Identity identity = world_.cast.identity(device_, started_, world_.roster);
   LiarSetup setup{
       .identity = identity,
       .lie = *lie,
@@ -102,6 +102,7 @@ void Station::follow_lie() {
     setup.neighbours.push_back(world_.cast.id_of(link.to));
   liar_ = world_.liars(setup);
   lie_from_ = lie->from;
+  radio_.listen({{counter(now_), Counter::never()}}, now_);
 }
 
 }  // namespace meshtime::lab

@@ -6,6 +6,7 @@
 #include "device/roster/builder.h"
 #include "lab/world/chance.h"
 #include "lab/world/feed.h"
+#include "lab/world/power.h"
 #include "lab/world/radio.h"
 
 namespace meshtime::lab {
@@ -48,11 +49,18 @@ std::vector<RosterEntry> Cast::entries(const Scheme& scheme) const {
 MineRules Cast::rules() const {
   return {.ratings = ratings_of(*scenario_),
           .tolerated_faults = scenario_->tolerated_faults,
-          .frames_per_ks = std::llround(scenario_->frames_per_s * 1000)};
+          .frames_per_ks = std::llround(scenario_->frames_per_s * 1000),
+          .calendar = scenario_->oscillator.calendar,
+          .calendar_tick = scenario_->oscillator.calendar_tick};
 }
 
 RosterPtr Cast::roster(const Scheme& scheme) const {
-  return open_roster(build_roster(authority(scheme), rules(), entries(scheme), scheme), scheme);
+  return open_roster(build_roster(authority(scheme), rules(), entries(scheme), scheme, kSealed), scheme);
+}
+
+Identity Cast::identity(DeviceNumber device, Nanos started, const RosterPtr& roster) const {
+  return {id_of(device), boot_id(*scenario_, device, started), key_of(device, roster->scheme()), roster,
+          on_battery(*scenario_, device)};
 }
 
 Nanos switch_on_time(const Scenario& scenario, DeviceNumber device) {

@@ -4,9 +4,13 @@
 #include <vector>
 
 #include "device/roster/roster.h"
+#include "device/timekeeper/timekeeper.h"
 #include "lab/world/scenario.h"
 
 namespace meshtime::lab {
+
+/// When the roster was sealed: the day before the run.
+inline constexpr TrueTime kSealed = kStart - 86'400 * kSecond;
 
 /// Costs eight bytes a device; keys are made when asked for. The scenario must outlive it.
 class Cast {
@@ -21,6 +25,8 @@ class Cast {
   [[nodiscard]] std::vector<RosterEntry> entries(const Scheme& scheme) const;
   [[nodiscard]] MineRules rules() const;
   [[nodiscard]] RosterPtr roster(const Scheme& scheme) const;
+  /// What a device is told when it starts at that instant.
+  [[nodiscard]] Identity identity(DeviceNumber device, Nanos started, const RosterPtr& roster) const;
 
  private:
   const Scenario* scenario_;

@@ -103,6 +103,8 @@ std::vector<DeviceNumber> Director::choose(const Event& event, std::span<const D
     const std::vector<DeviceNumber> fed = anchor_devices(mine_->scenario());
     std::erase_if(chosen, [&](DeviceNumber d) { return !std::binary_search(fed.begin(), fed.end(), d); });
   }
+  if (event.action == Action::gateway_down)
+    std::erase_if(chosen, [&](DeviceNumber d) { return !mine_->scenario().is_gateway(d); });
   shuffle(chosen, random);
   chosen.resize(
       static_cast<std::size_t>(std::llround(event.choice.share * static_cast<double>(chosen.size()))));

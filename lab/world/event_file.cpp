@@ -10,11 +10,12 @@
 namespace meshtime::lab {
 namespace {
 
-constexpr std::array<std::string_view, 13> kActions{
-    "cut",   "anchor_down", "anchor_lie", "kill",    "pause", "disk_full", "heat",
-    "shock", "clock_fault", "lie",        "traffic", "link",  "burst"};
-constexpr std::array<std::string_view, 8> kLies{"offset", "two_faced", "tight", "edge",
-                                                "replay", "usurp",     "mute",  "garbage"};
+constexpr std::array<std::string_view, 15> kActions{
+    "cut",         "anchor_down", "anchor_lie", "kill", "pause", "disk_full",    "heat",   "shock",
+    "clock_fault", "lie",         "traffic",    "link", "burst", "gateway_down", "new_era"};
+constexpr std::array<std::string_view, 15> kLies{"offset", "two_faced", "tight",   "edge", "replay",
+                                                 "usurp",  "mute",      "garbage", "twin", "wormhole",
+                                                 "hush",   "refound",   "drag",    "bend", "split"};
 constexpr std::array<std::string_view, 3> kDiskFates{"kept", "old", "empty"};
 constexpr double kMostMicroseconds = 1e14;
 constexpr double kMostPpm = 1e5;
@@ -135,6 +136,9 @@ std::vector<Event> read_events(Keys keys, const Scenario& scenario) {
   if ((event.action == Action::anchor_down || event.action == Action::anchor_lie) && !scenario.anchor) {
     keys.fail("do", fmt::format("{} needs an [anchor] table: this mine has no feeds", name(event.action)));
   }
+  if (event.action == Action::gateway_down && scenario.gateways.empty())
+    keys.fail("do", "gateway_down needs a [gateways] table: this mine has none");
+  if (event.action == Action::new_era && ends) keys.fail("for_s", "an era does not end: leave for_s out");
   if (static_cast<double>(every) * static_cast<double>(times - 1) > kLongestSeconds * 1e9) {
     keys.fail("every_s", fmt::format("every_s and times reach past {} s", kLongestSeconds));
   }

@@ -1,24 +1,13 @@
 #include "lab/world/feed.h"
 
-#include <algorithm>
 #include <cmath>
-#include <limits>
 
 #include "lab/world/chance.h"
 
 namespace meshtime::lab {
 
 std::vector<DeviceNumber> anchor_devices(const Scenario& scenario) {
-  if (!scenario.anchor) return {};
-  const Layout& layout = scenario.layout;
-  std::vector<Nearby> all =
-      layout.devices_in(layout.reach(scenario.anchor->where, std::numeric_limits<double>::infinity()));
-  std::stable_sort(all.begin(), all.end(), [](auto& a, auto& b) { return a.distance_m < b.distance_m; });
-  std::vector<DeviceNumber> nearest;
-  for (std::size_t i = 0; i < all.size() && i < scenario.anchor->devices; ++i)
-    nearest.push_back(all[i].device);
-  std::sort(nearest.begin(), nearest.end());
-  return nearest;
+  return scenario.anchor ? scenario.anchor->fed : std::vector<DeviceNumber>();
 }
 
 void Feed::apply(const Happening& event) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "lab/world/cast.h"
 #include "lab/world/chance.h"
 
 namespace meshtime::lab {
@@ -32,6 +33,11 @@ Oscillator::Oscillator(const OscillatorSettings& settings, std::uint64_t seed, D
   start_over();
 }
 
+Oscillator::Oscillator(const Scenario& scenario, DeviceNumber device)
+    : Oscillator(scenario.oscillator, scenario.seed, device, scenario.is_vehicle(device)) {
+  off_.emplace_back(0, switch_on_time(scenario, device));
+}
+
 void Oscillator::start_over() {
   wander_ = {.random = chance(seed_, Purpose::oscillator, device_)};
   const double room = settings_.offset_ppm - std::abs(settings_.batch_bias_ppm);
@@ -58,6 +64,8 @@ void Oscillator::apply(const Happening& event) {
       effect.excess_rate = event.rate_ppm * kPpmRate;
       break;
     case Action::kill:
+      off_.emplace_back(event.from, event.to);
+      std::sort(off_.begin(), off_.end());
       if (event.rtc_step == 0) return;
       effect.calendar_step = event.rtc_step;
       break;
@@ -160,12 +168,28 @@ Nanos Oscillator::when(Nanos started, Counter reading, Nanos not_before) const {
   }
 }
 
+double Oscillator::missed_while_off(Nanos at) const {
+  double missed = 0;
+  Nanos counted = 0;
+  for (const auto& [begins, ends] : off_) {
+    const Nanos from = std::max(begins, counted);
+    const Nanos to = std::min(ends, at);
+    if (to <= from) continue;
+    const double gained_before = piece_at(from).gained_at(from);
+    missed += static_cast<double>(to - from) + piece_at(to).gained_at(to) - gained_before;
+    counted = to;
+  }
+  return missed;
+}
+
 CalendarTime Oscillator::calendar(Nanos at) const {
+  if (settings_.calendar == CalendarKind::none) return {0};
   Random random = chance(seed_, Purpose::calendar, device_);
   const double error = uniform(random, -1, 1) * settings_.rtc_error_ms * 1e6;
   Nanos time = kStart.ns + at + static_cast<Nanos>(error + piece_at(at).gained_at(at));
   for (const Effect& effect : effects_) time += at >= effect.from ? effect.calendar_step : 0;
-  return {divide_down(time, kMillisecond) * kMillisecond};
+  if (settings_.calendar == CalendarKind::saved) time -= static_cast<Nanos>(missed_while_off(at));
+  return {divide_down(time, settings_.calendar_tick) * settings_.calendar_tick};
 }
 
 double Oscillator::rate_ppm(Nanos at) const {

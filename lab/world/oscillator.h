@@ -14,8 +14,7 @@ namespace meshtime::lab {
 class Oscillator {
  public:
   Oscillator(const OscillatorSettings& settings, std::uint64_t seed, DeviceNumber device, bool vehicle);
-  Oscillator(const Scenario& scenario, DeviceNumber device)
-      : Oscillator(scenario.oscillator, scenario.seed, device, scenario.is_vehicle(device)) {}
+  Oscillator(const Scenario& scenario, DeviceNumber device);
 
   /// Takes an event that chose this device; kinds that do not touch clocks are ignored. Nothing changes
   /// before `event.from`, so it may be applied early.
@@ -25,6 +24,7 @@ class Oscillator {
   [[nodiscard]] Counter counter(Nanos started, Nanos at) const;
   /// The first instant, from `not_before` on, at which the counter reads `reading` or more.
   [[nodiscard]] Nanos when(Nanos started, Counter reading, Nanos not_before) const;
+  /// What the calendar reads when the device starts at `at`.
   [[nodiscard]] CalendarTime calendar(Nanos at) const;
   /// How much faster than true time it runs.
   [[nodiscard]] double rate_ppm(Nanos at) const;
@@ -64,6 +64,7 @@ class Oscillator {
   void extend() const;
   const Piece& piece_at(Nanos at) const;
   double ahead(Nanos at) const;
+  double missed_while_off(Nanos at) const;
 
   OscillatorSettings settings_;
   std::uint64_t seed_;
@@ -75,6 +76,7 @@ class Oscillator {
   mutable Wander wander_;
   mutable std::vector<Piece> pieces_;
   std::vector<Effect> effects_;
+  std::vector<std::pair<Nanos, Nanos>> off_;  ///< When the device has no power, in order of beginning.
 };
 
 }  // namespace meshtime::lab

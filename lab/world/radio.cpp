@@ -26,12 +26,13 @@ std::int64_t rounded_up(double value) { return static_cast<std::int64_t>(std::ce
 
 Ratings ratings_of(const Scenario& scenario) {
   const OscillatorSettings& oscillator = scenario.oscillator;
+  const Nanos overhead = Ratings{.bit_rate = scenario.radio.bit_rate}.air_time(scenario.radio.overhead_bytes);
   return {.offset_ppb = rounded_up(oscillator.offset_ppm * kPpm),
           .shock_ppb = rounded_up(oscillator.shock_ppm * kPpm),
           .wander_ppb_s = rounded_up(oscillator.wander_ppb_s),
           .vehicle_wander_ppb_s = rounded_up(oscillator.vehicle_wander_ppb_s),
           .tick_ns = tick_rating(oscillator.tick_ns),
-          .fixed_delay_ns = fixed_delay(scenario.radio),
+          .fixed_delay_ns = fixed_delay(scenario.radio) + overhead,
           .bit_rate = scenario.radio.bit_rate,
           .max_frame_bytes = static_cast<std::int64_t>(scenario.radio.max_frame_bytes)};
 }
@@ -56,6 +57,11 @@ Radio::Radio(const RadioSettings& settings, std::uint64_t seed, DeviceNumber dev
       reception_seed_(chance(seed, Purpose::reception, device).next()),
       random_(chance(seed, Purpose::queue, device)) {}
 
+Radio::Radio(const Scenario& scenario, DeviceNumber device, const Oscillator& oscillator)
+    : Radio(scenario.radio, scenario.seed, device) {
+  if (on_battery(scenario, device)) duty_.emplace(scenario, oscillator);
+}
+
 void Radio::apply(const Happening& event) {
   if (event.action == Action::traffic || event.action == Action::link) events_.push_back(event);
 }
@@ -63,7 +69,9 @@ void Radio::apply(const Happening& event) {
 bool Radio::enqueue(AirFrame frame, Nanos now) {
   if (frame.air_bytes() > settings_.max_frame_bytes || queue_.size() >= kQueueFrames) return false;
   queue_.push_back({std::move(frame), now});
-  if (queue_.size() == 1) ready_head(std::max(now, sending_until_), now < sending_until_);
+  if (queue_.size() > 1) return true;
+  catch_frames(now);
+  ready_head(std::max(duty_ ? duty_->hold(now) : now, sending_until_), now < sending_until_);
   return true;
 }
 
@@ -77,7 +85,7 @@ void Radio::ready_head(Nanos now, bool waited) {
 }
 
 Nanos Radio::air_time(std::size_t bytes) const {
-  return divide_up(Wide{bytes} * 8 * kSecond, settings_.bit_rate);
+  return divide_up(Wide{bytes + settings_.overhead_bytes} * 8 * kSecond, settings_.bit_rate);
 }
 
 Transmission Radio::transmit(Nanos start, Nanos end) const {
@@ -110,13 +118,45 @@ std::optional<Departure> Radio::attempt() {
   queue_.erase(queue_.begin());
   const Transmission transmission = transmit(now, end);
   sending_until_ = std::max(transmission.end, now + 1);
-  occupy({now, transmission.end, now, device_});
+  catch_frames(now);
+  occupy({now, transmission.end, now, device_, false, false});
+  if (duty_) duty_->send(now, end, !queue_.empty());
   next_attempt_ = kForever;
   if (!queue_.empty()) ready_head(sending_until_, true);
   return Departure{transmission, std::move(head.frame), settings_.mac_timestamps ? now : head.entered};
 }
 
-void Radio::power_off() {
+void Radio::catch_frames(Nanos now) {
+  // In order of beginning, as one frame may keep the receiver on for the next.
+  while (duty_) {
+    OnAir* first = nullptr;
+    for (OnAir& frame : air_) {
+      if (!frame.caught && frame.from <= now && (first == nullptr || frame.from < first->from))
+        first = &frame;
+    }
+    if (first == nullptr) return;
+    first->caught = duty_->catches(first->from, first->to);
+  }
+}
+
+void Radio::listen(std::vector<Interval<Counter>> windows, Nanos now) {
+  catch_frames(now);
+  if (duty_) duty_->plan(std::move(windows), now);
+}
+
+Work Radio::take_work(Nanos now) {
+  catch_frames(now);
+  return duty_ ? duty_->take_work(now) : Work{};
+}
+
+void Radio::power_on(Nanos now) {
+  catch_frames(now);
+  if (duty_) duty_->power_on(now);
+}
+
+void Radio::power_off(Nanos now) {
+  catch_frames(now);
+  if (duty_) duty_->power_off(now);
   queue_.clear();
   next_attempt_ = kForever;
 }
@@ -166,7 +206,18 @@ bool Radio::clear(const Transmission& transmission) const {
   });
 }
 
+bool Radio::awake_for(const Transmission& transmission) {
+  if (!duty_) return true;
+  const auto frame = std::find_if(air_.begin(), air_.end(), [&](const OnAir& each) {
+    return each.sender == transmission.sender && each.start == transmission.start;
+  });
+  if (frame == air_.end()) return false;
+  catch_frames(frame->from);
+  return frame->caught.value_or(false);
+}
+
 void Radio::forget_before(Nanos instant) {
+  catch_frames(instant - 1);
   std::erase_if(air_, [&](const OnAir& frame) { return frame.to < instant; });
 }
 

@@ -11,6 +11,7 @@
 #include "common/base/message.h"
 #include "common/base/random.h"
 #include "common/base/ratings.h"
+#include "lab/world/duty_cycle.h"
 #include "lab/world/mine.h"
 
 namespace meshtime::lab {
@@ -65,7 +66,8 @@ Ratings ratings_of(const Scenario& scenario);
 class Radio {
  public:
   Radio(const RadioSettings& settings, std::uint64_t seed, DeviceNumber device);
-  Radio(const Scenario& scenario, DeviceNumber device) : Radio(scenario.radio, scenario.seed, device) {}
+  /// On a battery it sleeps by the oscillator, which must outlive it.
+  Radio(const Scenario& scenario, DeviceNumber device, const Oscillator& oscillator);
 
   /// Takes an event that chose this device; all but `traffic` and `link` are ignored. It may come early.
   void apply(const Happening& event);
@@ -77,8 +79,15 @@ class Radio {
   /// Senses the air at `next_attempt()`, and sends the oldest frame or backs off. Every frame that started
   /// before then must have been given to `hear`.
   std::optional<Departure> attempt();
+  /// The device starts, and its counter with it.
+  void power_on(Nanos now);
   /// Forgets the queue, as at a loss of power.
-  void power_off();
+  void power_off(Nanos now);
+  /// Takes `DeviceOutput::listen`; on mains it changes nothing. Like `enqueue`, it needs every frame that
+  /// started before `now` to have been given to `hear`.
+  void listen(std::vector<Interval<Counter>> windows, Nanos now);
+  /// As `DutyCycle::take_work`. Nothing on mains.
+  Work take_work(Nanos now);
 
   /// Notes a neighbour's frame, which fills the air even if it is lost. `link` is from its sender to here.
   /// Each sender's frames must come in order.
@@ -86,6 +95,8 @@ class Radio {
   /// Whether a frame that was heard overlapped no other frame here, and none of this radio's own. Ask once
   /// every frame that started before its end has been heard, which is so by its arrival.
   [[nodiscard]] bool clear(const Transmission& transmission) const;
+  /// Whether the receiver was on when that frame began. Ask as for `clear`.
+  [[nodiscard]] bool awake_for(const Transmission& transmission);
   /// Forgets frames that ended before `instant`. Call it now and then; `clear` is then false for them.
   void forget_before(Nanos instant);
 
@@ -100,6 +111,7 @@ class Radio {
     Nanos start = 0;
     DeviceNumber sender = 0;
     bool collided = false;
+    std::optional<bool> caught;  ///< By a receiver that sleeps. Absent until that is settled.
   };
   struct Fading {
     DeviceNumber sender = 0;
@@ -107,6 +119,7 @@ class Radio {
   };
 
   void ready_head(Nanos now, bool waited);
+  void catch_frames(Nanos now);
   void occupy(OnAir frame);
   bool lose(const Transmission& transmission, Random& random);
   [[nodiscard]] Nanos air_time(std::size_t bytes) const;
@@ -122,6 +135,7 @@ class Radio {
   std::vector<Queued> queue_;
   Random random_;
   std::vector<Happening> events_;
+  std::optional<DutyCycle> duty_;
 };
 
 }  // namespace meshtime::lab

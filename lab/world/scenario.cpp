@@ -69,12 +69,17 @@ void read_oscillator(Keys keys, OscillatorSettings& oscillator) {
   keys.number("shock_ppm", oscillator.shock_ppm, 0, 200);
   keys.number("tick_ns", oscillator.tick_ns, 0.1, 1e6);
   keys.number("rtc_error_ms", oscillator.rtc_error_ms, 0, 1e10);
+  if (double ms = 0; keys.number("calendar_tick_ms", ms, 1e-6, 60'000))
+    oscillator.calendar_tick = std::llround(ms * 1e6);
+  if (const auto kind = keys.one_of("calendar", {kCalendarKinds.begin(), kCalendarKinds.end()}))
+    oscillator.calendar = static_cast<CalendarKind>(*kind);
   keys.refuse_others("in [oscillator]");
 }
 
 void read_radio(Keys keys, RadioSettings& radio) {
   keys.whole("bit_rate", radio.bit_rate, 1'000, 100'000'000'000);
   keys.whole("max_frame_bytes", radio.max_frame_bytes, 80, 60'000);
+  keys.whole("overhead_bytes", radio.overhead_bytes, 0, 1'000);
   keys.number("fixed_delay_us", radio.fixed_delay_us, 0, 1e6);
   radio.mac_timestamps = keys.one_of("timestamps", {"queued", "mac"}) == 1;
   keys.number("bias_us", radio.bias_us, 0, 1e6);
@@ -88,16 +93,55 @@ void read_radio(Keys keys, RadioSettings& radio) {
   keys.refuse_others("in [radio]");
 }
 
+/// The `count` fixed devices nearest to a place, by number.
+std::vector<DeviceNumber> nearest_devices(const Layout& layout, Place place, std::size_t count) {
+  std::vector<Nearby> all = layout.devices_in(layout.reach(place, std::numeric_limits<double>::infinity()));
+  std::stable_sort(all.begin(), all.end(), [](auto& a, auto& b) { return a.distance_m < b.distance_m; });
+  std::vector<DeviceNumber> nearest;
+  for (std::size_t i = 0; i < all.size() && i < count; ++i) nearest.push_back(all[i].device);
+  std::sort(nearest.begin(), nearest.end());
+  return nearest;
+}
+
 std::optional<AnchorSettings> read_anchor(Keys keys, const Layout& layout) {
   if (keys.empty()) return std::nullopt;
   AnchorSettings anchor;
   const std::vector<Place> where = keys.places("where", layout);
   if (where.size() > 1) keys.fail("where", "the anchor is at one place");
-  if (!where.empty()) anchor.where = where.front();
-  keys.whole("devices", anchor.devices, 1, layout.fixed_devices());
+  std::size_t devices = 3;
+  keys.whole("devices", devices, 1, layout.fixed_devices());
+  anchor.fed = nearest_devices(layout, where.empty() ? Place{} : where.front(), devices);
   keys.number("error_us", anchor.error_us, 0, 1e6);
   keys.refuse_others("in [anchor]");
   return anchor;
+}
+
+std::optional<PowerSettings> read_power(Keys keys) {
+  if (keys.empty()) return std::nullopt;
+  PowerSettings power;
+  keys.number("base_ma", power.base_ma, 0, 1e4);
+  keys.number("listen_ma", power.listen_ma, 0, 1e4);
+  keys.number("send_ma", power.send_ma, 0, 1e4);
+  keys.number("wake_us", power.wake_us, 0, 1e6);
+  keys.number("cpu_ma", power.cpu_ma, 0, 1e4);
+  keys.number("call_us", power.call_us, 0, 1e6);
+  keys.number("sign_ms", power.sign_ms, 0, 1e4);
+  keys.number("verify_ms", power.verify_ms, 0, 1e4);
+  keys.number("hash_us_per_byte", power.hash_us_per_byte, 0, 1e4);
+  keys.number("flash_uc_per_byte", power.flash_uc_per_byte, 0, 1e4);
+  keys.number("battery_mah", power.battery_mah, 1e-3, 1e9);
+  keys.refuse_others("in [power]");
+  return power;
+}
+
+std::vector<DeviceNumber> read_gateways(Keys keys, const Layout& layout) {
+  if (keys.empty()) return {};
+  std::vector<Place> where = keys.places("where", layout);
+  keys.refuse_others("in [gateways]");
+  if (where.empty()) where.emplace_back();
+  std::set<DeviceNumber> gateways;
+  for (const Place place : where) gateways.insert(nearest_devices(layout, place, 1).at(0));
+  return {gateways.begin(), gateways.end()};
 }
 
 void read_small_tables(Keys& top, Scenario& scenario) {
@@ -146,8 +190,8 @@ Scenario read_scenario(std::string_view text, const std::string& source_name,
   top.seconds("settle_s", scenario.settle, 0, kLongestSeconds);
   top.seconds("sample_s", scenario.sample, 1e-3, kLongestSeconds);
   // A misspelt key is the likelier cause of what would fail later, so it is named first.
-  for (const char* key :
-       {"layout", "mine", "oscillator", "roster", "disk", "radio", "anchor", "load", "event"})
+  for (const char* key : {"layout", "mine", "oscillator", "roster", "disk", "radio", "anchor", "power",
+                          "gateways", "load", "event"})
     top.find(key);
   top.refuse_others("at the top level");
   const auto [layout_name, layout_csv] = layout_source(top);
@@ -156,6 +200,8 @@ Scenario read_scenario(std::string_view text, const std::string& source_name,
   read_oscillator(top.table("oscillator"), scenario.oscillator);
   read_radio(top.table("radio"), scenario.radio);
   scenario.anchor = read_anchor(top.table("anchor"), scenario.layout);
+  scenario.power = read_power(top.table("power"));
+  scenario.gateways = read_gateways(top.table("gateways"), scenario.layout);
   read_small_tables(top, scenario);
   read_event_list(top, scenario);
   return scenario;

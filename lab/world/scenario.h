@@ -1,6 +1,7 @@
 // A scenario as plain data. Throughout the lab, a bare `Nanos` instant is true time since the scenario began.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -11,6 +12,7 @@
 #include <vector>
 
 #include "common/base/time.h"
+#include "device/roster/roster.h"
 #include "lab/world/layout.h"
 
 namespace meshtime::lab {
@@ -33,8 +35,26 @@ enum class Action : std::uint8_t {
   traffic,
   link,
   burst,
+  gateway_down,
+  new_era,
 };
-enum class Lie : std::uint8_t { offset, two_faced, tight, edge, replay, usurp, mute, garbage };
+enum class Lie : std::uint8_t {
+  offset,
+  two_faced,
+  tight,
+  edge,
+  replay,
+  usurp,
+  mute,
+  garbage,
+  twin,
+  wormhole,
+  hush,
+  refound,
+  drag,
+  bend,
+  split,
+};
 enum class DiskFate : std::uint8_t { kept, old, empty };
 
 std::string_view name(Action action);
@@ -102,11 +122,14 @@ struct OscillatorSettings {
   double shock_ppm = 1;
   double tick_ns = 62.5;
   double rtc_error_ms = 500;
+  Nanos calendar_tick = kMillisecond;
+  CalendarKind calendar = CalendarKind::battery;
 };
 
 struct RadioSettings {
   std::int64_t bit_rate = 1'000'000;
   std::size_t max_frame_bytes = 1024;
+  std::size_t overhead_bytes = 0;
   double fixed_delay_us = 200;
   bool mac_timestamps = false;
   double bias_us = 2;
@@ -120,9 +143,22 @@ struct RadioSettings {
 };
 
 struct AnchorSettings {
-  Place where;
-  DeviceNumber devices = 3;
   double error_us = 1;
+  std::vector<DeviceNumber> fed;  ///< The devices that have a feed, by number.
+};
+
+struct PowerSettings {
+  double base_ma = 0.1;
+  double listen_ma = 4.6;
+  double send_ma = 15;
+  double wake_us = 150;
+  double cpu_ma = 3.2;
+  double call_us = 200;
+  double sign_ms = 8;
+  double verify_ms = 20;
+  double hash_us_per_byte = 1;
+  double flash_uc_per_byte = 0.05;
+  double battery_mah = 19'000;
 };
 
 /// The texts from which `parse_scenario` makes the same scenario again, in another process.
@@ -147,12 +183,17 @@ struct Scenario {
   Nanos disk_sync = 2 * kMillisecond;
   RadioSettings radio;
   std::optional<AnchorSettings> anchor;
+  std::optional<PowerSettings> power;
+  std::vector<DeviceNumber> gateways;  ///< By number.
   double stamps_per_s = 0;
   double zipf = 1;
   std::vector<Event> events;  ///< In order of `from`; those at one instant in the file's order.
 
   [[nodiscard]] DeviceNumber devices() const { return layout.fixed_devices() + mine.vehicles; }
   [[nodiscard]] bool is_vehicle(DeviceNumber device) const { return device >= layout.fixed_devices(); }
+  [[nodiscard]] bool is_gateway(DeviceNumber device) const {
+    return std::binary_search(gateways.begin(), gateways.end(), device);
+  }
 };
 
 /// Each override is `key=value` or `table.key=value`. Throws BadInput, naming the file, line and cause.

@@ -12,6 +12,8 @@ namespace {
 
 using SodiumSecret = std::array<std::uint8_t, crypto_sign_SECRETKEYBYTES>;
 
+thread_local std::uint64_t hashed_bytes = 0;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+
 class Ed25519 final : public Scheme {
  public:
   Ed25519() { ensure(sodium_init() >= 0, "libsodium starts"); }
@@ -68,7 +70,10 @@ class Ed25519 final : public Scheme {
 
 }  // namespace
 
+std::uint64_t sha256_work() { return hashed_bytes; }
+
 Digest sha256(ByteView bytes) {
+  hashed_bytes += std::max<std::size_t>(bytes.size(), 64);
   Digest digest{};
   crypto_hash_sha256(digest.data(), bytes.data(), bytes.size());
   return digest;

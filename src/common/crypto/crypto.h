@@ -22,6 +22,8 @@ struct KeyPair {
 };
 
 Digest sha256(ByteView bytes);
+/// The bytes that this thread has given to `sha256`, at least one block of 64 for each call.
+std::uint64_t sha256_work();
 
 /// Stateless and safe to share between threads. The simulator may supply a cheaper scheme of the same sizes.
 class Scheme {

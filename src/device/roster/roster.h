@@ -1,12 +1,14 @@
 // The signed list of a mine's devices, and the rules that they share.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/base/ids.h"
@@ -39,6 +41,8 @@ enum class CalendarKind : std::uint8_t {
   saved,    ///< It stands still.
   battery,  ///< It runs on, at the rate of the device's oscillator.
 };
+
+inline constexpr std::array<std::string_view, 3> kCalendarKinds{"none", "saved", "battery"};
 
 /// A fresh start of mine-wide time. Era 0 begins when the roster is sealed.
 struct Era {
