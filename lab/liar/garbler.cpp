@@ -1,5 +1,7 @@
 #include "lab/liar/garbler.h"
 
+#include "device/wire/standing.h"
+
 namespace meshtime::lab {
 
 void Garbler::mangle(Bytes& bytes) {
@@ -24,19 +26,18 @@ void Garbler::make_absurd(Beacon& beacon) {
   };
   if (claim.followed) std::generate(claim.followed->rulers.begin(), claim.followed->rulers.end(), wild_ruler);
   claim.truth = wild_ruler();
-  beacon.standing = {.orphan = wild(1) != 0,
-                     .history = wild(1) != 0,
-                     .lacks_time = wild(1) != 0,
-                     .newest = wild(std::int64_t{1} << 40U),
-                     .votes = static_cast<std::uint32_t>(random().next()),
-                     .mine_until = wild(std::int64_t{1} << 40U),
-                     .depth = wild(kUnknownDepth),
-                     .slot = wild(kMaxSlots) - 1,
-                     .reach = static_cast<std::uint8_t>(random().next()),
-                     .lead_s = wild(kMaxLeadSeconds),
-                     .regional_ppb = wild(kMaxInputPpb) - wild(kMaxInputPpb),
-                     .datum_lean = wild(kMaxCounter) - wild(kMaxCounter),
-                     .truth_lean = wild(kMaxCounter) - wild(kMaxCounter)};
+  beacon.payload = encode(Standing{.orphan = wild(1) != 0,
+                                   .history = wild(1) != 0,
+                                   .lacks_time = wild(1) != 0,
+                                   .newest = wild(std::int64_t{1} << 40U),
+                                   .votes = static_cast<std::uint32_t>(random().next()),
+                                   .mine_until = wild(std::int64_t{1} << 40U),
+                                   .reach = static_cast<std::uint8_t>(random().next()),
+                                   .lead_s = wild(kMaxLeadSeconds),
+                                   .regional_ppb = wild(kMaxInputPpb) - wild(kMaxInputPpb)});
+  beacon.depth = wild(kUnknownDepth);
+  beacon.slot = wild(kMaxSlots) - 1;
+  beacon.leans = {wild(kMaxCounter) - wild(kMaxCounter), wild(kMaxCounter) - wild(kMaxCounter)};
   if (random().below(4) != 0) return;
   shift(beacon, random().below(2) == 0 ? wild(kMaxCounter / 2) : -wild(kMaxCounter / 2));
   for (Echo& echo : beacon.echoes) echo.received -= wild(Nanos{1} << 50U);

@@ -19,7 +19,7 @@ class Shifter final : public Forger {
     const Lie how = setup().lie.how;
     if (how != Lie::edge) shift(beacon, shift_at(now));
     if (how != Lie::offset) sharpen(beacon, how == Lie::edge);
-    if (how == Lie::edge) beacon.standing.datum_lean = beacon.standing.truth_lean = 0;
+    if (how == Lie::edge) beacon.leans = {};
     send(MessageKind::beacon, sealed(beacon), stamp_token);
   }
 };
@@ -74,7 +74,9 @@ class Mute final : public Forger {
     if (claim.followed) claim.followed->rulers = {};
     claim.former.reset();
     claim.truth.reset();
-    beacon.standing.regional_ppb.reset();
+    Standing standing = decode_standing(beacon.payload);
+    standing.regional_ppb.reset();
+    beacon.payload = encode(standing);
     send(MessageKind::beacon, sealed(beacon), stamp_token);
   }
 };

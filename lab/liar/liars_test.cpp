@@ -124,7 +124,7 @@ TEST_F(Liars, UsurpVotesForBothRivalsAndClaimsTheDatumAndAFeed) {
   EXPECT_EQ(backed.size(), 2U);
   honest.statement.claim.truth.reset();
   const Beacon told = heard_by(0);
-  EXPECT_TRUE(told.statement.claim.truth && told.standing.depth == 0 && told.standing.reach == 0);
+  EXPECT_TRUE(told.statement.claim.truth && told.depth == 0 && decode_standing(told.payload).reach == 0);
 }
 
 TEST_F(Liars, GarbageSendsTheForgedTheMalformedAndTheWellSigned) {

@@ -94,13 +94,14 @@ void Usurper::on_beacon(Beacon beacon, std::uint32_t stamp_token, Counter now) {
   }
   shift(beacon, shift_at(now));
   sharpen(beacon, false);
-  Standing& standing = beacon.standing;
+  Standing standing = decode_standing(beacon.payload);
   standing.history = true;
-  standing.depth = standing.reach = 0;
+  beacon.depth = standing.reach = 0;
   standing.votes = UINT32_MAX;
   standing.lead_s = kMaxLeadSeconds;
   standing.regional_ppb = kMaxInputPpb;
-  standing.datum_lean = standing.truth_lean = shift_at(now);
+  beacon.payload = encode(standing);
+  beacon.leans = {shift_at(now), shift_at(now)};
   send(MessageKind::beacon, sealed(beacon), stamp_token);
 
   if (!latest_ || random().below(kRoundsBetweenPlots) != 0) return;

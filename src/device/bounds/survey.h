@@ -12,7 +12,7 @@ namespace meshtime {
 /// A fixed neighbour's latest beacon, with its link. The survey writes its findings back here.
 struct Source {
   const Statement* statement = nullptr;
-  const Standing* standing = nullptr;
+  Leans leans;
   Crossing crossing;
   Interval<Nanos> when;  ///< This device's counter at the claim's instant.
   bool trusted = true;   ///< A flagged neighbour is checked, but has no say.

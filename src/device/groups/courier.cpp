@@ -119,7 +119,7 @@ void Courier::resend(Filing& entry, bool with_bundle, Counter now) {
 // Whether the neighbour's latest beacon shows that it lacks something. If `act`, sends it.
 bool Courier::help(const Ledger& ledger, const Neighbour& neighbour, const Place& place, bool act,
                    Counter now) {
-  const Standing& standing = neighbour.standing();
+  const Standing standing = decode_standing(neighbour.payload());
   const Counter spoke = neighbour.heard.counter - 2 * bundle_window_;
   const auto still_to_come = [&](const Filing& entry) {
     return place.time && *place.time < entry.certificate.from;
@@ -160,9 +160,10 @@ void Courier::remind(Filing& entry, const Neighbourhood& neighbourhood, const Pl
   std::array<std::uint32_t, 2> held_by{};  // One neighbour or more, and two or more.
   std::size_t shallower = 0;
   for (const auto& neighbour : neighbourhood.all()) {
-    const Standing& standing = neighbour->standing();
+    const Standing standing = decode_standing(neighbour->payload());
     if (!neighbourhood.sound(*neighbour, now) || neighbour->group() != place.group) continue;
-    if (standing.newest != entry.certificate.number || (standing.depth >= place.depth && standing.depth > 0))
+    if (standing.newest != entry.certificate.number ||
+        (neighbour->depth() >= place.depth && neighbour->depth() > 0))
       continue;
     if (neighbour->heard.counter < entry.last_vote + 2 * vote_window_) continue;
     held_by = {held_by[0] | standing.votes, held_by[1] | (held_by[0] & standing.votes)};

@@ -43,8 +43,9 @@ bool best_placed(const Situation& situation, std::uint8_t reach) {
   const auto& all = situation.neighbourhood->all();
   return std::none_of(all.begin(), all.end(), [&](const auto& neighbour) {
     return situation.neighbourhood->sound(*neighbour, situation.now) &&
-           neighbour->standing().orphan == situation.place.orphan &&
-           key(neighbour->standing().reach, neighbour->claim().device) < key(reach, situation.self.device);
+           decode_standing(neighbour->payload()).orphan == situation.place.orphan &&
+           key(decode_standing(neighbour->payload()).reach, neighbour->claim().device) <
+               key(reach, situation.self.device);
   });
 }
 

@@ -25,7 +25,11 @@ struct Neighbour {
       : vehicle(is_vehicle), link(ratings, between_devices(ratings, self_is_vehicle, is_vehicle)) {}
 
   [[nodiscard]] const Claim& claim() const { return beacon.statement.claim; }
-  [[nodiscard]] const Standing& standing() const { return beacon.standing; }
+  /// What the layers above put in its latest beacon. Authenticated, but it may be malformed.
+  [[nodiscard]] ByteView payload() const { return beacon.payload; }
+  /// In units of `kDepthPerHop`.
+  [[nodiscard]] std::int64_t depth() const { return beacon.depth; }
+  [[nodiscard]] const Leans& leans() const { return beacon.leans; }
   [[nodiscard]] Member member() const { return {claim().device, claim().boot}; }
   /// The group that it follows, or 0.
   [[nodiscard]] GroupId group() const { return claim().followed ? claim().followed->group : 0; }

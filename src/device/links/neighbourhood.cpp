@@ -159,7 +159,7 @@ void Neighbourhood::fill_exchange(Beacon& beacon, Counter now) {
     if (age < 0 || age > 2 * pace_.period || beacon.echoes.size() == kMaxEchoes) continue;
     beacon.echoes.push_back({beacon_tag(neighbour.claim().boot, neighbour.beacon.sequence),
                              neighbour.heard.counter.ns,
-                             neighbour.vehicle ? kNoSlot : neighbour.standing().slot});
+                             neighbour.vehicle ? kNoSlot : neighbour.beacon.slot});
   }
 }
 
@@ -206,7 +206,7 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
     neighbour.link_width = when.width();
     neighbour.estimator.observe(when.middle(), {theirs - when.half_width(), theirs + when.half_width()});
     sources.push_back({.statement = &neighbour.beacon.statement,
-                       .standing = &neighbour.beacon.standing,
+                       .leans = neighbour.leans(),
                        .crossing = *crossing,
                        .when = when,
                        .trusted = !neighbour.flag,

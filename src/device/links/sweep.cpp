@@ -31,7 +31,7 @@ std::int64_t Sweep::find_depth(const Neighbourhood& neighbourhood, GroupId group
   for (const auto& neighbour : neighbourhood.all()) {
     if (!neighbourhood.sound(*neighbour, now) || neighbour->group() != group) continue;
     ++around;
-    lowest.add(neighbour->standing().depth);
+    lowest.add(neighbour->depth());
   }
   const std::int64_t first = lowest.without(trim_);
   const std::int64_t second = std::min(lowest.without(trim_ + 1), first + kDepthPerHop);
@@ -72,7 +72,7 @@ void Sweep::update(const Neighbourhood& neighbourhood, GroupId group, bool membe
   int delayed = 0;  // Neighbours that get its beacons late, less those that get them on time.
   for (const auto& neighbour : neighbourhood.all()) {
     if (!neighbourhood.sound(*neighbour, now) || neighbour->group() != group) continue;
-    take(neighbour->standing().slot);
+    take(neighbour->beacon.slot);
     for (const Echo& echo : neighbour->beacon.echoes) {
       if (echo.slot != slot_ || !neighbourhood.is_own_tag(echo.tag)) take(echo.slot);
     }

@@ -28,9 +28,9 @@ bool might_survey(const KeeperState& state, const Filing& entry, Counter now) {
   const Charter& charter = entry.certificate.charter;
   if (index_in(charter, state.self())) return true;
   int followers = 0;
-  for (const auto& neighbour : state.neighbourhood.all()) {
-    if (!state.neighbourhood.live(*neighbour, now) || neighbour->flag) continue;
-    followers += neighbour->group() == entry.group && !neighbour->standing().orphan ? 1 : 0;
+  for (const auto& neighbour : state.links.neighbourhood().all()) {
+    if (!state.links.neighbourhood().live(*neighbour, now) || neighbour->flag) continue;
+    followers += neighbour->group() == entry.group && !decode_standing(neighbour->payload()).orphan ? 1 : 0;
   }
   return followers > state.rules.tolerated_faults;
 }
@@ -77,7 +77,7 @@ std::optional<DeviceId> failing_member(const KeeperState& state, const Watch& wa
   const auto course = course_of(certificate, rulers, now.ns);
   for (std::size_t m = 0; m < certificate.lines.size(); ++m) {
     const DeviceId device = certificate.charter.members[m].device;
-    const Neighbour* neighbour = state.neighbourhood.find(device);
+    const Neighbour* neighbour = state.links.neighbourhood().find(device);
     const auto& ruler = rulers[m];
     const auto& bounds = watch.survey.fix()->bounds[m];
     if (!ruler || !bounds || !course || watch.survey.silence(m, now) > state.pace.silence) return device;
@@ -106,7 +106,7 @@ Place place_of(const KeeperState& state, Counter now) {
   const auto course = group_course(state, allegiance.group, now.ns);
   return {.group = allegiance.group,
           .orphan = allegiance.orphaned.has_value(),
-          .depth = state.sweep.depth(),
+          .depth = state.links.depth(),
           .member = allegiance.member,
           .time = course ? std::optional(MeshTime{course->y}) : std::nullopt};
 }
@@ -124,7 +124,7 @@ bool join_better_group(KeeperState& state, Counter now) {
 
   std::sort(better.begin(), better.end(),
             [](const Filing* a, const Filing* b) { return rank(*a) > rank(*b); });
-  std::vector<Source> sources = state.neighbourhood.sources(now);
+  std::vector<Source> sources = state.links.neighbourhood().sources(now);
   const auto usable = std::find_if(better.begin(), better.end(), [&](const Filing* entry) {
     Watch& watch = state.surveyor.watch(entry->group, entry->certificate.charter);
     watch.update(sources, {}, now.ns, now);
@@ -144,7 +144,7 @@ void review_group(KeeperState& state, Counter now) {
   const bool surveyed = watch != nullptr && newest != nullptr;
   // News comes less evenly the further it has come.
   const Nanos patience = state.pace.silence + state.pace.period *
-                                                  std::min(state.sweep.depth(), kPatientDepth) /
+                                                  std::min(state.links.depth(), kPatientDepth) /
                                                   (8 * kDepthPerHop);
   if (surveyed && watch->survey.silence(now) < patience && !lapsed(state, *newest, now)) {
     allegiance.orphaned.reset();
@@ -152,7 +152,7 @@ void review_group(KeeperState& state, Counter now) {
     allegiance.orphaned = now;
   }
 
-  const bool near_datum = surveyed && state.sweep.depth() <= 4 * kDepthPerHop;
+  const bool near_datum = surveyed && state.links.depth() <= 4 * kDepthPerHop;
   const auto failing = near_datum ? failing_member(state, *watch, *newest, now) : std::nullopt;
   if (!failing) {
     allegiance.failing.reset();

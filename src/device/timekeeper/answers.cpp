@@ -27,7 +27,7 @@ std::optional<Reason> hindrance(const KeeperState& state, const Choice& choice, 
   if (choice.mine_wide) return Reason::confirming_floor;
   if (state.unwitnessed(at)) return Reason::too_few_neighbours;
   if (!state.restored || at - state.started < 4 * state.pace.period) return Reason::starting;
-  if (state.neighbourhood.count_sound(at) <= static_cast<std::size_t>(state.rules.tolerated_faults)) {
+  if (state.links.neighbourhood().count_sound(at) <= static_cast<std::size_t>(state.rules.tolerated_faults)) {
     return Reason::too_few_neighbours;
   }
   return state.ledger.newest_mine_wide() != nullptr ? Reason::no_survey : Reason::no_certificate;
@@ -39,7 +39,7 @@ SharedBytes fix_part(const KeeperState& state, const Watch& watch, const Choice&
   SharedBytes& part = watch.parts[followed ? 1 : 0];
   if (part) return part;
   StatedFix stated{.fix = *fix, .followed = followed};
-  for (const auto& neighbour : state.neighbourhood.all()) {
+  for (const auto& neighbour : state.links.neighbourhood().all()) {
     const Verdict verdict = verdict_on(state, *neighbour, &stated.fix, at);
     if ((verdict == Verdict::silent || is_flag(verdict)) && stated.left_out.size() < kMaxLeftOut) {
       stated.left_out.push_back({neighbour->claim().device, static_cast<std::uint8_t>(verdict)});

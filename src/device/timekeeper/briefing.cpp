@@ -63,17 +63,17 @@ void choose_course(Situation& situation, const KeeperState& state) {
 
 double local_rate_ppb(const KeeperState& state, Counter now) {
   std::vector<double> rates{0};
-  for (const auto& neighbour : state.neighbourhood.all()) {
+  for (const auto& neighbour : state.links.neighbourhood().all()) {
     const auto& trend = neighbour->estimator.trend();
-    if (trend && state.neighbourhood.sound(*neighbour, now)) rates.push_back(trend->ppb);
+    if (trend && state.links.neighbourhood().sound(*neighbour, now)) rates.push_back(trend->ppb);
   }
   return trimmed_mean(rates, rates.size() > 2 ? 1 : 0);
 }
 
 bool knows_of_history(const KeeperState& state, Counter now) {
-  const auto& all = state.neighbourhood.all();
+  const auto& all = state.links.neighbourhood().all();
   const auto told = [&](const auto& each) {
-    return each->standing().history && state.neighbourhood.live(*each, now);
+    return decode_standing(each->payload()).history && state.links.neighbourhood().live(*each, now);
   };
   return state.saved.history || std::count_if(all.begin(), all.end(), told) > state.rules.tolerated_faults;
 }
@@ -91,7 +91,7 @@ Situation brief(const KeeperState& state, Counter now) {
   const Allegiance& allegiance = state.allegiance;
   const Watch& truth = state.surveyor.truth();
   Situation situation{.roster = &state.roster(),
-                      .neighbourhood = &state.neighbourhood,
+                      .neighbourhood = &state.links.neighbourhood(),
                       .self = state.self(),
                       .now = now,
                       .uptime = now - state.started,

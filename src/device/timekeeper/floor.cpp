@@ -12,7 +12,7 @@ Floor::Held Floor::held_by_neighbours(const Neighbourhood& neighbourhood, Counte
   std::size_t count = 0;
   for (const auto& neighbour : neighbourhood.all()) {
     if (!neighbourhood.live(*neighbour, now)) continue;
-    caps.add(neighbour->standing().lead_s);
+    caps.add(decode_standing(neighbour->payload()).lead_s);
     ++count;
   }
   const auto liars = static_cast<std::size_t>(rules_.tolerated_faults);

@@ -8,23 +8,23 @@ namespace {
 
 // Bounds that no news renews only age. Everybody has them already, but for a device that has just started.
 bool worth_saying(const KeeperState& state, const Watch& watch, Counter now) {
-  const auto& all = state.neighbourhood.all();
+  const auto& all = state.links.neighbourhood().all();
   return watch.survey.silence(now) < 2 * state.pace.silence ||
          std::any_of(all.begin(), all.end(), [&](const auto& each) {
-           return each->standing().lacks_time && each->confirmed &&
+           return decode_standing(each->payload()).lacks_time && each->confirmed &&
                   now - each->heard.counter < state.pace.silence;
          });
 }
 
-void fill_claims(const KeeperState& state, const Choice& choice, Beacon& beacon, Counter now) {
-  Claim& claim = beacon.statement.claim;
+void fill_claims(const KeeperState& state, const Choice& choice, Speech& speech, Counter now) {
+  Claim& claim = speech.claim;
   const GroupId group = state.allegiance.group;
   if (group != 0) claim.followed = {group, {}};
   if (state.vehicle) return;
 
   if (const Watch* watch = state.surveyor.find(group)) {
     claim.followed = {group, watch->survey.claims(claim.at)};
-    beacon.standing.datum_lean = watch->consensus.lean(claim.followed->rulers, claim.at);
+    speech.leans.datum = watch->consensus.lean(claim.followed->rulers, claim.at);
   }
   const Watch* former = choice.mine != nullptr && choice.mine->group != group
                             ? state.surveyor.find(choice.mine->group)
@@ -35,36 +35,35 @@ void fill_claims(const KeeperState& state, const Choice& choice, Beacon& beacon,
   const Watch& truth = state.surveyor.truth();
   if (state.surveyor.pulse(now) || (truth.survey.fix() != nullptr && worth_saying(state, truth, now))) {
     claim.truth = state.surveyor.truth_claim(claim.at, now);
-    beacon.standing.truth_lean = truth.consensus.lean({claim.truth}, claim.at);
+    speech.leans.truth = truth.consensus.lean({claim.truth}, claim.at);
   }
 }
 
 }  // namespace
 
-Message make_beacon(KeeperState& state, const Choice& choice, Nanos at, Counter now) {
+Speech make_speech(const KeeperState& state, const Choice& choice, Nanos at, Counter now) {
   const Filing* newest = state.ledger.newest(state.allegiance.group);
   const Filing* mine = state.ledger.newest_mine_wide();
-  Beacon beacon;
-  beacon.statement.claim = {.device = state.identity.device, .boot = state.identity.boot, .at = at};
-  beacon.standing = {.orphan = state.allegiance.orphaned.has_value(),
-                     .history = state.saved.history,
-                     .lacks_time = !state.clock.is_set() || !choice.mine_wide,
-                     .newest = newest != nullptr ? newest->certificate.number : 0,
-                     .votes = newest != nullptr ? newest->seats : 0,
-                     .mine_until = mine != nullptr ? mine->certificate.until.ns >> kUntilShift : 0,
-                     .depth = state.sweep.depth(),
-                     .slot = state.sweep.slot(),
-                     .reach = state.surveyor.pulse(now) && state.surveyor.truth_is_live(now)
-                                  ? std::uint8_t{0}
-                                  : state.landmarks.last_reach(),
-                     .lead_s = state.floor.saved_s(),
-                     .regional_ppb = state.vehicle || newest == nullptr
-                                         ? std::nullopt
-                                         : state.ensemble.regional_ppb(newest->certificate.charter)};
-  fill_claims(state, choice, beacon, now);
-  state.neighbourhood.fill_exchange(beacon, now);
-  return {MessageKind::beacon, seal(beacon, state.identity.key, state.roster().scheme()),
-          token_of(beacon.sequence)};
+  const Standing standing{.orphan = state.allegiance.orphaned.has_value(),
+                          .history = state.saved.history,
+                          .lacks_time = !state.clock.is_set() || !choice.mine_wide,
+                          .newest = newest != nullptr ? newest->certificate.number : 0,
+                          .votes = newest != nullptr ? newest->seats : 0,
+                          .mine_until = mine != nullptr ? mine->certificate.until.ns >> kUntilShift : 0,
+                          .reach = state.surveyor.pulse(now) && state.surveyor.truth_is_live(now)
+                                       ? std::uint8_t{0}
+                                       : state.landmarks.last_reach(),
+                          .lead_s = state.floor.saved_s(),
+                          .regional_ppb = state.vehicle || newest == nullptr
+                                              ? std::nullopt
+                                              : state.ensemble.regional_ppb(newest->certificate.charter)};
+  Speech speech{.claim = {.at = at},
+                .payload = encode(standing),
+                .sweep_group = state.allegiance.group,
+                .member = state.allegiance.member.has_value(),
+                .course = group_course(state, state.allegiance.group, now.ns)};
+  fill_claims(state, choice, speech, now);
+  return speech;
 }
 
 std::optional<Bytes> make_trail(const KeeperState& state, Nanos after, Nanos until) {
@@ -80,9 +79,9 @@ std::optional<Bytes> make_trail(const KeeperState& state, Nanos after, Nanos unt
               .round = group ? round : 0,
               .pulse = state.surveyor.pulse(instant)};
   if (trail.answer.group != trail.group) trail.answer.group_interval.reset();
-  for (const auto& neighbour : state.neighbourhood.all()) {
+  for (const auto& neighbour : state.links.neighbourhood().all()) {
     const auto& trend = neighbour->estimator.trend();
-    if (!trend || !neighbour->link_width || !state.neighbourhood.live(*neighbour, instant)) continue;
+    if (!trend || !neighbour->link_width || !state.links.neighbourhood().live(*neighbour, instant)) continue;
     const Nanos theirs = trend->at(instant.ns);
     if (const auto crossing = neighbour->link.crossing(theirs))
       trail.links.push_back({neighbour->member(), theirs, *crossing});

@@ -6,7 +6,7 @@
 namespace meshtime {
 
 /// The beacon that claims the surveys at the counter value `at`.
-Message make_beacon(KeeperState& state, const Choice& choice, Nanos at, Counter now);
+Speech make_speech(const KeeperState& state, const Choice& choice, Nanos at, Counter now);
 /// A trail, if the instant for one falls in (`after`, `until`].
 std::optional<Bytes> make_trail(const KeeperState& state, Nanos after, Nanos until);
 

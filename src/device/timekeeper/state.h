@@ -7,7 +7,7 @@
 
 #include "device/groups/council.h"
 #include "device/links/landmarks.h"
-#include "device/links/sweep.h"
+#include "device/links/links.h"
 #include "device/steering/mesh_clock.h"
 #include "device/steering/rate_ensemble.h"
 #include "device/timekeeper/saved.h"
@@ -66,8 +66,7 @@ struct KeeperState {
   CalendarTime counter_zero;
   Random random;
 
-  Neighbourhood neighbourhood;
-  Sweep sweep;
+  Links links;
   Landmarks landmarks;
   Surveyor surveyor;
   Ledger ledger;

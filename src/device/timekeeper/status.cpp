@@ -21,7 +21,7 @@ std::optional<Nanos> offset_of(const Watch& watch, const Neighbour& neighbour) {
   const Nanos when = trend->solve(neighbour.claim().at);
   return watch.consensus.offset_of(
       watch.survey.view(),
-      {.statement = &neighbour.beacon.statement, .standing = &neighbour.standing(), .when = {when, when}});
+      {.statement = &neighbour.beacon.statement, .leans = neighbour.leans(), .when = {when, when}});
 }
 
 std::optional<Nanos> half_width_of(const std::optional<Interval<MeshTime>>& interval) {
@@ -45,8 +45,8 @@ Verdict verdict_on(const KeeperState& state, const Neighbour& neighbour, const F
 std::vector<NeighbourReport> report_neighbours(const KeeperState& state, Counter now) {
   const Watch* watch = state.surveyor.find(state.allegiance.group);
   std::vector<NeighbourReport> reports;
-  reports.reserve(state.neighbourhood.all().size());
-  for (const auto& each : state.neighbourhood.all()) {
+  reports.reserve(state.links.neighbourhood().all().size());
+  for (const auto& each : state.links.neighbourhood().all()) {
     const Neighbour& neighbour = *each;
     const auto& trend = neighbour.estimator.trend();
     reports.push_back(
@@ -70,7 +70,7 @@ KeeperReport make_report(const KeeperState& state, Counter now) {
   KeeperReport report{.answer = answer_from(state, choice, now),
                       .rate_ppm = state.clock.rate_ppb() / kPpm,
                       .voter = std::find(voters.begin(), voters.end(), state.identity.device) != voters.end(),
-                      .too_thin = state.neighbourhood.count_sound(now) <= 2 * tolerated,
+                      .too_thin = state.links.neighbourhood().count_sound(now) <= 2 * tolerated,
                       .beacon_period = state.pace.period,
                       .neighbours = report_neighbours(state, now)};
   report.terms = terms_of(choice.grounds, report.answer);
@@ -78,8 +78,8 @@ KeeperReport make_report(const KeeperState& state, Counter now) {
     for (const Member& member : newest->certificate.charter.members) report.datum.push_back(member.device);
     report.support = std::max(newest->votes.size(), static_cast<std::size_t>(newest->certificate.support));
   }
-  if (state.sweep.depth() != kUnknownDepth)
-    report.depth = static_cast<double>(state.sweep.depth()) / kDepthPerHop;
+  if (state.links.depth() != kUnknownDepth)
+    report.depth = static_cast<double>(state.links.depth()) / kDepthPerHop;
   const auto& time = report.answer.time;
   if (!time) return report;
 

@@ -63,7 +63,7 @@ void steer_clock(KeeperState& state, const Choice& choice, Counter now) {
     if (first < choice.mine->certificate.from) return;
     const Nanos silent_for = now - state.clock_fault.value_or(state.started);
     if (!known_well_enough(choice, silent_for, now)) return;
-    if (first < state.floor.last_possible(line, silent_for, state.neighbourhood, now)) return;
+    if (first < state.floor.last_possible(line, silent_for, state.links.neighbourhood(), now)) return;
     state.clock.set(now, first, target->ppb);
     state.clock_error = {std::max(line.latest - first, first - line.earliest), now};
     return;
@@ -72,7 +72,7 @@ void steer_clock(KeeperState& state, const Choice& choice, Counter now) {
   const Trend coasting{now.ns, time->ns, state.natural_ppb.value_or(0)};
   state.clock.steer(now, meet_at, {target.value_or(coasting).at(meet_at.ns)});
   if (choice.mine_wide)
-    state.floor.review(*time - choice.mine_wide->time_line.earliest, state.neighbourhood, now);
+    state.floor.review(*time - choice.mine_wide->time_line.earliest, state.links.neighbourhood(), now);
 
   if (target && state.natural_ppb) remember(state, {now.ns, target->at(now.ns), *state.natural_ppb});
 }
@@ -127,9 +127,10 @@ void take_part_in_ensemble(KeeperState& state, Nanos elapsed, Counter now) {
   if (!state.ensemble.counts_turns_of(newest->certificate.charter)) return;
   std::array<double, kMaxNeighbours> regions{};
   std::size_t count = 0;
-  for (const auto& neighbour : state.neighbourhood.all()) {
-    const auto& regional = neighbour->standing().regional_ppb;
-    if (!regional || !state.neighbourhood.sound(*neighbour, now) || neighbour->group() != newest->group)
+  for (const auto& neighbour : state.links.neighbourhood().all()) {
+    const auto& regional = decode_standing(neighbour->payload()).regional_ppb;
+    if (!regional || !state.links.neighbourhood().sound(*neighbour, now) ||
+        neighbour->group() != newest->group)
       continue;
     regions[count++] = static_cast<double>(*regional);
   }

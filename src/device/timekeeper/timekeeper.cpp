@@ -18,33 +18,28 @@ constexpr Nanos kJumpedBack = 100 * kMillisecond;
 class Timekeeper::Impl {
  public:
   Impl(Identity identity, Counter now, CalendarTime calendar)
-      : state(std::move(identity), now, calendar),
-        latest_(now),
-        last_round_(now),
-        trailed_(now.ns),
-        next_round_(now + state.random.below(state.pace.period)) {}
+      : state(std::move(identity), now, calendar), latest_(now), last_round_(now), trailed_(now.ns) {}
 
   void on_message(MessageKind kind, ByteView body, Arrival arrival, Counter now) {
     check_counter(now);
     bool joined = false;
     if (kind == MessageKind::beacon) {
-      const Neighbour* sender =
-          state.neighbourhood.receive(body, arrival, state.roster(), state.output.roster_doubt);
+      const Neighbour* sender = state.links.receive(body, arrival, state.output.roster_doubt);
       joined =
           sender != nullptr && sender->group() != state.allegiance.group && join_better_group(state, now);
     } else if (kind == MessageKind::certificate) {
       joined = on_gossip(state, body, now);
     } else if (kind == MessageKind::map && !state.vehicle) {
       if (const auto map = open_hop_map(body, state.roster()))
-        state.landmarks.receive(*map, state.neighbourhood, now);
+        state.landmarks.receive(*map, state.links.neighbourhood(), now);
     }
-    if (joined) hurry(now);
-    if (joined || kind != MessageKind::beacon) reschedule();
+    if (joined) state.links.hurry(now);
+    reschedule();
   }
 
   void on_timer(Counter now) {
     check_counter(now);
-    if (now >= next_round_) round(now);
+    if (now >= state.links.next_round()) round(now);
     if (now >= handover_) handover_ = Counter::never();
     std::vector<Message>& out = state.output.messages;
     state.council.poll(out, now);
@@ -83,25 +78,21 @@ class Timekeeper::Impl {
       forget_measurements(now);
       state.clock_unchecked = true;
     }
-    if (state.neighbourhood.review(now)) on_own_clock_fault(now);
+    if (state.links.neighbourhood().review(now)) on_own_clock_fault(now);
     // Old fixes and links hold only if this counter kept to its ratings since.
-    if (state.neighbourhood.disputed(now)) {
-      state.neighbourhood.forget_silent(now);
+    if (state.links.neighbourhood().disputed(now)) {
+      state.links.neighbourhood().forget_silent(now);
       state.surveyor.clear();
     }
-    // Until rates are known, every moment between two claims is costly, so a young survey keeps to the
-    // present.
-    // An older one surveys the instant of an earlier beacon, as frames have since passed on both sides of it.
-    const auto sent = state.neighbourhood.sent(state.pace.slow ? 0 : 1);
     const bool young = now - state.allegiance.joined < 4 * state.pace.period;
-    const Nanos at = sent && !young && now - *sent < state.pace.silence ? sent->ns : now.ns;
-    std::vector<Source> sources = state.neighbourhood.sources(now);
+    const Nanos at = state.links.survey_instant(now, young);
+    std::vector<Source> sources = state.links.neighbourhood().sources(now);
     if (std::any_of(sources.begin(), sources.end(), [](const Source& each) { return each.fresh; }))
       state.witnessed = now;
     if (!state.distrusts_own_clock(now)) {
       choose_surveys(state, now);
       state.surveyor.update(sources, state.roster().has_anchors(), at, now);
-      state.neighbourhood.heed(sources, state.roster(), now);
+      state.links.neighbourhood().heed(sources, state.roster(), now);
       if (state.surveyor.blames_own_clock()) on_own_clock_fault(now);
     }
     review_group(state, now);
@@ -111,9 +102,8 @@ class Timekeeper::Impl {
     vote(state, now);
 
     const Filing* newest = state.ledger.newest(state.allegiance.group);
-    state.sweep.update(state.neighbourhood, state.allegiance.group, state.allegiance.member.has_value(), now);
     state.landmarks.follow(newest != nullptr ? newest->certificate.charter.map : 0, state.roster(),
-                           state.neighbourhood, now);
+                           state.links.neighbourhood(), now);
     take_part_in_ensemble(state, now - last_round_, now);
     Choice choice = choose(state, now);
     if (clock_has_jumped(state, choice, now)) {
@@ -126,9 +116,9 @@ class Timekeeper::Impl {
 
   void speak(const Choice& choice, Nanos at, Counter now) {
     KeeperOutput& output = state.output;
-    output.messages.push_back(make_beacon(state, choice, at, now));
-    state.courier.repair(state.ledger, state.neighbourhood, place_of(state, now), now);
-    for (Accusation& accusation : state.neighbourhood.take_accusations())
+    state.links.speak(make_speech(state, choice, at, now), now, output.messages);
+    state.courier.repair(state.ledger, state.links.neighbourhood(), place_of(state, now), now);
+    for (Accusation& accusation : state.links.neighbourhood().take_accusations())
       output.accusations.push_back(std::move(accusation));
 
     const Nanos settled = now.ns - state.pace.period * 3 / 2;
@@ -139,21 +129,13 @@ class Timekeeper::Impl {
     }
 
     last_round_ = now;
-    next_round_ = state.sweep.next(now, group_course(state, state.allegiance.group, now.ns));
     const Nanos left =
         choice.mine_wide ? choice.mine->certificate.until - choice.mine_wide->time_line.latest : 0;
     handover_ = left > kHandover ? now + left - kHandover * 3 / 4 : Counter::never();
   }
 
-  // A new group crosses the mine at once, not at one hop each round.
-  void hurry(Counter now) {
-    const Nanos window = state.courier.announce_window();
-    next_round_ = std::min(next_round_, std::max(now + window, last_round_ + state.pace.period / 8) +
-                                            state.random.below(2 * window));
-  }
-
   void forget_measurements(Counter trust_from) {
-    state.neighbourhood.forget_links(trust_from);
+    state.links.neighbourhood().forget_links(trust_from);
     state.surveyor.clear();
     state.witnessed = trust_from;
   }
@@ -171,7 +153,8 @@ class Timekeeper::Impl {
   void check_counter(Counter now) {
     if (now < latest_ - kJumpedBack) {
       state.started = state.started - (latest_ - now);
-      state.allegiance.joined = last_round_ = next_round_ = latest_ = retry_save_ = now;
+      state.allegiance.joined = last_round_ = latest_ = retry_save_ = now;
+      state.links.restart_timers(now);
       state.allegiance.orphaned = now;
       state.council.restart_timers(now);
       trailed_ = now.ns;
@@ -195,15 +178,14 @@ class Timekeeper::Impl {
   }
 
   void reschedule() {
-    next_timer_ = std::min({next_round_, handover_, state.council.next_timer(),
+    next_timer_ = std::min({state.links.next_round(), handover_, state.council.next_timer(),
                             state.courier.next_timer(state.ledger), state.landmarks.next_timer()});
   }
 
   Counter latest_;
   Counter last_round_;
   Nanos trailed_;
-  Counter next_round_;
-  Counter next_timer_ = next_round_;
+  Counter next_timer_ = state.links.next_round();
   Counter handover_ = Counter::never();
   Counter retry_save_ = latest_;
 };
@@ -230,7 +212,7 @@ void Timekeeper::on_message(MessageKind kind, ByteView body, Arrival arrival, Co
 }
 
 void Timekeeper::on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) {
-  impl_->state.neighbourhood.on_sent(stamp_token, sent, frame_bytes);
+  impl_->state.links.on_sent(stamp_token, sent, frame_bytes);
 }
 
 void Timekeeper::on_feed(const FeedPulse& pulse) {
@@ -253,7 +235,7 @@ void Timekeeper::on_roster(RosterPtr roster, const KeyPair& key) {
   }
   state.identity.roster = std::move(roster);
   state.identity.key = key;
-  state.neighbourhood.drop_revoked(state.roster());
+  state.links.set_credentials(state.identity.roster, key);
 }
 
 Counter Timekeeper::next_timer() const { return impl_->next_timer(); }

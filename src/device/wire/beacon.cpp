@@ -6,12 +6,8 @@ namespace meshtime {
 namespace {
 
 enum Flag : unsigned {
-  kOrphan = 1,
-  kHistory = 2,
-  kLacksTime = 4,
-  kHasRegional = 8,
-  kHasFirstSent = 16,
-  kHasSecondSent = 32,
+  kHasFirstSent = 1,
+  kHasSecondSent = 2,
 };
 constexpr Nanos kEchoUnit = 4;
 constexpr Nanos kMaxOffset = Nanos{1} << 50U;  // Of any reading from the claim's instant.
@@ -19,50 +15,20 @@ constexpr std::int64_t kMaxNumber = std::int64_t{1} << 40U;
 
 unsigned flag_if(bool set, Flag flag) { return set ? unsigned{flag} : 0U; }
 
-void write_standing(Writer& out, const Standing& standing) {
-  out.natural(standing.newest);
-  out.word(standing.votes);
-  out.natural(standing.mine_until);
-  out.natural(standing.depth);
-  out.natural(standing.slot + 1);
-  out.byte(standing.reach);
-  out.natural(standing.lead_s);
-  if (standing.regional_ppb) out.zigzag(*standing.regional_ppb);
-  out.zigzag(std::clamp(standing.datum_lean, -kMaxOffset, kMaxOffset));
-  out.zigzag(std::clamp(standing.truth_lean, -kMaxOffset, kMaxOffset));
-}
-
-Standing read_standing(Reader& in, unsigned flags) {
-  Standing standing{.orphan = (flags & kOrphan) != 0,
-                    .history = (flags & kHistory) != 0,
-                    .lacks_time = (flags & kLacksTime) != 0,
-                    .newest = in.natural(kMaxNumber),
-                    .votes = in.word<std::uint32_t>(),
-                    .mine_until = in.natural(kMaxNumber),
-                    .depth = in.natural(kUnknownDepth),
-                    .slot = in.natural(kMaxSlots) - 1,
-                    .reach = in.byte(),
-                    .lead_s = in.natural(kMaxLeadSeconds)};
-  if ((flags & kHasRegional) != 0) standing.regional_ppb = in.zigzag(kMaxInputPpb);
-  standing.datum_lean = in.zigzag(kMaxOffset);
-  standing.truth_lean = in.zigzag(kMaxOffset);
-  return standing;
-}
-
 void write_rest(Writer& out, const Beacon& beacon) {
-  const Standing& standing = beacon.standing;
   const Nanos at = beacon.statement.claim.at;
-  out.varint(flag_if(standing.orphan, kOrphan) | flag_if(standing.history, kHistory) |
-             flag_if(standing.lacks_time, kLacksTime) |
-             flag_if(standing.regional_ppb.has_value(), kHasRegional) |
-             flag_if(beacon.sent[0].has_value(), kHasFirstSent) |
+  out.varint(flag_if(beacon.sent[0].has_value(), kHasFirstSent) |
              flag_if(beacon.sent[1].has_value(), kHasSecondSent));
   out.varint(beacon.sequence);
   for (const auto& sent : beacon.sent) {
     if (sent) out.zigzag(*sent - at);
   }
   out.zigzag(beacon.composed - at);
-  write_standing(out, standing);
+  out.natural(beacon.depth);
+  out.natural(beacon.slot + 1);
+  out.zigzag(std::clamp(beacon.leans.datum, -kMaxOffset, kMaxOffset));
+  out.zigzag(std::clamp(beacon.leans.truth, -kMaxOffset, kMaxOffset));
+  out.sized(beacon.payload);
   out.varint(beacon.echoes.size());
   for (const Echo& echo : beacon.echoes) {
     out.word(static_cast<std::uint16_t>(echo.tag >> 32U));
@@ -80,7 +46,11 @@ void read_rest(Reader& in, Beacon& beacon) {
   if ((flags & kHasFirstSent) != 0) beacon.sent[0] = at + in.zigzag(kMaxOffset);
   if ((flags & kHasSecondSent) != 0) beacon.sent[1] = at + in.zigzag(kMaxOffset);
   beacon.composed = at + in.zigzag(kMaxOffset);
-  beacon.standing = read_standing(in, flags);
+  beacon.depth = in.natural(kUnknownDepth);
+  beacon.slot = in.natural(kMaxSlots) - 1;
+  beacon.leans = {in.zigzag(kMaxOffset), in.zigzag(kMaxOffset)};
+  const ByteView payload = in.sized();
+  beacon.payload.assign(payload.begin(), payload.end());
   beacon.echoes.resize(in.varint(kMaxEchoes));
   for (Echo& echo : beacon.echoes) {
     echo.tag = std::uint64_t{in.word<std::uint16_t>()} << 32U;

@@ -16,11 +16,7 @@ inline constexpr std::int64_t kNoSlot = -1;
 inline constexpr std::int64_t kMaxSlots = 4096;
 inline constexpr std::int64_t kDepthPerHop = 16;
 inline constexpr std::int64_t kUnknownDepth = 16'383;
-inline constexpr std::uint8_t kUnknownReach = 255;
-inline constexpr std::int64_t kMaxInputPpb = 1'000 * kPpm;
-inline constexpr std::int64_t kMaxLeadSeconds = 1'000'000;
-/// A certificate's end is advertised in units of 2^30 ns, about a second.
-inline constexpr unsigned kUntilShift = 30;
+inline constexpr std::size_t kMaxPayloadBytes = 1024;
 
 /// Names one beacon of one start of one device, in 48 bits.
 std::uint64_t beacon_tag(BootId boot, std::uint64_t sequence);
@@ -32,23 +28,6 @@ struct Echo {
   std::int64_t slot = kNoSlot;  ///< Its sender's slot, so that devices two hops apart avoid each other.
 };
 
-/// Where the sender stands. No bound depends on any of it.
-struct Standing {
-  bool orphan = false;          ///< Its group has gone silent.
-  bool history = false;         ///< It knows that the mine has had a time.
-  bool lacks_time = false;      ///< It has no mine-wide interval.
-  std::int64_t newest = 0;      ///< The number of its group's newest certificate.
-  std::uint32_t votes = 0;      ///< The seats whose votes on that certificate it holds.
-  std::int64_t mine_until = 0;  ///< When its newest mine-wide certificate ends; 0 for none.
-  std::int64_t depth = kUnknownDepth;
-  std::int64_t slot = kNoSlot;
-  std::uint8_t reach = kUnknownReach;  ///< Hops to the furthest landmark.
-  std::int64_t lead_s = 0;             ///< The most that it lets its clock lead mesh time.
-  std::optional<std::int64_t> regional_ppb;
-  Nanos datum_lean = 0;  ///< Its best estimate, less the middle of its claim.
-  Nanos truth_lean = 0;
-};
-
 struct Beacon {
   Statement statement;
   std::uint64_t sequence = 0;
@@ -56,7 +35,10 @@ struct Beacon {
   std::array<std::optional<Nanos>, 2> sent;
   Nanos composed = 0;  ///< A reading no earlier than any echo.
   std::vector<Echo> echoes;
-  Standing standing;
+  std::int64_t depth = kUnknownDepth;
+  std::int64_t slot = kNoSlot;
+  Leans leans;
+  Bytes payload;  ///< For the layers above.
 };
 
 /// Encodes and signs. The digest and signature in `beacon.statement` are ignored.

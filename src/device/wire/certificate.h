@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "device/wire/beacon.h"
+#include "device/wire/standing.h"
 
 namespace meshtime {
 

@@ -56,6 +56,12 @@ struct Claim {
   [[nodiscard]] const RulerClaim* find(Subject subject, std::size_t ruler) const;
 };
 
+/// A device's best guesses, less the middles of its claims. No bound depends on them.
+struct Leans {
+  Nanos datum = 0;
+  Nanos truth = 0;
+};
+
 void write(Writer& out, const Claim& claim);
 Claim read_claim(Reader& in);
 

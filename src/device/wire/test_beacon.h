@@ -20,7 +20,7 @@ inline Beacon test_beacon(DeviceId device, std::uint64_t sequence, Nanos at) {
   beacon.sent = {at, at - kSecond};
   beacon.composed = at + kSecond;
   beacon.echoes.push_back({0xABCDEF012345, at + kSecond / 2, 3});
-  beacon.standing.regional_ppb = -77;
+  beacon.payload = {7, 7};
   return beacon;
 }
 

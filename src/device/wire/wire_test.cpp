@@ -53,7 +53,7 @@ TEST(Beacon, ChangedCutOrLengthenedByAnotherIsForged) {
 
 TEST(Beacon, SignedWithAFieldOutOfRangeIsAbsurd) {
   Beacon beacon = test_beacon(2, 5, 0);
-  beacon.standing.slot = kMaxSlots;
+  beacon.slot = kMaxSlots;
   EXPECT_EQ(open_beacon(sealed(beacon), *TestMine(3).roster, beacon), Opened::absurd);
 }
 
