@@ -6,8 +6,9 @@ from typing import NamedTuple
 
 from .wire import Reader, require, signed_by
 
-VEHICLE, ANCHOR, COLLECTOR = 1, 2, 4
-ENROL, ROTATE, RETIRE, REVOKE, RESEAT = range(1, 6)
+VEHICLE, ANCHOR, COLLECTOR, GATEWAY = 1, 2, 4, 8
+ENROL, ROTATE, RETIRE, REVOKE, RESEAT, NEW_ERA, CALENDAR, PLACE, SET_GATEWAY = range(1, 10)
+FORMATS = (1, 2)
 MAX_DEVICES = 1_000_000
 
 
@@ -35,6 +36,8 @@ class Key:
     public: bytes
     since: int
     ended: Change | None = None
+    began: int | None = None
+    """The date of the update that brought the key in. None for a founding key."""
 
     def live_in(self, version: int) -> bool:
         return self.since <= version and (self.ended is None or version < self.ended.version)
@@ -45,6 +48,9 @@ class Device:
     flags: int
     keys: list[Key]
     revoked: Change | None = None
+    name: str = ""
+    place: str = ""
+    """As in the newest version."""
 
     @property
     def fixed(self) -> bool:
@@ -56,6 +62,7 @@ class Seating(NamedTuple):
     since: int
     faulty: int
     quorum: int
+    era: int
 
 
 @dataclass
@@ -65,8 +72,15 @@ class Roster:
     authority: bytes
     terms: Terms
     version: int = 1
+    eras: list[Change] = field(default_factory=list)
+    """The version and the date at which each era began. Era 0 began when the roster was sealed."""
+    heads: list[bytes] = field(default_factory=list)
+    """The head of each version, from version 1 on."""
     devices: list[Device] = field(default_factory=list)
     seatings: list[Seating] = field(default_factory=list)
+
+    def era(self, version: int) -> int:
+        return sum(began.version <= version for began in self.eras) - 1
 
     def device(self, number: int, version: int) -> Device:
         require(number < len(self.devices) and self.devices[number].keys[0].since <= version,
@@ -84,12 +98,31 @@ class Roster:
         require(signed_by(keys, message, signature), f"a signature in the evidence is not device {number}'s")
 
 
-def _enrol(roster: Roster, reader: Reader) -> None:
-    key, flags = reader.take(32), reader.u(8)
-    reader.take(31)
-    require(flags < 8, "a device has unknown flags")
+def _text(padded: bytes) -> str:
+    return padded.split(b"\0")[0].decode(errors="replace")
+
+
+def _check_calendar(reader: Reader) -> None:
+    require(reader.u(8) <= 2 and 1 <= reader.i64() <= 60 * 10**9, "the calendar's rating is out of range")
+
+
+def _place(roster: Roster, reader: Reader) -> int:
+    number = reader.u(32)
+    roster.device(number, roster.version).place = _text(reader.take(60))
+    return number
+
+
+def _set_gateway(roster: Roster, reader: Reader) -> None:
+    device, gateway = roster.device(reader.u(32), roster.version), reader.u(8)
+    require(gateway <= 1, "an update of the roster is malformed")
+    device.flags = device.flags & ~GATEWAY | gateway * GATEWAY
+
+
+def _enrol(roster: Roster, reader: Reader, began: int | None = None) -> None:
+    key, flags, name = reader.take(32), reader.u(8), _text(reader.take(31))
+    require(flags < 16, "a device has unknown flags")
     require(len(roster.devices) < MAX_DEVICES, "the roster has too many devices")
-    roster.devices.append(Device(flags, [Key(key, roster.version)]))
+    roster.devices.append(Device(flags, [Key(key, roster.version, began=began)], name=name))
 
 
 def _seat(roster: Roster, voters: list[int]) -> None:
@@ -97,9 +130,9 @@ def _seat(roster: Roster, voters: list[int]) -> None:
     require(len(set(voters)) == count <= 31 and all(roster.device(v, roster.version).fixed for v in voters),
             "the voters are not up to 31 distinct fixed devices")
     faulty = min((count - 1) // 3, 9) if count and roster.terms.tolerated_faults else 0
-    new = Seating(voters, roster.version, faulty, (count + faulty) // 2 + 1)
+    new = Seating(voters, roster.version, faulty, (count + faulty) // 2 + 1, len(roster.eras) - 1)
     for old in roster.seatings[-1:]:
-        require(old.quorum + new.quorum > len({*old.voters, *voters}) + min(old.faulty, faulty),
+        require(old.era != new.era or old.quorum + new.quorum > len({*old.voters, *voters}) + min(old.faulty, faulty),
                 "two seatings in a row could have quorums with no sound voter in common")
     roster.seatings.append(new)
 
@@ -109,7 +142,7 @@ def _change_keys(roster: Roster, kind: int, change: Change, items: Reader) -> No
     live = [key for key in device.keys if key.ended is None]
     if kind == ROTATE:
         require(len(live) == 1 and len(device.keys) < 256, "a key is rotated that cannot be")
-        device.keys.append(Key(items.take(32), change.version))
+        device.keys.append(Key(items.take(32), change.version, began=change.effective))
     elif kind == RETIRE:
         require(len(live) == 2, "a key is retired that has no successor")
         live[0].ended = change
@@ -121,21 +154,28 @@ def _change_keys(roster: Roster, kind: int, change: Change, items: Reader) -> No
 
 
 def _read_founding(reader: Reader) -> tuple[Roster, bytes]:
-    require(reader.take(5) == b"MTRF\x01", "this is not a roster of format 1")
+    magic, form = reader.take(4), reader.u(8)
+    require(magic == b"MTRF" and form in FORMATS, "this is not a roster of format 1 or 2")
     require(reader.u(32) == 1, "the roster is a draft")
     authority = reader.take(32)
-    reader.i64()
+    sealed = reader.i64()
     limits = [(0, 200_000), (0, 400_000), (0, 100_000), (0, 100_000), (1, 10**7), (0, 10**9), (0, 10**12),
               (80, 65_000), (100, 20_000)]
     figures = [reader.i64() for _ in limits]
-    roster = Roster(authority, Terms(reader.u(8), *figures[:-1]))
+    roster = Roster(authority, Terms(reader.u(8), *figures[:-1]), eras=[Change(1, sealed)])
     require(all(least <= figure <= most for figure, (least, most) in zip(figures, limits))
             and not 0 < roster.terms.bit_rate < 1000 and roster.terms.tolerated_faults <= 1,
             "a term of the roster is out of range")
+    places = 0
+    if form > 1:
+        _check_calendar(reader)
+        places = reader.u(32)
     count = reader.u(32)
     voters = [reader.u(32) for _ in range(reader.u(8))]
     for _ in range(count):
         _enrol(roster, reader)
+    placed = [_place(roster, reader) for _ in range(places)]
+    require(placed == sorted(set(placed)), "the roster's places are out of order")
     _seat(roster, voters)
     head = sha256(reader.since(0)).digest()
     require(signed_by([authority], b"MTRF" + head, reader.take(64)), "the roster's signature is not its authority's")
@@ -145,22 +185,31 @@ def _read_founding(reader: Reader) -> tuple[Roster, bytes]:
 def _read_update(roster: Roster, head: bytes, reader: Reader) -> bytes:
     start = reader.place
     roster.version += 1
-    require(reader.take(5) == b"MTRU\x01" and reader.u(32) == roster.version <= 200_000 and reader.take(32) == head,
+    require(reader.take(4) == b"MTRU" and reader.u(8) in FORMATS and reader.u(32) == roster.version <= 200_000
+            and reader.take(32) == head,
             f"version {roster.version} of the roster does not follow from the one before")
     change, kind = Change(roster.version, reader.i64()), reader.u(8)
     items = Reader(reader.take(reader.u(16)))
     require(signed_by([roster.authority], reader.since(start), reader.take(64)),
             f"version {roster.version} of the roster is not signed by its authority")
-    require(ENROL <= kind <= RESEAT and 1 <= items.left() <= 768, "an update of the roster is malformed")
+    require(ENROL <= kind <= SET_GATEWAY and 1 <= items.left() <= 768, "an update of the roster is malformed")
     voters = []
     while items.left():
         if kind == ENROL:
-            _enrol(roster, items)
-        elif kind == RESEAT:
+            _enrol(roster, items, change.effective)
+        elif kind in (RESEAT, NEW_ERA):
             voters.append(items.u(32))
+        elif kind == CALENDAR:
+            _check_calendar(items)
+        elif kind == PLACE:
+            _place(roster, items)
+        elif kind == SET_GATEWAY:
+            _set_gateway(roster, items)
         else:
             _change_keys(roster, kind, change, items)
-    if kind == RESEAT:
+    if kind == NEW_ERA:
+        roster.eras.append(change)
+    if voters:
         _seat(roster, voters)
     return sha256(reader.since(start)).digest()
 
@@ -169,6 +218,7 @@ def read_roster(data: bytes) -> Roster:
     """Checks the file against the authority that it names. Whether to trust that authority is up to the caller."""
     reader = Reader(data)
     roster, head = _read_founding(reader)
+    roster.heads.append(head)
     while reader.left():
-        head = _read_update(roster, head, reader)
+        roster.heads.append(_read_update(roster, roster.heads[-1], reader))
     return roster

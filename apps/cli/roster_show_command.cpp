@@ -31,12 +31,13 @@ struct Step {
 
 Step step_to(const Roster& roster, std::uint32_t version) {
   if (version == roster_format::kFirstVersion) return {};
-  constexpr std::array<std::string_view, 5> kNames{"enrol", "rotate", "retire", "revoke", "reseat"};
+  constexpr std::array<std::string_view, 9> kNames{"enrol", "rotate",   "retire", "revoke", "reseat",
+                                                   "era",   "calendar", "place",  "gateway"};
   Reader section(roster.section(version));
   const roster_format::Update update = roster_format::read_update(section);
   Step step{kNames.at(static_cast<std::size_t>(update.change) - 1)};
   DeviceId enrolled = roster.at_version(version - 1)->size();
-  for (Reader in(update.items); !in.rest().empty();) {
+  for (Reader in(update.items); !in.rest().empty() && update.change != Change::calendar;) {
     Reader item(in.raw(roster_format::item_bytes(update.change)));
     step.devices.push_back(update.change == Change::enrol ? enrolled++ : item.word<DeviceId>());
   }

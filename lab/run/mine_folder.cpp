@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "common/base/error.h"
-#include "device/roster/builder.h"
 #include "host/ipc/connection.h"
 #include "host/os/files.h"
 #include "host/os/folder.h"
@@ -100,8 +99,7 @@ void MineFolder::provision(const Scenario& scenario, std::span<const DeviceNumbe
   fs::remove(path_ / kClockFile);
   if (!fs::exists(path_ / kAuthorityFile)) write_key(path_ / kAuthorityFile, cast.authority(scheme));
   if (!fs::exists(roster)) {
-    save_roster(roster, *open_roster(build_roster(cast.authority(scheme), cast.rules(), cast.entries(scheme)),
-                                     scheme));
+    save_roster(roster, *cast.roster(scheme));
   }
   for (const DeviceNumber device : devices) {
     const fs::path folder = of(device);

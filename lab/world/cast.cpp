@@ -20,6 +20,8 @@ KeyPair key_from(Random random, const Scheme& scheme) {
 
 }  // namespace
 
+std::string name_of(DeviceNumber device) { return "lab-" + std::to_string(device); }
+
 Cast::Cast(const Scenario& scenario)
     : scenario_(&scenario), ids_(scenario.devices()), numbers_(scenario.devices()) {
   std::iota(numbers_.begin(), numbers_.end(), 0);
@@ -40,7 +42,10 @@ std::vector<RosterEntry> Cast::entries(const Scheme& scheme) const {
   std::vector<RosterEntry> entries;
   entries.reserve(numbers_.size());
   for (const DeviceNumber device : numbers_) {
-    entries.push_back({.key = key_of(device, scheme).public_key, .vehicle = scenario_->is_vehicle(device)});
+    entries.push_back({.key = key_of(device, scheme).public_key,
+                       .vehicle = scenario_->is_vehicle(device),
+                       .name = name_of(device),
+                       .gateway = scenario_->is_gateway(device)});
   }
   for (const DeviceNumber device : anchor_devices(*scenario_)) entries[ids_[device]].anchor = true;
   return entries;

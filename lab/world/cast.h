@@ -12,6 +12,9 @@ namespace meshtime::lab {
 /// When the roster was sealed: the day before the run.
 inline constexpr TrueTime kSealed = kStart - 86'400 * kSecond;
 
+/// A device's name in the roster, and so in its records.
+std::string name_of(DeviceNumber device);
+
 /// Costs eight bytes a device; keys are made when asked for. The scenario must outlive it.
 class Cast {
  public:

@@ -140,8 +140,11 @@ class Rosters(unittest.TestCase):
         cases = [(RESEAT, u32(others[0], *voters[1:]), "good"), (RESEAT, u32(*others[:31]), "refused"),
                  (RESEAT, u32(voters[1], *voters[1:]), "refused"), (RETIRE, u32(0), "refused"),
                  (REVOKE, u32(0, 0), "refused"), (REVOKE, u32(10**6), "refused"), (REVOKE, b"", "refused"),
-                 (ROTATE, (u32(0) + bytes(self.new_key.verify_key)) * 2, "refused"), (6, u32(0), "refused"),
-                 (ENROL, bytes(self.new_key.verify_key) + b"\x08" + bytes(31), "refused")]
+                 (ROTATE, (u32(0) + bytes(self.new_key.verify_key)) * 2, "refused"), (10, u32(0), "refused"),
+                 (6, u32(*others[:31]), "good"), (6, u32(0, 0), "refused"), (7, b"\x02" + u32(0, 1), "good"),
+                 (7, b"\x03" + u32(0, 1), "refused"), (8, u32(0) + bytes(60), "good"),
+                 (8, u32(10**6) + bytes(60), "refused"), (9, u32(0) + b"\x01", "good"), (9, u32(0) + b"\x02", "refused"),
+                 (ENROL, bytes(self.new_key.verify_key) + b"\x10" + bytes(31), "refused")]
         for change, items, outcome in cases:
             with self.subTest(change=change, items=items.hex()):
                 self.mint = Mint(ROSTER).update(change, items)

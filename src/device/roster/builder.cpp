@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <set>
 
 #include "common/base/error.h"
 #include "device/roster/rules.h"
@@ -32,7 +33,7 @@ class KeyOwners {
 };
 
 /// The candidates with the lowest tickets, lowest first. A ticket depends on no key that a device chooses.
-std::vector<DeviceId> draw_voters(const std::vector<DeviceId>& candidates, const PublicKey& authority,
+std::vector<DeviceId> lowest_tickets(const std::vector<DeviceId>& candidates, const PublicKey& authority,
                                   const Scheme& scheme) {
   std::vector<std::pair<Digest, DeviceId>> tickets;
   for (const DeviceId device : candidates) {
@@ -67,16 +68,28 @@ Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<c
   const auto devices = static_cast<DeviceId>(entries.size());
   KeyOwners owners;
   std::vector<DeviceId> fixed;
+  Writer places;
   for (DeviceId device = 0; device < devices; ++device) {
     owners.add(entries[device].key, device);
     if (!entries[device].vehicle && !entries[device].collector) fixed.push_back(device);
+    if (!entries[device].place.empty()) roster_format::write_place(places, device, entries[device].place);
   }
   Writer out;
   roster_format::write_header(out, {version, authority.public_key, effective, rules, devices,
-                                    draw_voters(fixed, authority.public_key, scheme)});
+                                    lowest_tickets(fixed, authority.public_key, scheme), static_cast<std::uint32_t>(places.view().size() / roster_format::kPlaceItemBytes)});
   for (const RosterEntry& entry : entries) roster_format::write_entry(out, entry);
+  out.raw(places.view());
   out.raw(scheme.sign(authority, roster_format::founding_message(scheme.digest(out.view()))));
   return out.take();
+}
+
+std::vector<DeviceId> draw_voters(const Roster& roster, std::span<const DeviceId> candidates) {
+  std::set<DeviceId> fixed;
+  for (const DeviceId device : candidates) {
+    const auto entry = roster.entry(device);
+    if (entry && !entry->vehicle && !entry->revoked) fixed.insert(device);
+  }
+  return lowest_tickets({fixed.begin(), fixed.end()}, roster.authority(), roster.scheme());
 }
 
 std::optional<std::vector<DeviceId>> next_voters(const Roster& roster) {
@@ -85,7 +98,7 @@ std::optional<std::vector<DeviceId>> next_voters(const Roster& roster) {
     const auto entry = roster.entry(device);
     if (entry && !entry->vehicle && !entry->revoked) fixed.push_back(device);
   }
-  const std::vector<DeviceId> drawn = draw_voters(fixed, roster.authority(), roster.scheme());
+  const std::vector<DeviceId> drawn = draw_voters(roster, fixed);
   const Seats& now = *roster.seats(roster.seating());
   std::vector<DeviceId> next = now.voters;
   const auto joining = std::find_if(drawn.begin(), drawn.end(), [&](DeviceId d) { return !among(next, d); });
@@ -112,11 +125,13 @@ RosterPtr RosterAuthority::enrol(const Roster& roster, std::span<const RosterEnt
   KeyOwners owners(roster);
   DeviceId device = roster.size();
   Writer items;
+  std::vector<NewPlace> places;
   for (const RosterEntry& entry : entries) {
+    if (!entry.place.empty()) places.push_back({device, entry.place});
     owners.add(entry.key, device++);
     roster_format::write_entry(items, entry);
   }
-  return sign(roster, Change::enrol, items.view());
+  return place(*sign(roster, Change::enrol, items.view()), places);
 }
 
 RosterPtr RosterAuthority::rotate(const Roster& roster, std::span<const NewKey> keys) const {
@@ -140,6 +155,33 @@ RosterPtr RosterAuthority::revoke(const Roster& roster, std::span<const DeviceId
 
 RosterPtr RosterAuthority::reseat(const Roster& roster, std::span<const DeviceId> voters) const {
   return sign(roster, Change::reseat, device_list(voters));
+}
+
+RosterPtr RosterAuthority::new_era(const Roster& roster, std::span<const DeviceId> voters) const {
+  if (voters.empty() || voters.size() > kMaxVoters)
+    throw BadInput(fmt::format("a new era needs 1 to {} voters, not {}", kMaxVoters, voters.size()));
+  return sign(roster, Change::new_era, device_list(voters));
+}
+
+RosterPtr RosterAuthority::rate_calendar(const Roster& roster, CalendarKind kind, Nanos tick) const {
+  Writer item;
+  roster_format::write_calendar(item, {.calendar = kind, .calendar_tick = tick});
+  return sign(roster, Change::calendar, item.view());
+}
+
+RosterPtr RosterAuthority::place(const Roster& roster, std::span<const NewPlace> places) const {
+  Writer items;
+  for (const NewPlace& next : places) roster_format::write_place(items, next.device, next.place);
+  return sign(roster, Change::place, items.view());
+}
+
+RosterPtr RosterAuthority::set_gateways(const Roster& roster, std::span<const DeviceId> devices, bool gateway) const {
+  Writer items;
+  for (const DeviceId device : devices) {
+    items.word(device);
+    items.byte(gateway ? 1 : 0);
+  }
+  return sign(roster, Change::gateway, items.view());
 }
 
 RosterPtr RosterAuthority::sign(const Roster& roster, Change change, ByteView items) const {

@@ -18,6 +18,15 @@ Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<c
 /// they are those already.
 std::optional<std::vector<DeviceId>> next_voters(const Roster& roster);
 
+/// Up to `kMaxVoters` of the candidates, by a draw that no device can influence. Vehicles, collectors and
+/// revoked devices are passed over.
+std::vector<DeviceId> draw_voters(const Roster& roster, std::span<const DeviceId> candidates);
+
+struct NewPlace {
+  DeviceId device = 0;
+  std::string place;
+};
+
 struct NewKey {
   DeviceId device = 0;
   PublicKey key{};
@@ -37,6 +46,11 @@ class RosterAuthority {
   [[nodiscard]] RosterPtr revoke(const Roster& roster, std::span<const DeviceId> devices) const;
   /// The caller must first have seen a mine-wide certificate of the roster's present seating.
   [[nodiscard]] RosterPtr reseat(const Roster& roster, std::span<const DeviceId> voters) const;
+  /// Starts mine-wide time afresh from `effective`, with voters that need not overlap the last.
+  [[nodiscard]] RosterPtr new_era(const Roster& roster, std::span<const DeviceId> voters) const;
+  [[nodiscard]] RosterPtr rate_calendar(const Roster& roster, CalendarKind kind, Nanos tick) const;
+  [[nodiscard]] RosterPtr place(const Roster& roster, std::span<const NewPlace> places) const;
+  [[nodiscard]] RosterPtr set_gateways(const Roster& roster, std::span<const DeviceId> devices, bool gateway) const;
 
  private:
   [[nodiscard]] RosterPtr sign(const Roster& roster, roster_format::Change change, ByteView items) const;

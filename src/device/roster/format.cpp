@@ -13,6 +13,7 @@ constexpr Magic kUpdateMagic{'M', 'T', 'R', 'U'};
 constexpr unsigned kVehicle = 1;
 constexpr unsigned kAnchor = 2;
 constexpr unsigned kCollector = 4;
+constexpr unsigned kGateway = 8;
 constexpr std::size_t kFlagsAt = sizeof(PublicKey);
 
 void write_signed(Writer& out, std::int64_t value) { out.word(static_cast<std::uint64_t>(value)); }
@@ -23,12 +24,24 @@ constexpr std::array kRatings{
     &Ratings::offset_ppb, &Ratings::shock_ppb,      &Ratings::wander_ppb_s, &Ratings::vehicle_wander_ppb_s,
     &Ratings::tick_ns,    &Ratings::fixed_delay_ns, &Ratings::bit_rate,     &Ratings::max_frame_bytes};
 
-void expect_start(Reader& in, const Magic& magic, const char* what) {
+template <std::size_t Size>
+void write_text(Writer& out, const char* what, const std::string& text) {
+  if (text.size() > Size) throw BadInput(fmt::format("the {} \"{}\" is longer than {} bytes", what, text, Size));
+  std::array<std::uint8_t, Size> padded{};
+  std::copy(text.begin(), text.end(), padded.begin());
+  out.raw(padded);
+}
+
+std::string read_text(ByteView padded) { return {padded.begin(), std::find(padded.begin(), padded.end(), 0)}; }
+
+/// Returns the format.
+std::uint8_t expect_start(Reader& in, const Magic& magic, const char* what) {
   if (in.array<4>() != magic) throw BadInput(fmt::format("not a meshtime {}", what));
   const std::uint8_t format = in.byte();
-  if (in.ok() && format != kFormat) {
-    throw BadInput(fmt::format("the {} has format {}, and this program reads {}", what, format, kFormat));
+  if (in.ok() && (format == 0 || format > kFormat)) {
+    throw BadInput(fmt::format("the {} has format {}, and this program reads 1 to {}", what, format, kFormat));
   }
+  return format;
 }
 
 }  // namespace
@@ -42,7 +55,14 @@ std::size_t item_bytes(Change change) {
     case Change::retire:
     case Change::revoke:
     case Change::reseat:
+    case Change::new_era:
       return sizeof(DeviceId);
+    case Change::calendar:
+      return 1 + sizeof(Nanos);
+    case Change::place:
+      return kPlaceItemBytes;
+    case Change::gateway:
+      return sizeof(DeviceId) + 1;
   }
   return 0;
 }
@@ -56,13 +76,15 @@ void write_header(Writer& out, const Header& header) {
   for (const auto rating : kRatings) write_signed(out, header.rules.ratings.*rating);
   write_signed(out, header.rules.frames_per_ks);
   out.byte(static_cast<std::uint8_t>(header.rules.tolerated_faults));
+  write_calendar(out, header.rules);
+  out.word(header.places);
   out.word(header.devices);
   out.byte(static_cast<std::uint8_t>(header.voters.size()));
   for (const DeviceId voter : header.voters) out.word(voter);
 }
 
 Header read_header(Reader& in) {
-  expect_start(in, kFoundingMagic, "roster");
+  const std::uint8_t format = expect_start(in, kFoundingMagic, "roster");
   Header header;
   header.version = in.word<std::uint32_t>();
   header.authority = in.array<sizeof(PublicKey)>();
@@ -70,11 +92,15 @@ Header read_header(Reader& in) {
   for (const auto rating : kRatings) header.rules.ratings.*rating = read_signed(in);
   header.rules.frames_per_ks = read_signed(in);
   header.rules.tolerated_faults = in.byte();
+  if (format > 1) {
+    read_calendar(in, header.rules);
+    header.places = in.word<std::uint32_t>();
+  }
   header.devices = in.word<std::uint32_t>();
   header.voters.resize(in.byte());
   for (DeviceId& voter : header.voters) voter = in.word<DeviceId>();
   if (!in.ok()) throw BadInput("the roster is cut short in its header");
-  if (header.version > kFirstVersion || header.devices > kMaxDevices) {
+  if (header.version > kFirstVersion || header.devices > kMaxDevices || header.places > header.devices) {
     throw BadInput("the roster's header is damaged");
   }
   return header;
@@ -88,36 +114,48 @@ Bytes founding_message(const Digest& digest) {
 }
 
 void write_entry(Writer& out, const RosterEntry& entry) {
-  if (entry.name.size() > kMaxNameBytes) {
-    throw BadInput(fmt::format("the name \"{}\" is longer than {} bytes", entry.name, kMaxNameBytes));
-  }
   if (entry.revoked) throw BadInput("a device cannot be enrolled as revoked");
   const unsigned kind = entry.vehicle ? kVehicle : 0;
   out.raw(entry.key);
-  out.byte(static_cast<std::uint8_t>((entry.collector ? kCollector : kind) | (entry.anchor ? kAnchor : 0)));
-  std::array<std::uint8_t, kMaxNameBytes> name{};
-  std::copy(entry.name.begin(), entry.name.end(), name.begin());
-  out.raw(name);
+  out.byte(static_cast<std::uint8_t>((entry.collector ? kCollector : kind) | (entry.anchor ? kAnchor : 0) | (entry.gateway ? kGateway : 0)));
+  write_text<kMaxNameBytes>(out, "name", entry.name);
 }
 
 PublicKey entry_key(ByteView bytes) { return Reader(bytes).array<sizeof(PublicKey)>(); }
 
 RosterEntry read_entry(ByteView bytes) {
   const unsigned flags = bytes[kFlagsAt];
-  const ByteView name = bytes.subspan(kFlagsAt + 1, kMaxNameBytes);
   return {.key = entry_key(bytes),
           .vehicle = (flags & (kVehicle | kCollector)) != 0,
           .anchor = (flags & kAnchor) != 0,
           .collector = (flags & kCollector) != 0,
-          .name = {name.begin(), std::find(name.begin(), name.end(), 0)}};
+          .name = read_text(bytes.subspan(kFlagsAt + 1, kMaxNameBytes)),
+          .gateway = (flags & kGateway) != 0};
 }
 
 bool any_anchor(ByteView entries) {
   unsigned flags = 0;
   for (std::size_t at = kFlagsAt; at < entries.size(); at += kEntryBytes) flags |= entries[at];
-  if (flags > (kVehicle | kAnchor | kCollector)) throw BadInput("a roster entry has an unknown role");
+  if (flags > (kVehicle | kAnchor | kCollector | kGateway)) throw BadInput("a roster entry has an unknown role");
   return (flags & kAnchor) != 0;
 }
+
+void write_calendar(Writer& out, const MineRules& rules) {
+  out.byte(static_cast<std::uint8_t>(rules.calendar));
+  write_signed(out, rules.calendar_tick);
+}
+
+void read_calendar(Reader& in, MineRules& rules) {
+  rules.calendar = static_cast<CalendarKind>(in.byte());
+  rules.calendar_tick = read_signed(in);
+}
+
+void write_place(Writer& out, DeviceId device, const std::string& place) {
+  out.word(device);
+  write_text<kMaxPlaceBytes>(out, "place", place);
+}
+
+std::string read_place(ByteView item) { return read_text(item.subspan(sizeof(DeviceId), kMaxPlaceBytes)); }
 
 void write_update(Writer& out, const Update& update) {
   out.raw(kUpdateMagic);

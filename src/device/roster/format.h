@@ -6,8 +6,9 @@
 
 namespace meshtime::roster_format {
 
-inline constexpr std::uint8_t kFormat = 1;
+inline constexpr std::uint8_t kFormat = 2;  ///< Format 1 has no calendar and no places in its founding list.
 inline constexpr std::size_t kEntryBytes = 64;
+inline constexpr std::size_t kPlaceItemBytes = sizeof(DeviceId) + kMaxPlaceBytes;
 inline constexpr std::size_t kMaxPayloadBytes = 768;  ///< Keeps an update within a frame of 1,024 bytes.
 inline constexpr std::uint32_t kMaxVersion = 200'000;
 inline constexpr std::size_t kMaxFileBytes = std::size_t{256} << 20U;
@@ -23,9 +24,20 @@ struct Header {
   MineRules rules;
   std::uint32_t devices = 0;
   std::vector<DeviceId> voters;
+  std::uint32_t places = 0;  ///< How many items with a place follow the entries, in order of device.
 };
 
-enum class Change : std::uint8_t { enrol = 1, rotate = 2, retire = 3, revoke = 4, reseat = 5 };
+enum class Change : std::uint8_t {
+  enrol = 1,
+  rotate,
+  retire,
+  revoke,
+  reseat,
+  new_era,
+  calendar,
+  place,
+  gateway,
+};
 
 struct Update {
   std::uint32_t version = 0;
@@ -50,6 +62,12 @@ RosterEntry read_entry(ByteView bytes);
 PublicKey entry_key(ByteView bytes);
 /// Checks the flags of entries laid end to end, and says whether any is an anchor.
 bool any_anchor(ByteView entries);
+
+void write_calendar(Writer& out, const MineRules& rules);
+void read_calendar(Reader& in, MineRules& rules);
+void write_place(Writer& out, DeviceId device, const std::string& place);
+/// Takes `kPlaceItemBytes` bytes.
+std::string read_place(ByteView item);
 
 /// The update without its signature, which is what the authority signs.
 void write_update(Writer& out, const Update& update);

@@ -9,6 +9,7 @@ namespace meshtime {
 
 using roster_format::Change;
 using roster_format::kEntryBytes;
+using roster_format::kPlaceItemBytes;
 
 namespace {
 
@@ -25,16 +26,22 @@ RosterHistory::RosterHistory(ByteView file, std::shared_ptr<const void> owner, c
   Reader in(file);
   header_ = roster_format::read_header(in);
   const ByteView entries = in.raw(header_.devices * kEntryBytes);
+  founding_places_ = in.raw(header_.places * kPlaceItemBytes);
   const ByteView body = consumed(file, in);
   const auto signature = in.array<sizeof(Signature)>();
   if (!in.ok()) throw BadInput("the roster is cut short in its list of devices");
-  founding_digest_ = scheme.digest(body);
-  if (!scheme.verify(header_.authority, roster_format::founding_message(founding_digest_), signature)) {
+  const Digest head = scheme.digest(body);
+  if (!scheme.verify(header_.authority, roster_format::founding_message(head), signature)) {
     throw BadInput("the roster is damaged: the authority's signature does not match");
   }
   validate(header_.rules);
   blocks_.push_back({0, entries});
-  versions_.push_back({consumed(file, in), header_.devices, 0, roster_format::any_anchor(entries)});
+  versions_.push_back({consumed(file, in), header_.devices, 0, roster_format::any_anchor(entries), header_.rules, {0, header_.effective}, head});
+  for (std::uint32_t index = 0; index < header_.places; ++index) {
+    require_enrolled(placed_device(index));
+    if (index > 0 && placed_device(index) <= placed_device(index - 1))
+      throw BadInput("the roster's places are out of order");
+  }
   seat(header_.voters);
   append(in.rest(), std::move(owner));
 }
@@ -47,7 +54,7 @@ void RosterHistory::append(ByteView updates, std::shared_ptr<const void> owner) 
     const ByteView body = consumed(start, in);
     const auto signature = in.array<sizeof(Signature)>();
     if (header_.version == roster_format::kDraftVersion) throw BadInput("a draft roster takes no updates");
-    if (update.version != newest() + 1 || update.previous != head(newest())) {
+    if (update.version != newest() + 1 || update.previous != versions_.back().head) {
       throw BadInput(fmt::format("roster update {} does not follow from this roster's version {}",
                                  update.version, newest()));
     }
@@ -59,8 +66,8 @@ void RosterHistory::append(ByteView updates, std::shared_ptr<const void> owner) 
   }
 }
 
-Digest RosterHistory::head(std::uint32_t version) const {
-  return version == header_.version ? founding_digest_ : scheme_->digest(at(version).section);
+void RosterHistory::require_enrolled(DeviceId device) const {
+  if (device >= versions_.back().size) throw BadInput(fmt::format("device {} is not in the roster", device));
 }
 
 void RosterHistory::apply(const roster_format::Update& update, ByteView section) {
@@ -70,27 +77,44 @@ void RosterHistory::apply(const roster_format::Update& update, ByteView section)
   versions_.push_back(versions_.back());
   Version& next = versions_.back();
   next.section = section;
+  next.head = scheme_->digest(section);
   if (update.change == Change::enrol) {
-    blocks_.push_back({next.size, update.items});
+    blocks_.push_back({next.size, update.items, update.effective});
     next.size += static_cast<DeviceId>(update.items.size() / kEntryBytes);
     next.has_anchors = roster_format::any_anchor(update.items) || next.has_anchors;
     if (next.size > kMaxDevices)
       throw BadInput(fmt::format("a roster holds at most {} devices", kMaxDevices));
-  } else if (update.change == Change::reseat) {
+  } else if (update.change == Change::reseat || update.change == Change::new_era) {
+    if (update.change == Change::new_era) next.era = {next.era.number + 1, update.effective};
     std::vector<DeviceId> voters;
     for (Reader in(update.items); !in.rest().empty();) voters.push_back(in.word<DeviceId>());
     seat(std::move(voters));
     ++next.seating;
+  } else if (update.change == Change::calendar) {
+    for (Reader in(update.items); !in.rest().empty(); validate(next.rules))
+      roster_format::read_calendar(in, next.rules);
+  } else if (update.change == Change::place || update.change == Change::gateway) {
+    amend(update);
   } else {
     change_keys(update);
+  }
+}
+
+void RosterHistory::amend(const roster_format::Update& update) {
+  for (Reader in(update.items); !in.rest().empty();) {
+    const ByteView item = in.raw(roster_format::item_bytes(update.change));
+    const auto device = Reader(item).word<DeviceId>();
+    require_enrolled(device);
+    if (update.change == Change::gateway && item.back() > 1)
+      throw BadInput(fmt::format("roster update {} is malformed", update.version));
+    amendments_.emplace(device, Amendment{update.version, update.change, item});
   }
 }
 
 void RosterHistory::change_keys(const roster_format::Update& update) {
   for (Reader in(update.items); !in.rest().empty();) {
     const auto device = in.word<DeviceId>();
-    if (device >= versions_.back().size)
-      throw BadInput(fmt::format("device {} is not in the roster", device));
+    require_enrolled(device);
     const std::vector<KeyTerm> held = keys(device, update.version);
     const bool rotating = held.size() > 1 && !held[1].ended;
     if (held.front().revoked) throw BadInput(fmt::format("device {} has been revoked", device));
@@ -118,33 +142,72 @@ void RosterHistory::seat(std::vector<DeviceId> voters) {
     }
   }
   Seats next = seats_of(std::move(voters), header_.rules);
-  if (!seatings_.empty() && !quorums_intersect(seatings_.back(), next)) {
+  next.era = versions_.back().era.number;
+  if (!seatings_.empty() && seatings_.back().era == next.era && !quorums_intersect(seatings_.back(), next)) {
     throw BadInput("the voters change too much at once: an old and a new quorum could disagree");
   }
   seatings_.push_back(std::move(next));
 }
 
-ByteView RosterHistory::entry_bytes(DeviceId device) const {
+const RosterHistory::Block& RosterHistory::block_of(DeviceId device) const {
   const auto after =
       std::upper_bound(blocks_.begin(), blocks_.end(), device,
                        [](DeviceId wanted, const Block& block) { return wanted < block.first; });
-  const Block& block = *std::prev(after);
+  return *std::prev(after);
+}
+
+ByteView RosterHistory::entry_bytes(DeviceId device) const {
+  const Block& block = block_of(device);
   return block.entries.subspan((device - block.first) * kEntryBytes, kEntryBytes);
 }
 
+DeviceId RosterHistory::placed_device(std::uint32_t index) const {
+  return Reader(founding_places_.subspan(index * kPlaceItemBytes)).word<DeviceId>();
+}
+
+std::string RosterHistory::founding_place(DeviceId device) const {
+  for (std::uint32_t low = 0, high = header_.places; low < high;) {
+    const std::uint32_t middle = low + (high - low) / 2;
+    const DeviceId found = placed_device(middle);
+    if (found == device) return roster_format::read_place(founding_places_.subspan(middle * kPlaceItemBytes));
+    if (found < device) {
+      low = middle + 1;
+    } else {
+      high = middle;
+    }
+  }
+  return {};
+}
+
+RosterEntry RosterHistory::entry(DeviceId device, std::uint32_t version) const {
+  RosterEntry found = roster_format::read_entry(entry_bytes(device));
+  found.place = founding_place(device);
+  for (auto [each, end] = amendments_.equal_range(device); each != end && each->second.version <= version; ++each) {
+    const Amendment& amendment = each->second;
+    if (amendment.change == Change::place) found.place = roster_format::read_place(amendment.item);
+    if (amendment.change == Change::gateway) found.gateway = amendment.item.back() != 0;
+  }
+  if (ever_changed(device)) {
+    const KeyTerm newest = keys(device, version).front();
+    found.key = newest.key;
+    found.revoked = newest.revoked;
+  }
+  return found;
+}
+
 std::vector<KeyTerm> RosterHistory::keys(DeviceId device, std::uint32_t version) const {
-  std::vector<KeyTerm> held{{roster_format::entry_key(entry_bytes(device))}};
+  std::vector<KeyTerm> held{{.key = roster_format::entry_key(entry_bytes(device)), .began = block_of(device).enrolled}};
   const auto found = events_.find(device);
   if (found == events_.end()) return held;
   for (const KeyEvent& event : found->second) {
     if (event.version > version) break;
     if (event.change == Change::rotate) {
-      held.insert(held.begin(), {event.key});
+      held.insert(held.begin(), {.key = event.key, .began = event.effective});
     } else if (event.change == Change::retire) {
       held[1].ended = event.effective;
     } else {
       for (KeyTerm& term : held) {
-        term = {term.key, std::min(term.ended.value_or(event.effective), event.effective), true};
+        term = {term.key, std::min(term.ended.value_or(event.effective), event.effective), true, term.began};
       }
     }
   }

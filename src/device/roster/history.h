@@ -23,6 +23,9 @@ class RosterHistory {
     DeviceId size = 0;
     std::uint32_t seating = 0;
     bool has_anchors = false;
+    MineRules rules;
+    Era era;
+    Digest head{};
   };
 
   [[nodiscard]] const roster_format::Header& header() const { return header_; }
@@ -33,11 +36,11 @@ class RosterHistory {
   [[nodiscard]] const Version& at(std::uint32_t version) const {
     return versions_[version - header_.version];
   }
-  [[nodiscard]] Digest head(std::uint32_t version) const;
   [[nodiscard]] const Seats& seats(std::uint32_t seating) const { return seatings_[seating]; }
 
   /// The bytes with which a device was enrolled.
   [[nodiscard]] ByteView entry_bytes(DeviceId device) const;
+  [[nodiscard]] RosterEntry entry(DeviceId device, std::uint32_t version) const;
   /// True if any version rotates or revokes the device's key.
   [[nodiscard]] bool ever_changed(DeviceId device) const { return events_.contains(device); }
   /// Newest first.
@@ -47,6 +50,13 @@ class RosterHistory {
   struct Block {
     DeviceId first = 0;
     ByteView entries;
+    std::optional<TrueTime> enrolled;  ///< Absent for the founding list.
+  };
+  /// An item that sets a device's place, or its gateway flag.
+  struct Amendment {
+    std::uint32_t version = 0;
+    roster_format::Change change = roster_format::Change::place;
+    ByteView item;
   };
   struct KeyEvent {
     std::uint32_t version = 0;
@@ -57,16 +67,22 @@ class RosterHistory {
 
   void apply(const roster_format::Update& update, ByteView section);
   void change_keys(const roster_format::Update& update);
+  void amend(const roster_format::Update& update);
   void seat(std::vector<DeviceId> voters);
+  [[nodiscard]] const Block& block_of(DeviceId device) const;
+  [[nodiscard]] DeviceId placed_device(std::uint32_t index) const;
+  [[nodiscard]] std::string founding_place(DeviceId device) const;
+  void require_enrolled(DeviceId device) const;
 
   const Scheme* scheme_;
   std::vector<std::shared_ptr<const void>> owners_;
   roster_format::Header header_;
-  Digest founding_digest_{};
+  ByteView founding_places_;
   std::vector<Version> versions_;
   std::vector<Block> blocks_;
   std::vector<Seats> seatings_;
   std::map<DeviceId, std::vector<KeyEvent>> events_;
+  std::multimap<DeviceId, Amendment> amendments_;
 };
 
 }  // namespace meshtime

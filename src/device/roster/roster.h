@@ -25,6 +25,8 @@ struct RosterEntry {
   /// Only fetches logs. It is read back as a `vehicle` too, as it has no say in the time.
   bool collector = false;
   std::string name;  ///< Optional, for people: UTF-8, at most `kMaxNameBytes`.
+  bool gateway = false;  ///< Has a cable to the archive.
+  std::string place;     ///< Optional: where it is, in at most `kMaxPlaceBytes` of UTF-8.
 };
 
 /// One of the keys that a device has held.
@@ -33,6 +35,8 @@ struct KeyTerm {
   /// When the authority stopped answering for the key. Absent while it is live.
   std::optional<TrueTime> ended;
   bool revoked = false;  ///< The device was revoked, as opposed to the key being retired after a rotation.
+  /// The date of the update that brought the key in. Absent for a founding key.
+  std::optional<TrueTime> began;
 };
 
 /// What a calendar clock does while its device has no power.
@@ -63,11 +67,14 @@ struct MineRules {
 inline constexpr std::size_t kMaxVoters = 31;
 inline constexpr DeviceId kMaxDevices = 1'000'000;
 inline constexpr std::size_t kMaxNameBytes = 31;
+inline constexpr std::size_t kMaxPlaceBytes = 60;
 
-/// The voters from one change of seats to the next. Quorums of consecutive seatings share a sound voter.
+/// The voters from one change of seats to the next. Quorums of consecutive seatings of one era share
+/// a sound voter.
 struct Seats {
   std::vector<DeviceId> voters;
   std::size_t faulty = 0;
+  std::uint32_t era = 0;
   [[nodiscard]] std::size_t quorum() const { return (voters.size() + faulty) / 2 + 1; }
 };
 
@@ -99,8 +106,8 @@ class Roster {
   [[nodiscard]] virtual std::size_t faulty_voters() const = 0;
   [[nodiscard]] std::size_t quorum() const { return (voters().size() + faulty_voters()) / 2 + 1; }
 
-  /// How many times the seats have changed. A certificate names its seating, and a voter never returns to
-  /// an earlier one: a mine-wide certificate is then the proof that the seats may change again.
+  /// How many times the seats have changed, new eras included. A vote names its seating, and a voter never
+  /// returns to an earlier one: a quorum of votes is then the proof that the seats may change again.
   [[nodiscard]] virtual std::uint32_t seating() const = 0;
   /// This seating or an earlier one; null for a later one. Valid as long as the roster.
   [[nodiscard]] virtual const Seats* seats(std::uint32_t seating) const = 0;

@@ -31,6 +31,8 @@ void validate(const MineRules& rules) {
   within("the largest frame", rated.max_frame_bytes, 80, 65'000, "bytes");
   within("the number of tolerated faults", rules.tolerated_faults, 0, 1, "in a neighbourhood");
   within("the frame budget", rules.frames_per_ks, 100, 20'000, "frames per 1,000 s");
+  within("the calendar's tick", rules.calendar_tick, 1, 60 * kSecond, "ns");
+  if (rules.calendar > CalendarKind::battery) throw BadInput("the kind of calendar is not known");
 }
 
 Seats seats_of(std::vector<DeviceId> voters, const MineRules& rules) {

@@ -18,16 +18,16 @@ class SignedRoster final : public Roster {
 
   [[nodiscard]] const PublicKey& authority() const override { return history_->header().authority; }
   [[nodiscard]] std::uint32_t version() const override { return version_; }
-  [[nodiscard]] const MineRules& rules() const override { return history_->header().rules; }
+  [[nodiscard]] const MineRules& rules() const override { return state_.rules; }
   [[nodiscard]] TrueTime sealed() const override { return history_->header().effective; }
-  [[nodiscard]] Era era() const override { return {0, sealed()}; }
+  [[nodiscard]] Era era() const override { return state_.era; }
   [[nodiscard]] DeviceId size() const override { return state_.size; }
   [[nodiscard]] bool has_anchors() const override { return state_.has_anchors; }
   [[nodiscard]] std::span<const DeviceId> voters() const override { return seats_->voters; }
   [[nodiscard]] std::size_t faulty_voters() const override { return seats_->faulty; }
   [[nodiscard]] std::uint32_t seating() const override { return state_.seating; }
   [[nodiscard]] const Scheme& scheme() const override { return history_->scheme(); }
-  [[nodiscard]] Digest head() const override { return history_->head(version_); }
+  [[nodiscard]] Digest head() const override { return state_.head; }
 
   [[nodiscard]] const Seats* seats(std::uint32_t seating) const override {
     return seating <= state_.seating ? &history_->seats(seating) : nullptr;
@@ -35,13 +35,7 @@ class SignedRoster final : public Roster {
 
   [[nodiscard]] std::optional<RosterEntry> entry(DeviceId device) const override {
     if (device >= size()) return std::nullopt;
-    RosterEntry found = roster_format::read_entry(history_->entry_bytes(device));
-    if (history_->ever_changed(device)) {
-      const KeyTerm newest = keys(device).front();
-      found.key = newest.key;
-      found.revoked = newest.revoked;
-    }
-    return found;
+    return history_->entry(device, version_);
   }
 
   [[nodiscard]] bool verify(DeviceId device, ByteView message, const Signature& signature) const override {

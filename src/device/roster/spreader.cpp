@@ -6,6 +6,8 @@
 namespace meshtime {
 namespace {
 
+constexpr std::uint8_t kMessageFormat = 1;
+
 enum class Body : std::uint8_t { announcement = 0, update = 1 };
 
 constexpr int kEnoughAgreeing = 2;
@@ -22,7 +24,7 @@ ByteView mine_tag(const Roster& roster) { return ByteView(roster.authority()).fi
 
 Writer start_message(Body kind, const Roster& roster) {
   Writer out;
-  out.byte(roster_format::kFormat);
+  out.byte(kMessageFormat);
   out.raw(mine_tag(roster));
   out.byte(static_cast<std::uint8_t>(kind));
   return out;
@@ -41,7 +43,7 @@ void Spreader::on_message(ByteView body, Counter now) {
   const std::uint8_t format = in.byte();
   const auto tag = in.array<kMineTagBytes>();
   const auto kind = static_cast<Body>(in.byte());
-  if (!in.ok() || format != roster_format::kFormat) return;
+  if (!in.ok() || format != kMessageFormat) return;
   if (!std::equal(tag.begin(), tag.end(), mine_tag(*roster_).begin())) return;
   if (kind == Body::update) return on_update(in.rest(), now);
   const auto version = static_cast<std::uint32_t>(in.varint(roster_format::kMaxVersion));
