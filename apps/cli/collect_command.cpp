@@ -122,7 +122,7 @@ class Collection {
       if (!fs::exists(source / ipc::kSocketFile)) throw;
       return take_live(source);
     }
-    StoredRows disk(source / kStoreFile);
+    StoredRows disk(source / kStoreFile, {}, StoreReader::Check::whole);
     intake_.take(disk, source);
     if (!disk.breakage().empty())
       throw BadInput(disk.breakage() + "; every row that could be reached was taken");

@@ -12,6 +12,7 @@
 #include "host/os/folder.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
+#include "host/store/commit_log.h"
 #include "host/store/store.h"
 #include "lab/run/logbook.h"
 #include "lab/world/cast.h"
@@ -26,7 +27,9 @@ constexpr const char* kAuthorityFile = "authority.key";
 constexpr const char* kClockFile = "clock";
 constexpr Nanos kStartPatience = 10 * kSecond;
 
-std::array<std::string, 2> store_files() { return {kStoreFile, std::string(kStoreFile) + "-wal"}; }
+std::array<std::string, 3> store_files() {
+  return {commit_log_of(kStoreFile), kStoreFile, log_of(kStoreFile)};
+}
 
 bool locked(const fs::path& folder) {
   try {

@@ -1,10 +1,10 @@
 #include "inquiry/rows.h"
 
+#include <fmt/format.h>
+
 #include <set>
 
-#include "common/base/error.h"
 #include "device/record/layout.h"
-#include "host/os/descriptor.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -80,47 +80,14 @@ std::optional<Entry> Rows::entry(const LogId& log, Seq seq) {
   return found;
 }
 
-StoredRows::StoredRows(const std::filesystem::path& file, Descriptor lock) : lock_(std::move(lock)) {
-  if (!std::filesystem::exists(file)) return;
-  try {
-    database_ = std::make_unique<Database>(file, Database::Access::read);
-  } catch (const DatabaseError& error) {
-    if (!error.damage) throw BadInput(error.what());
-    breakage_ = error.what();
-  }
-}
-
-StoredRows::~StoredRows() {
-  database_.reset();
-  std::error_code ignored;
-  if (!scratch_.empty()) std::filesystem::remove_all(scratch_, ignored);
-}
-
 std::vector<Row> StoredRows::read(const KeyRange& range, std::vector<Bytes>& damaged) {
-  if (!database_) return {};
   try {
-    try {
-      return database_->read(range, damaged);
-    } catch (const DatabaseError& error) {
-      if (!error.damage || !breakage_.empty()) throw;
-      breakage_ = error.what();
-    }
-    salvage();
-    return database_->read(range, damaged);
+    return reader_.read(range, damaged);
   } catch (const std::runtime_error& error) {
     throw SourceLost(error.what());
   }
 }
 
-void StoredRows::salvage() {
-  std::string folder = std::filesystem::temp_directory_path() / "meshtime-salvage-XXXXXX";
-  if (mkdtemp(folder.data()) == nullptr) throw_errno("cannot make " + folder);
-  scratch_ = folder;
-  auto copy = std::make_unique<Database>(scratch_ / "rows", Database::Access::write);
-  copy->begin();
-  database_->salvage([&](const Row& row) { copy->put(row); });
-  copy->commit();
-  database_ = std::move(copy);
-}
+std::string StoredRows::breakage() const { return fmt::format("{}", fmt::join(reader_.damage(), "; ")); }
 
 }  // namespace meshtime::inquiry

@@ -6,7 +6,7 @@
 
 #include "device/record/disk_reader.h"
 #include "host/os/descriptor.h"
-#include "host/store/database.h"
+#include "host/store/reader.h"
 
 namespace meshtime::inquiry {
 
@@ -35,27 +35,21 @@ class Rows {
   std::optional<Entry> entry(const LogId& log, Seq seq);
 };
 
-/// A store's file, which is never changed. A missing file reads as empty. If the file's structure turns out
-/// to be broken, reading goes on from a private copy of every row that can still be reached.
+/// A store's files, which are never changed. See `StoreReader`.
 class StoredRows final : public Rows {
  public:
   /// Keeps `lock` for as long as it reads.
-  explicit StoredRows(const std::filesystem::path& file, Descriptor lock = {});
-  ~StoredRows() override;
-  StoredRows(const StoredRows&) = delete;
-  StoredRows& operator=(const StoredRows&) = delete;
+  explicit StoredRows(const std::filesystem::path& file, Descriptor lock = {},
+                      StoreReader::Check check = StoreReader::Check::quick)
+      : lock_(std::move(lock)), reader_(file, check) {}
 
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
-  /// What was found wrong with the file's structure; empty if nothing was.
-  [[nodiscard]] const std::string& breakage() const { return breakage_; }
+  /// What was found wrong with the files, and what that may have cost; empty if nothing was.
+  [[nodiscard]] std::string breakage() const;
 
  private:
-  void salvage();
-
   Descriptor lock_;
-  std::unique_ptr<Database> database_;
-  std::filesystem::path scratch_;
-  std::string breakage_;
+  StoreReader reader_;
 };
 
 /// Thrown by a read that says nothing about the rows, as when a device stops answering. It is no

@@ -34,6 +34,16 @@ struct DiskRequest {
 
 inline bool writes(const DiskRequest& request) { return !request.puts.empty() || !request.erases.empty(); }
 
+/// About how much of a store's file a row takes, and no less in a large store: its key is kept twice, in
+/// pages that are not quite full.
+inline std::size_t stored_size(std::size_t key_bytes, std::size_t value_bytes) {
+  constexpr std::size_t kPage = 4096;
+  const std::size_t cell = key_bytes + value_bytes + 20;
+  const std::size_t slack =
+      cell < kPage / 2 ? cell / 16 + cell * cell / (kPage - cell) : kPage / 2 + cell / 16;
+  return cell + slack + 2 * (key_bytes + 10);
+}
+
 struct DiskResult {
   std::uint64_t token = 0;
   std::string error;                   ///< Empty on success.

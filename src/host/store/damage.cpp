@@ -3,43 +3,15 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
-#include <array>
-#include <fstream>
-#include <utility>
-
-#include "common/base/codec.h"
 #include "host/os/folder.h"
-#include "host/store/database.h"
+#include "host/store/salvage.h"
+#include "host/store/sqlite_pages.h"
 #include "host/store/store.h"
 
 namespace meshtime {
 namespace {
 
 constexpr int kMaxDamageFolders = 16;
-constexpr std::size_t kRowsPerCommit = 1024;
-
-std::size_t copy_sound_rows(const std::filesystem::path& from, const std::filesystem::path& to) {
-  std::unique_ptr<Database> old;
-  try {
-    old = std::make_unique<Database>(from, Database::Access::read);
-  } catch (const DatabaseError& error) {
-    if (!error.damage) throw;
-  }
-  Database fresh(to, Database::Access::write);
-  std::size_t rows = 0;
-  fresh.begin();
-  const auto keep = [&](const Row& row) {
-    fresh.put(row);
-    if (++rows % kRowsPerCommit != 0) return;
-    fresh.commit();
-    fresh.empty_log();
-    fresh.begin();
-  };
-  if (old) old->salvage(keep);
-  fresh.commit();
-  fresh.empty_log();
-  return rows;
-}
 
 std::filesystem::path rebuilt_file(const std::filesystem::path& folder) {
   return (folder / kStoreFile) += ".rebuilt";
@@ -65,29 +37,29 @@ void finish_rebuild(const std::filesystem::path& folder) {
   if (std::filesystem::exists(rebuilt_file(folder))) swap_in_rebuilt(folder, make_damage_folder(folder));
 }
 
-int commits_beyond(const std::filesystem::path& log, std::int64_t sound_pages) {
-  // The layout is section 4.1 of SQLite's file format.
-  constexpr std::int64_t kLogHeader = 32;
-  constexpr std::int64_t kPageHeader = 24;
-  std::ifstream file(log, std::ios::binary);
-  std::array<std::uint8_t, kPageHeader> header{};
-  const auto load = [&](std::int64_t offset) {
-    return file.seekg(offset).read(reinterpret_cast<char*>(header.data()), header.size()).good();
+void check_files(const std::filesystem::path& file) {
+  const auto fail = [&](const std::string& how) {
+    throw DatabaseError(fmt::format("{} is damaged: {}", file.string(), how), true);
   };
-  const auto field = [&](std::size_t offset) { return Reader(ByteView(header).subspan(offset)); };
-  if (sound_pages < 0 || !load(0)) return 0;
-  const std::int64_t stride = kPageHeader + field(8).word<std::uint32_t>();
-  const auto salt = field(16).word<std::uint64_t>();
-  int commits = 0;
-  // A commit's last page is repeated to fill its sector, so a run of marked pages is one commit.
-  bool marked = false;
-  for (std::int64_t page = std::max<std::int64_t>(sound_pages - 1, 0); load(kLogHeader + page * stride);
-       ++page) {
-    if (field(8).word<std::uint64_t>() != salt) continue;
-    const bool follows_mark = std::exchange(marked, field(4).word<std::uint32_t>() != 0);
-    if (marked && !follows_mark && page >= sound_pages) ++commits;
-  }
-  return commits;
+  const SqlitePages pages(file);
+  const bool has_commit_log = std::filesystem::exists(commit_log_of(file));
+  // Beside a commit log, a commit that a power cut tore is in that log too.
+  if (pages.hidden_commits() > (has_commit_log ? 1 : 0))
+    fail(fmt::format("a bad byte in its write-ahead log hides {} commits", pages.hidden_commits()));
+  const std::uint64_t size = RawFile(file).size();
+  if (size == 0 && (has_commit_log || pages.count() > 0)) fail("it is missing or empty");
+  // A power cut can stop the file from growing, but the pages that it lacks are then in the log.
+  if (size % pages.page_bytes() != 0 &&
+      pages.versions(static_cast<std::uint32_t>(size / pages.page_bytes() + 1)) == 1)
+    fail("it ends in the middle of a page");
+}
+
+LoggedCommits logged_commits(const std::filesystem::path& file, const Database* database) {
+  const std::filesystem::path log = commit_log_of(file);
+  if (std::filesystem::exists(log)) return read_commit_log(log);
+  if (database == nullptr || !database->needs_commit_log()) return {};
+  return {.damage = {fmt::format("{} is damaged: {} is missing, so the latest commits are lost",
+                                 file.string(), log.filename().string())}};
 }
 
 std::filesystem::path make_damage_folder(const std::filesystem::path& folder) {
@@ -107,10 +79,10 @@ std::string rebuild_store(const std::filesystem::path& folder) {
   };
   remove_fresh();
   const std::filesystem::path aside = make_damage_folder(folder);
-  std::size_t rows = 0;
+  std::string found;
   try {
-    rows = copy_sound_rows(file, fresh);
-  } catch (const DatabaseError&) {
+    found = salvage(file, fresh);
+  } catch (const std::runtime_error&) {
     remove_fresh();
     std::filesystem::remove(aside);
     throw;
@@ -118,7 +90,7 @@ std::string rebuild_store(const std::filesystem::path& folder) {
   std::filesystem::rename(fresh, rebuilt_file(folder));
   remove_fresh();
   swap_in_rebuilt(folder, aside);
-  return fmt::format("{} sound rows were carried over, and the old files are in {}", rows, aside.string());
+  return fmt::format("{}. The old files are in {}", found, aside.string());
 }
 
 }  // namespace meshtime

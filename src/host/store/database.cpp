@@ -8,13 +8,15 @@
 #include <optional>
 
 #include "common/base/codec.h"
+#include "common/base/text.h"
 #include "common/crypto/crypto.h"
 #include "host/os/descriptor.h"
 
 namespace meshtime {
 namespace {
 
-constexpr std::int64_t kVersion = 1;
+/// A file says 2 while it needs its commit log, and 1 when it is whole without one.
+constexpr std::int64_t kVersion = 2;
 /// The application id repeats the version, so that a flipped bit cannot pass for a newer format.
 constexpr std::int64_t kApplication = 0x4D540000;
 
@@ -23,21 +25,14 @@ constexpr const char* kSettings =
     "PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=64; PRAGMA trusted_schema=OFF;"
     "PRAGMA cell_size_check=ON";
 constexpr const char* kWriterSettings =
-    "PRAGMA page_size=1024;"  // Larger pages would waste more of the file.
     "PRAGMA synchronous=FULL; PRAGMA secure_delete=FAST; PRAGMA journal_mode=WAL;"
-    "PRAGMA journal_size_limit=1048576";
+    "PRAGMA wal_autocheckpoint=0";
+constexpr const char* kNewFileSettings = "PRAGMA page_size=4096; PRAGMA auto_vacuum=INCREMENTAL";
 // With row ids, since a table without them gives all but small values an overflow page of their own.
-constexpr const char* kSchema =
-    "BEGIN; CREATE TABLE item(key BLOB NOT NULL UNIQUE, value BLOB, sum INTEGER);"
-    "PRAGMA user_version=1; PRAGMA application_id=0x4D540001; COMMIT";
+constexpr std::string_view kTable = "CREATE TABLE item(key BLOB NOT NULL UNIQUE, value BLOB, sum INTEGER)";
 
-std::int64_t checksum(const Row& row) {
-  Writer both;
-  both.reserve(row.key.size() + row.value.size() + 4);
-  both.sized(row.key);
-  both.raw(row.value);
-  const Digest digest = sha256(both.view());
-  return static_cast<std::int32_t>(Reader(digest).word<std::uint32_t>());
+std::string set_version(std::int64_t version) {
+  return fmt::format("PRAGMA user_version={}; PRAGMA application_id={}", version, kApplication + version);
 }
 
 std::string uri_of(const std::filesystem::path& file, bool writes) {
@@ -52,6 +47,15 @@ std::string uri_of(const std::filesystem::path& file, bool writes) {
 }
 
 }  // namespace
+
+std::int64_t row_checksum(const Row& row) {
+  Writer both;
+  both.reserve(row.key.size() + row.value.size() + 4);
+  both.sized(row.key);
+  both.raw(row.value);
+  const Digest digest = sha256(both.view());
+  return static_cast<std::int32_t>(Reader(digest).word<std::uint32_t>());
+}
 
 /// One use of a prepared statement.
 class Database::Query {
@@ -83,6 +87,8 @@ class Database::Query {
     return code == SQLITE_ROW;
   }
   std::int64_t number(int column) { return sqlite3_column_int64(statement_, column); }
+  /// The number that the statement selects.
+  std::int64_t only() { return step() ? number(0) : 0; }
   Bytes bytes(int column) {
     const auto* data = static_cast<const std::uint8_t*>(sqlite3_column_blob(statement_, column));
     return {data, data + sqlite3_column_bytes(statement_, column)};
@@ -90,7 +96,7 @@ class Database::Query {
   /// The row whose key, value and sum are the first columns, unless it is damaged.
   std::optional<Row> row() {
     Row found{bytes(0), bytes(1)};
-    if (checksum(found) != number(2)) return std::nullopt;
+    if (row_checksum(found) != number(2)) return std::nullopt;
     return found;
   }
 
@@ -130,27 +136,43 @@ Database::Database(const std::filesystem::path& file, Access access)
   check(code);
   check(sqlite3_db_config(opened, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr));
   run(kSettings);
-  if (writes) run(kWriterSettings);
-  const auto note_length = [](void* pages, sqlite3* /*connection*/, const char* /*name*/, int length) {
-    *static_cast<int*>(pages) = length;
-    return SQLITE_OK;
-  };
-  sqlite3_wal_hook(opened, note_length, &log_pages_);
   check_format();
+  if (writes && Query(*this, "PRAGMA page_count").only() == 0) run(kNewFileSettings);
+  if (writes) run(kWriterSettings);
 }
 
 void Database::check_format() {
-  Query version(*this, "PRAGMA user_version");
-  Query application(*this, "PRAGMA application_id");
-  application.step();
-  version.step();
-  if (version.number(0) > kVersion && application.number(0) == kApplication + version.number(0)) {
+  const std::int64_t version = Query(*this, "PRAGMA user_version").only();
+  const bool stated_twice = Query(*this, "PRAGMA application_id").only() == kApplication + version;
+  if (version > kVersion && stated_twice) {
     throw DatabaseError(
         fmt::format("{} is in version {} of the store's format, and this program knows version {}",
-                    file_.string(), version.number(0), kVersion),
+                    file_.string(), version, kVersion),
         false);
   }
-  has_table_ = Query(*this, "SELECT 1 FROM sqlite_schema").step();
+  needs_commit_log_ = version == kVersion && stated_twice;
+  has_table_ = Query(*this, "PRAGMA page_count").only() > 1;
+  if (!has_table_ && version == 0) return;
+  // The table and its index are the first pages, after one that maps pages in a file that can shrink.
+  const std::int64_t root = Query(*this, "PRAGMA auto_vacuum").only() == 0 ? 2 : 3;
+  const Bytes table(kTable.begin(), kTable.end());
+  const std::int64_t found =
+      Query(*this,
+            "SELECT count(*) FROM sqlite_schema WHERE (rootpage = ?1 AND sql = CAST(?2 AS "
+            "TEXT)) OR (rootpage = ?1 + 1 AND name = 'sqlite_autoindex_item_1')")
+          .bind(root)
+          .bind(table)
+          .only();
+  if (found != 2) fail("its schema is not the one that was written");
+}
+
+void Database::check_structure() {
+  Query query(*this, "PRAGMA integrity_check(1)");
+  if (!query.step() || as_text(query.bytes(0)) != "ok") fail("its pages do not agree with each other");
+}
+
+void Database::fail(const std::string& how) const {
+  throw DatabaseError(fmt::format("{} is damaged: {}", file_.string(), how), true);
 }
 
 void Database::check(int code) const {
@@ -159,7 +181,8 @@ void Database::check(int code) const {
   // file has been opened for writing, so only its header can make it read-only.
   const bool damage =
       code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR || code == SQLITE_READONLY;
-  std::string message = fmt::format("{}: {}", file_.string(), sqlite3_errmsg(connection_.get()));
+  std::string message =
+      fmt::format("{}{}: {}", file_.string(), damage ? " is damaged" : "", sqlite3_errmsg(connection_.get()));
   if (const int cause = sqlite3_system_errno(connection_.get());
       cause != 0 && (code == SQLITE_IOERR || code == SQLITE_CANTOPEN)) {
     message += fmt::format(" ({})", std::generic_category().message(cause));
@@ -172,7 +195,7 @@ void Database::run(const char* script) {
 }
 
 void Database::begin() {
-  if (!has_table_) run(kSchema);
+  if (!has_table_) run(fmt::format("BEGIN; {}; {}; COMMIT", kTable, set_version(1)).c_str());
   has_table_ = true;
   Query(*this, "BEGIN").step();
 }
@@ -183,13 +206,23 @@ void Database::put(const Row& row) {
   Query(*this, "INSERT INTO item VALUES(?1, ?2, ?3) ON CONFLICT(key) DO UPDATE SET value = ?2, sum = ?3")
       .bind(row.key)
       .bind(row.value)
-      .bind(checksum(row))
+      .bind(row_checksum(row))
       .step();
+}
+
+bool Database::put_if_absent(const Row& row) {
+  Query(*this, "INSERT OR IGNORE INTO item VALUES(?, ?, ?)")
+      .bind(row.key)
+      .bind(row.value)
+      .bind(row_checksum(row))
+      .step();
+  return sqlite3_changes(connection_.get()) > 0;
 }
 
 void Database::erase(const Bytes& key) { Query(*this, "DELETE FROM item WHERE key = ?").bind(key).step(); }
 
-std::vector<Row> Database::read(const KeyRange& range, std::vector<Bytes>& damaged) {
+std::vector<Row> Database::read(const KeyRange& range, std::vector<Bytes>& damaged,
+                                const std::function<bool(ByteView key)>& skip) {
   std::vector<Row> rows;
   if (!has_table_) return rows;
   Query query(*this, range.descending
@@ -197,6 +230,7 @@ std::vector<Row> Database::read(const KeyRange& range, std::vector<Bytes>& damag
                          : "SELECT key, value, sum FROM item WHERE key >= ? AND key < ? ORDER BY key");
   query.bind(range.from).bind(range.to);
   while (rows.size() < range.limit && query.step()) {
+    if (skip && skip(query.bytes(0))) continue;
     if (auto row = query.row()) {
       rows.push_back(std::move(*row));
     } else {
@@ -206,46 +240,29 @@ std::vector<Row> Database::read(const KeyRange& range, std::vector<Bytes>& damag
   return rows;
 }
 
-bool Database::scan(std::int64_t& next, const std::function<void(Row)>& visit) {
-  std::optional<Query> query;
-  for (;;) {
-    try {
-      if (!query) query.emplace(*this, "SELECT key, value, sum, rowid FROM item WHERE rowid >= ?").bind(next);
-      if (!query->step()) return true;
-    } catch (const DatabaseError&) {
-      return false;
-    }
-    auto row = query->row();
-    if (!row) continue;
-    if (const std::int64_t id = query->number(3); id >= next && id - next < 1LL << 32U) next = id + 1;
-    visit(std::move(*row));
-  }
+void Database::set_needs_commit_log(bool needs) {
+  if (needs == needs_commit_log_) return;
+  begin();
+  run(set_version(needs ? kVersion : 1).c_str());
+  commit();
+  needs_commit_log_ = needs;
 }
 
-void Database::salvage(const std::function<void(Row)>& visit) {
-  // Row ids need no index. Step past a broken page one id at a time, then in growing strides.
-  constexpr int kTriesPerStride = 512;
-  std::int64_t next = 0;
-  for (int failures = 0; has_table_ && failures < 40 * kTriesPerStride; ++failures) {
-    const std::int64_t from = next;
-    if (scan(next, visit)) return;
-    if (next != from) failures = 0;
-    next += 1LL << (failures / kTriesPerStride);
-  }
+std::uint64_t Database::free_bytes() {
+  return static_cast<std::uint64_t>(Query(*this, "PRAGMA freelist_count").only() *
+                                    Query(*this, "PRAGMA page_size").only());
 }
 
-std::int64_t Database::checkpoint() {
-  int pages = 0;
-  // If the copy fails, as on a full disk, the log simply stays.
-  const int code =
-      sqlite3_wal_checkpoint_v2(connection_.get(), nullptr, SQLITE_CHECKPOINT_PASSIVE, &pages, nullptr);
-  log_pages_ = 0;
-  return code == SQLITE_OK ? pages : -1;
+void Database::shrink(std::uint64_t bytes) {
+  run(fmt::format("PRAGMA incremental_vacuum({})", bytes / kPageBytes).c_str());
+}
+
+void Database::checkpoint() {
+  check(sqlite3_wal_checkpoint_v2(connection_.get(), nullptr, SQLITE_CHECKPOINT_RESTART, nullptr, nullptr));
 }
 
 void Database::empty_log() {
   check(sqlite3_wal_checkpoint_v2(connection_.get(), nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr));
-  log_pages_ = 0;
 }
 
 }  // namespace meshtime

@@ -25,6 +25,7 @@ struct DatabaseError : std::runtime_error {
 class Database {
  public:
   enum class Access { read, write };
+  static constexpr std::size_t kPageBytes = 4096;
 
   /// With `write`, makes the file if there is none. With `read`, changes nothing.
   Database(const std::filesystem::path& file, Access access);
@@ -33,17 +34,27 @@ class Database {
   /// Durable on return.
   void commit();
   void put(const Row& row);
+  bool put_if_absent(const Row& row);
   void erase(const Bytes& key);
-  std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged);
-  void salvage(const std::function<void(Row)>& visit);
+  /// Leaves out rows for whose key `skip` holds, and damaged rows, whose keys it adds to `damaged`.
+  std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged,
+                        const std::function<bool(ByteView key)>& skip = {});
+  /// Reads the whole file, and throws if its structure is broken anywhere.
+  void check_structure();
 
-  /// Copies the write-ahead log into the file, and returns how many sound pages it held, or -1 if that
-  /// failed.
-  std::int64_t checkpoint();
+  /// Whether the file says that its latest commits may be in a commit log.
+  [[nodiscard]] bool needs_commit_log() const { return needs_commit_log_; }
+  void set_needs_commit_log(bool needs);
+
+  /// The space inside the file that erased rows have left.
+  std::uint64_t free_bytes();
+  /// Gives that much of it back to the file system.
+  void shrink(std::uint64_t bytes);
+
+  /// Copies the write-ahead log into the file. The next commit writes over the log from its start.
+  void checkpoint();
   /// The same, and leaves the log empty.
   void empty_log();
-  /// The log's length in pages, as of the last commit or checkpoint.
-  [[nodiscard]] int log_pages() const { return log_pages_; }
 
  private:
   struct Close {
@@ -55,15 +66,17 @@ class Database {
   void check(int code) const;
   void run(const char* script);
   void check_format();
-  /// Visits sound rows from the id `next` on, and advances it. False if damage stopped it.
-  bool scan(std::int64_t& next, const std::function<void(Row)>& visit);
+  [[noreturn]] void fail(const std::string& how) const;
 
   std::filesystem::path file_;
   std::unique_ptr<sqlite3, Close> connection_;
   std::map<const char*, std::unique_ptr<sqlite3_stmt, Close>> prepared_;
   bool has_table_ = false;
-  int log_pages_ = 0;
+  bool needs_commit_log_ = false;
 };
+
+/// The checksum that is stored with a row.
+std::int64_t row_checksum(const Row& row);
 
 /// Turns off the pools that would cost each process 2 MB. Call it before any other use of SQLite.
 void configure_sqlite();

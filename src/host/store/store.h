@@ -1,4 +1,4 @@
-// A device's disk: an ordered map of byte strings in one SQLite file.
+// A device's disk: an ordered map of byte strings in an SQLite file, with a commit log in front of it.
 #pragma once
 
 #include <filesystem>
@@ -7,11 +7,12 @@
 #include <span>
 #include <vector>
 
-#include "common/base/disk.h"
+#include "host/os/descriptor.h"
+#include "host/store/reader.h"
 
 namespace meshtime {
 
-/// The store's file in a device's folder. Its write-ahead log, with "-wal" added, is part of it.
+/// The store's file in a device's folder. Those with "-log" and "-wal" added are part of it.
 inline constexpr const char* kStoreFile = "store.db";
 
 /// The one writer of a folder's store. Blocks on the disk. Not thread-safe.
@@ -28,8 +29,9 @@ class Store {
 
   /// Runs the requests in order, under one sync where it can. Failures are reported in the results.
   /// A damaged row reads as absent. A damaged file is set aside, and its sound rows are carried over.
+  /// A full disk still takes erases, and new values for rows that are there.
   std::vector<DiskResult> apply(std::span<const DiskRequest> requests);
-  /// Folds a long write-ahead log into the file. Call it after handing results on, so that none waits for it.
+  /// Folds a long commit log into the file. Call it after handing results on, so that none waits for it.
   void tidy();
 
  private:
@@ -37,25 +39,19 @@ class Store {
   std::unique_ptr<Impl> impl_;
 };
 
-/// The store of a device that is not running, as a restart would find it. Changes nothing in the folder, so
-/// it suits evidence and read-only media. Not thread-safe.
+/// The store of a device that is not running. See `StoreReader`.
 class StoreView {
  public:
   /// Throws BadInput if there is no store, it cannot be read, or its daemon is running.
   explicit StoreView(const std::filesystem::path& folder);
-  ~StoreView();
-  StoreView(const StoreView&) = delete;
-  StoreView& operator=(const StoreView&) = delete;
 
-  /// Leaves out rows that fail their checksum, and adds their keys to `damaged`. Throws BadInput if the
-  /// file's structure is broken within the range; other ranges, and `salvage`, may still work.
+  /// Leaves out rows that fail their checksum, and adds their keys to `damaged`.
   [[nodiscard]] std::vector<Row> read(const KeyRange& range, std::vector<Bytes>* damaged = nullptr) const;
-  /// Visits every sound row that can be reached, in no order, stepping over any damage.
-  void salvage(const std::function<void(Row)>& visit) const;
+  [[nodiscard]] const std::vector<std::string>& damage() const { return reader_.damage(); }
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  Descriptor lock_;
+  mutable StoreReader reader_;
 };
 
 }  // namespace meshtime

@@ -20,9 +20,10 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using Contents = std::map<std::string, Bytes>;  // By the key in hexadecimal.
 
-constexpr std::size_t kPageBytes = 1024;
+constexpr std::size_t kPageBytes = Database::kPageBytes;
 const KeyRange everything{{}, {0xFF}, 1'000'000};
-const std::string log_file = std::string(kStoreFile) + "-wal";
+const std::string log_file = std::string(kStoreFile) + "-log";
+const std::string wal_file = std::string(kStoreFile) + "-wal";
 
 Row row(std::uint32_t number) {
   Writer key;
@@ -114,13 +115,17 @@ TEST_F(StoreTest, WhatWasAcknowledgedSurvivesTheLossOfAllUnsyncedBytes) {
   const TestFolder synced;
   const DiskHooks disk({}, [&](int fd) {
     const fs::path file = fs::read_symlink("/proc/self/fd/" + std::to_string(fd));
-    if (file.filename() == kStoreFile || file.filename() == log_file)
-      synced.write(file.filename(), folder.read(file.filename()));
+    const std::string name = file.filename();
+    // The commit log is first synced under another name.
+    if (fs::is_regular_file(file) && !name.ends_with("-journal"))
+      synced.write(name == log_file + ".new" ? log_file : name, folder.read(name));
     return 0;
   });
   for (std::uint32_t i = 0; i < 200; ++i) {
     ASSERT_EQ(apply({.puts = {row(i)}}).error, "");
-    ASSERT_EQ(StoreView(synced.path).read(everything).size(), i + 1);
+    const StoreView view(synced.path);
+    ASSERT_EQ(view.read(everything).size(), i + 1);
+    ASSERT_THAT(view.damage(), testing::IsEmpty());
     store->tidy();
   }
   EXPECT_LT(fs::file_size(folder.path / log_file), 600'000);
@@ -133,7 +138,8 @@ TEST_F(StoreTest, WhatWasAcknowledgedSurvivesTheLossOfTheNextSectorToBeWritten) 
     const TestFolder cut;
     copy_to(cut);
     std::string log = cut.read(log_file);
-    log.resize(log.size() / kSectorBytes * kSectorBytes);
+    const std::size_t next = log.find("value " + std::to_string(i)) / kSectorBytes + 1;
+    log.replace(next * kSectorBytes, kSectorBytes, kSectorBytes, 'x');
     cut.write(log_file, log);
     ASSERT_EQ(StoreView(cut.path).read(everything).size(), i + 1);
   }
@@ -145,7 +151,7 @@ TEST_F(StoreTest, ARebuildThatIsCutShortAtAnyStepIsFinishedByTheNextStart) {
   copy_to(old);
   apply({.puts = {row(20)}});
   store.reset();
-  const std::vector<std::vector<std::string>> not_yet_moved{{kStoreFile, log_file}, {kStoreFile}, {}};
+  const std::vector<std::vector<std::string>> not_yet_moved{{kStoreFile, wal_file}, {kStoreFile}, {}};
   for (const auto& names : not_yet_moved) {
     const TestFolder cut;
     cut.write(std::string(kStoreFile) + ".rebuilt", folder.read(kStoreFile));
@@ -164,7 +170,7 @@ TEST_F(StoreTest, AFullDiskFailsWritesAloneAndMends) {
     const DiskHooks disk([](int /*fd*/) { return ENOSPC; }, {});
     const std::vector<DiskRequest> requests{{.puts = {row(99)}}, {.reads = {everything}}};
     const std::vector<DiskResult> results = store->apply(requests);
-    EXPECT_THAT(results.at(0).error, HasSubstr("full"));
+    EXPECT_THAT(results.at(0).error, testing::ContainsRegex("full|No space"));
     ASSERT_EQ(results.at(1).error, "");
     EXPECT_EQ(results[1].rows.at(0).size(), held);
   }
@@ -177,7 +183,7 @@ TEST_F(StoreTest, AFailedSyncIsNotAcknowledged) {
   fill(10);
   {
     const DiskHooks disk({}, [](int /*fd*/) { return EIO; });
-    EXPECT_THAT(apply({.puts = {row(50)}}).error, HasSubstr("I/O error"));
+    EXPECT_THAT(apply({.puts = {row(50)}}).error, HasSubstr("Input/output error"));
   }
   EXPECT_EQ(apply({.puts = {row(51)}}).error, "");
   EXPECT_GE(stored().size(), 11);
@@ -202,7 +208,7 @@ TEST_F(StoreTest, ABrokenPageIsSetAsideAndTheRestCarriedOver) {
   bytes.replace(bytes.find("value 250;") / kPageBytes * kPageBytes, kPageBytes, kPageBytes, '\0');
   folder.write(kStoreFile, bytes);
   open(folder.path);
-  EXPECT_THAT(stored().size(), testing::AllOf(testing::Ge(496), testing::Lt(500)));
+  EXPECT_THAT(stored().size(), testing::AllOf(testing::Ge(487), testing::Lt(500)));
   EXPECT_THAT(damage, ElementsAre(HasSubstr("damaged-1")));
   EXPECT_EQ(folder.read(std::string("damaged-1/") + kStoreFile), bytes);
   EXPECT_EQ(apply({.puts = {row(600)}}).error, "");
@@ -235,30 +241,193 @@ TEST_F(StoreTest, LeavesAStoreOfALaterVersionAlone) {
   fill(1);
   store.reset();
   std::string bytes = folder.read(kStoreFile);
-  bytes[63] = bytes[71] = 2;
+  bytes[63] = bytes[71] = 3;
   folder.write(kStoreFile, bytes);
   open(folder.path);
-  EXPECT_THAT(apply({.puts = {row(1)}}).error, HasSubstr("version 2"));
+  EXPECT_THAT(apply({.puts = {row(1)}}).error, HasSubstr("version 3"));
   EXPECT_EQ(folder.read(kStoreFile), bytes);
 }
 
-TEST_F(StoreTest, TellsATornTailFromDamageInsideTheLog) {
+TEST_F(StoreTest, DamageToTheCommitLogCostsOnlyTheCommitsThatItTouchesAndIsToldOnce) {
   for (std::uint32_t i = 0; i < 8; ++i) apply({.puts = {row(i)}});
-  const TestFolder torn;
-  const TestFolder inner;
-  copy_to(torn);
-  copy_to(inner);
-  flip(torn, log_file, "value 7;");
-  flip(inner, log_file, "value 3;");
+  const std::string sound = folder.read(log_file);
+  const auto wiped = [&](std::size_t at, std::size_t count) {
+    return std::string(sound).replace(at, count, count, '\0');
+  };
+  const auto block_of = [&](const char* text) { return sound.find(text) / kPageBytes * kPageBytes; };
+  std::string flipped = sound;
+  flipped[sound.find("value 3;")] ^= 8;
+  struct Case {
+    const char* name;
+    std::string log;
+    std::size_t rows;
+    bool told;
+  };
+  for (const Case& each :
+       {Case{"a flipped bit", flipped, 8, false}, Case{"the first sector", wiped(0, 512), 8, false},
+        Case{"a write that never landed", wiped(block_of("value 7;"), kPageBytes), 7, false},
+        Case{"a block", wiped(block_of("value 3;"), kPageBytes), 7, true},
+        Case{"the last commit", wiped(sound.find("value 7;"), 9), 7, true},
+        Case{"cut short", sound.substr(0, block_of("value 6;")), 6, true},
+        Case{"all of it", wiped(0, sound.size()), 0, true}}) {
+    SCOPED_TRACE(each.name);
+    const TestFolder killed;
+    copy_to(killed);
+    killed.write(log_file, each.log);
+    EXPECT_EQ(StoreView(killed.path).read(everything).size(), each.rows);
+    EXPECT_EQ(StoreView(killed.path).damage().empty(), !each.told);
+    std::vector<std::string> told;
+    for (std::uint32_t start = 0; start < 2; ++start) {
+      Store restarted(killed.path, [&](const std::string& text) { told.push_back(text); });
+      const DiskRequest request{.puts = {row(100 + start)}, .reads = {everything}};
+      EXPECT_EQ(restarted.apply({&request, 1}).at(0).rows.at(0).size(), each.rows + start + 1);
+    }
+    EXPECT_EQ(told.size(), each.told ? 1 : 0);
+    EXPECT_TRUE(!each.told || killed.read("damaged-1/" + log_file) == each.log);
+  }
+}
 
-  open(torn.path);
-  EXPECT_EQ(stored().size(), 7);
-  EXPECT_THAT(damage, testing::IsEmpty());
-  open(inner.path);
-  EXPECT_EQ(stored().size(), 3);
-  EXPECT_THAT(damage, ElementsAre(HasSubstr("hides 5 later commits")));
-  EXPECT_THAT(inner.read("damaged-1/" + log_file), HasSubstr("value 7;"));
+TEST_F(StoreTest, AMissingFileIsTold) {
+  fill(20);
   store.reset();
+  open(folder.path);
+  apply({.puts = {row(20)}});
+  for (const auto& [name, left] : {std::pair(log_file, 20U), std::pair(std::string(kStoreFile), 1U)}) {
+    const TestFolder killed;
+    copy_to(killed);
+    fs::remove(killed.path / name);
+    const StoreView view(killed.path);
+    EXPECT_EQ(view.read(everything).size(), left);
+    EXPECT_THAT(view.damage(), ElementsAre(HasSubstr("missing")));
+  }
+}
+
+TEST_F(StoreTest, NoFlippedBitInTheHeaderOrSchemaCostsARow) {
+  fill(30);
+  store.reset();
+  const std::string sound = folder.read(kStoreFile);
+  for (std::size_t at = 0; at < kPageBytes; at = at == 111 ? sound.find("sqlite_autoindex") - 16 : at + 1) {
+    if (at > 111 && sound[at] == 0) continue;
+    std::string bytes = sound;
+    bytes[at] ^= static_cast<char>(1U << (at % 8));
+    folder.write(kStoreFile, bytes);
+    ASSERT_EQ(StoreView(folder.path).read(everything).size(), 30) << at;
+  }
+}
+
+TEST_F(StoreTest, AWholeCheckFindsRowsThatABrokenIndexHides) {
+  fill(30);
+  store.reset();
+  std::string bytes = folder.read(kStoreFile);
+  bytes.at(3 * kPageBytes + 4) = 14;  // The index's count of cells.
+  folder.write(kStoreFile, bytes);
+  StoreReader reader(folder.path / kStoreFile, StoreReader::Check::whole);
+  std::vector<Bytes> keys;
+  EXPECT_EQ(reader.read(everything, keys).size(), 30);
+  EXPECT_THAT(reader.damage(), ElementsAre(HasSubstr("30 sound rows")));
+}
+
+TEST_F(StoreTest, ACutTailCostsOnlyTheRowsInItAndRevivesNothing) {
+  fill(500);
+  const Row spilling{{0xFE}, Bytes(20'000, 9)};
+  apply({.puts = {spilling}});
+  store.reset();
+  open(folder.path);
+  DiskRequest erase;
+  for (std::uint32_t i = 100; i < 200; ++i) erase.erases.push_back(row(i).key);
+  apply(erase);
+  store.reset();
+  const std::string sound = folder.read(kStoreFile);
+  folder.write(kStoreFile, sound + "tail");
+  EXPECT_EQ(StoreView(folder.path).read(everything).size(), 401);
+  for (const std::size_t cut : {1024U, 8192U, 40'000U}) {
+    folder.write(kStoreFile, sound.substr(0, sound.size() - cut));
+    const StoreView view(folder.path);
+    EXPECT_THAT(view.read(everything).size(), testing::AllOf(testing::Ge(399 - cut / 300), testing::Lt(401)));
+    EXPECT_THAT(view.damage(), testing::SizeIs(1));
+  }
+}
+
+TEST_F(StoreTest, APowerCutAtAnyStepKeepsEveryAcknowledgedCommitAndLooksLikeNoDamage) {
+  // Starts from the files of version 0.1, so the steps of the upgrade are among them.
+  fs::copy(MESHTIME_SOURCE_DIR "/src/host/store/samples/killed-0.1", folder.path);
+  std::size_t acknowledged = StoreView(folder.path).read(everything).size();
+  const auto cut_power = [&](int /*fd*/) {
+    const TestFolder cut;
+    copy_to(cut);
+    const StoreView view(cut.path);
+    EXPECT_GE(view.read(everything).size(), acknowledged);
+    EXPECT_THAT(view.damage(), testing::IsEmpty());
+    return 0;
+  };
+  const DiskHooks disk(cut_power, cut_power);
+  for (std::uint32_t i = 0; i < 6; ++i, ++acknowledged) {
+    ASSERT_EQ(apply({.puts = {row(i)}}).error, "");
+    if (i == 3) open(folder.path);
+  }
+  EXPECT_EQ(stored().size(), acknowledged);
+  store.reset();
+  EXPECT_THAT(damage, testing::IsEmpty());
+}
+
+TEST_F(StoreTest, DamageToTheWriteAheadLogOfAnOldStoreCostsNoRecord) {
+  const fs::path sample = MESHTIME_SOURCE_DIR "/src/host/store/samples/killed-0.1";
+  const KeyRange entries{{'E'}, {'F'}, 1000};
+  const Contents all = contents(StoreView(sample).read(entries));
+  ASSERT_EQ(all.size(), 9);
+  for (const std::size_t at : {0U, 10U, 17U, 25U, 35U, 41U, 50U, 9000U, 30'000U}) {
+    const TestFolder killed;
+    fs::copy(sample, killed.path);
+    std::string log = killed.read(wal_file);
+    at == 0 ? void(log.replace(0, 512, 512, '\0')) : void(log.at(at) ^= 8);
+    killed.write(wal_file, log);
+    EXPECT_EQ(contents(StoreView(killed.path).read(entries)), all) << at;
+    damage.clear();
+    open(killed.path);
+    EXPECT_EQ(contents(apply({.reads = {entries}}).rows.at(0)), all) << at;
+    EXPECT_THAT(damage, ElementsAre(HasSubstr("damaged-1"))) << at;
+    EXPECT_TRUE(killed.read("damaged-1/" + wal_file) == log);
+    store.reset();
+  }
+}
+
+TEST_F(StoreTest, TheFileIsNoLargerThanItsRowsAreSaidToBeAndShrinksWhenTheyGo) {
+  Random random(3);
+  for (const std::int64_t longest : {100, 700, 3000, 12'000}) {
+    const TestFolder other;
+    open(other.path);
+    std::size_t said = 0;
+    DiskRequest erase;
+    while (said < 4'000'000) {
+      DiskRequest request;
+      for (int i = 0; i < 50; ++i) {
+        Writer key;
+        key.word(static_cast<std::uint64_t>(random.below(8)));
+        key.word(erase.erases.size());
+        request.puts.push_back({key.take(), Bytes(static_cast<std::size_t>(random.below(longest)))});
+        erase.erases.push_back(request.puts.back().key);
+        said += stored_size(16, request.puts.back().value.size());
+      }
+      ASSERT_EQ(apply(request).error, "");
+    }
+    open(other.path);
+    EXPECT_THAT(fs::file_size(other.path / kStoreFile),
+                testing::AllOf(testing::Le(said), testing::Ge(said * 2 / 3)));
+    ASSERT_EQ(apply(erase).error, "");
+    store.reset();
+    EXPECT_LT(fs::file_size(other.path / kStoreFile), 1'200'000) << longest;
+  }
+}
+
+TEST_F(StoreTest, ASmallCommitWritesLittleMoreThanOneBlock) {
+  fill(1);
+  std::size_t writes = 0;
+  const DiskHooks disk([&](int /*fd*/) { return static_cast<int>(++writes * 0); }, {});
+  for (std::uint32_t i = 0; i < 600; ++i) {
+    apply({.puts = {row(i)}});
+    store->tidy();
+  }
+  EXPECT_LT(writes, 600 * 3 / 2);
 }
 
 TEST_F(StoreTest, AViewReplaysTheLogAndChangesNothing) {
