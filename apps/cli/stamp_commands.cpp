@@ -10,8 +10,11 @@
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "device/record/ids.h"
+#include "device/record/label.h"
+#include "device/record/record.h"
 #include "files.h"
 #include "output.h"
+#include "receipts_file.h"
 
 namespace meshtime::cli {
 namespace {
@@ -55,7 +58,8 @@ std::vector<Destination> destinations(const Arguments& arguments) {
     places.emplace_back(arguments.has("--out")
                             ? fs::path(arguments.text("--out"))
                             : arguments.text("--out-dir") / fs::path(file).filename().concat(".record"));
-    if (!taken.insert(places.back().path()).second) {
+    if (!taken.insert(places.back().path()).second ||
+        !taken.insert(receipts_beside(places.back().path())).second) {
       throw BadInput(fmt::format("the record of {} would overwrite {}, which is an event or another's record",
                                  file, places.back().path().string()));
     }
@@ -69,9 +73,16 @@ std::vector<ipc::Event> events(const Arguments& arguments) {
   if (moments.size() > 1 && moments.size() != files.size()) {
     throw BadInput("give --at once for all the files, or once for each");
   }
+  const std::vector<std::string>& labels = arguments.list("--label");
+  if (labels.size() > 1 && labels.size() != files.size()) {
+    throw BadInput("give --label once for all the files, or once for each");
+  }
   std::vector<ipc::Event> batch(files.size());
   for (std::size_t i = 0; i < files.size(); ++i) {
     if (!moments.empty()) batch[i].at = parse_moment(moments[i % moments.size()]);
+    if (!labels.empty()) batch[i].label = labels[i % labels.size()];
+    if (const auto problem = label_problem(batch[i].label); !problem.empty())
+      throw BadInput(std::string(problem));
     batch[i].digest = digest_file(files[i]);
     if (arguments.has("--retry-key"))
       batch[i].retry_key = client::retry_key(arguments.text("--retry-key"), batch[i].digest);
@@ -79,22 +90,27 @@ std::vector<ipc::Event> events(const Arguments& arguments) {
   return batch;
 }
 
-/// Writes the record. Throws if there is none, or if that fails.
+/// Writes the record and its receipts. Throws if there is none, or if that fails.
 void save(const client::Outcome& outcome, const Destination& place) {
   if (outcome.fate != client::Fate::issued) throw std::runtime_error(outcome.stamp.error);
   try {
     place.write(outcome.stamp.record);
+    save_receipts(place.path(), outcome.stamp.record, outcome.stamp.receipts);
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{}; the device keeps the stamp: fetch it with `meshtime get {}`",
                                error.what(), outcome.stamp.id));
   }
 }
 
+std::string label_of(const ipc::Stamped& stamp) { return decode_record(stamp.record).stamp().label; }
+
 Json to_json(const ipc::Stamped& stamp, const Destination& place) {
   return cli::to_json(stamp.answer)
       .set("id", stamp.id)
       .set("copies", stamp.copies)
-      .set("record", place.path().string());
+      .set("label", label_of(stamp))
+      .set("record", place.path().string())
+      .set("receipts", receipts_beside(place.path()).string());
 }
 
 int deliver_one(const client::Outcome& outcome, const Destination& place, bool json) {
@@ -104,7 +120,9 @@ int deliver_one(const client::Outcome& outcome, const Destination& place, bool j
     return kYes;
   }
   print_row("Stamp", outcome.stamp.id);
+  if (const std::string label = label_of(outcome.stamp); !label.empty()) print_row("Label", label);
   print_row("Record", place.path().string());
+  print_row("Receipts", receipts_beside(place.path()).string());
   print_row("Copies", std::to_string(outcome.stamp.copies));
   print_rows(outcome.stamp.answer);
   return kYes;
@@ -182,11 +200,13 @@ void add_stamp_commands(Commands& commands) {
   commands.push_back({"capture", "Read the oscillator now, for a later `stamp --at`", {}, capture});
   commands.push_back(
       {"stamp",
-       "Stamp the digest of each file, and write its self-contained record",
+       "Stamp the digest of each file, and write its self-contained record, with its receipts beside it",
        {{"FILE", Parameter::one_or_more, "What describes the event; - is standard input"},
         {"--out", Parameter::optional, "Where to write the record of one file"},
         {"--out-dir", Parameter::optional, "A folder for a batch: NAME gives NAME.record"},
         {"--at", Parameter::any_number, "Stamp this earlier capture; once for all files, or once for each"},
+        {"--label", Parameter::any_number,
+         "A few words to sign with the stamp; once for all files, or once for each"},
         {"--retry-key", Parameter::optional, "Any text: the same key and file get the first stamp again"},
         timeout},
        stamp});

@@ -136,6 +136,18 @@ MESHTIME_MUST_CHECK meshtime_result meshtime_stamp_events(meshtime_client* clien
                                                           const meshtime_event* events, size_t count,
                                                           int64_t timeout_ns, meshtime_stamp* stamps);
 
+/* The same, with a label for each event, such as "gas alarm", or NULL for none. A label is one line of UTF-8,
+ * and is signed with the stamp. */
+#define MESHTIME_MAX_LABEL 64
+MESHTIME_MUST_CHECK meshtime_result meshtime_stamp_labelled(meshtime_client* client,
+                                                            const meshtime_event* events,
+                                                            const char* const* labels, size_t count,
+                                                            int64_t timeout_ns, meshtime_stamp* stamps);
+
+/* What neighbours signed about the stamp. Save it beside the record, as RECORD.receipts: without it the time
+ * is only the issuer's word. The bytes last until the stamp is released. */
+const uint8_t* meshtime_receipts(const meshtime_stamp* stamp, size_t* size);
+
 /* A stamp that this device issued, or holds a copy of. It always fills `stamp`, which must then be released.
  */
 MESHTIME_MUST_CHECK meshtime_result meshtime_get(meshtime_client* client, const char* id, int64_t timeout_ns,

@@ -86,6 +86,8 @@ struct Event {
   Digest digest{};
   std::optional<Moment> at = std::nullopt;  ///< Absent means now.
   std::optional<std::string> retry_key = std::nullopt;
+  std::optional<std::string> label =
+      std::nullopt;  ///< One line of UTF-8, of at most MESHTIME_MAX_LABEL bytes.
 };
 
 struct Stamp {
@@ -93,6 +95,7 @@ struct Stamp {
   Answer answer;
   int copies = 0;
   std::vector<std::uint8_t> record;
+  std::vector<std::uint8_t> receipts;  ///< To save beside the record, as RECORD.receipts.
 };
 
 /// The stamp of one event in a batch, or why there is none.
@@ -102,7 +105,13 @@ class Outcome {
     if (raw.result != MESHTIME_OK) {
       error_.emplace(raw.result, raw.error);
     } else {
-      stamp_ = {raw.id, Answer(raw.answer), raw.copies, {raw.record, raw.record + raw.record_size}};
+      std::size_t size = 0;
+      const std::uint8_t* receipts = meshtime_receipts(&raw, &size);
+      stamp_ = {raw.id,
+                Answer(raw.answer),
+                raw.copies,
+                {raw.record, raw.record + raw.record_size},
+                {receipts, receipts + size}};
     }
   }
 
@@ -164,14 +173,16 @@ class Client {
   [[nodiscard]] std::vector<Outcome> stamp_all(const std::vector<Event>& events,
                                                Duration timeout = kTimeout) const {
     std::vector<meshtime_event> raw(events.size());
+    std::vector<const char*> labels(events.size());
     for (std::size_t i = 0; i < events.size(); ++i) {
       std::copy(events[i].digest.begin(), events[i].digest.end(), std::begin(raw[i].digest));
       raw[i].at = events[i].at ? &*events[i].at : nullptr;
       raw[i].retry_key = events[i].retry_key ? events[i].retry_key->c_str() : nullptr;
+      labels[i] = events[i].label ? events[i].label->c_str() : nullptr;
     }
     Filled filled(events.size());
-    [[maybe_unused]] const meshtime_result first_failure =
-        meshtime_stamp_events(raw_.get(), raw.data(), raw.size(), timeout.count(), filled.stamps.data());
+    [[maybe_unused]] const meshtime_result first_failure = meshtime_stamp_labelled(
+        raw_.get(), raw.data(), labels.data(), raw.size(), timeout.count(), filled.stamps.data());
     return std::vector<Outcome>(filled.stamps.begin(), filled.stamps.end());
   }
 

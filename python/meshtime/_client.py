@@ -45,25 +45,28 @@ class Event:
     """`at` is when it happened, at most two minutes ago; None means when it is stamped.
 
     The same `retry_key` and digest get the first stamp again, even after a restart of the daemon.
+    `label`, such as "gas alarm", is signed with the stamp: one line of at most 64 bytes.
     """
 
     digest: bytes
     at: Moment | None = None
     retry_key: str | None = None
+    label: str = ""
 
     @staticmethod
-    def of(data: bytes, at: Moment | None = None, retry_key: str | None = None) -> "Event":
-        return Event(hashlib.sha256(data).digest(), at, retry_key)
+    def of(data: bytes, at: Moment | None = None, retry_key: str | None = None, label: str = "") -> "Event":
+        return Event(hashlib.sha256(data).digest(), at, retry_key, label)
 
 
 @dataclass(frozen=True)
 class Stamp:
-    """`record` is self-contained, for `meshtime verify`."""
+    """`record` is self-contained, for `meshtime verify`. Save `receipts` beside it, as RECORD.receipts."""
 
     id: str
     answer: Answer
     copies: int
     record: bytes = field(repr=False)
+    receipts: bytes = field(default=b"", repr=False)
 
 
 def _error(result: int, message: bytes) -> Error:
@@ -86,6 +89,12 @@ def _fill(raw: _native.Event, event: Event) -> None:
         raw.retry_key = _native.text(event.retry_key.encode())
 
 
+def _receipts(raw: _native.Stamp) -> bytes:
+    size = ctypes.c_size_t()
+    start = lib.meshtime_receipts(raw, size)
+    return ctypes.string_at(start, size.value)
+
+
 def _take(stamps: "ctypes.Array[_native.Stamp]") -> list[Stamp | Error]:
     try:
         return [
@@ -94,6 +103,7 @@ def _take(stamps: "ctypes.Array[_native.Stamp]") -> list[Stamp | Error]:
                 Answer(_native.Answer.from_buffer_copy(raw.answer)),
                 raw.copies,
                 ctypes.string_at(raw.record, raw.record_size),
+                _receipts(raw),
             )
             for raw in stamps
         ]
@@ -150,7 +160,8 @@ class Client:
         for raw, event in zip(raws, events):
             _fill(raw, event)
         stamps = (_native.Stamp * len(events))()
-        lib.meshtime_stamp_events(self._handle, raws, len(events), _nanos(timeout_s), stamps)
+        labels = (ctypes.c_char_p * len(events))(*(_native.text(event.label.encode()) for event in events))
+        lib.meshtime_stamp_labelled(self._handle, raws, labels, len(events), _nanos(timeout_s), stamps)
         return _take(stamps)
 
     def get(self, stamp_id: str, timeout_s: float = 30) -> Stamp:

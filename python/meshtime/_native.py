@@ -75,7 +75,8 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "surely_after_time": (c_bool, [_ANSWER, c_int64]),
     "format_utc": (c_char_p, [c_int64, c_char_p]),
     "capture": (c_int, [c_void_p, POINTER(Moment)]),
-    "stamp_events": (c_int, [c_void_p, POINTER(Event), c_size_t, c_int64, POINTER(Stamp)]),
+    "receipts": (c_void_p, [POINTER(Stamp), POINTER(c_size_t)]),
+    "stamp_labelled": (c_int, [c_void_p, POINTER(Event), POINTER(c_char_p), c_size_t, c_int64, POINTER(Stamp)]),
     "get": (c_int, [c_void_p, c_char_p, c_int64, POINTER(Stamp)]),
     "release": (None, [POINTER(Stamp), c_size_t]),
 }

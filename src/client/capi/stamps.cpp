@@ -77,9 +77,18 @@ meshtime_result meshtime_capture(meshtime_client* client, meshtime_moment* out) 
 
 meshtime_result meshtime_stamp_events(meshtime_client* client, const meshtime_event* events, size_t count,
                                       int64_t timeout_ns, meshtime_stamp* stamps) {
+  return meshtime_stamp_labelled(client, events, nullptr, count, timeout_ns, stamps);
+}
+
+meshtime_result meshtime_stamp_labelled(meshtime_client* client, const meshtime_event* events,
+                                        const char* const* labels, size_t count, int64_t timeout_ns,
+                                        meshtime_stamp* stamps) {
   return fill({stamps, count}, [&] {
     std::vector<meshtime::ipc::Event> batch(count);
     std::transform(events, events + count, batch.begin(), to_event);
+    for (std::size_t i = 0; labels != nullptr && i < count; ++i) {
+      if (labels[i] != nullptr) batch[i].label = labels[i];
+    }
     return client_of(client).stamp(std::move(batch), checked_timeout(timeout_ns));
   });
 }
@@ -88,6 +97,12 @@ meshtime_result meshtime_get(meshtime_client* client, const char* id, int64_t ti
                              meshtime_stamp* stamp) {
   return fill({stamp, 1},
               [&] { return std::vector{client_of(client).get(id, checked_timeout(timeout_ns))}; });
+}
+
+const uint8_t* meshtime_receipts(const meshtime_stamp* stamp, size_t* size) {
+  const auto* owner = static_cast<const meshtime::ipc::Stamped*>(stamp->owner);
+  *size = owner != nullptr ? owner->receipts.size() : 0;
+  return owner != nullptr ? owner->receipts.data() : nullptr;
 }
 
 void meshtime_release(meshtime_stamp* stamps, size_t count) {

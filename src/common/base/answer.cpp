@@ -2,6 +2,23 @@
 
 namespace meshtime {
 
+Answer spanning(const Answer& first, const Answer& last) {
+  const auto hull = [](const auto& a, const auto& b) {
+    return a && b ? std::optional(a->hull(*b)) : std::nullopt;
+  };
+  Answer both{.status = std::min(first.status, last.status),
+              .reason = (first.status < last.status ? first : last).reason,
+              .counter = first.counter,
+              .boot = first.boot,
+              .era = first.era,
+              .anchored = first.anchored && last.anchored,
+              .group = first.group,
+              .true_interval = hull(first.true_interval, last.true_interval)};
+  if (first.era == last.era) both.interval = hull(first.interval, last.interval);
+  if (first.group == last.group) both.group_interval = hull(first.group_interval, last.group_interval);
+  return both;
+}
+
 std::string_view name(Status status) {
   switch (status) {
     case Status::synchronized:

@@ -54,6 +54,10 @@ struct BoundTerms {
   Nanos cover = 0;     ///< Stretching to hold true time and the device's own clock.
 };
 
+/// Bounds on any instant from the reading of `first` to that of `last`. It has `first`'s counter, and no
+/// `time`.
+Answer spanning(const Answer& first, const Answer& last);
+
 std::string_view name(Status status);
 /// One line for people.
 std::string_view describe(Reason reason);

@@ -12,4 +12,10 @@ using BootId = std::uint64_t;
 /// A digest of a group's charter.
 using GroupId = std::uint64_t;
 
+struct Member {
+  DeviceId device = 0;
+  BootId boot = 0;
+  friend bool operator==(const Member&, const Member&) = default;
+};
+
 }  // namespace meshtime

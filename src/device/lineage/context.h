@@ -17,6 +17,7 @@ class TimeSource {
  public:
   virtual ~TimeSource() = default;
   [[nodiscard]] virtual Answer answer(Counter at) const = 0;
+  [[nodiscard]] virtual std::optional<Answer> answer_for(Member neighbour, Counter their_reading) const = 0;
   [[nodiscard]] virtual Evidence evidence(Counter at) const = 0;
   [[nodiscard]] virtual std::vector<NeighbourReport> neighbours(Counter now) const = 0;
   /// What earlier evidence of this device's gives for the same reading and mesh clock, if anything.

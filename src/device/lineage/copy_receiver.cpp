@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "device/lineage/copy_sender.h"
+#include "device/record/testimony.h"
 
 namespace meshtime {
 namespace {
@@ -56,6 +57,12 @@ void CopyReceiver::on_ask(const AskItem& ask) {
   auto open = open_entry(std::move(found.packed), std::move(found.blobs), context_.roster());
   if (!open) return cache_.drop(ask.issuer, ask.entry);
   request.seq = open->parcel.seq;
+  const auto answer_for = [&](Counter reading) {
+    return context_.head_confirmed ? context_.time.answer_for({log.device, log.boot}, reading) : std::nullopt;
+  };
+  const Answer now = context_.time.answer(context_.now);
+  request.receipt = testify(open->entry, open->parcel.hash, context_.self(),
+                            context_.head_confirmed ? now : withheld(now), answer_for);
   store_unless_held(request, std::move(open->parcel));
 }
 
@@ -88,8 +95,7 @@ void CopyReceiver::store_unless_held(const Request& request, PackedEntry parcel)
 void CopyReceiver::store(const Request& request, const PackedEntry& parcel, bool fork) {
   if (store_.is_freeing(parcel.log)) return;
   if (!store_.has_room(parcel.log, size_of(parcel))) return decline(request);
-  Receipt receipt{parcel.log, parcel.seq, parcel.hash, context_.self()};
-  if (context_.head_confirmed) receipt.interval = context_.time.answer(context_.now).interval;
+  Receipt receipt = request.receipt;
   receipt.signature = context_.sign(signed_bytes(receipt));
 
   working_.push_back(request);

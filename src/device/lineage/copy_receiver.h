@@ -25,6 +25,7 @@ class CopyReceiver {
     Tag entry{};
     Nanos turn = 0;  ///< How long the answer waits, to let the holders named earlier speak.
     Seq seq = 0;
+    Receipt receipt;  ///< Not yet signed.
   };
   struct Signed {
     Tag entry{};

@@ -182,12 +182,10 @@ void CopySender::on_receipt(const ReceiptItem& item) {
     const PackedEntry& parcel = current->parcel;
     if (shorten(parcel.packed.tag) != item.entry || has_receipt(current->receipts, item.receipt.holder))
       continue;
-    const Receipt receipt{parcel.log,
-                          parcel.seq,
-                          parcel.hash,
-                          item.receipt.holder,
-                          item.receipt.interval,
-                          item.receipt.signature};
+    Receipt receipt = item.receipt;
+    receipt.log = parcel.log;
+    receipt.seq = parcel.seq;
+    receipt.hash = parcel.hash;
     if (receipt.holder == context_.self() ||
         !context_.roster().verify(receipt.holder, signed_bytes(receipt), receipt.signature)) {
       continue;

@@ -5,6 +5,7 @@
 namespace meshtime {
 namespace {
 
+constexpr std::uint8_t kIndexVersion = 1;
 constexpr std::size_t kMaxRecentLogs = 32;
 constexpr std::size_t kMaxRecentTags = 24;
 constexpr std::size_t kRowsPerPlace = 8;
@@ -12,7 +13,7 @@ constexpr std::size_t kRowsPerPlace = 8;
 Row index_row(const LogId& log, const LogState& state, bool own) {
   Writer out;
   out.reserve(64);
-  out.byte(kRecordVersion);
+  out.byte(kIndexVersion);
   for (const std::uint64_t field : {state.order, state.end, state.bytes, state.checkpoint}) out.varint(field);
   if (own) {
     out.raw(state.head);
@@ -33,7 +34,7 @@ Row index_row(const LogId& log, const LogState& state, bool own) {
 
 std::optional<LogState> decode_state(ByteView value, bool own) {
   Reader in(value);
-  if (in.byte() != kRecordVersion) return std::nullopt;
+  if (in.byte() != kIndexVersion) return std::nullopt;
   LogState state{in.varint(), in.varint(kMaxSeq + 1), in.varint(), in.varint()};
   if (own) {
     state.head = in.array<32>();

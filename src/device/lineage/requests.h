@@ -8,6 +8,7 @@
 
 #include "common/base/answer.h"
 #include "common/crypto/crypto.h"
+#include "device/record/receipt.h"
 
 namespace meshtime {
 
@@ -22,6 +23,7 @@ struct StampRequest {
   /// The boot that `at` counts from, if the caller knows. For an earlier one, only the retry key is looked
   /// up.
   std::optional<BootId> boot;
+  std::string label;  ///< See device/record/label.h.
 };
 
 /// The outcome of `stamp` or `get`.
@@ -30,8 +32,9 @@ struct StampResult {
   std::string error;  ///< Empty if the stamp was issued or found.
   std::string id;
   Answer answer;
-  int copies = 0;  ///< This disk, and the others that are known to have been given the record.
-  Bytes record;    ///< Self-contained.
+  int copies = 0;                 ///< This disk, and the others that are known to have been given the record.
+  Bytes record;                   ///< Self-contained.
+  std::vector<Receipt> receipts;  ///< Those that this device has for the record's entry.
 };
 
 /// How much of its disk a device lends to its neighbours. Past these it declines their copies.

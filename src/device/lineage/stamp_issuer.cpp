@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "device/lineage/retry_keys.h"
+#include "device/record/label.h"
 #include "device/record/record.h"
 
 namespace meshtime {
@@ -32,6 +33,9 @@ std::string disk_error(std::string_view cause) {
 void StampIssuer::stamp(const StampRequest& request) {
   if (waiting_ >= kMaxWaiting) {
     return context_.refuse(request.ticket, fmt::format("{} requests are already waiting", kMaxWaiting));
+  }
+  if (const std::string_view problem = label_problem(request.label); !problem.empty()) {
+    return context_.refuse(request.ticket, std::string(problem));
   }
   Pending pending{request};
   if (request.boot.value_or(context_.boot()) == context_.boot()) {
@@ -168,7 +172,7 @@ void StampIssuer::seal() {
   for (; !unsealed_.empty() && entry.stamps.size() < entry_capacity(); unsealed_.pop_front()) {
     const Pending& pending = unsealed_.front();
     if (!parts.empty() && parts.size() + pending.backed.evidence.size() > kMaxParts) break;
-    Stamp stamp{pending.request.digest, pending.backed.answer};
+    Stamp stamp{pending.request.digest, pending.backed.answer, {}, pending.request.label};
     for (const SharedBytes& part : pending.backed.evidence) {
       const Blob blob = context_.tagged(part);
       if (find_blob(parts, blob.tag) == nullptr) parts.push_back(blob);

@@ -26,6 +26,9 @@ class LogMesh {
       const Interval<MeshTime> around{time - 90'000 - at.ns % 500, time + 80'000};
       return {Status::synchronized, Reason::none, at, boot, 0, time, around, false, 77, around};
     }
+    [[nodiscard]] std::optional<Answer> answer_for(Member neighbour, Counter theirs) const override {
+      return answer(theirs + (mesh.nodes[neighbour.device].started - started));
+    }
     [[nodiscard]] Evidence evidence(Counter at) const override {
       const Nanos now = started + at.ns;
       return {part(fix, now / (550 * kMillisecond) * 100 + device, 1, 800),

@@ -12,6 +12,9 @@ class KeeperTime final : public TimeSource {
       : keeper_(keeper), roster_(roster), device_(device) {}
 
   [[nodiscard]] Answer answer(Counter at) const override { return keeper_.answer(at); }
+  [[nodiscard]] std::optional<Answer> answer_for(Member neighbour, Counter their_reading) const override {
+    return keeper_.answer_for(neighbour, their_reading);
+  }
   [[nodiscard]] Evidence evidence(Counter at) const override { return keeper_.evidence(at); }
   [[nodiscard]] std::vector<NeighbourReport> neighbours(Counter now) const override {
     return keeper_.neighbours(now);

@@ -8,6 +8,8 @@
 namespace meshtime {
 namespace {
 
+constexpr std::uint8_t kCheckpointVersion = 1;
+
 constexpr std::uint8_t kEd25519Note = 1;
 
 Bytes joined(std::initializer_list<ByteView> pieces) {
@@ -76,7 +78,7 @@ std::optional<SignedNote> checkpoint_note(const Checkpoint& checkpoint, const Ro
 
 Bytes encode_checkpoint(const Checkpoint& checkpoint) {
   Writer out;
-  out.byte(kRecordVersion);
+  out.byte(kCheckpointVersion);
   write_log_id(out, checkpoint.log);
   out.varint(checkpoint.size);
   out.raw(checkpoint.root);
@@ -86,7 +88,7 @@ Bytes encode_checkpoint(const Checkpoint& checkpoint) {
 
 std::optional<Checkpoint> decode_checkpoint(ByteView bytes) {
   Reader in(bytes);
-  if (in.byte() != kRecordVersion) return std::nullopt;
+  if (in.byte() != kCheckpointVersion) return std::nullopt;
   const Checkpoint read{read_log_id(in), in.varint(kMaxSeq + 1), in.array<32>(), in.array<64>()};
   return in.done() && read.log.stream == Stream::stamps ? std::optional(read) : std::nullopt;
 }

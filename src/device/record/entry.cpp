@@ -3,14 +3,16 @@
 #include <fmt/format.h>
 
 #include "common/base/error.h"
+#include "common/base/text.h"
 #include "device/record/cbor.h"
+#include "device/record/label.h"
 
 namespace meshtime {
 namespace {
 
 constexpr std::size_t kPayloadKeys = 9;
-constexpr std::size_t kTermsFields = 11;
-constexpr std::size_t kStampFields = 11;
+constexpr std::size_t terms_fields(bool first_version) { return first_version ? 11 : 14; }
+constexpr std::size_t stamp_fields(bool first_version) { return first_version ? 11 : 13; }
 
 template <class T>
 void write_interval(CborWriter& out, const std::optional<Interval<T>>& interval) {
@@ -28,9 +30,12 @@ std::optional<Interval<T>> read_interval(CborReader& in) {
   return Interval<T>{{in.integer()}, {in.integer()}};
 }
 
-void write_stamp(CborWriter& out, const Stamp& stamp) {
+void write_stamp(CborWriter& out, const Stamp& stamp, bool first_version) {
   const Answer& answer = stamp.answer;
-  out.array(kStampFields).bytes(stamp.digest).integer(answer.counter.ns).array(stamp.parts.size());
+  out.array(stamp_fields(first_version))
+      .bytes(stamp.digest)
+      .integer(answer.counter.ns)
+      .array(stamp.parts.size());
   for (const std::uint8_t part : stamp.parts) out.natural(part);
   out.natural(static_cast<std::uint8_t>(answer.status)).natural(static_cast<std::uint8_t>(answer.reason));
   if (answer.time) {
@@ -42,10 +47,12 @@ void write_stamp(CborWriter& out, const Stamp& stamp) {
   out.boolean(answer.anchored).natural(answer.group);
   write_interval(out, answer.group_interval);
   write_interval(out, answer.true_interval);
+  if (!first_version) out.natural(answer.era).text(stamp.label);
 }
 
 Stamp read_stamp(CborReader& in, const Entry& entry) {
-  in.array(kStampFields, kStampFields);
+  const bool first_version = entry.version() == 1;
+  in.array(stamp_fields(first_version), stamp_fields(first_version));
   Stamp stamp{.digest = in.fixed<32>()};
   Answer& answer = stamp.answer;
   answer.boot = entry.log.boot;
@@ -60,26 +67,38 @@ Stamp read_stamp(CborReader& in, const Entry& entry) {
   answer.group = in.natural();
   answer.group_interval = read_interval<MeshTime>(in);
   answer.true_interval = read_interval<TrueTime>(in);
+  if (first_version) return stamp;
+  answer.era = static_cast<std::uint32_t>(in.natural(~0U));
+  stamp.label = as_text(in.text());
+  const std::string_view problem = label_problem(stamp.label);
+  CborReader::require(problem.empty(), problem);
   return stamp;
 }
 
 void write_terms(CborWriter& out, const Terms& terms) {
   const Ratings& rated = terms.ratings;
-  out.array(kTermsFields)
+  out.array(terms_fields(!terms.binding))
       .bytes(terms.authority)
       .natural(terms.roster_version)
       .integer(terms.tolerated_faults);
   out.integer(rated.offset_ppb).integer(rated.shock_ppb).integer(rated.wander_ppb_s);
   out.integer(rated.vehicle_wander_ppb_s).integer(rated.tick_ns).integer(rated.fixed_delay_ns);
   out.integer(rated.bit_rate).integer(rated.max_frame_bytes);
+  if (const auto& binding = terms.binding) {
+    out.bytes(binding->digest).natural(static_cast<std::uint8_t>(binding->calendar));
+    out.integer(binding->calendar_tick);
+  }
 }
 
-Terms read_terms(CborReader& in) {
-  in.array(kTermsFields, kTermsFields);
+Terms read_terms(CborReader& in, bool first_version) {
+  in.array(terms_fields(first_version), terms_fields(first_version));
   Terms terms{.authority = in.fixed<32>(), .roster_version = static_cast<std::uint32_t>(in.natural(~0U))};
   terms.tolerated_faults = static_cast<int>(in.natural(1));
   terms.ratings = {in.integer(), in.integer(), in.integer(), in.integer(),
                    in.integer(), in.integer(), in.integer(), in.integer()};
+  if (!first_version) {
+    terms.binding = {in.fixed<32>(), static_cast<CalendarKind>(in.natural(0xFF)), in.integer()};
+  }
   return terms;
 }
 
@@ -92,7 +111,9 @@ ByteView read_capped(CborReader& in, std::size_t most) {
 }  // namespace
 
 Terms terms_of(const Roster& roster) {
-  return {roster.authority(), roster.version(), roster.rules().ratings, roster.rules().tolerated_faults};
+  const MineRules& rules = roster.rules();
+  return {roster.authority(), roster.version(), rules.ratings, rules.tolerated_faults,
+          RosterBinding{roster.head(), rules.calendar, rules.calendar_tick}};
 }
 
 // The keys are in the order of RFC 8949 section 4.2.1: shorter first, then by their bytes.
@@ -101,7 +122,7 @@ Bytes encode_payload(const Entry& entry) {
   for (const SharedBytes& part : entry.parts) size += part->size() + 3;
   CborWriter out;
   out.reserve(size);
-  out.map(kPayloadKeys).text("v").natural(kRecordVersion);
+  out.map(kPayloadKeys).text("v").natural(entry.version());
   out.text("log").array(3).natural(entry.log.device).natural(entry.log.boot);
   out.natural(static_cast<std::uint8_t>(entry.log.stream));
   out.text("seq").natural(entry.seq).text("prev").bytes(entry.previous);
@@ -112,7 +133,7 @@ Bytes encode_payload(const Entry& entry) {
   for (const SharedBytes& part : entry.parts) out.bytes(*part);
   write_terms(out.text("terms"), entry.terms);
   out.text("stamps").array(entry.stamps.size());
-  for (const Stamp& stamp : entry.stamps) write_stamp(out, stamp);
+  for (const Stamp& stamp : entry.stamps) write_stamp(out, stamp, entry.version() == 1);
   out.text("follows").array(entry.follows.size());
   for (const Head& head : entry.follows) out.array(3).natural(head.boot).natural(head.size).bytes(head.hash);
   return out.take();
@@ -121,9 +142,10 @@ Bytes encode_payload(const Entry& entry) {
 Entry decode_payload(ByteView payload) {
   CborReader in(payload);
   in.map(payload.size());
-  if (const std::uint64_t version = in.key("v").natural(); version != kRecordVersion) {
+  const std::uint64_t version = in.key("v").natural();
+  if (version < 1 || version > kEntryVersion) {
     throw NotProven(
-        fmt::format("the record has format {}, and this program reads {}", version, kRecordVersion));
+        fmt::format("the record has format {}, and this program reads 1 to {}", version, kEntryVersion));
   }
   Entry entry;
   in.key("log").array(3, 3);
@@ -143,7 +165,7 @@ Entry decode_payload(ByteView payload) {
     const ByteView bytes = read_capped(in, kMaxPartBytes);
     part = std::make_shared<const Bytes>(bytes.begin(), bytes.end());
   }
-  entry.terms = read_terms(in.key("terms"));
+  entry.terms = read_terms(in.key("terms"), version == 1);
   entry.stamps.resize(in.key("stamps").array(0, entry.log.stream == Stream::stamps ? kMaxStamps : 0));
   for (Stamp& stamp : entry.stamps) stamp = read_stamp(in, entry);
   entry.follows.resize(in.key("follows").array(0, kMaxFollows));

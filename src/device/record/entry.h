@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <vector>
 
 #include "common/base/answer.h"
@@ -10,12 +12,22 @@
 
 namespace meshtime {
 
-inline constexpr std::uint8_t kRecordVersion = 1;
+/// Of the entries that devices sign. Earlier ones are still read.
+inline constexpr std::uint8_t kEntryVersion = 2;
 inline constexpr std::size_t kMaxParts = 15;
 inline constexpr std::size_t kMaxPartBytes = 16'384;
 inline constexpr std::size_t kMaxNotes = 16;
 inline constexpr std::size_t kMaxNoteBytes = 8'192;
 inline constexpr std::size_t kMaxFollows = 16;
+
+/// The terms that version 1 lacks.
+struct RosterBinding {
+  Digest digest{};  ///< `Roster::head()`, which covers every key and name.
+  CalendarKind calendar = CalendarKind::none;
+  Nanos calendar_tick = 0;
+
+  friend bool operator==(const RosterBinding&, const RosterBinding&) = default;
+};
 
 /// The roster that an entry was signed under, and what its bounds assumed.
 struct Terms {
@@ -23,6 +35,7 @@ struct Terms {
   std::uint32_t roster_version = 0;
   Ratings ratings;
   int tolerated_faults = 1;
+  std::optional<RosterBinding> binding;
 
   friend bool operator==(const Terms&, const Terms&) = default;
 };
@@ -34,6 +47,7 @@ struct Stamp {
   Answer answer;    ///< Its `boot` is the log's.
   /// The entry's parts that the answer derives from, in the order that `derive_answer` takes them.
   std::vector<std::uint8_t> parts;
+  std::string label;  ///< See device/record/label.h. Empty if there is none.
 
   friend bool operator==(const Stamp&, const Stamp&) = default;
 };
@@ -69,6 +83,9 @@ struct Entry {
   std::vector<Stamp> stamps;
   std::vector<Note> notes;
   Signature signature{};
+
+  /// Version 1 has no binding, labels or eras.
+  [[nodiscard]] std::uint8_t version() const { return terms.binding ? kEntryVersion : 1; }
 };
 
 /// Everything but the signature, as deterministic CBOR: the payload of the entry's records.

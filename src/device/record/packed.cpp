@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "device/record/entry_fields.h"
+
 namespace meshtime {
 namespace {
 
@@ -17,13 +19,9 @@ constexpr unsigned kAnchored = 16U;
 constexpr unsigned kNewState = 32U;
 constexpr unsigned kNewGroup = 64U;
 constexpr unsigned kNewParts = 128U;
-
-/// Sums wrap, so that any times at all come back exactly.
-Nanos wrapped(Nanos a, Nanos b, bool subtract) {
-  const auto x = static_cast<std::uint64_t>(a);
-  const auto y = static_cast<std::uint64_t>(b);
-  return static_cast<Nanos>(subtract ? x - y : x + y);
-}
+// Version 1 lacks these, and writes its flags as one byte.
+constexpr unsigned kNewEra = 256U;
+constexpr unsigned kNewLabel = 512U;
 
 /// Codes each time of a stamp as its distance from the time before it, less that distance in the last stamp.
 /// Within an entry those distances hardly change.
@@ -32,17 +30,15 @@ class TimeCoder {
   enum Slot : std::uint8_t { counter = 0, time = 1, interval = 2, group_interval = 4, true_interval = 6 };
 
   void write(Writer& out, std::size_t slot, Nanos value) {
-    const Nanos step = wrapped(value, slot == counter ? 0 : before_, true);
-    out.zigzag(wrapped(step, steps_.at(slot), true));
+    const Nanos step = wrapped_difference(value, slot == counter ? 0 : before_);
+    out.zigzag(wrapped_difference(step, steps_.at(slot)));
     steps_.at(slot) = step;
     before_ = value;
   }
 
   Nanos read(Reader& in, std::size_t slot) {
-    const std::uint64_t coded = in.varint();
-    const auto change = static_cast<Nanos>((coded >> 1U) ^ (0 - (coded & 1U)));
-    steps_.at(slot) = wrapped(steps_.at(slot), change, false);
-    return before_ = wrapped(steps_.at(slot), slot == counter ? 0 : before_, false);
+    steps_.at(slot) = wrapped_sum(steps_.at(slot), read_wrapped(in));
+    return before_ = wrapped_sum(steps_.at(slot), slot == counter ? 0 : before_);
   }
 
   template <class T>
@@ -63,19 +59,22 @@ class TimeCoder {
   Nanos before_ = 0;
 };
 
-void write_stamp(Writer& out, const Stamp& stamp, const Stamp& last, TimeCoder& times) {
+void write_stamp(Writer& out, const Stamp& stamp, const Stamp& last, TimeCoder& times, bool first_version) {
   const Answer& answer = stamp.answer;
   const bool new_state = answer.status != last.answer.status || answer.reason != last.answer.reason;
-  const unsigned flags = (answer.time ? kHasTime : 0) | (answer.interval ? kHasInterval : 0) |
-                         (answer.group_interval ? kHasGroupInterval : 0) |
-                         (answer.true_interval ? kHasTrueInterval : 0) | (answer.anchored ? kAnchored : 0) |
-                         (new_state ? kNewState : 0) | (answer.group != last.answer.group ? kNewGroup : 0) |
-                         (stamp.parts != last.parts ? kNewParts : 0);
-  out.byte(static_cast<std::uint8_t>(flags));
+  const unsigned flags =
+      (answer.time ? kHasTime : 0) | (answer.interval ? kHasInterval : 0) |
+      (answer.group_interval ? kHasGroupInterval : 0) | (answer.true_interval ? kHasTrueInterval : 0) |
+      (answer.anchored ? kAnchored : 0) | (new_state ? kNewState : 0) |
+      (answer.group != last.answer.group ? kNewGroup : 0) | (stamp.parts != last.parts ? kNewParts : 0) |
+      (answer.era != last.answer.era ? kNewEra : 0) | (stamp.label != last.label ? kNewLabel : 0);
+  first_version ? out.byte(static_cast<std::uint8_t>(flags)) : out.varint(flags);
   out.raw(stamp.digest);
   if (new_state) out.varint(static_cast<unsigned>(answer.reason) * 4 + static_cast<unsigned>(answer.status));
   if ((flags & kNewGroup) != 0) out.word(answer.group);
   if ((flags & kNewParts) != 0) out.sized(stamp.parts);
+  if ((flags & kNewEra) != 0) out.varint(answer.era);
+  if ((flags & kNewLabel) != 0) out.sized(bytes_of(stamp.label));
   times.write(out, TimeCoder::counter, answer.counter.ns);
   if (answer.time) times.write(out, TimeCoder::time, answer.time->ns);
   times.write(out, TimeCoder::interval, answer.interval);
@@ -84,9 +83,9 @@ void write_stamp(Writer& out, const Stamp& stamp, const Stamp& last, TimeCoder& 
 }
 
 /// Turns the last stamp into the next.
-void read_stamp(Reader& in, Stamp& stamp, std::size_t part_count, TimeCoder& times) {
+void read_stamp(Reader& in, Stamp& stamp, const Entry& entry, TimeCoder& times) {
   Answer& answer = stamp.answer;
-  const unsigned flags = in.byte();
+  const std::uint64_t flags = entry.version() == 1 ? in.byte() : in.varint(2 * kNewLabel - 1);
   stamp.digest = in.array<32>();
   if ((flags & kNewState) != 0) {
     const std::uint64_t state = in.varint(0x3FF);
@@ -95,12 +94,9 @@ void read_stamp(Reader& in, Stamp& stamp, std::size_t part_count, TimeCoder& tim
     answer.reason = static_cast<Reason>(state / 4);
   }
   if ((flags & kNewGroup) != 0) answer.group = in.word<GroupId>();
-  if ((flags & kNewParts) != 0) {
-    const ByteView parts = in.raw(in.varint(part_count));
-    if (std::any_of(parts.begin(), parts.end(), [&](std::uint8_t part) { return part >= part_count; }))
-      in.fail();
-    stamp.parts.assign(parts.begin(), parts.end());
-  }
+  if ((flags & kNewParts) != 0) stamp.parts = read_part_indexes(in, entry.parts.size());
+  if ((flags & kNewEra) != 0) answer.era = static_cast<std::uint32_t>(in.varint(~0U));
+  if ((flags & kNewLabel) != 0) stamp.label = read_label(in);
   answer.anchored = (flags & kAnchored) != 0;
   answer.counter = {times.read(in, TimeCoder::counter)};
   answer.time.reset();
@@ -120,11 +116,13 @@ std::optional<Terms> unpack_terms(ByteView packed) {
   Terms terms{.authority = in.array<32>(), .roster_version = static_cast<std::uint32_t>(in.varint(~0U))};
   terms.tolerated_faults = static_cast<int>(in.varint(1));
   for (std::int64_t* field : fields_of(terms.ratings)) *field = in.natural(kLargest);
+  if (!in.rest().empty())
+    terms.binding = {in.array<32>(), static_cast<CalendarKind>(in.byte()), in.natural(kLargest)};
   return in.done() ? std::optional(terms) : std::nullopt;
 }
 
 PackedHead read_head(Reader& in) {
-  if (in.byte() != kRecordVersion) in.fail();
+  if (in.varint(kEntryVersion) == 0) in.fail();
   PackedHead head{.log = read_log_id(in), .seq = in.varint(kMaxSeq)};
   head.tags.resize(1 + in.varint(kMaxParts));
   for (Tag& tag : head.tags) tag = in.array<sizeof(Tag)>();
@@ -145,36 +143,31 @@ Bytes pack_terms(const Terms& terms) {
   out.varint(static_cast<std::uint64_t>(terms.tolerated_faults));
   Ratings rated = terms.ratings;
   for (const std::int64_t* field : fields_of(rated)) out.varint(static_cast<std::uint64_t>(*field));
+  if (const auto& binding = terms.binding) {
+    out.raw(binding->digest);
+    out.byte(static_cast<std::uint8_t>(binding->calendar));
+    out.natural(binding->calendar_tick);
+  }
   return out.take();
 }
 
 Bytes pack_entry(const Entry& entry, std::span<const Blob> blobs) {
   Writer out;
   out.reserve(224 + 56 * entry.stamps.size());
-  out.byte(kRecordVersion);
+  out.byte(entry.version());
   write_log_id(out, entry.log);
   out.varint(entry.seq);
   out.varint(entry.parts.size());
   for (const Blob& blob : blobs) out.raw(blob.tag);
   out.raw(entry.previous);
   out.raw(entry.signature);
-  out.varint(entry.follows.size());
-  for (const Head& head : entry.follows) {
-    out.word(head.boot);
-    out.varint(head.size);
-    out.raw(head.hash);
-  }
-  out.varint(entry.notes.size());
-  for (const Note& note : entry.notes) {
-    out.byte(static_cast<std::uint8_t>(note.kind));
-    out.sized(note.body);
-  }
+  write_follows_and_notes(out, entry);
   out.varint(entry.stamps.size());
   TimeCoder times;
   const Stamp none;
   const Stamp* last = &none;
   for (const Stamp& stamp : entry.stamps) {
-    write_stamp(out, stamp, *last, times);
+    write_stamp(out, stamp, *last, times, entry.version() == 1);
     last = &stamp;
   }
   return out.take();
@@ -197,22 +190,15 @@ std::optional<Entry> unpack_entry(ByteView packed, std::span<const Blob> blobs) 
   Entry entry{.log = head.log, .seq = head.seq, .previous = in.array<32>(), .terms = *terms};
   for (const Blob& part : blobs.subspan(1)) entry.parts.push_back(part.bytes);
   entry.signature = in.array<64>();
-  entry.follows.resize(in.varint(kMaxFollows));
-  for (Head& followed : entry.follows) followed = {in.word<BootId>(), in.varint(kMaxSeq + 1), in.array<32>()};
-  entry.notes.resize(in.varint(kMaxNotes));
-  for (Note& note : entry.notes) {
-    note.kind = static_cast<NoteKind>(in.byte());
-    const ByteView body = in.raw(in.varint(kMaxNoteBytes));
-    note.body.assign(body.begin(), body.end());
-  }
+  read_follows_and_notes(in, entry);
   entry.stamps.resize(in.varint(head.log.stream == Stream::stamps ? kMaxStamps : 0));
   TimeCoder times;
   Stamp running{.answer = {.boot = head.log.boot}};
   for (Stamp& stamp : entry.stamps) {
-    read_stamp(in, running, entry.parts.size(), times);
+    read_stamp(in, running, entry, times);
     stamp = running;
   }
-  return in.done() ? std::optional(std::move(entry)) : std::nullopt;
+  return in.done() && packed[0] == entry.version() ? std::optional(std::move(entry)) : std::nullopt;
 }
 
 }  // namespace meshtime

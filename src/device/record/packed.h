@@ -1,4 +1,4 @@
-// An entry as it is stored and sent: its evidence is named by tag, so that each part is kept only once.
+// An entry as it is stored: its evidence is named by tag, so that each part is kept only once.
 #pragma once
 
 #include <array>

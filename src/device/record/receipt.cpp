@@ -2,21 +2,87 @@
 
 #include <limits>
 
-#include "device/record/entry.h"
+#include "common/base/text.h"
 
 namespace meshtime {
 namespace {
 
+constexpr std::uint8_t kAcknowledgementVersion = 1;
+constexpr std::string_view kFileMagic = "meshtime receipts\n";
+constexpr std::size_t kMaxReceiptsInFile = 64;
+constexpr Nanos kMaxMicros = Nanos{1} << 52U;
+constexpr unsigned kHeld = 1, kMesh = 2, kGroup = 4, kTruth = 8, kAge = 16, kGain = 32, kEra = 64;
+constexpr unsigned kFirstVersion = 128;  ///< In place of the flags above.
+
+void write_first_witness(Writer& out, const Receipt& receipt) {
+  out.varint(std::uint64_t{receipt.holder} * 2 + (receipt.interval ? 1 : 0));
+  if (!receipt.interval) return;
+  out.word(static_cast<std::uint64_t>(receipt.interval->earliest.ns));
+  out.varint(static_cast<std::uint64_t>(receipt.interval->width()));
+}
+
+void read_first_witness(Reader& in, Receipt& receipt) {
+  constexpr Nanos kLargest = std::numeric_limits<Nanos>::max();
+  const std::uint64_t holder = in.varint(std::uint64_t{kMaxDevices} * 2);
+  receipt.version = 1;
+  receipt.holder = static_cast<DeviceId>(holder / 2);
+  if (holder % 2 == 0) return;
+  const MeshTime earliest{static_cast<Nanos>(in.word<std::uint64_t>())};
+  receipt.interval = {earliest, earliest + in.natural(kLargest - std::max<Nanos>(0, earliest.ns))};
+}
+
+template <class T>
+void round_outward(std::optional<Interval<T>>& bounds) {
+  if (!bounds) return;
+  const Nanos earliest = divide_down(bounds->earliest.ns, kMicrosecond);
+  const Nanos latest = divide_up(bounds->latest.ns, kMicrosecond);
+  bounds.reset();
+  if (-kMaxMicros <= earliest && earliest <= latest && latest <= kMaxMicros)
+    bounds = {{earliest * kMicrosecond}, {latest * kMicrosecond}};
+}
+
+/// Writes microseconds, counted from `near`: the start of the interval before.
+template <class T>
+void write_bounds(Writer& out, const std::optional<Interval<T>>& bounds, Nanos& near) {
+  if (!bounds) return;
+  const Nanos earliest = bounds->earliest.ns / kMicrosecond;
+  out.zigzag(earliest - near);
+  out.natural(bounds->latest.ns / kMicrosecond - earliest);
+  near = earliest;
+}
+
+template <class T>
+Interval<T> read_bounds(Reader& in, Nanos& near) {
+  near += in.zigzag(2 * kMaxMicros);
+  const Nanos latest = near + in.natural(2 * kMaxMicros);
+  if (near >= -kMaxMicros && latest <= kMaxMicros) return {{near * kMicrosecond}, {latest * kMicrosecond}};
+  in.fail();
+  return {};
+}
+
+unsigned flags_of(const Receipt& receipt) {
+  const ReadingBounds& reading = receipt.reading;
+  return (receipt.interval ? kHeld : 0) | (reading.interval ? kMesh : 0) |
+         (reading.group_interval ? kGroup : 0) | (reading.true_interval ? kTruth : 0) |
+         (reading.age ? kAge : 0) | (receipt.gain_ppm != 0 ? kGain : 0) | (receipt.era != 0 ? kEra : 0);
+}
+
+bool fits(const Receipt& receipt) {
+  Writer out;
+  write_witness(out, receipt);
+  return out.view().size() <= kMaxWitnessBytes;
+}
+
 void write_body(Writer& out, const Receipt& receipt) {
-  out.byte(kRecordVersion);
+  out.byte(receipt.version);
   write_log_id(out, receipt.log);
   out.varint(receipt.seq);
   out.raw(receipt.hash);
-  write_witness(out, receipt);
+  receipt.version == 1 ? write_first_witness(out, receipt) : write_witness(out, receipt);
 }
 
 void write_body(Writer& out, const Acknowledgement& acknowledgement) {
-  out.byte(kRecordVersion);
+  out.byte(kAcknowledgementVersion);
   write_log_id(out, acknowledgement.log);
   out.varint(acknowledgement.first);
   out.varint(acknowledgement.end);
@@ -36,20 +102,53 @@ Bytes framed(ByteView before, const Statement& statement, ByteView after) {
 }  // namespace
 
 void write_witness(Writer& out, const Receipt& receipt) {
-  out.varint(std::uint64_t{receipt.holder} * 2 + (receipt.interval ? 1 : 0));
-  if (!receipt.interval) return;
-  out.word(static_cast<std::uint64_t>(receipt.interval->earliest.ns));
-  out.varint(static_cast<std::uint64_t>(receipt.interval->width()));
+  if (receipt.version == 1) {
+    out.byte(kFirstVersion);
+    return write_first_witness(out, receipt);
+  }
+  out.byte(static_cast<std::uint8_t>(flags_of(receipt)));
+  out.varint(receipt.holder);
+  if (receipt.era != 0) out.varint(receipt.era);
+  Nanos near = 0;
+  write_bounds(out, receipt.interval, near);
+  write_bounds(out, receipt.reading.interval, near);
+  write_bounds(out, receipt.reading.group_interval, near);
+  write_bounds(out, receipt.reading.true_interval, near);
+  if (receipt.reading.age) out.zigzag(*receipt.reading.age / kMicrosecond);
+  if (receipt.gain_ppm != 0) out.zigzag(receipt.gain_ppm);
 }
 
 void read_witness(Reader& in, Receipt& receipt) {
-  constexpr Nanos kLargest = std::numeric_limits<Nanos>::max();
-  const std::uint64_t holder = in.varint(std::uint64_t{kMaxDevices} * 2);
-  receipt.holder = static_cast<DeviceId>(holder / 2);
-  receipt.interval.reset();
-  if (holder % 2 == 0) return;
-  const MeshTime earliest{static_cast<Nanos>(in.word<std::uint64_t>())};
-  receipt.interval = {earliest, earliest + in.natural(kLargest - std::max<Nanos>(0, earliest.ns))};
+  receipt = {receipt.log, receipt.seq, receipt.hash};
+  const unsigned flags = in.byte();
+  if (flags == kFirstVersion) return read_first_witness(in, receipt);
+  receipt.holder = static_cast<DeviceId>(in.varint(kMaxDevices));
+  if ((flags & kEra) != 0) receipt.era = static_cast<std::uint32_t>(in.varint(~0U));
+  Nanos near = 0;
+  if ((flags & kHeld) != 0) receipt.interval = read_bounds<MeshTime>(in, near);
+  if ((flags & kMesh) != 0) receipt.reading.interval = read_bounds<MeshTime>(in, near);
+  if ((flags & kGroup) != 0) receipt.reading.group_interval = read_bounds<MeshTime>(in, near);
+  if ((flags & kTruth) != 0) receipt.reading.true_interval = read_bounds<TrueTime>(in, near);
+  if ((flags & kAge) != 0) receipt.reading.age = in.zigzag(kMaxMicros) * kMicrosecond;
+  if ((flags & kGain) != 0) receipt.gain_ppm = in.zigzag(kMaxGainPpm);
+  if (flags != flags_of(receipt)) in.fail();
+}
+
+Receipt fitted(Receipt receipt) {
+  ReadingBounds& reading = receipt.reading;
+  round_outward(receipt.interval);
+  round_outward(reading.interval);
+  round_outward(reading.group_interval);
+  round_outward(reading.true_interval);
+  if (reading.age) {
+    const Nanos age = std::max(divide_up(*reading.age, kMicrosecond), -kMaxMicros);
+    reading.age = age <= kMaxMicros ? std::optional(age * kMicrosecond) : std::nullopt;
+  }
+  // Only bounds that are seconds wide do not fit, and then this one adds little to `receipt.interval`.
+  if (!fits(receipt)) reading.interval.reset();
+  if (!fits(receipt)) reading.true_interval.reset();
+  if (!fits(receipt)) reading = {};
+  return receipt;
 }
 
 Bytes signed_bytes(const Receipt& receipt) { return framed(bytes_of("meshtime receipt"), receipt, {}); }
@@ -77,16 +176,37 @@ Bytes encode_acknowledgement(const Acknowledgement& acknowledgement) {
 
 std::optional<Receipt> decode_receipt(ByteView bytes) {
   Reader in(bytes);
-  if (in.byte() != kRecordVersion) return std::nullopt;
+  const std::uint8_t version = in.byte();
   Receipt receipt{.log = read_log_id(in), .seq = in.varint(kMaxSeq), .hash = in.array<32>()};
-  read_witness(in, receipt);
+  version == 1 ? read_first_witness(in, receipt) : read_witness(in, receipt);
   receipt.signature = in.array<64>();
-  return in.done() ? std::optional(receipt) : std::nullopt;
+  return in.done() && version == receipt.version ? std::optional(receipt) : std::nullopt;
+}
+
+Bytes encode_receipts(std::span<const Receipt> receipts) {
+  Writer out;
+  out.raw(bytes_of(kFileMagic));
+  receipts = receipts.first(std::min(receipts.size(), kMaxReceiptsInFile));
+  out.varint(receipts.size());
+  for (const Receipt& receipt : receipts) out.sized(encode_receipt(receipt));
+  return out.take();
+}
+
+std::optional<std::vector<Receipt>> decode_receipts(ByteView bytes) {
+  Reader in(bytes);
+  if (as_text(in.raw(kFileMagic.size())) != kFileMagic) return std::nullopt;
+  std::vector<Receipt> receipts;
+  for (std::uint64_t left = in.varint(kMaxReceiptsInFile); left > 0; --left) {
+    const auto receipt = decode_receipt(in.sized());
+    if (!receipt) return std::nullopt;
+    receipts.push_back(*receipt);
+  }
+  return in.done() ? std::optional(std::move(receipts)) : std::nullopt;
 }
 
 std::optional<Acknowledgement> decode_acknowledgement(ByteView bytes) {
   Reader in(bytes);
-  if (in.byte() != kRecordVersion) return std::nullopt;
+  if (in.byte() != kAcknowledgementVersion) return std::nullopt;
   const Acknowledgement read{read_log_id(in), in.varint(kMaxSeq), in.varint(kMaxSeq + 1),
                              static_cast<DeviceId>(in.varint(kMaxDevices)), in.array<64>()};
   return in.done() && read.first < read.end ? std::optional(read) : std::nullopt;

@@ -2,12 +2,30 @@
 #pragma once
 
 #include <optional>
+#include <span>
+#include <vector>
 
 #include "common/base/time.h"
 #include "device/record/ids.h"
 #include "device/roster/roster.h"
 
 namespace meshtime {
+
+inline constexpr std::uint8_t kReceiptVersion = 2;
+/// What `write_witness` writes at most for a fitted receipt, so that it and its signature share a small
+/// frame.
+inline constexpr std::size_t kMaxWitnessBytes = 40;
+inline constexpr std::int64_t kMaxGainPpm = 2'000;
+
+/// A holder's own bounds on the instant at which the issuer's counter had some reading.
+struct ReadingBounds {
+  std::optional<Interval<MeshTime>> interval;
+  std::optional<Interval<MeshTime>> group_interval;  ///< In the group that the stamp names.
+  std::optional<Interval<TrueTime>> true_interval;
+  std::optional<Nanos> age;  ///< The holder had the entry at most this long after that instant.
+
+  friend bool operator==(const ReadingBounds&, const ReadingBounds&) = default;
+};
 
 /// The holder had the whole entry, evidence included, at an instant in `interval`. It sent this only once the
 /// entry was on its disk. As entries are linked, it also dates every earlier entry of the log.
@@ -18,6 +36,11 @@ struct Receipt {
   DeviceId holder = 0;
   std::optional<Interval<MeshTime>> interval;  ///< The holder's own; absent if it was unsynchronized.
   Signature signature{};
+  std::uint8_t version = kReceiptVersion;  ///< Version 1 has none of the fields below.
+  std::uint32_t era = 0;                   ///< Of the holder's mesh time.
+  /// For the entry's first stamp. `bounds_at_stamp` carries them to the others, at the rate below.
+  ReadingBounds reading;
+  std::int64_t gain_ppm = 0;
 
   friend bool operator==(const Receipt&, const Receipt&) = default;
 };
@@ -30,6 +53,9 @@ struct Acknowledgement {
   DeviceId collector = 0;
   Signature signature{};
 };
+
+/// The receipt as it can be written: bounds rounded outward to microseconds, less any that do not fit.
+Receipt fitted(Receipt receipt);
 
 /// What the signature covers.
 Bytes signed_bytes(const Receipt& receipt);
@@ -46,7 +72,11 @@ Bytes encode_acknowledgement(const Acknowledgement& acknowledgement);
 std::optional<Receipt> decode_receipt(ByteView bytes);
 std::optional<Acknowledgement> decode_acknowledgement(ByteView bytes);
 
-/// The holder and its interval, which is all that an issuer lacks of a receipt but the signature.
+/// The file that lies beside a record.
+Bytes encode_receipts(std::span<const Receipt> receipts);
+std::optional<std::vector<Receipt>> decode_receipts(ByteView bytes);
+
+/// The holder and its bounds, which is all that an issuer lacks of a receipt but the signature.
 void write_witness(Writer& out, const Receipt& receipt);
 void read_witness(Reader& in, Receipt& receipt);
 

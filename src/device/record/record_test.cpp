@@ -5,8 +5,10 @@
 
 #include "common/base/error.h"
 #include "common/base/random.h"
+#include "device/record/label.h"
 #include "device/record/layout.h"
 #include "device/record/test_disk.h"
+#include "device/record/test_entries.h"
 #include "device/record/verify.h"
 #include "device/roster/test_mine.h"
 
@@ -26,6 +28,7 @@ std::optional<Interval<T>> any_interval(Random& random) {
 
 Entry any_entry(Random& random, const Roster& roster) {
   Entry entry{{1, random.next()}, random.next() % 1000, sha256({}), {{random.next(), 5}}, terms_of(roster)};
+  if (random.below(2) == 0) entry.terms.binding.reset();
   for (std::int64_t part = random.below(4); part >= 0; --part) {
     entry.parts.push_back(
         std::make_shared<const Bytes>(random.next() % 300, static_cast<std::uint8_t>(part)));
@@ -44,6 +47,10 @@ Entry any_entry(Random& random, const Roster& roster) {
                     any_interval<MeshTime>(random),
                     any_interval<TrueTime>(random)};
     if (random.below(2) == 0) stamp.answer.time = MeshTime{any_time(random)};
+    if (entry.version() > 1) {
+      stamp.answer.era = static_cast<std::uint32_t>(random.below(2) * 200);
+      stamp.label = random.below(2) == 0 ? "" : "gas alarm \u00e5";
+    }
     stamp.parts.assign(random.next() % 2, static_cast<std::uint8_t>(random.next() % entry.parts.size()));
   }
   return entry;
@@ -59,16 +66,6 @@ std::vector<Blob> blobs_of(const Entry& entry) {
 void store(TestDisk& disk, const Entry& entry) {
   disk.put({entry_key(entry.log, entry.seq), pack_entry(entry, blobs_of(entry))});
   for (const Blob& blob : blobs_of(entry)) disk.put({blob_key(entry.log, entry.seq, blob.tag), *blob.bytes});
-}
-
-Bytes signed_record(Entry entry, const KeyPair& key) {
-  entry.signature = ed25519().sign(key, signed_bytes(entry.log.device, encode_payload(entry)));
-  return encode_record(entry, entry.stamps.size() - 1);
-}
-
-/// Two events recorded with no time, which need no evidence.
-Entry untimed_entry(const Roster& roster) {
-  return {.log = {1, 7}, .terms = terms_of(roster), .stamps = {{{1}, {.boot = 7}}, {{2}, {.boot = 7}}}};
 }
 
 TEST(Record, AnyEntryComesBackExactlyFromBothForms) {
@@ -134,6 +131,24 @@ TEST(Verify, ARecordOutlivesItsKey) {
   const RosterAuthority authority(mine.authority, TrueTime{kSecond});
   const RosterPtr rotated = authority.rotate(*mine.roster, std::array{NewKey{1, test_key(9).public_key}});
   EXPECT_EQ(verify_record(record, authority.retire(*rotated, std::array{1U})).stamp().digest, Digest{2});
+}
+
+TEST(Verify, CatchesARosterThatWasSignedAgain) {
+  const TestMine mine(3);
+  Entry entry = untimed_entry(*mine.roster);
+  entry.terms.binding = RosterBinding{sha256({})};
+  EXPECT_THAT([&] { verify_record(signed_record(entry, test_key(1)), mine.roster); },
+              ThrowsMessage<NotProven>(HasSubstr("has signed two")));
+}
+
+TEST(Label, IsOneLineOfUtf8) {
+  for (const char* good : {"", "gas alarm", "\u74e6\u65af <b>&", "\U0001F525"})
+    EXPECT_EQ(label_problem(good), "");
+  for (const char* bad : {"a\nb", "\x1b[2J", "\xc2\x9b", "\xe2\x80\xa8", "\xc0\xaf", "\xed\xa0\x80",
+                          "\xe2\x82", "\x80", "\xf4\x90\x80\x80"}) {
+    EXPECT_NE(label_problem(bad), "") << bad;
+  }
+  EXPECT_NE(label_problem(std::string(kMaxLabelBytes + 1, 'a')), "");
 }
 
 TEST(Ids, OnlyWellFormedOnesParse) {

@@ -17,7 +17,20 @@ std::string_view first_difference(const Answer& stated, const Answer& derived) {
   if (stated.group != derived.group) return "group";
   if (stated.group_interval != derived.group_interval) return "group interval";
   if (stated.true_interval != derived.true_interval) return "bound on true time";
+  if (stated.interval && stated.era != derived.era) return "era";
   return {};
+}
+
+void check_terms(const Terms& stated, const Roster& roster) {
+  Terms terms = terms_of(roster);
+  if (!stated.binding) terms.binding.reset();
+  if (stated.binding && terms.binding && stated.binding->digest != terms.binding->digest) {
+    throw NotProven(
+        fmt::format("this roster's version {} is not the one that the record was signed under: the authority "
+                    "has signed two",
+                    stated.roster_version));
+  }
+  if (stated != terms) throw NotProven("the record's ratings are not the roster's");
 }
 
 }  // namespace
@@ -42,7 +55,7 @@ SignatureCheck Verifier::check_signature(const Entry& entry) const {
   for (const Stamp& stamp : entry.stamps) made = std::max(made, earliest_instant(stamp.answer));
   std::string caution = judge_signature(*newest_, roster->version(), entry.log.device,
                                         signed_bytes(entry.log.device, payload), entry.signature, made);
-  if (entry.terms != terms_of(*roster)) throw NotProven("the record's ratings are not the roster's");
+  check_terms(entry.terms, *roster);
   if (entry.seq == 0 && entry.previous != Digest{}) throw NotProven("a log's first entry links to another");
   return {entry_hash(payload, roster->scheme()), std::move(caution)};
 }

@@ -246,6 +246,16 @@ Answer Timekeeper::answer(Counter at) const {
   return answer_from(impl_->state, choose(impl_->state, at), at);
 }
 
+std::optional<Answer> Timekeeper::answer_for(Member neighbour, Counter their_reading) const {
+  const Neighbour* known = impl_->state.links.neighbourhood().find(neighbour.device);
+  if (known == nullptr || known->member() != neighbour) return std::nullopt;
+  if (their_reading.ns < 0 || their_reading.ns > kMaxCounter) return std::nullopt;
+  const auto crossing = known->link.crossing(their_reading.ns);
+  if (!crossing) return std::nullopt;
+  const Interval<Nanos> own = crossing->at(their_reading.ns, known->link.freedom());
+  return spanning(answer({own.earliest}), answer({own.latest + impl_->state.rules.ratings.tick_ns}));
+}
+
 Evidence Timekeeper::evidence(Counter at) const {
   return evidence_from(impl_->state, choose(impl_->state, at), at);
 }

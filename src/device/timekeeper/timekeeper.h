@@ -66,6 +66,10 @@ class Timekeeper {
 
   /// The answer for the current reading, or for one up to two minutes old.
   [[nodiscard]] Answer answer(Counter at) const;
+  /// This device's bounds on the instant at which a neighbour's counter read `their_reading`, with `counter`
+  /// the earliest that its own can have been. It has no `time`. Absent if their link cannot place that
+  /// reading.
+  [[nodiscard]] std::optional<Answer> answer_for(Member neighbour, Counter their_reading) const;
   /// The parts from which `derive_answer` recomputes `answer(at)`.
   [[nodiscard]] Evidence evidence(Counter at) const;
   /// Valid until the next `on_timer`, and safe after it.

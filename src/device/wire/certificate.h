@@ -10,12 +10,6 @@
 
 namespace meshtime {
 
-struct Member {
-  DeviceId device = 0;
-  BootId boot = 0;
-  friend bool operator==(const Member&, const Member&) = default;
-};
-
 /// What never changes in a group. Its digest is the group's name.
 struct Charter {
   std::vector<Member> members;  ///< One to `kMaxMembers` mutual neighbours.

@@ -52,7 +52,8 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
                    .digest = event.digest,
                    .at = at.counter,
                    .retry_key = event.retry_key,
-                   .boot = at.boot},
+                   .boot = at.boot,
+                   .label = event.label},
                   now);
   }
 }
@@ -105,7 +106,8 @@ void FrontDesk::conclude(const Pending& pending, StampResult result) {
                               .id = std::move(result.id),
                               .answer = result.answer,
                               .copies = result.copies,
-                              .record = pending.want_record ? std::move(result.record) : Bytes()});
+                              .record = pending.want_record ? std::move(result.record) : Bytes(),
+                              .receipts = pending.want_record ? encode_receipts(result.receipts) : Bytes()});
 }
 
 }  // namespace meshtime

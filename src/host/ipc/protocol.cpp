@@ -51,7 +51,7 @@ struct Fields<Captured> {
 };
 template <>
 struct Fields<Event> {
-  static void list(auto& io, auto& v) { io(v.digest, v.at, v.retry_key); }
+  static void list(auto& io, auto& v) { io(v.digest, v.at, v.retry_key, v.label); }
 };
 template <>
 struct Fields<Stamp> {
@@ -67,7 +67,9 @@ struct Fields<OfferRoster> {
 };
 template <>
 struct Fields<Stamped> {
-  static void list(auto& io, auto& v) { io(v.index, v.error, v.id, v.answer, v.copies, v.record); }
+  static void list(auto& io, auto& v) {
+    io(v.index, v.error, v.id, v.answer, v.copies, v.record, v.receipts);
+  }
 };
 template <>
 struct Fields<Traffic> {

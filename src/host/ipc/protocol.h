@@ -35,6 +35,7 @@ struct Event {
   Digest digest{};
   std::optional<Captured> at;  ///< If absent, the counter is captured when the request arrives.
   std::optional<std::array<std::uint8_t, 16>> retry_key;
+  std::string label;
 };
 
 /// Answered by `Answer`.
@@ -77,6 +78,7 @@ struct Stamped {
   Answer answer;
   int copies = 0;
   Bytes record;
+  Bytes receipts;  ///< The file that goes beside the record.
 };
 
 struct Traffic {

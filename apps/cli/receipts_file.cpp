@@ -1,0 +1,34 @@
+#include "receipts_file.h"
+
+#include <fmt/core.h>
+
+#include "common/base/error.h"
+#include "device/record/record.h"
+#include "host/os/files.h"
+
+namespace meshtime::cli {
+
+namespace fs = std::filesystem;
+
+fs::path receipts_beside(const fs::path& record) { return fs::path(record).concat(".receipts"); }
+
+std::vector<Receipt> read_receipts(const fs::path& file) {
+  auto receipts = decode_receipts(map_file(file, kMaxRecordBytes).bytes);
+  if (!receipts) throw BadInput(fmt::format("{} is damaged, or is not a file of receipts", file.string()));
+  return std::move(*receipts);
+}
+
+void save_receipts(const fs::path& record_file, ByteView record, ByteView fetched) {
+  const fs::path file = receipts_beside(record_file);
+  std::vector<Receipt> receipts = decode_receipts(fetched).value_or(std::vector<Receipt>{});
+  if (std::error_code ignored; fs::exists(file, ignored)) {
+    const Entry entry = decode_record(record).entry;
+    for (const Receipt& kept : read_receipts(file)) {
+      const bool known = std::find(receipts.begin(), receipts.end(), kept) != receipts.end();
+      if (!known && kept.log == entry.log && kept.seq == entry.seq) receipts.push_back(kept);
+    }
+  }
+  publish_file(file, encode_receipts(receipts), Publish::replace);
+}
+
+}  // namespace meshtime::cli

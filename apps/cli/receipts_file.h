@@ -1,0 +1,20 @@
+// The file of receipts that lies beside a record.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "device/record/receipt.h"
+
+namespace meshtime::cli {
+
+/// RECORD.receipts
+std::filesystem::path receipts_beside(const std::filesystem::path& record);
+
+/// Throws BadInput if the file cannot be read or is not a file of receipts.
+std::vector<Receipt> read_receipts(const std::filesystem::path& file);
+
+/// Writes `fetched` beside the record, keeping any receipts that are already there for the same entry.
+void save_receipts(const std::filesystem::path& record_file, ByteView record, ByteView fetched);
+
+}  // namespace meshtime::cli
