@@ -1,5 +1,6 @@
 // The targets that read one thing at a time.
 #include "common/base/text.h"
+#include "common/civil/civil.h"
 #include "device/lineage/restore_messages.h"
 #include "device/links/pace.h"
 #include "device/record/accusation.h"
@@ -15,7 +16,6 @@
 #include "host/linux/feed_socket.h"
 #include "host/ntp/exchange.h"
 #include "host/provision/device_list.h"
-#include "inquiry/instant.h"
 #include "inquiry/note.h"
 
 namespace meshtime::fuzz {
@@ -99,7 +99,7 @@ void rosters(ByteView input) {
 void local(ByteView input) {
   allowing_refusal([&] { (void)ipc::decode_request(ipc::encode(ipc::decode_request(input))); });
   allowing_refusal([&] { (void)ipc::decode_reply(ipc::encode(ipc::decode_reply(input))); });
-  allowing_refusal([&] { (void)inquiry::parse_instant(std::string(as_text(input))); });
+  allowing_refusal([&] { (void)parse_time(std::string(as_text(input)), {}); });
   allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {
     ensure_same(ntp::encode(*packet), input.first(48));

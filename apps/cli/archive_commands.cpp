@@ -88,13 +88,14 @@ int export_checkpoint(const Archive& archive, const Arguments& arguments, const 
 }
 
 int run_export(const Arguments& arguments) {
-  const Selection selection = selection_of(arguments);
+  const Archive archive = open_archive(arguments, "ARCHIVE");
+  const Selection selection = selection_of(arguments, archive);
   if (arguments.has("ID") == (selection.during || !selection.devices.empty()))
     throw BadInput("give either a stamp's id, or a span with --from, --to or --devices");
-  const Destination out(arguments.text("--out"));
-  const Archive archive = open_archive(arguments, "ARCHIVE");
-  if (out.path() == std::filesystem::canonical(arguments.text("ARCHIVE")))
-    throw BadInput("--out is the archive itself");
+  const Destination out(arguments, "--out",
+                        arguments.has("--checkpoint") ? Content::other
+                        : arguments.has("ID")         ? Content::record
+                                                      : Content::excerpt);
   if (arguments.has("--checkpoint")) return export_checkpoint(archive, arguments, out);
   const bool single = arguments.has("ID");
   const std::vector<std::string> files =
@@ -113,13 +114,13 @@ int run_export(const Arguments& arguments) {
 }
 
 int run_timeline(const Arguments& arguments) {
-  const Selection selection = selection_of(arguments);
   std::optional<Destination> csv;
   std::optional<Destination> page;
-  if (arguments.has("--csv")) csv.emplace(arguments.text("--csv"));
-  if (arguments.has("--html")) page.emplace(arguments.text("--html"));
+  if (arguments.has("--csv")) csv.emplace(arguments, "--csv", Content::other);
+  if (arguments.has("--html")) page.emplace(arguments, "--html", Content::other);
   if (arguments.json() && !csv && !page) throw BadInput("with --json, give --csv or --html");
   const Archive archive = open_archive(arguments, "ARCHIVE");
+  const Selection selection = selection_of(arguments, archive);
   Events events = select_events(archive, selection, kMaxEvents, jobs_of(arguments));
   for (const std::string& problem : events.problems) warn(problem);
   if (events.timeless > 0)

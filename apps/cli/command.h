@@ -39,6 +39,7 @@ class Arguments {
   /// A span that was given in seconds, as nanoseconds.
   [[nodiscard]] std::int64_t seconds(const std::string& name) const;
 
+  [[nodiscard]] const Values& values() const { return values_; }
   [[nodiscard]] bool json() const { return has("--json"); }
   /// The device's folder: `--device`, else $MESHTIME_DEVICE, else the installed daemon's.
   [[nodiscard]] std::string device() const;

@@ -3,31 +3,24 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <charconv>
-
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/files.h"
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
-#include "inquiry/instant.h"
 #include "inquiry/names.h"
 #include "output.h"
 
 namespace meshtime::cli {
 namespace {
 
-std::vector<DeviceId> parse_devices(std::string_view text) {
-  std::vector<DeviceId> devices;
-  for (const char *next = text.begin(), *end = text.end();; ++next) {
-    while (next != end && *next == ' ') ++next;
-    const auto read = std::from_chars(next, end, devices.emplace_back());
-    next = read.ptr;
-    if (read.ec != std::errc() || (next != end && *next != ','))
-      throw BadInput(fmt::format("--devices must be numbers with commas between them, not '{}'", text));
-    if (next == end) return devices;
-  }
+/// The start of the archive's stamps, if they are all on one day.
+std::optional<Nanos> only_day(const inquiry::Archive& archive) {
+  const auto extent = inquiry::extent_of(archive);
+  if (!extent) return std::nullopt;
+  const auto date = [](MeshTime time) { return zone().format(time.ns).substr(0, 10); };
+  return date(extent->earliest) == date(extent->latest) ? std::optional(extent->earliest.ns) : std::nullopt;
 }
 
 }  // namespace
@@ -46,9 +39,10 @@ Parameter jobs_parameter() {
 
 std::vector<Parameter> with_selection(std::vector<Parameter> parameters) {
   parameters.push_back(
-      {"--from", Parameter::optional, "Start of the span: 2027-01-04T22:48:18.5Z, or TAI nanoseconds"});
+      {"--from", Parameter::optional, "Start of the span, as in 2027-01-15 or 2027-01-15T18:04:23.5+10:00"});
   parameters.push_back({"--to", Parameter::optional, "End of the span"});
-  parameters.push_back({"--devices", Parameter::optional, "Only these devices, as in 17,203"});
+  parameters.push_back(
+      {"--devices", Parameter::optional, "Only these devices, by name or number, as in 17,gas-north"});
   return parameters;
 }
 
@@ -57,14 +51,17 @@ std::size_t jobs_of(const Arguments& arguments) {
                                  : usable_cores();
 }
 
-inquiry::Selection selection_of(const Arguments& arguments) {
+inquiry::Selection selection_of(const Arguments& arguments, const inquiry::Archive& archive) {
   inquiry::Selection selection;
-  if (arguments.has("--devices")) selection.devices = parse_devices(arguments.text("--devices"));
+  if (arguments.has("--devices"))
+    selection.devices = inquiry::parse_devices(arguments.text("--devices"), *archive.roster());
   if (!arguments.has("--from") && !arguments.has("--to")) return selection;
-  const auto edge = [&](const std::string& name, Nanos otherwise) {
-    return MeshTime{arguments.has(name) ? inquiry::parse_instant(arguments.text(name)) : otherwise};
+  Interval<MeshTime> during{{0}, {kMaxTime}};
+  const DefaultDay day = [&] {
+    return during.earliest.ns > 0 ? std::optional(during.earliest.ns) : only_day(archive);
   };
-  const Interval<MeshTime> during{edge("--from", 0), edge("--to", kMaxTime)};
+  if (arguments.has("--from")) during.earliest = {parse_time(arguments.text("--from"), zone(), day).earliest};
+  if (arguments.has("--to")) during.latest = {parse_time(arguments.text("--to"), zone(), day).latest};
   if (during.width() < 0) throw BadInput("--from is later than --to");
   selection.during = during;
   return selection;

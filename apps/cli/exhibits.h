@@ -19,7 +19,7 @@ Parameter jobs_parameter();
 std::vector<Parameter> with_selection(std::vector<Parameter> parameters);
 
 std::size_t jobs_of(const Arguments& arguments);
-inquiry::Selection selection_of(const Arguments& arguments);
+inquiry::Selection selection_of(const Arguments& arguments, const inquiry::Archive& archive);
 /// Null without `--roster`.
 RosterPtr given_roster(const Arguments& arguments);
 /// Throws NotProven if `--authority` names another than the roster's.

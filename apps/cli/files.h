@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "command.h"
 #include "common/crypto/crypto.h"
 
 namespace meshtime::cli {
@@ -10,11 +11,17 @@ namespace meshtime::cli {
 /// SHA-256 of a file of any size, or of standard input for `-`.
 Digest digest_file(const std::string& file);
 
-/// A place for a record, checked before any work is done that could not be undone.
+/// What a command writes. Only a record may replace a record, and only an excerpt an excerpt.
+enum class Content : std::uint8_t { record, excerpt, other };
+
+/// A place for a command's output, checked before any work is done that could not be undone.
 class Destination {
  public:
-  /// Refuses anything but a regular file, new or old, in a folder that this user may write.
-  explicit Destination(const std::filesystem::path& file);
+  /// Refuses anything but a regular file, new or old, in a folder that this user may write. Also refuses to
+  /// replace evidence or a key, or any part of an archive or of a device's folder.
+  explicit Destination(const std::filesystem::path& file, Content content = Content::record);
+  /// The file that a parameter names. Refuses it too if any other parameter names the same one.
+  Destination(const Arguments& arguments, const std::string& parameter, Content content);
 
   /// Whole or not at all, and durably.
   void write(ByteView bytes) const;
@@ -22,6 +29,8 @@ class Destination {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
 
  private:
+  void protect_evidence(Content content) const;
+
   std::filesystem::path path_;
 };
 

@@ -57,12 +57,15 @@ int run(int argc, char** argv) {
   CLI::App root("Ask a meshtime device the time, stamp events, and check their records.", "meshtime");
   root.fallthrough()->require_subcommand(0, 1);
   root.set_version_flag("--version", "meshtime " MESHTIME_VERSION);
-  root.footer("Every command takes --json and --device. Exit codes: 0 yes, 1 no, 2 bad usage or input.");
+  root.footer(
+      "Every command takes --json, --zone and --device. Exit codes: 0 yes, 1 no, 2 bad usage or input.");
   const Options globals = declare(
       root,
-      std::vector<Parameter>{{"--json", Parameter::flag, "Print JSON, errors included"},
-                             {"--device", Parameter::optional,
-                              "The device's folder (default: $MESHTIME_DEVICE, or the installed daemon's)"}});
+      std::vector<Parameter>{
+          {"--json", Parameter::flag, "Print JSON, errors included"},
+          {"--zone", Parameter::optional, "The zone of times, as in +10:00 or Australia/Brisbane", "UTC"},
+          {"--device", Parameter::optional,
+           "The device's folder (default: $MESHTIME_DEVICE, or the installed daemon's)"}});
   std::vector<Declared> commands;
   for (Command& command : all_commands()) commands.push_back(declare(root, std::move(command)));
 
@@ -78,6 +81,7 @@ int run(int argc, char** argv) {
     Arguments::Values values;
     collect(globals, values);
     collect(declared.options, values);
+    use_zone(values["--zone"].at(0));
     return declared.command.run(Arguments(std::move(values)));
   }
   throw BadInput("name a command\n" + root.help());

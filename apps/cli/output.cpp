@@ -5,7 +5,6 @@
 #include <cstdio>
 
 #include "common/base/bytes.h"
-#include "common/utc/utc.h"
 
 namespace meshtime::cli {
 namespace {
@@ -17,8 +16,13 @@ void set_edges(Json& json, const std::string& prefix, const std::optional<Interv
 }
 
 template <class T>
-std::string format_interval(const Interval<T>& interval) {
-  return fmt::format("{} +- {}", format_utc(interval.middle().ns), format_span(interval.half_width()));
+std::string format_interval(const Interval<T>& interval, bool proven) {
+  return format_bounds({interval.earliest.ns, interval.latest.ns}, proven);
+}
+
+Zone& chosen_zone() {
+  static Zone zone;
+  return zone;
 }
 
 /// False for the answer that stands in for a daemon which cannot be reached.
@@ -51,6 +55,18 @@ std::string format_span(Nanos span) {
   return fmt::format("{}{}.{:02} {}", sign, hundredths / 100, hundredths % 100, seconds ? "s" : "ms");
 }
 
+const Zone& zone() { return chosen_zone(); }
+
+void use_zone(const std::string& name) { chosen_zone() = Zone(name); }
+
+std::string format_time(Nanos tai_ns, bool proven) {
+  return proven ? zone().format(tai_ns) : zone().format_unproven(tai_ns);
+}
+
+std::string format_bounds(Interval<Nanos> bounds, bool proven) {
+  return fmt::format("{} +- {}", format_time(bounds.middle(), proven), format_span(bounds.half_width()));
+}
+
 Json to_json(const Answer& answer) {
   Json json = Json::object();
   json.set("status", name(answer.status));
@@ -69,16 +85,16 @@ Json to_json(const Answer& answer) {
 void print_rows(const Answer& answer) {
   print_row("Status", name(answer.status));
   if (answer.reason != Reason::none) print_row("Reason", describe(answer.reason));
-  if (answer.time) print_row("Mesh time", format_utc(answer.time->ns));
-  if (answer.interval) print_row("Interval", format_interval(*answer.interval));
+  if (answer.time) print_row("Mesh time", format_time(answer.time->ns, answer.anchored));
+  if (answer.interval) print_row("Interval", format_interval(*answer.interval, answer.anchored));
   if (answer.group_interval) {
-    print_row("Group interval",
-              fmt::format("{} in group {}", format_interval(*answer.group_interval), to_hex(answer.group)));
+    print_row("Group interval", fmt::format("{} in group {}", format_interval(*answer.group_interval, false),
+                                            to_hex(answer.group)));
   }
   if (answer.time)
     print_row("Anchored",
               answer.anchored ? "yes: UTC is in the interval" : "no: mesh time may differ from UTC");
-  if (answer.true_interval) print_row("True time", format_interval(*answer.true_interval));
+  if (answer.true_interval) print_row("True time", format_interval(*answer.true_interval, true));
   if (has_reading(answer))
     print_row("Counter", fmt::format("{} ns in boot {}", answer.counter.ns, to_hex(answer.boot)));
 }

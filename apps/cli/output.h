@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "common/base/answer.h"
+#include "common/civil/civil.h"
 #include "json.h"
 
 namespace meshtime::cli {
@@ -20,9 +21,17 @@ void warn(std::string_view message);
 /// As in `187.3 us` or `4.20 s`, rounded away from zero so that a bound is never understated.
 std::string format_span(Nanos span);
 
+/// The zone in which times are typed and shown: `--zone`, or else UTC.
+const Zone& zone();
+void use_zone(const std::string& name);
+/// With the zone's offset if it is proven to be true time, and otherwise with none.
+std::string format_time(Nanos tai_ns, bool proven);
+/// The same, with `+-` and its half-width.
+std::string format_bounds(Interval<Nanos> bounds, bool proven);
+
 /// An object with every field of an answer.
 Json to_json(const Answer& answer);
-/// The same for people, as rows, in UTC.
+/// The same for people, as rows.
 void print_rows(const Answer& answer);
 
 }  // namespace meshtime::cli

@@ -5,6 +5,7 @@
 #include "common/utc/utc.h"
 #include "host/provision/device_list.h"
 #include "host/provision/keys.h"
+#include "output.h"
 #include "roster_commands.h"
 
 namespace meshtime::cli {
@@ -17,13 +18,9 @@ std::vector<DeviceId> named_devices(const Arguments& arguments, const Roster& ro
 }
 
 TrueTime parse_past_time(const std::string& text) {
-  const std::optional<Nanos> tai = parse_utc(text);
-  const bool plain = text.find('T') != std::string::npos && text.find('.') == std::string::npos;
-  if (!tai || !plain || !text.ends_with('Z')) {
-    throw BadInput(fmt::format("--effective must be a UTC time like 2027-01-31T06:26:00Z, not '{}'", text));
-  }
-  if (*tai > calendar_now().ns) throw BadInput("--effective is in the future: a revocation cannot wait");
-  return {*tai};
+  const Nanos tai = parse_time(text, zone()).earliest;
+  if (tai > calendar_now().ns) throw BadInput("--effective is in the future: a revocation cannot wait");
+  return {tai};
 }
 
 int run_rotate(const Arguments& arguments) {

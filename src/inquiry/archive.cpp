@@ -86,6 +86,19 @@ void Archive::require_folder() const {
 
 bool Archive::exists(const fs::path& path) { return fs::exists(path / kMarkFile); }
 
+bool Archive::owns(const fs::path& file) {
+  static const std::set<fs::path> names{kMarkFile, kRosterFile, kKeyFile,     kSourcesFile,
+                                        kLockFile, kLogsFolder, kNotesFolder, kSealsFolder};
+  std::error_code error;
+  for (fs::path part = file; part.has_relative_path(); part = part.parent_path()) {
+    const fs::path folder = part.parent_path();
+    if (names.contains(part.filename()) && fs::exists(folder / kMarkFile, error) &&
+        fs::exists(folder / kLogsFolder, error))
+      return true;
+  }
+  return false;
+}
+
 void Archive::create(const fs::path& path, const Roster& roster) {
   if (exists(path)) return;
   // The folder of logs comes first, so that a creation that was cut short can be told from a stranger's
@@ -228,6 +241,10 @@ fs::path Archive::volume_file(DeviceId device) const {
 
 fs::path Archive::notes_folder(DeviceId device) const {
   return path_ / kNotesFolder / std::to_string(device);
+}
+
+bool is_excerpt(const fs::path& file) {
+  return !StoredRows(file).view()(keys_under(table_key(kHeaderTable), 1)).empty();
 }
 
 Row excerpt_header(const Roster& roster) {

@@ -6,6 +6,8 @@
 
 namespace meshtime::inquiry {
 
+inline constexpr const char* kSealsFolder = "seals";
+
 /// Any number of programs may read a folder and add to it at once: each device's volume is locked while it
 /// is open. Errors are BadInput. Const calls are safe from any thread.
 class Archive {
@@ -15,6 +17,8 @@ class Archive {
   /// Makes an empty archive, closed to other users, unless the path is one already.
   static void create(const std::filesystem::path& path, const Roster& roster);
   static bool exists(const std::filesystem::path& path);
+  /// Whether an absolute path, new or old, is one that some archive above it keeps for itself.
+  static bool owns(const std::filesystem::path& file);
 
   [[nodiscard]] const RosterPtr& roster() const { return roster_; }
   /// An excerpt holds only a stretch of each log.
@@ -56,6 +60,8 @@ class Archive {
   bool excerpt_;
   RosterPtr roster_;
 };
+
+bool is_excerpt(const std::filesystem::path& file);
 
 /// The rows that make a volume an excerpt.
 Row excerpt_header(const Roster& roster);

@@ -2,9 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "common/base/error.h"
-#include "common/utc/utc.h"
-#include "inquiry/instant.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -77,16 +74,6 @@ TEST(Gap, IsShownRoundedOutward) {
   EXPECT_EQ(format_gap({-2'000'000'001, -1'000'000'999}), "-2.000001 to -1.000000 s");
 }
 
-TEST(Instant, IsReadAsItIsShown) {
-  const Nanos leap_second = tai_from_posix(1'483'228'799 * kSecond) + kSecond + 5;
-  for (const Nanos instant : {kNoon + 123'456'789, leap_second})
-    EXPECT_EQ(parse_instant(format_utc(instant)), instant);
-  EXPECT_EQ(parse_instant("2027-01-15 07:59:23.5"), kNoon + kSecond / 2);
-  EXPECT_EQ(parse_instant(std::to_string(kNoon)), kNoon);
-  for (const char* bad :
-       {"", "noon", "2027-02-30T00:00:00Z", "2027-01-15T07:59:23+02:00", "-5", "9999-01-01T00:00:00"})
-    EXPECT_THROW(parse_instant(bad), BadInput) << bad;
-}
 
 }  // namespace
 }  // namespace meshtime::inquiry

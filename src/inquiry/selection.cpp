@@ -98,6 +98,21 @@ std::uint64_t copy_device(const Archive& archive, DeviceId device, const Selecti
 
 }  // namespace
 
+std::optional<Interval<MeshTime>> extent_of(const Archive& archive) {
+  std::optional<Interval<MeshTime>> extent;
+  for (const DeviceId device : archive.devices()) {
+    StoredRows volume = archive.volume(device);
+    const auto take = [&](const Entry& entry) {
+      if (const auto span = stated_span(entry)) extent = span->hull(extent.value_or(*span));
+    };
+    for (const LogSpan& span : volume.logs(device)) {
+      for (const Seq first : {span.first, span.end - std::min(span.end, kBlockPlaces)})
+        volume.walk({span.log, first, first + kBlockPlaces}, {.on_entry = take});
+    }
+  }
+  return extent;
+}
+
 Events select_events(const Archive& archive, const Selection& selection, std::size_t most,
                      std::size_t threads) {
   const std::vector<DeviceId> devices = archive.devices();

@@ -26,6 +26,9 @@ struct Events {
   std::size_t timeless = 0;           ///< Stamps left out for having no time to select them by.
 };
 
+/// From the first stamp to the last, going by the ends of each log.
+std::optional<Interval<MeshTime>> extent_of(const Archive& archive);
+
 /// Verifies each stamp, and applies the archive's notes. Throws BadInput if there are more than `most`.
 Events select_events(const Archive& archive, const Selection& selection, std::size_t most,
                      std::size_t threads);

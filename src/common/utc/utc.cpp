@@ -4,14 +4,12 @@
 
 #include <array>
 #include <chrono>
-#include <ctime>
 
 namespace meshtime {
 namespace {
 
 constexpr std::int64_t kOffsetIn1972 = 10;
 constexpr std::int64_t kSecondsInDay = 86'400;
-constexpr std::int64_t kLastSecond = TrueTime::never().ns / kSecond - kSecondsInDay;
 
 /// The POSIX second that follows each inserted leap second, from the IERS list. The last was in 2016.
 constexpr std::array<std::int64_t, 27> kAfterLeap = {
@@ -55,27 +53,6 @@ std::string format_utc(Nanos tai_ns) {
   return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:09}Z", int{date.year()}, unsigned{date.month()},
                      unsigned{date.day()}, second / 3600, second / 60 % 60, utc.leap ? 60 : second % 60,
                      within_second(tai_ns));
-}
-
-std::optional<Nanos> parse_utc(std::string text) {
-  constexpr std::size_t kDateLength = 10;
-  if (text.size() > kDateLength && (text[kDateLength] == ' ' || text[kDateLength] == 't'))
-    text[kDateLength] = 'T';
-  if (text.ends_with('Z') || text.ends_with('z')) text.pop_back();
-  std::tm civil{};
-  const char* rest = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &civil);
-  if (rest == nullptr) return std::nullopt;
-  Nanos fraction = 0;
-  if (*rest == '.') {
-    for (Nanos unit = kSecond / 10; *++rest >= '0' && *rest <= '9'; unit /= 10)
-      fraction += unit * (*rest - '0');
-  }
-  const bool leap = civil.tm_sec == 60;
-  civil.tm_sec -= leap ? 1 : 0;
-  const int day = civil.tm_mday;
-  const std::time_t seconds = timegm(&civil);
-  if (*rest != '\0' || civil.tm_mday != day || seconds < 0 || seconds >= kLastSecond) return std::nullopt;
-  return tai_from_posix(seconds * kSecond) + (leap ? kSecond : 0) + fraction;
 }
 
 }  // namespace meshtime

@@ -17,7 +17,4 @@ Nanos posix_from_tai(Nanos tai_ns);
 /// As in `2027-01-04T22:48:18.123456789Z`. A leap second is shown as second 60.
 std::string format_utc(Nanos tai_ns);
 
-/// The inverse, from 1970 on. The `T` may be a space, and the fraction and the `Z` may be left out.
-std::optional<Nanos> parse_utc(std::string text);
-
 }  // namespace meshtime

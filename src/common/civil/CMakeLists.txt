@@ -1,0 +1,1 @@
+meshtime_library(civil mt_utc ${CCTZ_LIBRARY})
