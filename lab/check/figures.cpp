@@ -4,6 +4,8 @@
 #include <cmath>
 
 #include "lab/check/flags.h"
+#include "lab/check/parts.h"
+#include "lab/check/tolerance.h"
 
 namespace meshtime::check {
 namespace {
@@ -47,13 +49,14 @@ void add_errors(const Index& index, Figures& figures) {
 }
 
 void add_rounds(const Index& index, const std::vector<Moment>& timeline, Figures& figures) {
-  const auto first_time = [&](double share) {
-    const auto first =
-        std::find_if(timeline.begin(), timeline.end(), [&](const Moment& m) { return m.tight >= share; });
+  const auto first_time = [&](double Moment::*which, double share) {
+    const auto first = std::ranges::find_if(timeline, [&](const Moment& m) { return m.*which >= share; });
     return first == timeline.end() ? kInfinity : first->t_s;
   };
-  figures["all_tight_s"] = first_time(1);
-  figures["most_tight_s"] = first_time(0.99);
+  figures["all_tight_s"] = first_time(&Moment::tight, 1);
+  figures["most_tight_s"] = first_time(&Moment::tight, 0.99);
+  figures["most_group_tight_s"] = first_time(&Moment::group_tight, 0.99);
+  figures["most_synchronized_s"] = first_time(&Moment::synchronized, 0.99);
 
   std::vector<double> spreads;
   Moment sum;
@@ -65,7 +68,7 @@ void add_rounds(const Index& index, const std::vector<Moment>& timeline, Figures
     rounds += 1;
     matched += moment.groups == moment.components ? 1 : 0;
     sum.sound += moment.sound;
-    for (const auto share : {&Moment::synchronized, &Moment::holdover, &Moment::anchored, &Moment::tight}) {
+    for (const auto share : {&Moment::synchronized, &Moment::anchored, &Moment::tight, &Moment::group_tight}) {
       sum.*share += moment.*share * moment.sound;
     }
     sum.groups = std::max(sum.groups, moment.groups);
@@ -73,7 +76,8 @@ void add_rounds(const Index& index, const std::vector<Moment>& timeline, Figures
   }
   figures["spread_p99_us"] = percentile(spreads, 0.99);
   figures["synchronized_share"] = ratio(sum.synchronized, sum.sound);
-  figures["holdover_share"] = ratio(sum.holdover, sum.sound);
+  figures["holdover_share"] = holdover_share(index, index.settled_ns(), index.end_ns());
+  figures["group_tight_share"] = ratio(sum.group_tight, sum.sound);
   figures["anchored_share"] = ratio(sum.anchored, sum.sound);
   figures["tight_share"] = ratio(sum.tight, sum.sound);
   figures["groups_max"] = sum.groups;
@@ -84,6 +88,7 @@ void add_rounds(const Index& index, const std::vector<Moment>& timeline, Figures
 void add_stamps(const Index& index, Figures& figures) {
   std::vector<double> waits;
   std::vector<double> burst_waits;
+  std::vector<double> archive_delays;
   double issued = 0;
   double with_three = 0;
   double lost = 0;
@@ -91,6 +96,7 @@ void add_stamps(const Index& index, Figures& figures) {
     lost += stamp.issued_ns && !stamp.recovered && !stamp.seen.faulty ? 1 : 0;
     if (!counts(index, stamp.seen)) continue;
     (stamp.burst ? burst_waits : waits).push_back(wait_ms(stamp));
+    if (stamp.archived_ns) archive_delays.push_back(archive_delay_s(stamp));
     issued += stamp.issued_ns ? 1 : 0;
     with_three += stamp.issued_ns && stamp.copies >= 3 ? 1 : 0;
   }
@@ -100,6 +106,9 @@ void add_stamps(const Index& index, Figures& figures) {
   figures["stamps_issued_per_s"] = ratio(issued, in_seconds(index.end_ns() - index.settled_ns()));
   figures["three_copies_share"] = ratio(with_three, asked);
   figures["stamps_not_recovered"] = lost;
+  figures["archived_share"] = archive_delays.empty() ? kNotKnown : ratio(static_cast<double>(archive_delays.size()), issued);
+  figures["archive_delay_p50_s"] = percentile(archive_delays, 0.5);
+  figures["archive_delay_p99_s"] = percentile(archive_delays, 0.99);
   figures["stamp_wait_p50_ms"] = percentile(waits, 0.5);
   figures["stamp_wait_p99_ms"] = percentile(waits, 0.99);
   figures["burst_wait_p99_ms"] = percentile(burst_waits, 0.99);
@@ -134,6 +143,7 @@ void add_faults(const Index& index, Figures& figures) {
   figures["faults_provable"] = static_cast<double>(delays.size());
   figures["faults_flagged"] = flagged;
   figures["flag_delay_max_s"] = percentile(delays, 1);
+  figures["drag_ppm"] = greatest_drag(index).value_or(Drag{.ppm = kNotKnown}).ppm;
   figures["accusations"] = static_cast<double>(index.outcome().flags.size());
 }
 
@@ -141,6 +151,24 @@ void add_faults(const Index& index, Figures& figures) {
 
 double wait_ms(const StampRow& stamp) {
   return stamp.issued_ns ? in_micros(*stamp.issued_ns - stamp.seen.true_ns) / 1e3 : kInfinity;
+}
+
+double archive_delay_s(const StampRow& stamp) {
+  return stamp.archived_ns ? in_seconds(*stamp.archived_ns - stamp.seen.true_ns) : kInfinity;
+}
+
+double holdover_share(const Index& index, Nanos from, Nanos to) {
+  double with_quorum = 0;
+  double in_holdover = 0;
+  for (const Round& round : index.rounds(from, to)) {
+    const Quorums quorums(index, round);
+    for (const Observation* seen : round.sound) {
+      if (!quorums.held_by_part_of(*seen)) continue;
+      with_quorum += 1;
+      in_holdover += seen->answer.status == Status::holdover ? 1 : 0;
+    }
+  }
+  return ratio(in_holdover, with_quorum);
 }
 
 std::vector<DeviceFigures> device_figures(const Index& index) {
@@ -165,6 +193,8 @@ Figures figures_of(const Index& index, const std::vector<Moment>& timeline,
   Figures figures = outcome.extra;
   figures["answers_checked"] = static_cast<double>(outcome.answers.size());
   figures["stamps_checked"] = static_cast<double>(index.history().size() - outcome.answers.size());
+  figures["outlooks_checked"] = static_cast<double>(outcome.outlooks.size());
+  figures.try_emplace("forecasts_checked", 0);
   figures["rate_changes_checked"] = static_cast<double>(outcome.rates.count);
   double& worst = figures["worst_device_us"] = kNotKnown;
   double& which = figures["worst_device"] = kNotKnown;

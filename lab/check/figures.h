@@ -25,5 +25,9 @@ void add_power(const Outcome& outcome, Figures& figures);
 
 /// In milliseconds. A stamp that was not issued is infinitely slow.
 double wait_ms(const StampRow& stamp);
+/// From the event to the archive. Infinite if its record never got there.
+double archive_delay_s(const StampRow& stamp);
+/// Of the sound answers in [from, to) whose part of the mine holds a quorum, those that say `holdover`.
+double holdover_share(const Index& index, Nanos from, Nanos to);
 
 }  // namespace meshtime::check

@@ -83,11 +83,11 @@ Outcome split_run(double group_after) {
 
 TEST(Goals, OfACut) {
   Outcome run = split_run(21);
-  EXPECT_EQ(goal(run, "each side has").value, 20);
+  EXPECT_EQ(goal(run, "each side has").value, 22);
   EXPECT_TRUE(goal(split_run(41), "each side has").missed());
   EXPECT_EQ(goal(split_run(1'000), "each side has").value, kInfinity);
   EXPECT_NEAR(goal(run, "the sides end apart").value, 1.99, 1e-6);
-  EXPECT_EQ(goal(run, "all synchronized").value, 2);
+  EXPECT_EQ(goal(run, "all synchronized").value, 4);
   EXPECT_EQ(goal(run, "the side that does not slew").value, 0);
   during(run, 520, 1'000, [](Observation& seen) { place(seen, 150 * kMicrosecond); });
   EXPECT_TRUE(goal(run, "the side that does not slew").missed());
@@ -110,7 +110,7 @@ TEST(Goals, OfARestart) {
   during(run, 60, 95, [](Observation& seen) {
     if (seen.device == 3) silence(seen);
   });
-  EXPECT_EQ(goal(run, "the slowest restarted").value, 34);
+  EXPECT_EQ(goal(run, "the slowest restarted").value, 36);
   EXPECT_TRUE(goal(run, "the slowest restarted").missed());
 }
 
@@ -122,6 +122,90 @@ TEST(Goals, OfALie) {
   EXPECT_TRUE(goal(run, "still accused").missed());
   run.cleared = {{at(200), 5, 4}};
   EXPECT_FALSE(goal(run, "still accused").missed());
+}
+
+TEST(Figures, HoldoverCountsOnlyWithAQuorumInReach) {
+  Outcome run = calm_run();
+  run.seatings = {{0, {0, 1, 2, 3, 9}, 4}};
+  during(run, 20, 200, [](Observation& seen) {
+    seen.component = seen.device >= 5 ? 1 : 0;
+    if (seen.device >= 4) seen.answer.status = Status::holdover;
+  });
+  EXPECT_DOUBLE_EQ(Analysis(run).figures.at("holdover_share"), 0.2);
+}
+
+Outcome blackout_run(double silent_until) {
+  Outcome run = calm_run(400);
+  run.events = {{"kill", at(50), at(60), {0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, "kept"}};
+  during(run, 50, silent_until, silence);
+  return run;
+}
+
+TEST(Goals, SparseRoundsCannotShortenARecovery) {
+  Outcome run = blackout_run(125);
+  EXPECT_EQ(goal(run, "99% group tight after").value, 66);
+  std::erase_if(run.answers, [](const AnswerRow& row) { return row.round % 30 != 0; });
+  EXPECT_EQ(goal(run, "99% group tight after").value, 120);
+}
+
+TEST(Goals, OneThatIsStillFailingIsNeverDropped) {
+  Outcome run = blackout_run(400);
+  run.setup.duration_ns = 80 * kSecond;
+  std::erase_if(run.answers, [](const AnswerRow& row) { return row.round >= 40; });
+  EXPECT_TRUE(goal(run, "99% group tight after").missed());
+  run.events.push_back({"pause", at(70), at(75), {3}});
+  EXPECT_TRUE(goal(run, "99% group tight after").open());
+}
+
+TEST(Goals, ABlackoutWithFeedsMustEndAnchored) {
+  Outcome run = blackout_run(70);
+  run.setup.sites[0].anchor = true;
+  during(run, 100, 400, [](Observation& seen) { seen.answer.anchored = true; });
+  EXPECT_EQ(goal(run, "99% tight and anchored").value, 40);
+}
+
+TEST(Goals, ANewEraIsOwedOnlyToThePartThatGetsIt) {
+  Outcome run = calm_run();
+  run.events = {{"new_era", at(50), std::nullopt, {0}}};
+  during(run, 0, 200, [](Observation& seen) {
+    seen.component = seen.device >= 5 ? 1 : 0;
+    seen.answer.era = seen.device < 5 && seen.true_ns >= at(80) ? 1 : 0;
+  });
+  EXPECT_EQ(goal(run, "99% of its part").value, 30);
+}
+
+TEST(Goals, APlannedMoveIsHeldAgainstTheUsualWidth) {
+  Outcome run = calm_run(400);
+  during(run, 200, 400, [](Observation& seen) { seen.answer.group = 2; });
+  EXPECT_EQ(goal(run, "widest round of a planned").value, 1);
+  place(answer(run, 204, 3), 0, 20 * kMillisecond);
+  EXPECT_EQ(goal(run, "widest round of a planned").value, 200);
+}
+
+TEST(Goals, TheArchiveAllowsMoreForAnOutage) {
+  Outcome run = calm_run(1'000);
+  run.setup.sites[0].gateway = true;
+  run.events = {{"gateway_down", at(100), at(300), {0}}};
+  add_stamp(run, 1, 30).archived_ns = at(45);
+  add_stamp(run, 1, 150).archived_ns = at(320);
+  add_stamp(run, 1, 990);
+  EXPECT_EQ(goal(run, "stamps reach the archive").value, 15);
+  EXPECT_EQ(goal(run, "the stamps held up").value, 170);
+  add_stamp(run, 1, 500);
+  EXPECT_TRUE(goal(run, "stamps reach the archive").missed());
+}
+
+TEST(Goals, FollowTheRadioAndItsBudget) {
+  Outcome run = calm_run();
+  run.radio = {100, 60};
+  run.setup.frames_per_s = 0.5;
+  EXPECT_TRUE(goal(run, "time frames").missed());
+  for (Site& site : run.setup.sites) site.limit_ns = 400 * kMicrosecond;
+  EXPECT_EQ(goal(run, "half-width, p99, over").limit.most, 5);
+  run.setup.batteries = true;
+  EXPECT_TRUE(goal(run, "current of the median").open());
+  run.power = {{.device = 1, .listening_ma = 1.2, .base_ma = 0.1}};
+  EXPECT_TRUE(goal(run, "current of the median").missed());
 }
 
 }  // namespace

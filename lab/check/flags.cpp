@@ -18,6 +18,7 @@ constexpr double kProvableHalfWidths = 3;
 
 /// How far the fault moves what its device states, in microseconds; zero for one that is only tolerated.
 double shift_us(const Outcome& outcome, const FaultRow& fault) {
+  if (fault.kind == "garbage") return kInfinity;
   for (const Event& event : outcome.events) {
     if (!caused(event, fault)) continue;
     if (fault.kind == "clock_fault") {
@@ -35,58 +36,61 @@ double shift_us(const Outcome& outcome, const FaultRow& fault) {
   return 0;
 }
 
-bool silenced(const Outcome& outcome, const FaultRow& fault) {
-  return std::any_of(outcome.events.begin(), outcome.events.end(), [&](const Event& event) {
+bool silenced(const Outcome& outcome, const FaultRow& fault, Nanos from) {
+  return std::ranges::any_of(outcome.events, [&](const Event& event) {
     const bool silences = event.action == "kill" || event.action == "pause" ||
                           (event.action == "anchor_down" && fault.kind == "anchor_lie");
-    return silences && event.from_ns < fault.from_ns + kGrace &&
-           (!event.to_ns || *event.to_ns > fault.from_ns + kSecond) && chose(event, fault.device);
+    return silences && lasts_into(event, from + kSecond, from + kGrace - 1) && chose(event, fault.device);
   });
 }
 
-/// How far a clock could move unseen behind the delay that `link` events add in the fault's first 60 s. The
-/// checker does not know who is whose neighbour, so it counts only what is added to the faulty device's own
-/// frames.
-double hidden_us(const Outcome& outcome, const FaultRow& fault) {
+/// How far a clock could move unseen behind the delay that `link` events add to its own device's frames.
+double hidden_us(const Outcome& outcome, const FaultRow& fault, Nanos from) {
   double hidden = 0;
   for (const Event& event : outcome.events) {
-    const bool throughout =
-        event.from_ns <= fault.from_ns && (!event.to_ns || *event.to_ns >= fault.from_ns + kGrace / 2);
+    const bool throughout = event.from_ns <= from && (!event.to_ns || *event.to_ns >= from + kGrace / 2);
     if (event.action == "link" && throughout && chose(event, fault.device))
       hidden += value_of(event, "extra_delay_us");
   }
   return hidden;
 }
 
-/// Whether the device ran beside at least three sound ones in a round of the fault's first 60 s, and the
-/// last.
-bool witnessed(const Index& index, const FaultRow& fault) {
-  const std::span<const Round> rounds = index.rounds(fault.from_ns, fault.from_ns + kGrace);
-  const auto heard_in = [&](const Round& round) {
-    const auto own = std::find_if(round.faulty.begin(), round.faulty.end(),
-                                  [&](const Observation* seen) { return seen->device == fault.device; });
-    if (own == round.faulty.end()) return false;
-    int witnesses = 0;
-    return std::any_of(round.sound.begin(), round.sound.end(), [&](const Observation* seen) {
-      return seen->component == (*own)->component && seen->answer.group_interval && ++witnesses == 3;
-    });
-  };
-  return !rounds.empty() && heard_in(rounds.front()) && heard_in(rounds.back());
+/// Whether the device runs in the round, in one part with three sound devices that have a group.
+bool witnessed(const Round& round, Device device) {
+  const auto own = std::ranges::find(round.faulty, device, &Observation::device);
+  if (own == round.faulty.end()) return false;
+  int witnesses = 0;
+  return std::ranges::any_of(round.sound, [&](const Observation* seen) {
+    return seen->component == (*own)->component && seen->answer.group_interval && ++witnesses == 3;
+  });
 }
 
-bool flag_is_owed(const Index& index, const FaultRow& fault) {
+/// When the fault first moves its device's statements further than its group interval can hide. A lie that
+/// starts before there is such an interval waits for one. A crystal that broke so early was never seen whole.
+std::optional<Nanos> provable_from(const Index& index, const FaultRow& fault) {
+  const auto shows = [&](const Observation& seen, Nanos from) {
+    return shift_us(index.outcome(), fault) > kProvableHalfWidths * half_width_us(seen.answer.group_interval) +
+                                                  hidden_us(index.outcome(), fault, from);
+  };
+  const auto before = index.track(fault.device, index.setup().start_ns, fault.from_ns);
+  if (!before.empty() && before.back()->faulty) return std::nullopt;
+  if (!before.empty() && shows(*before.back(), fault.from_ns)) return fault.from_ns;
+  const bool had_group = !before.empty() && before.back()->answer.group_interval;
+  if (had_group || fault.kind == "clock_fault") return std::nullopt;
+  for (const Observation* seen : index.track(fault.device, fault.from_ns, index.end_ns())) {
+    if (shows(*seen, seen->true_ns)) return seen->true_ns;
+  }
+  return std::nullopt;
+}
+
+bool flag_is_owed(const Index& index, const FaultRow& fault, Nanos from) {
   const Setup& setup = index.setup();
   if (setup.tolerated_faults == 0) return false;
-  if (std::min(fault.to_ns.value_or(index.end_ns()), index.end_ns()) < fault.from_ns + kGrace) return false;
-  const auto feeds =
-      std::count_if(setup.sites.begin(), setup.sites.end(), [](const Site& s) { return s.anchor; });
-  if (fault.kind == "anchor_lie" && feeds < 3) return false;
-  const auto before = index.track(fault.device, setup.start_ns, fault.from_ns);
-  if (before.empty() || before.back()->faulty) return false;
-  const double half_width = half_width_us(before.back()->answer.group_interval);
-  return shift_us(index.outcome(), fault) >
-             kProvableHalfWidths * half_width + hidden_us(index.outcome(), fault) &&
-         !silenced(index.outcome(), fault) && witnessed(index, fault);
+  if (std::min(fault.to_ns.value_or(index.end_ns()), index.end_ns()) < from + kGrace) return false;
+  if (fault.kind == "anchor_lie" && std::ranges::count(setup.sites, true, &Site::anchor) < 3) return false;
+  const std::span<const Round> rounds = index.rounds(from, from + kGrace);
+  return !silenced(index.outcome(), fault, from) && !rounds.empty() && witnessed(rounds.front(), fault.device) &&
+         witnessed(rounds.back(), fault.device);
 }
 
 }  // namespace
@@ -101,11 +105,12 @@ std::vector<FaultResponse> responses_to_faults(const Index& index) {
 
   std::vector<FaultResponse> responses;
   for (const FaultRow& fault : index.outcome().faults) {
-    FaultResponse response{&fault, flag_is_owed(index, fault)};
+    const std::optional<Nanos> provable = provable_from(index, fault);
+    FaultResponse response{&fault, provable && flag_is_owed(index, fault, *provable)};
     const std::vector<Nanos>& times = accused_at[fault.device];
     const auto first = std::lower_bound(times.begin(), times.end(), fault.from_ns);
     if (first != times.end() && (!fault.to_ns || *first <= *fault.to_ns + kGrace)) {
-      response.delay = *first - fault.from_ns;
+      response.delay = std::max<Nanos>(*first - (response.owed ? provable.value_or(0) : fault.from_ns), 0);
     }
     responses.push_back(response);
   }

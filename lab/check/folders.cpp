@@ -51,7 +51,11 @@ void merge_manifest(const Outcome& part, Outcome& whole) {
   const std::uint64_t changes = whole.rates.count + part.rates.count;
   for (const auto& [device, change] : part.rates.furthest) whole.rates.add(change);
   whole.rates.count = changes;
-  whole.processes.insert(whole.processes.end(), part.processes.begin(), part.processes.end());
+  const auto append = [&](auto list) { std::ranges::copy(part.*list, std::back_inserter(whole.*list)); };
+  append(&Outcome::processes);
+  append(&Outcome::power);
+  append(&Outcome::losses);
+  append(&Outcome::broken_forecasts);
   for (const std::string& note : part.notes) {
     if (std::find(whole.notes.begin(), whole.notes.end(), note) == whole.notes.end())
       whole.notes.push_back(note);

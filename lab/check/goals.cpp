@@ -1,101 +1,75 @@
 #include "lab/check/goals.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <cmath>
 
 #include "lab/check/spans.h"
 
 namespace meshtime::check {
 namespace {
 
-/// A stamp asked this long before its device, or the run, stopped may have been caught by the stop.
-constexpr Nanos kInFlight = 2 * kSecond;
+constexpr std::size_t kMostRepeatsShown = 4;
 
-/// Stamps of sound devices that were not issued, though nothing stopped the device or its disk.
-double unexcused_refusals(const Index& index) {
-  std::multimap<Device, const Event*> stops;
-  for (const Event& event : index.outcome().events) {
-    if (event.action != "kill" && event.action != "pause" && event.action != "disk_full") continue;
-    for (const Device device : event.devices) stops.emplace(device, &event);
-  }
-  double count = 0;
-  for (const StampRow& stamp : index.outcome().stamps) {
-    const Nanos asked = stamp.seen.true_ns;
-    if (stamp.issued_ns || stamp.seen.faulty || asked < index.settled_ns()) continue;
-    if (asked >= index.end_ns() - kInFlight) continue;
-    const auto [first, last] = stops.equal_range(stamp.seen.device);
-    count += std::none_of(first, last, [&](const auto& stop) {
-      return stop.second->from_ns - kInFlight <= asked && asked <= stop.second->to_ns.value_or(asked);
-    });
-  }
-  return count;
+void add_goals_of_event(EventGoals& goals, const std::vector<FaultResponse>& responses) {
+  const std::string& action = goals.event.action;
+  if (action == "cut") return add_cut_goals(goals);
+  if (action == "kill") return add_kill_goals(goals);
+  if (action == "lie" || action == "clock_fault" || action == "anchor_lie")
+    return add_fault_goals(goals, responses);
+  add_event_goals(goals);
 }
 
-void add_run_goals(const Index& index, const Figures& figures, Goals& goals) {
-  const auto add = [&](const char* figure, const char* unit, double value, double most,
-                       double least = -kInfinity) {
-    goals.push_back({"whole run", figure, unit, value, most, least});
+/// A miss is worse than a pass, and either is worse than no value.
+bool milder(const Goal& a, const Goal& b) {
+  const auto rank = [](const Goal& goal) {
+    const double signed_value = goal.limit.least > -kInfinity ? -goal.value : goal.value;
+    return std::pair(goal.missed(), std::isnan(goal.value) ? -kInfinity : signed_value);
   };
-  const Setup& setup = index.setup();
-  const std::vector<Event>& events = index.outcome().events;
-  const bool undisturbed = std::none_of(events.begin(), events.end(), disturbs);
-  // Tightness is owed only where the radio allows it.
-  const bool reachable = !(figures.at("limit_p99_us") > kTightUs);
-  const bool everyday = undisturbed && index.outcome().faults.empty();
-  const bool trusting = setup.tolerated_faults == 0;
+  return rank(a) < rank(b);
+}
 
-  add("time frames of a device", "/s", figures.at("time_frames_per_s"), 2);
-  add("time bytes of a device", "/s", figures.at("time_bytes_per_s"), 600);
-  add("private memory of a process", "MB", figures.at("private_memory_max_mb"), 8);
-  add("CPU of the median process", "%", figures.at("cpu_p50_percent"), 0.15);
-  if (figures.at("stamps_asked") > 0)
-    add("stamps not issued by a working device", "", unexcused_refusals(index), 0);
-  if (everyday) {
-    add("stamps issued with 3 copies", "%", 100 * figures.at("three_copies_share"), kInfinity, 99);
-    add("stamp wait, p99", "ms", figures.at("stamp_wait_p99_ms"), 50);
+Goals fold_repeats(const Goals& all) {
+  const auto key = [](const Goal& goal) {
+    return std::pair(goal.about.substr(0, goal.about.find(' ')), goal.figure);
+  };
+  std::map<std::pair<std::string, std::string>, Goals> repeats;
+  for (const Goal& goal : all) repeats[key(goal)].push_back(goal);
+  Goals kept;
+  for (const Goal& goal : all) {
+    const Goals& same = repeats[key(goal)];
+    // Each kind of lie has a name of its own, so these are repeats of one kind of event.
+    if (same.size() <= kMostRepeatsShown) {
+      kept.push_back(goal);
+    } else if (goal.about == same.front().about) {
+      Goal& worst = kept.emplace_back(std::ranges::max(same, milder));
+      const auto open = std::ranges::count_if(same, &Goal::open);
+      worst.remark = fmt::format("the worst of {} such events{}", same.size(),
+                                 open > 0 ? fmt::format(", of which {} give nothing to measure", open) : "");
+    }
   }
-  add("stamp wait in bursts, p99", "ms", figures.at("burst_wait_p99_ms"), everyday ? 1'000 : kInfinity);
-  const bool fed =
-      std::any_of(setup.sites.begin(), setup.sites.end(), [](const Site& site) { return site.anchor; }) &&
-      std::none_of(events.begin(), events.end(), [](const Event& e) { return e.action == "anchor_down"; });
-  if (everyday && fed)
-    add("answers that are anchored", "%", 100 * figures.at("anchored_share"), kInfinity, 100);
-  if (!reachable) return;
-  add("cold start: 99% tight after", "s", figures.at("most_tight_s"), 180);
-  add("cold start: all tight after", "s", figures.at("all_tight_s"), 300);
-  if (everyday) {
-    add("half-width, p99", "us", figures.at("half_width_p99_us"), trusting ? 75 : 150);
-    add("worst device", "us", figures.at("worst_device_us"), kTightUs);
-    add("spread of all clocks, p99", "us", figures.at("spread_p99_us"), 20);
-    add("error against true time when anchored, p99", "us", figures.at("anchored_error_p99_us"),
-        trusting ? 7 : kInfinity);
-  } else if (undisturbed) {
-    // An anchor that returns is slewed to, and meanwhile only the group interval is owed.
-    const bool slews = std::any_of(events.begin(), events.end(),
-                                   [](const Event& e) { return e.action == "anchor_down" && e.to_ns; });
-    add("half-width, p99", "us", figures.at("half_width_p99_us"), slews ? kInfinity : kTightUs);
-    add("group half-width, p99", "us", figures.at("group_half_width_p99_us"), kTightUs);
-  }
+  return kept;
 }
 
 }  // namespace
 
 Goals goals_of(const Index& index, const std::vector<Moment>& timeline, const Figures& figures) {
-  Goals goals;
-  add_run_goals(index, figures, goals);
+  const Standard standard(index, figures);
+  Goals goals = whole_run_goals(index, timeline, figures, standard);
   const std::vector<FaultResponse> responses = responses_to_faults(index);
   for (const Event& event : index.outcome().events) {
-    EventGoals of_event(index, timeline, event, goals);
-    if (event.action == "cut") {
-      add_cut_goals(of_event);
-    } else if (event.action == "lie" || event.action == "clock_fault" || event.action == "anchor_lie") {
-      add_fault_goals(of_event, responses);
-    } else {
-      add_event_goals(of_event);
-    }
+    EventGoals of_event(index, timeline, standard, event, goals);
+    add_goals_of_event(of_event, responses);
   }
-  std::erase_if(goals, [](const Goal& goal) { return std::isnan(goal.value); });
-  return goals;
+  std::erase_if(goals, [](const Goal& goal) { return std::isnan(goal.value) && !goal.judged(); });
+  return fold_repeats(goals);
+}
+
+Tightness tightness_of(const Index& index, const Figures& figures) {
+  if (figures.at("half_width_p99_us") <= kTightUs) return Tightness::met;
+  const Standard standard(index, figures);
+  if (!standard.reachable) return Tightness::beyond_the_radio;
+  return standard.undisturbed && !standard.slews ? Tightness::missed : Tightness::disturbed;
 }
 
 }  // namespace meshtime::check

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <set>
 
 #include "lab/check/spans.h"
@@ -117,12 +118,12 @@ void add_heal_goals(EventGoals& goals) {
     steadiest_us = std::fmax(steadiest_us, steadiest);
   }
   const bool warmed = goals.overlapped_by("heat", goals.event.from_ns, goals.end);
-  goals.add("the sides end apart by", "ms", apart_us / 1e3, warmed ? kInfinity : 4);
+  goals.add("the sides end apart by", "ms", apart_us / 1e3, {warmed ? kInfinity : 4});
   // A mine that finds its anchor again slews to that, every side of it.
   const bool to_anchor =
       goals.anchored(goals.end, goals.end + kCourse) && !goals.anchored(goals.end - kSettling, goals.end);
   goals.add("the side that does not slew leaves its course by", "us", steadiest_us,
-            to_anchor ? kInfinity : 100);
+            {to_anchor ? kInfinity : 100});
 }
 
 }  // namespace
@@ -132,21 +133,23 @@ void add_cut_goals(EventGoals& goals) {
   if (!flaps(goals.event)) {
     const std::set<Device> flapping = flapping_devices(goals.index);
     const DeviceFilter steady = [&](Device device) { return !flapping.contains(device); };
-    goals.add_recovery("each side has its own group after", start, goals.end, 30, [&](const Round& round) {
+    goals.add_recovery("each side has its own group after", start, goals.end, {30}, [&](const Round& round) {
       return one_group_each(round, steady) && groups_apart(round, steady);
     });
     goals.add_half_width("group half-width from 120 s on, p99", start + kSettling, goals.end,
                          &Answer::group_interval, steady);
+    for (const Round& round : goals.index.rounds(start + 60 * kSecond, goals.end) | std::views::take(1))
+      goals.add("mine-wide half-width 60 s into it, p99", "ms", goals.moment(round).half_width_p99_us / 1e3, {.aim = 5});
     if (!goals.ends) return;
-    goals.add_recovery("healed parts are one group after", goals.end, goals.index.end_ns(), 30,
+    goals.add_recovery("healed parts are one group after", goals.end, goals.index.end_ns(), {30, 10},
                        [&](const Round& round) { return one_group_each(round, steady); });
     add_heal_goals(goals);
   }
   if (!goals.ends || goals.overlapped_by("cut", goals.end, goals.end + kCourse)) return;
   goals.add_recovery("all synchronized, and 99% tight, after the heal", goals.end,
-                     goals.next_disturbance(goals.end), 300, [&](const Round& round) {
+                     goals.next_disturbance(goals.end), {300}, [&](const Round& round) {
                        const Moment& moment = goals.moment(round);
-                       return moment.synchronized == 1 && moment.tight >= 0.99;
+                       return moment.synchronized == 1 && (moment.tight >= 0.99 || !goals.standard.reachable);
                      });
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "common/base/error.h"
@@ -15,6 +16,10 @@ void require_known(const Setup& setup, Device device) {
     throw BadInput(
         fmt::format("a row names device {}, but the mine has only {}", device, setup.sites.size()));
   }
+}
+
+void require_known(const Setup& setup, const std::vector<Device>& devices) {
+  for (const Device device : devices) require_known(setup, device);
 }
 
 bool earlier(const Observation* a, const Observation* b) { return a->true_ns < b->true_ns; }
@@ -59,9 +64,11 @@ Index::Index(const Outcome& outcome)
     faults_[fault.device].push_back(&fault);
   }
   for (const FlagRow& flag : outcome.flags) require_known(setup(), std::max(flag.accuser, flag.accused));
-  for (const Event& event : outcome.events) {
-    for (const Device device : event.devices) require_known(setup(), device);
-  }
+  for (const AnswerRow& row : outcome.outlooks) require_known(setup(), row.seen.device);
+  for (const Event& event : outcome.events) require_known(setup(), event.devices);
+  for (const Site& site : setup().sites) require_known(setup(), site.neighbours);
+  for (const Loss& loss : outcome.losses) require_known(setup(), loss.in_range);
+  for (const Seating& seating : outcome.seatings) require_known(setup(), seating.voters);
 }
 
 std::span<const Round> Index::rounds(Nanos from, Nanos to) const {
@@ -121,6 +128,24 @@ bool caused(const Event& event, const FaultRow& fault) {
 
 bool loses_disks(const Event& event) {
   return event.action == "kill" && (!event.to_ns || event.detail == "old" || event.detail == "empty");
+}
+
+bool disturbs(const Event& event) {
+  return std::ranges::count(std::array{"cut", "traffic", "link", "new_era"}, event.action) > 0 || stops_stamps(event);
+}
+
+bool stops_stamps(const Event& event) {
+  return event.action == "kill" || event.action == "pause" || event.action == "disk_full";
+}
+
+bool floods(const Event& event) {
+  constexpr double kMostStampsPerSecond = 200;
+  return event.action == "burst" &&
+         value_of(event, "stamps_each") > kMostStampsPerSecond * std::max(value_of(event, "within_s"), 1.0);
+}
+
+bool lasts_into(const Event& event, Nanos from, Nanos to) {
+  return event.from_ns <= to && (!event.to_ns || *event.to_ns > from);
 }
 
 double value_of(const Event& event, const std::string& key) {

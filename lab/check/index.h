@@ -86,6 +86,14 @@ const std::string& kind_of(const Event& event);
 bool caused(const Event& event, const FaultRow& fault);
 /// Whether the event destroys its devices, or restarts them with an old or empty disk.
 bool loses_disks(const Event& event);
+/// Whether the event takes away devices, links, disks or air, so that the usual quality is not owed.
+bool disturbs(const Event& event);
+/// Whether its devices cannot save a record while it lasts.
+bool stops_stamps(const Event& event);
+/// Whether it is a burst of more stamps than any radio is meant to carry.
+bool floods(const Event& event);
+/// Whether it is under way at any instant in [from, to].
+bool lasts_into(const Event& event, Nanos from, Nanos to);
 /// One of the event's numeric keys, or zero.
 double value_of(const Event& event, const std::string& key);
 

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <unordered_map>
 
 #include "lab/check/promises.h"
 
@@ -75,73 +74,106 @@ const char* flaw(const Answer& answer) {
   return answer.interval && answer.time ? nullptr : "no time or no interval, yet not unsynchronized";
 }
 
-void fit(const Index& index, TimeLine& line, const Observation& seen, const Interval<MeshTime>& interval,
-         const std::pair<Breach, Breach>& breaches, Violations& found) {
-  const auto [other, gap] = line.fit(seen, interval);
-  if (other == nullptr) return;
-  found.add(other->true_ns == seen.true_ns ? breaches.first : breaches.second,
+/// The time lines of a run: one for each era, and one for each group within it.
+class TimeLines {
+ public:
+  TimeLines(const Index& index, Violations& found) : index_(index), found_(found) {}
+
+  /// Rows come in order of true time.
+  void check(const Observation& seen) { judge(seen, std::nullopt); }
+  /// An old page's answer must fit what devices say, but they are not blamed for missing it.
+  void check_outlook(const Observation& seen) { judge(seen, kOutlook); }
+
+ private:
+  void judge(const Observation& seen, const std::optional<Breach>& stale) {
+    const Answer& answer = seen.answer;
+    if (seen.faulty) return;
+    if (const char* what = flaw(answer)) return found_.add(stale.value_or(kMalformed), {seen.true_ns, seen.device, what});
+    const auto fit = [&](TimeLine& line, const Interval<MeshTime>& interval, const Breach& at_once, const Breach& over_time) {
+      const auto [other, gap] = stale ? TimeLine(line).fit(seen, interval) : line.fit(seen, interval);
+      if (other == nullptr) return;
+      found_.add(stale.value_or(other->true_ns == seen.true_ns ? at_once : over_time),
             {seen.true_ns, seen.device,
              fmt::format("{}, +-{:.1f} us, misses device {} ({}, at {:.3f} s) by {:.3f} us",
-                         name(seen.answer.status), in_micros(interval.width()) / 2, other->device,
-                         name(other->answer.status), index.seconds(other->true_ns), in_micros(gap))});
-}
-
-void require_true_time(const Observation& seen, const Observation& anchored, Violations& found) {
-  if (!seen.answer.interval) return;
-  const Nanos by = miss(*seen.answer.interval, seen.true_ns);
-  if (by <= 0) return;
-  found.add(kAnchored, {seen.true_ns, seen.device,
-                        fmt::format("{}, misses true time by {:.3f} us while device {} says anchored",
-                                    name(seen.answer.status), in_micros(by), anchored.device)});
-}
-
-/// A heal can come at any instant, so an anchored device binds the whole mine, not only its own part.
-void check_anchored(const Index& index, Violations& found) {
-  std::map<Nanos, const Observation*> witnesses;
-  for (const Round& round : index.rounds()) {
-    const auto anchored = std::find_if(round.sound.begin(), round.sound.end(),
-                                       [](const Observation* seen) { return seen->answer.anchored; });
-    witnesses[round.true_ns] = anchored == round.sound.end() ? nullptr : *anchored;
-    if (anchored == round.sound.end()) continue;
-    for (const Observation* seen : round.sound) require_true_time(*seen, **anchored, found);
-  }
-  for (const StampRow& stamp : index.outcome().stamps) {
-    if (stamp.seen.faulty || !stamp.issued_ns) continue;
-    const auto after = witnesses.lower_bound(stamp.seen.true_ns);
-    if (stamp.seen.answer.anchored) {
-      require_true_time(stamp.seen, stamp.seen, found);
-    } else if (after != witnesses.begin() && after != witnesses.end() && after->second != nullptr) {
-      const auto before = std::prev(after);
-      if (before->second != nullptr && after->first - before->first <= kAnchoredGap) {
-        require_true_time(stamp.seen, *before->second, found);
-      }
+                         name(answer.status), in_micros(interval.width()) / 2, other->device,
+                         name(other->answer.status), index_.seconds(other->true_ns), in_micros(gap))});
+    };
+    if (answer.interval) fit(eras_[answer.era], *answer.interval, kOverlap, kTimeLine);
+    if (answer.group_interval) fit(groups_[{answer.era, answer.group}], *answer.group_interval, kGroupOverlap, kGroupTimeLine);
+    if (const Nanos by = answer.true_interval ? miss(*answer.true_interval, seen.true_ns) : 0; by > 0) {
+      found_.add(stale.value_or(kTrueBounds), {seen.true_ns, seen.device,
+                              fmt::format("bounds on true time of +-{:.1f} us miss it by {:.3f} us",
+                                          half_width_us(answer.true_interval), in_micros(by))});
     }
   }
+
+  const Index& index_;
+  Violations& found_;
+  std::map<std::uint32_t, TimeLine> eras_;
+  std::map<std::pair<std::uint32_t, GroupId>, TimeLine> groups_;
+};
+
+/// A device of each era that says `anchored` in one round.
+using Witnesses = std::map<std::uint32_t, const Observation*>;
+
+void require_true_time(const Observation& seen, const Witnesses& anchored, const Breach& breach, Violations& found) {
+  const auto witness = anchored.find(seen.answer.era);
+  if (seen.faulty || !seen.answer.interval || (witness == anchored.end() && !seen.answer.anchored)) return;
+  const Nanos by = miss(*seen.answer.interval, seen.true_ns);
+  if (by <= 0) return;
+  found.add(breach, {seen.true_ns, seen.device,
+                        fmt::format("{}, misses true time by {:.3f} us while device {} says anchored",
+                                    name(seen.answer.status), in_micros(by),
+                                    seen.answer.anchored ? seen.device : witness->second->device)});
+}
+
+/// A heal can come at any instant, so an anchored device binds its whole era, not only its own part.
+void check_anchored(const Index& index, Violations& found) {
+  std::map<Nanos, Witnesses> rounds;
+  for (const Round& round : index.rounds()) {
+    Witnesses& witnesses = rounds[round.true_ns];
+    for (const Observation* seen : round.sound) {
+      if (seen->answer.anchored) witnesses.try_emplace(seen->answer.era, seen);
+    }
+    for (const Observation* seen : round.sound) require_true_time(*seen, witnesses, kAnchored, found);
+  }
+  const Witnesses none;
+  const auto around = [&](const Observation& seen) -> const Witnesses& {
+    const auto after = rounds.lower_bound(seen.true_ns);
+    if (after != rounds.end() && after->first == seen.true_ns) return after->second;
+    if (after == rounds.begin() || after == rounds.end() || !after->second.contains(seen.answer.era)) return none;
+    return after->first - std::prev(after)->first <= kAnchoredGap ? std::prev(after)->second : none;
+  };
+  for (const StampRow& stamp : index.outcome().stamps) {
+    if (stamp.issued_ns) require_true_time(stamp.seen, around(stamp.seen), kAnchored, found);
+  }
+  for (const AnswerRow& row : index.outcome().outlooks) require_true_time(row.seen, around(row.seen), kOutlook, found);
 }
 
 }  // namespace
 
 void check_intervals(const Index& index, Violations& found) {
-  TimeLine mine;
-  std::unordered_map<GroupId, TimeLine> groups;
+  Observations outlooks;
+  for (const AnswerRow& row : index.outcome().outlooks) outlooks.push_back(&row.seen);
+  std::ranges::stable_sort(outlooks, {}, &Observation::true_ns);
+  auto outlook = outlooks.begin();
+  TimeLines lines(index, found);
   for (const Observation* seen : index.history()) {
-    if (seen->faulty) continue;
-    const Answer& answer = seen->answer;
-    if (const char* what = flaw(answer)) {
-      found.add(kMalformed, {seen->true_ns, seen->device, what});
-      continue;
-    }
-    if (answer.interval) fit(index, mine, *seen, *answer.interval, {kOverlap, kTimeLine}, found);
-    if (answer.group_interval) {
-      fit(index, groups[answer.group], *seen, *answer.group_interval, {kGroupOverlap, kGroupTimeLine}, found);
-    }
-    if (const Nanos by = answer.true_interval ? miss(*answer.true_interval, seen->true_ns) : 0; by > 0) {
-      found.add(kTrueBounds, {seen->true_ns, seen->device,
-                              fmt::format("+-{:.1f} us, missed by {:.3f} us",
-                                          half_width_us(answer.true_interval), in_micros(by))});
-    }
+    for (; outlook != outlooks.end() && (*outlook)->true_ns < seen->true_ns; ++outlook) lines.check_outlook(**outlook);
+    lines.check(*seen);
   }
+  for (; outlook != outlooks.end(); ++outlook) lines.check_outlook(**outlook);
   check_anchored(index, found);
+}
+
+void check_forecasts(const Index& index, Violations& found) {
+  for (const BrokenForecast& broken : index.outcome().broken_forecasts) {
+    const std::string stated = broken.half_width_ns ? fmt::format("+-{:.1f} us", in_micros(*broken.half_width_ns)) : "none";
+    found.add(kForecast, {broken.true_ns, broken.device,
+                          fmt::format("{:.1f} s earlier it forecast {} of +-{:.1f} us, and now states {}",
+                                      in_seconds(broken.true_ns - broken.made_ns),
+                                      broken.of_group ? "a group interval" : "an interval", in_micros(broken.forecast_ns), stated)});
+  }
 }
 
 }  // namespace meshtime::check

@@ -8,12 +8,18 @@ namespace meshtime::check {
 
 /// Promises 1, 2 and 5: the intervals of all sound devices can be true together.
 void check_intervals(const Index& index, Violations& found);
+/// Promise 5: no device stated more than it had forecast.
+void check_forecasts(const Index& index, Violations& found);
 /// Promise 3, and promise 7's "steps no clock".
 void check_clocks(const Index& index, Violations& found);
 /// Promise 4.
 void check_records(const Index& index, Violations& found);
-/// Promise 6's flags. Its tolerance is the other checks holding while devices lie.
+/// Promise 6's flags.
 void check_flags(const Index& index, Violations& found);
+/// Promise 6: beside faulty devices the others stay synchronized and tight, but for a hand-over.
+void check_service(const Index& index, Violations& found);
+/// Promise 7: faulty devices move the mine's rate by at most 1 ppm.
+void check_drag(const Index& index, Violations& found);
 
 Violations check_promises(const Index& index);
 

@@ -161,19 +161,32 @@ TEST(Promise3, TimeIsInsideItsInterval) {
   EXPECT_THAT(broken(run), ElementsAre("time_outside"));
 }
 
-TEST(Promise4, OnlyAStampWithFewCopiesMayGoWithItsDisk) {
-  Outcome run = calm_run();
+/// Device 2 issues a stamp at 51 s with devices 1 and 3 in range, and is destroyed with it at 400 s.
+Outcome lost_stamp(std::uint32_t copies) {
+  Outcome run = calm_run(500);
   StampRow& stamp = add_stamp(run, 2, 51);
   stamp.recovered = false;
-  stamp.copies = 1;
-  run.events = {{"kill", at(60), at(70), {2}, "kept"}};
+  stamp.copies = copies;
+  run.losses = {{stamp.id, {1, 3}}};
+  run.events = {{"kill", at(400), std::nullopt, {2}, "kept"}};
+  return run;
+}
+
+TEST(Promise4, TheLabDecidesWhoWasInReach) {
+  Outcome run = lost_stamp(1);
   EXPECT_THAT(broken(run), ElementsAre("lost_record"));
-  run.events = {{"kill", at(60), std::nullopt, {2}, "kept"}};
+  run.events.push_back({"disk_full", at(40), at(60), {3}});
   EXPECT_THAT(broken(run), IsEmpty());
-  stamp.copies = 3;
-  EXPECT_THAT(broken(run), ElementsAre("lost_record"));
-  stamp.issued_ns.reset();
-  EXPECT_THAT(broken(run), IsEmpty());
+  run.events.front().to_ns = at(410);
+  EXPECT_THAT(broken(run), ElementsAre("lost_record")) << "its own disk survived";
+}
+
+TEST(Promise4, ARecordMayGoWithItsHoldersOnlyIfItHadThemAndTheyGoTogether) {
+  for (const auto& [copies, second, allowed] : {std::tuple{3U, 399, true}, {1U, 399, false}, {3U, 100, false}}) {
+    Outcome run = lost_stamp(copies);
+    run.events.push_back({"kill", at(second), std::nullopt, {1, 3}, "kept"});
+    EXPECT_EQ(broken(run).empty(), allowed) << copies << " copies, holders lost at " << second;
+  }
 }
 
 TEST(Promise4, NoIdIsUsedTwice) {
@@ -226,6 +239,89 @@ TEST(Promise6, SmallShortAndUnheardLiesAreOnlyTolerated) {
   add_lie(run, 4, "offset", 5'000, 20, 150);
   run.events.push_back({"pause", at(22), at(120), {4}});
   EXPECT_THAT(broken(run), IsEmpty());
+}
+
+TEST(Promise1, ErasAreNotComparedButNoClockGoesBack) {
+  for (const Nanos jump : {5 * kSecond, -5 * kSecond}) {
+    Outcome run = calm_run();
+    during(run, 0, 200, [&](Observation& seen) {
+      seen.answer.anchored = seen.device == 0;
+      if (seen.device < 5 || seen.true_ns < at(50)) return;
+      place(seen, jump);
+      seen.answer.era = 1;
+      seen.answer.boot = 8;
+    });
+    EXPECT_EQ(broken(run), jump > 0 ? Kinds{} : Kinds{"backward"});
+  }
+}
+
+TEST(Promise1, BindsAGroupIntervalUnderAnyStatus) {
+  Outcome run = calm_run();
+  Observation& seen = answer(run, 50, 4);
+  silence(seen);
+  seen.answer.group = 1;
+  seen.answer.group_interval = {{at(50)}, {at(51)}};
+  EXPECT_THAT(broken(run), IsEmpty());
+  seen.answer.group_interval = {{at(50.001)}, {at(51)}};
+  EXPECT_THAT(broken(run), ElementsAre("group_overlap"));
+}
+
+TEST(Promise5, BindsOldPagesAndForecasts) {
+  Outcome run = calm_run();
+  run.outlooks.push_back({25, sound(4, at(50))});
+  EXPECT_THAT(broken(run), IsEmpty());
+  place(run.outlooks.back().seen, 201 * kMicrosecond);
+  run.broken_forecasts.push_back({at(48), at(50), 4, false, kMicrosecond, kSecond});
+  EXPECT_THAT(broken(run), ElementsAre("forecast", "outlook"));
+}
+
+TEST(Promise6, AFlagIsOwedForGarbageAndForALieFromTheStart) {
+  for (const auto& [how, offset_us, from] : {std::tuple{"garbage", 0, 20}, {"offset", 5'000, 0}}) {
+    Outcome run = calm_run();
+    during(run, 0, 20, [start = at(from)](Observation& seen) { if (seen.true_ns >= start) silence(seen); });
+    add_lie(run, 4, how, offset_us, from, 150);
+    EXPECT_THAT(broken(run), ElementsAre("unflagged")) << how;
+    run.flags = {{at(79), 5, 4, "bad_claim"}};
+    EXPECT_THAT(broken(run), IsEmpty()) << how;
+  }
+}
+
+Outcome stalled_run(double seconds) {
+  Outcome run = calm_run(1'000);
+  add_lie(run, 4, "hush", 0, 100, 1'000);
+  during(run, 200, 200 + seconds, [](Observation& seen) { seen.answer.status = Status::holdover; });
+  return run;
+}
+
+TEST(Promise6, ServiceGoesOnButForAHandOver) {
+  EXPECT_THAT(broken(stalled_run(110)), IsEmpty());
+  EXPECT_THAT(broken(stalled_run(150)), ElementsAre("no_service"));
+  Outcome cut = stalled_run(150);
+  cut.events.push_back({"cut", at(200), at(300)});
+  EXPECT_THAT(broken(cut), IsEmpty());
+}
+
+TEST(Promise6, ServiceIsOwedOnlyThroughTwoSoundNeighbours) {
+  Outcome run = calm_run(1'000);
+  add_lie(run, 8, "mute", 0, 100, 1'000);
+  during(run, 100, 1'000, [](Observation& seen) { if (seen.device == 9) silence(seen); });
+  EXPECT_THAT(broken(run), ElementsAre("no_service"));
+  for (Device far = 0; far < 7; ++far) std::erase(run.setup.sites[far].neighbours, 9);
+  run.setup.sites[9].neighbours = {7, 8};
+  EXPECT_THAT(broken(run), IsEmpty());
+}
+
+TEST(Promise7, LiarsMayMoveTheRateByOnePpmAndCrystalsByMore) {
+  for (const auto& [ppb, with_crystals] : {std::pair{900, false}, {-1'100, false}, {3'000, true}}) {
+    Outcome run = calm_run(1'000);
+    add_lie(run, 4, "drag", 0, 300, 1'000);
+    during(run, 500, 1'000, [&, ppb = ppb, with_crystals = with_crystals](Observation& seen) {
+      const Nanos gained = (seen.true_ns - at(500)) / kSecond * ppb;
+      place(seen, gained);
+      seen.answer.counter.ns += with_crystals ? gained : 0;
+    });
+    EXPECT_EQ(broken(run), ppb == -1'100 ? Kinds{"dragged"} : Kinds{}) << ppb;
+  }
 }
 
 }  // namespace

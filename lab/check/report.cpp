@@ -59,7 +59,9 @@ Json report_of(const Analysis& analysis) {
                      {"value", figure_json(goal.value)},
                      {"unit", goal.unit},
                      {"limit", limit_of(goal)},
-                     {"missed", goal.missed()}});
+                     {"remark", goal.remark},
+{"open", goal.open()},
+{"missed", goal.missed()}});
   }
   return report;
 }

@@ -38,7 +38,27 @@ struct StampRow {
   std::string id;  ///< Empty if the stamp was never issued.
   std::uint32_t copies = 0;
   bool recovered = false;
-  std::optional<Nanos> archived_ns;  ///< When the record reached the archive through a gateway.
+  std::optional<Nanos> archived_ns;  ///< When its record reached the archive through a gateway.
+};
+
+/// An issued stamp that was not recovered, with the fixed devices that were in range of its issuer for
+/// `kKnownFor` before it was issued.
+struct Loss {
+  std::string id;
+  std::vector<Device> in_range;
+};
+
+/// How long a neighbour must have been there for a device to be expected to know of it.
+inline constexpr Nanos kKnownFor = 10 * kSecond;
+
+/// A device stated a wider interval than it had forecast.
+struct BrokenForecast {
+  Nanos made_ns = 0;
+  Nanos true_ns = 0;
+  Device device = 0;
+  bool of_group = false;
+  Nanos forecast_ns = 0;
+  std::optional<Nanos> half_width_ns;  ///< Absent if it gave no interval.
 };
 
 /// A row of flags.csv. An accusation is one row when it is raised; `accuser == accused` is a device that
@@ -83,12 +103,13 @@ struct Site {
   double metres = 0;   ///< Along that tunnel.
   bool vehicle = false;
   bool anchor = false;
+  bool gateway = false;
   std::uint32_t depth = 0;  ///< Radio hops from the portal.
   /// The half-width that perfect oscillators on an idle radio would allow here, if known.
   std::optional<Nanos> limit_ns;
   /// Mean parts of this device's half-width in nanoseconds, by the name of the term, if known.
   std::map<std::string, double> terms;
-  bool gateway = false;
+  std::vector<Device> neighbours;  ///< Of a fixed device: the fixed ones in range while nothing is cut.
 };
 
 /// A row of the layout, with places as the layout writes them: `portal` or `tunnel@metres`.
@@ -97,6 +118,13 @@ struct Tunnel {
   std::string from;
   std::string to;  ///< Empty for a dead end.
   double length_m = 0;
+};
+
+/// The voters of one era.
+struct Seating {
+  std::uint32_t era = 0;
+  std::vector<Device> voters;
+  std::size_t quorum = 0;
 };
 
 /// What is known before a run starts.
@@ -109,6 +137,9 @@ struct Setup {
   Nanos settle_ns = 0;  ///< A duration from the start.
   std::int64_t tolerated_faults = 1;
   Nanos tick_ns = 63;  ///< Rounded up.
+  double frames_per_s = 2;  ///< Each device's budget of time frames.
+  std::size_t max_frame_bytes = 1024;
+  bool batteries = false;
   std::vector<Tunnel> tunnels;
   std::vector<Site> sites;  ///< One for each device of the whole mine, by number.
 };
@@ -168,6 +199,11 @@ struct Outcome {
   Setup setup;
   std::deque<AnswerRow> answers;
   std::deque<StampRow> stamps;
+  /// What a client would have read in a round from a shared page that was last written in an earlier one.
+  std::deque<AnswerRow> outlooks;
+  std::vector<Loss> losses;
+  std::vector<BrokenForecast> broken_forecasts;
+  std::vector<Seating> seatings;
   std::vector<FlagRow> flags;
   std::vector<ClearedRow> cleared;
   std::vector<FaultRow> faults;

@@ -6,35 +6,58 @@
 
 namespace meshtime::check {
 
-EventGoals::EventGoals(const Index& run, const std::vector<Moment>& timeline, const Event& happening,
+EventGoals::EventGoals(const Index& run, const std::vector<Moment>& timeline, const Standard& kind, const Event& happening,
                        Goals& goals)
     : index(run),
+      standard(kind),
       event(happening),
       end(std::min(happening.to_ns.value_or(run.end_ns()), run.end_ns())),
       ends(end < run.end_ns()),
+      chosen_(happening.devices.begin(), happening.devices.end()),
       timeline_(&timeline),
       goals_(&goals) {}
 
-void EventGoals::add(std::string figure, std::string unit, double value, double most, double least) {
+void EventGoals::add(std::string figure, std::string unit, double value, Limit limit, std::string remark) {
   std::string about = fmt::format("{} {:g}", kind_of(event), index.seconds(event.from_ns));
   about += ends ? fmt::format("-{:g} s", index.seconds(end)) : " s";
-  goals_->push_back({std::move(about), std::move(figure), std::move(unit), value, most, least});
+  goals_->push_back({std::move(about), std::move(figure), std::move(unit), value, limit, std::move(remark)});
 }
 
-void EventGoals::add_recovery(std::string figure, Nanos from, Nanos until, double limit_s,
+void EventGoals::add_recovery(std::string figure, Nanos from, Nanos until, Limit limit,
                               const std::function<bool(const Round&)>& holds) {
-  const auto watched = static_cast<Nanos>((2 * limit_s + 60) * 1e9);
-  const std::span<const Round> rounds = index.rounds(from, std::min(until, from + watched));
-  if (rounds.empty()) return;
-  const auto failed = std::find_if_not(rounds.rbegin(), rounds.rend(), holds);
-  double seconds = failed == rounds.rend() ? 0 : in_seconds(failed->true_ns - from);
-  if (failed == rounds.rbegin()) seconds = seconds > limit_s ? kInfinity : kNotKnown;
-  add(std::move(figure), "s", seconds, limit_s);
+  if (std::isfinite(limit.most)) until = std::min(until, from + static_cast<Nanos>(std::max(2 * limit.most, 300.0) * 1e9));
+  const std::span<const Round> rounds = index.rounds(from, until);
+  if (rounds.empty()) return add(std::move(figure), "s", kNotKnown, limit, "no round came in time");
+  std::size_t good = 0;
+  for (std::size_t i = 0; i < rounds.size(); ++i) good = holds(rounds[i]) ? good : i + 1;
+  const auto after = [&](std::size_t i) { return in_seconds(rounds[i].true_ns - from); };
+  if (good == rounds.size()) {
+    const bool interrupted = until < index.end_ns() && after(good - 1) <= limit.most;
+    return add(std::move(figure), "s", interrupted ? kNotKnown : kInfinity, limit,
+               fmt::format("not yet after {:.0f} s{}", after(good - 1), interrupted ? ", when the next event came" : ""));
+  }
+  if (good > 0) {
+    const bool undecided = after(good - 1) <= limit.most && after(good) > limit.most;
+    return add(std::move(figure), "s", after(good), limit,
+               undecided ? fmt::format("last seen failing after {:.1f} s: try a smaller sample_s", after(good - 1)) : "");
+  }
+  // The round at the event's own instant is too early to show its harm, so a later one must confirm it.
+  if (rounds.size() > 1 && after(1) <= limit.most) return add(std::move(figure), "s", 0, limit);
+  add(std::move(figure), "s", kNotKnown, limit, "the rounds are too far apart to tell");
 }
 
-void EventGoals::add_tight_again(std::string figure, Nanos from, double limit_s) {
-  add_recovery(std::move(figure), from, next_disturbance(from), limit_s,
-               [&](const Round& round) { return moment(round).tight >= 0.99; });
+void EventGoals::add_share_again(std::string figure, Nanos from, Limit limit, bool (*good)(const Answer&),
+                                 const DeviceFilter& counted) {
+  add_recovery(std::move(figure), from, next_disturbance(from), standard.reachable ? limit : Limit{}, [&](const Round& round) {
+    std::size_t all = 0;
+    std::size_t bad = 0;
+    for (const Observation* seen : round.sound) {
+      if (counted && !counted(seen->device)) continue;
+      ++all;
+      bad += good(seen->answer) ? 0U : 1U;
+    }
+    return all > 0 && 100 * bad <= all;
+  });
 }
 
 void EventGoals::add_half_width(std::string figure, Nanos from, Nanos to, IntervalField interval,
@@ -45,7 +68,7 @@ void EventGoals::add_half_width(std::string figure, Nanos from, Nanos to, Interv
       if (!counted || counted(seen->device)) widths.push_back(half_width_us(seen->answer.*interval));
     }
   }
-  add(std::move(figure), "us", percentile(widths, 0.99), kTightUs);
+  add(std::move(figure), "us", percentile(widths, 0.99), {standard.reachable ? kTightUs : kInfinity});
 }
 
 const Moment& EventGoals::moment(const Round& round) const {
@@ -61,8 +84,7 @@ bool EventGoals::anchored(Nanos from, Nanos to) const {
 bool EventGoals::overlapped_by(std::string_view action, Nanos from, Nanos to) const {
   const std::vector<Event>& events = index.outcome().events;
   return std::any_of(events.begin(), events.end(), [&](const Event& other) {
-    return &other != &event && other.action == action && other.from_ns <= to &&
-           (!other.to_ns || *other.to_ns > from);
+    return &other != &event && other.action == action && lasts_into(other, from, to);
   });
 }
 
@@ -77,11 +99,19 @@ Nanos EventGoals::next_disturbance(Nanos from) const {
   return next;
 }
 
-bool disturbs(const Event& event) {
-  for (const char* action : {"cut", "kill", "pause", "traffic", "link", "disk_full"}) {
-    if (event.action == action) return true;
+bool is_blackout(const Index& index, const Event& event) {
+  return event.action == "kill" && event.to_ns && 2 * event.devices.size() > index.setup().sites.size();
+}
+
+Nanos burst_end(const Event& event) { return event.from_ns + static_cast<Nanos>(value_of(event, "within_s") * 1e9); }
+
+double archive_delay_p99_s(const Index& index, Nanos allowed, const std::function<bool(const StampRow&)>& counted) {
+  std::vector<double> delays;
+  for (const StampRow& stamp : index.outcome().stamps) {
+    const bool on_its_way = !stamp.archived_ns && stamp.seen.true_ns + allowed > index.end_ns();
+    if (stamp.issued_ns && !stamp.seen.faulty && !on_its_way && counted(stamp)) delays.push_back(archive_delay_s(stamp));
   }
-  return false;
+  return percentile(delays, 0.99);
 }
 
 }  // namespace meshtime::check

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "lab/check/analysis.h"
@@ -28,7 +29,7 @@ std::string figure_lines(const Figures& figures) {
   line("clocks", fmt::format("spread p99 {} us; error when anchored p99 {} us", f("spread_p99_us"),
                              f("anchored_error_p99_us")));
   line("status",
-       fmt::format("tight {}, synchronized {}, holdover {}, anchored {}", percent("tight_share"),
+       fmt::format("tight {}, synchronized {}, holdover with a quorum {}, anchored {}", percent("tight_share"),
                    percent("synchronized_share"), percent("holdover_share"), percent("anchored_share")));
   line("cold start", fmt::format("99% tight at {} s, all at {} s", f("most_tight_s"), f("all_tight_s")));
   if (figures.at("stamps_asked") > 0) {
@@ -49,6 +50,10 @@ std::string figure_lines(const Figures& figures) {
                      ma(""), figures.at("battery_" + at + "_years"), ma("_listening"), ma("_sending"),
                      ma("_cryptography"), ma("_calls"), ma("_flash"), ma("_base"),
                      100 * figures.at("busy_" + at + "_share")));
+  }
+  if (!std::isnan(figures.at("archived_share"))) {
+    line("archive", fmt::format("{} of stamps reached it, after p50 {} s, p99 {} s", percent("archived_share"),
+                                f("archive_delay_p50_s"), f("archive_delay_p99_s")));
   }
   if (!std::isnan(figures.at("cpu_p50_percent"))) {
     line("process",
@@ -94,10 +99,10 @@ std::string timeline_lines(const Analysis& analysis) {
 }
 
 std::string violation_lines(const Analysis& analysis) {
-  std::string text = fmt::format("promises broken: {} (checked {} answers, {} stamps, {} changes of rate)\n",
+  std::string text = fmt::format("promises broken: {} (checked {} answers, {} stamps, {} changes of rate, {} forecasts, {} old pages)\n",
                                  analysis.violations.total(), show(analysis.figures.at("answers_checked")),
                                  show(analysis.figures.at("stamps_checked")),
-                                 show(analysis.figures.at("rate_changes_checked")));
+                                 show(analysis.figures.at("rate_changes_checked")), show(analysis.figures.at("forecasts_checked")), show(analysis.figures.at("outlooks_checked")));
   for (const auto& [breach, tally] : analysis.violations.by_kind()) {
     text += fmt::format("  promise {}, {} times until {:.1f} s: {} [{}]\n", breach.promise, tally.count,
                         analysis.index.seconds(tally.last_ns), breach.meaning, breach.name);
@@ -116,9 +121,29 @@ std::string title_line(const Setup& setup) {
 }
 
 std::string goal_line(const Goal& goal) {
-  const char* met = goal.judged() ? "pass" : "";
-  return fmt::format("  {:<4}  {:<25}{:<50}{:>9} {:<4}{}\n", goal.missed() ? "MISS" : met, goal.about,
-                     goal.figure, show(goal.value), goal.unit, limit_of(goal));
+  std::string_view verdict = goal.judged() ? "pass" : "";
+  if (goal.missed()) verdict = "MISS";
+  if (goal.open()) verdict = "OPEN";
+  return fmt::format("  {:<4}  {:<25}{:<52}{:>9} {:<4}{}{}{}\n", verdict, goal.about, goal.figure, show(goal.value),
+                     goal.unit, limit_of(goal), goal.remark.empty() ? "" : "; ", goal.remark);
+}
+
+/// `name=value` pairs under their names in report.json, for scripts.
+std::string figure_block(const Analysis& analysis) {
+  const auto line = [&](std::initializer_list<const char*> names) {
+    std::string pairs;
+    for (const char* name : names) {
+      const auto figure = analysis.figures.find(name);
+      if (figure != analysis.figures.end() && !std::isnan(figure->second))
+        pairs += fmt::format(" {}={}", name, show(figure->second));
+    }
+    return pairs.empty() ? "" : "figures:" + pairs + "\n";
+  };
+  return line({"half_width_p99_us", "group_half_width_p99_us", "limit_p99_us", "holdover_share", "most_tight_s"}) +
+         line({"time_frames_per_s", "stamp_wait_p99_ms", "burst_wait_p99_ms", "stamps_not_recovered"}) +
+         line({"current_p50_ma", "current_p99_ma", "archive_delay_p99_s", "drag_ppm"}) +
+         fmt::format("figures: violations={} goals_missed={} goals_open={}\n", analysis.violations.total(),
+                     std::ranges::count_if(analysis.goals, &Goal::missed), std::ranges::count_if(analysis.goals, &Goal::open));
 }
 
 }  // namespace
@@ -135,15 +160,18 @@ std::string summary_of(const Analysis& analysis) {
   for (const std::string& note : analysis.index.outcome().notes)
     text += fmt::format("  {:<17}{}\n", "note", note);
   for (const Goal& goal : analysis.goals) {
-    if (goal.missed()) text += goal_line(goal);
+    if (goal.missed() || goal.open()) text += goal_line(goal);
   }
-  return text + violation_lines(analysis);
+  return text + violation_lines(analysis) + figure_block(analysis);
 }
 
 std::string limit_of(const Goal& goal) {
-  if (!goal.judged()) return "";
-  if (std::isinf(goal.least)) return "at most " + show(goal.most);
-  return std::isinf(goal.most) ? "at least " + show(goal.least) : show(goal.least) + " to " + show(goal.most);
+  const auto [most, aim, least] = goal.limit;
+  std::string text;
+  if (goal.judged()) text = std::isinf(least) ? "at most " + show(most) : "at least " + show(least);
+  if (std::isfinite(most) && std::isfinite(least)) text = show(least) + " to " + show(most);
+  if (!std::isnan(aim)) text += (text.empty() ? "aim " : ", aim ") + show(aim);
+  return text;
 }
 
 std::string acceptance_of(const Analysis& analysis) {

@@ -8,7 +8,7 @@ namespace meshtime::check {
 
 TableWriter open_answers(const std::filesystem::path& folder);
 void write_row(TableWriter& answers, const AnswerRow& row);
-/// stamps.csv, flags.csv, cleared.csv and faults.csv.
+/// stamps.csv, outlooks.csv, flags.csv, cleared.csv and faults.csv.
 void write_tables(const Outcome& outcome, const std::filesystem::path& folder);
 /// timeline.csv and devices.csv.
 void write_tables(const Analysis& analysis, const std::filesystem::path& folder);

@@ -40,27 +40,32 @@ Observation observation_in(const TableRow& row) {
                 .reason = static_cast<Reason>(row.number<std::uint8_t>("reason_code")),
                 .counter = {optional_time(row, "counter_ns").value_or(0)},
                 .boot = row.optional<BootId>("boot", 16).value_or(0),
+                .era = row.has("era") ? row.number<std::uint32_t>("era") : 0,
                 .interval = interval_in<MeshTime>(row, "earliest_ns", "latest_ns"),
                 .anchored = row.flag("anchored"),
                 .group = row.optional<GroupId>("group", 16).value_or(0),
                 .group_interval = interval_in<MeshTime>(row, "group_earliest_ns", "group_latest_ns"),
                 .true_interval = interval_in<TrueTime>(row, "true_earliest_ns", "true_latest_ns")};
-  if (row.has("era")) answer.era = row.number<std::uint32_t>("era");
   if (const auto time = optional_time(row, "time_ns")) answer.time = MeshTime{*time};
   return {time_in(row, "true_ns"), row.number<Device>("device"), row.number<std::uint32_t>("component"),
           row.flag("faulty"), answer};
 }
 
+void read_rounds(const std::filesystem::path& file, std::deque<AnswerRow>& rows) {
+  read_table(file, [&](const TableRow& row) {
+    rows.push_back({row.number<std::uint32_t>("round"), observation_in(row)});
+  });
+}
+
 }  // namespace
 
 void read_tables(const std::filesystem::path& folder, Outcome& outcome) {
-  read_table(folder / "answers.csv", [&](const TableRow& row) {
-    outcome.answers.push_back({row.number<std::uint32_t>("round"), observation_in(row)});
-  });
+  read_rounds(folder / "answers.csv", outcome.answers);
+  if (std::filesystem::exists(folder / "outlooks.csv")) read_rounds(folder / "outlooks.csv", outcome.outlooks);
   read_table(folder / "stamps.csv", [&](const TableRow& row) {
     outcome.stamps.push_back({observation_in(row), optional_time(row, "issued_ns"), row.flag("burst"),
-                              row.text("id"), row.number<std::uint32_t>("copies"), row.flag("recovered")});
-    if (row.has("archived_ns")) outcome.stamps.back().archived_ns = optional_time(row, "archived_ns");
+                              row.text("id"), row.number<std::uint32_t>("copies"), row.flag("recovered"),
+ row.has("archived_ns") ? optional_time(row, "archived_ns") : std::nullopt});
   });
   read_table(folder / "flags.csv", [&](const TableRow& row) {
     outcome.flags.push_back({time_in(row, "true_ns"), row.number<Device>("accuser"),

@@ -27,10 +27,14 @@ void write_answer(TableWriter& table, const Answer& answer) {
   table.cell(static_cast<int>(answer.reason));
 }
 
+TableWriter open_rounds(const std::filesystem::path& file) {
+  return {file, "round,true_ns,device,component,faulty," + std::string(kAnswerColumns)};
+}
+
 }  // namespace
 
 TableWriter open_answers(const std::filesystem::path& folder) {
-  return {folder / "answers.csv", "round,true_ns,device,component,faulty," + std::string(kAnswerColumns)};
+  return open_rounds(folder / "answers.csv");
 }
 
 void write_row(TableWriter& answers, const AnswerRow& row) {
@@ -51,6 +55,10 @@ void write_tables(const Outcome& outcome, const std::filesystem::path& folder) {
     stamps.end_row();
   }
   stamps.close();
+
+  TableWriter outlooks = open_rounds(folder / "outlooks.csv");
+  for (const AnswerRow& row : outcome.outlooks) write_row(outlooks, row);
+  outlooks.close();
 
   TableWriter flags(folder / "flags.csv", "true_ns,accuser,accused,reason");
   for (const FlagRow& row : outcome.flags) {

@@ -33,8 +33,12 @@ inline constexpr Breach kTimeOutside{3, "time_outside", "a time lies outside its
 inline constexpr Breach kLostRecord{4, "lost_record", "an issued stamp could not be recovered"};
 inline constexpr Breach kIdTwice{4, "id_twice", "two stamps have one id"};
 inline constexpr Breach kMalformed{5, "malformed", "an answer's or stamp's fields contradict each other"};
+inline constexpr Breach kOutlook{5, "outlook", "an answer from an old shared page was wrong"};
+inline constexpr Breach kForecast{5, "forecast", "a device stated a wider interval than it had forecast"};
 inline constexpr Breach kFalseFlag{6, "false_flag", "a sound device accused a sound one"};
 inline constexpr Breach kUnflagged{6, "unflagged", "a provable fault was not flagged within 60 s"};
+inline constexpr Breach kNoService{6, "no_service", "a tolerated fault stopped a sound device's service"};
+inline constexpr Breach kDragged{7, "dragged", "tolerated faults moved the mine's rate by over 1 ppm"};
 
 struct Violation {
   Nanos true_ns = 0;

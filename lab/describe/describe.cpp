@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <functional>
 #include <queue>
 
@@ -58,6 +59,19 @@ std::map<std::string, double> values_of(const Event& event) {
   return values;
 }
 
+/// The fixed devices that were switched on, and in range of the device, all through [from, to].
+std::vector<DeviceNumber> in_range_throughout(const Mine& mine, DeviceNumber device, Nanos from, Nanos to) {
+  std::vector<DeviceNumber> stayed;
+  for (const Link& link : mine.links_from(device, to, {})) {
+    if (switch_on_time(mine.scenario(), link.to) <= from) stayed.push_back(link.to);
+  }
+  for (Nanos at = std::max<Nanos>(from, 0); at < to; at = mine.next_cut_change(at)) {
+    const std::vector<Link> links = mine.links_from(device, at, {});
+    std::erase_if(stayed, [&](DeviceNumber other) { return std::ranges::count(links, other, &Link::to) == 0; });
+  }
+  return stayed;
+}
+
 }  // namespace
 
 std::string text_of(const Layout& layout, Place place) {
@@ -75,7 +89,10 @@ check::Setup describe_setup(const Mine& mine, std::string mode) {
                      .duration_ns = scenario.duration,
                      .settle_ns = scenario.settle,
                      .tolerated_faults = scenario.tolerated_faults,
-                     .tick_ns = ratings_of(scenario).tick_ns};
+                     .tick_ns = ratings_of(scenario).tick_ns,
+                     .frames_per_s = scenario.frames_per_s,
+                     .max_frame_bytes = scenario.radio.max_frame_bytes,
+ .batteries = scenario.power.has_value()};
   for (const Tunnel& tunnel : layout.tunnels()) {
     setup.tunnels.push_back({tunnel.name, text_of(layout, tunnel.from),
                              tunnel.to ? text_of(layout, *tunnel.to) : "", tunnel.length_m});
@@ -91,6 +108,9 @@ check::Setup describe_setup(const Mine& mine, std::string mode) {
     setup.sites[device] = {.tunnel = layout.tunnels()[place.tunnel].name,
                            .metres = place.metres,
                            .depth = static_cast<std::uint32_t>(depths[device].value_or(0))};
+    for (const Link& link : hops[device]) {
+      if (link.to != device) setup.sites[device].neighbours.push_back(link.to);
+    }
   }
   for (const DeviceNumber device : anchor_devices(scenario)) setup.sites[device].anchor = true;
   for (const DeviceNumber device : scenario.gateways) setup.sites[device].gateway = true;
@@ -132,6 +152,20 @@ std::optional<check::PowerRow> describe_power(const Scenario& scenario, DeviceNu
   return check::PowerRow{
       device,      drawn.listening, drawn.sending,    drawn.cryptography,         drawn.calls,
       drawn.flash, drawn.base,      drawn.busy_share, scenario.power->battery_mah};
+check::Seating describe_seating(const Cast& cast, const Roster& roster) {
+  check::Seating seating{.era = roster.era().number, .quorum = roster.quorum()};
+  for (const DeviceId voter : roster.voters()) seating.voters.push_back(cast.number_of(voter));
+  return seating;
+}
+
+std::vector<check::Loss> describe_losses(const Mine& mine, const std::deque<check::StampRow>& stamps) {
+  std::vector<check::Loss> losses;
+  for (const check::StampRow& stamp : stamps) {
+    if (!stamp.issued_ns || stamp.recovered) continue;
+    const Nanos issued = *stamp.issued_ns - kStart.ns;
+    losses.push_back({stamp.id, in_range_throughout(mine, stamp.seen.device, issued - check::kKnownFor, issued)});
+  }
+  return losses;
 }
 
 std::vector<std::optional<Nanos>> physical_limits(const Mine& mine, std::span<const DeviceNumber> datum,

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "lab/check/rows.h"
+#include "lab/world/cast.h"
 #include "lab/world/director.h"
 #include "lab/world/power.h"
 
@@ -19,6 +20,11 @@ check::Setup describe_setup(const Mine& mine, std::string mode);
 check::Event describe_event(const Scenario& scenario, const Event& event,
                             std::span<const DeviceNumber> chosen);
 std::vector<check::FaultRow> describe_faults(const Director& director);
+
+/// The voters of the roster's era.
+check::Seating describe_seating(const Cast& cast, const Roster& roster);
+/// One for each issued stamp that was not recovered. The mine must be planned to the end of the run.
+std::vector<check::Loss> describe_losses(const Mine& mine, const std::deque<check::StampRow>& stamps);
 
 /// For each fixed device, the half-width that link bias and flight alone leave: that of second-best paths
 /// from the `datum`, or of the best where no fault is tolerated. Absent where there are too few paths.

@@ -176,6 +176,10 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
         describe_event(scenario, event, event.choice.devices.value_or(std::vector<DeviceNumber>{})));
   }
   outcome.faults = describe_faults(replay.director());
+  mine.plan(end + kFaultAftermath);  // Some stamps are issued after the end.
+  outcome.losses = describe_losses(mine, outcome.stamps);
+  const Cast cast(scenario);
+  outcome.seatings.push_back(describe_seating(cast, *cast.roster(ed25519())));
   add_radio(hosts, outcome);
   outcome.radio.device_seconds = replay.device_seconds(scenario.settle, end);
   outcome.extra["hosts"] = run.hosts;

@@ -15,6 +15,7 @@ void Chronicle::note_round(Nanos now, std::span<const DeviceAnswer> answers,
         {rounds_,
          {(kStart + now).ns, device, components[device], world_.director.faulty(device, now), answer}});
   }
+  forecasts_.note_round(rounds_, now, answers, components);
   ++rounds_;
 }
 
@@ -130,6 +131,8 @@ void Chronicle::close(Crew& crew) {
   add_totals();
   add_breakdowns();
   recover_records(outcome.stamps, records_, world_, stations_, crew);
+  outcome.losses = describe_losses(world_.mine, outcome.stamps);
+  outcome.seatings.push_back(describe_seating(world_.cast, *world_.roster));
 }
 
 }  // namespace meshtime::lab

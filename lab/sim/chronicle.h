@@ -7,6 +7,7 @@
 
 #include "lab/check/recorder.h"
 #include "lab/sim/crew.h"
+#include "lab/sim/forecast_watch.h"
 #include "lab/sim/station.h"
 
 namespace meshtime::lab {
@@ -16,7 +17,7 @@ class Chronicle {
  public:
   Chronicle(const Surroundings& world, std::span<const std::unique_ptr<Station>> stations,
             check::Recorder& recorder)
-      : world_(world), stations_(stations), recorder_(recorder), breakdowns_(stations.size()) {}
+      : world_(world), stations_(stations), recorder_(recorder), forecasts_(world.director, stations, recorder.outcome()), breakdowns_(stations.size()) {}
 
   void note_round(Nanos now, std::span<const DeviceAnswer> answers,
                   std::span<const std::uint32_t> components);
@@ -43,6 +44,7 @@ class Chronicle {
   const Surroundings& world_;
   std::span<const std::unique_ptr<Station>> stations_;
   check::Recorder& recorder_;
+  ForecastWatch forecasts_;
   std::uint32_t rounds_ = 0;
   std::vector<std::uint64_t> tickets_;  ///< For each row of stamps.
   std::vector<Digest> records_;         ///< Likewise.

@@ -59,6 +59,9 @@ class Station {
   /// Absent while the device is off.
   [[nodiscard]] std::optional<Answer> answer(Nanos now) const;
   [[nodiscard]] std::optional<KeeperReport> report(Nanos now) const;
+  /// Only while it runs.
+  [[nodiscard]] Outlook outlook(Nanos now) const { return core_->outlook(counter(now)); }
+  [[nodiscard]] bool paused() const { return paused_; }
   [[nodiscard]] Counter counter(Nanos now) const { return oscillator_.counter(started_, now); }
   [[nodiscard]] const SimulatedDisk& disk() const { return disk_; }
   /// What it has spent from `settle_s` on. Ask once, after the run.

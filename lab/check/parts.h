@@ -1,0 +1,26 @@
+// What the mine's shape allows in a round: which parts hold a quorum, and whom two sound neighbours reach.
+#pragma once
+
+#include <set>
+
+#include "lab/check/index.h"
+
+namespace meshtime::check {
+
+/// Which parts of the mine hold a quorum of running voters in one round.
+class Quorums {
+ public:
+  Quorums(const Index& index, const Round& round);
+
+  /// By the voters of the answer's era. True if the run does not say who they are.
+  [[nodiscard]] bool held_by_part_of(const Observation& seen) const;
+
+ private:
+  std::map<std::uint32_t, std::set<std::uint32_t>> parts_by_era_;
+};
+
+/// By device: whether it is in the largest set of sound fixed devices that grows from two neighbours by
+/// adding each device with two neighbours in it. Cuts are not looked at. All false if that set has no quorum.
+std::vector<bool> well_linked(const Index& index, const Round& round);
+
+}  // namespace meshtime::check

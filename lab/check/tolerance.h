@@ -1,0 +1,17 @@
+// What tolerated faults must not do to everybody else: stop the service, or steer the mine's rate.
+#pragma once
+
+#include "lab/check/index.h"
+
+namespace meshtime::check {
+
+struct Drag {
+  Nanos true_ns = 0;
+  double ppm = 0;
+};
+
+/// The furthest that the mine's rate moved against the mean of the sound crystals, from just before the first
+/// fault until something else could move it. Absent if an anchor sets the rate, or the run cannot show it.
+std::optional<Drag> greatest_drag(const Index& index);
+
+}  // namespace meshtime::check
