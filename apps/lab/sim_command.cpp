@@ -99,7 +99,8 @@ int run_simulation(SimArguments& arguments) {
     fmt::print(stderr, "Simulated {} devices for {:.0f} s in {:.1f} s: {:.1f}x real time\n",
                scenario.devices(), total_s, wall_s(), total_s / wall_s());
   }
-  fmt::print("Report: {}\n{}", (std::filesystem::path(arguments.out) / "report.html").string(), judgement.summary);
+  fmt::print("Report: {}\n{}", (std::filesystem::path(arguments.out) / "report.html").string(),
+             judgement.summary);
   return judgement.violations == 0 ? 0 : 1;
 }
 

@@ -68,7 +68,8 @@ void add_rounds(const Index& index, const std::vector<Moment>& timeline, Figures
     rounds += 1;
     matched += moment.groups == moment.components ? 1 : 0;
     sum.sound += moment.sound;
-    for (const auto share : {&Moment::synchronized, &Moment::anchored, &Moment::tight, &Moment::group_tight}) {
+    for (const auto share :
+         {&Moment::synchronized, &Moment::anchored, &Moment::tight, &Moment::group_tight}) {
       sum.*share += moment.*share * moment.sound;
     }
     sum.groups = std::max(sum.groups, moment.groups);
@@ -106,7 +107,8 @@ void add_stamps(const Index& index, Figures& figures) {
   figures["stamps_issued_per_s"] = ratio(issued, in_seconds(index.end_ns() - index.settled_ns()));
   figures["three_copies_share"] = ratio(with_three, asked);
   figures["stamps_not_recovered"] = lost;
-  figures["archived_share"] = archive_delays.empty() ? kNotKnown : ratio(static_cast<double>(archive_delays.size()), issued);
+  figures["archived_share"] =
+      archive_delays.empty() ? kNotKnown : ratio(static_cast<double>(archive_delays.size()), issued);
   figures["archive_delay_p50_s"] = percentile(archive_delays, 0.5);
   figures["archive_delay_p99_s"] = percentile(archive_delays, 0.99);
   figures["stamp_wait_p50_ms"] = percentile(waits, 0.5);

@@ -69,8 +69,9 @@ bool witnessed(const Round& round, Device device) {
 /// starts before there is such an interval waits for one. A crystal that broke so early was never seen whole.
 std::optional<Nanos> provable_from(const Index& index, const FaultRow& fault) {
   const auto shows = [&](const Observation& seen, Nanos from) {
-    return shift_us(index.outcome(), fault) > kProvableHalfWidths * half_width_us(seen.answer.group_interval) +
-                                                  hidden_us(index.outcome(), fault, from);
+    return shift_us(index.outcome(), fault) >
+           kProvableHalfWidths * half_width_us(seen.answer.group_interval) +
+               hidden_us(index.outcome(), fault, from);
   };
   const auto before = index.track(fault.device, index.setup().start_ns, fault.from_ns);
   if (!before.empty() && before.back()->faulty) return std::nullopt;
@@ -89,8 +90,8 @@ bool flag_is_owed(const Index& index, const FaultRow& fault, Nanos from) {
   if (std::min(fault.to_ns.value_or(index.end_ns()), index.end_ns()) < from + kGrace) return false;
   if (fault.kind == "anchor_lie" && std::ranges::count(setup.sites, true, &Site::anchor) < 3) return false;
   const std::span<const Round> rounds = index.rounds(from, from + kGrace);
-  return !silenced(index.outcome(), fault, from) && !rounds.empty() && witnessed(rounds.front(), fault.device) &&
-         witnessed(rounds.back(), fault.device);
+  return !silenced(index.outcome(), fault, from) && !rounds.empty() &&
+         witnessed(rounds.front(), fault.device) && witnessed(rounds.back(), fault.device);
 }
 
 }  // namespace

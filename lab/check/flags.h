@@ -9,7 +9,8 @@ struct FaultResponse {
   const FaultRow* fault = nullptr;
   /// Its statements cannot be true, and for 60 s sound devices were there to hear them.
   bool owed = false;
-  /// From when it could first be seen until a sound device first accused it, if one did before its grace ran out.
+  /// From when it could first be seen until a sound device first accused it, if one did before its grace ran
+  /// out.
   std::optional<Nanos> delay;
 };
 

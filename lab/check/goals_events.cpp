@@ -9,8 +9,9 @@ namespace {
 
 void add_full_disk_goals(EventGoals& goals) {
   const auto issued = std::ranges::count_if(goals.index.outcome().stamps, [&](const StampRow& stamp) {
-    return stamp.issued_ns && *stamp.issued_ns < goals.end && stamp.seen.true_ns > goals.event.from_ns + kSecond &&
-           !stamp.seen.faulty && goals.chose(stamp.seen.device);
+    return stamp.issued_ns && *stamp.issued_ns < goals.end &&
+           stamp.seen.true_ns > goals.event.from_ns + kSecond && !stamp.seen.faulty &&
+           goals.chose(stamp.seen.device);
   });
   goals.add("stamps issued on a full disk", "", static_cast<double>(issued), {0});
   goals.add_half_width("their half-width, p99", goals.event.from_ns, goals.end, &Answer::interval,
@@ -25,7 +26,8 @@ void add_flood_goals(EventGoals& goals) {
   std::vector<double> waits;
   for (const StampRow& stamp : goals.index.outcome().stamps) {
     const Observation& seen = stamp.seen;
-    if (seen.true_ns >= from && seen.true_ns < to && !seen.faulty && !goals.chose(seen.device)) waits.push_back(wait_ms(stamp));
+    if (seen.true_ns >= from && seen.true_ns < to && !seen.faulty && !goals.chose(seen.device))
+      waits.push_back(wait_ms(stamp));
   }
   goals.add("stamp wait of the others, p99", "ms", percentile(waits, 0.99), {1'000});
 }
@@ -34,22 +36,25 @@ void add_new_era_goals(EventGoals& goals) {
   const auto after = goals.index.rounds(goals.event.from_ns, goals.index.end_ns());
   std::set<Device> reached;
   for (const Round& round : after.first(std::min<std::size_t>(after.size(), 1))) {
-    const auto given = std::ranges::find_if(round.sound, [&](const Observation* seen) { return goals.chose(seen->device); });
+    const auto given =
+        std::ranges::find_if(round.sound, [&](const Observation* seen) { return goals.chose(seen->device); });
     for (const Observation* seen : round.sound) {
       if (given != round.sound.end() && seen->component == (*given)->component) reached.insert(seen->device);
     }
   }
-  goals.add_share_again("99% of its part are tight in the new era after", goals.event.from_ns, {120},
-                        [](const Answer& answer) { return answer.era > 0 && is_tight(answer); },
-                        [&](Device device) { return reached.contains(device); });
+  goals.add_share_again(
+      "99% of its part are tight in the new era after", goals.event.from_ns, {120},
+      [](const Answer& answer) { return answer.era > 0 && is_tight(answer); },
+      [&](Device device) { return reached.contains(device); });
 }
 
 void add_cable_goals(EventGoals& goals) {
   constexpr double kMostSeconds = 600;
   if (!goals.ends) return;
-  const double delay = archive_delay_p99_s(goals.index, static_cast<Nanos>(kMostSeconds) * kSecond, [&](const StampRow& stamp) {
-    return lasts_into(goals.event, stamp.seen.true_ns, stamp.archived_ns.value_or(goals.index.end_ns()));
-  });
+  const double delay = archive_delay_p99_s(
+      goals.index, static_cast<Nanos>(kMostSeconds) * kSecond, [&](const StampRow& stamp) {
+        return lasts_into(goals.event, stamp.seen.true_ns, stamp.archived_ns.value_or(goals.index.end_ns()));
+      });
   goals.add("the stamps held up reach the archive, p99", "s", delay, {kMostSeconds});
 }
 
@@ -78,7 +83,8 @@ void add_heat_goals(EventGoals& goals) {
   if (share <= 0.02) {
     goals.add(figure, "ppm", moved, {.most = 0.15 * std::abs(scale), .least = -0.15 * std::abs(scale)});
   } else if (share >= 0.35 && share <= 0.65) {
-    goals.add(figure, "ppm", moved, {.most = std::max(0.5 * scale, 1.4 * scale), .least = std::min(0.5 * scale, 1.4 * scale)});
+    goals.add(figure, "ppm", moved,
+              {.most = std::max(0.5 * scale, 1.4 * scale), .least = std::min(0.5 * scale, 1.4 * scale)});
   } else {
     goals.add(figure, "ppm", moved);
   }
@@ -100,11 +106,12 @@ void add_outage_goals(EventGoals& goals) {
     const double growth = goals.moment(rounds.back()).true_half_width_p50_us -
                           goals.moment(rounds.front()).true_half_width_p50_us;
     const bool feeds_left = goals.moment(rounds.back()).anchored > 0;
-    goals.add("the bounds on true time grow by", "ms", growth / 1e3, {.least = feeds_left ? -kInfinity : 1e-3});
+    goals.add("the bounds on true time grow by", "ms", growth / 1e3,
+              {.least = feeds_left ? -kInfinity : 1e-3});
   }
   if (!goals.ends) return;
-  goals.add_recovery("all anchored again after the return", goals.end, goals.next_disturbance(goals.end), {400},
-                     [&](const Round& round) { return goals.moment(round).anchored == 1; });
+  goals.add_recovery("all anchored again after the return", goals.end, goals.next_disturbance(goals.end),
+                     {400}, [&](const Round& round) { return goals.moment(round).anchored == 1; });
 }
 
 double last_tight_answer_s(const EventGoals& goals) {
@@ -142,7 +149,8 @@ void add_fault_goals(EventGoals& goals, const std::vector<FaultResponse>& respon
   goals.add("flagged, of those chosen", "%", 100 * flagged / static_cast<double>(goals.event.devices.size()));
   if (!std::isnan(slowest)) goals.add("the slowest provable one is flagged after", "s", slowest, {60});
   if (goals.standard.undisturbed && !goals.standard.slews) {
-    goals.add("holdover of the others", "%", 100 * holdover_share(goals.index, goals.event.from_ns, goals.end), {1, 0});
+    goals.add("holdover of the others", "%",
+              100 * holdover_share(goals.index, goals.event.from_ns, goals.end), {1, 0});
     goals.add_half_width("half-width of the others, p99", goals.event.from_ns, goals.end, &Answer::interval);
   }
   if (goals.event.action == "clock_fault" && value_of(goals.event, "rate_ppm") != 0) {

@@ -39,7 +39,8 @@ void add_datum_loss_goals(EventGoals& goals) {
 
 bool feeds_up(const EventGoals& goals) {
   const std::vector<Site>& sites = goals.index.setup().sites;
-  return std::ranges::any_of(sites, &Site::anchor) && !goals.overlapped_by("anchor_down", goals.end, goals.end) &&
+  return std::ranges::any_of(sites, &Site::anchor) &&
+         !goals.overlapped_by("anchor_down", goals.end, goals.end) &&
          !goals.overlapped_by("cut", goals.end, goals.end);
 }
 
@@ -61,12 +62,16 @@ void add_restart_goals(EventGoals& goals) {
   });
   // Restarts that follow closely touch other devices, so they do not end the watch.
   const Limit limit = pocket ? Limit{60, 20} : Limit{goals.standard.field ? 60.0 : 30.0};
-  goals.add_recovery(pocket ? "with no quorum, the restarted are group tight after" : "the slowest restarted device is tight after",
+  goals.add_recovery(
+      pocket ? "with no quorum, the restarted are group tight after"
+             : "the slowest restarted device is tight after",
       goals.end, goals.index.end_ns(), goals.standard.reachable ? limit : Limit{},
-      [&, waiting = std::set(goals.event.devices.begin(), goals.event.devices.end())](const Round& round) mutable {
+      [&, waiting =
+              std::set(goals.event.devices.begin(), goals.event.devices.end())](const Round& round) mutable {
         std::set<Device> still;
         for (const Observation* seen : round.sound) {
-          if (waiting.contains(seen->device) && !(pocket ? is_group_tight : is_tight)(seen->answer)) still.insert(seen->device);
+          if (waiting.contains(seen->device) && !(pocket ? is_group_tight : is_tight)(seen->answer))
+            still.insert(seen->device);
         }
         waiting = std::move(still);
         return waiting.empty();
@@ -81,7 +86,8 @@ void add_kill_goals(EventGoals& goals) {
   const bool relied_on = value_of(event, "most_relied_on") > 0;
   if (relied_on && event.devices.size() <= 2) add_datum_loss_goals(goals);
   if (!goals.ends) return;
-  if (relied_on) return goals.add_share_again("99% tight again after their return", goals.end, {120}, is_tight);
+  if (relied_on)
+    return goals.add_share_again("99% tight again after their return", goals.end, {120}, is_tight);
   if (is_blackout(goals.index, event)) return add_blackout_goals(goals);
   add_restart_goals(goals);
 }

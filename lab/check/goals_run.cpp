@@ -37,15 +37,10 @@ double unexcused_refusals(const Index& index) {
   return count;
 }
 
-GroupId largest_group(const Round& round) {
-  std::map<GroupId, std::size_t> sizes{{0, 0}};
-  for (const Observation* seen : round.sound) sizes[seen->answer.group] += seen->answer.group_interval ? 1U : 0U;
-  return std::ranges::max(sizes, {}, [](const auto& entry) { return entry.second; }).first;
-}
-
 class RunGoals {
  public:
-  RunGoals(const Index& index, const std::vector<Moment>& timeline, const Figures& figures, const Standard& standard)
+  RunGoals(const Index& index, const std::vector<Moment>& timeline, const Figures& figures,
+           const Standard& standard)
       : index_(index), timeline_(timeline), figures_(figures), standard_(standard) {}
 
   Goals take() {
@@ -65,7 +60,8 @@ class RunGoals {
   }
   void add(std::string figure, std::string unit, const char* name, Limit limit) {
     const double scale = std::string_view(name).ends_with("_share") ? 100 : 1;
-    add(std::move(figure), std::move(unit), figures_.contains(name) ? scale * figures_.at(name) : kNotKnown, limit);
+    add(std::move(figure), std::move(unit), figures_.contains(name) ? scale * figures_.at(name) : kNotKnown,
+        limit);
   }
   [[nodiscard]] bool any_event(bool (*counts)(const Event&)) const {
     return std::ranges::any_of(index_.outcome().events, counts);
@@ -84,11 +80,13 @@ class RunGoals {
       add("current of the median device", "mA", "current_p50_ma", {standard_.everyday ? 1.2 : 1.5, 0.5});
       add("current, p99", "mA", "current_p99_ma", {standard_.everyday ? 3 : kInfinity, 1.5});
     }
-    if (figures_.contains("health_bytes_per_s")) add("health bytes of a device", "/s", "health_bytes_per_s", {20});
+    if (figures_.contains("health_bytes_per_s"))
+      add("health bytes of a device", "/s", "health_bytes_per_s", {20});
   }
 
   void add_cold_start() {
-    if (!standard_.reachable) return add("cold start: 99% synchronized after", "s", "most_synchronized_s", {});
+    if (!standard_.reachable)
+      return add("cold start: 99% synchronized after", "s", "most_synchronized_s", {});
     const Limit limit = standard_.field ? Limit{180, 60} : Limit{75, 30};
     const auto early = index_.rounds(index_.setup().start_ns, index_.setup().start_ns + 60 * kSecond);
     if (early.empty() || early.back().sound.empty() ||
@@ -96,21 +94,26 @@ class RunGoals {
       add("cold start: 99% tight after", "s", "most_tight_s", limit);
       add("cold start: all tight after", "s", "all_tight_s", {300});
     } else {
-      add("cold start with no quorum: 99% group tight after", "s", "most_group_tight_s", standard_.field ? limit : Limit{60, 20});
+      add("cold start with no quorum: 99% group tight after", "s", "most_group_tight_s",
+          standard_.field ? limit : Limit{60, 20});
     }
   }
 
   void add_status() {
     const bool divided = std::ranges::any_of(index_.outcome().events, [&](const Event& event) {
-      return event.action == "cut" || event.action == "traffic" || event.action == "link" || is_blackout(index_, event);
+      return event.action == "cut" || event.action == "traffic" || event.action == "link" ||
+             is_blackout(index_, event);
     });
     const Limit holdover = standard_.everyday ? Limit{0} : Limit{divided ? kInfinity : 1, 0};
-    if (!std::isnan(figures_.at("holdover_share"))) add("holdover with a quorum in reach", "%", "holdover_share", holdover);
+    if (!std::isnan(figures_.at("holdover_share")))
+      add("holdover with a quorum in reach", "%", "holdover_share", holdover);
     if (!divided && !standard_.undisturbed && standard_.reachable)
       add("answers that are group tight", "%", "group_tight_share", {.aim = 99, .least = 97});
     const bool fed = std::ranges::any_of(index_.setup().sites, &Site::anchor) &&
                      !any_event([](const Event& event) { return event.action == "anchor_down"; });
     if (standard_.everyday && fed) add("answers that are anchored", "%", "anchored_share", {.least = 100});
+    add("forecasts that did not hold", "", static_cast<double>(index_.outcome().broken_forecasts.size()),
+        {0});
     if (!std::isnan(figures_.at("drag_ppm")))
       add("faults move the mine's rate by", "ppm", "drag_ppm", {.most = 1, .least = -1});
   }
@@ -124,8 +127,9 @@ class RunGoals {
   void add_widths() {
     if (!standard_.reachable) {
       const Limit limit = standard_.slow ? Limit{5, 2.5} : Limit{1.5, 1.2};
-      return add("half-width, p99, over the physical limit", "x", figures_.at("half_width_p99_us") / figures_.at("limit_p99_us"),
-          standard_.everyday ? limit : Limit{});
+      return add("half-width, p99, over the physical limit", "x",
+                 figures_.at("half_width_p99_us") / figures_.at("limit_p99_us"),
+                 standard_.everyday ? limit : Limit{});
     }
     const bool trusting = index_.setup().tolerated_faults == 0;
     if (standard_.everyday && !standard_.slews) {
@@ -137,7 +141,9 @@ class RunGoals {
     } else if (standard_.undisturbed) {
       add("half-width, p99", "us", "half_width_p99_us", {standard_.slews ? kInfinity : kTightUs});
       add("group half-width, p99", "us", "group_half_width_p99_us", {kTightUs});
-    } else if (!any_event([](const Event& e) { return disturbs(e) && e.action != "cut" && (e.action != "kill" || e.to_ns); })) {
+    } else if (!any_event([](const Event& e) {
+                 return disturbs(e) && e.action != "cut" && (e.action != "kill" || e.to_ns);
+               })) {
       add("group half-width through the collapse, p99", "us", "group_half_width_p99_us",
           standard_.field ? Limit{200, 150} : Limit{160, 130});
     }
@@ -147,7 +153,8 @@ class RunGoals {
   void add_planned_moves() {
     const std::vector<Round>& rounds = index_.rounds();
     const auto first = static_cast<std::size_t>(
-        std::ranges::find_if(timeline_, [](const Moment& m) { return m.synchronized >= 0.99; }) - timeline_.begin());
+        std::ranges::find_if(timeline_, [](const Moment& m) { return m.synchronized >= 0.99; }) -
+        timeline_.begin());
     const auto widths = [&](Nanos from, Nanos to) {
       std::vector<double> found;
       for (const Round& round : index_.rounds(std::max(from, rounds[first].true_ns), to))
@@ -157,13 +164,14 @@ class RunGoals {
     double worst = kNotKnown;
     for (std::size_t i = first + 1; i < rounds.size(); ++i) {
       const Nanos at = rounds[i].true_ns;
-      if (timeline_[i - 1].groups == 1 && timeline_[i].groups == 1 &&
-          rounds[i].sound.front()->answer.group == rounds[i - 1].sound.front()->answer.group) continue;
-      if (largest_group(rounds[i]) == largest_group(rounds[i - 1]) || amiss(at - 5 * kAroundMove, at + kAroundMove)) continue;
+      if (largest_group(rounds[i]) == largest_group(rounds[i - 1]) ||
+          amiss(at - 5 * kAroundMove, at + kAroundMove))
+        continue;
       std::vector<double> before = widths(at - 2 * kAroundMove, at);
       std::vector<double> after = widths(at, at + 2 * kAroundMove);
       std::vector<double> during = widths(at - kAroundMove, at + kAroundMove);
-      worst = std::fmax(worst, percentile(during, 1) / std::fmax(percentile(before, 0.5), percentile(after, 0.5)));
+      worst = std::fmax(worst,
+                        percentile(during, 1) / std::fmax(percentile(before, 0.5), percentile(after, 0.5)));
     }
     if (!std::isnan(worst)) add("widest round of a planned move, over the usual", "x", worst, {1.5, 1.1});
   }
@@ -192,13 +200,16 @@ class RunGoals {
   }
 
   void add_archive() {
-    if (std::ranges::none_of(index_.setup().sites, &Site::gateway) || figures_.at("stamps_asked") == 0) return;
+    if (std::ranges::none_of(index_.setup().sites, &Site::gateway) || figures_.at("stamps_asked") == 0)
+      return;
     const auto span = static_cast<Nanos>(kArchiveSeconds) * kSecond;
     const double delay = archive_delay_p99_s(index_, span, [&](const StampRow& stamp) {
       return stamp.seen.true_ns >= index_.settled_ns() &&
              std::ranges::none_of(index_.outcome().events, [&](const Event& event) {
                const bool holds_up = event.action == "gateway_down" || event.action == "cut";
-               return holds_up && lasts_into(event, stamp.seen.true_ns, std::min(stamp.archived_ns.value_or(index_.end_ns()), stamp.seen.true_ns + span));
+               return holds_up && lasts_into(event, stamp.seen.true_ns,
+                                             std::min(stamp.archived_ns.value_or(index_.end_ns()),
+                                                      stamp.seen.true_ns + span));
              });
     });
     add("stamps reach the archive, p99", "s", delay, {kArchiveSeconds, 20});

@@ -107,6 +107,13 @@ bool is_group_tight(const Answer& answer) {
   return answer.group_interval && answer.group_interval->width() <= 2 * kTight;
 }
 
+GroupId largest_group(const Round& round) {
+  std::map<GroupId, std::size_t> sizes{{0, 0}};
+  for (const Observation* seen : round.sound)
+    sizes[seen->answer.group] += seen->answer.group_interval ? 1U : 0U;
+  return std::ranges::max_element(sizes, {}, [](const auto& entry) { return entry.second; })->first;
+}
+
 double percentile(std::vector<double>& values, double share) {
   if (values.empty()) return kNotKnown;
   const double rank = std::ceil(share * static_cast<double>(values.size()) - 1e-9);
@@ -131,7 +138,8 @@ bool loses_disks(const Event& event) {
 }
 
 bool disturbs(const Event& event) {
-  return std::ranges::count(std::array{"cut", "traffic", "link", "new_era"}, event.action) > 0 || stops_stamps(event);
+  return std::ranges::count(std::array{"cut", "traffic", "link", "new_era"}, event.action) > 0 ||
+         stops_stamps(event);
 }
 
 bool stops_stamps(const Event& event) {

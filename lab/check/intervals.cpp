@@ -88,22 +88,26 @@ class TimeLines {
   void judge(const Observation& seen, const std::optional<Breach>& stale) {
     const Answer& answer = seen.answer;
     if (seen.faulty) return;
-    if (const char* what = flaw(answer)) return found_.add(stale.value_or(kMalformed), {seen.true_ns, seen.device, what});
-    const auto fit = [&](TimeLine& line, const Interval<MeshTime>& interval, const Breach& at_once, const Breach& over_time) {
+    if (const char* what = flaw(answer))
+      return found_.add(stale.value_or(kMalformed), {seen.true_ns, seen.device, what});
+    const auto fit = [&](TimeLine& line, const Interval<MeshTime>& interval, const Breach& at_once,
+                         const Breach& over_time) {
       const auto [other, gap] = stale ? TimeLine(line).fit(seen, interval) : line.fit(seen, interval);
       if (other == nullptr) return;
       found_.add(stale.value_or(other->true_ns == seen.true_ns ? at_once : over_time),
-            {seen.true_ns, seen.device,
-             fmt::format("{}, +-{:.1f} us, misses device {} ({}, at {:.3f} s) by {:.3f} us",
-                         name(answer.status), in_micros(interval.width()) / 2, other->device,
-                         name(other->answer.status), index_.seconds(other->true_ns), in_micros(gap))});
+                 {seen.true_ns, seen.device,
+                  fmt::format("{}, +-{:.1f} us, misses device {} ({}, at {:.3f} s) by {:.3f} us",
+                              name(answer.status), in_micros(interval.width()) / 2, other->device,
+                              name(other->answer.status), index_.seconds(other->true_ns), in_micros(gap))});
     };
     if (answer.interval) fit(eras_[answer.era], *answer.interval, kOverlap, kTimeLine);
-    if (answer.group_interval) fit(groups_[{answer.era, answer.group}], *answer.group_interval, kGroupOverlap, kGroupTimeLine);
+    if (answer.group_interval)
+      fit(groups_[{answer.era, answer.group}], *answer.group_interval, kGroupOverlap, kGroupTimeLine);
     if (const Nanos by = answer.true_interval ? miss(*answer.true_interval, seen.true_ns) : 0; by > 0) {
-      found_.add(stale.value_or(kTrueBounds), {seen.true_ns, seen.device,
-                              fmt::format("bounds on true time of +-{:.1f} us miss it by {:.3f} us",
-                                          half_width_us(answer.true_interval), in_micros(by))});
+      found_.add(stale.value_or(kTrueBounds),
+                 {seen.true_ns, seen.device,
+                  fmt::format("bounds on true time of +-{:.1f} us miss it by {:.3f} us",
+                              half_width_us(answer.true_interval), in_micros(by))});
     }
   }
 
@@ -116,15 +120,16 @@ class TimeLines {
 /// A device of each era that says `anchored` in one round.
 using Witnesses = std::map<std::uint32_t, const Observation*>;
 
-void require_true_time(const Observation& seen, const Witnesses& anchored, const Breach& breach, Violations& found) {
+void require_true_time(const Observation& seen, const Witnesses& anchored, const Breach& breach,
+                       Violations& found) {
   const auto witness = anchored.find(seen.answer.era);
   if (seen.faulty || !seen.answer.interval || (witness == anchored.end() && !seen.answer.anchored)) return;
   const Nanos by = miss(*seen.answer.interval, seen.true_ns);
   if (by <= 0) return;
   found.add(breach, {seen.true_ns, seen.device,
-                        fmt::format("{}, misses true time by {:.3f} us while device {} says anchored",
-                                    name(seen.answer.status), in_micros(by),
-                                    seen.answer.anchored ? seen.device : witness->second->device)});
+                     fmt::format("{}, misses true time by {:.3f} us while device {} says anchored",
+                                 name(seen.answer.status), in_micros(by),
+                                 seen.answer.anchored ? seen.device : witness->second->device)});
 }
 
 /// A heal can come at any instant, so an anchored device binds its whole era, not only its own part.
@@ -141,13 +146,15 @@ void check_anchored(const Index& index, Violations& found) {
   const auto around = [&](const Observation& seen) -> const Witnesses& {
     const auto after = rounds.lower_bound(seen.true_ns);
     if (after != rounds.end() && after->first == seen.true_ns) return after->second;
-    if (after == rounds.begin() || after == rounds.end() || !after->second.contains(seen.answer.era)) return none;
+    if (after == rounds.begin() || after == rounds.end() || !after->second.contains(seen.answer.era))
+      return none;
     return after->first - std::prev(after)->first <= kAnchoredGap ? std::prev(after)->second : none;
   };
   for (const StampRow& stamp : index.outcome().stamps) {
     if (stamp.issued_ns) require_true_time(stamp.seen, around(stamp.seen), kAnchored, found);
   }
-  for (const AnswerRow& row : index.outcome().outlooks) require_true_time(row.seen, around(row.seen), kOutlook, found);
+  for (const AnswerRow& row : index.outcome().outlooks)
+    require_true_time(row.seen, around(row.seen), kOutlook, found);
 }
 
 }  // namespace
@@ -159,7 +166,8 @@ void check_intervals(const Index& index, Violations& found) {
   auto outlook = outlooks.begin();
   TimeLines lines(index, found);
   for (const Observation* seen : index.history()) {
-    for (; outlook != outlooks.end() && (*outlook)->true_ns < seen->true_ns; ++outlook) lines.check_outlook(**outlook);
+    for (; outlook != outlooks.end() && (*outlook)->true_ns < seen->true_ns; ++outlook)
+      lines.check_outlook(**outlook);
     lines.check(*seen);
   }
   for (; outlook != outlooks.end(); ++outlook) lines.check_outlook(**outlook);
@@ -168,11 +176,13 @@ void check_intervals(const Index& index, Violations& found) {
 
 void check_forecasts(const Index& index, Violations& found) {
   for (const BrokenForecast& broken : index.outcome().broken_forecasts) {
-    const std::string stated = broken.half_width_ns ? fmt::format("+-{:.1f} us", in_micros(*broken.half_width_ns)) : "none";
+    const std::string stated =
+        broken.half_width_ns ? fmt::format("+-{:.1f} us", in_micros(*broken.half_width_ns)) : "none";
     found.add(kForecast, {broken.true_ns, broken.device,
                           fmt::format("{:.1f} s earlier it forecast {} of +-{:.1f} us, and now states {}",
                                       in_seconds(broken.true_ns - broken.made_ns),
-                                      broken.of_group ? "a group interval" : "an interval", in_micros(broken.forecast_ns), stated)});
+                                      broken.of_group ? "a group interval" : "an interval",
+                                      in_micros(broken.forecast_ns), stated)});
   }
 }
 

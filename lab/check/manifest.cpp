@@ -20,20 +20,25 @@ struct nlohmann::adl_serializer<std::optional<meshtime::Nanos>> {
 namespace meshtime::check {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Event, action, from_ns, to_ns, devices, detail, values)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Site, tunnel, metres, vehicle, anchor, gateway, depth, limit_ns, terms, neighbours)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Site, tunnel, metres, vehicle, anchor, gateway, depth,
+                                                limit_ns, terms, neighbours)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tunnel, name, from, to, length_m)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Setup, scenario, mode, seed, start_ns, duration_ns, settle_ns,
-                                   tolerated_faults, tick_ns, frames_per_s, max_frame_bytes, batteries, tunnels, sites)
+                                                tolerated_faults, tick_ns, frames_per_s, max_frame_bytes,
+                                                batteries, tunnels, sites)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seating, era, voters, quorum)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, id, in_range)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BrokenForecast, made_ns, true_ns, device, of_group, forecast_ns, half_width_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PowerRow, device, listening_ma, sending_ma, cryptography_ma, calls_ma, flash_ma, base_ma, busy_share, battery_mah)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BrokenForecast, made_ns, true_ns, device, of_group, forecast_ns,
+                                   half_width_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PowerRow, device, listening_ma, sending_ma, cryptography_ma, calls_ma,
+                                   flash_ma, base_ma, busy_share, battery_mah)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RadioTotals, device_seconds, time_frames, time_bytes, all_frames,
                                    all_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessCost, device, cpu_s, true_s, private_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateChange, true_ns, device, against_counter_ppb, against_true_ppb)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateExtremes, count, furthest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outcome, setup, losses, broken_forecasts, seatings, events, radio, rates, processes, power, notes, extra)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outcome, setup, losses, broken_forecasts, seatings, events,
+                                                radio, rates, processes, power, notes, extra)
 
 constexpr int kManifestVersion = 1;
 

@@ -60,8 +60,8 @@ Json report_of(const Analysis& analysis) {
                      {"unit", goal.unit},
                      {"limit", limit_of(goal)},
                      {"remark", goal.remark},
-{"open", goal.open()},
-{"missed", goal.missed()}});
+                     {"open", goal.open()},
+                     {"missed", goal.missed()}});
   }
   return report;
 }

@@ -136,7 +136,7 @@ struct Setup {
   Nanos duration_ns = 0;
   Nanos settle_ns = 0;  ///< A duration from the start.
   std::int64_t tolerated_faults = 1;
-  Nanos tick_ns = 63;  ///< Rounded up.
+  Nanos tick_ns = 63;       ///< Rounded up.
   double frames_per_s = 2;  ///< Each device's budget of time frames.
   std::size_t max_frame_bytes = 1024;
   bool batteries = false;

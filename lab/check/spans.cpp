@@ -6,8 +6,8 @@
 
 namespace meshtime::check {
 
-EventGoals::EventGoals(const Index& run, const std::vector<Moment>& timeline, const Standard& kind, const Event& happening,
-                       Goals& goals)
+EventGoals::EventGoals(const Index& run, const std::vector<Moment>& timeline, const Standard& kind,
+                       const Event& happening, Goals& goals)
     : index(run),
       standard(kind),
       event(happening),
@@ -25,7 +25,8 @@ void EventGoals::add(std::string figure, std::string unit, double value, Limit l
 
 void EventGoals::add_recovery(std::string figure, Nanos from, Nanos until, Limit limit,
                               const std::function<bool(const Round&)>& holds) {
-  if (std::isfinite(limit.most)) until = std::min(until, from + static_cast<Nanos>(std::max(2 * limit.most, 300.0) * 1e9));
+  if (std::isfinite(limit.most))
+    until = std::min(until, from + static_cast<Nanos>(std::max(2 * limit.most, 300.0) * 1e9));
   const std::span<const Round> rounds = index.rounds(from, until);
   if (rounds.empty()) return add(std::move(figure), "s", kNotKnown, limit, "no round came in time");
   std::size_t good = 0;
@@ -34,12 +35,15 @@ void EventGoals::add_recovery(std::string figure, Nanos from, Nanos until, Limit
   if (good == rounds.size()) {
     const bool interrupted = until < index.end_ns() && after(good - 1) <= limit.most;
     return add(std::move(figure), "s", interrupted ? kNotKnown : kInfinity, limit,
-               fmt::format("not yet after {:.0f} s{}", after(good - 1), interrupted ? ", when the next event came" : ""));
+               fmt::format("not yet after {:.0f} s{}", after(good - 1),
+                           interrupted ? ", when the next event came" : ""));
   }
   if (good > 0) {
     const bool undecided = after(good - 1) <= limit.most && after(good) > limit.most;
     return add(std::move(figure), "s", after(good), limit,
-               undecided ? fmt::format("last seen failing after {:.1f} s: try a smaller sample_s", after(good - 1)) : "");
+               undecided
+                   ? fmt::format("last seen failing after {:.1f} s: try a smaller sample_s", after(good - 1))
+                   : "");
   }
   // The round at the event's own instant is too early to show its harm, so a later one must confirm it.
   if (rounds.size() > 1 && after(1) <= limit.most) return add(std::move(figure), "s", 0, limit);
@@ -48,16 +52,17 @@ void EventGoals::add_recovery(std::string figure, Nanos from, Nanos until, Limit
 
 void EventGoals::add_share_again(std::string figure, Nanos from, Limit limit, bool (*good)(const Answer&),
                                  const DeviceFilter& counted) {
-  add_recovery(std::move(figure), from, next_disturbance(from), standard.reachable ? limit : Limit{}, [&](const Round& round) {
-    std::size_t all = 0;
-    std::size_t bad = 0;
-    for (const Observation* seen : round.sound) {
-      if (counted && !counted(seen->device)) continue;
-      ++all;
-      bad += good(seen->answer) ? 0U : 1U;
-    }
-    return all > 0 && 100 * bad <= all;
-  });
+  add_recovery(std::move(figure), from, next_disturbance(from), standard.reachable ? limit : Limit{},
+               [&](const Round& round) {
+                 std::size_t all = 0;
+                 std::size_t bad = 0;
+                 for (const Observation* seen : round.sound) {
+                   if (counted && !counted(seen->device)) continue;
+                   ++all;
+                   bad += good(seen->answer) ? 0U : 1U;
+                 }
+                 return all > 0 && 100 * bad <= all;
+               });
 }
 
 void EventGoals::add_half_width(std::string figure, Nanos from, Nanos to, IntervalField interval,
@@ -103,13 +108,17 @@ bool is_blackout(const Index& index, const Event& event) {
   return event.action == "kill" && event.to_ns && 2 * event.devices.size() > index.setup().sites.size();
 }
 
-Nanos burst_end(const Event& event) { return event.from_ns + static_cast<Nanos>(value_of(event, "within_s") * 1e9); }
+Nanos burst_end(const Event& event) {
+  return event.from_ns + static_cast<Nanos>(value_of(event, "within_s") * 1e9);
+}
 
-double archive_delay_p99_s(const Index& index, Nanos allowed, const std::function<bool(const StampRow&)>& counted) {
+double archive_delay_p99_s(const Index& index, Nanos allowed,
+                           const std::function<bool(const StampRow&)>& counted) {
   std::vector<double> delays;
   for (const StampRow& stamp : index.outcome().stamps) {
     const bool on_its_way = !stamp.archived_ns && stamp.seen.true_ns + allowed > index.end_ns();
-    if (stamp.issued_ns && !stamp.seen.faulty && !on_its_way && counted(stamp)) delays.push_back(archive_delay_s(stamp));
+    if (stamp.issued_ns && !stamp.seen.faulty && !on_its_way && counted(stamp))
+      delays.push_back(archive_delay_s(stamp));
   }
   return percentile(delays, 0.99);
 }

@@ -29,8 +29,8 @@ struct Standard {
 /// The goals of one event. Instants are true time, and spans are [from, to).
 class EventGoals {
  public:
-  EventGoals(const Index& run, const std::vector<Moment>& timeline, const Standard& kind, const Event& happening,
-             Goals& goals);
+  EventGoals(const Index& run, const std::vector<Moment>& timeline, const Standard& kind,
+             const Event& happening, Goals& goals);
 
   void add(std::string figure, std::string unit, double value, Limit limit = {}, std::string remark = {});
 
@@ -82,6 +82,7 @@ bool is_blackout(const Index& index, const Event& event);
 Nanos burst_end(const Event& event);
 /// Over the counted stamps that sound devices issued. One that is not archived when the run ends is left out
 /// if it is younger than `allowed`, and else is infinitely late.
-double archive_delay_p99_s(const Index& index, Nanos allowed, const std::function<bool(const StampRow&)>& counted);
+double archive_delay_p99_s(const Index& index, Nanos allowed,
+                           const std::function<bool(const StampRow&)>& counted);
 
 }  // namespace meshtime::check

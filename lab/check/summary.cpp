@@ -28,9 +28,9 @@ std::string figure_lines(const Figures& figures) {
                    f("group_half_width_p50_us"), f("groups_max"), f("components_max")));
   line("clocks", fmt::format("spread p99 {} us; error when anchored p99 {} us", f("spread_p99_us"),
                              f("anchored_error_p99_us")));
-  line("status",
-       fmt::format("tight {}, synchronized {}, holdover with a quorum {}, anchored {}", percent("tight_share"),
-                   percent("synchronized_share"), percent("holdover_share"), percent("anchored_share")));
+  line("status", fmt::format("tight {}, synchronized {}, holdover with a quorum {}, anchored {}",
+                             percent("tight_share"), percent("synchronized_share"), percent("holdover_share"),
+                             percent("anchored_share")));
   line("cold start", fmt::format("99% tight at {} s, all at {} s", f("most_tight_s"), f("all_tight_s")));
   if (figures.at("stamps_asked") > 0) {
     line("stamps",
@@ -52,8 +52,9 @@ std::string figure_lines(const Figures& figures) {
                      100 * figures.at("busy_" + at + "_share")));
   }
   if (!std::isnan(figures.at("archived_share"))) {
-    line("archive", fmt::format("{} of stamps reached it, after p50 {} s, p99 {} s", percent("archived_share"),
-                                f("archive_delay_p50_s"), f("archive_delay_p99_s")));
+    line("archive",
+         fmt::format("{} of stamps reached it, after p50 {} s, p99 {} s", percent("archived_share"),
+                     f("archive_delay_p50_s"), f("archive_delay_p99_s")));
   }
   if (!std::isnan(figures.at("cpu_p50_percent"))) {
     line("process",
@@ -99,10 +100,11 @@ std::string timeline_lines(const Analysis& analysis) {
 }
 
 std::string violation_lines(const Analysis& analysis) {
-  std::string text = fmt::format("promises broken: {} (checked {} answers, {} stamps, {} changes of rate, {} forecasts, {} old pages)\n",
-                                 analysis.violations.total(), show(analysis.figures.at("answers_checked")),
-                                 show(analysis.figures.at("stamps_checked")),
-                                 show(analysis.figures.at("rate_changes_checked")), show(analysis.figures.at("forecasts_checked")), show(analysis.figures.at("outlooks_checked")));
+  std::string text = fmt::format(
+      "promises broken: {} (checked {} answers, {} stamps, {} changes of rate, {} forecasts, {} old pages)\n",
+      analysis.violations.total(), show(analysis.figures.at("answers_checked")),
+      show(analysis.figures.at("stamps_checked")), show(analysis.figures.at("rate_changes_checked")),
+      show(analysis.figures.at("forecasts_checked")), show(analysis.figures.at("outlooks_checked")));
   for (const auto& [breach, tally] : analysis.violations.by_kind()) {
     text += fmt::format("  promise {}, {} times until {:.1f} s: {} [{}]\n", breach.promise, tally.count,
                         analysis.index.seconds(tally.last_ns), breach.meaning, breach.name);
@@ -124,8 +126,9 @@ std::string goal_line(const Goal& goal) {
   std::string_view verdict = goal.judged() ? "pass" : "";
   if (goal.missed()) verdict = "MISS";
   if (goal.open()) verdict = "OPEN";
-  return fmt::format("  {:<4}  {:<25}{:<52}{:>9} {:<4}{}{}{}\n", verdict, goal.about, goal.figure, show(goal.value),
-                     goal.unit, limit_of(goal), goal.remark.empty() ? "" : "; ", goal.remark);
+  return fmt::format("  {:<4}  {:<25}{:<52}{:>9} {:<4}{}{}{}\n", verdict, goal.about, goal.figure,
+                     show(goal.value), goal.unit, limit_of(goal), goal.remark.empty() ? "" : "; ",
+                     goal.remark);
 }
 
 /// `name=value` pairs under their names in report.json, for scripts.
@@ -139,11 +142,13 @@ std::string figure_block(const Analysis& analysis) {
     }
     return pairs.empty() ? "" : "figures:" + pairs + "\n";
   };
-  return line({"half_width_p99_us", "group_half_width_p99_us", "limit_p99_us", "holdover_share", "most_tight_s"}) +
+  return line({"half_width_p99_us", "group_half_width_p99_us", "limit_p99_us", "holdover_share",
+               "most_tight_s"}) +
          line({"time_frames_per_s", "stamp_wait_p99_ms", "burst_wait_p99_ms", "stamps_not_recovered"}) +
          line({"current_p50_ma", "current_p99_ma", "archive_delay_p99_s", "drag_ppm"}) +
          fmt::format("figures: violations={} goals_missed={} goals_open={}\n", analysis.violations.total(),
-                     std::ranges::count_if(analysis.goals, &Goal::missed), std::ranges::count_if(analysis.goals, &Goal::open));
+                     std::ranges::count_if(analysis.goals, &Goal::missed),
+                     std::ranges::count_if(analysis.goals, &Goal::open));
 }
 
 }  // namespace

@@ -61,11 +61,12 @@ void read_rounds(const std::filesystem::path& file, std::deque<AnswerRow>& rows)
 
 void read_tables(const std::filesystem::path& folder, Outcome& outcome) {
   read_rounds(folder / "answers.csv", outcome.answers);
-  if (std::filesystem::exists(folder / "outlooks.csv")) read_rounds(folder / "outlooks.csv", outcome.outlooks);
+  if (std::filesystem::exists(folder / "outlooks.csv"))
+    read_rounds(folder / "outlooks.csv", outcome.outlooks);
   read_table(folder / "stamps.csv", [&](const TableRow& row) {
     outcome.stamps.push_back({observation_in(row), optional_time(row, "issued_ns"), row.flag("burst"),
                               row.text("id"), row.number<std::uint32_t>("copies"), row.flag("recovered"),
- row.has("archived_ns") ? optional_time(row, "archived_ns") : std::nullopt});
+                              row.has("archived_ns") ? optional_time(row, "archived_ns") : std::nullopt});
   });
   read_table(folder / "flags.csv", [&](const TableRow& row) {
     outcome.flags.push_back({time_in(row, "true_ns"), row.number<Device>("accuser"),

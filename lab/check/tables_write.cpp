@@ -33,9 +33,7 @@ TableWriter open_rounds(const std::filesystem::path& file) {
 
 }  // namespace
 
-TableWriter open_answers(const std::filesystem::path& folder) {
-  return open_rounds(folder / "answers.csv");
-}
+TableWriter open_answers(const std::filesystem::path& folder) { return open_rounds(folder / "answers.csv"); }
 
 void write_row(TableWriter& answers, const AnswerRow& row) {
   answers.cells(row.round, row.seen.true_ns, row.seen.device, row.seen.component, row.seen.faulty);

@@ -47,7 +47,8 @@ inline Outcome calm_run(int seconds = 200, Nanos stagger = 0) {
   for (Device device = 0; device < kDevices; ++device) {
     run.setup.sites.push_back({.tunnel = "decline", .metres = 30.0 * device, .depth = (device + 3) / 4});
     for (Device other = 0; other < kDevices; ++other) {
-      if (other != device && other + 4 >= device && other <= device + 4) run.setup.sites.back().neighbours.push_back(other);
+      if (other != device && other + 4 >= device && other <= device + 4)
+        run.setup.sites.back().neighbours.push_back(other);
     }
   }
   for (std::uint32_t round = 0; round < static_cast<std::uint32_t>(seconds / 2); ++round) {

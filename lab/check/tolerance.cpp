@@ -48,7 +48,8 @@ class Siege {
     sound_ = std::move(sound);
     for (const Observation* seen : round.sound) {
       const Answer& answer = seen->answer;
-      const bool served = answer.status == Status::synchronized && half_width_us(answer.interval) <= tight_us_;
+      const bool served =
+          answer.status == Status::synchronized && half_width_us(answer.interval) <= tight_us_;
       if (!served && owed_[seen->device]) unserved_[seen->device] += since_last;
     }
     to_ = round.true_ns;

@@ -67,7 +67,8 @@ std::vector<DeviceNumber> in_range_throughout(const Mine& mine, DeviceNumber dev
   }
   for (Nanos at = std::max<Nanos>(from, 0); at < to; at = mine.next_cut_change(at)) {
     const std::vector<Link> links = mine.links_from(device, at, {});
-    std::erase_if(stayed, [&](DeviceNumber other) { return std::ranges::count(links, other, &Link::to) == 0; });
+    std::erase_if(stayed,
+                  [&](DeviceNumber other) { return std::ranges::count(links, other, &Link::to) == 0; });
   }
   return stayed;
 }
@@ -92,7 +93,7 @@ check::Setup describe_setup(const Mine& mine, std::string mode) {
                      .tick_ns = ratings_of(scenario).tick_ns,
                      .frames_per_s = scenario.frames_per_s,
                      .max_frame_bytes = scenario.radio.max_frame_bytes,
- .batteries = scenario.power.has_value()};
+                     .batteries = scenario.power.has_value()};
   for (const Tunnel& tunnel : layout.tunnels()) {
     setup.tunnels.push_back({tunnel.name, text_of(layout, tunnel.from),
                              tunnel.to ? text_of(layout, *tunnel.to) : "", tunnel.length_m});
@@ -152,6 +153,8 @@ std::optional<check::PowerRow> describe_power(const Scenario& scenario, DeviceNu
   return check::PowerRow{
       device,      drawn.listening, drawn.sending,    drawn.cryptography,         drawn.calls,
       drawn.flash, drawn.base,      drawn.busy_share, scenario.power->battery_mah};
+}
+
 check::Seating describe_seating(const Cast& cast, const Roster& roster) {
   check::Seating seating{.era = roster.era().number, .quorum = roster.quorum()};
   for (const DeviceId voter : roster.voters()) seating.voters.push_back(cast.number_of(voter));
@@ -163,7 +166,8 @@ std::vector<check::Loss> describe_losses(const Mine& mine, const std::deque<chec
   for (const check::StampRow& stamp : stamps) {
     if (!stamp.issued_ns || stamp.recovered) continue;
     const Nanos issued = *stamp.issued_ns - kStart.ns;
-    losses.push_back({stamp.id, in_range_throughout(mine, stamp.seen.device, issued - check::kKnownFor, issued)});
+    losses.push_back(
+        {stamp.id, in_range_throughout(mine, stamp.seen.device, issued - check::kKnownFor, issued)});
   }
   return losses;
 }

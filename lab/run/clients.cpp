@@ -182,7 +182,7 @@ void Clients::finish(const Order& order, const ipc::Stamped& stamped) {
     row.issued = board_->now();
     row.id = stamped.id;
     row.copies = static_cast<std::uint32_t>(stamped.copies);
-    row.record = fingerprint(stamped.record);
+    row.record = fingerprint(stamped.record, stamped.answer);
   }
   logbook_->add(row);
 }

@@ -46,6 +46,11 @@ std::uint64_t fingerprint(ByteView bytes) {
   return Reader(digest).word<std::uint64_t>();
 }
 
+std::uint64_t fingerprint(ByteView record, Answer answer) {
+  answer.reason = Reason::none;
+  return fingerprint(record) ^ fingerprint(entry::Seen::of(0, 0, answer).reply);
+}
+
 std::size_t read_logbook(const std::filesystem::path& file, const std::function<void(const Entry&)>& visit) {
   if (std::filesystem::is_empty(file)) return 0;
   const MappedFile mapped = map_file(file, std::numeric_limits<std::int64_t>::max());

@@ -69,7 +69,7 @@ struct Stamp {
   std::optional<Nanos> issued;
   std::string id;
   std::uint32_t copies = 0;
-  std::uint64_t record = 0;  ///< The `fingerprint` of the bytes that the client got.
+  std::uint64_t record = 0;  ///< The `fingerprint` of the bytes and the answer that the client got.
   static void fields(auto& io, auto& v) { io(v.seen, v.burst, v.issued, v.id, v.copies, v.record); }
 };
 
@@ -131,6 +131,8 @@ using Entry =
 
 /// The first eight bytes of the SHA-256.
 std::uint64_t fingerprint(ByteView bytes);
+/// Of a record together with the answer that it is said to hold. A record does not hold the `reason`.
+std::uint64_t fingerprint(ByteView record, Answer answer);
 
 /// Returns how many bytes are sound, which is all but a torn tail. Throws BadInput on other damage.
 std::size_t read_logbook(const std::filesystem::path& file, const std::function<void(const Entry&)>& visit);

@@ -41,9 +41,9 @@ class Finds {
     const std::uint64_t print = fingerprint(*record);
     if (const std::lock_guard lock(mutex_); !seen_.insert(print).second) return;
     try {
-      verifier.verify(*record);
+      const Answer stated = verifier.verify(*record).stamp().answer;
       const std::lock_guard lock(mutex_);
-      result_.records.push_back(print);
+      result_.records.push_back(fingerprint(*record, stated));
     } catch (const std::runtime_error& error) {
       problem(fmt::format("record {} does not verify: {}", id, error.what()));
     }

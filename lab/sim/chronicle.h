@@ -17,7 +17,11 @@ class Chronicle {
  public:
   Chronicle(const Surroundings& world, std::span<const std::unique_ptr<Station>> stations,
             check::Recorder& recorder)
-      : world_(world), stations_(stations), recorder_(recorder), forecasts_(world.director, stations, recorder.outcome()), breakdowns_(stations.size()) {}
+      : world_(world),
+        stations_(stations),
+        recorder_(recorder),
+        forecasts_(world.director, stations, recorder.outcome()),
+        breakdowns_(stations.size()) {}
 
   void note_round(Nanos now, std::span<const DeviceAnswer> answers,
                   std::span<const std::uint32_t> components);

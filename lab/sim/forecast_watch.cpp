@@ -35,7 +35,8 @@ bool ForecastWatch::check_forecast(const Word& word, Nanos now, const Answer& an
                 half_width_of(word.answer.*interval), answer.counter - word.answer.counter);
     const std::optional<Nanos> stated = half_width_of(answer.*interval);
     if (!most || (stated && *stated <= *most + kRounding)) continue;
-    outcome_.broken_forecasts.push_back({(kStart + word.made).ns, (kStart + now).ns, word.device, of_group, *most, stated});
+    outcome_.broken_forecasts.push_back(
+        {(kStart + word.made).ns, (kStart + now).ns, word.device, of_group, *most, stated});
     return false;
   }
   return true;
@@ -48,7 +49,8 @@ void ForecastWatch::ask_some(Nanos now) {
     std::optional<KeeperReport> report = stations_[device]->report(now);
     if (!report || director_.faulty(device, now)) continue;
     outcome_.extra["forecasts_checked"] += report->forecast.empty() ? 0 : 1;
-    words_.push_back({device, now, report->answer, std::move(report->forecast), stations_[device]->outlook(now)});
+    words_.push_back(
+        {device, now, report->answer, std::move(report->forecast), stations_[device]->outlook(now)});
   }
 }
 
@@ -66,7 +68,8 @@ void ForecastWatch::note_round(std::uint32_t round, Nanos now, std::span<const D
     word.read_page_after = 4 * (now - word.made);
     const Answer read = word.outlook.at(found->answer.counter);
     if (read.interval || read.group_interval || read.true_interval)
-      outcome_.outlooks.push_back({round, {(kStart + now).ns, word.device, components[word.device], false, read}});
+      outcome_.outlooks.push_back(
+          {round, {(kStart + now).ns, word.device, components[word.device], false, read}});
   }
   ask_some(now);
 }

@@ -11,7 +11,8 @@
 
 namespace meshtime::lab {
 
-/// In each round it asks a few devices, in turn, and checks all that it was told earlier. Used between epochs.
+/// In each round it asks a few devices, in turn, and checks all that it was told earlier. Used between
+/// epochs.
 class ForecastWatch {
  public:
   /// Everything that it is given must outlive it.
@@ -31,7 +32,7 @@ class ForecastWatch {
     std::vector<Forecast> forecast;
     Outlook outlook;
     Nanos read_page_after = 0;  ///< Grows fourfold with each reading, so that every age is tried.
-    bool lapsed = false;  ///< The device has since restarted or become faulty.
+    bool lapsed = false;        ///< The device has since restarted or become faulty.
   };
 
   /// False once the forecast is broken.

@@ -26,14 +26,6 @@ std::string_view complaint(const Answer& answer, GroupId largest, Nanos allowed,
   return {};
 }
 
-GroupId largest_group(const check::Round& round) {
-  std::map<GroupId, std::size_t> sizes{{0, 0}};
-  for (const check::Observation* seen : round.sound)
-    sizes[seen->answer.group] += seen->answer.group_interval ? 1U : 0U;
-  return std::max_element(sizes.begin(), sizes.end(), [](auto& a, auto& b) { return a.second < b.second; })
-      ->first;
-}
-
 /// A device has mended if it is sound in most of the last rounds.
 void check_tightness(const Trial& trial, const check::Index& index, Nanos from_ns,
                      std::vector<std::string>& failures) {
@@ -45,7 +37,7 @@ void check_tightness(const Trial& trial, const check::Index& index, Nanos from_n
   std::map<check::Device, std::size_t> complaints;
   std::string example;
   for (const check::Round& round : rounds) {
-    const GroupId largest = largest_group(round);
+    const GroupId largest = check::largest_group(round);
     for (const check::Observation* seen : round.sound) {
       const Answer& answer = seen->answer;
       const std::string_view wrong = complaint(answer, largest, allowed, trial.long_slew);

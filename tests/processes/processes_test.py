@@ -117,8 +117,9 @@ class LabTest(unittest.TestCase):
         self.assertEqual(report.figures["violations"], 0)
         self.assertTrue(any(row["anchored"] == "1" for row in report.rows("answers")))
         self.assertEqual(report.rows("answers", 3, 80, 85), [])
-        self.assertEqual(len({row["boot"] for row in report.rows("answers", 3)} - {"", "0" * 16}), 2)
-        self.assertEqual({row["status"] for row in report.rows("answers", 5, 100, 110)}, {"unsynchronized"})
+        self.assertEqual(len({row["boot"] for row in report.rows("answers", 3) if row["time_ns"]}), 2)
+        self.assertEqual(len({row["boot"] for row in report.rows("answers", 5) if row["time_ns"]}), 1)
+        self.assertTrue(any(row["time_ns"] for row in report.rows("answers", 5, 110)))
         self.assertEqual({row["component"] for row in report.rows("answers", None, 160, 170)}, {"0", "1"})
         self.assertEqual({row["kind"] for row in report.rows("faults")}, {"anchor_lie", "clock_fault"})
         self.assertIn("10", {row["accused"] for row in report.rows("flags")})
@@ -150,7 +151,11 @@ class LabTest(unittest.TestCase):
         # With no anchor, mesh time is as near to true time as the calendars are.
         self.assertGreater(int(first["time_ns"]), int(clock["start_ns"]) + elapsed - SECOND)
         self.assertGreater(elapsed, 0)
-        os.kill(int((device / "pid").read_text()), signal.SIGKILL)
+        pid = int((device / "pid").read_text())
+        os.kill(pid, signal.SIGSTOP)
+        frozen = finish("meshtime", "--device", device, "now", "--json")
+        self.assertEqual((frozen.returncode, json.loads(frozen.stdout)["status"]), (1, "unsynchronized"))
+        os.kill(pid, signal.SIGKILL)
         until(lambda: not (device / "pid").exists(), "the lab to notice")
         self.expect(0, "start", device)
         until(lambda: now(device), "the time after a start")
@@ -175,7 +180,7 @@ class LabTest(unittest.TestCase):
 
     def test_three_hosts_make_one_report_though_one_loses_power(self) -> None:
         hosts = self.hosts(3)
-        scenario = self.scenario(150, 'event = [{at_s = 120, do = "kill", most_relied_on = 3, for_s = 5}]')
+        scenario = self.scenario(260, 'event = [{at_s = 120, do = "kill", most_relied_on = 3, for_s = 5}]')
         shares = [self.folder / f"share{host}" for host in range(3)]
 
         def launch(host: int) -> "subprocess.Popen[bytes]":
@@ -197,7 +202,7 @@ class LabTest(unittest.TestCase):
         report = Report(out)
         self.assertIn("host 0 started 2 times", report.figures["notes"])
         self.assertEqual(len({row["device"] for row in report.rows("answers", None, 120, 125)}), DEVICES - 3)
-        self.assertEqual(len({row["device"] for row in report.rows("answers", None, 130) if row["boot"]}), DEVICES)
+        self.assertEqual(len({row["device"] for row in report.rows("answers", None, 130) if row["time_ns"]}), DEVICES)
         self.assertEqual({row["recovered"] for row in report.rows("stamps") if row["issued_ns"]}, {"1"})
 
     def test_a_host_that_waited_in_vain_can_try_again_but_not_with_another_seed(self) -> None:
