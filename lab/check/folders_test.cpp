@@ -50,8 +50,9 @@ TEST_F(Folders, HaveThePublishedColumnsAndFields) {
   EXPECT_THAT(
       text("a/answers.csv"),
       StartsWith("round,true_ns,device,component,faulty,status,time_ns,earliest_ns,latest_ns,anchored,group,"
-                 "group_earliest_ns,group_latest_ns,true_earliest_ns,true_latest_ns,counter_ns,boot,"));
-  EXPECT_THAT(text("a/answers.csv"), HasSubstr("\n0,1800000000000000000,1,0,0,unsynchronized,,,,0,,,,,,0,"));
+                 "group_earliest_ns,group_latest_ns,era,true_earliest_ns,true_latest_ns,counter_ns,boot,"));
+  EXPECT_THAT(text("a/answers.csv"),
+              HasSubstr("\n0,1800000000000000000,1,0,0,unsynchronized,,,,0,,,,0,,,0,"));
   EXPECT_THAT(text("a/stamps.csv"),
               StartsWith("true_ns,issued_ns,device,component,faulty,burst,id,copies,recovered,status,"));
   EXPECT_EQ(text("a/faults.csv"),
