@@ -146,6 +146,10 @@ std::vector<check::FaultRow> describe_faults(const Director& director) {
   return rows;
 }
 
+std::string no_era_note(DeviceNumber device) {
+  return fmt::format("no era began at device {}: it was off, or could reach no fixed device", device);
+}
+
 std::optional<check::PowerRow> describe_power(const Scenario& scenario, DeviceNumber device, const Work& work,
                                               Nanos running) {
   if (!scenario.power || !on_battery(scenario, device) || running <= 0) return std::nullopt;

@@ -31,6 +31,9 @@ std::vector<check::Loss> describe_losses(const Mine& mine, const std::deque<chec
 std::vector<std::optional<Nanos>> physical_limits(const Mine& mine, std::span<const DeviceNumber> datum,
                                                   Nanos at);
 
+/// The note for a `new_era` event that could seat nobody.
+std::string no_era_note(DeviceNumber device);
+
 /// Absent for a device on mains, and for one that was never `running` from `settle_s` on.
 std::optional<check::PowerRow> describe_power(const Scenario& scenario, DeviceNumber device, const Work& work,
                                               Nanos running);

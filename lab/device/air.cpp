@@ -22,13 +22,14 @@ constexpr Nanos kRemoteMemory = 10 * kSecond;
 
 }  // namespace
 
-Air::Air(const Board& board, Mine& mine, DeviceNumber device, Nanos started)
+Air::Air(const Board& board, Mine& mine, DeviceNumber device, const Oscillator& oscillator, Nanos started)
     : board_(&board),
       mine_(&mine),
       device_(device),
       started_(started),
-      radio_(mine.scenario().radio, mine.scenario().seed, device),
+      radio_(mine.scenario(), device, oscillator),
       buffer_(kBatch * (sizeof(Envelope) + mine.scenario().radio.max_frame_bytes)) {
+  radio_.power_on(started);
   Route& route = board.route(device);
   socket_ = bind_udp(board.bind_address(), route.fixed ? route.port.load() : 0);
   route.port = port_of(socket_);
@@ -43,6 +44,12 @@ void Air::send(AirFrame frame, Nanos now) {
   transmit(now);
   radio_.enqueue(std::move(frame), now);
   transmit(now);
+}
+
+void Air::listen(std::vector<Interval<Counter>> windows, Nanos now) {
+  transmit(now);
+  sense();
+  radio_.listen(std::move(windows), now);
 }
 
 Nanos Air::arrival_of(const Leaving& leaving) const {
@@ -68,7 +75,7 @@ void Air::advance(Nanos now, bool readable, Listener& listener) {
     }
   }
   if (!readable && (held_.empty() || held_.begin()->first > now)) return;
-  listen();
+  sense();
   hand_over(now, listener);
   forget(now);
 }
@@ -78,7 +85,7 @@ void Air::transmit(Nanos now) {
     // The links come first, so that as little as possible lies between sensing the air and taking it.
     mine_->plan(now);
     std::vector<Link> links = mine_->links_from(device_, radio_.next_attempt());
-    listen();
+    sense();
     std::optional<Departure> departure = radio_.attempt();
     if (!departure) continue;
 
@@ -137,7 +144,7 @@ void Air::post(const Departure& departure, const std::vector<Link>& links) {
   }
 }
 
-void Air::listen() {
+void Air::sense() {
   const std::size_t room = buffer_.size() / kBatch;
   std::array<iovec, kBatch> parts{};
   std::array<mmsghdr, kBatch> messages{};
@@ -212,6 +219,7 @@ void Air::hand_over(Nanos now, Listener& listener) {
 
 bool Air::survives(Held& frame) {
   frame.judged = true;
+  if (!radio_.awake_for(frame.transmission)) return false;
   count(Count::reached, frame.at);
   if (!radio_.clear(frame.transmission)) {
     count(Count::collided, frame.at);

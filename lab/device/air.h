@@ -23,14 +23,17 @@ class Air {
     virtual void on_departure(std::uint32_t stamp_token, Nanos stamped, std::size_t frame_bytes) = 0;
   };
 
-  /// Binds the device's socket. Frames that began before `started` are never handed over. The board and the
-  /// mine must outlive it.
-  Air(const Board& board, Mine& mine, DeviceNumber device, Nanos started);
+  /// Binds the device's socket. Frames that began before `started` are never handed over. The board, the mine
+  /// and the oscillator must outlive it.
+  Air(const Board& board, Mine& mine, DeviceNumber device, const Oscillator& oscillator, Nanos started);
 
   /// Takes an event that chose this device.
   void apply(const Event& event);
   /// Queues a frame. A listener may call it.
   void send(AirFrame frame, Nanos now);
+  /// As `Radio::listen` and `Radio::take_work`.
+  void listen(std::vector<Interval<Counter>> windows, Nanos now);
+  Work take_work(Nanos now) { return radio_.take_work(std::min(now, radio_.next_attempt())); }
   /// Does all that is due by `now`. Call it at `next_due`, and with `readable` when `fd` has input.
   void advance(Nanos now, bool readable, Listener& listener);
 
@@ -66,7 +69,7 @@ class Air {
 
   void transmit(Nanos now);
   void post(const Departure& departure, const std::vector<Link>& links);
-  void listen();
+  void sense();
   void take_datagram(ByteView datagram);
   std::optional<Arrivals> hear(const Signal& signal);
   void hand_over(Nanos now, Listener& listener);

@@ -44,7 +44,8 @@ class AirTest : public testing::TestWithParam<bool> {
     for (DeviceNumber device = 0; device < scenario.devices(); ++device) {
       board->route(device).address = htonl(INADDR_LOOPBACK);
       board->route(device).local = GetParam();
-      airs.push_back(std::make_unique<Air>(*board, *mine, device, 0));
+      airs.push_back(
+          std::make_unique<Air>(*board, *mine, device, oscillators.emplace_back(scenario, device), 0));
     }
   }
 
@@ -74,6 +75,7 @@ class AirTest : public testing::TestWithParam<bool> {
   Scenario scenario;
   std::optional<Mine> mine;
   std::optional<Board> board;
+  std::deque<Oscillator> oscillators;
   std::vector<std::unique_ptr<Air>> airs;
   std::vector<Ear> ears;
   Nanos now = 0;

@@ -20,7 +20,7 @@ inline constexpr int kNewsFd = 4;
 
 /// What a device process tells its conductor, in one atomic write to a pipe.
 struct News {
-  enum class Kind : std::uint8_t { loaded, listening, flag_raised, flag_cleared };
+  enum class Kind : std::uint8_t { loaded, listening, flag_raised, flag_cleared, restarted };
 
   Kind kind = Kind::loaded;
   std::uint8_t verdict = 0;
@@ -81,6 +81,7 @@ inline constexpr std::size_t kCounts = 8;
 
 struct Slot {
   std::array<std::atomic<std::uint64_t>, kCounts> counts;
+  std::array<std::atomic<std::uint64_t>, kWorkParts.size()> work;  ///< Over the same time.
   Antenna antenna;
 };
 

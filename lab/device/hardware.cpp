@@ -27,8 +27,9 @@ Hardware::Hardware(const Board& board, Mine& mine, DeviceNumber device, std::fil
       started_(board.now()),
       latest_(started_),
       oscillator_(mine.scenario(), device),
-      air_(board, mine, device, started_),
-      feed_(mine.scenario(), device) {
+      air_(board, mine, device, oscillator_, started_),
+      feed_(mine.scenario(), device),
+      on_battery_(lab::on_battery(mine.scenario(), device)) {
   const std::vector<DeviceNumber> anchors = anchor_devices(mine.scenario());
   if (std::find(anchors.begin(), anchors.end(), device) != anchors.end()) {
     next_pulse_ = Feed::next_pulse(started_);
@@ -120,6 +121,28 @@ void Hardware::send(const OutgoingFrame& frame) {
   }
 }
 
+void Hardware::listen(std::vector<Interval<Counter>>&& windows) {
+  // A liar does not spare its battery.
+  const Nanos now = true_now();
+  if (liar(now) == nullptr) air_.listen(std::move(windows), now);
+}
+
+void Hardware::spend(Work work) {
+  if (!on_battery_) return;
+  work += meter_.take();
+  if (latest_ < mine_->scenario().settle || latest_ >= mine_->scenario().duration) work = {};
+  work += air_.take_work(latest_);
+  for (std::size_t part = 0; part < kWorkParts.size(); ++part)
+    board_->slot(device_).work.at(part).fetch_add(work.*kWorkParts.at(part), std::memory_order_relaxed);
+}
+
+void Hardware::on_restart(BootId boot) {
+  boot_ = boot;
+  lie_ = nullptr;
+  liar_.reset();
+  tell({.kind = News::Kind::restarted, .device = device_, .at = true_now(), .boot = boot});
+}
+
 void Hardware::on_arrival(ByteView frame, Nanos at) {
   const Counter current = counter(latest_);
   const Counter arrived = std::min(counter(at), current);  // A faulty counter can jump back.
@@ -128,6 +151,7 @@ void Hardware::on_arrival(ByteView frame, Nanos at) {
     send_lies();
     if (!passed) return;
   }
+  on_call();
   port_->on_frame(frame, arrived);
 }
 
@@ -137,15 +161,18 @@ void Hardware::on_departure(std::uint32_t stamp_token, Nanos stamped, std::size_
     send_lies();
     if (!passed) return;
   }
+  on_call();
   port_->on_sent(stamp_token, counter(stamped), frame_bytes);
 }
 
 void Hardware::on_disk_request(DiskRequest& request) {
   if (Liar* lying = liar(latest_)) lying->on_disk_request(request);
+  spend(writing_of(request));
 }
 
 void Hardware::on_disk_result(DiskResult& result) {
   if (Liar* lying = liar(latest_)) lying->on_disk_result(result);
+  on_call();
 }
 
 void Hardware::on_accusation(const Accusation& accusation) {
@@ -166,7 +193,7 @@ Liar* Hardware::liar(Nanos now) {
   ensure(make_liar_ != nullptr, "a lab that tells lies has liars");
   const DeviceFiles files = load_device(folder_);
   const Cast cast(mine_->scenario());
-  const Identity identity{files.device, boot_, files.key, files.roster};
+  const Identity identity{files.device, boot_, files.key, files.roster, on_battery_};
   LiarSetup setup{.identity = identity,
                   .lie = static_cast<const Happening&>(*lie),
                   .now = counter(now),
@@ -175,6 +202,7 @@ Liar* Hardware::liar(Nanos now) {
   mine_->plan(now);
   for (const Link& link : mine_->links_from(device_, now)) setup.neighbours.push_back(cast.id_of(link.to));
   liar_ = make_liar_(setup);
+  air_.listen({{counter(now), Counter::never()}}, now);
   return liar_.get();
 }
 

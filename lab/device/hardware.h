@@ -29,6 +29,11 @@ class Hardware final : public Platform, private Air::Listener {
   void send(const OutgoingFrame& frame) override;
   [[nodiscard]] HostTime next_wake() const override;
   void on_wake() override { advance(false); }
+  [[nodiscard]] bool on_battery() const override { return on_battery_; }
+  void listen(std::vector<Interval<Counter>>&& windows) override;
+  [[nodiscard]] const Scheme& scheme() const override { return scheme_; }
+  void on_call() override { spend({.calls = 1}); }
+  void on_restart(BootId boot) override;
   void on_accusation(const Accusation& accusation) override;
   bool disk_full() override { return active(Action::disk_full, true_now()) != nullptr; }
   void on_disk_request(DiskRequest& request) override;
@@ -48,6 +53,8 @@ class Hardware final : public Platform, private Air::Listener {
   /// The liar in charge now, if any.
   Liar* liar(Nanos now);
   void send_lies();
+  /// Adds `work` to the board, with the cryptography and the radio's time since the last call.
+  void spend(Work work);
 
   const Board* board_;
   Mine* mine_;
@@ -59,6 +66,9 @@ class Hardware final : public Platform, private Air::Listener {
   Oscillator oscillator_;
   Air air_;
   Feed feed_;
+  bool on_battery_;
+  MeteredScheme scheme_{ed25519()};
+  CryptoMeter meter_;
   Nanos next_pulse_ = kForever;
   std::size_t script_read_ = 0;
   EventMap events_;  ///< Those that chose this device, and injected cuts.

@@ -45,10 +45,22 @@ void Clients::attach(const News& news) {
   client.boot = news.boot;
   client.overdue = false;
   watch(news.device, EPOLL_CTL_ADD);
+  if (!client.offer.empty()) offer_roster(news.device, std::exchange(client.offer, {}));
   for (const StampOrder& order : std::exchange(client.early, {})) {
     // Before its counter started, the device was not running, and could capture no event.
     if (order.at >= client.started) stamp(order);
   }
+}
+
+void Clients::offer_roster(DeviceNumber device, Bytes updates) {
+  const auto found = clients_.find(device);
+  if (found == clients_.end()) return;
+  if (!found->second.connection) {
+    found->second.offer = std::move(updates);
+    return;
+  }
+  send(device, ipc::OfferRoster{std::move(updates)});
+  --awaited_;  // Its reply is of no use.
 }
 
 void Clients::watch(DeviceNumber device, int operation) {
@@ -93,7 +105,7 @@ void Clients::ask(DeviceNumber device, std::uint32_t round, bool frozen) {
   if (frozen || client.overdue || !client.connection) return log_answer(device, question, silence());
   const std::uint64_t tag = send(device, ipc::Now{});
   client.questions[tag] = question;
-  deadlines_.push_back({host_now() + kAnswerPatience, device, client.boot, tag});
+  deadlines_.push_back({host_now() + kAnswerPatience, device, client.started, tag});
 }
 
 void Clients::stamp(const StampOrder& order) {
@@ -151,7 +163,7 @@ void Clients::expire() {
   for (; !deadlines_.empty() && deadlines_.front().at <= host_now(); deadlines_.pop_front()) {
     const Deadline deadline = deadlines_.front();
     Client& client = clients_.at(deadline.device);
-    if (client.boot != deadline.boot || !client.questions.contains(deadline.tag)) continue;
+    if (client.started != deadline.started || !client.questions.contains(deadline.tag)) continue;
     receive(deadline.device);  // It may be the lab that was slow.
     const auto asked = client.questions.extract(deadline.tag);
     if (asked.empty()) continue;

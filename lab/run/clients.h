@@ -32,6 +32,9 @@ class Clients {
   void apply(DeviceNumber device, const Happening& event);
   /// Connects to a device that says it is listening.
   void attach(const News& news);
+  void on_restart(const News& news) { clients_.at(news.device).boot = news.boot; }
+  /// Gives a device of this host's signed roster updates, now or when it next starts.
+  void offer_roster(DeviceNumber device, Bytes updates);
   /// Takes a dead device's last replies, and gives up on the rest.
   void detach(DeviceNumber device);
 
@@ -74,11 +77,12 @@ class Clients {
     std::map<std::uint64_t, Question> questions;
     std::map<std::uint64_t, Order> orders;
     std::vector<StampOrder> early;  ///< Ordered while its process was starting.
+    Bytes offer;
   };
   struct Deadline {
     HostTime at;
     DeviceNumber device = 0;
-    BootId boot = 0;
+    Nanos started = 0;
     std::uint64_t tag = 0;
   };
 

@@ -59,7 +59,9 @@ class Conductor::Impl {
   }
 
  private:
-  Stage::Parts parts() { return {&share_.mine, &board_, &logbook_, &fleet_, &clients_, &stamps_}; }
+  Stage::Parts parts() {
+    return {&share_.mine, &board_, &logbook_, &fleet_, &clients_, &stamps_, &share_.folder};
+  }
 
   /// Starts every process, so that all can be switched on at one instant. False if a signal came first.
   bool load() {
@@ -164,6 +166,15 @@ class Conductor::Impl {
     logbook_.add(sums);
   }
 
+  void log_spending() {
+    for (const DeviceNumber device : share_.devices) {
+      entry::Spent spent{device};
+      for (std::size_t i = 0; i < kWorkParts.size(); ++i)
+        spent.work.*kWorkParts.at(i) = board_.slot(device).work.at(i);
+      if (on_battery(scenario_, device)) logbook_.add(spent);
+    }
+  }
+
   /// Sleeps until there is input or it is time, and handles the input.
   void wait(HostTime until) {
     std::array<pollfd, 4> inputs = {{{clients_.fd(), POLLIN, 0},
@@ -182,6 +193,10 @@ class Conductor::Impl {
   void take_news() {
     for (const News& news : fleet_.take_news()) {
       if (news.kind == News::Kind::listening) clients_.attach(news);
+      if (news.kind == News::Kind::restarted) {
+        clients_.on_restart(news);
+        console_.drop_flags(news.device);
+      }
       const bool raised = news.kind == News::Kind::flag_raised;
       // A device that was enrolled after the mine was made has no number.
       if ((!raised && news.kind != News::Kind::flag_cleared) || news.accused >= scenario_.devices()) continue;
@@ -210,6 +225,7 @@ class Conductor::Impl {
     // A run ends as in a power cut, so that only what was synced can be recovered.
     fleet_.stop(share_.plan.stay_up ? SIGTERM : SIGKILL, kStopPatience);
     if (opened) tally();
+    if (opened) log_spending();
     if (peers_ && peers_->worst_offset() > kMillisecond) {
       logbook_.add(entry::Note{fmt::format("the clock of host {} strayed {} ms from the first host's",
                                            share_.plan.self, peers_->worst_offset() / kMillisecond)});

@@ -116,6 +116,16 @@ struct Note {
   static void fields(auto& io, auto& v) { io(v.text); }
 };
 
+/// What a battery device spent since `Opened`.
+struct Spent {
+  DeviceNumber device = 0;
+  Work work;
+  static void fields(auto& io, auto& v) {
+    io(v.device);
+    for (const auto part : kWorkParts) io(v.work.*part);
+  }
+};
+
 /// The conductor stopped in good order.
 struct Closed {
   bool disks_read = false;
@@ -125,9 +135,9 @@ struct Closed {
 }  // namespace entry
 
 /// An entry's kind in the file is its place in this list, so new ones go at the end.
-using Entry =
-    std::variant<entry::Opened, entry::Tally, Cue, entry::Shared, entry::Asked, entry::Stamp, entry::Flag,
-                 entry::Lost, entry::Back, entry::Cost, entry::Recovered, entry::Note, entry::Closed>;
+using Entry = std::variant<entry::Opened, entry::Tally, Cue, entry::Shared, entry::Asked, entry::Stamp,
+                           entry::Flag, entry::Lost, entry::Back, entry::Cost, entry::Recovered, entry::Note,
+                           entry::Closed, entry::Spent>;
 
 /// The first eight bytes of the SHA-256.
 std::uint64_t fingerprint(ByteView bytes);

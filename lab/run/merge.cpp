@@ -48,6 +48,7 @@ struct Rows {
   check::Recorder* recorder;
   std::vector<std::pair<check::StampRow, std::uint64_t>> stamps;  ///< With their records' fingerprints.
   std::unordered_set<std::uint64_t> recovered;
+  std::map<DeviceNumber, Work> spent;
 
   void operator()(const entry::Asked& asked) const {
     const entry::Seen& seen = asked.seen;
@@ -74,6 +75,7 @@ struct Rows {
   void operator()(const entry::Recovered& some) {
     recovered.insert(some.records.begin(), some.records.end());
   }
+  void operator()(const entry::Spent& some) { spent[some.device] += some.work; }
   void operator()(const entry::Note& note) const { recorder->outcome().notes.push_back(note.text); }
   void operator()(const auto& /*other*/) const {}
 
@@ -182,6 +184,10 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
   outcome.seatings.push_back(describe_seating(cast, *cast.roster(ed25519())));
   add_radio(hosts, outcome);
   outcome.radio.device_seconds = replay.device_seconds(scenario.settle, end);
+  for (const auto& [device, work] : rows.spent) {
+    const Nanos running = replay.director().time_running(device, scenario.settle, end);
+    if (const auto row = describe_power(scenario, device, work, running)) outcome.power.push_back(*row);
+  }
   outcome.extra["hosts"] = run.hosts;
   outcome.extra["speed"] = run.speed;
   if (hosts.size() < run.hosts)

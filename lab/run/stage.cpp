@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
+#include "host/provision/folder.h"
+#include "host/provision/mine.h"
+#include "lab/describe/describe.h"
 
 namespace meshtime::lab::processes {
 namespace {
@@ -13,7 +16,7 @@ constexpr Nanos kSharedLead = 500 * kMillisecond;
 constexpr Nanos kLeastLead = 20 * kMillisecond;
 constexpr Nanos kFirstHostPatience = 5 * kSecond;
 
-bool needs_answers(const Event& event) { return event.choice.most_relied_on > 0; }
+bool needs_answers(const Event& event) { return event.choice.needs_answers(); }
 
 bool bends_counter(Action action) {
   return action == Action::heat || action == Action::shock || action == Action::clock_fault;
@@ -29,9 +32,11 @@ Stage::Stage(Parts parts, bool first_host, const std::vector<Cue>& decided, std:
     : parts_(parts),
       scenario_(&parts.mine->scenario()),
       first_host_(first_host),
+      cast_(*scenario_),
       director_(*parts.mine),
       decide_at_(scenario_->events.size()),
       shared_(std::move(shared)) {
+  director_.set_voters(cast_.voters(*load_roster(parts.folder->path() / kRosterFile)));
   for (const Cue& cue : decided) known_[cue.number] = cue;
   for (const Cue& cue : shared_) {
     if (cue.injected() || !known_.contains(cue.number)) known_[cue.number] = cue;
@@ -166,6 +171,8 @@ void Stage::schedule(const Cue& cue, const Event& event) {
     for_all(event.from, [fleet](DeviceNumber device) { fleet->freeze(device); });
     for_all(event.to, [fleet](DeviceNumber device) { fleet->thaw(device); });
   }
+  if (event.action == Action::new_era)
+    for_all(event.from, [this, at = event.from](DeviceNumber device) { begin_era(device, at); });
   if (event.action != Action::kill) return;
   const std::uint32_t kill = cue.number;
   const Happening& happening = event;
@@ -175,6 +182,18 @@ void Stage::schedule(const Cue& cue, const Event& event) {
   }
   for_all(event.from, [=](DeviceNumber device) { fleet->power_off(device, kill, happening); });
   for_all(event.to, [fleet](DeviceNumber device) { fleet->power_on(device); });
+}
+
+// Every host signs the same update, so that each can verify the records on its own disks.
+void Stage::begin_era(DeviceNumber device, Nanos at) {
+  meshtime::Mine authority(parts_.folder->path());
+  if (authority.roster().era().date < kStart + at) {
+    RosterPtr next = cast_.new_era(authority.roster(), director_.reachable(device, at), at);
+    if (!next) return parts_.logbook->add(entry::Note{no_era_note(device)});
+    director_.set_voters(cast_.voters(*next));
+    authority.commit(std::move(next));
+  }
+  parts_.clients->offer_roster(device, updates_of(authority.roster()));
 }
 
 void Stage::act() { actions_.extract(actions_.begin()).mapped()(); }

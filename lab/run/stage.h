@@ -8,6 +8,7 @@
 
 #include "lab/run/clients.h"
 #include "lab/run/fleet.h"
+#include "lab/world/cast.h"
 #include "lab/world/director.h"
 
 namespace meshtime::lab::processes {
@@ -23,6 +24,7 @@ class Stage {
     Fleet* fleet = nullptr;
     Clients* clients = nullptr;
     StampSchedule* stamps = nullptr;
+    const MineFolder* folder = nullptr;
   };
 
   /// `decided` and `shared` are the cues in the logbook of an earlier start.
@@ -53,12 +55,14 @@ class Stage {
   Cue choose_aside(Cue cue);
   void publish(Cue cue);
   void schedule(const Cue& cue, const Event& event);
+  void begin_era(DeviceNumber device, Nanos at);
 
   Parts parts_;
   const Scenario* scenario_;
   bool first_host_;
   bool open_ = false;
   Nanos joined_ = 0;
+  Cast cast_;
   Director director_;
   std::vector<Nanos> decide_at_;
   std::uint32_t next_ = 0;

@@ -10,7 +10,7 @@ namespace meshtime::lab {
 
 void Chronicle::note_round(Nanos now, std::span<const DeviceAnswer> answers,
                            std::span<const std::uint32_t> components) {
-  for (const auto& [device, answer] : answers) {
+  for (const auto& [device, answer, member] : answers) {
     recorder_.add(
         {rounds_,
          {(kStart + now).ns, device, components[device], world_.director.faulty(device, now), answer}});

@@ -18,6 +18,7 @@ class DeviceCore final : public Core {
   void on_disk(DiskResult&& result, Counter now) override { device_.on_disk(std::move(result), now); }
   void on_timer(Counter now) override { device_.on_timer(now); }
   void stamp(const StampRequest& request, Counter now) override { device_.stamp(request, now); }
+  void offer_roster(ByteView updates, Counter now) override { device_.offer_roster(updates, now); }
   [[nodiscard]] Counter next_timer() const override { return device_.next_timer(); }
   DeviceOutput& output() override { return device_.output(); }
   [[nodiscard]] Answer answer(Counter at) const override { return device_.answer(at); }

@@ -23,6 +23,8 @@ class Core {
   /// By default the stamp is never issued.
   virtual void stamp(const StampRequest& /*request*/, Counter /*now*/) {}
 
+  virtual void offer_roster(ByteView /*updates*/, Counter /*now*/) {}
+
   [[nodiscard]] virtual Counter next_timer() const = 0;
   /// The same object at every call.
   virtual DeviceOutput& output() = 0;

@@ -61,7 +61,7 @@ class Simulation {
         director_(mine_),
         cast_(scenario),
         scheme_(options.real_signatures ? remembering_ed25519() : cheap_scheme()),
-        world_{scenario,      mine_,         director_,          cast_, cast_.roster(scheme_),
+        world_{scenario,      mine_,         director_,          cast_, cast_.roster(scheme_), nullptr,
                options.cores, options.liars, least_hop(scenario)},
         stations_(make_stations(world_)),
         crew_(thread_count(scenario, options)),
@@ -70,7 +70,9 @@ class Simulation {
         recorder_(describe_setup(mine_, "sim"), folder),
         chronicle_(world_, stations_, recorder_),
         rounds_(scenario),
-        stamps_(scenario) {}
+        stamps_(scenario) {
+    adopt(world_.roster);
+  }
 
   SimResult run() {
     for (Nanos now = 0; now < scenario_.duration + kTimeForLastStamps;) {
@@ -95,9 +97,29 @@ class Simulation {
   }
 
  private:
+  void adopt(RosterPtr roster) {
+    director_.set_voters(cast_.voters(*roster));
+    world_.newest = std::move(roster);
+  }
+
+  void begin_era(DeviceNumber device, Nanos now) {
+    if (RosterPtr next = cast_.new_era(*world_.newest, director_.reachable(device, now), now))
+      return adopt(std::move(next));
+    recorder_.outcome().notes.push_back(no_era_note(device));
+  }
+
+  std::vector<DeviceAnswer> ask_with_roles(Nanos now) {
+    std::vector<DeviceAnswer> answers = ask_everyone(now);
+    for (DeviceAnswer& each : answers) {
+      const std::vector<DeviceId> datum = stations_[each.device]->report(now).value_or(KeeperReport{}).datum;
+      each.member = std::find(datum.begin(), datum.end(), cast_.id_of(each.device)) != datum.end();
+    }
+    return answers;
+  }
+
   void hand_over_disks() {
     crew_.for_each(crew_.size(), stations_.size(), [&](std::size_t device) {
-      options_.keep_disk(*world_.roster, static_cast<DeviceNumber>(device),
+      options_.keep_disk(*world_.newest, static_cast<DeviceNumber>(device),
                          [&](const KeyRange& range) { return stations_[device]->disk().read(range); });
     });
   }
@@ -145,7 +167,8 @@ class Simulation {
     while (next_event() == now) {
       const Event& event = scenario_.events[events_started_++];
       const std::vector<DeviceNumber> chosen = director_.choose(
-          event, event.choice.most_relied_on > 0 ? ask_everyone(now) : std::vector<DeviceAnswer>());
+          event, event.choice.needs_answers() ? ask_with_roles(now) : std::vector<DeviceAnswer>());
+      if (event.action == Action::new_era && !chosen.empty()) begin_era(chosen.front(), now);
       for (const DeviceNumber device : chosen) stations_[device]->apply(event);
       if (event.action == Action::burst) stamps_.add_burst(event, chosen);
       event_ends_.push_back(event.to);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <stdexcept>
 #include <tuple>
+#include <utility>
 
 #include "lab/sim/cheap_scheme.h"
 
@@ -222,6 +223,12 @@ void Station::set(Alarm& alarm, Counter reading) {
 
 void Station::drain() {
   DeviceOutput& asked = *output_;
+  if (const auto boot = std::exchange(asked.restarted, std::nullopt)) {
+    end_boot();
+    identity_.boot = *boot;
+    identity_.roster = world_.newest;
+    follow_lie();
+  }
   // A liar does not spare its battery.
   if (asked.listen && !liar_) radio_.listen(std::move(*asked.listen), now_);
   asked.listen.reset();

@@ -24,7 +24,8 @@ struct Surroundings {
   const Mine& mine;
   const Director& director;
   const Cast& cast;
-  RosterPtr roster;
+  RosterPtr roster;  ///< As it was sealed, which is what every device starts with.
+  RosterPtr newest;
   CoreFactory cores;
   LiarFactory liars;
   /// No frame is handed over sooner than this after it started, so no news crosses a link faster.
@@ -111,6 +112,7 @@ class Station {
   void power_on();
   void power_off();
   void follow_lie();
+  void end_boot();
 
   const Surroundings& world_;
   DeviceNumber device_;
@@ -140,6 +142,8 @@ class Station {
 
   std::size_t stuck_rings_ = 0;
   std::size_t held_frames_ = 0;  ///< Receptions that wait for the end of a pause.
+  bool offer_due_ = false;       ///< The authority waits to give it the newest roster.
+  Identity identity_;
   Nanos lie_from_ = -1;
   std::shared_ptr<Broadcast> sending_;
   std::deque<StampOrder> orders_;

@@ -1,5 +1,6 @@
 // The part of a station that events act on: power, pauses and lies.
 #include <algorithm>
+#include <utility>
 
 #include "common/base/error.h"
 #include "lab/sim/station.h"
@@ -21,6 +22,7 @@ void Station::apply(const Happening& event) {
       disk_.take_back(now_ - event.disk_age, now_);
     }
   }
+  offer_due_ = offer_due_ || event.action == Action::new_era;
   next_change_ = now_;
   plan();
 }
@@ -49,16 +51,18 @@ void Station::change() {
   follow_lie();
   // The oscillator may have changed under the timers.
   timer_ = lie_timer_ = {};
-  if (!paused_) drain();
+  if (paused_) return;
+  if (std::exchange(offer_due_, false)) core_->offer_roster(updates_of(*world_.newest), counter(now_));
+  drain();
 }
 
 void Station::power_on() {
   started_ = now_;
   radio_.power_on(now_);
-  Identity identity = world_.cast.identity(device_, now_, world_.roster);
+  identity_ = world_.cast.identity(device_, now_, world_.roster);
   bill() += opening_of(*world_.roster);
   const MeteredCall call(bill());
-  core_ = world_.cores(std::move(identity), counter(now_), oscillator_.calendar(now_));
+  core_ = world_.cores(identity_, counter(now_), oscillator_.calendar(now_));
   output_ = &core_->output();
 }
 
@@ -66,8 +70,6 @@ void Station::power_off() {
   if (sending_ && sending_->departure.transmission.end > now_) sending_->cut_short = true;
   core_.reset();
   output_ = nullptr;
-  liar_.reset();
-  lie_from_ = -1;
   radio_.power_off(now_);
   disk_.lose_power();
   paused_ = false;
@@ -77,6 +79,13 @@ void Station::power_off() {
   results_.clear();
   orders_.clear();
   next_order_ = kForever;
+  end_boot();
+}
+
+void Station::end_boot() {
+  liar_.reset();
+  lie_from_ = -1;
+  lie_timer_ = {};
   logbook_.rates.interrupt();
   for (const DeviceId accused : accused_)
     logbook_.flags.push_back({.at = now_, .accused = accused, .cleared = true});
@@ -91,9 +100,8 @@ void Station::follow_lie() {
   if (lie == nullptr) return;
   if (!world_.liars) throw BadInput("this simulation was given no liars, so it cannot run a lie event");
   const Scenario& scenario = world_.scenario;
-  const Identity identity = world_.cast.identity(device_, started_, world_.roster);
   LiarSetup setup{
-      .identity = identity,
+      .identity = identity_,
       .lie = *lie,
       .now = counter(now_),
       .elapsed = now_ - lie->from,

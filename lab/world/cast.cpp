@@ -63,6 +63,29 @@ RosterPtr Cast::roster(const Scheme& scheme) const {
   return open_roster(build_roster(authority(scheme), rules(), entries(scheme), scheme, kSealed), scheme);
 }
 
+std::vector<DeviceNumber> Cast::voters(const Roster& roster) const {
+  std::vector<DeviceNumber> devices;
+  for (const DeviceId voter : roster.voters()) {
+    if (voter < numbers_.size()) devices.push_back(number_of(voter));
+  }
+  return devices;
+}
+
+RosterPtr Cast::new_era(const Roster& roster, std::span<const DeviceNumber> reached, Nanos at) const {
+  std::vector<DeviceId> candidates;
+  for (const DeviceNumber device : reached) candidates.push_back(id_of(device));
+  const std::vector<DeviceId> drawn = draw_voters(roster, candidates);
+  if (drawn.empty()) return nullptr;
+  return RosterAuthority(authority(roster.scheme()), kStart + at).new_era(roster, drawn);
+}
+
+Bytes updates_of(const Roster& roster) {
+  Writer updates;
+  for (std::uint32_t version = 2; version <= roster.version(); ++version)
+    updates.raw(roster.section(version));
+  return updates.take();
+}
+
 Identity Cast::identity(DeviceNumber device, Nanos started, const RosterPtr& roster) const {
   return {id_of(device), boot_id(*scenario_, device, started), key_of(device, roster->scheme()), roster,
           on_battery(*scenario_, device)};

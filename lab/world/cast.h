@@ -28,6 +28,11 @@ class Cast {
   [[nodiscard]] std::vector<RosterEntry> entries(const Scheme& scheme) const;
   [[nodiscard]] MineRules rules() const;
   [[nodiscard]] RosterPtr roster(const Scheme& scheme) const;
+  [[nodiscard]] std::vector<DeviceNumber> voters(const Roster& roster) const;
+  /// The roster after the authority has begun an era at `at`, with voters from the devices `reached`. Null if
+  /// none of them can vote.
+  [[nodiscard]] RosterPtr new_era(const Roster& roster, std::span<const DeviceNumber> reached,
+                                  Nanos at) const;
   /// What a device is told when it starts at that instant.
   [[nodiscard]] Identity identity(DeviceNumber device, Nanos started, const RosterPtr& roster) const;
 
@@ -36,6 +41,9 @@ class Cast {
   std::vector<DeviceId> ids_;
   std::vector<DeviceNumber> numbers_;
 };
+
+/// Every update since the roster was sealed, laid end to end.
+Bytes updates_of(const Roster& roster);
 
 /// When a device is first switched on.
 Nanos switch_on_time(const Scenario& scenario, DeviceNumber device);

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "lab/world/cast.h"
 #include "lab/world/chance.h"
@@ -16,7 +17,7 @@ namespace {
 
 std::vector<DeviceNumber> most_relied_on(std::size_t count, std::span<const DeviceAnswer> answers) {
   std::map<GroupId, std::vector<std::pair<Nanos, DeviceNumber>>> groups;
-  for (const auto& [device, answer] : answers) {
+  for (const auto& [device, answer, member] : answers) {
     if (answer.group_interval) groups[answer.group].emplace_back(answer.group_interval->width(), device);
   }
   if (groups.empty()) return {};
@@ -27,6 +28,19 @@ std::vector<DeviceNumber> most_relied_on(std::size_t count, std::span<const Devi
   std::vector<DeviceNumber> chosen;
   for (std::size_t i = 0; i < largest.size() && i < count; ++i) chosen.push_back(largest[i].second);
   return chosen;
+}
+
+/// The members of the largest group's datum; where they cannot be seen, the four with its narrowest
+/// intervals.
+std::vector<DeviceNumber> members(std::span<const DeviceAnswer> answers) {
+  std::vector<DeviceNumber> found = most_relied_on(answers.size(), answers);
+  std::set<DeviceNumber> seen;
+  for (const DeviceAnswer& each : answers) {
+    if (each.member) seen.insert(each.device);
+  }
+  if (seen.empty()) found.resize(std::min<std::size_t>(found.size(), 4));
+  std::erase_if(found, [&](DeviceNumber device) { return !seen.empty() && !seen.contains(device); });
+  return found;
 }
 
 /// Disjoint sets, each named by its least member.
@@ -56,6 +70,7 @@ std::vector<DeviceNumber> Director::candidates(const Event& event,
   const Choice& choice = event.choice;
   if (choice.devices) return *choice.devices;
   if (choice.most_relied_on > 0) return most_relied_on(choice.most_relied_on, answers);
+  if (choice.role) return *choice.role == Role::voter ? voters_ : members(answers);
   std::vector<DeviceNumber> found;
   for (const Place place : choice.where) {
     const Reach reach = scenario.layout.reach(place, choice.radius_m);
@@ -109,7 +124,12 @@ std::vector<DeviceNumber> Director::choose(const Event& event, std::span<const D
   chosen.resize(
       static_cast<std::size_t>(std::llround(event.choice.share * static_cast<double>(chosen.size()))));
   if (event.choice.one_per_neighbourhood) chosen = one_per_neighbourhood(chosen, event.from);
+  chosen.resize(std::min(chosen.size(), event.choice.count));
   std::sort(chosen.begin(), chosen.end());
+  if (event.action == Action::new_era && !chosen.empty()) {
+    const std::vector<DeviceNumber> listed = event.choice.devices.value_or(chosen);
+    chosen = {*std::find_first_of(listed.begin(), listed.end(), chosen.begin(), chosen.end())};
+  }
 
   for (const DeviceNumber device : chosen) {
     History& history = histories_[device];
@@ -123,6 +143,15 @@ std::vector<DeviceNumber> Director::choose(const Event& event, std::span<const D
     }
   }
   return chosen;
+}
+
+std::vector<DeviceNumber> Director::reachable(DeviceNumber device, Nanos at) {
+  const std::vector<std::uint32_t>& parts = components(at);
+  std::vector<DeviceNumber> found;
+  for (DeviceNumber other = 0; other < parts.size(); ++other) {
+    if (parts[other] == parts[device] && running(other, at)) found.push_back(other);
+  }
+  return found;
 }
 
 bool Director::within(const std::vector<Span>& spans, Nanos at) {

@@ -17,6 +17,7 @@ inline constexpr Nanos kFaultAftermath = 60 * kSecond;
 struct DeviceAnswer {
   DeviceNumber device = 0;
   Answer answer;
+  bool member = false;  ///< Of its own datum, where the driver can see that.
 };
 
 /// A spell of lying, or of a faulty clock or feed.
@@ -33,8 +34,13 @@ class Director {
   explicit Director(const Mine& mine);
 
   /// The devices that an event hits, by number; none for a cut. Call it once for each event, in order; it may
-  /// be early. `answers` are the running devices' latest, and are needed only for `choice.most_relied_on`.
+  /// be early. `answers` are the running devices' latest, and are needed only if the choice `needs_answers`.
   std::vector<DeviceNumber> choose(const Event& event, std::span<const DeviceAnswer> answers = {});
+
+  /// Whom `role = "voter"` chooses from now on.
+  void set_voters(std::vector<DeviceNumber> voters) { voters_ = std::move(voters); }
+  /// The running devices that working links join to `device`, itself included.
+  std::vector<DeviceNumber> reachable(DeviceNumber device, Nanos at);
 
   [[nodiscard]] bool faulty(DeviceNumber device, Nanos at) const;
   [[nodiscard]] const std::vector<Spell>& spells() const { return spells_; }
@@ -67,6 +73,7 @@ class Director {
 
   const Mine* mine_;
   std::uint64_t events_chosen_ = 0;
+  std::vector<DeviceNumber> voters_;
   std::vector<Spell> spells_;
   std::vector<History> histories_;
   std::vector<std::vector<DeviceNumber>> fixed_neighbours_;

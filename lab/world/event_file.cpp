@@ -36,8 +36,10 @@ Choice read_choice(Keys& keys, const Scenario& scenario) {
     keys.fail("tunnels", fmt::format("no tunnel's name matches '{}'", *choice.tunnels));
   }
   keys.whole("most_relied_on", choice.most_relied_on, 1, scenario.devices());
+  if (const auto role = keys.one_of("role", {"voter", "member"})) choice.role = static_cast<Role>(*role);
+  keys.whole("count", choice.count, 1, scenario.devices());
   std::string_view first;
-  for (const std::string_view way : {"devices", "where", "tunnels", "most_relied_on"}) {
+  for (const std::string_view way : {"devices", "where", "tunnels", "most_relied_on", "role"}) {
     if (keys.find(way) == nullptr) continue;
     if (!first.empty())
       keys.fail(way, fmt::format("choose devices with {} or with {}, not both", first, way));

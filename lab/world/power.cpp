@@ -1,6 +1,7 @@
 #include "lab/world/power.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace meshtime::lab {
 namespace {
@@ -41,10 +42,7 @@ bool on_battery(const Scenario& scenario, DeviceNumber device) {
 }
 
 Work& Work::operator+=(const Work& more) {
-  for (const auto part : {&Work::calls, &Work::signatures, &Work::checks, &Work::hashed_bytes,
-                          &Work::flash_bytes, &Work::radio_on_ns, &Work::sending_ns}) {
-    this->*part += more.*part;
-  }
+  for (const auto part : kWorkParts) this->*part += more.*part;
   return *this;
 }
 
@@ -72,14 +70,13 @@ std::uint64_t MeteredScheme::mac(const SharedKey& key, ByteView message) const {
   return metered(hashing(message), [&] { return inner_.mac(key, message); });
 }
 
-MeteredCall::MeteredCall(Work& work) : work_(work), before_(thread_work()) {}
+CryptoMeter::CryptoMeter() : last_(thread_work()) {}
 
-MeteredCall::~MeteredCall() {
-  const Work after = thread_work();
-  work_ += {.calls = 1,
-            .signatures = after.signatures - before_.signatures,
-            .checks = after.checks - before_.checks,
-            .hashed_bytes = after.hashed_bytes - before_.hashed_bytes};
+Work CryptoMeter::take() {
+  const Work before = std::exchange(last_, thread_work());
+  return {.signatures = last_.signatures - before.signatures,
+          .checks = last_.checks - before.checks,
+          .hashed_bytes = last_.hashed_bytes - before.hashed_bytes};
 }
 
 Work opening_of(const Roster& roster) {

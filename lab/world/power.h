@@ -25,6 +25,10 @@ struct Work {
   Work& operator+=(const Work& more);
 };
 
+inline constexpr std::array kWorkParts{&Work::calls,        &Work::signatures,  &Work::checks,
+                                       &Work::hashed_bytes, &Work::flash_bytes, &Work::radio_on_ns,
+                                       &Work::sending_ns};
+
 /// Counts every use, in front of whatever `inner` remembers or does more cheaply.
 class MeteredScheme final : public Scheme {
  public:
@@ -42,18 +46,29 @@ class MeteredScheme final : public Scheme {
   const Scheme& inner_;
 };
 
-/// While it lives, this thread is inside one call of the device code. It adds the call to `work`, with all
-/// that was asked of a `MeteredScheme` and of `sha256`.
+/// Follows what this thread asks of every `MeteredScheme` and of `sha256`.
+class CryptoMeter {
+ public:
+  CryptoMeter();
+  /// What has been asked since the last call.
+  Work take();
+
+ private:
+  Work last_;
+};
+
+/// While it lives, this thread is inside one call of the device code. It adds the call to `work`, with its
+/// cryptography.
 class MeteredCall {
  public:
-  explicit MeteredCall(Work& work);
-  ~MeteredCall();
+  explicit MeteredCall(Work& work) : work_(work) { ++work.calls; }
+  ~MeteredCall() { work_ += meter_.take(); }
   MeteredCall(const MeteredCall&) = delete;
   MeteredCall& operator=(const MeteredCall&) = delete;
 
  private:
   Work& work_;
-  Work before_;
+  CryptoMeter meter_;
 };
 
 /// What checking the roster costs at each start, although the lab opens it only once.

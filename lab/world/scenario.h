@@ -61,14 +61,20 @@ std::string_view name(Action action);
 std::string_view name(Lie lie);
 std::string_view name(DiskFate fate);
 
+enum class Role : std::uint8_t { voter, member };
+
 struct Choice {
   std::optional<std::vector<DeviceNumber>> devices;
   std::vector<Place> where;  ///< For a cut, the places that collapse.
   double radius_m = 200;
   std::optional<std::string> tunnels;
   std::size_t most_relied_on = 0;
+  std::optional<Role> role;
   double share = 1;
   bool one_per_neighbourhood = false;
+  std::size_t count = std::numeric_limits<std::size_t>::max();  ///< The most to keep.
+
+  [[nodiscard]] bool needs_answers() const { return most_relied_on > 0 || role == Role::member; }
 };
 
 /// What an event does to a device that it chose. Trivially copyable.

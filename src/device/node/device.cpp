@@ -4,6 +4,7 @@
 
 #include "device/lineage/lineage.h"
 #include "device/node/keeper_time.h"
+#include "device/node/restart.h"
 #include "device/roster/membership.h"
 #include "device/transport/transport.h"
 
@@ -20,15 +21,15 @@ void move_all(std::vector<T>& from, std::vector<T>& to) {
 
 class Device::Impl {
  public:
-  Impl(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits)
-      : membership(identity.device, {identity.roster, identity.key}, identity.boot, now),
-        keeper(identity, now, calendar),
-        time(keeper, membership.roster(), identity.device),
-        lineage(std::move(identity), time, now, limits),
-        last_call(now) {
-    // Saved roster updates are read first, so that the timekeeper never votes under an older roster.
+  Impl(Restarts given, Membership known, DeviceOutput& out, Counter now)
+      : restarts(std::move(given)),
+        membership(std::move(known)),
+        keeper(restarts.identity(), now, restarts.calendar(now)),
+        time(keeper, membership.roster(), restarts.identity().device),
+        lineage(restarts.identity(), time, now, restarts.limits()),
+        last_call(now),
+        output(out) {
     drain_membership();
-    lineage.load_state([this](ByteView state) { keeper.restore(state, last_call); }, now);
     drain(now);
   }
 
@@ -51,6 +52,7 @@ class Device::Impl {
     for (Bytes& frame : logged.frames) output.frames.push_back({std::move(frame), MessageKind::record});
     logged.frames.clear();
     move_all(logged.disk, output.disk);
+    for (const StampResult& result : logged.stamps) restarts.answered(result.ticket);
     move_all(logged.stamps, output.stamps);
   }
 
@@ -58,9 +60,13 @@ class Device::Impl {
     MembershipOutput asked = std::exchange(membership.output(), {});
     for (const Message& message : asked.messages) send(message);
     move_all(asked.disk, output.disk);
-    if (!asked.credentials) return;
-    keeper.on_roster(asked.credentials->roster, asked.credentials->key);
-    lineage.set_credentials(asked.credentials->roster, asked.credentials->key);
+    if (asked.credentials && restarts.same_era(*asked.credentials)) {
+      keeper.on_roster(asked.credentials->roster, asked.credentials->key);
+      lineage.set_credentials(asked.credentials->roster, asked.credentials->key);
+    }
+    // Saved roster updates are read first, so that the timekeeper never votes under an older roster.
+    if (membership.loaded() && !restarts.due() && !std::exchange(state_asked, true))
+      lineage.load_state([this](ByteView state) { keeper.restore(state, last_call); }, last_call);
   }
 
   void send(const Message& message) {
@@ -71,17 +77,30 @@ class Device::Impl {
     }
   }
 
+  Restarts restarts;
   Membership membership;
   Timekeeper keeper;
   KeeperTime time;
   Lineage lineage;
   Counter last_call;
   Reassembler reassembler;
-  DeviceOutput output;
+  DeviceOutput& output;
+  bool state_asked = false;
 };
 
-Device::Device(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits)
-    : impl_(std::make_unique<Impl>(std::move(identity), now, calendar, limits)) {}
+Device::Device(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits) {
+  Membership membership(identity.device, {identity.roster, identity.key}, identity.boot, now);
+  impl_ = std::make_unique<Impl>(Restarts(std::move(identity), now, calendar, limits), std::move(membership),
+                                 output_, now);
+}
+
+void Device::follow_era(Counter now) {
+  if (!impl_->restarts.due()) return;
+  const std::unique_ptr<Impl> last = std::move(impl_);
+  last->restarts.restart(output_, now);
+  impl_ = std::make_unique<Impl>(std::move(last->restarts), std::move(last->membership), output_, now);
+  // Whatever else the new parts must know of the last ones is passed on here.
+}
 
 Device::~Device() = default;
 
@@ -97,6 +116,7 @@ void Device::on_frame(ByteView frame, Counter arrived, Counter now) {
     impl_->keeper.on_message(message->kind, message->body, message->arrival, now);
   }
   impl_->drain(now);
+  follow_era(now);
 }
 
 void Device::on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) {
@@ -110,6 +130,7 @@ void Device::on_feed(const FeedPulse& pulse) {
 }
 
 void Device::on_disk(DiskResult result, Counter now) {
+  if (impl_->restarts.is_stale(result)) return;
   impl_->last_call = now;
   if ((result.token & Membership::kDiskToken) != 0) {
     impl_->membership.on_disk(result, now);
@@ -118,6 +139,7 @@ void Device::on_disk(DiskResult result, Counter now) {
     impl_->lineage.on_disk(std::move(result), now);
   }
   impl_->drain(now);
+  follow_era(now);
 }
 
 void Device::on_timer(Counter now) {
@@ -126,10 +148,12 @@ void Device::on_timer(Counter now) {
   impl_->drain_membership();
   impl_->lineage.on_timer(now);
   impl_->drain(now);
+  follow_era(now);
 }
 
 void Device::stamp(const StampRequest& request, Counter now) {
   if (impl_->membership.has_live_key()) {
+    impl_->restarts.asked(request.ticket);
     impl_->lineage.stamp(request, now);
   } else {
     impl_->output.stamps.push_back({request.ticket, "this device has been revoked, or its key retired"});
@@ -138,6 +162,7 @@ void Device::stamp(const StampRequest& request, Counter now) {
 }
 
 void Device::get(std::uint64_t ticket, const std::string& id, Counter now) {
+  impl_->restarts.asked(ticket);
   impl_->lineage.get(ticket, id, now);
   impl_->drain(now);
 }
@@ -151,15 +176,19 @@ void Device::offer_roster(ByteView updates, Counter now) {
   impl_->membership.offer(updates, now);
   impl_->drain_membership();
   impl_->drain(now);
+  follow_era(now);
 }
 
 void Device::add_key(const KeyPair& key, Counter now) {
   impl_->membership.add_key(key, now);
   impl_->drain_membership();
   impl_->drain(now);
+  follow_era(now);
 }
 
 const RosterPtr& Device::roster() const { return impl_->membership.roster(); }
+
+BootId Device::boot() const { return impl_->restarts.identity().boot; }
 
 Counter Device::next_timer() const {
   return std::min({impl_->keeper.next_timer(), impl_->membership.next_timer(), impl_->lineage.next_timer()});

@@ -29,6 +29,8 @@ struct DeviceOutput {
   /// When the receiver must be able to hear a frame begin, in order and without overlap. It replaces the last
   /// plan from now on. Until the first plan the receiver is always on, and a device on mains makes none.
   std::optional<std::vector<Interval<Counter>>> listen;
+  /// The device has restarted for a new era, under this boot. Its counter runs on, and its flags are gone.
+  std::optional<BootId> restarted;
 };
 
 /// Not thread-safe. `now` is the counter at the call. Frames are untrusted.
@@ -58,6 +60,9 @@ class Device {
   /// The newest roster heard of.
   [[nodiscard]] const RosterPtr& roster() const;
 
+  /// Changes with each new era.
+  [[nodiscard]] BootId boot() const;
+
   /// When `on_timer` is next due. It can change with any call.
   [[nodiscard]] Counter next_timer() const;
   DeviceOutput& output();
@@ -70,6 +75,10 @@ class Device {
 
  private:
   class Impl;
+  /// Ends each call that can bring a newer roster: restarts if that begins an era.
+  void follow_era(Counter now);
+
+  DeviceOutput output_;
   std::unique_ptr<Impl> impl_;
 };
 

@@ -41,6 +41,7 @@ void Membership::on_disk(const DiskResult& result, Counter now) {
   const bool done = result.error.empty();
   if (result.token == kLoadToken) {
     if (done && !result.rows.empty() && restore(result.rows.front(), now)) return load();
+    loaded_ = true;
     disk_busy_ = false;
   } else {
     disk_busy_ = false;

@@ -48,6 +48,8 @@ class Membership {
   MembershipOutput& output() { return output_; }
   /// The newest version heard of.
   [[nodiscard]] const RosterPtr& roster() const { return spreader_.roster(); }
+  /// True once the updates that were saved have been read, or the disk has failed to give them.
+  [[nodiscard]] bool loaded() const { return loaded_; }
   /// False once the device is revoked, or its key is retired and it lacks the next.
   [[nodiscard]] bool has_live_key() const { return in_use_.roster == roster(); }
 
@@ -66,6 +68,7 @@ class Membership {
   Counter switch_at_ = Counter::never();
   std::uint32_t saved_;       ///< Versions up to this are on the disk, or came with the start.
   std::uint32_t saving_ = 0;  ///< What `saved_` becomes if the write in hand succeeds.
+  bool loaded_ = false;
   bool disk_busy_ = false;
   Counter retry_at_ = Counter::never();
   MembershipOutput output_;

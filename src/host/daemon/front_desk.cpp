@@ -12,10 +12,9 @@ constexpr std::size_t kMaxIdBytes = 256;
 }  // namespace
 
 FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Device& device, Platform& platform,
-                     BootId boot, ipc::Report& status, DiskThread& disk)
+                     ipc::Report& status, DiskThread& disk)
     : device_(device),
       platform_(platform),
-      boot_(boot),
       status_(status),
       clients_(loop, folder, [this](std::uint64_t client, const auto& requests) { take(client, requests); }),
       logs_(clients_, device, status.device, disk) {}
@@ -32,7 +31,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Now& /*request*/) {
 }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::Capture& /*request*/) {
-  clients_.reply(to, ipc::Captured{arrived_, boot_});
+  clients_.reply(to, ipc::Captured{arrived_, device_.boot()});
 }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
@@ -47,7 +46,8 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
   for (const ipc::Event& event : request.events) {
     const auto ticket = admit({to, index++, true, request.want_records});
     if (!ticket) continue;
-    const ipc::Captured at = event.at.value_or(ipc::Captured{arrived_, boot_});
+    const ipc::Captured at = event.at.value_or(ipc::Captured{arrived_, device_.boot()});
+    platform_.on_call();
     device_.stamp({.ticket = *ticket,
                    .digest = event.digest,
                    .at = at.counter,
@@ -62,6 +62,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Get& request) {
   if (request.id.size() > kMaxIdBytes) {
     clients_.reply(to, ipc::Refusal{"that is too long to be a stamp's id"});
   } else if (const auto ticket = admit({to})) {
+    platform_.on_call();
     device_.get(*ticket, request.id, platform_.now());
   }
 }

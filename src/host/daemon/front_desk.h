@@ -13,7 +13,7 @@ class FrontDesk {
  public:
   /// `status` is the daemon's running account of itself, all but the timekeeper's part.
   FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Device& device, Platform& platform,
-            BootId boot, ipc::Report& status, DiskThread& disk);
+            ipc::Report& status, DiskThread& disk);
 
   void finish(StampResult result);
   /// Takes the result if it is a collector's, and says whether it was.
@@ -43,7 +43,6 @@ class FrontDesk {
 
   Device& device_;
   Platform& platform_;
-  BootId boot_;
   ipc::Report& status_;
   ClientServer clients_;
   LogDesk logs_;

@@ -52,6 +52,14 @@ class Platform {
   [[nodiscard]] virtual HostTime next_wake() const { return HostTime::never(); }
   virtual void on_wake() {}
 
+  /// A radio that can sleep: the device then says when it must `listen`, as in `DeviceOutput`.
+  [[nodiscard]] virtual bool on_battery() const { return false; }
+  virtual void listen(std::vector<Interval<Counter>>&& /*windows*/) {}
+  /// For a platform that meters the device's work: its cryptography, and each timer or request given to it.
+  [[nodiscard]] virtual const Scheme& scheme() const { return ed25519(); }
+  virtual void on_call() {}
+  /// The device has restarted for a new era.
+  virtual void on_restart(BootId /*boot*/) {}
   /// Told of each flag that the device raises or clears.
   virtual void on_accusation(const Accusation& /*accusation*/) {}
   /// Asked as each write is queued. While true, writes fail as on a full disk, and reads still work.

@@ -31,7 +31,7 @@ class Daemon final : public Port {
               [this](std::vector<DiskResult> results) {
                 loop_.post([this, done = std::move(results)]() mutable { on_disk(done); });
               }),
-        desk_(loop_, folder, device_, platform, identity.boot, status_, disk_),
+        desk_(loop_, folder, device_, platform, status_, disk_),
         roster_saver_(folder, loop_, disk_, device_, platform) {
     if (next_key) device_.add_key(*next_key, platform.now());
     try {
@@ -80,6 +80,7 @@ class Daemon final : public Port {
     device_due_.reset();
     const Counter now = platform_.now();
     if (device_.next_timer() > now) return;
+    platform_.on_call();
     device_.on_timer(now);
     outlook_changed_ = true;
     if (now - last_disk_error_ > kDiskErrorMemory) status_.disk_error.clear();
@@ -105,6 +106,11 @@ class Daemon final : public Port {
   /// Does all that the device has asked for, and sets the timer.
   void settle() {
     DeviceOutput& output = device_.output();
+    if (const auto boot = std::exchange(output.restarted, std::nullopt)) {
+      spdlog::warn("era {} begins: restarted as boot {}", device_.roster()->era().number, to_hex(*boot));
+      platform_.on_restart(*boot);
+      outlook_changed_ = true;
+    }
     // Sending can call back into the device, which may then ask for more.
     while (!output.frames.empty()) {
       for (const OutgoingFrame& frame : std::exchange(output.frames, {})) {
@@ -112,6 +118,7 @@ class Daemon final : public Port {
         platform_.send(frame);
       }
     }
+    if (auto windows = std::exchange(output.listen, std::nullopt)) platform_.listen(std::move(*windows));
     if (!output.disk.empty()) {
       status_.counters.disk_requests += output.disk.size();
       for (DiskRequest& request : output.disk) platform_.on_disk_request(request);
@@ -172,8 +179,10 @@ class Daemon final : public Port {
 
 void serve(const std::filesystem::path& folder, Platform& platform) {
   const Descriptor lock = lock_folder(folder, Hold::exclusive);
-  const DeviceFiles files = load_device(folder);
-  Daemon(folder, {files.device, random_word(), files.key, files.roster}, files.next_key, platform).run();
+  const DeviceFiles files = load_device(folder, platform.scheme());
+  Daemon(folder, {files.device, random_word(), files.key, files.roster, platform.on_battery()},
+         files.next_key, platform)
+      .run();
 }
 
 }  // namespace meshtime

@@ -26,17 +26,17 @@ bool related(const Roster& a, const Roster& b) {
 
 }  // namespace
 
-RosterPtr load_roster_or_draft(const fs::path& file) {
+RosterPtr load_roster_or_draft(const fs::path& file, const Scheme& scheme) {
   MappedFile mapped = map_file(file, roster_format::kMaxFileBytes);
   try {
-    return open_roster(mapped.bytes, std::move(mapped.owner));
+    return open_roster(mapped.bytes, std::move(mapped.owner), scheme);
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{}: {}", file.string(), error.what()));
   }
 }
 
-RosterPtr load_roster(const fs::path& file) {
-  RosterPtr roster = load_roster_or_draft(file);
+RosterPtr load_roster(const fs::path& file, const Scheme& scheme) {
+  RosterPtr roster = load_roster_or_draft(file, scheme);
   if (roster->version() == roster_format::kDraftVersion) {
     throw BadInput(fmt::format("{} is a draft: finish it with `meshtime roster seal`", file.string()));
   }
@@ -47,9 +47,9 @@ void save_roster(const fs::path& file, const Roster& roster) {
   publish_file(file, roster_bytes(roster), Publish::replace);
 }
 
-DeviceFiles load_device(const fs::path& folder) {
+DeviceFiles load_device(const fs::path& folder, const Scheme& scheme) {
   DeviceFiles files{.key = read_key(folder / kKeyFile),
-                    .roster = load_roster(folder / kRosterFile),
+                    .roster = load_roster(folder / kRosterFile, scheme),
                     .next_key = read_next_key(folder)};
   const auto device = find_device(*files.roster, files.key.public_key);
   if (!device) {

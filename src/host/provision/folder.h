@@ -14,9 +14,9 @@ inline constexpr const char* kRosterFile = "roster";
 inline constexpr const char* kRosterLockFile = "roster.lock";
 
 /// Maps a roster file and checks it against the authority that it names. Refuses a draft.
-RosterPtr load_roster(const std::filesystem::path& file);
+RosterPtr load_roster(const std::filesystem::path& file, const Scheme& scheme = ed25519());
 /// The same, but takes a draft too.
-RosterPtr load_roster_or_draft(const std::filesystem::path& file);
+RosterPtr load_roster_or_draft(const std::filesystem::path& file, const Scheme& scheme = ed25519());
 /// Replaces the file in one durable step, so that processes which have mapped the old one are undisturbed.
 void save_roster(const std::filesystem::path& file, const Roster& roster);
 
@@ -28,7 +28,7 @@ struct DeviceFiles {
 };
 
 /// Also throws if the device is not enrolled, or has no live key.
-DeviceFiles load_device(const std::filesystem::path& folder);
+DeviceFiles load_device(const std::filesystem::path& folder, const Scheme& scheme = ed25519());
 
 /// `key.next` if there is one, else `key`.
 KeyPair newest_key(const std::filesystem::path& folder);

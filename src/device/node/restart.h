@@ -1,0 +1,42 @@
+// What outlives a device's restart for a new era, which is like a power cut but for these.
+#pragma once
+
+#include <set>
+
+#include "device/node/device.h"
+#include "device/roster/membership.h"
+
+namespace meshtime {
+
+/// Knows what the device was started with, and what it still owes its driver.
+class Restarts {
+ public:
+  Restarts(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits)
+      : identity_(std::move(identity)), started_(now), calendar_(calendar), limits_(limits) {}
+
+  [[nodiscard]] const Identity& identity() const { return identity_; }
+  [[nodiscard]] CalendarTime calendar(Counter now) const { return calendar_ + (now - started_); }
+  [[nodiscard]] const CopyLimits& limits() const { return limits_; }
+
+  /// False if the credentials are of a later era. They are then kept for `restart`, which is `due`.
+  bool same_era(const Credentials& credentials);
+  [[nodiscard]] bool due() const { return next_.has_value(); }
+  /// Takes the next identity, and closes the last one's business in `output`.
+  void restart(DeviceOutput& output, Counter now);
+
+  void asked(std::uint64_t ticket) { open_tickets_.insert(ticket); }
+  void answered(std::uint64_t ticket) { open_tickets_.erase(ticket); }
+  /// True for the result of a request that was made before the last restart. Results come in order.
+  bool is_stale(const DiskResult& result);
+
+ private:
+  Identity identity_;
+  Counter started_;
+  CalendarTime calendar_;
+  CopyLimits limits_;
+  std::optional<Credentials> next_;
+  std::set<std::uint64_t> open_tickets_;  ///< No more than the log lets wait.
+  int fences_ = 0;                        ///< Requests on their way that mark a restart in the disk's queue.
+};
+
+}  // namespace meshtime
