@@ -88,7 +88,7 @@ int run(const PlanArguments& arguments) {
 void up(const PlanArguments& arguments, std::uint16_t port) {
   const Plan plan = arguments.plan(true);
   Conductor conductor(plan);
-  const page::LivePage page(conductor.control(), port);
+  const page::LivePage page(conductor.control(), plan.folder, port);
   check::write_file(plan.folder / "url", page.url() + "\n");
   if (!plan.quiet) fmt::print(stderr, "watch the mine at {}\n", page.url());
   conductor.run();

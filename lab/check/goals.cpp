@@ -65,11 +65,16 @@ Goals goals_of(const Index& index, const std::vector<Moment>& timeline, const Fi
   return fold_repeats(goals);
 }
 
-Tightness tightness_of(const Index& index, const Figures& figures) {
-  if (figures.at("half_width_p99_us") <= kTightUs) return Tightness::met;
+std::string tightness_of(const Index& index, const Figures& figures) {
+  const double width_us = figures.at("half_width_p99_us");
+  if (std::isnan(width_us)) return "not measured, as the run ended before settle_s";
+  if (width_us <= kTightUs) return "met";
   const Standard standard(index, figures);
-  if (!standard.reachable) return Tightness::beyond_the_radio;
-  return standard.undisturbed && !standard.slews ? Tightness::missed : Tightness::disturbed;
+  if (!standard.reachable)
+    return fmt::format("not owed, as the links allow only {:.0f} µs", figures.at("limit_p99_us"));
+  if (standard.undisturbed && !standard.slews) return "missed";
+  return fmt::format("not owed throughout, as events disturb the mine; on the group interval it is {}",
+                     figures.at("group_half_width_p99_us") <= kTightUs ? "met" : "missed");
 }
 
 }  // namespace meshtime::check

@@ -34,8 +34,7 @@ using Goals = std::vector<Goal>;
 /// Of an event that is repeated many times, only the worst of each figure is kept.
 Goals goals_of(const Index& index, const std::vector<Moment>& timeline, const Figures& figures);
 
-/// Whether 200 us is owed for the whole run, and met.
-enum class Tightness : std::uint8_t { met, missed, beyond_the_radio, disturbed };
-Tightness tightness_of(const Index& index, const Figures& figures);
+/// What became of 200 us over the whole run: `met`, `missed`, or `not owed` with the reason.
+std::string tightness_of(const Index& index, const Figures& figures);
 
 }  // namespace meshtime::check

@@ -27,6 +27,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Setup, scenario, mode, seed, sta
                                                 tolerated_faults, tick_ns, frames_per_s, max_frame_bytes,
                                                 batteries, tunnels, sites)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Seating, era, voters, quorum)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Sighting, true_ns, device, tunnel, metres)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, id, in_range)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BrokenForecast, made_ns, true_ns, device, of_group, forecast_ns,
                                    half_width_ns)
@@ -37,8 +38,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RadioTotals, device_seconds, time_frames, tim
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessCost, device, cpu_s, true_s, private_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateChange, true_ns, device, against_counter_ppb, against_true_ppb)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateExtremes, count, furthest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outcome, setup, losses, broken_forecasts, seatings, events,
-                                                radio, rates, processes, power, notes, extra)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outcome, setup, losses, broken_forecasts, seatings, vehicles,
+                                                events, radio, rates, processes, power, notes, extra)
 
 constexpr int kManifestVersion = 1;
 

@@ -1,5 +1,7 @@
 #include "lab/check/report.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -7,7 +9,7 @@
 #include "lab/check/flags.h"
 #include "lab/check/pictures.h"
 #include "lab/check/tables.h"
-#include "lab/draw/html.h"
+#include "lab/draw/page.h"
 
 namespace meshtime {
 extern const char* const kReportBody;
@@ -49,6 +51,7 @@ Json report_of(const Analysis& analysis) {
               {"duration_s", figure_json(in_seconds(setup.duration_ns))},
               {"settle_s", figure_json(in_seconds(setup.settle_ns))},
               {"violations", analysis.violations.total()},
+              {"tightness", tightness_of(analysis.index, analysis.figures)},
               {"broken", broken_promises(analysis)},
               {"notes", analysis.index.outcome().notes}};
   for (const auto& [name, value] : analysis.figures) report[name] = figure_json(value);
@@ -60,10 +63,21 @@ Json report_of(const Analysis& analysis) {
                      {"unit", goal.unit},
                      {"limit", limit_of(goal)},
                      {"remark", goal.remark},
+                     {"judged", goal.judged()},
                      {"open", goal.open()},
                      {"missed", goal.missed()}});
   }
   return report;
+}
+
+Json vehicles_at(const Outcome& outcome, Nanos true_ns) {
+  std::map<Device, const Sighting*> latest;
+  for (const Sighting& seen : outcome.vehicles) {
+    if (seen.true_ns <= true_ns) latest[seen.device] = &seen;
+  }
+  Json vehicles = Json::array();
+  for (const auto& [device, seen] : latest) vehicles.push_back({device, seen->tunnel, seen->metres});
+  return vehicles;
 }
 
 Json frames_of(const Index& index) {
@@ -84,6 +98,7 @@ Json frames_of(const Index& index) {
       for (std::string& place : places_of(event)) cuts.push_back(std::move(place));
     }
     frames.push_back(frame_json(index.setup(), round, flagged, cuts));
+    frames.back()["vehicles"] = vehicles_at(index.outcome(), round.true_ns);
   }
   return frames;
 }
@@ -102,13 +117,24 @@ Json plotted(const std::vector<Moment>& timeline) {
   return moments;
 }
 
+/// Such as `lab-3, lab-17`, `40 devices` or the places of a cut.
+std::string targets_of(const Event& event) {
+  constexpr std::size_t kMostNamed = 6;
+  if (event.action == "cut") return event.detail;
+  if (event.devices.empty() || event.devices.size() > kMostNamed)
+    return fmt::format("{} devices", event.devices.size());
+  return fmt::format("lab-{}", fmt::join(event.devices, ", lab-"));
+}
+
 Json bands_of(const Index& index) {
   Json bands = Json::array();
   for (const Event& event : index.outcome().events) {
-    const bool sudden = event.action == "shock" || event.action == "burst" || event.action == "kill";
+    const bool sudden = event.action == "shock" || event.action == "burst" || event.action == "kill" ||
+                        event.action == "new_era";
     bands.push_back({{"from", index.seconds(event.from_ns)},
                      {"to", index.seconds(event.to_ns.value_or(sudden ? event.from_ns : index.end_ns()))},
-                     {"name", kind_of(event)}});
+                     {"name", event.action == "lie" ? "lie: " + event.detail : event.action},
+                     {"what", targets_of(event)}});
   }
   return bands;
 }

@@ -3,40 +3,37 @@
 /**
  * @typedef {{t_s: number, device: number, detail: string}} Violation
  * @typedef {{promise: number, meaning: string, count: number, first: Violation[]}} Broken
- * @typedef {{about: string, figure: string, value: Figure, unit: string, limit: string, missed: boolean}}
- * Goal
+ * @typedef {{about: string, figure: string, value: Figure, unit: string, limit: string, remark: string,
+ *     missed: boolean, open: boolean, judged: boolean}} Goal
  * @typedef {{p90_us: Figure[], limit_us: Figure[], terms_us: Record<string, Figure[]>}} ByDevice
  * @typedef {object} ReportData
- * @property {{scenario: string, mode: string, notes: string[], broken: Broken[], goals: Goal[]} & Moment}
- * report
+ * @property {{scenario: string, mode: string, tightness: string, notes: string[], broken: Broken[],
+ *     goals: Goal[]} & Moment} report
  * @property {Mine} mine
  * @property {Frame[]} frames
  * @property {Moment[]} timeline
- * @property {Band[]} bands
+ * @property {(Band & {what: string})[]} bands
  * @property {ByDevice} devices
  */
 
-/**
- * @param {HTMLElement} parent
- * @param {string[]} header
- * @param {string[][]} rows
- */
-function addTable(parent, header, rows) {
-  const table = add(parent, 'table');
-  const head = add(table, 'tr');
-  for (const title of header) add(head, 'th', title);
-  for (const cells of rows) {
-    const row = add(table, 'tr');
-    for (const cell of cells) add(row, 'td', cell, cell === 'miss' ? 'bad' : cell === 'pass' ? 'good' : '');
-  }
+/** @param {ReportData} data */
+function judge({report, frames}) {
+  const judged = report.goals.filter((goal) => goal.judged);
+  const [missed, open] =
+      [judged.filter((goal) => goal.missed).length, judged.filter((goal) => goal.open).length];
+  const atEnd =
+      frames.length > 0 ? census(frames[frames.length - 1]) : {whole: false, text: 'no device answers'};
+  showVerdict(!report.violations && missed === 0 && atEnd.whole, [
+    report.violations ? `Promises were broken ${show(report.violations)} times.` : 'No promise was broken.',
+    `${missed} of ${judged.length} goals were missed${
+        open > 0 ? `, and ${open} could not be measured` : ''}.`,
+    `At the end, ${atEnd.text}.`, `200 µs is ${report.tightness}.`
+  ].join(' '));
 }
 
 /** @param {ReportData['report']} report */
 function showHeadline(report) {
   document.title = byId('title', HTMLElement).textContent = `meshtime: ${report.scenario}`;
-  const verdict = byId('verdict', HTMLElement);
-  verdict.textContent = report.violations ? `Promises broken: ${report.violations}` : 'No promise broken';
-  verdict.className = report.violations ? 'bad' : 'good';
   byId('about', HTMLElement).textContent = `${show(report.devices)} devices, ` +
       `${report.mode === 'sim' ? 'simulated' : 'as processes'}, for ${
                                                show(report.duration_s, 's')} with seed ${report.seed}. ` +
@@ -64,13 +61,17 @@ function showTables(report) {
     add(details, 'summary', `Promise ${promise}, ${show(count)} times: ${meaning}`);
     addTable(
         details, ['at', 'device', 'what'],
-        first.map((one) => [`${one.t_s.toFixed(3)} s`, `${one.device}`, one.detail]));
+        first.map((one) => [`${one.t_s.toFixed(3)} s`, `lab-${one.device}`, one.detail]));
   }
   addTable(
       byId('goals', HTMLElement), ['', 'about', 'figure', 'value', 'limit'],
       report.goals.map((goal) => ([
-                         goal.missed ? 'miss' : goal.limit && 'pass', goal.about, goal.figure,
-                         show(goal.value, goal.unit), goal.limit
+                         goal.missed     ? 'miss' :
+                             goal.open   ? 'open' :
+                             goal.judged ? 'pass' :
+                                           '',
+                         goal.about, goal.figure, show(goal.value, goal.unit),
+                         [goal.limit, goal.remark].filter(Boolean).join('; ')
                        ])));
   const figures =
       Object.keys(report).filter((name) => typeof report[name] === 'number' || report[name] === 'inf');
@@ -79,18 +80,47 @@ function showTables(report) {
       figures.map((name) => [name, show(report[name])]));
 }
 
-/** @param {ReportData} data */
-function showMap({mine, frames}) {
+/**
+ * The map, the plots over time and the list of events, which all follow one slider.
+ * @param {ReportData} data
+ */
+function showCourse({mine, frames, timeline, bands}) {
   const map = new MineMap(byId('map', HTMLElement), mine);
+  const {plots, showTimeline} = timePlots(byId('plots', HTMLElement), Object.keys(TIME_PLOTS));
+  showTimeline(timeline, bands);
   const when = byId('when', HTMLInputElement);
   if (frames.length === 0) return;
   const showFrame = () => {
-    map.show(frames[when.valueAsNumber]);
-    byId('when-text', HTMLElement).textContent = `at ${show(frames[when.valueAsNumber].t_s, 's')}`;
+    const frame = frames[when.valueAsNumber];
+    map.show(frame);
+    const text = `at ${show(frame.t_s, 's')}, ${census(frame).text}`;
+    byId('when-text', HTMLElement).textContent = text;
+    when.setAttribute('aria-valuetext', text);
+    for (const plot of plots) {
+      plot.cursor = frame.t_s;
+      plot.redraw();
+    }
   };
-  when.value = when.max = `${frames.length - 1}`;
+  const goTo = (/** @type {number} */ seconds) => {
+    when.value = `${Math.min(frames.filter((frame) => frame.t_s < seconds).length, frames.length - 1)}`;
+    showFrame();
+  };
+  when.max = `${frames.length - 1}`;
   when.oninput = showFrame;
-  showFrame();
+  for (const plot of plots) plot.onPick = goTo;
+  goTo(Infinity);
+
+  const list = byId('events', HTMLElement);
+  list.hidden = bands.length === 0;
+  const table = addTable(
+      add(list, 'div', '', 'scroll'), ['from', 'to', 'event', 'to whom', ''],
+      bands.map(({from, to, name, what}) => [`${from} s`, to > from ? `${to} s` : '', name, what]));
+  bands.forEach((band, i) => {
+    add(add(table.rows[i + 1], 'td'), 'button', 'Show').onclick = () => {
+      goTo(band.from);
+      map.canvas.scrollIntoView({block: 'nearest'});
+    };
+  });
 }
 
 /** @param {ReportData} data */
@@ -140,9 +170,9 @@ function showDepth({mine, devices}) {
 
 {
   const data = /** @type {ReportData} */ (pageData());
+  judge(data);
   showHeadline(data.report);
   showTables(data.report);
-  showMap(data);
+  showCourse(data);
   showDepth(data);
-  timePlots(byId('plots', HTMLElement), Object.keys(TIME_PLOTS))(data.timeline, data.bands);
 }

@@ -112,6 +112,14 @@ struct Site {
   std::vector<Device> neighbours;  ///< Of a fixed device: the fixed ones in range while nothing is cut.
 };
 
+/// Where a vehicle was, for pictures.
+struct Sighting {
+  Nanos true_ns = 0;
+  Device device = 0;
+  std::size_t tunnel = 0;  ///< Its row in the layout.
+  int metres = 0;
+};
+
 /// A row of the layout, with places as the layout writes them: `portal` or `tunnel@metres`.
 struct Tunnel {
   std::string name;
@@ -204,6 +212,7 @@ struct Outcome {
   std::vector<Loss> losses;
   std::vector<BrokenForecast> broken_forecasts;
   std::vector<Seating> seatings;
+  std::vector<Sighting> vehicles;  ///< By time.
   std::vector<FlagRow> flags;
   std::vector<ClearedRow> cleared;
   std::vector<FaultRow> faults;

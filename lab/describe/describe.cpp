@@ -165,6 +165,19 @@ check::Seating describe_seating(const Cast& cast, const Roster& roster) {
   return seating;
 }
 
+std::vector<check::Sighting> describe_vehicles(const Mine& mine, Nanos end) {
+  constexpr Nanos kSightings = 200;
+  const Scenario& scenario = mine.scenario();
+  std::vector<check::Sighting> sightings;
+  for (Nanos at = 0; at < end; at += end / kSightings + 1) {
+    for (DeviceNumber device = scenario.layout.fixed_devices(); device < scenario.devices(); ++device) {
+      const Place place = mine.place_of(device, at);
+      sightings.push_back({(kStart + at).ns, device, place.tunnel, static_cast<int>(place.metres)});
+    }
+  }
+  return sightings;
+}
+
 std::vector<check::Loss> describe_losses(const Mine& mine, const std::deque<check::StampRow>& stamps) {
   std::vector<check::Loss> losses;
   for (const check::StampRow& stamp : stamps) {

@@ -23,6 +23,8 @@ std::vector<check::FaultRow> describe_faults(const Director& director);
 
 /// The voters of the roster's era.
 check::Seating describe_seating(const Cast& cast, const Roster& roster);
+/// Where the vehicles were at a few hundred instants up to `end`.
+std::vector<check::Sighting> describe_vehicles(const Mine& mine, Nanos end);
 /// One for each issued stamp that was not recovered. The mine must be planned to the end of the run.
 std::vector<check::Loss> describe_losses(const Mine& mine, const std::deque<check::StampRow>& stamps);
 

@@ -1,3 +1,2 @@
-meshtime_library(draw fmt::fmt)
-meshtime_embed(mt_draw kSharedStyle style.css)
-meshtime_embed(mt_draw kSharedScript common.js schematic.js map.js plot.js)
+meshtime_library(draw mt_web)
+meshtime_embed(mt_draw kDrawingScript frames.js schematic.js map.js plot.js)

@@ -1,10 +1,12 @@
-// The map of a mine: one dot for each device. Ctrl and the wheel zoom, dragging pans, a double click resets.
+// The map of a mine: one square for each device. It can be used by mouse, touch or keyboard alone.
 
 const RAMP = ['#5b6cf0', '#3596f0', '#1fc0dc', '#27d6a8', '#5fde70', '#9fe44e', '#d3e645', '#f7e14a'];
 const GROUP_COLOURS =
     ['#2fd0a0', '#f5a142', '#6f9bff', '#e879f9', '#d4e64a', '#22b8cf', '#ff8787', '#c0a6ff'];
 const NO_INTERVAL = '#7b8496';
-const OFF = '#2a3140';
+const OFF = '#ff5fd2';
+const BACKGROUND = '#121826';
+const MOST_ZOOM = 30;
 /** @type {[string, string][]} */
 const WIDE = [['to 1 ms', '#ff9f1c'], ['wider', '#ff4d5e']];
 
@@ -22,6 +24,7 @@ const WIDTH_KEY = [
           /** @type {[string, string]} */ ([`≤ ${Math.round(TIGHT_US * (i + 1) / RAMP.length)} µs`, colour])),
   ...WIDE,
   ['no interval', NO_INTERVAL],
+  ['off (hollow)', OFF],
 ];
 const STATUS_COLOURS = [OFF, NO_INTERVAL, '#ff9f1c', '#2fd0a0', '#6f9bff'];
 
@@ -32,7 +35,7 @@ const COLOURINGS = {
   'group': {
     key: [
       ['largest group', GROUP_COLOURS[0]], ['second', GROUP_COLOURS[1]], ['third', GROUP_COLOURS[2]],
-      ['none', NO_INTERVAL]
+      ['none', NO_INTERVAL], ['off (hollow)', OFF]
     ],
     colour: (frame, device) => GROUP_COLOURS[frame.group[device] % GROUP_COLOURS.length] || NO_INTERVAL,
   },
@@ -69,17 +72,23 @@ class MineMap {
     /** @type {Frame | null} */
     this.frame = null;
     this.picked = -1;
+    this.pointed = -1;
+    this.onPick = onPick;
 
     const bar = add(parent, 'div', '', 'row');
     this.colouring = add(add(bar, 'label', 'Colour by '), 'select');
     for (const name of Object.keys(COLOURINGS)) add(this.colouring, 'option', name);
     this.key = add(bar, 'div', '', 'key grow');
-    this.canvas = add(parent, 'canvas', 'A map of the mine', 'map');
+    add(bar, 'button', 'Zoom in').onclick = () => this.zoom(2);
+    add(bar, 'button', 'Zoom out').onclick = () => this.zoom(0.5);
+    this.canvas = add(parent, 'canvas', 'A map of the mine. The arrow keys choose a device.', 'map');
+    this.canvas.tabIndex = 0;
     this.readout = add(parent, 'div', '', 'readout');
     this.redraw = redrawer(() => this.draw());
     this.colouring.onchange = this.redraw;
-    this.listen(onPick);
-    this.describe(-1);
+    this.listenToPointer();
+    this.listenToKeys();
+    this.describe();
   }
 
   /** @param {Frame} frame */
@@ -89,43 +98,85 @@ class MineMap {
       this.places[device] = {tunnel, metres};
       this.points[device] = this.schematic.point(this.places[device]);
     }
+    this.describe();
     this.redraw();
   }
 
-  /** @param {(device: number, place: Place) => void} [onPick] */
-  listen(onPick) {
-    let dragged = 0;
-    this.canvas.onpointerdown = () => {
-      dragged = 0;
+  /** @param {number} device Any number that is not a device's selects none. */
+  select(device) {
+    this.picked = device in this.places ? device : -1;
+    this.pointed = -1;
+    this.describe();
+    this.redraw();
+  }
+
+  /** @param {number} device */
+  pick(device) {
+    this.select(device);
+    if (this.onPick && this.picked >= 0) this.onPick(device, this.places[device]);
+  }
+
+  /**
+   * @param {number} factor
+   * @param {Point} [centre] The point that stays put: by default the picked device, or the middle.
+   */
+  zoom(factor, centre) {
+    const picked = this.points[this.picked];
+    const [atX, atY] = centre ||
+        (picked ? this.toScreen(picked) : [this.canvas.clientWidth / 2, this.canvas.clientHeight / 2]);
+    const {zoom, x, y} = this.view;
+    const by = Math.min(MOST_ZOOM, zoom * factor) / zoom;
+    this.view = zoom * by <= 1 ? {zoom: 1, x: 0, y: 0} :
+                                 {zoom: zoom * by, x: atX - (atX - x) * by, y: atY - (atY - y) * by};
+    this.canvas.style.touchAction = this.view.zoom > 1 ? 'none' : '';  // Else a finger scrolls the page.
+    this.redraw();
+  }
+
+  listenToPointer() {
+    let [dragged, lastX, lastY] = [0, 0, 0];
+    this.canvas.onpointerdown = (event) => {
+      [dragged, lastX, lastY] = [0, event.clientX, event.clientY];
     };
-    this.canvas.onpointermove = (event) => {
-      this.describe(this.deviceAt(event));
-      if (event.buttons !== 1) return;
-      dragged += Math.hypot(event.movementX, event.movementY);
-      this.view = {zoom: this.view.zoom, x: this.view.x + event.movementX, y: this.view.y + event.movementY};
+    this.canvas.onpointermove = this.canvas.onpointerleave = (event) => {
+      const moving = event.type === 'pointermove';
+      this.pointed = moving && event.pointerType === 'mouse' ? this.deviceAt(event) : -1;
+      this.describe();
+      if (!moving || event.buttons !== 1 || this.view.zoom === 1) return;
+      const [x, y] = [event.clientX - lastX, event.clientY - lastY];
+      [dragged, lastX, lastY] = [dragged + Math.hypot(x, y), event.clientX, event.clientY];
+      this.view = {zoom: this.view.zoom, x: this.view.x + x, y: this.view.y + y};
       this.redraw();
     };
     this.canvas.onclick = (event) => {
-      if (dragged > 4) return;
-      this.picked = this.deviceAt(event);
-      if (onPick && this.picked >= 0) onPick(this.picked, this.places[this.picked]);
-      this.redraw();
+      const device = this.deviceAt(event);
+      if (dragged <= 4 && device >= 0) this.pick(device);
     };
-    this.canvas.ondblclick = () => {
-      this.view = {zoom: 1, x: 0, y: 0};
-      this.redraw();
-    };
+    this.canvas.ondblclick = () => this.zoom(0);
     this.canvas.onwheel = (event) => {
       if (!event.ctrlKey) return;
       event.preventDefault();
-      const {zoom, x, y} = this.view;
-      const by = Math.min(30, Math.max(1, zoom * Math.exp(-event.deltaY / 300))) / zoom;
-      this.view = {
-        zoom: zoom * by,
-        x: event.offsetX - (event.offsetX - x) * by,
-        y: event.offsetY - (event.offsetY - y) * by
-      };
-      this.redraw();
+      this.zoom(Math.exp(-event.deltaY / 300), [event.offsetX, event.offsetY]);
+    };
+  }
+
+  listenToKeys() {
+    /** @type {Record<string, number>} */
+    const steps = {ArrowRight: 1, ArrowLeft: -1, ArrowDown: 10, ArrowUp: -10, Home: -Infinity, End: Infinity};
+    /** @type {Record<string, number>} */
+    const zooms = {'+': 2, '=': 2, '-': 0.5, '0': 0};
+    this.canvas.onkeydown = (event) => {
+      if (event.ctrlKey || event.metaKey || !(event.key in steps || event.key in zooms)) return;
+      event.preventDefault();
+      if (event.key in zooms) {
+        this.zoom(zooms[event.key]);
+        return;
+      }
+      this.pick(Math.max(0, Math.min(this.places.length - 1, this.picked + steps[event.key])));
+      const point = this.points[this.picked];
+      if (!point || this.view.zoom === 1) return;
+      const [x, y] = this.toScreen(point);
+      this.view.x += this.canvas.clientWidth / 2 - x;
+      this.view.y += this.canvas.clientHeight / 2 - y;
     };
   }
 
@@ -134,7 +185,7 @@ class MineMap {
    * @returns {number} The nearest device within a few pixels, or -1.
    */
   deviceAt(event) {
-    let [nearest, least] = [-1, 12];
+    let [nearest, least] = [-1, 22];
     this.points.forEach((point, device) => {
       if (!point) return;
       const [x, y] = this.toScreen(point);
@@ -144,12 +195,12 @@ class MineMap {
     return nearest;
   }
 
-  /** @param {number} device */
-  describe(device) {
+  describe() {
+    const device = this.pointed >= 0 ? this.pointed : this.picked;
     if (device < 0 || !this.frame) {
       this.readout.textContent =
-          'Point at a device. White ring: faulty. Red ring: flagged. Cross: a collapse. ' +
-          'Ctrl and the wheel zoom. Not to scale.';
+          'Choose a device by pointer or arrow keys. Large square: a vehicle. White ring: faulty. ' +
+          'Red ring: flagged. Cross: a collapse. Not to scale.';
       return;
     }
     const {state, half, group_half: groupHalf} = this.frame;
@@ -161,8 +212,8 @@ class MineMap {
     if (state[device] & STATE_FAULTY) words.push('faulty');
     if (state[device] & STATE_FLAGGED) words.push('flagged');
     const kind = this.mine.tunnel[device] < 0 ? 'a vehicle' : `${this.mine.depth[device]} hops deep`;
-    this.readout.textContent = `Device ${device} at ${this.mine.tunnels[tunnel].name}@${
-        Math.round(metres)}, ${kind}: ${words.join(', ')}`;
+    const place = tunnel < 0 ? '' : ` at ${this.mine.tunnels[tunnel].name}@${Math.round(metres)}`;
+    this.readout.textContent = `lab-${device}${place}, ${kind}: ${words.join(', ')}`;
   }
 
   draw() {
@@ -176,6 +227,8 @@ class MineMap {
     this.toScreen = ([x, y]) => [(left + x * fit) * view.zoom + view.x, (top + y * fit) * view.zoom + view.y];
 
     const pen = freshContext(this.canvas, height);
+    pen.fillStyle = BACKGROUND;
+    pen.fillRect(0, 0, width, height);
     pen.strokeStyle = '#333d52';
     pen.lineWidth = 1.5;
     for (const line of this.lines)
@@ -196,14 +249,16 @@ class MineMap {
   drawDevices(pen, frame, radius) {
     const {key, colour} = COLOURINGS[this.colouring.value];
     showKey(this.key, key);
-    pen.strokeStyle = '#121826';
     this.points.forEach((point, device) => {
       if (!point) return;
       const [x, y] = this.toScreen(point);
-      const half = this.mine.tunnel[device] < 0 ? radius + 1.5 : radius;
-      pen.fillStyle = frame.state[device] & 3 ? colour(frame, device) : OFF;
+      const [vehicle, off] = [this.mine.tunnel[device] < 0, !(frame.state[device] & 3)];
+      const half = vehicle ? radius + 2.5 : Math.max(radius, off ? 2.5 : 0);
+      pen.fillStyle = off ? BACKGROUND : colour(frame, device);
       pen.fillRect(x - half, y - half, 2 * half, 2 * half);
-      if (half > radius) pen.strokeRect(x - half, y - half, 2 * half, 2 * half);
+      if (!off && !vehicle) return;
+      pen.strokeStyle = off ? OFF : '#ffffff';
+      pen.strokeRect(x - half, y - half, 2 * half, 2 * half);
     });
   }
 

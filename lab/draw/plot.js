@@ -14,6 +14,8 @@
  * @typedef {{low: number, high: number, ticks: number[]}} Axis
  */
 
+const LANES = 4;
+const LANE_HEIGHT = 12;
 const INKS = ['#2563eb', '#d97706', '#0d9488', '#9333ea', '#dc2626', '#64748b', '#65a30d', '#db2777'];
 
 /**
@@ -59,9 +61,16 @@ class Plot {
     /** @type {Band[]} */
     this.bands = [];
     this.pointer = NaN;
+    /** Where on the x axis the page's slider stands. */
+    this.cursor = NaN;
+    /** @type {(x: number) => void} */
+    this.onPick = () => {};
+    /** @type {(pixel: number) => number} */
+    this.fromPixel = (pixel) => pixel;
+    this.canvas.onclick = (event) => this.onPick(this.fromPixel(event.offsetX));
     this.redraw = redrawer(() => this.draw());
     this.canvas.onpointermove = this.canvas.onpointerleave = (event) => {
-      this.pointer = event.type === 'pointermove' ? event.offsetX : NaN;
+      this.pointer = event.type === 'pointermove' && event.pointerType === 'mouse' ? event.offsetX : NaN;
       this.redraw();
     };
   }
@@ -78,8 +87,10 @@ class Plot {
 
   draw() {
     const {xUnit, zero, limit, height = 170} = this.options;
-    const pen = freshContext(this.canvas, height);
-    const [left, right, top, bottom] = [56, this.canvas.clientWidth - 16, 12, height - 20];
+    const lanes = Math.min(LANES, new Set(this.bands.map((band) => band.name)).size);
+    const top = 12 + LANE_HEIGHT * lanes;
+    const [left, right, bottom] = [56, this.canvas.clientWidth - 16, top + height - 32];
+    const pen = freshContext(this.canvas, bottom + 20);
     const values = this.series.flatMap((series) => series.y).concat(limit || []);
     const log = Boolean(this.options.log) && extent(values)[1] > 10 * (limit || 20);
     const scaled = (/** @type {number} */ value) => log ? Math.log10(value) : value;
@@ -87,6 +98,7 @@ class Plot {
     const yAxis = axisFor(
         extent(values.map(scaled).concat(zero && !log ? 0 : [])), log || Boolean(this.options.counts));
     const toX = (/** @type {number} */ x) => left + (right - left) * (x - x0) / (x1 - x0 || 1);
+    this.fromPixel = (pixel) => x0 + (pixel - left) * (x1 - x0) / (right - left);
     const toY = (/** @type {number} */ y) =>
         bottom - (bottom - top) * (scaled(y) - yAxis.low) / (yAxis.high - yAxis.low);
 
@@ -104,7 +116,7 @@ class Plot {
     pen.textAlign = 'center';
     for (const tick of axisFor([x0, x1], false).ticks) {
       if (tick >= x0 && tick <= x1)
-        pen.fillText(show(tick, toX(tick) < right - 20 ? xUnit : ''), toX(tick), height - 4);
+        pen.fillText(show(tick, toX(tick) < right - 20 ? xUnit : ''), toX(tick), bottom + 16);
     }
     for (const series of this.series) drawSeries(pen, series, toX, toY, top, bottom);
     if (limit)
@@ -112,12 +124,13 @@ class Plot {
           pen, {name: '', colour: '#c22b2b', x: [x0, x1], y: [limit, limit], style: 'dashes'}, toX, toY, top,
           bottom);
 
-    const pointed = this.pointer >= left && this.pointer <= right;
-    pen.fillStyle = '#5d6779';
-    if (pointed) pen.fillRect(this.pointer, top, 1, bottom - top);
+    const read = this.pointer >= left && this.pointer <= right ? this.pointer : toX(this.cursor);
+    const pointed = !Number.isNaN(read);
+    pen.fillStyle = '#1c2330';
+    for (const x of [toX(this.cursor), read]) pen.fillRect(x, top, 1, bottom - top);
     showKey(this.key, this.series.map((series) => {
       const at = pointed && !['dots', 'area'].includes(series.style || '') ?
-          series.x.findIndex((x) => toX(x) >= this.pointer) :
+          series.x.findIndex((x) => toX(x) >= read) :
           -1;
       return [at < 0 ? series.name : `${series.name} ${show(series.y[at])}`, series.colour];
     }));
@@ -130,14 +143,21 @@ class Plot {
    * @param {number} bottom
    */
   drawBands(pen, toX, top, bottom) {
-    let labelled = -Infinity;
+    // Each kind of event has a lane above the plot, where a bar spans it and carries its own name.
+    const names = [...new Set(this.bands.map((band) => band.name))];
+    const labelled = Array(LANES).fill(-Infinity);
     for (const {from, to, name} of this.bands) {
-      pen.fillStyle = '#8892a61c';
-      pen.fillRect(toX(from), top, Math.max(1.5, toX(to) - toX(from)), bottom - top);
-      if (toX(from) < labelled) continue;
-      pen.fillStyle = '#8892a6';
-      pen.fillText(name, toX(from), top - 3);
-      labelled = toX(from) + pen.measureText(name).width + 4;
+      const lane = names.indexOf(name) % LANES;
+      const [x, y, width] = [toX(from), LANE_HEIGHT * (lane + 1), Math.max(1.5, toX(to) - toX(from))];
+      pen.fillStyle = '#8892a614';
+      pen.fillRect(x, top, width, bottom - top);
+      pen.fillStyle = INKS[names.indexOf(name) % INKS.length];
+      pen.fillRect(x, y, width, 2);
+      const room = pen.measureText(name).width;
+      const start = Math.min(x, this.canvas.clientWidth - room);
+      if (start < labelled[lane]) continue;
+      pen.fillText(name, start, y - 1);
+      labelled[lane] = start + room + 4;
     }
   }
 }
@@ -210,12 +230,13 @@ const TIME_PLOTS = {
 /**
  * @param {HTMLElement} parent
  * @param {string[]} names Of TIME_PLOTS.
- * @returns {(timeline: Moment[], bands: Band[]) => void} Shows a timeline in all of them.
+ * @returns {{plots: Plot[], showTimeline: (timeline: Moment[], bands: Band[]) => void}}
  */
 function timePlots(parent, names) {
   const plots = names.map(
       (name) => new Plot(parent, TIME_PLOTS[name].title, {xUnit: 's', ...TIME_PLOTS[name].options}));
-  return (timeline, bands) => plots.forEach((plot, number) => {
+  /** @type {(timeline: Moment[], bands: Band[]) => void} */
+  const showTimeline = (timeline, bands) => plots.forEach((plot, number) => {
     const {columns, times = 1} = TIME_PLOTS[names[number]];
     const x = timeline.map((moment) => numberOf(moment.t_s));
     plot.show(
@@ -224,4 +245,5 @@ function timePlots(parent, names) {
                 ({name, colour: INKS[i], x, y: timeline.map((moment) => times * numberOf(moment[column]))})),
         bands);
   });
+  return {plots, showTimeline};
 }

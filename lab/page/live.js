@@ -1,9 +1,12 @@
 // The live page: asks the lab for the mine's state twice a second, and sends it orders.
 
-/** @typedef {{next: number, frame: Frame | null, moments: Moment[]}} LiveState */
+/**
+ * @typedef {Frame & {liars: number[]}} LiveFrame
+ * @typedef {{next: number, frame: LiveFrame | null, moments: Moment[]}} LiveState
+ * @typedef {{scenario: string, mine: Mine, lies: string[], least_half_width_us: number}} LiveData
+ */
 
 const LOG_LINES = 50;
-const POLL_MS = 500;
 const MOMENTS_PLOTTED = 1800;
 
 /** @param {Record<string, string | number>} order */
@@ -16,7 +19,13 @@ async function send(order) {
   const response = await fetch('/order', request).catch(() => null);
   const text = response ? await response.text() : 'The lab does not answer.';
   const log = byId('log', HTMLElement);
-  log.prepend(add(log, 'p', text, response && response.ok ? '' : 'bad'));
+  const [message, ...commands] = text.split('\n');
+  const entry = add(log, 'p', response && response.ok ? message : text, response && response.ok ? '' : 'bad');
+  if (response && response.ok && commands.length > 0) {
+    add(entry, 'code', commands.join('\n')).style.whiteSpace = 'pre-wrap';
+    add(entry, 'button', 'Copy').onclick = () => navigator.clipboard.writeText(commands.join('\n'));
+  }
+  log.prepend(entry);
   if (log.children.length > LOG_LINES) log.children[LOG_LINES].remove();
 }
 
@@ -43,67 +52,96 @@ function connectForms() {
 
 /**
  * Rebuilds the list only when it has changed, so that a click in it is not lost.
- * @param {string[]} places
+ * @param {string} id
+ * @param {string} action
+ * @param {[string, Record<string, string | number>][]} entries Each a label, and the order that its button
+ *     sends.
  */
-function showCuts(places) {
-  const list = byId('cuts', HTMLElement);
-  if (list.dataset.shown === JSON.stringify(places)) return;
-  list.dataset.shown = JSON.stringify(places);
+function showUndoable(id, action, entries) {
+  const list = byId(id, HTMLElement);
+  if (list.dataset.shown === JSON.stringify(entries)) return;
+  list.dataset.shown = JSON.stringify(entries);
   list.replaceChildren();
-  for (const place of places) {
+  for (const [label, order] of entries) {
     const row = add(list, 'div', '', 'row');
-    add(row, 'span', place, 'grow');
-    add(row, 'button', 'Heal').onclick = () => send({kind: 'heal', place});
+    add(row, 'span', label, 'grow');
+    add(row, 'button', action).onclick = () => send(order);
   }
 }
 
-/** @param {Moment} now */
-function showNow(now) {
+/**
+ * @param {Moment} now
+ * @param {number} leastUs What the links allow at best.
+ * @returns {[boolean, string]} Whether all is well, and what has become of 200 µs.
+ */
+function tightness(now, leastUs) {
+  if (numberOf(now.half_width_p99_us) <= TIGHT_US) return [true, 'met'];
+  if (leastUs > TIGHT_US) return [true, `not owed, as the links allow no less than ${show(leastUs, 'µs')}`];
+  const inGroups = numberOf(now.group_half_width_p99_us) <= TIGHT_US ? 'met' : 'missed';
+  if (numberOf(now.components) <= 1) return [false, `missed; on the group interval it is ${inGroups}`];
+  return [
+    false, `not owed across a mine in ${now.components} parts; on the group interval it is ${inGroups}`
+  ];
+}
+
+/**
+ * @param {LiveFrame} frame
+ * @param {Moment} now
+ * @param {number} leastUs
+ */
+function showNow(frame, now, leastUs) {
+  const {whole, text} = census(frame);
+  const [tight, words] = tightness(now, leastUs);
+  showVerdict(whole && tight && !now.flagged, `${text}. 200 µs is ${words}.`);
+  const ofAll = (/** @type {number} */ count) => `${show(Math.round(count))} of ${show(frame.state.length)}`;
   showCards(byId('cards', HTMLElement), [
-    ['Running', show(numberOf(now.sound) + numberOf(now.faulty))],
-    ['Synchronized', show(100 * numberOf(now.synchronized), '%')],
+    ['Running', ofAll(numberOf(now.sound) + numberOf(now.faulty))],
+    ['Synchronized', ofAll(numberOf(now.sound) * numberOf(now.synchronized))],
     ['Half-width, p99', show(now.half_width_p99_us, 'µs')],
     ['In groups, p99', show(now.group_half_width_p99_us, 'µs')],
     ['Spread', show(now.spread_us, 'µs')],
     ['Groups / parts', `${show(now.groups)} / ${show(now.components)}`],
     ['Flagged', show(now.flagged)],
   ]);
+  showUndoable('cuts', 'Heal', frame.cuts.map((place) => [place, {kind: 'heal', place}]));
+  showUndoable(
+      'lies', 'Stop', frame.liars.map((device) => [`lab-${device} lies`, {kind: 'stop_lie', device}]));
 }
 
-/** @param {MineMap} map */
-async function follow(map) {
-  const plot = timePlots(byId('plots', HTMLElement), ['width', 'status', 'groups']);
-  const link = byId('link', HTMLElement);
+/**
+ * @param {MineMap} map
+ * @param {number} leastUs
+ */
+function follow(map, leastUs) {
+  const {showTimeline} = timePlots(byId('plots', HTMLElement), ['width', 'status', 'groups']);
   /** @type {Moment[]} */
   let timeline = [];
-  for (let first = 0;; await new Promise((resolve) => setTimeout(resolve, POLL_MS))) {
-    /** @type {LiveState | null} */
-    const state = await fetch(`/state?first=${first}`).then((response) => response.json()).catch(() => null);
-    link.className = state ? 'good' : 'bad';
-    if (!state) {
-      link.textContent = 'The lab does not answer. This is the last that it showed.';
-      continue;
-    }
-    if (state.next < first) location.reload();  // Another mine has taken the port.
-    first = state.next;
-    if (state.frame) {
-      timeline = timeline.concat(state.moments).slice(-MOMENTS_PLOTTED);
-      map.show(state.frame);
-      plot(timeline, []);
-      showNow(timeline[timeline.length - 1]);
-      showCuts(state.frame.cuts);
-    }
-    link.textContent = map.frame ? `live, at ${show(map.frame.t_s, 's')}` : 'starting';
-  }
+  let first = 0;
+  poll(() => `/state?first=${first}`, (/** @type {LiveState} */ {next, frame, moments}) => {
+    if (next < first) location.reload();  // Another mine has taken the port.
+    first = next;
+    if (!frame) return next === 0 ? 'starting' : null;
+    timeline = timeline.concat(moments).slice(-MOMENTS_PLOTTED);
+    map.show(frame);
+    showTimeline(timeline, []);
+    showNow(frame, timeline[timeline.length - 1], leastUs);
+    return `live, at ${show(frame.t_s, 's')}`;
+  });
 }
 
 {
-  const {scenario, mine} = /** @type {{scenario: string, mine: Mine}} */ (pageData());
+  const {scenario, mine, lies, least_half_width_us: leastUs} = /** @type {LiveData} */ (pageData());
   document.title = byId('title', HTMLElement).textContent = `meshtime: ${scenario}`;
-  byId('device', HTMLInputElement).max = `${mine.tunnel.length - 1}`;
+  for (const lie of lies) add(byId('how', HTMLElement), 'option', lie);
+  const box = byId('device', HTMLInputElement);
+  box.max = `${mine.tunnel.length - 1}`;
   connectForms();
-  follow(new MineMap(byId('map', HTMLElement), mine, (device, {tunnel, metres}) => {
-    byId('device', HTMLInputElement).value = `${device}`;
-    byId('place', HTMLInputElement).value = `${mine.tunnels[tunnel].name}@${Math.round(metres)}`;
-  }));
+  const map = new MineMap(byId('map', HTMLElement), mine, (device, {tunnel, metres}) => {
+    if (box.valueAsNumber !== device) box.value = `${device}`;
+    if (tunnel >= 0)
+      byId('place', HTMLInputElement).value = `${mine.tunnels[tunnel].name}@${Math.round(metres)}`;
+  });
+  box.oninput = () => map.pick(box.valueAsNumber);
+  map.select(box.valueAsNumber);
+  follow(map, leastUs);
 }

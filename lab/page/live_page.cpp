@@ -44,7 +44,8 @@ void refuse(Response& response, int status, const std::string& why) {
 }  // namespace
 
 struct LivePage::State {
-  explicit State(lab::Control& control) : mine(&control), view(control.scenario()) {}
+  State(lab::Control& control, const std::filesystem::path& path)
+      : mine(&control), folder(std::filesystem::absolute(path)), view(control.scenario()) {}
 
   /// Looks once a second even with no browser open, so that one that comes later gets the plots so far.
   void watch() {
@@ -84,7 +85,7 @@ struct LivePage::State {
     });
     server.Post("/order", [this](const Request& request, Response& response) {
       try {
-        response.set_content(carry_out(*mine, request.body), kPlainText);
+        response.set_content(carry_out(*mine, folder, request.body), kPlainText);
       } catch (const BadInput& error) {
         refuse(response, 400, error.what());
       }
@@ -112,6 +113,7 @@ struct LivePage::State {
   }
 
   lab::Control* mine;
+  std::filesystem::path folder;
   View view;
   httplib::Server server;
   int port = 0;
@@ -121,7 +123,8 @@ struct LivePage::State {
   std::thread watcher;
 };
 
-LivePage::LivePage(lab::Control& mine, std::uint16_t port) : state_(std::make_unique<State>(mine)) {
+LivePage::LivePage(lab::Control& mine, const std::filesystem::path& folder, std::uint16_t port)
+    : state_(std::make_unique<State>(mine, folder)) {
   httplib::Server& server = state_->server;
   state_->configure();
   state_->port = port == 0 ? server.bind_to_any_port(kLoopback) : port;

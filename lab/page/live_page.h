@@ -14,7 +14,8 @@ namespace meshtime::page {
 class LivePage {
  public:
   /// Port 0 takes a free one. Throws BadInput if the port is in use. `mine` must outlive the page.
-  LivePage(lab::Control& mine, std::uint16_t port);
+  /// `folder` is the mine's, for the commands that the page offers.
+  LivePage(lab::Control& mine, const std::filesystem::path& folder, std::uint16_t port);
   LivePage(const LivePage&) = delete;
   LivePage& operator=(const LivePage&) = delete;
   ~LivePage();

@@ -59,7 +59,7 @@ class Page : public testing::Test {
   }
 
   StillMine mine;
-  LivePage page{mine, 0};
+  LivePage page{mine, "/a miner's", 0};
   std::string origin = page.url().substr(0, page.url().size() - 1);
   std::string port = origin.substr(origin.rfind(':') + 1);
   httplib::Client client{origin};
@@ -76,7 +76,11 @@ TEST_F(Page, CarriesOutOrders) {
   ASSERT_EQ(events.size(), 1);
   EXPECT_EQ(events[0].event.how, lab::Lie::edge);
   EXPECT_EQ(events[0].event.offset_us, -5);
-  EXPECT_THAT(post(R"({"kind": "stamp", "device": 1, "text": "abc"})"), HasSubstr("Id: ba7816bf"));
+  EXPECT_THAT(post(R"({"kind": "stamp", "device": 1, "text": "abc"})"),
+              HasSubstr(R"(--device '/a miner'\''s/devices/1' get ba7816bf)"));
+  const char* const stop = R"({"kind": "stop_lie", "device": 9})";
+  EXPECT_THAT(post(stop), HasSubstr("200 lab-9 has stopped"));
+  EXPECT_THAT(post(stop), HasSubstr("400"));
 }
 
 TEST_F(Page, RefusesOtherHostsAndOrigins) {
@@ -105,7 +109,7 @@ TEST_F(Page, RefusesBadOrders) {
 }
 
 TEST_F(Page, DoesNotShareItsPort) {
-  EXPECT_THROW(LivePage(mine, static_cast<std::uint16_t>(std::stoi(port))), BadInput);
+  EXPECT_THROW(LivePage(mine, "other", static_cast<std::uint16_t>(std::stoi(port))), BadInput);
 }
 
 TEST(View, CountsPartsAndLiars) {

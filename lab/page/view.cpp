@@ -7,7 +7,7 @@
 
 #include "lab/check/pictures.h"
 #include "lab/describe/describe.h"
-#include "lab/draw/html.h"
+#include "lab/draw/page.h"
 
 namespace meshtime {
 extern const char* const kLiveBody;
@@ -46,6 +46,24 @@ std::vector<std::string> cuts_of(const lab::Layout& layout, const lab::Snapshot&
     for (const lab::Place place : active.event.choice.where) cuts.push_back(text_of(layout, place));
   }
   return cuts;
+}
+
+std::vector<lab::DeviceNumber> stoppable_liars(const lab::Snapshot& snapshot) {
+  std::vector<lab::DeviceNumber> liars;
+  for (const lab::ActiveEvent& active : snapshot.events) {
+    if (active.injected && active.event.action == Action::lie)
+      std::ranges::copy(active.devices, std::back_inserter(liars));
+  }
+  return liars;
+}
+
+/// Wherever the datum is, it is at least half as far from the furthest device as the portal is.
+double least_half_width_us(const lab::Scenario& fixed) {
+  lab::Mine mine(fixed);
+  mine.set_cuts({});
+  std::vector<lab::DeviceNumber> portal;
+  for (const lab::Nearby& near : mine.neighbourhood(0)) portal.push_back(near.device);
+  return check::in_micros(std::ranges::max(physical_limits(mine, portal, 0)).value_or(0)) / 2;
 }
 
 }  // namespace
@@ -91,6 +109,7 @@ void View::show(const lab::Snapshot& snapshot) {
   }
   Json frame = check::frame_json(setup_, round, flagged, cuts_of(fixed_.layout, snapshot));
   frame["vehicles"] = std::move(vehicles);
+  frame["liars"] = stoppable_liars(snapshot);
   check::Moment moment = check::moment_of(round);
   moment.t_s = check::in_seconds(snapshot.now);
   moment.flagged = static_cast<double>(flagged.size());
@@ -103,7 +122,10 @@ void View::show(const lab::Snapshot& snapshot) {
 }
 
 std::string View::html() const {
-  const Json data{{"scenario", setup_.scenario}, {"mine", check::mine_json(setup_)}};
+  const Json data{{"scenario", setup_.scenario},
+                  {"mine", check::mine_json(setup_)},
+                  {"lies", lab::lie_names()},
+                  {"least_half_width_us", least_half_width_us(fixed_)}};
   return draw::html_page(kLiveBody, kLiveScript, check::text_of(data));
 }
 

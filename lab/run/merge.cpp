@@ -179,6 +179,7 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
   }
   outcome.faults = describe_faults(replay.director());
   mine.plan(end + kFaultAftermath);  // Some stamps are issued after the end.
+  outcome.vehicles = describe_vehicles(mine, end);
   outcome.losses = describe_losses(mine, outcome.stamps);
   const Cast cast(scenario);
   outcome.seatings.push_back(describe_seating(cast, *cast.roster(ed25519())));

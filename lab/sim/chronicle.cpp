@@ -131,6 +131,7 @@ void Chronicle::close(Crew& crew) {
   add_totals();
   add_breakdowns();
   recover_records(outcome.stamps, records_, world_, stations_, crew);
+  outcome.vehicles = describe_vehicles(world_.mine, world_.scenario.duration);
   outcome.losses = describe_losses(world_.mine, outcome.stamps);
   outcome.seatings.push_back(describe_seating(world_.cast, *world_.roster));
 }

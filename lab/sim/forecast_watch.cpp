@@ -34,7 +34,8 @@ bool ForecastWatch::check_forecast(const Word& word, Nanos now, const Answer& an
         assured(word.forecast, of_group ? &Forecast::group_half_width : &Forecast::half_width,
                 half_width_of(word.answer.*interval), answer.counter - word.answer.counter);
     const std::optional<Nanos> stated = half_width_of(answer.*interval);
-    if (!most || (stated && *stated <= *most + kRounding)) continue;
+    const bool other_group = of_group && stated && answer.group != word.answer.group;
+    if (!most || other_group || (stated && *stated <= *most + kRounding)) continue;
     outcome_.broken_forecasts.push_back(
         {(kStart + word.made).ns, (kStart + now).ns, word.device, of_group, *most, stated});
     return false;

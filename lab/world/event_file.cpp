@@ -106,6 +106,7 @@ std::string_view read_particulars(Keys& keys, Event& event) {
 }  // namespace
 
 std::string_view name(Action action) { return kActions.at(static_cast<std::size_t>(action)); }
+std::vector<std::string_view> lie_names() { return {kLies.begin(), kLies.end()}; }
 std::string_view name(Lie lie) { return kLies.at(static_cast<std::size_t>(lie)); }
 std::string_view name(DiskFate fate) { return kDiskFates.at(static_cast<std::size_t>(fate)); }
 

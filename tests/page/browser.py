@@ -58,6 +58,17 @@ class Browser:
         """In the middle, as a person would."""
         self.call(f"/element/{self.element(selector)}/click", {})
 
+    def tap(self, selector: str) -> None:
+        """In the middle, with a finger."""
+        self.run("document.querySelector(arguments[0]).scrollIntoView({block: 'center'})", selector)
+        steps = [{"type": "pointerMove", "origin": {ELEMENT: self.element(selector)}, "x": 0, "y": 0},
+                 {"type": "pointerDown", "button": 0}, {"type": "pointerUp", "button": 0}]
+        self.call("/actions", {"actions": [
+            {"type": "pointer", "id": "finger", "parameters": {"pointerType": "touch"}, "actions": steps}]})
+
+    def press(self, selector: str, keys: str) -> None:
+        self.call(f"/element/{self.element(selector)}/value", {"text": keys})
+
     def type(self, selector: str, text: str) -> None:
         element = self.element(selector)
         self.call(f"/element/{element}/clear", {})

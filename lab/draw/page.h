@@ -1,4 +1,4 @@
-// Puts together a web page that needs no other file, around the drawing code in this folder.
+// A page that can draw a mine and its plots.
 #pragma once
 
 #include <string>
@@ -6,7 +6,7 @@
 
 namespace meshtime::draw {
 
-/// `body` and `script` are trusted. `json` may hold any text; the script gets it from `pageData()`.
+/// As `web::html_page`, with the scripts of this folder before `script`.
 std::string html_page(std::string_view body, std::string_view script, std::string_view json);
 
 }  // namespace meshtime::draw

@@ -1,4 +1,4 @@
-#include "lab/draw/html.h"
+#include "host/web/html.h"
 
 #include <fmt/format.h>
 
@@ -7,7 +7,7 @@ namespace meshtime {
 extern const char* const kSharedStyle;
 extern const char* const kSharedScript;
 
-std::string draw::html_page(std::string_view body, std::string_view script, std::string_view json) {
+std::string web::html_page(std::string_view body, std::string_view script, std::string_view json) {
   // In JSON a '<' can only be inside a string, where its escape means the same and cannot end the element.
   std::string data;
   for (const char letter : json) letter == '<' ? data += "\\u003c" : data += letter;

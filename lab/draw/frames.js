@@ -1,7 +1,6 @@
-// The data that both pages draw, and small helpers for the document. Text only ever enters it as text.
+// The data that the lab's pages draw, and what their drawings share.
 
 /**
- * @typedef {number | 'inf' | null} Figure
  * @typedef {{name: string, from: string, to: string, length_m: number}} Tunnel
  * @typedef {{tunnel: number, metres: number}} Place `tunnel` is -1 for the portal, or for nowhere.
  * @typedef {Record<string, Figure>} Moment A row of timeline.csv.
@@ -30,65 +29,22 @@ const STATE_FLAGGED = 16;
 const TIGHT_US = 200;
 
 /**
- * @template {HTMLElement} T
- * @param {string} id
- * @param {new () => T} type
- * @returns {T}
+ * How many of all devices are in each state, such as `20 of 27 devices are synchronized, 7 are off`.
+ * @param {Frame} frame
  */
-function byId(id, type) {
-  const found = document.getElementById(id);
-  if (!(found instanceof type)) throw new Error(`the page has no ${id}`);
-  return found;
-}
-
-/** @returns {unknown} */
-function pageData() {
-  return JSON.parse(byId('data', HTMLScriptElement).text);
-}
-
-/**
- * Appends a new element.
- * @template {keyof HTMLElementTagNameMap} Tag
- * @param {HTMLElement} parent
- * @param {Tag} tag
- * @returns {HTMLElementTagNameMap[Tag]}
- */
-function add(parent, tag, text = '', className = '') {
-  const child = document.createElement(tag);
-  child.textContent = text;
-  child.className = className;
-  return parent.appendChild(child);
-}
-
-/** @param {Figure | undefined} figure */
-function numberOf(figure) {
-  if (figure === 'inf') return Infinity;
-  return typeof figure === 'number' ? figure : NaN;
-}
-
-/**
- * @param {Figure | undefined} figure
- * @returns {string}
- */
-function show(figure, unit = '') {
-  const value = numberOf(figure);
-  if (Number.isNaN(value)) return '–';
-  if (value === Infinity) return '∞';
-  if (unit === 'µs' && Math.abs(value) >= 1e4)
-    return value < 1e6 ? show(value / 1e3, 'ms') : show(value / 1e6, 's');
-  const digits =
-      Math.abs(value) >= 100 ? Math.round(value).toLocaleString('en') : Number(value.toPrecision(3));
-  return `${digits} ${unit}`.trim();
-}
-
-/**
- * @param {HTMLElement} parent
- * @param {[string, string][]} cards Each a title and a value.
- */
-function showCards(parent, cards) {
-  parent.replaceChildren();
-  for (const [title, value] of cards)
-    add(add(parent, 'section', title, 'faint'), 'b', value).style.color = 'var(--ink)';
+function census(frame) {
+  const sound = frame.state.filter((state) => !(state & STATE_FAULTY));
+  const count = (/** @type {number} */ status) => sound.filter((state) => (state & 3) === status).length;
+  /** @type {[number, string][]} */
+  const others = [
+    [count(0), 'off'], [count(1), 'unsynchronized'], [count(2), 'in holdover'],
+    [frame.state.length - sound.length, 'faulty']
+  ];
+  const rest = others.filter(([many]) => many > 0).map(([many, what]) => `, ${show(many)} ${what}`);
+  return {
+    whole: rest.length === 0,
+    text: `${show(count(3))} of ${show(frame.state.length)} devices are synchronized${rest.join('')}`
+  };
 }
 
 /**

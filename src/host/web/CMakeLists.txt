@@ -1,0 +1,3 @@
+meshtime_library(web fmt::fmt)
+meshtime_embed(mt_web kSharedStyle style.css)
+meshtime_embed(mt_web kSharedScript common.js)
