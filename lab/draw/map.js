@@ -289,8 +289,6 @@ class MineMap {
     }
     pen.stroke();
     const [x, y] = this.toScreen(this.schematic.portal);
-    pen.fillText(
-        this.mine.anchors.length > 0 ? 'portal, with anchors' : 'portal', x + 8,
-        y + (this.box.height > 0 ? 4 : -10));
+    pen.fillText(this.mine.anchors.length > 0 ? 'portal, with anchors' : 'portal', x - 12, y - 11);
   }
 }
