@@ -1,5 +1,6 @@
 """python3 -m verifier RECORD... --roster ROSTER: one line of JSON for each record, with `meshtime verify`'s names.
 
+Each record is held against RECORD.receipts, if there is such a file.
 Exits 0 if every record verifies, 1 if one does not, and 2 if a file cannot be read or the roster is bad.
 """
 
@@ -8,8 +9,8 @@ import json
 import sys
 from pathlib import Path
 
-from . import Refused, read_roster, verify
-from .record import MAX_RECORD
+from . import Refused, read_receipts, read_roster, verify
+from .entry import MAX_RECORD
 from .report import report
 from .wire import require
 
@@ -29,8 +30,10 @@ def main() -> int:
         for path in arguments.records:
             with path.open("rb") as file:
                 record = file.read(MAX_RECORD + 1)
+            beside = Path(f"{path.resolve()}.receipts")
+            receipts = read_receipts(beside.read_bytes()) if beside.exists() else []
             try:
-                print(json.dumps(report(verify(record, roster, event))))
+                print(json.dumps(report(verify(record, roster, event, receipts))))
             except Refused as why:
                 print(json.dumps({"verified": False, "file": str(path), "error": str(why)}))
                 status = 1

@@ -54,11 +54,13 @@ class Survey:
             return Bounds(claim.at, claim.at)
         return next((rulers.get(ruler) for group, rulers in claim.datums if group == self.fix.charter.group), None)
 
+    def when(self, witness: Witness) -> Bounds:
+        return Bounds(self.link.project(LOWER, *witness.lower, witness.claim.at),
+                      self.link.project(UPPER, *witness.upper, witness.claim.at))
+
     def sources(self, ruler: int) -> Iterator[Source]:
         for witness in self.fix.witnesses:
-            said = self.said(witness, ruler)
-            when = Bounds(self.link.project(LOWER, *witness.lower, witness.claim.at),
-                          self.link.project(UPPER, *witness.upper, witness.claim.at))
+            said, when = self.said(witness, ruler), self.when(witness)
             if ruler in witness.rulers and said and when.of_counter():
                 yield Source(when, said, self.is_member(witness.claim.speaker, ruler))
         if pulse := self.fix.pulse:
@@ -91,6 +93,13 @@ class Survey:
 
         return Bounds(edge(LOWER, reading), edge(UPPER, after))
 
+    def by_witness(self, witness: Witness | None, ruler: int, reading: int) -> Bounds | None:
+        """What one witness's claim gives with no baseline; where it is silent, what the fix gives."""
+        if witness is None or not (said := self.said(witness, ruler)) or not (when := self.when(witness)).of_counter():
+            return self.at_reading(ruler, reading)
+        return Bounds(self.ruler.project(LOWER, Point(when.latest, said.earliest), None, reading),
+                      self.ruler.project(UPPER, Point(when.earliest, said.latest), None, reading + self.terms.tick_ns))
+
     def member_time(self, certificate: Certificate, line: Bounds, side: int, y: int) -> int:
         cone = 481_000 + self.terms.offset_ppb
         if y < line.earliest:
@@ -100,10 +109,10 @@ class Survey:
         span, length = certificate.until - certificate.start, line.latest - line.earliest
         return certificate.start + outward(side, span * (y - line.earliest), length)
 
-    def time_line(self, certificate: Certificate, reading: int) -> Bounds | None:
+    def time_line(self, certificate: Certificate, reading: int, witness: Witness | None = None) -> Bounds | None:
         lows, highs = [], []
         for member, line in enumerate(certificate.lines):
-            ruler = self.at_reading(member, reading)
+            ruler = self.by_witness(witness, member, reading)
             if ruler and max(abs(ruler.earliest), abs(ruler.latest)) <= MAX_COUNTER:
                 lows.append(self.member_time(certificate, line, LOWER, ruler.earliest))
                 highs.append(self.member_time(certificate, line, UPPER, ruler.latest))
@@ -120,6 +129,8 @@ def _unless_reversed(bounds: Bounds | None) -> Bounds | None:
 class Evidence:
     """The opened parts of one stamp."""
 
+    era = 0
+
     def __init__(self, parts: list[bytes], issuer: Start, roster: Roster, version: int) -> None:
         self.certificates: dict[int, Certificate] = {}
         self.surveys: dict[int, Survey] = {}
@@ -132,12 +143,28 @@ class Evidence:
                 require(part.issuer == issuer, "a fix is from another device or start")
                 self.surveys[kind] = Survey(part, roster, version)
 
+    def footing(self, certificate: Certificate | None, kinds: list[int]) -> Survey | None:
+        """The first fix of those kinds that goes with the certificate."""
+        surveys = (self.surveys[kind] for kind in kinds if kind in self.surveys)
+        return next((survey for survey in surveys if certificate and survey.fix.charter == certificate.charter), None)
+
     def time_line(self, certificate: Certificate, kinds: list[int], reading: int) -> Bounds | None:
-        """With the first fix of those kinds that goes with the certificate."""
-        for kind in kinds:
-            if (survey := self.surveys.get(kind)) and survey.fix.charter == certificate.charter:
-                return survey.time_line(certificate, reading)
-        return None
+        survey = self.footing(certificate, kinds)
+        return survey.time_line(certificate, reading) if survey else None
+
+    def claims(self, reading: int) -> Iterator[tuple[int, tuple[Bounds | None, Bounds | None, Bounds | None]]]:
+        """Each witness, with what its claim says of mesh time, group time or true time."""
+        mine = self.certificates.get(MINE_CERTIFICATE)
+        if mine and (survey := self.footing(mine, [GROUP_FIX, OTHER_FIX])):
+            for witness in survey.fix.witnesses:
+                yield witness.claim.speaker.device, (survey.time_line(mine, reading, witness), None, None)
+        local = self.certificates.get(GROUP_CERTIFICATE, mine)
+        if local and (survey := self.footing(local, [GROUP_FIX])):
+            for witness in survey.fix.witnesses:
+                yield witness.claim.speaker.device, (None, survey.time_line(local, reading, witness), None)
+        if survey := self.surveys.get(TRUE_FIX):
+            for witness in survey.fix.witnesses:
+                yield witness.claim.speaker.device, (None, None, survey.by_witness(witness, 0, reading))
 
     def answer(self, reading: int, time: int | None) -> Answer:
         truth = _unless_reversed(self.surveys[TRUE_FIX].at_reading(0, reading)) if TRUE_FIX in self.surveys else None

@@ -1,14 +1,18 @@
 """A verified stamp as JSON."""
 
+from .neighbours import Scales
 from .record import Verified
 
 
-def report(verified: Verified) -> dict[str, object]:
+def _times(scales: Scales, **others: int | None) -> dict[str, str | None]:
     """Nanoseconds are decimal strings, as they pass 2^53."""
-    stamp, answer = verified.stamp, verified.stamp.answer
-    times = {"time_ns": answer.time, "counter_ns": stamp.counter}
-    for prefix, edges in (("", answer.interval), ("group_", answer.group_interval), ("true_", answer.true_interval)):
-        times[f"{prefix}earliest_ns"], times[f"{prefix}latest_ns"] = edges or (None, None)
+    for prefix, edges in zip(("", "group_", "true_"), scales):
+        others[f"{prefix}earliest_ns"], others[f"{prefix}latest_ns"] = edges or (None, None)
+    return {name: None if time is None else str(time) for name, time in others.items()}
+
+
+def report(verified: Verified) -> dict[str, object]:
+    stamp, answer, said = verified.stamp, verified.stamp.answer, verified.neighbours
     return {
         "verified": True,
         "id": verified.id,
@@ -18,7 +22,17 @@ def report(verified: Verified) -> dict[str, object]:
         "status": ("unsynchronized", "holdover", "synchronized")[answer.status],
         "anchored": answer.anchored,
         "group": f"{answer.group:016x}" if answer.group else None,
-        **{name: None if time is None else str(time) for name, time in times.items()},
+        **_times(said.stated, time_ns=answer.time, counter_ns=stamp.counter),
+        "era": stamp.era,
+        "label": stamp.label,
         "roster_version": verified.roster_version,
         "caution": verified.caution,
+        "issuers_word": len(said.vouching()) < 2,
+        "neighbours": {
+            "holders": sorted(said.holders()),
+            "vouching": sorted(said.vouching()),
+            "contradicting": sorted(said.contradicting),
+            **_times((said.bounds("mesh"), said.bounds("group"), said.bounds("truth")),
+                     existed_by_ns=said.existed_by(), most_backdated_ns=said.most_backdated()),
+        },
     }

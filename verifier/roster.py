@@ -76,8 +76,13 @@ class Roster:
     """The version and the date at which each era began. Era 0 began when the roster was sealed."""
     heads: list[bytes] = field(default_factory=list)
     """The head of each version, from version 1 on."""
+    calendars: dict[int, tuple[int, int]] = field(default_factory=lambda: {1: (0, 10**9)})
+    """The calendar's kind and tick, by the version that set them."""
     devices: list[Device] = field(default_factory=list)
     seatings: list[Seating] = field(default_factory=list)
+
+    def calendar(self, version: int) -> tuple[int, int]:
+        return self.calendars[max(since for since in self.calendars if since <= version)]
 
     def era(self, version: int) -> int:
         return sum(began.version <= version for began in self.eras) - 1
@@ -102,8 +107,9 @@ def _text(padded: bytes) -> str:
     return padded.split(b"\0")[0].decode(errors="replace")
 
 
-def _check_calendar(reader: Reader) -> None:
-    require(reader.u(8) <= 2 and 1 <= reader.i64() <= 60 * 10**9, "the calendar's rating is out of range")
+def _rate_calendar(roster: Roster, reader: Reader) -> None:
+    kind, tick = roster.calendars[roster.version] = reader.u(8), reader.i64()
+    require(kind <= 2 and 1 <= tick <= 60 * 10**9, "the calendar's rating is out of range")
 
 
 def _place(roster: Roster, reader: Reader) -> int:
@@ -168,7 +174,7 @@ def _read_founding(reader: Reader) -> tuple[Roster, bytes]:
             "a term of the roster is out of range")
     places = 0
     if form > 1:
-        _check_calendar(reader)
+        _rate_calendar(roster, reader)
         places = reader.u(32)
     count = reader.u(32)
     voters = [reader.u(32) for _ in range(reader.u(8))]
@@ -200,7 +206,7 @@ def _read_update(roster: Roster, head: bytes, reader: Reader) -> bytes:
         elif kind in (RESEAT, NEW_ERA):
             voters.append(items.u(32))
         elif kind == CALENDAR:
-            _check_calendar(items)
+            _rate_calendar(roster, items)
         elif kind == PLACE:
             _place(roster, items)
         elif kind == SET_GATEWAY:

@@ -11,6 +11,7 @@
 #include "host/provision/keys.h"
 #include "inquiry/names.h"
 #include "output.h"
+#include "receipts_file.h"
 
 namespace meshtime::cli {
 namespace {
@@ -99,23 +100,39 @@ Exhibits::Exhibits(const Arguments& arguments) {
   check_authority(arguments, *roster_);
 }
 
-VerifiedRecord Exhibits::open(const std::string& name) const {
+VerifiedRecord Exhibits::verify(const std::string& name,
+                                const std::vector<std::string>& receipt_files) const {
   const auto id = std::filesystem::exists(name) ? std::nullopt : parse_stamp_id(name);
   if (id && !archive_)
     throw BadInput(fmt::format("there is no file {}; to look up an id, give --archive", name));
   const Bytes archived = id ? archive_->record(*id) : Bytes();
   const MappedFile file = id ? MappedFile{archived} : map_file(name, kMaxRecordBytes);
+  const Entry entry = decode_record(file.bytes).entry;
+  std::vector<Receipt> receipts = id ? std::vector<Receipt>() : read_receipts_beside(name);
+  const auto add = [&](const Receipt& receipt) { receipts.push_back(receipt); };
+  for (const std::string& more : receipt_files) std::ranges::for_each(read_receipts(more), add);
+  if (archive_)
+    archive_->volume(entry.log.device).walk({entry.log, entry.seq, entry.seq + 1}, {.on_receipt = add});
+  return verify_record(file.bytes, roster_, receipts);
+}
+
+VerifiedRecord Exhibits::open(const std::string& name) const {
   try {
-    return verify_record(file.bytes, roster_);
+    return verify(name, {});
   } catch (const NotProven& failure) {
     throw NotProven(fmt::format("{} does not verify: {}", name, failure.what()));
   } catch (const BadInput& failure) {
+    if (std::string_view(failure.what()).find(name) != std::string_view::npos) throw;
     throw BadInput(fmt::format("{}: {}", name, failure.what()));
   }
 }
 
 inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
-  return judge_ ? judge_->on(record) : inquiry::Judgement{record.caution};
+  inquiry::Judgement judgement = judge_ ? judge_->on(record) : inquiry::Judgement{record.caution};
+  const std::string dispute = record.corroboration.dispute();
+  if (judgement.caution.find(dispute) == std::string::npos) judgement.add(dispute, true);
+  judgement.add(record.corroboration.lateness(), false);
+  return judgement;
 }
 
 bool Exhibits::checks_flags() const { return judge_ && judge_->knows_of_flags(); }

@@ -35,7 +35,11 @@ class Exhibits {
   /// Needs `--roster` or `--archive`.
   explicit Exhibits(const Arguments& arguments);
 
-  /// Throws NotProven, naming the record, unless it verifies.
+  /// Throws NotProven unless the record verifies, against its receipts: those beside it, in these files, and
+  /// in the archive.
+  [[nodiscard]] VerifiedRecord verify(const std::string& name,
+                                      const std::vector<std::string>& receipt_files) const;
+  /// The same, naming the record in any failure.
   [[nodiscard]] VerifiedRecord open(const std::string& name) const;
   /// What the archive holds against a record. With none, only the record's own caution.
   [[nodiscard]] inquiry::Judgement judge(const VerifiedRecord& record) const;

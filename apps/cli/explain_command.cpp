@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "common/utc/utc.h"
+#include "corroboration_text.h"
 #include "device/evidence/grounds.h"
 #include "device/evidence/part.h"
 #include "device/roster/standing.h"
@@ -30,21 +31,24 @@ class Account {
 
   void show(bool json) const {
     const std::string id = to_string(record_.id());
+    const inquiry::Judgement judgement = exhibits_.judge(record_);
     if (json) {
-      return print(to_json(answer_)
-                       .set("id", id)
-                       .set("device", record_.entry.log.device)
-                       .set("terms", terms_)
-                       .set("certificates", certificates_)
-                       .set("fixes", fixes_)
-                       .set("assumptions", assumptions_)
-                       .set("reconciled", reconciled_)
-                       .set("caution", record_.caution.empty() ? Json() : Json(record_.caution)));
+      const Json account = to_json(answer_)
+                               .set("id", id)
+                               .set("device", record_.entry.log.device)
+                               .set("terms", terms_)
+                               .set("certificates", certificates_)
+                               .set("fixes", fixes_)
+                               .set("assumptions", assumptions_)
+                               .set("reconciled", reconciled_);
+      return print(
+          with_neighbours(exhibits_.with_judgement(account, judgement), record_, *exhibits_.roster()));
     }
     print_row("Stamp",
               fmt::format("{}, by {}; it verifies", id, exhibits_.describe(record_.entry.log.device)));
-    if (!record_.caution.empty()) print_row("Caution", record_.caution);
-    print_rows(answer_);
+    if (!record_.stamp().label.empty()) print_row("Label", record_.stamp().label);
+    exhibits_.print_judgement(judgement);
+    print_both_bounds(record_, *exhibits_.roster());
     for (const std::string& line : lines_) print_line(line);
   }
 

@@ -18,17 +18,20 @@ std::vector<Receipt> read_receipts(const fs::path& file) {
   return std::move(*receipts);
 }
 
+std::vector<Receipt> read_receipts_beside(const fs::path& record) {
+  std::error_code error;
+  const fs::path file = receipts_beside(fs::weakly_canonical(record, error));
+  return !error && fs::exists(file, error) ? read_receipts(file) : std::vector<Receipt>();
+}
+
 void save_receipts(const fs::path& record_file, ByteView record, ByteView fetched) {
-  const fs::path file = receipts_beside(record_file);
   std::vector<Receipt> receipts = decode_receipts(fetched).value_or(std::vector<Receipt>{});
-  if (std::error_code ignored; fs::exists(file, ignored)) {
+  for (const Receipt& kept : read_receipts_beside(record_file)) {
     const Entry entry = decode_record(record).entry;
-    for (const Receipt& kept : read_receipts(file)) {
-      const bool known = std::find(receipts.begin(), receipts.end(), kept) != receipts.end();
-      if (!known && kept.log == entry.log && kept.seq == entry.seq) receipts.push_back(kept);
-    }
+    const bool known = std::find(receipts.begin(), receipts.end(), kept) != receipts.end();
+    if (!known && kept.log == entry.log && kept.seq == entry.seq) receipts.push_back(kept);
   }
-  publish_file(file, encode_receipts(receipts), Publish::replace);
+  publish_file(receipts_beside(record_file), encode_receipts(receipts), Publish::replace);
 }
 
 }  // namespace meshtime::cli

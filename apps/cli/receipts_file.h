@@ -13,6 +13,8 @@ std::filesystem::path receipts_beside(const std::filesystem::path& record);
 
 /// Throws BadInput if the file cannot be read or is not a file of receipts.
 std::vector<Receipt> read_receipts(const std::filesystem::path& file);
+/// The same for those beside a record. Empty if there is no such file.
+std::vector<Receipt> read_receipts_beside(const std::filesystem::path& record);
 
 /// Writes `fetched` beside the record, keeping any receipts that are already there for the same entry.
 void save_receipts(const std::filesystem::path& record_file, ByteView record, ByteView fetched);

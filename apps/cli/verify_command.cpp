@@ -1,64 +1,71 @@
 // The command that checks one record offline.
 #include <fmt/core.h>
 
-#include "command.h"
 #include "common/base/error.h"
-#include "device/record/verify.h"
-#include "device/roster/signed_roster.h"
+#include "corroboration_text.h"
+#include "exhibits.h"
 #include "files.h"
-#include "host/os/files.h"
-#include "host/provision/folder.h"
-#include "host/provision/keys.h"
 #include "output.h"
 
 namespace meshtime::cli {
 namespace {
 
-VerifiedRecord check(const Arguments& arguments) {
-  const MappedFile file = map_file(arguments.text("RECORD"), kMaxRecordBytes);
-  const RosterPtr roster = load_roster(arguments.text("--roster"));
+std::string_view headline(const VerifiedRecord& record, const inquiry::Judgement& judgement) {
+  const Answer& answer = record.stamp().answer;
+  if (judgement.in_doubt) return "VERIFIED, BUT IN DOUBT: the signatures hold, yet the time may be false";
+  if (!answer.interval && !answer.group_interval && !answer.true_interval)
+    return "VERIFIED: the signature holds, but the device had no mesh time to give";
+  return is_vouched_for(record) ? "VERIFIED: the signatures hold, the evidence gives exactly this bound, and "
+                                  "neighbours vouch for it"
+                                : "VERIFIED: the signatures hold and the evidence gives exactly this bound, "
+                                  "but it is the issuer's word";
+}
+
+void show(const VerifiedRecord& record, const Exhibits& exhibits, const Arguments& arguments) {
+  const Stamp& stamp = record.stamp();
+  const Terms& terms = record.entry.terms;
+  const inquiry::Judgement judgement = exhibits.judge(record);
+  if (judgement.refuted) throw NotProven(judgement.caution);
+  if (arguments.json()) {
+    const Json json = to_json(stamp.answer)
+                          .set("verified", true)
+                          .set("id", to_string(record.id()))
+                          .set("device", record.entry.log.device)
+                          .set("digest", to_hex(stamp.digest))
+                          .set("event_checked", arguments.has("--event"))
+                          .set("authority", to_hex(terms.authority))
+                          .set("roster_version", terms.roster_version)
+                          .set("roster_digest", terms.binding ? Json(to_hex(terms.binding->digest)) : Json());
+    return print(with_neighbours(exhibits.with_judgement(json, judgement), record, *exhibits.roster()));
+  }
+  print_line(std::string(headline(record, judgement)));
+  exhibits.print_judgement(judgement);
+  print_row("Stamp",
+            fmt::format("{}, by {}", to_string(record.id()), exhibits.describe(record.entry.log.device)));
+  if (!stamp.label.empty()) print_row("Label", stamp.label);
+  print_row("Event", fmt::format("SHA-256 {} ({})", to_hex(stamp.digest),
+                                 arguments.has("--event") ? "matches the file" : "no file was checked"));
+  print_row("Authority",
+            fmt::format("{}, roster version {}{}", to_hex(terms.authority), terms.roster_version,
+                        terms.binding ? "" : " (this old record does not bind the roster's names)"));
+  print_both_bounds(record, *exhibits.roster());
+}
+
+void check(const Arguments& arguments) {
+  const Exhibits exhibits(arguments);
   std::optional<Digest> event;
   if (arguments.has("--event")) event = digest_file(arguments.text("--event"));
-  if (arguments.has("--authority"))
-    require_authority(*roster, parse_public_key(arguments.text("--authority")));
-
-  VerifiedRecord record = verify_record(file.bytes, roster);
+  const VerifiedRecord record = exhibits.verify(arguments.text("RECORD"), arguments.list("--receipts"));
   if (event && *event != record.stamp().digest) {
     throw NotProven(fmt::format("the record is sound, but {} is not the event that it stamps",
                                 arguments.text("--event")));
   }
-  return record;
-}
-
-void show(const VerifiedRecord& record, const Arguments& arguments) {
-  const Stamp& stamp = record.stamp();
-  const Terms& terms = record.entry.terms;
-  if (arguments.json()) {
-    print(to_json(stamp.answer)
-              .set("verified", true)
-              .set("id", to_string(record.id()))
-              .set("device", record.entry.log.device)
-              .set("digest", to_hex(stamp.digest))
-              .set("event_checked", arguments.has("--event"))
-              .set("authority", to_hex(terms.authority))
-              .set("roster_version", terms.roster_version)
-              .set("caution", record.caution.empty() ? Json() : Json(record.caution)));
-    return;
-  }
-  print_line(stamp.answer.interval
-                 ? "VERIFIED: the signatures hold, and the evidence gives exactly this bound"
-                 : "VERIFIED: the signature holds, but the device had no mesh time to give");
-  if (!record.caution.empty()) print_row("Caution", record.caution);
-  print_row("Stamp", fmt::format("{}, by device {}", to_string(record.id()), record.entry.log.device));
-  print_row("Event", fmt::format("SHA-256 {} ({})", to_hex(stamp.digest),
-                                 arguments.has("--event") ? "matches the file" : "no file was checked"));
-  print_rows(stamp.answer);
-  print_row("Authority", fmt::format("{}, roster version {}", to_hex(terms.authority), terms.roster_version));
+  show(record, exhibits, arguments);
 }
 
 int verify(const Arguments& arguments) {
   try {
-    show(check(arguments), arguments);
+    check(arguments);
     return kYes;
   } catch (const NotProven& failure) {
     if (arguments.json()) {
@@ -74,12 +81,12 @@ int verify(const Arguments& arguments) {
 
 void add_verify_command(Commands& commands) {
   commands.push_back(
-      {"verify",
-       "Check a record offline: its signatures, then its bound, recomputed from its evidence",
-       {{"RECORD", Parameter::required, "The record"},
-        {"--roster", Parameter::required, "The mine's roster, no older than the record"},
-        {"--event", Parameter::optional, "Also check that this is the file that was stamped"},
-        {"--authority", Parameter::optional, "Also check the roster against this public key, in hex"}},
+      {"verify", "Check a record offline: its signatures, its bound, and what its issuer's neighbours signed",
+       with_trust({{"RECORD", Parameter::required, "A record, or with --archive its id"},
+                   {"--event", Parameter::optional, "Also check that this is the file that was stamped"},
+                   {"--receipts", Parameter::any_number, "More receipts, besides any in RECORD.receipts"},
+                   {"--archive", Parameter::optional,
+                    "Also check it against this archive's entry, receipts and flags"}}),
        verify});
 }
 

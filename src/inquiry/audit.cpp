@@ -57,7 +57,10 @@ class BlockCheck {
   }
 
   void take(const Receipt& receipt) {
-    if (verify_receipt(receipt, roster_)) {
+    if (const auto misdated = judge_receipt(receipt, roster_)) {
+      if (!misdated->empty())
+        keys_.add({receipt.log, receipt.seq, receipt.seq, std::nullopt, FindingKind::key,
+                   "a receipt for it: " + *misdated});
       ++counts_.receipts;
       return;
     }

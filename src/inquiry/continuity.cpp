@@ -71,7 +71,7 @@ class LogCheck {
         volume_(volume),
         log_(log),
         ending_(shared.endings[log]),
-        dating_(log, allowed_delay, roster_.rules().tolerated_faults, shared.report),
+        dating_(log, allowed_delay, shared.report),
         suspicion_(shared.flags, shared.report) {}
 
   void run() {
@@ -195,6 +195,20 @@ class LogCheck {
     }
     std::erase_if(held.receipts, [&](const Receipt& receipt) { return receipt.hash != hashes[0]; });
     dating_.take(held.receipts);
+    for (std::size_t index = 0; index < entry.stamps.size(); ++index) check_time(held, index, hashes[0]);
+  }
+
+  void check_time(Held& held, std::size_t index, const Digest& hash) {
+    const Entry& entry = held.entries[0];
+    if (corroborate(entry, index, hash, held.receipts).contradicting.empty() || !shared_.genuine(entry))
+      return;
+    std::erase_if(held.receipts,
+                  [&](const Receipt& receipt) { return judge_receipt(receipt, roster_) != ""; });
+    const Corroboration found = corroborate(entry, index, hash, held.receipts);
+    if (found.contradicting.empty()) return;
+    const FindingKind fault = found.postdated ? FindingKind::postdated : FindingKind::contradicted;
+    shared_.report({log_, entry.seq, entry.seq, index, found.refutes() ? fault : FindingKind::disputed,
+                    found.dispute()});
   }
 
   Shared& shared_;

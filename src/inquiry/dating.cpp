@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <set>
-
 #include "common/utc/utc.h"
 #include "inquiry/order.h"
 
@@ -20,7 +18,6 @@ void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& 
     newest_.reset();
   }
   seq_ = entry.seq;
-  not_before_.reset();
   std::optional<MeshTime> latest;
   const std::optional<Counter> newest_before = newest_;
   for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
@@ -36,7 +33,6 @@ void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& 
     newest_ = std::max(newest_.value_or(answer.counter), answer.counter);
     if (!answer.interval || !in_range(answer.interval)) continue;
     latest = std::min(latest.value_or(answer.interval->latest), answer.interval->latest);
-    not_before_ = std::max(not_before_.value_or(answer.interval->earliest), answer.interval->earliest);
   }
   if (latest) undated_.push_back({seq_, *latest});
   give_up(kMaxUndated);
@@ -44,17 +40,9 @@ void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& 
 
 void Dating::take(const std::vector<Receipt>& receipts) {
   std::optional<MeshTime> first;
-  std::set<DeviceId> too_early;
   for (const Receipt& receipt : receipts) {
     if (!receipt.interval || !in_range(receipt.interval)) continue;
     first = std::min(first.value_or(receipt.interval->earliest), receipt.interval->earliest);
-    if (not_before_ && receipt.interval->latest < *not_before_) too_early.insert(receipt.holder);
-  }
-  if (!too_early.empty()) {
-    const bool proven = too_early.size() > static_cast<std::size_t>(tolerated_faults_);
-    report_({log_, seq_, seq_, std::nullopt, proven ? FindingKind::postdated : FindingKind::disputed,
-             fmt::format("device {}{} signed for it before the instant that it names", *too_early.begin(),
-                         too_early.size() > 1 ? fmt::format(" and {} more", too_early.size() - 1) : "")});
   }
   if (!first) return;
   for (const Undated& entry : std::exchange(undated_, {})) {

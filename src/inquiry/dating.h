@@ -13,8 +13,8 @@ namespace meshtime::inquiry {
 class Dating {
  public:
   /// An entry may be signed and witnessed up to `allowed` after its instant.
-  Dating(const LogId& log, Nanos allowed, int tolerated_faults, const Report& report)
-      : log_(log), allowed_(allowed), tolerated_faults_(tolerated_faults), report_(report), runs_(report) {}
+  Dating(const LogId& log, Nanos allowed, const Report& report)
+      : log_(log), allowed_(allowed), report_(report), runs_(report) {}
 
   /// `linked`: it holds the hash of the entry that was taken last. `genuine` checks the signatures of both.
   void take(const Entry& entry, bool linked, const std::function<bool()>& genuine);
@@ -33,13 +33,11 @@ class Dating {
 
   LogId log_;
   Nanos allowed_;
-  int tolerated_faults_;
   const Report& report_;
   Runs runs_;
   std::deque<Undated> undated_;
   std::optional<Counter> newest_;  ///< The greatest reading in the entries so far.
   Seq seq_ = 0;
-  std::optional<MeshTime> not_before_;  ///< The entry in hand cannot have existed earlier.
 };
 
 }  // namespace meshtime::inquiry

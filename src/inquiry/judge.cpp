@@ -36,6 +36,7 @@ Judgement Dossier::on(const StampId& id, const std::string& caution) const {
       if (finding.kind != kind || finding.log != id.log || reach_[each] < id.seq) break;
       if (finding.last < id.seq || finding.stamp.value_or(id.index) != id.index) continue;
       judgement.add(fmt::format("{}: {}", name(kind), finding.detail), casts_doubt(kind));
+      judgement.refuted = judgement.refuted || is_fault(kind);
       break;
     }
   }
@@ -72,6 +73,7 @@ Judgement Judge::on(const VerifiedRecord& record) const {
   if (same) return judgement;
   if (other) {
     judgement.add("fork: the archive holds another entry that its issuer signed under this id", true);
+    judgement.refuted = true;
     return judgement;
   }
   judgement.add("the archive does not hold it", false);

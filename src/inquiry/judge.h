@@ -15,6 +15,7 @@ inline constexpr Nanos kAllowedDelay = 60 * kSecond;
 struct Judgement {
   std::string caution;    ///< For people. Empty for a sound stamp.
   bool in_doubt = false;  ///< Its time may be false, so it proves no order.
+  bool refuted = false;   ///< The archive proves that its issuer was at fault over it.
 
   void add(const std::string& reason, bool doubt);
 };

@@ -10,8 +10,8 @@ from nacl.signing import SigningKey
 
 from verifier import Refused, Roster, read_roster
 from verifier.answer import Evidence
+from verifier.entry import CHOICE, SIGN1_TAG, decode, encode, to_be_signed
 from verifier.parts import Opener, Start
-from verifier.record import CHOICE, SIGN1_TAG, decode, encode, to_be_signed
 
 COUNTER, PARTS, STATUS, TIME, INTERVAL, ANCHORED, GROUP, GROUP_INTERVAL, TRUE_INTERVAL = 1, 2, 3, 5, 6, 7, 8, 9, 10
 AUTHORITY = SigningKey(bytes(32))

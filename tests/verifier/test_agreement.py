@@ -23,7 +23,7 @@ RECORDS = samples()
 
 
 def draft_in(mint: Mint, kind: str = "anchored") -> Draft:
-    return Draft(RECORDS[kind], read_roster(mint.file))
+    return Draft(RECORDS[kind][0], read_roster(mint.file))
 
 
 def u32(*numbers: int) -> bytes:
@@ -35,7 +35,7 @@ class Records(unittest.TestCase):
         self.assertGreaterEqual(len(RECORDS), 9)
         for kind, record in RECORDS.items():
             with self.subTest(kind):
-                self.assertTrue(agreed_verdict(record, ROSTER)["verified"])
+                self.assertTrue(agreed_verdict(*record)["verified"])
 
     def test_the_second_refuses_what_the_first_is_tested_on(self) -> None:
         roster = read_roster(ROSTER)
@@ -48,8 +48,8 @@ class Records(unittest.TestCase):
                     verify(path.read_bytes(), roster)
 
     def test_both_refuse_a_wrong_answer_under_a_valid_signature(self) -> None:
-        mint = Mint(ROSTER)
-        for kind in RECORDS:
+        for kind, (_, roster) in RECORDS.items():
+            mint = Mint(roster)
             draft = draft_in(mint, kind)
             self.assertTrue(agreed_verdict(draft.signed(), mint.file)["verified"])
             true = list(draft.stamp)
@@ -67,7 +67,7 @@ class Records(unittest.TestCase):
         for kind, record in RECORDS.items():
             for seed in range(50):
                 with self.subTest(kind, seed=seed):
-                    verified[agreed_verdict(*mutant(record, ROSTER, Random(f"{kind} {seed}")))["verified"]] += 1
+                    verified[agreed_verdict(*mutant(*record, Random(f"{kind} {seed}")))["verified"]] += 1
         self.assertGreater(min(verified[True], verified[False]), 50)
 
     def test_they_agree_on_malformed_entries(self) -> None:
@@ -136,7 +136,8 @@ class Rosters(unittest.TestCase):
 
     def test_updates_that_break_the_rules(self) -> None:
         voters = read_roster(ROSTER).seatings[0].voters
-        others = [device for device in range(100) if device not in voters]
+        devices = read_roster(ROSTER).devices
+        others = [device for device in range(100) if device not in voters and devices[device].fixed]
         cases = [(RESEAT, u32(others[0], *voters[1:]), "good"), (RESEAT, u32(*others[:31]), "refused"),
                  (RESEAT, u32(voters[1], *voters[1:]), "refused"), (RETIRE, u32(0), "refused"),
                  (REVOKE, u32(0, 0), "refused"), (REVOKE, u32(10**6), "refused"), (REVOKE, b"", "refused"),

@@ -13,7 +13,7 @@ from typing import Any
 
 from both import BIN, SAMPLES, agreed_verdict, samples
 from verifier import read_roster, verify
-from verifier.record import decode
+from verifier.entry import decode
 
 HERE = Path(__file__).resolve().parent
 PACKAGES = BIN.parent / "third-party-readers"
@@ -70,7 +70,7 @@ class Cose(unittest.TestCase):
     def test_samples_are_accepted_until_a_bit_flips(self) -> None:
         roster = read_roster((SAMPLES / "roster").read_bytes())
         good = [(record, roster.devices[verify(record, roster).issuer.device].keys[0].public)
-                for record in samples().values()]
+                for record, _ in samples().values()]
         self.assertEqual(refusals([{"record": record, "key": key} for record, key in good]), [None] * len(good))
         bad = [{"record": flipped(record, place), "key": key} for record, key in good for place in (20, -100, -1)]
         self.assertEqual([why for why in refusals(bad) if "signature" not in str(why)], [])

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "common/base/error.h"
 #include "common/base/random.h"
 #include "device/record/label.h"
@@ -158,6 +160,25 @@ TEST(Ids, OnlyWellFormedOnesParse) {
         "1-0000000000000002-3-4-", "4294967296-0000000000000002-3-4"}) {
     EXPECT_FALSE(parse_stamp_id(bad)) << bad;
   }
+}
+
+TEST(DiskReader, RowsOfVersion1GiveTheSameRecordAndReceipts) {
+  const auto sample = [](const std::string& name) {
+    return std::ifstream(MESHTIME_SOURCE_DIR "/tests/records/stored." + name, std::ios::binary);
+  };
+  const auto whole = [&](const std::string& name) {
+    std::ifstream file = sample(name);
+    return Bytes(std::istreambuf_iterator<char>(file), {});
+  };
+  TestDisk disk;
+  std::ifstream rows = sample("rows");
+  for (std::string key, value; rows >> key >> value;)
+    disk.put({from_hex(key).value_or(Bytes{}), from_hex(value).value_or(Bytes{})});
+  EXPECT_EQ(find_record(disk.view(), to_string(decode_record(whole("record")).id())), whole("record"));
+  std::vector<Receipt> receipts;
+  walk_log(disk.view(), list_logs(disk.view()).at(0),
+           {.on_receipt = [&](const Receipt& receipt) { receipts.push_back(receipt); }});
+  EXPECT_EQ(encode_receipts(receipts), whole("record.receipts"));
 }
 
 TEST(DiskReader, NamesDamagedPlacesAndVisitsTheRest) {

@@ -33,6 +33,27 @@ void check_terms(const Terms& stated, const Roster& roster) {
   if (stated != terms) throw NotProven("the record's ratings are not the roster's");
 }
 
+void require_unrefuted(const Corroboration& corroboration) {
+  if (corroboration.refutes()) throw NotProven(corroboration.dispute());
+}
+
+/// The receipts that count for the record. It adds a caution for the first that does not.
+std::vector<Receipt> sound_receipts(VerifiedRecord& record, std::span<const Receipt> receipts,
+                                    const Roster& newest) {
+  std::vector<Receipt> sound;
+  std::string first_problem;
+  for (const Receipt& receipt : receipts) {
+    const bool here = receipt.log == record.entry.log && receipt.seq == record.entry.seq;
+    const std::string problem =
+        here ? judge_receipt(receipt, newest).value_or("its signature is false") : "it is for another record";
+    if (problem.empty()) sound.push_back(receipt);
+    if (!problem.empty() && first_problem.empty())
+      first_problem = fmt::format("device {}'s receipt was set aside: {}", receipt.holder, problem);
+  }
+  record.caution += (record.caution.empty() || first_problem.empty() ? "" : "; ") + first_problem;
+  return sound;
+}
+
 }  // namespace
 
 RosterPtr Verifier::roster_of(const Entry& entry) const {
@@ -52,9 +73,15 @@ SignatureCheck Verifier::check_signature(const Entry& entry) const {
   const RosterPtr roster = roster_of(entry);
   const Bytes payload = encode_payload(entry);
   std::optional<TrueTime> made;
-  for (const Stamp& stamp : entry.stamps) made = std::max(made, earliest_instant(stamp.answer));
-  std::string caution = judge_signature(*newest_, roster->version(), entry.log.device,
-                                        signed_bytes(entry.log.device, payload), entry.signature, made);
+  std::optional<TrueTime> made_by;
+  for (const Stamp& stamp : entry.stamps) {
+    made = std::max(made, earliest_instant(stamp.answer));
+    if (const auto latest = latest_instant(stamp.answer))
+      made_by = std::min(made_by.value_or(*latest), *latest);
+  }
+  std::string caution =
+      judge_signature(*newest_, roster->version(), entry.log.device, signed_bytes(entry.log.device, payload),
+                      entry.signature, made, made_by);
   check_terms(entry.terms, *roster);
   if (entry.seq == 0 && entry.previous != Digest{}) throw NotProven("a log's first entry links to another");
   return {entry_hash(payload, roster->scheme()), std::move(caution)};
@@ -78,26 +105,34 @@ std::vector<PartPtr> Verifier::open_parts(const Entry& entry, std::size_t index)
   return opened;
 }
 
-void Verifier::check_stamp(const Entry& entry, std::size_t index) {
+std::vector<WitnessClaim> Verifier::check_stamp(const Entry& entry, std::size_t index) {
   const Answer& stated = entry.stamps.at(index).answer;
   const Reading reading{entry.log.device, entry.log.boot, stated.counter, stated.time};
-  const Answer derived = derive_answer(open_parts(entry, index), reading, *roster_of(entry));
+  const std::vector<PartPtr> parts = open_parts(entry, index);
+  const Answer derived = derive_answer(parts, reading, *roster_of(entry));
   if (const std::string_view field = first_difference(stated, derived); !field.empty()) {
     throw NotProven(fmt::format("the record's {} is not the one that its evidence gives", field));
   }
+  std::vector<WitnessClaim> claims = witness_claims(parts, reading);
+  require_unrefuted(corroborate(entry, index, {}, {}, claims));
+  return claims;
 }
 
-VerifiedRecord Verifier::verify(ByteView record) {
+VerifiedRecord Verifier::verify(ByteView record, std::span<const Receipt> receipts) {
   Record decoded = decode_record(record);
   SignatureCheck checked = check_signature(decoded.entry);
   if (decoded.entry.stamps.empty())
     throw NotProven("this entry of a log is soundly signed, but holds no stamp");
-  check_stamp(decoded.entry, decoded.index);
-  return {std::move(decoded), std::move(checked)};
+  const std::vector<WitnessClaim> claims = check_stamp(decoded.entry, decoded.index);
+  VerifiedRecord verified{std::move(decoded), std::move(checked)};
+  verified.corroboration = corroborate(verified.entry, verified.index, verified.hash,
+                                       sound_receipts(verified, receipts, *newest_), claims);
+  require_unrefuted(verified.corroboration);
+  return verified;
 }
 
-VerifiedRecord verify_record(ByteView record, RosterPtr newest) {
-  return Verifier(std::move(newest)).verify(record);
+VerifiedRecord verify_record(ByteView record, RosterPtr newest, std::span<const Receipt> receipts) {
+  return Verifier(std::move(newest)).verify(record, receipts);
 }
 
 }  // namespace meshtime

@@ -5,17 +5,20 @@
 #include <string>
 #include <utility>
 
-#include "device/evidence/evidence.h"
+#include "device/record/corroboration.h"
 #include "device/record/record.h"
 
 namespace meshtime {
 
 struct SignatureCheck {
-  Digest hash{};        ///< The entry's.
-  std::string caution;  ///< To show to the user, if the key has since been revoked or was already retired.
+  Digest hash{};  ///< The entry's.
+  std::string
+      caution;  ///< To show to the user, if a key was not in good standing or a receipt was set aside.
 };
 
-struct VerifiedRecord : Record, SignatureCheck {};
+struct VerifiedRecord : Record, SignatureCheck {
+  Corroboration corroboration;
+};
 
 /// Each entry is judged by the version of the roster that it names, so it outlives its key. Failures throw
 /// NotProven with the cause. Remembers opened parts, so it is not thread-safe: use one for each thread.
@@ -26,13 +29,15 @@ class Verifier {
   /// `newest` is any version of the mine's roster that is no older than the records.
   explicit Verifier(RosterPtr newest) : newest_(std::move(newest)) {}
 
-  /// Checks everything about the record of a stamp. Throws BadInput for what is no record at all.
-  VerifiedRecord verify(ByteView record);
+  /// Checks everything about the record of a stamp, and holds it against the receipts, which are untrusted.
+  /// Throws BadInput for what is no record at all.
+  VerifiedRecord verify(ByteView record, std::span<const Receipt> receipts = {});
 
   /// Checks an entry's terms and signature, and that its device had not been revoked by then.
   [[nodiscard]] SignatureCheck check_signature(const Entry& entry) const;
-  /// Checks the signatures in a stamp's evidence, and that they give exactly its answer.
-  void check_stamp(const Entry& entry, std::size_t index);
+  /// Checks the signatures in a stamp's evidence, and that they give exactly its answer. Returns what its
+  /// witnesses claimed, of which at most one contradicts it.
+  std::vector<WitnessClaim> check_stamp(const Entry& entry, std::size_t index);
   /// The evidence of a stamp, opened.
   std::vector<PartPtr> open_parts(const Entry& entry, std::size_t index);
   /// The roster that an entry was signed under.
@@ -45,6 +50,6 @@ class Verifier {
 };
 
 /// `Verifier::verify`, for one record.
-VerifiedRecord verify_record(ByteView record, RosterPtr newest);
+VerifiedRecord verify_record(ByteView record, RosterPtr newest, std::span<const Receipt> receipts = {});
 
 }  // namespace meshtime

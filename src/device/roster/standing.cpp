@@ -14,8 +14,28 @@ std::optional<TrueTime> earliest_instant(const Answer& answer) {
   return std::nullopt;
 }
 
+std::optional<TrueTime> latest_instant(const Answer& answer) {
+  if (answer.true_interval) return answer.true_interval->latest;
+  if (answer.interval) return TrueTime{answer.interval->latest.ns};
+  return std::nullopt;
+}
+
+std::string judge_key_dates(const KeyTerm& term, DeviceId device, std::optional<TrueTime> made,
+                            std::optional<TrueTime> made_by) {
+  if (term.began && made_by && Wide{made_by->ns} + kKeyDateSlack < term.began->ns) {
+    return fmt::format(
+        "it is dated before {}, when the key of device {} that signed it came in, so one of those dates is "
+        "false",
+        format_utc(term.began->ns), device);
+  }
+  if (!term.ended || !made || *made < *term.ended) return {};
+  return fmt::format("it is dated after {}, when the key of device {} that signed it was {}",
+                     format_utc(term.ended->ns), device, term.revoked ? "revoked" : "retired");
+}
+
 std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceId device, ByteView message,
-                            const Signature& signature, std::optional<TrueTime> made) {
+                            const Signature& signature, std::optional<TrueTime> made,
+                            std::optional<TrueTime> made_by) {
   const RosterPtr named = newest.at_version(version);
   if (!named) {
     throw NotProven(fmt::format("it names roster version {}, and this roster file ends at version {}",
@@ -24,7 +44,8 @@ std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceI
   const std::vector<KeyTerm> held = newest.keys(device);
   for (const KeyTerm& term : held) {
     if (!is_live(*named, device, term.key) || !newest.scheme().verify(term.key, message, signature)) continue;
-    if (!term.ended) return {};
+    std::string too_early = judge_key_dates(term, device, std::nullopt, made_by);
+    if (!term.ended) return too_early;
     // A revocation dates from the end of the newest key, even if this one was retired before.
     const TrueTime ended = held.front().ended.value_or(*term.ended);
     const bool late = made && *made >= ended;
@@ -32,6 +53,7 @@ std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceI
     if (term.revoked && late) {
       throw NotProven(fmt::format("it is dated after {}, when device {}'s key was revoked", since, device));
     }
+    if (!too_early.empty()) return too_early;
     if (term.revoked) {
       return fmt::format(
           "device {}'s key was revoked from {}; whoever holds it could have backdated this, so rely on it "

@@ -9,14 +9,25 @@ namespace meshtime {
 /// The earliest that an answer can have been given: by true time, or by mesh time where it has no other.
 std::optional<TrueTime> earliest_instant(const Answer& answer);
 
+/// The latest, on the same scale.
+std::optional<TrueTime> latest_instant(const Answer& answer);
+
+/// How far the authority's clock may be ahead of the mine's when it dates a new key.
+inline constexpr Nanos kKeyDateSlack = 600 * kSecond;
+
 /// Checks a statement that names roster `version` and dates itself no earlier than `made`. A thief can name
 /// any old version, so the key is also held against `newest`.
 ///
 /// Throws NotProven if `newest` lacks `version`, if no key that was live in it made the signature, or if the
 /// device had been revoked by `made`. Otherwise returns a caution to show, which is empty for a key in good
-/// standing, and for one that was retired after `made`.
+/// standing, and for one that was retired after `made`. It also cautions if the key came in after `made_by`.
 std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceId device, ByteView message,
-                            const Signature& signature, std::optional<TrueTime> made);
+                            const Signature& signature, std::optional<TrueTime> made,
+                            std::optional<TrueTime> made_by = std::nullopt);
+
+/// Why a key cannot have signed something dated from `made` to `made_by`, or empty if it can.
+std::string judge_key_dates(const KeyTerm& term, DeviceId device, std::optional<TrueTime> made,
+                            std::optional<TrueTime> made_by);
 
 /// For a device whose statements are evidence for an answer: a caution if it had been revoked by `made`,
 /// which a sound issuer may not yet have heard. Otherwise empty.

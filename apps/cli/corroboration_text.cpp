@@ -1,0 +1,89 @@
+#include "corroboration_text.h"
+
+#include <fmt/format.h>
+
+#include "common/utc/utc.h"
+#include "inquiry/names.h"
+#include "output.h"
+
+namespace meshtime::cli {
+namespace {
+
+std::string list_devices(const std::set<DeviceId>& devices, const Roster& roster) {
+  std::vector<std::string> names;
+  for (const DeviceId device : devices) names.push_back(inquiry::describe_device(roster, device));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+Json to_json(const std::set<DeviceId>& devices) {
+  Json list = Json::array();
+  for (const DeviceId device : devices) list.push(device);
+  return list;
+}
+
+template <class T>
+void set_edges(Json& json, const std::string& prefix, const std::optional<Interval<T>>& bounds) {
+  json.set(prefix + "earliest_ns", bounds ? Json::nanos(bounds->earliest.ns) : Json());
+  json.set(prefix + "latest_ns", bounds ? Json::nanos(bounds->latest.ns) : Json());
+}
+
+template <class T>
+void print_bounds(std::string_view scale, const std::optional<Interval<T>>& bounds) {
+  if (bounds) {
+    print_row(scale,
+              fmt::format("{} +- {}", format_utc(bounds->middle().ns), format_span(bounds->half_width())));
+  }
+}
+
+void print_neighbours(const VerifiedRecord& record, const Roster& roster) {
+  const Corroboration& said = record.corroboration;
+  if (said.holders.empty()) {
+    return print_row("Receipts", "none came with the record, so its time is the issuer's word");
+  }
+  print_row("Receipts", list_devices(said.holders, roster));
+  print_bounds("Interval", said.bounds.interval);
+  print_bounds("Group interval", said.bounds.group_interval);
+  print_bounds("True time", said.bounds.true_interval);
+  if (!is_vouched_for(record)) {
+    print_row("Time", said.vouching.empty()
+                          ? "no neighbour vouches for it, so it is the issuer's word"
+                          : "one neighbour vouches for it, and one may lie, so it is the issuer's word");
+  }
+  if (said.existed_by) print_row("Existed by", format_utc(said.existed_by->ns));
+  if (said.most_backdated) {
+    print_row("Backdating",
+              fmt::format("at most {}: the neighbours had the record that soon after its stated time",
+                          format_span(*said.most_backdated)));
+  }
+}
+
+}  // namespace
+
+bool is_vouched_for(const VerifiedRecord& record) { return record.corroboration.vouching.size() > 1; }
+
+void print_both_bounds(const VerifiedRecord& record, const Roster& roster) {
+  print_line("\nIf the issuer was sound");
+  print_rows(record.stamp().answer);
+  print_line("\nEven if it was not, by its neighbours' signatures");
+  print_neighbours(record, roster);
+}
+
+Json with_neighbours(Json json, const VerifiedRecord& record, const Roster& roster) {
+  const Corroboration& said = record.corroboration;
+  Json neighbours = Json::object()
+                        .set("holders", to_json(said.holders))
+                        .set("vouching", to_json(said.vouching))
+                        .set("contradicting", to_json(said.contradicting));
+  set_edges(neighbours, "", said.bounds.interval);
+  set_edges(neighbours, "group_", said.bounds.group_interval);
+  set_edges(neighbours, "true_", said.bounds.true_interval);
+  neighbours.set("existed_by_ns", said.existed_by ? Json::nanos(said.existed_by->ns) : Json())
+      .set("most_backdated_ns", Json::nanos(said.most_backdated));
+  return json.set("era", record.stamp().answer.era)
+      .set("label", record.stamp().label)
+      .set("device_name", roster.entry(record.entry.log.device).value_or(RosterEntry{}).name)
+      .set("issuers_word", !is_vouched_for(record))
+      .set("neighbours", neighbours);
+}
+
+}  // namespace meshtime::cli

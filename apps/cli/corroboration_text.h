@@ -1,0 +1,17 @@
+// What neighbours signed about a stamp, as `verify` and `explain` show it.
+#pragma once
+
+#include "device/record/verify.h"
+#include "json.h"
+
+namespace meshtime::cli {
+
+/// Whether two neighbours bear out the stamp's time.
+bool is_vouched_for(const VerifiedRecord& record);
+
+/// The stamp's own bounds, then the neighbours', under a heading each.
+void print_both_bounds(const VerifiedRecord& record, const Roster& roster);
+/// Sets `label`, `device_name`, `issuers_word` and `neighbours`.
+Json with_neighbours(Json json, const VerifiedRecord& record, const Roster& roster);
+
+}  // namespace meshtime::cli

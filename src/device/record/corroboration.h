@@ -1,0 +1,42 @@
+// Holds a stamp against what its issuer's neighbours signed. See docs/evidence.md.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "device/evidence/claims.h"
+#include "device/record/entry.h"
+#include "device/record/receipt.h"
+
+namespace meshtime {
+
+/// A stamp that neighbours first saw longer than this after its stated time gets a caution.
+inline constexpr Nanos kUsualAge = 5 * kSecond;
+
+/// Each bound is the second best that the holders signed, so it holds even if the issuer and one of them
+/// lied. A bound that only one of them signed is absent.
+struct Corroboration {
+  std::set<DeviceId> holders;        ///< Signed a receipt for this entry.
+  std::set<DeviceId> vouching;       ///< Those of them that bound its time, and agree with the stamp.
+  std::set<DeviceId> contradicting;  ///< Signed something that cannot be true if the stamp is.
+  std::string contradiction;         ///< What the first of those signed, for people.
+  bool postdated = false;            ///< One of them held the entry before its stated time.
+  ReadingBounds bounds;              ///< Without `age`.
+  std::optional<MeshTime> existed_by;
+  /// The record existed at most this long after the end of each stated interval that the holders speak of.
+  std::optional<Nanos> most_backdated;
+
+  /// One witness may be the liar, so it takes two.
+  [[nodiscard]] bool refutes() const { return contradicting.size() > 1; }
+  /// Empty if nobody contradicts the stamp.
+  [[nodiscard]] std::string dispute() const;
+  /// Empty unless the stamp was first seen unusually late.
+  [[nodiscard]] std::string lateness() const;
+};
+
+/// Checks no signature. `hash` is the entry's, and the receipts are for its place in its log.
+Corroboration corroborate(const Entry& entry, std::size_t index, const Digest& hash,
+                          std::span<const Receipt> receipts, std::span<const WitnessClaim> claims = {});
+
+}  // namespace meshtime
