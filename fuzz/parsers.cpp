@@ -50,7 +50,7 @@ void use_roster(const Roster& roster) {
   }
   for (const DeviceId voter : roster.voters()) ensure(voter < roster.size(), "voters are in the roster");
   ensure(open_roster(roster_bytes(roster), credulous_scheme())->head() == roster.head(), "a roster reopens");
-  (void)next_voters(roster);
+  (void)next_voters(roster, all_devices(roster));
   ensure(Pace(roster.rules()).period > 0, "any rules that a roster may state give a pace");
 }
 
@@ -93,7 +93,7 @@ void records(ByteView input) {
 void rosters(ByteView input) {
   allowing_refusal([&] { use_roster(*open_roster(input, nullptr, credulous_scheme())); });
   allowing_refusal([&] { use_roster(*sample_roster()->extended(input)); });
-  allowing_refusal([&] { (void)new_entries(*sample_roster(), parse_device_list(as_text(input)).devices); });
+  allowing_refusal([&] { (void)list_changes(*sample_roster(), parse_device_list(as_text(input)).devices); });
 }
 
 void local(ByteView input) {

@@ -2,18 +2,22 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
+
+#include "common/base/error.h"
 #include "common/utc/utc.h"
 #include "host/os/host_clock.h"
+#include "host/provision/device_list.h"
 #include "output.h"
 
 namespace meshtime::cli {
 
 void add_roster_commands(Commands& commands) {
-  commands.push_back({"roster", "Create a mine, enrol its devices, and rotate or revoke their keys"});
+  commands.push_back({"roster", "Create a mine, enrol its devices, revoke them, and keep its voters alive"});
   add_roster_founding_commands(commands);
   add_roster_device_commands(commands);
   add_roster_update_commands(commands);
-  add_roster_reseat_command(commands);
+  add_roster_seat_commands(commands);
   add_roster_show_command(commands);
 }
 
@@ -23,25 +27,92 @@ Parameter mine_parameter() {
 
 TrueTime calendar_now() { return {tai_from_posix(read_clock(CLOCK_REALTIME))}; }
 
+Parameter date_parameter() {
+  return {"--date", Parameter::optional, "The time now, if this computer's clock is not to be trusted"};
+}
+
+Parameter alive_parameter() {
+  return {"--alive", Parameter::any_number,
+          "A device that is switched on; repeat it for each. It replaces the census"};
+}
+
+TrueTime founding_date(const Arguments& arguments, const Roster& roster) {
+  constexpr TrueTime kBeforeAnyMine{1'735'689'600 * kSecond};  // 2025
+  const bool given = arguments.has("--date");
+  const TrueTime date =
+      given ? TrueTime{parse_time(arguments.text("--date"), zone()).earliest} : calendar_now();
+  const bool draft = roster.version() == roster_format::kDraftVersion;
+  const TrueTime least = draft ? kBeforeAnyMine : std::max(kBeforeAnyMine, roster.sealed());
+  if (date < least) {
+    throw BadInput(fmt::format("{} says {}, but it cannot be before {}: {}",
+                               given ? "--date" : "this computer's clock", zone().format(date.ns),
+                               zone().format(least.ns),
+                               given ? "correct it" : "set the clock, or give --date"));
+  }
+  // A date that is too late can never be taken back, and the earlier commands had this same clock or a
+  // better.
+  const TrueTime last = effective_time(roster, roster.version());
+  if (!given && last >= kBeforeAnyMine && draft && date - last > 366 * 86'400 * kSecond) {
+    throw BadInput(
+        fmt::format("this computer's clock says {}, over a year after the draft was last changed: if that "
+                    "is right, repeat it with --date",
+                    zone().format(date.ns)));
+  }
+  return date;
+}
+
+std::vector<DeviceId> named_devices(const Arguments& arguments, const std::string& parameter,
+                                    const Roster& roster) {
+  std::vector<DeviceId> devices;
+  for (const std::string& text : arguments.list(parameter)) devices.push_back(resolve_device(roster, text));
+  return devices;
+}
+
+std::string describe_devices(const Roster& roster, std::span<const DeviceId> devices) {
+  std::string text;
+  for (const DeviceId device : devices) text += (text.empty() ? "" : ", ") + describe_device(roster, device);
+  return text;
+}
+
+CalendarKind parse_calendar(const std::string& word) {
+  const auto* found = std::find(kCalendarKinds.begin(), kCalendarKinds.end(), word);
+  if (found == kCalendarKinds.end())
+    throw BadInput(fmt::format("a calendar is battery, saved or none, not '{}'", word));
+  return static_cast<CalendarKind>(found - kCalendarKinds.begin());
+}
+
+Nanos calendar_tick_from(const Arguments& arguments, const std::string& parameter) {
+  return std::llround(arguments.number(parameter, 1e-6, 60'000) * 1e6);
+}
+
 int report_change(const Arguments& arguments, const Mine& mine, const std::string& what,
-                  std::span<const DeviceId> devices) {
+                  std::span<const DeviceId> devices, bool installed) {
   const Roster& roster = mine.roster();
   const std::string file = mine.roster_file().string();
-  const bool reseat_due = next_voters(roster).has_value();
+  const bool reseat_due = mine.reseat_due();
   if (arguments.json()) {
     Json numbers = Json::array();
-    for (const DeviceId device : devices) numbers.push(device);
+    Json names = Json::array();
+    for (const DeviceId device : devices) {
+      numbers.push(device);
+      names.push(roster.entry(device).value_or(RosterEntry{}).name);
+    }
     print(Json::object()
               .set("roster", file)
               .set("authority", to_hex(roster.authority()))
               .set("version", roster.version())
+              .set("era", roster.era().number)
               .set("devices", numbers)
+              .set("names", names)
+              .set("installed", installed)
               .set("reseat_due", reseat_due));
     return kYes;
   }
   fmt::print("{}\n", what);
   if (mine.is_draft()) {
     fmt::print("{} is a draft. Enrol the first devices, then run `meshtime roster seal`.\n", file);
+  } else if (installed) {
+    fmt::print("{} is at version {}. The running device has it, and passes it on.\n", file, roster.version());
   } else if (roster.version() == roster_format::kFirstVersion) {
     fmt::print("{} is at version 1. Run `meshtime roster install` with it on each device.\n", file);
   } else {
@@ -50,7 +121,7 @@ int report_change(const Arguments& arguments, const Mine& mine, const std::strin
         "new one.\n",
         file, roster.version());
   }
-  if (reseat_due) fmt::print("The voters are no longer a fair sample: see `meshtime roster reseat`.\n");
+  if (reseat_due) fmt::print("The voters may no longer be a fair sample: see `meshtime roster reseat`.\n");
   return kYes;
 }
 

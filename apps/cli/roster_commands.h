@@ -3,6 +3,7 @@
 
 #include "command.h"
 #include "host/provision/mine.h"
+#include "running_device.h"
 
 namespace meshtime::cli {
 
@@ -12,14 +13,26 @@ void add_roster_founding_commands(Commands& commands);
 void add_roster_update_commands(Commands& commands);
 /// For use on a device.
 void add_roster_device_commands(Commands& commands);
-void add_roster_reseat_command(Commands& commands);
+void add_roster_seat_commands(Commands& commands);
 void add_roster_show_command(Commands& commands);
 
 Parameter mine_parameter();
 /// This host's calendar, as TAI.
 TrueTime calendar_now();
+/// `--date` if it is given, else this host's calendar. Throws BadInput for one that cannot be today's.
+TrueTime founding_date(const Arguments& arguments, const Roster& roster);
+Parameter date_parameter();
+Parameter alive_parameter();
+/// The devices that a parameter names.
+std::vector<DeviceId> named_devices(const Arguments& arguments, const std::string& parameter,
+                                    const Roster& roster);
+/// Their names and numbers, for people.
+std::string describe_devices(const Roster& roster, std::span<const DeviceId> devices);
+CalendarKind parse_calendar(const std::string& word);
+Nanos calendar_tick_from(const Arguments& arguments, const std::string& parameter);
+
 /// Prints what a command did to the mine's roster, and what to do next. Returns the exit code.
 int report_change(const Arguments& arguments, const Mine& mine, const std::string& what,
-                  std::span<const DeviceId> devices = {});
+                  std::span<const DeviceId> devices = {}, bool installed = false);
 
 }  // namespace meshtime::cli

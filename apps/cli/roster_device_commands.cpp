@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
-#include "host/ipc/connection.h"
 #include "host/os/files.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
@@ -13,9 +12,6 @@ namespace meshtime::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr Nanos kDaemonPatience = 10 * kSecond;
-constexpr std::size_t kOfferBytes = std::size_t{64} << 10U;
 
 int run_keygen(const Arguments& arguments) {
   const fs::path folder = arguments.device();
@@ -34,29 +30,6 @@ int run_keygen(const Arguments& arguments) {
   return kYes;
 }
 
-/// The version that the folder's daemon holds afterwards. Absent if none runs.
-std::optional<std::uint32_t> offer_to_daemon(const fs::path& folder, const Roster& roster) {
-  std::optional<ipc::Connection> daemon;
-  try {
-    daemon.emplace(folder);
-  } catch (const ipc::Unreachable&) {
-    return std::nullopt;
-  }
-  // The first offer is empty, and only learns where the daemon is.
-  for (Writer updates;;) {
-    const ipc::ReplyBody reply = daemon->call(ipc::OfferRoster{updates.take()}, kDaemonPatience);
-    if (const auto* refusal = std::get_if<ipc::Refusal>(&reply))
-      throw NotProven("the daemon refused: " + refusal->reason);
-    const std::uint32_t held = std::get<ipc::RosterTaken>(reply).version;
-    if (held >= roster.version()) return held;
-    updates = {};
-    for (std::uint32_t version = held + 1; version <= roster.version() && updates.view().size() < kOfferBytes;
-         ++version) {
-      updates.raw(roster.section(version));
-    }
-  }
-}
-
 int run_install(const Arguments& arguments) {
   const fs::path folder = arguments.device();
   const RosterPtr roster = load_roster(arguments.text("ROSTER"));
@@ -68,18 +41,20 @@ int run_install(const Arguments& arguments) {
     throw BadInput(fmt::format("this device's key, {}, is not in that roster: enrol it first", to_hex(key)));
   update_folder(folder, *roster);
   const std::uint32_t saved = load_roster(folder / kRosterFile)->version();
-  const std::optional<std::uint32_t> running = offer_to_daemon(folder, *roster);
+  const auto daemon = RunningDevice::find(folder, *roster);
+  const std::uint32_t running = daemon ? daemon->offer(*roster) : 0;
   if (arguments.json()) {
     print(Json::object()
               .set("device", *device)
+              .set("name", roster->entry(*device).value_or(RosterEntry{}).name)
               .set("authority", to_hex(roster->authority()))
               .set("version", saved)
-              .set("daemon_version", running));
+              .set("daemon_version", daemon ? Json(running) : Json()));
     return kYes;
   }
-  fmt::print("Device {} holds roster version {} of the authority {}.\n", *device, saved,
-             to_hex(roster->authority()));
-  fmt::print("{}\n", running ? "Its daemon has it, and passes it on." : "Its daemon is not running.");
+  fmt::print("This is {}. It holds roster version {} of the authority {}.\n",
+             describe_device(*roster, *device), saved, to_hex(roster->authority()));
+  fmt::print("{}\n", daemon ? "Its daemon has it, and passes it on." : "Its daemon is not running.");
   return kYes;
 }
 

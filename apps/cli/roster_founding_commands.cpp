@@ -17,11 +17,20 @@ namespace {
 constexpr Ratings kWired{.offset_ppb = 200 * kPpm,
                          .shock_ppb = 5 * kPpm,
                          .wander_ppb_s = 100,
-                         .vehicle_wander_ppb_s = 200,
+                         .vehicle_wander_ppb_s = 500,
                          .tick_ns = 1'000,
                          .fixed_delay_ns = 0,
                          .bit_rate = 0,
                          .max_frame_bytes = 1'200};
+
+/// The worst of ordinary battery hardware: a 32 kHz tuning fork far from 25 C, in a draught, and 802.15.4's
+/// frames.
+constexpr Ratings kRadio{.offset_ppb = 100 * kPpm,
+                         .shock_ppb = 5 * kPpm,
+                         .wander_ppb_s = 100,
+                         .vehicle_wander_ppb_s = 500,
+                         .tick_ns = 30'518,
+                         .max_frame_bytes = 116};
 
 struct RatingFlag {
   const char* name;
@@ -50,7 +59,11 @@ Ratings preset_ratings(const Arguments& arguments) {
   if (!arguments.has("--bit-rate") || !arguments.has("--fixed-delay-us")) {
     throw BadInput("--preset radio needs --bit-rate and --fixed-delay-us, from the radio's data sheet");
   }
-  return {};
+  if (!arguments.has("--tick-ns"))
+    warn(
+        "without --tick-ns the counters count as 32 kHz ones, which adds some 60 us to the bound at every "
+        "hop");
+  return kRadio;
 }
 
 MineRules rules_from(const Arguments& arguments) {
@@ -64,6 +77,8 @@ MineRules rules_from(const Arguments& arguments) {
   }
   rules.tolerated_faults = static_cast<int>(arguments.integer("--tolerated-faults", 0, 1));
   rules.frames_per_ks = std::llround(arguments.number("--frames-per-s", 0.1, 20) * 1e3);
+  rules.calendar = parse_calendar(arguments.text("--calendar"));
+  rules.calendar_tick = calendar_tick_from(arguments, "--calendar-tick-ms");
   return rules;
 }
 
@@ -72,45 +87,51 @@ int run_init(const Arguments& arguments) {
   return report_change(arguments, mine, "Created the authority " + to_hex(mine.roster().authority()));
 }
 
-std::vector<RosterEntry> listed_entries(const std::string& file, const Roster& roster) {
+ListChanges listed_entries(const std::string& file, const Roster& roster) {
   const MappedFile mapped = map_file(file, kMaxDeviceListBytes);
   try {
     const DeviceList list = parse_device_list(std::string(mapped.bytes.begin(), mapped.bytes.end()));
     if (!list.ignored_columns.empty()) {
       warn(fmt::format("{}: ignoring the columns {}", file, fmt::join(list.ignored_columns, ", ")));
     }
-    return new_entries(roster, list.devices);
+    return list_changes(roster, list.devices);
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{}: {}", file, error.what()));
   }
 }
 
-std::vector<RosterEntry> entries_from(const Arguments& arguments, const Roster& roster) {
-  const bool described = arguments.has("KEY") || arguments.has("--name") || arguments.has("--role");
+ListChanges entries_from(const Arguments& arguments, const Roster& roster) {
+  const bool described =
+      arguments.has("KEY") || arguments.has("--name") || arguments.has("--role") || arguments.has("--place");
   if (arguments.has("--csv") == described)
-    throw BadInput("give either a KEY, with --name and --role, or --csv FILE");
+    throw BadInput("give either a KEY, with --name, --role and --place, or --csv FILE");
   if (!described) return listed_entries(arguments.text("--csv"), roster);
   const auto given = [&](const char* name) { return arguments.has(name) ? arguments.text(name) : ""; };
-  const ListedDevice device{.entry = parse_entry(arguments.text("KEY"), given("--name"), given("--role"))};
-  return new_entries(roster, {&device, 1});
+  const ListedDevice device{
+      .entry = parse_entry(arguments.text("KEY"), given("--name"), given("--role"), given("--place"))};
+  return list_changes(roster, {&device, 1});
 }
 
 int run_enrol(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
-  const std::vector<RosterEntry> entries = entries_from(arguments, mine.roster());
-  if (entries.empty()) return report_change(arguments, mine, "Nothing is new.");
+  const auto [entries, amended] = entries_from(arguments, mine.roster());
+  if (!amended.empty()) mine.amend(amended, calendar_now());
+  const std::string also =
+      amended.empty() ? "" : fmt::format("Changed the place or role of {} devices. ", amended.size());
+  if (entries.empty()) return report_change(arguments, mine, also + "No device is new.");
   std::vector<DeviceId> numbers(entries.size());
   std::iota(numbers.begin(), numbers.end(), mine.roster().size());
   mine.enrol(entries, calendar_now());
   const std::string what = numbers.size() == 1
-                               ? fmt::format("Enrolled device {}.", numbers.front())
+                               ? fmt::format("Enrolled {}.", describe_devices(mine.roster(), numbers))
                                : fmt::format("Enrolled devices {} to {}.", numbers.front(), numbers.back());
-  return report_change(arguments, mine, what, numbers);
+  return report_change(arguments, mine, also + what, numbers);
 }
 
 int run_seal(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
-  mine.seal(calendar_now());
+  mine.seal(founding_date(arguments, mine.roster()), named_devices(arguments, "--alive", mine.roster()));
+  if (arguments.has("--alive")) mine.note_seats_fair();
   const Roster& roster = mine.roster();
   if (roster.rules().tolerated_faults > 0 && roster.faulty_voters() == 0) {
     warn(
@@ -119,7 +140,10 @@ int run_seal(const Arguments& arguments) {
   }
   return report_change(
       arguments, mine,
-      fmt::format("Sealed {} devices, with {} voters.", roster.size(), roster.voters().size()));
+      fmt::format(
+          "Sealed {} devices at {}. Check that date: no earlier time will ever be believed.\n"
+          "Mine-wide time needs {} of the {} voters switched on. With fewer, run `meshtime roster new-era`.",
+          roster.size(), zone().format(roster.sealed().ns), roster.quorum(), roster.voters().size()));
 }
 
 }  // namespace
@@ -130,7 +154,10 @@ void add_roster_founding_commands(Commands& commands) {
       {"--preset", Parameter::optional,
        "wired (Linux hosts on a network) or radio. Options below override it", "wired"},
       {"--tolerated-faults", Parameter::optional, "Liars in a neighbourhood: 1, or 0 for a thin mesh", "1"},
-      {"--frames-per-s", Parameter::optional, "Each device's budget of time frames", "2"}};
+      {"--frames-per-s", Parameter::optional, "Each device's budget of time frames", "2"},
+      {"--calendar", Parameter::optional,
+       "In a power cut the worst calendar runs on (battery), stands still (saved) or is lost (none)", "none"},
+      {"--calendar-tick-ms", Parameter::optional, "The coarsest calendar's resolution", "1000"}};
   for (const RatingFlag& flag : kRatingFlags) init.push_back({flag.name, Parameter::optional, flag.help});
   commands.push_back({"roster init", "Create a mine's authority, and fix its ratings", init, run_init});
   commands.push_back({"roster enrol",
@@ -138,10 +165,18 @@ void add_roster_founding_commands(Commands& commands) {
                       {mine_parameter(),
                        {"KEY", Parameter::optional, "The public key that `roster keygen` printed"},
                        {"--name", Parameter::optional, "For people; up to 31 bytes"},
-                       {"--role", Parameter::optional, "fixed (the default), anchor, vehicle or collector"},
-                       {"--csv", Parameter::optional, "A file with the columns key, name and role"}},
+                       {"--role", Parameter::optional,
+                        "fixed (the default), anchor, gateway, anchor+gateway, vehicle or collector"},
+                       {"--place", Parameter::optional, "Where it is; up to 60 bytes"},
+                       {"--csv", Parameter::optional, "A file with the columns key, name, role and place"}},
                       run_enrol});
-  commands.push_back({"roster seal", "Draw the voters and sign version 1", {mine_parameter()}, run_seal});
+  commands.push_back({"roster seal",
+                      "Draw the voters and sign version 1",
+                      {mine_parameter(),
+                       date_parameter(),
+                       {"--alive", Parameter::any_number,
+                        "A device that will be switched on at once; repeat it for each (default: all)"}},
+                      run_seal});
 }
 
 }  // namespace meshtime::cli

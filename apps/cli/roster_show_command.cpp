@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 
 #include "common/base/error.h"
-#include "common/utc/utc.h"
+#include "device/roster/rules.h"
 #include "host/provision/device_list.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
@@ -18,10 +18,6 @@ std::string_view standing_of(const Roster& roster, DeviceId device) {
   const std::vector<KeyTerm> held = roster.keys(device);
   if (held.front().revoked) return "revoked";
   return held.size() > 1 && !held[1].ended ? "rotating" : "good";
-}
-
-bool is_voter(const Roster& roster, DeviceId device) {
-  return std::find(roster.voters().begin(), roster.voters().end(), device) != roster.voters().end();
 }
 
 struct Step {
@@ -62,15 +58,18 @@ Json to_json(const MineRules& rules) {
       .set("bit_rate", rated.bit_rate)
       .set("max_frame_bytes", rated.max_frame_bytes)
       .set("tolerated_faults", rules.tolerated_faults)
-      .set("frames_per_ks", rules.frames_per_ks);
+      .set("frames_per_ks", rules.frames_per_ks)
+      .set("calendar", kCalendarKinds.at(static_cast<std::size_t>(rules.calendar)))
+      .set("calendar_tick_ns", Json::nanos(rules.calendar_tick));
 }
 
-void print_json(const Roster& roster) {
+void print_json(const Roster& roster, bool due) {
   Json devices = Json::array();
   for (DeviceId device = 0; const auto entry = roster.entry(device); ++device) {
     devices.push(Json::object()
                      .set("device", device)
                      .set("name", entry->name)
+                     .set("place", entry->place)
                      .set("role", role_of(*entry))
                      .set("standing", standing_of(roster, device))
                      .set("key", to_hex(entry->key)));
@@ -89,23 +88,28 @@ void print_json(const Roster& roster) {
             .set("version", roster.version())
             .set("head", to_hex(roster.head()))
             .set("rules", to_json(roster.rules()))
+            .set("sealed_ns", Json::nanos(roster.sealed().ns))
+            .set("era", roster.era().number)
+            .set("era_date_ns", Json::nanos(roster.era().date.ns))
             .set("seating", roster.seating())
             .set("voters", to_json(roster.voters()))
             .set("quorum", roster.quorum())
             .set("faulty_voters", roster.faulty_voters())
-            .set("reseat_due", next_voters(roster).has_value())
+            .set("reseat_due", due)
             .set("devices", devices)
             .set("history", history));
 }
 
-void print_summary(const Roster& roster) {
+void print_summary(const Roster& roster, bool due) {
   const MineRules& rules = roster.rules();
   const Ratings& rated = rules.ratings;
   const auto thousandths = [](std::int64_t value) { return static_cast<double>(value) / 1e3; };
   std::map<std::string_view, int> counts;
-  for (DeviceId device = 0; const auto entry = roster.entry(device); ++device) {
+  for (DeviceId device = 0; auto entry = roster.entry(device); ++device) {
     ++counts[standing_of(roster, device)];
-    if (!entry->revoked) ++counts[role_of(*entry)];
+    if (entry->revoked) continue;
+    if (std::exchange(entry->gateway, false)) ++counts["gateway"];
+    ++counts[role_of(*entry)];
   }
   print_row("authority", to_hex(roster.authority()));
   print_row("version",
@@ -113,14 +117,19 @@ void print_summary(const Roster& roster) {
   print_row("devices",
             fmt::format("{} fixed, {} anchors, {} vehicles, {} collectors; {} revoked", counts["fixed"],
                         counts["anchor"], counts["vehicle"], counts["collector"], counts["revoked"]));
+  if (counts["gateway"] > 0) print_row("gateways", std::to_string(counts["gateway"]));
+  print_row("era", fmt::format("{}, from {}", roster.era().number, zone().format(roster.era().date.ns)));
   if (counts["rotating"] > 0)
     print_row("rotating", fmt::format("{} with an old key to retire", counts["rotating"]));
   print_row("voters", fmt::format("{}, quorum {}, up to {} faulty{}", roster.voters().size(), roster.quorum(),
-                                  roster.faulty_voters(), next_voters(roster) ? "; a reseat is due" : ""));
+                                  roster.faulty_voters(), due ? "; a reseat is due" : ""));
   print_row("oscillators",
             fmt::format("offset {} ppm, shock {} ppm, wander {} ppb/s (vehicles {}), tick {} ns",
                         thousandths(rated.offset_ppb), thousandths(rated.shock_ppb), rated.wander_ppb_s,
                         rated.vehicle_wander_ppb_s, rated.tick_ns));
+  print_row("calendars",
+            fmt::format("{}, tick {} ms", kCalendarKinds.at(static_cast<std::size_t>(rules.calendar)),
+                        static_cast<double>(rules.calendar_tick) / 1e6));
   print_row("frames", fmt::format("fixed delay {} us, bit rate {}, up to {} bytes, {} a second",
                                   thousandths(rated.fixed_delay_ns), rated.bit_rate, rated.max_frame_bytes,
                                   thousandths(rules.frames_per_ks)));
@@ -128,26 +137,24 @@ void print_summary(const Roster& roster) {
 }
 
 void print_devices(const Roster& roster) {
-  constexpr std::string_view kRow = "{:>7}  {:<9}  {:<8}  {:<5}  {:<64}  {}\n";
+  constexpr std::string_view kRow = "{:>7}  {:<14}  {:<8}  {:<5}  {:<64}  {:<20}  {}\n";
   fmt::print("\n");
-  fmt::print(kRow, "device", "role", "standing", "voter", "key", "name");
-  for (DeviceId device = 0; auto entry = roster.entry(device); ++device) {
-    std::replace_if(
-        entry->name.begin(), entry->name.end(),
-        [](unsigned char letter) { return std::iscntrl(letter) != 0; }, '?');
+  fmt::print(kRow, "device", "role", "standing", "voter", "key", "name", "place");
+  for (DeviceId device = 0; const auto entry = roster.entry(device); ++device) {
     fmt::print(kRow, device, role_of(*entry), standing_of(roster, device),
-               is_voter(roster, device) ? "yes" : "", to_hex(entry->key), entry->name);
+               is_voter(roster, device) ? "yes" : "", to_hex(entry->key), printable(entry->name),
+               printable(entry->place));
   }
 }
 
 void print_history(const Roster& roster) {
-  constexpr std::string_view kRow = "{:>7}  {:<30}  {:<6}  {}\n";
+  constexpr std::string_view kRow = "{:>7}  {:<30}  {:<8}  {}\n";
   fmt::print("\n");
   fmt::print(kRow, "version", "effective", "change", "devices");
   for (std::uint32_t version = roster_format::kFirstVersion; version <= roster.version(); ++version) {
     const Step step = step_to(roster, version);
-    fmt::print(kRow, version, format_utc(effective_time(roster, version).ns), step.change,
-               fmt::join(step.devices, " "));
+    fmt::print(kRow, version, zone().format(effective_time(roster, version).ns), step.change,
+               describe_devices(roster, step.devices));
   }
 }
 
@@ -162,11 +169,12 @@ int run_show(const Arguments& arguments) {
     roster = roster->at_version(
         static_cast<std::uint32_t>(arguments.integer("--at-version", 1, roster->version())));
   }
+  const bool due = reseat_due(*roster, file.parent_path());
   if (arguments.json()) {
-    print_json(*roster);
+    print_json(*roster, due);
     return kYes;
   }
-  print_summary(*roster);
+  print_summary(*roster, due);
   if (arguments.has("--devices")) print_devices(*roster);
   if (arguments.has("--history")) print_history(*roster);
   return kYes;

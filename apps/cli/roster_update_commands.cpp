@@ -1,27 +1,12 @@
-// `meshtime roster rotate`, `retire` and `revoke`.
+// `meshtime roster rotate`, `retire`, `place`, `gateway` and `calendar`.
 #include <fmt/format.h>
 
-#include "common/base/error.h"
-#include "common/utc/utc.h"
 #include "host/provision/device_list.h"
 #include "host/provision/keys.h"
-#include "output.h"
 #include "roster_commands.h"
 
 namespace meshtime::cli {
 namespace {
-
-std::vector<DeviceId> named_devices(const Arguments& arguments, const Roster& roster) {
-  std::vector<DeviceId> devices;
-  for (const std::string& text : arguments.list("DEVICE")) devices.push_back(resolve_device(roster, text));
-  return devices;
-}
-
-TrueTime parse_past_time(const std::string& text) {
-  const Nanos tai = parse_time(text, zone()).earliest;
-  if (tai > calendar_now().ns) throw BadInput("--effective is in the future: a revocation cannot wait");
-  return {tai};
-}
 
 int run_rotate(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
@@ -30,40 +15,56 @@ int run_rotate(const Arguments& arguments) {
   mine.commit(mine.authority(calendar_now()).rotate(mine.roster(), {&next, 1}));
   return report_change(
       arguments, mine,
-      fmt::format("Device {} has two live keys. End the old one with `meshtime roster retire` "
+      fmt::format("There are two live keys for {}. End the old one with `meshtime roster retire` "
                   "once this update has spread.",
-                  next.device),
+                  describe_device(mine.roster(), next.device)),
       {&next.device, 1});
 }
 
 int run_retire(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
-  const std::vector<DeviceId> devices = named_devices(arguments, mine.roster());
+  const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
   mine.commit(mine.authority(calendar_now()).retire(mine.roster(), devices));
   return report_change(arguments, mine,
-                       fmt::format("Retired the old key of device {}.", fmt::join(devices, ", ")), devices);
+                       fmt::format("Retired the old key of {}.", describe_devices(mine.roster(), devices)),
+                       devices);
 }
 
-int run_revoke(const Arguments& arguments) {
+int run_place(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
-  const std::vector<DeviceId> devices = named_devices(arguments, mine.roster());
-  const TrueTime effective =
-      arguments.has("--effective") ? parse_past_time(arguments.text("--effective")) : calendar_now();
-  RosterPtr next = mine.authority(effective).revoke(mine.roster(), devices);
-  const std::span<const DeviceId> voters = next->voters();
-  const auto standing = static_cast<std::size_t>(std::count_if(
-      voters.begin(), voters.end(), [&](DeviceId voter) { return !next->keys(voter).front().revoked; }));
-  // Seats change only with a quorum's consent, so the mine could never recover from this.
-  if (standing < next->quorum()) {
-    throw BadInput(
-        fmt::format("that would leave {} voters, and a quorum is {}. Revoke fewer and reseat in "
-                    "between, or rotate the device to a new key and retire the old one",
-                    standing, next->quorum()));
-  }
-  mine.commit(std::move(next));
+  const DeviceId device = resolve_device(mine.roster(), arguments.text("DEVICE"));
+  RosterEntry entry = mine.roster().entry(device).value_or(RosterEntry{});
+  entry.place = parse_place(arguments.text("PLACE"));
+  mine.amend({{device, entry}}, calendar_now());
   return report_change(
       arguments, mine,
-      fmt::format("Revoked device {} from {}.", fmt::join(devices, ", "), format_utc(effective.ns)), devices);
+      fmt::format("The place of {} is '{}'.", describe_device(mine.roster(), device), entry.place),
+      {&device, 1});
+}
+
+int run_gateway(const Arguments& arguments) {
+  Mine mine(arguments.text("--mine"));
+  const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
+  const bool gateway = !arguments.has("--off");
+  std::map<DeviceId, RosterEntry> wanted;
+  for (const DeviceId device : devices) {
+    wanted[device] = mine.roster().entry(device).value_or(RosterEntry{});
+    wanted[device].gateway = gateway;
+  }
+  mine.amend(wanted, calendar_now());
+  return report_change(arguments, mine,
+                       fmt::format("{} a gateway: {}.", gateway ? "Now" : "No longer",
+                                   describe_devices(mine.roster(), devices)),
+                       devices);
+}
+
+int run_calendar(const Arguments& arguments) {
+  Mine mine(arguments.text("--mine"));
+  mine.rate_calendar(parse_calendar(arguments.text("KIND")), calendar_tick_from(arguments, "--tick-ms"),
+                     calendar_now());
+  return report_change(arguments, mine,
+                       fmt::format("Rated the calendars as {}, with a tick of {} ms.", arguments.text("KIND"),
+                                   arguments.text("--tick-ms")));
 }
 
 }  // namespace
@@ -80,13 +81,24 @@ void add_roster_update_commands(Commands& commands) {
                       "End a rotation: stop accepting the old key",
                       {mine_parameter(), {"DEVICE", Parameter::one_or_more, which}},
                       run_retire});
-  commands.push_back({"roster revoke",
-                      "Shut a lost or stolen device out for good",
+  commands.push_back({"roster place",
+                      "Say where a device is",
+                      {mine_parameter(),
+                       {"DEVICE", Parameter::required, which},
+                       {"PLACE", Parameter::required, "Up to 60 bytes"}},
+                      run_place});
+  commands.push_back({"roster gateway",
+                      "Say that fixed devices have a cable to the archive",
                       {mine_parameter(),
                        {"DEVICE", Parameter::one_or_more, which},
-                       {"--effective", Parameter::optional,
-                        "When it was last in safe hands, like 2027-01-31T06:26:00Z (default: now)"}},
-                      run_revoke});
+                       {"--off", Parameter::flag, "They no longer have"}},
+                      run_gateway});
+  commands.push_back({"roster calendar",
+                      "Rate what the worst device's calendar does in a power cut",
+                      {mine_parameter(),
+                       {"KIND", Parameter::required, "battery (it runs on), saved (it stands still) or none"},
+                       {"--tick-ms", Parameter::optional, "The coarsest calendar's resolution", "1000"}},
+                      run_calendar});
 }
 
 }  // namespace meshtime::cli

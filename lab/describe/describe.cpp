@@ -159,10 +159,13 @@ std::optional<check::PowerRow> describe_power(const Scenario& scenario, DeviceNu
       drawn.flash, drawn.base,      drawn.busy_share, scenario.power->battery_mah};
 }
 
-check::Seating describe_seating(const Cast& cast, const Roster& roster) {
-  check::Seating seating{.era = roster.era().number, .quorum = roster.quorum()};
-  for (const DeviceId voter : roster.voters()) seating.voters.push_back(cast.number_of(voter));
-  return seating;
+std::vector<check::Seating> describe_seatings(const Cast& cast, const Roster& roster) {
+  std::vector<check::Seating> seatings;
+  for (std::uint32_t version = 1; const RosterPtr then = roster.at_version(version); ++version) {
+    if (then->era().number == seatings.size())
+      seatings.push_back({.era = then->era().number, .voters = cast.voters(*then), .quorum = then->quorum()});
+  }
+  return seatings;
 }
 
 std::vector<check::Sighting> describe_vehicles(const Mine& mine, Nanos end) {

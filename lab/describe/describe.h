@@ -21,10 +21,10 @@ check::Event describe_event(const Scenario& scenario, const Event& event,
                             std::span<const DeviceNumber> chosen);
 std::vector<check::FaultRow> describe_faults(const Director& director);
 
-/// The voters of the roster's era.
-check::Seating describe_seating(const Cast& cast, const Roster& roster);
 /// Where the vehicles were at a few hundred instants up to `end`.
 std::vector<check::Sighting> describe_vehicles(const Mine& mine, Nanos end);
+/// The voters with which each of the roster's eras began.
+std::vector<check::Seating> describe_seatings(const Cast& cast, const Roster& roster);
 /// One for each issued stamp that was not recovered. The mine must be planned to the end of the run.
 std::vector<check::Loss> describe_losses(const Mine& mine, const std::deque<check::StampRow>& stamps);
 

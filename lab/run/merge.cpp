@@ -6,6 +6,7 @@
 #include <unordered_set>
 
 #include "common/base/error.h"
+#include "host/provision/folder.h"
 #include "lab/describe/describe.h"
 #include "lab/run/mine_folder.h"
 #include "lab/run/recovery.h"
@@ -182,7 +183,9 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
   outcome.vehicles = describe_vehicles(mine, end);
   outcome.losses = describe_losses(mine, outcome.stamps);
   const Cast cast(scenario);
-  outcome.seatings.push_back(describe_seating(cast, *cast.roster(ed25519())));
+  // A host may have handed in its logbook alone.
+  const std::filesystem::path saved = hosts.front().folder / kRosterFile;
+  outcome.seatings = describe_seatings(cast, *(exists(saved) ? load_roster(saved) : cast.roster(ed25519())));
   add_radio(hosts, outcome);
   outcome.radio.device_seconds = replay.device_seconds(scenario.settle, end);
   for (const auto& [device, work] : rows.spent) {

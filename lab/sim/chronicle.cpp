@@ -133,7 +133,7 @@ void Chronicle::close(Crew& crew) {
   recover_records(outcome.stamps, records_, world_, stations_, crew);
   outcome.vehicles = describe_vehicles(world_.mine, world_.scenario.duration);
   outcome.losses = describe_losses(world_.mine, outcome.stamps);
-  outcome.seatings.push_back(describe_seating(world_.cast, *world_.roster));
+  outcome.seatings = describe_seatings(world_.cast, *world_.newest);
 }
 
 }  // namespace meshtime::lab

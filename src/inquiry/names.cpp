@@ -21,11 +21,6 @@ std::vector<DeviceId> named(std::string_view name, const Roster& roster) {
 
 }  // namespace
 
-std::string describe_device(const Roster& roster, DeviceId device) {
-  const std::string name = roster.entry(device).value_or(RosterEntry{}).name;
-  return name.empty() ? fmt::format("device {}", device) : fmt::format("device {} ({})", device, name);
-}
-
 std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster) {
   std::vector<DeviceId> devices = named(text, roster);  // A name may hold a comma.
   if (!devices.empty()) return devices;

@@ -1,9 +1,10 @@
-"""Enrols, rotates, revokes and reseats on running daemons, through the commands that an operator uses.
+"""Enrols, rotates, revokes, reseats and starts an era on running daemons, through the commands that an operator uses.
 
 Usage: live_test.py FOLDER_OF_PROGRAMS
 """
 
 import json
+import os
 import subprocess
 import sys
 import tempfile
@@ -96,6 +97,17 @@ class Tunnel:
         assert self.on(0, "roster", "install", self.roster)["daemon_version"] == self.authority("show")["version"]
         self.await_roster()
 
+    def follow(self, script: str) -> None:
+        """Runs a shell script as on device 0."""
+        path = f"{self.programs}:{os.environ['PATH']}"
+        with subprocess.Popen(["sh", "-ec", script], cwd=self.home,
+                              env={**os.environ, "PATH": path, "MESHTIME_DEVICE": "device-0"}) as shell:
+            try:
+                self.until(script.strip(), lambda: shell.poll() is not None)
+            finally:
+                shell.kill()
+        assert shell.returncode == 0
+
     def stamp(self, device: int) -> Path:
         self.records += 1
         record = self.home / f"{self.records}.record"
@@ -159,21 +171,45 @@ def revoke(mine: Tunnel, device: int) -> None:
         mine.verify(mine.stamp(neighbour))
 
 
+def manual(heading: str) -> str:
+    """The first commands under a heading of docs/roster.md."""
+    page = (Path(__file__).resolve().parents[2] / "docs/roster.md").read_text()
+    return page.split(f"# {heading}\n")[1].split("```sh\n")[1].split("```")[0]
+
+
 def reseat(mine: Tunnel) -> None:
-    """The newcomer takes a seat, while it is off."""
+    """Seats go to the newcomer, and never to devices that are still in their boxes."""
+    for boxed in range(100, 120):
+        mine.authority("enrol", mine.on(boxed, "roster", "keygen")["key"])
     proof = mine.stamp(0)
-    mine.stop(NEWCOMER)
-    assert mine.authority("reseat", "--proof", proof)["reseat_due"]
-    mine.authority("reseat", "--proof", proof, codes=(1,))
-    mine.publish()
-    mine.start(NEWCOMER)
-    mine.await_roster()
-    mine.until("the new voters have a certificate",
-               lambda: "error" not in mine.authority("reseat", "--proof", mine.stamp(0), codes=(0, 1)))
-    mine.publish()
-    assert sorted(mine.authority("show")["voters"]) == sorted(mine.daemons)
+    assert mine.authority("reseat", "--device", "device-0", "--proof", proof)["reseat_due"]
+    assert "votes" in mine.authority("reseat", "--device", "device-0", "--proof", proof, codes=(1,))["error"]
+    mine.follow(manual("Moving the seats"))
+    shown = mine.authority("show")
+    assert sorted(shown["voters"]) == sorted(mine.daemons) and not shown["reseat_due"]
     mine.verify(proof)
     mine.verify(mine.stamp(1))
+
+
+def lose_the_quorum(mine: Tunnel) -> None:
+    """Only devices 0, 1 and 3 are left of six voters."""
+    mine.stop(6)
+    mine.stop(5)
+    assert "--new-era" in mine.authority("revoke", "gas 4", "--device", "device-0", codes=(2,))["error"]
+    mine.in_service.clear()
+    mine.stop(4)
+    assert "new-era" in mine.authority("reseat", "--device", "device-0", codes=(1,))["error"]
+    assert mine.authority("revoke", "gas 4", "--device", "device-0")["names"] == ["gas 4"]
+    before = mine.on(3, "now", codes=(0, 1))
+    mine.follow(manual("Starting a new era"))
+    shown = mine.authority("show")
+    assert (shown["era"], sorted(shown["voters"])) == (1, [0, 1, 3])
+    mine.await_roster()
+    assert mine.on(3, "now", codes=(0, 1))["boot"] != before["boot"]
+    mine.start(5)
+    for device in mine.daemons:
+        mine.await_service(device)
+    mine.verify(mine.stamp(5))
 
 
 def main() -> None:
@@ -185,6 +221,7 @@ def main() -> None:
             rotate(mine, 5)
             revoke(mine, 2)
             reseat(mine)
+            lose_the_quorum(mine)
             mine.check_promises()
         finally:
             for device in list(mine.daemons):

@@ -179,6 +179,8 @@ void Device::offer_roster(ByteView updates, Counter now) {
   follow_era(now);
 }
 
+CensusReport Device::census(ByteView call, Counter now) { return impl_->membership.census(call, now); }
+
 void Device::add_key(const KeyPair& key, Counter now) {
   impl_->membership.add_key(key, now);
   impl_->drain_membership();

@@ -9,6 +9,7 @@
 #include "common/base/disk.h"
 #include "device/lineage/requests.h"
 #include "device/record/receipt.h"
+#include "device/roster/census.h"
 #include "device/timekeeper/timekeeper.h"
 
 namespace meshtime {
@@ -55,6 +56,8 @@ class Device {
   void acknowledge(const Acknowledgement& acknowledgement, Counter now);
   /// Takes signed roster updates, laid end to end, and spreads them. Throws BadInput, and changes nothing.
   void offer_roster(ByteView updates, Counter now);
+  /// As `Membership::census`.
+  CensusReport census(ByteView call, Counter now);
   /// A private key that a rotation has named, or will. The device moves to it by itself.
   void add_key(const KeyPair& key, Counter now);
   /// The newest roster heard of.

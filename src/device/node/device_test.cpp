@@ -101,6 +101,33 @@ TEST(Device, EveryStampVerifiesFromItsRecordAndOutlivesTheDisk) {
   }
 }
 
+TEST(Device, ANewEraIsARestartWhetherItIsHeardOrReadFromTheDisk) {
+  Room room;
+  room.run(10 * kSecond);
+  const StampResult before = room.stamp(0);
+  const RosterPtr next = RosterAuthority(room.mine.authority, TrueTime{1'800'000'010 * kSecond})
+                             .new_era(*room.mine.roster, std::array{0U, 1U, 2U, 3U});
+  Device& first = *room.devices[0];
+  first.stamp({.ticket = 7, .at = room.now(0)}, room.now(0));
+  first.offer_roster(next->section(next->version()), room.now(0));
+  EXPECT_EQ(first.output().restarted, first.boot());
+  EXPECT_NE(first.boot(), before.answer.boot);
+  ASSERT_EQ(first.output().stamps.size(), 1U);
+  EXPECT_EQ(first.output().stamps[0].ticket, 7U);
+  EXPECT_THAT(first.output().stamps[0].error, testing::HasSubstr("new era"));
+
+  room.run(20 * kSecond);
+  EXPECT_GT(room.devices[5]->answer(room.now(5)).boot, Room::kDevices);
+  EXPECT_EQ(find_record(room.disks[0].view(), before.id), before.record);
+  EXPECT_EQ(Verifier(next).verify(room.stamp(0).record).stamp().answer.boot, first.boot());
+
+  room.start(5);
+  const BootId started = room.devices[5]->boot();
+  room.run(kMillisecond);
+  EXPECT_EQ(room.devices[5]->roster()->era().number, 1U);
+  EXPECT_NE(room.devices[5]->boot(), started);
+}
+
 TEST(Device, ARevokedDeviceRefusesToStamp) {
   Room room;
   room.run(kSecond);

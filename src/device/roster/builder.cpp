@@ -3,9 +3,11 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "common/base/error.h"
+#include "device/roster/census.h"
 #include "device/roster/rules.h"
 
 namespace meshtime {
@@ -32,16 +34,12 @@ class KeyOwners {
   std::map<PublicKey, DeviceId> owners_;
 };
 
-/// The candidates with the lowest tickets, lowest first. A ticket depends on no key that a device chooses.
+/// The candidates with the lowest tickets, lowest first.
 std::vector<DeviceId> lowest_tickets(const std::vector<DeviceId>& candidates, const PublicKey& authority,
-                                  const Scheme& scheme) {
+                                     const Scheme& scheme) {
   std::vector<std::pair<Digest, DeviceId>> tickets;
-  for (const DeviceId device : candidates) {
-    Writer out;
-    out.raw(authority);
-    out.word(device);
-    tickets.emplace_back(scheme.digest(out.view()), device);
-  }
+  tickets.reserve(candidates.size());
+  for (const DeviceId device : candidates) tickets.emplace_back(ticket_of(authority, device, scheme), device);
   std::sort(tickets.begin(), tickets.end());
   std::vector<DeviceId> voters(std::min(tickets.size(), kMaxVoters));
   for (std::size_t seat = 0; seat < voters.size(); ++seat) voters[seat] = tickets[seat].second;
@@ -54,14 +52,15 @@ Bytes device_list(std::span<const DeviceId> devices) {
   return out.take();
 }
 
-bool among(const std::vector<DeviceId>& devices, DeviceId device) {
+bool among(std::span<const DeviceId> devices, DeviceId device) {
   return std::find(devices.begin(), devices.end(), device) != devices.end();
 }
 
 }  // namespace
 
 Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
-                   const Scheme& scheme, TrueTime effective, std::uint32_t version) {
+                   const Scheme& scheme, TrueTime effective, std::uint32_t version,
+                   std::span<const DeviceId> first) {
   validate(rules);
   if (entries.size() > kMaxDevices)
     throw BadInput(fmt::format("a roster holds at most {} devices", kMaxDevices));
@@ -71,39 +70,49 @@ Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<c
   Writer places;
   for (DeviceId device = 0; device < devices; ++device) {
     owners.add(entries[device].key, device);
-    if (!entries[device].vehicle && !entries[device].collector) fixed.push_back(device);
+    if (!entries[device].vehicle && !entries[device].collector && (first.empty() || among(first, device)))
+      fixed.push_back(device);
     if (!entries[device].place.empty()) roster_format::write_place(places, device, entries[device].place);
   }
   Writer out;
-  roster_format::write_header(out, {version, authority.public_key, effective, rules, devices,
-                                    lowest_tickets(fixed, authority.public_key, scheme), static_cast<std::uint32_t>(places.view().size() / roster_format::kPlaceItemBytes)});
+  roster_format::write_header(
+      out, {version, authority.public_key, effective, rules, devices,
+            lowest_tickets(fixed, authority.public_key, scheme),
+            static_cast<std::uint32_t>(places.view().size() / roster_format::kPlaceItemBytes)});
   for (const RosterEntry& entry : entries) roster_format::write_entry(out, entry);
   out.raw(places.view());
   out.raw(scheme.sign(authority, roster_format::founding_message(scheme.digest(out.view()))));
   return out.take();
 }
 
+std::vector<DeviceId> all_devices(const Roster& roster) {
+  std::vector<DeviceId> devices(roster.size());
+  std::iota(devices.begin(), devices.end(), 0);
+  return devices;
+}
+
+std::size_t live_voters(const Roster& roster, std::span<const DeviceId> alive) {
+  return static_cast<std::size_t>(
+      std::count_if(roster.voters().begin(), roster.voters().end(),
+                    [&](DeviceId voter) { return among(alive, voter) && can_vote(roster, voter); }));
+}
+
 std::vector<DeviceId> draw_voters(const Roster& roster, std::span<const DeviceId> candidates) {
   std::set<DeviceId> fixed;
   for (const DeviceId device : candidates) {
-    const auto entry = roster.entry(device);
-    if (entry && !entry->vehicle && !entry->revoked) fixed.insert(device);
+    if (can_vote(roster, device)) fixed.insert(device);
   }
   return lowest_tickets({fixed.begin(), fixed.end()}, roster.authority(), roster.scheme());
 }
 
-std::optional<std::vector<DeviceId>> next_voters(const Roster& roster) {
-  std::vector<DeviceId> fixed;
-  for (DeviceId device = 0; device < roster.size(); ++device) {
-    const auto entry = roster.entry(device);
-    if (entry && !entry->vehicle && !entry->revoked) fixed.push_back(device);
-  }
-  const std::vector<DeviceId> drawn = draw_voters(roster, fixed);
+std::optional<std::vector<DeviceId>> next_voters(const Roster& roster, std::span<const DeviceId> alive) {
+  const std::vector<DeviceId> drawn = draw_voters(roster, alive);
   const Seats& now = *roster.seats(roster.seating());
   std::vector<DeviceId> next = now.voters;
   const auto joining = std::find_if(drawn.begin(), drawn.end(), [&](DeviceId d) { return !among(next, d); });
-  // A revoked voter leaves before one that has only lost the draw.
-  auto leaving = std::find_if(next.begin(), next.end(), [&](DeviceId d) { return !among(fixed, d); });
+  // A dead or revoked voter leaves before one that has only lost the draw.
+  auto leaving = std::find_if(next.begin(), next.end(),
+                              [&](DeviceId d) { return !among(alive, d) || !can_vote(roster, d); });
   if (leaving == next.end()) {
     leaving = std::find_if(next.begin(), next.end(), [&](DeviceId d) { return !among(drawn, d); });
   }
@@ -163,6 +172,10 @@ RosterPtr RosterAuthority::new_era(const Roster& roster, std::span<const DeviceI
   return sign(roster, Change::new_era, device_list(voters));
 }
 
+Bytes RosterAuthority::call_census(const Roster& roster, std::uint64_t number) const {
+  return census_call(key_, number, roster.scheme());
+}
+
 RosterPtr RosterAuthority::rate_calendar(const Roster& roster, CalendarKind kind, Nanos tick) const {
   Writer item;
   roster_format::write_calendar(item, {.calendar = kind, .calendar_tick = tick});
@@ -175,7 +188,8 @@ RosterPtr RosterAuthority::place(const Roster& roster, std::span<const NewPlace>
   return sign(roster, Change::place, items.view());
 }
 
-RosterPtr RosterAuthority::set_gateways(const Roster& roster, std::span<const DeviceId> devices, bool gateway) const {
+RosterPtr RosterAuthority::set_gateways(const Roster& roster, std::span<const DeviceId> devices,
+                                        bool gateway) const {
   Writer items;
   for (const DeviceId device : devices) {
     items.word(device);

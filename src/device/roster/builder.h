@@ -9,18 +9,25 @@
 namespace meshtime {
 
 /// The file of a new roster, for `open_roster`. A device's number is its index in `entries`, and the voters
-/// are drawn by hash. Like everything here, it throws BadInput.
+/// are drawn by hash, from the devices that will be switched on `first`, or from all. Like everything here,
+/// it throws BadInput.
 Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
                    const Scheme& scheme = ed25519(), TrueTime effective = {},
-                   std::uint32_t version = roster_format::kFirstVersion);
+                   std::uint32_t version = roster_format::kFirstVersion,
+                   std::span<const DeviceId> first = {});
 
-/// The voters of the next seating, one safe step nearer to those that a fresh draw would give. Absent when
-/// they are those already.
-std::optional<std::vector<DeviceId>> next_voters(const Roster& roster);
+/// The voters of the next seating, one safe step nearer to those that a fresh draw among the devices `alive`
+/// would give. Absent when they are those already. If a quorum is alive, one is after the step.
+std::optional<std::vector<DeviceId>> next_voters(const Roster& roster, std::span<const DeviceId> alive);
 
 /// Up to `kMaxVoters` of the candidates, by a draw that no device can influence. Vehicles, collectors and
 /// revoked devices are passed over.
 std::vector<DeviceId> draw_voters(const Roster& roster, std::span<const DeviceId> candidates);
+
+/// The numbers of all the roster's devices.
+std::vector<DeviceId> all_devices(const Roster& roster);
+/// How many of the present voters are among `alive`, and not revoked.
+std::size_t live_voters(const Roster& roster, std::span<const DeviceId> alive);
 
 struct NewPlace {
   DeviceId device = 0;
@@ -44,13 +51,16 @@ class RosterAuthority {
   /// Ends a rotation: the older key no longer counts.
   [[nodiscard]] RosterPtr retire(const Roster& roster, std::span<const DeviceId> devices) const;
   [[nodiscard]] RosterPtr revoke(const Roster& roster, std::span<const DeviceId> devices) const;
-  /// The caller must first have seen a mine-wide certificate of the roster's present seating.
+  /// The caller must first have seen that a quorum has voted in the roster's present seating.
   [[nodiscard]] RosterPtr reseat(const Roster& roster, std::span<const DeviceId> voters) const;
   /// Starts mine-wide time afresh from `effective`, with voters that need not overlap the last.
   [[nodiscard]] RosterPtr new_era(const Roster& roster, std::span<const DeviceId> voters) const;
+  /// See device/roster/census.h.
+  [[nodiscard]] Bytes call_census(const Roster& roster, std::uint64_t number) const;
   [[nodiscard]] RosterPtr rate_calendar(const Roster& roster, CalendarKind kind, Nanos tick) const;
   [[nodiscard]] RosterPtr place(const Roster& roster, std::span<const NewPlace> places) const;
-  [[nodiscard]] RosterPtr set_gateways(const Roster& roster, std::span<const DeviceId> devices, bool gateway) const;
+  [[nodiscard]] RosterPtr set_gateways(const Roster& roster, std::span<const DeviceId> devices,
+                                       bool gateway) const;
 
  private:
   [[nodiscard]] RosterPtr sign(const Roster& roster, roster_format::Change change, ByteView items) const;

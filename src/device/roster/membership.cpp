@@ -26,6 +26,7 @@ Bytes row_key(std::uint32_t version) {
 Membership::Membership(DeviceId device, Credentials start, std::uint64_t seed, Counter now)
     : device_(device),
       spreader_(start.roster, seed, now),
+      census_(device, mix(seed)),
       in_use_(std::move(start)),
       saved_(in_use_.roster->version()) {
   load();
@@ -34,6 +35,7 @@ Membership::Membership(DeviceId device, Credentials start, std::uint64_t seed, C
 void Membership::on_message(ByteView body, Counter now) {
   const std::uint32_t before = roster()->version();
   spreader_.on_message(body, now);
+  census_.on_message(body, *roster(), now);
   if (roster()->version() != before) settle(now);
 }
 
@@ -53,6 +55,7 @@ void Membership::on_disk(const DiskResult& result, Counter now) {
 
 void Membership::on_timer(Counter now) {
   spreader_.on_timer(now, output_.messages);
+  census_.on_timer(in_use_, now, output_.messages);
   if (now >= retry_at_ || now >= switch_at_) settle(now);
 }
 
@@ -71,13 +74,21 @@ void Membership::offer(ByteView updates, Counter now) {
   settle(now);
 }
 
+CensusReport Membership::census(ByteView call, Counter now) {
+  if (!call.empty() && !census_.on_message(call, *roster(), now))
+    throw BadInput("the call is not a new one from this mine's authority");
+  return census_.report(*roster(), now);
+}
+
 void Membership::add_key(const KeyPair& key, Counter now) {
   if (key.public_key == in_use_.key.public_key) return;
   next_key_ = key;
   settle(now);
 }
 
-Counter Membership::next_timer() const { return std::min({spreader_.next_timer(), switch_at_, retry_at_}); }
+Counter Membership::next_timer() const {
+  return std::min({spreader_.next_timer(), census_.next_timer(), switch_at_, retry_at_});
+}
 
 void Membership::load() {
   disk_busy_ = true;

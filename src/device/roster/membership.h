@@ -2,15 +2,10 @@
 #pragma once
 
 #include "common/base/disk.h"
+#include "device/roster/census.h"
 #include "device/roster/spreader.h"
 
 namespace meshtime {
-
-/// A roster, and a key of this device's that is live in it.
-struct Credentials {
-  RosterPtr roster;
-  KeyPair key;
-};
 
 /// What a membership asks of its owner, who takes these after each call.
 struct MembershipOutput {
@@ -41,6 +36,9 @@ class Membership {
   /// Takes signed updates laid end to end, skipping those that it holds. Throws BadInput, and changes
   /// nothing.
   void offer(ByteView updates, Counter now);
+  /// Starts a census, unless `call` is empty, and reports on the latest. Throws BadInput unless the call is
+  /// new, and the authority's.
+  CensusReport census(ByteView call, Counter now);
   /// A private key that a rotation has named, or will.
   void add_key(const KeyPair& key, Counter now);
 
@@ -63,6 +61,7 @@ class Membership {
 
   DeviceId device_;
   Spreader spreader_;
+  Census census_;
   Credentials in_use_;
   std::optional<KeyPair> next_key_;
   Counter switch_at_ = Counter::never();

@@ -140,7 +140,7 @@ TEST(Voters, FollowTheSizeOfTheMine) {
     const TestMine mine(devices);
     EXPECT_EQ(mine.roster->faulty_voters(), faulty);
     EXPECT_EQ(mine.roster->quorum(), quorum);
-    EXPECT_FALSE(next_voters(*mine.roster));
+    EXPECT_FALSE(next_voters(*mine.roster, all_devices(*mine.roster)));
   }
   EXPECT_EQ(TestMine(100, {.tolerated_faults = 0}).roster->quorum(), 16U);
 }
@@ -161,6 +161,63 @@ TEST(Voters, CannotChangeSoFastThatQuorumsMiss) {
   EXPECT_THROW(replace(1), BadInput);
 }
 
+TEST(Voters, FollowTheLivingAndNeverLoseAQuorumOnTheWay) {
+  EXPECT_TRUE(rc::check([] {
+    const TestMine mine(*rc::gen::inRange<DeviceId>(1, 40), {.tolerated_faults = *rc::gen::element(0, 1)});
+    const RosterAuthority authority(mine.authority, kNoon);
+    std::vector<RosterEntry> boxed;
+    for (DeviceId device = mine.roster->size(); device < 60; ++device)
+      boxed.push_back({test_key(device).public_key});
+    RosterPtr roster = authority.enrol(*mine.roster, boxed);
+    std::vector<DeviceId> alive(roster->voters().begin(), roster->voters().end());
+    alive.resize(roster->quorum());
+    for (DeviceId device = 0; device < 60; ++device) {
+      if (!is_voter(*roster, device) && *rc::gen::element(true, false, false)) alive.push_back(device);
+    }
+    while (const auto voters = next_voters(*roster, alive)) {
+      roster = authority.reseat(*roster, *voters);
+      RC_ASSERT(live_voters(*roster, alive) >= roster->quorum());
+      RC_ASSERT(roster->seating() <= 2 * kMaxVoters + 2);
+    }
+    RC_ASSERT(live_voters(*roster, alive) == roster->voters().size());
+    RC_ASSERT(roster->voters().size() == std::min(alive.size(), kMaxVoters));
+  }));
+}
+
+TEST(Roster, ANewEraSeatsAnybodyAndOlderVersionsKeepTheirs) {
+  const TestMine mine(6);
+  const RosterAuthority authority(mine.authority, kNoon);
+  EXPECT_THROW((void)authority.reseat(*mine.roster, {{5}}), BadInput);
+  const RosterPtr roster = open_roster(roster_bytes(*authority.new_era(*mine.roster, {{5}})));
+  EXPECT_EQ(roster->era().number, 1U);
+  EXPECT_EQ(roster->era().date, kNoon);
+  EXPECT_EQ(roster->sealed(), mine.roster->sealed());
+  EXPECT_EQ(roster->seating(), 1U);
+  EXPECT_EQ(roster->at_version(1)->era().number, 0U);
+  EXPECT_THROW((void)authority.reseat(*roster, {{0}}), BadInput);
+}
+
+TEST(Roster, UpdatesSetCalendarsPlacesAndGateways) {
+  const std::vector<RosterEntry> entries{{.key = test_key(0).public_key, .gateway = true},
+                                         {.key = test_key(1).public_key, .place = std::string(60, 'p')}};
+  const RosterAuthority authority(test_key(9), kNoon);
+  const RosterPtr first = open_roster(build_roster(test_key(9), {.calendar = CalendarKind::saved}, entries));
+  RosterPtr roster = authority.enrol(*first, {{{.key = test_key(2).public_key, .place = "east"}}});
+  roster = authority.set_gateways(*authority.place(*roster, {{{1, "west"}}}), {{0}}, false);
+  roster = open_roster(roster_bytes(*authority.rate_calendar(*roster, CalendarKind::battery, 5)));
+  const auto entry = [](const RosterPtr& from, DeviceId device) {
+    return from->entry(device).value_or(RosterEntry{});
+  };
+  EXPECT_EQ(entry(roster, 1).place + entry(roster, 0).place + entry(roster, 2).place, "westeast");
+  EXPECT_FALSE(entry(roster, 0).gateway);
+  EXPECT_EQ(roster->rules().calendar_tick, 5);
+  EXPECT_EQ(roster->keys(2).front().began, kNoon);
+  EXPECT_EQ(entry(roster->at_version(1), 1).place, entries[1].place);
+  EXPECT_TRUE(entry(roster->at_version(1), 0).gateway);
+  EXPECT_EQ(roster->at_version(1)->rules().calendar, CalendarKind::saved);
+  EXPECT_THROW((void)authority.rate_calendar(*roster, CalendarKind::battery, 0), BadInput);
+}
+
 TEST(Voters, ReachAFreshDrawBySafeStepsAfterAnyGrowthAndLoss) {
   EXPECT_TRUE(rc::check([] {
     const DeviceId founders = *rc::gen::inRange<DeviceId>(1, 40);
@@ -172,7 +229,7 @@ TEST(Voters, ReachAFreshDrawBySafeStepsAfterAnyGrowthAndLoss) {
     const DeviceId lost = *rc::gen::inRange<DeviceId>(0, total);
     RosterPtr roster = authority.revoke(*authority.enrol(*mine.roster, more), {{lost}});
     // `reseat` throws on a step whose quorums do not intersect.
-    while (const auto voters = next_voters(*roster)) {
+    while (const auto voters = next_voters(*roster, all_devices(*roster))) {
       roster = authority.reseat(*roster, *voters);
       RC_ASSERT(roster->seating() <= 2 * kMaxVoters + 2);
     }

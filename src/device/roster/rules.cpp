@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/base/codec.h"
 #include "common/base/error.h"
 
 namespace meshtime {
@@ -33,6 +34,22 @@ void validate(const MineRules& rules) {
   within("the frame budget", rules.frames_per_ks, 100, 20'000, "frames per 1,000 s");
   within("the calendar's tick", rules.calendar_tick, 1, 60 * kSecond, "ns");
   if (rules.calendar > CalendarKind::battery) throw BadInput("the kind of calendar is not known");
+}
+
+bool can_vote(const Roster& roster, DeviceId device) {
+  const std::optional<RosterEntry> entry = roster.entry(device);
+  return entry && !entry->vehicle && !entry->revoked;
+}
+
+bool is_voter(const Roster& roster, DeviceId device) {
+  return std::find(roster.voters().begin(), roster.voters().end(), device) != roster.voters().end();
+}
+
+Digest ticket_of(const PublicKey& authority, DeviceId device, const Scheme& scheme) {
+  Writer out;
+  out.raw(authority);
+  out.word(device);
+  return scheme.digest(out.view());
 }
 
 Seats seats_of(std::vector<DeviceId> voters, const MineRules& rules) {

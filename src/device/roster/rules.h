@@ -10,6 +10,12 @@ namespace meshtime {
 /// Throws BadInput, naming the first rule that is out of range.
 void validate(const MineRules& rules);
 
+/// Fixed, and not revoked.
+bool can_vote(const Roster& roster, DeviceId device);
+bool is_voter(const Roster& roster, DeviceId device);
+/// The lowest tickets get the seats. A ticket depends on nothing that a device chooses.
+Digest ticket_of(const PublicKey& authority, DeviceId device, const Scheme& scheme);
+
 /// `voters` with the number of faulty ones that `rules` allow among them.
 Seats seats_of(std::vector<DeviceId> voters, const MineRules& rules);
 

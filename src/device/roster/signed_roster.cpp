@@ -121,6 +121,17 @@ void require_authority(const Roster& roster, const PublicKey& authority) {
                               to_hex(roster.authority()), to_hex(authority)));
 }
 
+std::string describe_device(const Roster& roster, DeviceId device) {
+  const std::string name = printable(roster.entry(device).value_or(RosterEntry{}).name);
+  return name.empty() ? fmt::format("device {}", device) : fmt::format("device {} ({})", device, name);
+}
+
+std::string printable(std::string text) {
+  std::replace_if(
+      text.begin(), text.end(), [](unsigned char letter) { return std::iscntrl(letter) != 0; }, '?');
+  return text;
+}
+
 std::optional<DeviceId> find_device(const Roster& roster, const PublicKey& key) {
   for (DeviceId device = 0; device < roster.size(); ++device) {
     for (const KeyTerm& term : roster.keys(device)) {

@@ -19,6 +19,11 @@ TrueTime effective_time(const Roster& roster, std::uint32_t version);
 /// The pin: throws NotProven unless the roster is this authority's.
 void require_authority(const Roster& roster, const PublicKey& authority);
 
+/// `device 17`, with its name if it has one.
+std::string describe_device(const Roster& roster, DeviceId device);
+/// A name or a place, safe to show on a terminal.
+std::string printable(std::string text);
+
 /// The device that holds, or once held, `key`. Reads the whole roster.
 std::optional<DeviceId> find_device(const Roster& roster, const PublicKey& key);
 /// True if `device` may sign with `key` under this version.

@@ -75,6 +75,14 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AskReport& /*request*/) {
   clients_.reply(to, std::move(report));
 }
 
+void FrontDesk::handle(const ReplyTo& to, const ipc::AskCensus& request) {
+  try {
+    clients_.reply(to, device_.census(request.call, platform_.now()));
+  } catch (const BadInput& error) {
+    clients_.reply(to, ipc::Refusal{error.what()});
+  }
+}
+
 void FrontDesk::handle(const ReplyTo& to, const ipc::OfferRoster& request) {
   try {
     device_.offer_roster(request.update, platform_.now());

@@ -35,6 +35,7 @@ class FrontDesk {
   void handle(const ReplyTo& to, const ipc::Get& request);
   void handle(const ReplyTo& to, const ipc::AskReport& request);
   void handle(const ReplyTo& to, const ipc::OfferRoster& request);
+  void handle(const ReplyTo& to, const ipc::AskCensus& request);
   /// The rest are a collector's.
   void handle(const ReplyTo& to, const auto& request) { logs_.handle(to, request, arrived_); }
   /// A ticket for the device, or nothing if the client has been told that there is no room.

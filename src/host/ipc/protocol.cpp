@@ -62,6 +62,14 @@ struct Fields<Get> {
   static void list(auto& io, auto& v) { io(v.id); }
 };
 template <>
+struct Fields<AskCensus> {
+  static void list(auto& io, auto& v) { io(v.call); }
+};
+template <>
+struct Fields<CensusReport> {
+  static void list(auto& io, auto& v) { io(v.number, v.finished, v.answers); }
+};
+template <>
 struct Fields<OfferRoster> {
   static void list(auto& io, auto& v) { io(v.update); }
 };

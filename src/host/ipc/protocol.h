@@ -10,6 +10,7 @@
 
 #include "common/base/disk.h"
 #include "common/crypto/crypto.h"
+#include "device/roster/census.h"
 #include "device/timekeeper/report.h"
 
 namespace meshtime::ipc {
@@ -53,6 +54,10 @@ struct Get {
 };
 /// Answered by `Report`.
 struct AskReport {};
+/// Answered by `CensusReport`. With no call it only asks about the latest.
+struct AskCensus {
+  Bytes call;
+};
 /// Answered by `RosterTaken`.
 struct OfferRoster {
   Bytes update;
@@ -135,10 +140,10 @@ struct Refusal {
 };
 
 /// A message's kind on the wire is its place in these lists, so new ones go at the end.
-using RequestBody =
-    std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs, FreeLogs>;
-using ReplyBody =
-    std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows, Freeing>;
+using RequestBody = std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs,
+                                 FreeLogs, AskCensus>;
+using ReplyBody = std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows,
+                               Freeing, CensusReport>;
 
 struct Request {
   std::uint64_t tag = 0;  ///< Any number but `kUntagged`; its replies repeat it.

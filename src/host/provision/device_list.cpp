@@ -6,12 +6,14 @@
 #include <map>
 
 #include "common/base/error.h"
+#include "device/roster/signed_roster.h"
 #include "host/provision/keys.h"
 #include "host/provision/sheet.h"
 
 namespace meshtime {
 namespace {
 
+constexpr std::string_view kRoles = "fixed, anchor, gateway, anchor+gateway, vehicle or collector";
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 /// Lower case, without spaces, hyphens and underscores.
@@ -24,12 +26,13 @@ std::string folded(std::string_view text) {
   return out;
 }
 
-enum Column : std::uint8_t { key_column, name_column, role_column, other_column };
+enum Column : std::uint8_t { key_column, name_column, role_column, place_column, other_column };
 
 Column column_of(std::string_view title) {
   const std::string word = folded(title);
   if (word == "key" || word == "publickey") return key_column;
   if (word == "name" || word == "devicename") return name_column;
+  if (word == "place" || word == "location") return place_column;
   return word == "role" ? role_column : other_column;
 }
 
@@ -60,8 +63,8 @@ std::vector<SheetRow> find_table(std::string_view text) {
 /// The title of a column that holds roles in another form. To skip it would enrol vehicles as fixed devices.
 bool looks_like_roles(std::string_view title) {
   const std::string word = folded(title);
-  return word == "vehicle" || word == "anchor" || word == "collector" || word == "type" || word == "kind" ||
-         word == "roles";
+  return word == "vehicle" || word == "anchor" || word == "collector" || word == "gateway" ||
+         word == "type" || word == "kind" || word == "roles";
 }
 
 std::vector<Column> read_header(const SheetRow& header, std::vector<std::string>& ignored) {
@@ -77,8 +80,8 @@ std::vector<Column> read_header(const SheetRow& header, std::vector<std::string>
   const auto doubtful = std::find_if(ignored.begin(), ignored.end(), looks_like_roles);
   if (doubtful != ignored.end() && std::find(columns.begin(), columns.end(), role_column) == columns.end()) {
     throw BadInput(on_line(header.line, fmt::format("there is a column `{}` but none called `role`: add one, "
-                                                    "holding fixed, anchor, vehicle or collector",
-                                                    *doubtful)));
+                                                    "holding {}",
+                                                    *doubtful, kRoles)));
   }
   return columns;
 }
@@ -88,34 +91,48 @@ RosterEntry read_row(const SheetRow& row, const std::vector<Column>& columns) {
   std::array<std::string_view, other_column + 1> cells{};
   for (std::size_t i = 0; i < row.cells.size(); ++i) cells.at(columns[i]) = row.cells[i];
   if (cells[key_column].empty()) throw BadInput("the row has no key");
-  return parse_entry(cells[key_column], cells[name_column], cells[role_column]);
+  return parse_entry(cells[key_column], cells[name_column], cells[role_column], cells[place_column]);
+}
+
+std::string checked_text(const char* what, std::string_view text, std::size_t most) {
+  const auto is_control = [](char letter) { return std::iscntrl(static_cast<unsigned char>(letter)) != 0; };
+  if (!is_utf8(text) || std::any_of(text.begin(), text.end(), is_control))
+    throw BadInput(fmt::format("a {} must be one line of UTF-8 text", what));
+  if (text.size() > most)
+    throw BadInput(fmt::format("the {} '{}' is longer than {} bytes", what, text, most));
+  return std::string(text);
+}
+
+/// But for what an update can change.
+bool alike(const RosterEntry& a, const RosterEntry& b) {
+  return a.name == b.name && a.vehicle == b.vehicle && a.anchor == b.anchor && a.collector == b.collector;
 }
 
 }  // namespace
 
-RosterEntry parse_entry(std::string_view key, std::string_view name, std::string_view role) {
-  const std::string word = folded(role);
+std::string parse_place(std::string_view place) { return checked_text("place", place, kMaxPlaceBytes); }
+
+RosterEntry parse_entry(std::string_view key, std::string_view name, std::string_view role,
+                        std::string_view place) {
+  std::string word = folded(role);
+  std::erase_if(word, [](char letter) { return letter == '+' || letter == ',' || letter == '/'; });
+  const bool both = word == "anchorgateway" || word == "gatewayanchor";
   RosterEntry entry{.key = parse_public_key(key),
                     .vehicle = word == "vehicle" || word == "collector",
-                    .anchor = word == "anchor",
+                    .anchor = word == "anchor" || both,
                     .collector = word == "collector",
-                    .name = std::string(name)};
-  if (!word.empty() && word != role_of(entry)) {
-    throw BadInput(fmt::format("the role must be fixed, anchor, vehicle or collector, not '{}'", role));
-  }
-  const auto is_control = [](char letter) { return std::iscntrl(static_cast<unsigned char>(letter)) != 0; };
-  if (!is_utf8(name) || std::any_of(name.begin(), name.end(), is_control)) {
-    throw BadInput("a name must be one line of UTF-8 text");
-  }
-  if (name.size() > kMaxNameBytes) {
-    throw BadInput(fmt::format("the name '{}' is longer than {} bytes", name, kMaxNameBytes));
-  }
+                    .name = checked_text("name", name, kMaxNameBytes),
+                    .gateway = word == "gateway" || both,
+                    .place = parse_place(place)};
+  if (!word.empty() && !both && word != role_of(entry))
+    throw BadInput(fmt::format("the role must be {}, not '{}'", kRoles, role));
   return entry;
 }
 
 std::string_view role_of(const RosterEntry& entry) {
   if (entry.collector) return "collector";
   if (entry.vehicle) return "vehicle";
+  if (entry.gateway) return entry.anchor ? "anchor+gateway" : "gateway";
   return entry.anchor ? "anchor" : "fixed";
 }
 
@@ -139,25 +156,32 @@ DeviceList parse_device_list(std::string_view text) {
   return list;
 }
 
-std::vector<RosterEntry> new_entries(const Roster& roster, std::span<const ListedDevice> listed) {
+ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> listed) {
   struct Holder {
     std::string who;
     std::optional<RosterEntry> enrolled;
+    DeviceId device = 0;
   };
   std::map<PublicKey, Holder> keys;
   std::map<std::string, std::string> names;
   for (DeviceId device = 0; device < roster.size(); ++device) {
     const RosterEntry entry = roster.entry(device).value_or(RosterEntry{});
-    const std::string who = fmt::format("device {}", device);
-    for (const KeyTerm& term : roster.keys(device)) keys[term.key] = {who, entry};
+    const std::string who = describe_device(roster, device);
+    for (const KeyTerm& term : roster.keys(device)) keys[term.key] = {who, entry, device};
     if (!entry.revoked) names[entry.name] = who;
   }
-  std::vector<RosterEntry> fresh;
+  ListChanges changes;
   for (const auto& [line, entry] : listed) {
     const std::string who = fmt::format("line {}", line);
     if (const auto [held, unused] = keys.emplace(entry.key, Holder{who}); !unused) {
-      const auto& [holder, same] = held->second;
-      if (same && !same->revoked && same->name == entry.name && role_of(*same) == role_of(entry)) continue;
+      const auto& [holder, same, device] = held->second;
+      if (same && !same->revoked && alike(*same, entry)) {
+        RosterEntry wanted = *same;
+        wanted.gateway = wanted.gateway || entry.gateway;
+        if (!entry.place.empty()) wanted.place = entry.place;
+        if (wanted.gateway != same->gateway || wanted.place != same->place) changes.amended[device] = wanted;
+        continue;
+      }
       const char* state = same && same->revoked ? ", which has been revoked" : ", with another name or role";
       throw BadInput(
           on_line(line, fmt::format("the key is already that of {}{}", holder, same ? state : "")));
@@ -166,9 +190,9 @@ std::vector<RosterEntry> new_entries(const Roster& roster, std::span<const Liste
       throw BadInput(
           on_line(line, fmt::format("the name '{}' is already that of {}", entry.name, held->second)));
     }
-    fresh.push_back(entry);
+    changes.fresh.push_back(entry);
   }
-  return fresh;
+  return changes;
 }
 
 DeviceId resolve_device(const Roster& roster, std::string_view text) {

@@ -1,15 +1,19 @@
 // Devices as an operator describes them: on a command line, or in a spreadsheet. Errors are BadInput.
 #pragma once
 
+#include <map>
 #include <string_view>
 
 #include "device/roster/roster.h"
 
 namespace meshtime {
 
-/// `role` is fixed (also if empty), anchor, vehicle or collector, in either case.
-RosterEntry parse_entry(std::string_view key, std::string_view name, std::string_view role);
+/// `role` is fixed (also if empty), anchor, gateway, anchor+gateway, vehicle or collector, in either case.
+RosterEntry parse_entry(std::string_view key, std::string_view name, std::string_view role,
+                        std::string_view place = {});
 std::string_view role_of(const RosterEntry& entry);
+/// Checks a place as `parse_entry` does.
+std::string parse_place(std::string_view place);
 
 struct ListedDevice {
   std::size_t line = 0;  ///< 0 if it came from no file.
@@ -23,12 +27,17 @@ struct DeviceList {
 
 inline constexpr std::size_t kMaxDeviceListBytes = std::size_t{32} << 20U;
 
-/// CSV with the column `key`, and perhaps `name` and `role`. Rows above the header are skipped.
+/// CSV with the column `key`, and perhaps `name`, `role` and `place`. Rows above the header are skipped.
 DeviceList parse_device_list(std::string_view text);
 
-/// The entries that `roster` lacks. A device that it holds just as listed is skipped, so that a list can grow
-/// and be enrolled again. Any other reuse of a key or a name is an error.
-std::vector<RosterEntry> new_entries(const Roster& roster, std::span<const ListedDevice> listed);
+struct ListChanges {
+  std::vector<RosterEntry> fresh;
+  std::map<DeviceId, RosterEntry> amended;  ///< Given another place, or made a gateway.
+};
+
+/// What `roster` lacks. A device that it holds just as listed is skipped, so that a list can grow and be
+/// enrolled again. Any other reuse of a key or a name is an error.
+ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> listed);
 
 /// The device that `text` stands for: by its name, its number or one of its keys.
 DeviceId resolve_device(const Roster& roster, std::string_view text);

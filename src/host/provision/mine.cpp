@@ -2,12 +2,33 @@
 
 #include <fmt/core.h>
 
+#include <fstream>
+#include <sstream>
+#include <utility>
+
 #include "common/base/error.h"
 #include "host/os/files.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
 
 namespace meshtime {
+namespace {
+
+constexpr const char* kSeatsFile = "seats-checked";
+
+std::string seats_note(const Roster& roster) {
+  const std::vector<DeviceId> all = all_devices(roster);
+  return fmt::format("seating {}, {} devices, {} voters in good standing\n", roster.seating(), roster.size(),
+                     live_voters(roster, all));
+}
+
+}  // namespace
+
+bool reseat_due(const Roster& roster, const std::filesystem::path& folder) {
+  std::ostringstream noted;
+  noted << std::ifstream(folder / kSeatsFile).rdbuf();
+  return noted.str() != seats_note(roster) && next_voters(roster, all_devices(roster));
+}
 
 Mine Mine::create(const std::filesystem::path& folder, const MineRules& rules, TrueTime now) {
   const KeyPair key = generate_key();
@@ -34,16 +55,21 @@ Mine::Mine(std::filesystem::path folder)
 
 std::filesystem::path Mine::roster_file() const { return folder_ / kRosterFile; }
 
-void Mine::enrol(std::span<const RosterEntry> entries, TrueTime now) {
-  if (is_draft()) return rebuild(entries, now, roster_format::kDraftVersion);
-  commit(authority(now).enrol(*roster_, entries));
+void Mine::enrol(std::span<const RosterEntry> more, TrueTime now) {
+  if (!is_draft()) return commit(authority(now).enrol(*roster_, more));
+  std::vector<RosterEntry> all = entries();
+  all.insert(all.end(), more.begin(), more.end());
+  redraft(roster_->rules(), all, now);
 }
 
-void Mine::seal(TrueTime now) {
+void Mine::seal(TrueTime now, std::span<const DeviceId> first) {
   if (!is_draft()) throw BadInput("the roster is sealed already");
   if (roster_->voters().empty())
     throw BadInput("the roster has no fixed device: enrol the first ones, then seal");
-  rebuild({}, now, roster_format::kFirstVersion);
+  if (!first.empty() && draw_voters(*roster_, first).empty())
+    throw BadInput("none of those devices is fixed");
+  commit(open_roster(
+      build_roster(key_, roster_->rules(), entries(), ed25519(), now, roster_format::kFirstVersion, first)));
 }
 
 RosterAuthority Mine::authority(TrueTime effective) const {
@@ -56,11 +82,45 @@ void Mine::commit(RosterPtr roster) {
   roster_ = std::move(roster);
 }
 
-void Mine::rebuild(std::span<const RosterEntry> more, TrueTime now, std::uint32_t version) {
-  std::vector<RosterEntry> entries;
-  for (DeviceId device = 0; const auto entry = roster_->entry(device); ++device) entries.push_back(*entry);
-  entries.insert(entries.end(), more.begin(), more.end());
-  commit(open_roster(build_roster(key_, roster_->rules(), entries, ed25519(), now, version)));
+void Mine::amend(const std::map<DeviceId, RosterEntry>& wanted, TrueTime now) {
+  std::vector<RosterEntry> all = entries();
+  std::vector<NewPlace> places;
+  std::array<std::vector<DeviceId>, 2> gateways;
+  for (const auto& [device, entry] : wanted) {
+    RosterEntry& held = all.at(device);
+    if (entry.gateway && held.vehicle)
+      throw BadInput(
+          fmt::format("{} is not fixed, so it cannot be a gateway", describe_device(*roster_, device)));
+    if (std::exchange(held.place, entry.place) != entry.place) places.push_back({device, entry.place});
+    if (std::exchange(held.gateway, entry.gateway) != entry.gateway)
+      gateways.at(entry.gateway ? 1 : 0).push_back(device);
+  }
+  if (is_draft()) return redraft(roster_->rules(), all, now);
+  const RosterAuthority signer = authority(now);
+  const RosterPtr placed = signer.place(*roster_, places);
+  commit(signer.set_gateways(*signer.set_gateways(*placed, gateways[0], false), gateways[1], true));
+}
+
+void Mine::rate_calendar(CalendarKind kind, Nanos tick, TrueTime now) {
+  if (!is_draft()) return commit(authority(now).rate_calendar(*roster_, kind, tick));
+  MineRules rules = roster_->rules();
+  rules.calendar = kind;
+  rules.calendar_tick = tick;
+  redraft(rules, entries(), now);
+}
+
+void Mine::note_seats_fair() const {
+  publish_file(folder_ / kSeatsFile, bytes_of(seats_note(*roster_)), Publish::replace);
+}
+
+std::vector<RosterEntry> Mine::entries() const {
+  std::vector<RosterEntry> all;
+  for (DeviceId device = 0; const auto entry = roster_->entry(device); ++device) all.push_back(*entry);
+  return all;
+}
+
+void Mine::redraft(const MineRules& rules, std::span<const RosterEntry> entries, TrueTime now) {
+  commit(open_roster(build_roster(key_, rules, entries, ed25519(), now, roster_format::kDraftVersion)));
 }
 
 }  // namespace meshtime

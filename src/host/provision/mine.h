@@ -2,12 +2,16 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "device/roster/builder.h"
 
 namespace meshtime {
 
 inline constexpr const char* kAuthorityKeyFile = "authority.key";
+
+/// As `Mine::reseat_due`, for the roster in an authority's folder or anywhere else.
+bool reseat_due(const Roster& roster, const std::filesystem::path& folder);
 
 /// Holds the folder's lock while it lives, so that two commands cannot sign different updates as one version.
 class Mine {
@@ -21,16 +25,25 @@ class Mine {
   [[nodiscard]] bool is_draft() const { return roster_->version() == roster_format::kDraftVersion; }
 
   /// Adds to the draft, or signs updates to a sealed roster.
-  void enrol(std::span<const RosterEntry> entries, TrueTime now);
-  /// Turns the draft into version 1, whose voters are drawn from every fixed device so far.
-  void seal(TrueTime now);
+  void enrol(std::span<const RosterEntry> more, TrueTime now);
+  /// Turns the draft into version 1, whose voters are drawn from `first`, or from every fixed device.
+  void seal(TrueTime now, std::span<const DeviceId> first = {});
+  /// Gives devices the places and gateway flags of their entries here, in the draft or by updates.
+  void amend(const std::map<DeviceId, RosterEntry>& wanted, TrueTime now);
+  void rate_calendar(CalendarKind kind, Nanos tick, TrueTime now);
+
+  /// False if the voters are a fair draw among all devices, or were found to be one among the living.
+  [[nodiscard]] bool reseat_due() const { return meshtime::reseat_due(*roster_, folder_); }
+  /// Notes the latter, until a device is enrolled or revoked.
+  void note_seats_fair() const;
 
   /// For changes to a sealed roster, whose result goes to `commit`.
   [[nodiscard]] RosterAuthority authority(TrueTime effective) const;
   void commit(RosterPtr roster);
 
  private:
-  void rebuild(std::span<const RosterEntry> more, TrueTime now, std::uint32_t version);
+  [[nodiscard]] std::vector<RosterEntry> entries() const;
+  void redraft(const MineRules& rules, std::span<const RosterEntry> entries, TrueTime now);
 
   std::filesystem::path folder_;
   KeyPair key_;

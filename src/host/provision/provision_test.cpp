@@ -128,7 +128,7 @@ TEST(DeviceList, NamesTheLineAndTheCause) {
 TEST(DeviceList, CanGrowAndBeEnrolledAgain) {
   const TestMine mine(2);
   const auto fresh = [&](const std::string& rows) {
-    return new_entries(*mine.roster, parse_device_list("key,name\n" + rows).devices).size();
+    return list_changes(*mine.roster, parse_device_list("key,name\n" + rows).devices).fresh.size();
   };
   EXPECT_EQ(fresh(hex_key(1) + "\n" + hex_key(2)), 1U);
   EXPECT_THAT([&] { fresh(hex_key(1) + ",renamed"); }, refusal("device 1, with another name"));

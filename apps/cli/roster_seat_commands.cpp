@@ -1,0 +1,230 @@
+// `meshtime roster reseat`, `new-era` and `revoke`: the commands that must know which voters are alive.
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "common/base/error.h"
+#include "device/evidence/part.h"
+#include "device/record/verify.h"
+#include "device/roster/rules.h"
+#include "host/os/files.h"
+#include "host/os/host_clock.h"
+#include "output.h"
+#include "roster_commands.h"
+
+namespace meshtime::cli {
+namespace {
+
+constexpr Nanos kCensusLasts = 300 * kSecond;
+
+/// True if the record rests on the votes of a quorum of the present voters, who will never again vote in an
+/// earlier seating.
+bool proves_seating(ByteView bytes, const Roster& roster) {
+  Verifier verifier(roster.at_version(roster.version()));
+  const VerifiedRecord record = verifier.verify(bytes);
+  const std::vector<PartPtr> parts = verifier.open_parts(record.entry, record.index);
+  return std::any_of(parts.begin(), parts.end(),
+                     [&](const PartPtr& part) { return mine_wide_seating(*part) == roster.seating(); });
+}
+
+/// The authority's folder, with the running device if there is one.
+class Seating {
+ public:
+  explicit Seating(const Arguments& arguments)
+      : mine(arguments.text("--mine")),
+        arguments_(arguments),
+        device_(RunningDevice::find(arguments.device(), mine.roster())) {
+    (void)mine.authority({});  // A draft has no seats to change.
+    if (device_) device_->require_follower_of(mine.roster());
+  }
+
+  [[nodiscard]] bool can_count() const { return device_ || arguments_.has("--alive"); }
+
+  /// By the operator's word, or by a census that is still fresh.
+  const std::vector<DeviceId>& alive() {
+    if (counted_ && host_now() - *counted_ < kCensusLasts) return alive_;
+    if (arguments_.has("--alive")) {
+      alive_ = named_devices(arguments_, "--alive", mine.roster());
+    } else {
+      tell("Asking the mine which devices are alive.");
+      alive_ = device().census(mine, calendar_now());
+    }
+    counted_ = host_now();
+    return alive_;
+  }
+
+  /// Gives the roster to the running device. False if there is none.
+  bool install() { return device_ && device_->offer(mine.roster()) >= mine.roster().version(); }
+
+  /// Stamps until a record shows that the present voters have voted.
+  void await_votes() {
+    const HostTime deadline = host_now() + arguments_.seconds("--timeout-s");
+    for (;; std::this_thread::sleep_for(std::chrono::seconds(3))) {
+      const Bytes record = device().stamp(mine.roster().head());
+      if (!record.empty() && proves_seating(record, mine.roster())) return;
+      if (host_now() > deadline) {
+        throw NotProven(
+            "the present voters have not voted yet. Nothing is lost: see `meshtime status`, and run "
+            "this again");
+      }
+    }
+  }
+
+  /// Does not save the result.
+  RosterPtr with_new_era(const Roster& roster) {
+    const TrueTime checked = founding_date(arguments_, roster);
+    const HostTime then = host_now();
+    const std::vector<DeviceId> voters = draw_voters(roster, alive());
+    if (voters.empty()) throw NotProven("no fixed device in good standing is alive, so nobody could vote");
+    return mine.authority(checked + (host_now() - then)).new_era(roster, voters);
+  }
+
+  void tell(const std::string& progress) const {
+    if (!arguments_.json()) print_line(progress);
+  }
+
+  Mine mine;
+
+ private:
+  RunningDevice& device() {
+    if (device_) return *device_;
+    throw BadInput(fmt::format(
+        "no daemon of this mine runs in {}. Name a running device's folder with --device; or, away from "
+        "the mine, name each live device with --alive, and give `reseat` a --proof",
+        arguments_.device()));
+  }
+
+  const Arguments& arguments_;
+  std::unique_ptr<RunningDevice> device_;
+  std::vector<DeviceId> alive_;
+  std::optional<HostTime> counted_;
+};
+
+std::string describe_era(const Roster& roster) {
+  return fmt::format("Era {} begins at {}, with {} voters. Each device restarts when it hears of it.",
+                     roster.era().number, zone().format(roster.era().date.ns), roster.voters().size());
+}
+
+/// The next step towards a fair draw among the living. Throws if too few voters are left to take one.
+std::optional<std::vector<DeviceId>> next_step(Seating& seating) {
+  const Roster& roster = seating.mine.roster();
+  const std::size_t live = live_voters(roster, seating.alive());
+  if (live >= roster.quorum()) return next_voters(roster, seating.alive());
+  throw NotProven(
+      fmt::format("only {} of the {} voters can be counted on, and seats change only by a quorum of {}. "
+                  "If the others are gone for good, run `meshtime roster new-era`",
+                  live, roster.voters().size(), roster.quorum()));
+}
+
+int run_reseat(const Arguments& arguments) {
+  Seating seating(arguments);
+  Mine& mine = seating.mine;
+  const bool one_step = arguments.has("--proof");
+  bool installed = seating.install();
+  int steps = 0;
+  std::optional<std::vector<DeviceId>> voters = next_step(seating);
+  for (; voters && !(one_step && steps > 0); voters = next_step(seating)) {
+    if (!one_step) {
+      seating.await_votes();
+    } else if (!proves_seating(map_file(arguments.text("--proof"), kMaxRecordBytes).bytes, mine.roster())) {
+      throw NotProven(
+          "that record does not rest on the votes of the present voters: install the roster, wait a "
+          "minute, and stamp again");
+    }
+    mine.commit(mine.authority(calendar_now()).reseat(mine.roster(), *voters));
+    installed = seating.install();
+    seating.tell(fmt::format("Changed seat {}; there are {} voters.", ++steps, voters->size()));
+  }
+  if (!voters) mine.note_seats_fair();
+  return report_change(
+      arguments, mine,
+      voters ? "More seats must change." : "The voters are a fair sample of the live devices.",
+      steps > 0 ? mine.roster().voters() : std::span<const DeviceId>(), installed);
+}
+
+int run_new_era(const Arguments& arguments) {
+  Seating seating(arguments);
+  Mine& mine = seating.mine;
+  seating.install();
+  mine.commit(seating.with_new_era(mine.roster()));
+  mine.note_seats_fair();
+  return report_change(arguments, mine, describe_era(mine.roster()), mine.roster().voters(),
+                       seating.install());
+}
+
+TrueTime revocation_date(const Arguments& arguments) {
+  if (!arguments.has("--effective")) return calendar_now();
+  const TrueTime date{parse_time(arguments.text("--effective"), zone()).earliest};
+  if (date > calendar_now()) throw BadInput("--effective is in the future: a revocation cannot wait");
+  return date;
+}
+
+/// Refuses to take away a quorum that the mine has, and warns of one that it lacks or may lack.
+void guard_quorum(Seating& seating, const Roster& next) {
+  const Roster& roster = seating.mine.roster();
+  const std::vector<DeviceId> all = all_devices(roster);
+  if (live_voters(next, all) == live_voters(roster, all)) return;
+  const std::vector<DeviceId>& alive = seating.can_count() ? seating.alive() : all;
+  const std::size_t left = live_voters(next, alive);
+  if (left >= next.quorum() && !seating.can_count()) {
+    warn(fmt::format(
+        "that leaves {} voters, and a quorum is {}. No running device could say how many are alive: "
+        "check `meshtime status` before you install it",
+        left, next.quorum()));
+  }
+  if (left >= next.quorum()) return;
+  if (live_voters(roster, alive) < roster.quorum())
+    return warn("the mine has no quorum already: run `meshtime roster new-era`");
+  throw BadInput(
+      fmt::format("that would leave {} live voters, and a quorum is {}. Revoke fewer and reseat in "
+                  "between, or add --new-era",
+                  left, next.quorum()));
+}
+
+int run_revoke(const Arguments& arguments) {
+  Seating seating(arguments);
+  Mine& mine = seating.mine;
+  const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
+  const TrueTime effective = revocation_date(arguments);
+  RosterPtr next = mine.authority(effective).revoke(mine.roster(), devices);
+  std::string what =
+      fmt::format("Revoked {} from {}.", describe_devices(*next, devices), zone().format(effective.ns));
+  const bool new_era = arguments.has("--new-era");
+  if (new_era) {
+    next = seating.with_new_era(*next);
+    what = fmt::format("{}\n{}", what, describe_era(*next));
+  } else {
+    guard_quorum(seating, *next);
+  }
+  mine.commit(std::move(next));
+  if (new_era) mine.note_seats_fair();
+  return report_change(arguments, mine, what, devices, new_era && seating.install());
+}
+
+}  // namespace
+
+void add_roster_seat_commands(Commands& commands) {
+  commands.push_back(
+      {"roster revoke",
+       "Shut a lost or stolen device out for good",
+       {mine_parameter(),
+        {"DEVICE", Parameter::one_or_more, "A device's name, number or public key"},
+        {"--effective", Parameter::optional, "When it was last in safe hands (default: now)"},
+        {"--new-era", Parameter::flag, "Also start a new era, if too few voters would be left"},
+        alive_parameter()},
+       run_revoke});
+  commands.push_back(
+      {"roster reseat",
+       "Move the voters' seats to a fair sample of the devices that are alive",
+       {mine_parameter(),
+        {"--proof", Parameter::optional, "Move only one seat, on the strength of this fresh record"},
+        {"--timeout-s", Parameter::optional, "How long to wait for the votes after each step", "600"},
+        alive_parameter()},
+       run_reseat});
+  commands.push_back({"roster new-era",
+                      "Start mine-wide time afresh, after the quorum is lost or on too early a date",
+                      {mine_parameter(), date_parameter(), alive_parameter()},
+                      run_new_era});
+}
+
+}  // namespace meshtime::cli

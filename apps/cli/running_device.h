@@ -1,0 +1,35 @@
+// The running device through which the `meshtime roster` commands reach a mine.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "host/ipc/connection.h"
+#include "host/provision/mine.h"
+
+namespace meshtime::cli {
+
+/// Calls throw NotProven if the daemon refuses.
+class RunningDevice {
+ public:
+  /// Null unless a daemon of the roster's mine runs in that folder.
+  static std::unique_ptr<RunningDevice> find(const std::filesystem::path& folder, const Roster& roster);
+  explicit RunningDevice(const std::filesystem::path& folder) : daemon_(folder) {}
+
+  /// Hands over the updates that it lacks, and returns the version that it then holds.
+  std::uint32_t offer(const Roster& roster);
+  /// Throws unless its roster is `roster`, or an earlier version of it.
+  void require_follower_of(const Roster& roster);
+  /// The voters that it can reach, and the devices that a fresh draw among all that it can reach would seat.
+  std::vector<DeviceId> census(const Mine& mine, TrueTime now);
+  /// A fresh record, or nothing if it cannot stamp just now.
+  Bytes stamp(const Digest& digest);
+
+ private:
+  template <class Reply>
+  Reply call(ipc::RequestBody request);
+
+  ipc::Connection daemon_;
+};
+
+}  // namespace meshtime::cli

@@ -1,0 +1,70 @@
+// Finds out, on the authority's call, which voters are alive and who should hold the seats. No I/O.
+#pragma once
+
+#include <vector>
+
+#include "common/base/message.h"
+#include "common/base/random.h"
+#include "device/roster/roster.h"
+
+namespace meshtime {
+
+/// A roster, and a key of this device's that is live in it.
+struct Credentials {
+  RosterPtr roster;
+  KeyPair key;
+};
+
+/// What a device has heard of the latest census.
+struct CensusReport {
+  std::uint64_t number = 0;  ///< 0 if there has been none.
+  bool finished = false;     ///< Answers have stopped coming.
+  std::vector<Bytes> answers;
+};
+
+/// A call, which devices follow if `number` is above that of the last one that they heard.
+Bytes census_call(const KeyPair& authority, std::uint64_t number, const Scheme& scheme);
+/// The fixed device that signed this answer to that census, if one did.
+std::optional<DeviceId> census_answerer(ByteView answer, std::uint64_t number, const Roster& roster);
+
+/// The call is flooded. Fixed devices sign an answer, those with low tickets first, and every device passes
+/// on the answers of voters and of the `kMaxVoters` lowest tickets that it has met. So each device comes to
+/// know the draw among all the devices that it can reach, and no liar can make a dead one seem alive.
+class Census {
+ public:
+  Census(DeviceId device, std::uint64_t seed) : device_(device), random_(seed) {}
+
+  /// The body of a `MessageKind::roster` message, untrusted. True for a new call.
+  bool on_message(ByteView body, const Roster& roster, Counter now);
+  /// Appends whatever is due to `out`.
+  void on_timer(const Credentials& own, Counter now, std::vector<Message>& out);
+
+  [[nodiscard]] Counter next_timer() const;
+  [[nodiscard]] CensusReport report(const Roster& roster, Counter now) const;
+
+ private:
+  /// The call, or an answer.
+  struct Item {
+    Bytes bytes;
+    DeviceId device = 0;
+    Digest ticket{};
+    int heard = 0;
+    int sent = 0;
+    Counter due;
+  };
+
+  /// Keeps an answer of `device`'s if it is wanted, and if `make` gives one.
+  template <class Make>
+  void keep(DeviceId device, const Roster& roster, Counter now, Make make);
+  [[nodiscard]] static bool wants_sending(const Item& item);
+
+  DeviceId device_;
+  Random random_;
+  std::uint64_t number_ = 0;
+  std::vector<Item> items_;  ///< The call, then at most twice `kMaxVoters` answers, by ticket.
+  Counter answer_at_ = Counter::never();
+  Counter quiet_until_;  ///< Keeps the census to a small share of the air.
+  Counter last_news_;
+};
+
+}  // namespace meshtime

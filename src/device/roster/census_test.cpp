@@ -1,0 +1,58 @@
+#include "device/roster/census.h"
+
+#include <gmock/gmock.h>
+
+#include "common/base/error.h"
+#include "device/roster/rules.h"
+#include "device/roster/test_mesh.h"
+
+namespace meshtime {
+namespace {
+
+std::vector<DeviceId> take_census(TestMesh& mesh, std::uint64_t number) {
+  CensusReport report = mesh.at(0).census(census_call(mesh.mine.authority, number, ed25519()), mesh.now);
+  for (; !report.finished; report = mesh.at(0).census({}, mesh.now)) mesh.run(kSecond);
+  std::vector<DeviceId> alive;
+  for (const Bytes& answer : report.answers)
+    alive.push_back(census_answerer(answer, number, *mesh.mine.roster).value_or(kMaxDevices));
+  return alive;
+}
+
+TEST(Census, FindsTheLiveVotersAndTheDrawAmongAllThatCanBeReached) {
+  TestMesh mesh(120, 2, 0.1);
+  mesh.cut_before = 81;
+  mesh.run(1000 * kSecond);
+  mesh.take_sent();
+  const Roster& roster = *mesh.mine.roster;
+  std::vector<DeviceId> near = all_devices(roster);
+  near.resize(mesh.cut_before);
+  const std::vector<DeviceId> alive = take_census(mesh, 1);
+  EXPECT_THAT(alive, testing::IsSubsetOf(near));
+  EXPECT_EQ(draw_voters(roster, alive), draw_voters(roster, near));
+  EXPECT_EQ(live_voters(roster, alive), live_voters(roster, near));
+  EXPECT_LT(mesh.take_sent(), near.size() * 120);
+  mesh.run(10 * kSecond);
+  mesh.take_sent();
+  mesh.run(60 * kSecond);
+  EXPECT_LT(mesh.take_sent(), near.size());
+}
+
+TEST(Census, TakesNoOldOrForeignCallAndNoAnswerToOne) {
+  TestMesh mesh(3, 2, 0);
+  EXPECT_THAT(take_census(mesh, 5), testing::UnorderedElementsAre(0, 1, 2));
+  const CensusReport old = mesh.at(0).census({}, mesh.now);
+  EXPECT_THROW(mesh.at(0).census(census_call(mesh.mine.authority, 4, ed25519()), mesh.now), BadInput);
+  EXPECT_THROW(mesh.at(0).census(census_call(test_key(1), 6, ed25519()), mesh.now), BadInput);
+
+  mesh.cut_before = 2;
+  EXPECT_THAT(take_census(mesh, 6), testing::UnorderedElementsAre(0, 1));
+  for (Bytes answer : old.answers) {
+    mesh.at(0).on_message(answer, mesh.now);
+    answer.at(8) = 6;
+    mesh.at(0).on_message(answer, mesh.now);
+  }
+  EXPECT_EQ(mesh.at(0).census({}, mesh.now).answers.size(), 2U);
+}
+
+}  // namespace
+}  // namespace meshtime
