@@ -101,7 +101,7 @@ void Air::transmit(Nanos now) {
     const Nanos start = departure->transmission.start;
     count(Count::all_frames, start);
     count(Count::all_bytes, start, departure->frame.air_bytes());
-    if (departure->frame.kind != MessageKind::record) {
+    if (is_for_time(departure->frame.kind)) {
       count(Count::time_frames, start);
       count(Count::time_bytes, start, departure->frame.air_bytes());
     }

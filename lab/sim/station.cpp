@@ -285,7 +285,7 @@ std::shared_ptr<const Broadcast> Station::transmit() {
   if (frame.stamp_token != 0 && scenario.radio.mac_timestamps)
     sent_.push_back({frame.stamp_token, counter(now_), frame.bytes.size()});
   if (now_ >= scenario.settle && now_ < scenario.duration) {
-    const bool for_time = frame.kind != MessageKind::record;
+    const bool for_time = is_for_time(frame.kind);
     logbook_.sent.all_frames += 1;
     logbook_.sent.all_bytes += frame.air_bytes();
     logbook_.sent.time_frames += for_time ? 1 : 0;

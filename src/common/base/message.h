@@ -15,7 +15,11 @@ enum class MessageKind : std::uint8_t {
   map = 2,          ///< Hop counts to landmarks.
   roster = 3,       ///< Roster updates.
   record = 4,       ///< Records, their copies and their acknowledgements.
+  uplink = 5,       ///< Gateways' adverts.
 };
+
+/// The rest serve records.
+constexpr bool is_for_time(MessageKind kind) { return kind < MessageKind::record; }
 
 struct Message {
   MessageKind kind = MessageKind::beacon;

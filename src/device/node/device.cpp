@@ -5,6 +5,7 @@
 #include "device/lineage/lineage.h"
 #include "device/node/keeper_time.h"
 #include "device/node/restart.h"
+#include "device/node/uplink_wiring.h"
 #include "device/roster/membership.h"
 #include "device/transport/transport.h"
 
@@ -27,6 +28,7 @@ class Device::Impl {
         keeper(restarts.identity(), now, restarts.calendar(now)),
         time(keeper, membership.roster(), restarts.identity().device),
         lineage(restarts.identity(), time, now, restarts.limits()),
+        surface(restarts.identity(), keeper, lineage, now, restarts.calendar(now)),
         last_call(now),
         output(out) {
     drain_membership();
@@ -46,8 +48,10 @@ class Device::Impl {
     if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {
       lineage.keep(
           asked, [this](bool durable) { keeper.on_saved(durable, last_call); }, now);
+      if (!asked.accusations.empty()) surface.uplink.on_accusation(now);
       move_all(asked.accusations, output.accusations);
     }
+    for (Bytes& advert : surface.drain(output, now)) send({MessageKind::uplink, std::move(advert)});
     LineageOutput& logged = lineage.output();
     for (Bytes& frame : logged.frames) output.frames.push_back({std::move(frame), MessageKind::record});
     logged.frames.clear();
@@ -63,6 +67,7 @@ class Device::Impl {
     if (asked.credentials && restarts.same_era(*asked.credentials)) {
       keeper.on_roster(asked.credentials->roster, asked.credentials->key);
       lineage.set_credentials(asked.credentials->roster, asked.credentials->key);
+      surface.uplink.set_credentials(asked.credentials->roster, asked.credentials->key, last_call);
     }
     // Saved roster updates are read first, so that the timekeeper never votes under an older roster.
     if (membership.loaded() && !restarts.due() && !std::exchange(state_asked, true))
@@ -82,6 +87,7 @@ class Device::Impl {
   Timekeeper keeper;
   KeeperTime time;
   Lineage lineage;
+  UplinkWiring surface;
   Counter last_call;
   Reassembler reassembler;
   DeviceOutput& output;
@@ -100,6 +106,7 @@ void Device::follow_era(Counter now) {
   last->restarts.restart(output_, now);
   impl_ = std::make_unique<Impl>(std::move(last->restarts), std::move(last->membership), output_, now);
   // Whatever else the new parts must know of the last ones is passed on here.
+  impl_->surface.inherit(last->surface, now);
 }
 
 Device::~Device() = default;
@@ -109,6 +116,8 @@ void Device::on_frame(ByteView frame, Counter arrived, Counter now) {
   if (!message) return;
   if (message->kind == MessageKind::record) {
     impl_->lineage.on_message(message->body, now);
+  } else if (message->kind == MessageKind::uplink) {
+    impl_->surface.uplink.on_advert(message->body, now);
   } else if (message->kind == MessageKind::roster) {
     impl_->membership.on_message(message->body, now);
     impl_->drain_membership();
@@ -147,6 +156,7 @@ void Device::on_timer(Counter now) {
   impl_->membership.on_timer(now);
   impl_->drain_membership();
   impl_->lineage.on_timer(now);
+  impl_->surface.uplink.on_timer(now);
   impl_->drain(now);
   follow_era(now);
 }
@@ -169,6 +179,7 @@ void Device::get(std::uint64_t ticket, const std::string& id, Counter now) {
 
 void Device::acknowledge(const Acknowledgement& acknowledgement, Counter now) {
   impl_->lineage.acknowledge(acknowledgement, now);
+  impl_->surface.uplink.on_collected(acknowledgement, now);
   impl_->drain(now);
 }
 
@@ -188,12 +199,39 @@ void Device::add_key(const KeyPair& key, Counter now) {
   follow_era(now);
 }
 
+void Device::set_cable(bool up, Counter now) {
+  impl_->surface.set_cable(up, now);
+  impl_->drain(now);
+}
+
+void Device::set_collector(DeviceId collector, const KeyPair& key, Counter now) {
+  impl_->surface.set_collector(collector, key, now);
+}
+
+void Device::on_archived(std::uint64_t token, bool durable, Counter now) {
+  impl_->surface.uplink.on_archived(token, durable, now);
+  impl_->drain(now);
+}
+
+std::optional<DeviceId> Device::on_cable(ByteView bytes, Counter now) {
+  const std::optional<DeviceId> sender = impl_->surface.uplink.on_cable(bytes, now);
+  impl_->drain(now);
+  return sender;
+}
+
+std::optional<MineReport> Device::mine_report(Counter now) const {
+  return impl_->surface.uplink.mine_report(now);
+}
+
+UplinkReport Device::uplink_report() const { return impl_->surface.uplink.report(); }
+
 const RosterPtr& Device::roster() const { return impl_->membership.roster(); }
 
 BootId Device::boot() const { return impl_->restarts.identity().boot; }
 
 Counter Device::next_timer() const {
-  return std::min({impl_->keeper.next_timer(), impl_->membership.next_timer(), impl_->lineage.next_timer()});
+  return std::min({impl_->keeper.next_timer(), impl_->membership.next_timer(), impl_->lineage.next_timer(),
+                   impl_->surface.uplink.next_timer()});
 }
 
 DeviceOutput& Device::output() { return impl_->output; }

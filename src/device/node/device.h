@@ -11,6 +11,8 @@
 #include "device/record/receipt.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/timekeeper.h"
+#include "device/uplink/cable.h"
+#include "device/uplink/health.h"
 
 namespace meshtime {
 
@@ -27,6 +29,8 @@ struct DeviceOutput {
   std::vector<DiskRequest> disk;
   std::vector<StampResult> stamps;
   std::vector<Accusation> accusations;
+  std::vector<ArchiveBatch> archive;  ///< A gateway's. Answer each with one `on_archived`.
+  std::vector<CableMessage> cable;    ///< A gateway's, for other gateways' `on_cable`.
   /// When the receiver must be able to hear a frame begin, in order and without overlap. It replaces the last
   /// plan from now on. Until the first plan the receiver is always on, and a device on mains makes none.
   std::optional<std::vector<Interval<Counter>>> listen;
@@ -63,6 +67,17 @@ class Device {
   /// The newest roster heard of.
   [[nodiscard]] const RosterPtr& roster() const;
 
+  // These matter only on a gateway.
+
+  /// Whether batches can be archived. It starts false.
+  void set_cable(bool up, Counter now);
+  /// With the key of a collector in the roster, this gateway's word is enough for records to be erased.
+  void set_collector(DeviceId collector, const KeyPair& key, Counter now);
+  void on_archived(std::uint64_t token, bool durable, Counter now);
+  /// The bytes are untrusted. Returns the gateway that they are from, if they are sound.
+  std::optional<DeviceId> on_cable(ByteView bytes, Counter now);
+  [[nodiscard]] std::optional<MineReport> mine_report(Counter now) const;
+
   /// Changes with each new era.
   [[nodiscard]] BootId boot() const;
 
@@ -75,6 +90,7 @@ class Device {
   [[nodiscard]] Outlook outlook(Counter now) const;
   [[nodiscard]] KeeperReport report(Counter now) const;
   [[nodiscard]] LogReport log_report(Counter now) const;
+  [[nodiscard]] UplinkReport uplink_report() const;
 
  private:
   class Impl;

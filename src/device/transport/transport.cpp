@@ -36,7 +36,7 @@ std::uint32_t tag_of(ByteView body) {
 std::optional<MessageKind> frame_kind(ByteView frame) {
   if (frame.empty() || (frame[0] & kVersionMask) != kVersion) return std::nullopt;
   const auto kind = static_cast<MessageKind>(frame[0] & kKindMask);
-  if (kind > MessageKind::record) return std::nullopt;
+  if (kind > MessageKind::uplink) return std::nullopt;
   return kind;
 }
 

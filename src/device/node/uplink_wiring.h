@@ -1,0 +1,42 @@
+// Joins the uplink to the rest of its device: what it reports on, and what carries its packets and reads its
+// disk.
+#pragma once
+
+#include "device/lineage/lineage.h"
+#include "device/node/device.h"
+#include "device/uplink/uplink.h"
+
+namespace meshtime {
+
+class UplinkWiring final : private DeviceState {
+ public:
+  /// `keeper` and `lineage` must outlive this.
+  UplinkWiring(const Identity& identity, const Timekeeper& keeper, Lineage& lineage, Counter now,
+               CalendarTime calendar);
+
+  /// Does what the uplink has asked for, but for its adverts, which it returns. The log may then have output.
+  std::vector<Bytes> drain(DeviceOutput& output, Counter now);
+  /// Takes on what the driver told the wiring that this one replaces.
+  void inherit(const UplinkWiring& last, Counter now);
+  void set_cable(bool up, Counter now);
+  void set_collector(DeviceId collector, const KeyPair& key, Counter now);
+  /// The counter at the call that the log is handling, for its callbacks.
+  void set_time(Counter now) { now_ = now; }
+
+  Uplink uplink;
+
+ private:
+  [[nodiscard]] Health health(Counter now) const override;
+  [[nodiscard]] std::optional<MeshTime> time(Counter now) const override { return keeper_.answer(now).time; }
+  [[nodiscard]] std::vector<NeighbourReport> neighbours(Counter now) const override {
+    return keeper_.neighbours(now);
+  }
+
+  const Timekeeper& keeper_;
+  Lineage& lineage_;
+  Counter now_;
+  bool cable_up_ = false;
+  std::optional<std::pair<DeviceId, KeyPair>> collector_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,36 @@
+// A gateway's signed call, which spreads outward hop by hop and so shows each device the way back.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "device/uplink/context.h"
+
+namespace meshtime::uplink {
+
+inline constexpr std::uint8_t kMaxHops = 100;
+
+/// Each hop hashes the link that it heard, and the gateway signs the last, so nobody can claim to be nearer
+/// than its nearest neighbour.
+using ChainLink = std::array<std::uint8_t, 8>;
+
+struct Advert {
+  DeviceId gateway = 0;
+  std::uint64_t round = 0;  ///< About the gateway's time in half seconds. It grows, by an odd step.
+  bool archiving = false;   ///< The gateway can take records.
+  Signature signature{};
+  // The rest are the sender's.
+  DeviceId sender = 0;
+  std::uint8_t hops = 0;
+  std::uint8_t parents = 0;  ///< How many neighbours it has that are nearer still, up to 7.
+  ChainLink link{};
+};
+
+ChainLink advance(ChainLink link, int hops, const Scheme& scheme);
+/// What the gateway's signature covers.
+Bytes signed_bytes(const Advert& advert, const Scheme& scheme);
+
+Bytes encode_advert(const Advert& advert);
+std::optional<Advert> decode_advert(ByteView bytes);
+
+}  // namespace meshtime::uplink

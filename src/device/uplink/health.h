@@ -1,0 +1,68 @@
+// The few bytes in which each device tells the surface how it is, and what a gateway makes of them.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/base/answer.h"
+#include "common/base/codec.h"
+
+namespace meshtime {
+
+/// How often each device reports.
+inline constexpr Nanos kHealthPeriod = 40 * kSecond;
+/// A device is silent once it has missed two reports.
+inline constexpr Nanos kSilentAfter = 2 * kHealthPeriod + 15 * kSecond;
+inline constexpr std::size_t kMaxAccusedInHealth = 4;
+
+/// Sizes are rounded up by at most an eighth on their way.
+struct Health {
+  Status status = Status::unsynchronized;
+  Reason reason = Reason::starting;
+  bool anchored = false;
+  bool too_thin = false;
+  bool disk_failing = false;
+  bool short_of_copies = false;
+  std::optional<Nanos> half_width;
+  std::optional<Nanos> group_half_width;
+  std::uint16_t group = 0;       ///< The first 16 bits of its id. Meaningful only with `group_half_width`.
+  std::uint64_t backlog = 0;     ///< Entries of stamps that no gateway has acknowledged.
+  std::uint64_t disk_bytes = 0;  ///< Of records and copies.
+  std::uint32_t software = 0;    ///< See `software_number`.
+  std::uint32_t roster_version = 0;
+  std::vector<DeviceId> accuses;  ///< Neighbours that it has flagged.
+
+  friend bool operator==(const Health&, const Health&) = default;
+};
+
+constexpr std::uint32_t software_number(std::uint32_t major, std::uint32_t minor, std::uint32_t patch) {
+  return (major * 64 + minor) * 32 + patch;
+}
+
+void write_health(Writer& out, const Health& health);
+Health read_health(Reader& in);
+
+struct HeardDevice {
+  DeviceId device = 0;
+  DeviceId gateway = 0;  ///< That took the report.
+  Nanos age = 0;
+  Health health;
+};
+
+/// What a gateway knows of the mine.
+struct MineReport {
+  Nanos listening_for = 0;
+  bool archiving = false;
+  std::vector<DeviceId> gateways_in_touch;  ///< Others, over the cable.
+  std::vector<HeardDevice> devices;
+};
+
+/// A device's own way to the surface.
+struct UplinkReport {
+  std::optional<DeviceId> gateway;
+  std::uint32_t hops = 0;
+  std::uint64_t backlog = 0;
+};
+
+}  // namespace meshtime

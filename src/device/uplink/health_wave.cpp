@@ -1,0 +1,123 @@
+#include "device/uplink/health_wave.h"
+
+#include <algorithm>
+
+namespace meshtime::uplink {
+namespace {
+
+/// The wave starts this many hops out. Devices beyond it report at once.
+constexpr int kWaveHops = 44;
+/// Each hop's turn. The advert takes a quarter of it on its way out.
+constexpr Nanos kTurn = 4 * Routes::kHopDelay;
+/// Reports that miss the wave wait this long for company.
+constexpr Nanos kStragglerWait = kTurn / 2;
+
+Bytes covered_bytes(std::uint64_t round, ByteView report) {
+  Writer out;
+  out.byte('H');
+  out.varint(round);
+  out.raw(report);
+  return out.take();
+}
+
+/// Odd and even rounds take turns, so no liar silences a device twice running.
+Lane lane_of(const Route& route) { return {static_cast<std::uint8_t>(1 + route.advert.round % 2)}; }
+
+}  // namespace
+
+void read_reports(ByteView body, std::uint64_t round, const ReportVisitor& visit) {
+  for (Reader in(body); !in.rest().empty();) {
+    const ByteView start = in.rest();
+    const DeviceId device = read_device(in);
+    const Health health = read_health(in);
+    const ByteView report = start.first(start.size() - in.rest().size());
+    const auto mac = in.word<std::uint32_t>();
+    if (in.ok()) visit(device, health, covered_bytes(round, report), mac);
+  }
+}
+
+Counter HealthWave::turn_in(const Route& route) const {
+  // One that must step sideways goes half a turn early, to catch its neighbour's packet.
+  const std::optional<Step> step = routes_.step(route.advert.gateway, lane_of(route), {});
+  const Nanos offset = static_cast<Nanos>(mix(context_.self() ^ route.advert.round) % (kTurn / 4));
+  return route.heard + std::max(kWaveHops - route.advert.hops, 2) * kTurn + offset -
+         (step && step->sideways ? kTurn / 2 : 0);
+}
+
+void HealthWave::on_round(const Route& route) {
+  const Nanos since = last_report_ ? context_.now - *last_report_ : kHealthPeriod;
+  const bool best = routes_.ranked().front() == &route;
+  if (report_at_ != Counter::never() || since < kHealthPeriod / 8 || (!best && since < kHealthPeriod)) return;
+  report_to_ = route.advert.gateway;
+  // By then the rest of the round's adverts are in, and its turn can be worked out.
+  report_at_ = context_.now + kTurn;
+}
+
+bool HealthWave::take(Packet packet) {
+  const Route* route = routes_.find(packet.gateway);
+  if (route == nullptr || held_bytes_ + packet.body.size() > kMaxHeldBytes) return false;
+  // Only a round's own hop counts are sure to lead inward.
+  if (packet.round != static_cast<std::uint8_t>(route->advert.round)) return false;
+  const Counter turn = turn_in(*route);
+  hold(std::move(packet), turn > context_.now ? turn : context_.now + kStragglerWait);
+  return true;
+}
+
+void HealthWave::hold(Packet packet, Counter send_at) {
+  held_bytes_ += packet.body.size();
+  for (Held& held : held_) {
+    Packet& other = held.packet;
+    if (other.gateway != packet.gateway || other.round != packet.round ||
+        other.body.size() + packet.body.size() > context_.transfer_bytes()) {
+      continue;
+    }
+    other.body.insert(other.body.end(), packet.body.begin(), packet.body.end());
+    other.lane.sideways = other.lane.sideways || packet.lane.sideways;
+    held.send_at = std::min(held.send_at, send_at);
+    return;
+  }
+  held_.push_back({std::move(packet), send_at});
+}
+
+void HealthWave::report(const Route& route, const Health& health) {
+  Writer out;
+  out.varint(context_.self());
+  write_health(out, health);
+  out.word(
+      static_cast<std::uint32_t>(context_.mac(route.key, covered_bytes(route.advert.round, out.view()))));
+  hold({.kind = Packet::Kind::health,
+        .gateway = route.advert.gateway,
+        .lane = lane_of(route),
+        .round = static_cast<std::uint8_t>(route.advert.round),
+        .body = out.take()},
+       context_.now);
+  last_report_ = context_.now;
+}
+
+void HealthWave::run(const std::function<Health()>& own) {
+  if (context_.now >= report_at_) {
+    const Route* route = routes_.find(report_to_);
+    report_at_ = route != nullptr ? turn_in(*route) : Counter::never();
+    if (route != nullptr && context_.now >= report_at_) {
+      report_at_ = Counter::never();
+      report(*route, own());
+    }
+  }
+  for (auto held = held_.begin(); held != held_.end();) {
+    if (held->send_at > context_.now) {
+      ++held;
+      continue;
+    }
+    held_bytes_ -= held->packet.body.size();
+    relay_.send(std::move(held->packet));
+    held = held_.erase(held);
+  }
+}
+
+Counter HealthWave::next_timer() const {
+  Counter next = report_at_;
+  for (const Held& held : held_) next = std::min(next, held.send_at);
+  return next;
+}
+
+}  // namespace meshtime::uplink

@@ -1,0 +1,49 @@
+// Health on its way in. Each advert is answered by a wave that starts at the far end and gathers every
+// device's report, so a device sends one packet a round, however many it carries.
+#pragma once
+
+#include <functional>
+
+#include "device/uplink/relay.h"
+
+namespace meshtime::uplink {
+
+/// Visits each report in a packet's body: its device, its health, what its MAC covers, and the MAC.
+using ReportVisitor = std::function<void(DeviceId, const Health&, ByteView covered, std::uint32_t mac)>;
+void read_reports(ByteView body, std::uint64_t round, const ReportVisitor& visit);
+
+class HealthWave {
+ public:
+  static constexpr std::size_t kMaxHeldBytes = 96'000;
+
+  HealthWave(Context& context, Routes& routes, Relay& relay)
+      : context_(context), routes_(routes), relay_(relay) {}
+
+  void on_round(const Route& route);
+  /// Takes reports to pass on. False if they are out of date, or there is no room.
+  bool take(Packet packet);
+  /// `own` is asked only when a report is due.
+  void run(const std::function<Health()>& own);
+  [[nodiscard]] Counter next_timer() const;
+
+ private:
+  struct Held {
+    Packet packet;
+    Counter send_at;
+  };
+
+  [[nodiscard]] Counter turn_in(const Route& route) const;
+  void hold(Packet packet, Counter send_at);
+  void report(const Route& route, const Health& health);
+
+  Context& context_;
+  Routes& routes_;
+  Relay& relay_;
+  std::vector<Held> held_;
+  std::size_t held_bytes_ = 0;
+  DeviceId report_to_ = 0;
+  Counter report_at_ = Counter::never();
+  std::optional<Counter> last_report_;
+};
+
+}  // namespace meshtime::uplink

@@ -1,0 +1,36 @@
+#include "device/uplink/packet.h"
+
+namespace meshtime::uplink {
+
+Bytes encode_packet(const Packet& packet) {
+  Writer out;
+  out.byte(static_cast<std::uint8_t>(packet.lane.number * 8U + (packet.lane.sideways ? 4U : 0U) +
+                                     static_cast<unsigned>(packet.kind)));
+  out.varint(packet.gateway);
+  if (packet.kind == Packet::Kind::health) {
+    out.byte(packet.round);
+  } else {
+    out.varint(packet.path.size());
+    for (const DeviceId device : packet.path) out.varint(device);
+  }
+  out.raw(packet.body);
+  return out.take();
+}
+
+std::optional<Packet> decode_packet(ByteView bytes) {
+  Reader in(bytes);
+  const std::uint8_t first = in.byte();
+  Packet packet{.kind = static_cast<Packet::Kind>(first % 4),
+                .gateway = read_device(in),
+                .lane = {static_cast<std::uint8_t>(first / 8), (first & 4U) != 0}};
+  if (packet.kind == Packet::Kind::health) {
+    packet.round = in.byte();
+  } else {
+    packet.path.resize(in.varint(std::size_t{2} * kMaxHops));
+    for (DeviceId& device : packet.path) device = read_device(in);
+  }
+  packet.body.assign(in.rest().begin(), in.rest().end());
+  return in.ok() && packet.lane.number < Lane::kCount ? std::optional(std::move(packet)) : std::nullopt;
+}
+
+}  // namespace meshtime::uplink

@@ -1,0 +1,28 @@
+// What one device hands to the next on the way to a gateway, or back. See docs/formats-gateways.md.
+#pragma once
+
+#include "device/uplink/routes.h"
+
+namespace meshtime::uplink {
+
+struct Packet {
+  enum class Kind : std::uint8_t {
+    records,     ///< A batch, with its issuer's MAC.
+    checkpoint,  ///< The same with no entries, which goes ahead of records.
+    health,
+    reply,  ///< Acknowledgements, going back along the path of a batch.
+  };
+
+  Kind kind = Kind::records;
+  DeviceId gateway = 0;
+  Lane lane;
+  /// Of a batch, the devices that it has left, its issuer first. Of a reply, those that it has yet to reach.
+  std::vector<DeviceId> path;
+  std::uint8_t round = 0;  ///< Of health: the low bits of the round that it answers.
+  Bytes body;
+};
+
+Bytes encode_packet(const Packet& packet);
+std::optional<Packet> decode_packet(ByteView bytes);
+
+}  // namespace meshtime::uplink

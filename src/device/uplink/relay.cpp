@@ -1,0 +1,65 @@
+#include "device/uplink/relay.h"
+
+namespace meshtime::uplink {
+namespace {
+
+std::size_t size_of(const Packet& packet) {
+  return sizeof(Packet) + packet.body.size() + packet.path.size() * sizeof(DeviceId);
+}
+
+}  // namespace
+
+bool Relay::send(Packet packet) {
+  const std::size_t index = packet.kind == Packet::Kind::records ? 0 : 1;
+  Queue& queue = queues_[index];
+  const bool fits = queue.packets.empty() || queue.bytes + size_of(packet) <= kMaxQueuedBytes[index];
+  if (!fits || !next_step(packet, {})) return false;
+  queue.bytes += size_of(packet);
+  queue.packets.push_back(std::move(packet));
+  pump(index);
+  return true;
+}
+
+std::optional<Step> Relay::next_step(const Packet& packet, std::vector<DeviceId> tried) const {
+  if (tried.size() >= kMaxTries) return std::nullopt;
+  if (packet.kind == Packet::Kind::reply)
+    return packet.path.empty() || tried.size() > 1 ? std::nullopt : std::optional(Step{packet.path.back()});
+  tried.insert(tried.end(), packet.path.begin(), packet.path.end());
+  return routes_.step(packet.gateway, packet.lane, tried);
+}
+
+void Relay::pump(std::size_t index) {
+  Queue& queue = queues_[index];
+  while (!queue.busy && !queue.packets.empty()) {
+    const std::optional<Step> step = next_step(queue.packets.front(), queue.tried);
+    if (!step) {
+      pop(queue);
+      continue;
+    }
+    Packet onward = queue.packets.front();
+    onward.lane.sideways = step->sideways;
+    if (onward.kind == Packet::Kind::reply) {
+      onward.path.pop_back();
+    } else {
+      onward.path.push_back(context_.self());
+    }
+    queue.tried.push_back(step->to);
+    queue.busy = true;
+    context_.output.transfers.push_back({index, step->to, encode_packet(onward)});
+  }
+}
+
+void Relay::on_transferred(std::uint64_t token, bool taken) {
+  Queue& queue = queues_.at(token);
+  if (!std::exchange(queue.busy, false)) return;
+  taken ? pop(queue) : routes_.note_failure(queue.tried.back());
+  pump(token);
+}
+
+void Relay::pop(Queue& queue) {
+  queue.bytes -= size_of(queue.packets.front());
+  queue.packets.pop_front();
+  queue.tried.clear();
+}
+
+}  // namespace meshtime::uplink

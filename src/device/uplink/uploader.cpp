@@ -1,0 +1,275 @@
+#include "device/uplink/uploader.h"
+
+#include <algorithm>
+
+namespace meshtime::uplink {
+namespace {
+
+/// After an outage, devices begin over this long.
+constexpr Nanos kStartSpread = 10 * kSecond;
+/// What a gateway may take to archive a batch and hear from its partner.
+constexpr Nanos kGatewayPatience = 8 * kSecond;
+
+}  // namespace
+
+void Uploader::on_round() {
+  const bool has_gateway = usable_route(0) != nullptr;
+  if (has_gateway && !had_gateway_) start_at_ = context_.now + context_.random.below(kStartSpread);
+  had_gateway_ = has_gateway;
+  stirred_ = true;
+  if (stage_ == Stage::dormant) list_logs();
+}
+
+void Uploader::list_logs() {
+  stage_ = Stage::listing;
+  source_.list_logs(
+      [this](BatchSource::FoundLog found) {
+        if (logs_.size() >= kMaxLogs) return;
+        Log& log = logs_[found.log];
+        log.end = std::max(log.end, found.end);
+        log.progress = LogProgress::decode(found.progress, context_.roster());
+        if (log.checkpoint.empty()) log.checkpoint = std::move(found.checkpoint);
+        log.checkpoint_due = !log.checkpoint.empty() && log.progress.delivered() < log.end;
+        log.second_opinion_at = context_.now + kNoHurry;
+        release(found.log, log);
+        if (log.released >= log.end && found.log.boot != context_.boot()) logs_.erase(found.log);
+      },
+      [this](bool read) {
+        stage_ = read ? Stage::running : Stage::dormant;
+        gather_at_ = context_.now;
+      });
+}
+
+void Uploader::on_written(const Row& row) {
+  if (stage_ == Stage::dormant || issuer_of(row.key) != context_.self()) return;
+  if (row.key[0] == static_cast<std::uint8_t>(Table::checkpoints)) {
+    const auto checkpoint = decode_checkpoint(row.value);
+    const auto log = checkpoint ? logs_.find(checkpoint->log) : logs_.end();
+    if (log == logs_.end()) return;
+    log->second.checkpoint = row.value;
+    log->second.checkpoint_due = true;
+    stirred_ = true;
+  }
+  const auto place = parse_place(row.key);
+  if (!place || place->kind != RowPlace::Kind::entry) return;
+  if (logs_.size() >= kMaxLogs && !logs_.contains(place->log) && place->log.boot != context_.boot()) return;
+  Log& log = logs_[place->log];
+  if (place->log.stream == Stream::journal && log.progress.delivered() >= log.end)
+    log.not_before = context_.now + context_.random.below(kNoHurry);
+  if (place->seq < log.end) {
+    log.progress.reopen(place->seq);
+    log.hopeless = 0;
+  }
+  log.end = std::max(log.end, place->seq + 1);
+  gather_at_ = std::min(gather_at_, context_.now + kGather);
+}
+
+void Uploader::hurry_journal() { journal_hurried_until_ = context_.now + kHealthPeriod; }
+
+void Uploader::gather() {
+  gather_at_ = Counter::never();
+  for (auto& [id, log] : logs_) {
+    log.ripe = std::exchange(log.ripening, log.end);
+    if (log.ripe < log.end) gather_at_ = context_.now + kGather;
+    if (id.stream == Stream::journal && context_.now < journal_hurried_until_) log.not_before = {};
+  }
+}
+
+const Route* Uploader::usable_route(std::size_t rank) const {
+  std::vector<const Route*> ranked = routes_.ranked();
+  std::erase_if(ranked, [](const Route* route) { return !route->advert.archiving; });
+  return ranked.empty() ? nullptr : ranked[rank % std::min(ranked.size(), Routes::kPassedOn)];
+}
+
+std::optional<Uploader::Job> Uploader::choose_job() const {
+  // Attempts 1 and 2 try the two lanes to the best gateway, 3 and 4 to the next best, and so on in turn.
+  const std::size_t rank = attempt_ == 0 ? 0 : (attempt_ - 1) / 2;
+  const Route* first = usable_route(rank);
+  if (first == nullptr) return std::nullopt;
+  std::optional<Job> best;
+  int best_urgency = 0;
+  const auto consider = [&](const Job& job, int urgency) {
+    if (urgency > best_urgency) best = job;
+    best_urgency = std::max(best_urgency, urgency);
+  };
+  for (const auto& [id, log] : logs_) {
+    if (context_.now < log.not_before) continue;
+    if (std::max(log.progress.delivered(), log.hopeless) < log.ripe) {
+      const bool pressing = id.stream == Stream::stamps || context_.now < journal_hurried_until_;
+      consider({id, first->advert.gateway}, !pressing ? 2 : id.boot == context_.boot() ? 4 : 3);
+    } else if (context_.now >= log.second_opinion_at) {
+      for (const Route* route : {first, usable_route(rank + 1)}) {
+        if (log.progress.resume(route->advert.gateway) < log.progress.delivered())
+          consider({id, route->advert.gateway}, 1);
+      }
+    }
+  }
+  return best;
+}
+
+void Uploader::run() {
+  if (stage_ != Stage::running) return;
+  if (!std::exchange(stirred_, false) && context_.now < next_timer()) return;
+  if (context_.now >= gather_at_) gather();
+  if (context_.now >= deadline_) time_out();
+  if (context_.now >= calm_at_ && in_flight_.empty()) attempt_ = 0;
+  review_at_ = context_.now < start_at_ ? start_at_ : Counter::never();
+  const Route* route = usable_route(0);
+  if (route == nullptr || context_.now < start_at_) return;
+  for (auto& [id, log] : logs_) {
+    if (std::exchange(log.checkpoint_due, false))
+      send(Packet::Kind::checkpoint, *route,
+           BatchWriter({.log = id, .checkpoint = log.checkpoint}, context_.roster()).take());
+    if (log.not_before > context_.now) review_at_ = std::min(review_at_, log.not_before);
+  }
+  pump();
+}
+
+void Uploader::pump() {
+  if (source_.busy() || in_flight_.size() >= window_) return;
+  const std::optional<Job> job = choose_job();
+  if (!job || (job != job_ && !in_flight_.empty())) return;
+  const Log& log = logs_.at(job->log);
+  if (job != job_) {
+    job_ = job;
+    confirmed_ = 0;
+    restart_flow();
+  }
+  confirmed_ = std::max(confirmed_, log.progress.resume(job->gateway));
+  next_ = std::max(next_, confirmed_);
+  if (next_ >= log.ripe) return;
+  BatchHead head{job->log, next_};
+  if (!std::exchange(introduced_, true)) head.acknowledgements = log.progress.credentials(job->gateway);
+  source_.read_batch(std::move(head), log.ripe,
+                     [this, job = *job, first = next_](std::optional<BatchSource::Batch> batch) {
+                       stirred_ = true;
+                       on_batch(job, first, std::move(batch));
+                     });
+}
+
+void Uploader::on_batch(const Job& job, Seq first, std::optional<BatchSource::Batch> batch) {
+  const Route* route = routes_.find(job.gateway);
+  if (job != job_ || first != next_ || route == nullptr) return;
+  Log& log = logs_.at(job.log);
+  if (!batch) {
+    log.not_before = context_.now + kHealthPeriod;
+  } else if (!batch->bytes.empty()) {
+    next_ = batch->end;
+    in_flight_.push_back(next_);
+    const Nanos hop = 200 * kMillisecond + 16 * context_.ratings().air_time(context_.transfer_bytes());
+    const Nanos patience = (kGatewayPatience + route->advert.hops * hop) << std::min(timeouts_ / 2, 4U);
+    deadline_ = std::min(deadline_, context_.now + patience + context_.random.below(patience / 2));
+    send(Packet::Kind::records, *route, std::move(batch->bytes));
+  } else if (in_flight_.empty()) {
+    // The disk lacks these, so gateways sign for what follows as a run of its own.
+    confirmed_ = next_ = batch->end;
+    introduced_ = false;
+    if (batch->end < log.ripe) return;
+    log.hopeless = batch->end;
+    log.second_opinion_at = context_.now + kNoHurry;
+  } else {
+    window_ = in_flight_.size();
+  }
+}
+
+void Uploader::send(Packet::Kind kind, const Route& route, Bytes batch) {
+  Writer body;
+  body.word(context_.mac(route.key, covered_bytes(batch)));
+  body.raw(batch);
+  const auto lane = static_cast<std::uint8_t>(attempt_ == 0 ? 0 : 1 + (attempt_ - 1) % (Lane::kCount - 1));
+  send_({.kind = kind, .gateway = route.advert.gateway, .lane = {lane}, .body = body.take()});
+}
+
+void Uploader::restart_flow() {
+  next_ = confirmed_;
+  in_flight_.clear();
+  deadline_ = Counter::never();
+  introduced_ = false;
+}
+
+void Uploader::time_out() {
+  Log& log = logs_.at(job_->log);
+  // Other logs get a turn. The surface learns meanwhile how long this one is.
+  log.not_before = context_.now + context_.random.below(kGather);
+  log.checkpoint_due = !log.checkpoint.empty() && timeouts_ % 4 == 1;
+  restart_flow();
+  window_ = 1;
+  ++timeouts_;
+  ++attempt_;
+  calm_at_ = context_.now + 2 * kNoHurry;
+}
+
+void Uploader::on_reply(ByteView body) {
+  Reader in(body);
+  const std::vector<Acknowledgement> acknowledgements = read_acknowledgements(in);
+  const auto found = acknowledgements.empty() ? logs_.end() : logs_.find(acknowledgements[0].log);
+  if (found == logs_.end()) return;
+  Log& log = found->second;
+  const bool current = job_ && job_->log == found->first;
+  bool overtaken = false;
+  for (const Acknowledgement& each : acknowledgements) {
+    if (each.end > log.end || each.end <= log.progress.settled() ||
+        !is_from_the_surface(each, context_.roster()))
+      continue;
+    const bool leaves_gap = each.first > (current ? confirmed_ : 0);
+    if (!leaves_gap) log.progress.add(each, context_.roster());
+    if (!current || each.collector != job_->gateway) continue;
+    overtaken = leaves_gap;
+    if (each.first > 0) introduced_ = false;
+  }
+  note_progress(found->first, log);
+  if (overtaken && !std::exchange(resent_, true)) {
+    window_ = std::max<std::size_t>(1, window_ / 2);
+    restart_flow();
+  }
+}
+
+void Uploader::on_collected(const Acknowledgement& acknowledgement) {
+  const auto found = logs_.find(acknowledgement.log);
+  if (found == logs_.end() || acknowledgement.first != 0) return;
+  found->second.progress.add(acknowledgement, context_.roster());
+  note_progress(found->first, found->second);
+}
+
+void Uploader::note_progress(const LogId& id, Log& log) {
+  stirred_ = true;
+  context_.output.notes.push_back({log_key(kProgressTable, id), log.progress.encode()});
+  const bool alone = log.progress.settled() < log.progress.delivered();
+  log.second_opinion_at = alone ? std::min(log.second_opinion_at, context_.now + kNoHurry) : Counter::never();
+  release(id, log);
+  if (!job_ || job_->log != id || log.progress.resume(job_->gateway) <= confirmed_) return;
+  confirmed_ = log.progress.resume(job_->gateway);
+  if (in_flight_.size() >= window_) window_ = std::min(window_ + 1, kMaxInFlight);
+  in_flight_.remove_if([&](Seq end) { return end <= confirmed_; });
+  const Nanos left = deadline_ == Counter::never() ? 0 : deadline_ - context_.now;
+  deadline_ = in_flight_.empty() ? Counter::never() : context_.now + std::max(left, kGatewayPatience);
+  timeouts_ = 0;
+  resent_ = false;
+}
+
+void Uploader::release(const LogId& id, Log& log) {
+  // Space is freed a block at a time, so holders hear of nothing less.
+  const Seq settled = log.progress.settled();
+  const bool finished = id.boot != context_.boot() && settled >= log.end;
+  if (settled <= log.released || (!finished && settled / kBlockEntries == log.released / kBlockEntries))
+    return;
+  log.released = settled;
+  Writer proof;
+  write_acknowledgements(proof, log.progress.proof());
+  context_.output.releases.push_back({{id, settled}, proof.take()});
+}
+
+Counter Uploader::next_timer() const {
+  return stage_ == Stage::running ? std::min({gather_at_, deadline_, review_at_}) : Counter::never();
+}
+
+std::uint64_t Uploader::backlog() const {
+  std::uint64_t entries = 0;
+  for (const auto& [id, log] : logs_) {
+    if (id.stream == Stream::stamps)
+      entries += log.end - std::min(log.end, std::max(log.progress.delivered(), log.hopeless));
+  }
+  return entries;
+}
+
+}  // namespace meshtime::uplink
