@@ -26,6 +26,7 @@ struct ScenarioArguments {
 
 // Each adds a subcommand whose callback sets `exit_code`, or throws BadInput.
 void add_check_commands(CLI::App& app, int& exit_code);
+void add_hunt_command(CLI::App& app, int& exit_code);
 void add_layout_command(CLI::App& app, int& exit_code);
 void add_run_commands(CLI::App& app, int& exit_code);
 void add_sim_command(CLI::App& app, int& exit_code);

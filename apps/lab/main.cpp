@@ -33,6 +33,7 @@ int run_command(int argc, char** argv) {
   add_sim_command(app, exit_code);
   add_run_commands(app, exit_code);
   add_sweep_command(app, exit_code);
+  add_hunt_command(app, exit_code);
   add_layout_command(app, exit_code);
   try {
     app.parse(argc, argv);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "device/record/layout.h"
+#include "lab/liar/clone.h"
 #include "lab/liar/garbler.h"
 #include "lab/liar/usurper.h"
 
@@ -134,6 +135,8 @@ std::unique_ptr<Liar> make_liar(const LiarSetup& setup) {
       return std::make_unique<Mute>(setup);
     case Lie::garbage:
       return std::make_unique<Garbler>(setup);
+    case Lie::clone:
+      return std::make_unique<Clone>(setup);
     default:
       break;
   }

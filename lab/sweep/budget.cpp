@@ -20,6 +20,10 @@ bool Budget::make_faulty(DeviceNumber device, double from_s, double to_s) {
   return book({device, from_s, to_s + static_cast<double>(kFaultAftermath) / 1e9});
 }
 
+bool Budget::make_anyone_faulty(double from_s, double to_s) {
+  return book({std::nullopt, from_s, to_s + static_cast<double>(kFaultAftermath) / 1e9});
+}
+
 bool Budget::make_forgetful(DeviceNumber device) {
   return book({device, 0, std::numeric_limits<double>::infinity(), true});
 }
@@ -38,10 +42,11 @@ bool Budget::book(const Fault& fault) {
   for (const Fault& other : faults_) {
     if (other.to_s < fault.from_s || fault.to_s < other.from_s) continue;
     if (fault.forgetful && other.forgetful && other.device == fault.device) return true;
-    if (other.forgetful == fault.forgetful && share_neighbourhood(other.device, fault.device)) return false;
-    voters += votes_[other.device] ? 1U : 0U;
+    const bool near = !other.device || !fault.device || share_neighbourhood(*other.device, *fault.device);
+    if (other.forgetful == fault.forgetful && near) return false;
+    voters += may_vote(other) ? 1U : 0U;
   }
-  if (votes_[fault.device] && voters > faulty_voters_) return false;
+  if (may_vote(fault) && voters > faulty_voters_) return false;
   faults_.push_back(fault);
   return true;
 }

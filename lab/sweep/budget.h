@@ -15,11 +15,13 @@ class Budget {
 
   /// Each books the fault and says true, if it fits. Times are in seconds.
   bool make_faulty(DeviceNumber device, double from_s, double to_s);
+  /// The same for one device that is not known until the event chooses it.
+  bool make_anyone_faulty(double from_s, double to_s);
   bool make_forgetful(DeviceNumber device);
 
  private:
   struct Fault {
-    DeviceNumber device = 0;
+    std::optional<DeviceNumber> device;  ///< Absent if it may be any.
     double from_s = 0;
     double to_s = 0;  ///< With the aftermath.
     bool forgetful = false;
@@ -27,6 +29,7 @@ class Budget {
 
   bool book(const Fault& fault);
   [[nodiscard]] bool share_neighbourhood(DeviceNumber a, DeviceNumber b) const;
+  [[nodiscard]] bool may_vote(const Fault& fault) const { return !fault.device || votes_[*fault.device]; }
 
   Mine mine_;
   std::vector<bool> votes_;

@@ -25,7 +25,16 @@ class Saboteur {
     using S = Saboteur;
     (this->*dice_.pick({&S::cut, &S::cut, &S::cut, &S::lie, &S::lie, &S::lie, &S::break_clock, &S::restart,
                         &S::restart, &S::forget, &S::forget, &S::freeze, &S::spoil_links, &S::strain_crystals,
-                        &S::spoil_feeds, &S::load}))();
+                        &S::spoil_feeds, &S::load, &S::lie_in_a_role, &S::fail_in_turn, &S::black_out}))();
+  }
+
+  /// Where the calendars prove nothing after a power cut, only the authority can be sure to mend the mine.
+  void add_new_era() {
+    const bool needed = restarted_ && scenario_.oscillator.calendar != CalendarKind::battery;
+    if (!needed && !dice_.odds(0.03)) return;
+    at_s_ = std::ceil(trial_.calm_from_s) + dice_.whole(20, 60);
+    for_s_ = 0;
+    add("new_era", "devices = [0]\n");
   }
 
   void add_excess() {
@@ -101,26 +110,60 @@ class Saboteur {
     add("cut", keys);
   }
 
-  void lie() {
-    const char* how =
-        dice_.pick({"offset", "two_faced", "tight", "edge", "replay", "usurp", "mute", "garbage"});
-    add_faulty("lie", fmt::format("how = \"{}\"\n{}", how, shift()));
+  std::string any_lie() {
+    const std::vector<std::string_view> lies = lie_names();
+    const std::string_view how = lies[dice_.random().next() % lies.size()];
+    return fmt::format("how = \"{}\"\n{}", how, shift());
   }
 
-  void break_clock() {
+  std::string any_clock_fault() {
     const double step_us = dice_.odds(0.7) ? dice_.magnitude(10, 1e6) : 0;
-    add_faulty("clock_fault", fmt::format("step_us = {}\nrate_ppm = {}\n", step_us,
-                                          dice_.odds(0.7) ? dice_.magnitude(2, 2000) : 0));
+    return fmt::format("step_us = {}\nrate_ppm = {}\n", step_us,
+                       dice_.odds(0.7) ? dice_.magnitude(2, 2000) : 0);
+  }
+
+  void lie() { add_faulty("lie", any_lie()); }
+  void break_clock() { add_faulty("clock_fault", any_clock_fault()); }
+
+  /// Long enough to show whether it stops the service.
+  void lie_in_a_role() {
+    at_s_ = dice_.real(60, 130);
+    for_s_ = dice_.real(60, 300);
+    const char* who =
+        dice_.pick({"role = \"member\"", "role = \"member\"", "role = \"voter\"", "most_relied_on = 8"});
+    if (budget_.make_anyone_faulty(at_s_, at_s_ + for_s_))
+      add("lie", fmt::format("{}\ncount = 1\n{}", who, any_lie()));
+  }
+
+  /// Members of the datum fail one after another, each just as the last has stopped counting.
+  void fail_in_turn() {
+    at_s_ = dice_.real(60, 130);
+    for_s_ = dice_.real(0.5, 30);
+    const double every_s = for_s_ + dice_.real(60.1, 70);
+    const int times = dice_.whole(2, 4);
+    if (!budget_.make_anyone_faulty(at_s_, at_s_ + (times - 1) * every_s + for_s_)) return;
+    const bool lies = dice_.odds(0.5);
+    extra_s_ = (times - 1) * every_s;
+    add(lies ? "lie" : "clock_fault",
+        fmt::format("role = \"member\"\ncount = 1\nevery_s = {}\ntimes = {}\n{}", every_s, times,
+                    lies ? any_lie() : any_clock_fault()));
+  }
+
+  void black_out() {
+    restarted_ = trial_.long_slew = true;
+    add("kill", "");
   }
 
   void restart() {
     const std::string who = anyone();
-    trial_.long_slew = true;
+    restarted_ = trial_.long_slew = true;
     add("kill", who);
   }
 
+  /// Device 0 is spared, as it may have to be given a new era.
   void forget() {
-    const std::string who = within_budget({}, [&](DeviceNumber d) { return budget_.make_forgetful(d); });
+    const std::string who =
+        within_budget({}, [&](DeviceNumber d) { return d > 0 && budget_.make_forgetful(d); });
     if (who.empty()) return;
     if (scenario_.mine.range_m > 100 && dice_.odds(0.15)) {
       for_s_ = 0;
@@ -183,6 +226,7 @@ class Saboteur {
   double at_s_ = 60;
   double for_s_ = 0;
   double extra_s_ = 0;  ///< How long the next event goes on after its first `for_s_`.
+  bool restarted_ = false;
   bool heated_ = false;
   std::vector<double> shocks_s_;
 };
@@ -193,6 +237,7 @@ void add_faults(Trial& trial, const Scenario& scenario, Dice& dice) {
   Saboteur saboteur(trial, scenario, dice);
   if (trial.excess != Excess::none) return saboteur.add_excess();
   for (int left = dice.whole(1, 8); left > 0; --left) saboteur.add_random_fault();
+  saboteur.add_new_era();
 }
 
 }  // namespace meshtime::lab

@@ -76,7 +76,7 @@ TEST(Sweep, TrialsUseEveryEventAndKeepOneFaultToANeighbourhood) {
       }
     }
   }
-  EXPECT_EQ(kinds.size(), 12U + 8U);
+  EXPECT_EQ(kinds.size(), 13U + lie_names().size());
 }
 
 }  // namespace

@@ -35,10 +35,17 @@ void maybe(std::string& toml, Dice& dice, double odds, std::string_view key, Val
 }
 
 std::string draw_radio(Dice& dice) {
+  if (dice.odds(0.25)) {  // 802.15.4.
+    return fmt::format(
+        "\n[radio]\nbit_rate = 250000\nmax_frame_bytes = 116\noverhead_bytes = 17\ntimestamps = "
+        "\"mac\"\nloss = {}\n",
+        dice.real(0, 0.15));
+  }
   std::string toml = "\n[radio]\n";
   maybe(toml, dice, 0.2, "timestamps", "\"mac\"");
   if (dice.odds(0.5)) return toml;
-  maybe(toml, dice, 0.4, "max_frame_bytes", dice.pick({80, 127, 127, 255, 512}));
+  maybe(toml, dice, 0.2, "overhead_bytes", dice.pick({6, 17}));
+  maybe(toml, dice, 0.4, "max_frame_bytes", dice.pick({80, 116, 127, 255, 512}));
   maybe(toml, dice, 0.3, "bit_rate", dice.pick({250'000, 2'000'000, 6'800'000}));
   maybe(toml, dice, 0.2, "fixed_delay_us", dice.pick({0, 20, 1000}));
   maybe(toml, dice, 0.3, "bias_us", dice.real(0, 20));
@@ -61,7 +68,10 @@ std::string draw_hardware(Dice& dice, bool beyond) {
   maybe(toml, dice, 0.2, "wander_ppb_s", dice.pick({2, 30}));
   maybe(toml, dice, beyond ? 0 : 0.3, "shock_ppm", dice.pick({0.0, 0.5, 5.0}));
   maybe(toml, dice, 0.2, "tick_ns", dice.pick({1.0, 15.65, 1000.0}));
+  maybe(toml, dice, 0.4, "calendar_tick_ms", 1000);
+  maybe(toml, dice, 0.3, "calendar", dice.pick({"\"saved\"", "\"none\""}));
   toml += draw_radio(dice);
+  if (dice.odds(0.3)) toml += "\n[power]\n";
   toml += "\n[roster]\n";
   maybe(toml, dice, beyond ? 0 : 0.1, "tolerated_faults", 0);
   toml += "\n[disk]\n";

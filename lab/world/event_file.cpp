@@ -13,9 +13,9 @@ namespace {
 constexpr std::array<std::string_view, 15> kActions{
     "cut",         "anchor_down", "anchor_lie", "kill", "pause", "disk_full",    "heat",   "shock",
     "clock_fault", "lie",         "traffic",    "link", "burst", "gateway_down", "new_era"};
-constexpr std::array<std::string_view, 15> kLies{"offset", "two_faced", "tight",   "edge", "replay",
-                                                 "usurp",  "mute",      "garbage", "twin", "wormhole",
-                                                 "hush",   "refound",   "drag",    "bend", "split"};
+constexpr std::array<std::string_view, 17> kLies{
+    "offset",   "two_faced", "tight",   "edge", "replay", "usurp", "mute",  "garbage", "twin",
+    "wormhole", "hush",      "refound", "drag", "bend",   "split", "clone", "fuzz"};
 constexpr std::array<std::string_view, 3> kDiskFates{"kept", "old", "empty"};
 constexpr double kMostMicroseconds = 1e14;
 constexpr double kMostPpm = 1e5;
@@ -82,6 +82,7 @@ std::string_view read_particulars(Keys& keys, Event& event) {
     case Action::lie:
       event.how = static_cast<Lie>(keys.one_of("how", {kLies.begin(), kLies.end()}).value_or(0));
       read_shift(keys, event);
+      keys.whole("variant", event.variant, 1, 1'000'000);
       return "how";
     case Action::traffic:
       keys.number("background_load", event.background_load, 0, 0.999);

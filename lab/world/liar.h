@@ -17,6 +17,9 @@ struct LiarSetup {
   Nanos elapsed = 0;                 ///< How long the lie had lasted by then: non-zero after a restart.
   std::uint64_t seed = 0;            ///< For all its random choices.
   std::vector<DeviceId> neighbours;  ///< Those in range at that moment.
+
+  [[nodiscard]] std::uint64_t variant() const { return lie.variant > 0 ? lie.variant : seed >> 1U; }
+  [[nodiscard]] Nanos shift_at(Counter reading) const { return lie.shift(elapsed + (reading - now)); }
 };
 
 /// Made when a lie starts or a lying device restarts, and dropped when either ends. Each default is honest.

@@ -54,6 +54,8 @@ enum class Lie : std::uint8_t {
   drag,
   bend,
   split,
+  clone,
+  fuzz,
 };
 enum class DiskFate : std::uint8_t { kept, old, empty };
 
@@ -85,6 +87,7 @@ struct Happening {
   Nanos to = kForever;
 
   Lie how = Lie::offset;
+  std::uint32_t variant = 0;  ///< Which of a lie's ways it takes; 0 leaves that to each liar's seed.
   double offset_us = 0;
   double ramp_ppm = 0;
   DiskFate disk = DiskFate::kept;

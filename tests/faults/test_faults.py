@@ -1,0 +1,120 @@
+"""Runs scenarios/faults, and asks for the right result of each. The first argument is the folder of programs."""
+
+import csv
+import json
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+from typing import Any
+
+BIN = Path(sys.argv.pop(1))
+FAULTS = Path(__file__).resolve().parents[2] / "scenarios/faults"
+TIGHT_US = 200
+
+
+def rows(file: Path) -> list[dict[str, str]]:
+    with open(file, newline="") as text:
+        return list(csv.DictReader(text))
+
+
+class Case(unittest.TestCase):
+    def setUp(self) -> None:
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.out = self.folder / "out"
+
+    def simulate(self, scenario: Path, *more: str) -> dict[str, Any]:
+        """No promise may be broken. Gives report.json."""
+        done = subprocess.run([BIN / "meshtime-lab", "sim", scenario, "--out", self.out, "--quiet", *more],
+                              capture_output=True, text=True, check=False)
+        self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
+        return dict(json.loads((self.out / "report.json").read_text()))
+
+    def chosen(self, event: int) -> list[int]:
+        return list(json.loads((self.out / "run.json").read_text())["events"][event]["devices"])
+
+
+class Liars(Case):
+    def serves(self, name: str) -> dict[str, Any]:
+        report = self.simulate(FAULTS / f"{name}.toml")
+        self.assertGreater(report["faults"], 0)
+        self.assertLess(report["holdover_share"], 0.01)
+        self.assertLessEqual(float(report["half_width_p99_us"]), TIGHT_US)
+        return report
+
+    def test_none_stops_the_service_or_gets_a_sound_device_accused(self) -> None:
+        for name in ("twin", "wormhole-anchored", "hush", "refound", "split", "bend-anchored"):
+            with self.subTest(name):
+                self.serves(name)
+
+    def test_none_steers_the_rate(self) -> None:
+        for name in ("drag", "nine-voters"):
+            with self.subTest(name):
+                self.assertLessEqual(abs(self.serves(name)["drag_ppm"]), 1)
+
+
+class Crystals(Case):
+    def one_group_at_the_end(self) -> None:
+        last = rows(self.out / "timeline.csv")[-1]
+        self.assertEqual((float(last["groups"]), float(last["synchronized"])), (1, 1))
+
+    def test_members_of_the_live_datum_fail_in_turn(self) -> None:
+        for name in ("stale-datum-two", "stale-ring"):
+            with self.subTest(name):
+                self.assertGreater(self.simulate(FAULTS / f"{name}.toml")["faults"], 1)
+                self.one_group_at_the_end()
+
+    def test_members_of_a_datum_that_is_cut_off_fail_in_turn(self) -> None:
+        """A first run finds the datum. The second cuts it off with a minority, and breaks three of its clocks."""
+        scenario = self.folder / "stale.toml"
+        head = f"layout = {json.dumps(str(FAULTS / 'ring.csv'))}\nsettle_s = 250\n"
+        scenario.write_text(head + 'duration_s = 261\nevent = [{at_s = 260, do = "shock", ppm = 0, role = "member"}]')
+        self.simulate(scenario)
+        members = self.chosen(0)
+        sites = json.loads((self.out / "run.json").read_text())["setup"]["sites"]
+        around = sites[members[0]]["tunnel"], sites[members[0]]["metres"]
+        other = "b" if around[0] == "a" else "a"
+        cuts = [f"{around[0]}@{metres}" if 0 < metres < 2400 else f"{other}@{min(abs(metres), 4800 - abs(metres))}"
+                for metres in (around[1] - 345, around[1] + 375)]
+        for step_us in (1_000_000, -1_000_000):
+            events = [f'{{at_s = 260, do = "cut", where = {json.dumps(cuts)}, for_s = 540}}']
+            events += [f'{{at_s = {320 + 100 * turn}, do = "clock_fault", devices = [{member}], for_s = 1, '
+                       f'step_us = {step_us}}}' for turn, member in enumerate(members[:3])]
+            scenario.write_text(head + f"duration_s = 1200\nevent = [{', '.join(events)}]")
+            self.assertEqual(self.simulate(scenario)["components_max"], 2)
+            self.one_group_at_the_end()
+
+
+class Records(Case):
+    def test_no_stamp_is_issued_without_its_copies(self) -> None:
+        report = self.simulate(FAULTS / "one-copy.toml")
+        self.assertEqual((report["stamps_asked"], report["stamps_not_recovered"]), (200, 0))
+
+    def test_an_inquiry_states_no_wrong_time_without_a_caution(self) -> None:
+        for name in ("just-before-a-flag", "unanchored-inquiry"):
+            with self.subTest(name):
+                self.out = self.folder / name
+                self.simulate(FAULTS / f"{name}.toml", "--keep-disks")
+                archive, table = self.out / "archive", self.out / "events.csv"
+                for words in (["collect", archive, *self.out.glob("devices/*"), "--roster", self.out / "roster"],
+                              ["timeline", archive, "--csv", table]):
+                    done = subprocess.run([BIN / "meshtime", *words], capture_output=True, text=True, check=False)
+                    self.assertLess(done.returncode, 2, done.stderr)
+                self.compare_with_truth({row["id"]: row for row in rows(table)})
+
+    def compare_with_truth(self, events: dict[str, dict[str, str]]) -> None:
+        stamps = [row for row in rows(self.out / "stamps.csv") if row["recovered"] == "1"]
+        ever_faulty = {row["device"] for row in rows(self.out / "faults.csv")}
+        self.assertTrue(any(events[stamp["id"]]["caution"] for stamp in stamps if stamp["faulty"] == "1"))
+        for stamp in stamps:
+            event = events[stamp["id"]]
+            if stamp["device"] not in ever_faulty:
+                self.assertEqual(event["caution"], "", stamp["id"])
+            if event["true_earliest_ns"] and not event["caution"]:
+                self.assertLessEqual(int(event["true_earliest_ns"]), int(stamp["true_ns"]), stamp["id"])
+                self.assertGreaterEqual(int(event["true_latest_ns"]), int(stamp["true_ns"]), stamp["id"])
+
+
+if __name__ == "__main__":
+    unittest.main()
