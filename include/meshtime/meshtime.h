@@ -20,7 +20,8 @@ typedef enum meshtime_result {
   MESHTIME_BAD_INPUT = 1,   /* Also a folder that is missing, or closed to this user. */
   MESHTIME_UNREACHABLE = 2, /* The daemon is not running or did not reply. Nothing was stamped. */
   MESHTIME_REFUSED = 3,     /* The daemon said no: a full disk, say, or an unknown id. */
-  MESHTIME_IN_DOUBT = 4     /* No reply came to a stamp. Repeat it with the same retry key. */
+  MESHTIME_IN_DOUBT = 4,    /* No reply came to a stamp. Repeat it with the same retry key. */
+  MESHTIME_TIMED_OUT = 5    /* The time slept for had not come yet. */
 } meshtime_result;
 
 /* Why this thread's last failed call failed. Valid until its next one. */
@@ -39,7 +40,7 @@ void meshtime_close(meshtime_client* client);
 /* ---- The time ---- */
 
 typedef enum meshtime_status {
-  MESHTIME_UNSYNCHRONIZED = 0, /* There is no interval. */
+  MESHTIME_UNSYNCHRONIZED = 0, /* There is no mine-wide interval. */
   MESHTIME_HOLDOVER = 1,       /* The interval is right, but growing. */
   MESHTIME_SYNCHRONIZED = 2
 } meshtime_status;
@@ -71,22 +72,34 @@ meshtime_answer meshtime_now(meshtime_client* client);
 MESHTIME_MUST_CHECK bool meshtime_wait(meshtime_client* client, int64_t within_ns, bool group,
                                        int64_t timeout_ns, meshtime_answer* last);
 
+/* The answer for each of `count` moments, from `meshtime_capture`, as tight as it was then. Nothing is
+ * stamped. A moment from before a restart, or more than two minutes ago, is MESHTIME_UNSYNCHRONIZED, as are
+ * all if the call fails. To date samples between two captures, give moments with counters between theirs. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_answers_at(meshtime_client* client,
+                                                        const meshtime_moment* moments, size_t count,
+                                                        int64_t timeout_ns, meshtime_answer* answers);
+
 meshtime_status meshtime_status_of(const meshtime_answer* answer);
 /* Why the answer is not MESHTIME_SYNCHRONIZED, or "". The text lives as long as the library. */
 const char* meshtime_reason(const meshtime_answer* answer);
 /* True time lies in the mine-wide interval. */
 bool meshtime_anchored(const meshtime_answer* answer);
+/* 0 until the authority starts mine-wide time afresh. Mesh times of different eras cannot be compared. */
+uint32_t meshtime_era(const meshtime_answer* answer);
 /* All zero if the daemon could not be reached. */
 meshtime_moment meshtime_moment_of(const meshtime_answer* answer);
 
 /* The interval that can be compared with any other device's. */
 MESHTIME_MUST_CHECK meshtime_status meshtime_mine_interval(const meshtime_answer* answer,
                                                            meshtime_interval* out);
-/* An interval that stays tight through a split. Compare it only with one of the same group. */
+/* An interval that stays tight through a split, and may be there under any status. Compare it only with one
+ * of the same group. */
 MESHTIME_MUST_CHECK bool meshtime_group_interval(const meshtime_answer* answer, meshtime_interval* out,
                                                  uint64_t* group);
 /* Bounds on true time, once an anchor has been heard of. */
 MESHTIME_MUST_CHECK bool meshtime_true_interval(const meshtime_answer* answer, meshtime_interval* out);
+/* The same as POSIX nanoseconds, the scale of time() and of most file formats. Only this is proven UTC. */
+MESHTIME_MUST_CHECK bool meshtime_utc_interval(const meshtime_answer* answer, meshtime_interval* out);
 /* Mesh time, inside the mine-wide interval; 0 if unsynchronized. A call of `meshtime_now` never gives less
  * than one on the same client that had returned before it began, in whatever thread. */
 MESHTIME_MUST_CHECK meshtime_status meshtime_time(const meshtime_answer* answer, int64_t* time_ns);
@@ -98,9 +111,46 @@ bool meshtime_surely_after(const meshtime_answer* a, const meshtime_answer* b);
 bool meshtime_surely_before_time(const meshtime_answer* answer, int64_t time_ns);
 bool meshtime_surely_after_time(const meshtime_answer* answer, int64_t time_ns);
 
+/* Between the scale of answers and POSIX nanoseconds, which are 37 s behind it. The result is UTC only as far
+ * as the time is true time: see `meshtime_anchored`. The edges of an absent interval stay as they are. */
+int64_t meshtime_to_posix(int64_t time_ns);
+int64_t meshtime_from_posix(int64_t posix_ns);
+/* The POSIX time after which these could be missing a leap second. */
+int64_t meshtime_leap_table_expiry(void);
+
 /* Writes a time as UTC, as in 2027-01-04T22:48:18.123456789Z, and returns `text`. */
 #define MESHTIME_UTC_SIZE 32
 char* meshtime_format_utc(int64_t time_ns, char text[MESHTIME_UTC_SIZE]);
+
+/* ---- Sleeping ---- */
+
+typedef struct meshtime_wakeup {
+  int64_t target_ns;
+  meshtime_interval late; /* Proven bounds on how long after the target `answer` was read. */
+  int64_t missed;         /* Ticks that were skipped before this one. */
+  meshtime_answer answer;
+} meshtime_wakeup;
+
+/* Returns once mesh time has reached `time_ns`, at once if it already has. If `group` is not NULL, it goes by
+ * the middle of that group's interval instead, which stays tight through a split. It sleeps, and spins for
+ * the last 0.2 ms. It gives MESHTIME_REFUSED as soon as the device has no such interval or the era changes.
+ * Act only on MESHTIME_OK, and only if `late` is small enough: holdover or a busy host makes it large. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_sleep_until(meshtime_client* client, int64_t time_ns,
+                                                         const uint64_t* group, int64_t timeout_ns,
+                                                         meshtime_wakeup* out);
+
+/* Ticks fall at `phase_ns` plus each whole number of periods, so devices with equal tickers tick together. */
+typedef struct meshtime_ticker {
+  int64_t period_ns; /* From 1 us to a year. */
+  int64_t phase_ns;
+  int64_t next_ns; /* The library's. Start it at 0. */
+} meshtime_ticker;
+
+/* Sleeps until the next tick. A caller that is more than a period behind skips to the latest. A ticker is for
+ * one thread at a time. */
+MESHTIME_MUST_CHECK meshtime_result meshtime_tick(meshtime_client* client, meshtime_ticker* ticker,
+                                                  const uint64_t* group, int64_t timeout_ns,
+                                                  meshtime_wakeup* out);
 
 /* ---- Stamps ---- */
 

@@ -47,6 +47,7 @@ class Answer {
   [[nodiscard]] Status status() const { return static_cast<Status>(meshtime_status_of(&raw_)); }
   [[nodiscard]] std::string_view reason() const { return meshtime_reason(&raw_); }
   [[nodiscard]] bool anchored() const { return meshtime_anchored(&raw_); }
+  [[nodiscard]] std::uint32_t era() const { return meshtime_era(&raw_); }
   [[nodiscard]] Moment moment() const { return meshtime_moment_of(&raw_); }
 
   [[nodiscard]] std::optional<std::int64_t> time_ns() const {
@@ -66,6 +67,11 @@ class Answer {
     Interval bounds{};
     return meshtime_true_interval(&raw_, &bounds) ? std::optional(bounds) : std::nullopt;
   }
+  /// In POSIX nanoseconds.
+  [[nodiscard]] std::optional<Interval> utc_interval() const {
+    Interval bounds{};
+    return meshtime_utc_interval(&raw_, &bounds) ? std::optional(bounds) : std::nullopt;
+  }
 
   [[nodiscard]] bool surely_before(const Answer& other) const {
     return meshtime_surely_before(&raw_, &other.raw_);
@@ -80,6 +86,19 @@ class Answer {
 
  private:
   meshtime_answer raw_{};
+};
+
+struct Wakeup {
+  std::int64_t target_ns = 0;
+  Interval late{};          ///< Proven bounds on how long after the target `answer` was read.
+  std::int64_t missed = 0;  ///< Ticks that were skipped before this one.
+  Answer answer;
+};
+
+/// Ticks fall at `phase` plus each whole number of periods.
+struct Ticker : meshtime_ticker {
+  explicit Ticker(std::chrono::nanoseconds period, std::chrono::nanoseconds phase = {})
+      : meshtime_ticker{period.count(), phase.count(), 0} {}
 };
 
 struct Event {
@@ -138,6 +157,9 @@ inline std::string format_utc(std::int64_t time_ns) {
   return meshtime_format_utc(time_ns, text.data());
 }
 
+inline std::int64_t to_posix(std::int64_t time_ns) { return meshtime_to_posix(time_ns); }
+inline std::int64_t from_posix(std::int64_t posix_ns) { return meshtime_from_posix(posix_ns); }
+
 /// Safe to share between threads. Failures throw `Error`.
 class Client {
  public:
@@ -160,9 +182,31 @@ class Client {
 
   [[nodiscard]] Moment capture() const {
     Moment moment{};
-    const meshtime_result result = meshtime_capture(raw_.get(), &moment);
-    if (result != MESHTIME_OK) throw Error(result, meshtime_error());
+    check(meshtime_capture(raw_.get(), &moment));
     return moment;
+  }
+
+  /// The answer for each captured moment, in order.
+  [[nodiscard]] std::vector<Answer> answers_at(const std::vector<Moment>& moments,
+                                               Duration timeout = kTimeout) const {
+    std::vector<meshtime_answer> raw(moments.size());
+    check(meshtime_answers_at(raw_.get(), moments.data(), moments.size(), timeout.count(), raw.data()));
+    return std::vector<Answer>(raw.begin(), raw.end());
+  }
+
+  /// By mesh time, or by that of `group`.
+  [[nodiscard]] Wakeup sleep_until(std::int64_t time_ns, std::optional<std::uint64_t> group = std::nullopt,
+                                   Duration timeout = Duration::max()) const {
+    meshtime_wakeup woke{};
+    check(meshtime_sleep_until(raw_.get(), time_ns, group ? &*group : nullptr, timeout.count(), &woke));
+    return wakeup_of(woke);
+  }
+
+  [[nodiscard]] Wakeup tick(Ticker& ticker, std::optional<std::uint64_t> group = std::nullopt,
+                            Duration timeout = Duration::max()) const {
+    meshtime_wakeup woke{};
+    check(meshtime_tick(raw_.get(), &ticker, group ? &*group : nullptr, timeout.count(), &woke));
+    return wakeup_of(woke);
   }
 
   [[nodiscard]] Stamp stamp(const Event& event, Duration timeout = kTimeout) const {
@@ -194,6 +238,13 @@ class Client {
   }
 
  private:
+  static void check(meshtime_result result) {
+    if (result != MESHTIME_OK) throw Error(result, meshtime_error());
+  }
+  static Wakeup wakeup_of(const meshtime_wakeup& raw) {
+    return {raw.target_ns, raw.late, raw.missed, Answer(raw.answer)};
+  }
+
   struct Filled {
     explicit Filled(std::size_t count) : stamps(count) {}
     Filled(const Filled&) = delete;

@@ -1,7 +1,8 @@
 """The time with a proven bound, and signed stamps, from a meshtime device on this host."""
 
-from ._answer import Answer, GroupInterval, Interval, Moment, Status, format_utc
-from ._client import BadInput, Client, Error, Event, InDoubt, Refused, Stamp, Unreachable
+from ._answer import Answer, GroupInterval, Interval, Moment, Status, format_utc, from_posix, leap_table_expiry, to_posix
+from ._client import BadInput, Client, Error, Event, InDoubt, Refused, Stamp, Unreachable, Wakeup
+from ._verify import NotVerified, verify
 
 __all__ = [
     "Answer",
@@ -13,9 +14,15 @@ __all__ = [
     "InDoubt",
     "Interval",
     "Moment",
+    "NotVerified",
     "Refused",
     "Stamp",
     "Status",
     "Unreachable",
+    "Wakeup",
     "format_utc",
+    "from_posix",
+    "leap_table_expiry",
+    "to_posix",
+    "verify",
 ]

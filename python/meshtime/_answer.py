@@ -15,7 +15,7 @@ class Status(enum.Enum):
 
 
 class Interval(NamedTuple):
-    """Nanoseconds of TAI from 1970."""
+    """Nanoseconds: of TAI from 1970, unless it is said otherwise."""
 
     earliest_ns: int
     latest_ns: int
@@ -46,6 +46,20 @@ def format_utc(time_ns: int) -> str:
     return text.value.decode()
 
 
+def to_posix(time_ns: int) -> int:
+    """POSIX nanoseconds, as datetime and ObsPy take. They are UTC only as far as the time is anchored."""
+    return int(lib.meshtime_to_posix(_native.int64(time_ns)))
+
+
+def from_posix(posix_ns: int) -> int:
+    return int(lib.meshtime_from_posix(_native.int64(posix_ns)))
+
+
+def leap_table_expiry() -> int:
+    """The POSIX nanosecond after which the conversions could be missing a leap second."""
+    return int(lib.meshtime_leap_table_expiry())
+
+
 class Answer:
     """Whatever the device could not justify is None."""
 
@@ -67,6 +81,11 @@ class Answer:
     def anchored(self) -> bool:
         """True time lies in `interval`."""
         return bool(lib.meshtime_anchored(self._raw))
+
+    @property
+    def era(self) -> int:
+        """Mesh times of different eras cannot be compared."""
+        return int(lib.meshtime_era(self._raw))
 
     @property
     def moment(self) -> Moment:
@@ -98,6 +117,12 @@ class Answer:
         raw = _native.Interval()
         return Interval(raw.earliest_ns, raw.latest_ns) if lib.meshtime_true_interval(self._raw, raw) else None
 
+    @property
+    def utc_interval(self) -> Interval | None:
+        """The same in POSIX nanoseconds. Only this is proven UTC."""
+        raw = _native.Interval()
+        return Interval(raw.earliest_ns, raw.latest_ns) if lib.meshtime_utc_interval(self._raw, raw) else None
+
     def surely_before(self, other: "Answer | int") -> bool:
         """True only if this instant is proven to be before another answer's, or before a mesh time."""
         if isinstance(other, Answer):
@@ -113,4 +138,5 @@ class Answer:
         time, interval = self.time_ns, self.interval
         if time is None or interval is None:
             return f"<unsynchronized: {self.reason}>"
-        return f"<{self.status.name.lower()} {format_utc(time)} +- {interval.half_width_ns} ns>"
+        shown = format_utc(time) if self.anchored else format_utc(time).removesuffix("Z") + " (not UTC)"
+        return f"<{self.status.name.lower()} {shown} +- {interval.half_width_ns} ns>"

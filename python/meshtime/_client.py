@@ -6,15 +6,16 @@ import math
 import os
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from . import _native
-from ._answer import Answer, Moment
+from ._answer import Answer, Interval, Moment
 from ._native import lib
 
-# Python handles signals only between calls, so `wait` returns to it this often.
+# Python handles signals only between calls, so a call that waits returns to it this often.
 _WAIT_SLICE_S = 0.2
+_TIMED_OUT = 5
 
 
 class Error(Exception):
@@ -69,8 +70,23 @@ class Stamp:
     receipts: bytes = field(default=b"", repr=False)
 
 
+@dataclass(frozen=True)
+class Wakeup:
+    """`late` has proven bounds on how long after the target `answer` was read. `missed` counts skipped ticks."""
+
+    target_ns: int
+    late: Interval
+    missed: int
+    answer: Answer
+
+
 def _error(result: int, message: bytes) -> Error:
     return _ERRORS[result](message.decode(errors="replace"))
+
+
+def _check(result: int) -> None:
+    if result:
+        raise _error(result, lib.meshtime_error())
 
 
 def _nanos(seconds: float) -> int:
@@ -146,9 +162,39 @@ class Client:
     def capture(self) -> Moment:
         """Reads the oscillator, so that an event can be stamped later."""
         raw = _native.Moment()
-        if result := lib.meshtime_capture(self._handle, raw):
-            raise _error(result, lib.meshtime_error())
+        _check(lib.meshtime_capture(self._handle, raw))
         return Moment(raw.counter_ns, raw.boot)
+
+    def answers_at(self, moments: Sequence[Moment], timeout_s: float = 30) -> list[Answer]:
+        """The answer for each moment of the last two minutes, as tight as it was then. Nothing is stamped."""
+        raws = (_native.Moment * len(moments))(*((_native.int64(each.counter_ns), each.boot) for each in moments))
+        answers = (_native.Answer * len(moments))()
+        _check(lib.meshtime_answers_at(self._handle, raws, len(moments), _nanos(timeout_s), answers))
+        return [Answer(raw) for raw in answers]
+
+    def sleep_until(self, time_ns: int, group: int | None = None) -> Wakeup:
+        """Returns once mesh time, or the time of `group`, has reached `time_ns`. Look at `late` before acting.
+
+        Raises Refused as soon as the device has no such time, or the era changes.
+        """
+        return self._sleep(lib.meshtime_sleep_until, _native.int64(time_ns), group)
+
+    def ticks(self, period_ns: int, phase_ns: int = 0, group: int | None = None) -> Iterator[Wakeup]:
+        """Wakes at `phase_ns` plus each whole number of periods, so that devices tick together."""
+        ticker = _native.Ticker(_native.int64(period_ns), _native.int64(phase_ns), 0)
+        while True:
+            yield self._sleep(lib.meshtime_tick, ticker, group)
+
+    def _sleep(self, call: Callable[..., int], when: int | _native.Ticker, group: int | None) -> Wakeup:
+        woke, era = _native.Wakeup(), self.now().era
+        named = None if group is None else ctypes.c_uint64(group)
+        while (result := call(self._handle, when, named, _nanos(_WAIT_SLICE_S), woke)) == _TIMED_OUT:
+            pass
+        _check(result)
+        answer = Answer(woke.answer)
+        if answer.era != era:
+            raise Refused("a new era has begun, so the time has started afresh")
+        return Wakeup(woke.target_ns, Interval(woke.late.earliest_ns, woke.late.latest_ns), woke.missed, answer)
 
     def stamp(self, event: Event, timeout_s: float = 30) -> Stamp:
         """Returns once the stamp is durable. An unsynchronized device stamps too, with no interval."""

@@ -3,7 +3,7 @@
 import ctypes
 import os
 import sys
-from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint8, c_uint64, c_void_p
+from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_uint8, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +21,14 @@ class Interval(ctypes.Structure):
 
 class Moment(ctypes.Structure):
     _fields_ = [("counter_ns", c_int64), ("boot", c_uint64)]
+
+
+class Wakeup(ctypes.Structure):
+    _fields_ = [("target_ns", c_int64), ("late", Interval), ("missed", c_int64), ("answer", Answer)]
+
+
+class Ticker(ctypes.Structure):
+    _fields_ = [("period_ns", c_int64), ("phase_ns", c_int64), ("next_ns", c_int64)]
 
 
 class Event(ctypes.Structure):
@@ -53,7 +61,10 @@ def _locate() -> str:
     return SONAME
 
 
-lib = ctypes.CDLL(_locate())
+try:
+    lib = ctypes.CDLL(_locate())
+except OSError as _cause:
+    raise ImportError(f"meshtime needs {SONAME}: install the daemon's package, or set MESHTIME_LIBRARY") from _cause
 
 _ANSWER = POINTER(Answer)
 _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
@@ -62,6 +73,14 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "close": (None, [c_void_p]),
     "now": (Answer, [c_void_p]),
     "wait": (c_bool, [c_void_p, c_int64, c_bool, c_int64, _ANSWER]),
+    "answers_at": (c_int, [c_void_p, POINTER(Moment), c_size_t, c_int64, _ANSWER]),
+    "sleep_until": (c_int, [c_void_p, c_int64, POINTER(c_uint64), c_int64, POINTER(Wakeup)]),
+    "tick": (c_int, [c_void_p, POINTER(Ticker), POINTER(c_uint64), c_int64, POINTER(Wakeup)]),
+    "to_posix": (c_int64, [c_int64]),
+    "from_posix": (c_int64, [c_int64]),
+    "leap_table_expiry": (c_int64, []),
+    "era": (c_uint32, [_ANSWER]),
+    "utc_interval": (c_bool, [_ANSWER, POINTER(Interval)]),
     "status_of": (c_int, [_ANSWER]),
     "reason": (c_char_p, [_ANSWER]),
     "anchored": (c_bool, [_ANSWER]),

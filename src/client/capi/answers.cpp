@@ -28,6 +28,12 @@ bool copy_interval(const std::optional<meshtime::Interval<T>>& interval, meshtim
   return interval.has_value();
 }
 
+/// True for the edges of an absent interval, which must stay as they are.
+bool near_the_ends(int64_t ns) {
+  constexpr int64_t kMargin = 1'000 * meshtime::kSecond;
+  return ns < INT64_MIN + kMargin || ns > INT64_MAX - kMargin;
+}
+
 meshtime_status status_of(const Answer& answer) { return static_cast<meshtime_status>(answer.status); }
 
 }  // namespace
@@ -57,12 +63,25 @@ bool meshtime_wait(meshtime_client* client, int64_t within_ns, bool group, int64
   return demand.met_by(unpack(&answer));
 }
 
+meshtime_result meshtime_answers_at(meshtime_client* client, const meshtime_moment* moments, size_t count,
+                                    int64_t timeout_ns, meshtime_answer* answers) try {
+  std::vector<meshtime::ipc::Captured> readings(count);
+  for (std::size_t i = 0; i < count; ++i) readings[i] = {{moments[i].counter_ns}, moments[i].boot};
+  std::ranges::transform(client_of(client).answers_at(readings, checked_timeout(timeout_ns)), answers, pack);
+  return MESHTIME_OK;
+} catch (const std::exception&) {
+  std::fill_n(answers, count, no_answer());
+  return meshtime::capi::fail_by_exception();
+}
+
 meshtime_status meshtime_status_of(const meshtime_answer* answer) { return status_of(unpack(answer)); }
 
 // Each description is a literal, so it ends in a zero.
 const char* meshtime_reason(const meshtime_answer* answer) { return describe(unpack(answer).reason).data(); }
 
 bool meshtime_anchored(const meshtime_answer* answer) { return unpack(answer).anchored; }
+
+uint32_t meshtime_era(const meshtime_answer* answer) { return unpack(answer).era; }
 
 meshtime_moment meshtime_moment_of(const meshtime_answer* answer) {
   const Answer whole = unpack(answer);
@@ -83,6 +102,13 @@ bool meshtime_group_interval(const meshtime_answer* answer, meshtime_interval* o
 
 bool meshtime_true_interval(const meshtime_answer* answer, meshtime_interval* out) {
   return copy_interval(unpack(answer).true_interval, out);
+}
+
+bool meshtime_utc_interval(const meshtime_answer* answer, meshtime_interval* out) {
+  if (!meshtime_true_interval(answer, out)) return false;
+  const auto [earliest, latest] = meshtime::posix_bounds({out->earliest_ns, out->latest_ns});
+  *out = {earliest, latest};
+  return true;
 }
 
 meshtime_status meshtime_time(const meshtime_answer* answer, int64_t* time_ns) {
@@ -108,6 +134,16 @@ bool meshtime_surely_after_time(const meshtime_answer* answer, int64_t time_ns) 
   const auto interval = unpack(answer).interval;
   return interval && interval->earliest.ns > time_ns;
 }
+
+int64_t meshtime_to_posix(int64_t time_ns) {
+  return near_the_ends(time_ns) ? time_ns : meshtime::posix_from_tai(time_ns);
+}
+
+int64_t meshtime_from_posix(int64_t posix_ns) {
+  return near_the_ends(posix_ns) ? posix_ns : meshtime::tai_from_posix(posix_ns);
+}
+
+int64_t meshtime_leap_table_expiry() { return meshtime::kLeapTableExpiry; }
 
 char* meshtime_format_utc(int64_t time_ns, char* text) {
   (void)std::snprintf(text, MESHTIME_UTC_SIZE, "%s", meshtime::format_utc(time_ns).c_str());

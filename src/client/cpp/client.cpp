@@ -94,6 +94,19 @@ ipc::Captured Client::capture() {
   return mapped ? *mapped : ask<ipc::Captured>(ipc::Capture{}, kPatience);
 }
 
+std::vector<Answer> Client::answers_at(std::span<const ipc::Captured> readings, Nanos timeout) {
+  const HostTime deadline = host_now() + timeout;
+  std::vector<Answer> answers;
+  while (answers.size() < readings.size()) {
+    const auto some =
+        readings.subspan(answers.size(), std::min(ipc::kMaxBatch, readings.size() - answers.size()));
+    const auto reply = ask<ipc::Answers>(ipc::AnswersAt{{some.begin(), some.end()}}, deadline - host_now());
+    if (reply.answers.size() != some.size()) throw std::runtime_error("the daemon's reply fits no request");
+    answers.insert(answers.end(), reply.answers.begin(), reply.answers.end());
+  }
+  return answers;
+}
+
 ipc::Report Client::report() { return ask<ipc::Report>(ipc::AskReport{}, kPatience); }
 
 Outcome Client::get(const std::string& id, Nanos timeout) {

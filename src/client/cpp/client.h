@@ -37,6 +37,8 @@ class Client {
 
   /// These throw `ipc::Unreachable`, or std::runtime_error if the daemon refuses.
   ipc::Captured capture();
+  /// The answer for each past reading, in order.
+  std::vector<Answer> answers_at(std::span<const ipc::Captured> readings, Nanos timeout);
   ipc::Report report();
   Outcome get(const std::string& id, Nanos timeout);
   /// See `stamp_all`. Events with no capture get one now. At most `kMaxEvents`.

@@ -89,6 +89,21 @@ class ClientTest : public testing::Test {
   Client client{folder};
 };
 
+TEST_F(ClientTest, ThePageGivesAGroupIntervalAndAnEraUnderAnyStatus) {
+  const ipc::PageWriter page(folder, HostCounter::start(),
+                             {.horizon = kLong,
+                              .refuse_after = kLong,
+                              .group_interval = {{100}, {300}, true},
+                              .group = 7,
+                              .reason = Reason::no_certificate,
+                              .era = 2});
+  const Answer answer = Client(folder).wait({.within = 100, .group = true}, 0);
+  EXPECT_EQ(answer.status, Status::unsynchronized);
+  EXPECT_EQ(answer.group_interval.value().width(), 200);
+  EXPECT_EQ(answer.group, 7);
+  EXPECT_EQ(answer.era, 2);
+}
+
 TEST_F(ClientTest, ALongBatchComesBackInOrder) {
   const ScriptedDaemon daemon(folder, issue);
   std::vector<ipc::Event> events;

@@ -13,9 +13,11 @@ bool precedes(const std::optional<Interval<T>>& first, const std::optional<Inter
 bool surely_before(const Answer& first, const Answer& second) {
   // Only a device that gives a time stands by its own counter.
   const bool same_counter = first.boot == second.boot && first.time && second.time;
-  return (same_counter && first.counter < second.counter) || precedes(first.interval, second.interval) ||
-         (first.group == second.group && precedes(first.group_interval, second.group_interval)) ||
-         precedes(first.true_interval, second.true_interval);
+  if (same_counter && first.counter < second.counter) return true;
+  if (precedes(first.true_interval, second.true_interval)) return true;
+  return first.era == second.era &&
+         (precedes(first.interval, second.interval) ||
+          (first.group == second.group && precedes(first.group_interval, second.group_interval)));
 }
 
 bool Tightness::met_by(const Answer& answer) const {

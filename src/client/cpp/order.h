@@ -16,7 +16,7 @@ struct Tightness {
   [[nodiscard]] const std::optional<Interval<MeshTime>>& interval(const Answer& answer) const {
     return group ? answer.group_interval : answer.interval;
   }
-  /// Holdover is enough for the group's interval, but not for the mine's.
+  /// Any status will do for the group's interval, but not for the mine's.
   [[nodiscard]] bool met_by(const Answer& answer) const;
 };
 

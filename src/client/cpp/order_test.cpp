@@ -72,5 +72,16 @@ TEST(Tightness, HoldoverPassesOnlyForTheGroup) {
   EXPECT_TRUE((Tightness{200, true}.met_by(answer)));
 }
 
+TEST(Order, ErasAreComparedOnlyByTrueTime) {
+  Answer first{.boot = 1, .interval = {{{1}, {2}}}, .group_interval = {{{1}, {2}}}};
+  Answer second{.boot = 2, .interval = {{{3}, {4}}}, .group_interval = {{{3}, {4}}}};
+  EXPECT_TRUE(surely_before(first, second));
+  second.era = 1;
+  EXPECT_FALSE(surely_before(first, second));
+  first.true_interval = {{5}, {6}};
+  second.true_interval = {{7}, {8}};
+  EXPECT_TRUE(surely_before(first, second));
+}
+
 }  // namespace
 }  // namespace meshtime::client

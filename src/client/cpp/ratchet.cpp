@@ -27,6 +27,9 @@ void Ratchet::lift_from_below(Answer& answer, MeshTime floor) {
   answer = {.reason = Reason::confirming_floor,
             .counter = answer.counter,
             .boot = answer.boot,
+            .era = answer.era,
+            .group = answer.group,
+            .group_interval = answer.group_interval,
             .true_interval = answer.true_interval};
 }
 

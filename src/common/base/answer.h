@@ -33,7 +33,7 @@ struct Answer {
   Counter counter;
   BootId boot = 0;
   std::uint32_t era = 0;  ///< Intervals of different eras cannot be compared.
-  /// `time`, `interval` and `group_interval` are all absent when the status is `unsynchronized`.
+  /// `time` and `interval` are absent when the status is `unsynchronized`. The other intervals need not be.
   std::optional<MeshTime> time;
   std::optional<Interval<MeshTime>> interval;
   bool anchored = false;

@@ -1,6 +1,7 @@
 // A device's answers for the near future as plain data, for readers that cannot ask it.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <type_traits>
 
@@ -26,7 +27,7 @@ struct Corridor {
 };
 
 /// Stays right however long its daemon is paused: past `horizon` it widens, and past `refuse_after` it
-/// refuses.
+/// refuses. Its layout is that of the shared page, which running programs rely on.
 struct Outlook {
   Counter base;
   Nanos horizon = 0;
@@ -40,10 +41,10 @@ struct Outlook {
   Corridor true_interval;
   GroupId group = 0;
   BootId boot = 0;
-  std::uint32_t era = 0;
   Status status = Status::unsynchronized;
   Reason reason = Reason::starting;
   bool anchored = false;
+  std::uint32_t era = 0;
 
   /// The answer at a reading no earlier than `base`.
   [[nodiscard]] Answer at(Counter counter) const {
@@ -55,6 +56,10 @@ struct Outlook {
     }
     answer.reason = reason;
     if (true_interval.present) answer.true_interval = edges<TrueTime>(true_interval, elapsed);
+    if (group_interval.present) {
+      answer.group = group;
+      answer.group_interval = edges<MeshTime>(group_interval, elapsed);
+    }
     if (status == Status::unsynchronized) return answer;
 
     const bool lapsed = elapsed > horizon;
@@ -64,10 +69,6 @@ struct Outlook {
     answer.time = time;
     answer.interval = edges<MeshTime>(interval, elapsed).hull({time, time});
     answer.anchored = anchored && !lapsed;
-    if (group_interval.present) {
-      answer.group = group;
-      answer.group_interval = edges<MeshTime>(group_interval, elapsed);
-    }
     return answer;
   }
 
@@ -80,6 +81,7 @@ struct Outlook {
   }
 };
 
-static_assert(std::is_trivially_copyable_v<Outlook>);
+static_assert(std::is_trivially_copyable_v<Outlook> && sizeof(Outlook) == 216);
+static_assert(offsetof(Outlook, status) == 208 && offsetof(Outlook, era) == 212);
 
 }  // namespace meshtime

@@ -45,6 +45,12 @@ Nanos posix_from_tai(Nanos tai_ns) {
   return utc_second(divide_down(tai_ns, kSecond)).posix * kSecond + within_second(tai_ns);
 }
 
+Interval<Nanos> posix_bounds(Interval<Nanos> tai_ns) {
+  const Interval<Nanos> posix{posix_from_tai(tai_ns.earliest), posix_from_tai(tai_ns.latest)};
+  const Nanos repeated = tai_ns.width() - posix.width();
+  return {posix.earliest - repeated, posix.latest + repeated};
+}
+
 std::string format_utc(Nanos tai_ns) {
   const UtcSecond utc = utc_second(divide_down(tai_ns, kSecond));
   const std::int64_t day = divide_down(utc.posix, kSecondsInDay);

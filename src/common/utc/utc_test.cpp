@@ -17,6 +17,13 @@ TEST(Utc, ShowsALeapSecondAsSecondSixty) {
   EXPECT_EQ(format_utc(tai - kSecond - 1), "2016-12-31T23:59:59.999999999Z");
 }
 
+TEST(Utc, BoundsHoldBothPassesOfARepeatedSecond) {
+  const Nanos leap = tai_from_posix(kNewYear2017) - kSecond;
+  for (const Nanos instant : {leap - 5, leap - 1, leap, leap + 5})
+    EXPECT_TRUE(posix_bounds({leap - 5, leap + 5}).contains(posix_from_tai(instant)));
+  EXPECT_EQ(posix_bounds({leap + 5, leap + 9}).width(), 4);
+}
+
 TEST(Utc, ShowsTimesBefore1970AndTheEndsOfTheRange) {
   EXPECT_EQ(format_utc(-1), "1969-12-31T23:59:49.999999999Z");
   EXPECT_EQ(format_utc(std::numeric_limits<Nanos>::max()), "2262-04-11T23:46:39.854775807Z");

@@ -32,7 +32,7 @@ ClientServer::~ClientServer() { unlink(path_.c_str()); }
 void ClientServer::accept() {
   Descriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket) return;
-  if (clients_.size() >= kMaxClients) {
+  if (clients_.size() >= kMaxClients && !drop_idlest()) {
     ipc::Channel channel(std::move(socket));
     refuse(channel, "the daemon already has its limit of " + std::to_string(kMaxClients) + " clients");
     channel.flush();
@@ -40,7 +40,18 @@ void ClientServer::accept() {
   }
   const std::uint64_t id = ++last_id_;
   Client& client = clients_.try_emplace(id, std::move(socket)).first->second;
+  client.last_active = ++activity_;
   client.watch.emplace(loop_, client.channel.fd(), [this, id, &client] { read(id, client); });
+}
+
+bool ClientServer::drop_idlest() {
+  const auto idlest = std::ranges::min_element(clients_, {}, [](const auto& each) {
+    return std::pair(each.second.owed > 0, each.second.last_active);
+  });
+  if (idlest->second.owed > 0) return false;
+  ++dropped_;
+  close(idlest->first);
+  return true;
 }
 
 void ClientServer::read(std::uint64_t id, Client& client) {
@@ -53,6 +64,10 @@ void ClientServer::read(std::uint64_t id, Client& client) {
     client.finished = true;
   }
   if (client.finished) client.watch->stop_reading();
+  if (!requests.empty()) {
+    client.version = requests.back().version;
+    client.last_active = ++activity_;
+  }
   client.owed += requests.size();
   touch(id, client);
   if (!requests.empty()) handler_(id, requests);
@@ -69,7 +84,7 @@ void ClientServer::reply(const ReplyTo& to, ipc::ReplyBody body) {
   --client.owed;
   // One that is past the limit by itself is dropped at the next flush.
   if (client.channel.unsent() <= kMaxBufferedBytes)
-    client.channel.queue(encode(ipc::Reply{to.tag, std::move(body)}));
+    client.channel.queue(encode(ipc::Reply{to.tag, std::move(body), client.version}));
   touch(to.client, client);
 }
 
@@ -79,16 +94,16 @@ void ClientServer::touch(std::uint64_t id, Client& client) {
 
 void ClientServer::refuse(ipc::Channel& channel, std::string reason) {
   ++dropped_;
-  channel.queue(encode(ipc::Reply{ipc::kUntagged, ipc::Refusal{std::move(reason)}}));
+  channel.queue(encode(ipc::Reply{ipc::kUntagged, ipc::Refusal{std::move(reason)}, ipc::kOldestVersion}));
 }
 
 void ClientServer::flush() {
-  for (const std::uint64_t id : touched_) {
+  for (const std::uint64_t id : std::exchange(touched_, {})) {
     Client& client = clients_.at(id);
     client.touched = false;
     const bool overflowed = client.channel.unsent() > kMaxBufferedBytes;
     const bool alive = !overflowed && client.channel.flush();
-    const std::size_t buffered = client.channel.unsent() + client.channel.unread();
+    const std::size_t buffered = client.channel.held();
     buffered_ = buffered_ - std::exchange(client.buffered, buffered) + buffered;
     if (!alive || (client.finished && client.owed == 0 && client.channel.unsent() == 0)) {
       dropped_ += overflowed ? 1 : 0;
@@ -97,7 +112,6 @@ void ClientServer::flush() {
       client.watch->await_room([this, id, &client] { touch(id, client); });
     }
   }
-  touched_.clear();
   while (buffered_ > kMaxBufferedBytes) {
     const auto holds_less = [](const auto& a, const auto& b) {
       return a.second.buffered < b.second.buffered;
@@ -109,6 +123,7 @@ void ClientServer::flush() {
 
 void ClientServer::close(std::uint64_t id) {
   buffered_ -= clients_.at(id).buffered;
+  std::erase(touched_, id);
   clients_.erase(id);
 }
 

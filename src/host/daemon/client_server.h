@@ -21,9 +21,10 @@ struct ReplyTo {
 
 class ClientServer {
  public:
+  /// Past this, a newcomer displaces the client that has been idle longest.
   static constexpr std::size_t kMaxClients = 256;
   /// Past this in all buffers together, the client that holds most is dropped.
-  static constexpr std::size_t kMaxBufferedBytes = 32U << 20U;
+  static constexpr std::size_t kMaxBufferedBytes = 16U << 20U;
 
   /// Takes the requests that one read brought in, and owes each its replies.
   using Handler = std::function<void(std::uint64_t client, const std::vector<ipc::Request>&)>;
@@ -52,9 +53,13 @@ class ClientServer {
     std::size_t buffered = 0;  ///< Its share of `buffered_`.
     bool finished = false;     ///< It will send no more.
     bool touched = false;
+    std::uint8_t version = ipc::kOldestVersion;  ///< Of its latest request.
+    std::uint64_t last_active = 0;               ///< The value of `activity_` at its latest whole request.
   };
 
   void accept();
+  /// False if every client is waiting for a reply.
+  bool drop_idlest();
   void read(std::uint64_t id, Client& client);
   void touch(std::uint64_t id, Client& client);
   void refuse(ipc::Channel& channel, std::string reason);
@@ -69,6 +74,7 @@ class ClientServer {
   std::vector<std::uint64_t> touched_;
   std::size_t buffered_ = 0;
   std::uint64_t last_id_ = 0;
+  std::uint64_t activity_ = 0;
   std::uint64_t dropped_ = 0;
 };
 

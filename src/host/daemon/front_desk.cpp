@@ -34,6 +34,19 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Capture& /*request*/) {
   clients_.reply(to, ipc::Captured{arrived_, device_.boot()});
 }
 
+void FrontDesk::handle(const ReplyTo& to, const ipc::AnswersAt& request) {
+  if (request.readings.size() > ipc::kMaxBatch)
+    return clients_.reply(to, ipc::Refusal{fmt::format("a batch has at most {} readings", ipc::kMaxBatch)});
+  ipc::Answers found;
+  for (const auto& [counter, boot] : request.readings) {
+    if (boot == device_.boot() && counter > arrived_)
+      return clients_.reply(to, ipc::Refusal{"a counter reading is in the future"});
+    const Answer forgotten{.reason = Reason::before_history, .counter = counter, .boot = boot};
+    found.answers.push_back(boot == device_.boot() && counter.ns >= 0 ? device_.answer(counter) : forgotten);
+  }
+  clients_.reply(to, std::move(found));
+}
+
 void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
   if (request.events.empty() || request.events.size() > ipc::kMaxBatch) {
     clients_.reply(to, ipc::Refusal{fmt::format("a batch must have 1 to {} events, not {}", ipc::kMaxBatch,

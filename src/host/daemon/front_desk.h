@@ -31,6 +31,7 @@ class FrontDesk {
   void take(std::uint64_t client, const std::vector<ipc::Request>& requests);
   void handle(const ReplyTo& to, const ipc::Now& request);
   void handle(const ReplyTo& to, const ipc::Capture& request);
+  void handle(const ReplyTo& to, const ipc::AnswersAt& request);
   void handle(const ReplyTo& to, const ipc::Stamp& request);
   void handle(const ReplyTo& to, const ipc::Get& request);
   void handle(const ReplyTo& to, const ipc::AskReport& request);

@@ -1,5 +1,6 @@
 #include "host/daemon/serve.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
@@ -164,13 +165,52 @@ TEST_F(ServeTest, BadRequestsGetTheirCauseAndGoodOnesBeforeThemAnAnswer) {
   EXPECT_EQ(first().report().counters.clients_dropped, 4);
 }
 
-TEST_F(ServeTest, ConnectionsAreCapped) {
+TEST_F(ServeTest, IdleConnectionsGiveWayButNotOnesThatAwaitAReply) {
+  synchronize();
   std::deque<ipc::Connection> held;
+  const auto hold = [&] { return held.emplace_back(first().folder.path).call(ipc::Now{}, kTestPatience); };
+  for (std::size_t i = 0; i < ClientServer::kMaxClients; ++i)
+    ASSERT_TRUE(std::holds_alternative<Answer>(hold()));
+  EXPECT_EQ(first().stamp().error, "");
+  EXPECT_THROW(held.front().call(ipc::Now{}, kTestPatience), ipc::Unreachable);
+
+  held.clear();
+  const Stall stall(first().folder.path);
   for (std::size_t i = 0; i < ClientServer::kMaxClients; ++i) {
-    ASSERT_TRUE(std::holds_alternative<Answer>(
-        held.emplace_back(first().folder.path).call(ipc::Now{}, kTestPatience)));
+    ASSERT_TRUE(std::holds_alternative<Answer>(hold()));
+    held.back().send(ipc::Stamp{{{}}});
+    held.back().call(ipc::Now{}, kTestPatience);
   }
   EXPECT_THAT(first().ask<ipc::Refusal>(ipc::Now{}).reason, HasSubstr("limit"));
+}
+
+TEST_F(ServeTest, HalfSentMessagesStayWithinTheLimitOnMemory) {
+  constexpr std::size_t kSent = 600'000;
+  constexpr std::size_t kClients = 60;
+  std::deque<Descriptor> held;
+  Bytes start{0, 0x30, 0, 0};
+  start.resize(kSent);
+  for (std::size_t i = 0; i < kClients; ++i) {
+    const int fd =
+        held.emplace_back(connect_local(first().folder.path / ipc::kSocketFile, SOCK_STREAM)).get();
+    ASSERT_EQ(fcntl(fd, F_SETFL, 0), 0);
+    send(fd, start.data(), start.size(), MSG_NOSIGNAL);
+  }
+  await("the rest are dropped", [&] {
+    return first().report().counters.clients_dropped >= kClients - ClientServer::kMaxBufferedBytes / kSent;
+  });
+}
+
+TEST_F(ServeTest, AnswersForPastReadingsAndForNoOthers) {
+  synchronize();
+  const Answer then = first().now();
+  const auto found =
+      first().ask<ipc::Answers>(ipc::AnswersAt{{{then.counter, then.boot}, {then.counter, 1}}});
+  EXPECT_TRUE(found.answers.at(0).interval.value().overlaps(then.interval.value()));
+  EXPECT_EQ(found.answers.at(1).reason, Reason::before_history);
+  EXPECT_FALSE(found.answers[1].interval);
+  EXPECT_THAT(first().ask<ipc::Refusal>(ipc::AnswersAt{{{Counter::never(), then.boot}}}).reason,
+              HasSubstr("future"));
 }
 
 TEST_F(ServeTest, AClientThatNeverReadsIsDropped) {

@@ -35,22 +35,26 @@ struct Fields<std::array<T, N>> {
   }
 };
 
-/// Specialise as the greatest valid value of an enumeration.
+/// The greatest value that is read for a one-byte type. An enumeration may grow, unless it is specialised.
 template <class Enum>
-inline constexpr Enum kLast{};
+inline constexpr Enum kLast{0xFF};
 template <>
 inline constexpr bool kLast<bool> = true;
-template <>
-inline constexpr std::uint8_t kLast<std::uint8_t> = 0xFF;
 
 template <class T>
 concept OneByte = sizeof(T) == 1 && std::is_scalar_v<T>;
 
 class FieldWriter {
  public:
+  /// Writes the version that the fields after it are in. Without one, they are in the newest.
+  void version(std::uint8_t number) { out_.byte(version_ = number); }
   template <class... T>
   void operator()(const T&... values) {
     (put(values), ...);
+  }
+  /// Fields that earlier versions of the protocol lack.
+  void since(std::uint8_t first_version, const auto&... values) {
+    if (version_ >= first_version) (*this)(values...);
   }
   Bytes take() { return out_.take(); }
 
@@ -86,6 +90,7 @@ class FieldWriter {
     std::visit([this](const auto& held) { this->put(held); }, value);
   }
 
+  std::uint8_t version_ = 0xFF;
   Writer out_;
 };
 
@@ -99,6 +104,10 @@ class FieldReader {
   void operator()(T&... values) {
     (get(values), ...);
   }
+  void since(std::uint8_t first_version, auto&... values) {
+    if (version_ >= first_version) (*this)(values...);
+  }
+  std::uint8_t version() { return version_ = in_.byte(); }
   [[nodiscard]] bool done() const { return in_.done(); }
 
  private:
@@ -141,6 +150,7 @@ class FieldReader {
   }
 
   Reader in_;
+  std::uint8_t version_ = 0xFF;
 };
 
 }  // namespace meshtime::ipc

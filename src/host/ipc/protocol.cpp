@@ -7,16 +7,13 @@ namespace meshtime::ipc {
 
 template <>
 inline constexpr Status kLast<Status> = Status::synchronized;
-template <>
-inline constexpr Reason kLast<Reason> = Reason::daemon_silent;
-template <>
-inline constexpr Verdict kLast<Verdict> = Verdict::bad_frame;
 
 template <>
 struct Fields<Answer> {
   static void list(auto& io, auto& v) {
     io(v.status, v.reason, v.counter, v.boot, v.time, v.interval, v.anchored, v.group, v.group_interval,
        v.true_interval);
+    io.since(2, v.era);
   }
 };
 template <>
@@ -51,7 +48,10 @@ struct Fields<Captured> {
 };
 template <>
 struct Fields<Event> {
-  static void list(auto& io, auto& v) { io(v.digest, v.at, v.retry_key, v.label); }
+  static void list(auto& io, auto& v) {
+    io(v.digest, v.at, v.retry_key);
+    io.since(2, v.label);
+  }
 };
 template <>
 struct Fields<Stamp> {
@@ -76,7 +76,8 @@ struct Fields<OfferRoster> {
 template <>
 struct Fields<Stamped> {
   static void list(auto& io, auto& v) {
-    io(v.index, v.error, v.id, v.answer, v.copies, v.record, v.receipts);
+    io(v.index, v.error, v.id, v.answer, v.copies, v.record);
+    io.since(2, v.receipts);
   }
 };
 template <>
@@ -87,13 +88,25 @@ template <>
 struct Fields<Counters> {
   static void list(auto& io, auto& v) {
     io(v.sent, v.received, v.feed_pulses, v.stamps_issued, v.stamps_failed, v.disk_requests, v.disk_errors,
-       v.flags_raised, v.clients_dropped);
+       v.flags_raised, v.clients_dropped, v.feed_pulses_dropped, v.other_version_frames);
   }
+};
+template <>
+struct Fields<Named> {
+  static void list(auto& io, auto& v) { io(v.device, v.name); }
+};
+template <>
+struct Fields<AnswersAt> {
+  static void list(auto& io, auto& v) { io(v.readings); }
+};
+template <>
+struct Fields<Answers> {
+  static void list(auto& io, auto& v) { io(v.answers); }
 };
 template <>
 struct Fields<Report> {
   static void list(auto& io, auto& v) {
-    io(v.device, v.roster_version, v.keeper, v.counters, v.disk_error, v.flags);
+    io(v.device, v.roster_version, v.keeper, v.counters, v.disk_error, v.flags, v.names, v.warnings);
   }
 };
 template <>
@@ -137,25 +150,40 @@ namespace {
 
 Bytes encode_message(const auto& message) {
   FieldWriter out;
-  out(kVersion, message.tag, message.body);
+  out.version(message.version);
+  out(message.tag, message.body);
   return out.take();
 }
 
 template <class Message>
 Message decode_message(ByteView bytes) {
   FieldReader in(bytes);
-  std::uint8_t version = 0;
-  Message message;
-  in(version, message.tag, message.body);
-  if (version != kVersion) {
-    throw BadInput("a message is in version " + std::to_string(version) + " of the local protocol, not " +
-                   std::to_string(kVersion));
+  Message message{.version = in.version()};
+  if (message.version < kOldestVersion || message.version > kVersion) {
+    throw BadInput("a message is in version " + std::to_string(message.version) +
+                   " of the local protocol, not " + std::to_string(kVersion));
   }
+  in(message.tag, message.body);
   if (!in.done()) throw BadInput("a message is malformed, or of an unknown kind");
   return message;
 }
 
+/// Version 1 has a closed list of reasons, and a report whose fields have since changed.
+Reply for_version_1(Reply reply) {
+  auto* answer = std::get_if<Answer>(&reply.body);
+  if (auto* stamped = std::get_if<Stamped>(&reply.body)) answer = &stamped->answer;
+  if (answer != nullptr && answer->reason > Reason::daemon_silent) answer->reason = Reason::no_certificate;
+  if (std::holds_alternative<Report>(reply.body))
+    reply.body = Refusal{"this daemon's report needs a newer meshtime command"};
+  return reply;
+}
+
 }  // namespace
+
+std::string Report::name_of(DeviceId named) const {
+  const auto found = std::ranges::find(names, named, &Named::device);
+  return found == names.end() ? "" : found->name;
+}
 
 Bytes signed_bytes(const Challenge& challenge) {
   Writer out;
@@ -166,7 +194,9 @@ Bytes signed_bytes(const Challenge& challenge) {
 }
 
 Bytes encode(const Request& request) { return encode_message(request); }
-Bytes encode(const Reply& reply) { return encode_message(reply); }
+Bytes encode(const Reply& reply) {
+  return reply.version == 1 ? encode_message(for_version_1(reply)) : encode_message(reply);
+}
 Request decode_request(ByteView message) { return decode_message<Request>(message); }
 Reply decode_reply(ByteView message) { return decode_message<Reply>(message); }
 

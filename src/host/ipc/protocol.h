@@ -15,7 +15,9 @@
 
 namespace meshtime::ipc {
 
-inline constexpr std::uint8_t kVersion = 1;
+inline constexpr std::uint8_t kVersion = 2;
+/// The daemon replies in the version in which it is asked, so running programs outlast an upgrade.
+inline constexpr std::uint8_t kOldestVersion = 1;
 inline constexpr const char* kSocketFile = "socket";
 inline constexpr std::size_t kMaxBatch = 256;
 /// Stamps and look-ups that one daemon has in hand. Any more fail at once, and may be retried.
@@ -52,6 +54,10 @@ struct Stamp {
 struct Get {
   std::string id;
 };
+/// Answered by `Answers`.
+struct AnswersAt {
+  std::vector<Captured> readings;  ///< At most `kMaxBatch`.
+};
 /// Answered by `Report`.
 struct AskReport {};
 /// Answered by `CensusReport`. With no call it only asks about the latest.
@@ -86,6 +92,10 @@ struct Stamped {
   Bytes receipts;  ///< The file that goes beside the record.
 };
 
+struct Answers {
+  std::vector<Answer> answers;  ///< One for each reading, in order.
+};
+
 struct Traffic {
   std::uint64_t frames = 0;
   std::uint64_t bytes = 0;
@@ -102,6 +112,13 @@ struct Counters {
   std::uint64_t disk_errors = 0;
   std::uint64_t flags_raised = 0;
   std::uint64_t clients_dropped = 0;
+  std::uint64_t feed_pulses_dropped = 0;
+  std::uint64_t other_version_frames = 0;  ///< Heard in another version of the radio protocol.
+};
+
+struct Named {
+  DeviceId device = 0;
+  std::string name;
 };
 
 struct Report {
@@ -111,6 +128,11 @@ struct Report {
   Counters counters;
   std::string disk_error;         ///< The latest failure of the disk, if there was one in the last minute.
   std::vector<Accusation> flags;  ///< The latest that were raised or cleared, oldest first.
+  std::vector<Named> names;       ///< Of the devices that the report mentions, where the roster has one.
+  std::vector<std::string> warnings;  ///< What is wrong just now with the network, the feed or the host.
+
+  /// Empty if it has none.
+  [[nodiscard]] std::string name_of(DeviceId named) const;
 };
 
 struct RosterTaken {
@@ -141,18 +163,20 @@ struct Refusal {
 
 /// A message's kind on the wire is its place in these lists, so new ones go at the end.
 using RequestBody = std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs,
-                                 FreeLogs, AskCensus>;
+                                 FreeLogs, AskCensus, AnswersAt>;
 using ReplyBody = std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows,
-                               Freeing, CensusReport>;
+                               Freeing, CensusReport, Answers>;
 
 struct Request {
   std::uint64_t tag = 0;  ///< Any number but `kUntagged`; its replies repeat it.
   RequestBody body;
+  std::uint8_t version = kVersion;
 };
 
 struct Reply {
   std::uint64_t tag = 0;
   ReplyBody body;
+  std::uint8_t version = kVersion;
 };
 
 /// A message without its length prefix.

@@ -17,6 +17,7 @@ Answer some_answer() {
           .reason = Reason::certificate_expired,
           .counter = {12},
           .boot = ~0ULL,
+          .era = 3,
           .time = MeshTime{1'800'000'000 * kSecond},
           .interval = {{{-5}, {7}}},
           .anchored = true,
@@ -35,9 +36,20 @@ Reply some_report() {
 }
 
 TEST(Protocol, HasTheDocumentedBytes) {
-  EXPECT_EQ(to_hex(encode(Request{1, Now{}})), "010100");
-  EXPECT_EQ(to_hex(encode(Request{300, Get{"ab"}})), "01ac0203026162");
-  EXPECT_EQ(to_hex(encode(Reply{1, Captured{{5}, 7}})), "0101020a07");
+  EXPECT_EQ(to_hex(encode(Request{1, Now{}})), "020100");
+  EXPECT_EQ(to_hex(encode(Request{300, Get{"ab"}})), "02ac0203026162");
+  EXPECT_EQ(to_hex(encode(Reply{1, Captured{{5}, 7}})), "0201020a07");
+}
+
+TEST(Protocol, StillSpeaksVersion1) {
+  EXPECT_EQ(decode_request(Bytes{1, 1, 0}).version, 1);
+  const Answer answer{.reason = static_cast<Reason>(40), .counter = {5}, .boot = 7, .era = 3};
+  EXPECT_EQ(to_hex(encode(Reply{1, answer, 1})), "01010100030a07000000000000");
+  EXPECT_EQ(to_hex(encode(Reply{1, Stamped{.answer = answer, .receipts = {9}}, 1})),
+            "01010300000000030a070000000000000000");
+  Bytes stamp{1, 1, 2, 1};
+  stamp.resize(stamp.size() + sizeof(Digest) + 3);
+  EXPECT_EQ(std::get<Stamp>(decode_request(stamp).body).events.size(), 1);
 }
 
 TEST(Protocol, MessagesSurviveARoundTrip) {
@@ -74,9 +86,9 @@ TEST(Protocol, DamagedMessagesAreRefusedOrHaveOneEncoding) {
   EXPECT_GT(refused, 500);
   EXPECT_THAT(
       [] {
-        decode_request(Bytes{2, 1, 0});
+        decode_request(Bytes{3, 1, 0});
       },
-      testing::ThrowsMessage<BadInput>(testing::HasSubstr("version 2")));
+      testing::ThrowsMessage<BadInput>(testing::HasSubstr("version 3")));
 }
 
 TEST(Connection, PipelinesLargeMessagesInAFolderWithALongPath) {

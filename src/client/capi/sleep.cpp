@@ -1,0 +1,51 @@
+// The C functions that sleep until a mesh time.
+#include "client/cpp/sleep.h"
+
+#include "client/capi/bridge.h"
+
+using meshtime::Answer;
+using meshtime::MeshTime;
+using meshtime::capi::client_of;
+using meshtime::client::Dial;
+
+namespace {
+
+Dial dial_of(const uint64_t* group) { return group != nullptr ? Dial{*group} : Dial{}; }
+
+int64_t since(int64_t target, MeshTime edge) {
+  return static_cast<int64_t>(
+      std::clamp<meshtime::Wide>(meshtime::Wide{edge.ns} - target, INT64_MIN, INT64_MAX));
+}
+
+}  // namespace
+
+meshtime_result meshtime_sleep_until(meshtime_client* client, int64_t time_ns, const uint64_t* group,
+                                     int64_t timeout_ns, meshtime_wakeup* out) try {
+  *out = {.target_ns = time_ns, .late = {INT64_MIN, INT64_MAX}};
+  const Dial dial = dial_of(group);
+  const std::optional<Answer> woke = sleep_until([client] { return client_of(client).now(); }, dial,
+                                                 {time_ns}, meshtime::capi::checked_timeout(timeout_ns));
+  if (!woke) return meshtime::capi::fail(MESHTIME_TIMED_OUT, "that time had not come by the timeout");
+  const auto [earliest, latest] = dial.bounds(*woke).value();
+  out->late = {since(time_ns, earliest), since(time_ns, latest)};
+  out->answer = meshtime::capi::pack(*woke);
+  return MESHTIME_OK;
+} catch (const std::exception&) {
+  return meshtime::capi::fail_by_exception();
+}
+
+meshtime_result meshtime_tick(meshtime_client* client, meshtime_ticker* ticker, const uint64_t* group,
+                              int64_t timeout_ns, meshtime_wakeup* out) try {
+  *out = {.late = {INT64_MIN, INT64_MAX}};
+  const meshtime::client::Ticks ticks{ticker->period_ns, ticker->phase_ns};
+  const MeshTime coming = ticks.after(dial_of(group).read(client_of(client).now()));
+  if (ticker->next_ns <= 0) ticker->next_ns = coming.ns;
+  const int64_t due = std::max(ticker->next_ns, coming.ns - ticks.period);
+  const meshtime_result result = meshtime_sleep_until(client, due, group, timeout_ns, out);
+  if (result != MESHTIME_OK) return result;
+  out->missed = (due - ticker->next_ns) / ticks.period;
+  ticker->next_ns = ticks.after({due}).ns;
+  return MESHTIME_OK;
+} catch (const std::exception&) {
+  return meshtime::capi::fail_by_exception();
+}
