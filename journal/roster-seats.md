@@ -32,3 +32,28 @@ seating. With that rule, 0 of 20 did.
 
 Both runs ended with part or all of the mine in lasting holdover, which looked like a second fault. The test had revoked three
 devices out of four in a row, and so had cut the tunnel.
+
+## Knowing who is alive
+
+The planner drew from every enrolled device. Enrol twenty spares beside a mine of six, follow the manual's loop, and the seats went to
+devices in boxes until the quorum was gone; `reseat` then waited for a certificate that could never come, and `revoke` refused too.
+
+| option | outcome |
+| --- | --- |
+| a mask of the seats lately heard | tells which voters are dead, but not who could replace them, and nothing once the quorum is lost |
+| the health table that gateways keep | lists everybody, but most small mines have no gateway, and a mine that has lost its far half may have lost that too |
+| the operator types the live devices | kept as `--alive`, for an authority that never comes near a device. Nobody will do it for 4,000 |
+| flood the 31 lowest tickets, unsigned | two frames a device, but one liar can list dead devices and have a new era seated with them |
+| flood a signed answer from every device | 4,000 frames from each of 4,000 devices |
+| flood signed answers, passing on only the voters' and the 31 lowest tickets met so far | chosen |
+
+The draw takes the lowest tickets, so the lowest 31 among the living are all that the authority needs, and any device can drop the rest.
+Low tickets answer first, so most devices never answer at all. In `census_test.cpp`, 81 reachable devices of 120 with 10% loss find the
+exact draw, with under 120 messages each. None of the rejected options was built; their costs are arithmetic.
+
+The first plan was to stay quiet after hearing three copies of an answer, as the roster's spreading does. That spreading repeats for ever,
+and a census does not: the one device that joins two clusters hears three copies from its own side and would never pass anything on. So
+everybody sends each item once, and only the repeats are held back.
+
+A step then either seats a device that has just answered or unseats one that has not, so a live quorum stays one. A property test starts
+from exactly a quorum and checks that at every step.
