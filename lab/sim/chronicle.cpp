@@ -122,7 +122,7 @@ void Chronicle::add_breakdowns() {
   if (deepest_ > 0) outcome.extra["greatest_hops_from_datum"] = deepest_;
 }
 
-void Chronicle::close(Crew& crew) {
+void Chronicle::close(const Surface& surface, Crew& crew) {
   check::Outcome& outcome = recorder_.outcome();
   const auto earlier = [](const auto& a, const auto& b) { return a.true_ns < b.true_ns; };
   std::stable_sort(outcome.flags.begin(), outcome.flags.end(), earlier);
@@ -130,7 +130,7 @@ void Chronicle::close(Crew& crew) {
   outcome.faults = describe_faults(world_.director);
   add_totals();
   add_breakdowns();
-  recover_records(outcome.stamps, records_, world_, stations_, crew);
+  recover_records(outcome.stamps, records_, world_, stations_, surface, crew);
   outcome.vehicles = describe_vehicles(world_.mine, world_.scenario.duration);
   outcome.losses = describe_losses(world_.mine, outcome.stamps);
   outcome.seatings = describe_seatings(world_.cast, *world_.newest);

@@ -8,7 +8,7 @@
 #include "lab/check/recorder.h"
 #include "lab/sim/crew.h"
 #include "lab/sim/forecast_watch.h"
-#include "lab/sim/station.h"
+#include "lab/sim/surface.h"
 
 namespace meshtime::lab {
 
@@ -31,8 +31,8 @@ class Chronicle {
   void note_order(const StampOrder& order, std::uint32_t component);
   /// Empties the stations' lists of stamps and flags.
   void collect();
-  /// Adds up the totals, and looks for each issued record on the disks.
-  void close(Crew& crew);
+  /// Adds up the totals, and looks for each issued record on the disks and in the archive.
+  void close(const Surface& surface, Crew& crew);
 
  private:
   struct Breakdown {

@@ -19,6 +19,11 @@ class DeviceCore final : public Core {
   void on_timer(Counter now) override { device_.on_timer(now); }
   void stamp(const StampRequest& request, Counter now) override { device_.stamp(request, now); }
   void offer_roster(ByteView updates, Counter now) override { device_.offer_roster(updates, now); }
+  void set_cable(bool up, Counter now) override { device_.set_cable(up, now); }
+  void on_archived(std::uint64_t token, bool durable, Counter now) override {
+    device_.on_archived(token, durable, now);
+  }
+  void on_cable(ByteView bytes, Counter now) override { device_.on_cable(bytes, now); }
   [[nodiscard]] Counter next_timer() const override { return device_.next_timer(); }
   DeviceOutput& output() override { return device_.output(); }
   [[nodiscard]] Answer answer(Counter at) const override { return device_.answer(at); }

@@ -24,6 +24,9 @@ class Core {
   virtual void stamp(const StampRequest& /*request*/, Counter /*now*/) {}
 
   virtual void offer_roster(ByteView /*updates*/, Counter /*now*/) {}
+  virtual void set_cable(bool /*up*/, Counter /*now*/) {}
+  virtual void on_archived(std::uint64_t /*token*/, bool /*durable*/, Counter /*now*/) {}
+  virtual void on_cable(ByteView /*bytes*/, Counter /*now*/) {}
 
   [[nodiscard]] virtual Counter next_timer() const = 0;
   /// The same object at every call.

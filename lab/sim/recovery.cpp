@@ -26,7 +26,7 @@ bool verifies(Verifier& verifier, ByteView record, const check::StampRow& row) {
 
 void recover_records(std::deque<check::StampRow>& rows, std::span<const Digest> records,
                      const Surroundings& world, std::span<const std::unique_ptr<Station>> stations,
-                     Crew& crew) {
+                     const Surface& surface, Crew& crew) {
   // One device's records share their evidence, so they are verified together.
   std::vector<std::vector<std::size_t>> by_issuer(stations.size());
   for (std::size_t index = 0; index < rows.size(); ++index) {
@@ -36,14 +36,21 @@ void recover_records(std::deque<check::StampRow>& rows, std::span<const Digest> 
     Verifier verifier(world.newest);
     std::size_t holder = issuer;
     for (const std::size_t index : by_issuer[issuer]) {
+      check::StampRow& row = rows[index];
+      const auto found_on = [&](const auto& store) {
+        const std::optional<Bytes> record =
+            find_record([&](const KeyRange& range) { return store.read(range); }, row.id);
+        if (!record || cheap_scheme().digest(*record) != records[index]) return false;
+        row.recovered = verifies(verifier, *record, row);
+        return true;
+      };
+      if (const std::optional<Nanos> at = surface.archived_at(row.id); at && found_on(surface)) {
+        row.archived_ns = (kStart + *at).ns;
+        continue;
+      }
       // The disk that held the last record is tried first, and then all the others.
       for (std::size_t tried = 0; tried < stations.size(); ++tried, holder = (holder + 1) % stations.size()) {
-        const SimulatedDisk& disk = stations[holder]->disk();
-        const std::optional<Bytes> record =
-            find_record([&](const KeyRange& range) { return disk.read(range); }, rows[index].id);
-        if (!record || cheap_scheme().digest(*record) != records[index]) continue;
-        rows[index].recovered = verifies(verifier, *record, rows[index]);
-        break;
+        if (found_on(stations[holder]->disk())) break;
       }
     }
   });

@@ -5,14 +5,14 @@
 #include <span>
 
 #include "lab/sim/crew.h"
-#include "lab/sim/station.h"
+#include "lab/sim/surface.h"
 
 namespace meshtime::lab {
 
-/// Sets `recovered` where a disk gives the very bytes that the client got, and they verify. `records` has the
-/// cheap digest of those bytes for each row.
+/// Sets `recovered` where a disk or the archive gives the very bytes that the client got, and they verify,
+/// and `archived_ns` where the archive does. `records` has the cheap digest of those bytes for each row.
 void recover_records(std::deque<check::StampRow>& rows, std::span<const Digest> records,
                      const Surroundings& world, std::span<const std::unique_ptr<Station>> stations,
-                     Crew& crew);
+                     const Surface& surface, Crew& crew);
 
 }  // namespace meshtime::lab

@@ -82,11 +82,12 @@ class Simulation {
       const Nanos until = end_of_epoch(now);
       order_stamps(std::min(until, scenario_.duration));
       run_epoch(now, until);
+      surface_.exchange(world_, stations_);
       chronicle_.collect();
       now = until;
       if (options_.progress) options_.progress(std::min(now, scenario_.duration), pacer_.hands());
     }
-    chronicle_.close(crew_);
+    chronicle_.close(surface_, crew_);
     if (options_.keep_disk) hand_over_disks();
     recorder_.outcome().notes.emplace_back(
         options_.real_signatures
@@ -137,8 +138,9 @@ class Simulation {
   }
 
   [[nodiscard]] Nanos end_of_epoch(Nanos now) const {
-    Nanos until = std::min({now + kLongestEpoch, scenario_.duration + kTimeForLastStamps, next_event(),
-                            mine_.next_cut_change(now)});
+    Nanos until =
+        std::min({now + (scenario_.gateways.empty() ? kLongestEpoch : kCableDelay),
+                  scenario_.duration + kTimeForLastStamps, next_event(), mine_.next_cut_change(now)});
     if (rounds_.next() < scenario_.duration) until = std::min(until, rounds_.next());
     for (const Nanos end : event_ends_) until = end > now ? std::min(until, end) : until;
     return until;
@@ -212,6 +214,7 @@ class Simulation {
   Crew crew_;
   Pacer pacer_;
   Engine engine_;
+  Surface surface_;
   check::Recorder recorder_;
   Chronicle chronicle_;
   RoundSchedule rounds_;

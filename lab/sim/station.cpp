@@ -20,6 +20,7 @@ Station::Station(const Surroundings& world, DeviceNumber device, bool has_feed, 
       radio_(world.scenario, device, oscillator_),
       disk_(world.scenario.disk_sync, disk_memory) {
   if (has_feed) feed_.emplace(world.scenario, device);
+  if (world.scenario.is_gateway(device)) cable_ = std::make_unique<Cable>();
   plan();
 }
 
@@ -47,6 +48,7 @@ void Station::plan() {
     consider(receptions_[receptions_.size() - 1 - held_frames_].due, Task::frame);
   if (awake) {
     consider(next_pulse_, Task::pulse);
+    if (cable_) consider(cable_->next_due(), Task::cable);
     consider(next_order_, Task::stamp);
     consider(timer_.at, Task::timer);
     consider(lie_timer_.at, Task::lie);
@@ -75,6 +77,9 @@ std::shared_ptr<const Broadcast> Station::step() {
       break;
     case Task::pulse:
       take_pulse();
+      break;
+    case Task::cable:
+      take_cable();
       break;
     case Task::stamp:
       take_order();
@@ -174,6 +179,26 @@ void Station::take_pulse() {
   }
 }
 
+void Station::hear_cable(Nanos at, Bytes bytes) {
+  if (!cable_ || !core_) return;
+  cable_->arriving.push_back({at, std::move(bytes)});
+  plan();
+}
+
+void Station::take_cable() {
+  Cable& cable = *cable_;
+  if (!cable.archiving.empty() && cable.archiving.front().at == cable.next_due()) {
+    const std::uint64_t token = cable.archiving.front().what.token;
+    if (cable.up) cable.archived.push_back({now_, std::move(cable.archiving.front().what)});
+    cable.archiving.pop_front();
+    core_->on_archived(token, cable.up, counter(now_));
+  } else {
+    if (cable.up) core_->on_cable(cable.arriving.front().what, counter(now_));
+    cable.arriving.pop_front();
+  }
+  drain();
+}
+
 void Station::order(const StampOrder& order) {
   orders_.push_back(order);
   next_order_ = orders_.front().at;
@@ -254,6 +279,15 @@ void Station::drain() {
     std::erase(accused_, accusation.accused);
     if (!accusation.cleared) accused_.push_back(accusation.accused);
   }
+  if (cable_) {
+    for (ArchiveBatch& batch : asked.archive)
+      cable_->archiving.push_back({now_ + kArchiveDelay, std::move(batch)});
+    for (CableMessage& message : asked.cable) {
+      if (cable_->up) cable_->sent.push_back({now_, std::move(message)});
+    }
+  }
+  asked.archive.clear();
+  asked.cable.clear();
   asked.frames.clear();
   asked.disk.clear();
   asked.stamps.clear();

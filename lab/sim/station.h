@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "lab/sim/cable.h"
 #include "lab/sim/core.h"
 #include "lab/sim/disk.h"
 #include "lab/sim/logbook.h"
@@ -52,6 +53,9 @@ class Station {
   /// Call it when the frame starts.
   void hear(const std::shared_ptr<const Broadcast>& broadcast, const Link& link);
 
+  /// A message from another gateway, due at `at`. Messages come in order of time.
+  void hear_cable(Nanos at, Bytes bytes);
+
   /// Takes an event that chose this device, at the instant that it starts.
   void apply(const Happening& event);
   /// Orders come in order of time.
@@ -67,11 +71,25 @@ class Station {
   [[nodiscard]] const SimulatedDisk& disk() const { return disk_; }
   /// What it has spent from `settle_s` on. Ask once, after the run.
   [[nodiscard]] Work spent();
+  /// For a gateway only.
+  Cable& cable() { return *cable_; }
   Logbook& logbook() { return logbook_; }
 
  private:
   /// At one instant, the earlier kind goes first.
-  enum class Task : std::uint8_t { change, sent, written, result, frame, pulse, stamp, timer, lie, transmit };
+  enum class Task : std::uint8_t {
+    change,
+    sent,
+    written,
+    result,
+    frame,
+    pulse,
+    cable,
+    stamp,
+    timer,
+    lie,
+    transmit
+  };
   struct Reception {
     Nanos due = 0;
     Nanos arrived = 0;
@@ -99,6 +117,7 @@ class Station {
   void report_sent();
   void take_result();
   void take_pulse();
+  void take_cable();
   void take_order();
   void ring();
   void watch_rate();
@@ -111,6 +130,7 @@ class Station {
   void change();
   void power_on();
   void power_off();
+  void follow_cable();
   void follow_lie();
   void end_boot();
 
@@ -150,6 +170,7 @@ class Station {
   std::vector<Happening> events_;
   std::vector<DeviceId> accused_;
   std::optional<Feed> feed_;
+  std::unique_ptr<Cable> cable_;
   Outlook last_word_;
 };
 

@@ -48,6 +48,7 @@ void Station::change() {
   if (!pause) held_frames_ = 0;
   paused_ = pause;
   if (feed_) next_pulse_ = Feed::next_pulse(now_ - 1);
+  if (cable_) follow_cable();
   follow_lie();
   // The oscillator may have changed under the timers.
   timer_ = lie_timer_ = {};
@@ -74,6 +75,11 @@ void Station::power_off() {
   disk_.lose_power();
   paused_ = false;
   held_frames_ = 0;
+  if (cable_) {
+    cable_->told_up = false;
+    cable_->archiving.clear();
+    cable_->arriving.clear();
+  }
   receptions_.clear();
   sent_.clear();
   results_.clear();
@@ -90,6 +96,12 @@ void Station::end_boot() {
   for (const DeviceId accused : accused_)
     logbook_.flags.push_back({.at = now_, .accused = accused, .cleared = true});
   accused_.clear();
+}
+
+void Station::follow_cable() {
+  cable_->up = active(Action::gateway_down) == nullptr;
+  if (!paused_ && std::exchange(cable_->told_up, cable_->up) != cable_->up)
+    core_->set_cable(cable_->up, counter(now_));
 }
 
 void Station::follow_lie() {
