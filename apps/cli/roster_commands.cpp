@@ -36,29 +36,9 @@ Parameter alive_parameter() {
           "A device that is switched on; repeat it for each. It replaces the census"};
 }
 
-TrueTime founding_date(const Arguments& arguments, const Roster& roster) {
-  constexpr TrueTime kBeforeAnyMine{1'735'689'600 * kSecond};  // 2025
-  const bool given = arguments.has("--date");
-  const TrueTime date =
-      given ? TrueTime{parse_time(arguments.text("--date"), zone()).earliest} : calendar_now();
-  const bool draft = roster.version() == roster_format::kDraftVersion;
-  const TrueTime least = draft ? kBeforeAnyMine : std::max(kBeforeAnyMine, roster.sealed());
-  if (date < least) {
-    throw BadInput(fmt::format("{} says {}, but it cannot be before {}: {}",
-                               given ? "--date" : "this computer's clock", zone().format(date.ns),
-                               zone().format(least.ns),
-                               given ? "correct it" : "set the clock, or give --date"));
-  }
-  // A date that is too late can never be taken back, and the earlier commands had this same clock or a
-  // better.
-  const TrueTime last = effective_time(roster, roster.version());
-  if (!given && last >= kBeforeAnyMine && draft && date - last > 366 * 86'400 * kSecond) {
-    throw BadInput(
-        fmt::format("this computer's clock says {}, over a year after the draft was last changed: if that "
-                    "is right, repeat it with --date",
-                    zone().format(date.ns)));
-  }
-  return date;
+TrueTime stated_date(const Arguments& arguments) {
+  return arguments.has("--date") ? TrueTime{parse_time(arguments.text("--date"), zone()).earliest}
+                                 : calendar_now();
 }
 
 std::vector<DeviceId> named_devices(const Arguments& arguments, const std::string& parameter,

@@ -19,8 +19,8 @@ void add_roster_show_command(Commands& commands);
 Parameter mine_parameter();
 /// This host's calendar, as TAI.
 TrueTime calendar_now();
-/// `--date` if it is given, else this host's calendar. Throws BadInput for one that cannot be today's.
-TrueTime founding_date(const Arguments& arguments, const Roster& roster);
+/// `--date` if it is given, else this host's calendar.
+TrueTime stated_date(const Arguments& arguments);
 Parameter date_parameter();
 Parameter alive_parameter();
 /// The devices that a parameter names.

@@ -128,9 +128,30 @@ int run_enrol(const Arguments& arguments) {
   return report_change(arguments, mine, also + what, numbers);
 }
 
+/// Throws for a date that cannot be today's.
+TrueTime sealing_date(const Arguments& arguments, const Roster& draft) {
+  constexpr TrueTime kBeforeAnyMine{1'735'689'600 * kSecond};  // 2025
+  constexpr Nanos kYear = 366LL * 86'400 * kSecond;
+  const bool given = arguments.has("--date");
+  const TrueTime date = stated_date(arguments);
+  const std::string says =
+      fmt::format("{} says {}", given ? "--date" : "this computer's clock", zone().format(date.ns));
+  if (date < kBeforeAnyMine)
+    throw BadInput(says + ", which is long past: set the clock, or give the time with --date");
+  // A date that is too late can never be taken back, so it must agree with some other reading of a clock.
+  const TrueTime other = given ? calendar_now() : draft.sealed();
+  if (other >= kBeforeAnyMine && date - other > kYear) {
+    throw BadInput(
+        says + (given
+                    ? ", over a year ahead of this computer's clock: correct one of them"
+                    : ", over a year after the draft last changed: if that is right, repeat it with --date"));
+  }
+  return date;
+}
+
 int run_seal(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
-  mine.seal(founding_date(arguments, mine.roster()), named_devices(arguments, "--alive", mine.roster()));
+  mine.seal(sealing_date(arguments, mine.roster()), named_devices(arguments, "--alive", mine.roster()));
   if (arguments.has("--alive")) mine.note_seats_fair();
   const Roster& roster = mine.roster();
   if (roster.rules().tolerated_faults > 0 && roster.faulty_voters() == 0) {

@@ -72,7 +72,7 @@ class Seating {
 
   /// Does not save the result.
   RosterPtr with_new_era(const Roster& roster) {
-    const TrueTime checked = founding_date(arguments_, roster);
+    const TrueTime checked = era_date(roster);
     const HostTime then = host_now();
     const std::vector<DeviceId> voters = draw_voters(roster, alive());
     if (voters.empty()) throw NotProven("no fixed device in good standing is alive, so nobody could vote");
@@ -86,6 +86,22 @@ class Seating {
   Mine mine;
 
  private:
+  /// The stated date, moved into what the mine can prove of true time.
+  TrueTime era_date(const Roster& roster) {
+    const TrueTime stated = stated_date(arguments_);
+    const std::optional<Interval<TrueTime>> proven = device_ ? device_->now().true_interval : std::nullopt;
+    const TrueTime date =
+        std::max(roster.sealed(), proven ? std::clamp(stated, proven->earliest, proven->latest) : stated);
+    if (std::abs(date - stated) < 60 * kSecond) return date;
+    const std::string problem =
+        fmt::format("it cannot be {} now: by {} it is {} {}", zone().format(stated.ns),
+                    date == roster.sealed() ? "the roster" : "the mine's anchor",
+                    date > stated ? "at least" : "at most", zone().format(date.ns));
+    if (arguments_.has("--date")) throw BadInput("--date is wrong, as " + problem);
+    warn("this computer's clock is wrong, as " + problem + ". The era takes that date");
+    return date;
+  }
+
   RunningDevice& device() {
     if (device_) return *device_;
     throw BadInput(fmt::format(
@@ -211,6 +227,7 @@ void add_roster_seat_commands(Commands& commands) {
         {"DEVICE", Parameter::one_or_more, "A device's name, number or public key"},
         {"--effective", Parameter::optional, "When it was last in safe hands (default: now)"},
         {"--new-era", Parameter::flag, "Also start a new era, if too few voters would be left"},
+        date_parameter(),
         alive_parameter()},
        run_revoke});
   commands.push_back(

@@ -78,6 +78,8 @@ std::vector<DeviceId> RunningDevice::census(const Mine& mine, TrueTime now) {
   return alive;
 }
 
+Answer RunningDevice::now() { return call<Answer>(ipc::Now{}); }
+
 Bytes RunningDevice::stamp(const Digest& digest) {
   return call<ipc::Stamped>(ipc::Stamp{{{.digest = digest, .label = "roster seats"}}}).record;
 }

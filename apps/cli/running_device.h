@@ -22,6 +22,7 @@ class RunningDevice {
   void require_follower_of(const Roster& roster);
   /// The voters that it can reach, and the devices that a fresh draw among all that it can reach would seat.
   std::vector<DeviceId> census(const Mine& mine, TrueTime now);
+  [[nodiscard]] Answer now();
   /// A fresh record, or nothing if it cannot stamp just now.
   Bytes stamp(const Digest& digest);
 

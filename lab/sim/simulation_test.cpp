@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "lab/sim/test_core.h"
@@ -42,8 +43,8 @@ std::vector<GroupId> histories(const Scenario& scenario, std::size_t threads, st
 }
 
 TEST(Simulation, IsTheSameHoweverItIsDivided) {
-  for (const std::string radio :
-       {"radio.timestamps=queued", "radio.timestamps=mac", "radio.fixed_delay_us=0"}) {
+  for (const std::string radio : {"radio.timestamps=queued", "radio.timestamps=mac", "radio.fixed_delay_us=0",
+                                  "power.wake_us=150", "gateways.where=['portal', 'main@900', 'loop@600']"}) {
     const Scenario scenario = parse_scenario(kRough, kRings, {radio});
     const std::vector<GroupId> undivided = histories(scenario, 1, 0);
     ASSERT_GT(undivided.size(), 2000U);
@@ -52,6 +53,22 @@ TEST(Simulation, IsTheSameHoweverItIsDivided) {
     EXPECT_TRUE(histories(scenario, 3, 15) == undivided);
     EXPECT_FALSE(histories(parse_scenario(kRough, kRings, {radio, "seed=2"}), 1, 0) == undivided);
   }
+}
+
+TEST(Simulation, ANewEraSeatsOnlyWhatTheChosenDeviceCanReach) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 40
+event = [{at_s = 10, do = "cut", where = "main@255"}, {at_s = 20, do = "new_era", devices = [15, 0]}]
+)",
+                                           kStraight);
+  const SimResult result = simulate(scenario, {.cores = make_device});
+  ASSERT_EQ(result.outcome.seatings.size(), 2U);
+  EXPECT_THAT(result.outcome.seatings[1].voters,
+              testing::AllOf(testing::SizeIs(12), testing::Each(testing::Ge(9U))));
+  std::map<DeviceNumber, std::set<BootId>> boots;
+  for (const check::AnswerRow& row : result.outcome.answers)
+    boots[row.seen.device].insert(row.seen.answer.boot);
+  for (const auto& [device, seen] : boots) EXPECT_EQ(seen.size(), device < 9 ? 1U : 2U) << device;
 }
 
 std::string contents(const std::filesystem::path& file) {

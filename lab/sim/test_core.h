@@ -1,4 +1,5 @@
-// A stand-in protocol that stresses the simulator: it beacons, answers at once with tiny frames, and writes.
+// A stand-in protocol that stresses the simulator: it beacons, answers at once with tiny frames, writes and
+// sleeps.
 #pragma once
 
 #include <functional>
@@ -13,7 +14,12 @@ namespace meshtime::lab {
 class ChattyCore : public Core {
  public:
   ChattyCore(const Identity& identity, Counter now, Nanos period)
-      : random_(identity.boot), boot_(identity.boot), period_(period), timer_(now + random_.below(period)) {}
+      : random_(identity.boot),
+        boot_(identity.boot),
+        period_(period),
+        timer_(now + random_.below(period)),
+        on_battery_(identity.on_battery),
+        devices_(identity.roster->size()) {}
 
   static CoreFactory factory(Nanos period) {
     return [period](const Identity& identity, Counter now, CalendarTime /*calendar*/) {
@@ -32,6 +38,7 @@ class ChattyCore : public Core {
   }
   void on_feed(const FeedPulse& pulse) override { absorb(pulse.time.ns); }
   void on_disk(DiskResult&& /*result*/, Counter now) override { absorb(now.ns); }
+  void on_cable(ByteView bytes, Counter now) override { absorb(now.ns + bytes[0]); }
   void stamp(const StampRequest& request, Counter /*now*/) override {
     absorb(request.at.ns);
     send(1000);
@@ -39,6 +46,9 @@ class ChattyCore : public Core {
   void on_timer(Counter now) override {
     timer_ = now + period_ / 2 + random_.below(period_);
     send(300);
+    if (on_battery_) output_.listen = {{now, now + period_ / 3}, {now + period_ / 2, now + period_}};
+    output_.cable.push_back(
+        {static_cast<DeviceId>(history_ % devices_), {static_cast<std::uint8_t>(history_)}});
   }
 
   [[nodiscard]] Counter next_timer() const override { return timer_; }
@@ -57,6 +67,8 @@ class ChattyCore : public Core {
   BootId boot_;
   Nanos period_;
   Counter timer_;
+  bool on_battery_;
+  DeviceId devices_;
   std::uint64_t history_ = 0;
   DeviceOutput output_;
 };

@@ -1,0 +1,88 @@
+"""The roster commands that need no running device, and rosters that version 0.1.0 made."""
+
+import json
+import shutil
+import time
+import unittest
+from pathlib import Path
+from typing import Any
+
+from mine import FolderTest, ask, text
+
+SAMPLES = Path(__file__).parent / "released"
+
+
+class Commands(FolderTest):
+    def setUp(self) -> None:
+        self.home = self.folder / self.id()
+        self.mine = ("--mine", self.home / "mine", "--device", self.home / "none")
+
+    def roster(self, *words: object, code: int = 0) -> Any:
+        return ask("roster", *words, *self.mine, code=code)
+
+    def key(self, number: int) -> str:
+        return str(ask("roster", "keygen", "--device", self.home / str(number))["key"])
+
+    def draft(self, devices: int) -> None:
+        self.roster("init")
+        for number in range(devices):
+            self.roster("enrol", self.key(number), "--name", f"gas-{number}")
+
+    def test_presets_hold_for_the_worst_ordinary_hardware(self) -> None:
+        for preset in (["wired"], ["radio", "--bit-rate", 250_000, "--fixed-delay-us", 100]):
+            shutil.rmtree(self.home, ignore_errors=True)
+            text("roster", "init", "--preset", *preset, *self.mine)
+            rules = self.roster("show")["rules"]
+            self.assertGreaterEqual(rules["shock_ppb"], 5_000)
+            self.assertGreaterEqual(rules["offset_ppb"], 100_000)
+            self.assertGreaterEqual(rules["wander_ppb_s"], 100)
+            self.assertEqual((rules["calendar"], rules["calendar_tick_ns"]), ("none", "1000000000"))
+        self.assertGreaterEqual(int(rules["tick_ns"]), 10**9 / 32_768)
+        self.assertLessEqual(rules["max_frame_bytes"], 116)
+
+    def test_a_roster_is_sealed_only_at_a_believable_date(self) -> None:
+        self.draft(1)
+        self.assertIn("long past", self.roster("seal", "--date", "1970-01-02T00:00:00Z", code=2)["error"])
+        self.assertIn("ahead", self.roster("seal", "--date", "2106-02-07T00:00:00Z", code=2)["error"])
+        text("roster", "seal", *self.mine)
+        self.assertAlmostEqual(int(self.roster("show")["sealed_ns"]) / 1e9, time.time(), delta=3600)
+        early = self.roster("new-era", "--alive", "gas-0", "--date", "2020-01-01T00:00:00Z", code=2)
+        self.assertIn("--date is wrong", early["error"])
+
+    def test_seats_go_only_to_devices_that_are_switched_on(self) -> None:
+        self.draft(8)
+        text("roster", "seal", "--alive", "gas-1", "--alive", "gas-2", *self.mine)
+        self.assertEqual(sorted(self.roster("show")["voters"]), [1, 2])
+        self.assertIn("--alive", self.roster("reseat", code=2)["error"])
+        self.assertIn("new-era", self.roster("reseat", "--alive", "gas-1", "--alive", "gas-5", code=1)["error"])
+        self.assertIn("--new-era", self.roster("revoke", "gas-1", code=2)["error"])
+        self.roster("revoke", "gas-1", "--new-era", "--alive", "gas-1", "--alive", "gas-5")
+        shown = self.roster("show")
+        self.assertEqual((shown["era"], shown["voters"], shown["reseat_due"]), (1, [5], False))
+
+    def test_places_and_gateways_before_and_after_sealing(self) -> None:
+        self.draft(4)
+        self.roster("place", "gas-0", "portal")
+        self.roster("seal")
+        self.assertIn("device 1 (gas-1)", text("roster", "gateway", "gas-1", *self.mine))
+        rows = f"Key;Name;Location;Role\n{self.key(2)};gas-2;east, 600 m;gateway\n{self.key(0)};gas-0\n"
+        self.roster("enrol", "--csv", self.write("devices.csv", rows))
+        self.assertIn("longer than 60", self.roster("place", "gas-3", "x" * 61, code=2)["error"])
+        self.assertEqual([(device["place"], device["role"]) for device in self.roster("show")["devices"]],
+                         [("portal", "fixed"), ("", "gateway"), ("east, 600 m", "gateway"), ("", "fixed")])
+
+    def test_a_released_roster_says_the_same_and_takes_the_new_ratings(self) -> None:
+        shutil.copytree(SAMPLES, self.home / "mine")
+        (self.home / "mine/authority.key").chmod(0o600)
+        said, shown = json.loads((SAMPLES / "shown.json").read_text()), self.roster("show")
+        self.assertEqual(shown["rules"], said["rules"] | {"calendar": "none", "calendar_tick_ns": "1000000000"})
+        self.assertEqual(shown["devices"], [device | {"place": ""} for device in said["devices"]])
+        for field in said.keys() - {"rules", "devices"}:
+            self.assertEqual(shown[field], said[field], field)
+        self.roster("calendar", "battery", "--tick-ms", 4)
+        self.assertEqual(self.roster("show")["rules"]["calendar_tick_ns"], "4000000")
+        self.assertTrue((self.home / "mine/roster").read_bytes().startswith((SAMPLES / "roster").read_bytes()))
+
+
+if __name__ == "__main__":
+    unittest.main()
