@@ -33,7 +33,8 @@ def refusal(folder: str, header: str, quoted: bool, test: bool) -> str:
         return "the product must not see the lab"
     if core and host:
         return "the device must not depend on its host"
-    if folder in ("lab/check", "lab/draw") and used not in ("src/common/base", "lab/check", "lab/draw"):
+    plain = used in ("src/common/base", "lab/check", "lab/draw") or header == "host/web/html.h"
+    if folder in ("lab/check", "lab/draw") and not plain:
         return "the checker shares no logic with the device or the world"
     if folder == "lab/sim" and host and header != "host/os/workers.h" and not test:
         return "the simulator uses no real clock, socket or disk"

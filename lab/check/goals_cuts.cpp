@@ -1,6 +1,5 @@
 #include <algorithm>
 #include <cmath>
-#include <ranges>
 #include <set>
 
 #include "lab/check/spans.h"
@@ -138,9 +137,10 @@ void add_cut_goals(EventGoals& goals) {
     });
     goals.add_half_width("group half-width from 120 s on, p99", start + kSettling, goals.end,
                          &Answer::group_interval, steady);
-    for (const Round& round : goals.index.rounds(start + 60 * kSecond, goals.end) | std::views::take(1))
-      goals.add("mine-wide half-width 60 s into it, p99", "ms", goals.moment(round).half_width_p99_us / 1e3,
-                {.aim = 5});
+    if (const auto later = goals.index.rounds(start + 60 * kSecond, goals.end); !later.empty()) {
+      goals.add("mine-wide half-width 60 s into it, p99", "ms",
+                goals.moment(later.front()).half_width_p99_us / 1e3, {.aim = 5});
+    }
     if (!goals.ends) return;
     goals.add_recovery("healed parts are one group after", goals.end, goals.index.end_ns(), {30, 10},
                        [&](const Round& round) { return one_group_each(round, steady); });

@@ -97,9 +97,10 @@ class Records(Case):
                 self.out = self.folder / name
                 self.simulate(FAULTS / f"{name}.toml", "--keep-disks")
                 archive, table = self.out / "archive", self.out / "events.csv"
-                for words in (["collect", archive, *self.out.glob("devices/*"), "--roster", self.out / "roster"],
+                for words in (["collect", archive, self.out / "devices", "--roster", self.out / "roster"],
                               ["timeline", archive, "--csv", table]):
-                    done = subprocess.run([BIN / "meshtime", *words], capture_output=True, text=True, check=False)
+                    done = subprocess.run([BIN / "meshtime", *map(str, words)], capture_output=True, text=True,
+                                          check=False)
                     self.assertLess(done.returncode, 2, done.stderr)
                 self.compare_with_truth({row["id"]: row for row in rows(table)})
 
