@@ -199,17 +199,17 @@ def lose_the_quorum(mine: Tunnel) -> None:
     mine.in_service.clear()
     mine.stop(4)
     assert "new-era" in mine.authority("reseat", "--device", "device-0", codes=(1,))["error"]
-    assert mine.authority("revoke", "gas 4", "--device", "device-0")["names"] == ["gas 4"]
+    assert mine.authority("revoke", "gas 5", "--device", "device-0")["names"] == ["gas 5"]
     before = mine.on(3, "now", codes=(0, 1))
     mine.follow(manual("Starting a new era"))
     shown = mine.authority("show")
     assert (shown["era"], sorted(shown["voters"])) == (1, [0, 1, 3])
     mine.await_roster()
     assert mine.on(3, "now", codes=(0, 1))["boot"] != before["boot"]
-    mine.start(5)
+    mine.start(4)
     for device in mine.daemons:
         mine.await_service(device)
-    mine.verify(mine.stamp(5))
+    mine.verify(mine.stamp(4))
 
 
 def main() -> None:

@@ -29,7 +29,7 @@ class Commands(FolderTest):
             self.roster("enrol", self.key(number), "--name", f"gas-{number}")
 
     def test_presets_hold_for_the_worst_ordinary_hardware(self) -> None:
-        for preset in (["wired"], ["radio", "--bit-rate", 250_000, "--fixed-delay-us", 100]):
+        for preset in (["wired"], ["radio", "--bit-rate", "250000", "--fixed-delay-us", "100"]):
             shutil.rmtree(self.home, ignore_errors=True)
             text("roster", "init", "--preset", *preset, *self.mine)
             rules = self.roster("show")["rules"]

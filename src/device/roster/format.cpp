@@ -26,20 +26,24 @@ constexpr std::array kRatings{
 
 template <std::size_t Size>
 void write_text(Writer& out, const char* what, const std::string& text) {
-  if (text.size() > Size) throw BadInput(fmt::format("the {} \"{}\" is longer than {} bytes", what, text, Size));
+  if (text.size() > Size)
+    throw BadInput(fmt::format("the {} \"{}\" is longer than {} bytes", what, text, Size));
   std::array<std::uint8_t, Size> padded{};
   std::copy(text.begin(), text.end(), padded.begin());
   out.raw(padded);
 }
 
-std::string read_text(ByteView padded) { return {padded.begin(), std::find(padded.begin(), padded.end(), 0)}; }
+std::string read_text(ByteView padded) {
+  return {padded.begin(), std::find(padded.begin(), padded.end(), 0)};
+}
 
 /// Returns the format.
 std::uint8_t expect_start(Reader& in, const Magic& magic, const char* what) {
   if (in.array<4>() != magic) throw BadInput(fmt::format("not a meshtime {}", what));
   const std::uint8_t format = in.byte();
   if (in.ok() && (format == 0 || format > kFormat)) {
-    throw BadInput(fmt::format("the {} has format {}, and this program reads 1 to {}", what, format, kFormat));
+    throw BadInput(
+        fmt::format("the {} has format {}, and this program reads 1 to {}", what, format, kFormat));
   }
   return format;
 }
@@ -117,7 +121,8 @@ void write_entry(Writer& out, const RosterEntry& entry) {
   if (entry.revoked) throw BadInput("a device cannot be enrolled as revoked");
   const unsigned kind = entry.vehicle ? kVehicle : 0;
   out.raw(entry.key);
-  out.byte(static_cast<std::uint8_t>((entry.collector ? kCollector : kind) | (entry.anchor ? kAnchor : 0) | (entry.gateway ? kGateway : 0)));
+  out.byte(static_cast<std::uint8_t>((entry.collector ? kCollector : kind) | (entry.anchor ? kAnchor : 0) |
+                                     (entry.gateway ? kGateway : 0)));
   write_text<kMaxNameBytes>(out, "name", entry.name);
 }
 
@@ -136,7 +141,8 @@ RosterEntry read_entry(ByteView bytes) {
 bool any_anchor(ByteView entries) {
   unsigned flags = 0;
   for (std::size_t at = kFlagsAt; at < entries.size(); at += kEntryBytes) flags |= entries[at];
-  if (flags > (kVehicle | kAnchor | kCollector | kGateway)) throw BadInput("a roster entry has an unknown role");
+  if (flags > (kVehicle | kAnchor | kCollector | kGateway))
+    throw BadInput("a roster entry has an unknown role");
   return (flags & kAnchor) != 0;
 }
 

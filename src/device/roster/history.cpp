@@ -36,7 +36,13 @@ RosterHistory::RosterHistory(ByteView file, std::shared_ptr<const void> owner, c
   }
   validate(header_.rules);
   blocks_.push_back({0, entries});
-  versions_.push_back({consumed(file, in), header_.devices, 0, roster_format::any_anchor(entries), header_.rules, {0, header_.effective}, head});
+  versions_.push_back({consumed(file, in),
+                       header_.devices,
+                       0,
+                       roster_format::any_anchor(entries),
+                       header_.rules,
+                       {0, header_.effective},
+                       head});
   for (std::uint32_t index = 0; index < header_.places; ++index) {
     require_enrolled(placed_device(index));
     if (index > 0 && placed_device(index) <= placed_device(index - 1))
@@ -182,7 +188,8 @@ std::string RosterHistory::founding_place(DeviceId device) const {
 RosterEntry RosterHistory::entry(DeviceId device, std::uint32_t version) const {
   RosterEntry found = roster_format::read_entry(entry_bytes(device));
   found.place = founding_place(device);
-  for (auto [each, end] = amendments_.equal_range(device); each != end && each->second.version <= version; ++each) {
+  for (auto [each, end] = amendments_.equal_range(device); each != end && each->second.version <= version;
+       ++each) {
     const Amendment& amendment = each->second;
     if (amendment.change == Change::place) found.place = roster_format::read_place(amendment.item);
     if (amendment.change == Change::gateway) found.gateway = amendment.item.back() != 0;
@@ -196,7 +203,8 @@ RosterEntry RosterHistory::entry(DeviceId device, std::uint32_t version) const {
 }
 
 std::vector<KeyTerm> RosterHistory::keys(DeviceId device, std::uint32_t version) const {
-  std::vector<KeyTerm> held{{.key = roster_format::entry_key(entry_bytes(device)), .began = block_of(device).enrolled}};
+  std::vector<KeyTerm> held{
+      {.key = roster_format::entry_key(entry_bytes(device)), .began = block_of(device).enrolled}};
   const auto found = events_.find(device);
   if (found == events_.end()) return held;
   for (const KeyEvent& event : found->second) {

@@ -24,7 +24,7 @@ struct RosterEntry {
   bool revoked = false;
   /// Only fetches logs. It is read back as a `vehicle` too, as it has no say in the time.
   bool collector = false;
-  std::string name;  ///< Optional, for people: UTF-8, at most `kMaxNameBytes`.
+  std::string name;      ///< Optional, for people: UTF-8, at most `kMaxNameBytes`.
   bool gateway = false;  ///< Has a cable to the archive.
   std::string place;     ///< Optional: where it is, in at most `kMaxPlaceBytes` of UTF-8.
 };
