@@ -1,19 +1,19 @@
-// The commands that draw on a whole archive: reconcile, export and timeline.
+// The commands that draw on a whole archive: reconcile and export.
 #include <fmt/core.h>
 
+#include "archive_report.h"
 #include "common/base/error.h"
 #include "exhibits.h"
 #include "files.h"
+#include "inquiry/excerpt.h"
 #include "inquiry/reconcile.h"
-#include "inquiry/timeline.h"
 #include "output.h"
+#include "receipts_file.h"
 
 namespace meshtime::cli {
 namespace {
 
 using namespace inquiry;
-
-constexpr std::size_t kMaxEvents = 100'000;
 
 int run_reconcile(const Arguments& arguments) {
   const Archive archive = open_archive(arguments, "ARCHIVE");
@@ -52,21 +52,62 @@ StampId id_in(const Arguments& arguments) {
       fmt::format("'{}' is not a stamp's id, such as 17-9f3a6c01d2e4b587-42-0", arguments.text("ID")));
 }
 
-/// Writes a record, and beside it the notes that narrow it.
-std::vector<std::string> export_record(const Archive& archive, const StampId& id, const Destination& out) {
+/// Writes a record, and beside it its receipts and the notes that narrow it.
+int export_record(const Archive& archive, const Arguments& arguments, const Destination& out) {
+  const StampId id = id_in(arguments);
   const Bytes bytes = archive.record(id);
   const VerifiedRecord record = verify_record(bytes, archive.roster());
-  out.write(bytes);
-  std::vector<std::string> files{out.path()};
+  std::vector<std::pair<Destination, Bytes>> files{{out, bytes}};
   const std::vector<Bytes> notes = archive.notes(id.log.device);
   std::vector<std::string> problems;
   Timing timing = timing_of(record.entry, record.index);
-  for (const std::size_t place : NoteBook(notes, archive.roster(), problems).apply(timing)) {
-    files.push_back(fmt::format("{}.{}.note", out.path().string(), files.size()));
-    Destination(files.back()).write(notes[place]);
+  for (const std::size_t place : NoteBook(notes, archive.roster(), problems).apply(timing))
+    files.emplace_back(Destination(fmt::format("{}.{}.note", out.path().string(), files.size())),
+                       notes[place]);
+  std::vector<Receipt> receipts;
+  archive.volume(id.log.device).walk({id.log, id.seq, id.seq + 1}, {.on_receipt = [&](const Receipt& each) {
+                                       receipts.push_back(each);
+                                     }});
+  save_receipts(out.path(), bytes, encode_receipts(receipts));
+  Json names = Json::array();
+  for (const auto& [file, content] : files) {
+    file.write(content);
+    names.push(file.path().string());
+    if (!arguments.json()) print_row(file.path() == out.path() ? "Record" : "Note", file.path().string());
   }
+  if (!arguments.json()) print_row("Receipts", receipts_beside(out.path()).string());
   for (const std::string& problem : problems) warn(problem);
-  return files;
+  const Judgement judgement = Judge(archive, jobs_of(arguments)).on(record);
+  if (arguments.json()) {
+    print(Json::object()
+              .set("records", 1)
+              .set("files", names)
+              .set("receipts", receipts_beside(out.path()).string())
+              .set("caution", judgement.caution.empty() ? Json() : Json(judgement.caution))
+              .set("in_doubt", judgement.in_doubt));
+  } else if (!judgement.caution.empty()) {
+    print_row(judgement.in_doubt ? "IN DOUBT" : "Caution", judgement.caution);
+  }
+  return problems.empty() ? kYes : kNo;
+}
+
+int export_span(const Archive& archive, const Selection& selection, const Arguments& arguments,
+                const Destination& out) {
+  const Excerpted made = write_excerpt(archive, selection, out.path(), jobs_of(arguments));
+  const int code = warn_of_missing(made.missing, *archive.roster());
+  if (made.records == 0) throw NotProven("the archive holds no record in that span");
+  const std::string root = to_hex(root_of(made.cut.manifest));
+  if (arguments.json()) {
+    print(Json::object()
+              .set("records", made.records)
+              .set("files", Json::array().push(out.path().string()))
+              .set("root", root)
+              .set("missing", to_json(made.missing, *archive.roster())));
+  } else {
+    print_row("Excerpt", fmt::format("{}, with {} records", arguments.text("--out"), made.records));
+    print_row("Cut from root", root);
+  }
+  return code;
 }
 
 /// Writes the latest checkpoint that covers a stamp, as a C2SP note.
@@ -97,61 +138,13 @@ int run_export(const Arguments& arguments) {
                         : arguments.has("ID")         ? Content::record
                                                       : Content::excerpt);
   if (arguments.has("--checkpoint")) return export_checkpoint(archive, arguments, out);
-  const bool single = arguments.has("ID");
-  const std::vector<std::string> files =
-      single ? export_record(archive, id_in(arguments), out) : std::vector{out.path().string()};
-  const std::uint64_t records = single ? 1 : write_excerpt(archive, selection, out.path());
-  Json names = Json::array();
-  for (const std::string& file : files) names.push(file);
-  if (arguments.json()) {
-    print(Json::object().set("records", records).set("files", names));
-    return kYes;
-  }
-  print_row(single ? "Record" : "Excerpt",
-            single ? files[0] : fmt::format("{}, with {} records", files[0], records));
-  for (std::size_t note = 1; note < files.size(); ++note) print_row("Note", files[note]);
-  return kYes;
-}
-
-int run_timeline(const Arguments& arguments) {
-  std::optional<Destination> csv;
-  std::optional<Destination> page;
-  if (arguments.has("--csv")) csv.emplace(arguments, "--csv", Content::other);
-  if (arguments.has("--html")) page.emplace(arguments, "--html", Content::other);
-  if (arguments.json() && !csv && !page) throw BadInput("with --json, give --csv or --html");
-  const Archive archive = open_archive(arguments, "ARCHIVE");
-  const Selection selection = selection_of(arguments, archive);
-  Events events = select_events(archive, selection, kMaxEvents, jobs_of(arguments));
-  for (const std::string& problem : events.problems) warn(problem);
-  if (events.timeless > 0)
-    warn(fmt::format(
-        "{} unsynchronized stamps have no time to select them by; `meshtime reconcile` may find one",
-        events.timeless));
-
-  const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
-  const auto ordered = std::count_if(rows.begin(), rows.end(), [](const TimelineRow& row) {
-    return row.previous.order != Order::cannot_tell;
-  });
-  if (csv) csv->write(bytes_of(timeline_csv(rows)));
-  if (page) page->write(bytes_of(timeline_page(rows, format_span)));
-  if (arguments.json()) {
-    print(Json::object()
-              .set("events", rows.size())
-              .set("ordered", ordered)
-              .set("unproven", events.problems.size())
-              .set("timeless", events.timeless));
-  } else if (csv || page) {
-    print_line(fmt::format("{} events; {} are surely ordered against the one before", rows.size(), ordered));
-  } else {
-    fmt::print("{}", timeline_csv(rows));
-  }
-  return events.problems.empty() ? kYes : kNo;
+  if (!arguments.has("ID")) return export_span(archive, selection, arguments, out);
+  return export_record(archive, arguments, out);
 }
 
 }  // namespace
 
 void add_archive_commands(Commands& commands) {
-  const Parameter archive{"ARCHIVE", Parameter::required, "An archive's folder, or an excerpt"};
   commands.push_back(
       {"reconcile", "Write signed notes that narrow stamps by later evidence; no record is changed",
        with_trust(
@@ -162,18 +155,12 @@ void add_archive_commands(Commands& commands) {
   commands.push_back(
       {"export", "Write one record, or an excerpt of a span, as a file that verifies by itself",
        with_trust(with_selection(
-           {archive,
+           {archive_parameter(),
             {"ID", Parameter::optional, "A stamp's id"},
             {"--checkpoint", Parameter::flag, "Write the C2SP checkpoint of the stamp's log instead"},
-            {"--out", Parameter::required, "The file to write"}})),
+            {"--out", Parameter::required, "The file to write"},
+            jobs_parameter()})),
        run_export});
-  commands.push_back(
-      {"timeline", "List events from all devices, with what is proven about their order",
-       with_trust(with_selection({archive,
-                                  {"--csv", Parameter::optional, "Write CSV here (default: standard output)"},
-                                  {"--html", Parameter::optional, "Write a page with error bars here"},
-                                  jobs_parameter()})),
-       run_timeline});
 }
 
 }  // namespace meshtime::cli

@@ -1,8 +1,10 @@
 // The command that checks a whole archive.
 #include <fmt/format.h>
 
+#include "archive_report.h"
+#include "common/base/error.h"
 #include "exhibits.h"
-#include "inquiry/audit.h"
+#include "inquiry/names.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -10,126 +12,162 @@ namespace {
 
 using namespace inquiry;
 
-/// Prints every finding, in sorted batches so that memory stays bounded. JSON is one object, whose list of
+/// Writes findings in sorted batches, so that memory stays bounded. JSON is one object, whose list of
 /// findings comes first.
-class FindingPrinter {
+class AuditReport {
  public:
-  explicit FindingPrinter(bool json) : json_(json) {}
+  AuditReport(const Archive& archive, bool json, const std::function<void(const std::string&)>& write)
+      : archive_(archive), roster_(*archive.roster()), json_(json), write_(write) {
+    if (json_) write_(R"({"findings":[)");
+  }
 
   void add(Finding finding) {
     const std::lock_guard lock(mutex_);
-    if (is_blind_spot(finding.kind)) return;
-    ++(is_fault(finding.kind) ? faults : cautions);
-    batch_.push_back(std::move(finding));
+    verdict_.count(finding);
+    if (finding.kind == FindingKind::missing_disk) missing_disks_.insert(finding.log.device);
+    (is_blind_spot(finding.kind) ? uncovered_ : batch_).push_back(std::move(finding));
     if (batch_.size() == kBatch) flush();
   }
+
+  AuditVerdict finish(const AuditCounts& counts) {
+    flush();
+    std::sort(uncovered_.begin(), uncovered_.end());
+    json_ ? finish_json(counts) : finish_text(counts);
+    return verdict_;
+  }
+
+ private:
+  static constexpr std::size_t kBatch = 10'000;
 
   void flush() {
     std::sort(batch_.begin(), batch_.end());
     for (const Finding& each : std::exchange(batch_, {})) {
-      if (!json_) {
-        print_line(fmt::format("{} {}: {}: {}", is_fault(each.kind) ? "FAULT  " : "caution", name(each.kind),
-                               each.subject(), each.detail));
-        continue;
-      }
-      Json json = Json::object();
-      json.set("kind", name(each.kind)).set("fault", is_fault(each.kind)).set("subject", each.subject());
-      json.set("device", each.log.device)
-          .set("first", each.first)
-          .set("last", each.last)
-          .set("detail", each.detail);
-      fmt::print("{}{}", std::exchange(begun_, true) ? "," : kOpening, json.dump());
+      if (json_ && std::exchange(begun_, true)) write_(",");
+      write_(json_ ? to_json(each, roster_).dump() : finding_line(each, roster_) + '\n');
     }
   }
 
-  void finish_json(const Json& totals) const {
-    print_line(fmt::format("{}],{}", begun_ ? "" : kOpening, totals.dump().substr(1)));
+  /// The devices without a disk of which the archive holds no copy either.
+  [[nodiscard]] std::vector<DeviceId> absent_devices() const {
+    const std::vector<DeviceId> held = archive_.devices();
+    std::vector<DeviceId> absent;
+    if (!archive_.excerpt()) std::ranges::set_difference(missing_disks_, held, std::back_inserter(absent));
+    return absent;
   }
 
-  std::uint64_t faults = 0;
-  std::uint64_t cautions = 0;
+  void finish_json(const AuditCounts& counts) const {
+    const auto list = [](const auto& values) {
+      Json array = Json::array();
+      for (const auto& value : values) array.push(value);
+      return array;
+    };
+    const Cut* cut = archive_.cut();
+    Json selection;
+    if (cut != nullptr) {
+      const Interval<MeshTime> during = cut->selection.during.value_or(Interval<MeshTime>{{0}, {kMaxTime}});
+      selection = Json::object()
+                      .set("from_ns", Json::nanos(during.earliest.ns))
+                      .set("to_ns", Json::nanos(during.latest.ns))
+                      .set("devices", list(cut->selection.devices));
+    }
+    Json totals = Json::object();
+    totals.set("sound", verdict_.faults == 0)
+        .set("faults", verdict_.faults)
+        .set("cautions", verdict_.cautions)
+        .set("in_doubt", verdict_.doubts)
+        .set("records", counts.records.load())
+        .set("entries", counts.entries.load())
+        .set("receipts", counts.receipts.load())
+        .set("notes", counts.notes.load())
+        .set("devices", counts.devices.load())
+        .set("absent_devices", list(absent_devices()))
+        .set("missing_disks", list(missing_disks_))
+        .set("uncovered", to_json(uncovered_, roster_))
+        .set("sources", archive_.sources().size())
+        .set("roots", list(roots_of(archive_)))
+        .set("excerpt", archive_.excerpt())
+        .set("selection", selection)
+        .set("authority", to_hex(roster_.authority()));
+    write_(fmt::format("],{}\n", totals.dump().substr(1)));
+  }
 
- private:
-  static constexpr std::size_t kBatch = 10'000;
-  static constexpr const char* kOpening = R"({"findings":[)";
+  [[nodiscard]] std::string name_devices(const std::vector<DeviceId>& devices) const {
+    constexpr std::size_t kMostNamed = 24;
+    std::vector<std::string> names;
+    for (const DeviceId device : std::span(devices).first(std::min(devices.size(), kMostNamed)))
+      names.push_back(describe_device(roster_, device));
+    return fmt::format("{}: {}{}", devices.size(), fmt::join(names, ", "),
+                       names.size() < devices.size() ? ", ..." : "");
+  }
 
+  void finish_text(const AuditCounts& counts) const {
+    for (const Finding& each : uncovered_) write_(finding_line(each, roster_) + '\n');
+    write_(verdict_.sentence() + '\n');
+    Facts facts{
+        {"Verified", fmt::format("{} records, {} entries, {} receipts, {} notes", counts.records.load(),
+                                 counts.entries.load(), counts.receipts.load(), counts.notes.load())},
+        {"Logs of", fmt::format("{} devices{}", counts.devices.load(),
+                                archive_.excerpt() ? ", each cut to this excerpt's span" : "")}};
+    if (!missing_disks_.empty())
+      facts.emplace_back("Disks missing", name_devices({missing_disks_.begin(), missing_disks_.end()}));
+    if (const auto absent = absent_devices(); !absent.empty())
+      facts.emplace_back("Nothing from", name_devices(absent));
+    if (const Cut* cut = archive_.cut()) {
+      for (auto& fact : selection_facts(cut->selection, roster_)) facts.push_back(std::move(fact));
+    } else if (archive_.excerpt()) {
+      facts.emplace_back("Span", "not stated: a version 1 excerpt does not prove that nothing was left out");
+    }
+    for (auto& fact : custody_facts(archive_)) facts.push_back(std::move(fact));
+    for (const auto& [label, value] : facts) write_(format_row(label, value) + '\n');
+  }
+
+  const Archive& archive_;
+  const Roster& roster_;
   bool json_;
+  const std::function<void(const std::string&)>& write_;
   bool begun_ = false;
   std::mutex mutex_;
+  AuditVerdict verdict_;
   std::vector<Finding> batch_;
+  std::vector<Finding> uncovered_;
+  std::set<DeviceId> missing_disks_;
 };
-
-/// The roster's devices of which the archive holds nothing at all.
-std::vector<DeviceId> absent_devices(const Archive& archive) {
-  const std::vector<DeviceId> held = archive.devices();
-  std::vector<DeviceId> absent;
-  for (DeviceId device = 0; device < archive.roster()->size() && !archive.excerpt(); ++device) {
-    const bool collector = archive.roster()->entry(device).value_or(RosterEntry{}).collector;
-    if (!collector && !std::binary_search(held.begin(), held.end(), device)) absent.push_back(device);
-  }
-  return absent;
-}
-
-void print_coverage(const Archive& archive, std::uint64_t devices) {
-  constexpr std::size_t kMostNamed = 12;
-  print_row("Logs of", fmt::format("{} devices{}", devices,
-                                   archive.excerpt() ? ", each cut to this excerpt's span" : ""));
-  const std::vector<DeviceId> absent = absent_devices(archive);
-  if (absent.empty()) return;
-  const auto named = std::span(absent).first(std::min(absent.size(), kMostNamed));
-  print_row("Nothing from", fmt::format("{} devices in the roster: {}{}", absent.size(),
-                                        fmt::join(named, ", "), named.size() < absent.size() ? ", ..." : ""));
-}
 
 int run_audit(const Arguments& arguments) {
   const AuditOptions options{jobs_of(arguments), arguments.seconds("--late-s")};
   const Archive archive = open_archive(arguments, "ARCHIVE");
-  AuditCounts counts{};
-  FindingPrinter findings(arguments.json());
-  {
-    const Progress progress([&] { return fmt::format("{} records verified", counts.records.load()); });
-    audit(archive, options, counts, [&](Finding finding) { findings.add(std::move(finding)); });
+  if (arguments.has("--root")) {
+    const auto root = from_hex(arguments.text("--root"));
+    if (!root || root->size() != sizeof(Digest)) throw BadInput("--root must be 64 hexadecimal digits");
+    if (std::ranges::count(roots_of(archive), to_hex(*root)) == 0)
+      throw NotProven("it was neither sealed as that root, nor cut from it");
   }
-  findings.flush();
-  const std::string authority = to_hex(archive.roster()->authority());
-  if (arguments.json()) {
-    Json absent = Json::array();
-    for (const DeviceId device : absent_devices(archive)) absent.push(device);
-    findings.finish_json(Json::object()
-                             .set("sound", findings.faults == 0)
-                             .set("faults", findings.faults)
-                             .set("cautions", findings.cautions)
-                             .set("records", counts.records.load())
-                             .set("entries", counts.entries.load())
-                             .set("receipts", counts.receipts.load())
-                             .set("notes", counts.notes.load())
-                             .set("devices", counts.devices.load())
-                             .set("absent_devices", absent)
-                             .set("excerpt", archive.excerpt())
-                             .set("authority", authority));
-  } else {
-    print_line(findings.faults == 0
-                   ? fmt::format("SOUND: no fault, {} cautions", findings.cautions)
-                   : fmt::format("NOT SOUND: {} faults, {} cautions; records not named above still verify",
-                                 findings.faults, findings.cautions));
-    print_row("Verified", fmt::format("{} records, {} entries, {} receipts, {} notes", counts.records.load(),
-                                      counts.entries.load(), counts.receipts.load(), counts.notes.load()));
-    print_coverage(archive, counts.devices);
-    print_row("Authority", fmt::format("{}, roster version {}", authority, archive.roster()->version()));
-  }
-  return findings.faults == 0 ? kYes : kNo;
+  const auto write = [](const std::string& text) { (void)std::fputs(text.c_str(), stdout); };
+  return write_audit(archive, options, arguments.json(), write).faults == 0 ? kYes : kNo;
 }
 
 }  // namespace
 
+AuditVerdict write_audit(const Archive& archive, const AuditOptions& options, bool json,
+                         const std::function<void(const std::string&)>& write) {
+  AuditCounts counts{};
+  AuditReport report(archive, json, write);
+  {
+    const Progress progress([&] { return fmt::format("{} records verified", counts.records.load()); });
+    audit(archive, options, counts, [&](Finding finding) { report.add(std::move(finding)); });
+  }
+  return report.finish(counts);
+}
+
 void add_audit_command(Commands& commands) {
-  commands.push_back({"audit",
-                      "Check a whole archive: every record, and gaps, forks, rewrites, backdating and flags",
-                      with_trust({{"ARCHIVE", Parameter::required, "An archive's folder, or an excerpt"},
-                                  {"--late-s", Parameter::optional,
-                                   "How long after its event a stamp may be signed and witnessed", "60"},
-                                  jobs_parameter()}),
-                      run_audit});
+  commands.push_back(
+      {"audit", "Check a whole archive: every record, and gaps, forks, rewrites, backdating and flags",
+       with_trust({archive_parameter(),
+                   {"--root", Parameter::optional, "Check that it holds all that this root covers"},
+                   {"--late-s", Parameter::optional,
+                    "How long after its event a stamp may be signed and witnessed", "60"},
+                   jobs_parameter()}),
+       run_audit});
 }
 
 }  // namespace meshtime::cli

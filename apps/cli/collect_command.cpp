@@ -1,16 +1,19 @@
 // The command that gathers logs into an archive.
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <set>
 
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
 #include "exhibits.h"
+#include "files.h"
 #include "host/os/folder.h"
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "host/store/store.h"
 #include "inquiry/intake.h"
+#include "inquiry/inventory.h"
 #include "inquiry/live_source.h"
 #include "output.h"
 
@@ -20,30 +23,55 @@ namespace {
 namespace fs = std::filesystem;
 using namespace inquiry;
 
-bool is_device(const fs::path& folder) {
-  std::error_code unreadable;
-  return fs::exists(folder / kStoreFile, unreadable) || fs::exists(folder / ipc::kSocketFile, unreadable);
+/// The store, its logs, and whatever else goes with it.
+std::set<fs::path> store_files(const fs::path& folder) {
+  std::set<fs::path> files;
+  std::error_code unlisted;
+  for (const fs::directory_entry& file : fs::directory_iterator(folder, unlisted)) {
+    if (file.path().filename().string().starts_with(kStoreFile) && file.is_regular_file(unlisted))
+      files.insert(file);
+  }
+  return files;
 }
 
-/// Each folder that is named, and each just inside it, that is a device's. A device keeps the files that it
-/// found damaged in such inner folders.
+bool is_device(const fs::path& folder) {
+  std::error_code unreadable;
+  return !store_files(folder).empty() || fs::exists(folder / ipc::kSocketFile, unreadable);
+}
+
+bool is_archive(const fs::path& folder) {
+  std::error_code unreadable;
+  return fs::is_directory(folder, unreadable) && access(folder.c_str(), X_OK) == 0 && Archive::exists(folder);
+}
+
+/// Each folder that is named, and each just inside it, that is a device's or an archive. A device keeps the
+/// files that it found damaged in such inner folders.
 std::vector<fs::path> find_sources(const Arguments& arguments) {
   std::set<fs::path> sources;
   for (const fs::path named :
        arguments.has("SOURCE") ? arguments.list("SOURCE") : std::vector{arguments.device()}) {
     std::error_code unlisted;
-    bool any = is_device(named);
+    bool any = is_device(named) || is_archive(named);
     if (any) sources.insert(fs::canonical(named));
     for (const fs::directory_entry& inner : fs::directory_iterator(named, unlisted)) {
-      if (!is_device(inner)) continue;
+      if (!is_device(inner) && !is_archive(inner)) continue;
       sources.insert(fs::canonical(inner));
       any = true;
     }
     if (!any) {
-      throw BadInput(fmt::format("{} is neither a device's folder nor a folder of them: {}", named.string(),
+      throw BadInput(fmt::format("{} is neither a device's folder, nor an archive, nor a folder of them: {}",
+                                 named.string(),
                                  unlisted ? unlisted.message() : fmt::format("there is no {}", kStoreFile)));
     }
   }
+  const fs::path target = fs::weakly_canonical(fs::absolute(arguments.text("ARCHIVE")));
+  if (is_device(target) || Archive::owns(target))
+    throw BadInput(
+        fmt::format("{} is evidence itself: an archive needs a folder of its own", target.string()));
+  std::erase_if(sources, [&](const fs::path& source) {
+    return std::mismatch(target.begin(), target.end(), source.begin(), source.end()).first == target.end();
+  });
+  if (sources.empty()) throw BadInput("an archive cannot be collected into itself");
   return {sources.begin(), sources.end()};
 }
 
@@ -73,7 +101,8 @@ class Collection {
         archive_(arguments.text("ARCHIVE")),
         intake_(archive_),
         sources_(std::move(sources)),
-        failures_(sources_.size()) {
+        failures_(sources_.size()),
+        taken_(sources_.size()) {
     check_authority(arguments, *archive_.roster());
     archive_.keep_roster(given_roster(arguments));
     for (std::size_t each = 0; each < sources_.size(); ++each)
@@ -88,13 +117,16 @@ class Collection {
                            intake_.counts().records.load());
       });
       run_jobs(jobs_of(arguments_), sources_.size(), [&](std::size_t each) {
-        if (failures_[each].empty()) attempt(each, [&] { take(sources_[each]); });
+        if (failures_[each].empty()) attempt(each, [&] { take(sources_[each], taken_[each]); });
         ++done_;
       });
     }
+    std::vector<Provenance> taken;
+    for (const std::vector<Provenance>& each : taken_) taken.insert(taken.end(), each.begin(), each.end());
+    archive_.add_sources(taken);
     std::erase(failures_, "");
     show();
-    return failures_.empty() ? kYes : kNo;
+    return failures_.empty() && intake_.counts().damaged == 0 ? kYes : kNo;
   }
 
  private:
@@ -114,24 +146,64 @@ class Collection {
     }
   }
 
-  void take(const fs::path& source) {
+  void take(const fs::path& source, std::vector<Provenance>& taken) {
+    if (is_archive(source)) return take_archive(source, taken);
     Descriptor lock;
     try {
       lock = lock_folder(source, Hold::shared);
     } catch (const BadInput&) {
       if (!fs::exists(source / ipc::kSocketFile)) throw;
-      return take_live(source);
+      return take_live(source, taken);
     }
-    StoredRows disk(source / kStoreFile, {}, StoreReader::Check::whole);
-    intake_.take(disk, source);
-    if (!disk.breakage().empty())
-      throw BadInput(disk.breakage() + "; every row that could be reached was taken");
+    for (const fs::path& file : store_files(source))
+      taken.push_back(taken_now("disk", file, digest_file(file)));
+    if (taken.empty()) throw BadInput(fmt::format("there is no {}", kStoreFile));
+    noting_problem(taken.front(), [&] {
+      StoredRows disk(source / kStoreFile, {}, StoreReader::Check::whole);
+      intake_.take(disk, source);
+      if (!disk.breakage().empty()) throw BadInput(disk.breakage());
+    });
   }
 
-  void take_live(const fs::path& source) {
+  /// The archive remembers a source that was not read in full, for the audit to name.
+  static void noting_problem(Provenance& source, const std::function<void()>& read) {
+    try {
+      read();
+    } catch (const std::exception& error) {
+      source.problem = error.what();
+      throw;
+    }
+  }
+
+  void take_archive(const fs::path& source, std::vector<Provenance>& taken) {
+    const Archive other(source);
+    taken = other.sources();
+    Provenance& whole = taken.emplace_back(taken_now("archive", source));
+    noting_problem(whole, [&] {
+      // One archive has the threads to itself, as a rule.
+      const std::size_t threads = std::max<std::size_t>(1, jobs_of(arguments_) / sources_.size());
+      const Manifest manifest = make_manifest(Judge(other, threads), threads,
+                                              [&](DeviceId device, Rows& volume, const Inventory& /*items*/) {
+                                                intake_.merge(volume, device, source);
+                                              });
+      whole.digest = root_of(manifest);
+      for (const auto& [device, share] : manifest.shares) {
+        for (const Finding& finding : share.findings) {
+          if (is_loss(finding.kind) && finding.log.boot == 0)
+            throw BadInput(fmt::format("{}: {}", finding.subject(), finding.detail));
+        }
+      }
+    });
+  }
+
+  void take_live(const fs::path& source, std::vector<Provenance>& taken) {
     if (!collector_) throw BadInput("the device is running, so it needs a collector's --key");
     LiveSource device(source, *collector_);
-    const std::vector<LogSpan> safe = intake_.take(device, source);
+    (void)device.logs();  // A device that refuses outright was never a source.
+    std::vector<LogSpan> safe;
+    Provenance& read = taken.emplace_back(taken_now("device", source));
+    noting_problem(read, [&] { safe = intake_.take(device, source); });
+    read.digest = device.digest();
     if (!arguments_.has("--free")) return;
     for (const LogSpan& span : safe) device.acknowledge(span);
     acknowledged_ += safe.size();
@@ -173,7 +245,8 @@ class Collection {
   Archive archive_;
   Intake intake_;
   std::vector<fs::path> sources_;
-  std::vector<std::string> failures_;  ///< For each source; empty while it has none.
+  std::vector<std::string> failures_;           ///< For each source; empty while it has none.
+  std::vector<std::vector<Provenance>> taken_;  ///< For each source.
   std::optional<Collector> collector_;
   std::atomic<std::size_t> done_ = 0;
   std::atomic<std::size_t> acknowledged_ = 0;
@@ -191,13 +264,13 @@ int collect(const Arguments& arguments) {
 void add_collect_command(Commands& commands) {
   commands.push_back(
       {"collect",
-       "Gather logs and copies from running devices or recovered disks; safe to stop and run again",
-       with_trust(
-           {{"ARCHIVE", Parameter::required, "The archive's folder, which is made if need be"},
-            {"SOURCE", Parameter::any_number, "A device's folder, or a folder of them (default: --device)"},
-            {"--key", Parameter::optional, "A collector's private key, which running devices ask for"},
-            {"--free", Parameter::flag, "Let running devices free the space of what is now archived"},
-            jobs_parameter()}),
+       "Gather logs and copies from running devices, disks or other archives; safe to stop and run again",
+       with_trust({{"ARCHIVE", Parameter::required, "The archive's folder, which is made if need be"},
+                   {"SOURCE", Parameter::any_number,
+                    "A device's folder, another archive, or a folder of them (default: --device)"},
+                   {"--key", Parameter::optional, "A collector's private key, which running devices ask for"},
+                   {"--free", Parameter::flag, "Let running devices free the space of what is now archived"},
+                   jobs_parameter()}),
        collect});
 }
 

@@ -12,6 +12,9 @@ void add_record_commands(Commands& commands);
 void add_collect_command(Commands& commands);
 void add_audit_command(Commands& commands);
 void add_archive_commands(Commands& commands);
+void add_timeline_commands(Commands& commands);
+void add_seal_command(Commands& commands);
+void add_bundle_command(Commands& commands);
 void add_watch_commands(Commands& commands);
 void add_roster_commands(Commands& commands);
 
@@ -26,6 +29,9 @@ Commands all_commands() {
   add_collect_command(commands);
   add_audit_command(commands);
   add_archive_commands(commands);
+  add_timeline_commands(commands);
+  add_seal_command(commands);
+  add_bundle_command(commands);
   add_watch_commands(commands);
   add_roster_commands(commands);
   return commands;

@@ -1,8 +1,8 @@
 // The command that orders two events.
 #include <fmt/core.h>
 
+#include "archive_report.h"
 #include "common/base/error.h"
-#include "common/utc/utc.h"
 #include "exhibits.h"
 #include "host/os/files.h"
 #include "inquiry/reconcile.h"
@@ -46,15 +46,14 @@ Json to_json(const Party& party, const Exhibits& exhibits) {
   return exhibits.with_judgement(cli::to_json(party.timing.answer), party.judgement)
       .set("id", to_string(party.record.id()))
       .set("device", party.timing.device)
+      .set("name", exhibits.roster()->entry(party.timing.device).value_or(RosterEntry{}).name)
+      .set("label", party.record.stamp().label)
       .set("note_signers", signers);
 }
 
 void print_party(std::string_view label, const Party& party, const Exhibits& exhibits) {
-  const auto when = rough_interval(party.timing.answer);
-  print_row(label, fmt::format("{}, {}{}", to_string(party.record.id()), name(party.timing.answer.status),
-                               when ? fmt::format(", {} +- {}", format_utc(when->middle().ns),
-                                                  format_span(when->half_width()))
-                                    : ""));
+  const Event event{.id = party.record.id(), .timing = party.timing, .label = party.record.stamp().label};
+  print_row(label, describe_event(event, *exhibits.roster()));
   for (const std::string& signer : party.signers) print_row("", "with notes signed by " + signer);
   exhibits.print_judgement(party.judgement);
 }

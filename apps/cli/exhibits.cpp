@@ -34,6 +34,10 @@ std::vector<Parameter> with_trust(std::vector<Parameter> parameters) {
   return parameters;
 }
 
+Parameter archive_parameter() {
+  return {"ARCHIVE", Parameter::required, "An archive's folder, or an excerpt"};
+}
+
 Parameter jobs_parameter() {
   return {"--jobs", Parameter::optional, "Threads to use (default: one for each core)"};
 }

@@ -6,14 +6,17 @@
 #include <thread>
 
 #include "command.h"
-#include "inquiry/judge.h"
-#include "inquiry/selection.h"
+#include "inquiry/events.h"
 #include "json.h"
 
 namespace meshtime::cli {
 
+/// In one timeline.
+inline constexpr std::size_t kMaxEvents = 1'000'000;
+
 /// `--roster` and `--authority`, after a command's own parameters.
 std::vector<Parameter> with_trust(std::vector<Parameter> parameters);
+Parameter archive_parameter();
 Parameter jobs_parameter();
 /// `--from`, `--to` and `--devices`, after a command's own parameters.
 std::vector<Parameter> with_selection(std::vector<Parameter> parameters);

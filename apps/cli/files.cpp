@@ -33,7 +33,7 @@ std::string_view evidence_in(const fs::path& file, Content content) {
   if (start.starts_with("\x37\x7f\x06")) return "a store's write-ahead log";
   if (start.starts_with("\xD2\x84") && content != Content::record) return "a record";
   if (start.starts_with("meshtime note") && content != Content::record) return "a note";
-  if (file.extension() == ".receipts" && content != Content::record) return "a record's receipts";
+  if (start.starts_with("meshtime receipts") && content != Content::record) return "a record's receipts";
   if (!start.starts_with("SQLite format 3")) return {};
   if (!inquiry::is_excerpt(file)) return "a store of records";
   return content == Content::excerpt ? "" : "an excerpt";

@@ -34,9 +34,11 @@ void print_line(const std::string& text) { (void)std::puts(text.c_str()); }
 
 void print(const Json& json) { print_line(json.dump()); }
 
-void print_row(std::string_view label, std::string_view value) {
-  print_line(fmt::format("{:<16}: {}", label, value));
+std::string format_row(std::string_view label, std::string_view value) {
+  return fmt::format("{:<16}: {}", label, value);
 }
+
+void print_row(std::string_view label, std::string_view value) { print_line(format_row(label, value)); }
 
 void warn(std::string_view message) {
   (void)std::fputs(fmt::format("meshtime: {}\n", message).c_str(), stderr);

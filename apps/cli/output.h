@@ -15,6 +15,7 @@ void print(const Json& json);
 void print_line(const std::string& text);
 /// `label : value` on standard output, aligned with other rows.
 void print_row(std::string_view label, std::string_view value);
+std::string format_row(std::string_view label, std::string_view value);
 /// `meshtime: message` on standard error.
 void warn(std::string_view message);
 

@@ -18,7 +18,7 @@ Recovered recover_stamps(const Archive& archive, const std::deque<check::StampRo
     if (row.issued_ns && !row.seen.faulty) issued.emplace(row.id, &row);
   }
   Recovered found{.issued = issued.size()};
-  for (Event& event : select_events(archive, {}, ~std::size_t{0}, threads).verified) {
+  for (Event& event : select_events(archive, {.threads = threads}).verified) {
     const auto row = issued.extract(to_string(event.id));
     if (!row) continue;
     const check::Observation& seen = row.mapped()->seen;

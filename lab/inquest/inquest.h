@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "inquiry/selection.h"
+#include "inquiry/events.h"
 #include "lab/check/rows.h"
 
 namespace meshtime::lab {

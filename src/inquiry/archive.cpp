@@ -42,18 +42,6 @@ RosterPtr roster_of_folder(const fs::path& path) {
   return load_roster(path / kRosterFile);
 }
 
-RosterPtr roster_of_excerpt(const fs::path& path) {
-  if (!fs::exists(path)) throw BadInput(fmt::format("there is no archive {}", path.string()));
-  StoredRows file(path);
-  const std::vector<Row> header = file.view()(keys_under(table_key(kHeaderTable), 1));
-  Reader in(header.empty() ? ByteView() : header[0].value);
-  if (in.byte() != kArchiveVersion) {
-    throw BadInput(fmt::format("{} is neither an archive's folder nor a sound excerpt from `meshtime export`",
-                               path.string()));
-  }
-  return open_roster(Bytes(in.rest().begin(), in.rest().end()));
-}
-
 /// Empty if there is no such folder yet.
 Descriptor lock_volume(const fs::path& folder, Hold hold) {
   Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -75,8 +63,29 @@ Descriptor lock_volume(const fs::path& folder, Hold hold) {
 
 Archive::Archive(const fs::path& path, const RosterPtr& other)
     : path_(path), excerpt_(!fs::is_directory(path)) {
-  use_roster(excerpt_ ? roster_of_excerpt(path) : roster_of_folder(path));
+  if (excerpt_) {
+    open_excerpt();
+  } else {
+    use_roster(roster_of_folder(path));
+  }
   use_roster(other);
+}
+
+void Archive::open_excerpt() {
+  if (!fs::exists(path_)) throw BadInput(fmt::format("there is no archive {}", path_.string()));
+  StoredRows file(path_);
+  auto header = read_excerpt_header(file);
+  if (!header) {
+    throw BadInput(fmt::format("{} is neither an archive's folder nor a sound excerpt from `meshtime export`",
+                               path_.string()));
+  }
+  use_roster(header->roster);
+  cut_ = std::move(header->cut);
+}
+
+const fs::path& Archive::folder() const {
+  require_folder();
+  return path_;
 }
 
 void Archive::require_folder() const {
@@ -150,15 +159,21 @@ std::vector<DeviceId> Archive::devices() const {
   return {devices.begin(), devices.end()};
 }
 
-StoredRows Archive::volume(DeviceId device) const {
-  if (excerpt_) return StoredRows(path_);
+StoredRows Archive::volume(DeviceId device, StoreReader::Check check) const {
+  if (excerpt_) return StoredRows(path_, {}, check);
   const fs::path file = volume_file(device);
   Descriptor lock = lock_volume(file.parent_path(), Hold::shared);
   const bool held = static_cast<bool>(lock);
-  return StoredRows(held ? file : fs::path(), std::move(lock));
+  return StoredRows(held ? file : fs::path(), std::move(lock), check);
+}
+
+bool Archive::lost_volume(DeviceId device) const {
+  const fs::path file = volume_file(device);
+  return fs::exists(file.parent_path()) && (!fs::exists(file) || fs::is_empty(file));
 }
 
 std::vector<Provenance> Archive::sources() const {
+  if (cut_) return cut_->manifest.sources;
   std::vector<Provenance> sources;
   if (excerpt_ || !fs::exists(path_ / kSourcesFile)) return sources;
   const MappedFile list = map_file(path_ / kSourcesFile, kMaxSourcesBytes);
@@ -241,17 +256,6 @@ fs::path Archive::volume_file(DeviceId device) const {
 
 fs::path Archive::notes_folder(DeviceId device) const {
   return path_ / kNotesFolder / std::to_string(device);
-}
-
-bool is_excerpt(const fs::path& file) {
-  return !StoredRows(file).view()(keys_under(table_key(kHeaderTable), 1)).empty();
-}
-
-Row excerpt_header(const Roster& roster) {
-  Writer out;
-  out.byte(kArchiveVersion);
-  out.raw(roster_bytes(roster));
-  return {table_key(kHeaderTable), out.take()};
 }
 
 Row excerpt_note(DeviceId device, const Bytes& note) {

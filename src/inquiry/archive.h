@@ -1,8 +1,7 @@
 // An archive: a folder of collected logs with the mine's roster, or an excerpt of one in a single file.
 #pragma once
 
-#include "inquiry/sources.h"
-#include "inquiry/volume.h"
+#include "inquiry/cut.h"
 
 namespace meshtime::inquiry {
 
@@ -23,11 +22,15 @@ class Archive {
   [[nodiscard]] const RosterPtr& roster() const { return roster_; }
   /// An excerpt holds only a stretch of each log.
   [[nodiscard]] bool excerpt() const { return excerpt_; }
+  /// Null unless it is an excerpt that states its selection and origin, as those of version 1 do not.
+  [[nodiscard]] const Cut* cut() const { return cut_ ? &*cut_ : nullptr; }
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   /// Those whose logs it holds, in order.
   [[nodiscard]] std::vector<DeviceId> devices() const;
   /// Waits for any writer of the same device, and keeps writers out for as long as it lives.
-  [[nodiscard]] StoredRows volume(DeviceId device) const;
+  [[nodiscard]] StoredRows volume(DeviceId device, StoreReader::Check check = StoreReader::Check::quick) const;
+  /// It has a folder for the device's logs, with nothing in it.
+  [[nodiscard]] bool lost_volume(DeviceId device) const;
   /// In the order that they were added.
   [[nodiscard]] std::vector<Provenance> sources() const;
   /// The bytes of each note about the device's stamps; see inquiry/note.h.
@@ -37,6 +40,7 @@ class Archive {
 
   // The rest refuse an excerpt.
 
+  [[nodiscard]] const std::filesystem::path& folder() const;
   /// Saves the newer of `other` and the roster in use. Throws if it is another mine's. Not thread-safe.
   void keep_roster(const RosterPtr& other);
   /// Throws SourceLost if others keep the device's volume open for a minute.
@@ -55,16 +59,14 @@ class Archive {
   [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
   void use_roster(const RosterPtr& other);
   void require_folder() const;
+  void open_excerpt();
 
   std::filesystem::path path_;
   bool excerpt_;
   RosterPtr roster_;
+  std::optional<Cut> cut_;
 };
 
-bool is_excerpt(const std::filesystem::path& file);
-
-/// The rows that make a volume an excerpt.
-Row excerpt_header(const Roster& roster);
 Row excerpt_note(DeviceId device, const Bytes& note);
 
 }  // namespace meshtime::inquiry

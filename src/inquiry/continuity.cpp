@@ -116,17 +116,17 @@ class LogCheck {
     }
   }
 
-  /// An excerpt starts in the middle of a log, and a gateway is sent a journal's accusations alone.
-  [[nodiscard]] bool may_skip() const {
+  /// An excerpt starts in the middle of a log, and others are sent only parts of a journal.
+  [[nodiscard]] bool may_start_at(const Entry& entry) const {
     if (log_.stream == Stream::stamps) return shared_.archive.excerpt() && ending_.held == 0;
     return shared_.archive.excerpt() ||
-           trails_beside(volume_, {log_.device, log_.boot}, last_counter_, Side::upper, 1).empty();
+           (entry.version() > 1 && !shared_.starts.was_on_own_disk({log_, ending_.held, entry.seq}));
   }
 
   void take_place(Seq seq, Held& held) {
     const bool next = seq == ending_.held;
     const auto stated = stated_span(held.entries[0]);
-    if (!next && !may_skip()) {
+    if (!next && !may_start_at(held.entries[0])) {
       shared_.miss(log_, ending_.held, seq, FindingKind::gap, "no source had these entries",
                    stated.value_or(kAllTime).latest);
     }
@@ -156,8 +156,6 @@ class LogCheck {
       suspicion_.take(each, held.receipts);
       shared_.starts.take(each);
     }
-    if (const auto trail = trail_in(entry))
-      last_counter_ = std::min(trail->answer.counter.ns, kMaxCounter) + 1;
     if (!entry.follows.empty() && shared_.genuine(entry))
       shared_.heads.insert(shared_.heads.end(), entry.follows.begin(), entry.follows.end());
     hashes_ = std::move(hashes);
@@ -218,7 +216,6 @@ class LogCheck {
   Ending& ending_;
   Dating dating_;
   Suspicion suspicion_;
-  Nanos last_counter_ = -kMaxCounter;  ///< Just after the last trail so far.
   std::multimap<Seq, Digest> roots_;
   MerkleTree tree_;
   Seq checked_ = 0;    ///< The size of the last checkpoint that held.
@@ -263,13 +260,15 @@ void check_endings(Shared& shared) {
 
 void check_continuity(const Archive& archive, const FlagBook& flags, DeviceId device, Nanos allowed_delay,
                       const Report& report) {
-  StoredRows volume = archive.volume(device);
-  Shared shared{archive, flags, report, Verifier(archive.roster()), Starts(archive, device)};
+  StoredRows volume = archive.volume(device, archive.excerpt() ? StoreReader::Check::quick : StoreReader::Check::whole);
+  Shared shared{archive, flags, report, Verifier(archive.roster()), Starts(archive, device, volume)};
   for (const LogId& log : logs_named(volume, device)) LogCheck(shared, volume, log, allowed_delay).run();
   check_heads(shared, volume, device);
   check_endings(shared);
   shared.starts.report_overlaps(volume, report);
-  if (!archive.excerpt()) shared.starts.report_uncovered(report);
+  if (archive.excerpt()) return;
+  shared.starts.report_uncovered(report);
+  if (archive.lost_volume(device)) shared.find({device}, 0, 0, FindingKind::damaged, "its file in the archive is gone or empty");
   if (!volume.breakage().empty()) {
     shared.find({device}, 0, 0, FindingKind::damaged,
                 volume.breakage() + "; every row that could still be reached was checked");

@@ -25,6 +25,11 @@ std::string Finding::subject() const {
                                      : "");
 }
 
+std::string Finding::subject(const Roster& roster) const {
+  const std::string name = roster.entry(log.device).value_or(RosterEntry{}).name;
+  return name.empty() ? subject() : fmt::format("{} ({})", subject(), name);
+}
+
 bool operator<(const Finding& a, const Finding& b) {
   return std::tie(a.log, a.first, a.stamp, a.kind, a.detail) <
          std::tie(b.log, b.first, b.stamp, b.kind, b.detail);

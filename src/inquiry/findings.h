@@ -7,6 +7,7 @@
 
 #include "common/base/time.h"
 #include "device/record/ids.h"
+#include "device/roster/roster.h"
 
 namespace meshtime::inquiry {
 
@@ -59,6 +60,8 @@ struct Finding {
 
   /// A stamp's id; DEVICE-BOOT-SEQ or DEVICE-BOOT-FIRST..LAST for entries; `device N`; or `the archive`.
   [[nodiscard]] std::string subject() const;
+  /// The same with the device's name, if it has one.
+  [[nodiscard]] std::string subject(const Roster& roster) const;
   friend bool operator<(const Finding& a, const Finding& b);
 };
 

@@ -21,8 +21,9 @@ class JournalFlags {
   JournalFlags(const RosterPtr& roster, Spells& spells) : verifier_(roster), spells_(spells) {}
 
   void take(const Entry& entry) {
-    if (const auto trail = trail_in(entry)) pass_time(rough_interval(trail->answer));
     for (const Note& note : entry.notes) {
+      const auto trail = note.kind == NoteKind::trail ? decode_trail(note.body) : std::nullopt;
+      if (trail) pass_time(rough_interval(trail->answer));
       const auto logged = note.kind == NoteKind::accusation ? decode_accusation(note.body) : std::nullopt;
       if (!logged || !is_signed(verifier_, entry)) continue;
       const Accusation& accusation = logged->accusation;

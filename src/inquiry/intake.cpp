@@ -41,7 +41,7 @@ class Merge {
     }
   }
 
-  void commit() { volume_.commit(); }
+  VolumeWriter& volume() { return volume_; }
 
  private:
   /// Returns the places that the archive holds, and at which the source has nothing that it would miss.
@@ -115,7 +115,9 @@ class Merge {
 
 std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
   std::map<DeviceId, std::set<LogId>> logs;
-  for (const LogSpan& span : source.logs()) logs[span.log.device].insert(span.log);
+  const std::vector<LogSpan> spans = source.logs();
+  const std::optional<DeviceId> owner = source.owner();
+  for (const LogSpan& span : spans) logs[span.log.device].insert(span.log);
   walk_checkpoints(source.view(), [&](const Checkpoint& each) { logs[each.log.device].insert(each.log); });
 
   std::vector<LogSpan> safe;
@@ -127,9 +129,22 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
     const std::lock_guard lock(volumes_.at(issuer % volumes_.size()));
     Merge merge(archive_, issuer, source, name, counts_);
     for (const LogId& log : its_logs) merge.take(log, safe);
-    merge.commit();
+    for (const LogSpan& span : spans) {
+      if (span.log.device == issuer && owner == issuer) merge.volume().put_own_disk(span);
+    }
+    merge.volume().commit();
   }
   return safe;
+}
+
+void Intake::merge(Rows& volume, DeviceId device, const std::string& name) {
+  take(volume, name);
+  if (!archive_.roster()->entry(device)) return;
+  const std::lock_guard lock(volumes_.at(device % volumes_.size()));
+  VolumeWriter ours = archive_.writer(device);
+  for (const Table table : {kDamageTable, kOwnDiskTable})
+    volume.scan(device_key(table, device), [&](const Row& row) { ours.put(row); });
+  ours.commit();
 }
 
 }  // namespace meshtime::inquiry

@@ -28,6 +28,8 @@ class Intake {
   /// Returns the spans of the source's logs that the archive now holds durably. `name` labels its damage. May
   /// be called from several threads. Throws SourceLost and DatabaseError.
   std::vector<LogSpan> take(Rows& source, const std::string& name);
+  /// The same for a volume of another archive, with what that knows of damage and of whose disks were read.
+  void merge(Rows& volume, DeviceId device, const std::string& name);
   [[nodiscard]] const IntakeCounts& counts() const { return counts_; }
 
  private:

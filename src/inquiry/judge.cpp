@@ -45,10 +45,32 @@ Judgement Dossier::on(const StampId& id, const std::string& caution) const {
 }
 
 Judge::Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay)
-    : archive_(archive), flags_(archive, threads), allowed_delay_(allowed_delay) {}
+    : archive_(archive), flags_(archive, threads), custody_(archive), allowed_delay_(allowed_delay) {}
 
 void Judge::examine(DeviceId device, const Report& report) const {
-  check_continuity(archive_, flags_, device, allowed_delay_, report);
+  custody_.check_device(device, report);
+  const std::vector<Finding> known = inherited(device);
+  for (const Finding& finding : known) report(finding);
+  check_continuity(archive_, flags_, device, allowed_delay_, [&](Finding finding) {
+    const auto covers = [&](const Finding& other) {
+      return other.kind == finding.kind && other.log == finding.log && other.stamp == finding.stamp &&
+             other.first <= finding.first && finding.last <= other.last;
+    };
+    if (std::none_of(known.begin(), known.end(), covers)) report(std::move(finding));
+  });
+}
+
+std::vector<Finding> Judge::inherited(DeviceId device) const {
+  const Cut* cut = archive_.cut();
+  if (cut == nullptr || !cut->manifest.shares.contains(device)) return {};
+  const std::vector<LogSpan> held = archive_.volume(device).logs(device);
+  std::vector<Finding> findings = cut->manifest.shares.at(device).findings;
+  std::erase_if(findings, [&](const Finding& finding) {
+    return !cut->selection.may_miss(finding) && std::none_of(held.begin(), held.end(), [&](const LogSpan& span) {
+      return span.log == finding.log && span.first <= finding.last && finding.first < span.end;
+    });
+  });
+  return findings;
 }
 
 Dossier Judge::dossier(DeviceId device) const {
@@ -85,6 +107,11 @@ Judgement Judge::on(const VerifiedRecord& record) const {
 
 std::vector<Finding> Judge::general_findings() const {
   std::vector<Finding> findings;
+  custody_.check_whole([&](Finding finding) { findings.push_back(std::move(finding)); });
+  if (archive_.excerpt()) {
+    std::string breakage = archive_.volume(0, StoreReader::Check::whole).breakage();
+    if (!breakage.empty()) findings.push_back({.log = kWholeArchive, .detail = std::move(breakage)});
+  }
   for (const Provenance& source : unread_sources(archive_.sources())) {
     findings.push_back({.log = kWholeArchive,
                         .kind = FindingKind::unread,
@@ -98,7 +125,8 @@ std::vector<Finding> Judge::general_findings() const {
 
 std::vector<DeviceId> Judge::devices() const {
   const std::vector<DeviceId> held = archive_.devices();
-  std::set<DeviceId> all(held.begin(), held.end());
+  std::set<DeviceId> all = custody_.devices();
+  all.insert(held.begin(), held.end());
   for (DeviceId device = 0; device < archive_.roster()->size(); ++device) all.insert(device);
   return {all.begin(), all.end()};
 }

@@ -4,7 +4,7 @@
 #include <memory>
 #include <mutex>
 
-#include "inquiry/findings.h"
+#include "inquiry/custody.h"
 #include "inquiry/flags.h"
 
 namespace meshtime::inquiry {
@@ -40,13 +40,14 @@ class Judge {
   /// Reads every journal.
   Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay = kAllowedDelay);
 
-  /// Reads all of the device's logs. It checks a signature only before it accuses the issuer.
+  /// Reads all of the device's logs. It checks a signature only before it accuses the issuer. For an excerpt, it
+  /// adds what the whole archive showed.
   void examine(DeviceId device, const Report& report) const;
   [[nodiscard]] Dossier dossier(DeviceId device) const;
   /// For a record from anywhere, which is also held against the archive's entry of the same id.
   [[nodiscard]] Judgement on(const VerifiedRecord& record) const;
 
-  /// The findings that are about no one device: sources that were not read in full, or an empty archive.
+  /// The findings that are about no one device: on its sources, its seals, or its being empty.
   [[nodiscard]] std::vector<Finding> general_findings() const;
   /// Every device that the roster or the archive names, in order.
   [[nodiscard]] std::vector<DeviceId> devices() const;
@@ -56,8 +57,11 @@ class Judge {
   [[nodiscard]] const Archive& archive() const { return archive_; }
 
  private:
+  [[nodiscard]] std::vector<Finding> inherited(DeviceId device) const;
+
   const Archive& archive_;
   FlagBook flags_;
+  Custody custody_;
   Nanos allowed_delay_;
 };
 

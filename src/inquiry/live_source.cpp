@@ -23,8 +23,9 @@ Wanted expect(ipc::ReplyBody reply) {
 
 LiveSource::LiveSource(const std::filesystem::path& folder, const Collector& collector)
     : connection_(folder), collector_(collector) {
-  proof_ =
-      ed25519().sign(collector.key, ipc::signed_bytes(expect<ipc::Challenge>(call(ipc::AskChallenge{}))));
+  const auto challenge = expect<ipc::Challenge>(call(ipc::AskChallenge{}));
+  device_ = challenge.device;
+  proof_ = ed25519().sign(collector.key, ipc::signed_bytes(challenge));
 }
 
 ipc::ReplyBody LiveSource::call(const ipc::RequestBody& request) {
@@ -43,6 +44,11 @@ std::vector<Row> LiveSource::read(const KeyRange& range, std::vector<Bytes>& /*d
       if (row.key < rest.from || row.key >= rest.to || rows.size() == range.limit)
         throw SourceLost("the device sent rows that were not asked for");
       (rest.descending ? rest.to : rest.from) = rest.descending ? row.key : key_after(row.key);
+      Writer chain;
+      chain.raw(digest_.value_or(Digest{}));
+      chain.sized(row.key);
+      chain.raw(row.value);
+      digest_ = sha256(chain.view());
       rows.push_back(std::move(row));
     }
     if (!page.more || page.rows.empty()) break;

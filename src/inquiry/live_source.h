@@ -18,6 +18,9 @@ class LiveSource final : public Rows {
   LiveSource(const std::filesystem::path& folder, const Collector& collector);
 
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
+  std::optional<DeviceId> owner() override { return device_; }
+  /// Of the rows that it has sent so far, in order. Absent if there were none.
+  [[nodiscard]] const std::optional<Digest>& digest() const { return digest_; }
   /// Lets the device free a span, which must be durable in the archive.
   void acknowledge(const LogSpan& span);
 
@@ -27,6 +30,8 @@ class LiveSource final : public Rows {
   ipc::Connection connection_;
   Collector collector_;
   Signature proof_{};
+  DeviceId device_ = 0;
+  std::optional<Digest> digest_;
 };
 
 }  // namespace meshtime::inquiry

@@ -94,11 +94,12 @@ std::optional<Interval<MeshTime>> rough_interval(const Answer& answer) {
 }
 
 std::optional<Interval<MeshTime>> stated_span(const Entry& entry) {
-  if (const auto trail = trail_in(entry); trail && entry.stamps.empty()) return rough_interval(trail->answer);
   std::optional<Interval<MeshTime>> span;
-  for (const Stamp& stamp : entry.stamps) {
-    if (const auto interval = rough_interval(stamp.answer)) span = interval->hull(span.value_or(*interval));
-  }
+  const auto add = [&](const Answer& answer) {
+    if (const auto interval = rough_interval(answer)) span = interval->hull(span.value_or(*interval));
+  };
+  for (const Stamp& stamp : entry.stamps) add(stamp.answer);
+  for (const Trail& trail : trails_in(entry)) add(trail.answer);
   return span;
 }
 

@@ -52,7 +52,7 @@ constexpr bool in_range(const std::optional<Interval<T>>& interval) {
 /// or else its group interval.
 std::optional<Interval<MeshTime>> rough_interval(const Answer& answer);
 
-/// The hull of the rough intervals of an entry's stamps, or its trail's.
+/// The hull of the rough intervals of an entry's stamps and trails.
 std::optional<Interval<MeshTime>> stated_span(const Entry& entry);
 
 /// Narrows `known` to its overlap with `more`. False, and no change, if they have none.

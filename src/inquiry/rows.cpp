@@ -13,6 +13,11 @@ constexpr std::size_t kPageRows = 256;
 
 }  // namespace
 
+std::optional<DeviceId> Rows::owner() {
+  const std::vector<Row> rows = view()(keys_under(table_key(Table::owner), 1));
+  return rows.empty() ? std::nullopt : std::optional(Reader(rows[0].value).word<DeviceId>());
+}
+
 DiskView Rows::view() {
   return [this](const KeyRange& range) {
     std::vector<Bytes> damaged;

@@ -20,6 +20,9 @@ class Rows {
   /// Leaves out rows that fail their checksum, and adds their keys to `damaged`.
   virtual std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) = 0;
 
+  /// The device whose own disk it says that it is.
+  virtual std::optional<DeviceId> owner();
+
   [[nodiscard]] DiskView view();
   /// Visits the rows whose keys start with `prefix`.
   void scan(const Bytes& prefix, const std::function<void(const Row&)>& visit);

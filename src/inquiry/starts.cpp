@@ -6,6 +6,26 @@
 
 namespace meshtime::inquiry {
 
+Starts::Starts(const Archive& archive, DeviceId device, Rows& volume)
+    : archive_(archive), device_(device), own_disk_(own_disk_spans(volume, device)) {
+  for (const LogSpan& span : own_disk_) {
+    std::optional<Seq>& entries = starts_[span.log.boot].on_own_disk;
+    entries = std::max(entries.value_or(0), span.log.stream == Stream::stamps ? span.end : 0);
+  }
+}
+
+bool Starts::was_on_own_disk(const LogSpan& span) const {
+  return std::any_of(own_disk_.begin(), own_disk_.end(), [&](const LogSpan& own) {
+    return own.log == span.log && own.first < span.end && span.first < own.end;
+  });
+}
+
+bool Starts::Start::covered() const {
+  if (on_own_disk) return *on_own_disk >= entries;
+  if (!last_private_trail) return followed;
+  return Wide{last_stamp.value_or(*last_private_trail).ns} - last_private_trail->ns <= 3 * Wide{kTrailGap};
+}
+
 void Starts::take(const Entry& entry) {
   Start& start = starts_[entry.log.boot];
   const auto mark = [&](const Answer& answer) {
@@ -20,10 +40,10 @@ void Starts::take(const Entry& entry) {
     mark(stamp.answer);
     start.last_stamp = std::max(start.last_stamp, std::optional(stamp.answer.counter));
   }
-  if (const auto stated = stated_span(entry)) start.last_stamped = stated->earliest;
-  if (const auto trail = trail_in(entry)) {
-    mark(trail->answer);
-    start.last_trail = trail->answer.counter;
+  if (const auto stated = stated_span(entry); stated && !entry.stamps.empty()) start.last_stamped = stated->earliest;
+  for (const Trail& trail : trails_in(entry)) {
+    mark(trail.answer);
+    if (entry.version() == 1) start.last_private_trail = trail.answer.counter;
   }
   for (const Head& head : entry.follows) starts_[head.boot].followed = true;
 }
@@ -63,16 +83,11 @@ void Starts::report_overlaps(Rows& volume, const Report& report) const {
 
 void Starts::report_uncovered(const Report& report) const {
   if (archive_.roster()->entry(device_).value_or(RosterEntry{.collector = true}).collector) return;
-  // Trails are kept only on their author's disk.
-  const bool disk = std::any_of(starts_.begin(), starts_.end(),
-                                [](const auto& each) { return each.second.last_trail.has_value(); });
+  const bool disk = !own_disk_.empty() || std::any_of(starts_.begin(), starts_.end(),
+                                [](const auto& each) { return each.second.last_private_trail.has_value(); });
   bool reported = false;
   for (const auto& [boot, start] : starts_) {
-    const bool covered = start.last_trail
-                             ? Wide{start.last_stamp.value_or(*start.last_trail).ns} - start.last_trail->ns <=
-                                   3 * Wide{kTrailGap}
-                             : start.followed;
-    if (covered || start.entries == 0) continue;
+    if (start.covered() || start.entries == 0) continue;
     reported = true;
     Finding finding{{device_, boot}, start.entries, kMaxSeq};
     finding.kind = disk ? FindingKind::uncovered : FindingKind::missing_disk;

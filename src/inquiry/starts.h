@@ -8,12 +8,15 @@ namespace meshtime::inquiry {
 
 class Starts {
  public:
-  Starts(const Archive& archive, DeviceId device) : archive_(archive), device_(device) {}
+  Starts(const Archive& archive, DeviceId device, Rows& volume);
 
   /// Takes each log's entries in order.
   void take(const Entry& entry);
   /// Somebody's signature shows that a log of stamps had this many entries.
   void attest(BootId boot, Seq size);
+
+  /// Whether the device's own disk had any of these places of a journal, which others get only in part.
+  [[nodiscard]] bool was_on_own_disk(const LogSpan& span) const;
 
   void report_overlaps(Rows& volume, const Report& report) const;
   /// Reports each log that may have gone on unseen, as the device's own disk was not read after it.
@@ -31,14 +34,19 @@ class Starts {
     std::optional<Mark> running_by;
     std::optional<Mark> running_until;
     std::optional<Counter> last_stamp;
-    std::optional<Counter> last_trail;
+    /// In version 1 a trail is kept only by its author, so it shows that the disk was read.
+    std::optional<Counter> last_private_trail;
+    std::optional<Seq> on_own_disk;  ///< How many entries of stamps its disk had when it was last read.
     std::optional<MeshTime> last_stamped;
     Seq entries = 0;
     bool followed = false;  ///< A later start named its head.
+
+    [[nodiscard]] bool covered() const;
   };
 
   const Archive& archive_;
   DeviceId device_;
+  std::vector<LogSpan> own_disk_;
   std::map<BootId, Start> starts_;
 };
 

@@ -1,11 +1,12 @@
 #include "inquiry/timeline.h"
 
-#include <fmt/format.h>
-
-#include "common/utc/utc.h"
-
 namespace meshtime::inquiry {
 namespace {
+
+/// How many rows above each one are compared with it in any case.
+constexpr std::size_t kLookBack = 64;
+/// How many more comparisons a row may spend to extend `after_all`. Stopping early only claims less.
+constexpr std::size_t kMostSteps = 512;
 
 /// A group's time may be offset from the mine's, so its middle is kept inside the mine-wide interval.
 MeshTime likeliest(const Answer& answer) {
@@ -15,28 +16,7 @@ MeshTime likeliest(const Answer& answer) {
                            : MeshTime::never();
 }
 
-/// Quoted, and never taken for a formula by a spreadsheet.
-std::string csv_text(std::string_view text) {
-  if (text.empty()) return {};
-  std::string cell = std::string_view("=+-@\t\r").find(text[0]) == std::string_view::npos ? "\"" : "\"'";
-  for (const char next : text) cell.append(next == '"' ? 2 : 1, next);
-  return cell + '"';
-}
-
-template <class T>
-std::string csv_edges(const std::optional<Interval<T>>& interval) {
-  return interval ? fmt::format("{},{}", interval->earliest - T{}, interval->latest - T{}) : ",";
-}
-
-}  // namespace
-
-std::optional<Interval<MeshTime>> tightest_interval(const Answer& answer) {
-  const auto outer = rough_interval(answer);
-  const auto& group = answer.group_interval;
-  return outer && group && in_range(group) && group->width() < outer->width() ? group : outer;
-}
-
-std::vector<TimelineRow> arrange(std::vector<Event> events) {
+void sort_events(std::vector<Event>& events) {
   const auto key = [](const Event& event) {
     return std::tuple(likeliest(event.timing.answer), event.id.log, event.timing.answer.counter, event.id);
   };
@@ -48,46 +28,95 @@ std::vector<TimelineRow> arrange(std::vector<Event> events) {
       std::swap(events[at - 1], events[at]);
     }
   }
-  std::vector<TimelineRow> rows;
-  for (Event& event : events) {
+}
+
+/// Works out each row's claims from the rows above it.
+class Orderer {
+ public:
+  void add(Event event) {
     TimelineRow row{std::move(event)};
-    for (std::size_t above = rows.size();
-         above-- > 0 && rows.size() - above <= kLookBack && !row.surely_after;) {
-      const Comparison found = compare(rows[above].event.timing, row.event.timing);
-      if (above + 1 == rows.size()) row.previous = found;
-      if (found.order == Order::before) row.surely_after = above;
+    if (!rows_.empty()) row.previous = compare(rows_.back().event.timing, row.event.timing);
+    if (!row.event.timing.in_doubt) {
+      look_back(row);
+      extend(row);
+      note(row.event.timing.answer);
     }
-    rows.push_back(std::move(row));
+    rows_.push_back(std::move(row));
   }
-  return rows;
+
+  std::vector<TimelineRow> take() { return std::move(rows_); }
+
+ private:
+  [[nodiscard]] bool before(std::size_t above, const TimelineRow& row) const {
+    return compare(rows_[above].event.timing, row.event.timing).order == Order::before;
+  }
+
+  void look_back(TimelineRow& row) const {
+    for (std::size_t back = 1; back <= std::min(kLookBack, trusted_.size()) && !row.surely_after; ++back) {
+      if (before(trusted_[trusted_.size() - back], row)) row.surely_after = trusted_[trusted_.size() - back];
+    }
+    if (!row.surely_after && leader_ && before(leader_->second, row)) row.surely_after = leader_->second;
+  }
+
+  /// Starts from what an earlier event was after, and from what mine-wide time shows at a glance.
+  void extend(TimelineRow& row) const {
+    const std::size_t inherited = row.surely_after ? rows_[*row.surely_after].after_all : 0;
+    auto next = std::lower_bound(trusted_.begin(), trusted_.end(), inherited);
+    const Answer& answer = row.event.timing.answer;
+    if (answer.interval && in_range(answer.interval) && answer.era == era_) {
+      const auto ended = std::lower_bound(all_over_by_.begin(), all_over_by_.end(), answer.interval->earliest - 2);
+      next = std::max(next, trusted_.begin() + (ended - all_over_by_.begin()));
+    }
+    for (std::size_t step = 0; step < kMostSteps && next != trusted_.end() && before(*next, row); ++step) ++next;
+    if (next == trusted_.begin()) return;
+    row.after_all = *(next - 1) + 1;
+    row.surely_after = std::max(row.surely_after.value_or(0), row.after_all - 1);
+  }
+
+  void note(const Answer& answer) {
+    if (trusted_.empty()) era_ = answer.era;
+    const bool comparable = answer.era == era_ && in_range(answer.interval);
+    const MeshTime over_by = comparable ? answer.interval.value_or(kAllTime).latest : MeshTime::never();
+    all_over_by_.push_back(all_over_by_.empty() ? over_by : std::max(all_over_by_.back(), over_by));
+    trusted_.push_back(rows_.size());
+    const auto tightest = tightest_interval(answer);
+    if (tightest && (!leader_ || tightest->latest < leader_->first)) leader_ = {tightest->latest, rows_.size()};
+  }
+
+  std::vector<TimelineRow> rows_;
+  std::vector<std::size_t> trusted_;    ///< The rows that are not in doubt.
+  std::vector<MeshTime> all_over_by_;   ///< For each of those, the latest that any up to it can have been,
+  std::uint32_t era_ = 0;               ///< in this era's time.
+  std::optional<std::pair<MeshTime, std::size_t>> leader_;  ///< The row that was surely over soonest.
+};
+
+}  // namespace
+
+std::optional<Interval<MeshTime>> tightest_interval(const Answer& answer) {
+  const auto outer = rough_interval(answer);
+  const auto& group = answer.group_interval;
+  return outer && group && in_range(group) && group->width() < outer->width() ? group : outer;
 }
 
-std::string_view relation(const TimelineRow& row) {
-  const Order order = row.previous.order;
-  return name(order == Order::before ? Order::after : order == Order::after ? Order::before : order);
+std::vector<TimelineRow> arrange(std::vector<Event> events) {
+  sort_events(events);
+  Orderer orderer;
+  for (Event& event : events) orderer.add(std::move(event));
+  return orderer.take();
 }
 
-std::string timeline_csv(const std::vector<TimelineRow>& rows) {
-  std::string text =
-      "row,id,device,name,utc,half_width_ns,against_previous,gap_least_ns,gap_most_ns,basis,surely_after_row,"
-      "status,reconciled,earliest_ns,latest_ns,group,group_earliest_ns,group_latest_ns,true_earliest_ns,"
-      "true_latest_ns,digest\n";
-  for (std::size_t index = 0; index < rows.size(); ++index) {
-    const TimelineRow& row = rows[index];
-    const Event& event = row.event;
-    const Answer& answer = event.timing.answer;
-    const auto when = rough_interval(answer);
-    text += fmt::format("{},{},{},{},{},{},{},{},{},{},{:d},{},{},{},{},{}\n", index + 1, to_string(event.id),
-                        event.id.log.device, csv_text(event.device_name),
-                        when ? fmt::format("{},{}", format_utc(when->middle().ns), when->half_width()) : ",",
-                        index == 0 ? "" : relation(row), csv_edges(row.previous.gap),
-                        row.previous.gap ? name(row.previous.basis) : "",
-                        row.surely_after ? std::to_string(*row.surely_after + 1) : "", name(answer.status),
-                        event.reconciled, csv_edges(answer.interval),
-                        answer.group_interval ? to_hex(answer.group) : "", csv_edges(answer.group_interval),
-                        csv_edges(answer.true_interval), to_hex(event.digest));
-  }
-  return text;
+std::string ShownTime::middle(const Zone& zone) const {
+  return utc ? zone.format(bounds.middle()) : zone.format_unproven(bounds.middle());
+}
+
+std::optional<ShownTime> shown_time(const Timing& timing) {
+  const Answer& answer = timing.answer;
+  const auto& truth = answer.true_interval;
+  if (!answer.anchored && truth && in_range(truth))
+    return ShownTime{{truth->earliest.ns, truth->latest.ns}, !timing.in_doubt};
+  const auto mesh = rough_interval(answer);
+  if (!mesh) return std::nullopt;
+  return ShownTime{{mesh->earliest.ns, mesh->latest.ns}, answer.anchored && !timing.in_doubt};
 }
 
 }  // namespace meshtime::inquiry

@@ -1,116 +1,68 @@
-// The timeline as a page. Bars of microseconds would vanish on an axis of minutes, so events that lie close
-// together form a cluster with an axis of its own.
-#include <fmt/format.h>
+// The timeline as a page: its frame and script from page/, with the rows as data for the script to draw.
+#include <nlohmann/json.hpp>
 
-#include "common/utc/utc.h"
 #include "inquiry/timeline.h"
 
 namespace meshtime {
-extern const char* const kTimelineHead;
-}
+extern const char* const kTimelineFrame;
+extern const char* const kTimelineScript;
+}  // namespace meshtime
 
 namespace meshtime::inquiry {
 namespace {
 
-using Span = Interval<MeshTime>;
-using FormatSpan = std::function<std::string(Nanos)>;
+using nlohmann::json;
 
-/// A cluster's axis is at most this many times as long as its narrowest bar.
-constexpr Nanos kLongestAxis = 40;
-constexpr std::size_t kColours = 6;
+json edges(const std::optional<Interval<MeshTime>>& interval) {
+  if (!interval) return nullptr;
+  return json::array({std::to_string(interval->earliest.ns), interval->width()});
+}
 
-std::string escaped(std::string_view text) {
+/// The fields are those of `Row` in page/rows.js, in order.
+json to_json(const TimelineRow& row, const Zone& zone) {
+  const Event& event = row.event;
+  const Answer& answer = event.timing.answer;
+  const auto shown = shown_time(event.timing);
+  const auto tight = tightest_interval(answer);
+  const auto outer = rough_interval(answer);
+  const auto& gap = row.previous.gap;
+  return json::array({to_string(event.id), event.label, shown ? shown->middle(zone) : "",
+                      shown ? shown->bounds.half_width() : 0, shown && shown->utc, edges(tight),
+                      tight == outer ? json() : edges(outer),
+                      tight && tight == answer.group_interval && tight != answer.interval ? to_hex(answer.group) : "",
+                      answer.era, row.after_all, row.surely_after ? *row.surely_after + 1 : 0,
+                      gap ? json::array({gap->earliest, gap->latest}) : json(), event.reconciled,
+                      event.timing.in_doubt, event.caution});
+}
+
+/// Safe inside a script element, whatever the texts hold.
+std::string embedded(const json& value) {
   std::string safe;
-  for (const char next : text) {
-    const bool special = std::string_view("&<>\"'").find(next) != std::string_view::npos;
-    safe += special ? fmt::format("&#{};", static_cast<int>(next)) : std::string(1, next);
+  for (const char next : value.dump(-1, ' ', false, json::error_handler_t::replace)) {
+    if (next == '<') {
+      safe += "\\u003c";
+    } else {
+      safe += next;
+    }
   }
   return safe;
 }
 
-std::string bar(const Span& span, const Span& axis, std::string_view classes) {
-  const auto percent = [&](MeshTime time) {
-    const auto along = static_cast<double>(std::clamp(time, axis.earliest, axis.latest) - axis.earliest);
-    return 100 * along / static_cast<double>(std::max<Nanos>(1, axis.width()));
-  };
-  return fmt::format(R"(<i class="{}" style="left:{:.2f}%;right:{:.2f}%"></i>)", classes,
-                     percent(span.earliest), 100 - percent(span.latest));
-}
-
-class Page {
- public:
-  Page(const std::vector<TimelineRow>& rows, const FormatSpan& format_span)
-      : rows_(rows), format_span_(format_span) {}
-
-  std::string write() {
-    text_ = kTimelineHead;
-    for (std::size_t first = 0; first < rows_.size();) first = write_cluster(first);
-    return text_ + "</table>\n</body>\n</html>\n";
-  }
-
- private:
-  [[nodiscard]] std::optional<Span> span_of(std::size_t row) const {
-    return tightest_interval(rows_[row].event.timing.answer);
-  }
-
-  std::size_t write_cluster(std::size_t first) {
-    std::optional<Span> axis = span_of(first);
-    Nanos narrowest = axis ? axis->width() : 0;
-    std::size_t end = first + 1;
-    for (; end < rows_.size(); ++end) {
-      const auto span = span_of(end);
-      if (!axis && !span) continue;
-      if (!axis || !span) break;
-      narrowest = std::min(narrowest, span->width());
-      if (axis->hull(*span).width() / kLongestAxis > narrowest) break;
-      axis = axis->hull(*span);
-    }
-    text_ += fmt::format(R"(<tbody><tr class="axis"><th colspan="6">{}</th><th>{}</th></tr>)",
-                         axis ? "From " + format_utc(axis->earliest.ns) : "No time is known",
-                         axis ? "&larr; " + format_span_(axis->width()) + " &rarr;" : "");
-    for (std::size_t row = first; row < end; ++row) write_row(row, axis);
-    text_ += "</tbody>\n";
-    return end;
-  }
-
-  void write_row(std::size_t index, const std::optional<Span>& axis) {
-    const TimelineRow& row = rows_[index];
-    const Event& event = row.event;
-    const Answer& answer = event.timing.answer;
-    const auto span = span_of(index);
-    const auto outer = rough_interval(answer);
-    std::string bars;
-    std::string bound(name(answer.status));
-    if (axis && span && outer) {
-      const std::size_t colour = span == answer.group_interval ? colour_of(answer.group) : 0;
-      bars = bar(*outer, *axis, "mine") + bar(*span, *axis, fmt::format("tight c{}", colour));
-      bound = "&plusmn;" + format_span_(outer->half_width());
-      if (span != outer) bound += ", group &plusmn;" + format_span_(span->half_width());
-    }
-    std::string order = index == 0 ? "" : std::string(relation(row));
-    if (const auto& gap = row.previous.gap) order += fmt::format(" <small>{}</small>", format_gap(*gap));
-    text_ += fmt::format("<tr><td>{}</td><td>{} {}</td><td><code>{}</code></td><td>{}{}</td>", index + 1,
-                         event.id.log.device, escaped(event.device_name), to_string(event.id), bound,
-                         event.reconciled ? " *" : "");
-    text_ += fmt::format("<td class=\"{}\">{}</td><td>{}</td><td class=\"bar\">{}</td></tr>\n",
-                         row.previous.order == Order::cannot_tell ? "unsure" : "sure", order,
-                         row.surely_after ? fmt::format("row {}", *row.surely_after + 1) : "", bars);
-  }
-
-  std::size_t colour_of(GroupId group) {
-    return 1 + colours_.try_emplace(group, colours_.size()).first->second % kColours;
-  }
-
-  const std::vector<TimelineRow>& rows_;
-  const FormatSpan& format_span_;
-  std::map<GroupId, std::size_t> colours_;
-  std::string text_;
-};
-
 }  // namespace
 
-std::string timeline_page(const std::vector<TimelineRow>& rows, const FormatSpan& format_span) {
-  return Page(rows, format_span).write();
+std::string timeline_page(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone,
+                          const Heading& heading) {
+  json data{{"zone", zone.name()}, {"facts", json::array()}, {"missing", heading.missing},
+            {"devices", json::object()}, {"rows", json::array()}};
+  for (const auto& [name, value] : heading.facts) data["facts"].push_back(json::array({name, value}));
+  for (const TimelineRow& row : rows) {
+    const DeviceId device = row.event.id.log.device;
+    const RosterEntry entry = roster.entry(device).value_or(RosterEntry{});
+    data["devices"][std::to_string(device)] = json::array({entry.name, entry.place});
+    data["rows"].push_back(to_json(row, zone));
+  }
+  return std::string(kTimelineFrame) + R"(<script id="data" type="application/json">)" + embedded(data) +
+         "</script>\n<script>\n" + kTimelineScript + "</script>\n</body>\n</html>\n";
 }
 
 }  // namespace meshtime::inquiry

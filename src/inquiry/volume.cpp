@@ -59,6 +59,15 @@ std::vector<Damage> recorded_damage(Rows& volume, const LogId& log) {
   return all;
 }
 
+std::vector<LogSpan> own_disk_spans(Rows& volume, DeviceId device) {
+  std::vector<LogSpan> spans;
+  volume.scan(device_key(kOwnDiskTable, device), [&](const Row& row) {
+    Reader in(ByteView(row.key).subspan(1));
+    spans.push_back({read_log_id(in), in.word<Seq>(), in.word<Seq>()});
+  });
+  return spans;
+}
+
 std::vector<Checkpoint> checkpoints_of(Rows& volume, const LogId& log) {
   std::vector<Checkpoint> all;
   volume.scan(log_key(Table::checkpoints, log), [&](const Row& row) {
@@ -80,12 +89,18 @@ std::vector<std::pair<Nanos, Seq>> trails_beside(Rows& volume, const Member& mem
   return places;
 }
 
-std::optional<Trail> trail_in(const Entry& entry) {
+std::vector<Trail> trails_in(const Entry& entry) {
+  std::vector<Trail> trails;
   for (const Note& note : entry.notes) {
     auto trail = note.kind == NoteKind::trail ? decode_trail(note.body) : std::nullopt;
-    if (trail && trail->answer.boot == entry.log.boot) return trail;
+    if (trail && trail->answer.boot == entry.log.boot) trails.push_back(std::move(*trail));
   }
-  return std::nullopt;
+  return trails;
+}
+
+std::optional<Trail> trail_in(const Entry& entry) {
+  std::vector<Trail> trails = trails_in(entry);
+  return trails.empty() ? std::nullopt : std::optional(std::move(trails[0]));
 }
 
 bool is_signed(const Verifier& verifier, const Entry& entry) {
@@ -116,10 +131,10 @@ void VolumeWriter::put(const Entry& entry, bool fork) {
   put(Row{fork ? fork_key(entry.log, entry.seq, entry_hash(encode_payload(entry), scheme_))
                : entry_key(entry.log, entry.seq),
           pack_entry(entry, blobs)});
-  if (const auto trail = trail_in(entry); trail && !fork) {
+  for (const Trail& trail : fork ? std::vector<Trail>() : trails_in(entry)) {
     Writer seq;
     seq.varint(entry.seq);
-    put(Row{trail_key(entry.log, trail->answer.counter.ns), seq.take()});
+    put(Row{trail_key(entry.log, trail.answer.counter.ns), seq.take()});
   }
 }
 
@@ -152,6 +167,12 @@ void VolumeWriter::put(const LogId& log, const Damage& damage, ByteView offered)
   value.raw(offered);
   const Tag tag = tag_of(value.view(), scheme_);
   put(Row{numbered_key(kDamageTable, log, damage.seq, tag), value.take()});
+}
+
+void VolumeWriter::put_own_disk(const LogSpan& span) {
+  Writer end;
+  end.word(span.end);
+  put(Row{numbered_key(kOwnDiskTable, span.log, span.first, end.view()), {1}});
 }
 
 void VolumeWriter::put(const Row& row) {

@@ -1,4 +1,4 @@
-// The file in which an archive keeps logs: a device's own tables, and three more. See
+// The file in which an archive keeps logs: a device's own tables, and some more. See
 // docs/formats-archive.md.
 #pragma once
 
@@ -12,11 +12,12 @@
 
 namespace meshtime::inquiry {
 
-inline constexpr std::uint8_t kArchiveVersion = 1;
-
 inline constexpr Table kHeaderTable{'A'};  ///< An excerpt's version and roster.
 inline constexpr Table kDamageTable{'D'};  ///< What a source offered that could not be taken.
 inline constexpr Table kNotesTable{'N'};   ///< An excerpt's notes.
+inline constexpr Table kProofTable{'P'};  ///< An excerpt's proofs, or a seal's items.
+inline constexpr Table kCutTable{'S'};  ///< An excerpt's selection and manifest.
+inline constexpr Table kOwnDiskTable{'W'};  ///< The spans that were read from the issuer's own disk.
 inline constexpr Table kTrailsTable{'T'};  ///< The place of each trail, by its counter.
 
 /// A place in a log at which a source held something unusable.
@@ -31,11 +32,14 @@ Bytes device_key(Table table, DeviceId device);
 /// The device's logs of which the volume holds an entry, a checkpoint or damage.
 std::set<LogId> logs_named(Rows& volume, DeviceId device);
 std::vector<Damage> recorded_damage(Rows& volume, const LogId& log);
+std::vector<LogSpan> own_disk_spans(Rows& volume, DeviceId device);
 std::vector<Checkpoint> checkpoints_of(Rows& volume, const LogId& log);
 /// The places of the trails nearest to a counter value on one side of it, nearest first.
 std::vector<std::pair<Nanos, Seq>> trails_beside(Rows& volume, const Member& member, Nanos counter, Side side,
                                                  std::size_t most);
-/// The trail that an entry holds, if it is one of that entry's start.
+/// The trails that an entry holds, of that entry's start.
+std::vector<Trail> trails_in(const Entry& entry);
+/// The first of them.
 std::optional<Trail> trail_in(const Entry& entry);
 
 /// Whether `Verifier::check_signature` passes.
@@ -55,6 +59,7 @@ class VolumeWriter final : public Rows {
   void put(const Checkpoint& checkpoint);
   /// `offered` is the entry as a record, if it could be read at all.
   void put(const LogId& log, const Damage& damage, ByteView offered);
+  void put_own_disk(const LogSpan& span);
   void put(const Row& row);
   /// Durable on return, and leaves no write-ahead log.
   void commit();

@@ -3,6 +3,7 @@
 
 #include "common/base/error.h"
 #include "device/evidence/part.h"
+#include "inquiry/excerpt.h"
 #include "inquiry/reconcile.h"
 #include "inquiry/timeline.h"
 #include "inquiry/trace.h"
@@ -109,7 +110,7 @@ TEST_F(Inquest, TheTimelineClaimsOnlyTrueOrder) {
     truth[stamp.event.id] = stamp.true_ns;
     events.push_back(stamp.event);
   }
-  events[0].device_name = "=<b>\"x\"";
+  events[0].label = "=<b>\"x\"";
   const std::vector<TimelineRow> rows = arrange(events);
   std::size_t proven = 0;
   for (const TimelineRow& row : rows) {
@@ -118,9 +119,9 @@ TEST_F(Inquest, TheTimelineClaimsOnlyTrueOrder) {
     ASSERT_LT(truth[rows[*row.surely_after].event.id], truth[row.event.id]);
   }
   EXPECT_GT(proven, rows.size() * 9 / 10);
-  EXPECT_THAT(timeline_csv(rows), HasSubstr(R"(,"'=<b>""x""",)"));
-  EXPECT_THAT(timeline_page(rows, [](Nanos span) { return std::to_string(span); }),
-              HasSubstr("=&#60;b&#62;&#34;x"));
+  EXPECT_THAT(timeline_csv(rows, *accident.roster, {}), HasSubstr(R"(,"'=<b>""x""",)"));
+  EXPECT_THAT(timeline_page(rows, *accident.roster, {}, {}),
+              HasSubstr(R"("=\u003cb>\"x\"")"));
 }
 
 TEST_F(Inquest, AnExcerptStandsAlone) {
@@ -129,7 +130,7 @@ TEST_F(Inquest, AnExcerptStandsAlone) {
       std::find_if(accident.stamps.begin(), accident.stamps.end(), [](const auto& row) { return row.burst; });
   const MeshTime at{blast->seen.true_ns};
   const Selection around{Interval<MeshTime>{at - kSecond, at + kSecond}};
-  const std::uint64_t records = write_excerpt(accident.archive(), around, folder.path / "excerpt");
+  const std::uint64_t records = write_excerpt(accident.archive(), around, folder.path / "excerpt", 2).records;
   EXPECT_GE(records, 35U);
   EXPECT_LT(records, found.issued / 10);
 

@@ -1,0 +1,176 @@
+#include "archive_report.h"
+
+#include <fmt/format.h>
+
+#include "command.h"
+#include "common/base/error.h"
+#include "inquiry/countersignature.h"
+#include "inquiry/names.h"
+#include "output.h"
+
+namespace meshtime::cli {
+namespace {
+
+using namespace inquiry;
+
+std::string describe_root(const std::string& root, ByteView countersignature) {
+  if (countersignature.empty()) return root + ", not countersigned";
+  try {
+    return fmt::format("{}, with a countersignature dated {} (check it with `openssl ts -verify`)", root,
+                       read_countersignature(countersignature).time);
+  } catch (const NotProven&) {
+    return root + ", with a damaged countersignature";
+  }
+}
+
+/// As in `: after 08:04:23`, for what is missing from some time on.
+std::string describe_when(const Finding& finding) {
+  const auto show = [](MeshTime time) { return format_time(time.ns, false).substr(0, 19); };
+  const bool from = finding.when.earliest > kAllTime.earliest;
+  const bool until = finding.when.latest < kAllTime.latest;
+  if (!from && !until) return {};
+  return fmt::format(" ({}{}{} by the mine's clock)", from ? "after " + show(finding.when.earliest) : "",
+                     from && until ? " and " : "",
+                     until ? "before " + show(finding.when.latest + kSecond) : "");
+}
+
+std::string in_plain_words(const Finding& finding, const Roster& roster) {
+  const std::string who =
+      finding.log == kWholeArchive ? "the archive" : describe_device(roster, finding.log.device);
+  const std::string where = finding.log.boot == 0 ? "" : fmt::format(" [{}]", finding.subject());
+  return fmt::format("{} {}: {}{}{}",
+                     is_blind_spot(finding.kind) ? "Not known, of" : "Missing or damaged, of", who,
+                     finding.detail, describe_when(finding), where);
+}
+
+}  // namespace
+
+std::string finding_line(const Finding& finding, const Roster& roster) {
+  const char* rank = is_fault(finding.kind) ? "FAULT  " : is_blind_spot(finding.kind) ? "unknown" : "caution";
+  return fmt::format("{} {}: {}: {}{}", rank, name(finding.kind), finding.subject(roster), finding.detail,
+                     describe_when(finding));
+}
+
+Json to_json(const Finding& finding, const Roster& roster) {
+  const bool whole = finding.log == kWholeArchive;
+  const Interval<MeshTime>& when = finding.when;
+  return Json::object()
+      .set("kind", name(finding.kind))
+      .set("fault", is_fault(finding.kind))
+      .set("subject", finding.subject())
+      .set("device", whole ? Json() : Json(finding.log.device))
+      .set("name", roster.entry(finding.log.device).value_or(RosterEntry{}).name)
+      .set("first", finding.first)
+      .set("last", finding.last == kMaxSeq ? Json() : Json(finding.last))
+      .set("detail", finding.detail)
+      .set("after_ns", when.earliest > kAllTime.earliest ? Json::nanos(when.earliest.ns) : Json())
+      .set("before_ns", when.latest < kAllTime.latest ? Json::nanos(when.latest.ns) : Json());
+}
+
+Json to_json(const std::vector<Finding>& findings, const Roster& roster) {
+  Json list = Json::array();
+  for (const Finding& finding : findings) list.push(to_json(finding, roster));
+  return list;
+}
+
+int warn_of_missing(const std::vector<Finding>& missing, const Roster& roster) {
+  std::set<DeviceId> unseen;
+  int code = kYes;
+  for (const Finding& finding : missing) {
+    if (is_blind_spot(finding.kind)) {
+      unseen.insert(finding.log.device);
+    } else {
+      warn(finding_line(finding, roster));
+      code = kNo;
+    }
+  }
+  if (!unseen.empty()) {
+    warn(fmt::format(
+        "{} devices may have made stamps that are not here, as their disks are not: `meshtime audit` "
+        "names them",
+        unseen.size()));
+  }
+  return code;
+}
+
+std::string describe_event(const Event& event, const Roster& roster) {
+  const auto shown = shown_time(event.timing);
+  const std::string place = roster.entry(event.id.log.device).value_or(RosterEntry{}).place;
+  return fmt::format(
+      "{}{}, by {}{}, {}", to_string(event.id), event.label.empty() ? "" : " \"" + event.label + '"',
+      describe_device(roster, event.id.log.device), place.empty() ? "" : " at " + place,
+      !shown ? "with no time"
+             : format_bounds(shown->bounds, shown->utc) + (shown->utc ? "" : " (not proven UTC)"));
+}
+
+Facts selection_facts(const Selection& selection, const Roster& roster) {
+  const Interval<MeshTime> during = selection.during.value_or(kAllTime);
+  const std::string span =
+      fmt::format("from {} to {}", during.earliest.ns > 0 ? zone().format(during.earliest.ns) : "the start",
+                  during.latest.ns < kMaxTime ? zone().format(during.latest.ns) : "the end");
+  std::vector<std::string> devices;
+  devices.reserve(selection.devices.size());
+  for (const DeviceId device : selection.devices) devices.push_back(describe_device(roster, device));
+  return {{"Span", span},
+          {"Devices", devices.empty() ? "all" : fmt::format("only {}", fmt::join(devices, ", "))}};
+}
+
+Facts custody_facts(const Archive& archive) {
+  Facts facts{{"Authority", fmt::format("{}, roster version {}", to_hex(archive.roster()->authority()),
+                                        archive.roster()->version())}};
+  if (const Cut* cut = archive.cut())
+    facts.emplace_back("Cut from root", describe_root(to_hex(root_of(cut->manifest)), cut->countersignature));
+  for (const Seal& seal : seals_of(archive))
+    facts.emplace_back("Sealed as root", describe_root(seal.folder.filename(), seal.countersignature));
+  return facts;
+}
+
+void AuditVerdict::count(const Finding& finding) {
+  if (!is_blind_spot(finding.kind)) ++(is_fault(finding.kind) ? faults : cautions);
+  doubts = doubts || casts_doubt(finding.kind);
+}
+
+std::string AuditVerdict::sentence() const {
+  const std::string verdict =
+      faults == 0
+          ? fmt::format("SOUND: no fault, {} cautions", cautions)
+          : fmt::format("NOT SOUND: {} faults, {} cautions; records that no finding names still verify",
+                        faults, cautions);
+  return verdict + (doubts ? ". The times of some stamps are IN DOUBT" : "");
+}
+
+std::vector<std::string> reservations(const Archive& archive, const EventQuery& query, const Events& events) {
+  std::vector<std::string> lines;
+  if (events.timeless > 0) {
+    lines.push_back(fmt::format(
+        "{} stamps were made by devices that had no time, so a span may leave them out.", events.timeless));
+  }
+  if (!events.flags_checked)
+    lines.emplace_back("The stamps were not checked for flags, as the archive holds no device's journal.");
+  if (archive.excerpt() && archive.cut() == nullptr)
+    lines.emplace_back("This excerpt is of version 1, so it does not prove that nothing was left out.");
+  if (archive.cut() != nullptr && !archive.cut()->selection.covers(query.selection)) {
+    const Facts cut = selection_facts(archive.cut()->selection, *archive.roster());
+    lines.push_back(
+        fmt::format("This excerpt is complete only {}, for devices: {}.", cut[0].second, cut[1].second));
+  }
+  return lines;
+}
+
+Heading heading_of(const Archive& archive, const std::string& name, const EventQuery& query,
+                   const Events& events, const AuditVerdict& verdict) {
+  const Roster& roster = *archive.roster();
+  Heading heading{{{"Archive", name}, {"Audit", verdict.sentence()}}, reservations(archive, query, events)};
+  for (const Facts& facts : {selection_facts(query.selection, roster), custody_facts(archive)})
+    heading.facts.insert(heading.facts.end(), facts.begin(), facts.end());
+  if (!query.label.empty())
+    heading.facts.emplace_back("Labels", fmt::format("only those with \"{}\"", query.label));
+  for (const bool blind : {false, true}) {
+    for (const Finding& finding : events.missing) {
+      if (is_blind_spot(finding.kind) == blind) heading.missing.push_back(in_plain_words(finding, roster));
+    }
+  }
+  return heading;
+}
+
+}  // namespace meshtime::cli

@@ -1,0 +1,46 @@
+// What the commands on a whole archive say about it in the same words: its span, its verdict and its losses.
+#pragma once
+
+#include "inquiry/audit.h"
+#include "inquiry/timeline.h"
+#include "json.h"
+
+namespace meshtime::cli {
+
+using Facts = std::vector<std::pair<std::string, std::string>>;
+
+std::string finding_line(const inquiry::Finding& finding, const Roster& roster);
+Json to_json(const inquiry::Finding& finding, const Roster& roster);
+/// Warns of each loss, and sums up the blind spots. Returns the exit code: no, if there is a loss.
+int warn_of_missing(const std::vector<inquiry::Finding>& missing, const Roster& roster);
+Json to_json(const std::vector<inquiry::Finding>& findings, const Roster& roster);
+
+/// Its id, label, device and time.
+std::string describe_event(const inquiry::Event& event, const Roster& roster);
+/// Its span and its devices.
+Facts selection_facts(const inquiry::Selection& selection, const Roster& roster);
+/// Its authority, and its root or seals with their countersignatures.
+Facts custody_facts(const inquiry::Archive& archive);
+
+struct AuditVerdict {
+  std::uint64_t faults = 0;
+  std::uint64_t cautions = 0;
+  bool doubts = false;  ///< The time of some stamp is in doubt.
+
+  void count(const inquiry::Finding& finding);
+  [[nodiscard]] std::string sentence() const;
+};
+
+/// Audits it, and hands the report to `write` piece by piece, in bounded memory.
+AuditVerdict write_audit(const inquiry::Archive& archive, const inquiry::AuditOptions& options, bool json,
+                         const std::function<void(const std::string&)>& write);
+
+/// The top of a timeline's page. `name` is what to call the archive.
+inquiry::Heading heading_of(const inquiry::Archive& archive, const std::string& name,
+                            const inquiry::EventQuery& query, const inquiry::Events& events,
+                            const AuditVerdict& verdict);
+/// What a timeline leaves out or could not check, other than findings.
+std::vector<std::string> reservations(const inquiry::Archive& archive, const inquiry::EventQuery& query,
+                                      const inquiry::Events& events);
+
+}  // namespace meshtime::cli

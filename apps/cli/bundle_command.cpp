@@ -1,0 +1,122 @@
+// The command that writes everything that an outsider needs into one folder.
+#include <fmt/format.h>
+
+#include "archive_report.h"
+#include "common/base/error.h"
+#include "device/roster/signed_roster.h"
+#include "exhibits.h"
+#include "host/os/files.h"
+#include "host/provision/folder.h"
+#include "inquiry/draft.h"
+#include "inquiry/excerpt.h"
+#include "output.h"
+
+namespace meshtime {
+extern const char* const kBundleCover;
+/// Each file is a form feed, its name on a line, and its text.
+extern const char* const kVerifierFiles;
+}  // namespace meshtime
+
+namespace meshtime::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace inquiry;
+
+void put(const fs::path& file, ByteView bytes) { publish_file(file, bytes, Publish::replace); }
+
+void put_verifier(const fs::path& folder) {
+  make_folder(folder);
+  for (const std::string& file : split_text(kVerifierFiles, '\f')) {
+    const std::size_t name_ends = file.find('\n');
+    if (!file.empty()) put(folder / file.substr(0, name_ends), bytes_of(file.substr(name_ends + 1)));
+  }
+}
+
+std::string cover_page(const Heading& heading, const std::vector<TimelineRow>& rows) {
+  std::vector<std::string> facts;
+  for (const auto& [label, value] : heading.facts) facts.push_back(format_row(label, value));
+  std::vector<std::string> missing = heading.missing;
+  const auto doubted =
+      std::ranges::count_if(rows, [](const TimelineRow& row) { return row.event.timing.in_doubt; });
+  if (doubted > 0) missing.push_back(fmt::format("The times of {} events are in doubt.", doubted));
+  if (missing.empty()) missing.emplace_back("Nothing that the archive knows of.");
+  return fmt::format(fmt::runtime(kBundleCover), fmt::arg("events", rows.size()),
+                     fmt::arg("facts", fmt::format("{}", fmt::join(facts, "\n"))),
+                     fmt::arg("missing", fmt::format("- {}", fmt::join(missing, "\n- "))));
+}
+
+struct Bundled {
+  std::size_t events = 0;
+  AuditVerdict verdict;
+  std::vector<Finding> missing;
+  std::string root;
+};
+
+/// Everything else is made from the excerpt alone, so that it can be checked from the excerpt alone.
+Bundled describe_excerpt(const fs::path& folder, const std::string& origin, std::size_t threads) {
+  const Archive excerpt(folder / "excerpt");
+  const Roster& roster = *excerpt.roster();
+  const Cut& cut = *excerpt.cut();
+  put(folder / kRosterFile, roster_bytes(roster));
+  put(folder / kManifestFile, bytes_of(to_text(cut.manifest)));
+  if (!cut.countersignature.empty()) put(folder / kReplyFile, cut.countersignature);
+
+  std::string audit;
+  const AuditVerdict verdict =
+      write_audit(excerpt, {threads}, false, [&](const std::string& text) { audit += text; });
+  put(folder / "audit.txt", bytes_of(audit));
+
+  const EventQuery query{
+      .selection = cut.selection, .use_notes = false, .most = kMaxEvents, .threads = threads};
+  Events events = select_events(excerpt, query);
+  const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
+  const Heading heading = heading_of(excerpt, "an excerpt of " + origin, query, events, verdict);
+  put(folder / "timeline.csv", bytes_of(timeline_csv(rows, roster, zone())));
+  put(folder / "timeline.html", bytes_of(timeline_page(rows, roster, zone(), heading)));
+  put(folder / "README.txt", bytes_of(cover_page(heading, rows)));
+  put_verifier(folder / "verifier");
+  return {rows.size(), verdict, std::move(events.missing), to_hex(root_of(cut.manifest))};
+}
+
+int run_bundle(const Arguments& arguments) {
+  const fs::path out = (fs::weakly_canonical(fs::absolute(arguments.text("--out"))) / "").parent_path();
+  if (Archive::owns(out) || (fs::exists(out) && !(fs::is_directory(out) && fs::is_empty(out))))
+    throw BadInput(
+        fmt::format("cannot write {}: a bundle needs a new or empty folder of its own", out.string()));
+  const Archive archive = open_archive(arguments, "ARCHIVE");
+  const Selection selection = selection_of(arguments, archive);
+  const Draft draft(out);
+  make_folder(draft.path());
+  if (write_excerpt(archive, selection, draft.path() / "excerpt", jobs_of(arguments)).records == 0)
+    throw NotProven("the archive holds no record in that span");
+  const Bundled made =
+      describe_excerpt(draft.path(), fs::canonical(archive.path()).filename(), jobs_of(arguments));
+  rename_durably(draft.path(), out);
+  if (arguments.json()) {
+    print(Json::object()
+              .set("folder", out.string())
+              .set("events", made.events)
+              .set("sound", made.verdict.faults == 0)
+              .set("root", made.root)
+              .set("missing", to_json(made.missing, *archive.roster())));
+  } else {
+    print_row("Bundle", fmt::format("{}, with {} events", arguments.text("--out"), made.events));
+    print_row("Audit", made.verdict.sentence());
+    print_row("Root", made.root);
+  }
+  return std::max(warn_of_missing(made.missing, *archive.roster()), made.verdict.faults == 0 ? kYes : kNo);
+}
+
+}  // namespace
+
+void add_bundle_command(Commands& commands) {
+  commands.push_back(
+      {"bundle", "Write a folder with an excerpt, its timeline and audit, and a program that checks them",
+       with_trust(with_selection({{"ARCHIVE", Parameter::required, "An archive's folder"},
+                                  {"--out", Parameter::required, "The folder to make"},
+                                  jobs_parameter()})),
+       run_bundle});
+}
+
+}  // namespace meshtime::cli

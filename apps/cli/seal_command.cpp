@@ -1,0 +1,73 @@
+// The command that fixes an archive's contents under one root, and takes a countersignature for it.
+#include <fmt/core.h>
+
+#include "common/base/error.h"
+#include "exhibits.h"
+#include "host/os/files.h"
+#include "inquiry/countersignature.h"
+#include "inquiry/seal.h"
+#include "output.h"
+
+namespace meshtime::cli {
+namespace {
+
+using namespace inquiry;
+
+/// Keeps the reply with the seal that it answers, which need not be the latest.
+Seal countersign(const Archive& archive, const Arguments& arguments) {
+  const MappedFile reply = map_file(arguments.text("--reply"), kMaxCountersignatureBytes);
+  const std::string root = to_hex(read_countersignature(reply.bytes).digest);
+  for (Seal& seal : seals_of(archive)) {
+    if (!seal.manifest || seal.folder.filename() != root) continue;
+    check_countersignature(reply.bytes, root_of(*seal.manifest), arguments.text("--ca"));
+    if (!seal.countersignature.empty() && !std::ranges::equal(seal.countersignature, reply.bytes))
+      throw BadInput("that root has a countersignature already, and the earlier one is kept");
+    publish_file(seal.folder / kReplyFile, reply.bytes, Publish::replace);
+    seal.countersignature.assign(reply.bytes.begin(), reply.bytes.end());
+    return std::move(seal);
+  }
+  throw NotProven(fmt::format("the reply is for {}, and this archive has no seal with that root", root));
+}
+
+int run_seal(const Arguments& arguments) {
+  if (arguments.has("--reply") != arguments.has("--ca")) throw BadInput("give --reply and --ca together");
+  const Archive archive = open_archive(arguments, "ARCHIVE");
+  const Seal seal =
+      arguments.has("--reply") ? countersign(archive, arguments) : make_seal(archive, jobs_of(arguments));
+  if (!seal.manifest)
+    throw NotProven(fmt::format("the manifest in {} is missing or changed", seal.folder.string()));
+  const std::string root = seal.folder.filename();
+  const std::string manifest = seal.folder / kManifestFile;
+  const std::string request = seal.folder / kRequestFile;
+  const auto dated = seal.countersignature.empty()
+                         ? std::nullopt
+                         : std::optional(read_countersignature(seal.countersignature).time);
+  if (arguments.json()) {
+    print(Json::object()
+              .set("root", root)
+              .set("manifest", manifest)
+              .set("sources", seal.manifest->sources.size())
+              .set("request", request)
+              .set("countersigned", dated));
+    return kYes;
+  }
+  print_row("Root", root);
+  print_row("Manifest", fmt::format("{}, with {} sources", manifest, seal.manifest->sources.size()));
+  print_row("Countersigned", dated.value_or("not yet: send " + request + " to an RFC 3161 authority"));
+  return kYes;
+}
+
+}  // namespace
+
+void add_seal_command(Commands& commands) {
+  commands.push_back(
+      {"seal", "Cover all that an archive holds with one root, which an RFC 3161 authority can countersign",
+       with_trust(
+           {{"ARCHIVE", Parameter::required, "An archive's folder"},
+            {"--reply", Parameter::optional, "Check and keep the authority's reply to a seal's request"},
+            {"--ca", Parameter::optional, "PEM certificates that vouch for that authority"},
+            jobs_parameter()}),
+       run_seal});
+}
+
+}  // namespace meshtime::cli

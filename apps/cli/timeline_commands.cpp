@@ -1,0 +1,120 @@
+// The commands that list events: timeline and find.
+#include <fmt/core.h>
+
+#include "archive_report.h"
+#include "common/base/error.h"
+#include "exhibits.h"
+#include "files.h"
+#include "inquiry/names.h"
+#include "output.h"
+
+namespace meshtime::cli {
+namespace {
+
+using namespace inquiry;
+
+void print_summary(const std::vector<TimelineRow>& rows, const Events& events, const Roster& roster,
+                   bool json) {
+  const auto count = [&](const auto& holds) { return std::count_if(rows.begin(), rows.end(), holds); };
+  const auto ordered = count([](const TimelineRow& row) { return row.previous.order != Order::cannot_tell; });
+  const auto doubted = count([](const TimelineRow& row) { return row.event.timing.in_doubt; });
+  if (!json) {
+    return print_line(fmt::format("{} events; {} are surely ordered against the one before; {} are in doubt",
+                                  rows.size(), ordered, doubted));
+  }
+  print(Json::object()
+            .set("events", rows.size())
+            .set("ordered", ordered)
+            .set("in_doubt", doubted)
+            .set("could_be_first", count([](const TimelineRow& row) { return row.could_be_first(); }))
+            .set("unproven", std::ranges::count(events.missing, FindingKind::damaged, &Finding::kind))
+            .set("missing", to_json(events.missing, roster))
+            .set("timeless", events.timeless)
+            .set("flags_checked", events.flags_checked));
+}
+
+int run_timeline(const Arguments& arguments) {
+  std::optional<Destination> csv;
+  std::optional<Destination> page;
+  if (arguments.has("--csv")) csv.emplace(arguments, "--csv", Content::other);
+  if (arguments.has("--html")) page.emplace(arguments, "--html", Content::other);
+  if (arguments.json() && !csv && !page) throw BadInput("with --json, give --csv or --html");
+  const Archive archive = open_archive(arguments, "ARCHIVE");
+  const Roster& roster = *archive.roster();
+  const EventQuery query{.selection = selection_of(arguments, archive),
+                         .label = arguments.has("--label") ? arguments.text("--label") : "",
+                         .most = kMaxEvents,
+                         .threads = jobs_of(arguments)};
+  Events events = select_events(archive, query);
+  const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
+  if (csv) csv->write(bytes_of(timeline_csv(rows, roster, zone())));
+  if (page) {
+    const AuditVerdict verdict = write_audit(archive, {query.threads}, false, [](const std::string&) {});
+    const Heading heading = heading_of(archive, arguments.text("ARCHIVE"), query, events, verdict);
+    page->write(bytes_of(timeline_page(rows, roster, zone(), heading)));
+  }
+  if (csv || page) {
+    print_summary(rows, events, roster, arguments.json());
+  } else {
+    fmt::print("{}", timeline_csv(rows, roster, zone()));
+  }
+  for (const std::string& line : reservations(archive, query, events)) warn(line);
+  return warn_of_missing(events.missing, roster);
+}
+
+int run_find(const Arguments& arguments) {
+  const Archive archive = open_archive(arguments, "ARCHIVE");
+  const Roster& roster = *archive.roster();
+  const EventQuery query{
+      .digest = digest_file(arguments.text("FILE")), .most = kMaxEvents, .threads = jobs_of(arguments)};
+  Events events = select_events(archive, query);
+  const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
+  Json stamps = Json::array();
+  for (const TimelineRow& row : rows) {
+    const Event& event = row.event;
+    const RosterEntry device = roster.entry(event.id.log.device).value_or(RosterEntry{});
+    stamps.push(to_json(event.timing.answer)
+                    .set("id", to_string(event.id))
+                    .set("device", event.id.log.device)
+                    .set("name", device.name)
+                    .set("place", device.place)
+                    .set("label", event.label)
+                    .set("caution", event.caution.empty() ? Json() : Json(event.caution))
+                    .set("in_doubt", event.timing.in_doubt));
+    if (arguments.json()) continue;
+    print_row("Stamp", describe_event(event, roster));
+    if (!event.caution.empty()) print_row(event.timing.in_doubt ? "IN DOUBT" : "Caution", event.caution);
+  }
+  if (arguments.json()) {
+    print(Json::object().set("stamps", stamps).set("flags_checked", events.flags_checked));
+  } else if (rows.empty()) {
+    print_line("The archive holds no sound stamp of that file");
+  }
+  if (!arguments.json()) {
+    for (const std::string& line : reservations(archive, query, events)) warn(line);
+  }
+  if (!rows.empty()) return kYes;
+  warn_of_missing(events.missing, roster);
+  return kNo;
+}
+
+}  // namespace
+
+void add_timeline_commands(Commands& commands) {
+  commands.push_back(
+      {"timeline", "List events from all devices, with what is proven about their order",
+       with_trust(with_selection({archive_parameter(),
+                                  {"--csv", Parameter::optional, "Write CSV here (default: standard output)"},
+                                  {"--html", Parameter::optional, "Write a page for people here"},
+                                  {"--label", Parameter::optional, "Only stamps whose label holds this text"},
+                                  jobs_parameter()})),
+       run_timeline});
+  commands.push_back(
+      {"find", "Find the stamps of a file",
+       with_trust({archive_parameter(),
+                   {"FILE", Parameter::required, "The file that was stamped, or - for standard input"},
+                   jobs_parameter()}),
+       run_find});
+}
+
+}  // namespace meshtime::cli

@@ -1,0 +1,27 @@
+// RFC 3161 time-stamp requests and replies, by OpenSSL.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "common/crypto/crypto.h"
+
+namespace meshtime::inquiry {
+
+inline constexpr std::size_t kMaxCountersignatureBytes = std::size_t{1} << 20U;
+
+/// A request for a SHA-256 digest, which asks for the authority's certificate too.
+Bytes countersignature_request(const Digest& root);
+
+struct Countersignature {
+  Bytes digest;
+  std::string time;  ///< As in `2027-01-15T08:04:23Z`.
+};
+
+/// What a reply says, unverified. Throws NotProven if it is none, or the authority refused.
+Countersignature read_countersignature(ByteView reply);
+/// Throws NotProven unless it is for this root, by a time-stamping authority that a certificate in the PEM
+/// file vouches for.
+void check_countersignature(ByteView reply, const Digest& root, const std::filesystem::path& trusted);
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,26 @@
+// What an excerpt says of itself: the choice of stamps that it holds in full, and the archive that it is from.
+#pragma once
+
+#include "inquiry/manifest.h"
+#include "inquiry/volume.h"
+
+namespace meshtime::inquiry {
+
+struct Cut {
+  Selection selection;
+  Manifest manifest;
+  Bytes countersignature;  ///< An RFC 3161 reply for the manifest; empty if there is none.
+};
+
+std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut);
+
+struct ExcerptHeader {
+  RosterPtr roster;
+  std::optional<Cut> cut;  ///< Absent in version 1.
+};
+
+/// Absent if it is no excerpt of a known version. Throws NotProven if it is one whose header is damaged.
+std::optional<ExcerptHeader> read_excerpt_header(Rows& file);
+bool is_excerpt(const std::filesystem::path& file);
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,123 @@
+#include "inquiry/events.h"
+
+#include <fmt/core.h>
+
+#include "common/base/error.h"
+#include "host/os/workers.h"
+#include "inquiry/reconcile.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+/// Gathers one device's events.
+class DeviceEvents {
+ public:
+  DeviceEvents(const Judge& judge, const EventQuery& query, DeviceId device, std::atomic<std::size_t>& total)
+      : archive_(judge.archive()),
+        query_(query),
+        device_(device),
+        total_(total),
+        volume_(archive_.volume(device)),
+        dossier_(judge.dossier(device)),
+        verifier_(archive_.roster()) {}
+
+  Events gather() {
+    std::copy_if(dossier_.findings().begin(), dossier_.findings().end(), std::back_inserter(found_.missing),
+                 [&](const Finding& finding) { return query_.selection.may_miss(finding); });
+    if (!query_.selection.has(device_)) return std::move(found_);
+    std::vector<std::string> problems;
+    const NoteBook notes(query_.use_notes ? archive_.notes(device_) : std::vector<Bytes>(), archive_.roster(),
+                         problems);
+    for (std::string& problem : problems)
+      found_.missing.push_back({.log = {device_}, .detail = std::move(problem)});
+    for (const LogSpan& span : volume_.logs(device_)) {
+      if (span.log.stream == Stream::stamps)
+        volume_.walk(span.log, {.on_entry = [&](const Entry& entry) { take(entry, notes); }});
+    }
+    return std::move(found_);
+  }
+
+ private:
+  void take(const Entry& entry, const NoteBook& notes) {
+    std::optional<SignatureCheck> signature;
+    for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
+      const Stamp& stamp = entry.stamps[index];
+      Event event{.id = {entry.log, entry.seq, index}, .digest = stamp.digest, .label = stamp.label};
+      if (query_.digest.value_or(stamp.digest) != stamp.digest ||
+          event.label.find(query_.label) == std::string::npos)
+        continue;
+      event.timing = timing_of(entry, index);
+      event.reconciled = !notes.apply(event.timing).empty();
+      if (!query_.selection.has(event.timing.answer)) {
+        found_.timeless += rough_interval(event.timing.answer) ? 0U : 1U;
+        continue;
+      }
+      try {
+        if (!signature) signature = verifier_.check_signature(entry);
+        verifier_.check_stamp(entry, index);
+        add(std::move(event), signature->caution);
+      } catch (const NotProven& failure) {
+        found_.missing.push_back(
+            {entry.log, entry.seq, entry.seq, index, FindingKind::damaged, failure.what()});
+      }
+    }
+  }
+
+  void add(Event event, const std::string& caution) {
+    if (total_++ >= query_.most) {
+      throw BadInput(fmt::format("that is more than {} events: choose fewer with --from, --to or --devices",
+                                 query_.most));
+    }
+    Judgement judgement = dossier_.on(event.id, caution);
+    event.timing.in_doubt = judgement.in_doubt;
+    event.caution = std::move(judgement.caution);
+    found_.verified.push_back(std::move(event));
+  }
+
+  const Archive& archive_;
+  const EventQuery& query_;
+  DeviceId device_;
+  std::atomic<std::size_t>& total_;
+  StoredRows volume_;
+  Dossier dossier_;
+  Verifier verifier_;
+  Events found_;
+};
+
+}  // namespace
+
+Events select_events(const Archive& archive, const EventQuery& query) {
+  const Judge judge(archive, query.threads);
+  const std::vector<DeviceId> devices = judge.devices();
+  std::vector<Events> shares(devices.size());
+  std::atomic<std::size_t> total = 0;
+  run_jobs(query.threads, devices.size(),
+           [&](std::size_t job) { shares[job] = DeviceEvents(judge, query, devices[job], total).gather(); });
+  Events events{.missing = judge.general_findings(), .flags_checked = judge.knows_of_flags()};
+  for (Events& share : shares) {
+    std::move(share.verified.begin(), share.verified.end(), std::back_inserter(events.verified));
+    std::move(share.missing.begin(), share.missing.end(), std::back_inserter(events.missing));
+    events.timeless += share.timeless;
+  }
+  if (const Cut* cut = archive.cut(); cut != nullptr && cut->selection.during)
+    events.timeless = std::max(events.timeless, cut->manifest.timeless(query.selection));
+  std::sort(events.missing.begin(), events.missing.end());
+  return events;
+}
+
+std::optional<Interval<MeshTime>> extent_of(const Archive& archive) {
+  std::optional<Interval<MeshTime>> extent;
+  for (const DeviceId device : archive.devices()) {
+    StoredRows volume = archive.volume(device);
+    const auto take = [&](const Entry& entry) {
+      if (const auto span = stated_span(entry)) extent = span->hull(extent.value_or(*span));
+    };
+    for (const LogSpan& span : volume.logs(device)) {
+      for (const Seq first : {span.first, span.end - std::min(span.end, kBlockPlaces)})
+        volume.walk({span.log, first, first + kBlockPlaces}, {.on_entry = take});
+    }
+  }
+  return extent;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,20 @@
+// Writes part of an archive as one file that opens as an archive.
+#pragma once
+
+#include "inquiry/archive.h"
+
+namespace meshtime::inquiry {
+
+struct Excerpted {
+  std::uint64_t records = 0;
+  Cut cut;
+  std::vector<Finding> missing;  ///< The losses and blind spots that may hide a selected stamp.
+};
+
+/// It holds the stretch of each log that has the selection, with its receipts and notes, every accusation,
+/// the whole mine's trails around it, and the proof that nothing selected was left out. The file appears
+/// whole or not at all.
+Excerpted write_excerpt(const Archive& archive, const Selection& selection, const std::filesystem::path& file,
+                        std::size_t threads);
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,50 @@
+// A hash tree over what an archive holds of one device, whose nodes also say when that was. A part of the
+// tree then proves that nothing in a span was left out. See docs/formats-archive.md.
+#pragma once
+
+#include <set>
+#include <span>
+
+#include "common/base/disk.h"
+#include "device/record/entry.h"
+#include "device/record/receipt.h"
+#include "inquiry/selection.h"
+
+namespace meshtime::inquiry {
+
+/// One item, or all of those beneath a node.
+struct Summary {
+  Digest digest{};
+  /// Of its stamps. Earliest is after latest if none has a time.
+  Interval<MeshTime> reach{MeshTime::never(), MeshTime{0}};
+  bool stamps = false;      ///< An entry with stamps, or a receipt for one.
+  bool accusation = false;  ///< Which every excerpt must hold.
+
+  /// Whether an excerpt must hold some of it.
+  [[nodiscard]] bool needed(const Selection& selection, DeviceId device) const;
+  friend bool operator==(const Summary&, const Summary&) = default;
+};
+
+Summary summary_of(const Entry& entry);
+/// `entry` is the summary of the entry that it is for, if that is held.
+Summary summary_of(const Receipt& receipt, Summary entry);
+/// For any other row of a volume.
+Summary summary_of(const Row& row);
+Summary root_of(std::span<const Summary> items);
+
+void write_summary(Writer& out, const Summary& summary);
+Summary read_summary(Reader& in);
+
+/// The tree, less each branch that has nothing in it that is `held` or needed.
+Bytes prove_items(std::span<const Summary> items, const std::set<Digest>& held, const Selection& selection,
+                  DeviceId device);
+
+struct ProvenItems {
+  Summary root;
+  std::vector<Summary> ends;  ///< Items, and branches that were cut off.
+};
+
+/// Absent if it is malformed.
+std::optional<ProvenItems> open_proof(ByteView proof);
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,36 @@
+// A text that covers everything in an archive at one moment. Its SHA-256 is the archive's root. See
+// docs/formats-archive.md.
+#pragma once
+
+#include <map>
+
+#include "inquiry/item_tree.h"
+#include "inquiry/sources.h"
+
+namespace meshtime::inquiry {
+
+struct Manifest {
+  /// What it says of one device.
+  struct Share {
+    std::optional<Summary> items;  ///< Absent if there are none.
+    std::uint64_t timeless = 0;    ///< Stamps with no time of their own.
+    std::vector<Finding> findings;
+  };
+
+  std::uint32_t roster_version = 0;
+  Digest roster{};  ///< SHA-256 of the roster's file.
+  std::vector<Provenance> sources;
+  std::map<DeviceId, Share> shares;
+
+  /// Of the selected devices.
+  [[nodiscard]] std::uint64_t timeless(const Selection& selection) const;
+  /// Whether that version of `newest` is the roster that it names.
+  [[nodiscard]] bool names(const Roster& newest) const;
+};
+
+std::string to_text(const Manifest& manifest);
+/// Throws NotProven unless `to_text` gives exactly this text for the result.
+Manifest parse_manifest(std::string_view text);
+Digest root_of(const Manifest& manifest);
+
+}  // namespace meshtime::inquiry

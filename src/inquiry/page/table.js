@@ -1,0 +1,51 @@
+// Draws some of the rows.
+'use strict';
+
+/** @type {Map<string, number>} */
+const groupNumbers = new Map();
+for (const {group} of allRows) {
+  if (group && !groupNumbers.has(group)) groupNumbers.set(group, groupNumbers.size + 1);
+}
+
+/** @param {Row} row */
+function timeCell(row) {
+  if (!row.time) return element('td', 'time', 'No time is known');
+  const scale = row.doubt ? 'as claimed' : row.utc ? data.zone : 'mine clock, not UTC';
+  const date = `${row.time.slice(0, 10)}, ${scale}${row.era ? `, era ${row.era}` : ''}`;
+  // The digits that are left off are added to the range.
+  const within = ` ± ${duration(row.halfWidth + Number(row.time.slice(26, 29)), Math.ceil)}`.replace(/(?!^) /g, '\u00a0');
+  return element('td', 'time', element('b', '', row.time.slice(11, 26)), within,
+      element('small', '', date + (row.noted ? ', narrowed later' : '')));
+}
+
+/**
+ * @param {Row} row
+ * @param {Axis|null} axis
+ */
+function drawRow(row, axis) {
+  const group = row.group && groupNumbers.size > 1 ? [element('small', '', `group ${groupNumbers.get(row.group)}`)] : [];
+  const line = element('tr', row.doubt ? 'row doubt' : 'row', element('td', '', count(row.number)), timeCell(row),
+      element('td', 'event', row.label || 'No label', element('small', '', row.id)),
+      element('td', '', deviceName(row.device), element('small', '', data.devices[row.device][1]), ...group),
+      element('td', 'order', orderWords(row), element('small', '', gapWords(row))),
+      element('td', 'chart', axis?.draw(row) ?? ''));
+  line.id = `row${row.number}`;
+  if (!row.caution) return [line];
+  const caution = element('td', '', element('b', '', row.doubt ? 'In doubt. ' : 'Caution. '), row.caution);
+  caution.setAttribute('colspan', '6');
+  return [line, element('tr', 'caution', caution)];
+}
+
+/** @param {Row[]} rows */
+function drawRows(rows) {
+  const lines = [];
+  for (const cluster of clustersOf(rows)) {
+    const first = cluster.rows[0];
+    const axis = first.tight ? new Axis(cluster) : null;
+    const title = element('th', '', axis ? `New scale: 0 is the middle of row ${count(first.number)}` : 'No time is known');
+    title.setAttribute('colspan', '5');
+    lines.push(element('tr', 'axis', title, element('th', '', axis?.plot(true) ?? '')));
+    for (const row of cluster.rows) lines.push(...drawRow(row, axis));
+  }
+  byId('rows').replaceChildren(...lines);
+}

@@ -1,0 +1,99 @@
+#include "inquiry/seal.h"
+
+#include "common/base/error.h"
+#include "common/base/text.h"
+#include "host/os/files.h"
+#include "inquiry/countersignature.h"
+#include "inquiry/draft.h"
+#include "inquiry/inventory.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kItemsFile = "items.db";
+constexpr std::size_t kMaxManifestBytes = std::size_t{1} << 30U;
+constexpr std::size_t kItemsInRow = 1024;
+
+Seal read_seal(const fs::path& folder) {
+  Seal seal{folder};
+  if (fs::exists(folder / kReplyFile)) {
+    const MappedFile reply = map_file(folder / kReplyFile, kMaxCountersignatureBytes);
+    seal.countersignature.assign(reply.bytes.begin(), reply.bytes.end());
+  }
+  if (!fs::exists(folder / kManifestFile)) return seal;
+  const MappedFile text = map_file(folder / kManifestFile, kMaxManifestBytes);
+  if (to_hex(sha256(text.bytes)) == folder.filename()) seal.manifest = parse_manifest(as_text(text.bytes));
+  return seal;
+}
+
+void put_items(VolumeWriter& file, DeviceId device, std::span<const Summary> items) {
+  for (std::size_t first = 0; first < items.size(); first += kItemsInRow) {
+    Writer key;
+    key.raw(device_key(kProofTable, device));
+    key.word(std::uint64_t{first});
+    Writer value;
+    for (const Summary& item : items.subspan(first, std::min(kItemsInRow, items.size() - first)))
+      write_summary(value, item);
+    file.put(Row{key.take(), value.take()});
+  }
+}
+
+}  // namespace
+
+Seal make_seal(const Archive& archive, std::size_t threads) {
+  const fs::path seals = archive.folder() / kSealsFolder;
+  const Draft draft(seals / "draft");
+  make_folder(draft.path());
+  Manifest manifest;
+  {
+    VolumeWriter items(draft.path() / kItemsFile, archive.roster()->scheme());
+    std::mutex mutex;
+    manifest = make_manifest(Judge(archive, threads), threads,
+                             [&](DeviceId device, Rows& /*volume*/, const Inventory& inventory) {
+                               const std::lock_guard lock(mutex);
+                               put_items(items, device, inventory.items);
+                             });
+    items.commit();
+  }
+  const Digest root = root_of(manifest);
+  const fs::path folder = seals / to_hex(root);
+  if (!fs::exists(folder)) {
+    publish_file(draft.path() / kManifestFile, bytes_of(to_text(manifest)), Publish::replace);
+    publish_file(draft.path() / kRequestFile, countersignature_request(root), Publish::replace);
+    rename_durably(draft.path(), folder);
+  }
+  return read_seal(folder);
+}
+
+std::vector<Seal> seals_of(const Archive& archive) {
+  std::vector<Seal> seals;
+  if (archive.excerpt()) return seals;
+  std::error_code none;
+  for (const fs::path& folder :
+       std::set<fs::path>(fs::directory_iterator(archive.folder() / kSealsFolder, none), {})) {
+    if (from_hex(folder.filename().string()).value_or(Bytes()).size() == sizeof(Digest))
+      seals.push_back(read_seal(folder));
+  }
+  return seals;
+}
+
+std::vector<std::string> roots_of(const Archive& archive) {
+  std::vector<std::string> roots;
+  if (const Cut* cut = archive.cut()) roots.push_back(to_hex(root_of(cut->manifest)));
+  for (const Seal& seal : seals_of(archive)) roots.push_back(seal.folder.filename());
+  return roots;
+}
+
+std::optional<std::vector<Summary>> sealed_items(const Seal& seal, DeviceId device, const Summary& root) {
+  std::vector<Summary> items;
+  StoredRows(seal.folder / kItemsFile).scan(device_key(kProofTable, device), [&](const Row& row) {
+    Reader in(row.value);
+    for (std::size_t each = 0; each < kItemsInRow && !in.rest().empty(); ++each)
+      items.push_back(read_summary(in));
+  });
+  return root_of(items) == root ? std::optional(std::move(items)) : std::nullopt;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,28 @@
+// Seals: manifests that an archive keeps, so that what it held then can be countersigned and checked later.
+#pragma once
+
+#include "inquiry/archive.h"
+
+namespace meshtime::inquiry {
+
+inline constexpr const char* kManifestFile = "manifest";
+inline constexpr const char* kRequestFile = "manifest.tsq";
+inline constexpr const char* kReplyFile = "manifest.tsr";
+
+struct Seal {
+  std::filesystem::path folder;      ///< Named for its root.
+  std::optional<Manifest> manifest;  ///< Absent if it cannot be read, or does not have that root.
+  Bytes countersignature;            ///< An RFC 3161 reply; empty if there is none.
+};
+
+/// Writes the manifest, its items, and a request for a countersignature. An archive that has not changed
+/// gives the seal that it has already.
+Seal make_seal(const Archive& archive, std::size_t threads);
+std::vector<Seal> seals_of(const Archive& archive);
+/// In hexadecimal: those of its seals, or the one that an excerpt was cut from.
+std::vector<std::string> roots_of(const Archive& archive);
+
+/// The items that a seal covers for a device. Absent if its list is damaged.
+std::optional<std::vector<Summary>> sealed_items(const Seal& seal, DeviceId device, const Summary& root);
+
+}  // namespace meshtime::inquiry
