@@ -38,6 +38,7 @@ class Evidence:
         self._entries: dict[Place, list[Entry]] = defaultdict(list)
         self._receipts: dict[Place, list[Receipt]] = defaultdict(list)
         self._accusations: dict[int, list[tuple[int, Bounds]]] = defaultdict(list)
+        self._accused: set[int] = set()
         self._doubts = defaultdict(list)
         for receipt in map(read_receipt, excerpt.receipts):
             self._receipts[receipt.place].append(receipt)
@@ -70,6 +71,7 @@ class Evidence:
             for reader in (Reader(body) for kind, body in entry.notes if kind == ACCUSATION):
                 accused, _, cleared, _ = reader.u(32), reader.u(8), reader.u(8), reader.take(16)
                 when = Bounds(reader.i64(), reader.i64()) if reader.u(8) else None
+                self._accused.add(accused)
                 since = raised.pop((entry.issuer, accused), None) if cleared else when
                 if when and since:
                     span = Bounds(since.latest - FLAG_DELAY, when.earliest)
@@ -97,7 +99,8 @@ class Evidence:
                 self.faults.append(f"{name}: {why}")
                 continue
             try:
-                denied = bool(check_stamp(entry, stamp, roster, self._receipts[place])[0].contradicting)
+                against = check_stamp(entry, stamp, roster, self._receipts[place])[0].contradicting
+                denied = any(each.said.holder in against - self._accused for each in self._receipts[place])
             except Refused as why:
                 denied = True
                 self.faults.append(f"{name}: {why}")

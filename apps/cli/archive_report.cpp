@@ -4,8 +4,8 @@
 
 #include "command.h"
 #include "common/base/error.h"
+#include "device/roster/signed_roster.h"
 #include "inquiry/countersignature.h"
-#include "inquiry/names.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -98,7 +98,7 @@ std::string describe_event(const Event& event, const Roster& roster) {
   const std::string place = roster.entry(event.id.log.device).value_or(RosterEntry{}).place;
   return fmt::format(
       "{}{}, by {}{}, {}", to_string(event.id), event.label.empty() ? "" : " \"" + event.label + '"',
-      describe_device(roster, event.id.log.device), place.empty() ? "" : " at " + place,
+      describe_device(roster, event.id.log.device), place.empty() ? "" : " at " + printable(place),
       !shown ? "with no time"
              : format_bounds(shown->bounds, shown->utc) + (shown->utc ? "" : " (not proven UTC)"));
 }

@@ -3,8 +3,8 @@
 
 #include "archive_report.h"
 #include "common/base/error.h"
+#include "device/roster/signed_roster.h"
 #include "exhibits.h"
-#include "inquiry/names.h"
 #include "output.h"
 
 namespace meshtime::cli {

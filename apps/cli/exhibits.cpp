@@ -132,9 +132,10 @@ VerifiedRecord Exhibits::open(const std::string& name) const {
 }
 
 inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
-  inquiry::Judgement judgement = judge_ ? judge_->on(record) : inquiry::Judgement{record.caution};
-  const std::string dispute = record.corroboration.dispute();
-  if (judgement.caution.find(dispute) == std::string::npos) judgement.add(dispute, true);
+  if (judge_) return judge_->on(record);
+  inquiry::Judgement judgement{record.caution};
+  if (const std::string dispute = record.corroboration.dispute(); !dispute.empty())
+    judgement.add(dispute, true);
   judgement.add(record.corroboration.lateness(), false);
   return judgement;
 }
@@ -154,7 +155,7 @@ Json Exhibits::with_judgement(Json json, const inquiry::Judgement& judgement) co
       .set("flags_checked", checks_flags());
 }
 
-std::string Exhibits::describe(DeviceId device) const { return inquiry::describe_device(*roster_, device); }
+std::string Exhibits::describe(DeviceId device) const { return describe_device(*roster_, device); }
 
 Progress::Progress(std::function<std::string()> line)
     : thread_([this, line = std::move(line)] {

@@ -5,7 +5,6 @@
 #include "common/base/error.h"
 #include "exhibits.h"
 #include "files.h"
-#include "inquiry/names.h"
 #include "output.h"
 
 namespace meshtime::cli {

@@ -203,7 +203,7 @@ class LogCheck {
     std::erase_if(held.receipts,
                   [&](const Receipt& receipt) { return judge_receipt(receipt, roster_) != ""; });
     const Corroboration found = corroborate(entry, index, hash, held.receipts);
-    if (found.contradicting.empty()) return;
+    if (found.contradicting.empty() || shared_.flags.dismisses(found, entry)) return;
     const FindingKind fault = found.postdated ? FindingKind::postdated : FindingKind::contradicted;
     shared_.report({log_, entry.seq, entry.seq, index, found.refutes() ? fault : FindingKind::disputed,
                     found.dispute()});
@@ -260,7 +260,8 @@ void check_endings(Shared& shared) {
 
 void check_continuity(const Archive& archive, const FlagBook& flags, DeviceId device, Nanos allowed_delay,
                       const Report& report) {
-  StoredRows volume = archive.volume(device, archive.excerpt() ? StoreReader::Check::quick : StoreReader::Check::whole);
+  StoredRows volume =
+      archive.volume(device, archive.excerpt() ? StoreReader::Check::quick : StoreReader::Check::whole);
   Shared shared{archive, flags, report, Verifier(archive.roster()), Starts(archive, device, volume)};
   for (const LogId& log : logs_named(volume, device)) LogCheck(shared, volume, log, allowed_delay).run();
   check_heads(shared, volume, device);
@@ -268,7 +269,8 @@ void check_continuity(const Archive& archive, const FlagBook& flags, DeviceId de
   shared.starts.report_overlaps(volume, report);
   if (archive.excerpt()) return;
   shared.starts.report_uncovered(report);
-  if (archive.lost_volume(device)) shared.find({device}, 0, 0, FindingKind::damaged, "its file in the archive is gone or empty");
+  if (archive.lost_volume(device))
+    shared.find({device}, 0, 0, FindingKind::damaged, "its file in the archive is gone or empty");
   if (!volume.breakage().empty()) {
     shared.find({device}, 0, 0, FindingKind::damaged,
                 volume.breakage() + "; every row that could still be reached was checked");

@@ -4,6 +4,8 @@
 
 #include <tuple>
 
+#include "device/roster/signed_roster.h"
+
 namespace meshtime::inquiry {
 
 std::string_view name(FindingKind kind) {
@@ -27,7 +29,7 @@ std::string Finding::subject() const {
 
 std::string Finding::subject(const Roster& roster) const {
   const std::string name = roster.entry(log.device).value_or(RosterEntry{}).name;
-  return name.empty() ? subject() : fmt::format("{} ({})", subject(), name);
+  return name.empty() ? subject() : fmt::format("{} ({})", subject(), printable(name));
 }
 
 bool operator<(const Finding& a, const Finding& b) {

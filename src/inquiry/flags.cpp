@@ -6,8 +6,8 @@
 
 #include "device/record/accusation.h"
 #include "device/record/verify.h"
+#include "device/roster/signed_roster.h"
 #include "host/os/workers.h"
-#include "inquiry/names.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {
@@ -98,13 +98,20 @@ bool FlagBook::convicting(const std::vector<FlagSpell>& spells) const {
   return std::ssize(accusers) > roster_->rules().tolerated_faults;
 }
 
+bool FlagBook::convicted(DeviceId device, Interval<MeshTime> when) const {
+  return convicting(against(device, {when.earliest - kFlagDelay, when.latest + kFlagDelay}));
+}
+
+bool FlagBook::dismisses(const Corroboration& heard, const Entry& entry) const {
+  return heard.contradicting.size() == 1 &&
+         convicted(*heard.contradicting.begin(), stated_span(entry).value_or(kTimeless));
+}
+
 std::string FlagBook::case_against(DeviceId accused, Interval<MeshTime> when) const {
   std::vector<FlagSpell> spells = against(accused, {when.earliest, when.latest + kFlagDelay});
   if (!convicting(spells)) {
-    // Two neighbours are never faulty at once, so the word of one that was shown faulty counts for nothing.
     std::erase_if(spells, [&](const FlagSpell& spell) {
-      const MeshTime raised = spell.during.earliest;
-      return convicting(against(spell.accuser, {raised - kFlagDelay, raised + kFlagDelay}));
+      return convicted(spell.accuser, {spell.during.earliest, spell.during.earliest});
     });
   }
   if (spells.empty()) return {};

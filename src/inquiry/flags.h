@@ -27,6 +27,11 @@ class FlagBook {
   /// Why the device may have been faulty at some instant of `when`, in words. Empty if nobody says so but a
   /// lone accuser that was itself shown to be faulty.
   [[nodiscard]] std::string case_against(DeviceId accused, Interval<MeshTime> when) const;
+  /// More devices accused it than can have been lying, within a minute of `when`. Two neighbours are never
+  /// faulty at once, so its word against another then counts for nothing.
+  [[nodiscard]] bool convicted(DeviceId device, Interval<MeshTime> when) const;
+  /// Whether the only witness against a stamp of the entry was convicted.
+  [[nodiscard]] bool dismisses(const Corroboration& heard, const Entry& entry) const;
   [[nodiscard]] std::size_t journals() const { return journals_; }
 
  private:

@@ -66,9 +66,10 @@ std::vector<Finding> Judge::inherited(DeviceId device) const {
   const std::vector<LogSpan> held = archive_.volume(device).logs(device);
   std::vector<Finding> findings = cut->manifest.shares.at(device).findings;
   std::erase_if(findings, [&](const Finding& finding) {
-    return !cut->selection.may_miss(finding) && std::none_of(held.begin(), held.end(), [&](const LogSpan& span) {
-      return span.log == finding.log && span.first <= finding.last && finding.first < span.end;
-    });
+    return !cut->selection.may_miss(finding) &&
+           std::none_of(held.begin(), held.end(), [&](const LogSpan& span) {
+             return span.log == finding.log && span.first <= finding.last && finding.first < span.end;
+           });
   });
   return findings;
 }
@@ -92,6 +93,12 @@ Judgement Judge::on(const VerifiedRecord& record) const {
               same = same || equal;
               other = other || (!equal && is_signed(verifier, held));
             }});
+  // The record may come with receipts that the archive lacks. A claim that its bound passed over is no sign.
+  const Corroboration& heard = record.corroboration;
+  const bool receipted =
+      std::ranges::any_of(heard.contradicting, [&](DeviceId each) { return heard.holders.contains(each); });
+  if (receipted && !judgement.in_doubt && !flags_.dismisses(heard, entry))
+    judgement.add(heard.dispute(), true);
   if (same) return judgement;
   if (other) {
     judgement.add("fork: the archive holds another entry that its issuer signed under this id", true);
@@ -99,6 +106,7 @@ Judgement Judge::on(const VerifiedRecord& record) const {
     return judgement;
   }
   judgement.add("the archive does not hold it", false);
+  judgement.add(heard.lateness(), false);
   const std::string accusation =
       flags_.case_against(entry.log.device, stated_span(entry).value_or(kTimeless));
   if (!accusation.empty()) judgement.add("flagged: " + accusation, true);

@@ -7,8 +7,6 @@
 
 namespace meshtime::inquiry {
 
-using meshtime::describe_device;
-
 /// From numbers and names with commas between them. Throws BadInput for one that the roster lacks.
 std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster);
 

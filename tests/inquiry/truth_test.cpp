@@ -82,7 +82,10 @@ TEST_F(Inquest, NotesOrderMorePairsAndNoneWrongly) {
   EXPECT_EQ(lab::compare_pairs(found.stamps, 200'000, std::nullopt).wrong, 0U);
   EXPECT_EQ(found.off_true_time, 0U);
   const auto bridged = [](const lab::KnownStamp& each) {
-    return each.event.reconciled && each.event.timing.answer.anchored;
+    // Only a note across the split ties a synchronized stamp to more than the landmarks of true time.
+    const Timing& timing = each.event.timing;
+    return timing.answer.status == Status::synchronized &&
+           timing.landmarks.size() > (timing.answer.anchored ? 0 : kMaxLandmarks);
   };
   EXPECT_TRUE(std::any_of(found.stamps.begin(), found.stamps.end(), bridged))
       << "both sides of the split get notes";
@@ -120,8 +123,7 @@ TEST_F(Inquest, TheTimelineClaimsOnlyTrueOrder) {
   }
   EXPECT_GT(proven, rows.size() * 9 / 10);
   EXPECT_THAT(timeline_csv(rows, *accident.roster, {}), HasSubstr(R"(,"'=<b>""x""",)"));
-  EXPECT_THAT(timeline_page(rows, *accident.roster, {}, {}),
-              HasSubstr(R"("=\u003cb>\"x\"")"));
+  EXPECT_THAT(timeline_page(rows, *accident.roster, {}, {}), HasSubstr(R"("=\u003cb>\"x\"")"));
 }
 
 TEST_F(Inquest, AnExcerptStandsAlone) {
@@ -144,12 +146,13 @@ TEST_F(Inquest, AnExcerptStandsAlone) {
   EXPECT_THAT(traces.failed, IsEmpty());
 }
 
-TEST_F(Inquest, TheAuditFindsNoFaultAndNamesOnlyFlaggedDevices) {
+TEST_F(Inquest, TheAuditNamesOnlyTheFaultyDevices) {
   AuditCounts counts{};
   std::set<DeviceId> flagged;
   for (const Finding& finding : findings_in(accident.archive(), counts)) {
-    EXPECT_FALSE(is_fault(finding.kind)) << finding.subject() << ": " << finding.detail;
-    if (finding.kind == FindingKind::flagged) flagged.insert(finding.log.device);
+    EXPECT_TRUE(!is_fault(finding.kind) || finding.kind == FindingKind::contradicted)
+        << finding.subject() << ": " << finding.detail;
+    if (casts_doubt(finding.kind)) flagged.insert(finding.log.device);
   }
   flagged.erase(accident.cast.id_of(kBrokenClock));  // It gives no time once it notices.
   EXPECT_EQ(flagged, std::set{accident.cast.id_of(kLiar)});
