@@ -4,6 +4,7 @@ meshtime_program(meshtime
   mt_base
   mt_client
   mt_inquiry
+  mt_monitor
   mt_provision
   mt_record
   mt_utc

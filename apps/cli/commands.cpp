@@ -16,6 +16,7 @@ void add_timeline_commands(Commands& commands);
 void add_seal_command(Commands& commands);
 void add_bundle_command(Commands& commands);
 void add_watch_commands(Commands& commands);
+void add_mine_command(Commands& commands);
 void add_roster_commands(Commands& commands);
 
 Commands all_commands() {
@@ -33,6 +34,7 @@ Commands all_commands() {
   add_seal_command(commands);
   add_bundle_command(commands);
   add_watch_commands(commands);
+  add_mine_command(commands);
   add_roster_commands(commands);
   return commands;
 }

@@ -11,15 +11,6 @@ namespace meshtime::cli {
 /// Less than this is everyday steering: a tenth of the 200 us that the service is for.
 constexpr Nanos kNoticeableSlew = 20 * kMicrosecond;
 
-std::vector<Term> list_terms(const BoundTerms& terms) {
-  return {{"upstream", terms.upstream, "what the vouching neighbours claimed"},
-          {"link", terms.link, "the last hop"},
-          {"age", terms.age, "possible drift since the survey"},
-          {"datum", terms.datum, "disagreement within the datum"},
-          {"expiry", terms.expiry, "widening past the certificate"},
-          {"cover", terms.cover, "holding true time and this clock too"}};
-}
-
 bool is_slewing(const KeeperReport& report) { return std::abs(report.slew_left) > kNoticeableSlew; }
 
 std::string describe_slew(const KeeperReport& report) {

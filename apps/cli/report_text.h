@@ -4,16 +4,12 @@
 #include <string>
 
 #include "device/timekeeper/report.h"
+#include "host/monitor/terms.h"
 
 namespace meshtime::cli {
 
-struct Term {
-  const char* name = "";
-  Nanos size = 0;
-  const char* meaning = "";
-};
-
-std::vector<Term> list_terms(const BoundTerms& terms);
+using monitor::list_terms;
+using monitor::Term;
 
 /// True while the mesh clock owes enough to spoil a delay that is measured on it.
 bool is_slewing(const KeeperReport& report);

@@ -3,7 +3,7 @@
 
 #include "client/cpp/client.h"
 #include "command.h"
-#include "metrics.h"
+#include "host/monitor/metrics.h"
 #include "output.h"
 #include "report_text.h"
 
@@ -194,9 +194,28 @@ int neighbours(const Arguments& arguments) {
   return kYes;
 }
 
+Json metrics_json(const std::vector<monitor::Metric>& metrics) {
+  Json all = Json::object();
+  for (const monitor::Metric& metric : metrics) {
+    Json by_label = Json::object();
+    for (const monitor::Metric::Sample& sample : metric.samples)
+      by_label.set(sample.label_value, sample.value);
+    all.set(metric.name, metric.label.empty() ? Json(metric.samples.front().value) : by_label);
+  }
+  return all;
+}
+
 int metrics(const Arguments& arguments) {
-  const std::vector<Metric> all = list_metrics(client::Client(arguments.device()).report());
-  print_line(arguments.json() ? cli::to_json(all).dump() : to_prometheus(all));
+  try {
+    const std::vector<monitor::Metric> all =
+        monitor::list_metrics(client::Client(arguments.device()).report());
+    print_line(arguments.json() ? metrics_json(all).dump() : monitor::to_prometheus(all));
+  } catch (const ipc::Unreachable& error) {
+    if (arguments.json()) throw;
+    // A file that is replaced only on success must not go on saying that all is well.
+    warn(error.what());
+    print_line(monitor::to_prometheus(monitor::metrics_without_daemon()));
+  }
   return kYes;
 }
 

@@ -109,6 +109,8 @@ std::vector<Answer> Client::answers_at(std::span<const ipc::Captured> readings, 
 
 ipc::Report Client::report() { return ask<ipc::Report>(ipc::AskReport{}, kPatience); }
 
+ipc::Mine Client::mine() { return ask<ipc::Mine>(ipc::AskMine{}, kPatience); }
+
 Outcome Client::get(const std::string& id, Nanos timeout) {
   return outcome_of(ask<ipc::Stamped>(ipc::Get{id}, timeout));
 }

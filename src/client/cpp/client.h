@@ -40,6 +40,7 @@ class Client {
   /// The answer for each past reading, in order.
   std::vector<Answer> answers_at(std::span<const ipc::Captured> readings, Nanos timeout);
   ipc::Report report();
+  ipc::Mine mine();
   Outcome get(const std::string& id, Nanos timeout);
   /// See `stamp_all`. Events with no capture get one now. At most `kMaxEvents`.
   std::vector<Outcome> stamp(std::vector<ipc::Event> events, Nanos timeout);

@@ -75,7 +75,7 @@ class Context {
   /// A MAC that only this device and the holder of `theirs` can make.
   std::uint64_t mac(const PublicKey& theirs, ByteView message);
   /// The live key of `device` with which the MAC was made, if any. Only the bits of `mask` are compared.
-  std::optional<PublicKey> check_mac(DeviceId device, ByteView message, std::uint64_t mac,
+  std::optional<PublicKey> check_mac(DeviceId device, ByteView message, std::uint64_t claimed,
                                      std::uint64_t mask = ~0ULL);
 
   const DeviceState& state;

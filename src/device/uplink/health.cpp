@@ -67,6 +67,7 @@ Health read_health(Reader& in) {
                 .short_of_copies = (flags & kShortOfCopies) != 0,
                 .half_width = read_span(in),
                 .group_half_width = read_span(in)};
+  if (describe(health.reason).empty()) health.reason = Reason::none;  // A later version may know more.
   if (health.group_half_width) health.group = in.word<std::uint16_t>();
   health.backlog = expand(in.byte());
   health.disk_bytes = expand(in.byte()) * kKiB;

@@ -39,7 +39,7 @@ void read_reports(ByteView body, std::uint64_t round, const ReportVisitor& visit
 Counter HealthWave::turn_in(const Route& route) const {
   // One that must step sideways goes half a turn early, to catch its neighbour's packet.
   const std::optional<Step> step = routes_.step(route.advert.gateway, lane_of(route), {});
-  const Nanos offset = static_cast<Nanos>(mix(context_.self() ^ route.advert.round) % (kTurn / 4));
+  const auto offset = static_cast<Nanos>(mix(context_.self() ^ route.advert.round) % (kTurn / 4));
   return route.heard + std::max(kWaveHops - route.advert.hops, 2) * kTurn + offset -
          (step && step->sideways ? kTurn / 2 : 0);
 }

@@ -80,12 +80,19 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Get& request) {
   }
 }
 
-void FrontDesk::handle(const ReplyTo& to, const ipc::AskReport& /*request*/) {
+void FrontDesk::handle(const ReplyTo& to, const ipc::AskReport& /*request*/) { clients_.reply(to, report()); }
+
+void FrontDesk::handle(const ReplyTo& to, const ipc::AskMine& /*request*/) {
+  clients_.reply(to, ipc::Mine{status_.device, device_.mine_report(platform_.now())});
+}
+
+ipc::Report FrontDesk::report() const {
   ipc::Report report = status_;
   report.roster_version = device_.roster()->version();
   report.keeper = device_.report(platform_.now());
   report.counters.clients_dropped = clients_.dropped();
-  clients_.reply(to, std::move(report));
+  report.uplink = device_.uplink_report();
+  return report;
 }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::AskCensus& request) {

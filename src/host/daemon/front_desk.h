@@ -20,6 +20,8 @@ class FrontDesk {
   bool finish(DiskResult& result) { return logs_.finish(result); }
   void flush() { clients_.flush(); }
 
+  [[nodiscard]] ipc::Report report() const;
+
  private:
   struct Pending {
     ReplyTo to;
@@ -34,6 +36,7 @@ class FrontDesk {
   void handle(const ReplyTo& to, const ipc::AnswersAt& request);
   void handle(const ReplyTo& to, const ipc::Stamp& request);
   void handle(const ReplyTo& to, const ipc::Get& request);
+  void handle(const ReplyTo& to, const ipc::AskMine& request);
   void handle(const ReplyTo& to, const ipc::AskReport& request);
   void handle(const ReplyTo& to, const ipc::OfferRoster& request);
   void handle(const ReplyTo& to, const ipc::AskCensus& request);

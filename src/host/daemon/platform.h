@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "device/node/device.h"
+#include "host/ipc/protocol.h"
 #include "host/os/host_clock.h"
 
 namespace meshtime {
@@ -26,6 +27,9 @@ class Port {
   virtual void watch(int fd, std::function<void()> ready) = 0;
   /// The answer that a client would be given for this reading.
   [[nodiscard]] virtual Answer answer(Counter at) const = 0;
+  /// For a platform that has a cable, or serves what the device knows.
+  virtual Device& device() = 0;
+  [[nodiscard]] virtual ipc::Report report() const = 0;
   /// Makes `serve` return, after a clean shutdown.
   virtual void stop() = 0;
 };
@@ -60,6 +64,10 @@ class Platform {
   virtual void on_call() {}
   /// The device has restarted for a new era.
   virtual void on_restart(BootId /*boot*/) {}
+  /// A gateway's: see `DeviceOutput`.
+  virtual void archive(ArchiveBatch&& /*batch*/) {}
+  virtual void send_cable(const CableMessage& /*message*/) {}
+
   /// Told of each flag that the device raises or clears.
   virtual void on_accusation(const Accusation& /*accusation*/) {}
   /// Asked as each write is queued. While true, writes fail as on a full disk, and reads still work.

@@ -67,6 +67,8 @@ class Daemon final : public Port {
     watches_.emplace_back(loop_, fd, std::move(ready));
   }
   [[nodiscard]] Answer answer(Counter at) const override { return device_.answer(at); }
+  Device& device() override { return device_; }
+  [[nodiscard]] ipc::Report report() const override { return desk_.report(); }
   void stop() override { stopping_ = true; }
 
  private:
@@ -119,6 +121,8 @@ class Daemon final : public Port {
       }
     }
     if (auto windows = std::exchange(output.listen, std::nullopt)) platform_.listen(std::move(*windows));
+    for (ArchiveBatch& batch : std::exchange(output.archive, {})) platform_.archive(std::move(batch));
+    for (const CableMessage& message : std::exchange(output.cable, {})) platform_.send_cable(message);
     if (!output.disk.empty()) {
       status_.counters.disk_requests += output.disk.size();
       for (DiskRequest& request : output.disk) platform_.on_disk_request(request);

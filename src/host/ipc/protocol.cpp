@@ -104,9 +104,33 @@ struct Fields<Answers> {
   static void list(auto& io, auto& v) { io(v.answers); }
 };
 template <>
+struct Fields<Health> {
+  static void list(auto& io, auto& v) {
+    io(v.status, v.reason, v.anchored, v.too_thin, v.disk_failing, v.short_of_copies, v.half_width,
+       v.group_half_width, v.group, v.backlog, v.disk_bytes, v.software, v.roster_version, v.accuses);
+  }
+};
+template <>
+struct Fields<HeardDevice> {
+  static void list(auto& io, auto& v) { io(v.device, v.gateway, v.age, v.health); }
+};
+template <>
+struct Fields<MineReport> {
+  static void list(auto& io, auto& v) { io(v.listening_for, v.archiving, v.gateways_in_touch, v.devices); }
+};
+template <>
+struct Fields<Mine> {
+  static void list(auto& io, auto& v) { io(v.device, v.report); }
+};
+template <>
+struct Fields<UplinkReport> {
+  static void list(auto& io, auto& v) { io(v.gateway, v.hops, v.backlog); }
+};
+template <>
 struct Fields<Report> {
   static void list(auto& io, auto& v) {
-    io(v.device, v.roster_version, v.keeper, v.counters, v.disk_error, v.flags, v.names, v.warnings);
+    io(v.device, v.roster_version, v.keeper, v.counters, v.disk_error, v.flags, v.names, v.warnings,
+       v.uplink);
   }
 };
 template <>

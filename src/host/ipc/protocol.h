@@ -12,6 +12,7 @@
 #include "common/crypto/crypto.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/report.h"
+#include "device/uplink/health.h"
 
 namespace meshtime::ipc {
 
@@ -82,6 +83,9 @@ struct FreeLogs {
   Bytes acknowledgement;  ///< See device/record/receipt.h.
 };
 
+/// Answered by `Mine`.
+struct AskMine {};
+
 struct Stamped {
   std::uint32_t index = 0;  ///< The event's place in its batch.
   std::string error;        ///< Empty if the stamp was issued or found.
@@ -130,9 +134,15 @@ struct Report {
   std::vector<Accusation> flags;  ///< The latest that were raised or cleared, oldest first.
   std::vector<Named> names;       ///< Of the devices that the report mentions, where the roster has one.
   std::vector<std::string> warnings;  ///< What is wrong just now with the network, the feed or the host.
+  UplinkReport uplink;
 
   /// Empty if it has none.
   [[nodiscard]] std::string name_of(DeviceId named) const;
+};
+
+struct Mine {
+  DeviceId device = 0;
+  std::optional<MineReport> report;  ///< Absent unless the device is a gateway.
 };
 
 struct RosterTaken {
@@ -163,9 +173,9 @@ struct Refusal {
 
 /// A message's kind on the wire is its place in these lists, so new ones go at the end.
 using RequestBody = std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs,
-                                 FreeLogs, AskCensus, AnswersAt>;
+                                 FreeLogs, AskCensus, AnswersAt, AskMine>;
 using ReplyBody = std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows,
-                               Freeing, CensusReport, Answers>;
+                               Freeing, CensusReport, Answers, Mine>;
 
 struct Request {
   std::uint64_t tag = 0;  ///< Any number but `kUntagged`; its replies repeat it.

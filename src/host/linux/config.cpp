@@ -10,6 +10,7 @@
 
 #include "common/base/error.h"
 #include "common/base/text.h"
+#include "host/monitor/mine_view.h"
 #include "host/ntp/packet.h"
 #include "host/os/files.h"
 
@@ -112,6 +113,34 @@ bool is_ipv4_multicast(const Address& address) {
          IN_MULTICAST(ntohl(reinterpret_cast<const sockaddr_in*>(address.get())->sin_addr.s_addr));
 }
 
+/// Fills in `listen` and `peers`.
+void read_peers(const Section& section, std::uint16_t port, auto& config) {
+  section.only_with("peers", "listen");
+  section.only_with("listen", "peers");
+  if (section.has("listen")) config.listen = section.address("listen", section.text("listen"), port);
+  for (const std::string& written : section.texts("peers")) {
+    config.peers.push_back(section.address("peers", written, port));
+    if (config.peers.back().storage.ss_family != config.listen->storage.ss_family)
+      section.fail("peers", fmt::format("{} and listen must both be IPv4, or both IPv6", written));
+  }
+}
+
+GatewayConfig read_gateway(const std::optional<Section>& gateway, const std::filesystem::path& folder) {
+  GatewayConfig config{.stated = gateway.has_value(), .archive = folder / "archive"};
+  if (!gateway) return config;
+  if (gateway->has("archive")) config.archive = folder / gateway->text("archive");
+  if (gateway->has("collector_key")) config.collector_key = folder / gateway->text("collector_key");
+  read_peers(*gateway, kCablePort, config);
+  // So that all gateways can share one list.
+  if (config.listen) std::erase(config.peers, *config.listen);
+  return config;
+}
+
+HttpConfig read_http(const Section& http) {
+  return {http.address("listen", http.has("listen") ? http.text("listen") : "127.0.0.1", kHttpPort),
+          http.has("within_us") ? http.number("within_us", 1, 1e9, kMicrosecond) : monitor::kDefaultWithin};
+}
+
 RadioConfig read_radio(const Section& radio) {
   RadioConfig config{.interfaces = radio.texts("interfaces"), .has_floor = radio.flag("has_floor")};
   for (const std::string& name : config.interfaces) {
@@ -130,17 +159,9 @@ RadioConfig read_radio(const Section& radio) {
     radio.fail("timestamps", R"(timestamps must be "kernel" or "hardware")");
   }
 
-  radio.only_with("peers", "listen");
-  radio.only_with("listen", "peers");
-  if (radio.has("listen")) config.listen = radio.address("listen", radio.text("listen"), kMeshPort);
-  for (const std::string& written : radio.texts("peers")) {
-    const Address peer = radio.address("peers", written, kMeshPort);
-    if (peer.storage.ss_family != config.listen->storage.ss_family) {
-      radio.fail("peers", fmt::format("{} and listen must both be IPv4, or both IPv6", written));
-    }
-    if (peer == *config.listen) radio.fail("peers", fmt::format("{} is this device's own address", written));
-    config.peers.push_back(peer);
-  }
+  read_peers(radio, kMeshPort, config);
+  if (config.listen && std::count(config.peers.begin(), config.peers.end(), *config.listen) > 0)
+    radio.fail("peers", fmt::format("{} is this device's own address", config.listen->text()));
   if (config.interfaces.empty() && config.peers.empty()) {
     radio.fail("interfaces", "[radio] must name interfaces, or listen and peers");
   }
@@ -175,7 +196,8 @@ toml::table parse(const std::filesystem::path& file) {
 
 Config load_config(const std::filesystem::path& file) {
   const toml::table table = parse(file);
-  const Section top(table, file.string(), {"folder", "host_slew_ppm", "radio", "anchor", "ntp_server"});
+  const Section top(table, file.string(),
+                    {"folder", "host_slew_ppm", "radio", "anchor", "ntp_server", "gateway", "http"});
   Config config{.folder = std::filesystem::absolute(file).parent_path() / top.text("folder")};
   if (top.has("host_slew_ppm")) config.host_slew_ppb = top.number("host_slew_ppm", 1, 500'000, kPpm);
 
@@ -188,6 +210,9 @@ Config load_config(const std::filesystem::path& file) {
   if (const auto server = top.section("ntp_server", {"listen"})) {
     config.ntp_listen = server->address("listen", server->text("listen"), ntp::kPort);
   }
+  config.gateway =
+      read_gateway(top.section("gateway", {"archive", "collector_key", "listen", "peers"}), config.folder);
+  if (const auto http = top.section("http", {"listen", "within_us"})) config.http = read_http(*http);
   return config;
 }
 

@@ -12,6 +12,8 @@
 namespace meshtime {
 
 inline constexpr std::uint16_t kMeshPort = 7623;
+inline constexpr std::uint16_t kCablePort = 7624;
+inline constexpr std::uint16_t kHttpPort = 7625;
 
 struct RadioConfig {
   std::vector<std::string> interfaces;
@@ -28,6 +30,19 @@ struct NtpAnchorConfig {
   Nanos poll = kSecond;
 };
 
+struct GatewayConfig {
+  bool stated = false;  ///< The file has the table. A gateway works without it too.
+  std::filesystem::path archive;
+  std::optional<std::filesystem::path> collector_key;
+  std::optional<Address> listen;
+  std::vector<Address> peers;
+};
+
+struct HttpConfig {
+  Address listen;
+  Nanos within = 0;  ///< A wider half-width needs attention.
+};
+
 struct Config {
   std::filesystem::path folder;
   std::int64_t host_slew_ppb = kKernelSlewPpb;
@@ -35,6 +50,8 @@ struct Config {
   std::optional<NtpAnchorConfig> ntp_anchor;
   std::optional<std::filesystem::path> feed_socket;
   std::optional<Address> ntp_listen;
+  GatewayConfig gateway;
+  std::optional<HttpConfig> http;
 };
 
 /// Throws BadInput, which names the file, the line and the cause.

@@ -4,6 +4,8 @@
 #include "common/utc/utc.h"
 #include "host/daemon/serve.h"
 #include "host/linux/feed_socket.h"
+#include "host/linux/gateway_service.h"
+#include "host/linux/http_service.h"
 #include "host/linux/notify.h"
 #include "host/linux/ntp_services.h"
 #include "host/linux/udp_radio.h"
@@ -16,10 +18,13 @@ namespace {
 class LinuxHost final : public Platform {
  public:
   explicit LinuxHost(const Config& config)
-      : wall_(config.host_slew_ppb), radio_(add<UdpRadio>(config.radio, oscillator_, wall_)) {
+      : wall_(config.host_slew_ppb),
+        radio_(add<UdpRadio>(config.radio, oscillator_, wall_)),
+        gateway_(add<GatewayService>(config.gateway, *this)) {
     if (config.ntp_anchor) add<NtpAnchor>(*config.ntp_anchor, oscillator_, wall_);
     if (config.feed_socket) add<FeedSocket>(*config.feed_socket, oscillator_, wall_);
     if (config.ntp_listen) add<NtpServer>(*config.ntp_listen, oscillator_, wall_);
+    if (config.http) add<HttpService>(*config.http, *this);
     add<Notifier>();
   }
 
@@ -41,6 +46,9 @@ class LinuxHost final : public Platform {
     oscillator_.now();  // Throws rather than speak for a counter that has slept.
     radio_.send(frame);
   }
+
+  void archive(ArchiveBatch&& batch) override { gateway_.archive(std::move(batch)); }
+  void send_cable(const CableMessage& message) override { gateway_.send(message); }
 
   [[nodiscard]] HostTime next_wake() const override {
     HostTime next = HostTime::never();
@@ -64,6 +72,7 @@ class LinuxHost final : public Platform {
   ForeignClock wall_;
   std::vector<std::unique_ptr<Service>> services_;
   UdpRadio& radio_;
+  GatewayService& gateway_;
 };
 
 }  // namespace

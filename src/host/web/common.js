@@ -93,14 +93,14 @@ function showVerdict(healthy, sentences) {
 }
 
 /**
- * Fetches JSON twice a second for ever. When the server has given no news for five seconds, whether it is
+ * Fetches JSON again and again for ever. When the server has given no news for five seconds, whether it is
  * gone or hung, the element `link` says so and the page is greyed.
  * @template State
  * @param {() => string} url
  * @param {(state: State) => string | null} take Returns what `link` should say, or null if nothing is new.
  */
-async function poll(url, take) {
-  const [pauseMs, patienceMs] = [500, 5000];
+async function poll(url, take, pauseMs = 500) {
+  const patienceMs = 5000;
   const link = byId('link', HTMLElement);
   for (let newsAt = performance.now();; await new Promise((resolve) => setTimeout(resolve, pauseMs))) {
     const request = new AbortController();

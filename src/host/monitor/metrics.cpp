@@ -1,13 +1,13 @@
-#include "metrics.h"
+#include "host/monitor/metrics.h"
 
 #include <fmt/format.h>
 
 #include <cmath>
 #include <limits>
 
-#include "report_text.h"
+#include "host/monitor/terms.h"
 
-namespace meshtime::cli {
+namespace meshtime::monitor {
 namespace {
 
 class MetricList {
@@ -20,6 +20,14 @@ class MetricList {
   template <class Number>
   void sample(std::string_view label_value, Number value) {
     metrics_.back().samples.push_back({std::string(label_value), static_cast<double>(value)});
+  }
+
+  /// A sample about one device of the mine.
+  template <class Number>
+  void sample(const DeviceView& view, Number value, std::string_view problem = {}) {
+    sample(std::to_string(view.device), value);
+    metrics_.back().samples.back().more_labels = {{"name", view.name}};
+    if (!problem.empty()) metrics_.back().samples.back().more_labels.emplace_back("problem", problem);
   }
 
   template <class Number>
@@ -45,8 +53,8 @@ double half_width(const std::optional<Interval<T>>& interval) {
   return interval ? seconds(interval->half_width()) : std::numeric_limits<double>::infinity();
 }
 
-void add_time(MetricList& list, const KeeperReport& keeper) {
-  const Answer& answer = keeper.answer;
+void add_answer(MetricList& list, const Answer& answer, bool up) {
+  list.single("up", up, "1 if the daemon answered.");
   list.family("status", "status", "1 for the device's present status.");
   for (const Status status : {Status::synchronized, Status::holdover, Status::unsynchronized}) {
     list.sample(name(status), status == answer.status);
@@ -55,6 +63,11 @@ void add_time(MetricList& list, const KeeperReport& keeper) {
   list.sample("mine", half_width(answer.interval));
   list.sample("group", half_width(answer.group_interval));
   list.sample("true", half_width(answer.true_interval));
+}
+
+void add_time(MetricList& list, const KeeperReport& keeper) {
+  const Answer& answer = keeper.answer;
+  add_answer(list, answer, true);
   list.family("bound_term_seconds", "term", "The parts of the half-width.");
   if (keeper.terms) {
     for (const Term& term : list_terms(*keeper.terms)) list.sample(term.name, seconds(term.size));
@@ -92,8 +105,8 @@ void add_neighbours(MetricList& list, const std::vector<NeighbourReport>& neighb
 }
 
 void add_counters(MetricList& list, const ipc::Counters& counters) {
-  constexpr std::array<const char*, ipc::kMessageKinds> kKinds = {"beacon", "certificate", "map", "roster",
-                                                                  "record", "uplink"};
+  constexpr std::array<const char*, ipc::kMessageKinds> kKinds = {"beacon", "certificate", "map",
+                                                                  "roster", "record",      "uplink"};
   list.family("sent_frames_total", "kind", "Frames sent.");
   for (std::size_t i = 0; i < kKinds.size(); ++i) list.sample(kKinds[i], counters.sent[i].frames);
   list.family("sent_bytes_total", "kind", "Bytes sent.");
@@ -109,7 +122,72 @@ void add_counters(MetricList& list, const ipc::Counters& counters) {
   list.single("clients_dropped_total", counters.clients_dropped, "Local clients that were cut off.");
 }
 
+void add_uplink(MetricList& list, const UplinkReport& uplink) {
+  list.family("gateway_hops", "", "Hops to the nearest gateway, if one is heard.");
+  if (uplink.gateway) list.sample("", uplink.hops);
+  list.single("backlog_entries", uplink.backlog, "Own entries of stamps that no gateway has signed for.");
+}
+
+void add_devices(MetricList& list, const std::vector<DeviceView>& devices) {
+  list.family("mine_device_problem", "device", "1 for each reason that a device needs attention.");
+  for (const DeviceView& view : devices) {
+    for (const Problem problem : view.problems)
+      list.sample(view, 1, kProblemNames.at(static_cast<std::size_t>(problem)));
+  }
+  const auto each_heard = [&](const char* name, const char* help, auto value) {
+    list.family(name, "device", help);
+    for (const DeviceView& view : devices) {
+      if (view.heard) list.sample(view, value(view));
+    }
+  };
+  each_heard("mine_device_last_heard_seconds", "Since its latest report.",
+             [](const DeviceView& view) { return seconds(view.heard->age); });
+  each_heard("mine_device_half_width_seconds",
+             "Its half-width, rounded up; +Inf if it has none or is silent.", [](const DeviceView& view) {
+               const std::optional<Nanos>& width = view.heard->health.half_width;
+               return width && !view.silent ? seconds(*width) : std::numeric_limits<double>::infinity();
+             });
+  each_heard("mine_device_backlog_entries", "Its entries that wait for a gateway.",
+             [](const DeviceView& view) { return view.heard->health.backlog; });
+  each_heard("mine_device_disk_bytes", "The records and copies on its disk.",
+             [](const DeviceView& view) { return view.heard->health.disk_bytes; });
+}
+
+std::string label_text(std::string_view name, std::string_view value) {
+  std::string text = fmt::format("{}=\"", name);
+  for (const char letter : value) {
+    if (letter == '\\' || letter == '"' || letter == '\n') text += '\\';
+    text += letter == '\n' ? 'n' : letter;
+  }
+  return text + '"';
+}
+
 }  // namespace
+
+std::vector<Metric> metrics_without_daemon() {
+  MetricList list;
+  add_answer(list, {}, false);
+  return list.take();
+}
+
+void add_mine_metrics(std::vector<Metric>& metrics, const MineView& mine) {
+  MetricList list;
+  list.single("mine_healthy", mine.healthy, "1 if nothing in the mine needs attention.");
+  list.single("mine_archiving", mine.archiving, "1 if this gateway can write to its archive.");
+  list.single("mine_gateways_out_of_touch", mine.gateways_out_of_touch.size(),
+              "Other gateways that are not heard over the cable.");
+  list.single("mine_groups", mine.groups, "Groups that the reporting devices are in.");
+  list.single("mine_backlog_entries", mine.backlog, "Entries of stamps that wait for a gateway.");
+  list.family("mine_devices", "status", "Devices, by status.");
+  for (const std::string_view status : {"synchronized", "holdover", "unsynchronized", "silent", "unknown"}) {
+    list.sample(status, std::count_if(mine.devices.begin(), mine.devices.end(),
+                                      [&](const DeviceView& view) { return view.status() == status; }));
+  }
+  list.family("mine_problems", "problem", "Devices that need attention, by reason.");
+  for (std::size_t i = 0; i < kProblemNames.size(); ++i) list.sample(kProblemNames[i], mine.with_problem[i]);
+  add_devices(list, mine.devices);
+  for (Metric& metric : list.take()) metrics.push_back(std::move(metric));
+}
 
 std::vector<Metric> list_metrics(const ipc::Report& report) {
   MetricList list;
@@ -120,6 +198,7 @@ std::vector<Metric> list_metrics(const ipc::Report& report) {
   add_time(list, report.keeper);
   add_neighbours(list, report.keeper.neighbours);
   add_counters(list, report.counters);
+  add_uplink(list, report.uplink);
   return list.take();
 }
 
@@ -130,8 +209,9 @@ std::string to_prometheus(const std::vector<Metric>& metrics) {
     lines.push_back(
         fmt::format("# TYPE {} {}", metric.name, metric.name.ends_with("_total") ? "counter" : "gauge"));
     for (const Metric::Sample& sample : metric.samples) {
-      const std::string labels =
-          metric.label.empty() ? "" : fmt::format("{{{}=\"{}\"}}", metric.label, sample.label_value);
+      std::string labels = metric.label.empty() ? "" : label_text(metric.label, sample.label_value);
+      for (const auto& [name, value] : sample.more_labels) labels.append(",").append(label_text(name, value));
+      if (!labels.empty()) labels = fmt::format("{{{}}}", labels);
       lines.push_back(fmt::format("{}{} {}", metric.name, labels,
                                   std::isinf(sample.value) ? "+Inf" : fmt::to_string(sample.value)));
     }
@@ -139,14 +219,4 @@ std::string to_prometheus(const std::vector<Metric>& metrics) {
   return fmt::to_string(fmt::join(lines, "\n"));
 }
 
-Json to_json(const std::vector<Metric>& metrics) {
-  Json all = Json::object();
-  for (const Metric& metric : metrics) {
-    Json by_label = Json::object();
-    for (const Metric::Sample& sample : metric.samples) by_label.set(sample.label_value, sample.value);
-    all.set(metric.name, metric.label.empty() ? Json(metric.samples.front().value) : by_label);
-  }
-  return all;
-}
-
-}  // namespace meshtime::cli
+}  // namespace meshtime::monitor

@@ -1,0 +1,1 @@
+meshtime_library(gateway mt_daemon mt_inquiry)

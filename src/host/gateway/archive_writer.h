@@ -1,0 +1,50 @@
+// The thread that adds a gateway's batches to an archive, so that timekeeping never waits for it.
+#pragma once
+
+#include <condition_variable>
+#include <filesystem>
+#include <thread>
+
+#include "host/daemon/platform.h"
+#include "host/os/mailbox.h"
+
+namespace meshtime {
+
+/// It tells the device that its cable is up for as long as the archive takes writes, and answers each batch.
+/// For use on the loop's thread.
+class ArchiveWriter {
+ public:
+  /// Batches are refused while this many wait. Their issuers send them again.
+  static constexpr std::size_t kMaxWaiting = 4096;
+
+  /// Hears of each batch once it is durable.
+  using Archived = std::function<void(const ArchiveBatch&)>;
+
+  /// Makes the archive if there is none. Nothing is called once `port` is gone.
+  ArchiveWriter(std::filesystem::path archive, Port& port, Platform& platform, Archived archived = {});
+  ~ArchiveWriter();
+  ArchiveWriter(const ArchiveWriter&) = delete;
+  ArchiveWriter& operator=(const ArchiveWriter&) = delete;
+
+  void add(ArchiveBatch batch);
+
+ private:
+  class Worker;
+
+  void work(const std::string& name);
+  void answer(std::vector<ArchiveBatch> batches, bool durable);
+
+  std::filesystem::path path_;
+  Port& port_;
+  Platform& platform_;
+  Archived archived_;
+  Mailbox mailbox_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<ArchiveBatch> waiting_;
+  RosterPtr roster_;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,39 @@
+// A gateway's cable on a real host: an archive in a folder, and UDP to the other gateways.
+#pragma once
+
+#include <map>
+
+#include "host/gateway/archive_writer.h"
+#include "host/linux/config.h"
+#include "host/linux/service.h"
+
+namespace meshtime {
+
+/// It opens the archive only once the roster makes this device a gateway.
+class GatewayService final : public Service {
+ public:
+  GatewayService(const GatewayConfig& config, Platform& platform);
+
+  void start(Port& port) override;
+  [[nodiscard]] HostTime next_wake() const override;
+  void on_wake() override;
+
+  void archive(ArchiveBatch batch);
+  void send(const CableMessage& message);
+
+ private:
+  void receive();
+
+  GatewayConfig config_;
+  Platform& platform_;
+  Port* port_ = nullptr;
+  std::optional<KeyPair> collector_key_;
+  Descriptor socket_;
+  std::map<DeviceId, Address>
+      addresses_;                     ///< Which of the configured peers each gateway has been heard from.
+  std::uint32_t roster_version_ = 0;  ///< The last that it has looked at.
+  std::optional<ArchiveWriter> writer_;
+  Trouble trouble_{"the cable to other gateways"};
+};
+
+}  // namespace meshtime

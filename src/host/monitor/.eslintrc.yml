@@ -1,0 +1,2 @@
+root: true
+extends: ../web/.eslintrc.yml

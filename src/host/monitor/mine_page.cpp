@@ -1,0 +1,66 @@
+#include "host/monitor/mine_page.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "host/web/html.h"
+
+namespace meshtime {
+
+extern const char* const kMineBody;
+extern const char* const kMineScript;
+
+namespace monitor {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json nanos(const std::optional<Nanos>& span) { return span ? Json(std::to_string(*span)) : Json(); }
+
+Json to_json(const DeviceView& view) {
+  const Health health = view.heard ? view.heard->health : Health{};
+  const auto if_heard = [&](const Json& value) { return view.heard ? value : Json(); };
+  Json problems = Json::array();
+  for (const Problem problem : view.problems)
+    problems.push_back(kProblemNames.at(static_cast<std::size_t>(problem)));
+  return {{"device", view.device},
+          {"name", view.name},
+          {"place", view.place},
+          {"status", view.status()},
+          {"half_width_ns", nanos(view.silent ? std::nullopt : health.half_width)},
+          {"group_half_width_ns", nanos(view.silent ? std::nullopt : health.group_half_width)},
+          {"group", health.group_half_width ? Json(fmt::format("{:04x}", health.group)) : Json()},
+          {"anchored", health.anchored && !view.silent},
+          {"last_heard_s", view.heard ? Json(view.heard->age / kSecond) : Json()},
+          {"flagged_by", view.flagged_by},
+          {"backlog", if_heard(health.backlog)},
+          {"disk_bytes", if_heard(health.disk_bytes)},
+          {"software", if_heard(software_text(health.software))},
+          {"roster_version", if_heard(health.roster_version)},
+          {"problems", problems},
+          {"advice", view.advice}};
+}
+
+}  // namespace
+
+std::string mine_json(const MineView& mine) {
+  Json devices = Json::array();
+  for (const DeviceView& view : mine.devices) devices.push_back(to_json(view));
+  const Json all{{"healthy", mine.healthy},
+                 {"summary", mine.summary},
+                 {"gateway", mine.gateway},
+                 {"archiving", mine.archiving},
+                 {"gateways_out_of_touch", mine.gateways_out_of_touch},
+                 {"groups", mine.groups},
+                 {"backlog", mine.backlog},
+                 {"devices", devices}};
+  return all.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string mine_page(const MineView& mine) {
+  return web::html_page(kMineBody, kMineScript, mine_json(mine));
+}
+
+}  // namespace monitor
+}  // namespace meshtime
