@@ -35,7 +35,11 @@ int main(int argc, char** argv) try {
         ratios[ratios.size() * 99 / 100]);
   }
   for (const std::string& id : traces.failed) fmt::print("not traced: {}\n", id);
-  return right && traces.failed.empty() ? 0 : 1;
+  std::vector<lab::KnownStamp> blast = found.stamps;
+  std::erase_if(blast, [](const lab::KnownStamp& stamp) { return !stamp.burst; });
+  const lab::TraceTally of_blast = lab::trace_stamps(archive, blast, std::stoul(words[3]), threads);
+  fmt::print("{} of {} blast stamps trace in full\n", of_blast.in_full, of_blast.drawn);
+  return right && traces.failed.empty() && of_blast.failed.empty() ? 0 : 1;
 } catch (const std::exception& error) {
   (void)std::fprintf(stderr, "%s\n", error.what());
   return 2;

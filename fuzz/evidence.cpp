@@ -35,10 +35,10 @@ void evidence(ByteView input) {
     ensure_same(std::visit([](const auto& each) { return encode_part(each); }, part->content), input);
     if (const auto* stated = std::get_if<StatedFix>(&part->content)) use_fix(stated->fix);
   });
-  if (const auto trail = decode_trail(input)) {
-    ensure_same(encode_trail(*trail), input);
-    const Freedom freedom = between_devices({}, false, false);
-    for (const TrailLink& link : trail->links) (void)link.crossing.at(link.theirs, freedom);
+  for (const Trail& trail : decode_trails(input)) {
+    for (const TrailLink& link : trail.links) {
+      if (link.crossing) (void)link.crossing->at(link.theirs, between_devices({}, false, false));
+    }
   }
   const CalendarTime calendar{1'800'000'000 * kSecond};
   (void)encode_saved(decode_saved(input, calendar), calendar);

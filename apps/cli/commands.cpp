@@ -8,7 +8,7 @@ void add_stamp_commands(Commands& commands);
 void add_verify_command(Commands& commands);
 void add_explain_command(Commands& commands);
 void add_compare_command(Commands& commands);
-void add_record_commands(Commands& commands);
+void add_trace_command(Commands& commands);
 void add_collect_command(Commands& commands);
 void add_audit_command(Commands& commands);
 void add_archive_commands(Commands& commands);
@@ -26,7 +26,7 @@ Commands all_commands() {
   add_verify_command(commands);
   add_explain_command(commands);
   add_compare_command(commands);
-  add_record_commands(commands);
+  add_trace_command(commands);
   add_collect_command(commands);
   add_audit_command(commands);
   add_archive_commands(commands);

@@ -26,7 +26,7 @@ Recovered recover_stamps(const Archive& archive, const std::deque<check::StampRo
     if (answer.counter != seen.answer.counter || answer.time != seen.answer.time) continue;
     if (!event.reconciled && answer.interval != seen.answer.interval) continue;
     if (answer.true_interval && !answer.true_interval->contains({seen.true_ns})) ++found.off_true_time;
-    found.stamps.push_back({std::move(event), seen.true_ns, seen.component});
+    found.stamps.push_back({std::move(event), seen.true_ns, seen.component, row.mapped()->burst});
   }
   std::sort(found.stamps.begin(), found.stamps.end(), [](const KnownStamp& a, const KnownStamp& b) {
     return std::tie(a.true_ns, a.event.id) < std::tie(b.true_ns, b.event.id);
@@ -81,13 +81,14 @@ TraceTally trace_stamps(const Archive& archive, const std::vector<KnownStamp>& s
       const StampId& id = drawn[each]->event.id;
       const std::vector<Strand> strands = tracer.trace(decode_record(archive.record(id)));
       const std::lock_guard lock(mutex);
-      if (traced_in_full(strands)) {
+      const TraceVerdict verdict = verdict_of(strands);
+      if (verdict == TraceVerdict::traced) {
         ++tally.in_full;
       } else {
-        tally.failed.push_back(to_string(id));
+        tally.failed.push_back(to_string(id) + ": " + std::string(name(verdict)));
       }
       if (std::any_of(strands.begin(), strands.end(),
-                      [](const Strand& strand) { return strand.by_witnesses; }))
+                      [](const Strand& strand) { return strand.by_witnesses(); }))
         ++tally.by_witnesses;
       for (const Strand& strand : strands) {
         tally.most_hops = std::max(tally.most_hops, strand.hops.size());

@@ -13,6 +13,7 @@ struct KnownStamp {
   inquiry::Event event;  ///< With the archive's notes applied.
   Nanos true_ns = 0;
   std::uint32_t component = 0;
+  bool burst = false;
 };
 
 struct Recovered {

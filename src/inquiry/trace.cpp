@@ -1,155 +1,137 @@
 #include "inquiry/trace.h"
 
-#include "device/bounds/timeline.h"
-
 namespace meshtime::inquiry {
 namespace {
 
-constexpr std::size_t kRoundsKept = 12;
-/// How many rounds to try before the instant, and after it, for one in which the source could be reached.
-constexpr std::size_t kRoundsBack = 5;
-constexpr std::size_t kRoundsAhead = 2;
+constexpr std::size_t kRoundsKept = 24;
+/// How many rounds to try before the instant, and after it, for one in which the source could be reached. A
+/// device that loses its power loses the trails of its last few minutes.
+constexpr std::int64_t kRoundsBack = 20;
+constexpr std::int64_t kRoundsAhead = 3;
+/// No group's time runs faster or slower than a sound member's counter by this much.
+constexpr std::int64_t kGroupRatePpb = 1'000 * kPpm;
 
-/// With no certificate, the one ruler is true time.
-std::optional<Interval<Nanos>> time_of(const Footing& footing, const RulerBounds& rulers) {
-  if (footing.certificate == nullptr) return rulers[0];
-  const auto time = mesh_bounds(*footing.certificate, rulers, footing.fix->view.rules);
-  return time ? std::optional(Interval<Nanos>{time->earliest.ns, time->latest.ns}) : std::nullopt;
+Interval<Nanos> carry_to(const std::vector<Sample>& samples, Interval<Nanos> counters,
+                         const Freedom& freedom) {
+  const auto [first, last] = std::minmax_element(samples.begin(), samples.end(),
+                                                 [](const Sample& a, const Sample& b) { return a.x < b.x; });
+  const auto baseline = first->x < last->x ? std::optional(*first) : std::nullopt;
+  return {project(Side::lower, *last, baseline, counters.earliest, freedom),
+          project(Side::upper, *last, baseline, counters.latest, freedom)};
 }
 
-/// Makes a claim say only these bounds.
-void restate(Claim& claim, const Viewpoint& view, const RulerBounds& rulers) {
-  RulerClaims claims;
-  for (std::size_t r = 0; r < view.rulers(); ++r) {
-    if (const auto& bounds = rulers[r]; bounds && RulerClaim::fits(*bounds)) claims[r] = RulerClaim{*bounds};
-  }
-  claim.followed = DatumClaim{view.subject, claims};
-  claim.former.reset();
-  claim.truth = view.charter ? std::nullopt : claims[0];
+/// Whether the group time that a member logged itself can be squared with `stated`, at that value of its
+/// counter.
+bool squares_with(const Answer& said, Interval<Nanos> counter, Interval<Nanos> stated) {
+  if (!said.group_interval || !RulerClaim::fits(counter)) return true;
+  const Interval<Nanos> time{said.group_interval->earliest.ns, said.group_interval->latest.ns};
+  const auto at = [&](Nanos x) {
+    return carry(time, {said.counter.ns, said.counter.ns}, std::nullopt, x, {.slope_ppb = kGroupRatePpb});
+  };
+  return stated.overlaps({at(counter.earliest).earliest, at(counter.latest).latest});
 }
 
 }  // namespace
 
-bool traced_in_full(const std::vector<Strand>& strands) {
-  const auto agrees = [](const Strand& strand) { return strand.agrees(); };
-  const auto passes = [](const Strand& strand) {
-    return strand.agrees() || (!strand.required && !strand.traced);
-  };
-  return std::any_of(strands.begin(), strands.end(), agrees) &&
-         std::all_of(strands.begin(), strands.end(), passes);
+TraceVerdict verdict_of(const std::vector<Strand>& strands) {
+  if (std::ranges::any_of(strands, &Strand::contradicts)) return TraceVerdict::contradicted;
+  const auto passes = [](const Strand& strand) { return strand.agrees() || !strand.required; };
+  return std::ranges::any_of(strands, &Strand::agrees) && std::ranges::all_of(strands, passes)
+             ? TraceVerdict::traced
+             : TraceVerdict::not_enough_evidence;
+}
+
+std::string_view name(TraceVerdict verdict) {
+  constexpr std::array<std::string_view, 3> kNames{"traced", "not enough evidence", "contradicted"};
+  return kNames.at(static_cast<std::size_t>(verdict));
 }
 
 std::vector<Strand> Tracer::trace(const Record& record) {
   const Answer& answer = record.stamp().answer;
-  const std::vector<PartPtr> parts = verifier_.open_parts(record.entry, record.index);
-  const Grounds grounds =
-      grounds_of(parts, {record.entry.log.device, answer.boot, answer.counter, answer.time});
+  const Member issuer{record.entry.log.device, answer.boot};
+  const auto logged = book_.round_at(issuer, answer.counter);
   std::vector<Strand> strands;
-  const bool own_group = answer.group_interval && grounds.group.certificate != grounds.mine.certificate;
-  if (answer.interval) {
-    strands.push_back(follow(Traced::mine, grounds.mine, answer.counter));
-    strands.back().required = answer.status == Status::synchronized || !own_group;
-  }
-  if (own_group) strands.push_back(follow(Traced::group, grounds.group, answer.counter));
-  if (answer.true_interval) {
-    strands.push_back(follow(Traced::true_time, {nullptr, grounds.truth}, answer.counter));
-    strands.back().required = answer.anchored;
+  for (const Source& source : sources_of(record, verifier_)) {
+    const Nanos stated = source.time_of(source.stated).value_or(Interval<Nanos>{}).middle();
+    const std::int64_t stated_round = divide_down(stated, kTrailGap);
+    strands.push_back(follow(source, issuer, answer.counter, logged.value_or(stated_round)));
+    if (!strands.back().traced && !strands.back().at_odds && logged.value_or(stated_round) != stated_round)
+      strands.back() = follow(source, issuer, answer.counter, stated_round);
   }
   return strands;
 }
 
-Strand Tracer::follow(Traced scale, const Footing& footing, Counter reading) {
-  const Fix& fix = *footing.fix;
-  Strand strand{.scale = scale,
-                .stated = time_of(footing, fix.at_reading(reading)).value_or(Interval<Nanos>{})};
-  const Interval<Nanos> counters{reading.ns, reading.ns + fix.view.rules.ratings.tick_ns};
-  Reach found = reach(fix.view.self, fix.view, counters, reading.ns);
-  // A fix that nothing has renewed dates from when the source could last be reached.
-  if (!time_of(footing, found.rulers) && reading.ns - fix.at > kTrailGap)
-    found = reach(fix.view.self, fix.view, counters, fix.at);
-  if (!time_of(footing, found.rulers)) {
-    found = reach_by_witnesses(fix, reading);
-    strand.by_witnesses = true;
+Strand Tracer::follow(const Source& source, const Member& issuer, Counter reading, std::int64_t last_round) {
+  const Origin& origin = source.origin;
+  Strand strand{source.scale, source.required, source.time_of(source.stated).value_or(Interval<Nanos>{})};
+  Reach reach;
+  const auto search = [&](std::int64_t from, std::int64_t step, std::int64_t count) {
+    for (std::int64_t each = 0; each < count; ++each) {
+      if (sample(from + each * step, origin, issuer, reach, strand)) return std::optional(from + each * step);
+    }
+    return std::optional<std::int64_t>();
+  };
+  auto before = search(last_round, -1, kRoundsBack);
+  // A survey that nothing has renewed dates from when the source could last be reached.
+  if (const std::int64_t age = (reading - source.surveyed) / kTrailGap; !before && age >= kRoundsBack / 2)
+    before = search(last_round - age, -1, kRoundsBack / 2);
+  // With nothing after the stamp, a second round before it gives the rate.
+  if (!search(last_round + 1, 1, kRoundsAhead) && before) search(*before - 2, -1, 2);
+
+  const MineRules& rules = archive_.roster()->rules();
+  const bool vehicle = archive_.roster()->entry(issuer.device).value_or(RosterEntry{}).vehicle;
+  const Interval<Nanos> counters{reading.ns, reading.ns + rules.ratings.tick_ns};
+  RulerBounds rulers;
+  int at_odds = 0;
+  for (std::size_t r = 0; r < origin.rulers(); ++r) {
+    if (reach.samples.at(r).empty() && !origin.is_ruler(r, issuer)) continue;
+    const Interval<Nanos> ruler =
+        rulers[r].emplace(origin.is_ruler(r, issuer) ? counters
+                                                     : carry_to(reach.samples.at(r), counters,
+                                                                origin.freedom(rules.ratings, vehicle)));
+    const auto squares = [&](const Answer& said) { return squares_with(said, ruler, strand.stated); };
+    if (ruler.width() < 0) {
+      rulers[r].reset();
+    } else if (!ruler.overlaps(source.stated[r].value_or(ruler)) ||
+               !std::ranges::all_of(reach.members_said.at(r), squares)) {
+      ++at_odds;
+    }
   }
-  strand.traced = time_of(footing, found.rulers);
-  if (!strand.traced) return {.scale = scale, .stated = strand.stated};
-  strand.hops = std::move(found.hops);
-  strand.trails = found.trails;
+  // Over a few minutes, two members may be faulty in turn.
+  strand.at_odds = at_odds > 2 * rules.tolerated_faults;
+  strand.traced = source.time_of(rulers);
   return strand;
 }
 
-Tracer::Reach Tracer::reach(const Member& member, const Viewpoint& view, Interval<Nanos> counters,
-                            Nanos hint) {
-  StoredRows volume = archive_.volume(member.device);
-  Reach found;
-  std::array<std::vector<Sample>, kMaxMembers> samples;
-  for (const Side side : {Side::lower, Side::upper}) {
-    for (const auto& [counter, seq] :
-         trails_beside(volume, member, hint, side, side == Side::lower ? kRoundsBack : kRoundsAhead)) {
-      Round& round = round_of(member, seq);
-      std::size_t reached = 0;
-      for (std::size_t r = 0; r < view.rulers(); ++r) {
-        const auto sample = round.bounds(member, view, r);
-        if (!sample) continue;
-        ++reached;
-        samples.at(r).push_back(*sample);
-        if (!found.hops.empty()) continue;
-        found.hops = round.path(member, view, r);
-        found.trails = round.size();
-      }
-      if (reached + members_trimmed(view.rulers(), view.rules.tolerated_faults) >= view.rulers()) break;
-    }
+bool Tracer::sample(std::int64_t number, const Origin& origin, const Member& issuer, Reach& reach,
+                    Strand& strand) {
+  Round& round = round_of(number);
+  std::size_t reached = 0;
+  for (std::size_t r = 0; r < origin.rulers(); ++r) {
+    const auto found = round.bounds(issuer, origin, r);
+    if (!found) continue;
+    ++reached;
+    reach.samples.at(r).push_back(*found);
+    const auto said = origin.members.empty() ? std::nullopt : round.answer_of(origin.members[r]);
+    if (said && said->group == origin.group) reach.members_said.at(r).push_back(*said);
+    if (!strand.hops.empty()) continue;
+    strand.hops = round.path(issuer, origin, r);
+    strand.trails = round.size();
   }
-  Viewpoint own = view;
-  own.vehicle = member == view.self && view.vehicle;
-  for (std::size_t r = 0; r < view.rulers(); ++r) {
-    const std::vector<Sample>& known = samples.at(r);
-    if (view.is_ruler(r, member)) {
-      found.rulers[r] = counters;
-    } else if (!known.empty()) {
-      // The first is the nearest before the instant, and the last is after it.
-      const auto baseline = known.front().x < known.back().x ? std::optional(known.front()) : std::nullopt;
-      const Sample& latest = baseline ? known.back() : known.front();
-      found.rulers[r] = {project(Side::lower, latest, baseline, counters.earliest, own.freedom()),
-                         project(Side::upper, latest, baseline, counters.latest, own.freedom())};
-    }
-  }
-  return found;
+  const bool one_to_spare = origin.rulers() == kMaxMembers && archive_.roster()->rules().tolerated_faults > 0;
+  return reached + (one_to_spare ? 1 : 0) >= origin.rulers();
 }
 
-/// Traces each witness to the instant of its claim, and makes the last hop over the record's own links.
-Tracer::Reach Tracer::reach_by_witnesses(Fix fix, Counter reading) {
-  Reach found;
-  Nanos link = 0;
-  fix.baselines = {};
-  for (Witness& witness : fix.witnesses) {
-    Claim& claim = witness.statement.claim;
-    Reach theirs = reach({claim.device, claim.boot}, fix.view, {claim.at, claim.at}, claim.at);
-    restate(claim, fix.view, theirs.rulers);
-    witness.rulers = (1U << kMaxMembers) - 1;
-    if (!found.hops.empty()) continue;
-    found = std::move(theirs);
-    link = witness.crossing.at(claim.at, fix.view.link_freedom()).half_width();
-  }
-  fix.bounds = evaluate(fix);
-  found.rulers = fix.at_reading(reading);
-  Hop last{.device = fix.view.self, .link = link};
-  for (const auto& bounds : fix.bounds)
-    last.half_width = std::max(last.half_width, bounds.value_or(Interval<Nanos>{}).half_width());
-  found.hops.push_back(last);
-  return found;
-}
-
-Round& Tracer::round_of(const Member& member, Seq seq) {
-  const auto kept = std::find_if(rounds_.begin(), rounds_.end(),
-                                 [&](const Round& round) { return round.holds(member, seq); });
+Round& Tracer::round_of(std::int64_t number) {
+  const auto kept =
+      std::find_if(rounds_.begin(), rounds_.end(), [&](const auto& each) { return each.first == number; });
   if (kept != rounds_.end()) {
     rounds_.splice(rounds_.begin(), rounds_, kept);
   } else {
     if (rounds_.size() == kRoundsKept) rounds_.pop_back();
-    rounds_.emplace_front(archive_, member, seq);
+    rounds_.emplace_front(number, Round(book_.round(number), *archive_.roster()));
   }
-  return rounds_.front();
+  return rounds_.front().second;
 }
 
 }  // namespace meshtime::inquiry

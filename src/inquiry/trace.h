@@ -3,55 +3,60 @@
 
 #include <list>
 
-#include "device/evidence/grounds.h"
-#include "inquiry/round.h"
+#include "inquiry/trace_sources.h"
 
 namespace meshtime::inquiry {
-
-enum class Traced : std::uint8_t { mine, group, true_time };
 
 /// The way from one source to the stamp.
 struct Strand {
   Traced scale = Traced::mine;
-  /// If not, the stamp had only an ageing memory of this source, which may be out of reach.
-  bool required = true;
+  bool required = true;                   ///< See `Source`.
   Interval<Nanos> stated;                 ///< What the record's own evidence gives.
   std::optional<Interval<Nanos>> traced;  ///< Absent if the archive lacks the trails for it.
   std::vector<Hop> hops;                  ///< For one ruler in one round, from the source on.
-  bool by_witnesses = false;  ///< The issuer's own trails are gone, so the last hop is the one in its record.
-  std::size_t trails = 0;     ///< How many signed trails that round had.
+  std::size_t trails = 0;                 ///< How many signed trails that round had.
+  /// Too many of the rulers, or of the members' own trails, are at odds with the record for one liar to
+  /// explain.
+  bool at_odds = false;
 
-  [[nodiscard]] bool agrees() const { return traced && traced->overlaps(stated); }
+  [[nodiscard]] bool contradicts() const { return at_odds || (traced && !traced->overlaps(stated)); }
+  [[nodiscard]] bool agrees() const { return traced && !contradicts(); }
+  /// The issuer's own trail is missing, so the last hop is as its neighbours logged it.
+  [[nodiscard]] bool by_witnesses() const { return !hops.empty() && hops.back().rebuilt; }
 };
 
-/// At least one strand agrees, every required one does, and none disagrees.
-bool traced_in_full(const std::vector<Strand>& strands);
+enum class TraceVerdict : std::uint8_t { traced, not_enough_evidence, contradicted };
+
+/// `traced` if no strand contradicts the stamp, at least one agrees, and every required one does.
+TraceVerdict verdict_of(const std::vector<Strand>& strands);
+std::string_view name(TraceVerdict verdict);
 
 /// Keeps its last few rounds, so records are best traced in order of time. Not thread-safe.
 class Tracer {
  public:
   /// The archive must outlive it.
-  explicit Tracer(const Archive& archive) : archive_(archive), verifier_(archive.roster()) {}
+  explicit Tracer(const Archive& archive) : archive_(archive), verifier_(archive.roster()), book_(archive) {}
 
   /// One strand for each scale that the stamp bounds. The record must have been verified.
   std::vector<Strand> trace(const Record& record);
 
  private:
-  /// Bounds on the rulers from `first` to `last` of a device's counter, and the path of one of them.
+  /// What the rounds around a stamp say of one source.
   struct Reach {
-    RulerBounds rulers;
-    std::vector<Hop> hops;
-    std::size_t trails = 0;
+    std::array<std::vector<Sample>, kMaxMembers>
+        samples;  ///< For each ruler; the nearest before comes first.
+    std::array<std::vector<Answer>, kMaxMembers> members_said;
   };
 
-  Strand follow(Traced scale, const Footing& footing, Counter reading);
-  Reach reach(const Member& member, const Viewpoint& view, Interval<Nanos> counters, Nanos hint);
-  Reach reach_by_witnesses(Fix fix, Counter reading);
-  Round& round_of(const Member& member, Seq seq);
+  Strand follow(const Source& source, const Member& issuer, Counter reading, std::int64_t last_round);
+  /// True if the round reaches enough of the rulers.
+  bool sample(std::int64_t number, const Origin& origin, const Member& issuer, Reach& reach, Strand& strand);
+  Round& round_of(std::int64_t number);
 
   const Archive& archive_;
   Verifier verifier_;
-  std::list<Round> rounds_;  ///< The last used first.
+  TrailBook book_;
+  std::list<std::pair<std::int64_t, Round>> rounds_;  ///< The last used first.
 };
 
 }  // namespace meshtime::inquiry

@@ -92,8 +92,10 @@ std::vector<std::pair<Nanos, Seq>> trails_beside(Rows& volume, const Member& mem
 std::vector<Trail> trails_in(const Entry& entry) {
   std::vector<Trail> trails;
   for (const Note& note : entry.notes) {
-    auto trail = note.kind == NoteKind::trail ? decode_trail(note.body) : std::nullopt;
-    if (trail && trail->answer.boot == entry.log.boot) trails.push_back(std::move(*trail));
+    if (note.kind != NoteKind::trail) continue;
+    for (Trail& trail : decode_trails(note.body)) {
+      if (trail.answer.boot == entry.log.boot) trails.push_back(std::move(trail));
+    }
   }
   return trails;
 }

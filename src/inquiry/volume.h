@@ -37,7 +37,7 @@ std::vector<Checkpoint> checkpoints_of(Rows& volume, const LogId& log);
 /// The places of the trails nearest to a counter value on one side of it, nearest first.
 std::vector<std::pair<Nanos, Seq>> trails_beside(Rows& volume, const Member& member, Nanos counter, Side side,
                                                  std::size_t most);
-/// The trails that an entry holds, of that entry's start.
+/// The trails that an entry holds, if they are of that entry's start.
 std::vector<Trail> trails_in(const Entry& entry);
 /// The first of them.
 std::optional<Trail> trail_in(const Entry& entry);

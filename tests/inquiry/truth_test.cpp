@@ -39,6 +39,14 @@ TEST_F(Inquest, EveryStampVerifiesAndTracesWithDisksGone) {
   EXPECT_LT(traces.widening[traces.widening.size() / 2], 4);
 }
 
+TEST_F(Inquest, TheBlastTracesThoughFourDevicesInARowAreBuried) {
+  const Archive archive = accident.collect(folder.path / "archive", {20, 21, 22, 23});
+  std::vector<lab::KnownStamp> blast = recover(archive).stamps;
+  std::erase_if(blast, [&](const lab::KnownStamp& each) { return !each.burst; });
+  ASSERT_GE(blast.size(), 20U);
+  EXPECT_THAT(lab::trace_stamps(archive, blast, blast.size(), 2).failed, IsEmpty());
+}
+
 TEST_F(Inquest, ATraceExposesAnIssuerThatMovedItsLinks) {
   const lab::Recovered found = recover(accident.archive());
   const auto chosen =
@@ -47,7 +55,10 @@ TEST_F(Inquest, ATraceExposesAnIssuerThatMovedItsLinks) {
       });
   ASSERT_NE(chosen, found.stamps.end());
   Record record = decode_record(accident.archive().record(chosen->event.id));
-  EXPECT_TRUE(traced_in_full(Tracer(accident.archive()).trace(record)));
+  EXPECT_EQ(verdict_of(Tracer(accident.archive()).trace(record)), TraceVerdict::traced);
+  const Archive far_half =
+      accident.collect(folder.path / "far", {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15});
+  EXPECT_EQ(verdict_of(Tracer(far_half).trace(record)), TraceVerdict::not_enough_evidence);
 
   for (SharedBytes& bytes : record.entry.parts) {
     Part part = *open_part(*bytes, *accident.roster);
@@ -64,7 +75,7 @@ TEST_F(Inquest, ATraceExposesAnIssuerThatMovedItsLinks) {
     bytes = std::make_shared<const Bytes>(encode_part(*stated));
   }
   const std::vector<Strand> strands = Tracer(accident.archive()).trace(record);
-  EXPECT_FALSE(traced_in_full(strands));
+  EXPECT_EQ(verdict_of(strands), TraceVerdict::contradicted);
   EXPECT_TRUE(strands.at(0).traced && !strands.at(0).agrees());
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "common/base/answer.h"
@@ -11,12 +12,16 @@ namespace meshtime {
 
 /// Devices leave a trail whenever their group's time passes a multiple of this.
 inline constexpr Nanos kTrailGap = 20 * kSecond;
+inline constexpr std::size_t kMaxTrailLinks = 64;
+inline constexpr std::size_t kMaxTrailsInNote = 64;
 
-/// Bounds on the device's counter when a fixed neighbour's counter was exactly `theirs`.
+/// When a neighbour's counter was exactly `theirs`, the device's was within `when`.
 struct TrailLink {
   Member neighbour;
   Nanos theirs = 0;
-  Crossing crossing;
+  Interval<Nanos> when;
+  /// Version 1 has this in place of `when`, which then follows from the ratings.
+  std::optional<Crossing> crossing;
 };
 
 struct Trail {
@@ -29,7 +34,11 @@ struct Trail {
   std::optional<Pulse> pulse;  ///< Its own feed's latest.
 };
 
+/// The body of a note. Bounds are rounded outward, by about a microsecond. Links past the limit are left out.
 Bytes encode_trail(const Trail& trail);
-std::optional<Trail> decode_trail(ByteView bytes);
+/// Up to `kMaxTrailsInNote` bodies from `encode_trail`, of one start and in order, as one much smaller body.
+Bytes join_trails(std::span<const Bytes> bodies);
+/// Empty if the body is malformed.
+std::vector<Trail> decode_trails(ByteView body);
 
 }  // namespace meshtime

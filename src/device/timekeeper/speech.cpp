@@ -84,7 +84,7 @@ std::optional<Bytes> make_trail(const KeeperState& state, Nanos after, Nanos unt
     if (!trend || !neighbour->link_width || !state.links.neighbourhood().live(*neighbour, instant)) continue;
     const Nanos theirs = trend->at(instant.ns);
     if (const auto crossing = neighbour->link.crossing(theirs))
-      trail.links.push_back({neighbour->member(), theirs, *crossing});
+      trail.links.push_back({neighbour->member(), theirs, crossing->at(theirs, neighbour->link.freedom())});
   }
   return encode_trail(trail);
 }

@@ -23,18 +23,19 @@ Json to_json(const Strand& strand) {
                   .set("device", hop.device.device)
                   .set("half_width_ns", Json::nanos(hop.half_width))
                   .set("link_ns", Json::nanos(hop.link))
-                  .set("seconded_by", hop.second));
+                  .set("seconded_by", hop.second)
+                  .set("rebuilt", hop.rebuilt));
   }
   return Json::object()
       .set("scale", name_of(strand.scale))
       .set("required", strand.required)
-      .set("agrees", strand.traced ? Json(strand.agrees()) : Json())
+      .set("agrees", strand.traced || strand.contradicts() ? Json(strand.agrees()) : Json())
       .set("stated_earliest_ns", Json::nanos(strand.stated.earliest))
       .set("stated_latest_ns", Json::nanos(strand.stated.latest))
       .set("earliest_ns", strand.traced ? Json::nanos(strand.traced->earliest) : Json())
       .set("latest_ns", strand.traced ? Json::nanos(strand.traced->latest) : Json())
       .set("trails", strand.trails)
-      .set("by_witnesses", strand.by_witnesses)
+      .set("by_witnesses", strand.by_witnesses())
       .set("hops", hops);
 }
 
@@ -45,16 +46,19 @@ void print_strand(const Strand& strand, const Exhibits& exhibits) {
     print_row(label, fmt::format("{} +- {}", format_utc(bounds.middle()), format_span(bounds.half_width())));
   };
   show("  Stated", strand.stated);
-  if (!strand.traced) {
-    return print_row("  Traced", strand.required
-                                     ? "NO: the archive lacks the trails of a path"
-                                     : "no: the source was out of reach, and the bound is an ageing memory");
+  if (!strand.traced && !strand.contradicts()) {
+    return print_row("  Traced",
+                     strand.required
+                         ? "no: the archive lacks the trails of a path; collect more devices' disks"
+                         : "no: the source was out of reach, and the bound is an ageing memory");
   }
-  show("  Traced", *strand.traced);
+  if (strand.traced) show("  Traced", *strand.traced);
+  const bool apart = strand.traced && !strand.traced->overlaps(strand.stated);
   print_row("  Verdict", fmt::format("{}, by a round of {} signed trails",
-                                     strand.agrees() ? "they agree" : "THEY DISAGREE", strand.trails));
-  if (strand.by_witnesses)
-    print_row("  Last hop", "from the record itself, as the issuer's trails do not reach");
+                                     strand.agrees() ? "they agree"
+                                     : apart         ? "THEY DISAGREE"
+                                                     : "THE RECORD'S ACCOUNT OF THE DATUM IS FALSE",
+                                     strand.trails));
   for (std::size_t each = 0; each < strand.hops.size(); ++each) {
     const Hop& hop = strand.hops[each];
     const std::string how = hop.feed ? "its own feed"
@@ -62,33 +66,51 @@ void print_strand(const Strand& strand, const Exhibits& exhibits) {
                                 ? "a member of the datum"
                                 : fmt::format("link +- {}{}", format_span(hop.link),
                                               hop.second ? fmt::format(", seconded by {}", *hop.second) : "");
-    print_line(fmt::format("  {:>3}  {:<14} +- {:<9} {}", each, exhibits.describe(hop.device.device),
-                           format_span(hop.half_width), how));
+    print_line(fmt::format("  {:>3}  {:<24} +- {:<9} {}{}", each, exhibits.describe(hop.device.device),
+                           format_span(hop.half_width), how,
+                           hop.rebuilt ? "; from its neighbours' trails" : ""));
   }
+}
+
+std::string_view headline(TraceVerdict verdict, bool states_a_bound) {
+  if (verdict == TraceVerdict::traced)
+    return "TRACED: {} agrees with the bounds recomputed from link samples alone";
+  if (verdict == TraceVerdict::contradicted)
+    return "CONTRADICTED: the mine's signed trails put {} at another time";
+  return states_a_bound
+             ? "NOT ENOUGH EVIDENCE: too few trails are here to trace {}; none of them contradicts it"
+             : "NOT TRACED: {} states no bound, as its issuer was unsynchronized";
 }
 
 int run_trace(const Arguments& arguments) {
   const Exhibits exhibits(arguments);
   const VerifiedRecord record = exhibits.open(arguments.text("RECORD"));
+  const Judgement judgement = exhibits.judge(record);
   const std::vector<Strand> strands = Tracer(*exhibits.archive()).trace(record);
-  const bool full = traced_in_full(strands);
+  const TraceVerdict verdict = verdict_of(strands);
+  const std::string id = to_string(record.id());
   if (arguments.json()) {
     Json all = Json::array();
     for (const Strand& strand : strands) all.push(to_json(strand));
-    print(Json::object().set("id", to_string(record.id())).set("traced", full).set("strands", all));
+    print(exhibits.with_judgement(Json::object()
+                                      .set("id", id)
+                                      .set("traced", verdict == TraceVerdict::traced)
+                                      .set("verdict", name(verdict))
+                                      .set("strands", all),
+                                  judgement));
   } else {
-    print_line(fmt::format("{}: {} {}", full ? "TRACED" : "NOT TRACED", to_string(record.id()),
-                           strands.empty() ? "states no bound, as its issuer was unsynchronized"
-                           : full          ? "agrees with the bounds recomputed from link samples alone"
-                                           : "verifies, but the trails do not bear it out"));
+    print_line(fmt::format(fmt::runtime(headline(verdict, !strands.empty())), id));
+    print_row("Issuer", exhibits.describe(record.entry.log.device));
+    if (!record.stamp().label.empty()) print_row("Label", record.stamp().label);
+    exhibits.print_judgement(judgement);
     for (const Strand& strand : strands) print_strand(strand, exhibits);
   }
-  return full ? kYes : kNo;
+  return verdict == TraceVerdict::traced ? kYes : kNo;
 }
 
 }  // namespace
 
-void add_record_commands(Commands& commands) {
+void add_trace_command(Commands& commands) {
   commands.push_back(
       {"trace", "Follow a stamp hop by hop back to its datum and its anchor",
        with_trust({{"RECORD", Parameter::required, "A record, or its id"},

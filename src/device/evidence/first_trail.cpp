@@ -1,0 +1,57 @@
+#include "device/evidence/first_trail.h"
+
+#include "device/evidence/part.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::uint8_t kTrailVersion = 1;
+constexpr unsigned kAnchored = 1, kHasTime = 2, kHasGroup = 4, kHasTruth = 8, kHasPulse = 16;
+
+template <class T>
+Interval<T> read_interval(Reader& in, Nanos near) {
+  const Wide earliest = Wide{near} + in.zigzag(kMaxTime);
+  const Nanos width = in.natural(kMaxCounter);
+  if (earliest >= -kMaxCounter && earliest <= kMaxTime) {
+    return {{static_cast<Nanos>(earliest)}, {static_cast<Nanos>(earliest) + width}};
+  }
+  in.fail();
+  return {};
+}
+
+}  // namespace
+
+std::optional<Trail> decode_first_trail(ByteView bytes) {
+  Trail trail;
+  Answer& answer = trail.answer;
+  Reader in(bytes);
+  if (in.byte() != kTrailVersion) return std::nullopt;
+  answer.status = static_cast<Status>(in.varint(static_cast<unsigned>(Status::synchronized)));
+  answer.reason = Reason::none;
+  const std::uint64_t flags = in.varint(2 * kHasPulse - 1);
+  answer.anchored = (flags & kAnchored) != 0;
+  answer.boot = in.word<BootId>();
+  answer.counter.ns = in.zigzag(kMaxCounter);
+  trail.group = in.word<GroupId>();
+  trail.round = in.natural(kMaxTime / kTrailGap);
+  const Nanos near = trail.round * kTrailGap;
+  if ((flags & kHasTime) != 0) {
+    const Interval<MeshTime> interval = answer.interval.emplace(read_interval<MeshTime>(in, near));
+    answer.time = interval.earliest + in.natural(interval.width());
+  }
+  if ((flags & kHasGroup) != 0) {
+    answer.group = trail.group;
+    answer.group_interval = read_interval<MeshTime>(in, near);
+  }
+  if ((flags & kHasTruth) != 0) answer.true_interval = read_interval<TrueTime>(in, near);
+  if ((flags & kHasPulse) != 0) trail.pulse = read_pulse(in, answer.counter.ns);
+  trail.links.resize(in.varint(kMaxTrailLinks));
+  for (TrailLink& link : trail.links) {
+    link.neighbour = {.device = static_cast<DeviceId>(in.varint(kMaxDevices)), .boot = in.word<BootId>()};
+    link.theirs = in.zigzag(kMaxCounter);
+    link.crossing = read_crossing(in, link.theirs, answer.counter.ns);
+  }
+  return in.done() ? std::optional(std::move(trail)) : std::nullopt;
+}
+
+}  // namespace meshtime

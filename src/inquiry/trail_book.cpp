@@ -1,0 +1,111 @@
+#include "inquiry/trail_book.h"
+
+#include <set>
+
+namespace meshtime::inquiry {
+namespace {
+
+constexpr std::int64_t kStretch = 8;
+constexpr std::size_t kMaxRoundsKept = 4 * kStretch;
+/// Each look at a journal says how far off the wanted round is, so that the next is much nearer.
+constexpr int kMaxLooks = 6;
+
+std::optional<std::pair<Nanos, Seq>> nearest_trail(Rows& volume, const Member& member, Nanos counter) {
+  auto places = trails_beside(volume, member, counter, Side::lower, 1);
+  if (places.empty()) places = trails_beside(volume, member, counter, Side::upper, 1);
+  return places.empty() ? std::nullopt : std::optional(places[0]);
+}
+
+void keep_sound_links(SignedTrail& trail, const Roster& roster) {
+  std::set<DeviceId> named{trail.member.device};
+  std::vector<TrailLink> sound;
+  for (TrailLink link : trail.links) {
+    const auto other = roster.entry(link.neighbour.device);
+    if (!other || std::abs(link.theirs) > kMaxCounter) continue;
+    if (link.crossing)
+      link.when = link.crossing->at(link.theirs,
+                                    between_devices(roster.rules().ratings, trail.vehicle, other->vehicle));
+    const bool sane =
+        link.when.earliest >= -kMaxCounter && link.when.latest <= kMaxCounter && link.when.width() >= 0;
+    if (sane && named.insert(link.neighbour.device).second)
+      sound.push_back({link.neighbour, link.theirs, link.when});
+  }
+  trail.links = std::move(sound);
+}
+
+}  // namespace
+
+std::vector<SignedTrail> TrailBook::read(Rows& volume, const LogId& log, Seq seq) {
+  const auto entry = volume.entry(log, seq);
+  const auto role = archive_.roster()->entry(log.device);
+  if (!entry || !role || !is_signed(verifier_, *entry)) return {};
+  std::vector<SignedTrail> trails;
+  for (Trail& trail : trails_in(*entry)) {
+    if (trail.group == 0) continue;
+    if (!role->anchor) trail.pulse.reset();
+    trails.push_back({std::move(trail), {log.device, log.boot}, role->vehicle});
+    keep_sound_links(trails.back(), *archive_.roster());
+  }
+  return trails;
+}
+
+std::optional<std::int64_t> TrailBook::round_at(const Member& member, Counter reading) {
+  StoredRows volume = archive_.volume(member.device);
+  for (const Side side : {Side::lower, Side::upper}) {
+    for (const auto& [counter, seq] : trails_beside(volume, member, reading.ns, side, 2)) {
+      for (const SignedTrail& trail : read(volume, {member.device, member.boot, Stream::journal}, seq)) {
+        if (trail.answer.counter.ns == counter)
+          return trail.round + divide_down(reading.ns - counter, kTrailGap);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+const std::vector<SignedTrail>& TrailBook::round(std::int64_t number) {
+  if (!rounds_.contains(number)) {
+    if (rounds_.size() >= kMaxRoundsKept) rounds_.clear();
+    load(divide_down(number, kStretch) * kStretch);
+  }
+  return rounds_[number];
+}
+
+void TrailBook::load(std::int64_t first) {
+  for (std::int64_t number = first; number < first + kStretch; ++number) rounds_[number] = {};
+  for (const DeviceId device : archive_.devices()) {
+    StoredRows volume = archive_.volume(device);
+    for (const LogSpan& span : volume.logs(device)) {
+      if (span.log.stream == Stream::journal) load(volume, span.log, first);
+    }
+  }
+}
+
+void TrailBook::load(Rows& volume, const LogId& log, std::int64_t first) {
+  const Member member{log.device, log.boot};
+  // The counter at the start of the stretch, reckoned back from the last trail.
+  Nanos start = kMaxCounter;
+  for (int look = 0; look < kMaxLooks; ++look) {
+    const auto place = nearest_trail(volume, member, start + kTrailGap * kStretch / 2);
+    const std::vector<SignedTrail> trails =
+        place ? read(volume, log, place->second) : std::vector<SignedTrail>();
+    if (trails.empty()) break;
+    const Wide reckoned = Wide{trails[0].answer.counter.ns} + Wide{first - trails[0].round} * kTrailGap;
+    const Nanos last =
+        std::exchange(start, static_cast<Nanos>(std::clamp<Wide>(reckoned, -kMaxCounter, kMaxCounter)));
+    if (std::abs(start - last) < kTrailGap / 2) break;
+  }
+  std::set<Seq> places;
+  for (const auto& [counter, seq] :
+       trails_beside(volume, member, start - kTrailGap, Side::upper, 2 * kStretch)) {
+    if (counter < start + (kStretch + 1) * kTrailGap) places.insert(seq);
+  }
+  for (const Seq seq : places) {
+    for (SignedTrail& trail : read(volume, log, seq)) {
+      if (trail.round < first || trail.round >= first + kStretch) continue;
+      std::vector<SignedTrail>& round = rounds_[trail.round];
+      if (round.empty() || round.back().member != member) round.push_back(std::move(trail));
+    }
+  }
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,36 @@
+// The soundly signed trails of a whole archive, read a stretch of rounds at a time.
+#pragma once
+
+#include <map>
+
+#include "inquiry/archive.h"
+
+namespace meshtime::inquiry {
+
+/// A trail whose links all have their `when`, and are to other devices of the mine.
+struct SignedTrail : Trail {
+  Member member;
+  bool vehicle = false;
+};
+
+/// Not thread-safe. The archive must outlive it.
+class TrailBook {
+ public:
+  explicit TrailBook(const Archive& archive) : archive_(archive), verifier_(archive.roster()) {}
+
+  /// Every device's trail of that round. Valid until the next call.
+  const std::vector<SignedTrail>& round(std::int64_t number);
+  /// The last round before a counter reading, by that start's own nearest trail.
+  std::optional<std::int64_t> round_at(const Member& member, Counter reading);
+
+ private:
+  std::vector<SignedTrail> read(Rows& volume, const LogId& log, Seq seq);
+  void load(std::int64_t first);
+  void load(Rows& volume, const LogId& log, std::int64_t first);
+
+  const Archive& archive_;
+  Verifier verifier_;
+  std::map<std::int64_t, std::vector<SignedTrail>> rounds_;
+};
+
+}  // namespace meshtime::inquiry
