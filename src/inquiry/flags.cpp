@@ -22,8 +22,9 @@ class JournalFlags {
 
   void take(const Entry& entry) {
     for (const Note& note : entry.notes) {
-      const auto trail = note.kind == NoteKind::trail ? decode_trail(note.body) : std::nullopt;
-      if (trail) pass_time(rough_interval(trail->answer));
+      if (note.kind == NoteKind::trail) {
+        for (const Trail& trail : decode_trails(note.body)) pass_time(rough_interval(trail.answer));
+      }
       const auto logged = note.kind == NoteKind::accusation ? decode_accusation(note.body) : std::nullopt;
       if (!logged || !is_signed(verifier_, entry)) continue;
       const Accusation& accusation = logged->accusation;

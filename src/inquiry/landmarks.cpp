@@ -36,12 +36,14 @@ Landmarks find_landmarks(Rows& volume, const Member& issuer) {
   });
   std::optional<Interval<TrueTime>> last;
   const auto take_trail = [&](const Entry& entry) {
-    const auto trail = trail_in(entry);
-    if (!trail) return;
-    // A feed is heard of well before it is admitted.
-    const auto& truth = trail->answer.true_interval;
-    consider(trail->answer, {entry.log, entry.seq}, truth && (!last || truth->width() < last->width() / 4));
-    last = truth;
+    std::size_t index = 0;
+    for (const Trail& trail : trails_in(entry)) {
+      // A feed is heard of well before it is admitted.
+      const auto& truth = trail.answer.true_interval;
+      consider(trail.answer, {entry.log, entry.seq, index++},
+               truth && (!last || truth->width() < last->width() / 4));
+      last = truth;
+    }
   };
   volume.walk(LogId{issuer.device, issuer.boot, Stream::journal}, {.on_entry = take_trail});
   for (std::vector<Landmark>* each : {&found.mesh, &found.truth}) {

@@ -9,14 +9,19 @@ namespace meshtime::inquiry {
 namespace {
 
 constexpr std::string_view kLabel = "meshtime note 1\n";
+constexpr std::uint8_t kLaterTrail = 1;  ///< No record starts with this.
 
 Answer open_landmark(ByteView bytes, const Member& issuer, Verifier& verifier) {
-  const Record record = decode_record(bytes);
+  Reader in(bytes);
+  const bool later_trail = in.byte() == kLaterTrail;
+  const std::size_t trail = later_trail ? in.varint(kMaxNotes * kMaxTrailsInNote) : 0;
+  const Record record = decode_record(later_trail ? in.rest() : bytes);
   const Entry& entry = record.entry;
   if (Member{entry.log.device, entry.log.boot} != issuer)
     throw NotProven("a note's landmark is from another device or another start");
   (void)verifier.check_signature(entry);
-  if (const auto trail = trail_in(entry); trail && entry.stamps.empty()) return trail->answer;
+  if (const auto trails = trails_in(entry); trail < trails.size() && entry.stamps.empty())
+    return trails[trail].answer;
   if (entry.stamps.empty()) throw NotProven("a note's landmark holds neither a stamp nor a trail");
   verifier.check_stamp(entry, record.index);
   return record.stamp().answer;
@@ -45,6 +50,15 @@ bool narrow_scale(std::optional<Interval<T>> Answer::*scale, Answer& answer,
 }
 
 }  // namespace
+
+Bytes encode_landmark(const Entry& entry, std::size_t index) {
+  if (!entry.stamps.empty() || index == 0) return encode_record(entry, index);
+  Writer out;
+  out.byte(kLaterTrail);
+  out.varint(index);
+  out.raw(encode_record(entry, 0));
+  return out.take();
+}
 
 Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<Bytes>& landmarks,
                 const KeyPair& key) {

@@ -19,7 +19,8 @@ struct OpenNote {
   PublicKey signer{};
 };
 
-/// Each landmark is the record of a stamp, or of a journal's entry that holds a trail.
+/// The stamp of an entry that has this index, or the trail of a journal's entry.
+Bytes encode_landmark(const Entry& entry, std::size_t index);
 Bytes sign_note(const Member& issuer, Interval<Counter> span, const std::vector<Bytes>& landmarks,
                 const KeyPair& key);
 /// Checks the note's signature and its landmarks. Throws NotProven.

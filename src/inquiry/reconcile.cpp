@@ -117,7 +117,7 @@ class Reconciler {
       const StampId& id = scale.landmarks[each].place;
       run.doubted = run.doubted || dossier_.on(id).in_doubt;
       if (const auto entry = volume_.entry(id.log, id.seq))
-        records.push_back(encode_record(*entry, id.index));
+        records.push_back(encode_landmark(*entry, id.index));
     }
     run.signed_note = sign_note(issuer_, run.span, records, key_);
     try {

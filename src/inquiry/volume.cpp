@@ -100,11 +100,6 @@ std::vector<Trail> trails_in(const Entry& entry) {
   return trails;
 }
 
-std::optional<Trail> trail_in(const Entry& entry) {
-  std::vector<Trail> trails = trails_in(entry);
-  return trails.empty() ? std::nullopt : std::optional(std::move(trails[0]));
-}
-
 bool is_signed(const Verifier& verifier, const Entry& entry) {
   try {
     (void)verifier.check_signature(entry);

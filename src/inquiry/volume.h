@@ -12,13 +12,13 @@
 
 namespace meshtime::inquiry {
 
-inline constexpr Table kHeaderTable{'A'};  ///< An excerpt's version and roster.
-inline constexpr Table kDamageTable{'D'};  ///< What a source offered that could not be taken.
-inline constexpr Table kNotesTable{'N'};   ///< An excerpt's notes.
-inline constexpr Table kProofTable{'P'};  ///< An excerpt's proofs, or a seal's items.
-inline constexpr Table kCutTable{'S'};  ///< An excerpt's selection and manifest.
+inline constexpr Table kHeaderTable{'A'};   ///< An excerpt's version and roster.
+inline constexpr Table kDamageTable{'D'};   ///< What a source offered that could not be taken.
+inline constexpr Table kNotesTable{'N'};    ///< An excerpt's notes.
+inline constexpr Table kProofTable{'P'};    ///< An excerpt's proofs, or a seal's items.
+inline constexpr Table kCutTable{'S'};      ///< An excerpt's selection and manifest.
 inline constexpr Table kOwnDiskTable{'W'};  ///< The spans that were read from the issuer's own disk.
-inline constexpr Table kTrailsTable{'T'};  ///< The place of each trail, by its counter.
+inline constexpr Table kTrailsTable{'T'};   ///< The place of each trail, by its counter.
 
 /// A place in a log at which a source held something unusable.
 struct Damage {
@@ -39,8 +39,6 @@ std::vector<std::pair<Nanos, Seq>> trails_beside(Rows& volume, const Member& mem
                                                  std::size_t most);
 /// The trails that an entry holds, if they are of that entry's start.
 std::vector<Trail> trails_in(const Entry& entry);
-/// The first of them.
-std::optional<Trail> trail_in(const Entry& entry);
 
 /// Whether `Verifier::check_signature` passes.
 bool is_signed(const Verifier& verifier, const Entry& entry);
