@@ -1,6 +1,8 @@
 // The targets that read one thing at a time.
 #include "common/base/text.h"
 #include "common/civil/civil.h"
+#include "device/lineage/copy_reply.h"
+#include "device/lineage/log_state.h"
 #include "device/lineage/restore_messages.h"
 #include "device/links/pace.h"
 #include "device/record/accusation.h"
@@ -67,8 +69,11 @@ void messages(ByteView input) {
     ensure_same(std::visit([](const auto& each) { return encode(each); }, *gossip), input);
   }
   (void)open_hop_map(input, roster);
-  Reader in(input);
-  while (const auto item = read_item(in)) (void)encode_item(*item);
+  if (const auto item = decode_item(input)) (void)encode_item(*item);
+  (void)decode_copy_reply(input);
+  (void)read_batch(
+      input, 0, std::nullopt, [](const Tag&) { return std::nullopt; }, roster);
+  (void)decode_log_state(input, true);
   (void)decode_query(input);
   (void)decode_inventory(input);
   (void)decode_fetch(input);

@@ -37,7 +37,7 @@ class Batch {
   bool requeue() {
     for (const auto& [tag, places] : requests_) {
       for (const std::size_t place : places) {
-        if (outcomes_[place].fate == Fate::unknown && events_[place].retry_key) to_send_.push_back(place);
+        if (is_awaited(place) && events_[place].retry_key) to_send_.push_back(place);
       }
     }
     requests_.clear();
@@ -48,12 +48,17 @@ class Batch {
   std::vector<Outcome> finish(const std::string& cause) {
     for (Outcome& outcome : outcomes_) {
       if (outcome.fate == Fate::unsent) outcome.stamp.error = cause + "; the event was not stamped";
-      if (outcome.fate == Fate::unknown) outcome.stamp.error = cause + "; the stamp may have been issued";
+      if (outcome.fate == Fate::unknown && outcome.stamp.error.empty())
+        outcome.stamp.error = cause + "; the stamp may have been issued";
     }
     return std::move(outcomes_);
   }
 
  private:
+  [[nodiscard]] bool is_awaited(std::size_t place) const {
+    return outcomes_[place].fate == Fate::unknown && outcomes_[place].stamp.error.empty();
+  }
+
   void send_some(ipc::Connection& connection) {
     ipc::Stamp request;
     std::vector<std::size_t> places;
@@ -81,7 +86,7 @@ class Batch {
   }
 
   void settle(std::size_t place, ipc::Stamped reply) {
-    if (outcomes_[place].fate != Fate::unknown) return;
+    if (!is_awaited(place)) return;
     outcomes_[place] = outcome_of(std::move(reply));
     --in_flight_;
   }
@@ -97,7 +102,7 @@ class Batch {
 
 Outcome outcome_of(ipc::Stamped reply) {
   if (reply.error.empty()) return {Fate::issued, std::move(reply)};
-  return {Fate::refused, {.error = std::move(reply.error)}};
+  return {reply.in_doubt ? Fate::unknown : Fate::refused, {.error = std::move(reply.error)}};
 }
 
 std::array<std::uint8_t, 16> retry_key(std::string_view name, const Digest& digest) {

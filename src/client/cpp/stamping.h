@@ -16,7 +16,7 @@ enum class Fate : std::uint8_t {
   issued,
   refused,
   unsent,   ///< The daemon never saw the request.
-  unknown,  ///< No reply came. The stamp may have been issued.
+  unknown,  ///< No reply came, or the copies are not yet made. The event may be logged.
 };
 
 struct Outcome {

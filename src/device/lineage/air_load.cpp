@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "device/lineage/tune.h"
+
 namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxRivals = 9;
 constexpr double kSlowest = 8;
 constexpr double kSpan = 275 * kMillisecond;
-constexpr double kGatherPerRival = 34 * kMillisecond;
 /// Two neighbours often stamp together by chance, which calls for only a short wait.
 constexpr double kRivalsByChance = 0.7;
 constexpr double kQuietLoad = 0.2;
@@ -17,7 +18,7 @@ constexpr double kFreeRate = 30;
 constexpr double kGatherPerStamp = 2 * kMillisecond;
 constexpr double kLongestOwnGather = 100 * kMillisecond;
 /// Rounds fail this often on a quiet radio too. Each 2% beyond it counts as a rival.
-constexpr double kUsualFailures = 0.35;
+constexpr double kUsualFailures = 0.6;
 constexpr double kRivalsPerFailureShare = 50;
 /// So many rounds are assumed to have gone well, so that one failure means nothing.
 constexpr double kAssumedRounds = 2;
@@ -35,8 +36,9 @@ double FadingSum::at(Counter now) const {
   return sum_ / (1 + age * (1 + age / 2 * (1 + age / 3)));
 }
 
-AirLoad::AirLoad(const Ratings& ratings)
+AirLoad::AirLoad(const Ratings& ratings, bool on_battery)
     : slowness_(std::min(kSlowest, static_cast<double>(ratings.air_time(125)) / kMillisecond)),
+      on_battery_(on_battery),
       span_(static_cast<Nanos>(std::max(1.0, slowness_) * kSpan)) {}
 
 void AirLoad::on_frame(Nanos air_time, Counter now) {
@@ -59,17 +61,28 @@ double AirLoad::rivals(Counter now) const {
                                    [&](const auto& issuer) { return now - issuer.second < span_; });
   // When the air is at its worst few rivals are heard at all, but this device's own rounds fail.
   const double failures = failed_rounds_.at(now) / (rounds_.at(now) + kAssumedRounds);
-  return std::max(
-      {0.0, static_cast<double>(heard - 1), (failures - kUsualFailures) * kRivalsPerFailureShare});
+  return std::max({0.0, static_cast<double>(heard - 1),
+                   (failures - T("uf", kUsualFailures)) * T("rpf", kRivalsPerFailureShare)});
 }
 
 bool AirLoad::quiet(Counter now) const { return load(now) < kQuietLoad && rivals(now) == 0; }
 
+Counter AirLoad::awake_until() const {
+  const auto kRivalsToStayAwake = static_cast<std::size_t>(T("awk", 4));
+  return issuers_.size() < kRivalsToStayAwake
+             ? Counter{}
+             : (issuers_.end() - static_cast<std::ptrdiff_t>(kRivalsToStayAwake))->second + span_;
+}
+
 Nanos AirLoad::gather_time(Counter now) const {
-  const double own =
-      std::clamp((slowness_ * stamps_.at(now) - kFreeRate) * kGatherPerStamp, 0.0, kLongestOwnGather);
-  return static_cast<Nanos>(slowness_ *
-                            std::max(own, std::max(0.0, rivals(now) - kRivalsByChance) * kGatherPerRival));
+  const double rate = stamps_.at(now);
+  const double own = on_battery_ ? std::clamp((rate - T("brate", 3)) * T("bgat", 20) * kMillisecond, 0.0,
+                                              T("bmax", 120) * kMillisecond)
+                                 : slowness_ * std::clamp((slowness_ * rate - kFreeRate) * kGatherPerStamp,
+                                                          0.0, kLongestOwnGather);
+  const double crowd =
+      slowness_ * std::max(0.0, rivals(now) - T("chance", kRivalsByChance)) * T("gat", 34) * kMillisecond;
+  return static_cast<Nanos>(std::max(own, crowd));
 }
 
 }  // namespace meshtime

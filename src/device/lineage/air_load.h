@@ -26,7 +26,7 @@ class FadingSum {
 /// frames. Past a point that feeds on itself, and takes the beacons with it. Only sending less often helps.
 class AirLoad {
  public:
-  explicit AirLoad(const Ratings& ratings);
+  AirLoad(const Ratings& ratings, bool on_battery);
 
   /// A frame of records, sent or heard, took this much air.
   void on_frame(Nanos air_time, Counter now);
@@ -41,12 +41,17 @@ class AirLoad {
   /// About how many neighbours are competing for the air, beyond the one that does no harm.
   [[nodiscard]] double rivals(Counter now) const;
   [[nodiscard]] bool quiet(Counter now) const;
+  /// While several neighbours stamp at once, every receiver stays on: its windows could not carry them all.
+  [[nodiscard]] Counter awake_until() const;
+  /// Whether the neighbours can be taken to be doing so.
+  [[nodiscard]] bool all_awake(Counter now) const { return now + span_ / 2 < awake_until(); }
   /// The longest that a stamp should wait for others. It is 0 on quiet air.
   [[nodiscard]] Nanos gather_time(Counter now) const;
 
  private:
   /// Of the radio, against 1 Mbit/s. Waits grow with it, and are 0 where air costs nothing.
   double slowness_;
+  bool on_battery_;
   Nanos span_;  ///< How long the air is remembered.
   FadingSum load_{span_};
   FadingSum stamps_{kSecond};

@@ -5,7 +5,7 @@
 namespace meshtime {
 namespace {
 
-constexpr std::size_t kMaxTagged = 6;
+constexpr std::size_t kMaxTagged = 16;
 
 }  // namespace
 
@@ -13,7 +13,7 @@ Context::Context(Identity identity, const TimeSource& source, Counter start)
     : time(source),
       now(start),
       random(~identity.boot),
-      air_load(identity.roster->rules().ratings),
+      air_load(identity.roster->rules().ratings, identity.on_battery),
       identity_(std::move(identity)) {
   set_credentials(identity_.roster, identity_.key);
 }
@@ -42,6 +42,10 @@ SignedItem Context::letter(SignedItem::Kind kind, DeviceId to, ByteView body) co
   SignedItem letter{kind, self(), to, body};
   letter.signature = sign(signed_bytes(letter));
   return letter;
+}
+
+Nanos Context::beacon_period() const {
+  return 1000 * kSecond / std::max<std::int64_t>(1, roster().rules().frames_per_ks);
 }
 
 Blob Context::tagged(const SharedBytes& part) {

@@ -4,28 +4,14 @@
 #include <vector>
 
 #include "common/base/random.h"
+#include "device/lineage/air_load.h"
 #include "device/lineage/disk_queue.h"
 #include "device/lineage/packed_entry.h"
 #include "device/lineage/requests.h"
 #include "device/lineage/send_queue.h"
-#include "device/timekeeper/timekeeper.h"
+#include "device/lineage/time_source.h"
 
 namespace meshtime {
-
-/// What the log needs of the timekeeper, whose header gives the contracts.
-class TimeSource {
- public:
-  virtual ~TimeSource() = default;
-  [[nodiscard]] virtual Answer answer(Counter at) const = 0;
-  [[nodiscard]] virtual std::optional<Answer> answer_for(Member neighbour, Counter their_reading) const = 0;
-  [[nodiscard]] virtual Evidence evidence(Counter at) const = 0;
-  [[nodiscard]] virtual std::vector<NeighbourReport> neighbours(Counter now) const = 0;
-  /// What earlier evidence of this device's gives for the same reading and mesh clock, if anything.
-  [[nodiscard]] virtual std::optional<Answer> rederive(const Answer& answer,
-                                                       const Evidence& evidence) const = 0;
-  /// True for a part that neighbours are likely to have in their own evidence.
-  [[nodiscard]] virtual bool is_common(ByteView part) const = 0;
-};
 
 class Context {
  public:
@@ -36,6 +22,7 @@ class Context {
 
   [[nodiscard]] DeviceId self() const { return identity_.device; }
   [[nodiscard]] BootId boot() const { return identity_.boot; }
+  [[nodiscard]] bool on_battery() const { return identity_.on_battery; }
   [[nodiscard]] const Roster& roster() const { return *identity_.roster; }
   [[nodiscard]] const Scheme& scheme() const { return roster().scheme(); }
   [[nodiscard]] const Ratings& ratings() const { return roster().rules().ratings; }
@@ -47,13 +34,15 @@ class Context {
   /// The result points into `body`.
   [[nodiscard]] SignedItem letter(SignedItem::Kind kind, DeviceId to, ByteView body) const;
 
+  /// About how often a neighbour sends a beacon.
+  [[nodiscard]] Nanos beacon_period() const;
+
   [[nodiscard]] const Blob& terms() const { return terms_; }
   /// A part of this device's own evidence, with its tag.
   Blob tagged(const SharedBytes& part);
   /// A blob that this device has of its own accord: its terms, or a recent certificate.
   std::optional<Blob> find_common(const Tag& tag);
 
-  Counter send(const std::vector<Item>& items) { return air.send(items, ratings(), now); }
   void refuse(std::uint64_t ticket, std::string error) { results.push_back({ticket, std::move(error)}); }
 
   const TimeSource& time;
@@ -63,7 +52,7 @@ class Context {
   Random random;
   DiskQueue disk;
   AirLoad air_load;
-  SendQueue air{air_load};
+  SendQueue air{air_load, time};
   std::vector<StampResult> results;
 
  private:

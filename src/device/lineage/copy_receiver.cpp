@@ -2,129 +2,111 @@
 
 #include <algorithm>
 
-#include "device/lineage/copy_sender.h"
 #include "device/record/testimony.h"
 
 namespace meshtime {
 namespace {
 
-constexpr std::size_t kMaxWorking = 64;
-constexpr std::ptrdiff_t kMaxWorkingEach = 12;
-constexpr std::size_t kMaxLatelySigned = 16;
-constexpr std::size_t kMaxRationed = 64;
-constexpr std::size_t kMaxRowsAtPlace = 16;
-
-std::size_t size_of(const PackedEntry& parcel) {
-  std::size_t bytes = parcel.packed.bytes->size();
-  for (const Blob& blob : parcel.blobs) bytes += blob.bytes->size();
-  return bytes;
-}
+constexpr std::size_t kMaxLookingUp = 256;
 
 }  // namespace
 
-bool CopyReceiver::may_repeat(DeviceId issuer) {
-  if (repeats_.size() >= kMaxRationed && !repeats_.contains(issuer)) repeats_.erase(repeats_.begin());
-  return repeats_.try_emplace(issuer, 10 * kMillisecond, 32).first->second.take(context_.now);
+std::vector<ReceivedEntry> CopyReceiver::read(DeviceId issuer, ByteView batch,
+                                              std::optional<LastEntry> last) {
+  return read_batch(
+      batch, issuer, std::move(last), [&](const Tag& tag) { return context_.find_common(tag); },
+      context_.roster());
 }
 
-void CopyReceiver::on_ask(const AskItem& ask) {
-  const auto named = std::find(ask.holders.begin(), ask.holders.end(), context_.self());
-  if ((named == ask.holders.end() && !ask.holders.empty()) || !context_.is_peer(ask.issuer)) return;
-  const Nanos rank = ask.holders.empty() ? context_.random.below(kMaxAsked) : named - ask.holders.begin();
-  Request request{ask.issuer, ask.entry, rank * receipt_slot(context_.ratings())};
+void CopyReceiver::on_copy(DeviceId issuer, ByteView batch, TransferReceiver::Respond respond) {
+  auto received = read(issuer, batch, last_.of(issuer));
+  if (received.empty()) return respond(std::nullopt);
+  auto& [entry, wants] = received.back();
+  if (wants != 0) return respond(encode_copy_reply(Lacks{wants}));
+  if (!entry || entry->parcel.log.stream != Stream::stamps) return respond(std::nullopt);
+  last_.set(issuer, entry->parcel);
+  const Tag tag = entry->parcel.packed.tag;
+  keep_unless_held(
+      std::move(*entry), true,
+      [this, tag, respond = std::move(respond)](Outcome outcome, const std::optional<Receipt>& receipt) {
+        if (outcome == Outcome::no_room)
+          return respond(encode_copy_reply(NoRoom{context_.sign(no_room_text(tag))}));
+        respond(receipt ? std::optional(encode_copy_reply(*receipt)) : std::nullopt);
+      });
+}
 
-  const auto same = [&](const auto& other) { return other.entry == ask.entry; };
-  if (const auto old = std::find_if(lately_signed_.begin(), lately_signed_.end(), same);
-      old != lately_signed_.end()) {
-    if (may_repeat(ask.issuer)) send_receipt(request, old->receipt);
-    return;
+void CopyReceiver::on_far_copies(DeviceId issuer, ByteView batch, std::function<void(bool kept)> done) {
+  struct Tally {
+    std::size_t left = 1;
+    bool kept = true;
+    std::function<void(bool kept)> done;
+  };
+  const auto tally = std::make_shared<Tally>(Tally{.done = std::move(done)});
+  const auto count = [tally](Outcome outcome, const std::optional<Receipt>& /*receipt*/) {
+    tally->kept = tally->kept && outcome == Outcome::kept;
+    if (--tally->left == 0) tally->done(tally->kept);
+  };
+  auto entries = read(issuer, batch, std::nullopt);
+  for (auto& [entry, wants] : entries) {
+    if (!entry) return count(Outcome::busy, std::nullopt);
+    ++tally->left;
+    keep_unless_held(std::move(*entry), false, count);
   }
-  const auto of_issuer = [&](const Request& other) { return other.issuer == ask.issuer; };
-  if (working_.size() >= kMaxWorking || std::any_of(working_.begin(), working_.end(), same) ||
-      std::count_if(working_.begin(), working_.end(), of_issuer) >= kMaxWorkingEach) {
-    return;
-  }
-  if (!context_.disk.failure(context_.now).empty()) return decline(request);
+  count(entries.empty() ? Outcome::busy : Outcome::kept, std::nullopt);
+}
 
-  BlobCache::Gathered found = cache_.gather(ask.issuer, ask.entry);
-  if (found.lacking != 0) {
-    if (!may_repeat(ask.issuer)) return;
-    return context_.air.answer(NeedItem{shorten(ask.entry), context_.self(), found.lacking},
-                               context_.now + request.turn / 3);
+/// A replay must cost no space, and a fork must not replace the first entry.
+void CopyReceiver::keep_unless_held(StoredEntry entry, bool sign, Kept done) {
+  const std::pair place(entry.parcel.log, entry.parcel.seq);
+  const LogState* state = store_.find(place.first);
+  if (state == nullptr || place.second >= state->end) return keep(entry, sign, false, std::move(done));
+  if (looking_up_.size() == kMaxLookingUp || std::count(looking_up_.begin(), looking_up_.end(), place) > 0) {
+    return done(Outcome::busy, std::nullopt);
   }
-  const LogId& log = found.head.log;
-  if (log.device != ask.issuer || log.stream != Stream::stamps) return;
-  auto open = open_entry(std::move(found.packed), std::move(found.blobs), context_.roster());
-  if (!open) return cache_.drop(ask.issuer, ask.entry);
-  request.seq = open->parcel.seq;
+  looking_up_.push_back(place);
+  const auto decide = [this, place, sign, entry = std::move(entry), done = std::move(done)](
+                          Seq seq, const std::optional<StoredEntry>& held) {
+    std::erase(looking_up_, place);
+    if (!held && seq == place.second) store_.mark_damaged(place.first, {seq, seq + 1});
+    if (!held || held->parcel.hash != entry.parcel.hash) return keep(entry, sign, held.has_value(), done);
+    for (const Receipt& receipt : held->receipts) {
+      if (receipt.holder == context_.self()) return done(Outcome::kept, receipt);
+    }
+    if (sign) return keep(entry, sign, false, done);
+    done(Outcome::kept, std::nullopt);
+  };
+  store_.load(place.first, {place.second, place.second + 1}, Check::signature, decide);
+}
+
+void CopyReceiver::keep(const StoredEntry& entry, bool sign, bool fork, Kept done) {
+  const auto decline = [this](const Kept& tell) {
+    ++declined_;
+    last_declined_ = context_.now;
+    tell(Outcome::no_room, std::nullopt);
+  };
+  if (!context_.disk.failure(context_.now).empty() || !store_.has_room(entry.parcel)) return decline(done);
+  const auto receipt = sign ? std::optional(sign_for(entry)) : std::nullopt;
+  store_.put(entry.parcel, fork, receipt_rows(receipt ? std::vector{*receipt} : entry.receipts),
+             [decline, receipt, done = std::move(done)](DiskResult& result) {
+               if (!result.error.empty()) return decline(done);
+               done(Outcome::kept, receipt);
+             });
+}
+
+Receipt CopyReceiver::sign_for(const OpenedEntry& open) const {
+  const LogId& log = open.parcel.log;
   const auto answer_for = [&](Counter reading) {
     return context_.head_confirmed ? context_.time.answer_for({log.device, log.boot}, reading) : std::nullopt;
   };
   const Answer now = context_.time.answer(context_.now);
-  request.receipt = testify(open->entry, open->parcel.hash, context_.self(),
+  Receipt receipt = testify(open.entry, open.parcel.hash, context_.self(),
                             context_.head_confirmed ? now : withheld(now), answer_for);
-  store_unless_held(request, std::move(open->parcel));
-}
-
-void CopyReceiver::store_unless_held(const Request& request, PackedEntry parcel) {
-  const LogState* state = store_.find(parcel.log);
-  if (state == nullptr || parcel.seq >= state->end) return store(request, parcel, false);
-  if (!may_repeat(request.issuer)) return;
-
-  // A late copy, a replay or a fork. A replay must cost no space, and a fork must not replace the first
-  // entry.
-  working_.push_back(request);
-  const KeyRange place = place_range(parcel.log, parcel.seq, parcel.seq + 1, kMaxRowsAtPlace);
-  context_.disk.read({place}, [this, request, parcel = std::move(parcel)](DiskResult& result) {
-    finish(request);
-    if (!result.error.empty() || result.rows.empty() || result.rows[0].size() == kMaxRowsAtPlace) {
-      return decline(request);
-    }
-    for (const Row& row : result.rows[0]) {
-      const bool is_receipt = parse_place(row.key).value_or(RowPlace{}).kind == RowPlace::Kind::receipt;
-      const auto receipt = is_receipt ? decode_receipt(row.value) : std::nullopt;
-      if (receipt && receipt->hash == parcel.hash) return send_receipt(request, *receipt);
-    }
-    const auto rival = [&](const Request& other) {
-      return other.issuer == request.issuer && other.seq == request.seq;
-    };
-    store(request, parcel, !result.rows[0].empty() || std::any_of(working_.begin(), working_.end(), rival));
-  });
-}
-
-void CopyReceiver::store(const Request& request, const PackedEntry& parcel, bool fork) {
-  if (store_.is_freeing(parcel.log)) return;
-  if (!store_.has_room(parcel.log, size_of(parcel))) return decline(request);
-  Receipt receipt = request.receipt;
   receipt.signature = context_.sign(signed_bytes(receipt));
-
-  working_.push_back(request);
-  store_.put(parcel, fork, {{receipt_key(receipt), encode_receipt(receipt)}},
-             [this, request, receipt](DiskResult& result) {
-               finish(request);
-               if (!result.error.empty()) return decline(request);
-               if (lately_signed_.size() == kMaxLatelySigned) lately_signed_.erase(lately_signed_.begin());
-               lately_signed_.push_back({request.entry, receipt});
-               send_receipt(request, receipt);
-             });
+  return receipt;
 }
 
-void CopyReceiver::finish(const Request& request) {
-  std::erase_if(working_, [&](const Request& other) { return other.entry == request.entry; });
-}
-
-void CopyReceiver::send_receipt(const Request& request, const Receipt& receipt) {
-  context_.air.answer(ReceiptItem{shorten(request.entry), receipt}, context_.now + request.turn);
-}
-
-void CopyReceiver::decline(const Request& request) {
-  if (!may_repeat(request.issuer)) return;
-  context_.air.answer(context_.letter(SignedItem::Kind::decline, request.issuer, request.entry),
-                      context_.now + request.turn);
-}
-
-void CopyReceiver::on_checkpoint(const CheckpointItem& item) {
-  const auto checkpoint = decode_checkpoint(item.bytes);
+void CopyReceiver::on_checkpoint(ByteView bytes) {
+  const auto checkpoint = decode_checkpoint(bytes);
   const LogState* state = checkpoint ? store_.find(checkpoint->log) : nullptr;
   if (state == nullptr || checkpoint->size <= state->checkpoint || !checkpoints_.take(context_.now)) return;
   if (verify_checkpoint(*checkpoint, context_.roster())) store_.keep(*checkpoint);

@@ -1,52 +1,48 @@
-// Holds copies of neighbours' entries, and signs for them.
+// Holds copies of other devices' entries, and signs for them.
 #pragma once
 
-#include <map>
 #include <vector>
 
 #include "common/base/allowance.h"
-#include "device/lineage/blob_cache.h"
+#include "device/lineage/copy_reply.h"
+#include "device/lineage/last_entries.h"
 #include "device/lineage/log_store.h"
+#include "device/lineage/transfer_receiver.h"
 
 namespace meshtime {
 
 class CopyReceiver {
  public:
-  CopyReceiver(Context& context, LogStore& store, BlobCache& cache)
-      : context_(context), store_(store), cache_(cache) {}
+  CopyReceiver(Context& context, LogStore& store) : context_(context), store_(store) {}
 
-  void on_ask(const AskItem& ask);
-  void on_checkpoint(const CheckpointItem& item);
+  /// A neighbour asks for a receipt for an entry of its own.
+  void on_copy(DeviceId issuer, ByteView batch, TransferReceiver::Respond respond);
+  /// A device further away asks for a batch of its entries to be kept. `done` hears whether all are on the
+  /// disk.
+  void on_far_copies(DeviceId issuer, ByteView batch, std::function<void(bool kept)> done);
+  void on_checkpoint(ByteView bytes);
+
+  /// The entries turned away for lack of room, and when the last was.
+  [[nodiscard]] std::uint64_t declined() const { return declined_; }
+  [[nodiscard]] std::optional<Counter> last_declined() const { return last_declined_; }
 
  private:
-  /// One request to hold an entry.
-  struct Request {
-    DeviceId issuer = 0;
-    Tag entry{};
-    Nanos turn = 0;  ///< How long the answer waits, to let the holders named earlier speak.
-    Seq seq = 0;
-    Receipt receipt;  ///< Not yet signed.
-  };
-  struct Signed {
-    Tag entry{};
-    Receipt receipt;
-  };
+  enum class Outcome : std::uint8_t { kept, no_room, busy };
+  /// `receipt` is this device's own, if it was asked to sign.
+  using Kept = std::function<void(Outcome outcome, const std::optional<Receipt>& receipt)>;
 
-  void store_unless_held(const Request& request, PackedEntry parcel);
-  void store(const Request& request, const PackedEntry& parcel, bool fork);
-  void send_receipt(const Request& request, const Receipt& receipt);
-  void decline(const Request& request);
-  void finish(const Request& request);
-  /// Rations the work that a forged or replayed ask can cause.
-  bool may_repeat(DeviceId issuer);
+  void keep_unless_held(StoredEntry entry, bool sign, Kept done);
+  void keep(const StoredEntry& entry, bool sign, bool fork, Kept done);
+  [[nodiscard]] Receipt sign_for(const OpenedEntry& open) const;
+  std::vector<ReceivedEntry> read(DeviceId issuer, ByteView batch, std::optional<LastEntry> last);
 
   Context& context_;
   LogStore& store_;
-  BlobCache& cache_;
-  std::vector<Request> working_;  ///< Waiting for the disk.
-  std::vector<Signed> lately_signed_;
-  std::map<DeviceId, Allowance> repeats_;
+  LastEntries last_;
+  std::vector<std::pair<LogId, Seq>> looking_up_;
   Allowance checkpoints_{50 * kMillisecond, 32};
+  std::uint64_t declined_ = 0;
+  std::optional<Counter> last_declined_;
 };
 
 }  // namespace meshtime

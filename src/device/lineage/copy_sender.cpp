@@ -3,234 +3,192 @@
 #include <algorithm>
 #include <utility>
 
+#include "device/lineage/tune.h"
+
 namespace meshtime {
 namespace {
 
-constexpr std::uint32_t kEntryBit = 1;
-/// Poor holders are left alone for this many rounds, if there are enough good ones.
-constexpr int kChoosyRounds = 8;
-/// When too few neighbours are known, anybody is asked this many times, in case the device has lost track.
-constexpr int kOpenCalls = 4;
-constexpr Nanos kOpenCallGap = 2 * kSecond;
-/// A holder that is asked this often for one entry, and never answers, is no longer waited for.
-constexpr int kAsksBeforeExcuse = 8;
-constexpr Nanos kSilenceExcuse = 30 * kSecond;
-constexpr Nanos kNoRoomExcuse = 5 * kSecond;
-constexpr int kAsksPerHidden = 3;
-constexpr double kPatiencePerLoad = 20 * kMillisecond;
-constexpr double kPatiencePerRival = kMillisecond;
-constexpr Nanos kLongestPatience = 400 * kMillisecond;
+using Holder = HolderTable::Holder;
 
-std::uint32_t bit_of(std::size_t blob) { return 2U << blob; }
+/// A neighbour that has no room is left alone for this long.
+constexpr Nanos kDeclineLasts = 5 * kSecond;
+constexpr int kStallsOfTheMute = 8;
+/// A neighbour that was mute for the last entry gets this many chances.
+constexpr int kStallsOfTheKnownMute = 3;
+/// A pair of holders will do if it is within this many neighbours of the best.
+constexpr int kGoodEnough = 2;
 
-bool has_receipt(const std::vector<Receipt>& receipts, DeviceId holder) {
+bool has_signed(const std::vector<Receipt>& receipts, DeviceId holder) {
   return std::any_of(receipts.begin(), receipts.end(),
                      [&](const Receipt& one) { return one.holder == holder; });
 }
 
 }  // namespace
 
-void CopySender::start(PackedEntry parcel, std::vector<Receipt> receipts, Settled done) {
-  flights_.push_back({std::move(parcel), std::move(receipts), std::move(done), context_.now, context_.now});
+void CopySender::start(OpenedEntry entry, std::vector<Receipt> receipts, bool urgent, Settled done) {
+  holders_.freshen();
+  Writer message = start_message(Topic::copy);
+  const Wants sent = write_entry(message, entry, kWantsBrief, {}, context_.roster());
+  const Serial serial =
+      transfers_.open(message.take(), urgent,
+                      {[this](Serial one) { return choose(one); },
+                       [this](Serial one, DeviceId from, ByteView reply) { on_reply(one, from, reply); }});
+  flights_[serial] = {std::move(entry), std::move(receipts), std::move(done), context_.now, sent};
+}
+
+std::vector<const Holder*> CopySender::willing() const {
+  Candidates reach = holders_.in_reach();
+  std::erase_if(reach, [&](const Holder* holder) {
+    return holder->declined != Counter::never() && context_.now - holder->declined < kDeclineLasts;
+  });
+  return reach;
+}
+
+CopySender::Candidates CopySender::candidates(const Flight& flight) const {
+  Candidates left = willing();
+  std::erase_if(left, [&](const Holder* holder) {
+    return has_signed(flight.receipts, holder->device) ||
+           std::count(flight.declined.begin(), flight.declined.end(), holder->device) > 0;
+  });
+  return left;
+}
+
+const Holder* CopySender::take_best(Serial serial, Candidates& candidates, HolderTable::Surroundings others) {
+  const auto cost = [&](const Holder* holder) {
+    const TransferSender::Progress so_far = transfers_.progress(serial, holder->device);
+    return holders_.cost(*holder, others) + T("cst", 0.5) * so_far.stalls + so_far.asks / 16.0;
+  };
+  const auto best = std::min_element(candidates.begin(), candidates.end(),
+                                     [&](const Holder* a, const Holder* b) { return cost(a) < cost(b); });
+  const Holder* taken = *best;
+  candidates.erase(best);
+  return taken;
+}
+
+bool CopySender::wants_more(Serial serial, const Candidates& candidates) {
+  const Flight& flight = flights_.at(serial);
+  if (flight.receipts.size() != kWantedReceipts) return flight.receipts.size() < kWantedReceipts;
+  const Holder* first = holders_.find(flight.receipts[0].holder);
+  const Holder* second = holders_.find(flight.receipts[1].holder);
+  if (first == nullptr || second == nullptr) return false;
+  return std::any_of(candidates.begin(), candidates.end(), [&](const Holder* other) {
+    const double stalls = transfers_.progress(serial, other->device).stalls;
+    return holders_.cost(*other, first->shared) + kGoodEnough + stalls / 2 <
+           holders_.overlap(*second, first->shared);
+  });
+}
+
+bool CopySender::is_mute(Serial serial, const Holder& holder) {
+  const int stalls = transfers_.progress(serial, holder.device).stalls;
+  if (context_.now < holder.mute_until) return stalls >= kStallsOfTheKnownMute;
+  if (stalls < kStallsOfTheMute || context_.now - flights_.at(serial).started < kMuteAfter) return false;
+  holders_.on_mute(holder.device);
+  return true;
+}
+
+std::vector<DeviceId> CopySender::choose(Serial serial) {
+  const Flight& flight = flights_.at(serial);
+  Candidates left = candidates(flight);
+  const bool everybody = flight.receipts.size() + 1 >= context_.roster().size();
+  // One faulty neighbour is allowed for. If two are heard and do not answer, it is the air that fails.
+  const bool nobody_left = (left.empty() || (left.size() == 1 && is_mute(serial, *left[0]))) &&
+                           (holders_.knows_all() || everybody);
+  if (nobody_left || !wants_more(serial, left)) {
+    settle(serial, false);
+    return {};
+  }
+
+  const Holder* signer = flight.receipts.empty() ? nullptr : holders_.find(flight.receipts[0].holder);
+  HolderTable::Surroundings partner = signer == nullptr ? HolderTable::kAllRound : signer->shared;
+  const auto stalled = [&](const Holder* one) {
+    return transfers_.progress(serial, one->device).stalls >= static_cast<int>(T("spare", 1));
+  };
+  // A spare for each saves a round, but costs air that a crowded neighbourhood lacks.
+  const bool spares = context_.air_load.rivals(context_.now) < T("spriv", 2) &&
+                      std::any_of(left.begin(), left.end(), stalled);
+  const std::size_t count = (flight.receipts.empty() ? kWantedReceipts : 1) * (spares ? 2 : 1);
+  std::vector<DeviceId> named;
+  while (named.size() < count && !left.empty()) {
+    const Holder* holder = take_best(serial, left, partner);
+    if (holder->poor && named.size() + flight.receipts.size() >= kWantedReceipts && !named.empty()) break;
+    if (flight.receipts.empty()) partner = holder->shared;
+    named.push_back(holder->device);
+    add(serial, likely_lacking(flight, holder->device));
+  }
+  return named;
+}
+
+Wants CopySender::likely_lacking(const Flight& flight, DeviceId holder) const {
+  const PackedEntry& entry = flight.open.parcel;
+  Wants lacking = news_in(entry, last_signed_.of(holder));
+  std::size_t bytes = entry.packed.bytes->size();
+  for (std::size_t i = 1; i < entry.blobs.size(); ++i) {
+    if (context_.time.is_common(*entry.blobs[i].bytes)) lacking &= ~(Wants{1} << i);
+    bytes += entry.blobs[i].bytes->size();
+  }
+  // What fits in one frame anyway costs less than a round for a wrong guess.
+  const bool fits = bytes + 64 < static_cast<std::size_t>(context_.ratings().max_frame_bytes);
+  if (fits && T("fits", 1) > 0 && context_.air_load.quiet(context_.now))
+    lacking = news_in(entry, std::nullopt);
+  return lacking & ~Wants{1};  // Its roster gives it the terms.
+}
+
+void CopySender::add(Serial serial, Wants wants) {
+  Flight& flight = flights_.at(serial);
+  wants &= ~(flight.sent | kWantsBrief | ((flight.sent & kWantsPacked) != 0 ? kWantsLink : 0));
+  Writer more;
+  flight.sent |= write_entry(more, flight.open, wants, {}, context_.roster());
+  transfers_.extend(serial, more.view());
+}
+
+void CopySender::on_reply(Serial serial, DeviceId from, ByteView bytes) {
+  Flight& flight = flights_.at(serial);
+  const auto reply = decode_copy_reply(bytes);
+  if (!reply || has_signed(flight.receipts, from)) return;
+  // Anybody can forge this one, so it only ever causes more to be sent.
+  if (const auto* lacks = std::get_if<Lacks>(&*reply)) return add(serial, lacks->wants);
+  if (const auto* no_room = std::get_if<NoRoom>(&*reply)) {
+    if (std::count(flight.declined.begin(), flight.declined.end(), from) == 0 &&
+        context_.roster().verify(from, no_room_text(flight.open.parcel.packed.tag), no_room->signature)) {
+      flight.declined.push_back(from);
+      holders_.on_declined(from);
+    }
+    return;
+  }
+  const Receipt receipt = complete_receipt(std::get<Receipt>(*reply), flight.open.parcel);
+  if (receipt.holder != from || !context_.roster().verify(from, signed_bytes(receipt), receipt.signature))
+    return;
+  flight.receipts.push_back(receipt);
+  holders_.on_signed(from, transfers_.progress(serial, from).stalls);
+  last_signed_.set(from, flight.open.parcel);
+  if (!wants_more(serial, candidates(flight))) settle(serial, false);
+}
+
+void CopySender::settle(Serial serial, bool in_doubt) {
+  Flight flight = std::move(flights_.extract(serial).mapped());
+  for (const Holder* holder : candidates(flight)) {
+    holders_.on_stalled(holder->device, transfers_.progress(serial, holder->device).stalls);
+  }
+  transfers_.close(serial);
+  // Of three, the second lay too near the first.
+  if (flight.receipts.size() > kWantedReceipts)
+    flight.receipts.erase(flight.receipts.begin() + 1, flight.receipts.end() - 1);
+  const bool short_of_two = flight.receipts.size() < kWantedReceipts;
+  flight.done({std::move(flight.receipts), in_doubt && short_of_two});
 }
 
 void CopySender::on_timer() {
-  for (auto flight = flights_.begin(); flight != flights_.end();) {
-    const auto current = flight++;
-    if (current->due <= context_.now) advance(current);
+  std::vector<Serial> overdue;
+  for (const auto& [serial, flight] : flights_) {
+    if (context_.now >= flight.started + kInDoubtAfter) overdue.push_back(serial);
   }
+  for (const Serial serial : overdue) settle(serial, true);
 }
 
 Counter CopySender::next_timer() const {
   Counter next = Counter::never();
-  for (const Flight& flight : flights_) next = std::min(next, flight.due);
+  for (const auto& [serial, flight] : flights_) next = std::min(next, flight.started + kInDoubtAfter);
   return next;
-}
-
-CopySender::Asked& CopySender::asked_of(Flight& flight, DeviceId device) {
-  const auto found = std::find_if(flight.asked.begin(), flight.asked.end(),
-                                  [&](const Asked& asked) { return asked.device == device; });
-  return found != flight.asked.end() ? *found : flight.asked.emplace_back(Asked{device});
-}
-
-void CopySender::advance(Flights::iterator flight) {
-  for (Asked& asked : flight->asked) {
-    if (std::exchange(asked.awaited, false)) holders_.rate(asked.device, false);
-  }
-  // Both limits, because a device that was paused has not really waited.
-  if (context_.now - flight->started > kGiveUpAfter && flight->round >= 2 * kAsksBeforeExcuse) {
-    for (const Asked& asked : flight->asked) {
-      if (asked.times >= kAsksBeforeExcuse && !has_receipt(flight->receipts, asked.device)) {
-        holders_.excuse(asked.device, kSilenceExcuse);
-      }
-    }
-    return settle(flight);
-  }
-  if (flight->receipts.size() >= kWantedReceipts) return settle(flight);
-  const std::vector<DeviceId> chosen = choose(*flight);
-  if (chosen.empty()) {
-    if (flight->open_calls == kOpenCalls) next_open_call_ = context_.now + kOpenCallGap;
-    const bool knows_all = context_.head_confirmed && !holders_.has_lost_any();
-    if (knows_all || context_.now < next_open_call_) return settle(flight);
-    ++flight->open_calls;
-  }
-  if (flight->round > 0 && !chosen.empty()) context_.air_load.on_round(true, context_.now);
-  ask(*flight, chosen);
-}
-
-std::vector<DeviceId> CopySender::choose(Flight& flight) {
-  std::vector<HolderTable::Holder> reach = holders_.in_reach();
-  std::erase_if(
-      reach, [&](const HolderTable::Holder& holder) { return has_receipt(flight.receipts, holder.device); });
-  const std::size_t missing = kWantedReceipts - flight.receipts.size();
-  if (flight.round < kChoosyRounds && reach.size() > missing && !reach[missing - 1].poor) {
-    std::erase_if(reach, [](const HolderTable::Holder& holder) { return holder.poor; });
-  }
-  // Near holders are asked again before far ones are asked at all, until the near ones seem to be gone.
-  for (const HolderTable::Holder& holder : reach) asked_of(flight, holder.device);
-  const auto turn = [&](const HolderTable::Holder& holder) {
-    return std::max(asked_of(flight, holder.device).times, holder.misses / 2) +
-           kAsksPerHidden * holder.hidden;
-  };
-  std::stable_sort(reach.begin(), reach.end(),
-                   [&](const auto& a, const auto& b) { return turn(a) < turn(b); });
-  // A spare holder saves a round, but costs air that a busy neighbourhood lacks.
-  const std::size_t first_spare = context_.air_load.quiet(context_.now) ? 1 : 0;
-  const std::size_t spare = flight.round > 0 ? 2 : first_spare;
-  std::vector<DeviceId> chosen(std::min(reach.size(), missing + spare));
-  for (std::size_t i = 0; i < chosen.size(); ++i) chosen[i] = reach[i].device;
-  return chosen;
-}
-
-std::uint32_t CopySender::first_blobs(const PackedEntry& parcel) {
-  std::uint32_t fresh = kEntryBit;
-  for (std::size_t i = 0; i < parcel.blobs.size(); ++i) {
-    const Blob& blob = parcel.blobs[i];
-    const bool common = i == 0 || context_.time.is_common(*blob.bytes);
-    if (!common && find_blob(last_sent_, blob.tag) == nullptr) fresh |= bit_of(i);
-  }
-  last_sent_ = parcel.blobs;
-  return fresh;
-}
-
-void CopySender::ask(Flight& flight, const std::vector<DeviceId>& chosen) {
-  const PackedEntry& parcel = flight.parcel;
-  if (flight.round == 0) flight.fresh = first_blobs(parcel);
-  std::uint32_t lacking = 0;
-  for (const Asked& asked : flight.asked) lacking |= asked.lacking;
-  if (flight.round == 0 || (lacking & kEntryBit) != 0) lacking |= flight.fresh;
-
-  std::vector<DeviceId> named;
-  for (Asked& asked : flight.asked) {
-    const bool served = lacking != 0 && std::exchange(asked.lacking, 0) != 0;
-    if (served && asked.times > 0 && named.size() < chosen.size()) named.push_back(asked.device);
-  }
-  for (const DeviceId device : chosen) {
-    if (named.size() < chosen.size() && std::count(named.begin(), named.end(), device) == 0)
-      named.push_back(device);
-  }
-
-  std::vector<Item> items;
-  for (std::size_t i = 0; i < parcel.blobs.size(); ++i) {
-    if ((lacking & bit_of(i)) != 0)
-      items.emplace_back(BlobItem{context_.self(), false, *parcel.blobs[i].bytes});
-  }
-  if ((lacking & kEntryBit) != 0) items.emplace_back(BlobItem{context_.self(), true, *parcel.packed.bytes});
-  items.emplace_back(AskItem{context_.self(), parcel.packed.tag, named});
-  const Counter arrives = context_.send(items);
-
-  Counter expected = arrives;
-  for (const DeviceId device : named) {
-    expected = expected + receipt_slot(context_.ratings());
-    Asked& asked = asked_of(flight, device);
-    asked = {device, asked.times + 1, true, expected, asked.lacking};
-  }
-  flight.due = arrives + patience(flight, named.empty() ? kMaxAsked : named.size());
-  ++flight.round;
-}
-
-Nanos CopySender::patience(const Flight& flight, std::size_t asked) {
-  const double air_load = context_.air_load.load(context_.now) * kPatiencePerLoad +
-                          context_.air_load.rivals(context_.now) * kPatiencePerRival;
-  Nanos wait = std::max(delay_ + 2 * spread_, context_.disk.latency() * 3 / 2) + static_cast<Nanos>(air_load);
-  for (int round = 2; round <= flight.round && wait < kLongestPatience; ++round) wait += wait / 5;
-  wait = std::min(wait, kLongestPatience);
-  // Two issuers that collided at a holder must not do so again.
-  if (flight.round > 0) wait += context_.random.below(wait / 2 + 1);
-  return wait + static_cast<Nanos>(asked) * receipt_slot(context_.ratings());
-}
-
-void CopySender::settle(Flights::iterator flight) {
-  Flight settled = std::move(*flight);
-  flights_.erase(flight);
-  settled.done(std::move(settled.receipts));
-}
-
-/// Ends the round early once nobody else is awaited.
-void CopySender::heard_from(Flight& flight, Asked& asked) const {
-  if (!std::exchange(asked.awaited, false)) return;
-  if (std::none_of(flight.asked.begin(), flight.asked.end(),
-                   [](const Asked& other) { return other.awaited; }) &&
-      flight.round < kChoosyRounds) {
-    flight.due = context_.now;
-  }
-}
-
-void CopySender::on_receipt(const ReceiptItem& item) {
-  for (auto flight = flights_.begin(); flight != flights_.end();) {
-    const auto current = flight++;
-    const PackedEntry& parcel = current->parcel;
-    if (shorten(parcel.packed.tag) != item.entry || has_receipt(current->receipts, item.receipt.holder))
-      continue;
-    Receipt receipt = item.receipt;
-    receipt.log = parcel.log;
-    receipt.seq = parcel.seq;
-    receipt.hash = parcel.hash;
-    if (receipt.holder == context_.self() ||
-        !context_.roster().verify(receipt.holder, signed_bytes(receipt), receipt.signature)) {
-      continue;
-    }
-    current->receipts.push_back(receipt);
-    holders_.rate(receipt.holder, true);
-    Asked& asked = asked_of(*current, receipt.holder);
-    asked.lacking = 0;
-    if (asked.times == 1) {
-      const Nanos late =
-          std::clamp<Nanos>(context_.now - asked.expected, 0, 2 * delay_ + 4 * spread_ + kMillisecond);
-      spread_ += (std::abs(late - delay_) - spread_) / 8;
-      delay_ += (late - delay_) / 8;
-    }
-    heard_from(*current, asked);
-    if (current->receipts.size() < kWantedReceipts) continue;
-    context_.air_load.on_round(false, context_.now);
-    settle(current);
-  }
-}
-
-void CopySender::on_need(const NeedItem& item) {
-  for (Flight& flight : flights_) {
-    if (shorten(flight.parcel.packed.tag) != item.entry || has_receipt(flight.receipts, item.holder))
-      continue;
-    if (flight.asked.size() >= 2 * HolderTable::kMaxKnown || !context_.is_peer(item.holder)) continue;
-    // Anybody can forge this, so it only ever causes more to be sent.
-    if (flight.open_calls > 0) holders_.heard(item.holder);
-    Asked& asked = asked_of(flight, item.holder);
-    asked.lacking |= item.lacking;
-    if (asked.awaited) holders_.rate(item.holder, false);
-    heard_from(flight, asked);
-  }
-}
-
-void CopySender::on_decline(const SignedItem& letter) {
-  const Tag tag = Reader(letter.body).array<sizeof(Tag)>();
-  for (Flight& flight : flights_) {
-    if (flight.parcel.packed.tag != tag || !context_.verify(letter)) continue;
-    holders_.excuse(letter.from, kNoRoomExcuse);
-    holders_.rate(letter.from, false);
-    Asked& asked = asked_of(flight, letter.from);
-    asked.lacking = 0;
-    heard_from(flight, asked);
-  }
 }
 
 }  // namespace meshtime

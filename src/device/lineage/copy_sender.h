@@ -2,79 +2,72 @@
 #pragma once
 
 #include <functional>
-#include <list>
+#include <map>
 
+#include "device/lineage/copy_reply.h"
 #include "device/lineage/holder_table.h"
+#include "device/lineage/last_entries.h"
+#include "device/lineage/transfer_sender.h"
 
 namespace meshtime {
 
-inline constexpr std::size_t kWantedReceipts = 2;
+/// What became of an attempt to copy an entry.
+struct Copied {
+  std::vector<Receipt> receipts;
+  /// Neighbours that might hold it are heard, but have not signed. Otherwise nobody is left to wait for.
+  bool in_doubt = false;
+};
 
-/// An entry is broadcast once, and every neighbour keeps it for a moment. So a holder that misses it, or
-/// whose receipt is lost, is replaced by a few bytes that ask another. Only what a holder says it lacks is
-/// sent again.
+/// It asks the two neighbours that are least likely to share an accident with this device, and turns to
+/// nearer ones as those fail to answer.
 class CopySender {
  public:
-  /// How long neighbours that are in reach are waited for.
-  static constexpr Nanos kGiveUpAfter = 8 * kSecond;
+  /// If all but one of the neighbours have answered, that one is waited for this long.
+  static constexpr Nanos kMuteAfter = 8 * kSecond;
 
-  /// Called once, with two receipts, or with fewer when nobody is left to wait for.
-  using Settled = std::function<void(std::vector<Receipt> receipts)>;
+  using Settled = std::function<void(Copied copied)>;
 
-  CopySender(Context& context, HolderTable& holders) : context_(context), holders_(holders) {}
+  CopySender(Context& context, HolderTable& holders, TransferSender& transfers)
+      : context_(context), holders_(holders), transfers_(transfers) {}
 
-  /// `receipts` are those that the entry already has. `done` is never called from within this.
-  void start(PackedEntry parcel, std::vector<Receipt> receipts, Settled done);
+  /// `receipts` are those that the entry already has. `done` is called once, and never from within this.
+  void start(OpenedEntry entry, std::vector<Receipt> receipts, bool urgent, Settled done);
+  /// The neighbours in reach that have not lately said that they have no room.
+  [[nodiscard]] std::vector<const HolderTable::Holder*> willing() const;
 
-  void on_receipt(const ReceiptItem& item);
-  void on_need(const NeedItem& item);
-  void on_decline(const SignedItem& letter);
+  /// Gives up the entries that have waited for `kInDoubtAfter`.
   void on_timer();
   [[nodiscard]] Counter next_timer() const;
 
  private:
-  struct Asked {
-    DeviceId device = 0;
-    int times = 0;
-    bool awaited = false;       ///< Asked in this round, and not yet heard from.
-    Counter expected;           ///< When its receipt would come if disks and air took no time.
-    std::uint32_t lacking = 0;  ///< As it last said, unless that has since been sent.
-  };
   struct Flight {
-    PackedEntry parcel;
+    OpenedEntry open;
     std::vector<Receipt> receipts;
     Settled done;
     Counter started;
-    Counter due;
-    int round = 0;
-    int open_calls = 0;       ///< Rounds in which anybody was asked.
-    std::uint32_t fresh = 0;  ///< What the first round sent, in the form of `NeedItem::lacking`.
-    std::vector<Asked> asked;
+    Wants sent = 0;
+    std::vector<DeviceId> declined;
   };
-  using Flights = std::list<Flight>;
+  using Candidates = std::vector<const HolderTable::Holder*>;
 
-  void advance(Flights::iterator flight);
-  std::vector<DeviceId> choose(Flight& flight);
-  std::uint32_t first_blobs(const PackedEntry& parcel);
-  void ask(Flight& flight, const std::vector<DeviceId>& chosen);
-  [[nodiscard]] Nanos patience(const Flight& flight, std::size_t asked);
-  void settle(Flights::iterator flight);
-  void heard_from(Flight& flight, Asked& asked) const;
-  static Asked& asked_of(Flight& flight, DeviceId device);
+  std::vector<DeviceId> choose(Serial serial);
+  [[nodiscard]] Candidates candidates(const Flight& flight) const;
+  /// Takes the best of the candidates out of them, as a partner for a holder with these surroundings.
+  const HolderTable::Holder* take_best(Serial serial, Candidates& candidates,
+                                       HolderTable::Surroundings others);
+  /// Whether another holder is needed, or would lie much better than the two that have signed.
+  bool wants_more(Serial serial, const Candidates& candidates);
+  bool is_mute(Serial serial, const HolderTable::Holder& holder);
+  [[nodiscard]] Wants likely_lacking(const Flight& flight, DeviceId holder) const;
+  void add(Serial serial, Wants wants);
+  void on_reply(Serial serial, DeviceId from, ByteView bytes);
+  void settle(Serial serial, bool in_doubt);
 
   Context& context_;
   HolderTable& holders_;
-  Flights flights_;
-  std::vector<Blob> last_sent_;  ///< The blobs of the last entry sent, which neighbours still have.
-  Counter next_open_call_;
-  Nanos delay_ = 3 * kMillisecond;   ///< The usual lateness of a receipt,
-  Nanos spread_ = kMillisecond / 2;  ///< and how much that varies.
+  TransferSender& transfers_;
+  std::map<Serial, Flight> flights_;
+  LastEntries last_signed_;
 };
-
-/// The air time set aside for each holder's receipt, so that holders that cannot hear each other do not
-/// collide.
-constexpr Nanos receipt_slot(const Ratings& ratings) {
-  return ratings.bit_rate == 0 ? 0 : ratings.air_time(90) + 200 * kMicrosecond;
-}
 
 }  // namespace meshtime

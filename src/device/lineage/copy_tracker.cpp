@@ -7,8 +7,6 @@ namespace {
 
 constexpr Nanos kShortestRest = 2 * kSecond;
 constexpr Nanos kLongestRest = 30 * kSecond;
-/// After each late copy, the air is left alone for this many times as long as the copy took.
-constexpr Nanos kPause = 3;
 constexpr Nanos kLossPeriod = 3600 * kSecond;
 
 void lend(std::vector<HeldSpan>& held_spans, const Receipt& receipt, BootId holder_boot) {
@@ -24,29 +22,29 @@ void lend(std::vector<HeldSpan>& held_spans, const Receipt& receipt, BootId hold
 
 }  // namespace
 
-void CopyTracker::copy(const PackedEntry& parcel, std::function<void(int copies)> done) {
-  awaited_.emplace_back(parcel.log, parcel.seq);
-  sender_.start(parcel, {}, [this, parcel, done = std::move(done)](std::vector<Receipt> got) {
-    awaited_.erase(std::find(awaited_.begin(), awaited_.end(), std::pair(parcel.log, parcel.seq)));
-    account(parcel, got);
-    const int copies = 1 + static_cast<int>(got.size());
-    if (got.size() < kWantedReceipts) {
-      save(got);
-      wake();
-    } else if (unsaved_.empty() || unsaved_[0].log != parcel.log || unsaved_[0].seq < parcel.seq) {
-      unsaved_ = std::move(got);
-      save_at_ = std::min(save_at_, context_.now + kReceiptSpan);
-    }
-    done(copies);
+void CopyTracker::copy(const OpenedEntry& open, CopySender::Settled done) {
+  const PackedEntry& parcel = open.parcel;
+  const auto awaited = awaited_.emplace(parcel.log, parcel.seq);
+  sender_.start(open, {}, true, [this, parcel, awaited, done = std::move(done)](Copied copied) {
+    awaited_.erase(awaited);
+    account(parcel, copied.receipts);
+    if (copied.receipts.size() < kWantedReceipts) wake();
+    done(std::move(copied));
   });
 }
 
 void CopyTracker::account(const PackedEntry& parcel, const std::vector<Receipt>& receipts) {
   some_bare_ = some_bare_ || receipts.empty();
+  std::vector<Row> rows = receipt_rows(receipts);
   store_.update(parcel.log, [&](LogState& state) {
+    for (const Row& row : rows) state.bytes += stored_size(row.key.size(), row.value.size());
     if (receipts.size() >= kWantedReceipts) state.copied.add({parcel.seq, parcel.seq + 1});
-    for (const Receipt& receipt : receipts) lend(state.held_spans, receipt, holders_.boot_of(receipt.holder));
+    for (const Receipt& receipt : receipts) {
+      const HolderTable::Holder* holder = holders_.find(receipt.holder);
+      lend(state.held_spans, receipt, holder == nullptr ? 0 : holder->boot);
+    }
   });
+  for (Row& row : rows) context_.disk.write_lazily(std::move(row), context_.now);
 }
 
 void CopyTracker::on_inventory(DeviceId holder, const Inventory& inventory) {
@@ -59,7 +57,8 @@ void CopyTracker::on_inventory(DeviceId holder, const Inventory& inventory) {
                                    [boot = log.boot](const Inventory::Held& one) { return one.log == boot; });
     if (held == inventory.logs.end() && inventory.logs.size() == kMaxInventory) continue;
     const Seq kept = held == inventory.logs.end() ? 0 : held->end_at_start;
-    const RangeSet::Range lost{std::max({kept, loan->span.first, state->archived}), loan->span.end};
+    const RangeSet::Range lost{std::max({kept, loan->span.first, state->archived.gap_from(0).first}),
+                               loan->span.end};
     const bool large = lost.first + kBlockEntries < lost.end;
     if (large && !believed) {
       if (losses_.size() >= HolderTable::kMaxKnown) losses_.erase(losses_.begin());
@@ -73,9 +72,20 @@ void CopyTracker::on_inventory(DeviceId holder, const Inventory& inventory) {
   }
 }
 
-void CopyTracker::save(const std::vector<Receipt>& receipts) {
-  for (const Receipt& receipt : receipts) {
-    context_.disk.write_lazily({receipt_key(receipt), encode_receipt(receipt)}, context_.now);
+/// A vehicle leaves its holders behind as a matter of course.
+void CopyTracker::give_up_silent_holders() {
+  if (context_.is_vehicle(context_.self()) || sender_.willing().size() < kWantedReceipts) return;
+  const auto gone = [&](const HeldSpan& held) { return holders_.silence(held.holder) >= kGoneAfter; };
+  for (const auto& [log, state] : store_.logs_of(context_.self())) {
+    if (std::none_of(state->held_spans.begin(), state->held_spans.end(), gone)) continue;
+    store_.update(log, [&](LogState& changed) {
+      const Seq archived = changed.archived.gap_from(0).first;
+      for (const HeldSpan& held : changed.held_spans) {
+        if (gone(held)) changed.copied.remove({std::max(held.span.first, archived), held.span.end});
+      }
+      std::erase_if(changed.held_spans, gone);
+    });
+    wake();
   }
 }
 
@@ -95,9 +105,9 @@ void CopyTracker::wake() {
 }
 
 void CopyTracker::on_timer() {
-  if (context_.now >= save_at_) {
-    save_at_ = Counter::never();
-    save(std::exchange(unsaved_, {}));
+  if (context_.now >= review_at_) {
+    review_at_ = context_.now + kGoneAfter / 10;
+    give_up_silent_holders();
   }
   if (context_.now >= catch_up_at_) {
     catch_up_at_ = Counter::never();
@@ -110,7 +120,7 @@ std::optional<std::pair<LogId, Seq>> CopyTracker::next_owed() const {
   for (const auto& [log, state] : store_.logs_of(context_.self())) {
     if (log < cursor_.first) continue;
     auto seq = state->have.first_without(state->copied, log == cursor_.first ? cursor_.second : 0);
-    while (seq && std::count(awaited_.begin(), awaited_.end(), std::pair(log, *seq)) > 0) {
+    while (seq && is_awaited({log, *seq})) {
       seq = state->have.first_without(state->copied, *seq + 1);
     }
     if (seq && (!next || log < next->first)) next = {log, *seq};
@@ -131,7 +141,7 @@ void CopyTracker::catch_up() {
     if (next_owed()) rest();
     return;
   }
-  const std::size_t reach = holders_.in_reach().size();
+  const std::size_t reach = sender_.willing().size();
   if (reach == 0 || (reach < kWantedReceipts && !passing_ && !some_bare_)) {
     catch_up_at_ = context_.now + kShortestRest;
     return;
@@ -139,26 +149,27 @@ void CopyTracker::catch_up() {
   if (!std::exchange(passing_, true)) some_bare_ = false;
   catching_up_ = true;
   cursor_ = {owed->first, owed->second + 1};
-  store_.load(owed->first, {owed->second, owed->second + 1}, [this](Seq, std::optional<StoredEntry> stored) {
-    if (stored) return catch_up_with(std::move(*stored));
-    catching_up_ = false;
-    catch_up_at_ = context_.now + 10 * kMillisecond;
-  });
+  store_.load(owed->first, {owed->second, owed->second + 1}, Check::signature,
+              [this](Seq, std::optional<StoredEntry> stored) {
+                if (stored) return catch_up_with(std::move(*stored));
+                catching_up_ = false;
+                catch_up_at_ = context_.now + 10 * kMillisecond;
+              });
 }
 
 void CopyTracker::catch_up_with(StoredEntry stored) {
-  const auto done = [this, parcel = stored.parcel, started = context_.now](const std::vector<Receipt>& got) {
+  const auto done = [this, parcel = stored.parcel](const Copied& copied) {
+    const std::vector<Receipt>& got = copied.receipts;
     catching_up_ = false;
     account(parcel, got);
-    save(got);
-    if (got.size() < std::min(kWantedReceipts, holders_.in_reach().size())) return rest();
+    if (got.size() < std::min(kWantedReceipts, sender_.willing().size())) return rest();
     if (got.size() >= kWantedReceipts) rest_ = 0;
-    catch_up_at_ = context_.now + std::clamp(kPause * (context_.now - started), kMillisecond, kSecond);
+    catch_up_at_ = context_.now + kMillisecond;
   };
   // Old receipts may be stale, and a holder that still has the entry soon says so again.
-  if (stored.receipts.size() >= kWantedReceipts || holders_.in_reach().size() >= kWantedReceipts)
+  if (stored.receipts.size() >= kWantedReceipts || sender_.willing().size() >= kWantedReceipts)
     stored.receipts.clear();
-  sender_.start(std::move(stored.parcel), std::move(stored.receipts), done);
+  sender_.start(stored, stored.receipts, false, done);
 }
 
 }  // namespace meshtime

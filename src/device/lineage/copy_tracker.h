@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "common/base/allowance.h"
 #include "device/lineage/copy_sender.h"
@@ -12,15 +13,14 @@ namespace meshtime {
 
 class CopyTracker {
  public:
-  /// Of entries copied on time, the issuer keeps one pair of receipts in each such span: the last, which
-  /// dates the earlier entries too. Holders keep all of their own.
-  static constexpr Nanos kReceiptSpan = 2 * kSecond;
+  /// A holder that has been silent this long is given up, and what it held is copied again.
+  static constexpr Nanos kGoneAfter = 600 * kSecond;
 
   CopyTracker(Context& context, LogStore& store, HolderTable& holders, CopySender& sender)
       : context_(context), store_(store), holders_(holders), sender_(sender) {}
 
-  /// Copies an entry that a client waits for. `done` gets the number of copies, this disk's included.
-  void copy(const PackedEntry& parcel, std::function<void(int copies)> done);
+  /// Copies an entry that a client waits for.
+  void copy(const OpenedEntry& open, CopySender::Settled done);
   /// Starts on any entries that are short of copies, if it is not already at work.
   void wake();
   /// If the holder has come back with an old or empty disk, what it has lost is owed again.
@@ -28,12 +28,15 @@ class CopyTracker {
   /// How many copies an entry of any log on this disk is known to have.
   [[nodiscard]] int copies_of(const StoredEntry& stored) const;
 
+  /// Whether a client is waiting for this entry's copies.
+  [[nodiscard]] bool is_awaited(const std::pair<LogId, Seq>& place) const { return awaited_.contains(place); }
+
   void on_timer();
-  [[nodiscard]] Counter next_timer() const { return std::min(save_at_, catch_up_at_); }
+  [[nodiscard]] Counter next_timer() const { return std::min(review_at_, catch_up_at_); }
 
  private:
   void account(const PackedEntry& parcel, const std::vector<Receipt>& receipts);
-  void save(const std::vector<Receipt>& receipts);
+  void give_up_silent_holders();
   void catch_up();
   void catch_up_with(StoredEntry stored);
   void rest();
@@ -46,12 +49,11 @@ class CopyTracker {
 
   /// A liar could say again and again that it has lost everything.
   std::map<DeviceId, Allowance> losses_;
-  std::vector<Receipt> unsaved_;
-  Counter save_at_ = Counter::never();
+  Counter review_at_ = context_.now + kGoneAfter;
 
-  std::vector<std::pair<LogId, Seq>> awaited_;  ///< In the hands of `copy`.
-  std::pair<LogId, Seq> cursor_;                ///< Where the pass over owed entries has got to.
-  bool catching_up_ = false;                    ///< One owed entry is being read or sent.
+  std::multiset<std::pair<LogId, Seq>> awaited_;  ///< In the hands of `copy`.
+  std::pair<LogId, Seq> cursor_;                  ///< Where the pass over owed entries has got to.
+  bool catching_up_ = false;                      ///< One owed entry is being read or sent.
   bool some_bare_ = true;  ///< An entry may have no copy, so one neighbour is worth a pass.
   bool passing_ = false;
   Nanos rest_ = 0;

@@ -12,6 +12,20 @@ void append(std::vector<Row>& rows, std::vector<Row> more) {
   rows.insert(rows.end(), std::make_move_iterator(more.begin()), std::make_move_iterator(more.end()));
 }
 
+void overlay(std::vector<Row>& rows, const std::vector<Row>& newer, const KeyRange& range) {
+  for (const Row& row : newer) {
+    const auto place = std::find_if(rows.begin(), rows.end(), [&](const Row& old) {
+      return range.descending ? old.key <= row.key : old.key >= row.key;
+    });
+    if (place != rows.end() && place->key == row.key) {
+      *place = row;
+    } else {
+      rows.insert(place, row);
+    }
+  }
+  if (rows.size() > range.limit) rows.resize(range.limit);
+}
+
 }  // namespace
 
 DiskQueue::Job& DiskQueue::open_write() {
@@ -36,13 +50,29 @@ void DiskQueue::write_lazily(Row row, Counter now) {
 }
 
 void DiskQueue::erase(std::vector<Bytes> keys, Done done) {
+  failing_until_ = {};
   std::erase_if(lazy_,
                 [&](const Row& row) { return std::find(keys.begin(), keys.end(), row.key) != keys.end(); });
   waiting_.push_back({Kind::erase, {.erases = std::move(keys)}, {}, {std::move(done)}});
 }
 
 void DiskQueue::read(std::vector<KeyRange> ranges, Done done) {
-  waiting_.push_back({Kind::read, {.reads = std::move(ranges)}, {}, {std::move(done)}});
+  std::vector<std::vector<Row>> lazy;
+  lazy.reserve(ranges.size());
+  for (const KeyRange& range : ranges) lazy.push_back(lazy_rows(range));
+  auto merge = [ranges, lazy = std::move(lazy), done = std::move(done)](DiskResult& result) {
+    for (std::size_t i = 0; i < std::min(lazy.size(), result.rows.size()); ++i)
+      overlay(result.rows[i], lazy[i], ranges[i]);
+    done(result);
+  };
+  waiting_.push_back({Kind::read, {.reads = std::move(ranges)}, {}, {std::move(merge)}});
+}
+
+std::vector<Row> DiskQueue::lazy_rows(const KeyRange& range) const {
+  std::vector<Row> rows;
+  std::copy_if(lazy_.begin(), lazy_.end(), std::back_inserter(rows),
+               [&](const Row& row) { return row.key >= range.from && row.key < range.to; });
+  return rows;
 }
 
 void DiskQueue::pump(Counter now, std::vector<DiskRequest>& out) {

@@ -16,7 +16,7 @@ class DiskQueue {
   using Done = std::function<void(DiskResult& result)>;
 
   /// How long rows that nobody waits for may stay in memory, in the hope of sharing a sync.
-  static constexpr Nanos kIdleFlush = 30 * kSecond;
+  static constexpr Nanos kIdleFlush = 150 * kSecond;
   static constexpr Nanos kRetryAfter = kSecond;
 
   /// What becomes of the rows of a write that fails. `done` hears of the failure either way.
@@ -28,9 +28,17 @@ class DiskQueue {
   void write(std::vector<Row> rows, OnFailure on_failure, Done done);
   /// Replaces a waiting row of the same key. Lost if the power or the write fails.
   void write_lazily(Row row, Counter now);
+  void flush() {
+    if (!lazy_.empty()) open_write();
+  }
   void erase(std::vector<Bytes> keys, Done done);
-  /// Sees every earlier write that succeeds, lazy ones aside.
+  /// Sees every earlier write that succeeds, and the rows that wait to be written lazily.
   void read(std::vector<KeyRange> ranges, Done done);
+
+  /// Whether a write is about to start, which more rows can join at no cost.
+  [[nodiscard]] bool has_open_write() const {
+    return !waiting_.empty() && waiting_.back().kind == Kind::write;
+  }
 
   /// Appends the requests that may start now.
   void pump(Counter now, std::vector<DiskRequest>& out);
@@ -55,6 +63,7 @@ class DiskQueue {
   };
 
   Job& open_write();
+  [[nodiscard]] std::vector<Row> lazy_rows(const KeyRange& range) const;
 
   std::list<Job> waiting_;
   std::list<Job> running_;

@@ -1,113 +1,202 @@
 #include "device/lineage/holder_table.h"
 
 #include <algorithm>
+#include <bit>
+
+#include "device/lineage/tune.h"
 
 namespace meshtime {
 namespace {
 
-constexpr double kUnknownSuccess = 0.7;
-constexpr double kCostOfHidden = 0.2;
-/// Anybody can forge a list, so it may only put a holder so far back.
-constexpr int kMostHidden = 6;
+constexpr double kCostOfPoor = 8;
+constexpr double kCostOfFailure = 4;
+constexpr double kCostOfMiss = 0.25;
+/// Only breaks ties, as anybody can forge a list.
+constexpr double kWorthOfBeyond = 0.05;
+constexpr int kMostBeyond = 8;
 constexpr int kMostMisses = 24;
-
-double worth(const HolderTable::Holder& holder) { return holder.success - kCostOfHidden * holder.hidden; }
+constexpr Nanos kMuteFor = 30 * kSecond;
+constexpr Nanos kRefreshEvery = 2 * kSecond;
+constexpr Nanos kTellWithin = 4 * kSecond;
+constexpr int kTellings = 2;
+/// A neighbour whose list does not come is asked for it this often.
+constexpr int kMostTellings = 8;
 
 }  // namespace
 
 bool HolderTable::is_silent(const Holder& holder) const {
-  const Nanos beacon_period =
-      1000 * kSecond / std::max<std::int64_t>(1, context_.roster().rules().frames_per_ks);
-  return context_.now - holder.heard > std::max(4 * kSecond, 6 * beacon_period);
+  return context_.now - holder.heard > std::max(10 * kSecond, 8 * context_.beacon_period());
 }
 
-HolderTable::Holder* HolderTable::find(DeviceId device) {
+void HolderTable::on_awake() {
+  const Nanos gap = context_.now - std::exchange(awake_at_, context_.now);
+  if (gap < 0 || gap > std::max(2 * kSecond, 4 * context_.beacon_period())) {
+    listening_since_ = refresh_at_ = context_.now;
+  }
+  if (context_.now >= refresh_at_) refresh();
+}
+
+void HolderTable::freshen() {
+  if (context_.now >= refresh_at_ - kRefreshEvery * 3 / 4) refresh();
+}
+
+bool HolderTable::knows_all() const {
+  return context_.now - listening_since_ >= std::max(4 * kSecond, 6 * context_.beacon_period());
+}
+
+Nanos HolderTable::silence(DeviceId device) const {
+  const Holder* holder = find(device);
+  return context_.now - std::max(listening_since_, holder == nullptr ? Counter{} : holder->heard);
+}
+
+const HolderTable::Holder* HolderTable::find(DeviceId device) const {
   const auto found = std::find_if(known_.begin(), known_.end(),
                                   [&](const Holder& holder) { return holder.device == device; });
   return found == known_.end() ? nullptr : &*found;
 }
 
-HolderTable::Holder* HolderTable::admit(DeviceId device, double success) {
-  if (Holder* known = find(device)) return known;
-  if (known_.size() >= kMaxKnown) std::erase_if(known_, [&](const Holder& old) { return is_silent(old); });
-  if (known_.size() >= kMaxKnown || !context_.is_peer(device)) return nullptr;
-  const bool vehicle = context_.is_vehicle(device);
-  return &known_.emplace_back(Holder{device, vehicle, Counter{-3600 * kSecond}, Counter{}, success});
+HolderTable::Holder* HolderTable::edit(DeviceId device) {
+  const Holder* holder = find(device);
+  return holder == nullptr ? nullptr : &known_[static_cast<std::size_t>(holder - known_.data())];
+}
+
+HolderTable::Holder* HolderTable::admit(DeviceId device) {
+  if (Holder* known = edit(device)) return known;
+  if (!context_.is_peer(device)) return nullptr;
+  const Holder fresh{device, context_.is_vehicle(device), Counter{-3600 * kSecond}};
+  if (known_.size() < kMaxKnown) return &known_.emplace_back(fresh);
+  const auto oldest = std::min_element(known_.begin(), known_.end(),
+                                       [](const Holder& a, const Holder& b) { return a.heard < b.heard; });
+  return is_silent(*oldest) ? &(*oldest = fresh) : nullptr;
 }
 
 void HolderTable::refresh() {
-  refresh_at_ = context_.now + kSecond / 2;
+  refresh_at_ = context_.now + (knows_all() ? kRefreshEvery : kRefreshEvery / 8);
   for (const NeighbourReport& report : context_.time.neighbours(context_.now)) {
-    const double exchanged = report.heard_share * report.echoed_share;
-    Holder* holder = admit(report.device, (exchanged + kUnknownSuccess) / 2);
+    Holder* holder = admit(report.device);
     if (holder == nullptr) continue;
     holder->boot = report.boot;
     holder->heard = std::max(holder->heard, context_.now - report.silent_for);
     holder->poor = is_flag(report.verdict) || context_.is_vehicle(report.device);
   }
+  const Surroundings before = std::exchange(landmarks_, 0);
+  for (std::size_t i = 0; i < known_.size(); ++i) {
+    if (!is_silent(known_[i]) && !context_.is_vehicle(known_[i].device)) landmarks_ |= Surroundings{1} << i;
+  }
+  if (landmarks_ == before) return;
+  for (Holder& holder : known_) locate(holder);
+  tell_soon();
 }
 
-std::vector<HolderTable::Holder> HolderTable::in_reach() {
-  if (context_.now >= refresh_at_) refresh();
-  std::vector<Holder> reach;
-  std::copy_if(known_.begin(), known_.end(), std::back_inserter(reach), [&](const Holder& holder) {
-    return !is_silent(holder) && context_.now >= holder.excused_until;
-  });
-  std::stable_sort(reach.begin(), reach.end(), [](const Holder& a, const Holder& b) {
-    return a.poor != b.poor ? b.poor : worth(a) > worth(b);
-  });
+void HolderTable::locate(Holder& holder) {
+  if (!holder.hears) return;
+  const auto bit_of = [&](const Holder* one) {
+    return Surroundings{1} << static_cast<unsigned>(one - known_.data());
+  };
+  holder.shared = bit_of(&holder);
+  holder.beyond = 0;
+  for (const DeviceId device : *holder.hears) {
+    const Holder* known = find(device);
+    if (known != nullptr) holder.shared |= bit_of(known);
+    if (device != context_.self() && (known == nullptr || is_silent(*known))) ++holder.beyond;
+  }
+}
+
+std::vector<const HolderTable::Holder*> HolderTable::in_reach() const {
+  std::vector<const Holder*> reach;
+  for (const Holder& holder : known_) {
+    if (!is_silent(holder) && context_.is_peer(holder.device)) reach.push_back(&holder);
+  }
   return reach;
 }
 
-bool HolderTable::has_lost_any() const {
-  return std::any_of(known_.begin(), known_.end(), [&](const Holder& holder) {
-    return is_silent(holder) || context_.now < holder.excused_until;
-  });
+int HolderTable::overlap(const Holder& holder, Surroundings others) const {
+  return std::popcount(holder.shared & others & landmarks_);
 }
 
-std::vector<DeviceId> HolderTable::earshot() const {
-  std::vector<DeviceId> devices;
-  for (const Holder& holder : known_) {
-    if (!is_silent(holder) && !context_.is_vehicle(holder.device)) devices.push_back(holder.device);
-  }
-  std::sort(devices.begin(), devices.end());
-  return devices;
-}
-
-void HolderTable::on_neighbour_list(const NeighbourListItem& item) {
-  if (context_.now >= refresh_at_) refresh();
-  Holder* holder = find(item.device);
-  if (holder == nullptr) return;
-  const auto hidden = std::count_if(item.hears.begin(), item.hears.end(), [&](DeviceId device) {
-    const Holder* known = find(device);
-    return device != context_.self() && (known == nullptr || is_silent(*known));
-  });
-  holder->hidden = std::min(static_cast<int>(hidden), kMostHidden);
+double HolderTable::cost(const Holder& holder, Surroundings others) const {
+  const bool fading = context_.now - holder.heard > kRefreshEvery + 6 * context_.beacon_period();
+  const bool poor =
+      holder.poor || fading || context_.now < holder.mute_until || holder.declined != Counter::never();
+  // In units of one neighbour in eight, so that the rest weighs the same in a denser mesh.
+  const double crowd = std::max(1.0, std::popcount(landmarks_) / 8.0);
+  return overlap(holder, others) / crowd - kWorthOfBeyond * std::min(holder.beyond, kMostBeyond) +
+         (poor ? kCostOfPoor : 0) + T("cof", kCostOfFailure) * std::max(0.0, 0.5 - holder.success) +
+         kCostOfMiss * holder.misses;
 }
 
 void HolderTable::heard(DeviceId device, BootId boot) {
-  Holder* holder = admit(device, kUnknownSuccess);
+  Holder* holder = admit(device);
   if (holder == nullptr) return;
   holder->heard = context_.now;
   if (holder->boot == 0) holder->boot = boot;
 }
 
-BootId HolderTable::boot_of(DeviceId device) {
-  const Holder* holder = find(device);
-  return holder == nullptr ? 0 : holder->boot;
-}
-
-void HolderTable::rate(DeviceId device, bool answered) {
-  if (answered) heard(device);
-  Holder* holder = find(device);
+void HolderTable::on_stalled(DeviceId device, int stalls) {
+  Holder* holder = edit(device);
   if (holder == nullptr) return;
-  holder->success += ((answered ? 1 : 0) - holder->success) / 8;
-  holder->misses = answered ? 0 : std::min(holder->misses + 1, kMostMisses);
-  if (answered) holder->excused_until = Counter{};
+  for (int i = 0; i < std::min(stalls, kMostMisses); ++i) holder->success -= holder->success / 16;
+  holder->misses = std::min(holder->misses + stalls, kMostMisses);
 }
 
-void HolderTable::excuse(DeviceId device, Nanos span) {
-  if (Holder* holder = find(device)) holder->excused_until = context_.now + span;
+void HolderTable::on_signed(DeviceId device, int stalls) {
+  heard(device);
+  on_stalled(device, stalls);
+  Holder* holder = edit(device);
+  if (holder == nullptr) return;
+  holder->success += (1 - holder->success) / 16;
+  holder->misses = 0;
+  holder->declined = Counter::never();
+  holder->mute_until = {};
+}
+
+void HolderTable::on_declined(DeviceId device) {
+  if (Holder* holder = edit(device)) holder->declined = context_.now;
+}
+
+void HolderTable::on_mute(DeviceId device) {
+  if (Holder* holder = edit(device)) holder->mute_until = context_.now + kMuteFor;
+}
+
+void HolderTable::on_neighbour_list(const NeighbourListItem& item) {
+  if (Holder* holder = admit(item.device); holder != nullptr && !context_.is_vehicle(item.device)) {
+    holder->hears = item.hears;
+    locate(*holder);
+  }
+  const auto place = std::find(item.hears.begin(), item.hears.end(), context_.self());
+  if (place == item.hears.end() ||
+      ((item.wanted >> static_cast<unsigned>(place - item.hears.begin())) & 1U) == 0)
+    return;
+  tellings_ = std::min(tellings_, kTellings - 1);
+  tell_soon();
+}
+
+NeighbourListItem HolderTable::own_list() const {
+  NeighbourListItem list{context_.self()};
+  for (std::size_t i = 0; i < known_.size(); ++i) {
+    if (((landmarks_ >> i) & 1U) == 0) continue;
+    if (!known_[i].hears) list.wanted |= std::uint64_t{1} << list.hears.size();
+    list.hears.push_back(known_[i].device);
+  }
+  return list;
+}
+
+void HolderTable::tell_soon() {
+  if (tell_at_ == Counter::never())
+    tell_at_ = context_.now + kTellWithin / 8 + context_.random.below(kTellWithin);
+}
+
+void HolderTable::on_timer() {
+  if (context_.now < tell_at_) return;
+  tell_at_ = Counter::never();
+  const NeighbourListItem list = own_list();
+  if (list.hears != std::exchange(told_, list.hears)) tellings_ = 0;
+  // Nobody needs a vehicle's list, which only serves to ask for others.
+  const int owed = context_.is_vehicle(context_.self()) ? 0 : kTellings;
+  if (tellings_ >= (list.wanted != 0 ? kMostTellings : owed)) return;
+  ++tellings_;
+  context_.air.broadcast(list, context_.now);
+  tell_soon();
 }
 
 }  // namespace meshtime

@@ -1,4 +1,4 @@
-// Which neighbours are in reach, and which of them make the best holders of copies.
+// Which neighbours are in reach, where they lie, and so which of them make the best holders of copies.
 #pragma once
 
 #include <vector>
@@ -7,50 +7,80 @@
 
 namespace meshtime {
 
+/// No device knows where it is. But the fewer of this device's neighbours another one hears, the further away
+/// it is, and two that hear different ones lie on different sides. So each tells the others whom it hears.
 class HolderTable {
  public:
   static constexpr std::size_t kMaxKnown = kMaxListedNeighbours;
-  static constexpr int kUnknownHidden = 3;
+  /// A set of this device's neighbours: a bit for each place in the table.
+  using Surroundings = std::uint64_t;
+  static constexpr Surroundings kAllRound = ~Surroundings{0};
 
   struct Holder {
     DeviceId device = 0;
     bool poor = false;  ///< A vehicle, which will drive off with its copy, or flagged.
     Counter heard;
-    Counter excused_until;  ///< It has no room or never answers, so no stamp waits for it.
-    double success = 0;     ///< Roughly the chance that it answers when asked.
-    /// How many of its neighbours cannot hear this device, and so will talk over it. Few for a near holder.
-    int hidden = kUnknownHidden;
-    int misses = 0;   ///< Asks in a row that brought no receipt.
-    BootId boot = 0;  ///< 0 until it is known.
+    BootId boot = 0;                      ///< 0 until it is known.
+    double success = 1;                   ///< Roughly the chance that it answers when asked.
+    int misses = 0;                       ///< Asks in a row that brought nothing.
+    Counter declined = Counter::never();  ///< When it said that it has no room, unless it has signed since.
+    Counter mute_until;                   ///< It never answers, so no stamp waits long for it.
+    std::optional<std::vector<DeviceId>> hears;
+    Surroundings shared = kAllRound;  ///< The neighbours that it hears too, and itself.
+    int beyond = 0;                   ///< How many of its neighbours cannot be heard here.
   };
 
-  explicit HolderTable(Context& context) : context_(context) {}
+  explicit HolderTable(Context& context) : context_(context), listening_since_(context.now) {}
 
-  /// Those in reach and not excused, best first.
-  std::vector<Holder> in_reach();
+  /// Called at least once for each beacon, which shows whether the device has been frozen.
+  void on_awake();
+  /// Takes the latest word on the neighbours, before they are chosen among.
+  void freshen();
+  /// Those lately heard. The pointers last until the next call that is not const.
+  [[nodiscard]] std::vector<const Holder*> in_reach() const;
+  /// False after a start or a freeze, until any neighbour would have been heard.
+  [[nodiscard]] bool knows_all() const;
+  /// How long a neighbour has not been heard, counting only the time since the last start or freeze.
+  [[nodiscard]] Nanos silence(DeviceId device) const;
+  [[nodiscard]] const Holder* find(DeviceId device) const;
 
-  /// Whether a neighbour that was once in reach is now silent or excused.
-  [[nodiscard]] bool has_lost_any() const;
-  /// The fixed devices in reach, in order of number.
-  [[nodiscard]] std::vector<DeviceId> earshot() const;
+  /// How many neighbours lie in these surroundings and in the holder's too. An accident that takes them all
+  /// is the least that could take this device and its holders.
+  [[nodiscard]] int overlap(const Holder& holder, Surroundings others) const;
+  /// The same, and more for a holder that is unlikely to answer or to stay.
+  [[nodiscard]] double cost(const Holder& holder, Surroundings others) const;
 
   void on_neighbour_list(const NeighbourListItem& item);
   /// `boot` is 0 if it is not known.
   void heard(DeviceId device, BootId boot = 0);
-  [[nodiscard]] BootId boot_of(DeviceId device);
-  /// Whether a holder that was asked sent its receipt in time.
-  void rate(DeviceId device, bool answered);
-  void excuse(DeviceId device, Nanos span);
+  /// How a neighbour answered when it was asked to hold an entry.
+  void on_signed(DeviceId device, int stalls);
+  void on_stalled(DeviceId device, int stalls);
+  void on_declined(DeviceId device);
+  void on_mute(DeviceId device);
+
+  /// Tells the neighbours whom this device hears, when that changes or they ask.
+  void on_timer();
+  [[nodiscard]] Counter next_timer() const { return tell_at_; }
 
  private:
   void refresh();
-  Holder* find(DeviceId device);
-  Holder* admit(DeviceId device, double success);
+  void locate(Holder& holder);
+  [[nodiscard]] NeighbourListItem own_list() const;
+  void tell_soon();
+  Holder* edit(DeviceId device);
+  Holder* admit(DeviceId device);
   [[nodiscard]] bool is_silent(const Holder& holder) const;
 
   Context& context_;
   std::vector<Holder> known_;
+  Surroundings landmarks_ = 0;  ///< The fixed neighbours in reach.
   Counter refresh_at_;
+  Counter awake_at_ = context_.now;
+  Counter listening_since_;
+  std::vector<DeviceId> told_;
+  int tellings_ = 0;  ///< Of the same list.
+  Counter tell_at_ = Counter::never();
 };
 
 }  // namespace meshtime

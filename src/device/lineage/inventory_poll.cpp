@@ -19,7 +19,6 @@ constexpr Nanos kLongestGap = 60 * kSecond;
 void InventoryPoll::start() { due_ = context_.now + context_.random.below(kShortestGap); }
 
 void InventoryPoll::on_newcomer() {
-  earshots_owed_ = kEarshotRepeats;
   gap_ = std::min(gap_, kGapAfterNewcomer);
   due_ = std::min(due_, context_.now + kGapAfterNewcomer + context_.random.below(kGapAfterNewcomer));
 }
@@ -45,42 +44,31 @@ void InventoryPoll::on_timer() {
     Neighbour& neighbour = neighbours_[holder];
     if (neighbour.abandoned < kMaxAbandoned) neighbour = {.abandoned = neighbour.abandoned + 1};
   }
-  const std::vector<HolderTable::Holder> reach = holders_.in_reach();
+  const std::vector<const HolderTable::Holder*> reach = holders_.in_reach();
   Query query{context_.boot(), queries_};
   bool unanswered = false;
-  for (const HolderTable::Holder& holder : reach) {
-    const bool vehicle = context_.is_vehicle(holder.device);
-    const auto known = neighbours_.find(holder.device);
-    if (known != neighbours_.end() && holder.boot != 0 && known->second.boot != holder.boot) {
-      known->second = {.abandoned = known->second.abandoned, .boot = holder.boot};
+  for (const HolderTable::Holder* holder : reach) {
+    const bool vehicle = context_.is_vehicle(holder->device);
+    const auto known = neighbours_.find(holder->device);
+    if (known != neighbours_.end() && holder->boot != 0 && known->second.boot != holder->boot) {
+      known->second = {.abandoned = known->second.abandoned, .boot = holder->boot};
     }
     if (known != neighbours_.end() && known->second.answered) {
-      if (query.answered.size() < kMaxAnswered) query.answered.push_back(holder.device);
+      if (query.answered.size() < kMaxAnswered) query.answered.push_back(holder->device);
     } else if (!vehicle && (known != neighbours_.end() || neighbours_.size() < kMaxNeighbours)) {
-      unanswered = neighbours_[holder.device].asked++ < kMaxAsks || unanswered;
+      unanswered = neighbours_[holder->device].asked++ < kMaxAsks || unanswered;
     }
   }
   const bool ask = unanswered || queries_ < kBlindQueries;
   if (ask) {
     ++queries_;
     const Bytes body = encode(query);
-    context_.send({context_.letter(SignedItem::Kind::query, context_.self(), body)});
+    context_.air.broadcast(context_.letter(SignedItem::Kind::query, context_.self(), body), context_.now);
   }
   confirm_if_ready(!reach.empty(), !ask);
   if (!restore_client_.busy()) tracker_.wake();
-  if (context_.head_confirmed && !ask) tell_neighbours();
   gap_ = context_.head_confirmed && !ask ? std::min(2 * gap_, kLongestGap) : kShortestGap;
   due_ = context_.now + gap_ + context_.random.below(gap_ / 2);
-}
-
-void InventoryPoll::tell_neighbours() {
-  if (context_.is_vehicle(context_.self())) return;
-  std::vector<DeviceId> earshot = holders_.earshot();
-  if (earshot != earshot_) earshots_owed_ = kEarshotRepeats;
-  earshot_ = std::move(earshot);
-  if (earshots_owed_ == 0) return;
-  --earshots_owed_;
-  context_.send({NeighbourListItem{context_.self(), earshot_}});
 }
 
 void InventoryPoll::confirm_if_ready(bool anybody, bool all_answered) {

@@ -20,14 +20,12 @@ class InventoryPoll {
 
   void start();
   void on_inventory(const SignedItem& letter);
-  /// A neighbour has started, and knows nothing of who hears whom.
+  /// A neighbour has started, perhaps with another disk.
   void on_newcomer();
   void on_timer();
   [[nodiscard]] Counter next_timer() const { return due_; }
 
  private:
-  static constexpr int kEarshotRepeats = 3;
-
   struct Neighbour {
     bool answered = false;
     int asked = 0;
@@ -36,7 +34,6 @@ class InventoryPoll {
   };
 
   void confirm_if_ready(bool anybody, bool all_answered);
-  void tell_neighbours();
 
   Context& context_;
   HolderTable& holders_;
@@ -47,8 +44,6 @@ class InventoryPoll {
   Counter due_ = Counter::never();
   Counter in_touch_since_ = Counter::never();
   Nanos gap_ = 0;
-  std::vector<DeviceId> earshot_;  ///< As last told.
-  int earshots_owed_ = 0;
 };
 
 }  // namespace meshtime

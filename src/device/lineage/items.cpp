@@ -1,48 +1,79 @@
 #include "device/lineage/items.h"
 
+#include "device/roster/roster.h"
+
 namespace meshtime {
 namespace {
 
-enum Type : std::uint8_t { kPart = 1, kEntry, kAsk, kReceipt, kNeed, kCheckpoint, kEarshot, kFirstLetter };
+enum Type : std::uint8_t {
+  kUrgentPiece = 1,
+  kPiece,
+  kGaps,
+  kReply,
+  kCheckpoint,
+  kNeighbourList,
+  kFirstLetter
+};
 
 DeviceId read_device(Reader& in) { return static_cast<DeviceId>(in.varint(kMaxDevices)); }
+ByteView read_rest(Reader& in) { return in.raw(in.rest().size()); }
 
-void write(Writer& out, const BlobItem& item) {
-  out.byte(item.entry ? kEntry : kPart);
-  out.varint(item.issuer);
-  out.sized(item.bytes);
+void write(Writer& out, const PieceItem& item) {
+  out.byte(item.urgent ? kUrgentPiece : kPiece);
+  out.varint(item.from);
+  out.word(item.serial);
+  out.varint(item.named.size() * kMaxTrain + item.following);
+  for (const DeviceId device : item.named) out.varint(device);
+  out.varint(item.total);
+  out.varint(item.offset);
+  out.raw(item.bytes);
 }
 
-void write(Writer& out, const AskItem& item) {
-  out.byte(kAsk);
-  out.varint(item.issuer);
-  out.raw(item.entry);
-  write_devices(out, item.holders);
+PieceItem read_piece(Reader& in, bool urgent) {
+  PieceItem item{read_device(in), in.word<Serial>(), urgent};
+  const std::size_t counts = in.varint((kMaxNamed + 1) * kMaxTrain - 1);
+  item.following = counts % kMaxTrain;
+  item.named.resize(counts / kMaxTrain);
+  for (DeviceId& device : item.named) device = read_device(in);
+  item.total = in.varint(kMaxTransferBytes);
+  item.offset = in.varint(item.total);
+  item.bytes = read_rest(in);
+  if (item.total == 0 || item.bytes.size() > item.total - item.offset) in.fail();
+  return item;
 }
 
-void write(Writer& out, const ReceiptItem& item) {
-  out.byte(kReceipt);
-  out.word(item.entry);
-  write_witness(out, item.receipt);
-  out.raw(item.receipt.signature);
+void write(Writer& out, const AnswerItem& item) {
+  out.byte(item.gaps.empty() ? kReply : kGaps);
+  out.varint(item.from);
+  out.varint(item.to);
+  out.word(item.serial);
+  for (const RangeSet::Range gap : item.gaps) {
+    out.varint(gap.first);
+    out.varint(gap.end - gap.first);
+  }
+  out.raw(item.reply);
 }
 
-void write(Writer& out, const NeedItem& item) {
-  out.byte(kNeed);
-  out.word(item.entry);
-  out.varint(item.holder);
-  out.varint(item.lacking);
+AnswerItem read_answer(Reader& in, bool gaps) {
+  AnswerItem item{read_device(in), read_device(in), in.word<Serial>()};
+  if (!gaps) item.reply = read_rest(in);
+  while (gaps && item.gaps.size() < kMaxGaps && (item.gaps.empty() || !in.rest().empty())) {
+    const std::size_t first = in.varint(kMaxTransferBytes);
+    item.gaps.push_back({first, first + in.varint(kMaxTransferBytes - first)});
+  }
+  return item;
 }
 
 void write(Writer& out, const CheckpointItem& item) {
   out.byte(kCheckpoint);
-  out.sized(item.bytes);
+  out.raw(item.bytes);
 }
 
 void write(Writer& out, const NeighbourListItem& item) {
-  out.byte(kEarshot);
+  out.byte(kNeighbourList);
   out.varint(item.device);
   write_devices(out, item.hears);
+  out.varint(item.wanted);
 }
 
 void write_unsigned(Writer& out, const SignedItem& letter) {
@@ -60,23 +91,16 @@ void write(Writer& out, const SignedItem& letter) {
 Item read_any(Reader& in) {
   const std::uint8_t type = in.byte();
   switch (type) {
-    case kPart:
-    case kEntry:
-      return BlobItem{read_device(in), type == kEntry, in.raw(in.varint(kMaxPartBytes))};
-    case kAsk:
-      return AskItem{read_device(in), in.array<sizeof(Tag)>(), read_devices(in, kMaxAsked)};
-    case kReceipt: {
-      ReceiptItem item{in.word<ShortTag>()};
-      read_witness(in, item.receipt);
-      item.receipt.signature = in.array<64>();
-      return item;
-    }
-    case kNeed:
-      return NeedItem{in.word<ShortTag>(), read_device(in), static_cast<std::uint32_t>(in.varint(~0U))};
+    case kUrgentPiece:
+    case kPiece:
+      return read_piece(in, type == kUrgentPiece);
+    case kGaps:
+    case kReply:
+      return read_answer(in, type == kGaps);
     case kCheckpoint:
-      return CheckpointItem{in.sized()};
-    case kEarshot:
-      return NeighbourListItem{read_device(in), read_devices(in, kMaxListedNeighbours)};
+      return CheckpointItem{read_rest(in)};
+    case kNeighbourList:
+      return NeighbourListItem{read_device(in), read_devices(in, kMaxListedNeighbours), in.varint()};
     default:
       break;
   }
@@ -86,8 +110,6 @@ Item read_any(Reader& in) {
 }
 
 }  // namespace
-
-ShortTag shorten(const Tag& tag) { return Reader(tag).word<ShortTag>(); }
 
 Bytes signed_bytes(const SignedItem& letter) {
   Writer out;
@@ -103,10 +125,10 @@ Bytes encode_item(const Item& item) {
   return out.take();
 }
 
-std::optional<Item> read_item(Reader& in) {
-  if (in.rest().empty()) return std::nullopt;
+std::optional<Item> decode_item(ByteView message) {
+  Reader in(message);
   Item item = read_any(in);
-  if (!in.ok()) return std::nullopt;
+  if (!in.done()) return std::nullopt;
   return item;
 }
 

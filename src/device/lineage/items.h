@@ -1,46 +1,43 @@
-// The items that make up a message of the kind `record`. See docs/formats-records.md.
+// The messages of the kind `record`. See docs/formats-records.md.
 #pragma once
 
 #include <optional>
 #include <variant>
 #include <vector>
 
-#include "device/record/packed.h"
-#include "device/record/receipt.h"
+#include "common/crypto/crypto.h"
+#include "device/lineage/range_set.h"
 
 namespace meshtime {
 
-inline constexpr std::size_t kMaxAsked = 8;
+inline constexpr std::size_t kMaxNamed = 7;
+inline constexpr std::size_t kMaxTrain = 16;
+inline constexpr std::size_t kMaxGaps = 8;
+inline constexpr std::size_t kMaxTransferBytes = 65'535;
 inline constexpr std::size_t kMaxListedNeighbours = 64;
 
-/// Enough of an entry's tag for its issuer to tell which is meant.
-using ShortTag = std::uint32_t;
-ShortTag shorten(const Tag& tag);
+/// Tells one sender's transfers apart.
+using Serial = std::uint16_t;
 
-/// Bytes that every neighbour keeps for a moment, in case it is asked to hold them.
-struct BlobItem {
-  DeviceId issuer = 0;
-  bool entry = false;  ///< A packed entry, as opposed to a part or terms.
+/// One frame of a transfer. With no bytes, it only asks for an answer.
+struct PieceItem {
+  DeviceId from = 0;
+  Serial serial = 0;
+  bool urgent = false;          ///< A client is waiting.
+  std::size_t following = 0;    ///< Frames still to come in this train.
+  std::vector<DeviceId> named;  ///< These answer after the train, in this order.
+  std::size_t total = 0;
+  std::size_t offset = 0;
   ByteView bytes;
 };
 
-/// Asks these holders to store an entry and answer in this order; with none named, anybody.
-struct AskItem {
-  DeviceId issuer = 0;
-  Tag entry{};
-  std::vector<DeviceId> holders;
-};
-
-struct ReceiptItem {
-  ShortTag entry = 0;
-  Receipt receipt;  ///< Only the holder, interval and signature travel.
-};
-
-/// A holder lacks these: bit 0 for the entry itself, and bit N + 1 for its Nth blob.
-struct NeedItem {
-  ShortTag entry = 0;
-  DeviceId holder = 0;
-  std::uint32_t lacking = 0;
+/// A named neighbour's answer to a train: the bytes that it still lacks, or else its reply.
+struct AnswerItem {
+  DeviceId from = 0;
+  DeviceId to = 0;
+  Serial serial = 0;
+  std::vector<RangeSet::Range> gaps;
+  ByteView reply;
 };
 
 struct CheckpointItem {
@@ -51,18 +48,18 @@ struct CheckpointItem {
 struct NeighbourListItem {
   DeviceId device = 0;
   std::vector<DeviceId> hears;
+  std::uint64_t wanted = 0;  ///< Bit N: the sender lacks the list of the Nth of them.
 };
 
 /// A signed statement from one device to another.
 struct SignedItem {
   enum class Kind : std::uint8_t {
-    decline,    ///< "I have no room for this entry."
     query,      ///< "Which of my logs do you hold?" It goes to all, so `to` is the sender.
     inventory,  ///< The answer to a query.
-    fetch,      ///< "Send me these entries of mine."
-    supply,     ///< The answer to a fetch, after the blobs.
+    fetch,      ///< "Send me these entries."
+    supply,     ///< The answer to a fetch.
   };
-  Kind kind = Kind::decline;
+  Kind kind = Kind::query;
   DeviceId from = 0;
   DeviceId to = 0;
   ByteView body;
@@ -71,12 +68,11 @@ struct SignedItem {
 
 Bytes signed_bytes(const SignedItem& letter);
 
-using Item =
-    std::variant<BlobItem, AskItem, ReceiptItem, NeedItem, CheckpointItem, NeighbourListItem, SignedItem>;
+using Item = std::variant<PieceItem, AnswerItem, CheckpointItem, NeighbourListItem, SignedItem>;
 
 Bytes encode_item(const Item& item);
-/// The next item of an untrusted message, which its views point into. Absent at the end or at a bad item.
-std::optional<Item> read_item(Reader& in);
+/// Takes an untrusted message, which the views in the result point into.
+std::optional<Item> decode_item(ByteView message);
 
 void write_devices(Writer& out, const std::vector<DeviceId>& devices);
 std::vector<DeviceId> read_devices(Reader& in, std::size_t most);

@@ -10,25 +10,38 @@ constexpr std::size_t kMaxUnsynced = 32;
 
 }  // namespace
 
-void Journal::add_trail(Bytes trail) { add({NoteKind::trail, std::move(trail)}); }
+void Journal::add_trail(Bytes trail) {
+  if (trails_.size() == kMaxNotes) trails_.erase(trails_.begin());
+  if (trail.size() <= kMaxNoteBytes) trails_.push_back({NoteKind::trail, std::move(trail)});
+  if (trails_.size() >= kTrailsPerWrite) write_trails();
+}
+
+void Journal::write_trails() {
+  if (trails_.empty() || !writable()) return;
+  add(std::exchange(trails_, {}), false);
+}
 
 void Journal::add_accusation(const Accusation& accusation, const Answer& answer) {
   if (accused_.size() >= kMaxAccused && !accused_.contains(accusation.accused))
     accused_.erase(accused_.begin());
   Accused& accused = accused_[accusation.accused];
   if (accusation.cleared ? !accused.logged_as_flagged : !accused.allowance.take(context_.now)) return;
-  if (add({NoteKind::accusation, encode_accusation({accusation, answer.interval})})) {
-    accused.logged_as_flagged = !accusation.cleared;
-  }
+  Note note{NoteKind::accusation, encode_accusation({accusation, answer.interval})};
+  if (!writable() || note.body.size() > kMaxNoteBytes) return;
+  write_trails();
+  add({std::move(note)}, true);
+  accused.logged_as_flagged = !accusation.cleared;
 }
 
-bool Journal::add(Note note) {
-  const bool writable = unsynced_ < kMaxUnsynced && context_.disk.failure(context_.now).empty();
-  if (!writable || note.body.size() > kMaxNoteBytes) return false;
+bool Journal::writable() const {
+  return store_.loaded() && unsynced_ < kMaxUnsynced && context_.disk.failure(context_.now).empty();
+}
+
+void Journal::add(std::vector<Note> notes, bool far) {
   ++unsynced_;
-  const OpenedEntry sealed = writer_.seal({.notes = {std::move(note)}}, {});
-  store_.put(sealed.parcel, false, {}, [this](DiskResult&) { --unsynced_; });
-  return true;
+  const PackedEntry entry = writer_.seal({.notes = std::move(notes)}, {}).parcel;
+  store_.put(entry, false, {}, [this](DiskResult&) { --unsynced_; });
+  if (!far) store_.update(entry.log, [&](LogState& state) { state.far.add({entry.seq, entry.seq + 1}); });
 }
 
 }  // namespace meshtime

@@ -1,4 +1,4 @@
-// The log that a device keeps for itself alone: trails, and accusations with their evidence.
+// The log that a device keeps of itself: trails, and accusations with their evidence.
 #pragma once
 
 #include <map>
@@ -12,12 +12,17 @@ namespace meshtime {
 /// While the disk is full or stalled it leaves notes out, so that the log itself has no gap.
 class Journal {
  public:
+  /// To spare the flash, trails wait for this many, or for a write that is made anyway.
+  static constexpr std::size_t kTrailsPerWrite = 6;
+
   Journal(Context& context, LogStore& store)
       : context_(context), store_(store), writer_(context, Stream::journal) {}
 
   void add_trail(Bytes trail);
-  /// Rationed for each accused, so that a liar cannot fill the disk by mending and lying again.
+  /// Rationed for each accused, so that a liar cannot fill the disk by mending and lying again. It is owed a
+  /// far copy.
   void add_accusation(const Accusation& accusation, const Answer& answer);
+  void write_trails();
 
  private:
   struct Accused {
@@ -25,11 +30,13 @@ class Journal {
     bool logged_as_flagged = false;
   };
 
-  bool add(Note note);
+  [[nodiscard]] bool writable() const;
+  void add(std::vector<Note> notes, bool far);
 
   Context& context_;
   LogStore& store_;
   LogWriter writer_;
+  std::vector<Note> trails_;
   std::size_t unsynced_ = 0;
   std::map<DeviceId, Accused> accused_;
 };

@@ -27,23 +27,41 @@ class Lineage {
   /// Requests made before the next `on_timer` share an entry.
   void stamp(const StampRequest& request, Counter now);
   void get(std::uint64_t ticket, const std::string& id, Counter now);
-  /// Frees what an archive has acknowledged. Throws NotProven unless a collector in the roster signed it.
+  /// Frees what a collector has acknowledged, here and at its holders. Throws NotProven unless a collector in
+  /// the roster signed it, or if the last erasure failed, and BadInput if the device is too busy.
   void acknowledge(const Acknowledgement& acknowledgement, Counter now);
+  /// The entries of an own log before `end` are archived, as the caller has verified. They and their copies
+  /// are erased when the space is needed.
+  void release(const LogId& log, Seq end, ByteView proof, Counter now);
   void set_credentials(RosterPtr roster, const KeyPair& key);
+
+  /// These two start at the next `on_timer`, so they may be called from within any callback of the log's.
+  /// A read sees the rows that have yet to be written, too.
+  void read(std::vector<KeyRange> ranges, std::function<void(DiskResult& result)> done, Counter now);
+  /// Takes up to 60,000 bytes to a neighbour's uplink handler, in the background. `done` gets its reply, or
+  /// nothing if it did not answer. Neither the message nor the reply is authenticated.
+  void send(DeviceId neighbour, ByteView body, std::function<void(std::optional<ByteView> reply)> done,
+            Counter now);
+  /// A reply should fit in one frame, less 10 bytes.
+  using UplinkHandler = std::function<Bytes(DeviceId from, ByteView body)>;
+  void on_uplink(UplinkHandler handler);
 
   /// Reads the timekeeper's saved state. `done` gets no bytes if there is none, or if it is damaged.
   void load_state(std::function<void(ByteView state)> done, Counter now);
   /// Writes whatever the timekeeper has put out, other than messages, with one sync. `saved` answers a save.
   void keep(KeeperOutput& output, std::function<void(bool durable)> saved, Counter now);
+  /// Writes what has been waiting in memory to share a sync.
+  void flush(Counter now);
 
   /// The body is untrusted.
   void on_message(ByteView body, Counter now);
   void on_disk(DiskResult result, Counter now);
-  /// The timekeeper has sent a beacon.
-  void on_beacon(Counter now);
+  /// Must be called at least once for each beacon, even if it is not due.
   void on_timer(Counter now);
 
   [[nodiscard]] Counter next_timer() const { return next_timer_; }
+  /// The receiver must stay on until then.
+  [[nodiscard]] Counter awake_until() const;
   LineageOutput& output() { return output_; }
   /// Until this is true the device must give no time: see `withheld`.
   [[nodiscard]] bool head_confirmed() const;

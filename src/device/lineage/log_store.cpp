@@ -5,62 +5,30 @@
 namespace meshtime {
 namespace {
 
-constexpr std::uint8_t kIndexVersion = 1;
 constexpr std::size_t kMaxRecentLogs = 32;
 constexpr std::size_t kMaxRecentTags = 24;
 constexpr std::size_t kRowsPerPlace = 8;
 
-Row index_row(const LogId& log, const LogState& state, bool own) {
-  Writer out;
-  out.reserve(64);
-  out.byte(kIndexVersion);
-  for (const std::uint64_t field : {state.order, state.end, state.bytes, state.checkpoint}) out.varint(field);
-  if (own) {
-    out.raw(state.head);
-    out.varint(state.linked);
-    out.varint(state.archived);
-    state.have.write(out);
-    state.copied.write(out);
-    out.varint(state.held_spans.size());
-    for (const HeldSpan& loan : state.held_spans) {
-      out.word(loan.holder);
-      out.word(loan.boot);
-      out.varint(loan.span.first);
-      out.varint(loan.span.end);
-    }
-  }
-  return {log_key(Table::index, log), out.take()};
-}
-
-std::optional<LogState> decode_state(ByteView value, bool own) {
-  Reader in(value);
-  if (in.byte() != kIndexVersion) return std::nullopt;
-  LogState state{in.varint(), in.varint(kMaxSeq + 1), in.varint(), in.varint()};
-  if (own) {
-    state.head = in.array<32>();
-    state.linked = in.varint();
-    state.archived = in.varint();
-    state.have = RangeSet::read(in);
-    state.copied = RangeSet::read(in);
-    state.held_spans.resize(in.varint(kMaxHeldSpans));
-    for (HeldSpan& loan : state.held_spans)
-      loan = {in.word<DeviceId>(), in.word<BootId>(), {in.varint(), in.varint()}};
-  }
-  state.end_at_start = state.end;
-  return in.done() ? std::optional(std::move(state)) : std::nullopt;
-}
+bool is_near(std::uint64_t used, std::uint64_t limit) { return used >= limit - limit / 8; }
 
 }  // namespace
 
+std::vector<Row> receipt_rows(const std::vector<Receipt>& receipts) {
+  std::vector<Row> rows;
+  rows.reserve(receipts.size());
+  for (const Receipt& receipt : receipts) rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
+  return rows;
+}
+
 void LogStore::open(std::function<void()> done) {
   // An index that cannot be read is started afresh. That costs some repeated copying, and loses no record.
-  context_.disk.read({keys_under(table_key(Table::index), 2 * kMaxLogs)},
+  context_.disk.read({keys_under(table_key(Table::index), 4 * kMaxLogs)},
                      [this, done = std::move(done)](DiskResult& result) {
                        result.rows.resize(1);
                        for (const Row& row : result.rows[0]) {
                          Reader key(ByteView(row.key).subspan(1));
                          const LogId log = read_log_id(key);
-                         auto state = decode_state(row.value, log.device == context_.self());
+                         auto state = decode_log_state(row.value, log.device == context_.self());
                          if (!state || !key.done()) continue;
                          last_order_ = std::max(last_order_, state->order);
                          logs_[log] = std::move(*state);
@@ -70,54 +38,66 @@ void LogStore::open(std::function<void()> done) {
                      });
 }
 
-void LogStore::put(const PackedEntry& parcel, bool fork, std::vector<Row> more, DiskQueue::Done done) {
-  const LogId& log = parcel.log;
+void LogStore::put(const PackedEntry& entry, bool fork, std::vector<Row> more, DiskQueue::Done done) {
+  const LogId& log = entry.log;
   const bool own = log.device == context_.self();
+  const RangeSet::Range place{entry.seq, entry.seq + 1};
+  LogState& state = logs_[log];
+  const bool repair = !fork && state.damaged.contains(entry.seq);
   std::vector<Row> rows = std::move(more);
   rows.push_back(
-      {fork ? fork_key(log, parcel.seq, parcel.hash) : entry_key(log, parcel.seq), *parcel.packed.bytes});
-  const auto recent = recent_.find(log);
-  for (const Blob& blob : parcel.blobs) {
-    const bool there = recent != recent_.end() && recent->second.block == parcel.seq / kBlockEntries &&
+      {fork ? fork_key(log, entry.seq, entry.hash) : entry_key(log, entry.seq), *entry.packed.bytes});
+  const auto recent = repair ? recent_.end() : recent_.find(log);
+  for (const Blob& blob : entry.blobs) {
+    const bool there = recent != recent_.end() && recent->second.block == entry.seq / kBlockEntries &&
                        std::count(recent->second.tags.begin(), recent->second.tags.end(), blob.tag) > 0;
-    if (!there) rows.push_back({blob_key(log, parcel.seq, blob.tag), *blob.bytes});
+    if (!there) rows.push_back({blob_key(log, entry.seq, blob.tag), *blob.bytes});
   }
 
   std::uint64_t bytes = 0;
-  for (const Row& row : rows) bytes += row.key.size() + row.value.size();
-  if (log.stream == Stream::stamps) {
-    LogState& state = logs_[log];
-    state.order = ++last_order_;
-    state.bytes += bytes;
-    if (parcel.seq >= state.end) state.head = parcel.hash;
-    state.end = std::max(state.end, parcel.seq + 1);
-    if (own) state.have.add({parcel.seq, parcel.seq + 1});
-    rows.push_back(index_row(log, state, own));
+  for (const Row& row : rows) bytes += repair ? 0 : stored_size(row.key.size(), row.value.size());
+  const bool had = state.have.contains(entry.seq);
+  state.order = ++last_order_;
+  state.bytes += bytes;
+  if (entry.seq >= state.end) state.head = entry.hash;
+  state.end = std::max(state.end, place.end);
+  state.have.add(place);
+  rows.push_back(index_row(log, state, own));
+  if (!owner_saved_) {
+    Writer owner;
+    owner.word(context_.self());
+    rows.push_back({table_key(Table::owner), owner.take()});
   }
-  const auto finish = [this, parcel, own, bytes, done = std::move(done)](DiskResult& result) {
-    if (result.error.empty()) {
-      note_stored(parcel);
-    } else if (const auto state = logs_.find(parcel.log); !own && state != logs_.end()) {
-      state->second.bytes -= std::min(bytes, state->second.bytes);
+  const auto finish = [this, entry, own, bytes, had, repair, place,
+                       done = std::move(done)](DiskResult& result) {
+    const auto now = logs_.find(entry.log);
+    if (result.error.empty()) note_stored(entry);
+    if (now != logs_.end() && repair && result.error.empty()) {
+      now->second.damaged.remove(place);
+      ++repaired_;
+    } else if (now != logs_.end() && !own && !result.error.empty()) {
+      now->second.bytes -= std::min(bytes, now->second.bytes);
+      if (!had) now->second.have.remove(place);
     }
     if (done) done(result);
   };
   context_.disk.write(std::move(rows), own ? DiskQueue::OnFailure::keep : DiskQueue::OnFailure::drop, finish);
 }
 
-void LogStore::note_stored(const PackedEntry& parcel) {
-  if (recent_.size() >= kMaxRecentLogs && !recent_.contains(parcel.log)) recent_.clear();
-  Recent& recent = recent_[parcel.log];
-  if (recent.block != parcel.seq / kBlockEntries) recent = {parcel.seq / kBlockEntries};
-  for (const Blob& blob : parcel.blobs) {
+void LogStore::note_stored(const PackedEntry& entry) {
+  owner_saved_ = true;
+  if (recent_.size() >= kMaxRecentLogs && !recent_.contains(entry.log)) recent_.clear();
+  Recent& recent = recent_[entry.log];
+  if (recent.block != entry.seq / kBlockEntries) recent = {entry.seq / kBlockEntries};
+  for (const Blob& blob : entry.blobs) {
     std::erase(recent.tags, blob.tag);
     if (recent.tags.size() == kMaxRecentTags) recent.tags.erase(recent.tags.begin());
     recent.tags.push_back(blob.tag);
   }
 }
 
-void LogStore::load(const LogId& log, RangeSet::Range span, Loaded done) {
-  const auto take = [this, span, done = std::move(done)](DiskResult& result) {
+void LogStore::load(const LogId& log, RangeSet::Range span, Check check, Loaded done) {
+  const auto take = [this, span, check, done = std::move(done)](DiskResult& result) {
     if (!result.error.empty() || result.rows.empty()) return done(span.first, std::nullopt);
     std::vector<Row>& rows = result.rows[0];
     if (rows.empty()) return done(span.end, std::nullopt);
@@ -130,17 +110,18 @@ void LogStore::load(const LogId& log, RangeSet::Range span, Loaded done) {
       const auto receipt = is_receipt ? decode_receipt(row.value) : std::nullopt;
       if (receipt && receipt->seq == first.seq) receipts.push_back(*receipt);
     }
-    load_blobs(std::move(rows[0]), std::move(receipts), first.seq, done);
+    load_blobs(std::move(rows[0]), std::move(receipts), first, check, done);
   };
   context_.disk.read({place_range(log, span.first, span.end, kRowsPerPlace)}, take);
 }
 
-void LogStore::load_blobs(Row row, std::vector<Receipt> receipts, Seq seq, Loaded done) {
+void LogStore::load_blobs(Row row, std::vector<Receipt> receipts, const RowPlace& place, Check check,
+                          Loaded done) {
   const auto head = peek_packed(row.value);
-  if (!head || head->seq != seq) return done(seq, std::nullopt);
-  auto take = [this, head = *head, packed = make_blob(std::move(row.value), context_.scheme()),
+  if (!head || head->seq != place.seq || head->log != place.log) return done(place.seq, std::nullopt);
+  auto take = [this, check, head = *head, packed = make_blob(std::move(row.value), context_.scheme()),
                receipts = std::move(receipts), done = std::move(done)](DiskResult& result) mutable {
-    auto open = open_entry(packed, blobs_from(head, result.rows), context_.roster());
+    auto open = open_entry(packed, blobs_from(head, result.rows), context_.roster(), check);
     if (!open) return done(head.seq, std::nullopt);
     std::erase_if(receipts, [&](const Receipt& receipt) { return receipt.hash != open->parcel.hash; });
     done(head.seq, StoredEntry{std::move(*open), std::move(receipts)});
@@ -156,15 +137,55 @@ void LogStore::keep(const Checkpoint& checkpoint) {
   update(checkpoint.log, [&](LogState& changed) { changed.checkpoint = checkpoint.size; });
 }
 
-bool LogStore::has_room(const LogId& log, std::size_t bytes) const {
-  std::uint64_t issuer_bytes = bytes;
-  std::size_t issuer_logs = 0;
-  for (auto at = logs_.lower_bound({log.device}); at != logs_.end() && at->first.device == log.device; ++at) {
-    issuer_bytes += at->second.bytes;
-    ++issuer_logs;
+bool LogStore::mark_damaged(const LogId& log, RangeSet::Range places) {
+  const auto found = logs_.find(log);
+  if (found == logs_.end()) return false;
+  LogState& state = found->second;
+  RangeSet lost;
+  for (const RangeSet::Range had : state.have.ranges()) {
+    lost.add({std::max(had.first, places.first), std::min(had.end, places.end)});
   }
-  const bool fits_index = logs_.contains(log) || (issuer_logs < kMaxLogsPerIssuer && logs_.size() < kMaxLogs);
-  return fits_index && issuer_bytes <= limits_.bytes_per_issuer && copy_bytes() + bytes <= limits_.bytes;
+  for (const RangeSet::Range archived : state.archived.ranges()) lost.remove(archived);
+  for (const RangeSet::Range range : lost.ranges()) state.damaged.add(range);
+  if (!lost.ranges().empty()) forget_blobs(log);
+  return !lost.ranges().empty();
+}
+
+void LogStore::mark_archived(const LogId& log, RangeSet::Range places) {
+  update(log, [&](LogState& state) {
+    const bool own = log.device == context_.self();
+    if (own && log.boot == context_.boot()) places.end = std::min(places.end, state.end);
+    for (RangeSet* set : {&state.archived, &state.have, &state.copied, &state.far}) set->add(places);
+    state.damaged.remove(places);
+    state.nothing_to_free = false;
+  });
+}
+
+LogStore::Usage LogStore::usage_of(DeviceId device) const {
+  Usage usage;
+  for (auto at = logs_.lower_bound({device}); at != logs_.end() && at->first.device == device; ++at) {
+    usage.bytes += at->second.bytes;
+    ++usage.logs;
+  }
+  return usage;
+}
+
+bool LogStore::has_room(const PackedEntry& entry) const {
+  std::uint64_t bytes = entry.packed.bytes->size();
+  for (const Blob& blob : entry.blobs) bytes += blob.bytes->size();
+  const Usage usage = usage_of(entry.log.device);
+  const bool fits_index =
+      logs_.contains(entry.log) || (usage.logs < kMaxLogsPerIssuer && logs_.size() < kMaxLogs);
+  return fits_index && usage.bytes + bytes <= limits_.bytes_per_issuer &&
+         copy_bytes() + bytes <= limits_.bytes;
+}
+
+bool LogStore::is_nearly_full(const LogId& log) const {
+  const Usage usage = usage_of(log.device);
+  if (is_near(logs_.size(), kMaxLogs)) return true;
+  if (log.device == context_.self()) return is_near(usage.bytes, limits_.own_bytes);
+  return is_near(usage.bytes, limits_.bytes_per_issuer) || is_near(usage.logs, kMaxLogsPerIssuer) ||
+         is_near(copy_bytes(), limits_.bytes);
 }
 
 std::uint64_t LogStore::copy_bytes() const {
@@ -178,10 +199,10 @@ const LogState* LogStore::find(const LogId& log) const {
   return found == logs_.end() ? nullptr : &found->second;
 }
 
-std::vector<std::pair<LogId, const LogState*>> LogStore::logs_of(DeviceId device) const {
+std::vector<std::pair<LogId, const LogState*>> LogStore::logs_of(DeviceId device, Stream stream) const {
   std::vector<std::pair<LogId, const LogState*>> logs;
   for (auto at = logs_.lower_bound({device}); at != logs_.end() && at->first.device == device; ++at) {
-    logs.emplace_back(at->first, &at->second);
+    if (at->first.stream == stream) logs.emplace_back(at->first, &at->second);
   }
   std::stable_sort(logs.begin(), logs.end(),
                    [](const auto& a, const auto& b) { return a.second->order > b.second->order; });
@@ -197,12 +218,8 @@ void LogStore::update(const LogId& log, const std::function<void(LogState&)>& ch
 
 std::vector<Bytes> LogStore::forget(const LogId& log) {
   logs_.erase(log);
+  forget_blobs(log);
   return {log_key(Table::index, log), log_key(Table::checkpoints, log)};
-}
-
-void LogStore::set_freeing(std::optional<LogId> log) {
-  if (freeing_) recent_.erase(*freeing_);
-  freeing_ = log;
 }
 
 }  // namespace meshtime

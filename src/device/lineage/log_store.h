@@ -5,41 +5,9 @@
 #include <map>
 
 #include "device/lineage/context.h"
-#include "device/lineage/range_set.h"
-#include "device/record/layout.h"
+#include "device/lineage/log_state.h"
 
 namespace meshtime {
-
-/// The span of a log in which one neighbour has signed for entries.
-struct HeldSpan {
-  DeviceId holder = 0;
-  BootId boot = 0;  ///< The holder's start in which it was last known to have them.
-  RangeSet::Range span;
-};
-
-inline constexpr std::size_t kMaxHeldSpans = 16;
-
-/// What is known of one log of stamps without reading it.
-struct LogState {
-  std::uint64_t order = 0;  ///< Greater for logs written to later.
-  Seq end = 0;              ///< One more than the highest place stored.
-  std::uint64_t bytes = 0;
-  Seq checkpoint = 0;    ///< The size of the checkpoint that is kept.
-  Seq end_at_start = 0;  ///< What `end` was when this device started.
-
-  // The rest are kept for the device's own logs.
-  Digest head{};     ///< The hash of entry `end` - 1.
-  Seq linked = 0;    ///< The size that a later log has said it follows.
-  Seq archived = 0;  ///< An archive has every entry before this.
-  RangeSet have;     ///< On this disk, or in an archive.
-  RangeSet copied;   ///< Owed no more copies.
-  std::vector<HeldSpan> held_spans;
-};
-
-/// An entry as read back and verified.
-struct StoredEntry : OpenedEntry {
-  std::vector<Receipt> receipts;
-};
 
 class LogStore {
  public:
@@ -52,51 +20,69 @@ class LogStore {
 
   LogStore(Context& context, CopyLimits limits) : context_(context), limits_(limits) {}
 
-  /// Reads the index. Nothing else may be called until `loaded`.
+  /// Reads the index. No copy may be taken and no stamp logged until `loaded`.
   void open(std::function<void()> done);
   [[nodiscard]] bool loaded() const { return loaded_; }
 
   /// Stores an entry with whichever of its blobs the block lacks, and with `more`, all or nothing. The
   /// device's own entries are written again until they stay. A `fork` goes beside the entry already in its
   /// place.
-  void put(const PackedEntry& parcel, bool fork, std::vector<Row> more, DiskQueue::Done done);
-  void load(const LogId& log, RangeSet::Range span, Loaded done);
+  void put(const PackedEntry& entry, bool fork, std::vector<Row> more, DiskQueue::Done done);
+  void load(const LogId& log, RangeSet::Range span, Check check, Loaded done);
   /// Keeps a verified checkpoint, if it is the largest so far of a log that is here.
   void keep(const Checkpoint& checkpoint);
+  /// Of these places, those that should be here are not whole. True if there are any.
+  bool mark_damaged(const LogId& log, RangeSet::Range places);
+  /// An archive has these entries.
+  void mark_archived(const LogId& log, RangeSet::Range places);
 
-  /// Whether a copy of this size from this log is within the limits.
-  [[nodiscard]] bool has_room(const LogId& log, std::size_t bytes) const;
+  /// Whether a copy of this entry is within the limits.
+  [[nodiscard]] bool has_room(const PackedEntry& entry) const;
+  /// Whether a limit that this log counts against is nearly reached.
+  [[nodiscard]] bool is_nearly_full(const LogId& log) const;
+  [[nodiscard]] std::uint64_t own_bytes() const { return usage_of(context_.self()).bytes; }
   [[nodiscard]] std::uint64_t copy_bytes() const;
+  [[nodiscard]] std::uint64_t repaired() const { return repaired_; }
+  [[nodiscard]] const CopyLimits& limits() const { return limits_; }
 
+  [[nodiscard]] const std::map<LogId, LogState>& logs() const { return logs_; }
   [[nodiscard]] const LogState* find(const LogId& log) const;
   /// The logs of one device, most recently written first.
-  [[nodiscard]] std::vector<std::pair<LogId, const LogState*>> logs_of(DeviceId device) const;
+  [[nodiscard]] std::vector<std::pair<LogId, const LogState*>> logs_of(DeviceId device,
+                                                                       Stream stream = Stream::stamps) const;
   /// Changes a log's state, if it is here, and saves that when convenient.
   void update(const LogId& log, const std::function<void(LogState&)>& change);
   /// Drops a log from the index, and returns the keys to erase.
   std::vector<Bytes> forget(const LogId& log);
-
-  /// While a log's rows are being erased, no entry may be put in a block that is going.
-  void set_freeing(std::optional<LogId> log);
-  [[nodiscard]] bool is_freeing(const LogId& log) const { return freeing_ == log; }
+  /// Some of a log's blobs are gone, so the next entry must bring all of its own.
+  void forget_blobs(const LogId& log) { recent_.erase(log); }
 
  private:
-  void note_stored(const PackedEntry& parcel);
-  void load_blobs(Row row, std::vector<Receipt> receipts, Seq seq, Loaded done);
-
+  struct Usage {
+    std::uint64_t bytes = 0;
+    std::size_t logs = 0;
+  };
   /// The blobs that a log's latest block is known to hold.
   struct Recent {
     Seq block = 0;
     std::vector<Tag> tags;
   };
 
+  [[nodiscard]] Usage usage_of(DeviceId device) const;
+  void note_stored(const PackedEntry& entry);
+  void load_blobs(Row row, std::vector<Receipt> receipts, const RowPlace& place, Check check, Loaded done);
+
   Context& context_;
   CopyLimits limits_;
   bool loaded_ = false;
+  bool owner_saved_ = false;
   std::uint64_t last_order_ = 0;
+  std::uint64_t repaired_ = 0;
   std::map<LogId, LogState> logs_;
   std::map<LogId, Recent> recent_;
-  std::optional<LogId> freeing_;
 };
+
+/// Rows that `put` can store with an entry.
+std::vector<Row> receipt_rows(const std::vector<Receipt>& receipts);
 
 }  // namespace meshtime

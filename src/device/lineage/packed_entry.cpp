@@ -15,12 +15,15 @@ const Blob* find_blob(const std::vector<Blob>& blobs, const Tag& tag) {
   return found == blobs.end() ? nullptr : &*found;
 }
 
-std::optional<OpenedEntry> open_entry(Blob packed, std::vector<Blob> blobs, const Roster& roster) {
+std::optional<OpenedEntry> open_entry(Blob packed, std::vector<Blob> blobs, const Roster& roster,
+                                      Check check) {
   auto entry = unpack_entry(*packed.bytes, blobs);
   if (!entry) return std::nullopt;
   Bytes payload = encode_payload(*entry);
   const DeviceId issuer = entry->log.device;
-  if (!roster.verify_past(issuer, signed_bytes(issuer, payload), entry->signature)) return std::nullopt;
+  if (check == Check::signature &&
+      !roster.verify_past(issuer, signed_bytes(issuer, payload), entry->signature))
+    return std::nullopt;
   PackedEntry parcel{entry->log, entry->seq, entry_hash(payload, roster.scheme()), std::move(packed),
                      std::move(blobs)};
   return OpenedEntry{std::move(parcel), std::move(*entry), std::move(payload)};

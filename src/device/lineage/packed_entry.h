@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "device/record/packed.h"
+#include "device/record/receipt.h"
 
 namespace meshtime {
 
@@ -16,17 +17,25 @@ struct PackedEntry {
   std::vector<Blob> blobs;  ///< Its terms, then its parts.
 };
 
-/// A parcel, with the forms from which its records are made.
+/// An entry, with the forms from which its records are made.
 struct OpenedEntry {
   PackedEntry parcel;
   Entry entry;
   Bytes payload;
 };
 
+/// An entry with the receipts that are known for it.
+struct StoredEntry : OpenedEntry {
+  std::vector<Receipt> receipts;
+};
+
+enum class Check : std::uint8_t { signature, none };
+
 Blob make_blob(Bytes bytes, const Scheme& scheme);
 const Blob* find_blob(const std::vector<Blob>& blobs, const Tag& tag);
 
 /// Absent unless the entry is well formed and signed by its issuer, with any key that it has held.
-std::optional<OpenedEntry> open_entry(Blob packed, std::vector<Blob> blobs, const Roster& roster);
+std::optional<OpenedEntry> open_entry(Blob packed, std::vector<Blob> blobs, const Roster& roster,
+                                      Check check = Check::signature);
 
 }  // namespace meshtime

@@ -1,6 +1,8 @@
 #include "device/lineage/pruner.h"
 
-#include "common/base/error.h"
+#include <algorithm>
+#include <set>
+
 #include "device/lineage/retry_keys.h"
 
 namespace meshtime {
@@ -8,90 +10,131 @@ namespace {
 
 constexpr std::size_t kMaxBlockRows = kBlockEntries * (kMaxParts + 2);
 constexpr std::size_t kSweepRows = 1024;
+constexpr Nanos kLookEvery = 250 * kMillisecond;
 
-Seq block_start(Seq seq) { return seq / kBlockEntries * kBlockEntries; }
+/// What can go of one block, given its entries with their receipts, and its blobs.
+struct Erasable {
+  std::vector<Bytes> keys;
+  std::uint64_t bytes = 0;
+  RangeSet places;
+
+  void add(Row& row) {
+    bytes += stored_size(row.key.size(), row.value.size());
+    keys.push_back(std::move(row.key));
+  }
+};
+
+Erasable erasable(const RangeSet& archived, std::vector<Row>& entries, std::vector<Row>& blobs) {
+  // The archive may have only one of two entries for the same place.
+  std::set<Seq> forked;
+  for (const Row& row : entries) {
+    if (const auto place = parse_place(row.key); place && place->kind == RowPlace::Kind::fork)
+      forked.insert(place->seq);
+  }
+  Erasable found;
+  std::set<Tag> used;
+  for (Row& row : entries) {
+    const auto place = parse_place(row.key);
+    if (place && archived.contains(place->seq) && !forked.contains(place->seq)) {
+      found.places.add({place->seq, place->seq + 1});
+      found.add(row);
+    } else if (const auto head = peek_packed(row.value);
+               head && place && place->kind != RowPlace::Kind::receipt) {
+      used.insert(head->tags.begin(), head->tags.end());
+    }
+  }
+  for (Row& row : blobs) {
+    if (!used.contains(Reader(ByteView(row.key).last(sizeof(Tag))).array<sizeof(Tag)>())) found.add(row);
+  }
+  return found;
+}
 
 }  // namespace
 
-void Pruner::acknowledge(const Acknowledgement& acknowledgement) {
-  if (!verify_acknowledgement(acknowledgement, context_.roster())) {
-    throw NotProven("the acknowledgement is not signed by a collector in this device's roster");
-  }
-  if (!store_.loaded() || queue_.size() >= kMaxQueued) {
-    throw BadInput("the device is too busy to free space: send the acknowledgement again later");
-  }
-  queue_.push_back(acknowledgement);
-  if (queue_.size() == 1) begin();
+bool Pruner::free(const LogId& log, RangeSet::Range places) {
+  if (queue_.size() >= kMaxQueued) return false;
+  store_.mark_archived(log, places);
+  queue_.push_back({log});
+  queue_.back().places.add(places);
+  if (queue_.size() == 1) find_block();
+  return true;
 }
 
-void Pruner::begin() {
-  const Acknowledgement& archived = queue_.front();
-  freed_ = {};
-  if (archived.log.device == context_.self()) {
-    // What an archive has need be neither fetched back nor copied.
-    store_.update(archived.log, [&](LogState& state) {
-      if (archived.first <= state.archived) state.archived = std::max(state.archived, archived.end);
-      const bool live = archived.log.boot == context_.boot();
-      state.have.add({archived.first, live ? std::min(archived.end, state.end) : archived.end});
-      state.copied.add({archived.first, live ? std::min(archived.end, state.end) : archived.end});
-    });
+bool Pruner::needs_room(const LogId& log) const {
+  return !context_.disk.failure(context_.now).empty() || store_.is_nearly_full(log);
+}
+
+void Pruner::free_if_needed() {
+  if (!queue_.empty() || context_.now < look_at_) return;
+  look_at_ = context_.now + kLookEvery;
+  const std::pair<const LogId, LogState>* oldest = nullptr;
+  for (const auto& log : store_.logs()) {
+    const LogState& state = log.second;
+    if (state.nothing_to_free || state.archived.ranges().empty()) continue;
+    if ((oldest == nullptr || state.order < oldest->second.order) && needs_room(log.first)) oldest = &log;
   }
-  find_block(block_start(archived.first + kBlockEntries - 1));
+  if (oldest == nullptr) return;
+  queue_.push_back({oldest->first, oldest->second.archived, true});
+  find_block();
 }
 
-Seq Pruner::limit() const {
-  const Acknowledgement& archived = queue_.front();
-  // The last block may go too, unless this device is still writing it.
-  const bool live = archived.log.device == context_.self() && archived.log.boot == context_.boot();
-  return block_start(archived.end + (live ? 0 : kBlockEntries - 1));
+void Pruner::find_block() {
+  Job& job = queue_.front();
+  const auto first = job.places.first_without({}, job.from);
+  const Seq last = first ? job.places.ranges().back().end : 0;
+  context_.disk.read({place_range(job.log, first.value_or(0), last, 1)}, [this, &job](DiskResult& result) {
+    const bool found = !result.rows.empty() && !result.rows[0].empty();
+    const auto place = found ? parse_place(result.rows[0][0].key) : std::nullopt;
+    if (place && (!job.while_needed || job.from == 0 || needs_room(job.log))) {
+      return read_block(place->seq / kBlockEntries * kBlockEntries);
+    }
+    if (!place && job.while_needed && error_.empty()) {
+      store_.update(job.log, [&](LogState& state) {
+        state.nothing_to_free = state.archived.count_without(job.places) == 0;
+      });
+    }
+    const bool own_stamps = job.log.device == context_.self() && job.log.stream == Stream::stamps;
+    if (own_stamps && !job.freed.ranges().empty()) return sweep_retries(table_key(Table::retries));
+    end();
+  });
 }
 
-void Pruner::find_block(Seq from) {
-  context_.disk.read({place_range(queue_.front().log, from, std::max(from, limit()), 1)},
-                     [this](DiskResult& result) {
-                       const bool found = !result.rows.empty() && !result.rows[0].empty();
-                       if (const auto place = found ? parse_place(result.rows[0][0].key) : std::nullopt) {
-                         return free_block(block_start(place->seq));
-                       }
-                       if (queue_.front().log.device == context_.self() && freed_.count_without({}) > 0) {
-                         return sweep_retries(table_key(Table::retries));
-                       }
-                       end();
+void Pruner::read_block(Seq first) {
+  const LogId& log = queue_.front().log;
+  const LogState* state = store_.find(log);
+  context_.disk.read({place_range(log, first, first + kBlockEntries, kMaxBlockRows),
+                      keys_under(block_key(log, first), kMaxBlockRows)},
+                     [this, first, order = state == nullptr ? 0 : state->order](DiskResult& block) {
+                       erase_block(first, order, block);
                      });
 }
 
-void Pruner::free_block(Seq first) {
-  const LogId& log = queue_.front().log;
-  store_.set_freeing(log);
-  context_.disk.read({place_range(log, first, first + kBlockEntries, kMaxBlockRows),
-                      keys_under(block_key(log, first), kMaxBlockRows)},
-                     [this, first](DiskResult& block) { erase_block(first, block); });
-}
-
-void Pruner::erase_block(Seq first, DiskResult& block) {
-  const Acknowledgement& archived = queue_.front();
-  // A block stays whole if it holds anything that the archive may lack: a later entry, or a fork.
-  bool stays = block.rows.size() != 2 || block.rows[0].size() == kMaxBlockRows;
-  std::vector<Bytes> keys;
-  std::uint64_t bytes = 0;
-  for (std::vector<Row>& rows : block.rows) {
-    for (Row& row : rows) {
-      const auto place = parse_place(row.key);
-      stays = stays || (place && (place->seq >= archived.end || place->kind == RowPlace::Kind::fork));
-      bytes += row.key.size() + row.value.size();
-      keys.push_back(std::move(row.key));
-    }
+void Pruner::erase_block(Seq first, std::uint64_t order, DiskResult& block) {
+  Job& job = queue_.front();
+  job.from = first + kBlockEntries;
+  if (block.rows.size() != 2) {
+    error_ = block.error;
+    return find_block();
   }
-  if (stays) keys.clear();
-  context_.disk.erase(std::move(keys), [this, first, bytes, stays](DiskResult& result) {
-    store_.set_freeing(std::nullopt);
-    if (!stays && result.error.empty()) {
-      freed_.add({first, first + kBlockEntries});
-      store_.update(queue_.front().log,
-                    [&](LogState& state) { state.bytes -= std::min(bytes, state.bytes); });
-    }
-    find_block(first + kBlockEntries);
-  });
+  // An entry that was not among those read may need the blobs: one put since, or one that a full disk has yet
+  // to take. Its own erasure will take them.
+  const LogState* state = store_.find(job.log);
+  const bool grew = state != nullptr &&
+                    (state->order != order || (!context_.disk.blockage().empty() && state->end <= job.from));
+  const bool all_archived = job.places.gap_from(first).first >= job.from;
+  if (block.rows[0].size() == kMaxBlockRows) block.rows[0].clear();
+  if ((grew && !all_archived) || block.rows[0].empty()) block.rows[1].clear();
+  store_.forget_blobs(job.log);
+  Erasable going = erasable(job.places, block.rows[0], block.rows[1]);
+  context_.disk.erase(
+      std::move(going.keys), [this, &job, bytes = going.bytes, places = going.places](DiskResult& result) {
+        error_ = result.error;
+        if (error_.empty()) {
+          for (const RangeSet::Range range : places.ranges()) job.freed.add(range);
+          store_.update(job.log, [&](LogState& changed) { changed.bytes -= std::min(bytes, changed.bytes); });
+        }
+        find_block();
+      });
 }
 
 void Pruner::sweep_retries(Bytes from) {
@@ -99,29 +142,41 @@ void Pruner::sweep_retries(Bytes from) {
   page.from = std::move(from);
   context_.disk.read({page}, [this](DiskResult& result) {
     if (result.rows.empty() || result.rows[0].empty()) return end();
+    const Job& job = queue_.front();
     std::vector<Bytes> keys;
+    std::uint64_t bytes = 0;
     for (const Row& row : result.rows[0]) {
       const auto id = decode_retry(row.value);
-      if (id && id->log == queue_.front().log && freed_.contains(id->seq)) keys.push_back(row.key);
+      if (!id || id->log != job.log || !job.freed.contains(id->seq)) continue;
+      keys.push_back(row.key);
+      bytes += stored_size(row.key.size(), row.value.size());
     }
     if (!keys.empty()) context_.disk.erase(std::move(keys), [](DiskResult&) {});
+    store_.update(job.log, [&](LogState& state) { state.bytes -= std::min(bytes, state.bytes); });
     sweep_retries(key_after(result.rows[0].back().key));
   });
 }
 
-/// Drops a neighbour's log from the index if nothing of it is left, and goes on to the next acknowledgement.
+/// Drops a log from the index if nothing of it is left, and goes on to the next job. The device's own logs of
+/// stamps stay, or they would be fetched back.
 void Pruner::end() {
   const LogId log = queue_.front().log;
-  const bool copy = log.device != context_.self();
-  if (copy) store_.set_freeing(log);
-  context_.disk.read({keys_under(log_key(Table::entries, log), 1)}, [this, log, copy](DiskResult& result) {
-    if (copy && !result.rows.empty() && result.rows[0].empty()) {
-      context_.disk.erase(store_.forget(log), [](DiskResult&) {});
-    }
-    store_.set_freeing(std::nullopt);
-    queue_.pop_front();
-    if (!queue_.empty()) begin();
-  });
+  const LogState* state = store_.find(log);
+  const bool stays =
+      log.device == context_.self() && (log.stream == Stream::stamps || log.boot == context_.boot());
+  context_.disk.read(
+      {keys_under(log_key(Table::entries, log), 1), keys_under(log_key(Table::blobs, log), kMaxBlockRows)},
+      [this, log, stays, order = state == nullptr ? 0 : state->order](DiskResult& result) {
+        const LogState* now = store_.find(log);
+        if (!stays && result.rows.size() == 2 && result.rows[0].empty() && now != nullptr &&
+            now->order == order) {
+          std::vector<Bytes> keys = store_.forget(log);
+          for (Row& blob : result.rows[1]) keys.push_back(std::move(blob.key));
+          context_.disk.erase(std::move(keys), [](DiskResult&) {});
+        }
+        queue_.pop_front();
+        if (!queue_.empty()) find_block();
+      });
 }
 
 }  // namespace meshtime

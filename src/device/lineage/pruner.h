@@ -1,5 +1,4 @@
-// Frees the disk space of entries that an archive has acknowledged, a block at a time. Nothing else erases a
-// record.
+// Frees the disk space of entries that an archive has. Nothing else erases a record.
 #pragma once
 
 #include <list>
@@ -14,23 +13,34 @@ class Pruner {
 
   Pruner(Context& context, LogStore& store) : context_(context), store_(store) {}
 
-  /// Throws NotProven unless a collector in the roster signed it, and BadInput if too many are waiting.
-  void acknowledge(const Acknowledgement& acknowledgement);
+  /// Erases these archived entries now. False if too much is waiting to be erased.
+  bool free(const LogId& log, RangeSet::Range places);
+  /// Starts on the oldest archived entries, if the disk is full or a limit is near.
+  void free_if_needed();
+  /// Why the last erase failed, once.
+  std::string take_error() { return std::exchange(error_, {}); }
 
  private:
-  void begin();
-  void find_block(Seq from);
-  void free_block(Seq first);
-  void erase_block(Seq first, DiskResult& block);
+  struct Job {
+    LogId log;
+    RangeSet places;
+    bool while_needed = false;  ///< It stops once there is room.
+    Seq from = 0;
+    RangeSet freed;
+  };
+
+  [[nodiscard]] bool needs_room(const LogId& log) const;
+  void find_block();
+  void read_block(Seq first);
+  void erase_block(Seq first, std::uint64_t order, DiskResult& block);
   void sweep_retries(Bytes from);
   void end();
-  /// The place before which this acknowledgement frees every block that it covers whole.
-  [[nodiscard]] Seq limit() const;
 
   Context& context_;
   LogStore& store_;
-  std::list<Acknowledgement> queue_;  ///< The first is being worked on.
-  RangeSet freed_;                    ///< By the first.
+  std::list<Job> queue_;  ///< The first is being worked on.
+  Counter look_at_;
+  std::string error_;
 };
 
 }  // namespace meshtime

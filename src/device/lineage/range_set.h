@@ -1,4 +1,4 @@
-// A set of places in a log, as sorted ranges.
+// A set of places in a log, or of bytes in a message, as sorted ranges.
 #pragma once
 
 #include <optional>
@@ -27,6 +27,8 @@ class RangeSet {
   [[nodiscard]] std::optional<Seq> first_without(const RangeSet& other, Seq seq) const;
   /// How many places are here and not in `other`.
   [[nodiscard]] Seq count_without(const RangeSet& other) const;
+
+  [[nodiscard]] const std::vector<Range>& ranges() const { return ranges_; }
 
   void write(Writer& out) const;
   static RangeSet read(Reader& in);

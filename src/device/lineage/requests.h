@@ -12,6 +12,9 @@
 
 namespace meshtime {
 
+/// How long a stamp waits for neighbours that are heard but do not sign, before its client is told so.
+inline constexpr Nanos kInDoubtAfter = 20 * kSecond;
+
 using RetryKey = std::array<std::uint8_t, 16>;
 
 struct StampRequest {
@@ -35,12 +38,16 @@ struct StampResult {
   int copies = 0;                 ///< This disk, and the others that are known to have been given the record.
   Bytes record;                   ///< Self-contained.
   std::vector<Receipt> receipts;  ///< Those that this device has for the record's entry.
+  /// With an error: the event is logged as `id`, but is not yet on enough disks. Its retry key gets it later.
+  bool in_doubt = false;
 };
 
 /// How much of its disk a device lends to its neighbours. Past these it declines their copies.
 struct CopyLimits {
   std::uint64_t bytes_per_issuer = std::uint64_t{256} << 20U;
   std::uint64_t bytes = std::uint64_t{2} << 30U;
+  /// Near this size, the device's own archived entries are erased. Others never are.
+  std::uint64_t own_bytes = std::uint64_t{256} << 20U;
 };
 
 /// The state of a device's log, for an operator.
@@ -52,6 +59,16 @@ struct LogReport {
   bool head_confirmed = false;        ///< Neighbours have been asked for the head of the log.
   bool restoring = false;
   std::string disk_error;  ///< Why stamps are being refused, if they are.
+  std::uint64_t own_bytes = 0;
+  std::uint64_t short_of_far_copy = 0;    ///< Own entries that are waiting to be copied far away.
+  std::uint64_t issued_short = 0;         ///< Stamps issued with fewer than three copies since this start.
+  std::uint64_t in_doubt = 0;             ///< Stamps whose clients were told that they are in doubt.
+  std::vector<DeviceId> full_neighbours;  ///< In reach, and had no room when they were last asked.
+  std::uint64_t declined = 0;             ///< Others' entries turned away for lack of room.
+  bool declining = false;                 ///< One was in the last minute.
+  std::uint64_t scrub_passes = 0;         ///< Times that the whole disk has been read since this start.
+  std::uint64_t damaged = 0;              ///< Entries found damaged or missing, and not yet repaired.
+  std::uint64_t repaired = 0;
 };
 
 }  // namespace meshtime

@@ -6,9 +6,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxTasks = 2048;
-constexpr int kMaxFailures = 12;
-/// After each supply, the air is left alone for this many times as long as the supply took.
-constexpr Nanos kPause = 3;
+constexpr int kMaxFailures = 6;
 
 }  // namespace
 
@@ -19,21 +17,43 @@ void RestoreClient::add(DeviceId holder, const Inventory& inventory) {
     if (held.log == context_.boot() || held.end == 0 || tasks_.size() >= kMaxTasks) continue;
     const Task whole{holder, {context_.self(), held.log}, {0, held.end}};
     if (const auto gap = first_gap(whole); gap.first >= gap.end) continue;
-    tasks_.insert(first, {holder, whole.log, {held.end - 1, held.end}, true});
+    tasks_.insert(first, {holder, whole.log, {held.end - 1, held.end}, Task::head});
     tasks_.push_back(whole);
+  }
+}
+
+void RestoreClient::repair(const LogId& log) {
+  const LogState* state = store_.find(log);
+  if (state == nullptr || log.stream != Stream::stamps) return;
+  std::vector<const HolderTable::Holder*> reach = holders_.in_reach();
+  std::stable_partition(reach.begin(), reach.end(), [&](const HolderTable::Holder* holder) {
+    return holder->device == log.device ||
+           std::any_of(state->held_spans.begin(), state->held_spans.end(),
+                       [&](const HeldSpan& held) { return held.holder == holder->device; });
+  });
+  for (const HolderTable::Holder* holder : reach) {
+    const auto queued = std::any_of(tasks_.begin(), tasks_.end(), [&](const Task& task) {
+      return task.kind == Task::repair && task.log == log && task.holder == holder->device;
+    });
+    if (!queued && tasks_.size() < kMaxTasks)
+      tasks_.push_back({holder->device, log, {0, kMaxSeq + 1}, Task::repair});
   }
 }
 
 RangeSet::Range RestoreClient::first_gap(const Task& task) const {
   const LogState* state = store_.find(task.log);
+  if (task.kind == Task::repair) {
+    const auto first = state == nullptr ? std::nullopt : state->damaged.first_without({}, task.span.first);
+    return first ? RangeSet::Range{*first, state->damaged.gap_from(*first).first} : RangeSet::Range{};
+  }
   if (state == nullptr) return task.span;
-  if (task.head && state->end >= task.span.end) return {};
+  if (task.kind == Task::head && state->end >= task.span.end) return {};
   const RangeSet::Range gap = state->have.gap_from(task.span.first);
   return {gap.first, std::min(gap.end, task.span.end)};
 }
 
 bool RestoreClient::lacks_a_head() const {
-  return std::any_of(tasks_.begin(), tasks_.end(), [](const Task& task) { return task.head; });
+  return std::any_of(tasks_.begin(), tasks_.end(), [](const Task& task) { return task.kind == Task::head; });
 }
 
 void RestoreClient::on_timer() {
@@ -47,16 +67,14 @@ void RestoreClient::on_timer() {
     const Task& task = tasks_.front();
     const RangeSet::Range gap = first_gap(task);
     if (gap.first >= gap.end) continue;
-    Fetch fetch{context_.boot(), ++serial_, task.log.boot, gap};
-    for (const Blob& blob : last_blobs_) fetch.known.push_back(blob.tag);
+    const Fetch fetch{context_.boot(), ++serial_, task.log, gap};
     const Bytes body = encode(fetch);
-    const Nanos supply_time = 2 * context_.ratings().air_time(6000) + 30 * context_.disk.latency();
-    due_ = context_.send({context_.letter(SignedItem::Kind::fetch, task.holder, body)}) + supply_time +
-           context_.random.below(50 * kMillisecond * (1 + task.failures));
+    transfers_.send(task.holder, letter_message(context_.letter(SignedItem::Kind::fetch, task.holder, body)),
+                    [](std::optional<ByteView> /*reply*/) {});
+    due_ = context_.now + 2 * kSecond + 30 * (train_time(4000, context_.ratings()) + context_.disk.latency());
     asked_ = gap;
     return;
   }
-  last_blobs_.clear();
 }
 
 /// Lets the other holders go first, and in the end gives this one up.
@@ -65,37 +83,31 @@ void RestoreClient::note_failure() {
   if (++tasks_.front().failures >= kMaxFailures) {
     std::erase_if(tasks_, [&](const Task& task) { return task.holder == holder; });
     abandoned_.push_back(holder);
-  } else if (tasks_.front().failures % 2 == 0) {
+  } else {
     std::list<Task> later;
     for (auto task = tasks_.begin(); task != tasks_.end();) {
       const auto current = task++;
       if (current->holder == holder) later.splice(later.end(), tasks_, current);
     }
     const auto heads_end =
-        std::find_if(tasks_.begin(), tasks_.end(), [](const Task& task) { return !task.head; });
-    while (!later.empty()) tasks_.splice(later.front().head ? heads_end : tasks_.end(), later, later.begin());
+        std::find_if(tasks_.begin(), tasks_.end(), [](const Task& task) { return task.kind != Task::head; });
+    while (!later.empty())
+      tasks_.splice(later.front().kind == Task::head ? heads_end : tasks_.end(), later, later.begin());
   }
 }
 
-std::optional<Seq> RestoreClient::restore(const Task& task, const Tag& entry, std::size_t& bytes) {
-  BlobCache::Gathered found = cache_.gather(context_.self(), entry);
-  if (!found.packed.bytes || found.head.log != task.log || store_.is_freeing(task.log)) return std::nullopt;
-  bytes += found.packed.bytes->size();
-  for (std::size_t i = 0; i < found.blobs.size(); ++i) {
-    const Blob* known = find_blob(last_blobs_, found.head.tags[i]);
-    if (known != nullptr) found.blobs[i] = *known;
-    if (known == nullptr && found.blobs[i].bytes) bytes += found.blobs[i].bytes->size();
-  }
-  const auto open = open_entry(std::move(found.packed), std::move(found.blobs), context_.roster());
-  if (!open || !asked_ || open->parcel.seq < asked_->first || open->parcel.seq >= asked_->end)
-    return std::nullopt;
-
-  const PackedEntry& parcel = open->parcel;
-  last_blobs_ = parcel.blobs;
-  ++restored_;
+bool RestoreClient::restore(const Task& task, ReceivedEntry received, RangeSet::Range& asked) {
+  auto& entry = received.entry;
+  if (!entry || entry->parcel.log != task.log || entry->parcel.seq < asked.first ||
+      entry->parcel.seq >= asked.end)
+    return false;
+  std::erase_if(entry->receipts,
+                [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
+  asked.first = entry->parcel.seq + 1;
+  restored_ += task.kind == Task::repair ? 0 : 1;
   ++storing_;
-  store_.put(parcel, false, {}, [this](DiskResult&) { --storing_; });
-  return parcel.seq;
+  store_.put(entry->parcel, false, receipt_rows(entry->receipts), [this](DiskResult&) { --storing_; });
+  return true;
 }
 
 void RestoreClient::on_supply(const SignedItem& letter) {
@@ -105,19 +117,17 @@ void RestoreClient::on_supply(const SignedItem& letter) {
   if (letter.from != task.holder || !context_.verify(letter)) return;
 
   const Seq first = asked_->first;
-  std::size_t bytes = 200;
+  const auto nothing = [](const Tag& /*tag*/) { return std::nullopt; };
   bool whole = true;
-  for (const Tag& entry : supply->entries) {
-    const auto seq = restore(task, entry, bytes);
-    whole = seq.has_value();
-    if (!seq) break;
-    asked_->first = *seq + 1;
+  for (ReceivedEntry& entry :
+       read_batch(supply->batch, task.log.device, std::nullopt, nothing, context_.roster())) {
+    whole = whole && restore(task, std::move(entry), *asked_);
   }
   // A holder that only says "nothing yet, go on" makes no progress that can be trusted.
   const bool progress = asked_->first > first || (whole && supply->next >= asked_->end);
   task.span.first = whole ? std::clamp(supply->next, asked_->first, asked_->end) : asked_->first;
   asked_.reset();
-  due_ = context_.now + kPause * context_.ratings().air_time(progress ? bytes : 3000);
+  due_ = context_.now;
   if (progress) {
     task.failures = 0;
   } else {

@@ -10,18 +10,6 @@ Writer start(BootId boot, std::initializer_list<std::uint64_t> numbers) {
   return out;
 }
 
-Bytes with_tags(Writer out, const std::vector<Tag>& tags) {
-  out.varint(tags.size());
-  for (const Tag& tag : tags) out.raw(tag);
-  return out.take();
-}
-
-std::vector<Tag> read_tags(Reader& in, std::size_t most) {
-  std::vector<Tag> tags(in.varint(most));
-  for (Tag& tag : tags) tag = in.array<sizeof(Tag)>();
-  return tags;
-}
-
 template <class Body>
 std::optional<Body> if_whole(const Reader& in, Body body) {
   return in.done() ? std::optional(std::move(body)) : std::nullopt;
@@ -49,14 +37,16 @@ Bytes encode(const Inventory& inventory) {
 
 Bytes encode(const Fetch& fetch) {
   Writer out = start(fetch.boot, {fetch.serial});
-  out.word(fetch.log);
+  write_log_id(out, fetch.log);
   out.varint(fetch.span.first);
   out.varint(fetch.span.end);
-  return with_tags(std::move(out), fetch.known);
+  return out.take();
 }
 
 Bytes encode(const Supply& supply) {
-  return with_tags(start(supply.boot, {supply.serial, supply.next}), supply.entries);
+  Writer out = start(supply.boot, {supply.serial, supply.next});
+  out.sized(supply.batch);
+  return out.take();
 }
 
 std::optional<Query> decode_query(ByteView body) {
@@ -75,17 +65,14 @@ std::optional<Inventory> decode_inventory(ByteView body) {
 
 std::optional<Fetch> decode_fetch(ByteView body) {
   Reader in(body);
-  return if_whole(in, Fetch{in.word<BootId>(),
-                            in.varint(),
-                            in.word<BootId>(),
-                            {in.varint(kMaxSeq), in.varint(kMaxSeq + 1)},
-                            read_tags(in, kMaxParts + 1)});
+  return if_whole(
+      in,
+      Fetch{in.word<BootId>(), in.varint(), read_log_id(in), {in.varint(kMaxSeq), in.varint(kMaxSeq + 1)}});
 }
 
 std::optional<Supply> decode_supply(ByteView body) {
   Reader in(body);
-  return if_whole(
-      in, Supply{in.word<BootId>(), in.varint(), in.varint(kMaxSeq + 1), read_tags(in, kMaxSupplied)});
+  return if_whole(in, Supply{in.word<BootId>(), in.varint(), in.varint(kMaxSeq + 1), in.sized()});
 }
 
 }  // namespace meshtime

@@ -1,9 +1,8 @@
-// The bodies of the letters by which a device gets its logs back. Each starts with the asker's present boot,
+// The bodies of the letters by which a device gets entries back. Each starts with the asker's present boot,
 // so that an old answer cannot be replayed.
 #pragma once
 
 #include "device/lineage/items.h"
-#include "device/lineage/range_set.h"
 
 namespace meshtime {
 
@@ -31,16 +30,15 @@ struct Inventory {
 struct Fetch {
   BootId boot = 0;
   std::uint64_t serial = 0;
-  BootId log = 0;
+  LogId log;
   RangeSet::Range span;
-  std::vector<Tag> known;  ///< Blobs that need not be sent.
 };
 
 struct Supply {
   BootId boot = 0;
   std::uint64_t serial = 0;
   Seq next = 0;  ///< The holder has nothing else before this place.
-  std::vector<Tag> entries;
+  ByteView batch;
 };
 
 Bytes encode(const Query& query);

@@ -1,11 +1,13 @@
-// Gives a neighbour its own entries back. Only the issuer of a log may ask for it.
+// Tells a neighbour which of its logs are here, and gives it the entries that it has lost.
 #pragma once
 
 #include <memory>
 
 #include "common/base/allowance.h"
+#include "device/lineage/batch.h"
 #include "device/lineage/log_store.h"
 #include "device/lineage/restore_messages.h"
+#include "device/lineage/transfer_sender.h"
 
 namespace meshtime {
 
@@ -14,7 +16,8 @@ class RestoreServer {
   /// Answers to a query are spread over this long, as every neighbour sends one.
   static constexpr Nanos kAnswerWithin = 300 * kMillisecond;
 
-  RestoreServer(Context& context, LogStore& store) : context_(context), store_(store) {}
+  RestoreServer(Context& context, LogStore& store, TransferSender& transfers)
+      : context_(context), store_(store), transfers_(transfers) {}
 
   /// True if it will be answered.
   bool on_query(const SignedItem& letter);
@@ -22,10 +25,9 @@ class RestoreServer {
 
  private:
   struct Order {
-    DeviceId issuer = 0;
-    Fetch fetch;  ///< Its span shrinks, and its known blobs grow, as entries are found.
-    std::vector<std::pair<Blob, bool>> blobs;  ///< With whether each is an entry.
-    std::size_t bytes = 0;
+    DeviceId asker = 0;
+    Fetch fetch;  ///< Its span shrinks as entries are found.
+    BatchWriter batch{true};
     std::size_t reads = 0;
   };
 
@@ -36,10 +38,10 @@ class RestoreServer {
 
   Context& context_;
   LogStore& store_;
+  TransferSender& transfers_;
   std::vector<std::uint64_t> seen_;
   std::size_t filling_ = 0;
   Allowance queries_{25 * kMillisecond, 64};
-  Counter free_at_;  ///< Supplies take at most a share of the air.
 };
 
 }  // namespace meshtime

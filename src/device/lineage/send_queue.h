@@ -1,57 +1,44 @@
-// Puts items on the air no faster than the radio can send them, so that a beacon never waits behind a long
-// queue.
+// Hands frames to the radio, each at its time.
 #pragma once
 
-#include <list>
 #include <vector>
 
-#include "common/base/ratings.h"
 #include "device/lineage/air_load.h"
 #include "device/lineage/items.h"
+#include "device/lineage/time_source.h"
 
 namespace meshtime {
 
 /// The air that a frame takes, with the usual back-off before it.
 Nanos turn_of(std::size_t bytes, const Ratings& ratings);
 
-/// Under heavy load it also falls silent around each of the device's beacons, when its neighbours send
-/// theirs.
 class SendQueue {
  public:
-  static constexpr std::size_t kMaxQueuedBytes = 128 * std::size_t{1024};
+  static constexpr std::size_t kMaxWaiting = 256;
 
-  explicit SendQueue(AirLoad& air_load) : air_load_(air_load) {}
+  SendQueue(AirLoad& air_load, const TimeSource& time) : air_load_(air_load), time_(time) {}
 
-  /// Queues items, in order and in as few frames as they fit. Returns when the last should have arrived if
-  /// the air is clear. Drops them all if the queue is full.
-  Counter send(const std::vector<Item>& items, const Ratings& ratings, Counter now);
-  /// Sends a short answer at `when`, ahead of the queue. Answers that fall due together share a frame.
-  void answer(const Item& item, Counter when);
-  void on_beacon(Counter now);
+  /// For those who are listening for it at `when`.
+  void send_at(const Item& item, Counter when) { add(item, when, false); }
+  /// Waits from `when` until every neighbour is listening.
+  void broadcast(const Item& item, Counter when) { add(item, when, true); }
 
   /// Appends the frames that may go now.
   void pump(const Ratings& ratings, Counter now, std::vector<Bytes>& out);
   [[nodiscard]] Counter next_timer() const;
 
  private:
-  struct Answer {
+  struct Waiting {
     Counter when;
-    Bytes item;
+    bool for_all = false;
+    Bytes message;
   };
 
-  /// The silence that is in force or comes next, if the load calls for one.
-  [[nodiscard]] std::optional<Interval<Counter>> silence(const Ratings& ratings, Counter now) const;
-  void transmit(Bytes frame, const Ratings& ratings, Counter now, std::vector<Bytes>& out);
+  void add(const Item& item, Counter when, bool for_all);
 
   AirLoad& air_load_;
-  std::list<Bytes> queue_;
-  std::size_t queued_bytes_ = 0;
-  Nanos queued_time_ = 0;
-  std::vector<Answer> answers_;
-  Counter clear_at_;  ///< When the radio should have sent all that it has been given.
-  Counter silent_until_;
-  Counter beacon_at_;
-  Nanos beacon_period_ = 0;
+  const TimeSource& time_;
+  std::vector<Waiting> waiting_;
 };
 
 }  // namespace meshtime

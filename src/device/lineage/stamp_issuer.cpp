@@ -1,38 +1,43 @@
 #include "device/lineage/stamp_issuer.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "device/lineage/retry_keys.h"
+#include "device/lineage/tune.h"
 #include "device/record/label.h"
 #include "device/record/record.h"
 
 namespace meshtime {
 namespace {
 
-/// Entries that may wait for the disk, or for receipts, at once.
-constexpr std::size_t kWindow = 8;
-/// How long stamps gather for each entry that is still out.
-constexpr Nanos kGatherBehind = 5 * kMillisecond;
+/// Entries that may wait for the disk at once.
+constexpr std::size_t kMostUnsynced = 8;
+/// However crowded the air, an event is logged this soon.
+constexpr Nanos kLongestGather = kSecond;
+/// What a stamp adds to an entry on the air, about.
+constexpr std::size_t kStampBytes = 56;
 constexpr std::size_t kMaxHeadsPerEntry = 4;
 
-StampResult result_of(const OpenedEntry& open, std::size_t index, int copies) {
+StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, std::vector<Receipt> receipts) {
   return {.id = to_string({open.entry.log, open.entry.seq, index}),
           .answer = open.entry.stamps[index].answer,
           .copies = copies,
-          .record = encode_record(open.entry, open.payload, index)};
+          .record = encode_record(open.entry, open.payload, index),
+          .receipts = std::move(receipts)};
 }
 
 std::string disk_error(std::string_view cause) {
-  return fmt::format("the stamp was not issued, because the disk is full or failing: {}", cause);
+  return "the stamp was not issued, because the disk is full or failing: " + std::string(cause);
 }
 
 }  // namespace
 
 void StampIssuer::stamp(const StampRequest& request) {
-  if (waiting_ >= kMaxWaiting) {
-    return context_.refuse(request.ticket, fmt::format("{} requests are already waiting", kMaxWaiting));
+  if (waiting_ >= most_waiting()) {
+    return context_.refuse(
+        request.ticket,
+        std::to_string(waiting_) +
+            " requests are already waiting: stamps are being asked for faster than they can be copied");
   }
   if (const std::string_view problem = label_problem(request.label); !problem.empty()) {
     return context_.refuse(request.ticket, std::string(problem));
@@ -71,24 +76,52 @@ void StampIssuer::look_up(Pending pending) {
   });
 }
 
+void StampIssuer::load(const StampId& id, LogStore::Loaded done) {
+  const RangeSet::Range place{id.seq, id.seq + 1};
+  store_.load(
+      id.log, place, Check::signature,
+      [this, log = id.log, place, done = std::move(done)](Seq seq, std::optional<StoredEntry> stored) {
+        const bool lost = !stored && context_.disk.blockage().empty() && store_.mark_damaged(log, place);
+        if (lost) events_.on_damage(log);
+        done(lost ? place.first : seq, std::move(stored));
+      });
+}
+
 void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
-  store_.load(id.log, {id.seq, id.seq + 1}, [this, request, id](Seq, std::optional<StoredEntry> stored) {
+  load(id, [this, request, id](Seq, std::optional<StoredEntry> stored) {
     if (!stored || id.index >= stored->entry.stamps.size()) {
-      return fail(request,
-                  fmt::format("this was stamped as {}, whose record is no longer whole here", to_string(id)));
+      return fail(request, "this was stamped as " + to_string(id) + ", whose record is no longer whole here");
     }
     if (stored->entry.stamps[id.index].digest != request.digest) {
-      return fail(request,
-                  fmt::format("this retry key was used for another event, stamped as {}", to_string(id)));
+      return fail(request, "this retry key was used for another event, stamped as " + to_string(id));
     }
-    StampResult result = result_of(*stored, id.index, tracker_.copies_of(*stored));
-    if (result.copies > static_cast<int>(kWantedReceipts)) return answer(request, std::move(result));
+    if (const int copies = tracker_.copies_of(*stored); copies > static_cast<int>(kWantedReceipts)) {
+      return answer(request, result_of(*stored, id.index, copies, stored->receipts));
+    }
     // The first try may have been cut off before its copies were made.
-    tracker_.copy(stored->parcel, [this, request, result](int copies) mutable {
-      result.copies = copies;
-      answer(request, std::move(result));
+    tracker_.copy(*stored, [this, request, id, entry = *stored](const Copied& copied) {
+      answer(request, entry, id.index, copied);
     });
   });
+}
+
+void StampIssuer::answer(const StampRequest& request, const OpenedEntry& open, std::size_t index,
+                         const Copied& copied) {
+  const int copies = 1 + static_cast<int>(copied.receipts.size());
+  if (!copied.in_doubt) {
+    issued_short_ += copied.receipts.size() < kWantedReceipts ? 1U : 0U;
+    return answer(request, result_of(open, index, copies, copied.receipts));
+  }
+  ++in_doubt_;
+  const std::string id = to_string({open.entry.log, open.entry.seq, index});
+  const std::string how = request.retry_key ? "ask again with the same retry key"
+                                            : "get it by that id, and see that it has 3 copies";
+  answer(request,
+         {.error = "the stamp is in doubt: it is logged as " + id +
+                   ", but the neighbours have not signed for their copies. The device keeps trying: " + how,
+          .id = id,
+          .copies = copies,
+          .in_doubt = true});
 }
 
 void StampIssuer::admit(Pending pending) {
@@ -131,33 +164,42 @@ void StampIssuer::get(std::uint64_t ticket, const std::string& id) {
   const auto take = [this, request = StampRequest{ticket}, id = *stamp](Seq seq,
                                                                         std::optional<StoredEntry> stored) {
     if (stored && id.index < stored->entry.stamps.size()) {
-      return answer(request, result_of(*stored, id.index, tracker_.copies_of(*stored)));
+      return answer(request, result_of(*stored, id.index, tracker_.copies_of(*stored), stored->receipts));
     }
     const bool damaged = !stored && seq == id.seq;
-    fail(request, damaged ? fmt::format("this device's copy of {} is damaged: ask a neighbour", to_string(id))
-                          : fmt::format("this device holds no record of {}", to_string(id)));
+    fail(request, damaged ? "this device's copy of " + to_string(id) +
+                                " is damaged: ask a neighbour, or again once it is repaired"
+                          : "this device holds no record of " + to_string(id));
   };
-  store_.load(stamp->log, {stamp->seq, stamp->seq + 1}, take);
+  load(*stamp, take);
 }
 
-/// As many stamps as fit in one frame, since a frame is what gets lost and sent again.
-std::size_t StampIssuer::entry_capacity() const {
-  const auto frame =
-      static_cast<std::size_t>(std::max<std::int64_t>(1024, context_.ratings().max_frame_bytes));
-  return std::min(kMaxStamps, (frame - 200) / 50);
+/// As many as the device's share of the air can carry well before they would be in doubt.
+std::size_t StampIssuer::most_waiting() const {
+  const Nanos entry = train_time(kMaxStamps * kStampBytes, context_.ratings());
+  const auto air = static_cast<Nanos>(TurnTaking::kUrgentShare * kInDoubtAfter / 3);
+  return entry == 0
+             ? kMaxWaiting
+             : std::clamp(static_cast<std::size_t>(air / entry) * kMaxStamps, 4 * kMaxStamps, kMaxWaiting);
 }
 
 Counter StampIssuer::seal_at() const {
-  if (unsealed_.empty() || !store_.loaded() || std::max(unsynced_, uncopied_) >= kWindow)
-    return Counter::never();
-  if (unsealed_.size() >= entry_capacity()) return Counter{};
+  if (unsealed_.empty() || !store_.loaded() || unsynced_ >= kMostUnsynced) return Counter::never();
+  if (unsealed_.size() >= kMaxStamps) return Counter{};
   const double gather = gather_share_ * static_cast<double>(context_.air_load.gather_time(context_.now));
-  return gather_from_ + static_cast<Nanos>(gather) + static_cast<Nanos>(uncopied_) * kGatherBehind;
+  // An entry would only queue behind those that are still out.
+  const Nanos turn =
+      std::max(2 * kMillisecond, static_cast<Nanos>(T("beh", 4)) * train_time(500, context_.ratings()));
+  const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_, 100));
+  return gather_from_ + std::min(kLongestGather, static_cast<Nanos>(gather) + behind * behind * turn);
 }
 
 void StampIssuer::on_timer() {
   while (context_.now >= seal_at()) seal();
-  if (context_.now >= checkpoint_at_) sign_checkpoint();
+  if (context_.now < checkpoint_at_) return;
+  checkpoint_at_ = Counter::never();
+  const Bytes encoded = encode_checkpoint(sign_checkpoint());
+  context_.air.broadcast(CheckpointItem{encoded}, context_.now);
 }
 
 void StampIssuer::seal() {
@@ -169,7 +211,7 @@ void StampIssuer::seal() {
   Entry entry{.follows = take_unlinked_heads()};
   std::vector<Blob> parts;
   std::vector<Row> retry_rows;
-  for (; !unsealed_.empty() && entry.stamps.size() < entry_capacity(); unsealed_.pop_front()) {
+  for (; !unsealed_.empty() && entry.stamps.size() < kMaxStamps; unsealed_.pop_front()) {
     const Pending& pending = unsealed_.front();
     if (!parts.empty() && parts.size() + pending.backed.evidence.size() > kMaxParts) break;
     Stamp stamp{pending.request.digest, pending.backed.answer, {}, pending.request.label};
@@ -212,27 +254,26 @@ void StampIssuer::issue(const std::shared_ptr<Batch>& batch, std::vector<Row> re
     if (batch->synced) return release(*batch);
     for (const StampRequest& request : batch->requests) fail(request, disk_error(result.error));
   });
-  tracker_.copy(batch->sealed.parcel, [this, batch](int copies) {
+  tracker_.copy(batch->sealed, [this, batch](Copied copied) {
     --uncopied_;
-    batch->copies = copies;
+    batch->copied = std::move(copied);
     release(*batch);
+    events_.on_settled();
   });
 }
 
 void StampIssuer::release(Batch& batch) {
-  if (!batch.synced || batch.copies == 0) return;
+  if (!batch.synced || !batch.copied) return;
   for (std::size_t index = 0; index < batch.requests.size(); ++index) {
-    answer(batch.requests[index], result_of(batch.sealed, index, batch.copies));
+    answer(batch.requests[index], batch.sealed, index, *batch.copied);
   }
 }
 
-void StampIssuer::sign_checkpoint() {
-  checkpoint_at_ = Counter::never();
+Checkpoint StampIssuer::sign_checkpoint() {
   Checkpoint checkpoint{writer_.log(), tree_.size(), tree_.root(context_.scheme())};
   checkpoint.signature = context_.sign(bytes_of(checkpoint_text(checkpoint, context_.roster().authority())));
   store_.keep(checkpoint);
-  const Bytes encoded = encode_checkpoint(checkpoint);
-  context_.send({CheckpointItem{encoded}});
+  return checkpoint;
 }
 
 }  // namespace meshtime

@@ -17,15 +17,28 @@ class StampIssuer {
   /// A checkpoint is signed this long after the first entry that the last one does not cover.
   static constexpr Nanos kCheckpointAfter = 60 * kSecond;
 
-  StampIssuer(Context& context, LogStore& store, CopyTracker& tracker)
-      : context_(context), store_(store), tracker_(tracker), writer_(context, Stream::stamps) {}
+  struct Events {
+    std::function<void()> on_settled;  ///< An entry's first copies are made, or given up for now.
+    std::function<void(const LogId&)> on_damage;
+  };
+
+  StampIssuer(Context& context, LogStore& store, CopyTracker& tracker, Events events)
+      : context_(context),
+        store_(store),
+        tracker_(tracker),
+        events_(std::move(events)),
+        writer_(context, Stream::stamps) {}
 
   void stamp(const StampRequest& request);
   void get(std::uint64_t ticket, const std::string& id);
+  /// Of this start's log, as it stands.
+  Checkpoint sign_checkpoint();
 
   void on_timer();
   [[nodiscard]] Counter next_timer() const { return std::min(seal_at(), checkpoint_at_); }
   [[nodiscard]] Seq entries() const { return writer_.size(); }
+  [[nodiscard]] std::uint64_t issued_short() const { return issued_short_; }
+  [[nodiscard]] std::uint64_t in_doubt() const { return in_doubt_; }
 
  private:
   /// A request, with the answer and evidence as they were when it came.
@@ -37,7 +50,7 @@ class StampIssuer {
     OpenedEntry sealed;
     std::vector<StampRequest> requests;
     bool synced = false;
-    int copies = 0;  ///< 0 until the neighbours have answered.
+    std::optional<Copied> copied;
   };
 
   void take_up(Pending pending);
@@ -47,17 +60,21 @@ class StampIssuer {
   void answer(const StampRequest& request, StampResult result);
   void fail(const StampRequest& request, std::string error) { answer(request, {.error = std::move(error)}); }
 
-  [[nodiscard]] std::size_t entry_capacity() const;
+  /// Answers with a stamp whose copies have just been sought.
+  void answer(const StampRequest& request, const OpenedEntry& open, std::size_t index, const Copied& copied);
+  void load(const StampId& id, LogStore::Loaded done);
+
+  [[nodiscard]] std::size_t most_waiting() const;
   [[nodiscard]] Counter seal_at() const;
   void seal();
   std::vector<Head> take_unlinked_heads();
   void issue(const std::shared_ptr<Batch>& batch, std::vector<Row> retry_rows);
   void release(Batch& batch);
-  void sign_checkpoint();
 
   Context& context_;
   LogStore& store_;
   CopyTracker& tracker_;
+  Events events_;
   LogWriter writer_;
   EvidenceChooser chooser_{context_};
   MerkleTree tree_;
@@ -67,6 +84,8 @@ class StampIssuer {
   std::map<RetryKey, std::list<Pending>> keys_in_progress_;
   std::size_t unsynced_ = 0;  ///< Entries.
   std::size_t uncopied_ = 0;
+  std::uint64_t issued_short_ = 0;
+  std::uint64_t in_doubt_ = 0;
   Counter gather_from_;
   double gather_share_ = 1;
   Counter checkpoint_at_ = Counter::never();

@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "device/lineage/batch.h"
 #include "device/lineage/log_writer.h"
 #include "device/lineage/test_mesh.h"
+#include "device/lineage/transfer.h"
 #include "device/record/record.h"
 
 namespace meshtime {
@@ -115,7 +117,7 @@ TEST(Survival, NoIssuedRecordIsLostToRandomPowerCutsAndFullDisks) {
 TEST(Flood, ReplayedAndDamagedFramesCostNoSpaceAndStopNothing) {
   LogMesh mesh(3);
   stamp_many(mesh, 40);
-  mesh.run(100 * kSecond);
+  mesh.run(300 * kSecond);
   const TestDisk before = mesh.nodes[1].disk;
   const std::vector<Bytes> frames = mesh.sent;
   for (int round = 0; round < 20; ++round) {
@@ -147,9 +149,13 @@ TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
   const StampResult issued = mesh.await(mesh.stamp(0));
   const LogMesh::Node& liar = mesh.nodes[0];
   Context context({0, liar.boot, test_key(0), mesh.roster}, liar, Counter{});
-  const PackedEntry rewrite = LogWriter(context, Stream::stamps).seal({.stamps = {Stamp{}}}, {}).parcel;
-  mesh.nodes[1].log->on_message(encode_item(BlobItem{0, true, *rewrite.packed.bytes}), mesh.nodes[1].now());
-  mesh.nodes[1].log->on_message(encode_item(AskItem{0, rewrite.packed.tag, {1}}), mesh.nodes[1].now());
+  const OpenedEntry open = LogWriter(context, Stream::stamps).seal({.stamps = {Stamp{}}}, {});
+  const PackedEntry& rewrite = open.parcel;
+  Writer message = start_message(Topic::copy);
+  write_entry(message, open, kWantsPacked, {}, *mesh.roster);
+  const PieceItem piece{
+      .from = 0, .serial = 1, .named = {1}, .total = message.view().size(), .bytes = message.view()};
+  mesh.nodes[1].log->on_message(encode_item(piece), mesh.nodes[1].now());
   mesh.run(kSecond);
   mesh.nodes[1].log->acknowledge(acknowledgement(rewrite.log, 1, 3), mesh.nodes[1].now());
   mesh.run(kSecond);
@@ -160,22 +166,22 @@ TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
   EXPECT_EQ(mesh.get(1, issued.id).record, issued.record);
 }
 
-TEST(Prune, FreesOnlyWhatACollectorHasAcknowledged) {
+TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
   LogMesh mesh(3);
   const std::vector<StampResult> issued = stamp_many(mesh, 300, true);
   const LogId log{0, mesh.nodes[0].boot};
   const auto tell_all = [&](Seq end) {
-    for (auto& node : mesh.nodes) node.log->acknowledge(acknowledgement(log, end, 3), node.now());
+    mesh.nodes[0].log->acknowledge(acknowledgement(log, end, 3), mesh.nodes[0].now());
     mesh.run(40 * kSecond);
   };
   EXPECT_THROW(mesh.nodes[0].log->acknowledge(acknowledgement(log, 300, 1), mesh.nodes[0].now()), NotProven);
   tell_all(255);
-  EXPECT_EQ(mesh.disks_with(issued[0]), 3);
+  EXPECT_EQ(mesh.disks_with(issued[255]), 3);
   tell_all(280);
-  for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 256 ? 0 : 3) << i;
-  EXPECT_EQ(mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 1000)).size(), 300U - 256U);
+  for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 280 ? 0 : 3) << i;
+  EXPECT_EQ(mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 1000)).size(), 300U - 280U);
   tell_all(300);
-  EXPECT_TRUE(mesh.nodes[1].disk.rows.empty());
+  EXPECT_EQ(mesh.nodes[1].disk.rows.size(), 1U) << "all but the name of its owner";
   EXPECT_EQ(mesh.disks_with(mesh.await(mesh.stamp(0))), 3);
 }
 

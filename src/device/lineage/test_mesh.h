@@ -1,4 +1,4 @@
-// A few logs within earshot of each other, on a lossy radio and with a stand-in for the timekeeper.
+// A few logs, on a lossy radio and with a stand-in for the timekeeper.
 #pragma once
 
 #include <deque>
@@ -38,7 +38,7 @@ class LogMesh {
       std::vector<NeighbourReport> heard;
       for (const Node& other : mesh.nodes) {
         const Verdict verdict = other.flagged ? Verdict::bad_clock : Verdict::agrees;
-        if (linked(*this, other)) heard.push_back({other.device, other.boot, verdict, 0, 0.9, 0.9});
+        if (mesh.linked(*this, other)) heard.push_back({other.device, other.boot, verdict, 0, 0.9, 0.9});
       }
       return heard;
     }
@@ -74,16 +74,20 @@ class LogMesh {
     Nanos ageing = kMicrosecond;
     bool full = false;
     bool cut_off = false;
+    bool jammed = false;  ///< Its beacons are heard, but nothing else that it sends.
     bool flagged = false;
     bool keeps_no_copies = false;
     bool odd_certificate = false;
+    Nanos busy_until = 0;
     std::size_t syncs = 0;
     std::size_t frames = 0;
     mutable SharedBytes fix, certificate;
   };
 
-  /// The device after the last is the roster's collector.
-  explicit LogMesh(DeviceId devices, std::uint64_t seed = 1, const MineRules& rules = {}) : random(seed) {
+  /// The device after the last is the roster's collector. They stand in a row, and hear `reach` each way.
+  explicit LogMesh(DeviceId devices, std::uint64_t seed = 1, const MineRules& rules = {},
+                   DeviceId reach = kMaxDevices)
+      : range(reach), random(seed) {
     std::vector<RosterEntry> entries;
     for (DeviceId device = 0; device <= devices; ++device) entries.push_back({test_key(device).public_key});
     entries.back().collector = true;
@@ -117,7 +121,7 @@ class LogMesh {
   }
 
   StampResult await(std::uint64_t ticket) {
-    for (const Nanos end = now + 20 * kSecond; !results.contains(ticket) && now < end;) run(kMillisecond);
+    for (const Nanos end = now + 30 * kSecond; !results.contains(ticket) && now < end;) run(kMillisecond);
     return results.contains(ticket) ? results[ticket] : StampResult{.error = "no answer"};
   }
 
@@ -152,10 +156,12 @@ class LogMesh {
     if (message) node.log->on_message(message->body, node.now());
   }
 
-  [[nodiscard]] static bool linked(const Node& a, const Node& b) {
-    return &a != &b && a.log && b.log && !a.cut_off && !b.cut_off;
+  [[nodiscard]] bool linked(const Node& a, const Node& b) const {
+    return &a != &b && std::max(a.device, b.device) - std::min(a.device, b.device) <= range && a.log &&
+           b.log && !a.cut_off && !b.cut_off;
   }
 
+  DeviceId range;
   Random random;
   RosterPtr roster;
   std::deque<Node> nodes;
@@ -180,19 +186,20 @@ class LogMesh {
       node.requests.emplace_back(free_at + (request.puts.empty() ? kSync / 20 : kSync), std::move(request));
     }
     for (const Bytes& frame : output.frames) broadcast(node, frame);
-    const Nanos timer = std::min(node.log->next_timer().ns, now + 3600 * kSecond) + node.started;
+    const Nanos timer = std::min(node.log->next_timer().ns, node.now().ns + kSecond) + node.started;
     return node.requests.empty() ? timer : std::min(timer, node.requests.front().first);
   }
 
   void broadcast(Node& node, const Bytes& frame) {
     const Ratings& ratings = roster->rules().ratings;
     ensure(frame.size() <= static_cast<std::size_t>(ratings.max_frame_bytes), "frames fit the radio");
+    if (node.jammed) return;
     ++node.frames;
     sent.push_back(frame);
-    busy_until_ = std::max(busy_until_, now) + ratings.air_time(frame.size());
+    node.busy_until = std::max(node.busy_until, now) + ratings.air_time(frame.size());
     for (const Node& other : nodes) {
       if (!linked(node, other) || random.unit() < loss) continue;
-      in_air.emplace(busy_until_ + ratings.fixed_delay_ns, std::pair(other.device, frame));
+      in_air.emplace(node.busy_until + ratings.fixed_delay_ns, std::pair(other.device, frame));
     }
   }
 
@@ -203,8 +210,6 @@ class LogMesh {
       std::erase_if(request.puts, [&](const Row& row) { return issuer_of(row.key) != node.device; });
     return node.disk.apply(request);
   }
-
-  Nanos busy_until_ = 0;
 };
 
 }  // namespace meshtime

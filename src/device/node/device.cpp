@@ -42,7 +42,6 @@ class Device::Impl {
     if (std::exchange(asked.roster_doubt, false)) membership.on_doubt(now);
     for (const Message& message : asked.messages) {
       send(message);
-      if (message.kind == MessageKind::beacon) lineage.on_beacon(now);
     }
     asked.messages.clear();
     if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {

@@ -33,7 +33,8 @@ void Restarts::restart(DeviceOutput& output, Counter now) {
   for (const std::uint64_t ticket : std::exchange(open_tickets_, {})) {
     output.stamps.push_back({.ticket = ticket,
                              .error = "the device restarted for a new era before it could answer: ask again, "
-                                      "with the same retry key"});
+                                      "with the same retry key",
+                             .in_doubt = true});
   }
   output.disk.push_back({.token = kFenceToken});
   ++fences_;

@@ -17,7 +17,8 @@ enum class Table : std::uint8_t {
   entries = 'E',  ///< Each entry, followed by its receipts.
   index = 'I',
   keeper = 'K',
-  owner = 'O',  ///< One row: the device whose disk this is, as a `u32`.
+  notices = 'N',  ///< One row: what holders have yet to be told is archived.
+  owner = 'O',    ///< One row: the device whose disk this is, as a `u32`.
   retries = 'R',
 };
 

@@ -136,7 +136,8 @@ void FrontDesk::conclude(const Pending& pending, StampResult result) {
                               .answer = result.answer,
                               .copies = result.copies,
                               .record = pending.want_record ? std::move(result.record) : Bytes(),
-                              .receipts = pending.want_record ? encode_receipts(result.receipts) : Bytes()});
+                              .receipts = pending.want_record ? encode_receipts(result.receipts) : Bytes(),
+                              .in_doubt = result.in_doubt});
 }
 
 }  // namespace meshtime

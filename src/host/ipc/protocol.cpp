@@ -78,6 +78,7 @@ struct Fields<Stamped> {
   static void list(auto& io, auto& v) {
     io(v.index, v.error, v.id, v.answer, v.copies, v.record);
     io.since(2, v.receipts);
+    io.since(2, v.in_doubt);
   }
 };
 template <>

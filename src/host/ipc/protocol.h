@@ -93,7 +93,8 @@ struct Stamped {
   Answer answer;
   int copies = 0;
   Bytes record;
-  Bytes receipts;  ///< The file that goes beside the record.
+  Bytes receipts;         ///< The file that goes beside the record.
+  bool in_doubt = false;  ///< With an error: the event may be logged, and its retry key gets it later.
 };
 
 struct Answers {

@@ -1,0 +1,28 @@
+// What the log needs of the timekeeper and the radio's schedule. The timekeeper's header gives the contracts.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "device/timekeeper/timekeeper.h"
+
+namespace meshtime {
+
+class TimeSource {
+ public:
+  virtual ~TimeSource() = default;
+  [[nodiscard]] virtual Answer answer(Counter at) const = 0;
+  [[nodiscard]] virtual std::optional<Answer> answer_for(Member neighbour, Counter their_reading) const = 0;
+  [[nodiscard]] virtual Evidence evidence(Counter at) const = 0;
+  [[nodiscard]] virtual std::vector<NeighbourReport> neighbours(Counter now) const = 0;
+  /// What earlier evidence of this device's gives for the same reading and mesh clock, if anything.
+  [[nodiscard]] virtual std::optional<Answer> rederive(const Answer& answer,
+                                                       const Evidence& evidence) const = 0;
+  /// True for a part that neighbours are likely to have in their own evidence.
+  [[nodiscard]] virtual bool is_common(ByteView part) const = 0;
+  /// The first reading from `now` on at which frames that take `air` may start: clear of beacons, and while
+  /// neighbours listen. With `awake`, those that are meant are known to be listening.
+  [[nodiscard]] virtual Counter send_time(Counter now, Nanos /*air*/, bool /*awake*/) const { return now; }
+};
+
+}  // namespace meshtime

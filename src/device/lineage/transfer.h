@@ -1,0 +1,42 @@
+// A transfer takes a message of any length to named neighbours, and brings back a short reply from each.
+//
+// It goes in rounds. The sender sends a train of pieces, and each named neighbour answers in its own slot,
+// with its reply or with the gaps that it still has. Only those gaps are sent again. Nothing here is
+// authenticated: whatever matters is signed inside the message or the reply.
+#pragma once
+
+#include "device/lineage/send_queue.h"
+
+namespace meshtime {
+
+/// The first byte of a transfer's message.
+enum class Topic : std::uint8_t {
+  copy,    ///< An entry to hold and sign for.
+  routed,  ///< Something for a device further away.
+  letter,  ///< A fetch or a supply.
+  uplink,  ///< On its way to or from a gateway.
+};
+
+inline Writer start_message(Topic topic) {
+  Writer out;
+  out.byte(static_cast<std::uint8_t>(topic));
+  return out;
+}
+
+inline Bytes letter_message(const SignedItem& letter) {
+  Writer out = start_message(Topic::letter);
+  out.raw(encode_item(letter));
+  return out.take();
+}
+
+/// The air set aside for each answer, so that neighbours that cannot hear each other do not collide.
+inline Nanos answer_slot(const Ratings& ratings) { return turn_of(100, ratings); }
+
+/// The air that this many bytes of a message take, in pieces.
+inline Nanos train_time(std::size_t bytes, const Ratings& ratings) {
+  constexpr std::size_t kUsualHeader = 15;
+  const auto room = static_cast<std::size_t>(ratings.max_frame_bytes) - kUsualHeader;
+  return ratings.air_time(bytes) + static_cast<Nanos>(1 + bytes / room) * turn_of(kUsualHeader, ratings);
+}
+
+}  // namespace meshtime

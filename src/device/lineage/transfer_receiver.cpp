@@ -1,0 +1,110 @@
+#include "device/lineage/transfer_receiver.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+/// Allows for other traffic that holds a frame up.
+constexpr Nanos kListenMargin = 4 * kMillisecond;
+
+}  // namespace
+
+TransferReceiver::Incoming* TransferReceiver::find_or_add(const PieceItem& piece) {
+  const auto idle = [](const Incoming& one) { return one.stage != Stage::working; };
+  incoming_.remove_if(
+      [&](const Incoming& one) { return idle(one) && context_.now - one.started > kKeepFor; });
+  std::ptrdiff_t of_sender = 0;
+  std::size_t bytes = piece.total;
+  for (Incoming& one : incoming_) {
+    if (one.from == piece.from && one.serial == piece.serial) return &one;
+    of_sender += one.from == piece.from ? 1 : 0;
+    bytes += one.message.size();
+  }
+  for (; of_sender >= kMaxTransfersEach || incoming_.size() >= kMaxTransfers || bytes > kMaxBytes;) {
+    const auto oldest = std::find_if(incoming_.begin(), incoming_.end(), [&](const Incoming& one) {
+      return idle(one) && (one.from == piece.from || of_sender < kMaxTransfersEach);
+    });
+    if (oldest == incoming_.end()) return nullptr;
+    of_sender -= oldest->from == piece.from ? 1 : 0;
+    bytes -= oldest->message.size();
+    incoming_.erase(oldest);
+  }
+  return &incoming_.emplace_back(Incoming{piece.from, piece.serial, context_.now});
+}
+
+void TransferReceiver::on_piece(const PieceItem& piece) {
+  const auto place = std::find(piece.named.begin(), piece.named.end(), context_.self());
+  const bool named = place != piece.named.end();
+  // An urgent transfer may name this device next, in place of one that missed it.
+  Incoming* incoming = (named || piece.urgent) && context_.is_peer(piece.from) ? find_or_add(piece) : nullptr;
+  if (incoming == nullptr) return;
+  if (piece.total > incoming->message.size() && incoming->stage != Stage::working) {
+    incoming->message.resize(piece.total);
+    incoming->stage = Stage::gathering;
+  }
+  if (incoming->stage == Stage::gathering) {
+    std::copy(piece.bytes.begin(), piece.bytes.end(),
+              incoming->message.begin() + static_cast<std::ptrdiff_t>(piece.offset));
+    incoming->have.add({piece.offset, piece.offset + piece.bytes.size()});
+  }
+  if (!named) return;
+
+  const Ratings& ratings = context_.ratings();
+  const Nanos rest = static_cast<Nanos>(piece.following) *
+                     turn_of(static_cast<std::size_t>(ratings.max_frame_bytes), ratings);
+  incoming->train_end = context_.now + rest + (piece.following > 0 ? kListenMargin : 0);
+  incoming->turn = (place - piece.named.begin()) * answer_slot(ratings);
+  incoming->answer_at = incoming->train_end + incoming->turn;
+  awake_until_ = incoming->train_end;
+  if (incoming->stage == Stage::gathering && incoming->have.gap_from(0).first >= incoming->message.size()) {
+    hand_over(*incoming);
+  }
+}
+
+void TransferReceiver::hand_over(Incoming& incoming) {
+  incoming.stage = Stage::working;
+  handler_(incoming.from, incoming.message, [this, &incoming](std::optional<Bytes> reply) {
+    incoming.stage = reply ? Stage::replied : Stage::gathering;
+    incoming.answer_at = std::max(context_.now, incoming.train_end) + incoming.turn;
+    if (reply) {
+      incoming.reply = std::move(*reply);
+    } else {
+      incoming.have = {};
+      incoming.message.clear();
+      incoming.answer_at = Counter::never();
+    }
+  });
+}
+
+void TransferReceiver::answer(Incoming& incoming) {
+  incoming.answer_at = Counter::never();
+  if (incoming.stage == Stage::working) return;
+  AnswerItem item{context_.self(), incoming.from, incoming.serial};
+  if (incoming.stage == Stage::replied) {
+    item.reply = incoming.reply;
+  } else {
+    const std::size_t total = incoming.message.size();
+    for (auto gap = incoming.have.gap_from(0); gap.first < total && item.gaps.size() < kMaxGaps;
+         gap = incoming.have.gap_from(gap.end)) {
+      item.gaps.push_back({gap.first, std::min(gap.end, total)});
+    }
+    // Its own slot, the next neighbour's, and the first frame of the repair.
+    awake_until_ = std::max(awake_until_, context_.now + 3 * answer_slot(context_.ratings()) + kListenMargin);
+  }
+  context_.air.send_at(item, context_.now);
+}
+
+void TransferReceiver::on_timer() {
+  for (Incoming& incoming : incoming_) {
+    if (incoming.answer_at <= context_.now) answer(incoming);
+  }
+}
+
+Counter TransferReceiver::next_timer() const {
+  Counter next = Counter::never();
+  for (const Incoming& incoming : incoming_) next = std::min(next, incoming.answer_at);
+  return next;
+}
+
+}  // namespace meshtime

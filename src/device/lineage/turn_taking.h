@@ -1,0 +1,35 @@
+// When this device may start its next round of a transfer.
+#pragma once
+
+#include "device/lineage/context.h"
+#include "device/lineage/transfer.h"
+
+namespace meshtime {
+
+/// It keeps out of the rounds that it overhears, and keeps each kind of transfer within its share of the air.
+class TurnTaking {
+ public:
+  /// The most of the air that one device takes for stamps that clients wait for, and for all else.
+  static constexpr double kUrgentShare = 0.4;
+  static constexpr double kBackgroundShare = 0.15;
+
+  explicit TurnTaking(Context& context) : context_(context) {}
+
+  void overhear(const PieceItem& piece);
+  void overhear(const AnswerItem& answer);
+  /// A round of this device's own has taken this much air.
+  void spend(Nanos air, bool urgent);
+  [[nodiscard]] Counter free_at(bool urgent) const;
+
+ private:
+  void defer(Nanos span);
+  void yield();
+
+  Context& context_;
+  Counter others_until_;
+  Counter urgent_paid_at_;
+  Counter background_paid_at_;
+  Counter background_at_;  ///< On crowded air, background transfers wait for a lull.
+};
+
+}  // namespace meshtime
