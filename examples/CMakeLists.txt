@@ -1,7 +1,8 @@
-# These two use only the installed interface.
+# These use only the installed interface.
 add_executable(example_now now.c)
 add_executable(example_triggers triggers.cpp)
-foreach(example example_now example_triggers)
+add_executable(example_blast blast.cpp)
+foreach(example example_now example_triggers example_blast)
   target_link_libraries(${example} PRIVATE meshtime::meshtime meshtime_warnings)
 endforeach()
 

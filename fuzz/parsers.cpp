@@ -3,6 +3,7 @@
 #include "common/civil/civil.h"
 #include "device/lineage/copy_reply.h"
 #include "device/lineage/log_state.h"
+#include "common/utc/utc.h"
 #include "device/lineage/restore_messages.h"
 #include "device/links/pace.h"
 #include "device/record/accusation.h"
@@ -108,7 +109,7 @@ void local(ByteView input) {
   allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {
     ensure_same(ntp::encode(*packet), input.first(48));
-    const ntp::Sample sample = ntp::ReplyJudge(0).judge(*packet, kMillisecond);
+    const ntp::Sample sample = ntp::ReplyJudge(0).judge(*packet, {{0}, {kMillisecond}}, kLeapTableExpiry);
     ensure(!sample.problem.empty() || sample.time.width() >= 0, "an accepted reply gives an interval");
     const Interval<TrueTime> now{{1'800'000'000 * kSecond}, {1'800'000'000 * kSecond + kMillisecond}};
     (void)ntp::reply_to(*packet, now, now);

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <thread>
 
 #include "client/cpp/client.h"
 #include "command.h"
@@ -45,10 +46,30 @@ Nanos assured_for(const client::Tightness& demand, const KeeperReport& report) {
 
 void print_cautions(const client::Tightness& demand, const KeeperReport& report) {
   const Nanos assured = assured_for(demand, report);
-  print_row("Assured", assured > 0 ? fmt::format("for at least {} s, even if every radio link fails now",
-                                                 assured / kSecond)
+  print_row("Assured", assured > 0 ? fmt::format("for at least {} s{}, even if every radio link fails now",
+                                                 assured / kSecond,
+                                                 demand.group ? " or until it joins another group" : "")
                                    : "only while the radio works: there is under a second to spare");
   print_row("Slew", describe_slew(report));
+}
+
+/// The last answer, and for a GO the report that it is part of, so that the two are about one instant.
+std::pair<Answer, std::optional<KeeperReport>> await_go(client::Client& device,
+                                                        const client::Tightness& demand, HostTime deadline) {
+  for (;;) {
+    Answer answer = device.wait(demand, std::max<Nanos>(deadline - host_now(), 0));
+    if (!demand.met_by(answer)) return {answer, std::nullopt};
+    try {
+      const KeeperReport report = device.report().keeper;
+      answer = report.answer;
+      if (demand.met_by(answer)) return {answer, report};
+    } catch (const ipc::Unreachable&) {
+      // The page outlives its daemon by a moment, but nobody should fire on it.
+      answer = {.reason = Reason::daemon_silent};
+    }
+    if (host_now() >= deadline) return {answer, std::nullopt};
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
 }
 
 int wait(const Arguments& arguments) {
@@ -60,14 +81,7 @@ int wait(const Arguments& arguments) {
   if (timeout > 0 && !arguments.json() && !std::filesystem::is_directory(arguments.device(), ignored)) {
     warn(fmt::format("waiting for the folder {} to appear", arguments.device()));
   }
-  Answer answer = device.wait(demand, timeout);
-  std::optional<KeeperReport> report;
-  try {
-    if (demand.met_by(answer)) report = device.report().keeper;
-  } catch (const ipc::Unreachable&) {
-    // The page outlives its daemon by a moment, but nobody should fire on it.
-    answer = {.reason = Reason::daemon_silent};
-  }
+  const auto [answer, report] = await_go(device, demand, host_now() + timeout);
 
   if (arguments.json()) {
     const auto& interval = demand.interval(answer);

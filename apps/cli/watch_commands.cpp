@@ -15,17 +15,32 @@ constexpr const char* kThinAdvice =
     "hears "
     "three nearer the datum, or set tolerated_faults = 0 in the roster to trust every neighbour";
 
-std::vector<DeviceId> flagged(const KeeperReport& report) {
+bool is_silent(Verdict verdict) { return verdict == Verdict::silent; }
+
+std::vector<DeviceId> neighbours_that(bool (*matches)(Verdict), const KeeperReport& report) {
   std::vector<DeviceId> devices;
   for (const NeighbourReport& neighbour : report.neighbours) {
-    if (is_flag(neighbour.verdict)) devices.push_back(neighbour.device);
+    if (matches(neighbour.verdict)) devices.push_back(neighbour.device);
   }
   return devices;
 }
 
-Json to_json(const std::vector<DeviceId>& devices) {
+/// As in `3 (east-3), 4`.
+std::string named(const ipc::Report& report, const std::vector<DeviceId>& devices) {
+  std::vector<std::string> each;
+  for (const DeviceId device : devices) {
+    const std::string name = report.name_of(device);
+    each.push_back(name.empty() ? std::to_string(device) : fmt::format("{} ({})", device, name));
+  }
+  return each.empty() ? "none" : fmt::to_string(fmt::join(each, ", "));
+}
+
+Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
+template <class Item>
+Json to_json(const std::vector<Item>& items) {
   Json list = Json::array();
-  for (const DeviceId device : devices) list.push(device);
+  for (const Item& item : items) list.push(item);
   return list;
 }
 
@@ -46,6 +61,7 @@ Json status_json(const ipc::Report& report) {
   return cli::to_json(keeper.answer)
       .set("forecast", forecasts)
       .set("device", report.device)
+      .set("name", text_or_null(report.name_of(report.device)))
       .set("roster_version", report.roster_version)
       .set("terms", terms)
       .set("datum", to_json(keeper.datum))
@@ -58,12 +74,16 @@ Json status_json(const ipc::Report& report) {
       .set("slew_left_ns", Json::nanos(keeper.slew_left))
       .set("beacon_period_ns", Json::nanos(keeper.beacon_period))
       .set("neighbours", keeper.neighbours.size())
-      .set("flagged", to_json(flagged(keeper)))
+      .set("flagged", to_json(neighbours_that(is_flag, keeper)))
+      .set("silent", to_json(neighbours_that(is_silent, keeper)))
+      .set("warnings", to_json(report.warnings))
+      .set("feed_pulses", report.counters.feed_pulses)
+      .set("feed_pulses_dropped", report.counters.feed_pulses_dropped)
       .set("too_thin", keeper.too_thin)
       .set("advice", keeper.too_thin ? Json(kThinAdvice) : Json())
       .set("stamps_issued", report.counters.stamps_issued)
       .set("stamps_failed", report.counters.stamps_failed)
-      .set("disk_error", report.disk_error.empty() ? Json() : Json(report.disk_error));
+      .set("disk_error", text_or_null(report.disk_error));
 }
 
 std::string describe_certificate(const KeeperReport& report) {
@@ -75,8 +95,8 @@ std::string describe_certificate(const KeeperReport& report) {
 
 void print_status(const ipc::Report& report) {
   const KeeperReport& keeper = report.keeper;
-  print_row("Device", fmt::format("{}{}, roster version {}", report.device, keeper.voter ? " (a voter)" : "",
-                                  report.roster_version));
+  print_row("Device", fmt::format("{}{}, roster version {}", named(report, {report.device}),
+                                  keeper.voter ? " (a voter)" : "", report.roster_version));
   print_rows(keeper.answer);
   if (keeper.terms) {
     for (const Term& term : list_terms(*keeper.terms)) {
@@ -93,7 +113,7 @@ void print_status(const ipc::Report& report) {
   if (!forecasts.empty()) print_row("If cut off", fmt::to_string(fmt::join(forecasts, ", ")));
   if (!keeper.datum.empty()) {
     print_row("Datum",
-              fmt::format("devices {}{}", fmt::join(keeper.datum, ", "),
+              fmt::format("devices {}{}", named(report, keeper.datum),
                           keeper.depth ? fmt::format("; about {:.0f} hops away", *keeper.depth) : ""));
   }
   print_row("Certificate",
@@ -101,11 +121,15 @@ void print_status(const ipc::Report& report) {
   print_row("Clock rate", fmt::format("{:+.3f} ppm against the oscillator", keeper.rate_ppm));
   print_row("Slew", describe_slew(keeper));
   print_row("Beacon period", format_span(keeper.beacon_period));
-  const std::vector<DeviceId> accused = flagged(keeper);
-  print_row("Neighbours", fmt::format("{}; flagged: {}", keeper.neighbours.size(),
-                                      accused.empty() ? "none" : fmt::to_string(fmt::join(accused, ", "))));
+  print_row("Neighbours", fmt::format("{}; flagged: {}; silent: {}", keeper.neighbours.size(),
+                                      named(report, neighbours_that(is_flag, keeper)),
+                                      named(report, neighbours_that(is_silent, keeper))));
+  if (const ipc::Counters& counts = report.counters; counts.feed_pulses + counts.feed_pulses_dropped > 0)
+    print_row("Feed",
+              fmt::format("{} pulses taken and {} dropped", counts.feed_pulses, counts.feed_pulses_dropped));
   print_row("Stamps", fmt::format("{} issued and {} failed since the start", report.counters.stamps_issued,
                                   report.counters.stamps_failed));
+  for (const std::string& warning : report.warnings) print_row("Warning", warning);
   if (keeper.too_thin) print_row("Warning", kThinAdvice);
   if (!report.disk_error.empty())
     print_row("Warning", "stamps are refused until the disk works: " + report.disk_error);
@@ -126,6 +150,7 @@ Json neighbours_json(const ipc::Report& report) {
   for (const NeighbourReport& neighbour : report.keeper.neighbours) {
     list.push(Json::object()
                   .set("device", neighbour.device)
+                  .set("name", text_or_null(report.name_of(neighbour.device)))
                   .set("boot", to_hex(neighbour.boot))
                   .set("verdict", name(neighbour.verdict))
                   .set("flagged", is_flag(neighbour.verdict))
@@ -157,11 +182,11 @@ char mark(Verdict verdict) {
 }
 
 void print_neighbours(const ipc::Report& report) {
-  constexpr const char* kColumns = "{} {:>7}  {:<12} {:>5} {:>6} {:>10} {:>10} {:>10} {:>10}";
+  constexpr const char* kColumns = "{} {:>7}  {:<12} {:>5} {:>6} {:>10} {:>10} {:>10} {:>10}  {}";
   const auto span = [](std::optional<Nanos> value) { return value ? format_span(*value) : "-"; };
   const auto percent = [](double share) { return fmt::format("{:.0f}%", 100 * share); };
   const std::string head = fmt::format(kColumns, ' ', "Device", "Verdict", "Heard", "Echoed", "Last heard",
-                                       "Offset", "Link +-", "Drift ppm");
+                                       "Offset", "Link +-", "Drift ppm", "Name");
   print_line(head);
   print_line(std::string(head.size(), '='));
   for (const NeighbourReport& neighbour : report.keeper.neighbours) {
@@ -169,16 +194,19 @@ void print_neighbours(const ipc::Report& report) {
                            percent(neighbour.heard_share), percent(neighbour.echoed_share),
                            span(neighbour.silent_for), span(neighbour.offset),
                            span(neighbour.link_half_width),
-                           neighbour.drift_ppm ? fmt::format("{:+.3f}", *neighbour.drift_ppm) : "-"));
+                           neighbour.drift_ppm ? fmt::format("{:+.3f}", *neighbour.drift_ppm) : "-",
+                           report.name_of(neighbour.device)));
   }
   print_line(report.keeper.neighbours.empty()
                  ? "No neighbour has been heard."
                  : "* sets the bound   + agrees   - never vouches   ? silent or unconfirmed   x flagged");
   for (const Accusation& flag : report.flags) {
     print_line(fmt::format("{} ago: device {} {} {}{}", format_span(report.keeper.answer.counter - flag.at),
-                           flag.accused, flag.cleared ? "cleared of" : "flagged for", name(flag.verdict),
+                           named(report, {flag.accused}), flag.cleared ? "cleared of" : "flagged for",
+                           name(flag.verdict),
                            flag.excess > 0 ? ", out by " + format_span(flag.excess) : ""));
   }
+  for (const std::string& warning : report.warnings) print_line("Warning: " + warning);
   if (report.keeper.too_thin) print_line(std::string("Warning: ") + kThinAdvice);
 }
 

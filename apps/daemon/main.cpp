@@ -1,14 +1,13 @@
 // meshtimed: one device of a mine, on a Linux host.
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 #include <csignal>
-#include <cstdlib>
 #include <iostream>
 
 #include "common/base/error.h"
 #include "host/linux/linux_host.h"
+#include "log.h"
 
 namespace {
 
@@ -35,9 +34,6 @@ int run(int argc, char** argv) {
   // Neither a closed log nor a limit on file size should stop the clock.
   (void)std::signal(SIGPIPE, SIG_IGN);
   (void)std::signal(SIGXFSZ, SIG_IGN);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("meshtimed"));
-  spdlog::set_pattern(std::getenv("JOURNAL_STREAM") != nullptr ? "%l: %v" : "%Y-%m-%dT%H:%M:%S.%eZ %l: %v",
-                      spdlog::pattern_time_type::utc);
   meshtime::run_on_host(config);
   return 0;
 }
@@ -46,12 +42,13 @@ int run(int argc, char** argv) {
 
 int main(int argc, char** argv) {
   try {
+    meshtime::start_log();
     return run(argc, argv);
   } catch (const meshtime::BadInput& error) {
-    std::cerr << "meshtimed: " << error.what() << '\n';
+    spdlog::error("{}", error.what());
     return 2;
   } catch (const std::exception& error) {
-    std::cerr << "meshtimed: " << error.what() << '\n';
+    spdlog::error("{}", error.what());
     return 1;
   }
 }

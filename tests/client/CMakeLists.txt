@@ -1,7 +1,7 @@
 # The command line and the client libraries, against real processes.
 function(client_test name)
-  add_test(NAME client_${name} COMMAND python3 -B -m unittest -v ${ARGN} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(client_${name} PROPERTIES ENVIRONMENT
+  add_test(NAME client_${name} COMMAND ${launcher} python3 -B -m unittest -v ${ARGN} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(client_${name} PROPERTIES SKIP_RETURN_CODE 77 ENVIRONMENT
     "MESHTIME_BUILD=${PROJECT_BINARY_DIR};MESHTIME_LIBRARY=$<TARGET_FILE:meshtime_shared>;PYTHONPATH=${PROJECT_SOURCE_DIR}/python")
 endfunction()
 
@@ -10,3 +10,8 @@ client_test(install test_install)
 client_test(daemons test_commands test_library test_faults)
 client_test(lab test_lab)
 client_test(inquiry test_inquiry)
+client_test(wrong_feeds test_feeds.WrongFeedTest)
+client_test(consumers test_feeds.ConsumerTest)
+client_test(upgrade test_upgrade)
+set(launcher ${CMAKE_CURRENT_SOURCE_DIR}/in-namespaces)
+client_test(network test_network)

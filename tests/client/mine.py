@@ -18,7 +18,7 @@ from typing import Any
 
 SOURCE = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("MESHTIME_BUILD", SOURCE / "build"))
-PATIENCE_S = 240
+PATIENCE_S = int(os.environ.get("MESHTIME_PATIENCE_S", 240))
 # Wide enough for loopback on a machine that is busy with other tests.
 LOOSE_US = 20_000
 
@@ -26,6 +26,12 @@ LOOSE_US = 20_000
 def run(*words: object, stdin: str = "") -> "subprocess.CompletedProcess[str]":
     return subprocess.run([str(word) for word in words], input=stdin, capture_output=True, text=True,
                           timeout=PATIENCE_S + 30, check=False)
+
+
+def must(*words: object) -> str:
+    done = run(*words)
+    assert done.returncode == 0, f"{words}: {done.stdout}{done.stderr}"
+    return done.stdout
 
 
 def text(*words: object, code: int = 0, stdin: str = "") -> str:
@@ -37,6 +43,15 @@ def text(*words: object, code: int = 0, stdin: str = "") -> str:
 
 def ask(*words: object, code: int = 0, stdin: str = "") -> Any:
     return json.loads(text(*words, "--json", code=code, stdin=stdin))
+
+
+def status(device: Path, command: str = "status") -> Any:
+    """What the command says, whether or not the device is synchronized."""
+    return json.loads(run(BUILD / "bin/meshtime", "--json", "--device", device, command).stdout)
+
+
+def warned(device: Path, words: str) -> bool:
+    return any(words in warning for warning in status(device)["warnings"])
 
 
 def until(condition: Callable[[], object], what: str) -> None:
@@ -58,26 +73,44 @@ def free_ports(count: int) -> list[int]:
 class HostMine:
     """Real `meshtimed` daemons that all hear each other, provisioned as an operator would."""
 
-    def __init__(self, folder: Path, size: int) -> None:
+    def __init__(self, folder: Path, size: int, anchors: int = 0, tolerated: int = 1, build: Path = BUILD) -> None:
         self.devices = [folder / f"device{number}" for number in range(size)]
         self.roster = folder / "mine/roster"
+        self.build = build
         self._running: dict[Path, subprocess.Popen[bytes]] = {}
-        text("roster", "init", "--mine", self.roster.parent, "--frames-per-s", 10)
-        for device in self.devices:
-            key = ask("roster", "keygen", "--device", device)["key"]
-            text("roster", "enrol", "--mine", self.roster.parent, key)
-        text("roster", "seal", "--mine", self.roster.parent)
+        mine = ["--mine", self.roster.parent]
+        self._provision("init", *mine, "--frames-per-s", 10, "--tolerated-faults", tolerated)
+        for number, device in enumerate(self.devices):
+            key = self._provision("keygen", "--device", device)["key"]
+            self._provision("enrol", *mine, key, "--name", f"post-{number}",
+                            "--role", "anchor" if number < anchors else "fixed")
+        self._provision("seal", *mine)
         addresses = [f"127.0.0.1:{port}" for port in free_ports(size)]
         for device, own in zip(self.devices, addresses):
-            text("roster", "install", self.roster, "--device", device)
+            self._provision("install", self.roster, "--device", device)
             peers = json.dumps([address for address in addresses if address != own])
-            device.with_suffix(".toml").write_text(f'folder = "{device}"\n[radio]\nlisten = "{own}"\npeers = {peers}\n')
+            self.configure(device, f'listen = "{own}"\npeers = {peers}')
 
-    def start(self, device: Path) -> None:
+    def _provision(self, *words: object) -> Any:
+        return json.loads(must(self.build / "bin/meshtime", "--json", "roster", *words))
+
+    def configure(self, device: Path, radio: str) -> None:
+        device.with_suffix(".toml").write_text(f'folder = "{device}"\n[radio]\n{radio}\n')
+
+    def add_config(self, device: Path, lines: str) -> None:
+        with device.with_suffix(".toml").open("a") as config:
+            config.write(lines + "\n")
+
+    def log(self, device: Path) -> str:
+        return device.with_suffix(".log").read_text()
+
+    def start(self, device: Path, *prefix: str) -> None:
         with device.with_suffix(".log").open("ab") as log:
-            self._running[device] = subprocess.Popen(
-                [BUILD / "bin/meshtimed", "--config", device.with_suffix(".toml")], stderr=log)
-        until(lambda: run(BUILD / "bin/meshtime", "--device", device, "metrics").returncode == 0, "the daemon")
+            daemon = self._running[device] = subprocess.Popen(
+                [*prefix, self.build / "bin/meshtimed", "--config", device.with_suffix(".toml")], stderr=log)
+        until(lambda: daemon.poll() is not None
+              or run(self.build / "bin/meshtime", "--device", device, "metrics").returncode == 0, "the daemon")
+        assert daemon.poll() is None, self.log(device)
 
     def settle(self) -> None:
         """Starts every daemon that is not running, and waits until all are synchronized."""
@@ -85,7 +118,8 @@ class HostMine:
             if device not in self._running:
                 self.start(device)
         for device in self.devices:
-            text("--device", device, "wait", "--within-us", LOOSE_US, "--timeout-s", PATIENCE_S)
+            must(self.build / "bin/meshtime", "--device", device, "wait", "--within-us", LOOSE_US,
+                 "--timeout-s", PATIENCE_S)
 
     def stop(self, device: Path, how: signal.Signals = signal.SIGTERM) -> None:
         daemon = self._running.pop(device)
@@ -120,6 +154,12 @@ class FolderTest(unittest.TestCase):
         path = self.folder / name
         path.write_text(content or name)
         return path
+
+    def own_mine(self, size: int, anchors: int = 0, tolerated: int = 1, build: Path = BUILD) -> HostMine:
+        """One that is not started yet, and lasts as long as this test."""
+        mine = HostMine(Path(tempfile.mkdtemp(dir=self.folder)), size, anchors, tolerated, build)
+        self.addCleanup(mine.close)
+        return mine
 
     def check_with_promtool(self, metrics: str) -> None:
         if not shutil.which("promtool"):

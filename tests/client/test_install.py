@@ -1,9 +1,10 @@
 """The installed library, found as other projects would find it."""
 
+import shutil
 import sys
 from pathlib import Path
 
-from mine import BUILD, SOURCE, FolderTest, run
+from mine import BUILD, SOURCE, FolderTest, must, run
 
 PROJECT = """cmake_minimum_required(VERSION 3.16)
 project(user CXX)
@@ -12,12 +13,6 @@ find_package(meshtime 0.1 REQUIRED)
 add_executable(triggers {source})
 target_link_libraries(triggers meshtime::meshtime)
 """
-
-
-def must(*words: object) -> str:
-    done = run(*words)
-    assert done.returncode == 0, f"{words}: {done.stdout}{done.stderr}"
-    return done.stdout
 
 
 class InstallTest(FolderTest):
@@ -60,3 +55,11 @@ class InstallTest(FolderTest):
         done = run("env", "-u", "MESHTIME_LIBRARY", f"PYTHONPATH={self.prefix}/lib/python3/dist-packages",
                    sys.executable, SOURCE / "examples/now.py", self.folder)
         self.assertIn("not running", done.stderr)
+
+    def test_pip(self) -> None:
+        source = shutil.copytree(SOURCE / "python", self.folder / "source")
+        must("/usr/bin/python3", "-m", "pip", "install", "--no-index", "--no-build-isolation",
+             "--target", self.folder / "site", source)
+        done = run("env", f"PYTHONPATH={self.folder}/site", sys.executable, SOURCE / "examples/now.py", self.folder)
+        self.assertIn("not running", done.stderr)
+        self.assertTrue((self.folder / "site/meshtime/py.typed").exists())

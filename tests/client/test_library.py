@@ -40,6 +40,51 @@ class LibraryTest(MineTest):
         self.assertIsNotNone(Client(self.device).wait(LOOSE_US, float("inf")))
         self.assertIsNone(Client(self.device).wait(0.01, 0.05))
 
+    def test_sleeping_never_ends_early_and_ticks_fall_on_the_grid(self) -> None:
+        client = Client(self.device)
+        now = client.now()
+        assert now.time_ns is not None and now.group_interval is not None
+        target = now.time_ns + 450_000_000
+        woke = client.sleep_until(target)
+        assert woke.answer.time_ns is not None and woke.answer.interval is not None
+        self.assertGreaterEqual(woke.answer.time_ns, target)
+        self.assertEqual(woke.late, tuple(edge - target for edge in woke.answer.interval))
+        self.assertRaises(meshtime.Refused, client.sleep_until, target, now.group_interval.group ^ 1)
+
+        ticks = client.ticks(10_000_000, 7)
+        first = next(ticks)
+        client.sleep_until(first.target_ns + 35_000_000)
+        second = next(ticks)
+        self.assertEqual(first.target_ns % 10_000_000, 7)
+        self.assertGreaterEqual(second.missed, 2)
+        self.assertEqual(second.target_ns - first.target_ns, (second.missed + 1) * 10_000_000)
+        self.assertRaises(meshtime.BadInput, next, client.ticks(0))
+
+    def test_past_readings_are_answered_without_stamps(self) -> None:
+        client = Client(self.device)
+        then = [client.now() for _ in range(600)]
+        issued = ask("--device", self.device, "status")["stamps_issued"]
+        *later, forgotten = client.answers_at([answer.moment for answer in then] + [Moment(1, 1)])
+        self.assertEqual([answer.moment for answer in later], [answer.moment for answer in then])
+        for first, second in zip(then, later):
+            assert first.interval is not None and second.interval is not None
+            self.assertLessEqual(max(first.interval[0], second.interval[0]), min(first.interval[1], second.interval[1]))
+        self.assertIsNone(forgotten.interval)
+        self.assertEqual(ask("--device", self.device, "status")["stamps_issued"], issued)
+
+    def test_posix_time(self) -> None:
+        self.assertEqual(meshtime.to_posix(1_800_000_037 * 10**9), 1_800_000_000 * 10**9)
+        self.assertEqual(meshtime.from_posix(1_800_000_000 * 10**9), 1_800_000_037 * 10**9)
+        self.assertEqual(meshtime.from_posix(2**63 - 1), 2**63 - 1)
+        self.assertIsNone(Client(self.device).now().utc_interval)
+
+    def test_verify(self) -> None:
+        stamp = Client(self.device).stamp(Event.of(b"roof bolt"))
+        found = meshtime.verify(stamp, self.mine.roster, b"roof bolt")
+        self.assertEqual((found["id"], found["time_ns"], found["era"]), (stamp.id, stamp.answer.time_ns, 0))
+        self.assertRaises(meshtime.NotVerified, meshtime.verify, stamp, self.mine.roster, b"another")
+        self.assertRaises(meshtime.BadInput, meshtime.verify, stamp, self.folder / "missing")
+
     def test_a_batch_keeps_each_capture(self) -> None:
         client = Client(self.device)
         moments = [client.capture() for _ in range(1500)]
@@ -88,6 +133,7 @@ class LibraryTest(MineTest):
         self.assertRegex(run(BUILD / "examples/example_now", self.device).stdout, two_times)
         self.assertRegex(run(sys.executable, SOURCE / "examples/now.py", self.device).stdout, two_times)
         self.assertIn("surely came first", run(BUILD / "examples/example_triggers", self.device).stdout)
+        self.assertIn("1...\nfired from", run(BUILD / "examples/example_blast", self.device).stdout)
         run(sys.executable, SOURCE / "examples/gas_monitor.py", self.device, self.folder, stdin="0.4\n1.9\n")
         text("verify", self.folder / "1.record", "--roster", self.mine.roster, "--event", "-", stdin="1.9\n")
         self.assertRegex(run(BUILD / "examples/example_bare_device").stdout, r"ns, [345] copies")

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/base/random.h"
+#include "common/utc/leap_list.h"
 
 namespace meshtime {
 namespace {
@@ -22,6 +23,15 @@ TEST(Utc, BoundsHoldBothPassesOfARepeatedSecond) {
   for (const Nanos instant : {leap - 5, leap - 1, leap, leap + 5})
     EXPECT_TRUE(posix_bounds({leap - 5, leap + 5}).contains(posix_from_tai(instant)));
   EXPECT_EQ(posix_bounds({leap + 5, leap + 9}).width(), 4);
+}
+
+TEST(Utc, ANewerListExtendsTheTableOrShowsWhereItGoesWrong) {
+  constexpr Nanos kNewYear2030 = 1'893'456'000 * kSecond;
+  const std::string list = "# A comment\n#@\t4102444800\n2272060800\t10\t# 1 Jan 1972\n3692217600\t37\r\n";
+  EXPECT_EQ(check_leap_table(list).expires, kNewYear2030);
+  EXPECT_FALSE(check_leap_table(list).wrong_from);
+  EXPECT_EQ(check_leap_table(list + "4102444800 38\n").wrong_from, kNewYear2030);
+  EXPECT_EQ(check_leap_table("#@ 4102444800\nnonsense").expires, kLeapTableExpiry);
 }
 
 TEST(Utc, ShowsTimesBefore1970AndTheEndsOfTheRange) {

@@ -33,6 +33,8 @@ std::uint32_t tag_of(ByteView body) {
 
 }  // namespace
 
+bool is_other_version(ByteView frame) { return !frame.empty() && (frame[0] & kVersionMask) != kVersion; }
+
 std::optional<MessageKind> frame_kind(ByteView frame) {
   if (frame.empty() || (frame[0] & kVersionMask) != kVersion) return std::nullopt;
   const auto kind = static_cast<MessageKind>(frame[0] & kKindMask);

@@ -17,6 +17,8 @@ inline constexpr std::size_t kFragmentOverhead = 9;
 
 /// The kind of message that a frame belongs to. Absent for an empty frame, or another version or kind.
 std::optional<MessageKind> frame_kind(ByteView frame);
+/// True if it starts with the number of another version of the radio protocol.
+bool is_other_version(ByteView frame);
 
 /// The frames of one message, in order. The same message always gives the same frames, so a repeat fills the
 /// gaps that the first try left. Needs `body.size() <= kMaxMessageBytes` and frames of `kMinFrameBytes` or

@@ -1,5 +1,6 @@
 #include "host/daemon/client_server.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -11,8 +12,16 @@
 namespace meshtime {
 namespace {
 
-Descriptor listen_at(const std::filesystem::path& path) {
-  Descriptor listener = bind_local(path, SOCK_STREAM, 0660);
+/// Sets `path` to where it listens.
+Descriptor listen_for(const std::filesystem::path& folder, std::filesystem::path& path) {
+  unlink(spare_socket(folder).c_str());
+  Descriptor listener;
+  try {
+    listener = bind_local(path = folder / ipc::kSocketFile, SOCK_STREAM, 0660);
+  } catch (const std::system_error& error) {
+    listener = bind_local(path = spare_socket(folder), SOCK_STREAM, 0660);
+    spdlog::warn("{}, so clients are served at {}", error.what(), path.string());
+  }
   if (listen(listener.get(), ClientServer::kMaxClients) != 0)
     throw_errno("cannot listen on " + path.string());
   return listener;
@@ -22,9 +31,8 @@ Descriptor listen_at(const std::filesystem::path& path) {
 
 ClientServer::ClientServer(EventLoop& loop, const std::filesystem::path& folder, Handler handler)
     : loop_(loop),
-      path_(folder / ipc::kSocketFile),
       handler_(std::move(handler)),
-      listener_(listen_at(path_)),
+      listener_(listen_for(folder, path_)),
       accepting_(loop, listener_.get(), [this] { accept(); }) {}
 
 ClientServer::~ClientServer() { unlink(path_.c_str()); }

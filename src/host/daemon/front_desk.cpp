@@ -2,7 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "common/base/error.h"
+#include "device/roster/signed_roster.h"
 
 namespace meshtime {
 namespace {
@@ -86,12 +89,25 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::AskMine& /*request*/) {
   clients_.reply(to, ipc::Mine{status_.device, device_.mine_report(platform_.now())});
 }
 
-ipc::Report FrontDesk::report() const {
+ipc::Report FrontDesk::report() {
+  const Roster& roster = *device_.roster();
+  const Counter now = platform_.now();
   ipc::Report report = status_;
-  report.roster_version = device_.roster()->version();
-  report.keeper = device_.report(platform_.now());
+  report.roster_version = roster.version();
+  report.keeper = device_.report(now);
+  neighbours_.complete(report.keeper.neighbours, roster, now);
   report.counters.clients_dropped = clients_.dropped();
   report.uplink = device_.uplink_report();
+  platform_.add_to(report);
+
+  std::set<DeviceId> mentioned(report.keeper.datum.begin(), report.keeper.datum.end());
+  mentioned.insert(report.device);
+  for (const NeighbourReport& neighbour : report.keeper.neighbours) mentioned.insert(neighbour.device);
+  for (const Accusation& flag : report.flags) mentioned.insert(flag.accused);
+  for (const DeviceId device : mentioned) {
+    if (const auto entry = roster.entry(device); entry && !entry->name.empty())
+      report.names.push_back({device, printable(entry->name)});
+  }
   return report;
 }
 

@@ -5,6 +5,7 @@
 
 #include "host/daemon/client_server.h"
 #include "host/daemon/log_desk.h"
+#include "host/daemon/neighbour_watch.h"
 #include "host/daemon/platform.h"
 
 namespace meshtime {
@@ -15,12 +16,13 @@ class FrontDesk {
   FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Device& device, Platform& platform,
             ipc::Report& status, DiskThread& disk);
 
+  /// All that `status` shows. Logs any neighbour that has gone silent since the last call.
+  ipc::Report report();
   void finish(StampResult result);
   /// Takes the result if it is a collector's, and says whether it was.
   bool finish(DiskResult& result) { return logs_.finish(result); }
   void flush() { clients_.flush(); }
 
-  [[nodiscard]] ipc::Report report() const;
 
  private:
   struct Pending {
@@ -51,6 +53,7 @@ class FrontDesk {
   ipc::Report& status_;
   ClientServer clients_;
   LogDesk logs_;
+  NeighbourWatch neighbours_;
   std::unordered_map<std::uint64_t, Pending> pending_;
   std::uint64_t last_ticket_ = 0;
   Counter arrived_;  ///< When the requests in hand were read.

@@ -22,14 +22,17 @@ class Port {
   virtual void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) = 0;
   virtual void on_feed(const FeedPulse& pulse) = 0;
 
-  /// Calls `ready` whenever `fd` has input or a queued error. The platform keeps `fd` open until `serve`
-  /// returns. Input that is left unread causes another call.
+  /// Calls `ready` whenever `fd` has input or a queued error. The platform keeps `fd` open until `unwatch`,
+  /// or until `serve` returns. Input that is left unread causes another call.
   virtual void watch(int fd, std::function<void()> ready) = 0;
+  virtual void unwatch(int fd) = 0;
+  [[nodiscard]] virtual const Roster& roster() const = 0;
   /// The answer that a client would be given for this reading.
   [[nodiscard]] virtual Answer answer(Counter at) const = 0;
   /// For a platform that has a cable, or serves what the device knows.
   virtual Device& device() = 0;
-  [[nodiscard]] virtual ipc::Report report() const = 0;
+  /// The report that a client would be given.
+  virtual ipc::Report report() = 0;
   /// Makes `serve` return, after a clean shutdown.
   virtual void stop() = 0;
 };
@@ -68,6 +71,8 @@ class Platform {
   virtual void archive(ArchiveBatch&& /*batch*/) {}
   virtual void send_cable(const CableMessage& /*message*/) {}
 
+  /// Adds what it knows to a report: warnings, and counts.
+  virtual void add_to(ipc::Report& /*report*/) const {}
   /// Told of each flag that the device raises or clears.
   virtual void on_accusation(const Accusation& /*accusation*/) {}
   /// Asked as each write is queued. While true, writes fail as on a full disk, and reads still work.

@@ -2,8 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include <list>
+#include <map>
 
+#include "device/roster/signed_roster.h"
 #include "host/daemon/disk_thread.h"
 #include "host/daemon/front_desk.h"
 #include "host/daemon/roster_saver.h"
@@ -64,11 +65,13 @@ class Daemon final : public Port {
   }
 
   void watch(int fd, std::function<void()> ready) override {
-    watches_.emplace_back(loop_, fd, std::move(ready));
+    watches_.try_emplace(fd, loop_, fd, std::move(ready));
   }
+  void unwatch(int fd) override { watches_.erase(fd); }
+  [[nodiscard]] const Roster& roster() const override { return *device_.roster(); }
   [[nodiscard]] Answer answer(Counter at) const override { return device_.answer(at); }
   Device& device() override { return device_; }
-  [[nodiscard]] ipc::Report report() const override { return desk_.report(); }
+  ipc::Report report() override { return desk_.report(); }
   void stop() override { stopping_ = true; }
 
  private:
@@ -145,7 +148,7 @@ class Daemon final : public Port {
 
   void note_flag(Accusation accusation) {
     platform_.on_accusation(accusation);
-    spdlog::warn("device {} is {} as {}", accusation.accused,
+    spdlog::warn("{} is {} as {}", describe_device(roster(), accusation.accused),
                  accusation.cleared ? "no longer flagged" : "flagged", name(accusation.verdict));
     status_.counters.flags_raised += accusation.cleared ? 0 : 1;
     if (status_.flags.size() == kFlagsKept) status_.flags.erase(status_.flags.begin());
@@ -154,8 +157,8 @@ class Daemon final : public Port {
 
   void note_status(Counter now) {
     if (now < next_status_note_ || !spdlog::should_log(spdlog::level::info)) return;
-    next_status_note_ = now + 2 * kSecond;
-    const Answer answer = device_.answer(now);
+    next_status_note_ = now + 3 * kSecond;
+    const Answer answer = desk_.report().keeper.answer;
     if (std::exchange(noted_reason_, answer.reason) == answer.reason) return;
     spdlog::info("{}{}{}", name(answer.status), answer.reason == Reason::none ? "" : ": ",
                  answer.reason == Reason::none ? "" : describe(answer.reason));
@@ -169,7 +172,7 @@ class Daemon final : public Port {
   FrontDesk desk_;
   RosterSaver roster_saver_;
   std::optional<ipc::PageWriter> page_;
-  std::list<DescriptorWatch> watches_;
+  std::map<int, DescriptorWatch> watches_;
   std::optional<Counter> device_due_;  ///< The reading that `device_wake_` was worked out for.
   HostTime device_wake_;
   Counter last_disk_error_;

@@ -16,7 +16,7 @@ constexpr Nanos kLongestWait = 1'000'000 * kSecond;
 
 Descriptor connect_to(const std::filesystem::path& folder) {
   try {
-    return connect_local(folder / kSocketFile, SOCK_STREAM);
+    return connect_local(spare_is_trusted(folder) ? spare_socket(folder) : folder / kSocketFile, SOCK_STREAM);
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::permission_denied) {
       throw BadInput("this user may not use the device in " + folder.string() +

@@ -67,6 +67,11 @@ Descriptor udp_socket(const Address& of_family) {
 
 Descriptor udp_listener(const Address& local) {
   Descriptor listener = udp_socket(local);
+  if (local.storage.ss_family == AF_INET6) {
+    set_option(listener, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
+  } else {
+    set_option(listener, IPPROTO_IP, IP_PKTINFO, 1);
+  }
   bind_to(listener, local);
   return listener;
 }
@@ -78,6 +83,7 @@ void set_option(const Descriptor& socket, int level, int option, int value) {
 }
 
 void bind_to(const Descriptor& socket, const Address& local) {
+  set_option(socket, IPPROTO_IP, IP_FREEBIND, 1);
   if (bind(socket.get(), local.get(), local.size) != 0) throw_errno("cannot listen on " + local.text());
 }
 

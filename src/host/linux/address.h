@@ -30,6 +30,7 @@ struct Address {
 Descriptor udp_socket(const Address& of_family);
 Descriptor udp_listener(const Address& local);
 void set_option(const Descriptor& socket, int level, int option, int value);
+/// The host need not have the address yet.
 void bind_to(const Descriptor& socket, const Address& local);
 
 }  // namespace meshtime

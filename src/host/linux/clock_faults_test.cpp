@@ -43,7 +43,7 @@ TEST_F(ClockFaults, AStepWhileADatagramWaitsDoesNotMakeItsArrivalEarly) {
   for (const time_t step : {0, 1, -1, 0}) {
     const RawTime before = raw_now();
     ASSERT_TRUE(sender.send_stamped(Bytes{1}, address));
-    EXPECT_LE(sender.departure(), raw_now());
+    EXPECT_LE(sender.departure().any_copy, raw_now());
     pollfd ready{.fd = receiver.fd(), .events = POLLIN};
     ASSERT_EQ(poll(&ready, 1, 10'000), 1);
     stepped_s = step;

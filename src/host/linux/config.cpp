@@ -183,6 +183,15 @@ void read_anchor(const Section& anchor, Config& config) {
   if (anchor.has("poll_s")) config.ntp_anchor->poll = anchor.number("poll_s", 0.1, 1024, kSecond);
 }
 
+ChronyConfig read_chrony(const Section& chrony, const std::filesystem::path& folder) {
+  ChronyConfig config;
+  if (chrony.has("utc_socket")) config.utc_socket = folder / chrony.text("utc_socket");
+  if (chrony.has("mesh_socket")) config.mesh_socket = folder / chrony.text("mesh_socket");
+  if (config.utc_socket == config.mesh_socket)
+    chrony.fail("mesh_socket", "[chrony] must have utc_socket, mesh_socket, or a different path for each");
+  return config;
+}
+
 toml::table parse(const std::filesystem::path& file) {
   const MappedFile mapped = map_file(file, kMaxFileBytes);
   try {
@@ -197,7 +206,7 @@ toml::table parse(const std::filesystem::path& file) {
 Config load_config(const std::filesystem::path& file) {
   const toml::table table = parse(file);
   const Section top(table, file.string(),
-                    {"folder", "host_slew_ppm", "radio", "anchor", "ntp_server", "gateway", "http"});
+                    {"folder", "host_slew_ppm", "radio", "anchor", "ntp_server", "gateway", "http", "chrony"});
   Config config{.folder = std::filesystem::absolute(file).parent_path() / top.text("folder")};
   if (top.has("host_slew_ppm")) config.host_slew_ppb = top.number("host_slew_ppm", 1, 500'000, kPpm);
 
@@ -207,6 +216,8 @@ Config load_config(const std::filesystem::path& file) {
   config.radio = read_radio(*radio);
   if (const auto anchor = top.section("anchor", {"ntp", "error_us", "poll_s", "socket"}))
     read_anchor(*anchor, config);
+  if (const auto chrony = top.section("chrony", {"utc_socket", "mesh_socket"}))
+    config.chrony = read_chrony(*chrony, config.folder);
   if (const auto server = top.section("ntp_server", {"listen"})) {
     config.ntp_listen = server->address("listen", server->text("listen"), ntp::kPort);
   }

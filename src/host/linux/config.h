@@ -43,6 +43,11 @@ struct HttpConfig {
   Nanos within = 0;  ///< A wider half-width needs attention.
 };
 
+struct ChronyConfig {
+  std::optional<std::filesystem::path> utc_socket;   ///< For mesh time that is proven to be UTC.
+  std::optional<std::filesystem::path> mesh_socket;  ///< For any other.
+};
+
 struct Config {
   std::filesystem::path folder;
   std::int64_t host_slew_ppb = kKernelSlewPpb;
@@ -52,6 +57,7 @@ struct Config {
   std::optional<Address> ntp_listen;
   GatewayConfig gateway;
   std::optional<HttpConfig> http;
+  std::optional<ChronyConfig> chrony;
 };
 
 /// Throws BadInput, which names the file, the line and the cause.

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::size_t kMaxLineBytes = 256;
 constexpr Nanos kOldestPulse = 2 * kSecond;
+constexpr Nanos kSilence = 10 * kSecond;
 constexpr Nanos kYear2020 = 1'577'836'800 * kSecond;
 constexpr Nanos kYear2200 = 7'258'118'400 * kSecond;
 
@@ -43,7 +44,8 @@ FeedLine parse_feed_line(std::string_view line) {
   return {.wall_clock = words[1] == "realtime",
           .reading = number(words[2], "READING_NS", 0, kYear2200),
           .time = {utc ? tai_from_posix(time) : time},
-          .error = number(words[5], "ERROR_NS", 1, kSecond)};
+          .error = number(words[5], "ERROR_NS", 1, kSecond),
+          .from_utc = utc};
 }
 
 FeedSocket::FeedSocket(std::filesystem::path path, Oscillator& oscillator, ForeignClock& wall)
@@ -54,22 +56,33 @@ FeedSocket::~FeedSocket() {
 }
 
 void FeedSocket::start(Port& port) {
-  socket_.emplace(bind_local(path_, SOCK_DGRAM, 0600), wall_);
+  try {
+    socket_.emplace(bind_local(path_, SOCK_DGRAM, 0600), wall_);
+  } catch (const std::system_error& error) {
+    return gate_.note_silence(error.what());  // A disk that is full or read-only must not stop the clock.
+  }
+  overdue_ = host_now() + kSilence;
   const auto take = [this, &port](const Datagram& datagram) {
+    overdue_ = host_now() + kSilence;
     try {
-      port.on_feed(pulse_of(parse_feed_line(as_text(datagram.bytes))));
-      trouble_.note("");
+      const FeedLine line = parse_feed_line(as_text(datagram.bytes));
+      gate_.offer(port, pulse_of(line), line.from_utc);
     } catch (const BadInput& error) {
-      trouble_.note(error.what());
+      gate_.drop(error.what());
     }
   };
   port.watch(socket_->fd(), [this, take] { socket_->receive(take); });
 }
 
+void FeedSocket::on_wake() {
+  overdue_ = host_now() + kSilence;
+  gate_.note_silence("no pulse comes");
+}
+
 FeedPulse FeedSocket::pulse_of(const FeedLine& line) {
   Interval<RawTime> raw{{line.reading}, {line.reading}};
   if (line.wall_clock) {
-    raw = wall_.history().locate(line.reading, wall_.history().last());
+    raw = wall_.history().locate(line.reading);
     if (!socket_->steady(wall_)) throw BadInput("the host's clock has just been stepped, or slewed too fast");
   }
   const Counter counter = oscillator_.at(raw.middle());

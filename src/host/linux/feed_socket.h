@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <string_view>
 
+#include "host/linux/feed_gate.h"
 #include "host/linux/oscillator.h"
-#include "host/linux/service.h"
 #include "host/linux/stamped_socket.h"
 
 namespace meshtime {
@@ -16,6 +16,7 @@ struct FeedLine {
   Nanos reading = 0;
   TrueTime time;
   Nanos error = 0;
+  bool from_utc = false;
 };
 
 /// Throws BadInput, naming the cause.
@@ -30,6 +31,9 @@ class FeedSocket final : public Service {
 
   /// The socket is made only now, when the folder is locked, so that a second daemon cannot displace it.
   void start(Port& port) override;
+  [[nodiscard]] HostTime next_wake() const override { return overdue_; }
+  void on_wake() override;
+  void report(ipc::Report& report) const override { gate_.report(report); }
 
  private:
   FeedPulse pulse_of(const FeedLine& line);
@@ -38,7 +42,8 @@ class FeedSocket final : public Service {
   Oscillator& oscillator_;
   ForeignClock& wall_;
   std::optional<StampedSocket> socket_;
-  Trouble trouble_{"the feed socket"};
+  FeedGate gate_{"the feed socket"};
+  HostTime overdue_ = HostTime::never();
 };
 
 }  // namespace meshtime

@@ -17,6 +17,35 @@ constexpr Nanos kQuietAfterStep = 3 * kSecond;
 constexpr Nanos kQuietAfterBreach = 60 * kSecond;
 constexpr Nanos kRounding = 2;
 constexpr std::int64_t kCardSlewPpb = 500 * kPpm;
+constexpr std::size_t kPairsKept = 128;
+/// The kernel keeps a rate by switching between two multipliers, which are up to this far apart.
+constexpr std::int64_t kMultiplierStepPpb = 300;
+/// What reading two clocks can add to a difference between them.
+constexpr Nanos kReadingNoise = 100;
+
+/// Bounds on the raw time in which the foreign clock gained `span`, at rates from `slow` to `fast`.
+Interval<Nanos> raw_span(Wide span, std::int64_t slow_ppb, std::int64_t fast_ppb) {
+  const std::int64_t slow = kSecond + slow_ppb;
+  const std::int64_t fast = kSecond + fast_ppb;
+  return {divide_down(span * kSecond, span < 0 ? slow : fast) - kRounding,
+          divide_up(span * kSecond, span < 0 ? fast : slow) + kRounding};
+}
+
+// With at most two changes the clock had one rate besides the two declared, so it left their range on one
+// side only. Whatever it gained or lost there is then part of what it gained or lost in all.
+std::optional<Interval<RawTime>> locate_as_declared(Nanos stamp, const ClockPair& before,
+                                                    const ClockPair& after) {
+  if (!before.declared_ppb || !after.declared_ppb) return std::nullopt;
+  const std::int64_t slow = std::min(*before.declared_ppb, *after.declared_ppb) - kMultiplierStepPpb;
+  const std::int64_t fast = std::max(*before.declared_ppb, *after.declared_ppb) + kMultiplierStepPpb;
+  const Nanos least = divide_down(Wide{after.raw.earliest - before.raw.latest} * (kSecond + slow), kSecond);
+  const Nanos most = divide_up(Wide{after.raw.latest - before.raw.earliest} * (kSecond + fast), kSecond);
+  const Nanos gained = after.foreign - before.foreign;
+  if (gained < least - kReadingNoise || gained > most + kReadingNoise) return std::nullopt;
+  const Nanos since = after.foreign - stamp;
+  return {{after.raw.earliest - raw_span(since + std::max<Nanos>(most - gained, 0), slow, fast).latest,
+           after.raw.latest - raw_span(since - std::max<Nanos>(gained - least, 0), slow, fast).earliest}};
+}
 
 ClockPair read_pair(clockid_t clock) {
   ClockPair best;
@@ -27,6 +56,9 @@ ClockPair read_pair(clockid_t clock) {
     const Interval<RawTime> raw{before, raw_now()};
     if (i == 0 || raw.width() < best.raw.width()) best = {raw, foreign};
   }
+  // With no modes this only reads.
+  if (timex state{}; clock == CLOCK_REALTIME && adjtimex(&state) >= 0)
+    best.declared_ppb = declared_rate_ppb(state);
   return best;
 }
 
@@ -49,29 +81,53 @@ clockid_t clock_of(const Descriptor& card) {
 
 RawTime raw_now() { return {read_clock(CLOCK_MONOTONIC_RAW)}; }
 
+std::int64_t declared_rate_ppb(const timex& state) {
+  static const std::int64_t ticks_per_second = sysconf(_SC_CLK_TCK);
+  const Nanos second = state.tick * kMicrosecond * ticks_per_second + state.freq * kPpm / 65'536;
+  // Each second the phase-locked loop takes one part in 2^(2 + constant) of its offset, and reports the rest.
+  const Nanos offset = state.offset * ((state.status & STA_NANO) != 0 ? 1 : kMicrosecond);
+  return second - kSecond + offset / ((std::int64_t{4} << state.constant) - 1);
+}
+
 bool ClockHistory::add(const ClockPair& pair, bool stepped) {
-  const bool within_limit = stepped || locate(pair.foreign, last_).overlaps(pair.raw);
+  const bool within_limit = stepped || locate(pair.foreign, last()).overlaps(pair.raw);
   if (stepped || !within_limit) {
     steady_from_ = std::max(steady_from_, pair.raw.latest + (stepped ? kQuietAfterStep : kQuietAfterBreach));
+    pairs_.clear();
   }
-  last_ = pair;
+  if (pairs_.size() == kPairsKept) pairs_.pop_front();
+  pairs_.push_back(pair);
   return within_limit;
 }
 
 Interval<RawTime> ClockHistory::locate(Nanos stamp, const ClockPair& pair) const {
   constexpr Nanos kFar = 1'000'000'000 * kSecond;
-  const Wide span = std::clamp<Wide>(Wide{stamp} - pair.foreign, -kFar, kFar) * kSecond;
-  const std::int64_t fast = kSecond + slew_ppb_;
-  const std::int64_t slow = kSecond - slew_ppb_;
-  return {pair.raw.earliest + divide_down(span, span < 0 ? slow : fast) - kRounding,
-          pair.raw.latest + divide_up(span, span < 0 ? fast : slow) + kRounding};
+  const auto span =
+      raw_span(std::clamp<Wide>(Wide{stamp} - pair.foreign, -kFar, kFar), -slew_ppb_, slew_ppb_);
+  return {pair.raw.earliest + span.earliest, pair.raw.latest + span.latest};
+}
+
+Interval<RawTime> ClockHistory::locate(Nanos stamp) const {
+  const auto after = std::ranges::lower_bound(pairs_, stamp, {}, &ClockPair::foreign);
+  if (after == pairs_.end()) return locate(stamp, last());
+  Interval<RawTime> found = locate(stamp, *after);
+  if (after == pairs_.begin()) return found;
+  for (const Interval<RawTime>& other :
+       {locate(stamp, after[-1]), locate_as_declared(stamp, after[-1], *after).value_or(found)}) {
+    if (other.overlaps(found))
+      found = {std::max(found.earliest, other.earliest), std::min(found.latest, other.latest)};
+  }
+  return found;
 }
 
 ForeignClock::ForeignClock(std::int64_t slew_ppb)
     : descriptor_(step_alarm()),
       clock_(CLOCK_REALTIME),
       wall_offset_(wall_offset()),
-      history_(read_pair(clock_), slew_ppb) {}
+      history_(read_pair(clock_), slew_ppb) {
+  if (!history_.last().declared_ppb)
+    spdlog::warn("adjtimex may not be read here, so bounds will be several times wider");
+}
 
 ForeignClock::ForeignClock(Descriptor card)
     : descriptor_(std::move(card)),

@@ -3,6 +3,7 @@
 #include "common/base/error.h"
 #include "common/utc/utc.h"
 #include "host/daemon/serve.h"
+#include "host/linux/chrony_feed.h"
 #include "host/linux/feed_socket.h"
 #include "host/linux/gateway_service.h"
 #include "host/linux/http_service.h"
@@ -25,6 +26,7 @@ class LinuxHost final : public Platform {
     if (config.feed_socket) add<FeedSocket>(*config.feed_socket, oscillator_, wall_);
     if (config.ntp_listen) add<NtpServer>(*config.ntp_listen, oscillator_, wall_);
     if (config.http) add<HttpService>(*config.http, *this);
+    if (config.chrony) add<ChronyFeed>(*config.chrony, oscillator_, wall_);
     add<Notifier>();
   }
 
@@ -60,6 +62,10 @@ class LinuxHost final : public Platform {
     for (const auto& service : services_) {
       if (service->next_wake() <= host_now()) service->on_wake();
     }
+  }
+
+  void add_to(ipc::Report& report) const override {
+    for (const auto& service : services_) service->report(report);
   }
 
  private:

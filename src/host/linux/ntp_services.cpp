@@ -1,5 +1,6 @@
 #include "host/linux/ntp_services.h"
 
+#include "common/utc/utc.h"
 #include "host/ntp/exchange.h"
 #include "host/os/entropy.h"
 
@@ -14,7 +15,7 @@ NtpAnchor::NtpAnchor(const NtpAnchorConfig& config, Oscillator& oscillator, Fore
     : config_(config),
       oscillator_(oscillator),
       socket_(udp_socket(config.server), wall),
-      trouble_("the NTP server " + config.server.text()) {}
+      gate_("the NTP server " + config.server.text()) {}
 
 void NtpAnchor::start(Port& port) {
   port_ = &port;
@@ -23,11 +24,17 @@ void NtpAnchor::start(Port& port) {
 
 void NtpAnchor::on_wake() {
   next_poll_ = host_now() + config_.poll;
-  if (nonce_ && ++unanswered_ >= kSilentPolls) trouble_.note("it does not reply");
+  if (nonce_ && ++unanswered_ >= kSilentPolls) gate_.note_silence("it does not reply");
   // The nonce stands in for the transmit time. It ties a reply to this one request, and tells nothing.
   nonce_ = random_word();
-  connected_ = connected_ || connect(socket_.fd(), config_.server.get(), config_.server.size) == 0;
-  if (connected_) socket_.send_stamped(encode(ntp::Packet{.transmit = *nonce_}), config_.server);
+  if (!std::exchange(answering_, false)) {
+    // A connection keeps the address that the host had when it was made.
+    const sockaddr none{.sa_family = AF_UNSPEC};
+    if (connect(socket_.fd(), &none, sizeof none) != 0 ||
+        connect(socket_.fd(), config_.server.get(), config_.server.size) != 0)
+      return;
+  }
+  socket_.send_stamped(encode(ntp::Packet{.transmit = *nonce_}), config_.server);
 }
 
 void NtpAnchor::take(const Datagram& datagram) {
@@ -35,17 +42,18 @@ void NtpAnchor::take(const Datagram& datagram) {
   if (!reply || reply->mode != ntp::kServerMode || reply->origin != nonce_) return;
   nonce_.reset();
   unanswered_ = 0;
+  answering_ = true;
   if (const auto poll = ntp::poll_after(*reply, config_.poll); poll != config_.poll) {
     config_.poll = poll.value_or(config_.poll);
     next_poll_ = poll ? host_now() + *poll : HostTime::never();
-    if (!poll) trouble_.listen();
   }
 
-  const ntp::Sample sample = judge_.judge(*reply, datagram.arrived - socket_.departure());
-  trouble_.note(sample.problem);
-  if (!sample.problem.empty()) return;
+  const Counter arrived = oscillator_.at(datagram.arrived);
+  const ntp::Sample sample = judge_.judge(*reply, {oscillator_.at(socket_.departure().any_copy), arrived},
+                                          posix_from_tai(port_->roster().era().date.ns));
+  if (!sample.problem.empty()) return gate_.drop(sample.problem, next_poll_ == HostTime::never());
   oscillator_.now();  // Throws if the host slept during the exchange.
-  port_->on_feed({oscillator_.at(datagram.arrived), sample.time.middle(), sample.time.half_width()});
+  gate_.offer(*port_, {arrived, sample.time.middle(), sample.time.half_width()}, true);
 }
 
 NtpServer::NtpServer(const Address& listen, Oscillator& oscillator, ForeignClock& wall)
@@ -55,9 +63,11 @@ void NtpServer::start(Port& port) {
   const auto serve = [this, &port](const Datagram& datagram) {
     const auto request = ntp::decode(datagram.bytes);
     if (!request) return;
-    const auto at_arrival = port.answer(oscillator_.at(datagram.arrived)).true_interval;
+    auto at_arrival = port.answer(oscillator_.at(datagram.arrived)).true_interval;
+    if (at_arrival && !doubt_about(at_arrival->latest, true, port.roster(), leap_table_limits()).empty())
+      at_arrival.reset();
     const auto reply = ntp::reply_to(*request, at_arrival, port.answer(oscillator_.now()).true_interval);
-    if (reply) socket_.send(encode(*reply), datagram.from);
+    if (reply) socket_.reply(encode(*reply), datagram);
   };
   port.watch(socket_.fd(), [this, serve] { socket_.receive(serve); });
 }

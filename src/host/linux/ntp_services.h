@@ -2,8 +2,8 @@
 #pragma once
 
 #include "host/linux/config.h"
+#include "host/linux/feed_gate.h"
 #include "host/linux/oscillator.h"
-#include "host/linux/service.h"
 #include "host/linux/stamped_socket.h"
 #include "host/ntp/exchange.h"
 
@@ -16,6 +16,7 @@ class NtpAnchor final : public Service {
   void start(Port& port) override;
   [[nodiscard]] HostTime next_wake() const override { return next_poll_; }
   void on_wake() override;
+  void report(ipc::Report& report) const override { gate_.report(report); }
 
  private:
   void take(const Datagram& datagram);
@@ -23,9 +24,9 @@ class NtpAnchor final : public Service {
   NtpAnchorConfig config_;
   Oscillator& oscillator_;
   StampedSocket socket_;
-  Trouble trouble_;
+  FeedGate gate_;
   Port* port_ = nullptr;
-  bool connected_ = false;
+  bool answering_ = false;
   std::optional<std::uint64_t> nonce_;  ///< Of the request that awaits its reply.
   int unanswered_ = 0;
   HostTime next_poll_;

@@ -16,9 +16,12 @@ class Service {
   virtual void start(Port& port) = 0;
   [[nodiscard]] virtual HostTime next_wake() const { return HostTime::never(); }
   virtual void on_wake() {}
+  /// Adds its warnings and counts.
+  virtual void report(ipc::Report& /*report*/) const {}
 };
 
-/// Logs what is wrong with something, and that it has mended, at most once in 10 s.
+/// Logs what is wrong with something, and that it has mended, at most once in 10 s, and keeps it for
+/// `status`.
 class Trouble {
  public:
   explicit Trouble(std::string subject) : subject_(std::move(subject)) {}
@@ -28,6 +31,7 @@ class Trouble {
 
   /// An empty `problem` means that all is well.
   void note(std::string_view problem) {
+    present_ = problem;
     if (problem == logged_ || host_now() < quiet_until_) return;
     logged_ = problem;
     quiet_until_ = host_now() + 10 * kSecond;
@@ -38,8 +42,13 @@ class Trouble {
     }
   }
 
+  void report(ipc::Report& report) const {
+    if (!present_.empty()) report.warnings.push_back(subject_ + ": " + present_);
+  }
+
  private:
   std::string subject_;
+  std::string present_;
   std::string logged_;
   HostTime quiet_until_;
 };

@@ -15,12 +15,39 @@ namespace {
 constexpr int kDatagramsPerTurn = 32;
 constexpr std::size_t kMaxDatagramBytes = 65'536;
 
+/// Copies the item's value, if it is of this kind.
+template <class Value>
+bool extract(const cmsghdr* item, int level, int type, Value& value) {
+  if (item->cmsg_level != level || item->cmsg_type != type || item->cmsg_len < CMSG_LEN(sizeof value))
+    return false;
+  std::memcpy(&value, CMSG_DATA(item), sizeof value);
+  return true;
+}
+
+template <class Value>
+bool send_with(int fd, ByteView bytes, Address to, int level, int type, const Value& value) {
+  iovec from{.iov_base = const_cast<std::uint8_t*>(bytes.data()), .iov_len = bytes.size()};
+  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof value)> control{};
+  msghdr header{.msg_name = &to.storage,
+                .msg_namelen = to.size,
+                .msg_iov = &from,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  cmsghdr* item = CMSG_FIRSTHDR(&header);
+  item->cmsg_len = CMSG_LEN(sizeof value);
+  item->cmsg_level = level;
+  item->cmsg_type = type;
+  std::memcpy(CMSG_DATA(item), &value, sizeof value);
+  return sendmsg(fd, &header, MSG_DONTWAIT) >= 0;
+}
+
 /// One call of recvmsg. A timestamp is zero if there was none.
 class Received {
  public:
   bool read(int fd, int flags) {
     iovec into{.iov_base = buffer_.data(), .iov_len = buffer_.size()};
-    alignas(cmsghdr) std::array<std::uint8_t, 256> control;
+    alignas(cmsghdr) std::array<std::uint8_t, 512> control;
     msghdr header{.msg_name = &from.storage,
                   .msg_namelen = sizeof from.storage,
                   .msg_iov = &into,
@@ -32,12 +59,14 @@ class Received {
     bytes = ByteView(buffer_).first(static_cast<std::size_t>(count));
     from.size = header.msg_namelen;
     scm_timestamping stamps{};
+    sock_extended_err report{};
     for (cmsghdr* item = CMSG_FIRSTHDR(&header); item != nullptr; item = CMSG_NXTHDR(&header, item)) {
-      if (item->cmsg_level == SOL_SOCKET && item->cmsg_type == SCM_TIMESTAMPING &&
-          item->cmsg_len >= CMSG_LEN(sizeof stamps)) {
-        std::memcpy(&stamps, CMSG_DATA(item), sizeof stamps);
-      }
+      extract(item, SOL_SOCKET, SCM_TIMESTAMPING, stamps);
+      if (!extract(item, SOL_IP, IP_RECVERR, report)) extract(item, SOL_IPV6, IPV6_RECVERR, report);
+      if (in_pktinfo to{}; extract(item, SOL_IP, IP_PKTINFO, to)) asked = to;
+      if (in6_pktinfo to{}; extract(item, SOL_IPV6, IPV6_PKTINFO, to)) asked = to;
     }
+    taken_at = report.ee_origin == SO_EE_ORIGIN_TIMESTAMPING ? std::optional(report.ee_info) : std::nullopt;
     software = to_nanos(stamps.ts[0]);
     hardware = to_nanos(stamps.ts[2]);
     return true;
@@ -47,6 +76,8 @@ class Received {
   Address from;
   Nanos software = 0;
   Nanos hardware = 0;
+  decltype(Datagram::asked) asked;
+  std::optional<std::uint32_t> taken_at;  ///< For a transmit timestamp: SCM_TSTAMP_SCHED or SCM_TSTAMP_SND.
 
  private:
   std::array<std::uint8_t, kMaxDatagramBytes> buffer_;
@@ -76,16 +107,16 @@ void StampedSocket::receive(const std::function<void(const Datagram&)>& take) {
     }
     RawTime arrived = latest_arrival(wall_, in.software);
     if (card_) arrived = std::min(arrived, latest_arrival(*card_, in.hardware));
-    if (awaiting_stamp()) collect_departure();
-    take({in.bytes, in.from, arrived});
+    if (awaiting_driver_) collect_departure(false);
+    take({in.bytes, in.from, arrived, in.asked});
   }
-  if (count == 0) collect_departure();
+  if (count == 0) collect_departure(false);
 }
 
 RawTime StampedSocket::latest_arrival(ForeignClock& clock, Nanos stamp) const {
   const ClockPair& now = clock.sample();
   if (stamp == 0 || stamp > now.foreign || !steady(clock)) return now.raw.latest;
-  const RawTime latest = clock.history().locate(stamp, now).latest;
+  const RawTime latest = clock.history().locate(stamp).latest;
   // A datagram cannot be much older than the moment when its socket was empty, so such a stamp is wild.
   return latest < drained_ - kSecond ? now.raw.latest : std::min(latest, now.raw.latest);
 }
@@ -94,47 +125,49 @@ bool StampedSocket::send(ByteView bytes, const Address& to) const {
   return sendto(fd(), bytes.data(), bytes.size(), MSG_DONTWAIT, to.get(), to.size) >= 0;
 }
 
-bool StampedSocket::send_stamped(ByteView bytes, const Address& to) {
-  awaited_.assign(bytes.begin(), bytes.end());
-  Address name = to;
-  iovec from{.iov_base = awaited_.data(), .iov_len = awaited_.size()};
-  const std::uint32_t wanted = card_ ? SOF_TIMESTAMPING_TX_HARDWARE : SOF_TIMESTAMPING_TX_SOFTWARE;
-  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof wanted)> control{};
-  msghdr header{.msg_name = &name.storage,
-                .msg_namelen = name.size,
-                .msg_iov = &from,
-                .msg_iovlen = 1,
-                .msg_control = control.data(),
-                .msg_controllen = control.size()};
-  cmsghdr* item = CMSG_FIRSTHDR(&header);
-  item->cmsg_len = CMSG_LEN(sizeof wanted);
-  item->cmsg_level = SOL_SOCKET;
-  item->cmsg_type = SO_TIMESTAMPING;
-  std::memcpy(CMSG_DATA(item), &wanted, sizeof wanted);
-
-  before_send_ = sending_clock().sample();
-  departure_ = raw_now();
-  if (sendmsg(fd(), &header, MSG_DONTWAIT) < 0) {
-    awaited_.clear();
-    return false;
-  }
-  collect_departure();
-  return true;
+bool StampedSocket::reply(ByteView bytes, const Datagram& request) const {
+  if (const auto* to = std::get_if<in_pktinfo>(&request.asked))
+    return send_with(fd(), bytes, request.from, SOL_IP, IP_PKTINFO,
+                     in_pktinfo{.ipi_spec_dst = to->ipi_spec_dst});
+  if (const auto* to = std::get_if<in6_pktinfo>(&request.asked))
+    return send_with(fd(), bytes, request.from, SOL_IPV6, IPV6_PKTINFO, *to);
+  return send(bytes, request.from);
 }
 
-void StampedSocket::collect_departure() {
+bool StampedSocket::send_stamped(ByteView bytes, const Address& to, bool ask_driver) {
+  int wanted = SOF_TIMESTAMPING_TX_SCHED;
+  if (ask_driver) wanted |= card_ ? SOF_TIMESTAMPING_TX_HARDWARE : SOF_TIMESTAMPING_TX_SOFTWARE;
+  sent_.assign(bytes.begin(), bytes.end());
+  if (card_) card_->sample();
+  before_send_ = wall_.sample().raw.latest;
+  departure_ = {before_send_, before_send_};
+  const bool sent = send_with(fd(), bytes, to, SOL_SOCKET, SO_TIMESTAMPING, wanted);
+  awaiting_driver_ = sent && ask_driver;
+  if (sent) collect_departure(true);
+  return sent;
+}
+
+RawTime StampedSocket::earliest_departure(ForeignClock& clock, Nanos stamp) const {
+  const Nanos now = clock.sample().foreign;
+  if (stamp == 0 || stamp > now || !clock.history().steady_since(before_send_)) return before_send_;
+  return std::max(before_send_, clock.history().locate(stamp).earliest);
+}
+
+void StampedSocket::collect_departure(bool just_sent) {
+  // Each layer of a stack of interfaces stamps the packet as it takes it, and only the top one is before
+  // every copy. One that comes later might be a lower layer's, whose top stamp found the queue full.
+  bool awaiting_top = just_sent;
   Received in;
-  // A timestamp comes with a copy of its packet. Matching on that, and not on the kernel's count of packets,
-  // means that a failed send cannot shift one datagram's timestamp onto another.
   while (in.read(fd(), MSG_ERRQUEUE)) {
-    const Nanos stamp = card_ ? in.hardware : in.software;
-    if (!awaiting_stamp() || stamp == 0 || !ends_with(in.bytes, awaited_)) continue;
-    awaited_.clear();
-    const ClockPair& now = sending_clock().sample();
-    const ClockHistory& history = sending_clock().history();
-    if (stamp > now.foreign || !history.steady_since(before_send_.raw.earliest)) continue;
-    departure_ = std::max(
-        {departure_, history.locate(stamp, before_send_).earliest, history.locate(stamp, now).earliest});
+    // Matching on the copy of the packet, and not on the kernel's count of packets, means that a failed send
+    // cannot shift one datagram's timestamp onto another.
+    if (!ends_with(in.bytes, sent_)) continue;
+    if (in.taken_at == SCM_TSTAMP_SCHED && std::exchange(awaiting_top, false)) {
+      departure_.one_driver = departure_.any_copy = earliest_departure(wall_, in.software);
+    } else if (in.taken_at == SCM_TSTAMP_SND && std::exchange(awaiting_driver_, false)) {
+      departure_.one_driver = std::max(departure_.any_copy, card_ ? earliest_departure(*card_, in.hardware)
+                                                                  : earliest_departure(wall_, in.software));
+    }
   }
 }
 

@@ -1,8 +1,11 @@
 // A datagram socket whose kernel or hardware timestamps come as sound bounds on the raw clock.
 #pragma once
 
+#include <netinet/in.h>
+
 #include <functional>
 #include <optional>
+#include <variant>
 
 #include "common/base/bytes.h"
 #include "host/linux/address.h"
@@ -14,6 +17,15 @@ struct Datagram {
   ByteView bytes;
   Address from;
   RawTime arrived;  ///< No earlier than the true arrival.
+  /// The address that it was sent to, on a socket from `udp_listener`.
+  std::variant<std::monostate, in_pktinfo, in6_pktinfo> asked;
+};
+
+/// Bounds on when a datagram left, which may be early but are never late.
+struct Departure {
+  RawTime
+      any_copy;  ///< Before the link layer had it, so before any bridge, bond, tunnel or queue could copy it.
+  RawTime one_driver;  ///< After any queue. It holds only for the copy that left by the driver that took it.
 };
 
 /// Where a timestamp is missing or in doubt, a reading in user space stands in for it, which is only looser.
@@ -27,11 +39,13 @@ class StampedSocket {
 
   /// Returns false, with `errno` set, if the datagram was dropped.
   bool send(ByteView bytes, const Address& to) const;
+  /// The same, from the address that `request` was sent to.
+  bool reply(ByteView bytes, const Datagram& request) const;
   /// The same, and this datagram becomes the one that `departure` is about.
-  bool send_stamped(ByteView bytes, const Address& to);
-  /// No later than the true departure. It can only get later, until `awaiting_stamp` is false.
-  [[nodiscard]] RawTime departure() const { return departure_; }
-  [[nodiscard]] bool awaiting_stamp() const { return !awaited_.empty(); }
+  bool send_stamped(ByteView bytes, const Address& to, bool ask_driver = false);
+  /// `one_driver` can get later, for as long as `awaiting_driver` is true.
+  [[nodiscard]] const Departure& departure() const { return departure_; }
+  [[nodiscard]] bool awaiting_driver() const { return awaiting_driver_; }
 
   /// True if the clock has run steadily since before any datagram now being read was queued.
   [[nodiscard]] bool steady(const ForeignClock& clock) const {
@@ -40,17 +54,18 @@ class StampedSocket {
   [[nodiscard]] int fd() const { return socket_.get(); }
 
  private:
-  ForeignClock& sending_clock() { return card_ ? *card_ : wall_; }
   RawTime latest_arrival(ForeignClock& clock, Nanos stamp) const;
-  void collect_departure();
+  RawTime earliest_departure(ForeignClock& clock, Nanos stamp) const;
+  void collect_departure(bool just_sent);
 
   Descriptor socket_;
   ForeignClock& wall_;
   std::optional<ForeignClock> card_;
   RawTime drained_;  ///< When the socket was last seen to be empty.
-  Bytes awaited_;
-  ClockPair before_send_;
-  RawTime departure_;
+  Bytes sent_;
+  RawTime before_send_;
+  Departure departure_;
+  bool awaiting_driver_ = false;
 };
 
 }  // namespace meshtime

@@ -35,6 +35,65 @@ TEST(ClockHistory, BoundsHoldHoweverTheClockIsSlewedWithinItsLimit) {
   }
 }
 
+/// A wall clock whose rate is set as `adjtimex` sets it.
+struct SteeredClock {
+  Nanos raw = 1'000;
+  Wide scaled = Wide{1'800'000'000 * kSecond} * kSecond;
+  std::int64_t rate_ppb = 0;
+
+  void run(Nanos span) {
+    raw += span;
+    scaled += Wide{span} * (kSecond + rate_ppb);
+  }
+  [[nodiscard]] Nanos read() const { return static_cast<Nanos>(scaled / kSecond); }
+  [[nodiscard]] ClockPair pair() const { return {{{raw - 20}, {raw + 20}}, read(), rate_ppb}; }
+};
+
+TEST(ClockHistory, BoundsHoldThroughAnyTwoChangesOfRateBetweenReadings) {
+  Random random(1);
+  SteeredClock clock;
+  ClockHistory history(clock.pair(), kKernelSlewPpb);
+  for (int i = 0; i < 200'000; ++i) {
+    const std::int64_t first_rate = clock.rate_ppb;
+    const std::int64_t stamp_step = random.below(4);
+    std::pair<RawTime, Nanos> stamp;
+    for (int step = 0, changes = 0; step < 4; ++step) {
+      clock.run(100 + random.below(Nanos{1} << random.below(29)));
+      if (step == stamp_step) stamp = {RawTime{clock.raw}, clock.read()};
+      if (random.below(2) == 0 || ++changes > 2) continue;
+      const std::int64_t wild = (2 * random.below(2) - 1) * (100'000 * kPpm >> random.below(20));
+      clock.rate_ppb = random.below(2) == 0 ? first_rate : wild;
+    }
+    clock.run(100 + random.below(200'000));
+    ASSERT_TRUE(history.add(clock.pair(), false));
+    ASSERT_TRUE(history.locate(stamp.second).contains(stamp.first)) << i;
+  }
+}
+
+TEST(ClockHistory, IsTightOnlyWhileTheClockDoesAsTheKernelDeclares) {
+  const auto width = [](std::int64_t declared_ppb, std::int64_t undeclared_ppb) {
+    SteeredClock clock{.rate_ppb = declared_ppb};
+    ClockHistory history(clock.pair(), kKernelSlewPpb);
+    clock.rate_ppb += undeclared_ppb;
+    clock.run(500 * kMillisecond);
+    const Nanos stamp = clock.read();
+    clock.run(100 * kMicrosecond);
+    clock.rate_ppb = declared_ppb;
+    history.add(clock.pair(), false);
+    return history.locate(stamp).width();
+  };
+  EXPECT_LT(width(0, 0), 600);
+  EXPECT_LT(width(83'333 * kPpm, 0), 600);
+  EXPECT_GT(width(0, 500 * kPpm), 40 * kMicrosecond);
+}
+
+TEST(ClockHistory, ReadsTheRateFromTheTickTheFrequencyAndThePhaseLockedLoop) {
+  EXPECT_EQ(declared_rate_ppb({.tick = 10'000}), 0);
+  EXPECT_EQ(declared_rate_ppb({.freq = -3 * 65'536L, .tick = 10'833}), 83'297 * kPpm);
+  EXPECT_EQ(declared_rate_ppb({.offset = 15'000, .status = STA_NANO, .constant = 2, .tick = 10'000}), 1'000);
+  EXPECT_EQ(declared_rate_ppb({.offset = -630, .constant = 4, .tick = 10'000}), -10'000);
+}
+
 TEST(ClockHistory, DistrustsTimestampsAroundAStepOrABrokenLimit) {
   ClockHistory history(pair_at(0, 0), 500 * kPpm);
   // A step too small to break the limit, which only the kernel's word gives away.
@@ -54,16 +113,17 @@ TEST(StampedSocket, KernelTimestampsBracketTheFlightEvenWhenReadLate) {
   int from_the_kernel = 0;
   for (std::uint8_t i = 0; i < 20; ++i) {
     const RawTime before = raw_now();
-    ASSERT_TRUE(sender.send_stamped(Bytes(100, i), address));
-    EXPECT_FALSE(sender.awaiting_stamp());
+    ASSERT_TRUE(sender.send_stamped(Bytes(100, i), address, true));
+    EXPECT_FALSE(sender.awaiting_driver());
+    EXPECT_GE(sender.departure().any_copy, before);
     pollfd ready{.fd = receiver.fd(), .events = POLLIN};
     ASSERT_EQ(poll(&ready, 1, 10'000), 1);
     std::this_thread::sleep_for(std::chrono::milliseconds(5));
     const RawTime reading = raw_now();
     receiver.receive([&](const Datagram& datagram) {
       EXPECT_EQ(datagram.bytes[99], i);
-      EXPECT_GE(sender.departure(), before);
-      EXPECT_GT(datagram.arrived, sender.departure());
+      EXPECT_GE(sender.departure().one_driver, sender.departure().any_copy);
+      EXPECT_GT(datagram.arrived, sender.departure().one_driver);
       from_the_kernel += datagram.arrived < reading ? 1 : 0;
     });
   }

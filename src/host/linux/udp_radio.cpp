@@ -1,37 +1,21 @@
 #include "host/linux/udp_radio.h"
 
-#include <net/if.h>
-#include <netinet/in.h>
+#include <fmt/core.h>
 
-#include "common/base/error.h"
-#include "host/linux/card.h"
+#include "device/transport/transport.h"
 
 namespace meshtime {
 namespace {
 
 constexpr Nanos kStampPatience = 20 * kMillisecond;
+constexpr Nanos kFilterCheckPeriod = 5 * kSecond;
+constexpr Nanos kOtherVersionMemory = 30 * kSecond;
 
-Descriptor multicast_socket(const Address& group, const std::string& interface) {
-  const int index = static_cast<int>(if_nametoindex(interface.c_str()));
-  if (index == 0) throw BadInput("this host has no interface named " + interface);
-  Descriptor socket = udp_socket(group);
-  const ip_mreqn membership{.imr_multiaddr = reinterpret_cast<const sockaddr_in*>(group.get())->sin_addr,
-                            .imr_ifindex = index};
-  if (setsockopt(socket.get(), SOL_SOCKET, SO_BINDTOIFINDEX, &index, sizeof index) != 0 ||
-      setsockopt(socket.get(), IPPROTO_IP, IP_ADD_MEMBERSHIP, &membership, sizeof membership) != 0 ||
-      setsockopt(socket.get(), IPPROTO_IP, IP_MULTICAST_IF, &membership, sizeof membership) != 0) {
-    throw_errno("cannot join " + group.text() + " on " + interface);
-  }
-  set_option(socket, IPPROTO_IP, IP_MULTICAST_LOOP, 0);
-  bind_to(socket, group);  // Not to the wildcard, so that nothing routed from afar reaches it.
-  return socket;
-}
-
-Descriptor peer_socket(const Address& listen) {
-  Descriptor socket = udp_socket(listen);
-  set_option(socket, SOL_SOCKET, SO_REUSEPORT, 1);
-  bind_to(socket, listen);
-  return socket;
+/// The link-local IPv6 group that ends in the IPv4 one. Linux filters no reverse paths in IPv6.
+Address spare_group(const Address& group) {
+  const std::string text = group.text();
+  const std::size_t colon = text.find(':');
+  return Address::parse(fmt::format("[ff12::{}]{}", text.substr(0, colon), text.substr(colon)), 0);
 }
 
 }  // namespace
@@ -39,68 +23,98 @@ Descriptor peer_socket(const Address& listen) {
 UdpRadio::UdpRadio(const RadioConfig& config, const Oscillator& oscillator, ForeignClock& wall)
     : oscillator_(oscillator) {
   for (const std::string& interface : config.interfaces) {
-    Descriptor socket = multicast_socket(config.group, interface);
-    std::optional<ForeignClock> card;
-    if (config.hardware_timestamps) card = use_card_clock(socket, interface);
-    links_.push_back(
-        {{std::move(socket), wall, std::move(card)}, config.group, Trouble("sending on " + interface)});
+    links_.emplace_back(UdpLink::Route{config.group, interface, {}, config.hardware_timestamps}, wall);
+    links_.emplace_back(UdpLink::Route{spare_group(config.group), interface}, wall, true);
   }
   // The peers' sockets share a port, so first make sure that nothing else has it.
   if (config.listen) udp_listener(*config.listen);
-  for (const Address& peer : config.peers) {
-    links_.push_back({{peer_socket(*config.listen), wall}, peer, Trouble("sending to " + peer.text()), true});
-    links_.back().connect();
-  }
-  for (Link& link : links_) order_.push_back(&link);
-}
-
-void UdpRadio::Link::connect() {
-  if (unconnected) unconnected = ::connect(socket.fd(), to.get(), to.size) != 0;
+  for (const Address& peer : config.peers) links_.emplace_back(UdpLink::Route{peer, "", config.listen}, wall);
 }
 
 void UdpRadio::start(Port& port) {
   port_ = &port;
-  for (Link& link : links_) port.watch(link.socket.fd(), [this, &link] { receive(link); });
+  for (UdpLink& link : links_) {
+    link.start(port, [this, &link] {
+      link.receive([&](const Datagram& datagram) { take(datagram, link); });
+      if (sending_ && !sending_->first->awaiting_departure()) report_sent();
+    });
+  }
 }
 
-void UdpRadio::receive(Link& link) {
-  link.socket.receive([&](const Datagram& datagram) {
-    if (!link.unconnected) port_->on_frame(datagram.bytes, oscillator_.at(datagram.arrived));
-  });
-  report_if_stamped();
+void UdpRadio::take(const Datagram& datagram, const UdpLink& link) {
+  if (!is_other_version(datagram.bytes))
+    return port_->on_frame(datagram.bytes, oscillator_.at(datagram.arrived));
+  ++other_version_frames_;
+  if (host_now() < other_version_until_ - kOtherVersionMemory / 2) return;
+  other_version_until_ = host_now() + kOtherVersionMemory;
+  versions_.note(fmt::format(
+      "{} speaks another version of the radio protocol, on the link {}. Upgrade whichever is older",
+      datagram.from.text(), link.name()));
 }
 
 void UdpRadio::send(const OutgoingFrame& frame) {
-  const bool stamped = frame.stamp_token != 0;
-  if (stamped) {
-    report_sent();
-    // The frame's timestamp is that of its first copy, so each link takes a turn at being first.
-    std::rotate(order_.begin(), order_.begin() + 1, order_.end());
+  if (frame.stamp_token != 0) return send_stamped(frame);
+  for (UdpLink& link : links_) {
+    if (link.sends()) link.send(frame.bytes);
   }
-  for (Link* link : order_) {
-    link->connect();
-    const bool sent =
-        stamped ? link->socket.send_stamped(frame.bytes, link->to) : link->socket.send(frame.bytes, link->to);
-    // A refusal only echoes an earlier frame to a peer that was not running.
-    if (sent || errno != ECONNREFUSED) link->trouble.note(sent ? "" : errno_text());
-  }
-  if (!stamped) return;
-  sending_ = {frame.stamp_token, frame.bytes.size(), host_now() + kStampPatience};
-  report_if_stamped();
 }
 
-void UdpRadio::report_if_stamped() {
-  if (std::none_of(links_.begin(), links_.end(),
-                   [](const Link& link) { return link.socket.awaiting_stamp(); }))
-    report_sent();
+void UdpRadio::send_stamped(const OutgoingFrame& frame) {
+  report_sent();
+  tend_links();
+  std::vector<UdpLink*> order;
+  for (UdpLink& link : links_) {
+    if (link.sends()) order.push_back(&link);
+  }
+  if (order.empty()) return port_->on_sent(frame.stamp_token, oscillator_.at(raw_now()), frame.bytes.size());
+  // Only the first copy is tight, so each link takes a turn at being first.
+  std::swap(order.front(), order[++turn_ % order.size()]);
+  order.front()->send(frame.bytes, true);
+  sending_ = {frame.stamp_token, frame.bytes.size(), order.front(),
+              order.size() > 1 ? raw_now() : RawTime::never(), host_now() + kStampPatience};
+  for (UdpLink* link : std::span(order).subspan(1)) link->send(frame.bytes);
+  if (!order.front()->awaiting_departure()) report_sent();
 }
 
 void UdpRadio::report_sent() {
   const auto sending = std::exchange(sending_, std::nullopt);
   if (!sending) return;
-  RawTime first = RawTime::never();
-  for (const Link& link : links_) first = std::min(first, link.socket.departure());
-  port_->on_sent(sending->token, oscillator_.at(first), sending->bytes);
+  const RawTime left =
+      std::min(sending->first->departure(interfaces_.may_have_changed()), sending->others_from);
+  port_->on_sent(sending->token, oscillator_.at(left), sending->bytes);
+}
+
+void UdpRadio::tend_links() {
+  const bool changed = interfaces_.take_changes();
+  for (UdpLink& link : links_) link.tend(changed);
+  silence_.note(
+      std::ranges::all_of(links_, &UdpLink::hears_nobody)
+          ? "it hears nobody. Check the cable or aerial, the firewall, and that neighbours are running"
+          : "");
+  if (host_now() > other_version_until_) versions_.note("");
+  if (host_now() >= next_filter_check_ && std::ranges::any_of(links_, &UdpLink::is_spare)) check_filtering();
+}
+
+// The filter drops frames from a neighbour that is on another subnet, or borrows another interface's address.
+void UdpRadio::check_filtering() {
+  next_filter_check_ = host_now() + kFilterCheckPeriod;
+  const std::uint64_t filtered = reverse_path_drops();
+  const bool filtering = std::exchange(filtered_, filtered) != filtered;
+  filter_.note(filtering
+                   ? "it is dropping packets, so neighbours are asked to send over IPv6 as well. If some "
+                     "stay unheard, set rp_filter to 0 for the radio's interface and for all"
+                   : "");
+  for (UdpLink& link : links_) {
+    if (filtering && link.is_spare()) link.send({});
+  }
+}
+
+void UdpRadio::report(ipc::Report& report) const {
+  for (const UdpLink& link : links_) link.report(report);
+  silence_.report(report);
+  versions_.report(report);
+  filter_.report(report);
+  report.counters.other_version_frames = other_version_frames_;
 }
 
 }  // namespace meshtime

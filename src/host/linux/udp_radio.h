@@ -3,10 +3,9 @@
 
 #include <deque>
 
-#include "host/linux/config.h"
+#include "host/linux/interfaces.h"
 #include "host/linux/oscillator.h"
-#include "host/linux/service.h"
-#include "host/linux/stamped_socket.h"
+#include "host/linux/udp_link.h"
 
 namespace meshtime {
 
@@ -20,33 +19,37 @@ class UdpRadio final : public Service {
     return sending_ ? sending_->give_up : HostTime::never();
   }
   void on_wake() override { report_sent(); }
+  void report(ipc::Report& report) const override;
 
  private:
-  /// A socket of its own for each destination, so that each has its own transmit timestamp.
-  struct Link {
-    StampedSocket socket;
-    Address to;
-    Trouble trouble;
-    bool unconnected = false;  ///< It is for a peer to which there has been no route yet.
-
-    /// A connected socket hears only its peer.
-    void connect();
-  };
+  /// A frame whose timestamp is that of its first copy.
   struct Sending {
     std::uint32_t token = 0;
     std::size_t bytes = 0;
+    const UdpLink* first = nullptr;
+    RawTime others_from;  ///< No other copy left before this.
     HostTime give_up;
   };
 
-  void receive(Link& link);
-  void report_if_stamped();
+  void take(const Datagram& datagram, const UdpLink& link);
+  void tend_links();
+  void check_filtering();
+  void send_stamped(const OutgoingFrame& frame);
   void report_sent();
 
   const Oscillator& oscillator_;
   Port* port_ = nullptr;
-  std::deque<Link> links_;
-  std::vector<Link*> order_;
+  Interfaces interfaces_;
+  std::deque<UdpLink> links_;
+  std::size_t turn_ = 0;
   std::optional<Sending> sending_;
+  Trouble silence_{"the radio"};
+  Trouble versions_{"a neighbour"};
+  HostTime other_version_until_;
+  std::uint64_t other_version_frames_ = 0;
+  Trouble filter_{"reverse-path filtering"};
+  std::uint64_t filtered_ = reverse_path_drops();
+  HostTime next_filter_check_;
 };
 
 }  // namespace meshtime

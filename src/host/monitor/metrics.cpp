@@ -114,6 +114,10 @@ void add_counters(MetricList& list, const ipc::Counters& counters) {
   list.single("received_frames_total", counters.received.frames, "Frames received.");
   list.single("received_bytes_total", counters.received.bytes, "Bytes received.");
   list.single("feed_pulses_total", counters.feed_pulses, "Pulses from this device's anchor feed.");
+  list.single("feed_pulses_dropped_total", counters.feed_pulses_dropped,
+              "Pulses that could not be believed.");
+  list.single("other_version_frames_total", counters.other_version_frames,
+              "Frames in another version of the radio protocol.");
   list.single("stamps_issued_total", counters.stamps_issued, "Stamps issued.");
   list.single("stamps_failed_total", counters.stamps_failed, "Stamps refused.");
   list.single("disk_requests_total", counters.disk_requests, "Requests to the disk.");
@@ -194,6 +198,8 @@ std::vector<Metric> list_metrics(const ipc::Report& report) {
   list.family("device_info", "device", "The device's number in the roster.");
   list.sample(std::to_string(report.device), 1);
   list.single("roster_version", report.roster_version, "The version of the roster in force.");
+  list.single("host_warnings", report.warnings.size(),
+              "Troubles with the network, feed or host: see status.");
   list.single("disk_failing", !report.disk_error.empty(), "1 if the latest write failed.");
   add_time(list, report.keeper);
   add_neighbours(list, report.keeper.neighbours);

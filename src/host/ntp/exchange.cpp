@@ -32,7 +32,7 @@ Nanos stated_error(const Packet& reply) {
 
 }  // namespace
 
-Sample ReplyJudge::judge(const Packet& reply, Nanos round_trip) {
+Sample ReplyJudge::judge(const Packet& reply, Interval<Counter> exchange, Nanos near_posix_ns) {
   if (denies(reply)) return {.problem = "it refuses this client, so it is not asked again until a restart"};
   if (kisses(reply, "RATE"))
     return {.problem = "it asks for fewer requests, and gets half as many each time"};
@@ -42,26 +42,38 @@ Sample ReplyJudge::judge(const Packet& reply, Nanos round_trip) {
   }
   if (reply.reference_id >> 24U == 254 && reply.stratum > 1)
     return {.problem = "it is smearing a leap second"};
-  const Nanos received = posix_from_timestamp(reply.receive);
-  const Nanos sent = posix_from_timestamp(reply.transmit);
+  const Nanos received = posix_from_timestamp(reply.receive, near_posix_ns);
+  const Nanos sent = posix_from_timestamp(reply.transmit, near_posix_ns);
   if (near_month_end(received) || near_month_end(sent))
     return {.problem = "a leap second is possible just now"};
-  if (past_unknown_leap(reply.leap, sent)) {
-    return {.problem = "it has had a leap second that this version does not know: upgrade meshtime"};
-  }
 
   const Nanos error = error_ + stated_error(reply);
+  const Nanos round_trip = exchange.width();
   // The reply left before the moment in question, and the request arrived after the round trip began.
   const Interval<TrueTime> time{
       {tai_from_posix(sent) - error},
       {tai_from_posix(received) + 1 + error + round_trip + drift(round_trip, kCounterErrorPpb)}};
   if (sent < received || time.width() < 0) return {.problem = "its timestamps are impossible"};
   if (time.half_width() > kWidestSample) return {.problem = "its error is more than a second"};
-  return {time};
+  // Zero stands for unknown.
+  const Nanos since_set = reply.reference == 0 ? 0 : sent - posix_from_timestamp(reply.reference, sent);
+  if (since_set < -kWidestSample) return {.problem = "it says that its clock was last set in the future"};
+  if (since_set > kLongestPoll) return {.problem = "its clock has not been set for more than 36 hours"};
+  if (past_unknown_leap(reply.leap, sent, {time}, exchange.latest)) {
+    return {.problem = "it has had a leap second that this version does not know: upgrade meshtime"};
+  }
+  last_at_ = exchange.latest;
+  return last_ = {time};
 }
 
-bool ReplyJudge::past_unknown_leap(Leap warning, Nanos posix_ns) {
-  if (unknown_leap_ && posix_ns >= *unknown_leap_) return true;
+bool ReplyJudge::past_unknown_leap(Leap warning, Nanos posix_ns, const Sample& sample, Counter at) {
+  if (unknown_leap_ && posix_ns >= *unknown_leap_) {
+    // The warning was false if the counter proves that the server's clock has not jumped by a second.
+    const Nanos elapsed = at - last_at_;
+    const Nanos jump = std::max(sample.time.latest - elapsed - last_.time.earliest,
+                                last_.time.latest + elapsed - sample.time.earliest);
+    if (jump + drift(elapsed, kCounterErrorPpb) >= kSecond) return true;
+  }
   // Some servers are slow to clear the warning, so on the first day of a month it is about the one before.
   const bool known = leap_ends_month(posix_ns) || leap_ends_month(posix_ns - 86'400 * kSecond);
   unknown_leap_.reset();

@@ -19,16 +19,19 @@ class ReplyJudge {
   /// `error` is added to what the server states.
   explicit ReplyJudge(Nanos error) : error_(error) {}
 
-  /// `round_trip` is on the counter, from no later than the request left to the moment in question, which is
-  /// no earlier than the reply came. Nothing is assumed of the path.
-  Sample judge(const Packet& reply, Nanos round_trip);
+  /// `exchange` is from no later than the request left to the moment in question, which is no earlier than
+  /// the reply came. Nothing is assumed of the path. `near_posix_ns` is any date within decades of the
+  /// present.
+  Sample judge(const Packet& reply, Interval<Counter> exchange, Nanos near_posix_ns);
 
  private:
   /// True once a leap second that the table lacks has passed, after which UTC cannot be converted.
-  bool past_unknown_leap(Leap warning, Nanos posix_ns);
+  bool past_unknown_leap(Leap warning, Nanos posix_ns, const Sample& sample, Counter at);
 
   Nanos error_;
   std::optional<Nanos> unknown_leap_;  ///< The POSIX time for which one is announced.
+  Sample last_;                        ///< The last that was good, and its moment.
+  Counter last_at_;
 };
 
 /// The gap between requests from this reply on, as RFC 5905 section 7.4 demands: longer after each kiss code

@@ -42,8 +42,12 @@ TEST(NtpPacket, HasTheLayoutOfRfc5905) {
 TEST(NtpPacket, TimestampsCrossTheWrapOf2036) {
   EXPECT_EQ(timestamp_from_posix(kEraWrap + kSecond), 1ULL << 32U);
   for (const Nanos posix : {kEraWrap - 1, kEraWrap, kEraWrap + 123'456'789}) {
-    EXPECT_THAT(posix - posix_from_timestamp(timestamp_from_posix(posix)), testing::AnyOf(0, 1));
+    EXPECT_THAT(posix - posix_from_timestamp(timestamp_from_posix(posix), kSomeDay), testing::AnyOf(0, 1));
   }
+}
+
+TEST(NtpPacket, ADateIn1970IsNotReadAs2106) {
+  EXPECT_EQ(posix_from_timestamp(timestamp_from_posix(kDay), kSomeDay), kDay);
 }
 
 TEST(NtpSample, HoldsTrueTimeOnAnyPathAndAnyRatedCounter) {
@@ -60,8 +64,8 @@ TEST(NtpSample, HoldsTrueTimeOnAnyPathAndAnyRatedCounter) {
     reply.transmit = timestamp_from_posix(sent + wrong);
     reply.root_delay = 65'536 / 32;
     reply.root_dispersion = 65'536 / 256;
-    const Sample sample =
-        judge.judge(reply, back - left + (random.below(3) - 1) * drift(back - left, 200 * kPpm));
+    const Sample sample = judge.judge(
+        reply, {{0}, {back - left + (random.below(3) - 1) * drift(back - left, 200 * kPpm)}}, kSomeDay);
     ASSERT_EQ(sample.problem, "");
     ASSERT_TRUE(sample.time.contains({back + 37 * kSecond})) << i;
   }
@@ -72,7 +76,7 @@ TEST(NtpSample, RefusesWhatProvesNothing) {
   const auto problem = [&](auto change) {
     Packet reply = reply_at(kSomeDay);
     change(reply);
-    return std::string(judge.judge(reply, kMillisecond).problem);
+    return std::string(judge.judge(reply, {{0}, {kMillisecond}}, kSomeDay).problem);
   };
   EXPECT_EQ(problem([](Packet&) {}), "");
   EXPECT_THAT(problem([](Packet& p) { p.leap = Leap::unsynchronized; }), HasSubstr("not synchronized"));
@@ -81,6 +85,9 @@ TEST(NtpSample, RefusesWhatProvesNothing) {
   EXPECT_THAT(problem([](Packet& p) { p.transmit += 1ULL << 32U; }), HasSubstr("impossible"));
   EXPECT_THAT(problem([](Packet& p) { p.transmit -= 1ULL << 20U; }), HasSubstr("impossible"));
   EXPECT_THAT(problem([](Packet& p) { p.root_dispersion = ~0U; }), HasSubstr("more than a second"));
+  EXPECT_THAT(problem([](Packet& p) { p.reference = p.transmit + (9ULL << 32U); }),
+              HasSubstr("in the future"));
+  EXPECT_THAT(problem([](Packet& p) { p.reference = timestamp_from_posix(0); }), HasSubstr("not been set"));
   EXPECT_THAT(problem([](Packet& p) { p.precision = 127; }), HasSubstr("more than a second"));
   EXPECT_THAT(problem([](Packet& p) { p = reply_at(kNewYear2030 - kSecond); }), HasSubstr("leap second"));
 }
@@ -97,14 +104,28 @@ TEST(NtpClient, ObeysKissCodes) {
   EXPECT_EQ(poll_after({.reference_id = 0x494E4954}, kSecond), kSecond);
 }
 
+/// What the judge says of a server whose clock is `jumped` from the counter.
+std::string problem_at(ReplyJudge& judge, Nanos posix, Leap leap = Leap::none, Nanos jumped = 0) {
+  return std::string(judge.judge(reply_at(posix + jumped, leap), {{posix}, {posix + 9}}, kSomeDay).problem);
+}
+
 TEST(NtpSample, StopsAtALeapSecondThatTheTableLacks) {
   ReplyJudge mistaken(0);
+  EXPECT_EQ(problem_at(mistaken, kSomeDay, Leap::insert), "");
+  EXPECT_EQ(problem_at(mistaken, kSomeDay + kDay), "");
+  EXPECT_EQ(problem_at(mistaken, kNewYear2030 + kDay), "");
   ReplyJudge leaping(0);
-  EXPECT_EQ(mistaken.judge(reply_at(kSomeDay, Leap::insert), 0).problem, "");
-  EXPECT_EQ(mistaken.judge(reply_at(kSomeDay + kDay), 0).problem, "");
-  EXPECT_EQ(mistaken.judge(reply_at(kNewYear2030 + kDay), 0).problem, "");
-  EXPECT_EQ(leaping.judge(reply_at(kNewYear2030 - 9 * kSecond, Leap::insert), 0).problem, "");
-  EXPECT_THAT(std::string(leaping.judge(reply_at(kNewYear2030 + kDay), 0).problem), HasSubstr("upgrade"));
+  EXPECT_EQ(problem_at(leaping, kNewYear2030 - 9 * kSecond, Leap::insert), "");
+  EXPECT_THAT(problem_at(leaping, kNewYear2030 + 9 * kSecond, Leap::none, -kSecond), HasSubstr("upgrade"));
+  // After a day the counter cannot tell either way.
+  EXPECT_THAT(problem_at(leaping, kNewYear2030 + kDay), HasSubstr("upgrade"));
+}
+
+TEST(NtpSample, OutlastsAWarningOfALeapSecondThatNeverComes) {
+  ReplyJudge judge(0);
+  EXPECT_EQ(problem_at(judge, kNewYear2030 - 9 * kSecond, Leap::insert), "");
+  EXPECT_EQ(problem_at(judge, kNewYear2030 + 9 * kSecond, Leap::insert), "");
+  EXPECT_EQ(problem_at(judge, kNewYear2030 + kDay), "");
 }
 
 TEST(NtpReply, CarriesTheBoundRoundedUp) {
@@ -113,8 +134,8 @@ TEST(NtpReply, CarriesTheBoundRoundedUp) {
       reply_to({.version = 3, .transmit = 77}, around(tai, 16'000), around(tai + 500, 15'000)).value();
   EXPECT_EQ(std::tuple(reply.leap, reply.version, reply.origin, reply.root_dispersion),
             std::tuple(Leap::none, 3, 77, 2));
-  EXPECT_EQ(posix_from_timestamp(reply.receive), kSomeDay);
-  EXPECT_TRUE(ReplyJudge(0).judge(reply, 500).time.contains({tai + 500 + 15'000}));
+  EXPECT_EQ(posix_from_timestamp(reply.receive, kSomeDay), kSomeDay);
+  EXPECT_TRUE(ReplyJudge(0).judge(reply, {{0}, {500}}, kSomeDay).time.contains({tai + 500 + 15'000}));
 }
 
 TEST(NtpReply, IsUnsynchronizedWithoutABoundAndAnswersOnlyClients) {

@@ -9,7 +9,6 @@ namespace meshtime::ntp {
 namespace {
 
 constexpr std::int64_t kSecondsFrom1900To1970 = 2'208'988'800;
-constexpr std::int64_t kStartOf2020 = 1'577'836'800;
 constexpr Nanos kDay = 86'400 * kSecond;
 
 bool leap_before(Nanos midnight) { return tai_from_posix(midnight) - tai_from_posix(midnight - 1) > 1; }
@@ -55,10 +54,10 @@ std::uint64_t timestamp_from_posix(Nanos posix_ns) {
   return static_cast<std::uint64_t>(seconds + kSecondsFrom1900To1970) << 32U | fraction;
 }
 
-Nanos posix_from_timestamp(std::uint64_t timestamp) {
-  const auto since_2020 =
-      static_cast<std::uint32_t>((timestamp >> 32U) - kSecondsFrom1900To1970 - kStartOf2020);
-  return (kStartOf2020 + since_2020) * kSecond +
+Nanos posix_from_timestamp(std::uint64_t timestamp, Nanos near_posix_ns) {
+  const auto later_s =
+      static_cast<std::int32_t>((timestamp >> 32U) - (timestamp_from_posix(near_posix_ns) >> 32U));
+  return (divide_down(near_posix_ns, kSecond) + later_s) * kSecond +
          (static_cast<Nanos>(timestamp & 0xFFFF'FFFFU) * kSecond >> 32U);
 }
 

@@ -35,9 +35,9 @@ Bytes encode(const Packet& packet);
 /// Ignores anything after the first 48 bytes.
 std::optional<Packet> decode(ByteView bytes);
 
-/// These round down. Timestamps are read as falling in the 136 years from 2020, across the wrap in 2036.
+/// These round down. Timestamps repeat every 136 years, and are read as the date nearest to `near_posix_ns`.
 std::uint64_t timestamp_from_posix(Nanos posix_ns);
-Nanos posix_from_timestamp(std::uint64_t timestamp);
+Nanos posix_from_timestamp(std::uint64_t timestamp, Nanos near_posix_ns);
 
 /// The POSIX time at which the UTC month of this one ends.
 Nanos end_of_month(Nanos posix_ns);

@@ -74,6 +74,19 @@ Descriptor bind_local(const std::filesystem::path& path, int type, mode_t mode) 
   return bound;
 }
 
+std::filesystem::path spare_socket(const std::filesystem::path& folder) {
+  struct stat status {};
+  if (stat(folder.c_str(), &status) != 0) return {};
+  return "/dev/shm/meshtime-socket-" + std::to_string(status.st_dev) + "-" + std::to_string(status.st_ino);
+}
+
+bool spare_is_trusted(const std::filesystem::path& folder) {
+  struct stat of_folder {};
+  struct stat of_socket {};
+  return stat(folder.c_str(), &of_folder) == 0 && lstat(spare_socket(folder).c_str(), &of_socket) == 0 &&
+         S_ISSOCK(of_socket.st_mode) && (of_socket.st_uid == of_folder.st_uid || of_socket.st_uid == 0);
+}
+
 Descriptor connect_local(const std::filesystem::path& path, int type) {
   Descriptor connected = local_socket(type);
   if (connect(connected.get(), LocalAddress(path).get(), sizeof(sockaddr_un)) != 0) {

@@ -24,4 +24,10 @@ Descriptor bind_local(const std::filesystem::path& path, int type, mode_t mode);
 /// A non-blocking Unix socket of `type`, connected to `path`. Throws std::system_error.
 Descriptor connect_local(const std::filesystem::path& path, int type);
 
+/// Where a folder's daemon listens if its disk has no room for a socket, or is read-only. Anyone can make
+/// files there, so a client must check with `spare_is_trusted`.
+std::filesystem::path spare_socket(const std::filesystem::path& folder);
+/// True if the spare socket exists and was made by the folder's owner, or by root.
+bool spare_is_trusted(const std::filesystem::path& folder);
+
 }  // namespace meshtime

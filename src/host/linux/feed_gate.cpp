@@ -1,0 +1,74 @@
+#include "host/linux/feed_gate.h"
+
+#include <fmt/core.h>
+
+#include <fstream>
+#include <sstream>
+
+namespace meshtime {
+namespace {
+
+/// NTP's dates repeat every 136 years, so a server that has booted in 1970 can also be read as in 2106.
+constexpr Nanos kLongestEra = kSecond * 86'400 * 365 * 40;
+
+std::string day_of(Nanos tai_ns) { return format_utc(tai_ns).substr(0, 10); }
+
+/// How the pulse differs from the mine's time; empty if they agree.
+std::string disagreement(const FeedPulse& pulse, const Answer& answer) {
+  std::optional<Interval<TrueTime>> held = answer.true_interval;
+  // Unanchored mesh time is slewed towards the feeds, which takes half an hour for each second.
+  if (!held && answer.interval)
+    held = {{answer.interval->earliest.ns - kSecond}, {answer.interval->latest.ns + kSecond}};
+  if (!held || held->overlaps({pulse.time - pulse.error, pulse.time + pulse.error})) return "";
+  const double ahead_s = static_cast<double>(pulse.time - held->middle()) / kSecond;
+  return fmt::format("it is about {:.2g} s {} {}", std::abs(ahead_s), ahead_s > 0 ? "ahead of" : "behind",
+                     answer.true_interval ? "true time as the mine knows it" : "mesh time");
+}
+
+}  // namespace
+
+const LeapTableLimits& leap_table_limits() {
+  static const LeapTableLimits limits = [] {
+    std::ostringstream list;
+    list << std::ifstream("/usr/share/zoneinfo/leap-seconds.list").rdbuf();
+    return check_leap_table(list.str());
+  }();
+  return limits;
+}
+
+std::string doubt_about(TrueTime time, bool from_utc, const Roster& roster, const LeapTableLimits& leaps) {
+  if (time < roster.sealed()) {
+    return fmt::format("its date, {}, is before the roster was sealed at {}", day_of(time.ns),
+                       format_utc(roster.sealed().ns));
+  }
+  if (time > std::max(roster.sealed(), roster.era().date) + kLongestEra)
+    return fmt::format("its date, {}, is more than 40 years after the roster's", day_of(time.ns));
+  if (from_utc && leaps.wrong_from && posix_from_tai(time.ns) >= *leaps.wrong_from)
+    return "there has been a leap second that this version does not know: upgrade meshtime";
+  return "";
+}
+
+void FeedGate::offer(Port& port, const FeedPulse& pulse, bool from_utc) {
+  const LeapTableLimits& leaps = leap_table_limits();
+  if (const std::string doubt = doubt_about(pulse.time, from_utc, port.roster(), leaps); !doubt.empty())
+    return drop(doubt);
+  if (const Nanos expiry = tai_from_posix(leaps.expires); from_utc && pulse.time.ns > expiry)
+    leaps_.note(fmt::format("it expired on {}: update tzdata and restart, or feed TAI", day_of(expiry)));
+  // The device outvotes and flags a wrong feed, and it may be the others that are wrong. So this only warns.
+  trouble_.note(disagreement(pulse, port.answer(pulse.counter)));
+  port.on_feed(pulse);
+}
+
+void FeedGate::drop(std::string_view why, bool last) {
+  ++dropped_;
+  if (last) trouble_.listen();
+  trouble_.note(why);
+}
+
+void FeedGate::report(ipc::Report& report) const {
+  report.counters.feed_pulses_dropped += dropped_;
+  trouble_.report(report);
+  leaps_.report(report);
+}
+
+}  // namespace meshtime

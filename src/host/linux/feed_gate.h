@@ -1,0 +1,33 @@
+// What every source of true time passes through on its way to the device.
+#pragma once
+
+#include "common/utc/leap_list.h"
+#include "host/linux/service.h"
+
+namespace meshtime {
+
+/// The limits of the built-in leap second table, by the host's own list if it has one.
+const LeapTableLimits& leap_table_limits();
+
+/// Why a feed's date cannot be believed; empty if it can. `from_utc` if it has been through the leap table.
+std::string doubt_about(TrueTime time, bool from_utc, const Roster& roster, const LeapTableLimits& leaps);
+
+class FeedGate {
+ public:
+  explicit FeedGate(const std::string& source) : trouble_(source), leaps_("the leap second table") {}
+
+  /// Hands the pulse to the device, or drops it.
+  void offer(Port& port, const FeedPulse& pulse, bool from_utc);
+  /// Counts and logs a pulse that was of no use. `last` if no more will come.
+  void drop(std::string_view why, bool last = false);
+  /// Logs that no pulse has come.
+  void note_silence(std::string_view what) { trouble_.note(what); }
+  void report(ipc::Report& report) const;
+
+ private:
+  Trouble trouble_;
+  Trouble leaps_;
+  std::uint64_t dropped_ = 0;
+};
+
+}  // namespace meshtime

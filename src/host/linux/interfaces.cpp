@@ -1,0 +1,133 @@
+#include "host/linux/interfaces.h"
+
+#include <linux/rtnetlink.h>
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <fstream>
+#include <optional>
+#include <sstream>
+#include <vector>
+
+#include "common/base/bytes.h"
+#include "common/base/text.h"
+
+namespace meshtime {
+namespace {
+
+/// Queues that neither copy a packet nor hand it to another interface. `ingress` sees none that are sent.
+constexpr std::array<std::string_view, 12> kPlainQueues{"noqueue", "pfifo_fast", "pfifo", "bfifo",
+                                                        "mq",      "mqprio",     "fq",    "fq_codel",
+                                                        "codel",   "sfq",        "tbf",   "ingress"};
+
+Descriptor route_socket() {
+  return Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+}
+
+template <class Head>
+Head head_of(ByteView bytes) {
+  Head head{};
+  std::memcpy(&head, bytes.data(), std::min(sizeof head, bytes.size()));
+  return head;
+}
+
+ByteView from(ByteView bytes, std::size_t offset) { return bytes.subspan(std::min(offset, bytes.size())); }
+
+/// The body of each reply. Absent if the kernel does not give them all.
+template <class Body>
+std::optional<std::vector<Bytes>> ask(std::uint16_t type, std::uint16_t flags, const Body& body) {
+  const struct {
+    nlmsghdr head;
+    Body body;
+  } request{{NLMSG_LENGTH(sizeof body), type, static_cast<std::uint16_t>(NLM_F_REQUEST | flags)}, body};
+  const Descriptor kernel = route_socket();
+  if (send(kernel.get(), &request, sizeof request, 0) < 0) return std::nullopt;
+  std::vector<Bytes> replies;
+  Bytes buffer(32'768);
+  for (ssize_t count = 0; (count = recv(kernel.get(), buffer.data(), buffer.size(), 0)) > 0;) {
+    for (ByteView rest = ByteView(buffer).first(static_cast<std::size_t>(count)); !rest.empty();) {
+      const auto head = head_of<nlmsghdr>(rest);
+      if (head.nlmsg_len < sizeof head || head.nlmsg_len > rest.size() ||
+          (head.nlmsg_flags & NLM_F_DUMP_INTR) != 0)
+        return std::nullopt;
+      const ByteView reply = rest.first(head.nlmsg_len).subspan(sizeof head);
+      if (head.nlmsg_type == NLMSG_DONE || head.nlmsg_type == NLMSG_ERROR)
+        return head_of<int>(reply) == 0 ? std::optional(replies) : std::nullopt;
+      replies.emplace_back(reply.begin(), reply.end());
+      rest = from(rest, NLMSG_ALIGN(head.nlmsg_len));
+    }
+  }
+  return std::nullopt;
+}
+
+/// Empty if there is none of this type.
+ByteView attribute(ByteView list, int type) {
+  for (auto head = head_of<rtattr>(list); head.rta_len >= sizeof head && head.rta_len <= list.size();
+       head = head_of<rtattr>(list)) {
+    if ((head.rta_type & NLA_TYPE_MASK) == type) return list.first(head.rta_len).subspan(sizeof head);
+    list = from(list, RTA_ALIGN(head.rta_len));
+  }
+  return {};
+}
+
+std::string_view name_in(ByteView value) { return as_text(value).substr(0, as_text(value).find('\0')); }
+
+bool has_own_driver(int index) {
+  const auto link = ask(RTM_GETLINK, NLM_F_ACK, ifinfomsg{.ifi_index = index});
+  if (!link || link->size() != 1) return false;
+  const ByteView info = attribute(from(link->front(), sizeof(ifinfomsg)), IFLA_LINKINFO);
+  const std::string_view kind = name_in(attribute(info, IFLA_INFO_KIND));
+  return kind.empty() || kind == "veth";
+}
+
+bool has_plain_queues(int index) {
+  const auto queues = ask(RTM_GETQDISC, NLM_F_DUMP, tcmsg{});
+  return queues && std::ranges::all_of(*queues, [index](const Bytes& queue) {
+           const auto head = head_of<tcmsg>(queue);
+           if (head.tcm_ifindex != index) return true;
+           const std::string_view kind = name_in(attribute(from(queue, sizeof head), TCA_KIND));
+           if (std::ranges::count(kPlainQueues, kind) == 0) return false;
+           const auto filters =
+               ask(RTM_GETTFILTER, NLM_F_DUMP, tcmsg{.tcm_ifindex = index, .tcm_parent = head.tcm_handle});
+           return kind == "ingress" || (filters && filters->empty());
+         });
+}
+
+}  // namespace
+
+Interfaces::Interfaces() : notices_(route_socket()) {
+  const sockaddr_nl wanted{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_TC};
+  if (bind(notices_.get(), reinterpret_cast<const sockaddr*>(&wanted), sizeof wanted) != 0)
+    notices_ = Descriptor();
+}
+
+bool Interfaces::is_plain(int index) { return has_own_driver(index) && has_plain_queues(index); }
+
+bool Interfaces::may_have_changed() const {
+  pollfd notices{.fd = notices_.get(), .events = POLLIN};
+  return !notices_ || poll(&notices, 1, 0) != 0;
+}
+
+bool Interfaces::take_changes() {
+  bool any = false;
+  while (recv(notices_.get(), nullptr, 0, 0) >= 0) any = true;
+  return any || errno != EAGAIN;
+}
+
+std::uint64_t reverse_path_drops() {
+  std::ifstream file("/proc/self/net/netstat");
+  for (std::string names, values; std::getline(file, names) && std::getline(file, values);) {
+    std::istringstream name_words(names);
+    std::istringstream value_words(values);
+    for (std::string name, value; name_words >> name && value_words >> value;) {
+      if (name == "IPReversePathFilter") return parse_number<std::uint64_t>(value).value_or(0);
+    }
+  }
+  return 0;
+}
+
+}  // namespace meshtime

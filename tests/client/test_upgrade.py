@@ -1,0 +1,87 @@
+"""A running mine of version 0.1.0 moves to this one, and so do the programs that use it."""
+
+import os
+import subprocess
+import sys
+import unittest
+from pathlib import Path
+
+from meshtime import Client, Event, verify
+from mine import BUILD, SOURCE, FolderTest, must, run, status, text, until, warned
+
+RELEASED = Path(os.environ.get("MESHTIME_RELEASED", BUILD / "released"))
+# It stays running, with the old library loaded, until it is told that the upgrade is over.
+OLD_PROGRAM = """import meshtime, select, sys
+devices = [meshtime.Client(folder) for folder in sys.argv[1:]]
+latest = [0] * len(devices)
+def check():
+    for place, device in enumerate(devices):
+        time = device.now().time_ns or latest[place]
+        assert time >= latest[place], f"time ran backward on device {place}"
+        latest[place] = time
+check()
+print("watching", flush=True)
+while not select.select([sys.stdin], [], [], 0.005)[0]:
+    check()
+assert all(device.wait(20_000, 200) for device in devices)
+check()
+stamp = devices[0].stamp(meshtime.Event.of(b"old program"))
+assert devices[0].get(stamp.id).record == stamp.record
+print(stamp.record.hex())"""
+
+
+class UpgradeTest(FolderTest):
+    def setUp(self) -> None:
+        done = subprocess.run([SOURCE / "tests/client/build-released", RELEASED], check=False)
+        if done.returncode == 77:
+            raise unittest.SkipTest("this checkout's history does not reach version 0.1.0")
+        done.check_returncode()
+
+    def test_no_record_is_lost_and_no_time_runs_backward(self) -> None:
+        mine = self.own_mine(5, build=RELEASED / "build")
+        mine.settle()
+        old_program = self.enterContext(subprocess.Popen(
+            [sys.executable, "-c", OLD_PROGRAM, *mine.devices], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
+            env={"PYTHONPATH": str(RELEASED / "python"), "MESHTIME_LIBRARY": str(RELEASED / "build/lib/libmeshtime.so")}))
+        self.addCleanup(old_program.kill)
+        assert old_program.stdout is not None
+        self.assertEqual(old_program.stdout.readline(), "watching\n")
+        event = self.write("event")
+        records: dict[str, tuple[Path, bytes]] = {}
+
+        def stamp(build: Path, device: Path) -> None:
+            record = self.folder / f"{len(records)}.record"
+            must(build / "bin/meshtime", "--device", device, "stamp", event, "--out", record)
+            records[verify(record.read_bytes(), mine.roster)["id"]] = device, record.read_bytes()
+
+        for device in mine.devices:
+            stamp(RELEASED / "build", device)
+        mine.build = BUILD
+        for device in mine.devices:
+            stamp(RELEASED / "build", device)
+            mine.stop(device)
+            mine.start(device)
+            if device == mine.devices[0]:
+                until(lambda: warned(device, "another version"), "the old neighbours to be reported")
+        mine.settle()
+
+        for stamp_id, (device, record) in records.items():
+            self.assertEqual(Client(device).get(stamp_id).record, record)
+        for device in mine.devices:
+            self.assertEqual(Client(device).stamp(Event.of(b"upgraded")).copies, 3)
+            self.assertEqual(status(device)["flagged"], [])
+        last_words = old_program.communicate("over\n")[0]
+        self.assertEqual(old_program.returncode, 0)
+        self.assertTrue(verify(bytes.fromhex(last_words), mine.roster, b"old program")["verified"])
+
+        for device in mine.devices:
+            mine.stop(device)
+        archive = self.folder / "archive"
+        text("collect", archive, *mine.devices, "--roster", mine.roster)
+        text("audit", archive)
+
+        mine.settle()
+        must("c++", "-std=c++17", "-I", RELEASED / "include", RELEASED / "examples/triggers.cpp",
+             RELEASED / "build/lib/libmeshtime.so", "-o", self.folder / "triggers")
+        done = run("env", f"LD_LIBRARY_PATH={BUILD}/lib", self.folder / "triggers", mine.devices[0])
+        self.assertIn("surely came first", done.stdout)
