@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
+#include "device/uplink/cable.h"
 #include "lab/device/udp.h"
 
 namespace meshtime::lab::processes {
@@ -28,7 +30,9 @@ Air::Air(const Board& board, Mine& mine, DeviceNumber device, const Oscillator& 
       device_(device),
       started_(started),
       radio_(mine.scenario(), device, oscillator),
-      buffer_(kBatch * (sizeof(Envelope) + mine.scenario().radio.max_frame_bytes)) {
+      buffer_(kBatch * (sizeof(Envelope) + (mine.scenario().is_gateway(device)
+                                                ? kMaxCableBytes
+                                                : mine.scenario().radio.max_frame_bytes))) {
   radio_.power_on(started);
   Route& route = board.route(device);
   socket_ = bind_udp(board.bind_address(), route.fixed ? route.port.load() : 0);
@@ -52,13 +56,25 @@ void Air::listen(std::vector<Interval<Counter>> windows, Nanos now) {
   radio_.listen(std::move(windows), now);
 }
 
+void Air::send_cable(DeviceNumber gateway, ByteView bytes) {
+  const Route& route = board_->route(gateway);
+  if (route.port == 0 || !mine_->scenario().is_gateway(gateway)) return;
+  const Envelope envelope{
+      .run = board_->run(), .signal = {{.sender = device_}, {.to = gateway}}, .by_cable = 1};
+  Bytes datagram(sizeof envelope);
+  std::memcpy(datagram.data(), &envelope, sizeof envelope);
+  datagram.insert(datagram.end(), bytes.begin(), bytes.end());
+  const sockaddr_in to = endpoint(route.address, route.port);
+  sendto(fd(), datagram.data(), datagram.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to);
+}
+
 Nanos Air::arrival_of(const Leaving& leaving) const {
   const RadioSettings& radio = mine_->scenario().radio;
   return leaving.departure.transmission.end + static_cast<Nanos>(radio.fixed_delay_us * 1e3);
 }
 
 Nanos Air::next_due() const {
-  Nanos due = radio_.next_attempt();
+  Nanos due = cabled_.empty() ? radio_.next_attempt() : 0;
   if (!leaving_.empty()) due = std::min(due, arrival_of(leaving_.front()));
   return held_.empty() ? due : std::min(due, held_.begin()->first);
 }
@@ -74,6 +90,7 @@ void Air::advance(Nanos now, bool readable, Listener& listener) {
       listener.on_departure(frame.stamp_token, left.departure.stamped, frame.air_bytes());
     }
   }
+  for (const Bytes& message : std::exchange(cabled_, {})) listener.on_cable(message);
   if (!readable && (held_.empty() || held_.begin()->first > now)) return;
   sense();
   hand_over(now, listener);
@@ -169,6 +186,10 @@ void Air::take_datagram(ByteView datagram) {
   const Transmission& sent = envelope.signal.transmission;
   if (envelope.version != Envelope{}.version || envelope.run != board_->run() ||
       envelope.signal.link.to != device_ || sent.sender >= mine_->scenario().devices()) {
+    return;
+  }
+  if (envelope.by_cable != 0) {
+    cabled_.emplace_back(datagram.begin() + sizeof envelope, datagram.end());
     return;
   }
   if (!board_->route(sent.sender).local) remote_until_ = sent.start + kRemoteMemory;

@@ -21,6 +21,7 @@ class Air {
     virtual ~Listener() = default;
     virtual void on_arrival(ByteView frame, Nanos at) = 0;
     virtual void on_departure(std::uint32_t stamp_token, Nanos stamped, std::size_t frame_bytes) = 0;
+    virtual void on_cable(ByteView /*bytes*/) {}
   };
 
   /// Binds the device's socket. Frames that began before `started` are never handed over. The board, the mine
@@ -31,6 +32,8 @@ class Air {
   void apply(const Event& event);
   /// Queues a frame. A listener may call it.
   void send(AirFrame frame, Nanos now);
+  /// Sends a gateway a message that bypasses the radio, on the same socket.
+  void send_cable(DeviceNumber gateway, ByteView bytes);
   /// As `Radio::listen` and `Radio::take_work`.
   void listen(std::vector<Interval<Counter>> windows, Nanos now);
   Work take_work(Nanos now) { return radio_.take_work(std::min(now, radio_.next_attempt())); }
@@ -45,6 +48,7 @@ class Air {
     std::uint64_t version = 1;
     std::uint64_t run = 0;
     Signal signal;
+    std::uint64_t by_cable = 0;
   };
   /// Sensed, while its datagram is still to come.
   struct Expected {
@@ -91,6 +95,7 @@ class Air {
   std::vector<Expected> expected_;
   std::multimap<Nanos, Held> held_;  ///< By when each next needs attention.
   std::deque<Leaving> leaving_;
+  std::vector<Bytes> cabled_;
   std::vector<Pause> pauses_;
   Transmission last_handed_;
   Nanos remote_until_ = 0;  ///< Until then, a neighbour on another host may be sending.

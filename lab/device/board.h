@@ -8,6 +8,7 @@
 #include <optional>
 #include <span>
 
+#include "device/record/ids.h"
 #include "host/os/descriptor.h"
 #include "host/os/host_clock.h"
 #include "lab/world/radio.h"
@@ -20,7 +21,7 @@ inline constexpr int kNewsFd = 4;
 
 /// What a device process tells its conductor, in one atomic write to a pipe.
 struct News {
-  enum class Kind : std::uint8_t { loaded, listening, flag_raised, flag_cleared, restarted };
+  enum class Kind : std::uint8_t { loaded, listening, flag_raised, flag_cleared, restarted, archived };
 
   Kind kind = Kind::loaded;
   std::uint8_t verdict = 0;
@@ -29,6 +30,7 @@ struct News {
   std::int32_t pid = 0;
   Nanos at = 0;  ///< For `listening`, when the counter started.
   BootId boot = 0;
+  StampId stamp;  ///< For `archived`.
 };
 
 /// Where a device's datagrams go.

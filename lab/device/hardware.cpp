@@ -7,6 +7,7 @@
 
 #include "common/base/error.h"
 #include "host/provision/folder.h"
+#include "lab/world/batches.h"
 #include "lab/world/chance.h"
 
 namespace meshtime::lab::processes {
@@ -86,22 +87,61 @@ void Hardware::start(Port& port) {
   port_ = &port;
   boot_ = port.answer(now()).boot;
   port.watch(air_.fd(), [this] { advance(true); });
+  if (mine_->scenario().is_gateway(device_)) {
+    const auto archived = [this](const ArchiveBatch& batch) {
+      for (const StampId& id : stamps_in(batch))
+        tell({.kind = News::Kind::archived, .device = device_, .at = true_now(), .stamp = id});
+    };
+    cable_ =
+        std::make_unique<Cable>(folder_.parent_path().parent_path() / kArchiveFolder, port, *this, archived);
+    follow_cable();
+  }
   tell({.kind = News::Kind::listening, .device = device_, .at = started_, .boot = boot_});
 }
 
 HostTime Hardware::next_wake() const {
   const Nanos liar_due = liar_ ? instant_of(liar_->next_timer()) : kForever;
-  return board_->host_time(std::min({air_.next_due(), next_pulse_, liar_due}));
+  return board_->host_time(std::min({air_.next_due(), next_pulse_, liar_due, next_cable_change()}));
 }
 
 void Hardware::advance(bool readable) {
   const Nanos now = true_now();
+  follow_cable();
   air_.advance(now, readable, *this);
   pulse(now);
   if (Liar* lying = liar(latest_); lying != nullptr && lying->next_timer() <= counter(latest_)) {
     lying->on_timer(counter(latest_));
     send_lies();
   }
+}
+
+Nanos Hardware::next_cable_change() const {
+  Nanos next = kForever;
+  for (const auto& [number, event] : events_) {
+    if (event.action == Action::gateway_down && event.to > cable_followed_)
+      next = std::min(next, event.from > cable_followed_ ? event.from : event.to);
+  }
+  return next;
+}
+
+void Hardware::follow_cable() {
+  cable_followed_ = latest_;
+  if (cable_) cable_->follow(active(Action::gateway_down, latest_) == nullptr);
+}
+
+void Hardware::archive(ArchiveBatch&& batch) {
+  if (cable_) cable_->archive(std::move(batch));
+}
+
+void Hardware::send_cable(const CableMessage& message) {
+  const Scenario& scenario = mine_->scenario();
+  if (!cable_ || !cable_->up() || message.to >= scenario.devices()) return;
+  if (!cast_) cast_.emplace(scenario);
+  air_.send_cable(cast_->number_of(message.to), message.bytes);
+}
+
+void Hardware::on_cable(ByteView bytes) {
+  if (cable_ && cable_->up()) port_->device().on_cable(bytes, counter(latest_));
 }
 
 void Hardware::pulse(Nanos now) {

@@ -7,6 +7,7 @@
 
 #include "host/daemon/platform.h"
 #include "lab/device/air.h"
+#include "lab/device/cable.h"
 #include "lab/device/script.h"
 #include "lab/world/feed.h"
 #include "lab/world/liar.h"
@@ -34,6 +35,8 @@ class Hardware final : public Platform, private Air::Listener {
   [[nodiscard]] const Scheme& scheme() const override { return scheme_; }
   void on_call() override { spend({.calls = 1}); }
   void on_restart(BootId boot) override;
+  void archive(ArchiveBatch&& batch) override;
+  void send_cable(const CableMessage& message) override;
   void on_accusation(const Accusation& accusation) override;
   bool disk_full() override { return active(Action::disk_full, true_now()) != nullptr; }
   void on_disk_request(DiskRequest& request) override;
@@ -42,6 +45,7 @@ class Hardware final : public Platform, private Air::Listener {
  private:
   void on_arrival(ByteView frame, Nanos at) override;
   void on_departure(std::uint32_t stamp_token, Nanos stamped, std::size_t frame_bytes) override;
+  void on_cable(ByteView bytes) override;
 
   Nanos true_now();
   [[nodiscard]] Counter counter(Nanos at) const { return oscillator_.counter(started_, at); }
@@ -49,6 +53,9 @@ class Hardware final : public Platform, private Air::Listener {
   void follow_script();
   [[nodiscard]] const Event* active(Action action, Nanos at) const;
   void advance(bool readable);
+  /// When a `gateway_down` next begins or ends.
+  [[nodiscard]] Nanos next_cable_change() const;
+  void follow_cable();
   void pulse(Nanos now);
   /// The liar in charge now, if any.
   Liar* liar(Nanos now);
@@ -76,6 +83,9 @@ class Hardware final : public Platform, private Air::Listener {
   BootId boot_ = 0;
   const Event* lie_ = nullptr;
   std::unique_ptr<Liar> liar_;
+  std::unique_ptr<Cable> cable_;
+  std::optional<Cast> cast_;  ///< Only for a gateway.
+  Nanos cable_followed_ = 0;
 };
 
 /// Tells the conductor.

@@ -126,6 +126,13 @@ struct Spent {
   }
 };
 
+/// A gateway put a stamp's record into the archive.
+struct Archived {
+  Nanos at = 0;
+  std::string id;
+  static void fields(auto& io, auto& v) { io(v.at, v.id); }
+};
+
 /// The conductor stopped in good order.
 struct Closed {
   bool disks_read = false;
@@ -137,7 +144,7 @@ struct Closed {
 /// An entry's kind in the file is its place in this list, so new ones go at the end.
 using Entry = std::variant<entry::Opened, entry::Tally, Cue, entry::Shared, entry::Asked, entry::Stamp,
                            entry::Flag, entry::Lost, entry::Back, entry::Cost, entry::Recovered, entry::Note,
-                           entry::Closed, entry::Spent>;
+                           entry::Closed, entry::Spent, entry::Archived>;
 
 /// The first eight bytes of the SHA-256.
 std::uint64_t fingerprint(ByteView bytes);

@@ -50,6 +50,7 @@ struct Rows {
   std::vector<std::pair<check::StampRow, std::uint64_t>> stamps;  ///< With their records' fingerprints.
   std::unordered_set<std::uint64_t> recovered;
   std::map<DeviceNumber, Work> spent;
+  std::map<std::string, Nanos> archived;
 
   void operator()(const entry::Asked& asked) const {
     const entry::Seen& seen = asked.seen;
@@ -77,6 +78,10 @@ struct Rows {
     recovered.insert(some.records.begin(), some.records.end());
   }
   void operator()(const entry::Spent& some) { spent[some.device] += some.work; }
+  void operator()(const entry::Archived& stamp) {
+    Nanos& first = archived.try_emplace(stamp.id, stamp.at).first->second;
+    first = std::min(first, stamp.at);
+  }
   void operator()(const entry::Note& note) const { recorder->outcome().notes.push_back(note.text); }
   void operator()(const auto& /*other*/) const {}
 
@@ -98,6 +103,8 @@ struct Rows {
     });
     for (auto& [row, record] : std::exchange(stamps, {})) {
       row.recovered = row.issued_ns && recovered.contains(record);
+      if (const auto at = archived.find(row.id); at != archived.end())
+        row.archived_ns = (kStart + at->second).ns;
       recorder->outcome().stamps.push_back(std::move(row));
     }
   }

@@ -14,6 +14,7 @@
 #include "host/provision/keys.h"
 #include "host/store/commit_log.h"
 #include "host/store/store.h"
+#include "lab/device/cable.h"
 #include "lab/run/logbook.h"
 #include "lab/world/cast.h"
 
@@ -82,13 +83,14 @@ fs::path MineFolder::old_disk(DeviceNumber device, std::uint32_t kill) const {
 void MineFolder::clear() const {
   const bool occupied = !fs::is_empty(path_ / kDevicesFolder) || fs::exists(path_ / kRosterFile) ||
                         fs::exists(path_ / kAuthorityFile) || fs::exists(path_ / kOldDisks) ||
-                        fs::exists(path_ / kClockFile);
+                        fs::exists(path_ / kClockFile) || fs::exists(path_ / kArchiveFolder);
   if (occupied && !fs::exists(path_ / kLogbookFile)) {
     throw BadInput(path_.string() +
                    " holds devices or a roster that the lab did not make: use another folder");
   }
   for (const auto& device : fs::directory_iterator(path_ / kDevicesFolder)) fs::remove_all(device);
-  for (const char* name : {kOldDisks, kRosterFile, kAuthorityFile}) fs::remove_all(path_ / name);
+  for (const char* name : {kOldDisks, kRosterFile, kAuthorityFile, kArchiveFolder})
+    fs::remove_all(path_ / name);
   // A run that is stopped writes no report, and must not seem to have written the last one.
   if (occupied) {
     for (const char* name : {"report.json", "report.html"}) fs::remove(path_ / name);

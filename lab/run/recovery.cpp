@@ -12,6 +12,8 @@
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "host/store/store.h"
+#include "inquiry/archive.h"
+#include "lab/device/cable.h"
 #include "lab/run/logbook.h"
 #include "lab/run/mine_folder.h"
 
@@ -23,11 +25,17 @@ constexpr std::size_t kProblemsKept = 5;
 /// Shared by the threads, so that a record is verified once however many disks hold it.
 class Finds {
  public:
+  void read_volume(const inquiry::Archive& archive, DeviceId device, Verifier& verifier) {
+    try {
+      read(archive.volume(device).view(), verifier);
+    } catch (const std::runtime_error& error) {
+      problem(fmt::format("the archive: {}", error.what()));
+    }
+  }
   void read_disk(const std::filesystem::path& device, Verifier& verifier) {
     try {
       const StoreView store(device);
-      const DiskView disk = [&](const KeyRange& range) { return store.read(range); };
-      walk_stamp_ids(disk, [&](const StampId& id) { check(disk, to_string(id), verifier); });
+      read([&](const KeyRange& range) { return store.read(range); }, verifier);
     } catch (const std::runtime_error& error) {
       problem(fmt::format("the disk of device {}: {}", device.filename().string(), error.what()));
     }
@@ -35,6 +43,9 @@ class Finds {
   Recovery take() { return std::move(result_); }
 
  private:
+  void read(const DiskView& disk, Verifier& verifier) {
+    walk_stamp_ids(disk, [&](const StampId& id) { check(disk, to_string(id), verifier); });
+  }
   void check(const DiskView& disk, const std::string& id, Verifier& verifier) {
     const std::optional<Bytes> record = find_record(disk, id);
     if (!record) return;
@@ -68,13 +79,22 @@ Recovery recover_records(const std::filesystem::path& folder) {
     if (std::filesystem::exists(device.path() / kStoreFile)) disks.push_back(device.path());
   }
   std::sort(disks.begin(), disks.end());
+  std::optional<inquiry::Archive> archive;
+  if (inquiry::Archive::exists(folder / kArchiveFolder)) archive.emplace(folder / kArchiveFolder);
+  const std::vector<DeviceId> volumes = archive ? archive->devices() : std::vector<DeviceId>();
   Finds finds;
   std::atomic<std::size_t> next = 0;
   // A verifier remembers the evidence that it has checked, so each thread keeps one for all its disks.
   const std::size_t threads = usable_cores();
   run_jobs(threads, threads, [&](std::size_t /*thread*/) {
     Verifier verifier(roster);
-    for (std::size_t i = next++; i < disks.size(); i = next++) finds.read_disk(disks[i], verifier);
+    for (std::size_t i = next++; i < disks.size() + volumes.size(); i = next++) {
+      if (i < disks.size()) {
+        finds.read_disk(disks[i], verifier);
+      } else if (archive) {
+        finds.read_volume(*archive, volumes[i - disks.size()], verifier);
+      }
+    }
   });
   return finds.take();
 }

@@ -13,8 +13,8 @@ struct Recovery {
   std::vector<std::string> problems;   ///< The first few disks and records that failed, for people.
 };
 
-/// Reads every device's disk in a mine's folder, on all cores. Throws BadInput if there is no roster, or a
-/// device is still running.
+/// Reads every device's disk in a mine's folder, and its gateways' archive, on all cores. Throws BadInput if
+/// there is no roster, or a device is still running.
 Recovery recover_records(const std::filesystem::path& folder);
 
 }  // namespace meshtime::lab::processes

@@ -134,6 +134,24 @@ class LabTest(unittest.TestCase):
         self.assertIn("7", {row["device"] for row in copied})
         self.assertEqual({row["recovered"] for row in copied}, {"1"})
 
+    def test_batteries_gateways_and_a_new_era(self) -> None:
+        out = self.folder / "out"
+        more = """
+gateways.where = ["portal", "main@240"]
+power = {}
+event = [{at_s = 60, do = "new_era", devices = [3]}, {at_s = 100, do = "gateway_down", for_s = 20}]
+"""
+        self.expect(0, "run", self.scenario(260, more), "--out", out, "--speed", 10)
+        report = Report(out)
+        self.assertEqual({int(row["device"]) for row in report.rows("power")}, set(range(13)) - {0, 8})
+        self.assertGreater(report.figures["current_p50_ma"], 0.1)
+        for device in range(13):
+            self.assertEqual(len({row["boot"] for row in report.rows("answers", device) if row["boot"]}), 2)
+        mended = int(report.figures["start_ns"]) + 120 * SECOND
+        held_up = [row for row in report.rows("stamps", None, 101, 120) if row["issued_ns"]]
+        self.assertGreater(len(held_up), 20)
+        self.assertTrue(all(int(row["archived_ns"] or 0) >= mended for row in held_up))
+
     def test_up_serves_clients_goes_on_later_and_leaves_no_process(self) -> None:
         mine = self.folder / "mine"
         words = ("up", self.scenario(60), "--dir", mine, "--speed", 20)
