@@ -94,7 +94,7 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
 int export_span(const Archive& archive, const Selection& selection, const Arguments& arguments,
                 const Destination& out) {
   const Excerpted made = write_excerpt(archive, selection, out.path(), jobs_of(arguments));
-  const int code = warn_of_missing(made.missing, *archive.roster());
+  const int code = warn_of_missing(made.missing, *archive.roster(), arguments.json());
   if (made.records == 0) throw NotProven("the archive holds no record in that span");
   const std::string root = to_hex(root_of(made.cut.manifest));
   if (arguments.json()) {

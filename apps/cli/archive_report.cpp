@@ -35,12 +35,26 @@ std::string describe_when(const Finding& finding) {
 }
 
 std::string in_plain_words(const Finding& finding, const Roster& roster) {
-  const std::string who =
-      finding.log == kWholeArchive ? "the archive" : describe_device(roster, finding.log.device);
-  const std::string where = finding.log.boot == 0 ? "" : fmt::format(" [{}]", finding.subject());
-  return fmt::format("{} {}: {}{}{}",
-                     is_blind_spot(finding.kind) ? "Not known, of" : "Missing or damaged, of", who,
-                     finding.detail, describe_when(finding), where);
+  const bool absent = finding.kind == FindingKind::gap || finding.kind == FindingKind::lost_tail;
+  const char* lost = finding.log.stream == Stream::journal ? "part of its diary of its neighbours is missing"
+                                                           : "some of its records are missing";
+  const std::string what = absent ? lost
+                           : is_blind_spot(finding.kind)
+                               ? "its own disk is missing, so it may have recorded more"
+                               : finding.detail;
+  return fmt::format(
+      "{}: {}{}.{}",
+      finding.log == kWholeArchive ? "The archive" : describe_device(roster, finding.log.device), what,
+      describe_when(finding), finding.log.boot == 0 ? "" : " Entries " + finding.subject());
+}
+
+/// With no more digits than it needs.
+std::string brief_time(MeshTime time) {
+  std::string text = zone().format(time.ns);
+  const std::size_t point = text.find('.');
+  const std::size_t last = text.find_last_not_of('0', point + 9);
+  const std::size_t from = last == point ? point : last + 1;
+  return text.erase(from, point + 10 - from);
 }
 
 }  // namespace
@@ -73,18 +87,18 @@ Json to_json(const std::vector<Finding>& findings, const Roster& roster) {
   return list;
 }
 
-int warn_of_missing(const std::vector<Finding>& missing, const Roster& roster) {
+int warn_of_missing(const std::vector<Finding>& missing, const Roster& roster, bool json) {
   std::set<DeviceId> unseen;
   int code = kYes;
   for (const Finding& finding : missing) {
     if (is_blind_spot(finding.kind)) {
       unseen.insert(finding.log.device);
     } else {
-      warn(finding_line(finding, roster));
+      if (!json) warn(finding_line(finding, roster));
       code = kNo;
     }
   }
-  if (!unseen.empty()) {
+  if (!unseen.empty() && !json) {
     warn(fmt::format(
         "{} devices may have made stamps that are not here, as their disks are not: `meshtime audit` "
         "names them",
@@ -106,8 +120,8 @@ std::string describe_event(const Event& event, const Roster& roster) {
 Facts selection_facts(const Selection& selection, const Roster& roster) {
   const Interval<MeshTime> during = selection.during.value_or(kAllTime);
   const std::string span =
-      fmt::format("from {} to {}", during.earliest.ns > 0 ? zone().format(during.earliest.ns) : "the start",
-                  during.latest.ns < kMaxTime ? zone().format(during.latest.ns) : "the end");
+      fmt::format("from {} to {}", during.earliest.ns > 0 ? brief_time(during.earliest) : "the start",
+                  during.latest.ns < kMaxTime ? brief_time(during.latest) : "the end");
   std::vector<std::string> devices;
   devices.reserve(selection.devices.size());
   for (const DeviceId device : selection.devices) devices.push_back(describe_device(roster, device));
@@ -144,6 +158,11 @@ std::vector<std::string> reservations(const Archive& archive, const EventQuery& 
   if (events.timeless > 0) {
     lines.push_back(fmt::format(
         "{} stamps were made by devices that had no time, so a span may leave them out.", events.timeless));
+  }
+  for (const DeviceId device : query.selection.during ? events.doubted : std::set<DeviceId>()) {
+    lines.push_back(
+        fmt::format("Some times of {} are in doubt, so a span may leave out stamps of it that belong.",
+                    describe_device(*archive.roster(), device)));
   }
   if (!events.flags_checked)
     lines.emplace_back("The stamps were not checked for flags, as the archive holds no device's journal.");

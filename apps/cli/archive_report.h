@@ -11,8 +11,9 @@ using Facts = std::vector<std::pair<std::string, std::string>>;
 
 std::string finding_line(const inquiry::Finding& finding, const Roster& roster);
 Json to_json(const inquiry::Finding& finding, const Roster& roster);
-/// Warns of each loss, and sums up the blind spots. Returns the exit code: no, if there is a loss.
-int warn_of_missing(const std::vector<inquiry::Finding>& missing, const Roster& roster);
+/// Warns of each loss, and sums up the blind spots. JSON has them in its `missing` instead. Returns the exit
+/// code: no, if there is a loss.
+int warn_of_missing(const std::vector<inquiry::Finding>& missing, const Roster& roster, bool json);
 Json to_json(const std::vector<inquiry::Finding>& findings, const Roster& roster);
 
 /// Its id, label, device and time.

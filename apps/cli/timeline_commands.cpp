@@ -32,6 +32,11 @@ void print_summary(const std::vector<TimelineRow>& rows, const Events& events, c
             .set("flags_checked", events.flags_checked));
 }
 
+void warn_of_reservations(const Archive& archive, const EventQuery& query, const Events& events, const Arguments& arguments) {
+  if (arguments.json()) return;
+  for (const std::string& line : reservations(archive, query, events)) warn(line);
+}
+
 int run_timeline(const Arguments& arguments) {
   std::optional<Destination> csv;
   std::optional<Destination> page;
@@ -57,8 +62,8 @@ int run_timeline(const Arguments& arguments) {
   } else {
     fmt::print("{}", timeline_csv(rows, roster, zone()));
   }
-  for (const std::string& line : reservations(archive, query, events)) warn(line);
-  return warn_of_missing(events.missing, roster);
+  warn_of_reservations(archive, query, events, arguments);
+  return warn_of_missing(events.missing, roster, arguments.json());
 }
 
 int run_find(const Arguments& arguments) {
@@ -85,15 +90,13 @@ int run_find(const Arguments& arguments) {
     if (!event.caution.empty()) print_row(event.timing.in_doubt ? "IN DOUBT" : "Caution", event.caution);
   }
   if (arguments.json()) {
-    print(Json::object().set("stamps", stamps).set("flags_checked", events.flags_checked));
+    print(Json::object().set("stamps", stamps).set("missing", to_json(events.missing, roster)).set("flags_checked", events.flags_checked));
   } else if (rows.empty()) {
     print_line("The archive holds no sound stamp of that file");
   }
-  if (!arguments.json()) {
-    for (const std::string& line : reservations(archive, query, events)) warn(line);
-  }
+  warn_of_reservations(archive, query, events, arguments);
   if (!rows.empty()) return kYes;
-  warn_of_missing(events.missing, roster);
+  warn_of_missing(events.missing, roster, arguments.json());
   return kNo;
 }
 

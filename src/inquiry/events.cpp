@@ -25,6 +25,11 @@ class DeviceEvents {
     std::copy_if(dossier_.findings().begin(), dossier_.findings().end(), std::back_inserter(found_.missing),
                  [&](const Finding& finding) { return query_.selection.may_miss(finding); });
     if (!query_.selection.has(device_)) return std::move(found_);
+    const Cut* cut = archive_.cut();
+    const bool listed = cut != nullptr && cut->manifest.shares.contains(device_);
+    for (const Finding& finding : listed ? cut->manifest.shares.at(device_).findings : dossier_.findings()) {
+      if (casts_doubt(finding.kind)) found_.doubted.insert(device_);
+    }
     std::vector<std::string> problems;
     const NoteBook notes(query_.use_notes ? archive_.notes(device_) : std::vector<Bytes>(), archive_.roster(),
                          problems);
@@ -98,6 +103,7 @@ Events select_events(const Archive& archive, const EventQuery& query) {
     std::move(share.verified.begin(), share.verified.end(), std::back_inserter(events.verified));
     std::move(share.missing.begin(), share.missing.end(), std::back_inserter(events.missing));
     events.timeless += share.timeless;
+    events.doubted.merge(share.doubted);
   }
   if (const Cut* cut = archive.cut(); cut != nullptr && cut->selection.during)
     events.timeless = std::max(events.timeless, cut->manifest.timeless(query.selection));

@@ -30,6 +30,7 @@ struct Events {
   /// The losses and blind spots that may hide a selected stamp, and each stamp that did not verify. In order.
   std::vector<Finding> missing;
   std::uint64_t timeless = 0;  ///< Stamps left out for having no time to select them by.
+  std::set<DeviceId> doubted;  ///< Selected devices with stamps in doubt, inside the span or outside it.
   bool flags_checked = false;
 };
 

@@ -109,7 +109,7 @@ bool FlagBook::dismisses(const Corroboration& heard, const Entry& entry) const {
 }
 
 std::string FlagBook::case_against(DeviceId accused, Interval<MeshTime> when) const {
-  std::vector<FlagSpell> spells = against(accused, {when.earliest, when.latest + kFlagDelay});
+  std::vector<FlagSpell> spells = against(accused, {when.earliest - kFlagDelay, when.latest + kFlagDelay});
   if (!convicting(spells)) {
     std::erase_if(spells, [&](const FlagSpell& spell) {
       return convicted(spell.accuser, {spell.during.earliest, spell.during.earliest});

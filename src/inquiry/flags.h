@@ -6,7 +6,7 @@
 
 namespace meshtime::inquiry {
 
-/// A fault is flagged within this long, so it may have begun this long before its flag.
+/// A fault may have begun this long before its flag, and a device counts as faulty this long after one.
 inline constexpr Nanos kFlagDelay = 60 * kSecond;
 /// Where an accuser or a stamp that has never had a time is placed.
 inline constexpr Interval<MeshTime> kTimeless{};

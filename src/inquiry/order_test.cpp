@@ -43,6 +43,23 @@ TEST(Compare, GroupIntervalsCountOnlyWithinOneGroup) {
   EXPECT_EQ(compare(stamp(1, 0, kSecond, 7), stamp(2, kMillisecond, kSecond, 8)).order, Order::cannot_tell);
 }
 
+TEST(Compare, ErasAreComparedOnlyByTrueTime) {
+  Timing first = stamp(1, 0, 100, 7);
+  Timing second = stamp(2, kSecond, 100, 7);
+  second.answer.era = 1;
+  EXPECT_FALSE(compare(first, second).gap);
+  first.answer.true_interval = {{kNoon + 5}, {kNoon + 9}};
+  second.answer.true_interval = {{kNoon}, {kNoon + 4}};
+  EXPECT_EQ(compare(first, second).order, Order::after);
+}
+
+TEST(Compare, AStampInDoubtProvesNothing) {
+  Timing doubted = stamp(2, kSecond, 100);
+  doubted.in_doubt = true;
+  EXPECT_FALSE(compare(stamp(1, 0, 100), doubted).gap);
+  EXPECT_FALSE(compare(doubted, stamp(1, 0, 100)).gap);
+}
+
 TEST(Compare, ACounterOrdersOnlyItsOwnStart) {
   Timing first{1, {.counter = {0}, .boot = 5}};
   Timing second{1, {.counter = {kMicrosecond}, .boot = 5}};

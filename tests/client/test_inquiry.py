@@ -54,7 +54,7 @@ class Live(MineTest):
 
     def test_from_running_devices_to_a_timeline(self) -> None:
         archive, event, record = self.folder / "archive", self.write("event"), self.folder / "record"
-        first = ask("--device", self.device, "stamp", event, "--out", record)["id"]
+        first = ask("--device", self.device, "stamp", event, "--out", record, "--label", "gas alarm")["id"]
         events = [self.write(f"event{number}") for number in range(300)]
         for each in events:
             last = ask("--device", self.device, "stamp", each, "--out", self.folder / "last")["id"]
@@ -80,6 +80,12 @@ class Live(MineTest):
         self.assertEqual(ask("compare", first, last, "--archive", archive)["order"], "before")
         rows = list(csv.DictReader(text("timeline", archive).splitlines()))
         self.assertEqual([rows[0]["id"], rows[-1]["id"]], [first, last])
+        self.assertEqual([row["id"] for row in csv.DictReader(text("timeline", archive, "--label", "gas").splitlines())
+                          if row["label"] == "gas alarm"], [first])
+        self.assertEqual([(each["id"], each["label"]) for each in ask("find", archive, event)["stamps"]],
+                         [(first, "gas alarm")])
+        self.assertEqual(ask("find", archive, self.write("never stamped"), code=1)["stamps"], [])
+        self.assertEqual(ask("audit", archive)["missing_disks"], [])
 
     def is_freed(self, stamp: str) -> bool:
         return run(BUILD / "bin/meshtime", "--device", self.device, "get", stamp, "--out",

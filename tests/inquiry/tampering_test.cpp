@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "device/roster/builder.h"
+#include "inquiry/events.h"
 #include "tests/inquiry/accident.h"
 
 namespace meshtime::inquiry {
@@ -70,6 +71,15 @@ class Tampering : public testing::Test {
     }
     sound_entries = counts.entries;
     return lines;
+  }
+  /// The places of the events that a timeline would show as in doubt.
+  [[nodiscard]] std::set<Seq> in_doubt() const {
+    std::set<Seq> places;
+    for (const Event& event : select_events(*archive, {}).verified) {
+      EXPECT_TRUE(!event.timing.in_doubt || !event.caution.empty());
+      if (event.timing.in_doubt) places.insert(event.id.seq);
+    }
+    return places;
   }
   static std::string line(std::string_view kind, Seq first, Seq last) {
     return fmt::format("{} {} {}", kind, first, last);
@@ -200,6 +210,35 @@ TEST_F(Tampering, AHoldersLaterReceiptDoesNotReplaceItsFirst) {
   }
   collect();
   EXPECT_THAT(found(true), IsEmpty());
+}
+
+TEST_F(Tampering, TwoStartsAtOnceAreAFault) {
+  collect();
+  receipts.clear();
+  checkpoints.clear();
+  entries.resize(30);
+  for (Entry& entry : entries) ++entry.log.boot;
+  sign(entries[0]);
+  rewrite_from(1);
+  collect();
+  EXPECT_THAT(found(), Contains("overlap 0 29"));
+  EXPECT_THAT(in_doubt(), Contains(40));
+}
+
+TEST_F(Tampering, TheTimelineDoubtsJustWhatTheAuditNames) {
+  for (Receipt& receipt : receipts) {
+    if (receipt.seq != 30 || !receipt.interval) continue;
+    receipt.interval = {receipt.interval->earliest - kSecond, receipt.interval->latest - kSecond};
+    receipt.signature = ed25519().sign(accident.key(receipt.holder), signed_bytes(receipt));
+  }
+  collect();
+  entries[20].stamps[0].digest[0] ^= 1U;
+  sign(entries[20]);
+  Verifier verifier(accident.roster);
+  const VerifiedRecord other = verifier.verify(encode_record(entries[20], 0));
+  EXPECT_TRUE(Judge(*archive, 1).on(other).in_doubt) << "the archive holds another entry under its id";
+  collect();
+  EXPECT_THAT(in_doubt(), ElementsAre(20, 30));
 }
 
 TEST_F(Tampering, RecordsOutliveTheirKeyUpToItsRevocation) {

@@ -6,7 +6,7 @@
 
 /** A cluster's axis is at most this many times as long as its narrowest range. */
 const LONGEST_AXIS = 40;
-const MOST_ROWS_ON_AN_AXIS = 25;
+const MOST_ROWS_ON_AN_AXIS = 12;
 
 /**
  * @param {Cluster[]} clusters
@@ -37,10 +37,11 @@ function clustersOf(rows) {
     const [earliest, width] = row.tight ?? ['0', 0];
     return {rows: [row], from: BigInt(earliest), to: BigInt(earliest) + BigInt(width), narrowest: width};
   });
-  const close =
-      joinClusters(each, (last, next, length) => length <= LONGEST_AXIS * Math.min(last.narrowest, next.narrowest));
+  const close = joinClusters(
+      each, (last, next, length) => length <= LONGEST_AXIS * Math.min(last.narrowest, next.narrowest));
   // Events that stand alone share a long axis.
-  const alone = new Set(close.filter((cluster) => cluster.rows.length === 1).map((cluster) => cluster.rows[0]));
+  const alone =
+      new Set(close.filter((cluster) => cluster.rows.length === 1).map((cluster) => cluster.rows[0]));
   return joinClusters(close, (last, next) => alone.has(last.rows[0]) && alone.has(next.rows[0]));
 }
 

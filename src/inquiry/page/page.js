@@ -5,7 +5,10 @@ const ROWS_ON_SCREEN = 200;
 const ROWS_IN_PRINT = 2000;
 const MOST_MISSING = 12;
 
-const view = {rows: allRows, start: 0};
+const view = {
+  rows: allRows,
+  start: 0
+};
 
 /** @param {string} id */
 function field(id) {
@@ -25,7 +28,9 @@ function draw(start, most) {
   const rows = view.rows.slice(start, start + most);
   drawRows(rows);
   const all = `${count(view.rows.length)} events${filterWords()}`;
-  return rows.length === view.rows.length ? `all ${all}` : `${count(start + 1)} to ${count(start + rows.length)} of the ${all}`;
+  return rows.length === view.rows.length ?
+      `all ${all}` :
+      `${count(start + 1)} to ${count(start + rows.length)} of the ${all}`;
 }
 
 /** @param {number} start */
@@ -38,15 +43,20 @@ function show(start) {
 
 function filter() {
   const [device, label] = [field('device').value, field('label').value.toLowerCase()];
-  view.rows = allRows.filter((row) => (!device || row.device === device) && row.label.toLowerCase().includes(label));
-  byId('first').textContent = `Events${filterWords()}: ${count(view.rows.length)}. ${firstWords(view.rows)}`;
+  view.rows =
+      allRows.filter((row) => (!device || row.device === device) && row.label.toLowerCase().includes(label));
+  const unseen =
+      data.missing.length ? ' Anything that is listed above as missing may also have been earlier.' : '';
+  byId('first').textContent =
+      `Events${filterWords()}: ${count(view.rows.length)}. ${firstWords(view.rows)}${unseen}`;
   show(0);
 }
 
 function jump() {
   const typed = /^(\d{4}-\d\d-\d\d)?[T ]?(\d\d?:\d\d(?::\d\d(?:\.\d+)?)?)?$/.exec(field('time').value.trim());
   if (!typed || !typed[0]) {
-    byId('shown').textContent = 'Type a time as this page shows them, such as 08:04:23.5 or 2027-01-15 08:04.';
+    byId('shown').textContent =
+        'Type a time as this page shows them, such as 08:04:23.5 or 2027-01-15 08:04.';
     return;
   }
   const date = typed[1] ?? (view.rows[view.start]?.time || view.rows[0]?.time || '').slice(0, 10);
@@ -63,7 +73,8 @@ function jump() {
 }
 
 function drawHeading() {
-  for (const [name, value] of data.facts) byId('facts').append(element('dt', '', name), element('dd', '', value));
+  for (const [name, value] of data.facts)
+    byId('facts').append(element('dt', '', name), element('dd', '', value));
   const doubted = allRows.filter((row) => row.doubt).length;
   const timeless = allRows.filter((row) => !row.time).length;
   const items = [
@@ -74,9 +85,11 @@ function drawHeading() {
   if (rest.length) {
     const list = element('ul', '');
     for (const item of rest) list.append(item);
-    items.push(element('li', '', element('details', '', element('summary', '', `${count(rest.length)} more`), list)));
+    items.push(element(
+        'li', '', element('details', '', element('summary', '', `${count(rest.length)} more`), list)));
   }
-  byId('missing').append(...(items.length ? items : [element('li', '', 'Nothing that the archive knows of.')]));
+  byId('missing').append(
+      ...(items.length ? items : [element('li', '', 'Nothing that the archive knows of.')]));
   const devices = Object.keys(data.devices).map((device) => new Option(deviceName(device), device));
   byId('device').append(...devices.sort((a, b) => a.text.localeCompare(b.text, 'en', {numeric: true})));
 }

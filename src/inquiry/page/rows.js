@@ -33,10 +33,27 @@ function element(tag, className, ...children) {
  * @param {number} index
  */
 function toRow(fields, index) {
-  const [id, label, time, halfWidth, utc, tight, outer, group, era, afterAll, after, gap, noted, doubt, caution] = fields;
+  const [id, label, time, halfWidth, utc, tight, outer, group, era, afterAll, after, gap, noted, doubt, caution] =
+      fields;
   const device = id.slice(0, id.indexOf('-'));
   const order = {afterAll, after, gap};
-  return {number: index + 1, id, device, label, time, halfWidth, utc, tight, outer, group, era, order, noted, doubt, caution};
+  return {
+    number: index + 1,
+    id,
+    device,
+    label,
+    time,
+    halfWidth,
+    utc,
+    tight,
+    outer,
+    group,
+    era,
+    order,
+    noted,
+    doubt,
+    caution
+  };
 }
 
 /**
@@ -83,7 +100,7 @@ function orderWords(row) {
   if (!after) return row.time ? 'Could have been the first.' : 'None against other devices: it has no time.';
   if (!afterAll) return `After row ${count(after)}. It may have come before other rows above.`;
   const all = afterAll === 1 ? 'row 1' : `all of rows 1 to ${count(afterAll)}`;
-  const but = firstInDoubt < afterAll ? ' (but those in doubt)' : '';
+  const but = firstInDoubt < afterAll ? ' not in doubt' : '';
   return `After ${all}${but}${after > afterAll ? `, and after row ${count(after)}` : ''}.`;
 }
 
@@ -98,12 +115,15 @@ function firstWords(rows) {
   const name = (/** @type {Row} */ row) =>
       `row ${count(row.number)} (${[row.label, deviceName(row.device)].filter(Boolean).join(', ')})`;
   const unplaced = rows.length - sound.length;
-  if (!sound.length) return rows.length ? 'None of them has a time that can be relied on.' : 'There are none.';
+  if (!sound.length)
+    return rows.length ? 'None of them has a time that can be relied on.' : 'There are none.';
   const among = unplaced ? `Of the ${count(sound.length)} with a time that can be relied on, ` : '';
   const named = firsts.slice(0, 12).map(name).join(', ') + (firsts.length > 12 ? ', and others' : '');
   const answer = firsts.length === 1 ?
       `the first was ${named}.` :
       `the first cannot be told. It was one of these ${count(firsts.length)}: ${named}.`;
-  const rest = unplaced ? ` The other ${count(unplaced)} are in doubt or have no time, so any may have been earlier.` : '';
+  const rest = unplaced ?
+      ` The other ${count(unplaced)} are in doubt or have no time, so any may have been earlier.` :
+      '';
   return (among || 'Of these, ') + answer + rest;
 }

@@ -13,8 +13,10 @@ function timeCell(row) {
   const scale = row.doubt ? 'as claimed' : row.utc ? data.zone : 'mine clock, not UTC';
   const date = `${row.time.slice(0, 10)}, ${scale}${row.era ? `, era ${row.era}` : ''}`;
   // The digits that are left off are added to the range.
-  const within = ` ± ${duration(row.halfWidth + Number(row.time.slice(26, 29)), Math.ceil)}`.replace(/(?!^) /g, '\u00a0');
-  return element('td', 'time', element('b', '', row.time.slice(11, 26)), within,
+  const within = ` ± ${duration(row.halfWidth + Number(row.time.slice(26, 29)), Math.ceil)}`.replace(
+      /(?!^) /g, '\u00a0');
+  return element(
+      'td', 'time', element('b', '', row.time.slice(11, 26)), within,
       element('small', '', date + (row.noted ? ', narrowed later' : '')));
 }
 
@@ -23,8 +25,11 @@ function timeCell(row) {
  * @param {Axis|null} axis
  */
 function drawRow(row, axis) {
-  const group = row.group && groupNumbers.size > 1 ? [element('small', '', `group ${groupNumbers.get(row.group)}`)] : [];
-  const line = element('tr', row.doubt ? 'row doubt' : 'row', element('td', '', count(row.number)), timeCell(row),
+  const group = row.group && groupNumbers.size > 1 ?
+      [element('small', '', `group ${groupNumbers.get(row.group)}`)] :
+      [];
+  const line = element(
+      'tr', row.doubt ? 'row doubt' : 'row', element('td', '', count(row.number)), timeCell(row),
       element('td', 'event', row.label || 'No label', element('small', '', row.id)),
       element('td', '', deviceName(row.device), element('small', '', data.devices[row.device][1]), ...group),
       element('td', 'order', orderWords(row), element('small', '', gapWords(row))),
@@ -38,14 +43,16 @@ function drawRow(row, axis) {
 
 /** @param {Row[]} rows */
 function drawRows(rows) {
-  const lines = [];
+  const table = byId('rows');
+  for (const body of table.querySelectorAll('tbody')) body.remove();
   for (const cluster of clustersOf(rows)) {
     const first = cluster.rows[0];
     const axis = first.tight ? new Axis(cluster) : null;
-    const title = element('th', '', axis ? `New scale: 0 is the middle of row ${count(first.number)}` : 'No time is known');
+    const title = element(
+        'th', '', axis ? `New scale: 0 is the middle of row ${count(first.number)}` : 'No time is known');
     title.setAttribute('colspan', '5');
-    lines.push(element('tr', 'axis', title, element('th', '', axis?.plot(true) ?? '')));
-    for (const row of cluster.rows) lines.push(...drawRow(row, axis));
+    const body = table.appendChild(element('tbody', ''));
+    body.append(element('tr', 'axis', title, element('th', '', axis?.plot(true) ?? '')));
+    for (const row of cluster.rows) body.append(...drawRow(row, axis));
   }
-  byId('rows').replaceChildren(...lines);
 }

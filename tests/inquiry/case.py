@@ -1,0 +1,68 @@
+"""A small simulated accident, its disks and its archive, for tests of the auditor's commands."""
+
+import contextlib
+import csv
+import shutil
+import sqlite3
+import subprocess
+from pathlib import Path
+
+from mine import BUILD, FolderTest, run, text
+
+HERE = Path(__file__).resolve().parent
+BLAST = ("--from", "2027-01-15T08:02:20Z", "--to", "08:02:26Z")
+
+
+def rows_of(table: Path) -> list[dict[str, str]]:
+    with table.open(newline="") as file:
+        return list(csv.DictReader(file))
+
+
+def change_store(store: Path, statement: str, *values: object) -> None:
+    with contextlib.closing(sqlite3.connect(store)) as database, database:
+        assert database.execute(statement, values).rowcount > 0, f"{statement} changed nothing"
+
+
+def place_key(stamp: str) -> bytes:
+    """The key of the entry that holds a stamp."""
+    device, boot, seq, _ = stamp.split("-")
+    return b"E" + int(device).to_bytes(4, "big") + bytes.fromhex(boot) + b"\0" + int(seq).to_bytes(5, "big") + b"\0"
+
+
+def check_bundle(folder: Path, *words: str) -> tuple[int, str]:
+    """With nothing but the folder and Debian's Python."""
+    done = subprocess.run(["/usr/bin/python3", "-B", "-m", "verifier.bundle", ".", *words], cwd=folder, env={},
+                          capture_output=True, text=True, check=False)
+    return done.returncode, (done.stdout + done.stderr).splitlines()[-1]
+
+
+class Case(FolderTest):
+    archive: Path
+    disks: Path
+    roster: Path
+    truth: dict[str, dict[str, str]]
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        mine = cls.folder / "mine"
+        done = run(BUILD / "bin/meshtime-lab", "sim", HERE / "drive.toml", "--keep-disks", "--threads", 2,
+                   "--out", mine)
+        assert done.returncode == 0, done.stdout + done.stderr
+        cls.archive, cls.disks, cls.roster = cls.folder / "archive", mine / "devices", mine / "roster"
+        cls.truth = {row["id"]: row for row in rows_of(mine / "stamps.csv") if row["issued_ns"]}
+        text("collect", cls.archive, cls.disks, "--roster", cls.roster)
+
+    def place(self, name: str) -> Path:
+        """A path that is this test's own."""
+        return self.folder / f"{self._testMethodName}-{name}"
+
+    def copy(self, folder: Path, name: str = "copy") -> Path:
+        return Path(shutil.copytree(folder, self.place(name)))
+
+    def blast_stamp(self, faulty: bool) -> str:
+        return next(name for name, row in self.truth.items() if (row["burst"], row["faulty"]) == ("1", str(int(faulty))))
+
+    def timeline(self, *words: object, code: int = 0) -> list[dict[str, str]]:
+        text("timeline", *words, "--csv", self.place("csv"), code=code)
+        return rows_of(self.place("csv"))

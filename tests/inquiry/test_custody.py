@@ -1,0 +1,118 @@
+"""Sources, seals, countersignatures, excerpts that prove themselves whole, and the outsider's bundle."""
+
+import csv
+import hashlib
+import shutil
+from pathlib import Path
+
+from case import BLAST, Case, change_store, check_bundle, place_key, rows_of
+from mine import ask, run, text
+
+TSA = """
+[tsa]
+default_tsa = own
+[own]
+serial = {0}/serial
+signer_cert = {0}/cert.pem
+signer_key = {0}/key.pem
+signer_digest = sha256
+default_policy = 1.2.3.4
+digests = sha256
+"""
+
+
+def openssl(*words: object) -> str:
+    done = run("openssl", *words)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def make_authority(folder: Path) -> Path:
+    """A time-stamping authority of the test's own. Returns its certificate."""
+    folder.mkdir()
+    (folder / "config").write_text(TSA.format(folder))
+    openssl("req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=test",
+            "-addext", "extendedKeyUsage=critical,timeStamping", "-keyout", folder / "key.pem", "-out",
+            folder / "cert.pem")
+    return folder / "cert.pem"
+
+
+class Custody(Case):
+    def test_every_source_is_listed_with_its_digest(self) -> None:
+        listed = {name: digest for _, _, digest, name, _ in
+                  (line.split("\t") for line in (self.archive / "sources").read_text().splitlines())}
+        self.assertEqual(listed, {str(file.resolve()): hashlib.sha256(file.read_bytes()).hexdigest()
+                                  for file in self.disks.glob("*/store.db*")})
+
+    def test_a_countersigned_root_reaches_the_bundle(self) -> None:
+        archive, reply, bundle = self.copy(self.archive), self.place("reply"), self.place("bundle")
+        certificate, other = make_authority(self.place("tsa")), make_authority(self.place("other"))
+        seal = ask("seal", archive)
+        self.assertEqual(ask("seal", archive), seal)
+        self.assertEqual(hashlib.sha256(Path(seal["manifest"]).read_bytes()).hexdigest(), seal["root"])
+        openssl("ts", "-reply", "-config", certificate.with_name("config"), "-queryfile", seal["request"], "-out", reply)
+        self.assertIn("does not verify", text("seal", archive, "--reply", reply, "--ca", other, code=1))
+        self.assertIn("no seal", text("seal", self.archive, "--reply", reply, "--ca", certificate, code=1))
+        self.assertIn("not an RFC 3161", text("seal", archive, "--reply", other, "--ca", certificate, code=1))
+        dated = ask("seal", archive, "--reply", reply, "--ca", certificate)["countersigned"]
+        text("reconcile", archive)
+        self.assertEqual(ask("bundle", archive, *BLAST, "--out", bundle)["root"], seal["root"])
+        self.assertIn(dated, text("audit", bundle / "excerpt", "--root", seal["root"]))
+        self.assertIn("OK", openssl("ts", "-verify", "-data", bundle / "manifest", "-in", bundle / "manifest.tsr",
+                                    "-CAfile", certificate))
+        self.assertEqual(check_bundle(bundle, "--root", seal["root"]), (0, "VERIFIED"))
+        self.assertEqual(check_bundle(bundle, "--root", "00" * 32)[0], 1)
+        text("audit", archive, "--root", "00" * 32, code=1)
+
+    def test_a_seal_allows_growth_and_shows_removal(self) -> None:
+        archive, disks = self.place("archive"), sorted(self.disks.iterdir())
+        text("collect", archive, *disks[:5], "--roster", self.roster)
+        root = ask("seal", archive)["root"]
+        sealed = next((archive / "logs").iterdir())
+        text("collect", archive, self.disks)
+        text("audit", archive, "--root", root)
+        shutil.rmtree(sealed)
+        self.assertIn(f"left out: device {sealed.name}", text("audit", archive, code=1))
+
+    def test_an_excerpt_proves_that_nothing_was_left_out(self) -> None:
+        bundle, stamp = self.place("bundle"), self.blast_stamp(faulty=False)
+        text("bundle", self.archive, *BLAST, "--out", bundle)
+        self.assertIn("from 2027-01-15T08:02:20Z to 2027-01-15T08:02:26Z", text("audit", bundle / "excerpt"))
+        key = place_key(stamp)
+        removals = {"a whole log": ("substr(key, 1, 14) = ?", key[:14]),
+                    "its receipts": ("substr(key, 1, 20) = ?", key[:-1] + b"\2"),
+                    "the accusations": ("substr(key, 1, 1) = x'45' AND substr(key, 14, 1) = ?", b"\1"),
+                    "a device with its proof": ("substr(key, 2, 4) = ?", key[1:5])}
+        for name, (where, value) in removals.items():
+            with self.subTest(name):
+                spoilt = self.copy(bundle, name)
+                change_store(spoilt / "excerpt", f"DELETE FROM item WHERE {where}", value)
+                self.assertIn("FAULT   left out", text("audit", spoilt / "excerpt", code=1))
+                self.assertIn("left out", text("timeline", spoilt / "excerpt", "--csv", self.place("csv"), code=1))
+                self.assertRegex(check_bundle(spoilt)[1], "NOT VERIFIED: .*(left out|proof)")
+
+    def test_the_bundles_verifier_refuses_a_false_timeline(self) -> None:
+        bundle = self.place("bundle")
+        text("bundle", self.archive, *BLAST, "--out", bundle, "--zone", "+10:00")
+        self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
+        rows = rows_of(bundle / "timeline.csv")
+        doubted = next(index for index, row in enumerate(rows) if row["in_doubt"] == "1")
+        close = next(index for index, row in enumerate(rows) if row["against_previous"] == "cannot tell" and
+                     row["gap_least_ns"])
+        lies = [(doubted, {"in_doubt": "0", "caution": ""}), (close, {"surely_after_row": str(close)}),
+                (close, {"after_all_to_row": str(close)}), (close, {"gap_least_ns": "1", "against_previous": "after"}),
+                (0, {"could_be_first": "0"}), (0, {"label": "gas alarm"}), (0, {"name": "another"}),
+                (0, {"time": rows[0]["time"] + "+10:00"}), (0, {"time": rows[-1]["time"]})]
+        for false in [rows[:-1], *([*rows[:index], {**rows[index], **lie}, *rows[index + 1:]] for index, lie in lies)]:
+            with (bundle / "timeline.csv").open("w", newline="") as file:
+                writer = csv.DictWriter(file, list(rows[0]))
+                writer.writeheader()
+                writer.writerows(false)
+            self.assertRegex(check_bundle(bundle)[1], r"NOT VERIFIED: (row \d+ of )?timeline.csv")
+
+    def test_the_bundles_verifier_refuses_a_false_page(self) -> None:
+        bundle = self.place("bundle")
+        text("bundle", self.archive, *BLAST, "--out", bundle)
+        page, time = bundle / "timeline.html", rows_of(bundle / "timeline.csv")[0]["time"]
+        page.write_text(page.read_text().replace(time, time.replace("T08", "T07")))
+        self.assertEqual(check_bundle(bundle), (1, "NOT VERIFIED: row 1 of timeline.html is not that of timeline.csv"))

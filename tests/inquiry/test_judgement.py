@@ -1,0 +1,59 @@
+"""What the commands say of stamps, against the true times that only the lab knows."""
+
+from case import BLAST, Case
+from mine import ask, text
+
+
+class Judgement(Case):
+    def test_every_claim_of_the_timeline_is_true_and_only_the_faulty_device_has_cautions(self) -> None:
+        rows = self.timeline(self.archive)
+        self.assertLessEqual(self.truth.keys(), {row["id"] for row in rows})
+        broken = self.blast_stamp(faulty=True).split("-")[0]
+        self.assertEqual({row["device"] for row in rows if row["caution"]}, {broken})
+        times = [int(self.truth[row["id"]]["true_ns"]) if row["id"] in self.truth else None for row in rows]
+        for number, (row, time) in enumerate(zip(rows, times)):
+            if time is None:
+                continue
+            self.assertTrue(row["caution"] or self.truth[row["id"]]["faulty"] == "0", row)
+            above = times[number - 1]
+            if row["gap_least_ns"] and above:
+                self.assertTrue(int(row["gap_least_ns"]) <= time - above <= int(row["gap_most_ns"]), row)
+            before = [each for each in range(int(row["after_all_to_row"] or 0)) if rows[each]["in_doubt"] == "0"]
+            before += [int(row["surely_after_row"]) - 1] if row["surely_after_row"] else []
+            self.assertLess(max((times[each] or 0 for each in before), default=0), time, row)
+        self.assertGreater(sum(row["after_all_to_row"] != "" for row in rows), len(rows) * 0.7)
+
+    def test_mesh_time_is_not_called_utc(self) -> None:
+        rows = self.timeline(self.archive, *BLAST)
+        self.assertEqual({row["utc"] + row["true_earliest_ns"] + row["time"][29:] for row in rows}, {""})
+        sound = self.blast_stamp(faulty=False)
+        self.assertIn("not proven UTC", text("compare", sound, sound, "--archive", self.archive))
+
+    def test_every_command_gives_the_same_judgement(self) -> None:
+        faulty, sound = self.blast_stamp(faulty=True), self.blast_stamp(faulty=False)
+        caution = {row["id"]: row["caution"] for row in self.timeline(self.archive)}[faulty]
+        found = ask("compare", faulty, sound, "--archive", self.archive)
+        self.assertEqual((found["order"], found["gap_least_ns"], found["flags_checked"]), ("cannot tell", None, True))
+        self.assertEqual((found["first"]["caution"], found["second"]["caution"]), (caution, None))
+        self.assertEqual(ask("export", self.archive, faulty, "--out", self.place("record"))["caution"], caution)
+        text("export", self.archive, *BLAST, "--out", self.place("excerpt"))
+        self.assertEqual({row["id"]: row["caution"] for row in self.timeline(self.place("excerpt"))}[faulty], caution)
+        self.assertIn("IN DOUBT", text("audit", self.archive))
+
+    def test_with_no_archive_it_says_that_flags_were_not_checked(self) -> None:
+        record = self.place("record")
+        text("export", self.archive, self.blast_stamp(faulty=False), "--out", record)
+        self.assertIn("not checked for flags", text("compare", record, record, "--roster", self.roster))
+        self.assertFalse(ask("compare", record, record, "--roster", self.roster)["flags_checked"])
+
+    def test_devices_go_by_name_and_times_by_zone(self) -> None:
+        rows = self.timeline(self.archive, *BLAST)
+        local = self.timeline(self.archive, "--from", "18:02:20", "--to", "18:02:26", "--zone", "Australia/Brisbane")
+        self.assertEqual([row["id"] for row in local], [row["id"] for row in rows])
+        self.assertEqual({row["time"][11:16] for row in local}, {"18:02"})
+        name = rows[0]["name"]
+        self.assertEqual(self.timeline(self.archive, *BLAST, "--devices", name)[0]["id"], rows[0]["id"])
+        self.assertEqual({row["name"] for row in self.timeline(self.archive, "--devices", name, "--to", "20270115")},
+                         {name})
+        self.assertIn("'nobody'", text("timeline", self.archive, "--devices", f"{name}, nobody", code=2))
+        self.assertIn("Unix seconds", text("timeline", self.archive, "--from", 1800000000, code=2))
