@@ -175,7 +175,7 @@ bool Archive::lost_volume(DeviceId device) const {
 std::vector<Provenance> Archive::sources() const {
   if (cut_) return cut_->manifest.sources;
   std::vector<Provenance> sources;
-  if (excerpt_ || !fs::exists(path_ / kSourcesFile)) return sources;
+  if (excerpt_ || !fs::exists(path_ / kSourcesFile) || fs::is_empty(path_ / kSourcesFile)) return sources;
   const MappedFile list = map_file(path_ / kSourcesFile, kMaxSourcesBytes);
   for (const std::string& line : split_text(as_text(list.bytes), '\n')) {
     if (!line.empty()) sources.push_back(parse_source(line));
