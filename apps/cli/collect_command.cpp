@@ -205,7 +205,7 @@ class Collection {
     noting_problem(read, [&] { safe = intake_.take(device, source); });
     read.digest = device.digest();
     if (!arguments_.has("--free")) return;
-    for (const LogSpan& span : safe) device.acknowledge(span);
+    device.free(safe);
     acknowledged_ += safe.size();
   }
 
@@ -237,7 +237,7 @@ class Collection {
       print_row("Set aside",
                 fmt::format("{} damaged or forged; see `meshtime audit`", counts.damaged.load()));
     if (acknowledged_ > 0)
-      print_row("Acknowledged", fmt::format("{} spans, which devices may now free", acknowledged_.load()));
+      print_row("Acknowledged", fmt::format("{} spans, which devices have freed", acknowledged_.load()));
     print_row("Authority", fmt::format("{}, roster version {}", authority, archive_.roster()->version()));
   }
 

@@ -56,6 +56,12 @@ std::vector<Row> LiveSource::read(const KeyRange& range, std::vector<Bytes>& /*d
   return rows;
 }
 
+void LiveSource::free(const std::vector<LogSpan>& spans) {
+  for (const LogSpan& span : spans) acknowledge(span);
+  // It erases in order, is busy for a span that it is still erasing, and then refuses if any erase failed.
+  if (!spans.empty()) acknowledge(spans.back());
+}
+
 void LiveSource::acknowledge(const LogSpan& span) {
   Acknowledgement archived{span.log, span.first, span.end, collector_.device};
   archived.signature = ed25519().sign(collector_.key, signed_bytes(archived));

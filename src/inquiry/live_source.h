@@ -21,10 +21,11 @@ class LiveSource final : public Rows {
   std::optional<DeviceId> owner() override { return device_; }
   /// Of the rows that it has sent so far, in order. Absent if there were none.
   [[nodiscard]] const std::optional<Digest>& digest() const { return digest_; }
-  /// Lets the device free a span, which must be durable in the archive.
-  void acknowledge(const LogSpan& span);
+  /// Has the device free these spans, which must be durable in the archive, and waits until it has.
+  void free(const std::vector<LogSpan>& spans);
 
  private:
+  void acknowledge(const LogSpan& span);
   ipc::ReplyBody call(const ipc::RequestBody& request);
 
   ipc::Connection connection_;

@@ -5,6 +5,7 @@ import contextlib
 import functools
 import json
 import os
+import resource
 import shutil
 import signal
 import socket
@@ -135,6 +136,16 @@ class HostMine:
             yield
         finally:
             daemon.send_signal(signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def unable_to_write(self, device: Path) -> Iterator[None]:
+        daemon = self._running[device]
+        limits = resource.prlimit(daemon.pid, resource.RLIMIT_FSIZE)
+        resource.prlimit(daemon.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+        try:
+            yield
+        finally:
+            resource.prlimit(daemon.pid, resource.RLIMIT_FSIZE, limits)
 
     def close(self) -> None:
         for device in list(self._running):

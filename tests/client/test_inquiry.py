@@ -72,7 +72,10 @@ class Live(MineTest):
         self.assertEqual(stat.S_IMODE(archive.stat().st_mode), 0o700)
         text("--device", self.device, "get", first, "--out", self.folder / "kept")
 
-        text("collect", archive, *self.mine.devices, *key, "--free")
+        with self.mine.unable_to_write(self.device):
+            self.assertIn("could not erase", text("collect", archive, self.device, *key, "--free", code=1))
+        until(lambda: run(BUILD / "bin/meshtime", "collect", archive, *self.mine.devices, *key, "--free").returncode == 0,
+              "the disk to work again")
         until(lambda: self.is_freed(first), "the device to free what is archived")
         text("export", archive, first, "--out", self.folder / "exported")
         self.assertEqual((self.folder / "exported").read_bytes(), record.read_bytes())

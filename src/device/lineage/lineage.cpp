@@ -135,7 +135,9 @@ void Lineage::acknowledge(const Acknowledgement& acknowledgement, Counter now) {
     throw NotProven("the device could not erase records: " + error);
   }
   const LogId& log = acknowledgement.log;
-  if (!parts.store.loaded() || !parts.pruner.free(log, {acknowledgement.first, acknowledgement.end})) {
+  // A collector learns how an erase ended by asking for it again.
+  if (!parts.store.loaded() || parts.pruner.is_freeing(log, acknowledgement.first) ||
+      !parts.pruner.free(log, {acknowledgement.first, acknowledgement.end})) {
     throw BadInput("the device is too busy to free space: send the acknowledgement again later");
   }
   parts.news.announce(log, acknowledgement.first, ArchiveNews::Kind::collected,

@@ -60,6 +60,11 @@ bool Pruner::free(const LogId& log, RangeSet::Range places) {
   return true;
 }
 
+bool Pruner::is_freeing(const LogId& log, Seq seq) const {
+  return std::any_of(queue_.begin(), queue_.end(),
+                     [&](const Job& job) { return job.log == log && job.places.contains(seq); });
+}
+
 bool Pruner::needs_room(const LogId& log) const {
   return !context_.disk.failure(context_.now).empty() || store_.is_nearly_full(log);
 }

@@ -17,6 +17,7 @@ class Pruner {
   bool free(const LogId& log, RangeSet::Range places);
   /// Starts on the oldest archived entries, if the disk is full or a limit is near.
   void free_if_needed();
+  [[nodiscard]] bool is_freeing(const LogId& log, Seq seq) const;
   /// Why the last erase failed, once.
   std::string take_error() { return std::exchange(error_, {}); }
 
