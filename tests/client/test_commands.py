@@ -52,6 +52,19 @@ class CommandsTest(MineTest):
         text("--device", self.device, "get", "0-0123456789abcdef-0-0", "--out", self.folder / "none", code=1)
         self.assertFalse((self.folder / "none").exists())
 
+    def test_neighbours_vouch_for_a_labelled_stamp_wherever_it_is_fetched(self) -> None:
+        stamp = self.stamp("gas", "--label", "gas alarm, 3 \u00d7 limit")
+        again = self.folder / "again.record"
+        ask("--device", self.device, "get", stamp["id"], "--out", again)
+        for record in (stamp["record"], again):
+            checked = ask("verify", record, "--roster", self.mine.roster)
+            self.assertEqual((checked["label"], checked["issuers_word"]), ("gas alarm, 3 \u00d7 limit", False))
+            self.assertLessEqual(int(checked["neighbours"]["earliest_ns"]), int(checked["latest_ns"]))
+        Path(f"{again}.receipts").unlink()
+        self.assertIn("issuer's word", text("verify", again, "--roster", self.mine.roster))
+        for label in ("two\nlines", "x" * 65):
+            self.assertIn("label", self.stamp("bad", "--label", label, code=2)["error"])
+
     def test_verify_refuses_another_event_mine_or_authority(self) -> None:
         record = self.stamp("true")["record"]
         other = HostMine(self.folder / "other", 1)

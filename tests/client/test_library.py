@@ -24,6 +24,12 @@ class LibraryTest(MineTest):
         self.assertEqual((answer.anchored, answer.true_interval), (False, None))
         self.assertEqual(client.get(stamp.id).record, stamp.record)
 
+    def test_a_stamp_brings_its_label_and_receipts(self) -> None:
+        client = Client(self.device)
+        told = meshtime.verify(client.stamp(Event.of(b"methane", label="gas alarm")), self.mine.roster)
+        self.assertEqual((told["label"], told["issuers_word"]), ("gas alarm", False))
+        self.assertRaisesRegex(meshtime.Error, "label", client.stamp, Event.of(b"methane", label="a\tb"))
+
     def test_surely_before_never_contradicts_the_order_of_calls(self) -> None:
         clients = [Client(device) for device in self.mine.devices]
         answers = [client.now() for client in clients * 2000]
