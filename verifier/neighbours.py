@@ -62,7 +62,8 @@ class Neighbours:
         return {said.holder for said in self.heard}
 
     def vouching(self) -> set[int]:
-        spoke = {said.holder for said in self.heard if self._pairs((said.mesh, said.group, said.truth))}
+        scales = sum(stated is not None for stated in self.stated)
+        spoke = {said.holder for said in self.heard if 0 < scales == len(self._pairs((said.mesh, said.group, said.truth)))}
         return spoke - self.contradicting
 
     def bounds(self, scale: str) -> Bounds | None:

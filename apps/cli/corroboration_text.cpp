@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "common/utc/utc.h"
 #include "inquiry/names.h"
 #include "output.h"
 
@@ -28,10 +27,12 @@ void set_edges(Json& json, const std::string& prefix, const std::optional<Interv
 }
 
 template <class T>
-void print_bounds(std::string_view scale, const std::optional<Interval<T>>& bounds) {
-  if (bounds) {
-    print_row(scale,
-              fmt::format("{} +- {}", format_utc(bounds->middle().ns), format_span(bounds->half_width())));
+void print_bounds(std::string_view scale, const std::optional<Interval<T>>& stated,
+                  const std::optional<Interval<T>>& vouched, bool proven) {
+  if (vouched) {
+    print_row(scale, format_bounds({vouched->earliest.ns, vouched->latest.ns}, proven));
+  } else if (stated) {
+    print_row(scale, "the issuer's word, as fewer than two neighbours signed for it");
   }
 }
 
@@ -41,15 +42,11 @@ void print_neighbours(const VerifiedRecord& record, const Roster& roster) {
     return print_row("Receipts", "none came with the record, so its time is the issuer's word");
   }
   print_row("Receipts", list_devices(said.holders, roster));
-  print_bounds("Interval", said.bounds.interval);
-  print_bounds("Group interval", said.bounds.group_interval);
-  print_bounds("True time", said.bounds.true_interval);
-  if (!is_vouched_for(record)) {
-    print_row("Time", said.vouching.empty()
-                          ? "no neighbour vouches for it, so it is the issuer's word"
-                          : "one neighbour vouches for it, and one may lie, so it is the issuer's word");
-  }
-  if (said.existed_by) print_row("Existed by", format_utc(said.existed_by->ns));
+  const Answer& stated = record.stamp().answer;
+  print_bounds("Interval", stated.interval, said.bounds.interval, false);
+  print_bounds("Group interval", stated.group_interval, said.bounds.group_interval, false);
+  print_bounds("True time", stated.true_interval, said.bounds.true_interval, true);
+  if (said.existed_by) print_row("Existed by", format_time(said.existed_by->ns, false));
   if (said.most_backdated) {
     print_row("Backdating",
               fmt::format("at most {}: the neighbours had the record that soon after its stated time",
@@ -79,8 +76,7 @@ Json with_neighbours(Json json, const VerifiedRecord& record, const Roster& rost
   set_edges(neighbours, "true_", said.bounds.true_interval);
   neighbours.set("existed_by_ns", said.existed_by ? Json::nanos(said.existed_by->ns) : Json())
       .set("most_backdated_ns", Json::nanos(said.most_backdated));
-  return json.set("era", record.stamp().answer.era)
-      .set("label", record.stamp().label)
+  return json.set("label", record.stamp().label)
       .set("device_name", roster.entry(record.entry.log.device).value_or(RosterEntry{}).name)
       .set("issuers_word", !is_vouched_for(record))
       .set("neighbours", neighbours);

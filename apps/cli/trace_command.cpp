@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
-#include "common/utc/utc.h"
 #include "exhibits.h"
 #include "inquiry/trace.h"
 #include "output.h"
@@ -42,8 +41,8 @@ Json to_json(const Strand& strand) {
 void print_strand(const Strand& strand, const Exhibits& exhibits) {
   print_line(fmt::format("\nThe {} bound, back to {}", name_of(strand.scale),
                          strand.scale == Traced::true_time ? "an anchor" : "its datum"));
-  const auto show = [](std::string_view label, Interval<Nanos> bounds) {
-    print_row(label, fmt::format("{} +- {}", format_utc(bounds.middle()), format_span(bounds.half_width())));
+  const auto show = [&](std::string_view label, Interval<Nanos> bounds) {
+    print_row(label, format_bounds(bounds, strand.scale == Traced::true_time));
   };
   show("  Stated", strand.stated);
   if (!strand.traced && !strand.contradicts()) {

@@ -15,10 +15,15 @@ std::string_view headline(const VerifiedRecord& record, const inquiry::Judgement
   if (judgement.in_doubt) return "VERIFIED, BUT IN DOUBT: the signatures hold, yet the time may be false";
   if (!answer.interval && !answer.group_interval && !answer.true_interval)
     return "VERIFIED: the signature holds, but the device had no mesh time to give";
-  return is_vouched_for(record) ? "VERIFIED: the signatures hold, the evidence gives exactly this bound, and "
-                                  "neighbours vouch for it"
-                                : "VERIFIED: the signatures hold and the evidence gives exactly this bound, "
-                                  "but it is the issuer's word";
+  if (is_vouched_for(record))
+    return "VERIFIED: the signatures hold, the evidence gives exactly this bound, and neighbours vouch for "
+           "it";
+  const ReadingBounds& vouched = record.corroboration.bounds;
+  return vouched.interval || vouched.group_interval || vouched.true_interval
+             ? "VERIFIED: the signatures hold and the evidence gives exactly this bound, but part of it is "
+               "the issuer's word"
+             : "VERIFIED: the signatures hold and the evidence gives exactly this bound, but it is the "
+               "issuer's word";
 }
 
 void show(const VerifiedRecord& record, const Exhibits& exhibits, const Arguments& arguments) {

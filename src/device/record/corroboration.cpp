@@ -116,8 +116,9 @@ class Hearing {
     mesh_.add(holder, said.interval);
     group_.add(holder, said.group_interval);
     truth_.add(holder, said.true_interval);
-    if ((said.interval && stated_.interval) || said.group_interval ||
-        (said.true_interval && stated_.true_interval)) {
+    const bool states_any = stated_.interval || stated_.group_interval || stated_.true_interval;
+    if (states_any && (said.interval || !stated_.interval) &&
+        (said.group_interval || !stated_.group_interval) && (said.true_interval || !stated_.true_interval)) {
       found_.vouching.insert(holder);
     }
   }

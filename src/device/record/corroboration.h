@@ -18,7 +18,7 @@ inline constexpr Nanos kUsualAge = 5 * kSecond;
 /// lied. A bound that only one of them signed is absent.
 struct Corroboration {
   std::set<DeviceId> holders;        ///< Signed a receipt for this entry.
-  std::set<DeviceId> vouching;       ///< Those of them that bound its time, and agree with the stamp.
+  std::set<DeviceId> vouching;       ///< Those of them that bear out every bound that the stamp states.
   std::set<DeviceId> contradicting;  ///< Signed something that cannot be true if the stamp is.
   std::string contradiction;         ///< What the first of those signed, for people.
   bool postdated = false;            ///< One of them held the entry before its stated time.

@@ -77,6 +77,15 @@ TEST(Corroboration, AnOldReadingShowsAndAFutureOneIsRefuted) {
   EXPECT_TRUE(hear({.counter = kNow + kSecond}, {0, 0}).refutes());
 }
 
+TEST(Corroboration, NobodyVouchesForATrueTimeThatOnlyTheIssuerHas) {
+  const Entry entry{.stamps = {{.answer = answer_at(kNow)}}};
+  std::array receipts{receipt_of(entry, 1), receipt_of(entry, 2)};
+  for (Receipt& receipt : receipts) receipt.reading.true_interval.reset();
+  const Corroboration found = corroborate(entry, 0, receipts[0].hash, receipts);
+  EXPECT_THAT(found.vouching, ElementsAre());
+  EXPECT_TRUE(found.bounds.interval);
+}
+
 TEST(Corroboration, ErasAreNotCompared) {
   Answer stated{.counter = kNow, .era = 1, .interval = answer_at(kNow, 3600 * kSecond).interval};
   const Corroboration found = hear(stated, {0, 0});
