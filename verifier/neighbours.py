@@ -63,7 +63,8 @@ class Neighbours:
 
     def vouching(self) -> set[int]:
         scales = sum(stated is not None for stated in self.stated)
-        spoke = {said.holder for said in self.heard if 0 < scales == len(self._pairs((said.mesh, said.group, said.truth)))}
+        spoke = {said.holder for said in self.heard
+                 if 0 < scales == len(self._pairs((said.mesh, said.group, said.truth)))}
         return spoke - self.contradicting
 
     def bounds(self, scale: str) -> Bounds | None:

@@ -50,7 +50,8 @@ def check_entry(entry: Entry, payload: bytes, signature: bytes, roster: Roster) 
     return "the key had been retired by then" if retired else None
 
 
-def check_stamp(entry: Entry, stamp: Stamp, roster: Roster, receipts: Iterable[Receipt]) -> tuple[Neighbours, list[str]]:
+def check_stamp(entry: Entry, stamp: Stamp, roster: Roster,
+                receipts: Iterable[Receipt]) -> tuple[Neighbours, list[str]]:
     """Checks the stamp's answer against its evidence and its receipts. Returns what they say, and any cautions."""
     evidence = Evidence(stamp.parts, entry.issuer, roster, entry.roster_version)
     derived = evidence.answer(counter(stamp.counter), stamp.answer.time)

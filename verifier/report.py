@@ -4,7 +4,7 @@ from .neighbours import Scales
 from .record import Verified
 
 
-def _times(scales: Scales, **others: int | None) -> dict[str, str | None]:
+def _times(scales: Scales, **others: int | None) -> dict[str, object]:
     """Nanoseconds are decimal strings, as they pass 2^53."""
     for prefix, edges in zip(("", "group_", "true_"), scales):
         others[f"{prefix}earliest_ns"], others[f"{prefix}latest_ns"] = edges or (None, None)
@@ -13,6 +13,13 @@ def _times(scales: Scales, **others: int | None) -> dict[str, str | None]:
 
 def report(verified: Verified) -> dict[str, object]:
     stamp, answer, said = verified.stamp, verified.stamp.answer, verified.neighbours
+    neighbours: dict[str, object] = {
+        "holders": sorted(said.holders()),
+        "vouching": sorted(said.vouching()),
+        "contradicting": sorted(said.contradicting),
+        **_times((said.bounds("mesh"), said.bounds("group"), said.bounds("truth")),
+                 existed_by_ns=said.existed_by(), most_backdated_ns=said.most_backdated()),
+    }
     return {
         "verified": True,
         "id": verified.id,
@@ -28,11 +35,5 @@ def report(verified: Verified) -> dict[str, object]:
         "roster_version": verified.roster_version,
         "caution": verified.caution,
         "issuers_word": len(said.vouching()) < 2,
-        "neighbours": {
-            "holders": sorted(said.holders()),
-            "vouching": sorted(said.vouching()),
-            "contradicting": sorted(said.contradicting),
-            **_times((said.bounds("mesh"), said.bounds("group"), said.bounds("truth")),
-                     existed_by_ns=said.existed_by(), most_backdated_ns=said.most_backdated()),
-        },
+        "neighbours": neighbours,
     }

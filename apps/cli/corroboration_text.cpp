@@ -10,6 +10,7 @@ namespace {
 
 std::string list_devices(const std::set<DeviceId>& devices, const Roster& roster) {
   std::vector<std::string> names;
+  names.reserve(devices.size());
   for (const DeviceId device : devices) names.push_back(describe_device(roster, device));
   return fmt::format("{}", fmt::join(names, ", "));
 }

@@ -144,7 +144,8 @@ class Rosters(unittest.TestCase):
                  (ROTATE, (u32(0) + bytes(self.new_key.verify_key)) * 2, "refused"), (10, u32(0), "refused"),
                  (6, u32(*others[:31]), "good"), (6, u32(0, 0), "refused"), (7, b"\x02" + u32(0, 1), "good"),
                  (7, b"\x03" + u32(0, 1), "refused"), (8, u32(0) + bytes(60), "good"),
-                 (8, u32(10**6) + bytes(60), "refused"), (9, u32(0) + b"\x01", "good"), (9, u32(0) + b"\x02", "refused"),
+                 (8, u32(10**6) + bytes(60), "refused"), (9, u32(0) + b"\x01", "good"),
+                 (9, u32(0) + b"\x02", "refused"),
                  (ENROL, bytes(self.new_key.verify_key) + b"\x10" + bytes(31), "refused")]
         for change, items, outcome in cases:
             with self.subTest(change=change, items=items.hex()):
