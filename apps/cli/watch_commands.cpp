@@ -5,6 +5,7 @@
 #include "command.h"
 #include "host/monitor/metrics.h"
 #include "output.h"
+#include "record_status.h"
 #include "report_text.h"
 
 namespace meshtime::cli {
@@ -81,6 +82,7 @@ Json status_json(const ipc::Report& report) {
       .set("feed_pulses_dropped", report.counters.feed_pulses_dropped)
       .set("too_thin", keeper.too_thin)
       .set("advice", keeper.too_thin ? Json(kThinAdvice) : Json())
+      .set("records", records_json(report.log))
       .set("stamps_issued", report.counters.stamps_issued)
       .set("stamps_failed", report.counters.stamps_failed)
       .set("disk_error", text_or_null(report.disk_error));
@@ -127,6 +129,7 @@ void print_status(const ipc::Report& report) {
   if (const ipc::Counters& counts = report.counters; counts.feed_pulses + counts.feed_pulses_dropped > 0)
     print_row("Feed",
               fmt::format("{} pulses taken and {} dropped", counts.feed_pulses, counts.feed_pulses_dropped));
+  print_records(report.log);
   print_row("Stamps", fmt::format("{} issued and {} failed since the start", report.counters.stamps_issued,
                                   report.counters.stamps_failed));
   for (const std::string& warning : report.warnings) print_row("Warning", warning);

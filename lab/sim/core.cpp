@@ -18,6 +18,7 @@ class DeviceCore final : public Core {
   void on_disk(DiskResult&& result, Counter now) override { device_.on_disk(std::move(result), now); }
   void on_timer(Counter now) override { device_.on_timer(now); }
   void stamp(const StampRequest& request, Counter now) override { device_.stamp(request, now); }
+  void flush(Counter now) override { device_.flush(now); }
   void offer_roster(ByteView updates, Counter now) override { device_.offer_roster(updates, now); }
   void set_cable(bool up, Counter now) override { device_.set_cable(up, now); }
   void on_archived(std::uint64_t token, bool durable, Counter now) override {

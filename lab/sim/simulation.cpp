@@ -120,6 +120,7 @@ class Simulation {
 
   void hand_over_disks() {
     crew_.for_each(crew_.size(), stations_.size(), [&](std::size_t device) {
+      stations_[device]->shut_down();
       options_.keep_disk(*world_.newest, static_cast<DeviceNumber>(device),
                          [&](const KeyRange& range) { return stations_[device]->disk().read(range); });
     });

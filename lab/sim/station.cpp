@@ -199,6 +199,17 @@ void Station::take_cable() {
   drain();
 }
 
+void Station::shut_down() {
+  if (!core_ || paused_) return;
+  core_->flush(counter(now_));
+  for (;;) {
+    for (DiskRequest& request : std::exchange(core_->output().disk, {}))
+      disk_.submit(std::move(request), now_);
+    if (disk_.next_done() == kForever) return;
+    core_->on_disk(disk_.finish(active(Action::disk_full) != nullptr), counter(now_));
+  }
+}
+
 void Station::order(const StampOrder& order) {
   orders_.push_back(order);
   next_order_ = orders_.front().at;

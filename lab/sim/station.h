@@ -60,6 +60,8 @@ class Station {
   void apply(const Happening& event);
   /// Orders come in order of time.
   void order(const StampOrder& order);
+  /// After the run: stops a running device cleanly, as before its disk is taken out.
+  void shut_down();
 
   /// Absent while the device is off.
   [[nodiscard]] std::optional<Answer> answer(Nanos now) const;

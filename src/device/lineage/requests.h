@@ -8,6 +8,7 @@
 
 #include "common/base/answer.h"
 #include "common/crypto/crypto.h"
+#include "device/lineage/log_report.h"
 #include "device/record/receipt.h"
 
 namespace meshtime {
@@ -48,27 +49,6 @@ struct CopyLimits {
   std::uint64_t bytes = std::uint64_t{2} << 30U;
   /// Near this size, the device's own archived entries are erased. Others never are.
   std::uint64_t own_bytes = std::uint64_t{256} << 20U;
-};
-
-/// The state of a device's log, for an operator.
-struct LogReport {
-  std::uint64_t entries = 0;          ///< Entries of stamps signed since this start.
-  std::uint64_t short_of_copies = 0;  ///< Own entries that fewer than two neighbours have signed for.
-  std::uint64_t copy_bytes = 0;       ///< Held for neighbours.
-  std::uint64_t restored = 0;         ///< Own entries fetched back from neighbours since this start.
-  bool head_confirmed = false;        ///< Neighbours have been asked for the head of the log.
-  bool restoring = false;
-  std::string disk_error;  ///< Why stamps are being refused, if they are.
-  std::uint64_t own_bytes = 0;
-  std::uint64_t short_of_far_copy = 0;    ///< Own entries that are waiting to be copied far away.
-  std::uint64_t issued_short = 0;         ///< Stamps issued with fewer than three copies since this start.
-  std::uint64_t in_doubt = 0;             ///< Stamps whose clients were told that they are in doubt.
-  std::vector<DeviceId> full_neighbours;  ///< In reach, and had no room when they were last asked.
-  std::uint64_t declined = 0;             ///< Others' entries turned away for lack of room.
-  bool declining = false;                 ///< One was in the last minute.
-  std::uint64_t scrub_passes = 0;         ///< Times that the whole disk has been read since this start.
-  std::uint64_t damaged = 0;              ///< Entries found damaged or missing, and not yet repaired.
-  std::uint64_t repaired = 0;
 };
 
 }  // namespace meshtime

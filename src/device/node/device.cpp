@@ -182,6 +182,11 @@ void Device::acknowledge(const Acknowledgement& acknowledgement, Counter now) {
   impl_->drain(now);
 }
 
+void Device::flush(Counter now) {
+  impl_->lineage.flush(now);
+  impl_->drain(now);
+}
+
 void Device::offer_roster(ByteView updates, Counter now) {
   impl_->membership.offer(updates, now);
   impl_->drain_membership();

@@ -58,6 +58,8 @@ class Device {
   /// Frees the space of records that an archive holds. Throws NotProven unless a collector in the roster
   /// signed it, and BadInput if the device is too busy.
   void acknowledge(const Acknowledgement& acknowledgement, Counter now);
+  /// Writes the trails and receipts that wait in memory to share a sync. Call it before a clean stop.
+  void flush(Counter now);
   /// Takes signed roster updates, laid end to end, and spreads them. Throws BadInput, and changes nothing.
   void offer_roster(ByteView updates, Counter now);
   /// As `Membership::census`.

@@ -6,6 +6,7 @@
 
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
+#include "host/daemon/record_warnings.h"
 
 namespace meshtime {
 namespace {
@@ -98,6 +99,8 @@ ipc::Report FrontDesk::report() {
   neighbours_.complete(report.keeper.neighbours, roster, now);
   report.counters.clients_dropped = clients_.dropped();
   report.uplink = device_.uplink_report();
+  report.log = device_.log_report(now);
+  report.warnings = record_warnings(report.log, roster);
   platform_.add_to(report);
 
   std::set<DeviceId> mentioned(report.keeper.datum.begin(), report.keeper.datum.end());

@@ -31,7 +31,8 @@ ipc::Challenge LogDesk::challenge(std::uint64_t client) const {
   return {self_, sha256(seed.view())};
 }
 
-void LogDesk::handle(const ReplyTo& to, const ipc::AskChallenge& /*request*/, Counter /*now*/) {
+void LogDesk::handle(const ReplyTo& to, const ipc::AskChallenge& /*request*/, Counter now) {
+  device_.flush(now);
   clients_.reply(to, challenge(to.client));
 }
 

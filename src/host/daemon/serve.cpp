@@ -7,6 +7,7 @@
 #include "device/roster/signed_roster.h"
 #include "host/daemon/disk_thread.h"
 #include "host/daemon/front_desk.h"
+#include "host/daemon/record_warnings.h"
 #include "host/daemon/roster_saver.h"
 #include "host/ipc/page.h"
 #include "host/os/entropy.h"
@@ -48,6 +49,8 @@ class Daemon final : public Port {
   void run() {
     platform_.start(*this);
     for (settle(); !stopping_; settle()) loop_.run_one();
+    device_.flush(platform_.now());
+    settle();
   }
 
   void on_frame(ByteView frame, Counter arrived) override {
@@ -156,9 +159,11 @@ class Daemon final : public Port {
   }
 
   void note_status(Counter now) {
-    if (now < next_status_note_ || !spdlog::should_log(spdlog::level::info)) return;
+    if (now < next_status_note_ || !spdlog::should_log(spdlog::level::warn)) return;
     next_status_note_ = now + 3 * kSecond;
-    const Answer answer = desk_.report().keeper.answer;
+    const ipc::Report report = desk_.report();
+    record_watch_.note(report.log, *device_.roster(), now);
+    const Answer& answer = report.keeper.answer;
     if (std::exchange(noted_reason_, answer.reason) == answer.reason) return;
     spdlog::info("{}{}{}", name(answer.status), answer.reason == Reason::none ? "" : ": ",
                  answer.reason == Reason::none ? "" : describe(answer.reason));
@@ -171,6 +176,7 @@ class Daemon final : public Port {
   DiskThread disk_;
   FrontDesk desk_;
   RosterSaver roster_saver_;
+  RecordWatch record_watch_;
   std::optional<ipc::PageWriter> page_;
   std::map<int, DescriptorWatch> watches_;
   std::optional<Counter> device_due_;  ///< The reading that `device_wake_` was worked out for.

@@ -128,10 +128,18 @@ struct Fields<UplinkReport> {
   static void list(auto& io, auto& v) { io(v.gateway, v.hops, v.backlog); }
 };
 template <>
+struct Fields<LogReport> {
+  static void list(auto& io, auto& v) {
+    io(v.entries, v.short_of_copies, v.copy_bytes, v.restored, v.head_confirmed, v.restoring, v.disk_error,
+       v.own_bytes, v.short_of_far_copy, v.issued_short, v.in_doubt, v.full_neighbours, v.declined,
+       v.declining, v.scrub_passes, v.damaged, v.repaired);
+  }
+};
+template <>
 struct Fields<Report> {
   static void list(auto& io, auto& v) {
-    io(v.device, v.roster_version, v.keeper, v.counters, v.disk_error, v.flags, v.names, v.warnings,
-       v.uplink);
+    io(v.device, v.roster_version, v.keeper, v.counters, v.disk_error, v.flags, v.names, v.warnings, v.uplink,
+       v.log);
   }
 };
 template <>

@@ -10,6 +10,7 @@
 
 #include "common/base/disk.h"
 #include "common/crypto/crypto.h"
+#include "device/lineage/log_report.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/report.h"
 #include "device/uplink/health.h"
@@ -136,6 +137,7 @@ struct Report {
   std::vector<Named> names;       ///< Of the devices that the report mentions, where the roster has one.
   std::vector<std::string> warnings;  ///< What is wrong just now with the network, the feed or the host.
   UplinkReport uplink;
+  LogReport log;
 
   /// Empty if it has none.
   [[nodiscard]] std::string name_of(DeviceId named) const;

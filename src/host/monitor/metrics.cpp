@@ -126,6 +126,24 @@ void add_counters(MetricList& list, const ipc::Counters& counters) {
   list.single("clients_dropped_total", counters.clients_dropped, "Local clients that were cut off.");
 }
 
+void add_records(MetricList& list, const LogReport& log) {
+  list.family("stored_bytes", "whose", "The space that records take on the disk.");
+  list.sample("own", log.own_bytes);
+  list.sample("copies", log.copy_bytes);
+  list.family("entries_short_of_copies", "where", "Own entries that are still owed a copy.");
+  list.sample("neighbours", log.short_of_copies);
+  list.sample("far", log.short_of_far_copy);
+  list.single("stamps_issued_short_total", log.issued_short, "Stamps issued with fewer than three copies.");
+  list.single("stamps_in_doubt_total", log.in_doubt, "Stamps that neighbours did not sign for in time.");
+  list.single("full_neighbours", log.full_neighbours.size(),
+              "Neighbours with no room for this device's copies.");
+  list.single("copies_declined_total", log.declined, "Others' entries turned away for lack of room.");
+  list.single("scrub_passes_total", log.scrub_passes,
+              "Times that every record on the disk has been checked.");
+  list.single("damaged_entries", log.damaged, "Entries found damaged or missing, and not yet repaired.");
+  list.single("repaired_entries_total", log.repaired, "Damaged entries fetched again from neighbours.");
+}
+
 void add_uplink(MetricList& list, const UplinkReport& uplink) {
   list.family("gateway_hops", "", "Hops to the nearest gateway, if one is heard.");
   if (uplink.gateway) list.sample("", uplink.hops);
@@ -204,6 +222,7 @@ std::vector<Metric> list_metrics(const ipc::Report& report) {
   add_time(list, report.keeper);
   add_neighbours(list, report.keeper.neighbours);
   add_counters(list, report.counters);
+  add_records(list, report.log);
   add_uplink(list, report.uplink);
   return list.take();
 }

@@ -1,0 +1,12 @@
+// What `status` shows of a device's records.
+#pragma once
+
+#include "json.h"
+#include "device/lineage/log_report.h"
+
+namespace meshtime::cli {
+
+Json records_json(const LogReport& log);
+void print_records(const LogReport& log);
+
+}  // namespace meshtime::cli
