@@ -10,30 +10,14 @@
 namespace meshtime {
 namespace {
 
-std::vector<StampResult> stamp_many(LogMesh& mesh, int count, bool keyed = false) {
-  std::vector<StampResult> issued;
-  for (int i = 0; i < count; ++i) {
-    const RetryKey key{static_cast<std::uint8_t>(i), static_cast<std::uint8_t>(i / 256)};
-    issued.push_back(mesh.await(mesh.stamp(0, keyed ? std::optional(key) : std::nullopt)));
-    mesh.run(100 * kMillisecond);
-  }
-  return issued;
-}
-
-Acknowledgement acknowledgement(const LogId& log, Seq end, DeviceId signer) {
-  Acknowledgement archived{log, 0, end, signer};
-  archived.signature = ed25519().sign(test_key(signer), signed_bytes(archived));
-  return archived;
-}
-
 TEST(Recovery, AnOldOrEmptyDiskHasItsHeadBeforeItAnswersAndThenEveryRecord) {
   for (const std::int64_t frame : {127, 1024}) {
     LogMesh mesh(6, 3, {.ratings = {.max_frame_bytes = frame}});
     mesh.loss = 0.08;
     mesh.nodes[1].keeps_no_copies = true;
-    std::vector<StampResult> issued = stamp_many(mesh, 40);
+    std::vector<StampResult> issued = mesh.stamp_many(0, 40);
     const TestDisk old = frame == 127 ? mesh.nodes[0].disk : TestDisk{};
-    for (const StampResult& result : stamp_many(mesh, 80)) issued.push_back(result);
+    for (const StampResult& result : mesh.stamp_many(0, 80)) issued.push_back(result);
 
     LogMesh::Node& node = mesh.nodes[0];
     node.disk = old;
@@ -69,7 +53,7 @@ TEST(Recovery, AHolderThatComesBackLaterIsAskedToo) {
 TEST(Recovery, RecordsOutliveEveryDiskBeingLostInTurn) {
   LogMesh mesh(4);
   mesh.loss = 0.05;
-  const std::vector<StampResult> issued = stamp_many(mesh, 300);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 300);
   for (const DeviceId device : {1U, 2U, 3U, 0U, 1U, 2U, 3U, 0U}) {
     mesh.nodes[device].disk = {};
     mesh.start(device);
@@ -80,7 +64,7 @@ TEST(Recovery, RecordsOutliveEveryDiskBeingLostInTurn) {
 
 TEST(Recovery, AHolderThatRestartsWithItsDiskIsSentNothingAgain) {
   LogMesh mesh(3);
-  stamp_many(mesh, 100);
+  mesh.stamp_many(0, 100);
   const std::size_t frames = mesh.nodes[0].frames;
   mesh.start(1);
   mesh.run(200 * kSecond);
@@ -116,7 +100,7 @@ TEST(Survival, NoIssuedRecordIsLostToRandomPowerCutsAndFullDisks) {
 
 TEST(Flood, ReplayedAndDamagedFramesCostNoSpaceAndStopNothing) {
   LogMesh mesh(3);
-  stamp_many(mesh, 40);
+  mesh.stamp_many(0, 40);
   mesh.run(300 * kSecond);
   const TestDisk before = mesh.nodes[1].disk;
   const std::vector<Bytes> frames = mesh.sent;
@@ -139,7 +123,7 @@ TEST(Flood, OneIssuerCannotTakeMoreThanItsQuota) {
   mesh.start(1);
   mesh.stop(3);
   mesh.run(10 * kSecond);
-  EXPECT_EQ(stamp_many(mesh, 100).back().copies, 2);
+  EXPECT_EQ(mesh.stamp_many(0, 100).back().copies, 2);
   EXPECT_LE(mesh.nodes[1].disk.bytes(), 21'000U);
   EXPECT_EQ(mesh.await(mesh.stamp(2)).copies, 3);
 }
@@ -157,7 +141,7 @@ TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
       .from = 0, .serial = 1, .named = {1}, .total = message.view().size(), .bytes = message.view()};
   mesh.nodes[1].log->on_message(encode_item(piece), mesh.nodes[1].now());
   mesh.run(kSecond);
-  mesh.nodes[1].log->acknowledge(acknowledgement(rewrite.log, 1, 3), mesh.nodes[1].now());
+  mesh.nodes[1].log->acknowledge(LogMesh::acknowledgement(rewrite.log, 1, 3), mesh.nodes[1].now());
   mesh.run(kSecond);
 
   int entries = 0;
@@ -168,13 +152,14 @@ TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
 
 TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
   LogMesh mesh(3);
-  const std::vector<StampResult> issued = stamp_many(mesh, 300, true);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 300, true);
   const LogId log{0, mesh.nodes[0].boot};
   const auto tell_all = [&](Seq end) {
-    mesh.nodes[0].log->acknowledge(acknowledgement(log, end, 3), mesh.nodes[0].now());
+    mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, end, 3), mesh.nodes[0].now());
     mesh.run(40 * kSecond);
   };
-  EXPECT_THROW(mesh.nodes[0].log->acknowledge(acknowledgement(log, 300, 1), mesh.nodes[0].now()), NotProven);
+  EXPECT_THROW(mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 300, 1), mesh.nodes[0].now()),
+               NotProven);
   tell_all(255);
   EXPECT_EQ(mesh.disks_with(issued[255]), 3);
   tell_all(280);
@@ -187,7 +172,7 @@ TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
 
 TEST(Damage, AFlippedBitIsNamedAndANeighbourStillHasTheRecord) {
   LogMesh mesh(3);
-  const std::vector<StampResult> issued = stamp_many(mesh, 3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 3);
   mesh.nodes[0].disk.rows.at(memory_key(entry_key({0, mesh.nodes[0].boot}, 1))).at(60) ^= 1U;
   EXPECT_THAT(mesh.get(0, issued[1].id).error, testing::HasSubstr("damaged"));
   EXPECT_EQ(mesh.get(0, issued[2].id).record, issued[2].record);

@@ -130,11 +130,37 @@ class LogMesh {
     return await(last_ticket);
   }
 
-  /// How many disks hold exactly this record.
+  /// Ten a second, each awaited.
+  std::vector<StampResult> stamp_many(DeviceId device, int count, bool keyed = false) {
+    std::vector<StampResult> issued;
+    for (int i = 0; i < count; ++i) {
+      const RetryKey key{static_cast<std::uint8_t>(i), static_cast<std::uint8_t>(i / 256)};
+      issued.push_back(await(stamp(device, keyed ? std::optional(key) : std::nullopt)));
+      run(100 * kMillisecond);
+    }
+    return issued;
+  }
+
+  [[nodiscard]] LogReport report(DeviceId device) const {
+    return nodes[device].log->report(nodes[device].now());
+  }
+
+  static Acknowledgement acknowledgement(const LogId& log, Seq end, DeviceId signer) {
+    Acknowledgement archived{log, 0, end, signer};
+    archived.signature = ed25519().sign(test_key(signer), signed_bytes(archived));
+    return archived;
+  }
+
+  /// The devices whose disks hold exactly this record.
+  [[nodiscard]] std::vector<DeviceId> holders_of(const StampResult& result) const {
+    std::vector<DeviceId> holders;
+    for (const Node& node : nodes) {
+      if (find_record(node.disk.view(), result.id) == result.record) holders.push_back(node.device);
+    }
+    return holders;
+  }
   [[nodiscard]] int disks_with(const StampResult& result) const {
-    int count = 0;
-    for (const Node& node : nodes) count += find_record(node.disk.view(), result.id) == result.record ? 1 : 0;
-    return count;
+    return static_cast<int>(holders_of(result).size());
   }
 
   void run(Nanos span) {
