@@ -243,9 +243,10 @@ int metrics(const Arguments& arguments) {
     print_line(arguments.json() ? metrics_json(all).dump() : monitor::to_prometheus(all));
   } catch (const ipc::Unreachable& error) {
     if (arguments.json()) throw;
-    // A file that is replaced only on success must not go on saying that all is well.
     warn(error.what());
     print_line(monitor::to_prometheus(monitor::metrics_without_daemon()));
+    // A file for node_exporter is put in place only on success, and must not go on saying that all is well.
+    return std::filesystem::is_regular_file("/dev/stdout") ? kYes : kNo;
   }
   return kYes;
 }

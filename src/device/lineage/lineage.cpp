@@ -161,6 +161,11 @@ void Lineage::read(std::vector<KeyRange> ranges, std::function<void(DiskResult& 
   next_timer_ = now;
 }
 
+void Lineage::write_lazily(Row row, Counter now) {
+  parts_->context.disk.write_lazily(std::move(row), now);
+  next_timer_ = std::min(next_timer_, parts_->context.disk.next_timer());
+}
+
 void Lineage::send(DeviceId neighbour, ByteView body, std::function<void(std::optional<ByteView> reply)> done,
                    Counter now) {
   Writer message = start_message(Topic::uplink);

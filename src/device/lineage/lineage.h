@@ -35,9 +35,11 @@ class Lineage {
   void release(const LogId& log, Seq end, ByteView proof, Counter now);
   void set_credentials(RosterPtr roster, const KeyPair& key);
 
-  /// These two start at the next `on_timer`, so they may be called from within any callback of the log's.
+  /// These three start at the next `on_timer`, so they may be called from within any callback of the log's.
   /// A read sees the rows that have yet to be written, too.
   void read(std::vector<KeyRange> ranges, std::function<void(DiskResult& result)> done, Counter now);
+  /// Writes a row when convenient. It is lost if the power fails first.
+  void write_lazily(Row row, Counter now);
   /// Takes up to 60,000 bytes to a neighbour's uplink handler, in the background. `done` gets its reply, or
   /// nothing if it did not answer. Neither the message nor the reply is authenticated.
   void send(DeviceId neighbour, ByteView body, std::function<void(std::optional<ByteView> reply)> done,

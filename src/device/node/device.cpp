@@ -28,8 +28,8 @@ class Device::Impl {
         keeper(restarts.identity(), now, restarts.calendar(now)),
         time(keeper, membership.roster(), restarts.identity().device),
         lineage(restarts.identity(), time, now, restarts.limits()),
-        surface(restarts.identity(), keeper, lineage, now, restarts.calendar(now)),
         last_call(now),
+        surface(restarts.identity(), keeper, lineage, last_call, restarts.calendar(now)),
         output(out) {
     drain_membership();
     drain(now);
@@ -86,8 +86,8 @@ class Device::Impl {
   Timekeeper keeper;
   KeeperTime time;
   Lineage lineage;
-  UplinkWiring surface;
   Counter last_call;
+  UplinkWiring surface;
   Reassembler reassembler;
   DeviceOutput& output;
   bool state_asked = false;
@@ -113,6 +113,7 @@ Device::~Device() = default;
 void Device::on_frame(ByteView frame, Counter arrived, Counter now) {
   const auto message = impl_->reassembler.add(frame, arrived);
   if (!message) return;
+  impl_->last_call = now;
   if (message->kind == MessageKind::record) {
     impl_->lineage.on_message(message->body, now);
   } else if (message->kind == MessageKind::uplink) {
@@ -151,6 +152,7 @@ void Device::on_disk(DiskResult result, Counter now) {
 }
 
 void Device::on_timer(Counter now) {
+  impl_->last_call = now;
   if (now >= impl_->keeper.next_timer()) impl_->keeper.on_timer(now);
   impl_->membership.on_timer(now);
   impl_->drain_membership();

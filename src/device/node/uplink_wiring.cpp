@@ -2,13 +2,26 @@
 
 namespace meshtime {
 
-UplinkWiring::UplinkWiring(const Identity& identity, const Timekeeper& keeper, Lineage& lineage, Counter now,
+UplinkWiring::UplinkWiring(const Identity& identity, const Timekeeper& keeper, Lineage& lineage, const Counter& now,
                            CalendarTime calendar)
-    : uplink(identity, *this, now, calendar), keeper_(keeper), lineage_(lineage), now_(now) {}
+    : uplink(identity, *this, now, calendar), keeper_(keeper), lineage_(lineage), now_(now) {
+  lineage.on_uplink([this](DeviceId /*from*/, ByteView body) { return uplink.on_transfer(body, now_) ? Bytes() : Bytes{0}; });
+}
 
 std::vector<Bytes> UplinkWiring::drain(DeviceOutput& output, Counter now) {
-  now_ = now;
+  for (const UplinkOutput::Release& release : std::exchange(uplink.output().releases, {})) lineage_.release(release.span.log, release.span.end, release.proof, now);
+  for (const DiskRequest& request : lineage_.output().disk) uplink.on_write(request, now);
+  if (uplink.output().empty()) return {};
   UplinkOutput asked = std::exchange(uplink.output(), {});
+  for (const UplinkOutput::Transfer& transfer : asked.transfers) {
+    const auto done = [this, token = transfer.token](std::optional<ByteView> refusal) {
+      uplink.on_transferred(token, refusal && refusal->empty(), now_);
+    };
+    lineage_.send(transfer.to, transfer.body, done, now);
+  }
+  for (DiskRequest& request : asked.reads)
+    lineage_.read(std::move(request.reads), [this](DiskResult& result) { uplink.on_read(result, now_); }, now);
+  for (Row& note : asked.notes) lineage_.write_lazily(std::move(note), now);
   std::move(asked.archive.begin(), asked.archive.end(), std::back_inserter(output.archive));
   std::move(asked.cable.begin(), asked.cable.end(), std::back_inserter(output.cable));
   return std::move(asked.adverts);
@@ -38,8 +51,9 @@ Health UplinkWiring::health(Counter now) const {
                 .anchored = answer.anchored,
                 .too_thin = keeper.too_thin,
                 .disk_failing = !log.disk_error.empty(),
+                .short_of_copies = log.damaged > 0 || log.declining,
                 .group = static_cast<std::uint16_t>(answer.group >> 48U),
-                .disk_bytes = log.copy_bytes,
+                .disk_bytes = log.own_bytes + log.copy_bytes,
                 .software = software_number(MESHTIME_VERSION_NUMBERS)};
   if (answer.interval) health.half_width = answer.interval->half_width();
   if (answer.group_interval) health.group_half_width = answer.group_interval->half_width();

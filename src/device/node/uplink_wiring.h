@@ -10,8 +10,8 @@ namespace meshtime {
 
 class UplinkWiring final : private DeviceState {
  public:
-  /// `keeper` and `lineage` must outlive this.
-  UplinkWiring(const Identity& identity, const Timekeeper& keeper, Lineage& lineage, Counter now,
+  /// `keeper` and `lineage` must outlive this. So must `now`, which is the counter at the call in progress.
+  UplinkWiring(const Identity& identity, const Timekeeper& keeper, Lineage& lineage, const Counter& now,
                CalendarTime calendar);
 
   /// Does what the uplink has asked for, but for its adverts, which it returns. The log may then have output.
@@ -20,8 +20,6 @@ class UplinkWiring final : private DeviceState {
   void inherit(const UplinkWiring& last, Counter now);
   void set_cable(bool up, Counter now);
   void set_collector(DeviceId collector, const KeyPair& key, Counter now);
-  /// The counter at the call that the log is handling, for its callbacks.
-  void set_time(Counter now) { now_ = now; }
 
   Uplink uplink;
 
@@ -34,7 +32,7 @@ class UplinkWiring final : private DeviceState {
 
   const Timekeeper& keeper_;
   Lineage& lineage_;
-  Counter now_;
+  const Counter& now_;
   bool cable_up_ = false;
   std::optional<std::pair<DeviceId, KeyPair>> collector_;
 };

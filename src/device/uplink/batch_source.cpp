@@ -63,7 +63,7 @@ void BatchSource::list_below(Bytes bound) {
     if (!last.error.empty() || last.rows.at(0).empty()) return listed_(last.error.empty());
     const RowPlace place = place_of(last.rows[0][0]);
     if (place.log.device != context_.self()) return list_below(std::move(last.rows[0][0].key));
-    read({keys_under(log_key(kProgressTable, place.log), 1),
+    read({keys_under(log_key(Table::uplink, place.log), 1),
           keys_under(log_key(Table::checkpoints, place.log), 1)},
          [this, place](DiskResult& notes) {
            if (!notes.error.empty()) return listed_(false);

@@ -8,9 +8,6 @@
 
 namespace meshtime::uplink {
 
-/// The table in which a device notes what gateways have signed for, by log.
-inline constexpr Table kProgressTable{'U'};
-
 /// One job at a time. A job whose read fails ends with nothing.
 class BatchSource {
  public:

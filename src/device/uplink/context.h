@@ -61,6 +61,7 @@ class Context {
 
   [[nodiscard]] DeviceId self() const { return identity_.device; }
   [[nodiscard]] BootId boot() const { return identity_.boot; }
+  [[nodiscard]] const PublicKey& public_key() const { return identity_.key.public_key; }
   [[nodiscard]] const Roster& roster() const { return *identity_.roster; }
   [[nodiscard]] const Ratings& ratings() const { return roster().rules().ratings; }
   [[nodiscard]] bool is_gateway(DeviceId device) const;

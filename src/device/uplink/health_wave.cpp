@@ -45,9 +45,12 @@ Counter HealthWave::turn_in(const Route& route) const {
 }
 
 void HealthWave::on_round(const Route& route) {
-  const Nanos since = last_report_ ? context_.now - *last_report_ : kHealthPeriod;
-  const bool best = routes_.ranked().front() == &route;
-  if (report_at_ != Counter::never() || since < kHealthPeriod / 8 || (!best && since < kHealthPeriod)) return;
+  if (routes_.ranked().front() == &route) plan_report(route);
+}
+
+void HealthWave::plan_report(const Route& route) {
+  overdue_at_ = route.heard + Routes::kOverdueAfter;
+  if (report_at_ != Counter::never()) return;
   report_to_ = route.advert.gateway;
   // By then the rest of the round's adverts are in, and its turn can be worked out.
   report_at_ = context_.now + kTurn;
@@ -91,10 +94,15 @@ void HealthWave::report(const Route& route, const Health& health) {
         .round = static_cast<std::uint8_t>(route.advert.round),
         .body = out.take()},
        context_.now);
-  last_report_ = context_.now;
 }
 
 void HealthWave::run(const std::function<Health()>& own) {
+  if (context_.now >= overdue_at_) {
+    // Its gateway may have died with the last report, so another is told at once.
+    overdue_at_ = Counter::never();
+    const std::vector<const Route*> routes = routes_.ranked();
+    if (!routes.empty() && context_.now - routes[0]->heard < Routes::kOverdueAfter) plan_report(*routes[0]);
+  }
   if (context_.now >= report_at_) {
     const Route* route = routes_.find(report_to_);
     report_at_ = route != nullptr ? turn_in(*route) : Counter::never();
@@ -115,7 +123,7 @@ void HealthWave::run(const std::function<Health()>& own) {
 }
 
 Counter HealthWave::next_timer() const {
-  Counter next = report_at_;
+  Counter next = std::min(report_at_, overdue_at_);
   for (const Held& held : held_) next = std::min(next, held.send_at);
   return next;
 }

@@ -33,6 +33,7 @@ class HealthWave {
   };
 
   [[nodiscard]] Counter turn_in(const Route& route) const;
+  void plan_report(const Route& route);
   void hold(Packet packet, Counter send_at);
   void report(const Route& route, const Health& health);
 
@@ -43,7 +44,7 @@ class HealthWave {
   std::size_t held_bytes_ = 0;
   DeviceId report_to_ = 0;
   Counter report_at_ = Counter::never();
-  std::optional<Counter> last_report_;
+  Counter overdue_at_ = Counter::never();
 };
 
 }  // namespace meshtime::uplink

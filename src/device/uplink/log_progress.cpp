@@ -19,8 +19,8 @@ void LogProgress::add(const Acknowledgement& acknowledgement, const Roster& rost
   if (latest_.size() > kMaxAcknowledgements / 2) latest_.erase(latest_.begin());
 }
 
-void LogProgress::reopen(Seq seq) {
-  std::erase_if(latest_, [&](const Acknowledgement& each) { return seq < each.first; });
+bool LogProgress::reopen(Seq seq) {
+  return std::erase_if(latest_, [&](const Acknowledgement& each) { return seq < each.first; }) > 0;
 }
 
 Seq LogProgress::resume(DeviceId gateway) const {

@@ -10,7 +10,8 @@ class LogProgress {
   /// Keeps a verified acknowledgement. One that does not start at 0 must leave no gap that could be filled.
   void add(const Acknowledgement& acknowledgement, const Roster& roster);
   /// The place has been written again, so gateways may have passed over it.
-  void reopen(Seq seq);
+  /// True if any has.
+  bool reopen(Seq seq);
 
   /// Where sending to this gateway should go on from.
   [[nodiscard]] Seq resume(DeviceId gateway) const;

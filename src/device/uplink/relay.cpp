@@ -1,5 +1,7 @@
 #include "device/uplink/relay.h"
 
+#include <algorithm>
+
 namespace meshtime::uplink {
 namespace {
 
@@ -22,8 +24,12 @@ bool Relay::send(Packet packet) {
 
 std::optional<Step> Relay::next_step(const Packet& packet, std::vector<DeviceId> tried) const {
   if (tried.size() >= kMaxTries) return std::nullopt;
-  if (packet.kind == Packet::Kind::reply)
-    return packet.path.empty() || tried.size() > 1 ? std::nullopt : std::optional(Step{packet.path.back()});
+  if (packet.kind == Packet::Kind::reply) {
+    // Anybody can write a path, so no time is spent on a device that is not there.
+    const std::vector<NeighbourReport> heard = context_.state.neighbours(context_.now);
+    const bool there = !packet.path.empty() && std::any_of(heard.begin(), heard.end(), [&](const NeighbourReport& each) { return each.device == packet.path.back(); });
+    return there && tried.size() < 2 ? std::optional(Step{packet.path.back()}) : std::nullopt;
+  }
   tried.insert(tried.end(), packet.path.begin(), packet.path.end());
   return routes_.step(packet.gateway, packet.lane, tried);
 }

@@ -6,7 +6,6 @@
 namespace meshtime::uplink {
 namespace {
 
-constexpr Nanos kOverdueAfter = kHealthPeriod + 8 * kSecond;
 constexpr Nanos kForgetAfter = 3 * kHealthPeriod + 8 * kSecond;
 
 bool contains(std::span<const DeviceId> devices, DeviceId device) {
@@ -76,7 +75,7 @@ void Routes::note_neighbour(Route& route, const Advert& advert) {
 const Route& Routes::originate(const Advert& advert) {
   std::erase_if(routes_, [&](const Route& route) { return route.advert.gateway == advert.gateway; });
   context_.output.adverts.push_back(encode_advert(advert));
-  return routes_.emplace_back(Route{.advert = advert, .heard = context_.now});
+  return routes_.emplace_back(Route{.advert = advert, .key = context_.public_key(), .heard = context_.now});
 }
 
 void Routes::run() {
@@ -102,7 +101,7 @@ Counter Routes::next_timer() const {
 
 bool Routes::is_better(const Route& a, const Route& b) const {
   const auto rank = [&](const Route& route) {
-    return std::tuple(context_.now - route.heard > kOverdueAfter, !route.advert.archiving, route.advert.hops,
+    return std::tuple(context_.now - route.heard >= kOverdueAfter, !route.advert.archiving, route.advert.hops,
                       route.advert.gateway);
   };
   return rank(a) < rank(b);
@@ -128,18 +127,20 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
   if (context_.is_vehicle(context_.self())) return step_from_vehicle(lane, not_to);
   const Route* route = find(gateway);
   if (route == nullptr) return std::nullopt;
+  std::vector<Route::Neighbour> able = route->neighbours;
+  std::erase_if(able, [&](const Route::Neighbour& each) {
+    return contains(not_to, each.device) || (lane.sideways && each.hops == route->advert.hops);
+  });
+  if (able.empty()) return std::nullopt;
+  const auto avoided = [&](const Route::Neighbour& each) { return each.device != gateway && lane.avoids(each.device); };
   // All prefer the same few relays, so that reports merge.
   const auto rank = [&](const Route::Neighbour& each) {
-    return std::tuple(each.failed, each.device != gateway && lane.avoids(each.device), each.hops,
-                      -each.parents, mix(each.device));
+    return std::tuple(each.failed, avoided(each), each.hops, -each.parents, mix(each.device));
   };
-  const Route::Neighbour* best = nullptr;
-  for (const Route::Neighbour& each : route->neighbours) {
-    if (contains(not_to, each.device) || (lane.sideways && each.hops == route->advert.hops)) continue;
-    if (best == nullptr || rank(each) < rank(*best)) best = &each;
-  }
-  if (best == nullptr) return std::nullopt;
-  return Step{best->device, best->hops == route->advert.hops};
+  std::sort(able.begin(), able.end(), [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
+  // Where the lane would avoid them all, it at least avoids the one that the other lane takes.
+  const Route::Neighbour& best = able[avoided(able[0]) && able.size() > 1 && !able[1].failed ? 1 : 0];
+  return Step{best.device, best.hops == route->advert.hops};
 }
 
 std::optional<Step> Routes::step_from_vehicle(Lane lane, std::span<const DeviceId> not_to) const {

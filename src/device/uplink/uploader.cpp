@@ -56,9 +56,10 @@ void Uploader::on_written(const Row& row) {
   Log& log = logs_[place->log];
   if (place->log.stream == Stream::journal && log.progress.delivered() >= log.end)
     log.not_before = context_.now + context_.random.below(kNoHurry);
-  if (place->seq < log.end) {
-    log.progress.reopen(place->seq);
+  if (const bool passed_over = log.progress.reopen(place->seq); passed_over || place->seq < log.hopeless) {
     log.hopeless = 0;
+    job_.reset();
+    restart_flow();
   }
   log.end = std::max(log.end, place->seq + 1);
   gather_at_ = std::min(gather_at_, context_.now + kGather);
@@ -233,7 +234,7 @@ void Uploader::on_collected(const Acknowledgement& acknowledgement) {
 
 void Uploader::note_progress(const LogId& id, Log& log) {
   stirred_ = true;
-  context_.output.notes.push_back({log_key(kProgressTable, id), log.progress.encode()});
+  context_.output.notes.push_back({log_key(Table::uplink, id), log.progress.encode()});
   const bool alone = log.progress.settled() < log.progress.delivered();
   log.second_opinion_at = alone ? std::min(log.second_opinion_at, context_.now + kNoHurry) : Counter::never();
   release(id, log);

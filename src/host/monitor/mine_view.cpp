@@ -112,7 +112,7 @@ class Judge {
       note(health.status == Status::synchronized && health.half_width > within_ + within_ / 8, Problem::wide,
            fmt::format("its half-width is beyond {} us", within_ / kMicrosecond));
       note(health.short_of_copies, Problem::short_of_copies,
-           "its disk is damaged, or it or a neighbour has no room for copies");
+           "it holds damaged records, or has no room for its neighbours' copies");
       note(health.backlog > kLongBacklog, Problem::backlog,
            fmt::format("{} entries wait for a gateway", health.backlog));
       note(health.too_thin, Problem::too_thin, "too few neighbours to keep a tight bound beside one liar");
