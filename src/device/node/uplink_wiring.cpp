@@ -2,14 +2,17 @@
 
 namespace meshtime {
 
-UplinkWiring::UplinkWiring(const Identity& identity, const Timekeeper& keeper, Lineage& lineage, const Counter& now,
-                           CalendarTime calendar)
+UplinkWiring::UplinkWiring(const Identity& identity, const Timekeeper& keeper, Lineage& lineage,
+                           const Counter& now, CalendarTime calendar)
     : uplink(identity, *this, now, calendar), keeper_(keeper), lineage_(lineage), now_(now) {
-  lineage.on_uplink([this](DeviceId /*from*/, ByteView body) { return uplink.on_transfer(body, now_) ? Bytes() : Bytes{0}; });
+  lineage.on_uplink([this](DeviceId /*from*/, ByteView body) {
+    return uplink.on_transfer(body, now_) ? Bytes() : Bytes{0};
+  });
 }
 
 std::vector<Bytes> UplinkWiring::drain(DeviceOutput& output, Counter now) {
-  for (const UplinkOutput::Release& release : std::exchange(uplink.output().releases, {})) lineage_.release(release.span.log, release.span.end, release.proof, now);
+  for (const UplinkOutput::Release& release : std::exchange(uplink.output().releases, {}))
+    lineage_.release(release.span.log, release.span.end, release.proof, now);
   for (const DiskRequest& request : lineage_.output().disk) uplink.on_write(request, now);
   if (uplink.output().empty()) return {};
   UplinkOutput asked = std::exchange(uplink.output(), {});
@@ -20,7 +23,8 @@ std::vector<Bytes> UplinkWiring::drain(DeviceOutput& output, Counter now) {
     lineage_.send(transfer.to, transfer.body, done, now);
   }
   for (DiskRequest& request : asked.reads)
-    lineage_.read(std::move(request.reads), [this](DiskResult& result) { uplink.on_read(result, now_); }, now);
+    lineage_.read(
+        std::move(request.reads), [this](DiskResult& result) { uplink.on_read(result, now_); }, now);
   for (Row& note : asked.notes) lineage_.write_lazily(std::move(note), now);
   std::move(asked.archive.begin(), asked.archive.end(), std::back_inserter(output.archive));
   std::move(asked.cable.begin(), asked.cable.end(), std::back_inserter(output.cable));

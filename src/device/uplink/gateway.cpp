@@ -33,10 +33,10 @@ void Gateway::on_packet(const Packet& packet) {
   if (packet.kind != Packet::Kind::health) return archiver_.on_packet(packet);
   for (const Round& round : rounds_) {
     if (static_cast<std::uint8_t>(round.number) != packet.round) continue;
-    read_reports(packet.body, round.number,
-                 [&](DeviceId device, const Health& health, ByteView covered, std::uint32_t mac) {
-                   if (context_.check_mac(device, covered, mac, UINT32_MAX)) table_.add(device, health);
-                 });
+    read_reports(packet.body, [&](const Report& report) {
+      if (context_.check_mac(report.device, covered_bytes(round.number, report.said), report.mac, UINT32_MAX))
+        table_.add(report.device, report.health);
+    });
   }
 }
 

@@ -12,27 +12,27 @@ constexpr Nanos kTurn = 4 * Routes::kHopDelay;
 /// Reports that miss the wave wait this long for company.
 constexpr Nanos kStragglerWait = kTurn / 2;
 
-Bytes covered_bytes(std::uint64_t round, ByteView report) {
-  Writer out;
-  out.byte('H');
-  out.varint(round);
-  out.raw(report);
-  return out.take();
-}
-
 /// Odd and even rounds take turns, so no liar silences a device twice running.
 Lane lane_of(const Route& route) { return {static_cast<std::uint8_t>(1 + route.advert.round % 2)}; }
 
 }  // namespace
 
-void read_reports(ByteView body, std::uint64_t round, const ReportVisitor& visit) {
+Bytes covered_bytes(std::uint64_t round, ByteView said) {
+  Writer out;
+  out.byte('H');
+  out.varint(round);
+  out.raw(said);
+  return out.take();
+}
+
+void read_reports(ByteView body, const std::function<void(const Report&)>& visit) {
   for (Reader in(body); !in.rest().empty();) {
     const ByteView start = in.rest();
-    const DeviceId device = read_device(in);
-    const Health health = read_health(in);
-    const ByteView report = start.first(start.size() - in.rest().size());
-    const auto mac = in.word<std::uint32_t>();
-    if (in.ok()) visit(device, health, covered_bytes(round, report), mac);
+    Report report{read_device(in), read_health(in)};
+    report.said = start.first(start.size() - in.rest().size());
+    report.mac = in.word<std::uint32_t>();
+    report.bytes = start.first(start.size() - in.rest().size());
+    if (in.ok()) visit(report);
   }
 }
 
@@ -61,6 +61,13 @@ bool HealthWave::take(Packet packet) {
   if (route == nullptr || held_bytes_ + packet.body.size() > kMaxHeldBytes) return false;
   // Only a round's own hop counts are sure to lead inward.
   if (packet.round != static_cast<std::uint8_t>(route->advert.round)) return false;
+  Writer unseen;
+  read_reports(packet.body, [&](const Report& report) {
+    const auto digest = Reader(context_.roster().scheme().digest(report.bytes)).word<std::uint64_t>();
+    if (seen_.size() >= kMaxSeen || seen_.insert(digest).second) unseen.raw(report.bytes);
+  });
+  packet.body = unseen.take();
+  if (packet.body.empty()) return true;
   const Counter turn = turn_in(*route);
   hold(std::move(packet), turn > context_.now ? turn : context_.now + kStragglerWait);
   return true;
@@ -96,6 +103,15 @@ void HealthWave::report(const Route& route, const Health& health) {
        context_.now);
 }
 
+void HealthWave::send(Packet packet) {
+  const std::optional<Step> step = routes_.step(packet.gateway, packet.lane, {});
+  relay_.send(packet);
+  if (!step || !step->avoided) return;
+  // This lane may not rest on that relay, so another gets the same. The copies soon meet, and become one.
+  packet.path = {step->to};
+  relay_.send(std::move(packet));
+}
+
 void HealthWave::run(const std::function<Health()>& own) {
   if (context_.now >= overdue_at_) {
     // Its gateway may have died with the last report, so another is told at once.
@@ -117,9 +133,10 @@ void HealthWave::run(const std::function<Health()>& own) {
       continue;
     }
     held_bytes_ -= held->packet.body.size();
-    relay_.send(std::move(held->packet));
+    send(std::move(held->packet));
     held = held_.erase(held);
   }
+  if (held_.empty()) seen_.clear();
 }
 
 Counter HealthWave::next_timer() const {

@@ -3,18 +3,29 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "device/uplink/relay.h"
 
 namespace meshtime::uplink {
 
-/// Visits each report in a packet's body: its device, its health, what its MAC covers, and the MAC.
-using ReportVisitor = std::function<void(DeviceId, const Health&, ByteView covered, std::uint32_t mac)>;
-void read_reports(ByteView body, std::uint64_t round, const ReportVisitor& visit);
+struct Report {
+  DeviceId device = 0;
+  Health health;
+  ByteView said;  ///< The bytes of those two.
+  std::uint32_t mac = 0;
+  ByteView bytes;
+};
+
+/// Visits each report in a packet's untrusted body.
+void read_reports(ByteView body, const std::function<void(const Report&)>& visit);
+/// What a report's MAC covers.
+Bytes covered_bytes(std::uint64_t round, ByteView said);
 
 class HealthWave {
  public:
   static constexpr std::size_t kMaxHeldBytes = 96'000;
+  static constexpr std::size_t kMaxSeen = 4096;
 
   HealthWave(Context& context, Routes& routes, Relay& relay)
       : context_(context), routes_(routes), relay_(relay) {}
@@ -34,6 +45,7 @@ class HealthWave {
 
   [[nodiscard]] Counter turn_in(const Route& route) const;
   void plan_report(const Route& route);
+  void send(Packet packet);
   void hold(Packet packet, Counter send_at);
   void report(const Route& route, const Health& health);
 
@@ -42,6 +54,7 @@ class HealthWave {
   Relay& relay_;
   std::vector<Held> held_;
   std::size_t held_bytes_ = 0;
+  std::set<std::uint64_t> seen_;  ///< Digests of the reports that are held.
   DeviceId report_to_ = 0;
   Counter report_at_ = Counter::never();
   Counter overdue_at_ = Counter::never();

@@ -17,6 +17,7 @@ struct Packet {
   DeviceId gateway = 0;
   Lane lane;
   /// Of a batch, the devices that it has left, its issuer first. Of a reply, those that it has yet to reach.
+  /// Of health, relays to keep away from, which are not sent.
   std::vector<DeviceId> path;
   std::uint8_t round = 0;  ///< Of health: the low bits of the round that it answers.
   Bytes body;

@@ -27,7 +27,10 @@ std::optional<Step> Relay::next_step(const Packet& packet, std::vector<DeviceId>
   if (packet.kind == Packet::Kind::reply) {
     // Anybody can write a path, so no time is spent on a device that is not there.
     const std::vector<NeighbourReport> heard = context_.state.neighbours(context_.now);
-    const bool there = !packet.path.empty() && std::any_of(heard.begin(), heard.end(), [&](const NeighbourReport& each) { return each.device == packet.path.back(); });
+    const bool there =
+        !packet.path.empty() && std::any_of(heard.begin(), heard.end(), [&](const NeighbourReport& each) {
+          return each.device == packet.path.back();
+        });
     return there && tried.size() < 2 ? std::optional(Step{packet.path.back()}) : std::nullopt;
   }
   tried.insert(tried.end(), packet.path.begin(), packet.path.end());

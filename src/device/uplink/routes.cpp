@@ -19,14 +19,14 @@ bool Lane::avoids(DeviceId device) const {
 }
 
 const Route* Routes::hear(const Advert& advert) {
-  if (advert.gateway == context_.self() || advert.sender == context_.self()) return nullptr;
+  if (advert.sender == context_.self()) return nullptr;
   std::erase_if(routes_, [&](const Route& route) { return context_.now - route.heard > kForgetAfter; });
   for (Route& route : routes_) {
     if (route.advert.gateway != advert.gateway || advert.round > route.advert.round) continue;
     if (advert.round == route.advert.round) note_neighbour(route, advert);
     return nullptr;
   }
-  return begin_round(advert);
+  return advert.gateway == context_.self() ? nullptr : begin_round(advert);
 }
 
 const Route* Routes::begin_round(const Advert& advert) {
@@ -61,6 +61,7 @@ void Routes::note_neighbour(Route& route, const Advert& advert) {
   const Scheme& scheme = context_.roster().scheme();
   const bool known = std::any_of(route.neighbours.begin(), route.neighbours.end(),
                                  [&](const Route::Neighbour& each) { return each.device == advert.sender; });
+  if (advert.hops > own.hops && route.sendings > 0) route.pass_on_at = Counter::never();
   if (known || advert.hops > own.hops || context_.is_vehicle(advert.sender)) return;
   if (advance(advert.link, own.hops - advert.hops, scheme) != own.link) return;
   if (advert.hops + 1 < own.hops) {
@@ -72,10 +73,10 @@ void Routes::note_neighbour(Route& route, const Advert& advert) {
     route.neighbours.push_back({advert.sender, advert.hops, advert.parents});
 }
 
-const Route& Routes::originate(const Advert& advert) {
+void Routes::originate(const Advert& advert) {
   std::erase_if(routes_, [&](const Route& route) { return route.advert.gateway == advert.gateway; });
-  context_.output.adverts.push_back(encode_advert(advert));
-  return routes_.emplace_back(Route{.advert = advert, .key = context_.public_key(), .heard = context_.now});
+  routes_.push_back(
+      {.advert = advert, .key = context_.public_key(), .heard = context_.now, .pass_on_at = context_.now});
 }
 
 void Routes::run() {
@@ -84,12 +85,15 @@ void Routes::run() {
     route.pass_on_at = Counter::never();
     const auto better = std::count_if(routes_.begin(), routes_.end(),
                                       [&](const Route& other) { return is_better(other, route); });
-    if (static_cast<std::size_t>(better) >= kPassedOn) continue;
+    if (static_cast<std::size_t>(better) >= kPassedOn && route.advert.hops > 0) continue;
     const auto nearer =
         std::count_if(route.neighbours.begin(), route.neighbours.end(),
                       [&](const Route::Neighbour& each) { return each.hops < route.advert.hops; });
     route.advert.parents = static_cast<std::uint8_t>(std::min<std::ptrdiff_t>(nearer, 7));
     context_.output.adverts.push_back(encode_advert(route.advert));
+    // It goes once more unless somebody further out is heard to pass it on.
+    if (++route.sendings < (route.advert.hops == 0 ? 3 : 2))
+      route.pass_on_at = context_.now + 3 * kHopDelay + context_.random.below(kHopDelay);
   }
 }
 
@@ -132,7 +136,9 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
     return contains(not_to, each.device) || (lane.sideways && each.hops == route->advert.hops);
   });
   if (able.empty()) return std::nullopt;
-  const auto avoided = [&](const Route::Neighbour& each) { return each.device != gateway && lane.avoids(each.device); };
+  const auto avoided = [&](const Route::Neighbour& each) {
+    return each.device != gateway && lane.avoids(each.device);
+  };
   // All prefer the same few relays, so that reports merge.
   const auto rank = [&](const Route::Neighbour& each) {
     return std::tuple(each.failed, avoided(each), each.hops, -each.parents, mix(each.device));
@@ -140,7 +146,7 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
   std::sort(able.begin(), able.end(), [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
   // Where the lane would avoid them all, it at least avoids the one that the other lane takes.
   const Route::Neighbour& best = able[avoided(able[0]) && able.size() > 1 && !able[1].failed ? 1 : 0];
-  return Step{best.device, best.hops == route->advert.hops};
+  return Step{best.device, best.hops == route->advert.hops, avoided(best)};
 }
 
 std::optional<Step> Routes::step_from_vehicle(Lane lane, std::span<const DeviceId> not_to) const {

@@ -30,11 +30,13 @@ struct Route {
   Counter heard;    ///< When the round first arrived.
   Counter pass_on_at = Counter::never();
   std::vector<Neighbour> neighbours;  ///< Those no further from the gateway.
+  int sendings = 0;
 };
 
 struct Step {
   DeviceId to = 0;
   bool sideways = false;
+  bool avoided = false;  ///< The lane would keep away from it, but there is nobody better.
 };
 
 class Routes {
@@ -53,7 +55,7 @@ class Routes {
   /// Takes an untrusted advert. Returns its route if it begins a new round.
   const Route* hear(const Advert& advert);
   /// Takes this gateway's own advert, and sends it.
-  const Route& originate(const Advert& advert);
+  void originate(const Advert& advert);
   void run();
   [[nodiscard]] Counter next_timer() const;
 

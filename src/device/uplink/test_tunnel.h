@@ -36,14 +36,16 @@ class TestTunnel {
     std::size_t sent_bytes = 0;
     bool cabled = true;     ///< To the other gateways.
     bool discards = false;  ///< Signs for batches, and keeps none.
-    std::function<bool(Bytes&)> on_packet;  ///< May change what it is handed. If false, it takes it and drops it.
+    std::function<bool(Bytes&)>
+        on_packet;  ///< May change what it is handed. If false, it takes it and drops it.
   };
 
   /// The device after the last is a collector.
   TestTunnel(DeviceId size, const std::set<DeviceId>& gateways) : nodes(size) {
     std::vector<RosterEntry> entries;
     for (DeviceId id = 0; id <= size; ++id)
-      entries.push_back({.key = test_key(id).public_key, .collector = id == size, .gateway = gateways.contains(id)});
+      entries.push_back(
+          {.key = test_key(id).public_key, .collector = id == size, .gateway = gateways.contains(id)});
     roster = open_roster(build_roster(test_key(~0U), {}, entries));
     for (DeviceId id = 0; id < size; ++id) {
       for (DeviceId to = id - std::min(id, 3U); to <= id + 3 && to < size; ++to) {
@@ -59,7 +61,8 @@ class TestTunnel {
     node.log = {id, random_.next()};
     node.size = 0;
     node.head = {};
-    node.uplink = std::make_unique<Uplink>(Identity{id, node.log.boot, test_key(id), roster}, node, Counter{}, CalendarTime{time_});
+    node.uplink = std::make_unique<Uplink>(Identity{id, node.log.boot, test_key(id), roster}, node, Counter{},
+                                           CalendarTime{time_});
     node.uplink->set_cable(true, Counter{});
   }
 
@@ -102,9 +105,10 @@ class TestTunnel {
   /// How many rows of the device's entries and receipts the gateway's archive has, byte for byte.
   [[nodiscard]] std::size_t archived(DeviceId gateway, DeviceId issuer) const {
     const MemoryRows& archive = nodes[gateway].archive;
-    return static_cast<std::size_t>(std::count_if(nodes[issuer].disk.begin(), nodes[issuer].disk.end(), [&](const auto& row) {
-      return row.first[0] == 'E' && archive.contains(row.first) && archive.at(row.first) == row.second;
-    }));
+    return static_cast<std::size_t>(
+        std::count_if(nodes[issuer].disk.begin(), nodes[issuer].disk.end(), [&](const auto& row) {
+          return row.first[0] == 'E' && archive.contains(row.first) && archive.at(row.first) == row.second;
+        }));
   }
 
   /// The devices that the gateway has a fresh report of.

@@ -169,7 +169,9 @@ TEST(Uplink, MangledPacketsPutNothingFalseInTheArchive) {
   for (TestTunnel::Node& node : tunnel.nodes) node.on_packet = {};
   const MemoryRows archive = tunnel.nodes[0].archive;
   Random random(4);
-  const auto any = [&](std::size_t count) { return static_cast<std::size_t>(random.below(static_cast<std::int64_t>(count))); };
+  const auto any = [&](std::size_t count) {
+    return static_cast<std::size_t>(random.below(static_cast<std::int64_t>(count)));
+  };
   for (int trial = 0; trial < 5000; ++trial) {
     Bytes packet = seen[any(seen.size())];
     packet[any(trial % 2 == 0 ? packet.size() : 4)] = static_cast<std::uint8_t>(any(8) << any(6));

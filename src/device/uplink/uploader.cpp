@@ -9,6 +9,10 @@ namespace {
 constexpr Nanos kStartSpread = 10 * kSecond;
 /// What a gateway may take to archive a batch and hear from its partner.
 constexpr Nanos kGatewayPatience = 8 * kSecond;
+/// The checkpoint of a log with this many entries waiting goes ahead of them.
+constexpr Seq kLongWait = 64;
+/// Beyond this, relays have long queues, and fewer batches are kept on their way.
+constexpr Nanos kSlowRoundTrip = 8 * kSecond;
 
 }  // namespace
 
@@ -29,7 +33,8 @@ void Uploader::list_logs() {
         log.end = std::max(log.end, found.end);
         log.progress = LogProgress::decode(found.progress, context_.roster());
         if (log.checkpoint.empty()) log.checkpoint = std::move(found.checkpoint);
-        log.checkpoint_due = !log.checkpoint.empty() && log.progress.delivered() < log.end;
+        if (!log.checkpoint.empty() && log.progress.delivered() < log.end)
+          log.checkpoint_at = context_.now + kNoHurry;
         log.second_opinion_at = context_.now + kNoHurry;
         release(found.log, log);
         if (log.released >= log.end && found.log.boot != context_.boot()) logs_.erase(found.log);
@@ -47,7 +52,8 @@ void Uploader::on_written(const Row& row) {
     const auto log = checkpoint ? logs_.find(checkpoint->log) : logs_.end();
     if (log == logs_.end()) return;
     log->second.checkpoint = row.value;
-    log->second.checkpoint_due = true;
+    const bool behind = log->second.progress.delivered() + kLongWait < checkpoint->size;
+    log->second.checkpoint_at = std::min(log->second.checkpoint_at, context_.now + (behind ? 0 : kNoHurry));
     stirred_ = true;
   }
   const auto place = parse_place(row.key);
@@ -79,12 +85,15 @@ void Uploader::gather() {
 const Route* Uploader::usable_route(std::size_t rank) const {
   std::vector<const Route*> ranked = routes_.ranked();
   std::erase_if(ranked, [](const Route* route) { return !route->advert.archiving; });
+  // A missed round is no reason to go the long way: timeouts show whether a gateway is gone.
+  std::stable_sort(ranked.begin(), ranked.end(),
+                   [](const Route* a, const Route* b) { return a->advert.hops < b->advert.hops; });
   return ranked.empty() ? nullptr : ranked[rank % std::min(ranked.size(), Routes::kPassedOn)];
 }
 
 std::optional<Uploader::Job> Uploader::choose_job() const {
-  // Attempts 1 and 2 try the two lanes to the best gateway, 3 and 4 to the next best, and so on in turn.
-  const std::size_t rank = attempt_ == 0 ? 0 : (attempt_ - 1) / 2;
+  // Four lanes are tried to the nearest gateway, then two to the next, and so on in turn.
+  const std::size_t rank = attempt_ > 0 && (attempt_ - 1) % 6 >= 4 ? 1 : 0;
   const Route* first = usable_route(rank);
   if (first == nullptr) return std::nullopt;
   std::optional<Job> best;
@@ -113,14 +122,16 @@ void Uploader::run() {
   if (!std::exchange(stirred_, false) && context_.now < next_timer()) return;
   if (context_.now >= gather_at_) gather();
   if (context_.now >= deadline_) time_out();
-  if (context_.now >= calm_at_ && in_flight_.empty()) attempt_ = 0;
+  if (context_.now >= calm_at_ && in_flight_.empty() && timeouts_ == 0) attempt_ = 0;
   review_at_ = context_.now < start_at_ ? start_at_ : Counter::never();
   const Route* route = usable_route(0);
   if (route == nullptr || context_.now < start_at_) return;
   for (auto& [id, log] : logs_) {
-    if (std::exchange(log.checkpoint_due, false))
+    if (context_.now >= log.checkpoint_at) {
+      log.checkpoint_at = Counter::never();
       send(Packet::Kind::checkpoint, *route,
            BatchWriter({.log = id, .checkpoint = log.checkpoint}, context_.roster()).take());
+    }
     if (log.not_before > context_.now) review_at_ = std::min(review_at_, log.not_before);
   }
   pump();
@@ -130,7 +141,7 @@ void Uploader::pump() {
   if (source_.busy() || in_flight_.size() >= window_) return;
   const std::optional<Job> job = choose_job();
   if (!job || (job != job_ && !in_flight_.empty())) return;
-  const Log& log = logs_.at(job->log);
+  Log& log = logs_.at(job->log);
   if (job != job_) {
     job_ = job;
     confirmed_ = 0;
@@ -141,6 +152,8 @@ void Uploader::pump() {
   if (next_ >= log.ripe) return;
   BatchHead head{job->log, next_};
   if (!std::exchange(introduced_, true)) head.acknowledgements = log.progress.credentials(job->gateway);
+  if (std::exchange(log.checkpoint_at, Counter::never()) != Counter::never())
+    head.checkpoint = log.checkpoint;
   source_.read_batch(std::move(head), log.ripe,
                      [this, job = *job, first = next_](std::optional<BatchSource::Batch> batch) {
                        stirred_ = true;
@@ -156,10 +169,8 @@ void Uploader::on_batch(const Job& job, Seq first, std::optional<BatchSource::Ba
     log.not_before = context_.now + kHealthPeriod;
   } else if (!batch->bytes.empty()) {
     next_ = batch->end;
-    in_flight_.push_back(next_);
-    const Nanos hop = 200 * kMillisecond + 16 * context_.ratings().air_time(context_.transfer_bytes());
-    const Nanos patience = (kGatewayPatience + route->advert.hops * hop) << std::min(timeouts_ / 2, 4U);
-    deadline_ = std::min(deadline_, context_.now + patience + context_.random.below(patience / 2));
+    in_flight_.emplace_back(next_, context_.now);
+    if (in_flight_.size() == 1) set_deadline();
     send(Packet::Kind::records, *route, std::move(batch->bytes));
   } else if (in_flight_.empty()) {
     // The disk lacks these, so gateways sign for what follows as a run of its own.
@@ -181,6 +192,16 @@ void Uploader::send(Packet::Kind kind, const Route& route, Bytes batch) {
   send_({.kind = kind, .gateway = route.advert.gateway, .lane = {lane}, .body = body.take()});
 }
 
+void Uploader::set_deadline() {
+  const Route* route = routes_.find(job_->gateway);
+  const Nanos hop = 200 * kMillisecond + 16 * context_.ratings().air_time(context_.transfer_bytes());
+  const Nanos usual =
+      std::max(kGatewayPatience + (route != nullptr ? route->advert.hops : 0) * hop, 2 * round_trip_);
+  const Nanos patience = usual << std::min(timeouts_ / 2, 3U);
+  deadline_ =
+      in_flight_.empty() ? Counter::never() : context_.now + patience + context_.random.below(patience / 2);
+}
+
 void Uploader::restart_flow() {
   next_ = confirmed_;
   in_flight_.clear();
@@ -192,12 +213,12 @@ void Uploader::time_out() {
   Log& log = logs_.at(job_->log);
   // Other logs get a turn. The surface learns meanwhile how long this one is.
   log.not_before = context_.now + context_.random.below(kGather);
-  log.checkpoint_due = !log.checkpoint.empty() && timeouts_ % 4 == 1;
+  if (!log.checkpoint.empty()) log.checkpoint_at = context_.now + (timeouts_ % 4 == 1 ? 0 : kNoHurry);
   restart_flow();
   window_ = 1;
   ++timeouts_;
   ++attempt_;
-  calm_at_ = context_.now + 2 * kNoHurry;
+  calm_at_ = context_.now + kNoHurry;
 }
 
 void Uploader::on_reply(ByteView body) {
@@ -240,10 +261,15 @@ void Uploader::note_progress(const LogId& id, Log& log) {
   release(id, log);
   if (!job_ || job_->log != id || log.progress.resume(job_->gateway) <= confirmed_) return;
   confirmed_ = log.progress.resume(job_->gateway);
-  if (in_flight_.size() >= window_) window_ = std::min(window_ + 1, kMaxInFlight);
-  in_flight_.remove_if([&](Seq end) { return end <= confirmed_; });
-  const Nanos left = deadline_ == Counter::never() ? 0 : deadline_ - context_.now;
-  deadline_ = in_flight_.empty() ? Counter::never() : context_.now + std::max(left, kGatewayPatience);
+  const bool was_full = in_flight_.size() >= window_;
+  for (; !in_flight_.empty() && in_flight_.front().first <= confirmed_; in_flight_.pop_front())
+    round_trip_ = context_.now - in_flight_.front().second;
+  if (round_trip_ > kSlowRoundTrip) {
+    window_ = std::max<std::size_t>(window_ - 1, 1);
+  } else if (was_full) {
+    window_ = std::min(window_ + 1, kMaxInFlight);
+  }
+  set_deadline();
   timeouts_ = 0;
   resent_ = false;
 }

@@ -48,7 +48,7 @@ class Uploader {
     Seq released = 0;
     LogProgress progress;
     Bytes checkpoint;
-    bool checkpoint_due = false;
+    Counter checkpoint_at = Counter::never();  ///< When it goes by itself, unless a batch has taken it.
     Counter not_before;
     Counter second_opinion_at = Counter::never();
   };
@@ -66,6 +66,7 @@ class Uploader {
   void pump();
   void on_batch(const Job& job, Seq first, std::optional<BatchSource::Batch> batch);
   void send(Packet::Kind kind, const Route& route, Bytes batch);
+  void set_deadline();
   void restart_flow();
   void time_out();
   void note_progress(const LogId& id, Log& log);
@@ -88,7 +89,8 @@ class Uploader {
   std::optional<Job> job_;
   Seq confirmed_ = 0;
   Seq next_ = 0;
-  std::list<Seq> in_flight_;  ///< The end of each batch.
+  std::list<std::pair<Seq, Counter>> in_flight_;  ///< The end of each batch, and when it left.
+  Nanos round_trip_ = 0;
   std::size_t window_ = 1;
   bool introduced_ = false;  ///< The gateway has been shown the log's acknowledgements.
   bool resent_ = false;      ///< Since `confirmed_` last moved.
