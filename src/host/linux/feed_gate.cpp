@@ -10,6 +10,8 @@ namespace {
 
 /// NTP's dates repeat every 136 years, so a server that has booted in 1970 can also be read as in 2106.
 constexpr Nanos kLongestEra = kSecond * 86'400 * 365 * 40;
+/// For a roster that was sealed by a computer with no calendar.
+constexpr TrueTime kYear2020{1'577'836'800 * kSecond};
 
 std::string day_of(Nanos tai_ns) { return format_utc(tai_ns).substr(0, 10); }
 
@@ -36,12 +38,16 @@ const LeapTableLimits& leap_table_limits() {
   return limits;
 }
 
+TrueTime latest_known_date(const Roster& roster) {
+  return std::max({kYear2020, roster.sealed(), roster.era().date});
+}
+
 std::string doubt_about(TrueTime time, bool from_utc, const Roster& roster, const LeapTableLimits& leaps) {
-  if (time < roster.sealed()) {
+  if (time < std::max(roster.sealed(), kYear2020)) {
     return fmt::format("its date, {}, is before the roster was sealed at {}", day_of(time.ns),
                        format_utc(roster.sealed().ns));
   }
-  if (time > std::max(roster.sealed(), roster.era().date) + kLongestEra)
+  if (time > latest_known_date(roster) + kLongestEra)
     return fmt::format("its date, {}, is more than 40 years after the roster's", day_of(time.ns));
   if (from_utc && leaps.wrong_from && posix_from_tai(time.ns) >= *leaps.wrong_from)
     return "there has been a leap second that this version does not know: upgrade meshtime";

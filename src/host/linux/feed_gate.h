@@ -9,6 +9,9 @@ namespace meshtime {
 /// The limits of the built-in leap second table, by the host's own list if it has one.
 const LeapTableLimits& leap_table_limits();
 
+/// The latest date that the roster shows to be past, which tells NTP's 136-year eras apart.
+TrueTime latest_known_date(const Roster& roster);
+
 /// Why a feed's date cannot be believed; empty if it can. `from_utc` if it has been through the leap table.
 std::string doubt_about(TrueTime time, bool from_utc, const Roster& roster, const LeapTableLimits& leaps);
 

@@ -50,7 +50,7 @@ void NtpAnchor::take(const Datagram& datagram) {
 
   const Counter arrived = oscillator_.at(datagram.arrived);
   const ntp::Sample sample = judge_.judge(*reply, {oscillator_.at(socket_.departure().any_copy), arrived},
-                                          posix_from_tai(port_->roster().era().date.ns));
+                                          posix_from_tai(latest_known_date(port_->roster()).ns));
   if (!sample.problem.empty()) return gate_.drop(sample.problem, next_poll_ == HostTime::never());
   oscillator_.now();  // Throws if the host slept during the exchange.
   gate_.offer(*port_, {arrived, sample.time.middle(), sample.time.half_width()}, true);
