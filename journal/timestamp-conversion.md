@@ -9,26 +9,44 @@ than the whole delay of a veth link, and in the direction that makes a bound too
 
 ## Options
 
-1. **Subtract the present offset between the clocks.** Exact only while nothing slews. Not built.
-2. **Read the rate with `adjtimex`, or infer it from the last two readings.** Wrong if the rate changes between the
-   timestamp and the reading. Checking the next reading against the inferred line catches one change, but not two that
-   cancel. That is very unlikely, but it would be the only term in the bound that rests on likelihood. Not built.
-3. **Allow for the most that the kernel can do**, 23%. Needs no assumption.
-4. **The same arithmetic with a limit that the operator states**, checked at every frame.
-
-Half-width on true time at hop 14, p50, from `bench/beside_chrony.py --settle-s 100 --seconds 60`. The two ran at the same time, on
-a machine whose load average passed 1,000:
+Half-width on true time at hop 14, p50, from `bench/beside_chrony.py --settle-s 100 --seconds 60`, with the first radio protocol:
 
 | option | meshtime | chrony in the same run |
 | --- | --- | --- |
-| 3 | 226 us | 85 us |
-| 4, with 1,000 ppm | 36 us | 92 us |
+| 1. Allow for the most that the kernel can do, 23%. Needs no assumption | 226 us | 85 us |
+| 2. The same with a limit that the operator states, 1,000 ppm | 36 us | 92 us |
+| 3. The rate that `adjtimex` declares, if the clocks confirm it; otherwise option 1 | 28 us | 76 us |
+
+Not built:
+
+- **The declared rate alone.** A change that is undone before the second reading goes unseen.
+- **The measured rate alone.** Two changes, up and then down, can cancel.
+- **Counting changes.** No counter is exported. The vDSO's sequence word would do, but it is not an interface.
+- **Spinning until a beacon is due**, to shorten the wake-up. It needs the neighbours' slots, burns power, and fails on a busy host.
 
 ## Choice
 
-Option 3 is the default, since a default must be right on a host that we know nothing about. Option 4 is one line of
-configuration. We guessed that option 3 would double the bound. It multiplied it by six: the link itself is far
-quicker than we thought, and the wake-up slower.
+Option 1 was the first default, since option 3 then seemed to rest on likelihood. We guessed that it would double the bound.
+It multiplied it by six, and lost to chrony threefold: the link is far quicker than we thought, and the wake-up slower.
+
+Option 3 turned out to have a proof, under one plain assumption. If the rate is set at most twice between two readings, the clock has
+had at most one rate besides the two declared. So it has left their range on one side only, and whatever it gained there is part of
+what it gained in all, which is measured and charged in full. To beat that, root must set the rate three times within
+a beacon period, so that the effects cancel to about 0.3 us. Root could as well sign with the device's key.
+
+The check that the clocks confirm the declared rate is needed too. Without it an undeclared slew, such as `adjtime`'s 500 ppm, would hide
+an opposite excursion of 250 us with no coincidence at all. Option 1 remains for those cases, and option 2 narrows it.
+
+`tests/install/under-systemd` tries this on a real kernel whose clock is being steered. A timestamp that is read 1 ms late, p50:
+
+| the clock | half-width | wrong of 60 |
+| --- | --- | --- |
+| not steered | 274 ns | 0 |
+| 8.3% fast | 266 ns | 0 |
+| 10% slow | 272 ns | 0 |
+| in the phase-locked loop, taking up 20 ms | 280 ns, and option 1's 290 us when the loop's rate had just changed | 0 |
+
+systemd's `ProtectClock` forbids even reading `adjtimex`, so the unit does without it. It has no `CAP_SYS_TIME` either way.
 
 ## Details that matter
 
@@ -36,9 +54,5 @@ quicker than we thought, and the wake-up slower.
   `TFD_TIMER_CANCEL_ON_SET` shows one that has been undone since.
 - Distrust after a step ends only once the socket has been seen empty. A fixed delay would not do, since a paused daemon
   can read packets of any age.
-- A transmit timestamp is matched by the copy of the packet that comes with it. With `SOF_TIMESTAMPING_OPT_ID`, one
-  miscounted failed send would put a later packet's timestamp on an earlier one, which is the unsafe direction.
-- With several destinations a frame takes the earliest of their timestamps, not that of the first send, which may have
-  queued behind other traffic.
 - Hardware timestamps are not the default. The kernel does not report steps of a card's clock, and we had no card to
   try them on.

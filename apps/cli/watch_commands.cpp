@@ -82,6 +82,8 @@ Json status_json(const ipc::Report& report) {
       .set("feed_pulses_dropped", report.counters.feed_pulses_dropped)
       .set("too_thin", keeper.too_thin)
       .set("advice", keeper.too_thin ? Json(kThinAdvice) : Json())
+      .set("gateway", report.uplink.gateway)
+      .set("backlog", report.uplink.backlog)
       .set("records", records_json(report.log))
       .set("stamps_issued", report.counters.stamps_issued)
       .set("stamps_failed", report.counters.stamps_failed)
@@ -130,6 +132,11 @@ void print_status(const ipc::Report& report) {
     print_row("Feed",
               fmt::format("{} pulses taken and {} dropped", counts.feed_pulses, counts.feed_pulses_dropped));
   print_records(report.log);
+  if (report.uplink.gateway) {
+    print_row("Gateway",
+              fmt::format("device {}, {} hops away; backlog {}", named(report, {*report.uplink.gateway}),
+                          report.uplink.hops, report.uplink.backlog));
+  }
   print_row("Stamps", fmt::format("{} issued and {} failed since the start", report.counters.stamps_issued,
                                   report.counters.stamps_failed));
   for (const std::string& warning : report.warnings) print_row("Warning", warning);

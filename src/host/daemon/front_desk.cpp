@@ -104,7 +104,7 @@ ipc::Report FrontDesk::report() {
   platform_.add_to(report);
 
   std::set<DeviceId> mentioned(report.keeper.datum.begin(), report.keeper.datum.end());
-  mentioned.insert(report.device);
+  mentioned.insert({report.device, report.uplink.gateway.value_or(report.device)});
   for (const NeighbourReport& neighbour : report.keeper.neighbours) mentioned.insert(neighbour.device);
   for (const Accusation& flag : report.flags) mentioned.insert(flag.accused);
   for (const DeviceId device : mentioned) {

@@ -1,11 +1,12 @@
 // Steps and suspends of the host, played to this program alone by standing in for clock_gettime.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <poll.h>
 #include <sys/syscall.h>
 
 #include <atomic>
 #include <csignal>
 
+#include "common/base/error.h"
 #include "host/daemon/test_device.h"
 #include "host/linux/linux_host.h"
 #include "host/linux/stamped_socket.h"
@@ -14,6 +15,7 @@ namespace {
 
 std::atomic<time_t> stepped_s = 0;
 std::atomic<time_t> slept_s = 0;
+std::atomic<long> step_ns = 1;
 
 }  // namespace
 
@@ -22,6 +24,7 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   const auto result = static_cast<int>(syscall(SYS_clock_gettime, clock, time));
   if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) time->tv_sec += stepped_s + slept_s;
   if (clock == CLOCK_BOOTTIME) time->tv_sec += slept_s;
+  if (clock == CLOCK_MONOTONIC_RAW) time->tv_nsec -= time->tv_nsec % step_ns;
   return result;
 }
 
@@ -30,7 +33,10 @@ namespace {
 
 class ClockFaults : public testing::Test {
  protected:
-  void TearDown() override { stepped_s = slept_s = 0; }
+  void TearDown() override {
+    stepped_s = slept_s = 0;
+    step_ns = 1;
+  }
 
   ForeignClock wall{kKernelSlewPpb};
   StampedSocket receiver{udp_listener(Address::parse("127.0.0.1", 0)), wall};
@@ -53,6 +59,15 @@ TEST_F(ClockFaults, AStepWhileADatagramWaitsDoesNotMakeItsArrivalEarly) {
     });
   }
   EXPECT_EQ(received, 4);
+}
+
+TEST_F(ClockFaults, AClockThatIsCoarserThanItsRatingIsRefused) {
+  const TestDevice device(*TestMine(2).roster, 0);
+  const Config config{.folder = device.folder.path, .radio = {.has_floor = true}};
+  EXPECT_NO_THROW(check_device(config));
+  step_ns = kMillisecond;
+  EXPECT_THAT([&] { check_device(config); },
+              testing::ThrowsMessage<BadInput>(testing::HasSubstr("steps of")));
 }
 
 TEST_F(ClockFaults, ASuspendStartsANewBootAndAStepDoesNot) {

@@ -99,6 +99,12 @@ void check_device(const Config& config) {
                     "has_floor = true in [radio]",
                     ratings.floor(1)));
   }
+  if (const Nanos step = raw_clock_step(); step > ratings.tick_ns) {
+    throw BadInput(fmt::format(
+        "this host's clock moves in steps of {} ns, but the roster rates them at {}. Give it a finer "
+        "clocksource, or make the roster with a larger --tick-ns",
+        step, ratings.tick_ns));
+  }
 }
 
 void run_on_host(const Config& config) {

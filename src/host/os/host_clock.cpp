@@ -3,6 +3,7 @@
 #include <fstream>
 #include <limits>
 #include <string>
+#include <utility>
 
 #include "common/base/random.h"
 
@@ -31,6 +32,20 @@ Nanos wall_offset() {
     const Nanos wall = read_clock(CLOCK_REALTIME_COARSE);
     if (read_clock(CLOCK_MONOTONIC_COARSE) == before) return wall - before;
   }
+}
+
+Nanos raw_clock_step() {
+  constexpr int kSteps = 16;
+  Nanos least = std::numeric_limits<Nanos>::max();
+  Nanos last = read_clock(CLOCK_MONOTONIC_RAW);
+  std::int64_t readings = 0;
+  for (int steps = 0; steps < kSteps; ++readings) {
+    const Nanos now = read_clock(CLOCK_MONOTONIC_RAW);
+    if (now == last) continue;
+    least = std::min(least, now - std::exchange(last, now));
+    ++steps;
+  }
+  return readings > 2 * std::int64_t{kSteps} ? least : 0;
 }
 
 std::uint64_t host_id() {

@@ -1,0 +1,35 @@
+# Which transmit timestamp is early enough
+
+## Problem
+
+Five sound daemons flagged each other when one of them sat on a Linux bridge with a slow second port. A bridge copies a
+multicast to each port, and the kernel stamps only the original, which goes to the last port and waited 8 ms in its queue. The
+other copies had arrived by then. Bonds, macvlans, tunnels with several ends, `tc` mirrors and netem's duplicates can all do the same.
+
+## Options
+
+From the timestamp to the receiver's, over one veth pair, with 50 ms between packets so that caches are cold; 60 packets each:
+
+| timestamp | p10 | p50 | p90 | early enough |
+| --- | --- | --- | --- | --- |
+| a reading before `sendmsg` | 14 us | 29 us | 36 us | always |
+| `SCM_TSTAMP_SCHED`, as the top interface takes the packet | 2.6 us | 5.0 us | 5.6 us | before any copy by the link layer |
+| the same with `OPT_TSONLY` | 3.2 us | 4.6 us | 5.6 us | the same |
+| `SCM_TSTAMP_SND`, in the driver | 1.0 us | 2.2 us | 2.7 us | only if there is one copy |
+
+We hoped to use the second everywhere, as one rule. It costs 2.8 us a hop, which over 14 hops is more than the whole bound
+with the driver's, and on a loaded card it costs the queue as well.
+
+Counting `SCHED` stamps tells a stack of interfaces from a single one with no further calls, but does not see a mirror.
+
+## Choice
+
+The driver's stamp where netlink shows a card or a veth, with only queues from a short list and no filter. The top stamp anywhere
+else. Both lists name what is allowed, so an unknown kind is safe. A notice of any change makes the frame in hand use the top stamp, and
+the interface is looked at again.
+
+- A top stamp counts only if it is there when `sendmsg` returns. A later one may be a lower layer's.
+- A stamp is matched by the copy of the packet that comes with it. With `SOF_TIMESTAMPING_OPT_ID`, one miscounted failed send would
+  put a later packet's timestamp on an earlier one, which is the unsafe direction.
+- With several destinations only the first is stamped, and a reading before the second send bounds the rest.
+- Left open: nftables' `dup` and tcx programs copy packets too, and an unprivileged process cannot list them.
