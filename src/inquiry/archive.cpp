@@ -83,6 +83,11 @@ void Archive::open_excerpt() {
   cut_ = std::move(header->cut);
 }
 
+void Archive::require_current_roster() const {
+  if (!excerpt_ && load_roster(path_ / kRosterFile)->version() > roster_->version())
+    throw BadInput(fmt::format("the roster of {} was updated while it was read: try again", path_.string()));
+}
+
 const fs::path& Archive::folder() const {
   require_folder();
   return path_;

@@ -38,6 +38,9 @@ class Archive {
   /// The record of a stamp, unverified. Throws NotProven if the archive lacks it.
   [[nodiscard]] Bytes record(const StampId& id) const;
 
+  /// Throws if the folder has since been given a newer roster, so that its newest entries were misjudged.
+  void require_current_roster() const;
+
   // The rest refuse an excerpt.
 
   [[nodiscard]] const std::filesystem::path& folder() const;

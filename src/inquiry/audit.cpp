@@ -130,6 +130,7 @@ void audit(const Archive& archive, const AuditOptions& options, AuditCounts& cou
         BlockCheck(archive, counts, report).run(volume, block);
     });
   });
+  archive.require_current_roster();
 }
 
 }  // namespace meshtime::inquiry

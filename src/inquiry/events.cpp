@@ -98,6 +98,7 @@ Events select_events(const Archive& archive, const EventQuery& query) {
   std::atomic<std::size_t> total = 0;
   run_jobs(query.threads, devices.size(),
            [&](std::size_t job) { shares[job] = DeviceEvents(judge, query, devices[job], total).gather(); });
+  archive.require_current_roster();
   Events events{.missing = judge.general_findings(), .flags_checked = judge.knows_of_flags()};
   for (Events& share : shares) {
     std::move(share.verified.begin(), share.verified.end(), std::back_inserter(events.verified));
