@@ -100,7 +100,7 @@ int warn_of_missing(const std::vector<Finding>& missing, const Roster& roster, b
   }
   if (!unseen.empty() && !json) {
     warn(fmt::format(
-        "{} devices may have made stamps that are not here, as their disks are not: `meshtime audit` "
+        "devices whose disks are missing, and which may have made more stamps: {}. `meshtime audit` "
         "names them",
         unseen.size()));
   }

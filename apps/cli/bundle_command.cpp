@@ -105,7 +105,8 @@ int run_bundle(const Arguments& arguments) {
     print_row("Audit", made.verdict.sentence());
     print_row("Root", made.root);
   }
-  return std::max(warn_of_missing(made.missing, *archive.roster(), arguments.json()), made.verdict.faults == 0 ? kYes : kNo);
+  return std::max(warn_of_missing(made.missing, *archive.roster(), arguments.json()),
+                  made.verdict.faults == 0 ? kYes : kNo);
 }
 
 }  // namespace

@@ -32,7 +32,8 @@ void print_summary(const std::vector<TimelineRow>& rows, const Events& events, c
             .set("flags_checked", events.flags_checked));
 }
 
-void warn_of_reservations(const Archive& archive, const EventQuery& query, const Events& events, const Arguments& arguments) {
+void warn_of_reservations(const Archive& archive, const EventQuery& query, const Events& events,
+                          const Arguments& arguments) {
   if (arguments.json()) return;
   for (const std::string& line : reservations(archive, query, events)) warn(line);
 }
@@ -90,7 +91,10 @@ int run_find(const Arguments& arguments) {
     if (!event.caution.empty()) print_row(event.timing.in_doubt ? "IN DOUBT" : "Caution", event.caution);
   }
   if (arguments.json()) {
-    print(Json::object().set("stamps", stamps).set("missing", to_json(events.missing, roster)).set("flags_checked", events.flags_checked));
+    print(Json::object()
+              .set("stamps", stamps)
+              .set("missing", to_json(events.missing, roster))
+              .set("flags_checked", events.flags_checked));
   } else if (rows.empty()) {
     print_line("The archive holds no sound stamp of that file");
   }

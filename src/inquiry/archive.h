@@ -28,7 +28,8 @@ class Archive {
   /// Those whose logs it holds, in order.
   [[nodiscard]] std::vector<DeviceId> devices() const;
   /// Waits for any writer of the same device, and keeps writers out for as long as it lives.
-  [[nodiscard]] StoredRows volume(DeviceId device, StoreReader::Check check = StoreReader::Check::quick) const;
+  [[nodiscard]] StoredRows volume(DeviceId device,
+                                  StoreReader::Check check = StoreReader::Check::quick) const;
   /// It has a folder for the device's logs, with nothing in it.
   [[nodiscard]] bool lost_volume(DeviceId device) const;
   /// In the order that they were added.

@@ -60,7 +60,8 @@ Countersignature read_countersignature(ByteView reply) {
 
 void check_countersignature(ByteView reply, const Digest& root, const std::filesystem::path& trusted) {
   const Owned<TS_RESP> parsed = parse_reply(reply);
-  const Owned<TS_VERIFY_CTX> context(TS_REQ_to_TS_VERIFY_CTX(request_for(root).get(), nullptr), TS_VERIFY_CTX_free);
+  const Owned<TS_VERIFY_CTX> context(TS_REQ_to_TS_VERIFY_CTX(request_for(root).get(), nullptr),
+                                     TS_VERIFY_CTX_free);
   ensure(context != nullptr, "OpenSSL builds a context");
   X509_STORE* store = TS_VERIFY_CTX_set_store(context.get(), X509_STORE_new());
   if (store == nullptr || X509_STORE_load_file(store, trusted.c_str()) != 1)
@@ -69,7 +70,8 @@ void check_countersignature(ByteView reply, const Digest& root, const std::files
   ERR_clear_error();
   if (TS_RESP_verify_response(context.get(), parsed.get()) == 1) return;
   const char* cause = ERR_reason_error_string(ERR_peek_last_error());
-  throw NotProven(fmt::format("the countersignature does not verify: {}", cause != nullptr ? cause : "no cause given"));
+  throw NotProven(
+      fmt::format("the countersignature does not verify: {}", cause != nullptr ? cause : "no cause given"));
 }
 
 }  // namespace meshtime::inquiry

@@ -31,7 +31,8 @@ void check_manifest(const Archive& archive, const Manifest& manifest, ByteView c
     if (!sources.contains(source)) fault(fmt::format("its source {} is no longer listed", source.name));
   }
   try {
-    if (!countersignature.empty() && read_countersignature(countersignature).digest != Bytes(root.begin(), root.end()))
+    if (!countersignature.empty() &&
+        read_countersignature(countersignature).digest != Bytes(root.begin(), root.end()))
       fault("its countersignature is for another root");
   } catch (const NotProven& failure) {
     fault(failure.what());
@@ -46,7 +47,8 @@ void Custody::check_whole(const Report& report) const {
     if (seal.manifest) {
       check_manifest(archive_, *seal.manifest, seal.countersignature, report);
     } else {
-      report(left_out(kWholeArchive, fmt::format("the manifest in {} is missing or changed", seal.folder.string())));
+      report(left_out(kWholeArchive,
+                      fmt::format("the manifest in {} is missing or changed", seal.folder.string())));
     }
   }
 }
@@ -65,7 +67,8 @@ void Custody::check_device(DeviceId device, const Report& report) const {
     if (!items) return report(left_out({device}, fmt::format("root {}: its list of items is damaged", name)));
     const auto gone = std::count_if(items->begin(), items->end(),
                                     [&](const Summary& item) { return !held.contains(item.digest); });
-    if (gone > 0) return report(left_out({device}, fmt::format("{} items that root {} covers are gone", gone, name)));
+    if (gone > 0)
+      return report(left_out({device}, fmt::format("{} items that root {} covers are gone", gone, name)));
   }
 }
 
@@ -87,11 +90,13 @@ void Custody::check_proof(const Cut& cut, DeviceId device, const Report& report)
     held = std::move(uncovered);
   }
   if (gone > 0) {
-    report(left_out({device}, fmt::format("{} or more entries and receipts that belong in this excerpt are not here",
-                                          gone)));
+    report(left_out(
+        {device},
+        fmt::format("{} or more entries and receipts that belong in this excerpt are not here", gone)));
   }
   if (!held.empty())
-    report(left_out({device}, fmt::format("{} items here were not in the archive that it was cut from", held.size())));
+    report(left_out({device},
+                    fmt::format("{} items here were not in the archive that it was cut from", held.size())));
 }
 
 std::set<DeviceId> Custody::devices() const {

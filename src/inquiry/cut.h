@@ -1,4 +1,5 @@
-// What an excerpt says of itself: the choice of stamps that it holds in full, and the archive that it is from.
+// What an excerpt says of itself: the choice of stamps that it holds in full, and the archive that it is
+// from.
 #pragma once
 
 #include "inquiry/manifest.h"

@@ -60,7 +60,8 @@ class Cutter {
     }
     for (const Bytes& note : records > 0 ? archive_.notes(device_) : std::vector<Bytes>())
       excerpt.put(excerpt_note(device_, note));
-    excerpt.put(Row{device_key(kProofTable, device_), prove_items(inventory.items, held, selection_, device_)});
+    excerpt.put(
+        Row{device_key(kProofTable, device_), prove_items(inventory.items, held, selection_, device_)});
     return records;
   }
 
@@ -76,7 +77,8 @@ class Cutter {
   [[nodiscard]] bool wanted_from_journal(const Entry& entry) const {
     const auto& during = selection_.during;
     const auto when = stated_span(entry);
-    return !during || (when && when->overlaps({during->earliest - kTrailMargin, during->latest + kTrailMargin})) ||
+    return !during ||
+           (when && when->overlaps({during->earliest - kTrailMargin, during->latest + kTrailMargin})) ||
            summary_of(entry).needed(selection_, device_);
   }
 
@@ -92,19 +94,21 @@ class Cutter {
 Excerpted write_excerpt(const Archive& archive, const Selection& selection, const std::filesystem::path& file,
                         std::size_t threads) {
   if (archive.excerpt())
-    throw BadInput("an excerpt can be cut only from the whole archive, which proves that nothing is left out");
+    throw BadInput(
+        "an excerpt can be cut only from the whole archive, which proves that nothing is left out");
   const Judge judge(archive, threads);
   Excerpted made{.cut = {selection}, .missing = judge.general_findings()};
   const Draft draft(file);
   {
     VolumeWriter excerpt(draft.path(), archive.roster()->scheme());
     std::mutex mutex;
-    made.cut.manifest = make_manifest(judge, threads, [&](DeviceId device, Rows& volume, const Inventory& inventory) {
-      Cutter cutter(archive, selection, device, volume);
-      cutter.choose();
-      const std::lock_guard lock(mutex);
-      made.records += cutter.copy(inventory, excerpt);
-    });
+    made.cut.manifest =
+        make_manifest(judge, threads, [&](DeviceId device, Rows& volume, const Inventory& inventory) {
+          Cutter cutter(archive, selection, device, volume);
+          cutter.choose();
+          const std::lock_guard lock(mutex);
+          made.records += cutter.copy(inventory, excerpt);
+        });
     const std::string root = to_hex(root_of(made.cut.manifest));
     for (const Seal& seal : seals_of(archive)) {
       if (seal.folder.filename() == root) made.cut.countersignature = seal.countersignature;

@@ -21,8 +21,7 @@ Inventory inventory_of(Rows& volume, DeviceId device) {
     volume.walk(span.log, {.on_entry = take_entry, .on_receipt = take_receipt});
   }
   for (const Table table : {Table::checkpoints, kDamageTable, kOwnDiskTable}) {
-    volume.scan(device_key(table, device), [&](const Row& row) { found.items.push_back(summary_of(row));
-    });
+    volume.scan(device_key(table, device), [&](const Row& row) { found.items.push_back(summary_of(row)); });
   }
   return found;
 }

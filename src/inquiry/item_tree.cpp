@@ -23,10 +23,11 @@ Summary join(const Summary& left, const Summary& right) {
   Writer both;
   write_summary(both, left);
   write_summary(both, right);
-  return {item_digest('N', both.view()),
-          {std::min(left.reach.earliest, right.reach.earliest), std::max(left.reach.latest, right.reach.latest)},
-          left.stamps || right.stamps,
-          left.accusation || right.accusation};
+  return {
+      item_digest('N', both.view()),
+      {std::min(left.reach.earliest, right.reach.earliest), std::max(left.reach.latest, right.reach.latest)},
+      left.stamps || right.stamps,
+      left.accusation || right.accusation};
 }
 
 /// As in RFC 6962.
@@ -72,7 +73,8 @@ std::optional<Summary> read_branch(Reader& in, int depth, std::vector<Summary>& 
 }  // namespace
 
 bool Summary::needed(const Selection& selection, DeviceId device) const {
-  const bool in_span = !selection.during || (reach.earliest <= reach.latest && reach.overlaps(*selection.during));
+  const bool in_span =
+      !selection.during || (reach.earliest <= reach.latest && reach.overlaps(*selection.during));
   return accusation || (stamps && in_span && selection.has(device));
 }
 

@@ -40,8 +40,8 @@ class Judge {
   /// Reads every journal.
   Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay = kAllowedDelay);
 
-  /// Reads all of the device's logs. It checks a signature only before it accuses the issuer. For an excerpt, it
-  /// adds what the whole archive showed.
+  /// Reads all of the device's logs. It checks a signature only before it accuses the issuer. For an excerpt,
+  /// it adds what the whole archive showed.
   void examine(DeviceId device, const Report& report) const;
   [[nodiscard]] Dossier dossier(DeviceId device) const;
   /// For a record from anywhere, which is also held against the archive's entry of the same id.

@@ -80,7 +80,8 @@ bool Manifest::names(const Roster& newest) const {
 }
 
 std::string to_text(const Manifest& manifest) {
-  std::string text = fmt::format("{}\nroster\t{}\t{}\n", kFirstLine, manifest.roster_version, to_hex(manifest.roster));
+  std::string text =
+      fmt::format("{}\nroster\t{}\t{}\n", kFirstLine, manifest.roster_version, to_hex(manifest.roster));
   for (const Provenance& source : manifest.sources) text += fmt::format("source\t{}\n", to_line(source));
   for (const auto& [device, share] : manifest.shares) {
     if (share.items) {

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-
 namespace meshtime::inquiry {
 namespace {
 
@@ -90,7 +89,6 @@ TEST(Gap, IsShownRoundedOutward) {
   EXPECT_EQ(format_gap({-1, 310'201}), "-0.1 to 310.3 us");
   EXPECT_EQ(format_gap({-2'000'000'001, -1'000'000'999}), "-2.000001 to -1.000000 s");
 }
-
 
 }  // namespace
 }  // namespace meshtime::inquiry

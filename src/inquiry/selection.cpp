@@ -29,9 +29,9 @@ bool Selection::has(const Answer& answer) const {
 
 bool Selection::covers(const Selection& other) const {
   const bool span = !during || (other.during && during->hull(*other.during) == *during);
-  return span && (devices.empty() || (!other.devices.empty() &&
-                                      std::all_of(other.devices.begin(), other.devices.end(),
-                                                  [&](DeviceId device) { return has(device); })));
+  return span && (devices.empty() ||
+                  (!other.devices.empty() && std::all_of(other.devices.begin(), other.devices.end(),
+                                                         [&](DeviceId device) { return has(device); })));
 }
 
 bool Selection::may_miss(const Finding& finding) const {

@@ -40,7 +40,8 @@ void Starts::take(const Entry& entry) {
     mark(stamp.answer);
     start.last_stamp = std::max(start.last_stamp, std::optional(stamp.answer.counter));
   }
-  if (const auto stated = stated_span(entry); stated && !entry.stamps.empty()) start.last_stamped = stated->earliest;
+  if (const auto stated = stated_span(entry); stated && !entry.stamps.empty())
+    start.last_stamped = stated->earliest;
   for (const Trail& trail : trails_in(entry)) {
     mark(trail.answer);
     if (entry.version() == 1) start.last_private_trail = trail.answer.counter;
@@ -83,8 +84,9 @@ void Starts::report_overlaps(Rows& volume, const Report& report) const {
 
 void Starts::report_uncovered(const Report& report) const {
   if (archive_.roster()->entry(device_).value_or(RosterEntry{.collector = true}).collector) return;
-  const bool disk = !own_disk_.empty() || std::any_of(starts_.begin(), starts_.end(),
-                                [](const auto& each) { return each.second.last_private_trail.has_value(); });
+  const bool disk = !own_disk_.empty() || std::any_of(starts_.begin(), starts_.end(), [](const auto& each) {
+    return each.second.last_private_trail.has_value();
+  });
   bool reported = false;
   for (const auto& [boot, start] : starts_) {
     if (start.covered() || start.entries == 0) continue;

@@ -64,10 +64,12 @@ class Orderer {
     auto next = std::lower_bound(trusted_.begin(), trusted_.end(), inherited);
     const Answer& answer = row.event.timing.answer;
     if (answer.interval && in_range(answer.interval) && answer.era == era_) {
-      const auto ended = std::lower_bound(all_over_by_.begin(), all_over_by_.end(), answer.interval->earliest - 2);
+      const auto ended =
+          std::lower_bound(all_over_by_.begin(), all_over_by_.end(), answer.interval->earliest - 2);
       next = std::max(next, trusted_.begin() + (ended - all_over_by_.begin()));
     }
-    for (std::size_t step = 0; step < kMostSteps && next != trusted_.end() && before(*next, row); ++step) ++next;
+    for (std::size_t step = 0; step < kMostSteps && next != trusted_.end() && before(*next, row); ++step)
+      ++next;
     if (next == trusted_.begin()) return;
     row.after_all = *(next - 1) + 1;
     row.surely_after = std::max(row.surely_after.value_or(0), row.after_all - 1);
@@ -80,13 +82,14 @@ class Orderer {
     all_over_by_.push_back(all_over_by_.empty() ? over_by : std::max(all_over_by_.back(), over_by));
     trusted_.push_back(rows_.size());
     const auto tightest = tightest_interval(answer);
-    if (tightest && (!leader_ || tightest->latest < leader_->first)) leader_ = {tightest->latest, rows_.size()};
+    if (tightest && (!leader_ || tightest->latest < leader_->first))
+      leader_ = {tightest->latest, rows_.size()};
   }
 
   std::vector<TimelineRow> rows_;
-  std::vector<std::size_t> trusted_;    ///< The rows that are not in doubt.
-  std::vector<MeshTime> all_over_by_;   ///< For each of those, the latest that any up to it can have been,
-  std::uint32_t era_ = 0;               ///< in this era's time.
+  std::vector<std::size_t> trusted_;   ///< The rows that are not in doubt.
+  std::vector<MeshTime> all_over_by_;  ///< For each of those, the latest that any up to it can have been,
+  std::uint32_t era_ = 0;              ///< in this era's time.
   std::optional<std::pair<MeshTime, std::size_t>> leader_;  ///< The row that was surely over soonest.
 };
 

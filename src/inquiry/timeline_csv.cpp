@@ -44,9 +44,10 @@ std::string timeline_csv(const std::vector<TimelineRow>& rows, const Roster& ros
     text += fmt::format("{},{},{},{},", index == 0 ? "" : relation(row), csv_edges(row.previous.gap),
                         row.previous.gap ? name(row.previous.basis) : "",
                         row.surely_after ? std::to_string(*row.surely_after + 1) : "");
-    text += fmt::format("{},{:d},{},{},{},{},{},", name(answer.status), event.reconciled,
-                        csv_edges(answer.interval), answer.group_interval ? to_hex(answer.group) : "",
-                        csv_edges(answer.group_interval), csv_edges(answer.true_interval), to_hex(event.digest));
+    text +=
+        fmt::format("{},{:d},{},{},{},{},{},", name(answer.status), event.reconciled,
+                    csv_edges(answer.interval), answer.group_interval ? to_hex(answer.group) : "",
+                    csv_edges(answer.group_interval), csv_edges(answer.true_interval), to_hex(event.digest));
     text += fmt::format("{},{},{},{},{},{:d},{:d},{}\n", shown ? shown->middle(zone) : "", answer.era,
                         csv_text(event.label), csv_text(device.place),
                         row.after_all > 0 ? std::to_string(row.after_all) : "", row.could_be_first(),

@@ -26,13 +26,14 @@ json to_json(const TimelineRow& row, const Zone& zone) {
   const auto tight = tightest_interval(answer);
   const auto outer = rough_interval(answer);
   const auto& gap = row.previous.gap;
-  return json::array({to_string(event.id), event.label, shown ? shown->middle(zone) : "",
-                      shown ? shown->bounds.half_width() : 0, shown && shown->utc, edges(tight),
-                      tight == outer ? json() : edges(outer),
-                      tight && tight == answer.group_interval && tight != answer.interval ? to_hex(answer.group) : "",
-                      answer.era, row.after_all, row.surely_after ? *row.surely_after + 1 : 0,
-                      gap ? json::array({gap->earliest, gap->latest}) : json(), event.reconciled,
-                      event.timing.in_doubt, event.caution});
+  return json::array(
+      {to_string(event.id), event.label, shown ? shown->middle(zone) : "",
+       shown ? shown->bounds.half_width() : 0, shown && shown->utc, edges(tight),
+       tight == outer ? json() : edges(outer),
+       tight && tight == answer.group_interval && tight != answer.interval ? to_hex(answer.group) : "",
+       answer.era, row.after_all, row.surely_after ? *row.surely_after + 1 : 0,
+       gap ? json::array({gap->earliest, gap->latest}) : json(), event.reconciled, event.timing.in_doubt,
+       event.caution});
 }
 
 /// Safe inside a script element, whatever the texts hold.
@@ -52,8 +53,11 @@ std::string embedded(const json& value) {
 
 std::string timeline_page(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone,
                           const Heading& heading) {
-  json data{{"zone", zone.name()}, {"facts", json::array()}, {"missing", heading.missing},
-            {"devices", json::object()}, {"rows", json::array()}};
+  json data{{"zone", zone.name()},
+            {"facts", json::array()},
+            {"missing", heading.missing},
+            {"devices", json::object()},
+            {"rows", json::array()}};
   for (const auto& [name, value] : heading.facts) data["facts"].push_back(json::array({name, value}));
   for (const TimelineRow& row : rows) {
     const DeviceId device = row.event.id.log.device;

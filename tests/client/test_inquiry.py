@@ -74,8 +74,8 @@ class Live(MineTest):
 
         with self.mine.unable_to_write(self.device):
             self.assertIn("could not erase", text("collect", archive, self.device, *key, "--free", code=1))
-        until(lambda: run(BUILD / "bin/meshtime", "collect", archive, *self.mine.devices, *key, "--free").returncode == 0,
-              "the disk to work again")
+        free = (BUILD / "bin/meshtime", "collect", archive, *self.mine.devices, *key, "--free")
+        until(lambda: run(*free).returncode == 0, "the disk to work again")
         until(lambda: self.is_freed(first), "the device to free what is archived")
         text("export", archive, first, "--out", self.folder / "exported")
         self.assertEqual((self.folder / "exported").read_bytes(), record.read_bytes())

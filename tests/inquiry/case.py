@@ -31,8 +31,8 @@ def place_key(stamp: str) -> bytes:
 
 def check_bundle(folder: Path, *words: str) -> tuple[int, str]:
     """With nothing but the folder and Debian's Python."""
-    done = subprocess.run(["/usr/bin/python3", "-B", "-m", "verifier.bundle", ".", *words], cwd=folder, env={},
-                          capture_output=True, text=True, check=False)
+    done = subprocess.run(["/usr/bin/python3", "-B", "-m", "verifier.bundle", ".", *words], cwd=folder,
+                          env={"LC_ALL": "C"}, capture_output=True, text=True, check=False)
     return done.returncode, (done.stdout + done.stderr).splitlines()[-1]
 
 
@@ -61,7 +61,7 @@ class Case(FolderTest):
         return Path(shutil.copytree(folder, self.place(name)))
 
     def blast_stamp(self, faulty: bool) -> str:
-        return next(name for name, row in self.truth.items() if (row["burst"], row["faulty"]) == ("1", str(int(faulty))))
+        return next(name for name, row in self.truth.items() if row["burst"] == "1" and int(row["faulty"]) == faulty)
 
     def timeline(self, *words: object, code: int = 0) -> list[dict[str, str]]:
         text("timeline", *words, "--csv", self.place("csv"), code=code)

@@ -50,7 +50,8 @@ class Custody(Case):
         seal = ask("seal", archive)
         self.assertEqual(ask("seal", archive), seal)
         self.assertEqual(hashlib.sha256(Path(seal["manifest"]).read_bytes()).hexdigest(), seal["root"])
-        openssl("ts", "-reply", "-config", certificate.with_name("config"), "-queryfile", seal["request"], "-out", reply)
+        openssl("ts", "-reply", "-config", certificate.with_name("config"), "-queryfile", seal["request"],
+                "-out", reply)
         self.assertIn("does not verify", text("seal", archive, "--reply", reply, "--ca", other, code=1))
         self.assertIn("no seal", text("seal", self.archive, "--reply", reply, "--ca", certificate, code=1))
         self.assertIn("not an RFC 3161", text("seal", archive, "--reply", other, "--ca", certificate, code=1))

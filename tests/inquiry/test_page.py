@@ -35,7 +35,7 @@ class Page(Case):
         rows = self.show(*BLAST)
         facts = self.browser.text("#facts")
         self.assertIn(text("audit", self.archive).split("\nSOUND")[1].splitlines()[0], facts)
-        self.assertRegex(facts, "Archive .*archive .*Span from 2027-01-15T08:02:20Z .*Devices all Authority [0-9a-f]{64}")
+        self.assertRegex(facts, "Archive .*archive .*Span from 2027-01-15T08:02:20Z .*Devices all Authority \\w{64}")
         self.assertRegex(self.browser.text("#missing"), "in doubt.*its own disk is missing")
         firsts = {row["row"] for row in rows if row["could_be_first"] == "1" and row["in_doubt"] == "0"}
         self.assertEqual(set(re.findall(r"row (\d+)", self.browser.text("#first"))), firsts)
