@@ -1,9 +1,9 @@
 // The targets that read one thing at a time.
 #include "common/base/text.h"
 #include "common/civil/civil.h"
+#include "common/utc/utc.h"
 #include "device/lineage/copy_reply.h"
 #include "device/lineage/log_state.h"
-#include "common/utc/utc.h"
 #include "device/lineage/restore_messages.h"
 #include "device/links/pace.h"
 #include "device/record/accusation.h"
@@ -19,6 +19,7 @@
 #include "host/linux/feed_socket.h"
 #include "host/ntp/exchange.h"
 #include "host/provision/device_list.h"
+#include "inquiry/manifest.h"
 #include "inquiry/note.h"
 
 namespace meshtime::fuzz {
@@ -106,6 +107,8 @@ void local(ByteView input) {
   allowing_refusal([&] { (void)ipc::decode_request(ipc::encode(ipc::decode_request(input))); });
   allowing_refusal([&] { (void)ipc::decode_reply(ipc::encode(ipc::decode_reply(input))); });
   allowing_refusal([&] { (void)parse_time(std::string(as_text(input)), {}); });
+  allowing_refusal([&] { (void)inquiry::parse_manifest(as_text(input)); });
+  (void)inquiry::open_proof(input);
   allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {
     ensure_same(ntp::encode(*packet), input.first(48));

@@ -29,9 +29,10 @@ std::string describe_when(const Finding& finding) {
   const bool from = finding.when.earliest > kAllTime.earliest;
   const bool until = finding.when.latest < kAllTime.latest;
   if (!from && !until) return {};
-  return fmt::format(" ({}{}{} by the mine's clock)", from ? "after " + show(finding.when.earliest) : "",
-                     from && until ? " and " : "",
-                     until ? "before " + show(finding.when.latest + kSecond) : "");
+  return fmt::format(
+      " ({}{}{} by the mine's clock)", from ? "after " + show(finding.when.earliest) : "",
+      from && until ? " and " : "",
+      until ? "before " + show(std::min(finding.when.latest, MeshTime{kMaxTime}) + kSecond) : "");
 }
 
 std::string in_plain_words(const Finding& finding, const Roster& roster) {
@@ -46,6 +47,13 @@ std::string in_plain_words(const Finding& finding, const Roster& roster) {
       "{}: {}{}.{}",
       finding.log == kWholeArchive ? "The archive" : describe_device(roster, finding.log.device), what,
       describe_when(finding), finding.log.boot == 0 ? "" : " Entries " + finding.subject());
+}
+
+std::string describe_unseen(std::size_t devices) {
+  return fmt::format(
+      "The own disks of {} of the devices are not here, so they may have recorded more. The audit names "
+      "them.",
+      devices);
 }
 
 /// With no more digits than it needs.
@@ -98,12 +106,7 @@ int warn_of_missing(const std::vector<Finding>& missing, const Roster& roster, b
       code = kNo;
     }
   }
-  if (!unseen.empty() && !json) {
-    warn(fmt::format(
-        "devices whose disks are missing, and which may have made more stamps: {}. `meshtime audit` "
-        "names them",
-        unseen.size()));
-  }
+  if (!unseen.empty() && !json) warn(describe_unseen(unseen.size()));
   return code;
 }
 
@@ -184,11 +187,16 @@ Heading heading_of(const Archive& archive, const std::string& name, const EventQ
     heading.facts.insert(heading.facts.end(), facts.begin(), facts.end());
   if (!query.label.empty())
     heading.facts.emplace_back("Labels", fmt::format("only those with \"{}\"", query.label));
-  for (const bool blind : {false, true}) {
-    for (const Finding& finding : events.missing) {
-      if (is_blind_spot(finding.kind) == blind) heading.missing.push_back(in_plain_words(finding, roster));
-    }
+  // A gateway's archive has no device's disk.
+  constexpr std::size_t kMostBlindSpots = 40;
+  std::vector<std::string> blind_spots;
+  std::set<DeviceId> unseen;
+  for (const Finding& finding : events.missing) {
+    (is_blind_spot(finding.kind) ? blind_spots : heading.missing).push_back(in_plain_words(finding, roster));
+    if (is_blind_spot(finding.kind)) unseen.insert(finding.log.device);
   }
+  if (blind_spots.size() > kMostBlindSpots) blind_spots = {describe_unseen(unseen.size())};
+  heading.missing.insert(heading.missing.end(), blind_spots.begin(), blind_spots.end());
   return heading;
 }
 
