@@ -35,7 +35,8 @@ def record(number: int, answer: meshtime.Answer, samples: list[int]) -> bytes:
     start = struct.pack(">HHBBBxH", date.tm_year, date.tm_yday, date.tm_hour, date.tm_min, date.tm_sec, fraction)
     flags = (CLOCK_LOCKED if answer.anchored else 0, 0 if quality else TIME_QUESTIONABLE)
     # The fixed header; blockette 1000 (big-endian 32-bit integers, 512 bytes); blockette 1001 (the timing).
-    head = b"%06dD MINE   HHZXX" % number + start + struct.pack(">HhhxBBB4xHH", len(samples), RATE_HZ, 1, *flags, 2, 64, 48)
+    head = b"%06dD MINE   HHZXX" % number + start
+    head += struct.pack(">HhhxBBB4xHH", len(samples), RATE_HZ, 1, *flags, 2, 64, 48)
     head += struct.pack(">HHBBBx", 1000, 56, 3, 1, 9) + struct.pack(">HHBbxx", 1001, 0, quality, micros - 50)
     return (head + struct.pack(f">{len(samples)}i", *samples)).ljust(512, b"\0")
 

@@ -1,6 +1,7 @@
 """The time with a proven bound, and signed stamps, from a meshtime device on this host."""
 
-from ._answer import Answer, GroupInterval, Interval, Moment, Status, format_utc, from_posix, leap_table_expiry, to_posix
+from ._answer import (Answer, GroupInterval, Interval, Moment, Status, format_utc, from_posix, leap_table_expiry,
+                      to_posix)
 from ._client import BadInput, Client, Error, Event, InDoubt, Refused, Stamp, Unreachable, Wakeup
 from ._verify import NotVerified, verify
 

@@ -95,12 +95,16 @@ def _nanos(seconds: float) -> int:
     return round(min(seconds, 1e9) * 1e9)
 
 
+def _raw_moment(moment: Moment) -> _native.Moment:
+    return _native.Moment(_native.int64(moment.counter_ns), moment.boot)
+
+
 def _fill(raw: _native.Event, event: Event) -> None:
     if len(event.digest) != len(raw.digest):
         raise ValueError("a digest is the 32 bytes of a SHA-256; Event.of makes one")
     ctypes.memmove(raw.digest, event.digest, len(event.digest))
     if event.at is not None:
-        raw.at = ctypes.pointer(_native.Moment(_native.int64(event.at.counter_ns), event.at.boot))
+        raw.at = ctypes.pointer(_raw_moment(event.at))
     if event.retry_key is not None:
         raw.retry_key = _native.text(event.retry_key.encode())
 
@@ -167,7 +171,7 @@ class Client:
 
     def answers_at(self, moments: Sequence[Moment], timeout_s: float = 30) -> list[Answer]:
         """The answer for each moment of the last two minutes, as tight as it was then. Nothing is stamped."""
-        raws = (_native.Moment * len(moments))(*((_native.int64(each.counter_ns), each.boot) for each in moments))
+        raws = (_native.Moment * len(moments))(*map(_raw_moment, moments))
         answers = (_native.Answer * len(moments))()
         _check(lib.meshtime_answers_at(self._handle, raws, len(moments), _nanos(timeout_s), answers))
         return [Answer(raw) for raw in answers]

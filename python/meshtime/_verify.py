@@ -32,7 +32,7 @@ def verify(record: Stamp | bytes, roster: str | os.PathLike[str], event: bytes |
     `event` is the data that was stamped, to check that too. A Stamp brings its own receipts.
     """
     if isinstance(record, Stamp):
-        record, receipts = record.record, record.receipts
+        return verify(record.record, roster, event, record.receipts)
     with tempfile.TemporaryDirectory(prefix="meshtime-") as folder:
         Path(folder, "record").write_bytes(record)
         words = [_program(), "--json", "verify", f"{folder}/record", "--roster", os.path.abspath(roster)]

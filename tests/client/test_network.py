@@ -10,6 +10,7 @@ from pathlib import Path
 from mine import BUILD, FolderTest, HostMine, free_ports, must, run, status, text, until, warned
 
 RADIO = 'interfaces = ["radio"]'
+BRIDGE = "ip link add both type bridge mcast_snooping 0; ip link set slow master both; ip link set radio master both"
 TRAFFIC = """import socket, time
 out = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
 out.bind(("slow", 0))
@@ -68,7 +69,8 @@ class LateTimestampTest(Switched):
 
     def check(self, interface: str, wiring: str) -> None:
         sh("ip link add slow type veth peer name far; ip link set far up; ip link set slow up\n"
-           f"tc qdisc add dev slow root tbf rate 10mbit burst 1600 latency 50ms\n{wiring}\nip link set {interface} up", 0)
+           f"tc qdisc add dev slow root tbf rate 10mbit burst 1600 latency 50ms\n{wiring}\n"
+           f"ip link set {interface} up", 0)
         traffic = self.enterContext(subprocess.Popen([*inside(0), sys.executable, "-c", TRAFFIC]))
         self.addCleanup(traffic.kill)
         self.mine.configure(self.odd, f'interfaces = ["{interface}"]')
@@ -78,13 +80,11 @@ class LateTimestampTest(Switched):
             self.assertEqual(status(device, "neighbours")["flags"], [])
         self.await_links()
 
-    BRIDGE = "ip link add both type bridge mcast_snooping 0; ip link set slow master both; ip link set radio master both"
-
     def test_a_bridge(self) -> None:
-        self.check("both", self.BRIDGE)
+        self.check("both", BRIDGE)
 
     def test_an_interface_on_top_of_a_bridge(self) -> None:
-        self.check("top", f"{self.BRIDGE}; ip link set both up; ip link add top link both type macvlan")
+        self.check("top", f"{BRIDGE}; ip link set both up; ip link add top link both type macvlan")
 
 
 class ChangeTest(Switched):
@@ -168,7 +168,8 @@ class DiskTest(FolderTest):
         self.check("mount -o remount,ro .", "[Rr]ead-only")
 
     def test_full_at_the_start(self) -> None:
-        device = self.check("cat /dev/zero >filler || true; touch $(seq -f filler%g 20) || true", "full|No space").devices[0]
+        fill = "cat /dev/zero >filler || true; touch $(seq -f filler%g 20) || true"
+        device = self.check(fill, "full|No space").devices[0]
         sh(f"rm {device}/filler*")
         stamp = ["--device", device, "stamp", self.write("event"), "--out", self.folder / "record"]
         until(lambda: run(BUILD / "bin/meshtime", *stamp).returncode == 0, "stamps to work")

@@ -40,9 +40,9 @@ class UpgradeTest(FolderTest):
     def test_no_record_is_lost_and_no_time_runs_backward(self) -> None:
         mine = self.own_mine(5, build=RELEASED / "build")
         mine.settle()
-        old_program = self.enterContext(subprocess.Popen(
-            [sys.executable, "-c", OLD_PROGRAM, *mine.devices], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
-            env={"PYTHONPATH": str(RELEASED / "python"), "MESHTIME_LIBRARY": str(RELEASED / "build/lib/libmeshtime.so")}))
+        old = {"PYTHONPATH": str(RELEASED / "python"), "MESHTIME_LIBRARY": str(RELEASED / "build/lib/libmeshtime.so")}
+        old_program = self.enterContext(subprocess.Popen([sys.executable, "-c", OLD_PROGRAM, *mine.devices], env=old,
+                                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
         self.addCleanup(old_program.kill)
         assert old_program.stdout is not None
         self.assertEqual(old_program.stdout.readline(), "watching\n")

@@ -30,8 +30,9 @@ def until(condition: Callable[[], object], what: str) -> None:
     print("ok:", what)
 
 
-def steer(modes: int, offset: int = 0, freq_ppm: int = 0, loop_on: int = 0, tick: int = 10_000) -> None:
-    timex = (ctypes.c_long * 26)(modes, offset, freq_ppm << 16, 0, 0, loop_on, 2, 0, 0, 0, 0, tick)
+def steer(offset_ns: int = 0, freq_ppm: int = 0, tick: int = 10_000) -> None:
+    modes = ADJ_OFFSET | ADJ_FREQUENCY | ADJ_STATUS | ADJ_TIMECONST | ADJ_NANO | ADJ_TICK
+    timex = (ctypes.c_long * 26)(modes, offset_ns, freq_ppm << 16, 0, 0, offset_ns != 0, 2, 0, 0, 0, 0, tick)
     assert ctypes.CDLL(None).adjtimex(timex) >= 0
 
 
@@ -70,13 +71,9 @@ def main() -> None:
     assert "adjtimex" not in sh("journalctl -u meshtimed"), "the unit must let adjtimex be read"
     assert "started as boot" in sh("journalctl -u meshtimed -p info..info")
 
-    for name, change in (
-            ("not steered", lambda: None),
-            ("8% fast", lambda: steer(ADJ_TICK | ADJ_FREQUENCY, freq_ppm=333, tick=10_830)),
-            ("10% slow", lambda: steer(ADJ_TICK | ADJ_FREQUENCY, freq_ppm=-500, tick=9_000)),
-            ("phase-locked loop", lambda: steer(ADJ_TICK | ADJ_FREQUENCY | ADJ_STATUS | ADJ_NANO | ADJ_TIMECONST
-                                                | ADJ_OFFSET, offset=20_000_000, loop_on=1))):
-        change()
+    for name, setting in (("not steered", {}), ("8% fast", {"freq_ppm": 333, "tick": 10_830}),
+                          ("10% slow", {"freq_ppm": -500, "tick": 9_000}), ("in the loop", {"offset_ns": 20_000_000})):
+        steer(**setting)
         print(f"{name}:", sh("/trial/bench_timestamps"))
     assert [status(folder, "neighbours")["flags"] for folder in FOLDERS] == [[], [], []]
 

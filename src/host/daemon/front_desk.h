@@ -23,7 +23,6 @@ class FrontDesk {
   bool finish(DiskResult& result) { return logs_.finish(result); }
   void flush() { clients_.flush(); }
 
-
  private:
   struct Pending {
     ReplyTo to;

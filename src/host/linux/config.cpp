@@ -205,8 +205,9 @@ toml::table parse(const std::filesystem::path& file) {
 
 Config load_config(const std::filesystem::path& file) {
   const toml::table table = parse(file);
-  const Section top(table, file.string(),
-                    {"folder", "host_slew_ppm", "radio", "anchor", "ntp_server", "gateway", "http", "chrony"});
+  const Section top(
+      table, file.string(),
+      {"folder", "host_slew_ppm", "radio", "anchor", "ntp_server", "gateway", "http", "chrony"});
   Config config{.folder = std::filesystem::absolute(file).parent_path() / top.text("folder")};
   if (top.has("host_slew_ppm")) config.host_slew_ppb = top.number("host_slew_ppm", 1, 500'000, kPpm);
 
