@@ -76,7 +76,7 @@ Json to_json(const Answer& answer) {
   json.set("time_ns", answer.time ? Json::nanos(answer.time->ns) : Json());
   set_edges(json, "", answer.interval);
   json.set("anchored", answer.anchored);
-  json.set("era", answer.era);
+  json.set("era", has_reading(answer) ? Json(answer.era) : Json());
   json.set("group", answer.group_interval ? Json(to_hex(answer.group)) : Json());
   set_edges(json, "group_", answer.group_interval);
   set_edges(json, "true_", answer.true_interval);

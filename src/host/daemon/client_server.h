@@ -24,7 +24,7 @@ class ClientServer {
   /// Past this, a newcomer displaces the client that has been idle longest.
   static constexpr std::size_t kMaxClients = 256;
   /// Past this in all buffers together, the client that holds most is dropped.
-  static constexpr std::size_t kMaxBufferedBytes = 16U << 20U;
+  static constexpr std::size_t kMaxBufferedBytes = 32U << 20U;
 
   /// Takes the requests that one read brought in, and owes each its replies.
   using Handler = std::function<void(std::uint64_t client, const std::vector<ipc::Request>&)>;

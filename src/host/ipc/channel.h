@@ -23,8 +23,8 @@ class Channel {
 
   [[nodiscard]] std::size_t unsent() const { return out_.size() - sent_; }
   [[nodiscard]] std::size_t unread() const { return in_.size() - taken_; }
-  /// The memory that its buffers hold.
-  [[nodiscard]] std::size_t held() const { return in_.capacity() + out_.capacity(); }
+  /// The memory that it costs. Input grows by doubling, and the allocator keeps the smaller buffers.
+  [[nodiscard]] std::size_t held() const { return 2 * in_.capacity() + out_.capacity(); }
   [[nodiscard]] int fd() const { return socket_.get(); }
 
  private:
