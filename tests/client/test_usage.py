@@ -16,7 +16,7 @@ class UsageTest(FolderTest):
         self.refused("frobnicate", "frobnicate")
         self.refused("--loud", "now", "--loud")
         self.refused("FILE is required", "stamp")
-        self.refused("--roster is required", "verify", "record")
+        self.refused("give --roster", "verify", "record")
         for bad in ("0", "-1", "nan", "inf", "200us", "1,5", "1e99"):
             self.refused("--within-us must be a number", "wait", "--within-us", bad)
         self.refused("--timeout-s must be a number", "wait", "--timeout-s", "soon")
