@@ -20,15 +20,18 @@ Interval<Nanos> carry_to(const std::vector<Sample>& samples, Interval<Nanos> cou
           project(Side::upper, *last, baseline, counters.latest, freedom)};
 }
 
-/// Whether the group time that a member logged itself can be squared with `stated`, at that value of its
-/// counter.
-bool squares_with(const Answer& said, Interval<Nanos> counter, Interval<Nanos> stated) {
-  if (!said.group_interval || !RulerClaim::fits(counter)) return true;
-  const Interval<Nanos> time{said.group_interval->earliest.ns, said.group_interval->latest.ns};
-  const auto at = [&](Nanos x) {
-    return carry(time, {said.counter.ns, said.counter.ns}, std::nullopt, x, {.slope_ppb = kGroupRatePpb});
+/// Whether a time that a member logged itself can be squared with the stamp's, at that value of its counter.
+bool squares_with(const Answer& said, const Answer& stated, Interval<Nanos> counter) {
+  const auto on_scale = [&](const auto& logged, const auto& claimed) {
+    if (!logged || !claimed || !RulerClaim::fits(counter)) return true;
+    const auto at = [&](Nanos x) {
+      return carry({logged->earliest.ns, logged->latest.ns}, {said.counter.ns, said.counter.ns}, std::nullopt,
+                   x, {.slope_ppb = kGroupRatePpb});
+    };
+    return claimed->overlaps({{at(counter.earliest).earliest}, {at(counter.latest).latest}});
   };
-  return stated.overlaps({at(counter.earliest).earliest, at(counter.latest).latest});
+  return (said.era != stated.era || on_scale(said.interval, stated.interval)) &&
+         (said.group != stated.group || on_scale(said.group_interval, stated.group_interval));
 }
 
 }  // namespace
@@ -54,15 +57,17 @@ std::vector<Strand> Tracer::trace(const Record& record) {
   for (const Source& source : sources_of(record, verifier_)) {
     const Nanos stated = source.time_of(source.stated).value_or(Interval<Nanos>{}).middle();
     const std::int64_t stated_round = divide_down(stated, kTrailGap);
-    strands.push_back(follow(source, issuer, answer.counter, logged.value_or(stated_round)));
+    strands.push_back(follow(source, issuer, answer, logged.value_or(stated_round)));
     if (!strands.back().traced && !strands.back().at_odds && logged.value_or(stated_round) != stated_round)
-      strands.back() = follow(source, issuer, answer.counter, stated_round);
+      strands.back() = follow(source, issuer, answer, stated_round);
   }
   return strands;
 }
 
-Strand Tracer::follow(const Source& source, const Member& issuer, Counter reading, std::int64_t last_round) {
+Strand Tracer::follow(const Source& source, const Member& issuer, const Answer& answer,
+                      std::int64_t last_round) {
   const Origin& origin = source.origin;
+  const Counter reading = answer.counter;
   Strand strand{source.scale, source.required, source.time_of(source.stated).value_or(Interval<Nanos>{})};
   Reach reach;
   const auto search = [&](std::int64_t from, std::int64_t step, std::int64_t count) {
@@ -89,7 +94,7 @@ Strand Tracer::follow(const Source& source, const Member& issuer, Counter readin
         rulers[r].emplace(origin.is_ruler(r, issuer) ? counters
                                                      : carry_to(reach.samples.at(r), counters,
                                                                 origin.freedom(rules.ratings, vehicle)));
-    const auto squares = [&](const Answer& said) { return squares_with(said, ruler, strand.stated); };
+    const auto squares = [&](const Answer& said) { return squares_with(said, answer, ruler); };
     if (ruler.width() < 0) {
       rulers[r].reset();
     } else if (!ruler.overlaps(source.stated[r].value_or(ruler)) ||
@@ -113,7 +118,7 @@ bool Tracer::sample(std::int64_t number, const Origin& origin, const Member& iss
     ++reached;
     reach.samples.at(r).push_back(*found);
     const auto said = origin.members.empty() ? std::nullopt : round.answer_of(origin.members[r]);
-    if (said && said->group == origin.group) reach.members_said.at(r).push_back(*said);
+    if (said) reach.members_said.at(r).push_back(*said);
     if (!strand.hops.empty()) continue;
     strand.hops = round.path(issuer, origin, r);
     strand.trails = round.size();

@@ -48,7 +48,7 @@ class Tracer {
     std::array<std::vector<Answer>, kMaxMembers> members_said;
   };
 
-  Strand follow(const Source& source, const Member& issuer, Counter reading, std::int64_t last_round);
+  Strand follow(const Source& source, const Member& issuer, const Answer& answer, std::int64_t last_round);
   /// True if the round reaches enough of the rulers.
   bool sample(std::int64_t number, const Origin& origin, const Member& issuer, Reach& reach, Strand& strand);
   Round& round_of(std::int64_t number);

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "device/evidence/trail.h"
 #include "device/lineage/test_mesh.h"
 #include "device/record/accusation.h"
 #include "device/record/record.h"
@@ -196,7 +197,7 @@ TEST(Journal, KeepsTrailsAndARationOfAccusationsOffTheAir) {
   const std::size_t frames = mesh.sent.size();
   for (int i = 0; i < 100; ++i) {
     KeeperOutput output{.accusations = {{.accused = 1, .cleared = i % 2 == 1, .statement = {9, 9}}}};
-    if (i % 10 == 0) output.trails.emplace_back(400);
+    if (i % 10 == 0) output.trails.push_back(encode_trail({.round = i}));
     mesh.nodes[0].log->keep(output, {}, mesh.nodes[0].now());
     mesh.run(10 * kMillisecond);
   }
@@ -205,7 +206,10 @@ TEST(Journal, KeepsTrailsAndARationOfAccusationsOffTheAir) {
   mesh.nodes[0].log->flush(mesh.nodes[0].now());
   mesh.run(kSecond);
   std::size_t notes = 0;
-  for (const Entry& entry : entries_on(mesh.nodes[0].disk, entries[0].log)) notes += entry.notes.size();
+  for (const Entry& entry : entries_on(mesh.nodes[0].disk, entries[0].log)) {
+    for (const Note& note : entry.notes)
+      notes += note.kind == NoteKind::trail ? decode_trails(note.body).size() : 1;
+  }
   EXPECT_EQ(notes, 10U + 16U);
   EXPECT_EQ(decode_accusation(entries[1].notes.at(0).body).value_or(LoggedAccusation{}).accusation.statement,
             (Bytes{9, 9}));

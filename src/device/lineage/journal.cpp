@@ -1,5 +1,6 @@
 #include "device/lineage/journal.h"
 
+#include "device/evidence/trail.h"
 #include "device/record/accusation.h"
 
 namespace meshtime {
@@ -18,6 +19,10 @@ void Journal::add_trail(Bytes trail) {
 
 void Journal::write_trails() {
   if (trails_.empty() || !writable()) return;
+  std::vector<Bytes> bodies(trails_.size());
+  std::transform(trails_.begin(), trails_.end(), bodies.begin(), [](const Note& note) { return note.body; });
+  if (Bytes joined = join_trails(bodies); joined.size() <= kMaxNoteBytes)
+    trails_ = {{NoteKind::trail, std::move(joined)}};
   add(std::exchange(trails_, {}), false);
 }
 
