@@ -2,13 +2,17 @@
 
 ## Problem
 
-The device sees its disk as an ordered map. Values run from a few bytes to several KB, most commits hold one or two
-rows, and the disk is often flash. So both the bytes kept and the bytes written for each commit count.
+The device sees its disk as an ordered map. Most commits hold one or two rows, the disk is often flash, and after an
+accident the files are evidence. Plain SQLite failed at all three:
 
-## Options
+- A commit wrote 20 to 40 KB, and an idle daemon 64 to 88 MB a day.
+- One bit in the write-ahead log's header, or in the schema, lost every record, sometimes silently. So did 1,024 bytes cut from the file.
+- On a full disk an erase needs log space too, so the disk could not be freed. A loan of 256 MiB was a file of 500 MB.
+
+## What SQLite alone can do
 
 `experiments/store-layout/layouts.py` commits 1,000 rows one at a time, each with a small index row. Cells are bytes
-kept for each row / bytes logged for each commit, by the value's mean size. These are with SQLite's default, `psow=1`.
+kept for each row / bytes logged for each commit, by the value's mean size, with SQLite's default of `psow=1`.
 
 | layout | page | 200 B | 1200 B | 2500 B | 5000 B |
 | --- | --- | --- | --- | --- | --- |
@@ -19,27 +23,31 @@ kept for each row / bytes logged for each commit, by the value's mean size. Thes
 | no row ids | 2048 | 346 / 9276 | 2412 / 13215 | 3504 / 14439 | 5976 / 16660 |
 | no row ids | 4096 | 339 / 14106 | 4653 / 24831 | 4755 / 24670 | 6832 / 27220 |
 
-## Choice
+Those figures trust a cut write to spare the rest of its sector, which [spec-review.md](spec-review.md) would not assume.
+With `psow=0` every layout logs 18 to 30 KB. No setting gets near 5 KB, since a commit changes whole pages of a table and its index.
 
-Row ids and 1 KB pages. `WITHOUT ROWID` is the usual advice for a key-value table, but it spills a value of over a
-quarter of a page onto a page of its own: 4,653 bytes for 1,200. We began with the default 4 KB pages, expecting small
-ones to waste space. They cost 9% more for the smallest rows, less for the others, and log under half the bytes.
+## Options
 
-That saving did not last. It relied on a cut write sparing the rest of its sector, which
-[spec-review.md](spec-review.md) would not assume. With `psow=0`, 1 KB pages log 20,562, 24,716, 27,058 and 29,606 bytes, and
-4 KB pages 18,404, 20,719, 25,861 and 27,196. The small pages stay, as they keep larger rows in less.
+| option | for | against |
+| --- | --- | --- |
+| Our own log of segments, with an index in memory | one write for each row, ever | 2 GiB of copies is millions of rows: hundreds of MB of index, a full read at each start, and a migration that needs twice the disk. Not built |
+| **A small commit log in front of SQLite** | one 4 KB block a commit; old stores need no migration, as they are new ones with an empty log | each row is written about twice more when it is folded |
 
-The log is folded into the file at 512 KB, after results have been handed on. SQLite's default of 1,000 pages does it
-inside a commit, and with 4 KB pages would leave 16 GB of logs in a lab of 4,000 devices.
+A commit never shares a block with another, so a torn write can harm nothing that was acknowledged. That makes one block the floor.
+[performance.md](../docs/performance.md) has today's figures, from `bench/flash.py`.
 
 ## Damage
 
-SQLite has no checksums in its main file, so a flipped bit in the saved floor would be believed. Each row carries one.
-A bad row reads as absent. An error would fail the same read at every start, whereas absence is an old disk, which
-devices already mend from their neighbours.
+- Each block has its own 64-bit sum, not a chained one. A bad block hides no later commit, and trying all 32,768 single flips mends one bit.
+- The first block of a lap is an empty commit. Without it, a torn first write could leave the last lap with a hole in it, and replaying that would bring back old values.
+- The old salvage asked SQLite for rows by id, so it needed a sound header and schema: exactly what had been lost. It now reads
+  cells straight from the pages. Each row's checksum makes that safe. Pages on the free list are skipped, or erased records would return.
+- A flipped count in an index page hides rows and gives no error. Only `integrity_check` sees it, so `collect` runs that first. The daemon does not: it would read the whole file at each start.
+- A bad row reads as absent. An error would fail the same read at every start, whereas absence is an old disk, which devices mend from their neighbours.
+- A flip in `user_version` once passed for a newer format, and the store refused to open for good. The version is written twice.
 
-SQLite takes the first bad page in its log for the end, so damage in the middle silently drops acknowledged commits. A
-torn tail leaves at most one commit mark past that point. The store counts them, and reports more as damage.
+## A full disk
 
-The test that flips random header bits found one fault: a flip in `user_version` passed for a newer format, and the
-store refused to open for good. The version is now written twice, and counts as newer only if both agree.
+A reserve file that is deleted when needed can be taken by another program in that moment. So the reserve is the write-ahead log itself,
+kept as 256 KiB of zeros, which SQLite reads as empty. That is not enough: a commit log full of new rows could not be folded, and the
+erase could not get in behind them. So a write is accepted only after the database's file has had room set aside for it.

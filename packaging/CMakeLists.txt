@@ -7,7 +7,7 @@ add_dependencies(product meshtime meshtimed meshtime_shared)
 
 install(TARGETS meshtime meshtimed)
 install(FILES meshtimed.service DESTINATION lib/systemd/system)
-install(FILES ${PROJECT_SOURCE_DIR}/apps/daemon/meshtimed.toml hardware-timestamps.conf chrony.conf
+install(FILES ${PROJECT_SOURCE_DIR}/apps/daemon/meshtimed.toml hardware-timestamps.conf chrony.conf alerts.yml
               chrony-sockets.conf
         DESTINATION ${CMAKE_INSTALL_DATADIR}/meshtime)
 install(PROGRAMS setup-host DESTINATION ${CMAKE_INSTALL_DATADIR}/meshtime)

@@ -156,6 +156,10 @@ void add_devices(MetricList& list, const std::vector<DeviceView>& devices) {
     for (const Problem problem : view.problems)
       list.sample(view, 1, kProblemNames.at(static_cast<std::size_t>(problem)));
   }
+  list.family("mine_device_silent", "device", "1 if it has stopped reporting, as far as this gateway knows.");
+  for (const DeviceView& view : devices) {
+    if (view.heard || view.silent) list.sample(view, view.silent);
+  }
   const auto each_heard = [&](const char* name, const char* help, auto value) {
     list.family(name, "device", help);
     for (const DeviceView& view : devices) {

@@ -1,0 +1,54 @@
+# Prometheus alert rules for meshtime. Scrape each daemon's /metrics under the job name "meshtime".
+# Every gateway speaks for the whole mine, so rules about a device take the gateway with the best news of it.
+groups:
+  - name: meshtime-mine
+    rules:
+      - alert: MeshtimeDeviceSilent
+        expr: min by (device, name) (meshtime_mine_device_silent) == 1
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.name }} is dead or cut off"}
+      - alert: MeshtimeDeviceFlagged
+        expr: max by (device, name) (meshtime_mine_device_problem{problem="flagged"}) == 1
+        labels: {severity: critical}
+        annotations: {summary: "Neighbours say that the clock or the claims of {{ $labels.name }} cannot be right"}
+      - alert: MeshtimeDeviceNeedsAttention
+        expr: max by (device, name, problem) (meshtime_mine_device_problem{problem!~"silent|flagged"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.name }}: {{ $labels.problem }}. `meshtime mine --attention` says more"}
+      - alert: MeshtimeMineSplit
+        expr: max(meshtime_mine_groups) > 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The mine keeps time in {{ $value }} separate groups"}
+      - alert: MeshtimeArchiveFailing
+        expr: meshtime_mine_archiving == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot write to its archive"}
+      - alert: MeshtimeCableDown
+        expr: meshtime_mine_gateways_out_of_touch > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not hear {{ $value }} of the other gateways"}
+
+  - name: meshtime-daemon
+    rules:
+      - alert: MeshtimeDaemonDown
+        expr: up{job="meshtime"} == 0 or meshtime_up == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The daemon on {{ $labels.instance }} does not answer"}
+      - alert: MeshtimeBoundWide
+        expr: meshtime_half_width_seconds{interval="mine"} > 200e-6
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The half-width on {{ $labels.instance }} is beyond 200 us, or there is none"}
+      - alert: MeshtimeNeighbourFlagged
+        expr: sum by (instance) (meshtime_neighbours{verdict=~"bad_.*"}) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has flagged a neighbour"}
+      - alert: MeshtimeDiskFailing
+        expr: meshtime_disk_failing == 1
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} is full or failing, so stamps are refused"}

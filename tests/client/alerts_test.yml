@@ -1,0 +1,34 @@
+# For `promtool test rules`: each rule fires when it should, and not before.
+rule_files: [../../packaging/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'meshtime_mine_device_silent{instance="a", device="1", name="dead"}', values: 0 1x9}
+      - {series: 'meshtime_mine_device_silent{instance="b", device="1", name="dead"}', values: 0 1x9}
+      - {series: 'meshtime_mine_device_silent{instance="a", device="2", name="heard-by-b"}', values: 0 1x9}
+      - {series: 'meshtime_mine_device_silent{instance="b", device="2", name="heard-by-b"}', values: 0x10}
+      - {series: 'meshtime_mine_device_problem{device="3", name="liar", problem="flagged"}', values: _ 1x9}
+      - {series: 'meshtime_mine_device_problem{device="4", name="slow", problem="backlog"}', values: _ 1x9}
+      - {series: 'meshtime_mine_groups', values: 1 2x9}
+      - {series: 'meshtime_mine_archiving{instance="a"}', values: 1 0x9}
+      - {series: 'meshtime_mine_gateways_out_of_touch{instance="a"}', values: 0 1x9}
+      - {series: 'up{job="meshtime", instance="scraped"}', values: 1 0x9}
+      - {series: 'meshtime_up{instance="textfile"}', values: 1 0x9}
+      - {series: 'meshtime_half_width_seconds{instance="a", interval="mine"}', values: 0.0001 Inf Inf Inf Inf Inf Inf}
+      - {series: 'meshtime_neighbours{instance="a", verdict="bad_clock"}', values: 0 1x9}
+      - {series: 'meshtime_disk_failing{instance="a"}', values: 0 1x9}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 0m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="MeshtimeDeviceSilent"}', value: 1}
+          - {labels: '{alertname="MeshtimeDeviceFlagged"}', value: 1}
+          - {labels: '{alertname="MeshtimeDeviceNeedsAttention"}', value: 1}
+          - {labels: '{alertname="MeshtimeMineSplit"}', value: 1}
+          - {labels: '{alertname="MeshtimeArchiveFailing"}', value: 1}
+          - {labels: '{alertname="MeshtimeCableDown"}', value: 1}
+          - {labels: '{alertname="MeshtimeDaemonDown"}', value: 2}
+          - {labels: '{alertname="MeshtimeBoundWide"}', value: 1}
+          - {labels: '{alertname="MeshtimeNeighbourFlagged"}', value: 1}
+          - {labels: '{alertname="MeshtimeDiskFailing"}', value: 1}
