@@ -11,6 +11,7 @@
 #include "device/record/verify.h"
 #include "device/roster/builder.h"
 #include "device/transport/transport.h"
+#include "device/wire/beacon_reader.h"
 #include "device/wire/gossip.h"
 #include "fuzz/checks.h"
 #include "fuzz/small_mine.h"
@@ -58,15 +59,23 @@ void use_roster(const Roster& roster) {
   ensure(Pace(roster.rules()).period > 0, "any rules that a roster may state give a pace");
 }
 
+// All of a beacon is read before its MAC is checked.
+void read_beacon(ByteView input, const Roster& roster) {
+  auto outline = outline_of(input, 0, {});
+  if (!outline || outline->mac_byte == input.size()) return;
+  if (!outline->entry) outline->entry = {.is_short = true};
+  const Reference held;
+  Beacon beacon;
+  Reference reference;
+  (void)open_beacon(input, *outline, {.held = &held}, {}, roster.scheme(), beacon, reference);
+}
+
 }  // namespace
 
 void messages(ByteView input) {
   const Roster& roster = *sample_roster();
   read_frames(input);
-  if (Beacon beacon; open_beacon(input, roster, beacon) == Opened::sound) {
-    const Bytes again = seal(beacon, {}, roster.scheme());
-    ensure_same(ByteView(again).subspan(sizeof(Signature)), input.subspan(sizeof(Signature)));
-  }
+  read_beacon(input, roster);
   if (const auto gossip = decode_gossip(input)) {
     ensure_same(std::visit([](const auto& each) { return encode(each); }, *gossip), input);
   }

@@ -2,85 +2,12 @@
 
 #include <deque>
 
-#include "device/record/layout.h"
+#include "common/base/random.h"
+#include "device/transport/transport.h"
 #include "lab/liar/clone.h"
-#include "lab/liar/garbler.h"
-#include "lab/liar/usurper.h"
 
 namespace meshtime::lab {
 namespace {
-
-// `offset`, `tight` and `edge`.
-class Shifter final : public Forger {
- public:
-  using Forger::Forger;
-
- private:
-  void on_beacon(Beacon beacon, std::uint32_t stamp_token, Counter now) override {
-    const Lie how = setup().lie.how;
-    if (how != Lie::edge) shift(beacon, shift_at(now));
-    if (how != Lie::offset) sharpen(beacon, how == Lie::edge);
-    if (how == Lie::edge) beacon.leans = {};
-    send(MessageKind::beacon, sealed(beacon), stamp_token);
-  }
-};
-
-class TwoFaced final : public Forger {
- public:
-  explicit TwoFaced(const LiarSetup& setup) : Forger(setup) {
-    for (std::size_t n = 0; n < setup.neighbours.size(); n += 2) told_less_.push_back(setup.neighbours[n]);
-  }
-
- private:
-  void on_beacon(Beacon beacon, std::uint32_t stamp_token, Counter now) override {
-    shift(beacon, shift_at(now));
-    std::vector<Bytes> more = split(MessageKind::beacon, sealed(beacon));
-    shift(beacon, -2 * shift_at(now));
-    std::vector<Bytes> less = split(MessageKind::beacon, sealed(beacon));
-    for (std::size_t f = 0; f < std::max(more.size(), less.size()); ++f) {
-      frames().push_back({more[std::min(f, more.size() - 1)],
-                          MessageKind::beacon,
-                          f == 0 ? stamp_token : 0,
-                          {{told_less_, less[std::min(f, less.size() - 1)]}}});
-    }
-  }
-
-  std::vector<DeviceId> told_less_;
-};
-
-// Goes on exchanging timestamps and acknowledging copies, but claims nothing, relays nothing and keeps
-// nothing.
-class Mute final : public Forger {
- public:
-  using Forger::Forger;
-
-  void on_outgoing(OutgoingFrame frame, Counter now) override {
-    if (frame.kind == MessageKind::beacon || frame.kind == MessageKind::record)
-      Forger::on_outgoing(std::move(frame), now);
-  }
-
-  void on_disk_request(DiskRequest& request) override {
-    const LogId own{setup().identity.device};
-    const Bytes own_prefix = place_key(own, 0);
-    const std::size_t table = 1;
-    std::erase_if(request.puts, [&](const Row& row) {
-      return row.key.size() >= own_prefix.size() && row.key[0] == own_prefix[0] &&
-             !std::equal(own_prefix.begin(), own_prefix.begin() + table + sizeof(DeviceId), row.key.begin());
-    });
-  }
-
- private:
-  void on_beacon(Beacon beacon, std::uint32_t stamp_token, Counter /*now*/) override {
-    Claim& claim = beacon.statement.claim;
-    if (claim.followed) claim.followed->rulers = {};
-    claim.former.reset();
-    claim.truth.reset();
-    Standing standing = decode_standing(beacon.payload);
-    standing.regional_ppb.reset();
-    beacon.payload = encode(standing);
-    send(MessageKind::beacon, sealed(beacon), stamp_token);
-  }
-};
 
 // Resends what it has heard and said: some of it at once, and some of it minutes later.
 class Replayer final : public Liar {
@@ -125,22 +52,14 @@ class Replayer final : public Liar {
 
 std::unique_ptr<Liar> make_liar(const LiarSetup& setup) {
   switch (setup.lie.how) {
-    case Lie::two_faced:
-      return std::make_unique<TwoFaced>(setup);
     case Lie::replay:
       return std::make_unique<Replayer>(setup);
-    case Lie::usurp:
-      return std::make_unique<Usurper>(setup);
-    case Lie::mute:
-      return std::make_unique<Mute>(setup);
-    case Lie::garbage:
-      return std::make_unique<Garbler>(setup);
     case Lie::clone:
       return std::make_unique<Clone>(setup);
     default:
       break;
   }
-  return std::make_unique<Shifter>(setup);
+  return std::make_unique<Liar>();
 }
 
 }  // namespace meshtime::lab

@@ -32,6 +32,7 @@ struct Message {
 struct Arrival {
   Counter counter;
   std::size_t frame_bytes = 0;
+  bool in_fragments = false;
 };
 
 }  // namespace meshtime

@@ -1,73 +1,257 @@
 #include "device/links/links.h"
 
+#include <bit>
+#include <cstdlib>
+
+#include "common/base/codec.h"
+
 namespace meshtime {
 namespace {
 
-constexpr std::size_t kUsualRoom = 48;
+// Beacons out of turn are rationed: this many at once, and one more after every so many rounds.
+constexpr std::int64_t kMostSpare = 16;
+constexpr std::int64_t kRoundsForSpare = 16;
+constexpr std::uint64_t kRoundsBetweenBusy = 8;
+constexpr std::size_t kBesidePayload = 66;  // Bytes: one datum's claims, and four short echoes.
+constexpr std::size_t kSureEchoes = 7;
+constexpr int kTurnsToCatchUp = 2;
+constexpr Nanos kOnTime = 500 * kMicrosecond;
 
 bool is_vehicle(const Roster& roster, DeviceId device) {
   return roster.entry(device).value_or(RosterEntry{}).vehicle;
+}
+
+// Known only to the holder of the key, and new at every start.
+SharedKey nonce_key(const KeyPair& key, BootId boot, const Scheme& scheme) {
+  Writer secret;
+  secret.raw(bytes_of("meshtime beacon nonce"));
+  secret.raw(key.seed);
+  secret.word(boot);
+  const Digest digest = scheme.digest(secret.view());
+  return Reader(digest).array<sizeof(SharedKey)>();
 }
 
 }  // namespace
 
 Links::Links(Member self, RosterPtr roster, const KeyPair& key, Counter now, std::uint64_t seed)
     : self_(self),
-      roster_(std::move(roster)),
-      key_(key),
-      pace_(roster_->rules()),
+      vehicle_(is_vehicle(*roster, self.device)),
+      rules_(roster->rules()),
+      pace_(rules_),
       random_(seed),
-      neighbourhood_(self, is_vehicle(*roster_, self.device), roster_->rules()),
-      sweep_(roster_->rules(), is_vehicle(*roster_, self.device), random_.next()),
+      nonce_key_(nonce_key(key, self.boot, roster->scheme())),
+      contacts_({self.device, std::move(roster), key, pace_}, vehicle_, random_.next()),
+      neighbourhood_(vehicle_, rules_),
+      sweep_(self.device, rules_, vehicle_, random_.next()),
+      writer_(pace_.format),
+      clock_{now.ns, random_.below(pace_.period)},
       last_round_(now),
-      next_round_(now + random_.below(pace_.period)) {}
+      last_turn_(now - pace_.period / 2),
+      turn_(next_turn(now)),
+      spare_(kMostSpare * kRoundsForSpare) {}
 
 Neighbour* Links::receive(ByteView body, Arrival arrival, bool& roster_doubt) {
-  return neighbourhood_.receive(body, arrival, *roster_, roster_doubt);
+  const Roster& roster = *contacts_.self().roster;
+  const auto outline = outline_of(body, self_.device, pace_.format);
+  // Without a nonce, the first fragment could have been guessed and sent early.
+  if (!outline || (arrival.in_fragments && !outline->has_nonce)) return nullptr;
+  const Counter now = arrival.counter;
+  Contact* contact = contacts_.admit(outline->device, now);
+  if (contact == nullptr) {
+    roster_doubt = roster_doubt || outline->device >= roster.size();
+    return nullptr;
+  }
+  const Opened opened = contacts_.receive(*contact, body, *outline, arrival, neighbourhood_.sent(), scratch_);
+  if (opened == Opened::unproven && outline->entry && !contact->proven(pace_, now)) roster_doubt = true;
+  if (contact->heard() == now && (opened == Opened::sound || !contact->deceived(now))) {
+    const Counter began = now - rules_.ratings.floor(arrival.frame_bytes);
+    replan_ = contact->rhythm.observe(outline->timing, began, clock_, pace_) || replan_;
+    if (Neighbour* known = neighbourhood_.find(outline->device);
+        known != nullptr && !known->vehicle && outline->timing.slot != kNoSlot) {
+      known->slot = outline->timing.slot;
+      known->slot_heard = now;
+    }
+  }
+  if (opened == Opened::absurd) neighbourhood_.receive_absurd(outline->device, body, now);
+  if (opened != Opened::sound) return nullptr;
+  return neighbourhood_.receive(scratch_, outline->tags, body, arrival, roster);
 }
 
 void Links::on_sent(std::uint32_t token, Counter sent, std::size_t frame_bytes) {
-  neighbourhood_.on_sent(token, sent, frame_bytes);
+  neighbourhood_.sent().on_sent(token, sent, frame_bytes);
 }
 
 void Links::set_credentials(RosterPtr roster, const KeyPair& key) {
-  roster_ = std::move(roster);
-  key_ = key;
-  neighbourhood_.drop_revoked(*roster_);
+  neighbourhood_.drop_revoked(*roster);
+  contacts_.set_credentials(std::move(roster), key);
 }
 
 // Until rates are known, every moment between two claims is costly, so a young survey keeps to the present.
-// An older one surveys the instant of an earlier beacon, as frames have since passed on both sides of it.
+// An older one surveys the instant of its last turn, as the echoes of that beacon are now in.
 Nanos Links::survey_instant(Counter now, bool young) const {
-  const auto sent = neighbourhood_.sent(pace_.slow ? 0 : 1);
-  return sent && !young && now - *sent < pace_.silence ? sent->ns : now.ns;
+  Counter instant = now;
+  std::int64_t skip = now < turn_ ? 1 : 0;
+  for (std::size_t back = 0; back < kEchoReach && !young; ++back) {
+    const SentBeacon& beacon = neighbourhood_.sent().back(back);
+    if (!beacon.in_turn || skip-- > 0) continue;
+    if (beacon.at && now - *beacon.at < pace_.silence) instant = *beacon.at;
+    break;
+  }
+  return divide_down(instant.ns, kTimeUnit) * kTimeUnit;
 }
 
-void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) {
-  sweep_.update(neighbourhood_, speech.sweep_group, speech.member, now);
+Windows Links::windows(Counter now) const {
+  return {contacts_, clock_, vehicle_ ? kNoSlot : sweep_.slot(), now};
+}
+
+Counter Links::next_turn(Counter now) const {
+  const Counter soonest = std::max(now + pace_.slot, last_turn_ + pace_.period / 2);
+  const Counter turn = next_phase(clock_, sweep_.slot() * pace_.slot, pace_.period, soonest);
+  if (!vehicle_) return turn;
+  const Windows around = windows(now);
+  const auto sleepers = around.sleepers_clock();
+  return sleepers ? around.next_window(*sleepers,
+                                       turn - pace_.window_gap / 2 > now ? turn - pace_.window_gap / 2 : turn,
+                                       pace_.slot)
+                  : turn;
+}
+
+void Links::follow(const std::optional<Trend>& course, Counter now) {
+  if (!course) return;
+  const Nanos jump = centred(course->at(now.ns) - clock_.at(now.ns), pace_.period);
+  if (sleep_ && std::abs(jump) > pace_.lateness / 4) sleep_->stay_awake(now + 4 * pace_.period);
+  clock_ = *course;
+}
+
+BeaconTiming Links::timing(Counter now) const {
+  if (vehicle_) return {};
+  const bool in_turn = now >= turn_;
+  const Nanos phase = remainder_of(clock_.at(now.ns), pace_.period);
+  const Nanos late = centred(phase - sweep_.slot() * pace_.slot, pace_.period);
+  return {.slot = sweep_.slot(),
+          .phase = in_turn && late > -kOnTime / 4 && late < kOnTime ? std::nullopt : std::optional(phase),
+          .in_turn = in_turn,
+          .sleeps = sleep_ && sleep_->sleeps()};
+}
+
+// Each neighbour needs the timestamp of the last beacon that it opened, and may have lost the one that had
+// it.
+void Links::fill_timestamps(Beacon& beacon) const {
+  const bool roomy = pace_.format.frame_bytes > 2 * kBesidePayload + beacon.payload.size();
+  std::uint32_t wanted = roomy ? 3 : 0;
+  for (const Echo& echo : std::span(beacon.echoes).first(std::min(beacon.echoes.size(), kSureEchoes))) {
+    const std::uint32_t served = contacts_.find(echo.device)->served();
+    wanted |= served & (~served + 1);
+  }
+  for (std::size_t back = 0; back < beacon.sent.size(); ++back) {
+    const auto& at = neighbourhood_.sent().back(back).at;
+    if (!at) continue;
+    const bool free = divide_down(at->ns, kTimeUnit) * kTimeUnit == beacon.statement.claim.at;
+    if (free || (wanted >> back & 1U) != 0) beacon.sent[back] = at->ns;
+  }
+}
+
+Beacon Links::compose(const Speech& speech, Counter now) {
   Beacon beacon{.statement = {speech.claim},
+                .sequence = neighbourhood_.sent().latest() + 1,
+                .timing = timing(now),
                 .depth = sweep_.depth(),
-                .slot = sweep_.slot(),
                 .leans = speech.leans,
                 .payload = speech.payload};
   beacon.statement.claim.device = self_.device;
   beacon.statement.claim.boot = self_.boot;
-  neighbourhood_.fill_exchange(beacon, now);
-  out.push_back({MessageKind::beacon, seal(beacon, key_, roster_->scheme()), token_of(beacon.sequence)});
+  Writer sequence;
+  sequence.word(beacon.sequence);
+  beacon.nonce = contacts_.self().roster->scheme().mac(nonce_key_, sequence.view());
+  const std::pair busy(sweep_.slot(), sweep_.busy(neighbourhood_, now));
+  if (std::exchange(told_busy_, busy) != busy) busy_repeats_ = 2;
+  if (!vehicle_ && beacon.timing.in_turn &&
+      (busy_repeats_-- > 0 || (beacon.sequence + self_.device) % kRoundsBetweenBusy == 0))
+    beacon.busy = busy.second;
+  if (!vehicle_) beacon.ousted = sweep_.ousted(neighbourhood_, now);
+  busy_repeats_ = std::max(busy_repeats_, 0);
+  contacts_.choose_echoes(beacon, neighbourhood_, now);
+  fill_timestamps(beacon);
+  return beacon;
+}
+
+void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) {
+  const bool in_turn = now >= turn_;
+  follow(speech.course, now);
+  sweep_.update(
+      neighbourhood_,
+      {speech.sweep_group, speech.member, contacts_.unheard(now), windows(now).sleepers_clock().has_value()},
+      now);
+  if (sleep_) sleep_->review(contacts_, sweep_.depth() != kUnknownDepth, now);
+
+  const Scheme& scheme = contacts_.self().roster->scheme();
+  Beacon beacon = compose(speech, now);
+  if (editor_) editor_(beacon);
+  const std::size_t wanted_echoes = beacon.echoes.size();
+  Bytes body = writer_.seal(beacon, scheme);
+  if (in_turn) catching_up_ = is_long(beacon.payload) && beacon.echoes.size() < wanted_echoes ? kTurnsToCatchUp : std::max(catching_up_ - 1, 0);
+  neighbourhood_.on_spoken(name_of(body, scheme), in_turn);
+  contacts_.on_spoken(beacon, in_turn, now);
+  out.push_back({MessageKind::beacon, std::move(body), token_of(beacon.sequence)});
+
   last_round_ = now;
-  next_round_ = sweep_.next(now, speech.course);
+  if (in_turn) last_turn_ = now;
+  spare_ = std::min(spare_ + (in_turn ? 1 : 0), kMostSpare * kRoundsForSpare);
+  turn_ = next_turn(now);
+  out_of_turn_ = Counter::never();
+  replan_ = true;
+  // A sleeper that does not know when this device speaks can only be reached in its windows.
+  if (const Contact* missed = in_turn && !vehicle_ ? contacts_.sleeper_to_call() : nullptr)
+    speak_out_of_turn(windows(now).clock_of(*missed), now);
+}
+
+void Links::speak_out_of_turn(const std::optional<RoundClock>& sleepers, Counter now) {
+  if (spare_ < kRoundsForSpare || out_of_turn_ != Counter::never()) return;
+  // Neighbours often have the same news at the same moment.
+  const Counter soon =
+      std::max(now + pace_.slot, last_round_ + pace_.period / 8) + random_.below(16 * pace_.slot);
+  const Counter when = sleepers ? windows(now).next_window(*sleepers, soon, pace_.slot)
+                                : windows(now).next_clear(soon, pace_.slot);
+  if (when >= turn_) return;
+  out_of_turn_ = when;
+  spare_ -= kRoundsForSpare;
 }
 
 void Links::hurry(Counter now) {
-  const Nanos window = 6 * pace_.slot;
-  next_round_ = std::min(next_round_,
-                         std::max(now + window, last_round_ + pace_.period / 8) + random_.below(2 * window));
+  const Windows around = windows(now);
+  const Contact* left_behind = around.sleeper_out_of_step();
+  speak_out_of_turn(left_behind != nullptr ? around.clock_of(*left_behind) : around.sleepers_clock(), now);
 }
 
-void Links::restart_timers(Counter now) { last_round_ = next_round_ = now; }
+void Links::restart_timers(Counter now) {
+  last_round_ = last_turn_ = turn_ = now;
+  out_of_turn_ = Counter::never();
+  contacts_.clear();
+  if (sleep_) allow_sleep(now);
+}
 
-std::size_t Links::payload_room() const {
-  return std::min(kUsualRoom, static_cast<std::size_t>(roster_->rules().ratings.max_frame_bytes) / 2);
+std::size_t Links::payload_room() const { return pace_.format.frame_bytes - kBesidePayload; }
+
+// A vehicle meets a new neighbour every few seconds, and has an engine.
+void Links::allow_sleep(Counter now) {
+  if (!vehicle_) sleep_.emplace(rules_, now, random_.next());
+  replan_ = true;
+}
+
+void Links::stay_awake(Counter until, Counter now) {
+  if (sleep_ && until > now && sleep_->stay_awake(until)) replan_ = true;
+}
+
+std::optional<ListeningPlan> Links::take_plan(Counter now) {
+  if (!sleep_ || !std::exchange(replan_, false)) return std::nullopt;
+  return sleep_->plan(contacts_, windows(now), clock_, now);
+}
+
+std::optional<Counter> Links::send_time(Counter now, Nanos air, bool awake) const {
+  const Windows around = windows(now);
+  const auto sleepers = around.sleepers_clock();
+  if (!sleepers) return std::nullopt;
+  return awake ? around.next_clear(now, air) : around.next_window(*sleepers, now, air);
 }
 
 }  // namespace meshtime

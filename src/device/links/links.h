@@ -1,10 +1,13 @@
 // All of a device's exchanges of time with its neighbours: what goes in a beacon, and when it is sent.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
+#include "device/links/sleep.h"
 #include "device/links/sweep.h"
+#include "device/wire/beacon_writer.h"
 
 namespace meshtime {
 
@@ -29,11 +32,11 @@ class Links {
   void set_credentials(RosterPtr roster, const KeyPair& key);
 
   /// When `speak` is next due. It can change with any call.
-  [[nodiscard]] Counter next_round() const { return next_round_; }
+  [[nodiscard]] Counter next_round() const { return std::min(turn_, out_of_turn_); }
   /// The instant that this round should survey and claim. A survey is `young` until it knows its rates.
   [[nodiscard]] Nanos survey_instant(Counter now, bool young) const;
   void speak(const Speech& speech, Counter now, std::vector<Message>& out);
-  /// Brings the next round forward, so that news does not wait a round at each hop.
+  /// Adds a round soon, out of turn, so that news does not wait a round at each hop.
   void hurry(Counter now);
   /// After the counter has jumped back, which leaves every timer far off.
   void restart_timers(Counter now);
@@ -42,19 +45,58 @@ class Links {
   [[nodiscard]] std::int64_t depth() const { return sweep_.depth(); }
   /// The longest payload that leaves the next beacon in one frame.
   [[nodiscard]] std::size_t payload_room() const;
+  /// Whether neighbours need a beacon or two with a short payload, after one that left no room to serve them.
+  /// News that can wait should wait.
+  [[nodiscard]] bool catching_up() const { return catching_up_ > 0; }
   [[nodiscard]] Neighbourhood& neighbourhood() { return neighbourhood_; }
   [[nodiscard]] const Neighbourhood& neighbourhood() const { return neighbourhood_; }
 
+  /// Sees each beacon before it is sealed, and may change it. For tests, and the lab's liars.
+  void set_editor(std::function<void(Beacon&)> editor) { editor_ = std::move(editor); }
+
+  /// For a device on a battery. Without it there is never a plan, and the receiver stays on.
+  void allow_sleep(Counter now);
+  void stay_awake(Counter until, Counter now);
+  /// When the receiver must be on, if that has changed.
+  std::optional<ListeningPlan> take_plan(Counter now);
+  /// The first moment at which other frames, taking `air` in all, will be heard and disturb no beacon. They
+  /// need no window if their receivers are `awake`. Absent if no neighbour sleeps.
+  [[nodiscard]] std::optional<Counter> send_time(Counter now, Nanos air, bool awake) const;
+  [[nodiscard]] const Pace& pace() const { return pace_; }
+
  private:
+  [[nodiscard]] Windows windows(Counter now) const;
+  [[nodiscard]] Counter next_turn(Counter now) const;
+  void follow(const std::optional<Trend>& course, Counter now);
+  [[nodiscard]] BeaconTiming timing(Counter now) const;
+  void fill_timestamps(Beacon& beacon) const;
+  Beacon compose(const Speech& speech, Counter now);
+  void speak_out_of_turn(const std::optional<RoundClock>& sleepers, Counter now);
+
   Member self_;
-  RosterPtr roster_;
-  KeyPair key_;
+  bool vehicle_;
+  MineRules rules_;
   Pace pace_;
   Random random_;
+  SharedKey nonce_key_;
+  Contacts contacts_;
   Neighbourhood neighbourhood_;
   Sweep sweep_;
+  std::optional<Sleep> sleep_;
+  BeaconWriter writer_;
+  Beacon scratch_;
+  std::function<void(Beacon&)> editor_;
+
+  RoundClock clock_;
   Counter last_round_;
-  Counter next_round_;
+  Counter last_turn_;
+  Counter turn_;
+  Counter out_of_turn_ = Counter::never();
+  std::int64_t spare_;  ///< What it has saved up for beacons out of turn, in rounds.
+  std::pair<std::int64_t, std::uint32_t> told_busy_;
+  int busy_repeats_ = 0;
+  int catching_up_ = 0;  ///< Turns.
+  bool replan_ = false;
 };
 
 }  // namespace meshtime

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <optional>
 
@@ -33,17 +34,24 @@ struct Neighbour {
   [[nodiscard]] Member member() const { return {claim().device, claim().boot}; }
   /// The group that it follows, or 0.
   [[nodiscard]] GroupId group() const { return claim().followed ? claim().followed->group : 0; }
-  /// Whether its latest beacon echoes a recent one of `other`.
+  /// Whether its latest beacons echo `other`. About one time in thirty, it mistakes another for that one.
   [[nodiscard]] bool hears(const Neighbour& other) const;
 
   bool vehicle;
   bool confirmed = false;  ///< It has echoed this start of this device, so it is no replay.
   Beacon beacon;           ///< Its latest.
-  Bytes body;              ///< The same, as it was signed.
+  Bytes body;              ///< The same, as it arrived.
+  /// Whom its last beacons echoed, with the low bits of their sequences.
+  std::array<std::pair<std::bitset<256>, std::uint8_t>, 4> echoed_tags;
+  /// Its slot, and when it last said so. These may come from a beacon that had no echo for this device.
+  std::int64_t slot = kNoSlot;
+  Counter slot_heard;
+  std::uint32_t busy = 0;        ///< Its latest `Beacon::busy`,
+  std::int64_t busy_around = 0;  ///< and its slot at the time.
   Arrival heard;
   /// The arrivals of its last beacons, which wait for their transmit timestamps. Indexed by sequence.
-  std::array<std::optional<std::pair<std::uint64_t, Arrival>>, 4> awaiting;
-  std::uint32_t heard_bits = 0;   ///< Which of its beacons arrived; the latest is bit 0.
+  std::array<std::optional<std::pair<std::uint64_t, Arrival>>, 8> awaiting;
+  std::uint32_t heard_bits = 0;   ///< Which of its beacons were opened; the latest is bit 0.
   std::uint32_t echoed_bits = 0;  ///< Which of this device's beacons it echoed.
 
   int delayed_run = 0;  ///< How many of those in a row seem to have waited for the air.

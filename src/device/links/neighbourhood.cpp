@@ -20,16 +20,12 @@ std::uint32_t shifted(std::uint32_t bits, std::uint64_t by) { return by < 32 ? b
 }  // namespace
 
 bool Neighbour::hears(const Neighbour& other) const {
-  return std::any_of(beacon.echoes.begin(), beacon.echoes.end(), [&](const Echo& echo) {
-    for (std::uint64_t back = 0; back < 4; ++back) {
-      if (echo.tag == beacon_tag(other.claim().boot, other.beacon.sequence + 1 - back)) return true;
-    }
-    return false;
-  });
+  return std::any_of(echoed_tags.begin(), echoed_tags.end(),
+                     [&](const auto& each) { return each.first[tag_of(other.claim().device, each.second)]; });
 }
 
-Neighbourhood::Neighbourhood(Member self, bool vehicle, const MineRules& rules)
-    : self_(self), vehicle_(vehicle), rules_(rules), pace_(rules) {}
+Neighbourhood::Neighbourhood(bool vehicle, const MineRules& rules)
+    : vehicle_(vehicle), rules_(rules), pace_(rules) {}
 
 Neighbour* Neighbourhood::find(DeviceId device) const {
   const auto found = std::find_if(neighbours_.begin(), neighbours_.end(),
@@ -37,14 +33,10 @@ Neighbour* Neighbourhood::find(DeviceId device) const {
   return found == neighbours_.end() ? nullptr : found->get();
 }
 
-// The entry for the sender of `scratch_`, or null if that beacon is old or there is no room.
-Neighbour* Neighbourhood::admit(const Roster& roster, Counter now, bool echoes_self) {
-  const Claim& claim = scratch_.statement.claim;
+// The entry for the sender, or null if there is no room.
+Neighbour* Neighbourhood::admit(const Claim& claim, const Roster& roster, Counter now) {
   if (Neighbour* known = find(claim.device)) {
-    if (known->claim().boot == claim.boot)
-      return scratch_.sequence > known->beacon.sequence ? known : nullptr;
-    // Another start of the same device, or a replay of one. Only an echo tells which.
-    if (!echoes_self && known->confirmed && now - known->heard.counter < 2 * pace_.period) return nullptr;
+    if (known->claim().boot == claim.boot) return known;
     Neighbour restarted(rules_.ratings, vehicle_, known->vehicle);
     restarted.flag = known->flag;
     restarted.flagged_until = known->flagged_until;
@@ -53,10 +45,10 @@ Neighbour* Neighbourhood::admit(const Roster& roster, Counter now, bool echoes_s
     return known;
   }
   const auto entry = roster.entry(claim.device);
-  if (!entry || (entry->vehicle && vehicle_)) return nullptr;
+  if (!entry) return nullptr;
   if (neighbours_.size() == kMaxNeighbours) {
     const auto spare = std::find_if(neighbours_.begin(), neighbours_.end(), [&](const auto& each) {
-      return !each->flag && (!each->confirmed || now - each->heard.counter > pace_.silence);
+      return !each->flag && now - each->heard.counter > pace_.silence;
     });
     if (spare == neighbours_.end()) return nullptr;
     neighbours_.erase(spare);
@@ -67,36 +59,25 @@ Neighbour* Neighbourhood::admit(const Roster& roster, Counter now, bool echoes_s
       ->get();
 }
 
-Neighbour* Neighbourhood::receive(ByteView body, Arrival arrival, const Roster& roster, bool& unverified) {
-  const Opened opened = open_beacon(body, roster, scratch_);
-  unverified = unverified || opened == Opened::forged;
-  const DeviceId sender = scratch_.statement.claim.device;
-  if (opened == Opened::forged || sender == self_.device) return nullptr;
-  if (opened == Opened::absurd) {
-    // It may be a replay from a liar that has since mended, unless it claims the present.
-    Neighbour* known = find(sender);
-    const Claim& claim = scratch_.statement.claim;
-    if (known != nullptr && known->confirmed && claim.boot == known->claim().boot &&
-        claim.at >= known->claim().at) {
-      suspect(*known, {.verdict = Verdict::bad_frame, .at = arrival.counter}, body);
-    }
-    return nullptr;
-  }
+void Neighbourhood::receive_absurd(DeviceId sender, ByteView body, Counter now) const {
+  if (Neighbour* known = find(sender)) suspect(*known, {.verdict = Verdict::bad_frame, .at = now}, body);
+}
 
-  const Echo* echo = nullptr;
-  const Sent* echoed = nullptr;
-  for (const Echo& each : scratch_.echoes) {
-    for (const Sent& sent : sent_) {
-      if (sent.tag != each.tag || sent.sequence == 0) continue;
-      echo = &each;
-      echoed = &sent;
-    }
-  }
-  Neighbour* neighbour = admit(roster, arrival.counter, echo != nullptr);
-  if (neighbour == nullptr) return nullptr;
+Neighbour* Neighbourhood::receive(Beacon& beacon, const std::bitset<256>& tags, ByteView body,
+                                  Arrival arrival, const Roster& roster) {
+  Neighbour* neighbour = admit(beacon.statement.claim, roster, arrival.counter);
+  if (neighbour == nullptr || beacon.sequence <= neighbour->beacon.sequence) return nullptr;
 
-  neighbour->heard_bits = shifted(neighbour->heard_bits, scratch_.sequence - neighbour->beacon.sequence) | 1U;
-  std::swap(neighbour->beacon, scratch_);  // `echo` points into the vector, which moves with it.
+  neighbour->heard_bits = shifted(neighbour->heard_bits, beacon.sequence - neighbour->beacon.sequence) | 1U;
+  std::shift_right(neighbour->echoed_tags.begin(), neighbour->echoed_tags.end(), 1);
+  neighbour->echoed_tags[0] = {tags, static_cast<std::uint8_t>(beacon.sequence)};
+  neighbour->slot = beacon.timing.slot;
+  neighbour->slot_heard = arrival.counter;
+  if (beacon.busy) {
+    neighbour->busy = *beacon.busy;
+    neighbour->busy_around = beacon.timing.slot;
+  }
+  std::swap(neighbour->beacon, beacon);
   neighbour->body.assign(body.begin(), body.end());
   // A contradiction across so long a silence could be one that its author has long since mended.
   if (arrival.counter - neighbour->heard.counter > 2 * kLinkMemory) {
@@ -104,17 +85,16 @@ Neighbour* Neighbourhood::receive(ByteView body, Arrival arrival, const Roster& 
     neighbour->awaiting = {};
   }
   neighbour->heard = arrival;
-  exchange(*neighbour, arrival, echo, echoed);
+  exchange(*neighbour, arrival);
   return neighbour;
 }
 
-void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival, const Echo* echo,
-                             const Sent* echoed) const {
+void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival) const {
   const Beacon& beacon = neighbour.beacon;
-  if (echoed != nullptr) {
-    neighbour.confirmed = true;
-    neighbour.echoed_bits |= shifted(1, sequence_ - echoed->sequence);
-  }
+  const Echo& echo = beacon.echoes.front();
+  const SentBeacon& echoed = sent_.named(echo.sequence);
+  neighbour.confirmed = true;
+  neighbour.echoed_bits |= shifted(1, sent_.latest() - echoed.sequence);
   const auto slot_of = [&](std::uint64_t sequence) -> auto& {
     return neighbour.awaiting[sequence % neighbour.awaiting.size()];
   };
@@ -129,9 +109,9 @@ void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival, const Echo* 
                                           headroom_at(waiting->second.counter)});
     waiting.reset();
   }
-  if (echo != nullptr && echoed != nullptr && echoed->at) {
+  if (echoed.at) {
     excess += neighbour.link.add_outbound(
-        {echoed->at->ns, echo->received, echoed->frame_bytes, headroom_at(*echoed->at)});
+        {echoed.at->ns, echo.received, echoed.frame_bytes, headroom_at(*echoed.at)});
     neighbour.delayed_run = neighbour.link.outbound_slack() > pace_.slot / 8 ? neighbour.delayed_run + 1 : 0;
   }
   if (excess == 0) return;
@@ -141,42 +121,9 @@ void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival, const Echo* 
           neighbour.body);
 }
 
-void Neighbourhood::fill_exchange(Beacon& beacon, Counter now) {
-  for (std::size_t back = 0; back < beacon.sent.size(); ++back) {
-    const auto at = sent(back);
-    beacon.sent[back] = at ? std::optional(at->ns) : std::nullopt;
-  }
-  beacon.sequence = ++sequence_;
-  beacon.composed = now.ns;
-  sent_[sequence_ % sent_.size()] = {sequence_, beacon_tag(self_.boot, sequence_)};
-
-  beacon.echoes.clear();
-  for (std::size_t n = 0; n < neighbours_.size(); ++n) {
-    // Starts somewhere else each time, so that in a crowd everybody gets a turn.
-    Neighbour& neighbour = *neighbours_[(n + sequence_ * kMaxEchoes) % neighbours_.size()];
-    neighbour.echoed_bits <<= 1U;
-    const Nanos age = now - neighbour.heard.counter;
-    if (age < 0 || age > 2 * pace_.period || beacon.echoes.size() == kMaxEchoes) continue;
-    beacon.echoes.push_back({beacon_tag(neighbour.claim().boot, neighbour.beacon.sequence),
-                             neighbour.heard.counter.ns,
-                             neighbour.vehicle ? kNoSlot : neighbour.beacon.slot});
-  }
-}
-
-void Neighbourhood::on_sent(std::uint32_t token, Counter sent, std::size_t frame_bytes) {
-  for (Sent& beacon : sent_) {
-    if (beacon.sequence == 0 || token_of(beacon.sequence) != token) continue;
-    beacon.at = sent;
-    beacon.frame_bytes = frame_bytes;
-  }
-}
-
-std::optional<Counter> Neighbourhood::sent(std::size_t back) const {
-  return sequence_ > back ? sent_[(sequence_ - back) % sent_.size()].at : std::nullopt;
-}
-
-bool Neighbourhood::is_own_tag(std::uint64_t tag) const {
-  return std::any_of(sent_.begin(), sent_.end(), [&](const Sent& sent) { return sent.tag == tag; });
+void Neighbourhood::on_spoken(std::uint64_t name, bool in_turn) {
+  sent_.add(name, in_turn);
+  for (const auto& neighbour : neighbours_) neighbour->echoed_bits <<= 1U;
 }
 
 std::vector<Source> Neighbourhood::sources(Counter now) {
@@ -243,7 +190,7 @@ void Neighbourhood::forget_links(Counter trust_from) {
     neighbour->contradicted.reset();
     neighbour->suspicion.reset();
   }
-  for (Sent& beacon : sent_) beacon.at.reset();
+  sent_.forget_times();
   headroom_ppb_ = 0;
 }
 

@@ -10,29 +10,27 @@
 #include "device/bounds/survey.h"
 #include "device/links/neighbour.h"
 #include "device/links/pace.h"
+#include "device/links/sent_log.h"
 
 namespace meshtime {
 
 inline constexpr std::size_t kMaxNeighbours = 48;
 
-/// The token under which a beacon's transmit timestamp comes back. Never 0.
-constexpr std::uint32_t token_of(std::uint64_t sequence) {
-  return static_cast<std::uint32_t>(sequence % UINT32_MAX) + 1;
-}
-
 class Neighbourhood {
  public:
   using List = std::vector<std::unique_ptr<Neighbour>>;
 
-  Neighbourhood(Member self, bool vehicle, const MineRules& rules);
+  Neighbourhood(bool vehicle, const MineRules& rules);
 
-  /// Takes an untrusted beacon. Returns its sender if it was news. Sets `unverified` if its signature fails.
-  Neighbour* receive(ByteView body, Arrival arrival, const Roster& roster, bool& unverified);
-  /// Numbers the next beacon, and fills in its timestamps and echoes.
-  void fill_exchange(Beacon& beacon, Counter now);
-  void on_sent(std::uint32_t token, Counter sent, std::size_t frame_bytes);
-  /// When the beacon `back` before the latest left, if that is known.
-  [[nodiscard]] std::optional<Counter> sent(std::size_t back) const;
+  /// Takes a new, authenticated beacon, and leaves an older one in its place. Returns its sender, unless
+  /// there is no room.
+  Neighbour* receive(Beacon& beacon, const std::bitset<256>& tags, ByteView body, Arrival arrival,
+                     const Roster& roster);
+  /// The same, for one that no sound device would have made.
+  void receive_absurd(DeviceId sender, ByteView body, Counter now) const;
+  void on_spoken(std::uint64_t name, bool in_turn);
+  [[nodiscard]] SentLog& sent() { return sent_; }
+  [[nodiscard]] const SentLog& sent() const { return sent_; }
 
   /// The neighbours whose claims may be combined now, in order of device. Valid until the next `receive`.
   std::vector<Source> sources(Counter now);
@@ -59,36 +57,24 @@ class Neighbourhood {
   /// Live, unflagged, and heard often enough to be really in reach.
   [[nodiscard]] bool sound(const Neighbour& neighbour, Counter now) const;
   [[nodiscard]] std::size_t count_sound(Counter now) const;
-  /// Whether a tag names one of this device's recent beacons.
-  [[nodiscard]] bool is_own_tag(std::uint64_t tag) const;
 
  private:
-  struct Sent {
-    std::uint64_t sequence = 0;
-    std::uint64_t tag = 0;
-    std::optional<Counter> at;
-    std::size_t frame_bytes = 0;
-  };
-
-  Neighbour* admit(const Roster& roster, Counter now, bool echoes_self);
-  void exchange(Neighbour& neighbour, Arrival arrival, const Echo* echo, const Sent* echoed) const;
+  Neighbour* admit(const Claim& claim, const Roster& roster, Counter now);
+  void exchange(Neighbour& neighbour, Arrival arrival) const;
   [[nodiscard]] std::int64_t headroom_at(Counter when) const;
   /// Prolongs a flag, or notes the evidence for one.
   static void suspect(Neighbour& neighbour, Accusation accusation, ByteView statement);
   static bool contradicts(const Neighbour& neighbour, Nanos within, Counter now);
   void judge(Neighbour& neighbour, Nanos patience, Counter now);
 
-  Member self_;
   bool vehicle_;
   MineRules rules_;
   Pace pace_;
   List neighbours_;  ///< In order of device.
-  std::uint64_t sequence_ = 0;
-  std::array<Sent, 8> sent_{};     ///< Indexed by sequence.
+  SentLog sent_;
   std::int64_t headroom_ppb_ = 0;  ///< See `Passage`.
   Counter headroom_found_;
   Counter trust_from_{-kMaxCounter};
-  Beacon scratch_;
   std::vector<Accusation> accusations_;
 };
 

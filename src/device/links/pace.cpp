@@ -1,29 +1,35 @@
 #include "device/links/pace.h"
 
-#include "device/wire/beacon.h"
+#include "device/wire/bits.h"
 
 namespace meshtime {
 namespace {
 
-constexpr std::int64_t kUsualBeaconBytes = 270;
-constexpr std::int64_t kFragmentOverhead = 8;
+constexpr std::int64_t kLongBeaconBytes = 270;  // At a junction, with room for long echoes.
+constexpr Nanos kWindowGap = 40 * kMillisecond;
 constexpr std::int64_t kBeaconPercent = 88;  // Of the budget. Certificates and votes have the rest.
 constexpr std::int64_t kFewestSlots = 64;    // Enough for every device within two hops, at a junction.
 constexpr std::int64_t kRoundsInSpan = 20;
-constexpr Nanos kBackOff = kMillisecond;
+constexpr Nanos kBackOff = 800 * kMicrosecond;  // Lets the sweep catch up after a beacon has waited.
+constexpr Nanos kLateness = 5 * kMillisecond;
 
 }  // namespace
 
 Pace::Pace(const MineRules& rules) {
   const Ratings& ratings = rules.ratings;
-  const std::int64_t frames = divide_up(kUsualBeaconBytes, ratings.max_frame_bytes - kFragmentOverhead);
-  const Nanos air =
-      ratings.air_time(static_cast<std::size_t>(kUsualBeaconBytes + frames * kFragmentOverhead));
-  const Nanos room = air + air / 3 + frames * kBackOff;
-  const Nanos budgeted = frames * 1000 * kSecond * 100 / (kBeaconPercent * rules.frames_per_ks);
-  slots = std::clamp(budgeted / room, kFewestSlots, kMaxSlots - 1);
-  slot = std::max(room, divide_up(budgeted, slots));
-  period = slot * slots;
+  const auto bytes = static_cast<std::size_t>(std::min(kLongBeaconBytes, ratings.max_frame_bytes));
+  const Nanos room = ratings.floor(bytes) + kBackOff;
+  period = std::max(1000 * kSecond * 100 / (kBeaconPercent * rules.frames_per_ks), kFewestSlots * room);
+  const std::int64_t windows = period / std::max(kWindowGap, 8 * room);
+  window_gap = divide_up(period, std::max<std::int64_t>(windows, 1));
+  period = window_gap * std::max<std::int64_t>(windows, 1);
+  slots = std::min(period / room, kMaxSlots - 1);
+  slot = period / slots;
+  lateness = kLateness;
+  linger = ratings.floor(static_cast<std::size_t>(ratings.max_frame_bytes)) + lateness;
+  const Nanos parting = drift(static_cast<Nanos>(kEchoReach) * period, 2 * ratings.offset_ppb);
+  format = {period, bits_to_bridge(parting / kTimeUnit),
+            static_cast<std::size_t>(ratings.max_frame_bytes) - 1};
   slow = period > kSecond;
   silence = std::max(5'500 * kMillisecond, 4 * period);
   span = std::clamp(kRoundsInSpan * period, 30 * kSecond, 180 * kSecond);

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "device/roster/roster.h"
+#include "device/wire/beacon.h"
 
 namespace meshtime {
 
@@ -15,7 +15,11 @@ struct Pace {
 
   Nanos slot = 0;  ///< Room for one beacon.
   std::int64_t slots = 0;
-  Nanos period = 0;  ///< Between a device's beacons: a whole number of slots.
+  Nanos period = 0;      ///< Between a device's beacons.
+  Nanos window_gap = 0;  ///< Between the windows in which sleeping devices listen. It divides the period.
+  Nanos lateness = 0;    ///< How long a beacon is waited for.
+  Nanos linger = 0;      ///< How long the next frame of a train is waited for. One may be lost.
+  BeaconFormat format;
   /// With rounds this far apart, a device that speaks out of turn costs more than a slower sweep does, and a
   /// claim's age costs more than the frames that waiting would put on both sides of it.
   bool slow = false;

@@ -1,105 +1,160 @@
 #include "device/links/sweep.h"
 
-#include <bit>
 #include <cstdlib>
 
 #include "common/base/extremes.h"
+#include "device/links/rhythm.h"
 
 namespace meshtime {
 namespace {
 
-constexpr std::int64_t kSlotsPerHop = 6;  // A hop passes about three devices.
-constexpr std::int64_t kSlowSlotsPerHop = 10;
-constexpr std::int64_t kSlack = 3;        // How far the wanted slot may move before the device follows it.
-constexpr std::int64_t kPlainTunnel = 8;  // Neighbours. More than that means branches, which share the air.
-constexpr int kPatience = 6;              // How many rounds a slot must seem bad before it is given up.
-constexpr std::int64_t kSweepPassed = 4 * kSlotsPerHop;
+constexpr std::size_t kSources = 4;          // The shallowest neighbours, which give the tightest bounds.
+constexpr std::int64_t kPatience = 8;        // Doubles with each move that cures nothing,
+constexpr std::int64_t kMostPatience = 512;  // up to this.
+constexpr std::int64_t kSpareSlots = 6;
+constexpr std::int64_t kGapPatience = 32;  // Rounds times slots, for a longer gap.
+constexpr std::int64_t kSweepPassed = 16;  // Slots.
 
 }  // namespace
 
-Sweep::Sweep(const MineRules& rules, bool vehicle, std::uint64_t seed)
-    : pace_(rules),
+Sweep::Sweep(DeviceId self, const MineRules& rules, bool vehicle, std::uint64_t seed)
+    : self_(self),
+      pace_(rules),
       vehicle_(vehicle),
       trim_(static_cast<std::size_t>(rules.tolerated_faults)),
-      random_(seed) {}
+      random_(seed),
+      slot_(random_.below(pace_.slots)),
+      patience_(kPatience) {}
 
 // One hop past the shallowest neighbours that a liar cannot have made up. Averaging two of them gives each
 // device along a tunnel a depth of its own.
-std::int64_t Sweep::find_depth(const Neighbourhood& neighbourhood, GroupId group, Counter now) const {
-  Lowest<std::int64_t, 3> lowest(kUnknownDepth);
-  std::int64_t around = 0;
-  for (const auto& neighbour : neighbourhood.all()) {
-    if (!neighbourhood.sound(*neighbour, now) || neighbour->group() != group) continue;
-    ++around;
-    lowest.add(neighbour->depth());
-  }
-  const std::int64_t first = lowest.without(trim_);
-  const std::int64_t second = std::min(lowest.without(trim_ + 1), first + kDepthPerHop);
-  const std::int64_t hop = kDepthPerHop * std::clamp(around, kPlainTunnel, 3 * kPlainTunnel) / kPlainTunnel;
-  return std::min((first + second) / 2 + hop, kUnknownDepth);
+std::int64_t Sweep::find_depth(const Peers& peers) const {
+  const auto nth = [&](std::size_t n) { return n < peers.size() ? peers[n]->depth() : kUnknownDepth; };
+  const std::int64_t first = nth(trim_);
+  const std::int64_t second = std::min(nth(trim_ + 1), first + kDepthPerHop);
+  return std::min((first + second) / 2 + kDepthPerHop, kUnknownDepth);
 }
 
-void Sweep::choose_slot(const Slots& taken, std::int64_t wanted) {
-  wanted_ = wanted;
-  held_for_ = 0;
-  slot_ = wanted % pace_.slots;
-  // Two devices that want the same slot must not always land on the same one.
-  std::int64_t skip = random_.below(2);
-  for (std::int64_t tried = 0; tried < pace_.slots; ++tried, slot_ = (slot_ + 1) % pace_.slots) {
-    if (!taken[static_cast<std::size_t>(slot_)] && skip-- == 0) return;
-  }
-  slot_ = random_.below(pace_.slots);
+bool Sweep::goes_before(const Neighbour& neighbour) const {
+  return std::pair(neighbour.depth(), neighbour.claim().device) < std::pair(depth_, self_);
 }
 
-void Sweep::update(const Neighbourhood& neighbourhood, GroupId group, bool member, Counter now) {
-  depth_ = group == 0 ? kUnknownDepth : member ? 0 : find_depth(neighbourhood, group, now);
-  if (depth_ == kUnknownDepth) {
-    slot_ = kNoSlot;
-    return;
-  }
-  const std::int64_t wanted = depth_ * (pace_.slow ? kSlowSlotsPerHop : kSlotsPerHop) / kDepthPerHop;
-  // Nobody waits for a vehicle, and no slot would stay free for it, so it speaks at random once the sweep is
-  // past.
-  if (vehicle_) {
-    slot_ = (wanted + kSweepPassed + random_.below(kSweepPassed)) % pace_.slots;
-    return;
-  }
-  Slots taken;
-  const auto take = [&](std::int64_t slot) {
-    if (slot != kNoSlot) taken[static_cast<std::size_t>(slot)] = true;
+// The latest source is left out, as a liar could hold the sweep up. A sound one has the next slot anyway.
+std::int64_t Sweep::first_after_sources(const Peers& peers) const {
+  std::size_t sources = 0;
+  while (sources < std::min(peers.size(), kSources) && goes_before(*peers[sources])) ++sources;
+  if (sources == 0 || depth_ == 0) return 0;
+  const std::int64_t base = peers[std::min(trim_, sources - 1)]->slot;
+  Highest<std::int64_t> latest(0);
+  for (std::size_t n = 0; n < sources; ++n) latest.add(centred(peers[n]->slot - base, pace_.slots));
+  return remainder_of(base + latest.without(sources > 2 ? trim_ : 0) + 1, pace_.slots);
+}
+
+// Deeper neighbours give way, so their slots are free.
+Sweep::Slots Sweep::taken(const Peers& peers) const {
+  const auto index = [&](std::int64_t slot) {
+    return static_cast<std::size_t>(remainder_of(slot, pace_.slots));
   };
-  bool unheard = false;
-  int delayed = 0;  // Neighbours that get its beacons late, less those that get them on time.
-  for (const auto& neighbour : neighbourhood.all()) {
-    if (!neighbourhood.sound(*neighbour, now) || neighbour->group() != group) continue;
-    take(neighbour->beacon.slot);
-    for (const Echo& echo : neighbour->beacon.echoes) {
-      if (echo.slot != slot_ || !neighbourhood.is_own_tag(echo.tag)) take(echo.slot);
+  Slots taken;
+  for (const Neighbour* peer : peers) {
+    for (std::int64_t n = 0; n < kBusySlots; ++n) {
+      const std::int64_t slot = peer->busy_around + n - kBusySlots / 2;
+      if ((peer->busy >> n & 1U) != 0 && (goes_before(*peer) || centred(slot - slot_, pace_.slots) < 0))
+        taken[index(slot)] = true;
     }
-    delayed += neighbour->delayed_run >= kPatience ? 1 : -1;
-    // Two hidden devices in one slot drown each other, so nobody can report the clash.
-    constexpr unsigned kRecent = (1U << kPatience) - 1;
-    unheard =
-        unheard || ((neighbour->echoed_bits & kRecent) == 0 && now - neighbour->heard.counter < pace_.period);
   }
+  taken[index(slot_)] = false;
+  for (const Neighbour* peer : peers) {
+    if (!goes_before(*peer)) taken[index(peer->slot)] = false;
+  }
+  for (const Neighbour* peer : peers) {
+    if (goes_before(*peer)) taken[index(peer->slot)] = true;
+  }
+  return taken;
+}
 
-  ++held_for_;
-  if (slot_ == kNoSlot || std::abs(wanted - wanted_) > kSlack) {
-    choose_slot(taken, wanted);
-  } else if ((taken[static_cast<std::size_t>(slot_)] ||
-              ((unheard || delayed > 0) && held_for_ > kPatience)) &&
-             random_.below(2) == 0) {
-    take(slot_);
-    choose_slot(taken, wanted);
+std::int64_t Sweep::first_free(const Slots& taken, std::int64_t from) const {
+  for (std::int64_t tried = 0; tried < pace_.slots; ++tried) {
+    const std::int64_t slot = (from + tried) % pace_.slots;
+    if (!taken[static_cast<std::size_t>(slot)]) return slot;
+  }
+  return slot_;
+}
+
+void Sweep::choose_slot(const Peers& peers, bool unheard, Counter now) {
+  // A beacon that is stamped as it is queued is of no use if it always waits for another.
+  const auto delayed = std::count_if(peers.begin(), peers.end(),
+                                     [](const Neighbour* peer) { return peer->delayed_run >= kPatience; });
+  const bool bad = unheard || 2 * delayed > std::ssize(peers);
+  const bool tried = ++held_for_ > patience_;
+  const bool give_up = bad && tried && random_.below(2) == 0;
+  if (give_up) {
+    patience_ = std::min(2 * patience_, kMostPatience);
+  } else if (!bad && tried) {
+    patience_ = kPatience;
+  }
+  const bool ousted = std::any_of(peers.begin(), peers.end(), [&](const Neighbour* peer) {
+    return peer->beacon.ousted == self_ && peer->heard.counter > moved_ + pace_.period * 3 / 2;
+  });
+  Slots others = taken(peers);
+  if (ousted || give_up) others[static_cast<std::size_t>(slot_)] = true;
+  const std::int64_t first = first_after_sources(peers);
+  const std::int64_t best = first_free(others, first);
+  // Gaps are left to take up small moves, which would otherwise push every device behind this one.
+  const std::int64_t gap = centred(slot_ - best, pace_.slots);
+  gap_for_ = gap > kSpareSlots ? gap_for_ + 1 : 0;
+  const bool too_soon = centred(slot_ - first, pace_.slots) < 0;
+  const bool too_late = gap_for_ * gap > kGapPatience;
+  if (!too_soon && !too_late && !others[static_cast<std::size_t>(slot_)]) return;
+  slot_ = best;
+  moved_ = now;
+  held_for_ = gap_for_ = 0;
+}
+
+void Sweep::update(const Neighbourhood& neighbourhood, const Place& place, Counter now) {
+  Peers peers;
+  peers.reserve(neighbourhood.all().size());
+  for (const auto& neighbour : neighbourhood.all()) {
+    if (neighbourhood.sound(*neighbour, now) && neighbour->group() == place.group)
+      peers.push_back(neighbour.get());
+  }
+  std::sort(peers.begin(), peers.end(), [](const Neighbour* one, const Neighbour* other) {
+    return std::pair(one->depth(), one->claim().device) < std::pair(other->depth(), other->claim().device);
+  });
+  depth_ = place.group == 0 ? kUnknownDepth : place.member ? 0 : find_depth(peers);
+  if (depth_ == kUnknownDepth) {
+    if (!place.among_sleepers || place.unheard) slot_ = random_.below(pace_.slots);
+  } else if (vehicle_) {
+    // Nobody waits for a vehicle, and no slot would stay free for it, so it speaks once the sweep is past.
+    slot_ = (first_after_sources(peers) + kSweepPassed + random_.below(kSweepPassed)) % pace_.slots;
+  } else {
+    choose_slot(peers, place.unheard, now);
   }
 }
 
-Counter Sweep::next(Counter now, const std::optional<Trend>& course) {
-  if (slot_ == kNoSlot || !course)
-    return now + pace_.period - pace_.period / 8 + random_.below(pace_.period / 4);
-  const Counter soonest = now + pace_.period / 2;
-  const Nanos phase = (course->at(soonest.ns) - slot_ * pace_.slot) % pace_.period;
-  return soonest + (pace_.period - phase) % pace_.period;
+std::optional<DeviceId> Sweep::ousted(const Neighbourhood& neighbourhood, Counter now) const {
+  const Neighbourhood::List& all = neighbourhood.all();
+  const auto placed = [&](const Neighbour& each) {
+    return neighbourhood.live(each, now) && each.depth() != kUnknownDepth;
+  };
+  for (auto one = all.begin(); one != all.end(); ++one) {
+    for (auto other = all.begin(); other != one; ++other) {
+      if ((*one)->slot != (*other)->slot || !placed(**one) || !placed(**other)) continue;
+      // One that is still heard in that slot clashes with nobody: the other must have moved.
+      if (std::abs((*one)->slot_heard - (*other)->slot_heard) > pace_.period * 3 / 2) continue;
+      return ((*one)->depth() >= (*other)->depth() ? *one : *other)->claim().device;
+    }
+  }
+  return std::nullopt;
+}
+
+std::uint32_t Sweep::busy(const Neighbourhood& neighbourhood, Counter now) const {
+  std::uint32_t bits = 0;
+  for (const auto& neighbour : neighbourhood.all()) {
+    const std::int64_t place = centred(neighbour->slot - slot_, pace_.slots) + kBusySlots / 2;
+    if (neighbourhood.live(*neighbour, now) && place >= 0 && place < kBusySlots) bits |= 1U << place;
+  }
+  return bits;
 }
 
 }  // namespace meshtime

@@ -1,4 +1,4 @@
-// When a device speaks: after those nearer the datum, in a slot that nobody within two hops has.
+// When a device speaks: just after those nearer the datum, in a slot that nobody within two hops has.
 #pragma once
 
 #include <bitset>
@@ -11,29 +11,48 @@ namespace meshtime {
 
 class Sweep {
  public:
-  Sweep(const MineRules& rules, bool vehicle, std::uint64_t seed);
+  /// What `update` goes by, beside the neighbours.
+  struct Place {
+    GroupId group = 0;
+    bool member = false;
+    bool unheard = false;         ///< Devices that it hears do not hear it, as when two share a slot.
+    bool among_sleepers = false;  ///< A needless move could lose them.
+  };
 
-  /// Works out this device's depth in `group`, and moves to another slot if it must.
-  void update(const Neighbourhood& neighbourhood, GroupId group, bool member, Counter now);
-  /// When to speak next, having spoken at `now`. `course` is group time against the counter.
-  Counter next(Counter now, const std::optional<Trend>& course);
+  Sweep(DeviceId self, const MineRules& rules, bool vehicle, std::uint64_t seed);
+
+  /// Works out this device's depth in its group, and moves to another slot if it must. Call once a round.
+  void update(const Neighbourhood& neighbourhood, const Place& place, Counter now);
+  /// For `Beacon::busy`.
+  [[nodiscard]] std::uint32_t busy(const Neighbourhood& neighbourhood, Counter now) const;
+  /// For `Beacon::ousted`.
+  [[nodiscard]] std::optional<DeviceId> ousted(const Neighbourhood& neighbourhood, Counter now) const;
 
   [[nodiscard]] std::int64_t depth() const { return depth_; }
   [[nodiscard]] std::int64_t slot() const { return slot_; }
 
  private:
   using Slots = std::bitset<kMaxSlots>;
-  [[nodiscard]] std::int64_t find_depth(const Neighbourhood& neighbourhood, GroupId group, Counter now) const;
-  void choose_slot(const Slots& taken, std::int64_t wanted);
+  using Peers = std::vector<const Neighbour*>;
 
+  [[nodiscard]] std::int64_t find_depth(const Peers& peers) const;
+  [[nodiscard]] bool goes_before(const Neighbour& neighbour) const;
+  [[nodiscard]] std::int64_t first_after_sources(const Peers& peers) const;
+  [[nodiscard]] Slots taken(const Peers& peers) const;
+  [[nodiscard]] std::int64_t first_free(const Slots& taken, std::int64_t from) const;
+  void choose_slot(const Peers& peers, bool unheard, Counter now);
+
+  DeviceId self_;
   Pace pace_;
   bool vehicle_;
   std::size_t trim_;
   Random random_;
   std::int64_t depth_ = kUnknownDepth;
-  std::int64_t slot_ = kNoSlot;
-  std::int64_t wanted_ = 0;  ///< The slot that the depth called for when `slot_` was chosen.
-  int held_for_ = 0;
+  std::int64_t slot_;
+  Counter moved_;
+  std::int64_t held_for_ = 0;
+  std::int64_t gap_for_ = 0;  ///< Rounds for which an earlier slot has been free.
+  std::int64_t patience_;     ///< How many rounds a slot must seem bad before it is given up.
 };
 
 }  // namespace meshtime

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "device/lineage/lineage.h"
+#include "device/node/frame_gate.h"
 #include "device/node/keeper_time.h"
 #include "device/node/restart.h"
 #include "device/node/uplink_wiring.h"
@@ -28,9 +29,11 @@ class Device::Impl {
         keeper(restarts.identity(), now, restarts.calendar(now)),
         time(keeper, membership.roster(), restarts.identity().device),
         lineage(restarts.identity(), time, now, restarts.limits()),
+        gate(membership.roster()->rules().ratings),
         last_call(now),
         surface(restarts.identity(), keeper, lineage, last_call, restarts.calendar(now)),
         output(out) {
+    if (restarts.identity().on_battery) keeper.links().allow_sleep(now);
     drain_membership();
     drain(now);
   }
@@ -57,6 +60,9 @@ class Device::Impl {
     move_all(logged.disk, output.disk);
     for (const StampResult& result : logged.stamps) restarts.answered(result.ticket);
     move_all(logged.stamps, output.stamps);
+    gate.poll(keeper.links(), now, output.frames);
+    keeper.links().stay_awake(lineage.awake_until(), now);
+    if (auto plan = keeper.links().take_plan(now)) output.listen = std::move(plan);
   }
 
   void drain_membership() {
@@ -75,10 +81,14 @@ class Device::Impl {
 
   void send(const Message& message) {
     const auto limit = static_cast<std::size_t>(membership.roster()->rules().ratings.max_frame_bytes);
-    std::uint32_t token = message.stamp_token;
-    for (Bytes& frame : split_message(message.kind, message.body, limit)) {
-      output.frames.push_back({std::move(frame), message.kind, std::exchange(token, 0)});
+    std::vector<Bytes> frames = split_message(message.kind, message.body, limit);
+    if (message.kind != MessageKind::beacon) {
+      gate.add(message.kind, std::move(frames));
+      return;
     }
+    std::uint32_t token = message.stamp_token;
+    for (Bytes& frame : frames)
+      output.frames.push_back({std::move(frame), message.kind, std::exchange(token, 0)});
   }
 
   Restarts restarts;
@@ -86,6 +96,7 @@ class Device::Impl {
   Timekeeper keeper;
   KeeperTime time;
   Lineage lineage;
+  FrameGate gate;
   Counter last_call;
   UplinkWiring surface;
   Reassembler reassembler;
@@ -112,8 +123,13 @@ Device::~Device() = default;
 
 void Device::on_frame(ByteView frame, Counter arrived, Counter now) {
   const auto message = impl_->reassembler.add(frame, arrived);
-  if (!message) return;
   impl_->last_call = now;
+  Links& links = impl_->keeper.links();
+  if (more_follow(frame)) links.stay_awake(arrived + links.pace().linger, now);
+  if (!message) {
+    impl_->drain(now);
+    return;
+  }
   if (message->kind == MessageKind::record) {
     impl_->lineage.on_message(message->body, now);
   } else if (message->kind == MessageKind::uplink) {
@@ -129,7 +145,7 @@ void Device::on_frame(ByteView frame, Counter arrived, Counter now) {
 }
 
 void Device::on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) {
-  impl_->keeper.on_sent(stamp_token, sent, frame_bytes);
+  if (!impl_->gate.on_sent(stamp_token, sent)) impl_->keeper.on_sent(stamp_token, sent, frame_bytes);
   impl_->drain(impl_->last_call);
 }
 
@@ -237,7 +253,7 @@ BootId Device::boot() const { return impl_->restarts.identity().boot; }
 
 Counter Device::next_timer() const {
   return std::min({impl_->keeper.next_timer(), impl_->membership.next_timer(), impl_->lineage.next_timer(),
-                   impl_->surface.uplink.next_timer()});
+                   impl_->surface.uplink.next_timer(), impl_->gate.next_timer()});
 }
 
 DeviceOutput& Device::output() { return impl_->output; }

@@ -8,6 +8,7 @@
 
 #include "common/base/disk.h"
 #include "device/lineage/requests.h"
+#include "device/node/outgoing_frame.h"
 #include "device/record/receipt.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/timekeeper.h"
@@ -15,13 +16,6 @@
 #include "device/uplink/health.h"
 
 namespace meshtime {
-
-/// A frame to broadcast to every neighbour.
-struct OutgoingFrame {
-  Bytes bytes;
-  MessageKind kind = MessageKind::beacon;
-  std::uint32_t stamp_token = 0;  ///< If non-zero, report the transmit timestamp with `on_sent`.
-};
 
 /// What the device asks of its driver, which takes and clears these after each call.
 struct DeviceOutput {

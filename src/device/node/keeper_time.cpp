@@ -3,8 +3,13 @@
 #include <algorithm>
 
 #include "common/base/error.h"
+#include "device/links/links.h"
 
 namespace meshtime {
+
+Counter KeeperTime::send_time(Counter now, Nanos air, bool awake) const {
+  return keeper_.links().send_time(now, air, awake).value_or(now);
+}
 
 // It goes the verifier's way, so the result is exactly what a record with this evidence will be held to.
 std::optional<Answer> KeeperTime::rederive(const Answer& answer, const Evidence& evidence) const {

@@ -6,7 +6,7 @@ namespace meshtime {
 namespace {
 
 TEST(Floor, ALongLeadIsNotAllowedUntilNeighboursHoldItToo) {
-  const Neighbourhood nobody({}, false, {});
+  const Neighbourhood nobody(false, {});
   Floor floor({});
   floor.review(10 * kSecond, nobody, {});
   EXPECT_GT(floor.wanted_s(), 10);
@@ -17,7 +17,7 @@ TEST(Floor, ALongLeadIsNotAllowedUntilNeighboursHoldItToo) {
 }
 
 TEST(Floor, ARestartWaitsOutTheSavedLeadEvenIfMeshTimeRanSlowestSince) {
-  const Neighbourhood nobody({}, false, {});
+  const Neighbourhood nobody(false, {});
   for (const std::int64_t saved_s : {0, 2, 30}) {
     Floor floor({});
     floor.restore(saved_s);

@@ -240,6 +240,9 @@ void Timekeeper::on_roster(RosterPtr roster, const KeyPair& key) {
 
 Counter Timekeeper::next_timer() const { return impl_->next_timer(); }
 
+Links& Timekeeper::links() { return impl_->state.links; }
+const Links& Timekeeper::links() const { return impl_->state.links; }
+
 KeeperOutput& Timekeeper::output() { return impl_->state.output; }
 
 Answer Timekeeper::answer(Counter at) const {

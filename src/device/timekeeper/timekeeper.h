@@ -13,6 +13,8 @@
 
 namespace meshtime {
 
+class Links;
+
 struct Identity {
   DeviceId device = 0;
   BootId boot = 0;  ///< Fresh random bits at every start.
@@ -63,6 +65,8 @@ class Timekeeper {
 
   [[nodiscard]] Counter next_timer() const;
   KeeperOutput& output();
+  Links& links();
+  [[nodiscard]] const Links& links() const;
 
   /// The answer for the current reading, or for one up to two minutes old.
   [[nodiscard]] Answer answer(Counter at) const;

@@ -105,27 +105,6 @@ TEST(Timekeeper, TimeNeverRunsBackwardAcrossARestartWithAnEmptyOrDamagedDiskAndA
   expect_all_synchronized(room);
 }
 
-TEST(Timekeeper, ADeviceOutsideTheRosterHasNoSay) {
-  TestRoom room(5, 0, 4);
-  room.tap = [&](DeviceId /*sender*/, const Message& message) {
-    Beacon beacon;
-    if (message.kind != MessageKind::beacon ||
-        open_beacon(message.body, *room.roster, beacon) != Opened::sound)
-      return true;
-    // Under a number of its own, and under the sender's.
-    beacon.sequence += 1000;
-    beacon.statement.claim.at += kSecond;
-    room.inject(0, {MessageKind::beacon, seal(beacon, test_key(5), ed25519())});
-    beacon.statement.claim.device = 5;
-    room.inject(0, {MessageKind::beacon, seal(beacon, test_key(5), ed25519())});
-    return true;
-  };
-  Asker(room).run(50 * kSecond);
-  expect_all_synchronized(room);
-  EXPECT_EQ(room.nodes[0].keeper->neighbours(room.counter(0)).size(), 4U);
-  EXPECT_TRUE(room.accusations.empty());
-}
-
 /// Whoever proposes a certificate signs a slightly different one too. Notes what the others endorse.
 class Equivocation {
  public:

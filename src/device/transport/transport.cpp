@@ -9,10 +9,11 @@
 namespace meshtime {
 namespace {
 
-constexpr std::uint8_t kVersion = 0x20;
+constexpr std::uint8_t kVersion = 0x40;
 constexpr std::uint8_t kVersionMask = 0xE0;
 constexpr std::uint8_t kFragment = 0x10;
-constexpr std::uint8_t kKindMask = 0x0F;
+constexpr std::uint8_t kMoreFollow = 0x08;
+constexpr std::uint8_t kKindMask = 0x07;
 constexpr std::size_t kLeastFirstPiece = 64;
 constexpr std::size_t kMaxFragments = kMaxMessageBytes / (kMinFrameBytes - kFragmentOverhead) + 1;
 constexpr std::size_t kPieceUpkeep = 64;
@@ -42,6 +43,12 @@ std::optional<MessageKind> frame_kind(ByteView frame) {
   return kind;
 }
 
+bool more_follow(ByteView frame) { return frame_kind(frame) && (frame[0] & kMoreFollow) != 0; }
+
+void set_more_follow(Bytes& frame, bool more) {
+  frame[0] = static_cast<std::uint8_t>((frame[0] & ~kMoreFollow) | (more ? kMoreFollow : 0));
+}
+
 std::vector<Bytes> split_message(MessageKind kind, ByteView body, std::size_t max_frame_bytes) {
   ensure(body.size() <= kMaxMessageBytes && max_frame_bytes >= kMinFrameBytes, "a message fits its frames");
   const auto head = static_cast<std::uint8_t>(kVersion | static_cast<std::uint8_t>(kind));
@@ -63,7 +70,7 @@ std::vector<Bytes> split_message(MessageKind kind, ByteView body, std::size_t ma
       frame.varint(index);
     }
     frame.raw(piece);
-    frames.push_back(frame.take());
+    set_more_follow(frames.emplace_back(frame.take()), index + 1 < count);
   }
   return frames;
 }
@@ -99,7 +106,7 @@ std::optional<Received> Reassembler::add_fragment(MessageKind kind, ByteView fra
                                           [&](const Piece& piece) { return piece.index < index; });
   if (place != pieces.end() && place->index == index) return std::nullopt;
   pieces.insert(place, {index, Bytes(bytes.begin(), bytes.end())});
-  if (index == 0) partial->first = {arrived, frame.size()};
+  if (index == 0) partial->first = {arrived, frame.size(), true};
   partial->held += bytes.size() + kPieceUpkeep;
   held_ += bytes.size() + kPieceUpkeep;
   if (pieces.size() < count) return std::nullopt;

@@ -20,6 +20,10 @@ std::optional<MessageKind> frame_kind(ByteView frame);
 /// True if it starts with the number of another version of the radio protocol.
 bool is_other_version(ByteView frame);
 
+/// Whether the sender has another frame right behind this one, for which a sleeping receiver should stay on.
+bool more_follow(ByteView frame);
+void set_more_follow(Bytes& frame, bool more);
+
 /// The frames of one message, in order. The same message always gives the same frames, so a repeat fills the
 /// gaps that the first try left. Needs `body.size() <= kMaxMessageBytes` and frames of `kMinFrameBytes` or
 /// more.

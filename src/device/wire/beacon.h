@@ -1,4 +1,4 @@
-// The beacon: one broadcast that is a two-way exchange with every neighbour.
+// The beacon: one broadcast that is a two-way exchange with every neighbour. Its bits are in docs/radio.md.
 #pragma once
 
 #include <array>
@@ -17,40 +17,91 @@ inline constexpr std::int64_t kMaxSlots = 4096;
 inline constexpr std::int64_t kDepthPerHop = 16;
 inline constexpr std::int64_t kUnknownDepth = 16'383;
 inline constexpr std::size_t kMaxPayloadBytes = 1024;
+/// Times travel in this unit, rounded so that every bound still holds.
+inline constexpr Nanos kTimeUnit = 16;
+/// An echo can name any of this many of the latest beacons.
+inline constexpr std::uint64_t kEchoReach = 8;
+/// `Beacon::busy` covers this many slots, half of them before the sender's.
+inline constexpr std::int64_t kBusySlots = 32;
 
-/// Names one beacon of one start of one device, in 48 bits.
-std::uint64_t beacon_tag(BootId boot, std::uint64_t sequence);
+/// What a device needs in order to read a neighbour's next beacons.
+enum class Need : std::uint8_t {
+  introduction,  ///< Every field in full.
+  long_echo,     ///< It cannot guess the time in an echo, or someone is guessing MACs.
+  nothing,
+};
 
-/// "I received that beacon no later than this reading."
+/// Which of that neighbour's beacons the device has opened, so that later ones may refer to it.
+enum class Holding : std::uint8_t {
+  unknown,
+  recent,  ///< One at most `kRecentlyOpened` before the one echoed.
+  echoed,  ///< That one or a later.
+};
+inline constexpr std::uint64_t kRecentlyOpened = 4;
+
+/// "I received your beacon no later than this reading." It carries the MAC that lets that one neighbour
+/// believe the whole beacon.
 struct Echo {
-  std::uint64_t tag = 0;
+  DeviceId device = 0;
+  std::uint64_t sequence = 0;  ///< Of the beacon echoed. Only its remainder by `kEchoReach` is sent.
+  std::uint64_t name = 0;      ///< See `name_of`. It is not sent, but the MAC covers it.
   Nanos received = 0;
-  std::int64_t slot = kNoSlot;  ///< Its sender's slot, so that devices two hops apart avoid each other.
+  Holding holding = Holding::unknown;
+  Need need = Need::introduction;
+
+  bool is_short = false;
+  SharedKey key{};
+  /// The latest of the sender's beacons that `device` is known to have opened, or 0.
+  std::uint64_t holds = 0;
+};
+
+/// When a device speaks and listens.
+struct BeaconTiming {
+  std::int64_t slot = kNoSlot;  ///< Of its next beacons.
+  /// How far into its round it sent this one, if not in that slot. Always given when it is not `in_turn`.
+  std::optional<Nanos> phase;
+  bool in_turn = true;
+  bool sleeps = false;
 };
 
 struct Beacon {
   Statement statement;
-  std::uint64_t sequence = 0;
-  /// The transmit timestamps of the previous beacon and the one before it.
-  std::array<std::optional<Nanos>, 2> sent;
-  Nanos composed = 0;  ///< A reading no earlier than any echo.
-  std::vector<Echo> echoes;
+  std::uint64_t sequence = 0;  ///< From 1.
+  std::uint64_t nonce = 0;     ///< Sent only where the MACs do not make the first frame unpredictable.
+  /// Transmit timestamps of earlier beacons, the latest first.
+  std::array<std::optional<Nanos>, 4> sent;
+  std::vector<Echo> echoes;  ///< The most needed first. A receiver gets only its own.
+  BeaconTiming timing;
   std::int64_t depth = kUnknownDepth;
-  std::int64_t slot = kNoSlot;
+  /// One bit for each slot in which it has a neighbour, so that devices two hops apart avoid each other.
+  std::optional<std::uint32_t> busy;
+  std::optional<DeviceId> ousted;  ///< The deeper of two neighbours that share a slot.
   Leans leans;
   Bytes payload;  ///< For the layers above.
 };
 
-/// Encodes and signs. The digest and signature in `beacon.statement` are ignored.
-Bytes seal(const Beacon& beacon, const KeyPair& key, const Scheme& scheme);
-
-enum class Opened : std::uint8_t {
-  forged,  ///< Not signed by a device in the roster.
-  absurd,  ///< Signed by `beacon.statement.claim.device`, but malformed.
-  sound,
+/// What both ends work out from the roster.
+struct BeaconFormat {
+  Nanos period = kSecond;
+  unsigned short_time_bits = 16;
+  std::size_t frame_bytes = 1023;  ///< The longest beacon that travels in one frame.
 };
 
-/// Decodes into `beacon`, whose buffers are reused, and checks the signature.
-Opened open_beacon(ByteView body, const Roster& roster, Beacon& beacon);
+/// What a receiver keeps of a beacon, to rebuild the high bits of later ones. Times are in `kTimeUnit`.
+struct Reference {
+  struct Part {
+    Subject subject = kTrueTime;
+    std::array<std::int64_t, kMaxMembers> middles{};  ///< Less `at`. 0 for a ruler not claimed.
+  };
+  BootId boot = 0;
+  std::uint64_t sequence = 0;
+  std::int64_t at = 0;
+  std::array<Part, 3> parts;  ///< Followed, former and true time.
+};
+
+/// Names a beacon by all of its bytes, which nobody but its sender knew before it was sent.
+std::uint64_t name_of(ByteView body, const Scheme& scheme);
+/// Stands for a device in short echoes. It changes every 16 beacons, so no two devices clash for long.
+std::uint8_t tag_of(DeviceId device, std::uint8_t low_sequence);
 
 }  // namespace meshtime

@@ -2,60 +2,9 @@
 
 #include "device/roster/test_mine.h"
 #include "device/wire/gossip.h"
-#include "device/wire/test_beacon.h"
 
 namespace meshtime {
 namespace {
-
-Bytes sealed(const Beacon& beacon) {
-  return seal(beacon, test_key(beacon.statement.claim.device), ed25519());
-}
-
-TEST(Beacon, ComesBackAndItsStatementStandsAlone) {
-  const TestMine mine(3);
-  const Bytes body = sealed(test_beacon(2, 5, 9 * kSecond));
-  Beacon opened;
-  ASSERT_EQ(open_beacon(body, *mine.roster, opened), Opened::sound);
-  EXPECT_EQ(sealed(opened), body);
-  EXPECT_EQ(opened.statement.claim.find(7, 1), nullptr);
-  ASSERT_NE(opened.statement.claim.find(7, 2), nullptr);
-  EXPECT_EQ(opened.statement.claim.find(7, 2)->bounds, (Interval<Nanos>{-kSecond - 500, -kSecond + 500}));
-  EXPECT_TRUE(mine.roster->verify(2, signed_bytes(opened.statement), opened.statement.signature));
-}
-
-TEST(Beacon, AnEchoIsNeverRoundedEarlier) {
-  const TestMine mine(3);
-  Beacon beacon = test_beacon(2, 5, 0);
-  for (Nanos received = 1000; received < 1010; ++received) {
-    beacon.echoes[0].received = received;
-    Beacon opened;
-    ASSERT_EQ(open_beacon(sealed(beacon), *mine.roster, opened), Opened::sound);
-    EXPECT_GE(opened.echoes[0].received, received);
-    EXPECT_LT(opened.echoes[0].received, received + 4);
-  }
-}
-
-// Were any of these `absurd`, a stranger could get a sound device flagged.
-TEST(Beacon, ChangedCutOrLengthenedByAnotherIsForged) {
-  const TestMine mine(3);
-  const Bytes body = sealed(test_beacon(2, 5, 9 * kSecond));
-  Beacon opened;
-  for (std::size_t i = 0; i < body.size(); ++i) {
-    Bytes changed = body;
-    changed[i] ^= static_cast<std::uint8_t>(1U << i % 8);
-    EXPECT_EQ(open_beacon(changed, *mine.roster, opened), Opened::forged) << i;
-    EXPECT_EQ(open_beacon(ByteView(body).first(i), *mine.roster, opened), Opened::forged) << i;
-  }
-  Bytes longer = body;
-  longer.push_back(0);
-  EXPECT_EQ(open_beacon(longer, *mine.roster, opened), Opened::forged);
-}
-
-TEST(Beacon, SignedWithAFieldOutOfRangeIsAbsurd) {
-  Beacon beacon = test_beacon(2, 5, 0);
-  beacon.slot = kMaxSlots;
-  EXPECT_EQ(open_beacon(sealed(beacon), *TestMine(3).roster, beacon), Opened::absurd);
-}
 
 Announcement announcement() {
   Announcement made;

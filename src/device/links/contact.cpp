@@ -1,0 +1,217 @@
+#include "device/links/contact.h"
+
+#include <bit>
+#include <cstdlib>
+
+#include "device/wire/beacon_writer.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::int64_t kEchoedRounds = 6;  // An older frame is about to leave its sender's log.
+constexpr Nanos kOldestEcho = 24 * kSecond;
+constexpr std::uint8_t kFurthestAhead = 32;
+constexpr std::int64_t kDoubtRounds = 64;
+// A forger gets this many tries at a short MAC in `kDoubtRounds`. Meanwhile the true sender uses long ones.
+constexpr int kShortTries = 4;
+constexpr unsigned kEagerIntroductions = 4;
+
+bool recent(Counter when, const Pace& pace, Counter now) {
+  return now - when < std::min(kEchoedRounds * pace.period, std::max(kOldestEcho, 2 * pace.period));
+}
+
+}  // namespace
+
+bool Contact::proven(const Pace& pace, Counter now) const {
+  return held_ && recent(opened_.arrived, pace, now);
+}
+
+bool Contact::introduced(std::uint64_t sequence) const {
+  return holds_ != 0 && sequence - holds_ <= BeaconWriter::kRemembered;
+}
+
+bool Contact::introduction_due() const {
+  const unsigned gap = introductions_ < kEagerIntroductions ? 0 : 1U << std::min(introductions_ / 2 - 1, 4U);
+  return heard_since_served_ && static_cast<unsigned>(std::countr_zero(served_)) >= gap;
+}
+
+std::uint8_t Contact::ahead(std::uint8_t low_sequence) const {
+  return static_cast<std::uint8_t>(low_sequence - opened_.low_sequence);
+}
+
+void Contact::check_keys(const Speaker& self, bool own_key_changed) {
+  std::vector<KeyTerm> live = self.roster->keys(device_);
+  std::erase_if(live, [](const KeyTerm& term) { return term.ended || term.revoked; });
+  std::erase_if(keys_, [&](const PairKey& key) {
+    return std::none_of(live.begin(), live.end(),
+                        [&](const KeyTerm& term) { return term.key == key.theirs; });
+  });
+  for (const KeyTerm& term : live) {
+    if (std::none_of(keys_.begin(), keys_.end(), [&](const PairKey& key) { return key.theirs == term.key; }))
+      keys_.push_back({term.key});
+  }
+  for (PairKey& key : keys_) {
+    if (own_key_changed) key.shared.reset();
+  }
+}
+
+const std::optional<SharedKey>& Contact::shared_key(std::size_t index, const Speaker& self) {
+  PairKey& key = keys_[index];
+  if (!key.shared) key.shared = self.roster->scheme().agree(self.key, key.theirs);
+  return key.shared;
+}
+
+Opened Contact::open(ByteView body, const Outline& outline, const SentBeacon& echoed, const Speaker& self,
+                     Counter now, Beacon& beacon, Reference& reference) {
+  if (!outline.entry || echoed.sequence == 0) return Opened::unproven;
+  const bool is_short = outline.entry->is_short;
+  if (now >= long_echoes_until_) short_failures_ = 0;
+  if (is_short && short_failures_ >= kShortTries) return Opened::unproven;
+
+  Knowledge knowledge{.reader = self.device,
+                      .echoed_sequence = echoed.sequence,
+                      .echoed_name = echoed.name,
+                      .expected_echo = echoed.at.value_or(Counter{}).ns + echo_offset_.value_or(0),
+                      .held = held_ ? &*held_ : nullptr};
+  for (std::size_t index = 0; index < keys_.size(); ++index) {
+    const auto& key = shared_key(index, self);
+    if (!key) continue;
+    knowledge.key = *key;
+    const Opened opened =
+        open_beacon(body, outline, knowledge, self.pace.format, self.roster->scheme(), beacon, reference);
+    if (opened == Opened::unproven) continue;
+    std::swap(keys_[0], keys_[index]);
+    return opened;
+  }
+  if (is_short) {
+    ++short_failures_;
+    long_echoes_until_ = now + kDoubtRounds * self.pace.period;
+  }
+  return Opened::unproven;
+}
+
+// Of two starts of one device, the one that echoes the later beacon is the later.
+bool Contact::is_news(const Reference& reference, const SentBeacon& echoed) const {
+  return !held_ ||
+         (held_->boot == reference.boot ? reference.sequence > held_->sequence : echoed.sequence > echoed_);
+}
+
+void Contact::accept(const Beacon& beacon, const Reference& reference, const SentBeacon& echoed,
+                     const Pace& pace, Counter now) {
+  const Echo& echo = beacon.echoes.front();
+  if (!held_ || held_->boot != reference.boot) {
+    holds_ = 0;
+    echo_offset_.reset();
+    turn_.reset();
+    awaits_answer_ = true;
+    introductions_ = 0;
+  }
+  held_ = reference;
+  echoed_ = std::max(echoed_, echoed.sequence);
+  need_ = echo.need;
+  if (echoed.in_turn) unanswered_ = 0;
+  const std::uint64_t before = echo.holding == Holding::echoed ? 0 : kRecentlyOpened;
+  if (echo.holding != Holding::unknown && echoed.sequence > before) {
+    holds_ = std::max(holds_, echoed.sequence - before);
+    introductions_ = 0;
+  }
+  if (need_ == Need::introduction) holds_ = 0;
+
+  const auto offset = echoed.at ? std::optional(echo.received - echoed.at->ns) : std::nullopt;
+  const Nanos guessable = kTimeUnit << (pace.format.short_time_bits - 1);
+  if (offset && echo_offset_ && std::abs(*offset - *echo_offset_) > guessable)
+    long_echoes_until_ = std::max(long_echoes_until_, now + kDoubtRounds / 2 * pace.period);
+  echo_offset_ = offset;
+}
+
+void Contact::overhear(const Frame& frame, const Pace& pace, Random& random) {
+  const Counter now = frame.arrived;
+  if (hearsay_ && hearsay_->name == frame.name) return;
+  if (proven(pace, now)) {
+    if (ahead(frame.low_sequence) == 0 || ahead(frame.low_sequence) > kFurthestAhead) return;
+    if (hearsay_ && ahead(frame.low_sequence) <= ahead(hearsay_->low_sequence))
+      deceived_until_ = now + kDoubtRounds * pace.period;
+  } else {
+    // Nothing tells its beacons from forgeries yet, so each gets a fair chance of being the one echoed.
+    rivals_ = hearsay_ && heard_since_served_ && now - hearsay_->arrived < pace.period ? rivals_ + 1 : 0;
+    if (random.below(rivals_ + 1) != 0) return;
+  }
+  hearsay_ = frame;
+  if (frame.in_turn) turn_ = frame;
+  heard_ = now;
+  heard_since_served_ = true;
+}
+
+Opened Contact::receive(ByteView body, const Outline& outline, Arrival arrival, const SentLog& sent,
+                        const Speaker& self, Random& random, Beacon& beacon) {
+  const Counter now = arrival.counter;
+  const Frame frame{outline.low_sequence, name_of(body, self.roster->scheme()), now, outline.timing.in_turn};
+  // A short echo refers to the last beacon opened, so it is no new start, and may be known for a replay.
+  const bool stale = ahead(frame.low_sequence) == 0 || ahead(frame.low_sequence) > kFurthestAhead;
+  if (held_ && (frame.name == opened_.name ||
+                (stale && outline.entry && outline.entry->is_short && proven(self.pace, now)))) {
+    return Opened::unproven;
+  }
+  const SentBeacon& echoed = sent.named(outline.entry ? outline.entry->echoed : 0);
+  Reference reference;
+  const Opened opened = open(body, outline, echoed, self, now, beacon, reference);
+  if (opened == Opened::unproven) overhear(frame, self.pace, random);
+  if (opened == Opened::unproven || !is_news(reference, echoed)) return Opened::unproven;
+  if (opened == Opened::absurd) return opened;
+
+  if (hearsay_ && proven(self.pace, now) && ahead(hearsay_->low_sequence) >= ahead(frame.low_sequence))
+    deceived_until_ = now + kDoubtRounds * self.pace.period;
+  accept(beacon, reference, echoed, self.pace, now);
+  opened_ = frame;
+  if (frame.in_turn) turn_ = frame;
+  hearsay_.reset();
+  heard_ = now;
+  heard_since_served_ = true;
+  return opened;
+}
+
+// A beacon in turn is the nearest to the instants that both ends claim, so it is worth more than a later one.
+const Contact::Frame* Contact::frame_to_echo(const Pace& pace, Counter now) const {
+  if (!proven(pace, now)) return hearsay_ ? &*hearsay_ : nullptr;
+  if (deceived(now)) return &opened_;
+  return turn_ ? &*turn_ : hearsay_ ? &*hearsay_ : &opened_;
+}
+
+std::optional<Echo> Contact::echo(std::uint64_t sequence, const Speaker& self, Counter now) {
+  const bool is_proven = proven(self.pace, now);
+  const Frame* frame = frame_to_echo(self.pace, now);
+  if (keys_.empty() || frame == nullptr || frame->arrived > now || !recent(frame->arrived, self.pace, now))
+    return std::nullopt;
+  // Until a beacon of its opens, it may be using either key of a rotation.
+  const auto& key = shared_key(is_proven ? 0 : introductions_ % keys_.size(), self);
+  if (!key) return std::nullopt;
+
+  const bool guesses = echo_offset_ && now >= long_echoes_until_ && is_proven;
+  const auto since_opened = static_cast<std::int8_t>(ahead(frame->low_sequence));
+  return Echo{
+      .device = device_,
+      .sequence = frame->low_sequence,
+      .name = frame->name,
+      .received = frame->arrived.ns,
+      .holding = !is_proven                                          ? Holding::unknown
+                 : since_opened <= 0                                 ? Holding::echoed
+                 : since_opened <= static_cast<int>(kRecentlyOpened) ? Holding::recent
+                                                                     : Holding::unknown,
+      .need = !held_    ? Need::introduction
+              : guesses ? Need::nothing
+                        : Need::long_echo,
+      .is_short = need_ == Need::nothing && holds_ != 0 && sequence - holds_ <= kEchoReach + kRecentlyOpened,
+      .key = *key,
+      .holds = introduced(sequence) ? holds_ : 0};
+}
+
+void Contact::on_spoken(bool served, bool in_turn, std::uint64_t sequence) {
+  unanswered_ += in_turn ? 1 : 0;
+  if (in_turn) turn_.reset();
+  served_ = served_ << 1U | (served ? 1U : 0U);
+  if (!served) return;
+  if (!introduced(sequence)) ++introductions_;
+  heard_since_served_ = awaits_answer_ = false;
+}
+
+}  // namespace meshtime

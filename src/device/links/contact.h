@@ -1,0 +1,107 @@
+// What a device needs in order to exchange authenticated beacons with one other.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "common/base/message.h"
+#include "common/base/random.h"
+#include "device/links/rhythm.h"
+#include "device/links/sent_log.h"
+#include "device/wire/beacon_reader.h"
+
+namespace meshtime {
+
+/// This device, as its contacts need it.
+struct Speaker {
+  DeviceId device = 0;
+  RosterPtr roster;
+  KeyPair key;
+  Pace pace;
+};
+
+class Contact {
+ public:
+  explicit Contact(DeviceId device) : device_(device) {}
+
+  /// Tries the echo for this device. A beacon that is not `sound` may still be echoed: if it was forged, only
+  /// that echo fails.
+  Opened receive(ByteView body, const Outline& outline, Arrival arrival, const SentLog& sent,
+                 const Speaker& self, Random& random, Beacon& beacon);
+  /// The echo for the next beacon, if there is a frame to echo. `sequence` is that beacon's.
+  std::optional<Echo> echo(std::uint64_t sequence, const Speaker& self, Counter now);
+  /// Call for each beacon sent.
+  void on_spoken(bool served, bool in_turn, std::uint64_t sequence);
+  /// After a change of the roster, or of this device's key.
+  void check_keys(const Speaker& self, bool own_key_changed);
+
+  [[nodiscard]] DeviceId device() const { return device_; }
+  /// When a beacon in its name last arrived that was not plainly an old one.
+  [[nodiscard]] Counter heard() const { return heard_; }
+  /// Whether a beacon of its was authenticated lately.
+  [[nodiscard]] bool proven(const Pace& pace, Counter now) const;
+  /// Whether it can read a beacon that leaves things out.
+  [[nodiscard]] bool introduced(std::uint64_t sequence) const;
+  /// Whether to spend bytes on introducing this device to it now. The gaps grow while it does not answer.
+  [[nodiscard]] bool introduction_due() const;
+  /// Whether it will go on introducing itself until it is answered.
+  [[nodiscard]] bool awaits_answer() const { return awaits_answer_; }
+  /// One bit for each of this device's beacons that had an echo for it. The latest is bit 0.
+  [[nodiscard]] std::uint32_t served() const { return served_; }
+  /// How many of this device's turns have passed since it echoed one.
+  [[nodiscard]] std::uint32_t unanswered() const { return unanswered_; }
+  [[nodiscard]] bool ever_proven() const { return held_.has_value(); }
+  /// Whether somebody has lately forged beacons in its name.
+  [[nodiscard]] bool deceived(Counter now) const { return now < deceived_until_; }
+
+  Rhythm rhythm;
+
+ private:
+  struct Frame {
+    std::uint8_t low_sequence = 0;
+    std::uint64_t name = 0;
+    Counter arrived;
+    bool in_turn = true;
+  };
+  struct PairKey {
+    PublicKey theirs{};
+    std::optional<SharedKey> shared;
+  };
+
+  Opened open(ByteView body, const Outline& outline, const SentBeacon& echoed, const Speaker& self,
+              Counter now, Beacon& beacon, Reference& reference);
+  [[nodiscard]] bool is_news(const Reference& reference, const SentBeacon& echoed) const;
+  void accept(const Beacon& beacon, const Reference& reference, const SentBeacon& echoed, const Pace& pace,
+              Counter now);
+  void overhear(const Frame& frame, const Pace& pace, Random& random);
+  [[nodiscard]] const Frame* frame_to_echo(const Pace& pace, Counter now) const;
+  /// How many beacons after the last one opened.
+  [[nodiscard]] std::uint8_t ahead(std::uint8_t low_sequence) const;
+  const std::optional<SharedKey>& shared_key(std::size_t index, const Speaker& self);
+
+  DeviceId device_;
+  Counter heard_{-kMaxCounter};
+  std::vector<PairKey> keys_;  ///< One for each of its live keys, the one that last worked first.
+
+  std::optional<Reference> held_;  ///< Of the last beacon opened,
+  Frame opened_;                   ///< which was this.
+  std::optional<Frame> hearsay_;   ///< A later one, that nothing proves.
+  std::optional<Frame> turn_;  ///< The last that came in its turn, and is not yet echoed in this device's.
+  std::int64_t rivals_ = 0;    ///< How many others have lately claimed to be that one.
+  Counter deceived_until_{-kMaxCounter};
+
+  std::uint64_t echoed_ = 0;  ///< The latest of this device's beacons that it echoed,
+  std::uint64_t holds_ = 0;   ///< and that it opened.
+  Need need_ = Need::introduction;
+  std::optional<Nanos> echo_offset_;  ///< Its last echo's time, less the transmit timestamp.
+  Counter long_echoes_until_{-kMaxCounter};
+  int short_failures_ = 0;
+
+  std::uint32_t served_ = 0;
+  std::uint32_t unanswered_ = 0;
+  unsigned introductions_ = 0;  ///< Since it last answered.
+  bool heard_since_served_ = false;
+  bool awaits_answer_ = false;
+};
+
+}  // namespace meshtime

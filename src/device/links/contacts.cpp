@@ -1,0 +1,143 @@
+#include "device/links/contacts.h"
+
+#include <bit>
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kAdmissionsPerRound = 2;
+constexpr std::size_t kEstablished = 3;  // With this many who can read short beacons, long ones are rationed.
+constexpr std::uint32_t kRunOfLosses = 8;
+constexpr std::size_t kLongEchoBytes = 13;
+constexpr std::size_t kOtherBytes = 64;
+constexpr int kLongestWait = 3;  // Beacons. Then even the deepest neighbour gives way.
+
+int waited(const Contact& contact) { return std::countr_zero(contact.served()); }
+
+// Bounds flow outward, so in its turn a device serves deeper neighbours first, the deepest first of all. The
+// rest take turns.
+std::int64_t urgency(const Contact& contact, const Neighbour* neighbour, const Beacon& beacon) {
+  const std::int64_t deeper =
+      neighbour == nullptr ? 0
+                           : std::clamp(neighbour->depth() - beacon.depth, -kDepthPerHop, 2 * kDepthPerHop);
+  const bool fellow_member = neighbour != nullptr && beacon.depth == 0 && deeper == 0;
+  const bool pressing = waited(contact) >= (is_long(beacon.payload) ? 2 : 1) * kLongestWait || contact.awaits_answer() || fellow_member;
+  const bool downstream = deeper > 0 && beacon.timing.in_turn;
+  const std::int64_t rank = pressing ? kLongestWait + 1 : downstream ? kLongestWait : std::min(waited(contact), kLongestWait - 1);
+  return rank * 4 * kDepthPerHop + (pressing ? waited(contact) : deeper);
+}
+
+}  // namespace
+
+Contacts::Contacts(Speaker self, bool vehicle, std::uint64_t seed)
+    : self_(std::move(self)), vehicle_(vehicle), random_(seed) {}
+
+bool Contacts::in_good_standing(DeviceId device) const {
+  const auto entry = self_.roster->entry(device);
+  return entry && !entry->revoked && !(entry->vehicle && vehicle_) && device != self_.device;
+}
+
+// Only a stranger gives way, and the one heard longest ago.
+bool Contacts::make_room(Counter now) {
+  std::size_t strangers = 0;
+  auto stalest = contacts_.end();
+  for (auto each = contacts_.begin(); each != contacts_.end(); ++each) {
+    if ((*each)->proven(self_.pace, now)) continue;
+    ++strangers;
+    if (stalest == contacts_.end() || (*each)->heard() < (*stalest)->heard()) stalest = each;
+  }
+  if (strangers < kMaxStrangers && contacts_.size() < kMaxNeighbours) return true;
+  if (stalest == contacts_.end() || now - (*stalest)->heard() < 3 * self_.pace.period) return false;
+  contacts_.erase(stalest);
+  return true;
+}
+
+Contact* Contacts::find(DeviceId device) const {
+  const auto found = std::find_if(contacts_.begin(), contacts_.end(),
+                                  [&](const auto& each) { return each->device() == device; });
+  return found == contacts_.end() ? nullptr : found->get();
+}
+
+Contact* Contacts::admit(DeviceId device, Counter now) {
+  if (Contact* known = find(device)) return known;
+  if (admissions_ == 0 || !in_good_standing(device) || !make_room(now)) return nullptr;
+  --admissions_;
+  Contact& contact = *contacts_.emplace_back(std::make_unique<Contact>(device));
+  contact.check_keys(self_, false);
+  return &contact;
+}
+
+bool Contacts::shares_tag(const Contact& contact, std::uint8_t low_sequence) const {
+  const std::uint8_t tag = tag_of(contact.device(), low_sequence);
+  return std::any_of(contacts_.begin(), contacts_.end(), [&](const auto& other) {
+    return other.get() != &contact && tag_of(other->device(), low_sequence) == tag;
+  });
+}
+
+void Contacts::choose_echoes(Beacon& beacon, const Neighbourhood& neighbourhood, Counter now) {
+  const auto introduced =
+      static_cast<std::size_t>(std::count_if(contacts_.begin(), contacts_.end(), [&](const auto& each) {
+        return each->introduced(beacon.sequence) && each->proven(self_.pace, now);
+      }));
+  // With room to spare, an echo that needs no guess is the safer.
+  const bool roomy = kOtherBytes + beacon.payload.size() + contacts_.size() * kLongEchoBytes <=
+                     self_.pace.format.frame_bytes;
+  const bool may_introduce = roomy || introduced < kEstablished || beacon.sequence > last_introduction_ + 1;
+
+  std::vector<std::pair<std::int64_t, Echo>> wanted;
+  wanted.reserve(contacts_.size());
+  for (const auto& contact : contacts_) {
+    const bool known = contact->introduced(beacon.sequence);
+    if (!known && !(may_introduce && contact->introduction_due())) continue;
+    auto echo = contact->echo(beacon.sequence, self_, now);
+    if (!echo) continue;
+    echo->is_short =
+        echo->is_short && !roomy && !shares_tag(*contact, static_cast<std::uint8_t>(beacon.sequence));
+    wanted.emplace_back(urgency(*contact, neighbourhood.find(contact->device()), beacon), *echo);
+  }
+  std::sort(wanted.begin(), wanted.end(), [](const auto& one, const auto& other) {
+    return std::pair(one.first, one.second.device) > std::pair(other.first, other.second.device);
+  });
+  beacon.echoes.resize(std::min(wanted.size(), kMaxEchoes));
+  for (std::size_t n = 0; n < beacon.echoes.size(); ++n) beacon.echoes[n] = wanted[n].second;
+}
+
+void Contacts::on_spoken(const Beacon& beacon, bool in_turn, Counter now) {
+  for (const auto& contact : contacts_) {
+    const auto echo = std::find_if(beacon.echoes.begin(), beacon.echoes.end(),
+                                   [&](const Echo& each) { return each.device == contact->device(); });
+    contact->on_spoken(echo != beacon.echoes.end(), in_turn, beacon.sequence);
+    if (echo != beacon.echoes.end() && echo->holds == 0) last_introduction_ = beacon.sequence;
+  }
+  admissions_ = std::min(admissions_ + kAdmissionsPerRound, kMaxNeighbours);
+  std::erase_if(contacts_, [&](const auto& each) { return now - each->heard() > 8 * self_.pace.silence; });
+}
+
+// One such device may be a run of losses, so it takes longer to count.
+bool Contacts::unheard(Counter now) const {
+  std::uint32_t signs = 0;
+  for (const auto& contact : contacts_) {
+    if (contact->rhythm.slot() != kNoSlot && now - contact->heard() < 2 * self_.pace.period)
+      signs += contact->unanswered() / (2 * kRunOfLosses);
+  }
+  return signs >= 2;
+}
+
+const Contact* Contacts::sleeper_to_call() const {
+  const auto found = std::find_if(contacts_.begin(), contacts_.end(), [](const auto& each) {
+    const std::uint32_t turns = each->unanswered();
+    return each->rhythm.sleeps() && std::has_single_bit(turns) &&
+           (turns >= kRunOfLosses || !each->ever_proven());
+  });
+  return found == contacts_.end() ? nullptr : found->get();
+}
+
+void Contacts::set_credentials(RosterPtr roster, const KeyPair& key) {
+  const bool own_key_changed = key.public_key != self_.key.public_key;
+  self_.roster = std::move(roster);
+  self_.key = key;
+  std::erase_if(contacts_, [&](const auto& each) { return !in_good_standing(each->device()); });
+  for (const auto& contact : contacts_) contact->check_keys(self_, own_key_changed);
+}
+
+}  // namespace meshtime

@@ -1,0 +1,58 @@
+// Everybody whose beacons a device hears: which of those beacons are authentic, and whom its own should
+// serve.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "device/links/contact.h"
+#include "device/links/neighbourhood.h"
+
+namespace meshtime {
+
+/// Whether a payload takes the place of several echoes in a small frame.
+constexpr bool is_long(ByteView payload) { return payload.size() > 24; }
+
+class Contacts {
+ public:
+  using List = std::vector<std::unique_ptr<Contact>>;
+  /// Of those whose beacons have not opened lately. Anybody can make such a contact up.
+  static constexpr std::size_t kMaxStrangers = 24;
+
+  Contacts(Speaker self, bool vehicle, std::uint64_t seed);
+
+  [[nodiscard]] Contact* find(DeviceId device) const;
+  /// The contact with that device, begun if need be. Null if it has no standing, or there is no room.
+  Contact* admit(DeviceId device, Counter now);
+  Opened receive(Contact& contact, ByteView body, const Outline& outline, Arrival arrival,
+                 const SentLog& sent, Beacon& beacon) {
+    return contact.receive(body, outline, arrival, sent, self_, random_, beacon);
+  }
+  /// Fills in the echoes, the most needed first. The beacon must have its sequence and depth.
+  void choose_echoes(Beacon& beacon, const Neighbourhood& neighbourhood, Counter now);
+  /// Takes the beacon as it was sealed.
+  void on_spoken(const Beacon& beacon, bool in_turn, Counter now);
+  void set_credentials(RosterPtr roster, const KeyPair& key);
+  void clear() { contacts_.clear(); }
+
+  /// Whether fixed devices that this one hears have long failed to echo it.
+  [[nodiscard]] bool unheard(Counter now) const;
+  /// A sleeping device that seems not to know when this one speaks, or null. Each comes up ever more seldom.
+  [[nodiscard]] const Contact* sleeper_to_call() const;
+  [[nodiscard]] const List& all() const { return contacts_; }
+  [[nodiscard]] const Speaker& self() const { return self_; }
+
+ private:
+  [[nodiscard]] bool in_good_standing(DeviceId device) const;
+  bool make_room(Counter now);
+  [[nodiscard]] bool shares_tag(const Contact& contact, std::uint8_t low_sequence) const;
+
+  Speaker self_;
+  bool vehicle_;
+  Random random_;
+  List contacts_;
+  std::size_t admissions_ = kMaxNeighbours;  ///< Each costs a key agreement, so they are rationed.
+  std::uint64_t last_introduction_ = 0;
+};
+
+}  // namespace meshtime

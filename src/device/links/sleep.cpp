@@ -1,0 +1,124 @@
+#include "device/links/sleep.h"
+
+#include <cstdlib>
+
+#include "common/base/extremes.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::int64_t kSearchRounds = 120;  // Without a place, it listens throughout for this long.
+constexpr std::int64_t kWarningRounds = 4;
+
+// Mean rounds between scans.
+constexpr std::int64_t kUsualScan = 120;
+constexpr std::int64_t kBereavedScan = 24;  // A heal will show first where neighbours went missing.
+constexpr std::int64_t kLonelyScan = 16;
+constexpr std::int64_t kLostScan = 4;
+constexpr Nanos kDay = 86'400 * kSecond;
+
+constexpr Nanos kGuard = 100 * kMicrosecond;
+constexpr std::int64_t kInStepPpb = 50 * kPpm;
+constexpr std::int64_t kOutOfStepPpb = 1000 * kPpm;  // Two groups may slew opposite ways.
+
+// Joins windows that overlap, and cuts off the past.
+void tidy(ListeningPlan& plan, Counter now) {
+  std::sort(plan.begin(), plan.end(),
+            [](const auto& one, const auto& other) { return one.earliest < other.earliest; });
+  std::size_t kept = 0;
+  for (const Interval<Counter>& window : plan) {
+    if (window.latest <= now) continue;
+    if (kept > 0 && window.earliest <= plan[kept - 1].latest) {
+      plan[kept - 1].latest = std::max(plan[kept - 1].latest, window.latest);
+    } else {
+      plan[kept++] = {std::max(window.earliest, now), window.latest};
+    }
+  }
+  plan.resize(kept);
+}
+
+}  // namespace
+
+Sleep::Sleep(const MineRules& rules, Counter now, std::uint64_t seed)
+    : pace_(rules),
+      random_(seed),
+      awake_until_(now + kWarningRounds * pace_.period),
+      placed_at_(now),
+      scanned_(now),
+      scan_share_(random_.unit()),
+      most_seen_(now) {}
+
+bool Sleep::stay_awake(Counter until) {
+  const bool longer = until > awake_until_;
+  if (longer) awake_until_ = until;
+  return longer;
+}
+
+void Sleep::scan_within(std::int64_t rounds, Counter now) {
+  if (static_cast<double>(now - scanned_) < scan_share_ * static_cast<double>(rounds * pace_.period)) return;
+  stay_awake(now + pace_.period + pace_.lateness);
+  scanned_ = now;
+  scan_share_ = 0.5 + random_.unit();
+}
+
+void Sleep::review(const Contacts& contacts, bool placed, Counter now) {
+  if (placed) placed_at_ = now;
+  sleeps_ = placed || now - placed_at_ > kSearchRounds * pace_.period;
+  if (!sleeps_) stay_awake(now + kWarningRounds * pace_.period);
+
+  std::size_t present = 0;
+  std::size_t missing = 0;
+  for (const auto& contact : contacts.all()) {
+    if (contact->rhythm.slot() == kNoSlot || !contact->proven(pace_, now)) continue;
+    ++present;
+    missing += now - contact->heard() > 2 * pace_.period ? 1U : 0U;
+  }
+  if (present >= most_neighbours_ || now - most_seen_ > kDay) {
+    most_neighbours_ = std::max(present + 1, most_neighbours_) - 1;
+    most_seen_ = now;
+  }
+  const bool lost = missing >= 3 && 2 * missing >= present;
+  const bool bereaved = present + 2 <= most_neighbours_ && now - most_seen_ > 2 * pace_.silence;
+  scan_within(lost ? kLostScan : !placed ? kLonelyScan : bereaved ? kBereavedScan : kUsualScan, now);
+}
+
+ListeningPlan Sleep::plan(const Contacts& contacts, const Windows& windows, const RoundClock& clock,
+                          Counter now) const {
+  const Counter horizon = now + pace_.period * 8 / 5;
+  if (awake_until_ >= horizon) return {{now, Counter::never()}};
+  ListeningPlan plan;
+  plan.reserve(2 * contacts.all().size() + static_cast<std::size_t>((horizon - now) / pace_.window_gap) + 4);
+  plan.push_back({now, awake_until_});
+  plan.push_back({horizon, Counter::never()});
+  const auto every = [&](const RoundClock& by, Nanos phase, Nanos step, Nanos before, Nanos after,
+                         Counter from) {
+    for (Counter at = next_phase(by, phase, step, from - after); at < horizon;
+         at = next_phase(by, phase, step, at + step / 2)) {
+      plan.push_back({at - before, at + after});
+    }
+  };
+
+  Highest<Nanos> lags(0);
+  for (const auto& contact : contacts.all()) {
+    if (!windows.is_expected(*contact)) continue;
+    const Rhythm& rhythm = contact->rhythm;
+    const bool in_step = windows.in_step(*contact);
+    const Nanos lag = rhythm.lag(clock, pace_);
+    if (in_step) lags.add(std::abs(lag));
+    const Nanos doubt =
+        kGuard + drift(now + pace_.period - rhythm.observed(), in_step ? kInStepPpb : kOutOfStepPpb);
+    // A lag may only mean that its last beacons waited for the air.
+    const Nanos before = doubt + (in_step ? std::max<Nanos>(lag, 0) : pace_.slot);
+    const Counter from = std::max(now, rhythm.observed() + pace_.lateness + pace_.slot);
+    every(rhythm.clock(clock), rhythm.slot() * pace_.slot, pace_.period, before, doubt + pace_.lateness,
+          from);
+    if (const auto former = rhythm.former(clock, pace_, now))
+      every(*former, rhythm.slot() * pace_.slot, pace_.period, doubt, doubt + pace_.lateness, now);
+  }
+  const Nanos guard = kGuard + lags.without(1);
+  every(clock, 0, pace_.window_gap, guard, Windows::kOpen + guard, now);
+  tidy(plan, now);
+  return plan;
+}
+
+}  // namespace meshtime

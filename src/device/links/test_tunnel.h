@@ -1,0 +1,133 @@
+// Devices in a row, with nothing above their links. Counters run true, each from its own start.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "device/links/links.h"
+#include "device/roster/test_mine.h"
+
+namespace meshtime {
+
+class TestTunnel {
+ public:
+  static constexpr MineRules kRules{.ratings = {.bit_rate = 250'000, .max_frame_bytes = 116}};
+  static constexpr DeviceId kReach = 4;
+  static constexpr Nanos kBias = kMicrosecond;
+
+  struct Node {
+    std::unique_ptr<Links> links;
+    Nanos started = 0;
+    GroupId group = 7;
+    Nanos group_time = 0;  ///< Less true time.
+    bool on = true;
+    ListeningPlan plan{{{}, Counter::never()}};
+    Nanos listened = 0;
+    std::map<DeviceId, int> opened;
+    bool roster_doubt = false;
+    Beacon spoken;  ///< Its last, with every echo that it wanted.
+  };
+
+  /// The first two devices, and the last two, are the members of whichever group they follow.
+  explicit TestTunnel(DeviceId devices, bool on_battery = false)
+      : mine(devices + 200, kRules), on_battery_(on_battery) {
+    nodes.resize(devices);
+    for (DeviceId device = 0; device < devices; ++device) start(device);
+  }
+
+  void start(DeviceId device) {
+    Node& node = nodes[device] = {.started = now - random.below(100 * kSecond)};
+    node.links = std::make_unique<Links>(Member{device, random.next()}, mine.roster, test_key(device),
+                                         counter(device), random.next());
+    node.links->set_editor([&node](const Beacon& beacon) { node.spoken = beacon; });
+    if (on_battery_) node.links->allow_sleep(counter(device));
+  }
+
+  [[nodiscard]] Counter counter(DeviceId device) const { return {now - nodes[device].started}; }
+  [[nodiscard]] Neighbourhood& around(DeviceId device) const { return nodes[device].links->neighbourhood(); }
+  [[nodiscard]] bool in_touch(DeviceId device, DeviceId with) const {
+    const Neighbour* neighbour = around(device).find(with);
+    return neighbour != nullptr && around(device).sound(*neighbour, counter(device));
+  }
+
+  /// Puts a frame on the air at `when`, for one receiver.
+  void inject(DeviceId to, Bytes body, Nanos when, bool in_fragments = false) {
+    in_air_.emplace(when, Frame{to, std::move(body), in_fragments});
+  }
+
+  void run(Nanos span) {
+    for (const Nanos end = now + span; now < end;) {
+      Nanos next = in_air_.empty() ? end : std::min(end, in_air_.begin()->first);
+      for (const Node& node : nodes) next = std::min(next, node.links->next_round().ns + node.started);
+      advance(std::max(next, now));
+      for (DeviceId device = 0; device < nodes.size(); ++device) serve(device);
+      for (; !in_air_.empty() && in_air_.begin()->first <= now; in_air_.erase(in_air_.begin()))
+        deliver(in_air_.begin()->second);
+    }
+  }
+
+  TestMine mine;
+  Random random{1};
+  std::deque<Node> nodes;
+  Nanos now = 1000 * kSecond;
+  /// Sees each beacon on its way to each device in reach. False loses it.
+  std::function<bool(DeviceId from, DeviceId to, const Bytes& body)> tap;
+
+ private:
+  struct Frame {
+    DeviceId to = 0;
+    Bytes body;
+    bool in_fragments = false;
+  };
+
+  void advance(Nanos to) {
+    for (Node& node : nodes) {
+      for (const auto& window : node.plan) {
+        node.listened += std::max<Nanos>(0, std::min(window.latest.ns, to - node.started) -
+                                                std::max(window.earliest.ns, now - node.started));
+      }
+    }
+    now = to;
+  }
+
+  // A frame is handed over as it begins, with the timestamp of its end.
+  void deliver(const Frame& frame) {
+    Node& node = nodes[frame.to];
+    const Counter began = counter(frame.to);
+    const auto hears = [&](const auto& window) { return window.contains(began); };
+    if (!node.on || std::none_of(node.plan.begin(), node.plan.end(), hears)) return;
+    const std::size_t bytes = frame.body.size() + 1;
+    const Arrival arrival{began + kRules.ratings.floor(bytes) + kBias, bytes, frame.in_fragments};
+    if (const Neighbour* sender = node.links->receive(frame.body, arrival, node.roster_doubt))
+      ++node.opened[sender->claim().device];
+  }
+
+  void serve(DeviceId device) {
+    Node& node = nodes[device];
+    const Counter reading = counter(device);
+    std::vector<Message> out;
+    if (reading >= node.links->next_round()) {
+      around(device).sources(reading);
+      node.links->speak(
+          {.claim = {.at = node.links->survey_instant(reading, false), .followed = DatumClaim{node.group}},
+           .sweep_group = node.group,
+           .member = node.group == 7 ? device < 2 : device + 2 >= nodes.size(),
+           .course = Trend{reading.ns, now + node.group_time}},
+          reading, out);
+    }
+    if (auto plan = node.links->take_plan(reading)) node.plan = std::move(*plan);
+    for (const Message& beacon : out) {
+      node.links->on_sent(beacon.stamp_token, reading, beacon.body.size() + 1);
+      for (DeviceId to = device - std::min(device, kReach); to <= device + kReach && to < nodes.size();
+           ++to) {
+        if (to != device && node.on && (!tap || tap(device, to, beacon.body))) inject(to, beacon.body, now);
+      }
+    }
+  }
+
+  bool on_battery_;
+  std::multimap<Nanos, Frame> in_air_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,69 @@
+// What the writer and the reader of beacons share: field widths, and the MAC.
+#pragma once
+
+#include "device/wire/beacon.h"
+#include "device/wire/bits.h"
+
+namespace meshtime::layout {
+
+inline constexpr unsigned kSequenceBits = 8;
+inline constexpr unsigned kEchoedBits = 3;
+inline constexpr unsigned kStateBits =
+    3;  ///< 0 for an introduction, or `Holding` and then whether echoes may be short.
+inline constexpr unsigned kTagBits = 8;
+inline constexpr unsigned kCountBits = 6;  ///< Of a count of low bits, less one.
+inline constexpr unsigned kNamingBits = 2;
+inline constexpr std::size_t kShortMacBytes = 4;
+inline constexpr std::size_t kLongMacBytes = 6;
+inline constexpr Nanos kPhaseUnit = 64 * kMicrosecond;
+inline constexpr std::int64_t kMaxOffset = std::int64_t{1} << 46U;  ///< Of a reading from `at`, or a lean.
+inline constexpr std::int64_t kMaxLag = std::int64_t{1} << 40U;     ///< Of an origin, and of a sequence.
+inline constexpr std::size_t kTruthPart = 2;
+static_assert(kEchoReach == 1U << kEchoedBits);
+
+/// The orders of the Exp-Golomb fields.
+enum Order : unsigned {
+  kDevice = 10,
+  kHighSequence = 4,
+  kSlot = 6,
+  kPhase = 11,
+  kEchoCount = 3,
+  kRounds = 0,
+  kEchoTime = 21,
+  kSentTime = 14,
+  kDepth = 9,
+  kWidth = 12,
+  kWidthStep = 8,
+  kLag = 4,
+  kLagStep = 1,
+  kLean = 8,
+  kPayloadSize = 4,
+};
+
+/// How a datum's group is named.
+enum class Naming : std::uint8_t { absent, as_followed, as_former, in_full };
+
+constexpr std::uint64_t state_of(Need need, Holding holding) {
+  return need == Need::introduction
+             ? 0
+             : 2 * (static_cast<std::uint64_t>(holding) + 1) + (need == Need::nothing ? 1 : 0);
+}
+
+constexpr std::size_t mac_bytes(bool is_short) { return is_short ? kShortMacBytes : kLongMacBytes; }
+
+/// Where the sender's counter should be at a later beacon.
+std::int64_t expected_at(const Reference& earlier, std::uint64_t sequence, const BeaconFormat& format);
+
+/// The MACs of one beacon. Each covers the bytes before the MACs, everything that was left out of them for
+/// the receiver to rebuild, and one echo.
+class Macs {
+ public:
+  Macs(ByteView covered, const Reference& rebuilt);
+  /// `received` is in `kTimeUnit`.
+  std::uint64_t of(const Echo& echo, std::int64_t received, const Scheme& scheme);
+
+ private:
+  Bytes message_;
+};
+
+}  // namespace meshtime::layout

@@ -1,0 +1,175 @@
+#include "device/wire/beacon_reader.h"
+
+#include "device/wire/beacon_layout.h"
+
+namespace meshtime {
+namespace {
+
+using namespace layout;  // NOLINT(google-build-using-namespace): these are this file's own constants.
+
+/// Keeps every number in range, and remembers if one was not.
+class Fields : public BitReader {
+ public:
+  Fields(ByteView bytes, std::size_t from, const BeaconFormat& format)
+      : BitReader(bytes, from), period_(format.period / kTimeUnit) {}
+
+  std::int64_t within(std::int64_t value, std::int64_t least, std::int64_t most) {
+    absurd = absurd || value < least || value > most;
+    return std::clamp(value, least, most);
+  }
+  std::int64_t around(std::int64_t value, std::int64_t most) { return within(value, -most, most); }
+  std::int64_t offset(unsigned order) {
+    const std::int64_t rounds = around(integer(kRounds), kMaxOffset / period_);
+    return rounds * period_ + around(integer(order), period_);
+  }
+  unsigned count() { return static_cast<unsigned>(bits(kCountBits)) + 1; }
+
+  bool absurd = false;
+
+ private:
+  std::int64_t period_;
+};
+
+RulerClaims read_rulers(Fields& in, std::size_t rulers, const Reference::Part& guess, std::int64_t at,
+                        Reference::Part& part) {
+  constexpr std::int64_t kWidest = kMaxCounter / kTimeUnit;
+  const std::uint64_t present = in.bits(static_cast<unsigned>(rulers));
+  const unsigned count = present != 0 ? in.count() : 0;
+  RulerClaims claims;
+  std::optional<std::pair<std::int64_t, std::int64_t>> first;
+  for (std::size_t r = 0; r < rulers; ++r) {
+    if ((present >> (rulers - 1 - r) & 1U) == 0) continue;
+    part.middles[r] = nearest_with(in.bits(count), count, guess.middles[r]);
+    const std::int64_t width =
+        in.within(first ? first->first + in.integer(kWidthStep) : in.natural(kWidth), 0, kWidest);
+    const std::int64_t lag =
+        in.around(first ? first->second + in.integer(kLagStep) : in.integer(kLag), kMaxLag);
+    if (!first) first = {width, lag};
+    const std::int64_t low = at + in.around(part.middles[r], kMaxTime / 2) - width / 2;
+    const Nanos earliest = in.within(low, -kWidest, kMaxTime / kTimeUnit - width) * kTimeUnit;
+    claims[r] = RulerClaim{{earliest, earliest + width * kTimeUnit}, (earliest >> kOriginShift) - lag};
+  }
+  return claims;
+}
+
+std::optional<DatumClaim> read_datum(Fields& in, const Reference& held, std::int64_t at,
+                                     Reference::Part& part) {
+  const auto naming = static_cast<Naming>(in.bits(kNamingBits));
+  if (naming == Naming::absent) return std::nullopt;
+  const Reference::Part guess = naming == Naming::in_full ? Reference::Part{in.bits(64)}
+                                                          : held.parts[naming == Naming::as_former ? 1 : 0];
+  part.subject = guess.subject;
+  in.absurd = in.absurd || part.subject == kTrueTime;
+  return DatumClaim{part.subject, read_rulers(in, kMaxMembers, guess, at, part)};
+}
+
+// False if it refers to a beacon that the reader does not hold.
+bool read_content(Fields& in, const Outline& outline, const Reference* earlier, const BeaconFormat& format,
+                  Beacon& beacon, Reference& reference) {
+  static constexpr Reference kNothing;
+  const bool in_full = in.flag();
+  if (!in_full && earlier == nullptr) return false;
+  const Reference& held = in_full ? kNothing : *earlier;
+  reference = {in_full ? in.bits(64) : held.boot};
+  reference.sequence = in_full
+                           ? static_cast<std::uint64_t>(in.within(in.natural(kHighSequence), 0, kMaxLag))
+                                     << kSequenceBits |
+                                 outline.low_sequence
+                           : held.sequence + low_bits(outline.low_sequence - held.sequence, kSequenceBits);
+  const unsigned count = in.count();
+  reference.at =
+      nearest_with(in.bits(count), count, in_full ? 0 : expected_at(held, reference.sequence, format));
+  const std::int64_t at = in.around(reference.at, kMaxCounter / kTimeUnit);
+
+  beacon.sequence = reference.sequence;
+  for (auto& sent : beacon.sent) {
+    sent.reset();
+    if (in.flag()) sent = (at + (in.flag() ? in.offset(kSentTime) : 0)) * kTimeUnit;
+  }
+  beacon.depth = in.flag() ? in.within(in.natural(kDepth), 0, kUnknownDepth) : kUnknownDepth;
+  beacon.busy.reset();
+  if (in.flag()) beacon.busy = static_cast<std::uint32_t>(in.bits(kBusySlots));
+  beacon.ousted.reset();
+  if (in.flag()) beacon.ousted = static_cast<DeviceId>(in.within(in.natural(kDevice), 0, kMaxDevices));
+  beacon.statement.claim = {
+      .device = outline.device,
+      .boot = reference.boot,
+      .at = at * kTimeUnit,
+      .followed = read_datum(in, held, at, reference.parts[0]),
+      .former = read_datum(in, held, at, reference.parts[1]),
+      .truth = read_rulers(in, 1, held.parts[kTruthPart], at, reference.parts[kTruthPart])[0]};
+  for (Nanos* lean : {&beacon.leans.datum, &beacon.leans.truth})
+    *lean = in.flag() ? in.around(in.integer(kLean), kMaxOffset) * kTimeUnit : 0;
+  beacon.payload.resize(static_cast<std::size_t>(in.within(in.natural(kPayloadSize), 0, kMaxPayloadBytes)));
+  for (std::uint8_t& byte : beacon.payload) byte = static_cast<std::uint8_t>(in.bits(8));
+  return true;
+}
+
+}  // namespace
+
+std::optional<Outline> outline_of(ByteView body, DeviceId reader, const BeaconFormat& format) {
+  Fields in(body, 0, format);
+  Outline outline{.has_nonce = in.flag()};
+  if (outline.has_nonce) in.bits(64);
+  outline.device = static_cast<DeviceId>(in.within(in.natural(kDevice), 0, kMaxDevices));
+  outline.low_sequence = static_cast<std::uint8_t>(in.bits(kSequenceBits));
+  outline.timing.sleeps = in.flag();
+  outline.timing.slot = in.within(in.natural(kSlot), 0, kMaxSlots) - 1;
+  if (in.flag()) {
+    outline.timing.phase = in.within(in.natural(kPhase), 0, format.period / kPhaseUnit) * kPhaseUnit;
+    outline.timing.in_turn = in.flag();
+  }
+
+  const std::uint8_t own_tag = tag_of(reader, outline.low_sequence);
+  std::size_t macs = 0;
+  for (std::int64_t left = in.within(in.natural(kEchoCount), 0, kMaxEchoes); left > 0; --left) {
+    Outline::Entry entry{.is_short = in.flag(), .mac_offset = macs};
+    const auto named = static_cast<DeviceId>(
+        entry.is_short ? in.bits(kTagBits) : static_cast<std::uint64_t>(in.natural(kDevice)));
+    entry.time =
+        entry.is_short ? static_cast<std::int64_t>(in.bits(format.short_time_bits)) : in.offset(kEchoTime);
+    entry.echoed = in.bits(kEchoedBits);
+    if (const std::uint64_t state = in.bits(kStateBits); state >= 2) {
+      entry.holding = static_cast<Holding>(state / 2 - 1);
+      entry.need = state % 2 == 0 ? Need::long_echo : Need::nothing;
+    }
+    macs += mac_bytes(entry.is_short);
+    outline.tags[entry.is_short ? named : tag_of(named, outline.low_sequence)] = true;
+    if (entry.is_short ? named == own_tag && !outline.entry : named == reader) outline.entry = entry;
+  }
+  if (!in.ok() || in.absurd || in.position() / 8 + macs >= body.size()) return std::nullopt;
+  outline.content_bit = in.position();
+  outline.mac_byte = body.size() - macs;
+  return outline;
+}
+
+Opened open_beacon(ByteView body, const Outline& outline, const Knowledge& knowledge,
+                   const BeaconFormat& format, const Scheme& scheme, Beacon& beacon, Reference& reference) {
+  const ByteView covered = body.first(outline.mac_byte);
+  Fields in(covered, outline.content_bit, format);
+  if (!outline.entry || !read_content(in, outline, knowledge.held, format, beacon, reference))
+    return Opened::unproven;
+
+  const Outline::Entry& entry = *outline.entry;
+  const std::int64_t at = beacon.statement.claim.at / kTimeUnit;
+  const std::int64_t received =
+      entry.is_short ? nearest_with(static_cast<std::uint64_t>(entry.time), format.short_time_bits,
+                                    knowledge.expected_echo / kTimeUnit)
+                     : at + entry.time;
+  Echo echo{.device = knowledge.reader,
+            .sequence = knowledge.echoed_sequence,
+            .name = knowledge.echoed_name,
+            .received = (at + in.around(received - at, 2 * kMaxOffset)) * kTimeUnit,
+            .holding = entry.holding,
+            .need = entry.need,
+            .is_short = entry.is_short,
+            .key = knowledge.key};
+  const std::uint64_t mac = BitReader(body.subspan(outline.mac_byte + entry.mac_offset))
+                                .bits(static_cast<unsigned>(8 * mac_bytes(entry.is_short)));
+  if (mac != Macs(covered, reference).of(echo, received, scheme)) return Opened::unproven;
+  beacon.timing = outline.timing;
+  beacon.echoes.assign(1, echo);
+  return in.ok() && !in.absurd && (in.position() + 7) / 8 == covered.size() ? Opened::sound : Opened::absurd;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,198 @@
+#include <gtest/gtest.h>
+
+#include "common/base/random.h"
+#include "device/wire/beacon_reader.h"
+#include "device/wire/beacon_writer.h"
+#include "device/wire/bits.h"
+#include "device/wire/test_beacon.h"
+
+namespace meshtime {
+namespace {
+
+constexpr BeaconFormat kSmallFrames{.frame_bytes = 115};
+
+/// Device 0, reading one sender.
+struct Receiver {
+  Opened open(ByteView body, const Beacon& sent) {
+    const Echo& echo = sent.echoes.at(0);
+    const auto outline = outline_of(body, 0, {});
+    const Knowledge knowledge{
+        0, key, echo.sequence, name, echo.received + guess_error, held ? &*held : nullptr};
+    Reference reference;
+    const Opened opened =
+        outline ? open_beacon(body, *outline, knowledge, {}, ed25519(), beacon, reference) : Opened::unproven;
+    if (opened == Opened::sound) held = reference;
+    return opened;
+  }
+
+  SharedKey key{};
+  std::uint64_t name = test_beacon(0, 0, 0).echoes[0].name;
+  Nanos guess_error = 0;
+  std::optional<Reference> held;
+  Beacon beacon;
+};
+
+Bytes sealed(Beacon beacon) { return BeaconWriter({}).seal(beacon, ed25519()); }
+
+/// The usual beacon: one datum's four rulers, each 300 us wide, and a short echo for each of eight
+/// neighbours.
+Beacon usual(std::uint64_t sequence, std::uint64_t holds) {
+  const Nanos at = static_cast<Nanos>(sequence) * (kSecond + 20'000);
+  Beacon beacon = test_beacon(3999, sequence, at);
+  Claim& claim = beacon.statement.claim;
+  claim.former.reset();
+  claim.truth.reset();
+  Nanos middle = at + drift(at, 80 * kPpm);
+  for (auto& ruler : claim.followed->rulers) {
+    middle += 1000 * kSecond;
+    ruler = RulerClaim{{middle - 150'000, middle + 150'000 + middle % 999}, (middle >> kOriginShift) - 20};
+  }
+  beacon.sent = {at};
+  beacon.depth = 700;
+  beacon.leans.datum = 3000;
+  beacon.payload.assign(12, 1);
+  beacon.echoes.resize(8, beacon.echoes[1]);
+  for (Echo& echo : beacon.echoes) {
+    echo.is_short = true;
+    echo.holds = holds;
+  }
+  return beacon;
+}
+
+TEST(Bits, NumbersOfEverySizeComeBack) {
+  Random random(1);
+  for (int n = 0; n < 5000; ++n) {
+    const std::int64_t value =
+        (random.below(std::int64_t{1} << 61U) >> random.below(62)) * (n % 2 == 0 ? 1 : -1);
+    const auto order = static_cast<unsigned>(random.below(24));
+    const std::int64_t miss = random.below(1 << 20) - (1 << 19);
+    BitWriter out;
+    out.integer(value, order);
+    out.bits(static_cast<std::uint64_t>(value), bits_to_bridge(miss));
+    const Bytes bytes = out.take();
+    BitReader in(bytes);
+    ASSERT_EQ(in.integer(order), value);
+    ASSERT_EQ(nearest_with(in.bits(bits_to_bridge(miss)), bits_to_bridge(miss), value - miss), value);
+    in.bits(8);
+    ASSERT_FALSE(in.ok());
+  }
+}
+
+TEST(Beacon, ComesBackWhole) {
+  Beacon sent = test_beacon(2, 777, 9 * kSecond);
+  sent.timing = {.slot = 5, .phase = 64 * kMillisecond, .in_turn = false, .sleeps = true};
+  sent.busy = 0x8001;
+  sent.ousted = 12;
+  sent.leans = {-32, 4800};
+  const Bytes body = sealed(sent);
+  Receiver receiver;
+  ASSERT_EQ(receiver.open(body, sent), Opened::sound);
+  Beacon got = receiver.beacon;
+  EXPECT_EQ(got.statement.claim.find(7, 1), nullptr);
+  ASSERT_NE(got.statement.claim.find(7, 2), nullptr);
+  EXPECT_EQ(got.statement.claim.find(7, 2)->bounds,
+            (Interval<Nanos>{-41 * kSecond - 512, -41 * kSecond + 512}));
+  EXPECT_EQ(got.echoes.at(0).received, sent.echoes[0].received);
+  got.echoes = sent.echoes;
+  EXPECT_EQ(sealed(got), body);
+}
+
+TEST(Beacon, RoundingNeverTightensABound) {
+  for (Nanos odd = 0; odd < 3 * kTimeUnit; ++odd) {
+    Beacon sent = test_beacon(2, 5, kSecond + odd / 2);
+    const Claim& claim = sent.statement.claim;
+    sent.echoes[0].received = kSecond + odd;
+    sent.sent[1] = -odd;
+    Receiver receiver;
+    ASSERT_EQ(receiver.open(sealed(sent), sent), Opened::sound);
+    const Beacon& got = receiver.beacon;
+    EXPECT_GE(got.echoes[0].received, kSecond + odd);
+    EXPECT_LE(got.sent[1].value_or(1), -odd);
+    // The claim is now about an instant a little earlier, when the ruler was behind by about as much.
+    const Nanos earlier = claim.at - got.statement.claim.at;
+    const Interval<Nanos> told = got.statement.claim.find(7, 0)->bounds;
+    EXPECT_GE(earlier, 0);
+    EXPECT_LE(told.earliest, claim.find(7, 0)->bounds.earliest - earlier - drift(earlier, 400 * kPpm));
+    EXPECT_GE(told.latest, claim.find(7, 0)->bounds.latest);
+    EXPECT_LT(told.width(), 1024 + 4 * kTimeUnit);
+  }
+}
+
+TEST(Beacon, TheUsualOneServesEightNeighboursInOneSmallFrameWhicheverEarlierOnesWereLost) {
+  for (std::uint64_t last_opened = 1; last_opened < 8; ++last_opened) {
+    BeaconWriter writer(kSmallFrames);
+    Receiver receiver{.guess_error = 500 * kMicrosecond};
+    for (std::uint64_t sequence = 1; sequence <= 8; ++sequence) {
+      Beacon sent = usual(sequence, sequence == 1 ? 0 : 1);
+      const Bytes body = writer.seal(sent, ed25519());
+      if (sequence > last_opened && sequence < 8) continue;
+      ASSERT_EQ(receiver.open(body, sent), Opened::sound);
+      EXPECT_LE(body.size(), kSmallFrames.frame_bytes);
+      EXPECT_TRUE(sequence == 1 || sent.echoes.size() == 8);
+      EXPECT_TRUE(receiver.beacon.statement.claim.find(7, 3)->bounds.contains(
+          sent.statement.claim.find(7, 3)->bounds.latest));
+    }
+  }
+}
+
+TEST(Beacon, NewsTakesThePlaceOfTheLastEchoesAndALongPayloadTakesSeveralFrames) {
+  for (const std::size_t payload : {47U, 300U}) {
+    BeaconWriter writer(kSmallFrames);
+    Beacon sent = usual(1, 0);
+    writer.seal(sent, ed25519());
+    sent = usual(2, 1);
+    sent.payload.resize(payload);
+    const Bytes body = writer.seal(sent, ed25519());
+    const bool in_fragments = body.size() > kSmallFrames.frame_bytes;
+    EXPECT_EQ(in_fragments, payload == 300);
+    EXPECT_EQ(sent.echoes.size(), in_fragments ? 8U : 5U);
+    EXPECT_EQ(outline_of(body, 0, {}).value_or(Outline{}).has_nonce, in_fragments);
+  }
+}
+
+TEST(Beacon, AWrongGuessOfAnythingLeftOutFailsTheMac) {
+  BeaconWriter writer({});
+  Beacon sent = usual(1, 0);
+  Receiver knowing;
+  ASSERT_EQ(knowing.open(writer.seal(sent, ed25519()), sent), Opened::sound);
+  sent = usual(2, 1);
+  const Bytes body = writer.seal(sent, ed25519());
+  std::vector<Receiver> wrong(9, knowing);
+  wrong[0].guess_error = kMillisecond;
+  wrong[1].name += 1;
+  wrong[2].key[15] = 1;
+  wrong[3].held.reset();
+  wrong[4].held->boot += 1;
+  wrong[5].held->sequence += 256;
+  wrong[6].held->at += kSecond;
+  wrong[7].held->parts[0].subject += 1;
+  wrong[8].held->parts[0].middles[2] += kSecond;
+  for (Receiver& receiver : wrong) EXPECT_EQ(receiver.open(body, sent), Opened::unproven);
+  EXPECT_EQ(knowing.open(body, sent), Opened::sound);
+}
+
+// Were any of these `absurd`, a stranger could get a sound device flagged.
+TEST(Beacon, ChangedCutOrLengthenedByAnotherIsUnproven) {
+  Beacon sent = test_beacon(2, 5, 9 * kSecond);
+  sent.echoes.resize(1);
+  const Bytes body = sealed(sent);
+  Receiver receiver;
+  for (std::size_t bit = 0; bit < 8 * body.size(); ++bit) {
+    Bytes changed = body;
+    changed[bit / 8] ^= static_cast<std::uint8_t>(1U << bit % 8);
+    EXPECT_EQ(receiver.open(changed, sent), Opened::unproven) << bit;
+    EXPECT_EQ(receiver.open(ByteView(body).first(bit / 8), sent), Opened::unproven) << bit;
+  }
+  Bytes longer = body;
+  longer.push_back(0);
+  EXPECT_EQ(receiver.open(longer, sent), Opened::unproven);
+}
+
+TEST(Beacon, AuthenticWithAFieldOutOfRangeIsAbsurd) {
+  Beacon sent = test_beacon(2, 5, 0);
+  sent.depth = kUnknownDepth + 1;
+  EXPECT_EQ(Receiver().open(sealed(sent), sent), Opened::absurd);
+}
+
+}  // namespace
+}  // namespace meshtime

@@ -1,0 +1,222 @@
+#include "device/wire/beacon_writer.h"
+
+#include "device/wire/beacon_layout.h"
+
+namespace meshtime {
+namespace {
+
+using namespace layout;  // NOLINT(google-build-using-namespace): these are this file's own constants.
+using Held = std::span<const Reference>;
+
+// With fewer, a liar could be the only one whose key makes the frame unpredictable.
+constexpr std::size_t kFewestEchoes = 3;
+
+/// A claim in `kTimeUnit`.
+struct Rounded {
+  struct Ruler {
+    std::int64_t width = 0;
+    std::int64_t lag = 0;
+  };
+  Reference reference;
+  std::array<std::array<std::optional<Ruler>, kMaxMembers>, 3> rulers;
+};
+
+void round_ruler(const RulerClaim& claim, Nanos earlier_by, std::size_t part, std::size_t ruler,
+                 Rounded& out) {
+  const std::int64_t low = divide_down(claim.bounds.earliest - 2 * earlier_by, kTimeUnit);
+  const std::int64_t high = divide_up(claim.bounds.latest, kTimeUnit);
+  if (!RulerClaim::fits({low * kTimeUnit, high * kTimeUnit})) return;
+  const std::int64_t lag = (low * kTimeUnit >> kOriginShift) - claim.origin;
+  out.rulers[part][ruler] = {high - low, std::clamp(lag, -kMaxLag, kMaxLag)};
+  out.reference.parts[part].middles[ruler] = low + (high - low) / 2 - out.reference.at;
+}
+
+Rounded rounded(const Beacon& beacon) {
+  const Claim& claim = beacon.statement.claim;
+  Rounded out{{claim.boot, beacon.sequence, divide_down(claim.at, kTimeUnit)}};
+  const Nanos earlier_by = claim.at - out.reference.at * kTimeUnit;
+  for (std::size_t part = 0; part < kTruthPart; ++part) {
+    const auto& datum = part == 0 ? claim.followed : claim.former;
+    if (!datum || datum->group == kTrueTime) continue;
+    out.reference.parts[part].subject = datum->group;
+    for (std::size_t r = 0; r < kMaxMembers; ++r) {
+      if (const auto& ruler = datum->rulers[r]) round_ruler(*ruler, earlier_by, part, r, out);
+    }
+  }
+  if (claim.truth) round_ruler(*claim.truth, earlier_by, kTruthPart, 0, out);
+  return out;
+}
+
+// Readings lie near whole rounds from `at`.
+void write_offset(BitWriter& out, std::int64_t offset, unsigned order, const BeaconFormat& format) {
+  const std::int64_t period = format.period / kTimeUnit;
+  const std::int64_t rounds = divide_down(offset + period / 2, period);
+  out.integer(rounds, kRounds);
+  out.integer(offset - rounds * period, order);
+}
+
+void write_at(BitWriter& out, const Reference& own, Held held, const BeaconFormat& format) {
+  unsigned count = bits_to_bridge(held.empty() ? own.at : 0);
+  for (const Reference& each : held)
+    count = std::max(count, bits_to_bridge(own.at - expected_at(each, own.sequence, format)));
+  out.bits(count - 1, kCountBits);
+  out.bits(static_cast<std::uint64_t>(own.at), count);
+}
+
+// `held` gives the guesses, in its part `from`.
+void write_rulers(BitWriter& out, const Rounded& claim, std::size_t part, Held held, std::size_t from) {
+  const auto& middles = claim.reference.parts[part].middles;
+  unsigned count = 0;
+  for (std::size_t r = 0; r < (part == kTruthPart ? 1 : kMaxMembers); ++r) {
+    if (!out.flag(claim.rulers[part][r].has_value())) continue;
+    count = std::max(count, bits_to_bridge(held.empty() ? middles[r] : 0));
+    for (const Reference& each : held)
+      count = std::max(count, bits_to_bridge(middles[r] - each.parts[from].middles[r]));
+  }
+  if (count == 0) return;
+  out.bits(count - 1, kCountBits);
+  const Rounded::Ruler* first = nullptr;
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    const auto& ruler = claim.rulers[part][r];
+    if (!ruler) continue;
+    out.bits(static_cast<std::uint64_t>(middles[r]), count);
+    if (first == nullptr) {
+      first = &*ruler;
+      out.natural(ruler->width, kWidth);
+      out.integer(ruler->lag, kLag);
+    } else {
+      out.integer(ruler->width - first->width, kWidthStep);
+      out.integer(ruler->lag - first->lag, kLagStep);
+    }
+  }
+}
+
+void write_datum(BitWriter& out, const Rounded& claim, std::size_t part, Held held) {
+  const Subject group = claim.reference.parts[part].subject;
+  const auto all_have = [&](std::size_t from) {
+    return !held.empty() && std::all_of(held.begin(), held.end(), [&](const Reference& each) {
+      return each.parts[from].subject == group;
+    });
+  };
+  const Naming naming = group == kTrueTime ? Naming::absent
+                        : all_have(0)      ? Naming::as_followed
+                        : all_have(1)      ? Naming::as_former
+                                           : Naming::in_full;
+  out.bits(static_cast<std::uint64_t>(naming), kNamingBits);
+  if (naming == Naming::absent) return;
+  if (naming == Naming::in_full) out.bits(group, 64);
+  write_rulers(out, claim, part, naming == Naming::in_full ? Held{} : held,
+               naming == Naming::as_former ? 1 : 0);
+}
+
+// All that only the receiver of an echo reads.
+BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, const BeaconFormat& format) {
+  const Reference& own = claim.reference;
+  BitWriter out;
+  out.reserve(96 + beacon.payload.size());
+  if (out.flag(held.empty())) {
+    out.bits(own.boot, 64);
+    out.natural(static_cast<std::int64_t>(own.sequence >> kSequenceBits), kHighSequence);
+  }
+  write_at(out, own, held, format);
+  for (const auto& sent : beacon.sent) {
+    if (!out.flag(sent.has_value()) || !sent) continue;
+    const std::int64_t offset = divide_down(*sent, kTimeUnit) - own.at;
+    if (out.flag(offset != 0)) write_offset(out, offset, kSentTime, format);
+  }
+  if (out.flag(beacon.depth != kUnknownDepth)) out.natural(beacon.depth, kDepth);
+  if (out.flag(beacon.busy.has_value())) out.bits(beacon.busy.value_or(0), kBusySlots);
+  if (out.flag(beacon.ousted.has_value())) out.natural(beacon.ousted.value_or(0), kDevice);
+  write_datum(out, claim, 0, held);
+  write_datum(out, claim, 1, held);
+  write_rulers(out, claim, kTruthPart, held, kTruthPart);
+  for (const Nanos lean : {beacon.leans.datum, beacon.leans.truth}) {
+    if (out.flag(lean / kTimeUnit != 0))
+      out.integer(std::clamp(lean / kTimeUnit, -kMaxOffset, kMaxOffset), kLean);
+  }
+  out.natural(std::ssize(beacon.payload), kPayloadSize);
+  for (const std::uint8_t byte : beacon.payload) out.bits(byte, 8);
+  return out;
+}
+
+// All that anybody can read.
+BitWriter outline_of(const Beacon& beacon, std::span<const Echo> echoes, bool with_nonce, std::int64_t at,
+                     const BeaconFormat& format) {
+  const auto low_sequence = static_cast<std::uint8_t>(beacon.sequence);
+  BitWriter out;
+  out.reserve(128 + 12 * echoes.size());
+  if (out.flag(with_nonce)) out.bits(beacon.nonce, 64);
+  out.natural(beacon.statement.claim.device, kDevice);
+  out.bits(low_sequence, kSequenceBits);
+  out.flag(beacon.timing.sleeps);
+  out.natural(beacon.timing.slot + 1, kSlot);
+  if (out.flag(beacon.timing.phase.has_value())) {
+    out.natural(beacon.timing.phase.value_or(0) / kPhaseUnit, kPhase);
+    out.flag(beacon.timing.in_turn);
+  }
+  out.natural(std::ssize(echoes), kEchoCount);
+  for (const Echo& echo : echoes) {
+    const std::int64_t received = divide_up(echo.received, kTimeUnit);
+    if (out.flag(echo.is_short)) {
+      out.bits(tag_of(echo.device, low_sequence), kTagBits);
+      out.bits(static_cast<std::uint64_t>(received), format.short_time_bits);
+    } else {
+      out.natural(echo.device, kDevice);
+      write_offset(out, received - at, kEchoTime, format);
+    }
+    out.bits(echo.sequence, kEchoedBits);
+    out.bits(state_of(echo.need, echo.holding), kStateBits);
+  }
+  return out;
+}
+
+std::size_t bytes_with_macs(std::size_t bits, std::span<const Echo> echoes) {
+  std::size_t bytes = (bits + 7) / 8;
+  for (const Echo& echo : echoes) bytes += mac_bytes(echo.is_short);
+  return bytes;
+}
+
+}  // namespace
+
+Held BeaconWriter::held_for(std::span<const Echo> echoes) const {
+  auto oldest = written_.end();
+  for (const Echo& echo : echoes) {
+    const auto found = std::find_if(written_.rbegin(), written_.rend(),
+                                    [&](const Reference& each) { return each.sequence == echo.holds; });
+    if (found == written_.rend()) return {};
+    oldest = std::min(oldest, found.base() - 1);
+  }
+  return {oldest, written_.end()};
+}
+
+Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
+  const Rounded claim = rounded(beacon);
+  const std::int64_t at = claim.reference.at;
+  std::span<const Echo> echoes = beacon.echoes;
+  Held held = held_for(echoes);
+  BitWriter content = content_of(beacon, claim, held, format_);
+  BitWriter out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes, at, format_);
+  while (bytes_with_macs(out.size() + content.size(), echoes) > format_.frame_bytes) {
+    const bool in_fragments = echoes.size() <= kFewestEchoes;
+    echoes = in_fragments ? std::span(beacon.echoes) : echoes.first(echoes.size() - 1);
+    if (const Held now_held = held_for(echoes); now_held.size() != held.size())
+      content = content_of(beacon, claim, held = now_held, format_);
+    out = outline_of(beacon, echoes, in_fragments, at, format_);
+    if (in_fragments) break;
+  }
+  beacon.echoes.resize(echoes.size());
+  out.append(content);
+
+  Bytes body = out.take();
+  Macs macs(body, claim.reference);
+  for (const Echo& echo : beacon.echoes) {
+    const std::uint64_t mac = macs.of(echo, divide_up(echo.received, kTimeUnit), scheme);
+    for (std::size_t n = mac_bytes(echo.is_short); n-- > 0;)
+      body.push_back(static_cast<std::uint8_t>(mac >> (8 * n)));
+  }
+  if (written_.size() == kRemembered) written_.erase(written_.begin());
+  written_.push_back(claim.reference);
+  return body;
+}
+
+}  // namespace meshtime
