@@ -21,9 +21,12 @@ std::int64_t urgency(const Contact& contact, const Neighbour* neighbour, const B
       neighbour == nullptr ? 0
                            : std::clamp(neighbour->depth() - beacon.depth, -kDepthPerHop, 2 * kDepthPerHop);
   const bool fellow_member = neighbour != nullptr && beacon.depth == 0 && deeper == 0;
-  const bool pressing = waited(contact) >= (is_long(beacon.payload) ? 2 : 1) * kLongestWait || contact.awaits_answer() || fellow_member;
+  const bool pressing = waited(contact) >= (is_long(beacon.payload) ? 2 : 1) * kLongestWait ||
+                        contact.awaits_answer() || fellow_member;
   const bool downstream = deeper > 0 && beacon.timing.in_turn;
-  const std::int64_t rank = pressing ? kLongestWait + 1 : downstream ? kLongestWait : std::min(waited(contact), kLongestWait - 1);
+  const std::int64_t rank = pressing     ? kLongestWait + 1
+                            : downstream ? kLongestWait
+                                         : std::min(waited(contact), kLongestWait - 1);
   return rank * 4 * kDepthPerHop + (pressing ? waited(contact) : deeper);
 }
 

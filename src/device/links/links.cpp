@@ -189,7 +189,10 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   if (editor_) editor_(beacon);
   const std::size_t wanted_echoes = beacon.echoes.size();
   Bytes body = writer_.seal(beacon, scheme);
-  if (in_turn) catching_up_ = is_long(beacon.payload) && beacon.echoes.size() < wanted_echoes ? kTurnsToCatchUp : std::max(catching_up_ - 1, 0);
+  if (in_turn)
+    catching_up_ = is_long(beacon.payload) && beacon.echoes.size() < wanted_echoes
+                       ? kTurnsToCatchUp
+                       : std::max(catching_up_ - 1, 0);
   neighbourhood_.on_spoken(name_of(body, scheme), in_turn);
   contacts_.on_spoken(beacon, in_turn, now);
   out.push_back({MessageKind::beacon, std::move(body), token_of(beacon.sequence)});

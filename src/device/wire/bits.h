@@ -15,7 +15,7 @@ constexpr std::uint64_t low_bits(std::uint64_t value, unsigned count) {
 
 /// The number nearest to `guess` that has these low bits. Wraps round, so any input is safe.
 constexpr std::int64_t nearest_with(std::uint64_t low, unsigned count, std::int64_t guess) {
-  const std::uint64_t half = std::uint64_t{1} << (count - 1);
+  const std::uint64_t half = low_bits(~std::uint64_t{0}, count) / 2 + 1;
   const std::uint64_t first = static_cast<std::uint64_t>(guess) - half;
   return static_cast<std::int64_t>(first + low_bits(low - first, count));
 }
