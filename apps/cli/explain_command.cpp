@@ -3,7 +3,7 @@
 
 #include "common/utc/utc.h"
 #include "corroboration_text.h"
-#include "device/evidence/grounds.h"
+#include "device/evidence/v1/grounds.h"
 #include "device/evidence/part.h"
 #include "device/roster/standing.h"
 #include "exhibits.h"
@@ -22,7 +22,7 @@ class Account {
         record_(record),
         answer_(record.stamp().answer),
         parts_(Verifier(exhibits.roster()).open_parts(record.entry, record.index)),
-        grounds_(grounds_of(parts_, {record.entry.log.device, answer_.boot, answer_.counter, answer_.time})) {
+        grounds_(v1::grounds_of(parts_, {record.entry.log.device, answer_.boot, answer_.counter, answer_.time})) {
     add_terms();
     for (const PartPtr& part : parts_) std::visit([this](const auto& held) { add(held); }, part->content);
     add_assumptions();
@@ -58,8 +58,10 @@ class Account {
     lines_.push_back(fmt::format(words, std::forward<Values>(values)...));
   }
 
+  void add(const auto& /*later*/) {}
+
   void add_terms() {
-    const auto terms = terms_of(grounds_, answer_);
+    const auto terms = v1::terms_of(grounds_, answer_);
     if (!terms || !answer_.interval)
       return say("\nThe issuer had no mesh time, so it recorded its counter and claims no interval.");
     say("\nThe half-width of {} is the sum of", format_span(answer_.interval->half_width()));
@@ -70,8 +72,8 @@ class Account {
     }
   }
 
-  void add(const ProvenCertificate& proven) {
-    const Certificate& certificate = proven.certificate;
+  void add(const v1::ProvenCertificate& proven) {
+    const v1::Certificate& certificate = proven.certificate;
     std::vector<DeviceId> members;
     Json listed = Json::array();
     for (const Member& member : certificate.charter.members) {
@@ -102,8 +104,8 @@ class Account {
                            .set("datum", listed));
   }
 
-  void add(const StatedFix& stated) {
-    const Fix& fix = stated.fix;
+  void add(const v1::StatedFix& stated) {
+    const v1::Fix& fix = stated.fix;
     const std::string subject =
         fix.view.charter ? "the datum of group " + to_hex(fix.view.subject) : "true time";
     const Nanos age = answer_.counter.ns - fix.at;
@@ -114,7 +116,7 @@ class Account {
     }
     if (fix.pulse) say("  Its own feed gave true time to +- {}.", format_span(fix.pulse->time.half_width()));
     Json vouched = Json::array();
-    for (const Witness& witness : fix.witnesses) vouched.push(add(fix, witness));
+    for (const v1::Witness& witness : fix.witnesses) vouched.push(add(fix, witness));
     Json left_out = Json::array();
     for (const LeftOut& left : stated.left_out) {
       const auto verdict = static_cast<Verdict>(left.verdict);
@@ -130,11 +132,11 @@ class Account {
                     .set("left_out", left_out));
   }
 
-  Json add(const Fix& fix, const Witness& witness) {
-    const Claim& claim = witness.statement.claim;
+  Json add(const v1::Fix& fix, const v1::Witness& witness) {
+    const v1::Claim& claim = witness.statement.claim;
     Nanos own = 0;
     for (std::size_t r = 0; r < fix.view.rulers(); ++r) {
-      const auto said = claimed(fix.view, claim, r);
+      const auto said = v1::claimed(fix.view, claim, r);
       if (said && (witness.rulers >> r & 1U) != 0) own = std::max(own, said->bounds.half_width());
     }
     const Nanos link = witness.crossing.at(claim.at, fix.view.link_freedom()).half_width();
@@ -197,7 +199,7 @@ class Account {
   const VerifiedRecord& record_;
   const Answer& answer_;
   std::vector<PartPtr> parts_;
-  Grounds grounds_;
+  v1::Grounds grounds_;
   std::vector<std::string> lines_;
   std::vector<std::string> assumed_;
   Json terms_;

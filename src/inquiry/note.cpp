@@ -2,7 +2,7 @@
 
 #include "common/base/error.h"
 #include "common/base/text.h"
-#include "device/bounds/timeline.h"
+#include "device/bounds/windows.h"
 #include "inquiry/volume.h"
 
 namespace meshtime::inquiry {

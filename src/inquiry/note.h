@@ -3,7 +3,7 @@
 #pragma once
 
 #include "device/record/verify.h"
-#include "device/wire/certificate.h"
+#include "device/wire/datum.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {

@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#include "device/bounds/timeline.h"
+#include "device/bounds/windows.h"
 #include "inquiry/volume.h"
 
 namespace meshtime::inquiry {

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
-#include "device/bounds/timeline.h"
+#include "device/bounds/windows.h"
 #include "host/os/workers.h"
 #include "inquiry/judge.h"
 #include "inquiry/landmarks.h"

@@ -1,7 +1,7 @@
 #include "inquiry/trace_sources.h"
 
-#include "device/bounds/timeline.h"
-#include "device/evidence/grounds.h"
+
+#include "device/evidence/v1/grounds.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -15,11 +15,11 @@ Source true_source(const Answer& answer, Counter surveyed, const RulerBounds& st
           surveyed,          stated,          [](const RulerBounds& rulers) { return rulers[0]; }};
 }
 
-Source source_of(Traced scale, bool required, const Footing& footing, Counter reading) {
-  const Fix& fix = *footing.fix;
+Source source_of(Traced scale, bool required, const v1::Footing& footing, Counter reading) {
+  const v1::Fix& fix = *footing.fix;
   const auto time_of = [certificate = *footing.certificate,
                         rules = fix.view.rules](const RulerBounds& rulers) {
-    return plain(mesh_bounds(certificate, rulers, rules));
+    return plain(v1::mesh_bounds(certificate, rulers, rules));
   };
   return {scale,
           required,
@@ -29,7 +29,7 @@ Source source_of(Traced scale, bool required, const Footing& footing, Counter re
           time_of};
 }
 
-std::vector<Source> sources_of(const Grounds& grounds, const Answer& answer) {
+std::vector<Source> sources_of(const v1::Grounds& grounds, const Answer& answer) {
   std::vector<Source> sources;
   const bool own_group = answer.group_interval && grounds.group.certificate != grounds.mine.certificate;
   if (answer.interval) {
@@ -48,7 +48,7 @@ std::vector<Source> sources_of(const Record& record, Verifier& verifier) {
   const Answer& answer = record.stamp().answer;
   const std::vector<PartPtr> parts = verifier.open_parts(record.entry, record.index);
   const Reading reading{record.entry.log.device, answer.boot, answer.counter, answer.time};
-  return sources_of(grounds_of(parts, reading), answer);
+  return sources_of(v1::grounds_of(parts, reading), answer);
 }
 
 }  // namespace meshtime::inquiry

@@ -38,13 +38,13 @@ std::string_view describe(Reason reason) {
     case Reason::too_few_neighbours:
       return "too few neighbours are in reach to outvote a liar";
     case Reason::no_certificate:
-      return "no certificate signed by a quorum of voters has arrived";
+      return "too few voters are in reach to grant the mine a time";
     case Reason::no_survey:
-      return "too few neighbours vouch for the datum's time";
+      return "no news comes from a datum, and a new group is being sought";
     case Reason::confirming_floor:
       return "waiting until mesh time has passed any time given before the restart";
     case Reason::certificate_expired:
-      return "the mine-wide certificate has expired: most of the mine is out of touch";
+      return "the lease on mine-wide time has run out, and too few voters are in reach to renew it";
     case Reason::own_clock_fault:
       return "this device's own oscillator is outside its ratings";
     case Reason::alone_too_long:
@@ -53,10 +53,49 @@ std::string_view describe(Reason reason) {
       return "the counter reading is older than the history that the device keeps";
     case Reason::daemon_silent:
       return "the daemon is paused or not running";
+    case Reason::awaiting_anchor:
+      return "waiting up to a minute for a feed of true time, before starting on calendars";
+    case Reason::placing_datum:
+      return "finding the middle of the mine, from which time is measured";
+    case Reason::voters_cannot_save:
+      return "too many voters cannot write to their disks";
+    case Reason::earlier_time_unknown:
+      return "after a blackout, neither calendars nor feeds show how far the mine's time had got";
+    case Reason::other_time:
+      return "the voters remember another time than this group keeps";
+    case Reason::awaiting_lease:
+      return "enough voters are in reach, and their votes are on the way";
+    case Reason::revoked:
+      return "this device has been revoked, so its neighbours ignore it";
     case Reason::none:
       break;
   }
   return "";
+}
+
+std::string_view advice(Reason reason) {
+  switch (reason) {
+    case Reason::too_few_neighbours:
+    case Reason::alone_too_long:
+      return "check the radio, or place devices so that three or more are in reach";
+    case Reason::no_certificate:
+    case Reason::certificate_expired:
+      return "use the group interval, and restore the links or switch on the other devices; if they are gone for "
+             "good, run `meshtime roster new-era`";
+    case Reason::own_clock_fault:
+      return "replace the device if this recurs";
+    case Reason::daemon_silent:
+      return "start meshtimed";
+    case Reason::voters_cannot_save:
+      return "free the voters' disks with `meshtime collect --free`";
+    case Reason::earlier_time_unknown:
+    case Reason::other_time:
+      return "bring up the feeds of true time, or run `meshtime roster new-era`";
+    case Reason::revoked:
+      return "enrol it again with a new key";
+    default:
+      return "";
+  }
 }
 
 }  // namespace meshtime

@@ -25,6 +25,13 @@ enum class Reason : std::uint8_t {
   alone_too_long,
   before_history,
   daemon_silent,
+  awaiting_anchor,
+  placing_datum,
+  voters_cannot_save,
+  earlier_time_unknown,
+  other_time,
+  awaiting_lease,
+  revoked,
 };
 
 struct Answer {
@@ -50,7 +57,7 @@ struct BoundTerms {
   Nanos link = 0;      ///< The last hop.
   Nanos age = 0;       ///< Wander, shock and doubt about the rate, since the instant that was surveyed.
   Nanos datum = 0;     ///< Disagreement between the datum's members.
-  Nanos expiry = 0;    ///< Widening outside the certificate's span.
+  Nanos expiry = 0;    ///< The margin of a hand-over, or widening with no lease.
   Nanos cover = 0;     ///< Stretching to hold true time and the device's own clock.
 };
 
@@ -61,5 +68,7 @@ Answer spanning(const Answer& first, const Answer& last);
 std::string_view name(Status status);
 /// One line for people.
 std::string_view describe(Reason reason);
+/// What an operator can do about it. Empty if it passes by itself.
+std::string_view advice(Reason reason);
 
 }  // namespace meshtime

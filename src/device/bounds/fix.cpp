@@ -46,19 +46,22 @@ std::optional<Ruling> second_best(Side side, std::span<const Reckoning> sources,
   return Ruling{edge(*last), {*first, *last}};
 }
 
-RulerBounds Fix::across(Nanos first, Nanos last) const {
-  const Freedom freedom = view.freedom();
+RulerBounds project_rulers(const Surveyed& surveyed, Interval<Nanos> counter) {
   RulerBounds projected;
-  for (std::size_t r = 0; r < view.rulers(); ++r) {
-    if (view.is_ruler(r, view.self)) {
-      projected[r] = {first, last};
-    } else if (const auto& known = bounds[r]) {
-      const Sample sample{at, *known};
-      projected[r] = {project(Side::lower, sample, baselines[r], first, freedom),
-                      project(Side::upper, sample, baselines[r], last, freedom)};
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    if (r == surveyed.own) {
+      projected[r] = counter;
+    } else if (const auto& known = surveyed.bounds[r]) {
+      const Sample sample{surveyed.at, *known};
+      projected[r] = {project(Side::lower, sample, surveyed.baselines[r], counter.earliest, surveyed.freedom),
+                      project(Side::upper, sample, surveyed.baselines[r], counter.latest, surveyed.freedom)};
     }
   }
   return projected;
+}
+
+RulerBounds Fix::across(Nanos first, Nanos last) const {
+  return project_rulers({at, bounds, baselines, view.own_ruler(), view.freedom()}, {first, last});
 }
 
 RulerBounds evaluate(const Fix& fix) {

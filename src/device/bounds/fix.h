@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "device/bounds/link.h"
-#include "device/wire/certificate.h"
+#include "device/wire/datum.h"
 
 namespace meshtime {
 
@@ -25,6 +25,19 @@ struct Pulse {
 
 using RulerBounds = std::array<std::optional<Interval<Nanos>>, kMaxMembers>;
 
+using Samples = std::array<std::optional<Sample>, kMaxMembers>;
+
+/// Bounds on some rulers at one value of the counter, and what it takes to carry them to another.
+struct Surveyed {
+  Nanos at;
+  const RulerBounds& bounds;
+  const Samples& baselines;
+  std::optional<std::size_t> own;  ///< The ruler that is the counter itself.
+  Freedom freedom;
+};
+/// Bounds on the rulers throughout a span of the counter.
+RulerBounds project_rulers(const Surveyed& surveyed, Interval<Nanos> counter);
+
 /// Who surveys what.
 struct Viewpoint {
   Member self;
@@ -38,6 +51,7 @@ struct Viewpoint {
   [[nodiscard]] bool is_ruler(std::size_t ruler, const Member& member) const {
     return charter && charter->members[ruler] == member;
   }
+  [[nodiscard]] std::optional<std::size_t> own_ruler() const { return charter ? charter->index_of(self) : std::nullopt; }
   [[nodiscard]] std::size_t vouches_needed() const {
     return static_cast<std::size_t>(rules.tolerated_faults) + 1;
   }
@@ -72,7 +86,7 @@ std::optional<Ruling> second_best(Side side, std::span<const Reckoning> sources,
 struct Fix {
   Viewpoint view;
   Nanos at = 0;
-  std::array<std::optional<Sample>, kMaxMembers> baselines;
+  Samples baselines;
   std::vector<Witness> witnesses;
   std::optional<Pulse> pulse;
   RulerBounds bounds;  ///< At `at`: what `evaluate` gives.

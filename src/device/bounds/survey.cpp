@@ -3,7 +3,7 @@
 #include <limits>
 
 #include "common/base/extremes.h"
-#include "device/bounds/timeline.h"
+#include "device/bounds/footing.h"
 
 namespace meshtime {
 namespace {

@@ -1,6 +1,6 @@
 #include "device/evidence/first_trail.h"
 
-#include "device/evidence/part.h"
+#include "device/evidence/v1/part.h"
 
 namespace meshtime {
 namespace {
@@ -44,12 +44,12 @@ std::optional<Trail> decode_first_trail(ByteView bytes) {
     answer.group_interval = read_interval<MeshTime>(in, near);
   }
   if ((flags & kHasTruth) != 0) answer.true_interval = read_interval<TrueTime>(in, near);
-  if ((flags & kHasPulse) != 0) trail.pulse = read_pulse(in, answer.counter.ns);
+  if ((flags & kHasPulse) != 0) trail.pulse = v1::read_pulse(in, answer.counter.ns);
   trail.links.resize(in.varint(kMaxTrailLinks));
   for (TrailLink& link : trail.links) {
     link.neighbour = {.device = static_cast<DeviceId>(in.varint(kMaxDevices)), .boot = in.word<BootId>()};
     link.theirs = in.zigzag(kMaxCounter);
-    link.crossing = read_crossing(in, link.theirs, answer.counter.ns);
+    link.crossing = v1::read_crossing(in, link.theirs, answer.counter.ns);
   }
   return in.done() ? std::optional(std::move(trail)) : std::nullopt;
 }

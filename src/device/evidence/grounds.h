@@ -1,56 +1,41 @@
-// From certificates and fixes to an answer. The device and the verifier both go through here.
+// From footings to an answer. The device and the verifier both go through here.
 #pragma once
 
+#include <memory>
 #include <optional>
-#include <span>
 
-#include "device/bounds/fix.h"
+#include "device/bounds/footing.h"
 #include "device/evidence/evidence.h"
 
 namespace meshtime {
 
-/// Nobody says `anchored` until this long after a certificate that admits no anchor has ended.
-inline constexpr Nanos kGrace = 3 * kSecond;
-/// Nobody says `anchored` without proof that true time is this close to mesh time.
-inline constexpr Nanos kAnchorTolerance = 20 * kMillisecond;
-
-/// A certificate, and a fix of its datum.
-struct Footing {
-  const Certificate* certificate = nullptr;
-  const Fix* fix = nullptr;
-
-  explicit operator bool() const { return certificate != nullptr; }
-  [[nodiscard]] std::optional<Interval<MeshTime>> at(Counter reading) const;
-};
-
-/// All that one answer rests on. It points into the caller's objects.
+/// All that one answer rests on. Cheap to copy.
 struct Grounds {
-  Footing mine;
-  Footing group;
-  const Fix* truth = nullptr;
+  Footing group;  ///< Gives the group interval, and the mine-wide one while it has a lease.
+  Footing other;  ///< A group that is being left or joined, which may have a lease too.
+  std::optional<Mark> mark;  ///< An earlier mine-wide interval.
+  std::shared_ptr<const Bearing> truth;
 };
 
-/// What a mine-wide certificate allows a device to say.
+/// What grounds say of mesh time.
 struct MineWide {
   Interval<MeshTime> time_line;  ///< Holds mesh time.
   Interval<MeshTime> interval;   ///< Also holds true time, whenever some device may be saying `anchored`.
-  bool in_force = false;
-  bool covers = false;
+  bool leased = false;
   bool anchored = false;
+  bool uses_other = false;
+  bool uses_mark = false;
 };
 
-MineWide judge(const Certificate& certificate, Interval<MeshTime> time_line,
-               const std::optional<Interval<TrueTime>>& truth);
-std::optional<Interval<TrueTime>> true_bounds(const Fix* truth, Counter reading);
+std::optional<Interval<TrueTime>> true_bounds(const Bearing* truth, Counter reading);
+/// What else must be held by a device that cannot be sure that nobody says `anchored`.
+Interval<MeshTime> cover(Interval<MeshTime> time_line, const std::optional<Interval<TrueTime>>& truth);
+std::optional<MineWide> mine_wide(const Grounds& grounds, Counter reading, const Ratings& ratings);
 
 /// The answer on these grounds. It is unsynchronized unless they bound mesh time and the reading has a time.
-Answer conclude(const Grounds& grounds, const Reading& reading);
-
-/// Sorts a record's parts into grounds. Throws NotProven if they conflict, or belong to another device or
-/// start.
-Grounds grounds_of(std::span<const PartPtr> parts, const Reading& reading);
+Answer conclude(const Grounds& grounds, const Reading& reading, const Ratings& ratings);
 
 /// Explains the half-width of an answer that was concluded on these grounds.
-std::optional<BoundTerms> terms_of(const Grounds& grounds, const Answer& answer);
+std::optional<BoundTerms> terms_of(const Grounds& grounds, const Answer& answer, const Ratings& ratings);
 
 }  // namespace meshtime

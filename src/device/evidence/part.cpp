@@ -1,238 +1,230 @@
 #include "device/evidence/part.h"
 
-#include <fmt/format.h>
-
 #include "common/base/error.h"
-#include "device/bounds/timeline.h"
+#include "device/evidence/v1/grounds.h"
+#include "device/wire/fields.h"
 
 namespace meshtime {
 namespace {
 
-// The first byte: the format's version, then the kind.
-constexpr std::uint8_t kMineCertificate = 0x10, kGroupCertificate = 0x11, kTrueFix = 0x12,
-                       kFollowedFix = 0x13, kFormerFix = 0x14;
-constexpr std::size_t kMaxWitnesses = 16;
-constexpr std::size_t kMaxLeftOut = 64;
+// The first byte: the format's version, then the kind, to which a role is added.
+constexpr std::uint8_t kDatum = 0x20, kBearing = 0x22, kMark = 0x25;
+constexpr std::size_t kMaxNeighboursNamed = 64;
+constexpr unsigned kAllRulers = (1U << kMaxMembers) - 1;
 
-Nanos read_counter(Reader& in, Nanos near) {
-  const Nanos value = near + in.zigzag(4 * kMaxCounter);
-  if (value >= -2 * kMaxCounter && value <= 2 * kMaxCounter) return value;
+void require(bool holds, const char* otherwise) {
+  if (!holds) throw NotProven(otherwise);
+}
+
+template <class Optionals>
+unsigned mask_of(const Optionals& values) {
+  unsigned mask = 0;
+  for (std::size_t r = 0; r < kMaxMembers; ++r) mask |= flag_if(values[r].has_value(), 1U << r);
+  return mask;
+}
+
+Writer begin_part(std::uint8_t kind, Role role) {
+  Writer out;
+  out.byte(static_cast<std::uint8_t>(kind + static_cast<unsigned>(role)));
+  return out;
+}
+
+DatumPart open_datum(Reader& in, Role role, const Roster& roster) {
+  Datum datum{.charter = read_charter(in)};
+  const std::uint64_t has_line = in.varint((1U << datum.size()) - 1);
+  for (std::size_t m = 0; m < datum.size(); ++m) {
+    if ((has_line >> m & 1U) == 0) continue;
+    const Line& line = datum.lines[m].emplace(read_bounds(in, datum.charter.born));
+    require(!in.ok() || well_formed(line, roster.rules().ratings), "a member's line breaks the limits on lines");
+  }
+  require(in.done(), "a datum is malformed");
+  require(large_enough(datum.size(), roster.rules().tolerated_faults), "a datum has too few members");
+  require(datum.charter.era == roster.era().number, "a datum is of another era");
+  for (const Member& member : datum.charter.members) {
+    const auto entry = roster.entry(member.device);
+    require(entry && !entry->vehicle, "a member of a datum is not a fixed device of the mine");
+  }
+  datum.group = group_of(datum.charter, roster.scheme());
+  return {role, std::make_shared<const Datum>(std::move(datum))};
+}
+
+Interval<Nanos> checked(Reader& in, Nanos earliest, Nanos width) {
+  if (earliest <= kMaxTime && width >= 0 && width <= kMaxCounter && RulerClaim::fits({earliest, earliest + width}))
+    return {earliest, earliest + width};
   in.fail();
-  return 0;
+  return {};
 }
 
-void write_point(Writer& out, Point point, Nanos theirs, Nanos mine) {
-  out.zigzag(point.x - theirs);
-  out.zigzag(point.y - (mine + (point.x - theirs)));
-}
-
-Point read_point(Reader& in, Nanos theirs, Nanos mine) {
-  const Nanos x = read_counter(in, theirs);
-  return {x, read_counter(in, mine + (x - theirs))};
-}
-
-void write_bounds(Writer& out, Interval<Nanos> bounds) {
-  out.zigzag(bounds.earliest);
-  out.natural(bounds.width());
-}
-
-Interval<Nanos> read_bounds(Reader& in) {
-  Interval<Nanos> bounds{.earliest = in.zigzag(kMaxTime)};
-  bounds.latest = bounds.earliest + in.natural(kMaxCounter);
-  if (!RulerClaim::fits(bounds)) in.fail();
-  return bounds;
-}
-
-void require(bool holds, std::string_view otherwise) {
-  if (!holds) throw NotProven(std::string(otherwise));
-}
-
-void require_signature(const Roster& roster, DeviceId signer, ByteView message, const Signature& signature,
-                       std::string_view what) {
-  if (roster.verify_past(signer, message, signature)) return;
-  throw NotProven(fmt::format("the {} of device {} is not signed by its key in the roster", what, signer));
-}
-
-void require_fixed(const Roster& roster, DeviceId device) {
-  const auto entry = roster.entry(device);
-  if (!entry || entry->vehicle)
-    throw NotProven(fmt::format("device {} is not a fixed device of the mine", device));
-}
-
-ProvenCertificate open_certificate(Reader& in, bool mine_wide, const Roster& roster) {
-  ProvenCertificate proven{.certificate = read_certificate(in)};
-  const Certificate& certificate = proven.certificate;
-  const std::vector<Member>& members = certificate.charter.members;
-  if (mine_wide) {
-    proven.votes = read_votes(in);
-  } else {
-    proven.endorsements = read_endorsements(in, members.size());
-  }
-  require(in.done(), "a certificate is malformed");
-  require(well_formed(certificate, roster.rules()),
-          "a certificate breaks the limits on its lines or its datum");
-  for (const Member& member : members) require_fixed(roster, member.device);
-  proven.group = group_of(certificate.charter, roster.scheme());
-
-  const Digest digest = digest_of(certificate, roster.scheme());
-  if (!mine_wide) {
-    require(
-        proven.endorsements.size() >= endorsements_needed(members.size(), roster.rules().tolerated_faults),
-        "too few members endorse a certificate");
-    for (const Endorsement& endorsement : proven.endorsements) {
-      require_signature(roster, members[endorsement.member].device, endorsement_bytes(digest),
-                        endorsement.signature, "endorsement");
+BearingPart open_bearing(Reader& in, Role role, const Roster& roster) {
+  Bearing bearing{.rules = roster.rules(), .at = in.zigzag(kMaxCounter)};
+  const std::uint64_t masks = in.varint(kAllRulers << kMaxMembers | kAllRulers);
+  Nanos width = 0;
+  Nanos age = 0;
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    const bool has_baseline = (masks >> (kMaxMembers + r) & 1U) != 0;
+    if ((masks >> r & 1U) == 0) {
+      if (has_baseline) in.fail();
+      continue;
     }
-    return proven;
+    const Nanos earliest = bearing.at + in.zigzag(kMaxTime + kMaxCounter);
+    const Interval<Nanos> bounds = checked(in, earliest, width + in.zigzag(kMaxCounter));
+    bearing.bounds[r] = bounds;
+    width = bounds.width();
+    if (!has_baseline) continue;
+    age += in.zigzag(kOneFaultWindow);
+    if (age <= 0 || age > kOneFaultWindow) in.fail();
+    const Nanos before = bounds.earliest - age + in.zigzag(2 * kMaxCounter);
+    bearing.baselines[r] = {bearing.at - age, checked(in, before, width + in.zigzag(kMaxCounter))};
   }
-  const Seats* seats = roster.seats(certificate.seating);
-  if (seats == nullptr) throw NotProven("a certificate names voters that the roster does not have");
-  require(certificate.binding && proven.votes.size() >= seats->quorum(),
-          "a certificate has no binding quorum");
-  for (const Vote& vote : proven.votes) {
-    require(vote.seat < seats->voters.size(), "a vote is from a seat that does not exist");
-    require_signature(roster, seats->voters[vote.seat], vote_bytes(digest, vote), vote.signature, "vote");
-  }
-  return proven;
+  const auto read_span = [&] { return in.natural(kMaxCounter / kVoucherUnit + 1) * kVoucherUnit; };
+  const auto read_device = [&] { return static_cast<DeviceId>(in.varint(kMaxDevices)); };
+  const std::uint64_t head = in.varint(2 * kMaxNeighboursNamed + 1);
+  if (head % 2 != 0) bearing.own_feed = read_span();
+  bearing.vouchers.resize(head / 2);
+  for (Voucher& voucher : bearing.vouchers) voucher = {read_device(), read_span(), read_span()};
+  bearing.left_out.resize(in.varint(kMaxNeighboursNamed));
+  for (LeftOut& left : bearing.left_out) left = {read_device(), in.byte()};
+  require(in.done(), "a bearing is malformed");
+  return {role, std::move(bearing)};
 }
 
-void read_measurements(Reader& in, Fix& fix) {
-  fix.at = in.zigzag(kMaxCounter);
-  const std::uint64_t has_baseline = in.varint((1U << fix.view.rulers()) - 1);
-  for (std::size_t r = 0; r < fix.view.rulers(); ++r) {
-    if ((has_baseline >> r & 1U) != 0) fix.baselines[r] = {fix.at - in.natural(kMemory), read_bounds(in)};
-  }
-  if (!fix.view.charter && in.varint(1) == 1) fix.pulse = read_pulse(in, fix.at);
-  fix.witnesses.resize(in.varint(kMaxWitnesses));
-  for (Witness& witness : fix.witnesses) {
-    witness.rulers = static_cast<unsigned>(in.varint((1U << fix.view.rulers()) - 1));
-    witness.statement = read_statement(in);
-    witness.crossing = read_crossing(in, witness.statement.claim.at, fix.at);
-  }
+Mark open_mark(Reader& in) {
+  const Counter at{in.zigzag(kMaxCounter)};
+  const Nanos earliest = in.zigzag(kMaxTime);
+  const Interval<Nanos> bounds = checked(in, earliest, in.natural(kMaxCounter));
+  require(in.done(), "a mark is malformed");
+  return {at, {{bounds.earliest}, {bounds.latest}}};
 }
 
-StatedFix open_fix(Reader& in, std::uint8_t kind, const Roster& roster) {
-  StatedFix stated{.followed = kind == kFollowedFix};
-  Fix& fix = stated.fix;
-  Viewpoint& view = fix.view;
-  view.rules = roster.rules();
-  view.self = {.device = static_cast<DeviceId>(in.varint(kMaxDevices)), .boot = in.word<BootId>()};
-  if (kind != kTrueFix) {
-    const Charter& charter = view.charter.emplace(read_charter(in));
-    view.subject = group_of(charter, roster.scheme());
-  }
-  read_measurements(in, fix);
-  stated.left_out.resize(in.varint(kMaxLeftOut));
-  for (LeftOut& left : stated.left_out) left = {static_cast<DeviceId>(in.varint(kMaxDevices)), in.byte()};
-  require(in.done(), "a fix is malformed");
-
-  const auto owner = roster.entry(view.self.device);
-  if (!owner) throw NotProven("a fix is by a device that is not in the roster");
-  view.vehicle = owner->vehicle;
-  require(!fix.pulse || owner->anchor, "a fix uses a feed that the roster does not list");
-  std::optional<DeviceId> previous;
-  for (const Witness& witness : fix.witnesses) {
-    const DeviceId device = witness.statement.claim.device;
-    require(device != view.self.device && device > previous,
-            "the witnesses of a fix are not distinct and in order");
-    require_fixed(roster, device);
-    require_signature(roster, device, signed_bytes(witness.statement), witness.statement.signature, "claim");
-    previous = device;
-  }
-  fix.bounds = evaluate(fix);
-  return stated;
+template <class Slot, class Value>
+void set_once(Slot& slot, Value&& value) {
+  require(!slot, "the evidence holds two parts of one kind");
+  slot = std::forward<Value>(value);
 }
 
 }  // namespace
 
-void write(Writer& out, const Crossing& crossing, Nanos theirs, Nanos mine) {
-  out.varint((crossing.lower.far ? 1U : 0U) | (crossing.upper.far ? 2U : 0U));
-  for (const Edge* edge : {&crossing.lower, &crossing.upper}) {
-    write_point(out, edge->near, theirs, mine);
-    if (edge->far) write_point(out, *edge->far, edge->near.x, edge->near.y);
-  }
-}
-
-Crossing read_crossing(Reader& in, Nanos theirs, Nanos mine) {
-  Crossing crossing;
-  std::uint64_t has_far = in.varint(3);
-  for (Edge* edge : {&crossing.lower, &crossing.upper}) {
-    edge->near = read_point(in, theirs, mine);
-    if ((has_far & 1U) != 0) edge->far = read_point(in, edge->near.x, edge->near.y);
-    has_far >>= 1U;
-  }
-  return crossing;
-}
-
-void write(Writer& out, const Pulse& pulse, Nanos at) {
-  out.zigzag(pulse.reading - at);
-  write_bounds(out, pulse.time);
-}
-
-Pulse read_pulse(Reader& in, Nanos at) { return {read_counter(in, at), read_bounds(in)}; }
-
-Bytes encode_part(const ProvenCertificate& proven) {
-  Writer out;
-  out.byte(proven.mine_wide() ? kMineCertificate : kGroupCertificate);
-  write(out, proven.certificate);
-  if (proven.mine_wide()) {
-    write(out, proven.votes);
-  } else {
-    write(out, proven.endorsements);
+Bytes encode_part(Role role, const Datum& datum) {
+  Writer out = begin_part(kDatum, role);
+  write(out, datum.charter);
+  out.varint(mask_of(datum.lines));
+  for (const auto& line : datum.lines) {
+    if (line) write_bounds(out, *line, datum.charter.born);
   }
   return out.take();
 }
 
-Bytes encode_part(const StatedFix& stated) {
-  const Fix& fix = stated.fix;
-  const Viewpoint& view = fix.view;
-  Writer out;
-  out.byte(!view.charter ? kTrueFix : stated.followed ? kFollowedFix : kFormerFix);
-  out.varint(view.self.device);
-  out.word(view.self.boot);
-  if (view.charter) write(out, *view.charter);
-  out.zigzag(fix.at);
-  unsigned has_baseline = 0;
-  for (std::size_t r = 0; r < kMaxMembers; ++r) has_baseline |= fix.baselines[r] ? 1U << r : 0U;
-  out.varint(has_baseline);
-  for (const auto& baseline : fix.baselines) {
+// Rulers have much the same width and the same baseline, so each is written from the last.
+Bytes encode_part(Role role, const Bearing& bearing) {
+  Writer out = begin_part(kBearing, role);
+  out.zigzag(bearing.at);
+  out.varint((mask_of(bearing.baselines) & mask_of(bearing.bounds)) << kMaxMembers | mask_of(bearing.bounds));
+  Nanos width = 0;
+  Nanos age = 0;
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    const auto& bounds = bearing.bounds[r];
+    const auto& baseline = bearing.baselines[r];
+    if (!bounds) continue;
+    out.zigzag(bounds->earliest - bearing.at);
+    out.zigzag(bounds->width() - std::exchange(width, bounds->width()));
     if (!baseline) continue;
-    out.natural(fix.at - baseline->x);
-    write_bounds(out, baseline->y);
+    out.zigzag(bearing.at - baseline->x - std::exchange(age, bearing.at - baseline->x));
+    out.zigzag(baseline->y.earliest - (bounds->earliest - age));
+    out.zigzag(baseline->y.width() - width);
   }
-  if (!view.charter) out.varint(fix.pulse ? 1 : 0);
-  if (fix.pulse) write(out, *fix.pulse, fix.at);
-  out.varint(fix.witnesses.size());
-  for (const Witness& witness : fix.witnesses) {
-    out.varint(witness.rulers);
-    write(out, witness.statement);
-    write(out, witness.crossing, witness.statement.claim.at, fix.at);
+  out.varint(2 * bearing.vouchers.size() + (bearing.own_feed ? 1 : 0));
+  if (bearing.own_feed) out.natural(*bearing.own_feed / kVoucherUnit);
+  for (const Voucher& voucher : bearing.vouchers) {
+    out.varint(voucher.device);
+    out.natural(voucher.claim / kVoucherUnit);
+    out.natural(voucher.link / kVoucherUnit);
   }
-  out.varint(stated.left_out.size());
-  for (const LeftOut& left : stated.left_out) {
+  out.varint(bearing.left_out.size());
+  for (const LeftOut& left : bearing.left_out) {
     out.varint(left.device);
     out.byte(left.verdict);
   }
   return out.take();
 }
 
+Bytes encode_part(const Mark& mark) {
+  Writer out = begin_part(kMark, Role::group);
+  out.zigzag(mark.at.ns);
+  out.zigzag(mark.bounds.earliest.ns);
+  out.natural(mark.bounds.width());
+  return out.take();
+}
+
 bool is_certificate(ByteView part) {
-  return !part.empty() && (part[0] == kMineCertificate || part[0] == kGroupCertificate);
+  return v1::is_certificate(part) || (!part.empty() && part[0] >= kDatum && part[0] < kBearing);
 }
 
 PartPtr open_part(ByteView bytes, const Roster& roster) {
   Reader in(bytes);
   const std::uint8_t kind = in.byte();
-  require(kind >= kMineCertificate && kind <= kFormerFix,
-          "a part of the evidence is of an unknown kind or version");
-  if (kind >= kTrueFix) return std::make_shared<const Part>(Part{open_fix(in, kind, roster)});
-  return std::make_shared<const Part>(Part{open_certificate(in, kind == kMineCertificate, roster)});
+  const auto hold = [](auto content) { return std::make_shared<const Part>(Part{std::move(content)}); };
+  if (kind < kDatum) return std::visit(hold, v1::open_part(bytes, roster));
+  if (kind < kBearing) return hold(open_datum(in, static_cast<Role>(kind - kDatum), roster));
+  if (kind < kMark) return hold(open_bearing(in, static_cast<Role>(kind - kBearing), roster));
+  require(kind == kMark, "a part of the evidence is of an unknown kind or version");
+  return hold(open_mark(in));
+}
+
+bool is_version_1(std::span<const PartPtr> parts) {
+  return std::any_of(parts.begin(), parts.end(), [](const PartPtr& part) {
+    return std::holds_alternative<v1::ProvenCertificate>(part->content) ||
+           std::holds_alternative<v1::StatedFix>(part->content);
+  });
+}
+
+Grounds grounds_of(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster) {
+  Grounds grounds;
+  const auto footing = [&](Role role) -> Footing& { return role == Role::group ? grounds.group : grounds.other; };
+  for (const PartPtr& part : parts) {
+    if (const auto* held = std::get_if<DatumPart>(&part->content)) set_once(footing(held->role).datum, held->datum);
+    if (const auto* mark = std::get_if<Mark>(&part->content)) set_once(grounds.mark, *mark);
+  }
+  Viewpoint view{.self = {reading.device, reading.boot},
+                 .vehicle = roster.entry(reading.device).value_or(RosterEntry{}).vehicle,
+                 .rules = roster.rules()};
+  for (const PartPtr& part : parts) {
+    const auto* held = std::get_if<BearingPart>(&part->content);
+    if (held == nullptr) continue;
+    view.charter.reset();
+    if (held->role != Role::truth) {
+      require(footing(held->role).datum != nullptr, "a bearing in the evidence has no datum");
+      view.charter = footing(held->role).datum->charter;
+    }
+    Bearing bearing = held->bearing;
+    bearing.freedom = view.freedom();
+    bearing.own = view.own_ruler();
+    set_once(held->role == Role::truth ? grounds.truth : footing(held->role).bearing,
+             std::make_shared<const Bearing>(std::move(bearing)));
+  }
+  return grounds;
+}
+
+Answer derive_answer(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster) {
+  require(reading.counter.ns >= -kMaxCounter && reading.counter.ns <= kMaxCounter,
+          "the counter reading is out of range");
+  Answer answer = is_version_1(parts)
+                      ? v1::conclude(v1::grounds_of(parts, reading), reading)
+                      : conclude(grounds_of(parts, reading, roster), reading, roster.rules().ratings);
+  require(!reading.time || answer.time, "the evidence does not bound mesh time");
+  answer.era = roster.era().number;
+  return answer;
 }
 
 std::optional<std::uint32_t> mine_wide_seating(const Part& part) {
-  const auto* proven = std::get_if<ProvenCertificate>(&part.content);
-  if (proven == nullptr || !proven->mine_wide()) return std::nullopt;
-  return proven->certificate.seating;
+  if (const auto* proven = std::get_if<v1::ProvenCertificate>(&part.content))
+    return proven->mine_wide() ? std::optional(proven->certificate.seating) : std::nullopt;
+  const auto* held = std::get_if<DatumPart>(&part.content);
+  if (held == nullptr) return std::nullopt;
+  std::optional<std::uint32_t> oldest;
+  for (const auto& line : held->datum->lines) {
+    if (line && (line->exact_until || line->grant)) oldest = std::min(oldest.value_or(UINT32_MAX), line->seating);
+  }
+  return oldest;
 }
 
 }  // namespace meshtime

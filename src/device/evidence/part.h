@@ -1,52 +1,43 @@
 // The parts of evidence, and their encodings. See docs/formats-time.md.
 #pragma once
 
-#include <cstdint>
+#include <memory>
 #include <optional>
 #include <variant>
-#include <vector>
 
-#include "device/bounds/fix.h"
-#include "device/evidence/evidence.h"
+#include "device/evidence/grounds.h"
+#include "device/evidence/v1/part.h"
 
 namespace meshtime {
 
-/// A certificate that is proven either for the whole mine or for its group.
-struct ProvenCertificate {
-  Certificate certificate;
-  GroupId group = 0;
-  std::vector<Vote> votes;                ///< A quorum, if it is mine-wide.
-  std::vector<Endorsement> endorsements;  ///< Otherwise, enough of its members.
+/// What a datum or a bearing is for, as in `Grounds`.
+enum class Role : std::uint8_t { group, other, truth };
 
-  [[nodiscard]] bool mine_wide() const { return !votes.empty(); }
+struct DatumPart {
+  Role role = Role::group;
+  std::shared_ptr<const Datum> datum;
 };
 
-/// A neighbour that had no say in a fix, as the issuer reports it.
-struct LeftOut {
-  DeviceId device = 0;
-  std::uint8_t verdict = 0;  ///< A `Verdict`.
-};
-
-struct StatedFix {
-  Fix fix;
-  bool followed = false;  ///< Its subject is the group of the issuer's group interval.
-  std::vector<LeftOut> left_out;
+/// Its freedom and its own ruler depend on who reads the counter, so `grounds_of` fills them in.
+struct BearingPart {
+  Role role = Role::group;
+  Bearing bearing;
 };
 
 struct Part {
-  std::variant<ProvenCertificate, StatedFix> content;
+  std::variant<DatumPart, BearingPart, Mark, v1::ProvenCertificate, v1::StatedFix> content;
 };
 
-Bytes encode_part(const ProvenCertificate& proven);
-Bytes encode_part(const StatedFix& stated);
+Bytes encode_part(Role role, const Datum& datum);
+Bytes encode_part(Role role, const Bearing& bearing);
+Bytes encode_part(const Mark& mark);
 
-/// The seating of the voters that signed a part, if it is a mine-wide certificate.
+/// Whether the first release wrote these parts. `v1::grounds_of` sorts those.
+bool is_version_1(std::span<const PartPtr> parts);
+/// Sorts a record's parts into grounds. Throws NotProven if they conflict.
+Grounds grounds_of(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster);
+
+/// The seating of the voters that granted a lease, if the part shows one.
 std::optional<std::uint32_t> mine_wide_seating(const Part& part);
-
-/// A crossing whose points lie near `theirs`, on the neighbour's counter, and `mine`.
-void write(Writer& out, const Crossing& crossing, Nanos theirs, Nanos mine);
-Crossing read_crossing(Reader& in, Nanos theirs, Nanos mine);
-void write(Writer& out, const Pulse& pulse, Nanos at);
-Pulse read_pulse(Reader& in, Nanos at);
 
 }  // namespace meshtime

@@ -44,10 +44,9 @@ bool fit_for_datum(const Neighbour& neighbour, const Situation& situation) {
 std::vector<Member> choose_datum(const Situation& situation, bool orphans_only, Random& random) {
   std::vector<std::pair<double, const Neighbour*>> ranked;
   for (const auto& neighbour : situation.neighbourhood->all()) {
-    if (!fit_for_datum(*neighbour, situation) ||
-        (orphans_only && !decode_standing(neighbour->payload()).orphan))
-      continue;
-    if (neighbour->claim().device == situation.failing_member) continue;
+    const Peer* peer = situation.peers->find(neighbour->member().device);
+    if (peer == nullptr || !fit_for_datum(*neighbour, situation) || (orphans_only && !peer->position.orphan)) continue;
+    if (situation.shuns(peer->member.device)) continue;
     // Chance lets a second try leave out a neighbour that would not sign.
     const auto width = static_cast<double>(neighbour->link_width.value_or(0) + 1);
     ranked.emplace_back(width * (1 + 3 * random.unit()), neighbour.get());

@@ -2,225 +2,178 @@
 
 #include <cstdlib>
 
-#include "device/bounds/timeline.h"
 #include "device/groups/datum_choice.h"
-#include "device/groups/renewal.h"
+#include "device/groups/line_writer.h"
+#include "device/groups/origin.h"
 
 namespace meshtime {
 namespace {
 
-constexpr Nanos kReplaceAfter = 20 * kSecond;
+constexpr Nanos kReplaceAfter = 12 * kSecond;
 constexpr Nanos kLeaveFeedAfter = 120 * kSecond;
 constexpr std::int64_t kStillPpb = 5 * kPpm;  // A datum does not move while it slews faster than this.
 constexpr int kReachSlack = 3;                // Between members of one datum.
-constexpr double kRateTolerancePpb = 20'000;
-constexpr double kLineTolerancePpb = 2'000;
-constexpr Nanos kBackdate = kSecond;
-
-bool overdue(const Situation& situation, const Pace& pace) {
-  const Certificate& last = situation.newest->certificate;
-  return renewal_lateness(situation) > 0 && last.until - situation.place.time.value_or(last.from) <
-                                                (last.binding ? pace.lead / 2 : pace.lead / 24);
-}
-
-// Early in a certificate's life, so that the successor has spread before the next renewal.
-bool good_moment(const Situation& situation, const Pace& pace, Nanos slack) {
-  const Filing& newest = *situation.newest;
-  if (std::abs(newest.certificate.slew_ppb) > kStillPpb && situation.history) return false;
-  if (!newest.certificate.binding) return !newest.quorate;
-  return (newest.mine_wide() || slack > 0) && renewal_lateness(situation) < slack - pace.span / 2;
-}
-
-bool worth_moving(int reach, const Situation& situation) {
-  const int datum = situation.newest->certificate.reach;
-  return situation.truth_silence > kLeaveFeedAfter && datum != kUnknownReach &&
-         reach + reach / 16 + 1 < datum;
-}
-
-// Whether no neighbour is better placed to found a group.
-bool best_placed(const Situation& situation, std::uint8_t reach) {
-  const auto key = [](std::uint8_t hops, DeviceId device) { return std::pair(hops, mix(device + 1)); };
-  const auto& all = situation.neighbourhood->all();
-  return std::none_of(all.begin(), all.end(), [&](const auto& neighbour) {
-    return situation.neighbourhood->sound(*neighbour, situation.now) &&
-           decode_standing(neighbour->payload()).orphan == situation.place.orphan &&
-           key(decode_standing(neighbour->payload()).reach, neighbour->claim().device) <
-               key(reach, situation.self.device);
-  });
-}
+constexpr Nanos kOldestInvitation = 5 * kSecond;
 
 std::uint8_t own_reach(const Situation& situation) {
   return situation.own_feed && situation.truth ? 0 : situation.last_reach;
 }
 
-// A datum that was founded while few devices were up cannot outvote a faulty member. One at a feed stays
-// there.
-bool could_be_fuller(const Situation& situation, Random& random) {
-  const std::size_t members = situation.newest->certificate.lines.size();
-  if (members == kMaxMembers || situation.roster->rules().tolerated_faults == 0) return false;
-  if (situation.truth && !situation.own_feed) return false;
-  return random.below(4) == 0 && choose_datum(situation, false, random).size() > members;
+// One hand-over at a time, and only once this round's votes are in, so that all pledges end together.
+bool good_moment(const GroupView& view, const Situation& situation, bool founder) {
+  if (!view.leased()) return !view.summary.asks || view.summary.obstacle != Obstacle::none;
+  const Nanos gap = vote_gap(situation.rules());
+  const Nanos phase = view.time().ns % gap;
+  if (situation.former && situation.former->leased()) return false;
+  return founder ? phase > gap / 4 && phase < gap / 2 : phase > gap / 5 && phase < gap * 3 / 4;
 }
 
-bool has_cause(const Situation& situation, const Pace& pace, Random& random) {
-  if (situation.place.orphan) {
-    // The best placed may be a liar, so after a while anybody may try.
-    if (situation.orphan_for > pace.silence + 6 * pace.period) return random.below(8) == 0;
-    return best_placed(situation, own_reach(situation));
-  }
-  // Its first poll is given time, in case this device's memory is the odd one out.
-  if (situation.stranger && situation.newest->certificate.number > 0) return random.below(8) == 0;
-  const bool member = situation.place.member.has_value();
-  if (member && (overdue(situation, pace) || should_restart_on_truth(situation))) return random.below(2) == 0;
-  if (!good_moment(situation, pace, 0)) return false;
-  if (member && situation.member_failing_for > kReplaceAfter) {
-    return situation.failing_member != situation.self.device && random.below(2) == 0;
-  }
-  if (member && could_be_fuller(situation, random)) return true;
-  if (situation.own_feed && situation.truth)
-    return situation.newest->certificate.reach != 0 && random.below(2) == 0;
-  return situation.reach && worth_moving(*situation.reach, situation) &&
-         (best_placed(situation, *situation.reach) || random.below(64) == 0);
+bool worth_moving(int reach, const GroupView& view, const Situation& situation) {
+  const int datum = view.summary.reach;
+  return situation.truth_silence > kLeaveFeedAfter && datum != kUnknownReach && reach + reach / 16 + 1 < datum;
 }
 
-// The same causes as a neighbour sees them, with room for its slightly different view.
-bool sees_cause(const Charter& charter, const Situation& situation, const Pace& pace) {
-  if (overdue(situation, pace) || should_restart_on_truth(situation) || situation.stranger) return true;
-  if (!good_moment(situation, pace, pace.span / 8)) return false;
-  if (situation.member_failing_for > kReplaceAfter / 2) return true;
-  if (charter.members.size() > situation.newest->certificate.lines.size()) return true;
-  if (at_feed(charter, situation)) return situation.newest->certificate.reach != 0;
-  return situation.reach && worth_moving(*situation.reach - kReachSlack / 2, situation);
+// Whether no neighbour is better placed to found a group.
+bool best_placed(const Situation& situation) {
+  const auto key = [](std::uint8_t hops, DeviceId device) { return std::pair(hops, mix(device + 1)); };
+  const auto& peers = situation.peers->all();
+  return std::none_of(peers.begin(), peers.end(), [&](const Peer& peer) {
+    const Neighbour* neighbour = situation.neighbourhood->find(peer.member.device);
+    return neighbour != nullptr && situation.neighbourhood->sound(*neighbour, situation.now) &&
+           peer.position.orphan == situation.orphan_for.has_value() &&
+           key(peer.position.reach, peer.member.device) < key(own_reach(situation), situation.self.device);
+  });
+}
+
+// The best placed may be a liar, so after a while anybody may try.
+bool is_its_turn(Cause cause, const Situation& situation, const Pace& pace, Random& random) {
+  const bool member = situation.followed && situation.followed->datum().charter.index_of(situation.self);
+  switch (cause) {
+    case Cause::orphan:
+      return best_placed(situation) || (situation.orphan_for > 6 * pace.period && random.below(8) == 0);
+    case Cause::better_origin:
+      if (situation.origin.pedigree == Pedigree::true_time) return situation.own_feed && random.below(2) == 0;
+      return random.below(16) == 0;
+    case Cause::feed:
+      return situation.own_feed && random.below(2) == 0;
+    case Cause::middle:
+      return best_placed(situation) || random.below(64) == 0;
+    case Cause::none:
+      return false;
+    default:
+      return member && random.below(3) == 0;
+  }
 }
 
 std::optional<Trend> ruler_of(const Member& member, const Situation& situation) {
-  if (member == situation.self) return Trend{situation.now.ns, situation.now.ns, 0};
+  if (member == situation.self) return Trend{};
   const Neighbour* neighbour = situation.neighbourhood->find(member.device);
-  if (neighbour == nullptr || neighbour->member() != member ||
-      !situation.neighbourhood->live(*neighbour, situation.now)) {
+  if (neighbour == nullptr || neighbour->member() != member || !situation.neighbourhood->live(*neighbour, situation.now))
     return std::nullopt;
-  }
   return neighbour->estimator.trend();
 }
 
-// Whether every member's line is on the common course, as far as this device's links can tell.
-bool lines_agree(const Certificate& first, const RulerTrends& rulers, const Trend& course,
-                 const Situation& situation) {
-  Nanos tolerance = kLineTolerance;
-  double rate_tolerance = kLineTolerancePpb;
-  for (const Member& member : first.charter.members) {
-    const Neighbour* neighbour = situation.neighbourhood->find(member.device);
-    if (neighbour == nullptr) continue;
-    tolerance += neighbour->link_width.value_or(0);
-    rate_tolerance += 2 * neighbour->estimator.rate_doubt_ppb();
-  }
-  for (std::size_t m = 0; m < first.lines.size(); ++m) {
-    const Trend line = course_of(first, first.lines[m], rulers[m].value_or(Trend{}), course.x);
-    if (std::abs(line.y - course.y) > tolerance || std::abs(line.ppb - course.ppb) > rate_tolerance)
-      return false;
-  }
-  return true;
-}
-
-// Long enough for voters to prove that the successor can be reached from its parent, at their half-widths.
-Nanos handover_gap(const Situation& situation, const Pace& pace) {
-  const Filing* voted = situation.newest->votes.empty() ? situation.previous : situation.newest;
-  std::vector<std::int64_t> half_widths{50};
-  for (const Vote& vote : voted != nullptr ? voted->votes : std::vector<Vote>{})
-    half_widths.push_back(vote.half_width_us);
-  std::sort(half_widths.begin(), half_widths.end());
-  const Nanos doubt =
-      doubt_over(pace.span, (4 * half_widths[half_widths.size() * 3 / 4] + 150) * kMicrosecond);
-  return std::min(divide_up(Wide{doubt} * kSecond, steering_limit(situation.roster->rules().ratings)),
-                  pace.span);
-}
-
-// Makes `first` take over from the followed group, and returns the course that it runs on.
-Trend succeed(Certificate& first, const Situation& situation, const Pace& pace) {
-  const Certificate& parent = situation.newest->certificate;
-  first.charter.map = parent.charter.map;
-  first.charter.generation = parent.charter.generation + 1;
-  first.support = parent.support;
-  first.turn_ppb = parent.turn_ppb;
-  first.tracking = parent.tracking;
-  const auto end = end_of(parent, situation);
-  if (!situation.history || !end || situation.stranger) return situation.course;
-  first.until = std::max(first.until, parent.until + handover_gap(situation, pace));
-
-  if (parent.anchored_from) first.anchored_from = first.from;
-  return {*end, parent.until.ns, situation.course.ppb};
-}
+bool is_heir(Cause cause) { return cause >= Cause::ailing_member; }
 
 }  // namespace
 
-std::optional<Certificate> draft_founding(const Situation& situation, Random& random) {
-  const MineRules& rules = situation.roster->rules();
-  const Pace pace(rules);
-  if (situation.uptime < 4 * pace.period || !has_cause(situation, pace, random)) return std::nullopt;
-
-  Certificate first;
-  first.charter.members = choose_datum(situation, situation.place.orphan, random);
-
-  first.charter.map = static_cast<std::uint32_t>(random.next()) | 1U;
-  first.charter.reach = own_reach(situation);
-  first.seating = situation.roster->seating();
-  // A thin datum is a last resort, as links that are only young would soon allow a full one.
-  const bool thin = rules.tolerated_faults > 0 && first.charter.members.size() < kMaxMembers;
-  if (thin && situation.place.orphan && situation.orphan_for < 2 * pace.silence) return std::nullopt;
-  first.reach = first.charter.reach == 0 ? 0 : kUnknownReach;
-  first.from = MeshTime{situation.course.at(situation.now.ns)} - kBackdate;
-  first.until = first.from + kBackdate + pace.lead;
-  if (first.from.ns < 0 || first.until.ns > kMaxTime) return std::nullopt;
-
-  const Trend course = situation.place.orphan ? situation.course : succeed(first, situation, pace);
-  for (const Member& member : first.charter.members) {
-    const auto ruler = ruler_of(member, situation);
-    if (!ruler) return std::nullopt;
-    const Nanos from = ruler->at(course.solve(first.from.ns));
-    first.lines.push_back({from, counter_at(first.until, course, *ruler, first.from, from, rules.ratings)});
-  }
-  first.charter.birth = birth_of(first, situation.roster->scheme());
-  return well_formed(first, rules) ? std::optional(first) : std::nullopt;
+Cause cause_for(const Charter& charter, const Situation& situation, bool founder) {
+  if (situation.orphan_for || !situation.followed) return Cause::orphan;
+  const GroupView& view = *situation.followed;
+  const Charter& present = view.datum().charter;
+  if (!situation.origin.shared) return Cause::better_origin;
+  if (!good_moment(view, situation, founder)) return Cause::none;
+  const auto shunned = [&](const Member& member) { return situation.shuns(member.device); };
+  if (std::any_of(charter.members.begin(), charter.members.end(), shunned)) return Cause::none;
+  if (situation.ailing_for > (founder ? kReplaceAfter : kReplaceAfter / 2)) return Cause::ailing_member;
+  if (std::abs(view.summary.correction_ppb) > kStillPpb && view.leased()) return Cause::none;
+  const bool feed = situation.at_feed(charter);
+  if (charter.members.size() > present.members.size() && (feed || !situation.truth)) return Cause::thin_datum;
+  if (charter.members.size() < present.members.size()) return Cause::none;
+  if (situation.truth) return feed && !situation.at_feed(present) ? Cause::feed : Cause::none;
+  if (!situation.reach) return Cause::none;
+  if (worth_moving(*situation.reach - (founder ? 0 : kReachSlack / 2), view, situation)) return Cause::middle;
+  // A move to the middle would mend the rate too, so that is given time.
+  const bool off_rate = !view.summary.asks && std::abs(view.summary.first_turn_ppb.value_or(0)) > kFirstTurnPpb;
+  return off_rate && (!founder || situation.reach_known_for > 8 * Pace(situation.rules()).period) ? Cause::first_rate
+                                                                                                  : Cause::none;
 }
 
-bool acceptable_founding(const Certificate& proposal, const Situation& situation) {
-  const MineRules& rules = situation.roster->rules();
+std::optional<Charter> draft_charter(const Situation& situation, Random& random) {
+  const MineRules& rules = situation.rules();
   const Pace pace(rules);
-  const Charter& charter = proposal.charter;
-  if (proposal.binding || proposal.span() > 3 * pace.span || proposal.slew_ppb != 0) return false;
-  if (charter.birth != birth_of(proposal, situation.roster->scheme())) return false;
-  if (proposal.anchored_from && proposal.anchored_from != proposal.from) return false;
-  if (situation.place.orphan) {
-    if (charter.generation != 0 || proposal.support != 0 || proposal.tracking || proposal.turn_ppb != 0)
-      return false;
-  } else {
-    const Certificate& parent = situation.newest->certificate;
-    if (charter.generation != parent.charter.generation + 1 || charter.map != parent.charter.map)
-      return false;
-    if (proposal.support != parent.support || proposal.turn_ppb != parent.turn_ppb) return false;
-    if (proposal.tracking != parent.tracking || !sees_cause(charter, situation, pace)) return false;
+  // Choosing members is the costly part, so a full datum of this device alone stands in for them at first.
+  const Charter ideal{std::vector<Member>(rules.tolerated_faults > 0 ? kMaxMembers : 1, situation.self)};
+  if (situation.uptime < 4 * pace.period || !is_its_turn(cause_for(ideal, situation, true), situation, pace, random))
+    return std::nullopt;
+  Charter charter{.members = choose_datum(situation, situation.orphan_for.has_value(), random),
+                  .era = situation.roster->era().number,
+                  .born = {(situation.origin.course.at(situation.now.ns) / kSecond - 1) * kSecond},
+                  .map = static_cast<std::uint32_t>(random.next()) | 1U,
+                  .reach = own_reach(situation)};
+  const Cause cause = cause_for(charter, situation, true);
+  // A thin datum is a last resort, as links that are only young would soon allow a full one.
+  const bool thin = charter.members.size() < ideal.members.size();
+  if (cause == Cause::none || !large_enough(charter.members.size(), rules.tolerated_faults) ||
+      (thin && cause == Cause::orphan && situation.orphan_for < 2 * pace.silence) || charter.born.ns < 0 ||
+      charter.born.ns / kSecond > kMaxSeconds) {
+    return std::nullopt;
   }
-  if (charter.reach == 0
-          ? !at_feed(charter, situation)
-          : situation.last_reach != kUnknownReach && charter.reach + kReachSlack < situation.last_reach) {
-    return false;
+  const auto& followed = situation.followed;
+  if (!followed || !situation.origin.shared) return charter;
+  const auto& former = situation.former;
+  const bool skip = !is_heir(cause) && former && !followed->summary.leased_until;
+  charter.parent = (skip ? former : followed)->datum().group;
+  if (is_heir(cause)) {
+    charter.map = followed->datum().charter.map;
+    charter.generation = followed->datum().charter.generation + 1;
+  }
+  return charter;
+}
+
+Start founders_start(const Charter& charter, const Situation& situation) {
+  Start start{situation.origin.course, situation.origin.pedigree};
+  if (const auto& parent = situation.followed; parent && charter.generation > 0 && !parent->summary.asks)
+    start.course.ppb += static_cast<double>(parent->summary.first_turn_ppb.value_or(0));
+  return start;
+}
+
+std::optional<Start> accept_invitation(const Datum& datum, const Situation& situation) {
+  const Charter& charter = datum.charter;
+  const Cause cause = cause_for(charter, situation, false);
+  if (cause == Cause::none || is_heir(cause) != (charter.generation > 0)) return std::nullopt;
+  if (const auto& parent = situation.followed; parent && is_heir(cause)) {
+    const Charter& present = parent->datum().charter;
+    if (charter.parent != parent->datum().group || charter.generation != present.generation + 1 || charter.map != present.map)
+      return std::nullopt;
+  }
+  if (charter.reach == 0 ? !situation.at_feed(charter)
+                         : situation.last_reach != kUnknownReach && charter.reach + kReachSlack < situation.last_reach) {
+    return std::nullopt;
   }
   Random unused(0);
-  if (charter.members.size() < choose_datum(situation, situation.place.orphan, unused).size()) return false;
+  if (charter.members.size() < choose_datum(situation, cause == Cause::orphan, unused).size()) return std::nullopt;
 
   // Every member must be this device's neighbour: that is what leaves at most one of them faulty.
   RulerTrends rulers;
-  for (std::size_t m = 0; m < charter.members.size(); ++m) {
+  for (std::size_t m = 0; m < datum.size(); ++m) {
     rulers[m] = ruler_of(charter.members[m], situation);
-    if (!rulers[m]) return false;
+    if (!rulers[m]) return std::nullopt;
   }
-  const auto course = course_of(proposal, rulers, situation.now.ns);
-  if (!course || course->y < proposal.from.ns || course->y > proposal.until.ns - pace.lead / 2) return false;
-  if (std::abs(course->y - situation.course.at(situation.now.ns)) > situation.course_doubt) return false;
-  if (!lines_agree(proposal, rulers, *course, situation)) return false;
-  // Each second without a group allows one more ppm, as the rates that devices recall may never agree.
-  const double tolerance = kRateTolerancePpb + static_cast<double>(situation.orphan_for) * 1e-6;
-  return !situation.history || std::abs(course->ppb - situation.course.ppb) <= tolerance;
+  const auto theirs = course_of(datum, rulers, situation.now.ns);
+  if (!theirs || theirs->y < charter.born.ns || theirs->y - charter.born.ns > kOldestInvitation + 2 * Pace(situation.rules()).period)
+    return std::nullopt;
+  const Origin& origin = situation.origin;
+  const bool agrees = std::abs(theirs->y - origin.course.at(situation.now.ns)) <= origin.doubt;
+  if (agrees && origin.shared) return founders_start(charter, situation);
+  // Memories that disagree must not keep neighbours without a group for ever.
+  const bool desperate = situation.orphan_for > 4 * Pace(situation.rules()).silence;
+  const bool plausible = plausible_rate(theirs->ppb, situation.rules().ratings);
+  const bool better = cause == Cause::orphan && summarize(datum, *situation.roster).pedigree > origin.pedigree &&
+                      origin.pedigree < Pedigree::recalled;
+  if (!plausible || !(agrees || better || desperate) || charter.born.ns < situation.roster->sealed().ns - 2 * kSecond)
+    return std::nullopt;
+  return Start{*theirs, agrees ? origin.pedigree : Pedigree::roster_date};
 }
 
 }  // namespace meshtime

@@ -1,4 +1,4 @@
-// The first certificate of a group: when a device founds one, and when its neighbours join the datum.
+// When a device founds a group, and when it agrees to be a member of one that another has founded.
 #pragma once
 
 #include <optional>
@@ -8,9 +8,32 @@
 
 namespace meshtime {
 
-/// A draft, if this device has cause to found a group now. Orphans start afresh. Others found a successor, to
-/// replace a failing member or to move the datum to a feed or to the middle.
-std::optional<Certificate> draft_founding(const Situation& situation, Random& random);
-bool acceptable_founding(const Certificate& proposal, const Situation& situation);
+enum class Cause : std::uint8_t {
+  none,
+  orphan,
+  better_origin,  ///< The followed group never had a lease, and this device knows the time better.
+  // The rest make an heir, which takes over from a live group.
+  ailing_member,
+  thin_datum,
+  feed,
+  middle,
+  first_rate,
+};
+
+/// How a member starts its line in a new group.
+struct Start {
+  Trend course;
+  Pedigree pedigree = Pedigree::roster_date;
+};
+
+/// Why a datum with these members would be better than the one that is followed. A founder needs a little more
+/// cause than those it invites, whose view is slightly different.
+Cause cause_for(const Charter& charter, const Situation& situation, bool founder);
+
+/// A charter, if this device has cause to found a group now.
+std::optional<Charter> draft_charter(const Situation& situation, Random& random);
+Start founders_start(const Charter& charter, const Situation& situation);
+/// How to start, if this device should join the datum of a group that has these first lines.
+std::optional<Start> accept_invitation(const Datum& datum, const Situation& situation);
 
 }  // namespace meshtime

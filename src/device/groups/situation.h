@@ -1,48 +1,89 @@
-// What a device knows when it drafts a certificate, or weighs another's draft.
+// What a device knows in one round, for the rules that found groups, draw lines and vote.
 #pragma once
 
 #include <optional>
+#include <vector>
 
-#include "device/groups/courier.h"
+#include "device/evidence/history.h"
+#include "device/groups/peers.h"
+#include "device/groups/summary.h"
 #include "device/steering/consensus.h"
 
 namespace meshtime {
 
+/// A group whose datum the device has surveyed.
+struct GroupView {
+  Footing footing;
+  Summary summary;
+  RulerTrends rulers;
+  Trend course;  ///< The best guess of its time, now.
+  double natural_ppb = 0;
+  Nanos half_width = 0;
+  bool live = false;
+
+  [[nodiscard]] const Datum& datum() const { return *footing.datum; }
+  [[nodiscard]] MeshTime time() const { return {course.y}; }
+  [[nodiscard]] bool leased() const { return summary.leased_until > time(); }
+};
+
+/// How long after its start a device holds a first lease back for a feed that the roster lists.
+inline constexpr Nanos kWaitForAnchors = 60 * kSecond;
+
+/// The time and natural rate that a new group would start from.
+struct Origin {
+  Trend course;
+  Pedigree pedigree = Pedigree::roster_date;
+  Nanos doubt = 0;  ///< How far another sound device's may be.
+  /// It is the followed group's, which every member knows well enough to draw its own line from.
+  bool shared = false;
+};
+
+struct LiveTruth {
+  Trend course;
+  Nanos half_width = 0;
+};
+
 struct Situation {
   const Roster* roster = nullptr;
   const Neighbourhood* neighbourhood = nullptr;
+  const Peers* peers = nullptr;
+  const History* history = nullptr;
   Member self;
   Counter now;
   Nanos uptime = 0;
-  Place place;
-  Nanos orphan_for = 0;
 
-  const Filing* newest = nullptr;  ///< The followed group's newest certificate, and the one before.
-  const Filing* previous = nullptr;
-  RulerTrends rulers;
-  Nanos ruler_half_width = 0;
-  Nanos member_failing_for = 0;  ///< How long some member has been silent, flagged or far off its line.
-  std::optional<DeviceId> failing_member;
+  std::optional<GroupView> followed;
+  std::optional<GroupView> former;
+  std::optional<Nanos> orphan_for;
+  Nanos ailing_for = 0;           ///< How long some member has been silent, flagged or far off the others' time.
+  std::vector<DeviceId> shunned;  ///< Members that have lately been so.
 
-  /// How far the regional mean here has moved since the newest certificate came, which is when votes were
-  /// cast.
-  std::int64_t regional_change_ppb = 0;
-
-  bool history = false;  ///< The mine may have had a time already, so a new group must carry it on.
-  /// The time and natural rate that a new group would start from, and how far another sound device's may be.
-  Trend course;
-  Nanos course_doubt = 0;
-  /// The followed group has no quorum, and keeps another time than the mine had. Voters could not sign it for
-  /// minutes, so it is to be replaced by one on `course`.
-  bool stranger = false;
-
-  std::optional<Trend> truth;  ///< While feeds are live.
-  Nanos truth_half_width = 0;
+  bool era_has_time = false;
+  Origin origin;
+  std::optional<Mark> mine_wide;  ///< Its own bounds on mesh time, or else what its disk and calendar give.
+  std::optional<LiveTruth> truth;
   Nanos truth_silence = 0;
   bool own_feed = false;
-
-  std::optional<std::uint8_t> reach;
+  std::optional<std::uint8_t> reach;  ///< Once its landmark map has settled,
+  Nanos reach_known_for = 0;          ///< and how long ago that was.
   std::uint8_t last_reach = kUnknownReach;
+  std::optional<std::int64_t> regional_ppb;
+
+  [[nodiscard]] const MineRules& rules() const { return roster->rules(); }
+  /// The group that gives the group interval, which is the better known. Null for none.
+  [[nodiscard]] const GroupView* leading() const {
+    if (former && former->datum().group == history->latest().group.group()) return &*former;
+    return followed ? &*followed : nullptr;
+  }
+  [[nodiscard]] bool shuns(DeviceId device) const {
+    return std::find(shunned.begin(), shunned.end(), device) != shunned.end();
+  }
+  /// Whether a datum with these members is at a live feed.
+  [[nodiscard]] bool at_feed(const Charter& charter) const {
+    return truth && std::any_of(charter.members.begin(), charter.members.end(), [&](const Member& member) {
+             return roster->entry(member.device).value_or(RosterEntry{}).anchor;
+           });
+  }
 };
 
 }  // namespace meshtime

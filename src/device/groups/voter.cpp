@@ -1,97 +1,110 @@
 #include "device/groups/voter.h"
 
-#include "device/bounds/timeline.h"
-#include "device/evidence/grounds.h"
-
 namespace meshtime {
+namespace {
 
-std::optional<Interval<Counter>> instant_of(const Certificate& certificate, const Fix& fix, MeshTime time,
-                                            Counter now) {
-  const Footing footing{&certificate, &fix};
-  // More than the counter can gain on mesh time, which is the inverse of `widening_rate`.
-  const std::int64_t rate = 2 * widening_rate(fix.view.rules.ratings);
-  Counter guess = now;
-  std::optional<Interval<Counter>> instant;
-  for (int pass = 0; pass < 3; ++pass) {
-    const auto bounds = footing.at(guess);
-    if (!bounds) return std::nullopt;
-    const Nanos soonest = time - bounds->latest;
-    const Nanos latest = time - bounds->earliest;
-    if (soonest < -kMaxCounter / 4 || latest > kMaxCounter / 4) return std::nullopt;
-    instant = {guess + (soonest - drift(soonest, rate)), guess + (latest + drift(latest, rate))};
-    guess = instant->middle();
+constexpr std::size_t kMaxPledges = 8;
+// A group founded on another device's memory of the time may be this much further off than its own.
+constexpr Nanos kMemoriesDiffer = 50 * kMillisecond;
+
+// Granting any other time would only put a margin on every later lease.
+bool is_plausible(const Band& earlier, const Footing& group, Counter now) {
+  const auto time = group.time(now);
+  const Interval<MeshTime> possible =
+      now <= earlier.span.latest ? earlier.at(now)
+                                 : Mark{earlier.span.latest, earlier.last}.cone(now, group.bearing->rules.ratings);
+  return time && time->overlaps(possible.widened(earlier.last.width() + kMemoriesDiffer));
+}
+
+}  // namespace
+
+void Voter::forget(Counter now, const std::optional<Undertaking>& saved) {
+  pledges_.clear();
+  forgotten_ = {now + longest_lease(rules_) + kSecond, saved};
+}
+
+// An exact lease was granted with every earlier one in view, so those that end within it are joined to it.
+void Voter::drop_overtaken(const Footing& group, Counter now) {
+  const auto overtaken = [&](Counter ends) {
+    const auto band = group.band({now, std::max(now, ends)});
+    return band && ends <= now && group.lease(band->last).exact;
+  };
+  std::erase_if(pledges_, [&](const Pledge& pledge) {
+    return pledge.group != group.group() && overtaken(pledge.course.span.latest);
+  });
+  if (forgotten_ && overtaken(forgotten_->ended)) forgotten_.reset();
+}
+
+std::vector<Band> Voter::bounds_on_forgotten(const Grounds& grounds, Counter now) const {
+  std::vector<Band> bands;
+  if (!forgotten_) return bands;
+  const Interval<Counter> span{std::min(now, forgotten_->ended), forgotten_->ended};
+  if (const auto& saved = forgotten_->saved) {
+    for (const auto& band : {saved->by_counter(span), saved->by_truth(span, grounds.truth.get())}) {
+      if (band) bands.push_back(*band);
+    }
   }
-  return instant;
-}
-
-void Voter::restore(bool history, const std::optional<Pledge>& pledge) {
-  restored_history_ = history;
-  if (!pledge_) pledge_ = pledge;
-}
-
-void Voter::on_own_clock_fault() {
-  if (pledge_) pledge_->ends.reset();
-}
-
-Nanos Voter::furthest_signed() const { return pace_.span + pace_.longest_lead + kGrace; }
-
-void Voter::pledge_to(const Filing& entry, const Fix& fix, Counter now) {
-  const Certificate& certificate = entry.certificate;
-  const MeshTime unanchored =
-      std::min(certificate.anchored_from.value_or(MeshTime::never()) - kGrace, certificate.until);
-  pledge_ = {entry.group, certificate.number, certificate.until,
-             instant_of(certificate, fix, certificate.until, now),
-             std::max(unanchored, pledge_ ? pledge_->unanchored_until : MeshTime{})};
-}
-
-void Voter::observe(const Filing& entry, const Fix& fix, Counter now) {
-  const Certificate& certificate = entry.certificate;
-  if (pledge_ && pledge_->group == entry.group && pledge_->number == certificate.number) {
-    const auto ends = instant_of(certificate, fix, certificate.until, now);
-    if (ends && (!pledge_->ends || ends->width() < pledge_->ends->width())) pledge_->ends = ends;
-  } else if (entry.mine_wide() && (!pledge_ || certificate.until >= pledge_->until)) {
-    // Whatever it signed before can be joined to this one, or never won a quorum.
-    pledge_to(entry, fix, now);
+  // Mesh time keeps every lease, so bounds on it will do as well.
+  const Interval<Counter> ahead{now, std::max(now, forgotten_->ended)};
+  if (grounds.mark) bands.push_back(grounds.mark->band(ahead, rules_.ratings));
+  if (const auto band = grounds.group ? grounds.group.band(ahead) : std::nullopt) {
+    if (const auto margin = grounds.group.lease(band->first.hull(band->last)).margin)
+      bands.push_back(band->widened(*margin));
   }
-  // A certificate that ends later than any that it could have signed before it started brings it up to date.
-  if (ready_ || !entry.mine_wide() || !pledge_ || !pledge_->ends) return;
-  ready_ = pledge_->until == certificate.until && pledge_->ends->earliest - start_ > furthest_signed();
+  return bands;
 }
 
-bool Voter::continues(const Filing& entry, const Fix& fix, Counter now) const {
-  const Certificate& certificate = entry.certificate;
-  if (!pledge_) return true;
-  const bool pledged = pledge_->group == entry.group && pledge_->number == certificate.number;
-  if (certificate.binding && certificate.anchored_from && !pledged &&
-      *certificate.anchored_from < pledge_->unanchored_until + kGrace) {
-    return false;
+Obstacle Voter::weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds, Counter now) const {
+  std::optional<Grant> best;
+  for (const Band& band : bounds_on_forgotten(grounds, now)) {
+    if (!is_plausible(band, group, now)) return Obstacle::other_time;
+    const auto terms = terms_after({.course = band}, group, now);
+    if (terms && (!best || std::pair(terms->exact_from, terms->margin) < std::pair(best->exact_from, best->margin)))
+      best = terms;
   }
-  // The members of a datum keep their own group's time line whole.
-  if (pledge_->group == entry.group) return certificate.number >= pledge_->number;
-
-  const MeshTime start = certificate.binding ? certificate.from : certificate.until;
-  const auto starts = instant_of(certificate, fix, start, now);
-  const auto& ends = pledge_->ends;
-  if (!starts || !ends) return false;
-  // A poll only asks whether the certificate after it is likely to pass.
-  if (!certificate.binding)
-    return reachable(starts->middle() - ends->middle(), start - pledge_->until, ratings_);
-  return reachable(starts->earliest - ends->latest, start - pledge_->until, ratings_) &&
-         reachable(starts->latest - ends->earliest, start - pledge_->until, ratings_);
+  if (!best) return Obstacle::earlier_time_unknown;
+  best->until = grant.until;
+  grant = stricter(grant, *best);
+  return Obstacle::none;
 }
 
-bool Voter::agree(const Filing& entry, const Fix& fix, Counter now) {
-  const Certificate& certificate = entry.certificate;
-  // After a blackout every voter has restarted, and only their disks are left to go by.
-  const bool waited = now - start_ > furthest_signed() + pace_.span;
-  if (!ready_ && !waited) return false;
+Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& grounds, bool history, Counter now) {
+  const auto time = group.time(now);
+  const Nanos left = time ? until - time->earliest : 0;
+  const auto course = left > 0 && left <= longest_lease(rules_)
+                          ? group.band({now, now + left + drift(left, 2 * widening_rate(rules_.ratings))})
+                          : std::nullopt;
+  if (!time || !course) return {Obstacle::other_time};
+  if (forgotten_) {
+    const auto& saved = forgotten_->saved;
+    if (saved ? saved->group == group.group() && saved->settled : !history) forgotten_.reset();
+  }
+  drop_overtaken(group, now);
 
-  const auto ends = instant_of(certificate, fix, certificate.until, now);
-  if (!ends || ends->latest < now) return false;
-  if (certificate.binding && ends->latest - now > furthest_signed()) return false;
-  if (!continues(entry, fix, now)) return false;
-  if (certificate.binding) pledge_to(entry, fix, now);
-  return true;
+  Offer offer{.grant = {.until = until, .exact_from = {}},
+              .pledge = {group.group(), until, *course, group.promises_no_anchor({time->earliest, until})}};
+  std::size_t binding = forgotten_ ? 1 : 0;
+  if (forgotten_) offer.obstacle = weigh_forgotten(offer.grant, group, grounds, now);
+  for (const Pledge& earlier : pledges_) {
+    if (earlier.group == group.group()) continue;
+    auto terms = terms_after(earlier, group, now);
+    if (!terms || !is_plausible(earlier.course, group, now)) return {Obstacle::other_time};
+    if (terms->exact_from == MeshTime{}) continue;
+    terms->until = until;
+    offer.grant = stricter(offer.grant, *terms);
+    if (earlier.group == group.datum->charter.parent) offer.parent_until = earlier.until;
+    ++binding;
+  }
+  if (binding > 1) offer.parent_until.reset();
+  if (binding >= kMaxPledges) offer.obstacle = Obstacle::other_time;
+  return offer.obstacle == Obstacle::none ? offer : Offer{offer.obstacle};
+}
+
+void Voter::pledge(const Offer& offer) {
+  // Whatever can be reached from a time that needed no margin can be reached from all before it.
+  if (offer.settled()) forgotten_.reset();
+  std::erase_if(pledges_, [&](const Pledge& pledge) { return offer.settled() || pledge.group == offer.pledge.group; });
+  pledges_.push_back(offer.pledge);
 }
 
 }  // namespace meshtime

@@ -1,57 +1,53 @@
-// A voter's one duty: never to sign two certificates that one time line could not join.
+// A voter's one duty: to grant no lease without the margin that joins it to every lease it granted before.
 #pragma once
 
 #include <optional>
+#include <vector>
 
-#include "device/groups/ledger.h"
-#include "device/links/pace.h"
+#include "device/evidence/grounds.h"
+#include "device/groups/margin.h"
+#include "device/groups/undertaking.h"
 
 namespace meshtime {
 
-/// The end of the last certificate that a voter signed, or knows to be mine-wide.
-struct Pledge {
-  GroupId group = 0;
-  std::int64_t number = 0;
-  MeshTime until;
-  /// When its time line reaches `until`. Absent after a fault in the voter's own clock.
-  std::optional<Interval<Counter>> ends;
-  MeshTime unanchored_until;  ///< The latest end of such a certificate that admitted no anchor.
-};
+/// A lease that a voter is willing to grant, once an undertaking that covers it is on disk.
+struct Offer {
+  Obstacle obstacle = Obstacle::none;  ///< Otherwise the rest is empty.
+  Grant grant;
+  std::optional<MeshTime> parent_until;
+  Pledge pledge;
 
-/// Bounds on the counter when a certificate's time line reaches `time`.
-std::optional<Interval<Counter>> instant_of(const Certificate& certificate, const Fix& fix, MeshTime time,
-                                            Counter now);
+  [[nodiscard]] bool settled() const { return grant.exact_from == MeshTime{}; }
+  /// All that a restart must allow for.
+  [[nodiscard]] Band exposure() const { return pledge.course.widened(grant.margin); }
+};
 
 class Voter {
  public:
-  Voter(const MineRules& rules, Counter start) : ratings_(rules.ratings), pace_(rules), start_(start) {}
+  explicit Voter(const MineRules& rules) : rules_(rules) {}
 
-  /// What the disk says. It may be old, so it counts only if no new mine-wide certificate comes.
-  void restore(bool history, const std::optional<Pledge>& pledge);
-  /// Neither this device nor its neighbours know of an earlier time, so it cannot have signed anything.
-  void note_cold_start() { ready_ = ready_ || !restored_history_; }
-  /// Call each round with the newest mine-wide certificate, and with that of the pledge, where they have a
-  /// fix.
-  void observe(const Filing& entry, const Fix& fix, Counter now);
-  void on_own_clock_fault();
+  /// Its pledges up to `now` are lost, after a restart or a fault in its clock. `saved` is all that is left.
+  void forget(Counter now, const std::optional<Undertaking>& saved);
 
-  /// Whether to vote for this certificate of the followed group. If so and it is binding, it becomes the
-  /// pledge, which must be saved before the vote leaves.
-  bool agree(const Filing& entry, const Fix& fix, Counter now);
-
-  [[nodiscard]] const std::optional<Pledge>& pledge() const { return pledge_; }
+  /// What it would grant `group` up to `until`. `grounds` are its own, and `history` says whether this era
+  /// has had a time.
+  Offer consider(const Footing& group, MeshTime until, const Grounds& grounds, bool history, Counter now);
+  /// Call as the vote leaves.
+  void pledge(const Offer& offer);
 
  private:
-  [[nodiscard]] bool continues(const Filing& entry, const Fix& fix, Counter now) const;
-  [[nodiscard]] Nanos furthest_signed() const;
-  void pledge_to(const Filing& entry, const Fix& fix, Counter now);
+  struct Forgotten {
+    Counter ended;  ///< No lease that it has forgotten lasts longer.
+    std::optional<Undertaking> saved;
+  };
 
-  Ratings ratings_;
-  Pace pace_;
-  Counter start_;
-  bool restored_history_ = false;
-  bool ready_ = false;
-  std::optional<Pledge> pledge_;
+  void drop_overtaken(const Footing& group, Counter now);
+  [[nodiscard]] std::vector<Band> bounds_on_forgotten(const Grounds& grounds, Counter now) const;
+  [[nodiscard]] Obstacle weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds, Counter now) const;
+
+  MineRules rules_;
+  std::optional<Forgotten> forgotten_;
+  std::vector<Pledge> pledges_;  ///< One for each group that still matters.
 };
 
 }  // namespace meshtime

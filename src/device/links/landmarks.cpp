@@ -9,6 +9,9 @@ namespace {
 
 constexpr int kRepeats = 2;
 constexpr std::size_t kFurthest = 4;
+constexpr std::size_t kMapBytes = 340;
+// A group that replaces a lost one needs the air for its votes first.
+constexpr Nanos kCalmAfter = 40 * kSecond;
 
 }  // namespace
 
@@ -17,17 +20,20 @@ Landmarks::Landmarks(DeviceId self, bool vehicle, const MineRules& rules, std::u
       vehicle_(vehicle),
       trim_(static_cast<std::size_t>(rules.tolerated_faults)),
       pace_(rules),
+      quickest_(std::max(50 * kMillisecond, 24 * rules.ratings.floor(kMapBytes))),
       random_(seed) {}
 
 void Landmarks::speak_soon(int times, Counter now) {
   repeats_ = std::max(repeats_, times);
   // Young groups are soon swallowed by others, so a map waits before it spends any air.
-  const Counter soonest = std::max(now + pace_.period / 2, joined_ + pace_.silence);
-  due_ = std::min(due_, soonest + random_.below(pace_.period));
+  const Nanos gap = urgent_ ? quickest_ : std::max(quickest_, 2 * pace_.period);
+  const Counter soonest = std::max(now + gap / 2, joined_ + (urgent_ ? 4 * pace_.period : kCalmAfter));
+  due_ = std::min(due_, soonest + random_.below(gap));
 }
 
-void Landmarks::follow(std::uint32_t map, const Roster& roster, const Neighbourhood& neighbourhood,
+void Landmarks::follow(std::uint32_t map, bool urgent, const Roster& roster, const Neighbourhood& neighbourhood,
                        Counter now) {
+  urgent_ = urgent;
   last_reach_ = reach(now).value_or(last_reach_);
   const auto stride = static_cast<DeviceId>(divide_up(roster.size(), kMaxLandmarks));
   if (vehicle_ || (map == own_.map && stride == own_.stride)) return;
@@ -72,8 +78,14 @@ std::optional<HopMap> Landmarks::poll(Counter now) {
   return own_;
 }
 
+Nanos Landmarks::settled_for(Counter now) const {
+  const Counter begun = joined_ + (urgent_ ? 4 * pace_.period : kCalmAfter);
+  const Nanos quiet = urgent_ ? std::max(16 * quickest_, 4 * pace_.period) : std::max(16 * quickest_, 2 * pace_.silence);
+  return now - std::max(changed_, begun) - quiet;
+}
+
 std::optional<std::uint8_t> Landmarks::reach(Counter now) const {
-  if (own_.map == 0 || now - changed_ < 2 * pace_.silence) return std::nullopt;
+  if (own_.map == 0 || settled_for(now) <= 0) return std::nullopt;
   // The few furthest say more about the mine's deepest hundredth than the single furthest does.
   Highest<std::uint8_t, kFurthest> furthest(0);
   for (const std::uint8_t hops : own_.hops) {

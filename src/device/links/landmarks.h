@@ -6,7 +6,7 @@
 
 #include "common/base/random.h"
 #include "device/links/neighbourhood.h"
-#include "device/wire/gossip.h"
+#include "device/wire/hop_map.h"
 
 namespace meshtime {
 
@@ -15,8 +15,8 @@ class Landmarks {
  public:
   Landmarks(DeviceId self, bool vehicle, const MineRules& rules, std::uint64_t seed);
 
-  /// Call once a round with the group's map, or 0 for none.
-  void follow(std::uint32_t map, const Roster& roster, const Neighbourhood& neighbourhood, Counter now);
+  /// Call once a round with the group's map, or 0 for none. It is `urgent` while the mine waits for it.
+  void follow(std::uint32_t map, bool urgent, const Roster& roster, const Neighbourhood& neighbourhood, Counter now);
   void receive(const HopMap& map, const Neighbourhood& neighbourhood, Counter now);
 
   [[nodiscard]] Counter next_timer() const { return due_; }
@@ -25,6 +25,7 @@ class Landmarks {
 
   /// Hops to the furthest few landmarks, once the counts have stopped changing.
   [[nodiscard]] std::optional<std::uint8_t> reach(Counter now) const;
+  [[nodiscard]] Nanos settled_for(Counter now) const;
   /// The last such figure, perhaps from an earlier map.
   [[nodiscard]] std::uint8_t last_reach() const { return last_reach_; }
 
@@ -35,6 +36,8 @@ class Landmarks {
   bool vehicle_;
   std::size_t trim_;
   Pace pace_;
+  Nanos quickest_;  ///< The least gap between its maps that leaves room for every neighbour's.
+  bool urgent_ = false;
   Random random_;
   Counter joined_;
   Counter changed_;

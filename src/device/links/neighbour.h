@@ -10,7 +10,8 @@
 #include "common/base/verdict.h"
 #include "device/bounds/link.h"
 #include "device/steering/estimator.h"
-#include "device/wire/certificate.h"
+#include "device/wire/beacon.h"
+#include "device/wire/datum.h"
 
 namespace meshtime {
 

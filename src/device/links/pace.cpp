@@ -9,7 +9,6 @@ constexpr std::int64_t kLongBeaconBytes = 270;  // At a junction, with room for 
 constexpr Nanos kWindowGap = 40 * kMillisecond;
 constexpr std::int64_t kBeaconPercent = 88;  // Of the budget. Certificates and votes have the rest.
 constexpr std::int64_t kFewestSlots = 64;    // Enough for every device within two hops, at a junction.
-constexpr std::int64_t kRoundsInSpan = 20;
 constexpr Nanos kBackOff = 800 * kMicrosecond;  // Lets the sweep catch up after a beacon has waited.
 constexpr Nanos kLateness = 5 * kMillisecond;
 
@@ -32,9 +31,6 @@ Pace::Pace(const MineRules& rules) {
             static_cast<std::size_t>(ratings.max_frame_bytes) - 1};
   slow = period > kSecond;
   silence = std::max(5'500 * kMillisecond, 4 * period);
-  span = std::clamp(kRoundsInSpan * period, 30 * kSecond, 180 * kSecond);
-  lead = span * 2 / 5;
-  longest_lead = 2 * lead;
 }
 
 }  // namespace meshtime

@@ -24,9 +24,6 @@ struct Pace {
   /// claim's age costs more than the frames that waiting would put on both sides of it.
   bool slow = false;
   Nanos silence = 0;       ///< A neighbour, datum or feed that is quiet for this long is taken to be gone.
-  Nanos span = 0;          ///< Of a certificate.
-  Nanos lead = 0;          ///< How long before one ends the next is proposed. Also the span of an early poll.
-  Nanos longest_lead = 0;  ///< The same, where votes are slow.
 };
 
 }  // namespace meshtime

@@ -115,7 +115,7 @@ void Device::follow_era(Counter now) {
   const std::unique_ptr<Impl> last = std::move(impl_);
   last->restarts.restart(output_, now);
   impl_ = std::make_unique<Impl>(std::move(last->restarts), std::move(last->membership), output_, now);
-  // Whatever else the new parts must know of the last ones is passed on here.
+  impl_->keeper.follow_on(last->keeper, now);
   impl_->surface.inherit(last->surface, now);
 }
 

@@ -158,7 +158,7 @@ std::string Corroboration::lateness() const {
 }
 
 Corroboration corroborate(const Entry& entry, std::size_t index, const Digest& hash,
-                          std::span<const Receipt> receipts, std::span<const WitnessClaim> claims) {
+                          std::span<const Receipt> receipts, std::span<const v1::WitnessClaim> claims) {
   Hearing hearing(entry, index);
   for (const Receipt& receipt : receipts) {
     if (receipt.hash == hash) {

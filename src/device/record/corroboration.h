@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "device/evidence/claims.h"
+#include "device/evidence/v1/witness_claims.h"
 #include "device/record/entry.h"
 #include "device/record/receipt.h"
 
@@ -37,6 +37,6 @@ struct Corroboration {
 
 /// Checks no signature. `hash` is the entry's, and the receipts are for its place in its log.
 Corroboration corroborate(const Entry& entry, std::size_t index, const Digest& hash,
-                          std::span<const Receipt> receipts, std::span<const WitnessClaim> claims = {});
+                          std::span<const Receipt> receipts, std::span<const v1::WitnessClaim> claims = {});
 
 }  // namespace meshtime

@@ -105,7 +105,7 @@ std::vector<PartPtr> Verifier::open_parts(const Entry& entry, std::size_t index)
   return opened;
 }
 
-std::vector<WitnessClaim> Verifier::check_stamp(const Entry& entry, std::size_t index) {
+std::vector<v1::WitnessClaim> Verifier::check_stamp(const Entry& entry, std::size_t index) {
   const Answer& stated = entry.stamps.at(index).answer;
   const Reading reading{entry.log.device, entry.log.boot, stated.counter, stated.time};
   const std::vector<PartPtr> parts = open_parts(entry, index);
@@ -113,7 +113,7 @@ std::vector<WitnessClaim> Verifier::check_stamp(const Entry& entry, std::size_t 
   if (const std::string_view field = first_difference(stated, derived); !field.empty()) {
     throw NotProven(fmt::format("the record's {} is not the one that its evidence gives", field));
   }
-  std::vector<WitnessClaim> claims = witness_claims(parts, reading);
+  std::vector<v1::WitnessClaim> claims = v1::witness_claims(parts, reading);
   require_unrefuted(corroborate(entry, index, {}, {}, claims));
   return claims;
 }
@@ -123,7 +123,7 @@ VerifiedRecord Verifier::verify(ByteView record, std::span<const Receipt> receip
   SignatureCheck checked = check_signature(decoded.entry);
   if (decoded.entry.stamps.empty())
     throw NotProven("this entry of a log is soundly signed, but holds no stamp");
-  const std::vector<WitnessClaim> claims = check_stamp(decoded.entry, decoded.index);
+  const std::vector<v1::WitnessClaim> claims = check_stamp(decoded.entry, decoded.index);
   VerifiedRecord verified{std::move(decoded), std::move(checked)};
   verified.corroboration = corroborate(verified.entry, verified.index, verified.hash,
                                        sound_receipts(verified, receipts, *newest_), claims);

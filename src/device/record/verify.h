@@ -37,7 +37,7 @@ class Verifier {
   [[nodiscard]] SignatureCheck check_signature(const Entry& entry) const;
   /// Checks the signatures in a stamp's evidence, and that they give exactly its answer. Returns what its
   /// witnesses claimed, of which at most one contradicts it.
-  std::vector<WitnessClaim> check_stamp(const Entry& entry, std::size_t index);
+  std::vector<v1::WitnessClaim> check_stamp(const Entry& entry, std::size_t index);
   /// The evidence of a stamp, opened.
   std::vector<PartPtr> open_parts(const Entry& entry, std::size_t index);
   /// The roster that an entry was signed under.

@@ -1,6 +1,7 @@
 #include "device/steering/consensus.h"
 
 #include "common/base/extremes.h"
+#include "device/bounds/windows.h"
 #include "device/steering/averages.h"
 
 namespace meshtime {
@@ -26,9 +27,10 @@ class PerRuler {
   std::size_t count_ = 0;
 };
 
-double slope_ppb(const Certificate& certificate, const Line& line) {
-  const Nanos length = line.until - line.from;
-  return static_cast<double>(certificate.span() - length) * 1e9 / static_cast<double>(length);
+// A member that has long been silent has no say while enough others speak.
+bool is_current(const Datum& datum, const Line& line) {
+  const auto far_ahead = [&](const auto& other) { return other && other->knee - line.knee > kSegment; };
+  return std::count_if(datum.lines.begin(), datum.lines.end(), far_ahead) < 2;
 }
 
 }  // namespace
@@ -103,23 +105,23 @@ bool Consensus::steady() const {
   return doubts.middle().value_or(2 * kSteadyDoubtPpb) < kSteadyDoubtPpb;
 }
 
-Trend course_of(const Certificate& certificate, const Line& line, const Trend& ruler, Nanos x) {
-  const Nanos counter = ruler.at(x);
-  const double slope = slope_ppb(certificate, line);
-  const double natural = slope - static_cast<double>(certificate.slew_ppb);
-  const Trend mesh = counter > line.until  ? Trend{line.until, certificate.until.ns, natural}
-                     : counter < line.from ? Trend{line.from, certificate.from.ns, natural}
-                                           : Trend{line.from, certificate.from.ns, slope};
-  return {x, mesh.at(std::clamp(counter, -kMaxCounter, kMaxCounter)), chain(mesh.ppb, ruler.ppb)};
+Trend course_of(const Line& line, const Trend& ruler, Nanos x) {
+  const Nanos counter = std::clamp(ruler.at(x), -kMaxCounter, kMaxCounter);
+  Trend piece{line.counter, line.knee.ns,
+              static_cast<double>(counter < line.counter && line.before > 0 ? line.slope_before_ppb : line.slope_ppb)};
+  if (piece.at(counter) > line.until().ns)
+    piece = {piece.solve(line.until().ns), line.until().ns, static_cast<double>(line.natural_ppb())};
+  return {x, piece.at(counter), chain(piece.ppb, ruler.ppb)};
 }
 
-std::optional<Trend> course_of(const Certificate& certificate, const RulerTrends& rulers, Nanos x) {
+std::optional<Trend> course_of(const Datum& datum, const RulerTrends& rulers, Nanos x) {
   PerRuler<Nanos> times;
   PerRuler<double> rates;
-  for (std::size_t m = 0; m < certificate.lines.size(); ++m) {
+  for (std::size_t m = 0; m < kMaxMembers; ++m) {
+    const auto& line = datum.lines[m];
     const auto& ruler = rulers[m];
-    if (!ruler) continue;
-    const Trend course = course_of(certificate, certificate.lines[m], *ruler, x);
+    if (!line || !ruler || !is_current(datum, *line)) continue;
+    const Trend course = course_of(*line, *ruler, x);
     times.add(course.y);
     rates.add(course.ppb);
   }
@@ -127,12 +129,14 @@ std::optional<Trend> course_of(const Certificate& certificate, const RulerTrends
   return time ? std::optional(Trend{x, *time, rates.middle().value_or(0)}) : std::nullopt;
 }
 
-std::optional<double> natural_ppb(const Certificate& certificate, const RulerTrends& rulers) {
+std::optional<double> natural_ppb(const Datum& datum, const RulerTrends& rulers, std::optional<std::int64_t> turn_ppb) {
   PerRuler<double> rates;
-  for (std::size_t m = 0; m < certificate.lines.size(); ++m) {
-    const double natural =
-        slope_ppb(certificate, certificate.lines[m]) - static_cast<double>(certificate.slew_ppb);
-    if (const auto& ruler = rulers[m]) rates.add(chain(natural, ruler->ppb));
+  for (std::size_t m = 0; m < kMaxMembers; ++m) {
+    const auto& line = datum.lines[m];
+    const auto& ruler = rulers[m];
+    if (!line || !ruler || !is_current(datum, *line)) continue;
+    const std::int64_t turned = line->natural_ppb() + turn_ppb.value_or(line->turn_ppb) - line->turn_ppb;
+    rates.add(chain(static_cast<double>(turned), ruler->ppb));
   }
   return rates.middle();
 }

@@ -34,12 +34,13 @@ class Consensus {
   Nanos correction_ = 0;           ///< What averaging adds to every estimator.
 };
 
-/// Mesh time against this device's counter at x, by a certificate's lines. Outside the span they run straight
-/// on, without the slew.
-std::optional<Trend> course_of(const Certificate& certificate, const RulerTrends& rulers, Nanos x);
-/// One member's line, likewise.
-Trend course_of(const Certificate& certificate, const Line& line, const Trend& ruler, Nanos x);
-/// The rate of `course_of` without the slew: the ensemble's rate, or true time's.
-std::optional<double> natural_ppb(const Certificate& certificate, const RulerTrends& rulers);
+/// One member's line against this device's counter at x. Past its end it runs straight on, at its natural rate.
+Trend course_of(const Line& line, const Trend& ruler, Nanos x);
+/// Group time, likewise: the median of the lines.
+std::optional<Trend> course_of(const Datum& datum, const RulerTrends& rulers, Nanos x);
+/// The rate of `course_of` without corrections: the ensemble's rate, or true time's. With `turn_ppb`, what it
+/// would be after that sum of turns.
+std::optional<double> natural_ppb(const Datum& datum, const RulerTrends& rulers,
+                                  std::optional<std::int64_t> turn_ppb = std::nullopt);
 
 }  // namespace meshtime

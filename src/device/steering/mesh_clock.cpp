@@ -6,7 +6,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::int64_t kSlewLimitPpb = 500 * kPpm;
-constexpr Nanos kNotice = 20 * kMillisecond;
+constexpr Nanos kTurnDelay = 20 * kMillisecond;
 constexpr double kGainPerPpb = 0x1p32 * 1e-9;
 
 }  // namespace
@@ -26,7 +26,7 @@ void MeshClock::set(Counter now, MeshTime time, double ppb) {
 
 void MeshClock::steer(Counter now, Counter meet_at, MeshTime target) {
   const Segment last = segments_.back();
-  const Counter turn = now + kNotice;
+  const Counter turn = now + kTurnDelay;
   if (last.start > now || meet_at <= turn) return;
   const Nanos time = last.ray.at(turn - last.start);
   const auto span = static_cast<double>(meet_at - turn);

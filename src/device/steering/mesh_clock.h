@@ -6,12 +6,10 @@
 
 #include "common/base/outlook.h"
 #include "common/base/ratings.h"
+#include "device/bounds/windows.h"
 #include "device/steering/estimator.h"
 
 namespace meshtime {
-
-/// How long past readings stay answerable.
-inline constexpr Nanos kHistory = 120 * kSecond;
 
 class MeshClock {
  public:

@@ -3,42 +3,45 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
-#include "device/wire/certificate.h"
+#include "device/wire/datum.h"
 
 namespace meshtime {
 
 /// A device's input is how much faster its oscillator runs, against mesh time, than it predicted. Neighbours
-/// average their inputs into a regional mean, and certificates steer the mine's mean of those to zero. Means
-/// are stated with the group's turns added back, so that steering does not disturb what it steers by.
+/// average their inputs into a regional mean, and the datum steers the mine's mean of those to zero. Means are
+/// kept with the group's turns added back, so that steering does not disturb what it steers by.
+///
+/// A prediction is made once, and never follows mesh time afterwards. So whatever liars add to the mean stays
+/// in the sound devices' inputs, and cannot build up.
 class RateEnsemble {
  public:
-  /// `mesh_ppb` is the natural rate of mesh time against this oscillator. While mesh time tracks an anchor,
-  /// the prediction follows it closely, so that the rate holds when the anchor is lost.
-  void measure(double mesh_ppb, const Certificate& newest, Nanos elapsed);
-  /// One round of averaging. Reorders the values.
-  void average(std::span<double> neighbours_ppb, std::size_t trim, Nanos elapsed);
-  /// Starts again as a newcomer, whose input is zero.
-  void enrol_afresh() { *this = {}; }
+  /// One round's view of the followed group.
+  struct Sighting {
+    double mesh_ppb = 0;  ///< Its natural rate against this oscillator.
+    std::uint32_t map = 0;
+    std::int64_t turn_ppb = 0;
+    bool tracking = false;           ///< It follows true time, which a prediction may safely follow too.
+    std::span<double> regions_ppb;   ///< The neighbours' means, less the turns. They are reordered.
+    std::size_t liars = 0;
+  };
 
-  /// Whether the regional mean is stated as this group's devices state theirs.
-  [[nodiscard]] bool counts_turns_of(const Charter& charter) const { return map_ == charter.map; }
-  /// Absent unless it is.
-  [[nodiscard]] std::optional<std::int64_t> regional_ppb(const Charter& charter) const;
+  void update(const Sighting& sighting, Nanos elapsed);
+  /// Starts again as a newcomer, which leaves the mean where it is.
+  void enrol_afresh() { *this = {}; }
+  /// With the turns of the groups on that map. Absent until the prediction is made.
+  [[nodiscard]] std::optional<std::int64_t> regional_ppb(std::uint32_t map) const;
 
  private:
   std::optional<double> predicted_ppb_;
   Nanos enrolled_for_ = 0;
-  double input_ppb_ = 0;
-  std::optional<double> regional_ppb_;
-  std::uint32_t map_ = 0;  ///< Of the groups whose turns are in those two.
+  double regional_ppb_ = 0;
+  std::uint32_t map_ = 0;
   double turn_ppb_ = 0;
 };
 
-/// The sum of turns that makes the mine's mean input zero, or nothing if no vote has a regional mean.
-/// `local_change_ppb` is how far the mean around the datum has moved since the votes were cast.
-/// Before the mine has a time (`first`), votes carry plain means of oscillators, which lie much further
-/// apart.
-std::optional<std::int64_t> turn_for(std::span<const Vote> votes, std::int64_t local_change_ppb, bool first);
+/// The mean of the voters' regional means, with none counting for much more than the middle one.
+double mean_of_regions(std::vector<double> regions_ppb);
 
 }  // namespace meshtime

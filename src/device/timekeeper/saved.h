@@ -3,22 +3,25 @@
 
 #include <optional>
 
-#include "device/groups/voter.h"
-#include "device/steering/estimator.h"
-#include "device/timekeeper/floor.h"
+#include "device/groups/origin.h"
+#include "device/groups/undertaking.h"
+#include "device/wire/news.h"
 
 namespace meshtime {
 
 struct Saved {
-  bool history = false;  ///< The mine has had a time.
+  std::uint32_t era = 0;
+  bool history = false;  ///< The era has had a time.
   std::int64_t lead_s = kUsualLeadSeconds;
-  std::optional<Trend> recall;  ///< Mesh time against the counter, to found a group from after a blackout.
-  std::optional<Pledge> pledge;
+  std::optional<Recall> recall;
+  std::optional<Undertaking> undertaking;
+  std::optional<MeshTime> ceiling;  ///< No time that the device gave in an earlier era was later.
 };
 
-/// `counter_zero` is the calendar's reading when this start's counter read 0.
-Bytes encode_saved(const Saved& saved, CalendarTime counter_zero);
-/// Bytes that cannot be read count as a disk that has lost all but the fact that there was a time.
-Saved decode_saved(ByteView bytes, CalendarTime counter_zero);
+/// `calendar_zero` is the calendar's reading when this start's counter read 0, if the two still keep step.
+Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero);
+/// Instants come back on the counter that read 0 at `calendar_zero`, taking the calendar at its word. Bytes
+/// that cannot be read count as a disk that has lost all but the fact that there was a time.
+Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era);
 
 }  // namespace meshtime

@@ -1,18 +1,47 @@
-// Sets the mesh clock, steers it, and gives this oscillator its say in the ensemble.
+// The mesh clock, the floor under it, and this oscillator's say in the ensemble.
 #pragma once
 
-#include "device/timekeeper/answers.h"
+#include <optional>
+
+#include "device/groups/origin.h"
+#include "device/steering/floor.h"
+#include "device/steering/mesh_clock.h"
+#include "device/steering/rate_ensemble.h"
 
 namespace meshtime {
 
-/// Call each round, after the surveys.
-void steer_clock(KeeperState& state, const Choice& choice, Counter now);
-/// Call each round. True if the clock is further from mesh time than any slew could have taken it: the
-/// counter jumped while no neighbour could see it.
-bool clock_has_jumped(KeeperState& state, const Choice& choice, Counter now);
-/// Saves the course of a binding certificate before the clock runs on it, as voters are already pledged to
-/// it.
-void remember_first_time(KeeperState& state, Counter now);
-void take_part_in_ensemble(KeeperState& state, Nanos elapsed, Counter now);
+class Steering {
+ public:
+  explicit Steering(const MineRules& rules) : rules_(rules), clock_(rules.ratings), floor_(rules) {}
+
+  /// What must hold before the clock is first set.
+  struct FirstTime {
+    Nanos waited = 0;  ///< Since the device could last have given a time.
+    std::optional<MeshTime> ceiling;
+  };
+
+  void restore(std::int64_t lead_s) { floor_.restore(lead_s); }
+  /// Call each round. Sets the clock if it may, and otherwise steers it. Returns what it steered by.
+  std::optional<Trend> steer(const Situation& situation, const std::optional<MineWide>& mine, const LeadCaps& caps,
+                             const FirstTime& first);
+  /// Call each round. `steady` says that the survey knows its rates.
+  void take_part(const Situation& situation, bool steady, Nanos elapsed);
+  /// Coming from another course, it enters the ensemble as a newcomer, and leaves the mean where it is.
+  void on_new_course() { ensemble_.enrol_afresh(); }
+  void on_clock_fault();
+
+  [[nodiscard]] const MeshClock& clock() const { return clock_; }
+  [[nodiscard]] const Floor& floor() const { return floor_; }
+  [[nodiscard]] const RateEnsemble& ensemble() const { return ensemble_; }
+  /// The last good measure of mesh time's rate against the counter.
+  [[nodiscard]] std::optional<double> natural_ppb() const { return natural_ppb_; }
+
+ private:
+  MineRules rules_;
+  MeshClock clock_;
+  Floor floor_;
+  RateEnsemble ensemble_;
+  std::optional<double> natural_ppb_;
+};
 
 }  // namespace meshtime

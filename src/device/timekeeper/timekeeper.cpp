@@ -1,274 +1,382 @@
 #include "device/timekeeper/timekeeper.h"
 
-#include "device/timekeeper/allegiance.h"
-#include "device/timekeeper/forecast.h"
-#include "device/timekeeper/politics.h"
-#include "device/timekeeper/speech.h"
-#include "device/timekeeper/status.h"
+#include <cmath>
+
+#include "device/groups/groups.h"
+#include "device/timekeeper/clock_trust.h"
+#include "device/timekeeper/explain_state.h"
+#include "device/timekeeper/make_outlook.h"
+#include "device/timekeeper/make_speech.h"
+#include "device/timekeeper/make_trail.h"
+#include "device/timekeeper/renew_grounds.h"
 #include "device/timekeeper/steering.h"
+#include "device/timekeeper/vote_duty.h"
 
 namespace meshtime {
 namespace {
 
-// Calls may come slightly out of order with the readings that they carry.
-constexpr Nanos kJumpedBack = 100 * kMillisecond;
+constexpr Nanos kOtherCourse = 500 * kMicrosecond;
+constexpr std::array<Nanos, 7> kForecastSeconds{1, 2, 5, 10, 20, 30, 60};
+
+// Later grounds may be a little wider than these would have become: see `renew_grounds`.
+std::optional<Nanos> assured(const std::optional<Interval<MeshTime>>& interval) {
+  return interval ? std::optional(interval->half_width() * 9 / 8 + 5 * kMicrosecond) : std::nullopt;
+}
 
 }  // namespace
 
+/// Holds one owner for each kind of state, and passes what one knows to the next.
 class Timekeeper::Impl {
  public:
-  Impl(Identity identity, Counter now, CalendarTime calendar)
-      : state(std::move(identity), now, calendar), latest_(now), last_round_(now), trailed_(now.ns) {}
+  Impl(Identity who, Counter now, CalendarTime calendar)
+      : identity(std::move(who)),
+        rules(roster().rules()),
+        vehicle(roster().entry(identity.device).value_or(RosterEntry{}).vehicle),
+        pace(rules),
+        started(now),
+        trust(rules, now),
+        links(self(), identity.roster, identity.key, now, mix(identity.boot + identity.device)),
+        surveyor(self(), vehicle, rules),
+        groups(self(), vehicle, rules, now, identity.boot + identity.device),
+        votes(rules),
+        steering(rules),
+        durable(rules, roster().era().number, calendar - now.ns),
+        history(pace.period / 2),
+        last_round_(now),
+        trailed_(now.ns) {}
+
+  [[nodiscard]] const Roster& roster() const { return *identity.roster; }
+  [[nodiscard]] Member self() const { return {identity.device, identity.boot}; }
 
   void on_message(MessageKind kind, ByteView body, Arrival arrival, Counter now) {
-    check_counter(now);
-    bool joined = false;
-    if (kind == MessageKind::beacon) {
-      const Neighbour* sender = state.links.receive(body, arrival, state.output.roster_doubt);
-      joined =
-          sender != nullptr && sender->group() != state.allegiance.group && join_better_group(state, now);
-    } else if (kind == MessageKind::certificate) {
-      joined = on_gossip(state, body, now);
-    } else if (kind == MessageKind::map && !state.vehicle) {
-      if (const auto map = open_hop_map(body, state.roster()))
-        state.landmarks.receive(*map, state.links.neighbourhood(), now);
+    if (trust.went_back(now)) restart_timers(now);
+    if (kind != MessageKind::beacon) {
+      groups.on_message(kind, body, means(now), now);
+    } else if (const Neighbour* sender = links.receive(body, arrival, output.roster_doubt)) {
+      if (groups.on_beacon(*sender, means(now), now)) links.hurry(now);
     }
-    if (joined) state.links.hurry(now);
-    reschedule();
   }
 
   void on_timer(Counter now) {
-    check_counter(now);
-    if (now >= state.links.next_round()) round(now);
-    if (now >= handover_) handover_ = Counter::never();
-    std::vector<Message>& out = state.output.messages;
-    state.council.poll(out, now);
-    if (state.courier.next_timer(state.ledger) <= now &&
-        state.courier.poll(state.ledger, place_of(state, now), state.roster(), out, now)) {
-      choose_surveys(state, now);
-    }
-    if (const auto map = state.landmarks.poll(now)) {
-      out.push_back({MessageKind::map, seal(*map, state.identity.key, state.roster().scheme())});
-    }
-    save();
-    reschedule();
+    if (trust.went_back(now)) restart_timers(now);
+    if (now >= links.next_round()) round(now);
+    groups.poll(roster(), identity.key, output.messages, now);
+    if (auto bytes = durable.poll(now)) output.save = std::move(bytes);
   }
 
-  void on_saved(bool durable, Counter now) {
-    const auto lead_s = std::exchange(state.saving_lead_s, std::nullopt);
-    if (durable && lead_s) state.floor.on_saved(*lead_s);
-    if (state.held_vote && state.held_vote->saving) {
-      if (durable) release_vote(state, now);
-      state.held_vote.reset();
-    }
-    if (!durable) {
-      state.unsaved = true;
-      retry_save_ = now + state.pace.silence;
-    }
-    reschedule();
+  [[nodiscard]] const Grounds& grounds_at(Counter at) const {
+    static const Grounds none;
+    const Trust state = trust.at(at);
+    return state == Trust::probation || state == Trust::unwitnessed ? none : history.at(at);
   }
 
-  [[nodiscard]] Counter next_timer() const { return next_timer_; }
+  [[nodiscard]] Answer answer(Counter at) const {
+    const Grounds& grounds = grounds_at(at);
+    const auto hindered = hindrance(grounds, at);
+    Answer answer = conclude(grounds, {identity.device, identity.boot, at, hindered ? std::nullopt : steering.clock().at(at)},
+                             rules.ratings);
+    answer.era = roster().era().number;
+    if (answer.status != Status::synchronized) answer.reason = hindered.value_or(no_lease_);
+    return answer;
+  }
 
-  KeeperState state;
+  [[nodiscard]] Situation situation(Counter now) const {
+    Situation situation{.roster = &roster(),
+                        .neighbourhood = &links.neighbourhood(),
+                        .history = &history,
+                        .self = self(),
+                        .now = now,
+                        .uptime = now - started,
+                        .mine_wide = history.latest().mark,
+                        .truth_silence = surveyor.truth().survey.silence(now),
+                        .own_feed = surveyor.pulse(now).has_value()};
+    groups.describe(situation, surveyor);
+    const Watch& truth = surveyor.truth();
+    if (const auto course = truth.consensus.trends()[0]; course && truth.bearing && surveyor.truth_is_live(now))
+      situation.truth = {*course, usual_half_width(*truth.bearing)};
+    if (const auto& view = situation.followed) situation.regional_ppb = steering.ensemble().regional_ppb(view->datum().charter.map);
+
+    const Saved& saved = durable.known();
+    const auto& peers = situation.peers->all();
+    const auto tells_of_time = [&](const Peer& peer) {
+      return peer.position.history && !peer.vehicle && peer.position.odd_era == (saved.era % 2 != 0);
+    };
+    situation.era_has_time = saved.history || std::count_if(peers.begin(), peers.end(), tells_of_time) > rules.tolerated_faults;
+    if (const auto& recall = saved.recall; !situation.mine_wide && recall && recall->at)
+      situation.mine_wide = {*recall->at, recall->bounds};
+    situation.origin = choose_origin(situation, {started, calendar_zero(), saved.recall, saved.ceiling, steering.natural_ppb(),
+                                                 now - groups.joined() < kSegment});
+    return situation;
+  }
+
+  Identity identity;
+  MineRules rules;
+  bool vehicle;
+  Pace pace;
+  Counter started;
+
+  ClockTrust trust;
+  Links links;
+  Surveyor surveyor;
+  Groups groups;
+  VoteDuty votes;
+  Steering steering;
+  DurableState durable;
+  History history;
+  KeeperOutput output;
+  std::optional<CalendarTime> carried_on;  ///< The last era's time when the counter read 0.
 
  private:
-  void round(Counter now) {
-    if (state.unwitnessed(now)) {
-      forget_measurements(now);
-      state.clock_unchecked = true;
-    }
-    if (state.links.neighbourhood().review(now)) on_own_clock_fault(now);
-    // Old fixes and links hold only if this counter kept to its ratings since.
-    if (state.links.neighbourhood().disputed(now)) {
-      state.links.neighbourhood().forget_silent(now);
-      state.surveyor.clear();
-    }
-    const bool young = now - state.allegiance.joined < 4 * state.pace.period;
-    const Nanos at = state.links.survey_instant(now, young);
-    std::vector<Source> sources = state.links.neighbourhood().sources(now);
-    if (std::any_of(sources.begin(), sources.end(), [](const Source& each) { return each.fresh; }))
-      state.witnessed = now;
-    if (!state.distrusts_own_clock(now)) {
-      choose_surveys(state, now);
-      state.surveyor.update(sources, state.roster().has_anchors(), at, now);
-      state.links.neighbourhood().heed(sources, state.roster(), now);
-      if (state.surveyor.blames_own_clock()) on_own_clock_fault(now);
-    }
-    review_group(state, now);
-    join_better_group(state, now);
-    deliberate(state, now);
-    remember_first_time(state, now);
-    vote(state, now);
-
-    const Filing* newest = state.ledger.newest(state.allegiance.group);
-    state.landmarks.follow(newest != nullptr ? newest->certificate.charter.map : 0, state.roster(),
-                           state.links.neighbourhood(), now);
-    take_part_in_ensemble(state, now - last_round_, now);
-    Choice choice = choose(state, now);
-    if (clock_has_jumped(state, choice, now)) {
-      on_own_clock_fault(now);
-      choice = choose(state, now);
-    }
-    steer_clock(state, choice, now);
-    speak(choice, at, now);
+  // In a new era, the last one's time is a better guess than any calendar.
+  [[nodiscard]] std::optional<CalendarTime> calendar_zero() const {
+    return carried_on && !trust.ever_broken() ? std::max(carried_on, durable.calendar_zero()) : durable.calendar_zero();
   }
 
-  void speak(const Choice& choice, Nanos at, Counter now) {
-    KeeperOutput& output = state.output;
-    state.links.speak(make_speech(state, choice, at, now), now, output.messages);
-    state.courier.repair(state.ledger, state.links.neighbourhood(), place_of(state, now), now);
-    for (Accusation& accusation : state.links.neighbourhood().take_accusations())
-      output.accusations.push_back(std::move(accusation));
+  Sightings look(Nanos at, Counter now) {
+    return {links.neighbourhood().sources(now), left_out(links.neighbourhood(), pace.silence, now), at};
+  }
 
-    const Nanos settled = now.ns - state.pace.period * 3 / 2;
-    if (settled > trailed_) {
-      auto trail = make_trail(state, trailed_, settled);
-      trailed_ = trail ? settled + kSecond : settled;
-      if (trail) output.trails.push_back(std::move(*trail));
-    }
+  Groups::Means means(Counter now) {
+    Groups::Means means{roster(), links.neighbourhood(), history, surveyor};
+    if (trust.at(now) != Trust::probation) means.look = [this, now] { return look(now.ns, now); };
+    return means;
+  }
 
+  // Why the device has no time to give, if it is not for want of a lease.
+  [[nodiscard]] std::optional<Reason> hindrance(const Grounds& grounds, Counter at) const {
+    const Trust state = trust.at(at);
+    if (state == Trust::probation) return Reason::own_clock_fault;
+    if (state == Trust::unwitnessed) return no_lease_ == Reason::revoked ? no_lease_ : Reason::too_few_neighbours;
+    const auto time = steering.clock().at(at);
+    if (steering.clock().is_set() && !time) return Reason::before_history;
+    const auto mine = mine_wide(grounds, at, rules.ratings);
+    if (!mine) return no_lease_;
+    if (!time || state == Trust::unchecked) return mine->leased || no_lease_ == Reason::certificate_expired ? Reason::confirming_floor : no_lease_;
+    if (!steering.floor().allows(*time - mine->time_line.earliest)) return Reason::alone_too_long;
+    return std::nullopt;
+  }
+
+  void drop_measurements(Counter now) {
+    surveyor.clear();
+    history.clear();
+    groups.leave(now);
+    votes.forget(now, durable.on_disk().undertaking);
+  }
+
+  void on_clock_fault(Counter now) {
+    links.neighbourhood().forget_links(trust.on_fault(now));
+    steering.on_clock_fault();
+    durable.on_clock_fault(now);
+    drop_measurements(now);
+  }
+
+  // After a counter that jumped back, every timer is far off.
+  void restart_timers(Counter now) {
+    started = now - std::max<Nanos>(last_round_ - started, 0);
     last_round_ = now;
-    const Nanos left =
-        choice.mine_wide ? choice.mine->certificate.until - choice.mine_wide->time_line.latest : 0;
-    handover_ = left > kHandover ? now + left - kHandover * 3 / 4 : Counter::never();
+    trailed_ = now.ns;
+    links.restart_timers(now);
+    on_clock_fault(now);
   }
 
-  void forget_measurements(Counter trust_from) {
-    state.links.neighbourhood().forget_links(trust_from);
-    state.surveyor.clear();
-    state.witnessed = trust_from;
-  }
-
-  void on_own_clock_fault(Counter now) {
-    state.clock_fault = now;
-    state.clock.unset();
-    state.voter.on_own_clock_fault();
-    forget_measurements(now + state.pace.probation());
-    state.ensemble.enrol_afresh();
-    state.natural_ppb.reset();
-  }
-
-  // After a counter that jumped back, every timer is far off, so all that they belong to starts afresh.
-  void check_counter(Counter now) {
-    if (now < latest_ - kJumpedBack) {
-      state.started = state.started - (latest_ - now);
-      state.allegiance.joined = last_round_ = latest_ = retry_save_ = now;
-      state.links.restart_timers(now);
-      state.allegiance.orphaned = now;
-      state.council.restart_timers(now);
-      trailed_ = now.ns;
-      on_own_clock_fault(now);
-      reschedule();
+  // Returns the instant surveyed.
+  Nanos survey(Counter now) {
+    Neighbourhood& neighbourhood = links.neighbourhood();
+    if (trust.lapsed(now)) {
+      neighbourhood.forget_links(now);
+      drop_measurements(now);
     }
-    latest_ = std::max(latest_, now);
+    if (neighbourhood.review(now)) on_clock_fault(now);
+    // Old fixes and links hold only if this counter kept to its ratings since.
+    if (neighbourhood.disputed(now)) {
+      neighbourhood.forget_silent(now);
+      drop_measurements(now);
+    }
+    // A survey that began with no earlier bounds keeps to the present until it knows its rates.
+    Sightings sightings = look(links.survey_instant(now, now - groups.joined() < 4 * pace.period), now);
+    if (std::any_of(sightings.sources.begin(), sightings.sources.end(), [](const Source& each) { return each.fresh; }))
+      trust.on_witnessed(now);
+    if (trust.at(now) == Trust::probation) return sightings.at;
+    surveyor.update(sightings, roster().has_anchors(), now);
+    neighbourhood.heed(sightings.sources, roster(), now);
+    if (surveyor.blames_own_clock()) on_clock_fault(now);
+    return sightings.at;
   }
 
-  void save() {
-    const std::int64_t lead_s = state.floor.wanted_s();
-    if (!state.restored || state.saving_lead_s || latest_ < retry_save_) return;
-    if (!state.unsaved && lead_s == state.floor.saved_s()) return;
-    state.saved.lead_s = lead_s;
-    state.saved.pledge = state.voter.pledge();
-    if (state.saved.pledge && state.clock_fault) state.saved.pledge->ends.reset();
-    if (state.held_vote) state.held_vote->saving = true;
-    state.output.save = encode_saved(state.saved, state.counter_zero);
-    state.saving_lead_s = lead_s;
-    state.unsaved = false;
+  // False if the clock has jumped, which voids the situation.
+  bool keep_time(const Situation& situation) {
+    const Counter now = situation.now;
+    const Grounds grounds = renew_grounds(history.latest(), situation, surveyor.truth().bearing);
+    history.add(grounds, now);
+    const auto mine = mine_wide(grounds, now, rules.ratings);
+    no_lease_ = why_no_lease(situation, mine.has_value());
+    const auto& view = situation.followed;
+    // An old fix jumps with the counter, so it shows nothing.
+    if (mine && view && view->live && trust.has_jumped(steering.clock().at(now), mine->time_line, now)) return false;
+    if (!durable.restored()) return true;
+    if (mine && mine->leased) durable.note_history();
+
+    if (view && std::exchange(last_group_, view->datum().group) != view->datum().group &&
+        std::abs(last_course_.at(now.ns) - view->course.y) > kOtherCourse) {
+      steering.on_new_course();
+    }
+    if (view) last_course_ = view->course;
+    const Watch* watch = view ? surveyor.find(view->datum().group) : nullptr;
+    const Nanos known_for = now - groups.joined();
+    steering.take_part(situation, watch != nullptr && known_for > (watch->consensus.steady() ? kSegment / 2 : 2 * kSegment),
+                       now - last_round_);
+    std::vector<std::int64_t> caps;
+    for (const Peer& peer : situation.peers->all()) {
+      if (!peer.vehicle && now - peer.heard < pace.silence) caps.push_back(peer.position.lead_s);
+    }
+    const auto target = steering.steer(situation, mine, {durable.on_disk().lead_s, caps},
+                                       {now - trust.since(), durable.known().ceiling});
+    durable.want_lead(steering.floor().wanted_s());
+    if (mine && target && view) remember(mine->time_line, {target->at(now.ns)}, steering.natural_ppb().value_or(view->natural_ppb), now);
+    return true;
   }
 
-  void reschedule() {
-    next_timer_ = std::min({state.links.next_round(), handover_, state.council.next_timer(),
-                            state.courier.next_timer(state.ledger), state.landmarks.next_timer()});
+  void remember(Interval<MeshTime> time_line, MeshTime guess, double ppb, Counter now) {
+    if (trust.ever_broken() || !plausible_rate(ppb, rules.ratings)) return;
+    const auto truth = true_bounds(surveyor.truth().bearing.get(), now);
+    const auto past_truth = truth ? std::optional(guess.ns - truth->middle().ns) : std::nullopt;
+    durable.remember({now, time_line, guess, std::llround(ppb), past_truth});
   }
 
-  Counter latest_;
+  void speak(const Situation& situation, Nanos at) {
+    const Counter now = situation.now;
+    Position position{.history = durable.known().history, .odd_era = durable.known().era % 2 != 0, .lead_s = durable.on_disk().lead_s};
+    if (const auto& view = situation.followed; view && situation.regional_ppb && !vehicle)
+      position.regional_ppb = std::clamp(*situation.regional_ppb - view->summary.turn_ppb, -kMaxRatePpb, kMaxRatePpb);
+    Speech speech = make_speech(situation, surveyor, vehicle, at);
+    speech.payload = groups.payload(position, situation, links.payload_room());
+    links.speak(speech, now, output.messages);
+    for (Accusation& accusation : links.neighbourhood().take_accusations()) output.accusations.push_back(std::move(accusation));
+
+    const Nanos settled = now.ns - pace.period * 3 / 2;
+    if (settled <= trailed_) return;
+    auto trail = make_trail(situation, {trailed_, settled}, [this](Counter instant) { return answer(instant); });
+    trailed_ = trail ? settled + kSecond : settled;
+    if (!trail) return;
+    trail->pulse = surveyor.pulse(trail->answer.counter);
+    output.trails.push_back(encode_trail(*trail));
+  }
+
+  void round(Counter now) {
+    const Nanos at = survey(now);
+    groups.review(means(now), now);
+    Situation known = situation(now);
+    if (!keep_time(known)) {
+      on_clock_fault(now);
+      known = situation(now);
+    }
+    if (durable.restored() && trust.at(now) != Trust::probation) {
+      if (history.latest().mark) known.mine_wide = history.latest().mark;
+      groups.serve(known, votes.review(known, now - groups.joined(), identity.key, durable));
+    }
+    speak(known, at);
+    last_round_ = now;
+  }
+
+  Reason no_lease_ = Reason::starting;
+  GroupId last_group_ = 0;
+  Trend last_course_;
   Counter last_round_;
   Nanos trailed_;
-  Counter next_timer_ = state.links.next_round();
-  Counter handover_ = Counter::never();
-  Counter retry_save_ = latest_;
 };
 
 Timekeeper::Timekeeper(Identity identity, Counter now, CalendarTime calendar)
     : impl_(std::make_unique<Impl>(std::move(identity), now, calendar)) {}
-
 Timekeeper::~Timekeeper() = default;
 
-void Timekeeper::restore(ByteView saved, Counter /*now*/) {
-  KeeperState& state = impl_->state;
-  const Saved restored = decode_saved(saved, state.counter_zero);
-  state.saved.history = state.saved.history || restored.history;
-  state.saved.recall = restored.recall;
-  state.floor.restore(restored.lead_s);
-  state.voter.restore(restored.history, restored.pledge);
-  state.restored = true;
+void Timekeeper::restore(ByteView saved, Counter now) {
+  impl_->durable.restore(saved, impl_->roster().era(), now);
+  impl_->steering.restore(impl_->durable.on_disk().lead_s);
+  impl_->votes.forget(impl_->trust.since(), impl_->durable.on_disk().undertaking);
 }
 
-void Timekeeper::on_saved(bool durable, Counter now) { impl_->on_saved(durable, now); }
+void Timekeeper::follow_on(const Timekeeper& last, Counter now) {
+  const auto time = last.impl_->steering.clock().at(now);
+  if (const auto ceiling = std::max(time, last.impl_->durable.known().ceiling)) impl_->durable.raise_ceiling(*ceiling);
+  if (time) impl_->carried_on = CalendarTime{time->ns - now.ns};
+  if (last.impl_->trust.ever_broken()) impl_->durable.on_clock_fault(now);
+}
+
+void Timekeeper::on_saved(bool durable, Counter now) { impl_->durable.on_saved(durable, now); }
 
 void Timekeeper::on_message(MessageKind kind, ByteView body, Arrival arrival, Counter now) {
   impl_->on_message(kind, body, arrival, now);
 }
 
 void Timekeeper::on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) {
-  impl_->state.links.on_sent(stamp_token, sent, frame_bytes);
+  impl_->links.on_sent(stamp_token, sent, frame_bytes);
 }
 
 void Timekeeper::on_feed(const FeedPulse& pulse) {
-  KeeperState& state = impl_->state;
-  if (pulse.error < 0 || pulse.error > kMaxCounter / 2 || pulse.time.ns < 0 ||
-      pulse.time.ns > kMaxTime - pulse.error)
-    return;
-  if (!state.roster().entry(state.identity.device).value_or(RosterEntry{}).anchor) return;
-  state.surveyor.on_pulse({pulse.counter.ns, {pulse.time.ns - pulse.error, pulse.time.ns + pulse.error}});
+  const Roster& roster = impl_->roster();
+  if (pulse.error < 0 || pulse.error > kMaxCounter / 2 || pulse.time.ns > kMaxTime - pulse.error) return;
+  if (pulse.time.ns < 0 || pulse.time + pulse.error < roster.sealed()) return;
+  if (!roster.entry(impl_->identity.device).value_or(RosterEntry{}).anchor) return;
+  impl_->surveyor.on_pulse({pulse.counter.ns, {pulse.time.ns - pulse.error, pulse.time.ns + pulse.error}});
 }
 
 void Timekeeper::on_timer(Counter now) { impl_->on_timer(now); }
 
 void Timekeeper::on_roster(RosterPtr roster, const KeyPair& key) {
-  KeeperState& state = impl_->state;
-  if (const std::uint32_t seating = state.roster().seating(); roster->seating() != seating) {
-    // Before `restored`, the update comes from the disk, and an earlier boot may have voted in its seating.
-    const bool next = state.restored && roster->seating() == seating + 1;
-    state.outgoing_seating = next ? std::optional(seating) : std::nullopt;
-  }
-  state.identity.roster = std::move(roster);
-  state.identity.key = key;
-  state.links.set_credentials(state.identity.roster, key);
+  impl_->links.set_credentials(roster, key);
+  impl_->identity.roster = std::move(roster);
+  impl_->identity.key = key;
 }
 
-Counter Timekeeper::next_timer() const { return impl_->next_timer(); }
-
-Links& Timekeeper::links() { return impl_->state.links; }
-const Links& Timekeeper::links() const { return impl_->state.links; }
-
-KeeperOutput& Timekeeper::output() { return impl_->state.output; }
-
-Answer Timekeeper::answer(Counter at) const {
-  return answer_from(impl_->state, choose(impl_->state, at), at);
-}
+Links& Timekeeper::links() { return impl_->links; }
+const Links& Timekeeper::links() const { return impl_->links; }
+const Datum* Timekeeper::datum() const { return impl_->groups.followed(); }
+Counter Timekeeper::next_timer() const { return std::min(impl_->links.next_round(), impl_->groups.next_timer()); }
+KeeperOutput& Timekeeper::output() { return impl_->output; }
+Answer Timekeeper::answer(Counter at) const { return impl_->answer(at); }
 
 std::optional<Answer> Timekeeper::answer_for(Member neighbour, Counter their_reading) const {
-  const Neighbour* known = impl_->state.links.neighbourhood().find(neighbour.device);
+  const Neighbour* known = impl_->links.neighbourhood().find(neighbour.device);
   if (known == nullptr || known->member() != neighbour) return std::nullopt;
   if (their_reading.ns < 0 || their_reading.ns > kMaxCounter) return std::nullopt;
   const auto crossing = known->link.crossing(their_reading.ns);
   if (!crossing) return std::nullopt;
   const Interval<Nanos> own = crossing->at(their_reading.ns, known->link.freedom());
-  return spanning(answer({own.earliest}), answer({own.latest + impl_->state.rules.ratings.tick_ns}));
+  return spanning(answer({own.earliest}), answer({own.latest + impl_->rules.ratings.tick_ns}));
 }
 
 Evidence Timekeeper::evidence(Counter at) const {
-  return evidence_from(impl_->state, choose(impl_->state, at), at);
+  return impl_->history.evidence(impl_->grounds_at(at), at, answer(at).time.has_value(), impl_->rules.ratings);
 }
 
-Outlook Timekeeper::outlook(Counter now) const { return make_outlook(impl_->state, now); }
+Outlook Timekeeper::outlook(Counter now) const {
+  return make_outlook(impl_->grounds_at(now), answer(now), impl_->steering.clock(), impl_->rules);
+}
 
-KeeperReport Timekeeper::report(Counter now) const { return make_report(impl_->state, now); }
+KeeperReport Timekeeper::report(Counter now) const {
+  const Impl& keeper = *impl_;
+  const auto liars = static_cast<std::size_t>(keeper.rules.tolerated_faults);
+  KeeperReport report{.answer = answer(now),
+                      .rate_ppm = keeper.steering.clock().rate_ppb() / kPpm,
+                      .too_thin = links().neighbourhood().count_sound(now) <= 2 * liars,
+                      .beacon_period = keeper.pace.period,
+                      .neighbours = neighbours(now)};
+  report.terms = terms_of(keeper.grounds_at(now), report.answer, keeper.rules.ratings);
+  report_group(report, keeper.situation(now));
+  if (links().depth() != kUnknownDepth) report.depth = static_cast<double>(links().depth()) / kDepthPerHop;
+  if (report.answer.reason == Reason::own_clock_fault) report.reason_lasts = keeper.trust.since() + keeper.pace.probation() - now;
+  for (const Nanos seconds : kForecastSeconds) {
+    const Answer then = answer(now + seconds * kSecond);
+    const auto group = then.group == report.answer.group ? then.group_interval : std::nullopt;
+    report.forecast.push_back({seconds * kSecond, assured(report.answer.time ? then.interval : std::nullopt), assured(group)});
+  }
+  return report;
+}
 
 std::vector<NeighbourReport> Timekeeper::neighbours(Counter now) const {
-  return report_neighbours(impl_->state, now);
+  const Datum* followed = datum();
+  return report_neighbours(links().neighbourhood(), followed != nullptr ? impl_->surveyor.find(followed->group) : nullptr,
+                           impl_->pace.silence, now);
 }
 
 }  // namespace meshtime

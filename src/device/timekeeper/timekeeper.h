@@ -14,6 +14,7 @@
 namespace meshtime {
 
 class Links;
+struct Datum;
 
 struct Identity {
   DeviceId device = 0;
@@ -63,10 +64,16 @@ class Timekeeper {
   /// Takes a newer roster, and the key to sign with from now on.
   void on_roster(RosterPtr roster, const KeyPair& key);
 
-  [[nodiscard]] Counter next_timer() const;
-  KeeperOutput& output();
+  /// At the start of a new era: takes over from the last era's, so that its time only moves forward.
+  void follow_on(const Timekeeper& last, Counter now);
+
   Links& links();
   [[nodiscard]] const Links& links() const;
+  /// What it holds of the group that it follows. Null for none, and valid until the next call.
+  [[nodiscard]] const Datum* datum() const;
+
+  [[nodiscard]] Counter next_timer() const;
+  KeeperOutput& output();
 
   /// The answer for the current reading, or for one up to two minutes old.
   [[nodiscard]] Answer answer(Counter at) const;

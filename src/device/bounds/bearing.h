@@ -1,0 +1,53 @@
+// What a fix comes to: bounds on some rulers, in the small form that answers and records keep.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "device/bounds/fix.h"
+
+namespace meshtime {
+
+/// A neighbour whose claim set an edge, with the half-widths of that claim and of the link to it.
+struct Voucher {
+  DeviceId device = 0;
+  Nanos claim = 0;
+  Nanos link = 0;
+};
+
+/// A neighbour that had no say.
+struct LeftOut {
+  DeviceId device = 0;
+  std::uint8_t verdict = 0;  ///< A `Verdict`.
+};
+
+struct Bearing {
+  MineRules rules;
+  Freedom freedom;                 ///< Of each ruler, against the device's counter.
+  std::optional<std::size_t> own;  ///< The ruler that is that counter.
+  Nanos at = 0;
+  RulerBounds bounds;
+  Samples baselines;
+
+  // These only explain it.
+  std::vector<Voucher> vouchers;
+  std::vector<LeftOut> left_out;
+  std::optional<Nanos> own_feed;  ///< The half-width of its own feed's pulse, if that set an edge.
+
+  /// Bounds on the rulers whenever the counter reads this.
+  [[nodiscard]] RulerBounds at_reading(Counter reading) const {
+    return project_rulers({at, bounds, baselines, own, freedom}, {reading.ns, reading.ns + rules.ratings.tick_ns});
+  }
+  /// How long before that reading the bounds on a ruler began to be measured.
+  [[nodiscard]] Nanos age(std::size_t ruler, Counter reading) const {
+    const auto& baseline = baselines[ruler];
+    return ruler == own ? 0 : reading.ns - (baseline ? baseline->x : at);
+  }
+};
+
+/// The unit to which a voucher's half-widths are rounded up.
+inline constexpr Nanos kVoucherUnit = 100;
+
+Bearing bearing_of(const Fix& fix);
+
+}  // namespace meshtime

@@ -1,0 +1,43 @@
+// Every window of time that the proof relies on, and how they must relate. See docs/bound.md.
+#pragma once
+
+#include "common/base/ratings.h"
+
+namespace meshtime {
+
+/// A device counts as faulty for 60 s after its fault, so a neighbourhood has at most one faulty device in any
+/// span shorter than that, and two in twice that. These are a little less, as counters measure them.
+inline constexpr Nanos kOneFaultWindow = 58 * kSecond;
+inline constexpr Nanos kTwoFaultWindow = 118 * kSecond;
+
+/// Members bend their lines at multiples of this, in group time, or sooner while the group is young.
+inline constexpr Nanos kSegment = 20 * kSecond;
+/// A line is stated at most this long before its knee.
+inline constexpr Nanos kLongestLead = 10 * kSecond;
+/// For this long after its knee, a line says how far later ones may turn from it.
+inline constexpr Nanos kNotice = 63 * kSecond;
+/// A vote outlasts the next two, and this much more, so that a lease ends just after a knee.
+inline constexpr Nanos kLeaseOverhang = 2 * kSecond;
+/// How long past readings stay answerable.
+inline constexpr Nanos kHistory = 120 * kSecond;
+
+/// Mesh time keeps within this of the rate of true time.
+inline constexpr std::int64_t kTimelinePpb = 480 * kPpm;
+/// A notice this wide promises nothing.
+inline constexpr std::int64_t kNoNoticePpb = 2 * kTimelinePpb;
+/// Nobody says `anchored` without proof that true time is this close to mesh time.
+inline constexpr Nanos kAnchorTolerance = 20 * kMillisecond;
+
+/// The most that a line may gain on a sound counter, or lose. What is left of `kTimelinePpb` lets group time
+/// pass from one sound line to another between two faults.
+constexpr std::int64_t steering_limit(const Ratings& ratings) {
+  return kTimelinePpb - ratings.offset_ppb - 5 * kPpm;
+}
+/// The most that mesh time can gain on a sound counter, or lose.
+constexpr std::int64_t widening_rate(const Ratings& ratings) { return kTimelinePpb + ratings.offset_ppb + kPpm; }
+
+static_assert(kLongestLead + kSegment < kOneFaultWindow, "a line is fresh until well after the next is due");
+static_assert(kLongestLead + kNotice < kTwoFaultWindow, "no notice outlasts two faults");
+static_assert(3 * kSegment + kLeaseOverhang < kNotice, "the usual lease ends inside the notice");
+
+}  // namespace meshtime

@@ -1,0 +1,60 @@
+#include "device/evidence/history.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kEncodedKept = 12;
+
+}  // namespace
+
+void History::add(const Grounds& grounds, Counter now) {
+  const std::size_t count = entries_.size();
+  if (count >= 2 && entries_[count - 1].first - entries_[count - 2].first < gap_) entries_.pop_back();
+  entries_.emplace_back(now, grounds);
+  while (entries_.size() > 1 && now - entries_[1].first > kHistory) entries_.pop_front();
+}
+
+const Grounds& History::at(Counter reading) const {
+  const auto after = std::partition_point(entries_.begin(), entries_.end(),
+                                          [&](const auto& entry) { return entry.first <= reading; });
+  return after == entries_.begin() ? none_ : std::prev(after)->second;
+}
+
+template <class Source>
+SharedBytes History::encoded(Role role, const std::shared_ptr<const Source>& source) const {
+  auto found = std::find_if(encoded_.begin(), encoded_.end(),
+                            [&](const Encoded& each) { return each.source == source && each.role == role; });
+  if (found != encoded_.end()) {
+    std::rotate(found, found + 1, encoded_.end());
+  } else {
+    if (encoded_.size() == kEncodedKept) encoded_.erase(encoded_.begin());
+    encoded_.push_back({source, role, std::make_shared<const Bytes>(encode_part(role, *source))});
+  }
+  return encoded_.back().bytes;
+}
+
+Evidence History::evidence(const Grounds& grounds, Counter reading, bool has_time, const Ratings& ratings) const {
+  Evidence parts;
+  if (grounds.truth) parts.push_back(encoded(Role::truth, grounds.truth));
+  const auto add_footing = [&](Role role, const Footing& footing) {
+    parts.push_back(encoded(role, footing.datum));
+    parts.push_back(encoded(role, footing.bearing));
+  };
+  if (grounds.group && grounds.group.time(reading)) add_footing(Role::group, grounds.group);
+  const auto mine = has_time ? mine_wide(grounds, reading, ratings) : std::nullopt;
+  if (mine && mine->uses_other) add_footing(Role::other, grounds.other);
+  if (mine && mine->uses_mark && grounds.mark) parts.push_back(std::make_shared<const Bytes>(encode_part(*grounds.mark)));
+  return parts;
+}
+
+std::optional<Interval<Counter>> History::instant_of(GroupId group, MeshTime time) const {
+  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+    for (const Footing* footing : {&entry->second.group, &entry->second.other}) {
+      const auto then = *footing && footing->group() == group ? footing->time(entry->first) : std::nullopt;
+      if (then && then->latest <= time) return footing->instant_of(time, entry->first);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,44 @@
+// The grounds that a device has had lately, so that a past reading is answered as tightly as it was then.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "device/evidence/part.h"
+
+namespace meshtime {
+
+class History {
+ public:
+  /// `gap` is the least that it keeps between old grounds, which limits its size.
+  explicit History(Nanos gap) : gap_(gap) {}
+
+  void add(const Grounds& grounds, Counter now);
+  void clear() { entries_.clear(); }
+
+  /// The grounds at that reading. They are empty before the first.
+  [[nodiscard]] const Grounds& at(Counter reading) const;
+  [[nodiscard]] const Grounds& latest() const { return at(Counter::never()); }
+  /// The parts from which `conclude` gives the same answer. An unchanged part is the same pointer.
+  [[nodiscard]] Evidence evidence(const Grounds& grounds, Counter reading, bool has_time, const Ratings& ratings) const;
+  /// Bounds on the counter when a group's time was `time`, if the device was following it then.
+  [[nodiscard]] std::optional<Interval<Counter>> instant_of(GroupId group, MeshTime time) const;
+
+ private:
+  struct Encoded {
+    std::shared_ptr<const void> source;
+    Role role = Role::group;
+    SharedBytes bytes;
+  };
+
+  template <class Source>
+  SharedBytes encoded(Role role, const std::shared_ptr<const Source>& source) const;
+
+  Nanos gap_;
+  Grounds none_;
+  std::deque<std::pair<Counter, Grounds>> entries_;
+  mutable std::vector<Encoded> encoded_;  ///< Most recently used last.
+};
+
+}  // namespace meshtime

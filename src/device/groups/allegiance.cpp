@@ -1,0 +1,238 @@
+#include "device/groups/allegiance.h"
+
+#include <cstdlib>
+
+#include "device/groups/margin.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kGroupsRemembered = 16;
+constexpr std::size_t kMostShunned = 2;
+constexpr Nanos kOffItsLine = 100 * kMicrosecond;
+constexpr Nanos kShunAfter = 5 * kSecond;
+constexpr Nanos kShunFor = 600 * kSecond;
+constexpr Nanos kForgetSilence = 300 * kSecond;
+constexpr Nanos kLongestPatience = 30 * kSecond;
+
+// Bounds on each ruler when the parent's time was `kLookBack` before the birth.
+Samples earlier_samples(const Datum& datum, const History& history, const Ratings& ratings) {
+  Samples samples;
+  const Charter& charter = datum.charter;
+  const auto instant = charter.parent != 0 ? history.instant_of(charter.parent, charter.born - kLookBack) : std::nullopt;
+  for (std::size_t m = 0; instant && m < datum.size(); ++m) {
+    const auto& line = datum.lines[m];
+    if (!line || !line->earlier_counter) continue;
+    const Nanos doubt = instant->half_width() + drift(instant->width(), 2 * ratings.offset_ppb) + 2;
+    const Interval<Nanos> bounds = line->earlier_counter->widened(doubt);
+    if (RulerClaim::fits(bounds)) samples[m] = {instant->middle().ns, bounds};
+  }
+  return samples;
+}
+
+std::optional<MeshTime> time_of(const Datum& datum, const Surveyor& surveyor, Counter now) {
+  const Watch* watch = surveyor.find(datum.group);
+  const auto course = watch != nullptr ? course_of(datum, watch->consensus.trends(), now.ns) : std::nullopt;
+  return course ? std::optional(MeshTime{course->y}) : std::nullopt;
+}
+
+}  // namespace
+
+Allegiance::Allegiance(Member self, const MineRules& rules, Counter now)
+    : self_(self),
+      tolerated_faults_(rules.tolerated_faults),
+      pace_(rules),
+      joined_(now),
+      orphaned_(now),
+      longest_silence_(pace_.silence / 2),
+      reviewed_(now) {}
+
+// News comes less evenly on a rough radio, and the further it has come.
+Nanos Allegiance::patience() const {
+  return std::max(9 * pace_.period / 2, std::min(2 * longest_silence_ + pace_.period, kLongestPatience));
+}
+
+std::optional<GroupView> Allegiance::view_of(const DatumPtr& datum, const Roster& roster, const Surveyor& surveyor,
+                                             Counter now) const {
+  const Watch* watch = datum ? surveyor.find(datum->group) : nullptr;
+  if (watch == nullptr) return std::nullopt;
+  GroupView view{{datum, watch->bearing}, summarize(*datum, roster), watch->consensus.trends()};
+  const auto course = course_of(*datum, view.rulers, now.ns);
+  if (!course) return std::nullopt;
+  view.course = *course;
+  view.natural_ppb = natural_ppb(*datum, view.rulers).value_or(course->ppb);
+  view.half_width = usual_half_width(*watch->bearing);
+  view.live = watch->survey.silence(now) < patience() &&
+              view.time() < view.summary.until + pace_.silence + 2 * patience() && view.footing.time(now);
+  return view;
+}
+
+bool Allegiance::take_lines(const Peers& peers, const Surveyor& surveyor, Counter now) {
+  bool any = false;
+  for (DatumPtr* held : {&followed_, &former_, &invitation_}) {
+    if (!*held) continue;
+    Datum datum = **held;
+    // Its own line is its own to know.
+    const auto own = datum.charter.index_of(self_);
+    if (!peers.update(datum, time_of(datum, surveyor, now), now)) continue;
+    if (own && (*held)->lines[*own]) datum.lines[*own] = (*held)->lines[*own];
+    *held = std::make_shared<const Datum>(std::move(datum));
+    any = true;
+  }
+  return any;
+}
+
+void Allegiance::put_own(const Datum& datum, std::size_t member, const Line& line, Counter now) {
+  DatumPtr* held = &invitation_;
+  for (DatumPtr* other : {&followed_, &former_}) {
+    if (*other && (*other)->group == datum.group) held = other;
+  }
+  Datum changed = *held && (*held)->group == datum.group ? **held : datum;
+  changed.lines[member] = line;
+  *held = std::make_shared<const Datum>(std::move(changed));
+  if (held == &invitation_) invited_ = now;
+}
+
+// The groups that outrank its own, best first.
+std::vector<Datum> Allegiance::candidates(const Peers& peers, const Roster& roster, Counter now) const {
+  std::vector<Datum> groups = peers.groups_told();
+  for (const DatumPtr& held : {invitation_, former_}) {
+    if (!held) continue;
+    std::erase_if(groups, [&](const Datum& datum) { return datum.group == held->group; });
+    groups.push_back(*held);
+  }
+  const auto rank = [&](const Datum& datum) { return full_rank(datum, summarize(datum, roster)); };
+  std::erase_if(groups, [&](const Datum& datum) { return followed_ && datum.group == followed_->group; });
+  for (Datum& datum : groups) peers.update(datum, std::nullopt, now);
+  std::erase_if(groups, [&](const Datum& datum) {
+    const auto lines = std::count_if(datum.lines.begin(), datum.lines.end(), [](const auto& line) { return line; });
+    const auto followers = std::count_if(peers.all().begin(), peers.all().end(), [&](const Peer& peer) {
+      return peer.followed == datum.group && !peer.position.orphan && now - peer.heard < pace_.silence;
+    });
+    return static_cast<std::size_t>(lines) + members_trimmed(datum.size(), tolerated_faults_) < datum.size() ||
+           (followers <= tolerated_faults_ && !(invitation_ && invitation_->group == datum.group)) ||
+           (followed_ && !orphaned_ && rank(datum) < rank(*followed_));
+  });
+  std::sort(groups.begin(), groups.end(), [&](const Datum& a, const Datum& b) { return rank(a) > rank(b); });
+  return groups;
+}
+
+// A group that was left is joined again only on fresh news from its datum.
+bool Allegiance::may_return(const Survey& survey) const {
+  const Viewpoint& view = survey.view();
+  return std::none_of(left_.begin(), left_.end(), [&](const Left& left) {
+    std::size_t silent = 0;
+    for (std::size_t r = 0; r < view.rulers(); ++r) silent += survey.origins()[r] <= left.origins[r] ? 1U : 0U;
+    return left.group == view.subject && silent > members_trimmed(view.rulers(), tolerated_faults_);
+  });
+}
+
+bool Allegiance::join_better(const Peers& peers, const Roster& roster, const History& history, Surveyor& surveyor,
+                             const std::function<Sightings()>& look, Counter now) {
+  std::vector<Datum> groups = candidates(peers, roster, now);
+  if (groups.empty()) return false;
+  Sightings sightings = look();
+  bool joined = false;
+  for (std::size_t g = 0; g < groups.size() && !joined; ++g) {
+    const auto datum = std::make_shared<const Datum>(std::move(groups[g]));
+    const Watch& watch = surveyor.try_out(*datum, earlier_samples(*datum, history, roster.rules().ratings), sightings, now);
+    const auto view = view_of(datum, roster, surveyor, now);
+    joined = view && view->live && may_return(watch.survey);
+    if (joined) join(datum, roster, surveyor, now);
+  }
+  keep_surveys(surveyor);
+  return joined;
+}
+
+void Allegiance::join(DatumPtr datum, const Roster& roster, const Surveyor& surveyor, Counter now) {
+  std::erase_if(left_, [&](const Left& left) { return left.group == datum->group; });
+  if (former_ && former_->group == datum->group) former_.reset();
+  if (invitation_ && invitation_->group == datum->group) invitation_.reset();
+  if (followed_) {
+    const Watch* watch = surveyor.find(followed_->group);
+    left_.push_back({followed_->group, watch != nullptr ? watch->survey.origins() : Origins{}});
+    if (left_.size() > kGroupsRemembered) left_.pop_front();
+    const auto lease_of = [&](const Datum& held) {
+      const Summary summary = summarize(held, roster);
+      return std::pair(summary.exact_until, summary.leased_until);
+    };
+    if (lease_of(*followed_).second && (!former_ || lease_of(*followed_) > lease_of(*former_))) former_ = followed_;
+  }
+  followed_ = std::move(datum);
+  joined_ = now;
+  orphaned_.reset();
+  ailing_since_.reset();
+}
+
+void Allegiance::keep_surveys(Surveyor& surveyor) const {
+  surveyor.keep_only(std::array{followed_ ? followed_->group : 0, former_ ? former_->group : 0});
+}
+
+void Allegiance::watch_members(const GroupView& view, const Watch& watch, const Neighbourhood& neighbourhood,
+                               Counter now) {
+  const Datum& datum = view.datum();
+  std::optional<DeviceId> ailing;
+  Nanos furthest = 0;
+  for (std::size_t m = 0; m < datum.size(); ++m) {
+    const DeviceId device = datum.charter.members[m].device;
+    const Neighbour* neighbour = neighbourhood.find(device);
+    const auto& line = datum.lines[m];
+    const auto& ruler = view.rulers[m];
+    const auto& bounds = watch.bearing->bounds[m];
+    Nanos off = kMaxCounter;
+    if (line && ruler && bounds && watch.survey.silence(m, now) < patience() && (neighbour == nullptr || !neighbour->flag) &&
+        view.time() < line->until() + patience()) {
+      off = std::abs(course_of(*line, *ruler, now.ns).y - view.course.y) - kOffItsLine - bounds->width() -
+            drift(2 * kSegment, watch.bearing->rules.ratings.shock_ppb);
+    }
+    if (off > furthest) ailing = device;
+    furthest = std::max(furthest, off);
+  }
+  std::erase_if(shunned_, [&](const auto& each) { return now - each.second > kShunFor; });
+  if (!ailing) ailing_since_.reset();
+  if (!ailing) return;
+  ailing_since_ = ailing_since_.value_or(now);
+  if (now - *ailing_since_ < kShunAfter) return;
+  std::erase_if(shunned_, [&](const auto& each) { return each.first == *ailing; });
+  if (shunned_.size() == kMostShunned) shunned_.erase(shunned_.begin());
+  shunned_.emplace_back(*ailing, now);
+}
+
+void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood, Surveyor& surveyor, Counter now) {
+  const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(reviewed_, now), 0, kForgetSilence);
+  const auto view = view_of(followed_, roster, surveyor, now);
+  if (view && view->live) {
+    const Watch& watch = *surveyor.find(followed_->group);
+    const Nanos silence = orphaned_ ? std::min(now - *orphaned_, patience()) + patience() / 2 : watch.survey.silence(now);
+    longest_silence_ = std::max(longest_silence_ - longest_silence_ / 1024 * (elapsed * 1024 / kForgetSilence + 1),
+                                silence + pace_.period);
+    orphaned_.reset();
+    watch_members(*view, watch, neighbourhood, now);
+  } else if (!orphaned_) {
+    orphaned_ = now;
+  }
+  // Voters may have granted a round more than its members had counted.
+  const auto former = view_of(former_, roster, surveyor, now);
+  if (!former || !(former->summary.leased_until > former->time() - vote_gap(roster.rules()) - kSecond)) former_.reset();
+  if (now - invited_ > 3 * pace_.period) invitation_.reset();
+  keep_surveys(surveyor);
+}
+
+void Allegiance::leave(Counter now) {
+  followed_ = former_ = invitation_ = nullptr;
+  joined_ = reviewed_ = invited_ = now;
+  orphaned_ = now;
+  ailing_since_.reset();
+  shunned_.clear();
+}
+
+void Allegiance::describe(Situation& situation, const Surveyor& surveyor) const {
+  const Counter now = situation.now;
+  situation.followed = view_of(followed_, *situation.roster, surveyor, now);
+  situation.former = view_of(former_, *situation.roster, surveyor, now);
+  if (orphaned_ || !situation.followed) situation.orphan_for = now - orphaned_.value_or(now);
+  situation.ailing_for = now - ailing_since_.value_or(now);
+  for (const auto& each : shunned_) situation.shunned.push_back(each.first);
+}
+
+}  // namespace meshtime

@@ -1,0 +1,115 @@
+#include "device/groups/groups.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::int64_t kFormingRounds = 80;
+
+}  // namespace
+
+std::int64_t vote_round(const GroupView& view, const MineRules& rules) {
+  const Nanos gap = vote_gap(rules);
+  const std::int64_t gaps = std::max<std::int64_t>(view.time().ns / gap - view.datum().charter.born.ns / gap, 0);
+  return 2 * gaps + (view.summary.asks ? 1 : 0);
+}
+
+Groups::Groups(Member self, bool vehicle, const MineRules& rules, Counter now, std::uint64_t seed)
+    : self_(self),
+      vehicle_(vehicle),
+      pace_(rules),
+      peers_(rules, vehicle),
+      allegiance_(self, rules, now),
+      teller_(pace_.period),
+      duty_(rules, seed),
+      relay_(self.device, rules, seed + 1),
+      landmarks_(self.device, vehicle, rules, seed + 2) {}
+
+bool Groups::join_better(const Means& means, Counter now) {
+  const bool joined = means.look && allegiance_.join_better(peers_, means.roster, means.history, means.surveyor, means.look, now);
+  forming_ = forming_ || joined;
+  return joined;
+}
+
+bool Groups::on_beacon(const Neighbour& neighbour, const Means& means, Counter now) {
+  const std::array known{allegiance_.followed(), allegiance_.former(), allegiance_.invitation()};
+  const bool told = peers_.hear(neighbour, known, means.roster, now);
+  const bool lines = told && allegiance_.take_lines(peers_, means.surveyor, now);
+  const Datum* followed = allegiance_.followed();
+  const bool stranger = followed == nullptr || neighbour.group() != followed->group;
+  const bool joined = (stranger || (lines && allegiance_.invitation() != nullptr)) && join_better(means, now);
+  return !vehicle_ && (joined || (lines && forming_) || (told && duty_.is_invited(peers_, self_)));
+}
+
+void Groups::on_message(MessageKind kind, ByteView body, const Means& means, Counter now) {
+  const Datum* followed = allegiance_.followed();
+  if (vehicle_ || followed == nullptr) return;
+  if (kind == MessageKind::certificate) {
+    for (const Vote& vote : relay_.receive(body, *followed, means.roster, now)) duty_.count(followed->group, vote, now);
+  } else if (const auto map = open_hop_map(body, means.roster)) {
+    landmarks_.receive(*map, means.neighbourhood, now);
+  }
+}
+
+void Groups::review(const Means& means, Counter now) {
+  peers_.forget_silent(now);
+  allegiance_.review(means.roster, means.neighbourhood, means.surveyor, now);
+  join_better(means, now);
+}
+
+bool Groups::serve(const Situation& situation, const std::optional<Vote>& own_vote) {
+  const Counter now = situation.now;
+  const auto& view = situation.followed;
+  forming_ = !view || (!view->leased() && now - allegiance_.joined() < kFormingRounds * pace_.period);
+  if (vehicle_) return false;
+  const Datum* datum = view ? &view->datum() : nullptr;
+  relay_.review(datum, view ? vote_round(*view, situation.rules()) : 0, view && datum->charter.index_of(self_), peers_, now);
+  if (own_vote && view) {
+    relay_.add_own(*own_vote, now);
+    duty_.count(datum->group, *own_vote, now);
+  }
+  // Beside a live feed, the datum has no use for the middle.
+  const bool unplaced = view && view->summary.pedigree < Pedigree::recalled && !situation.era_has_time;
+  landmarks_.follow(view && !situation.truth ? datum->charter.map : 0, unplaced, *situation.roster, *situation.neighbourhood, now);
+  return duty_.review(situation, allegiance_);
+}
+
+void Groups::leave(Counter now) {
+  peers_.clear();
+  allegiance_.leave(now);
+  duty_.resign(now);
+  relay_.review(nullptr, 0, false, peers_, now);
+}
+
+void Groups::describe(Situation& situation, const Surveyor& surveyor) const {
+  situation.peers = &peers_;
+  allegiance_.describe(situation, surveyor);
+  situation.reach = landmarks_.reach(situation.now);
+  situation.reach_known_for = landmarks_.settled_for(situation.now);
+  situation.last_reach = landmarks_.last_reach();
+}
+
+Bytes Groups::payload(Position position, const Situation& situation, std::size_t room) {
+  Holdings holdings{.invitation = allegiance_.invitation(), .urgent = forming_};
+  position.orphan = situation.orphan_for.has_value();
+  position.reach = situation.own_feed && situation.truth ? 0 : situation.last_reach;
+  if (const auto& view = situation.followed; view && allegiance_.followed() != nullptr) {
+    position.rank = view->summary.rank;
+    position.followed = serials_of(*allegiance_.followed());
+    if (!position.orphan) holdings.followed = allegiance_.followed();
+  }
+  if (const auto& view = situation.former; view && view->live && view->leased() && allegiance_.former() != nullptr) {
+    position.former = serials_of(*allegiance_.former());
+    holdings.former = allegiance_.former();
+  }
+  relay_.describe(position);
+  News news{position};
+  if (!vehicle_) teller_.fill(news, holdings, peers_, room, situation.now);
+  return encode(news);
+}
+
+void Groups::poll(const Roster& roster, const KeyPair& key, std::vector<Message>& out, Counter now) {
+  if (const Datum* followed = allegiance_.followed()) relay_.poll(*followed, peers_, out, now);
+  if (const auto map = landmarks_.poll(now)) out.push_back({MessageKind::map, seal(*map, key, roster.scheme())});
+}
+
+}  // namespace meshtime

@@ -1,0 +1,108 @@
+#include "device/groups/line_teller.h"
+
+#include "common/base/random.h"
+
+namespace meshtime {
+namespace {
+
+constexpr int kEagerTries = 6;
+constexpr int kLongestWait = 8;  // Rounds. Two neighbours' tellings must fall within one window.
+constexpr std::size_t kTellingHead = 2;
+
+Bytes encoded(const Datum& datum, std::size_t member) {
+  Writer out;
+  if (const auto& line = datum.lines[member]) write(out, *line, datum.charter.born);
+  return out.take();
+}
+
+Telling whole(const Datum& datum) {
+  Telling telling{Topic::chartered, datum.charter};
+  for (std::size_t m = 0; m < datum.size(); ++m) telling.lines[m] = encoded(datum, m);
+  return telling;
+}
+
+}  // namespace
+
+Serials serials_of(const Datum& datum) {
+  Serials serials{};
+  for (std::size_t m = 0; m < kMaxMembers; ++m) {
+    if (const auto& line = datum.lines[m]) serials[m] = line->serial;
+  }
+  return serials;
+}
+
+bool LineTeller::is_due(Effort& effort, std::uint64_t subject, Counter heard, Counter now) const {
+  if (effort.subject != subject) effort = {subject};
+  if (effort.tries == 0) return true;
+  const int rounds = std::clamp(effort.tries - kEagerTries, 0, kLongestWait);
+  return (heard > effort.last || now - effort.last > 5 * period_ / 2) && now - effort.last >= rounds * period_;
+}
+
+bool LineTeller::lacks_line(const Datum& datum, std::size_t member, Effort& effort, const Peers& peers,
+                            Counter now) const {
+  const auto& line = datum.lines[member];
+  return line && std::any_of(peers.all().begin(), peers.all().end(), [&](const Peer& peer) {
+           const Serials* theirs = peer.serials(datum.group);
+           if (theirs == nullptr || now - peer.heard > 6 * period_) return false;
+           // One that is a little ahead will tell this device instead.
+           const int ahead = serials_ahead(line->serial, (*theirs)[member]);
+           return ((*theirs)[member] == 0 || (ahead > 0 && ahead < 13)) &&
+                  is_due(effort, mix(datum.group) + line->serial, peer.heard, now);
+         });
+}
+
+bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peers& peers, Counter now) {
+  std::erase_if(outsiders_, [&](const auto& each) { return peers.find(each.first) == nullptr; });
+  const auto outside = [&](const Peer& peer) {
+    return peer.followed != datum.group && (peer.position.orphan || peer.position.rank <= rank) &&
+           peer.former != datum.group && now - peer.heard < 6 * period_;
+  };
+  bool due = false;
+  for (const Peer& peer : peers.all()) {
+    const auto is_its = [&](const auto& each) { return each.first == peer.member.device; };
+    if (!outside(peer)) {
+      std::erase_if(outsiders_, is_its);
+      continue;
+    }
+    auto found = std::find_if(outsiders_.begin(), outsiders_.end(), is_its);
+    if (found == outsiders_.end()) found = outsiders_.insert(found, {peer.member.device, {}});
+    due = is_due(found->second, mix(datum.group) ^ peer.followed, peer.heard, now) || due;
+  }
+  for (auto& [device, effort] : outsiders_) {
+    if (due) effort = {effort.subject, effort.tries + 1, now};
+  }
+  return due;
+}
+
+void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, std::size_t room, Counter now) {
+  if (holdings.invitation != nullptr) news.tellings.push_back(whole(*holdings.invitation));
+  const bool invite = holdings.followed != nullptr && should_invite(*holdings.followed, news.position.rank, peers, now);
+  if (invite) news.tellings.push_back(whole(*holdings.followed));
+
+  // Every device tells the lines in the same order, so that the next hears each from two of them at once.
+  std::vector<std::tuple<int, std::size_t, std::size_t>> wanted;
+  const std::array<const Datum*, 2> datums{holdings.followed, holdings.former};
+  for (std::size_t d = invite ? 1 : 0; d < datums.size(); ++d) {
+    for (std::size_t m = 0; datums[d] != nullptr && m < datums[d]->size(); ++m) {
+      if (lacks_line(*datums[d], m, lines_[d][m], peers, now)) wanted.emplace_back(lines_[d][m].tries, d, m);
+    }
+  }
+  std::sort(wanted.begin(), wanted.end());
+  std::array<Telling, 2> tellings{Telling{Topic::followed}, Telling{Topic::former}};
+  std::array<bool, 2> used{};
+  std::size_t size = wanted.empty() ? 0 : encode(news).size();
+  for (const auto& [tries, d, m] : wanted) {
+    Bytes line = encoded(*datums[d], m);
+    size += line.size() + kTellingHead;
+    if (size > room && !holdings.urgent && (used[0] || used[1])) break;
+    tellings[d].lines[m] = std::move(line);
+    used[d] = true;
+    lines_[d][m].tries = tries + 1;
+    lines_[d][m].last = now;
+  }
+  for (std::size_t d = 0; d < tellings.size(); ++d) {
+    if (used[d]) news.tellings.push_back(std::move(tellings[d]));
+  }
+}
+
+}  // namespace meshtime

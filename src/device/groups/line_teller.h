@@ -1,0 +1,46 @@
+// Chooses which lines go in the next beacon: those that some neighbour's own beacon shows it to lack.
+#pragma once
+
+#include <vector>
+
+#include "device/groups/peers.h"
+
+namespace meshtime {
+
+/// What a device has to tell of.
+struct Holdings {
+  const Datum* followed = nullptr;  ///< Only while they are live.
+  const Datum* former = nullptr;
+  const Datum* invitation = nullptr;  ///< A group that it has just drawn a first line for.
+  bool urgent = false;                ///< Everything at once, even if that takes more frames.
+};
+
+class LineTeller {
+ public:
+  explicit LineTeller(Nanos period) : period_(period) {}
+
+  /// Adds tellings to `news`: one line at least if any is lacking, and more while they fit in `room` bytes.
+  void fill(News& news, const Holdings& holdings, const Peers& peers, std::size_t room, Counter now);
+
+ private:
+  /// Spaces out what a neighbour goes on lacking, so that one that never catches up costs little.
+  struct Effort {
+    std::uint64_t subject = 0;
+    int tries = 0;
+    Counter last;
+  };
+
+  /// Whether to try again for a neighbour that last spoke at `heard`.
+  [[nodiscard]] bool is_due(Effort& effort, std::uint64_t subject, Counter heard, Counter now) const;
+  [[nodiscard]] bool lacks_line(const Datum& datum, std::size_t member, Effort& effort, const Peers& peers,
+                                Counter now) const;
+  [[nodiscard]] bool should_invite(const Datum& datum, std::uint8_t rank, const Peers& peers, Counter now);
+
+  Nanos period_;
+  std::array<std::array<Effort, kMaxMembers>, 2> lines_;  ///< Of the followed group, and of the former.
+  std::vector<std::pair<DeviceId, Effort>> outsiders_;
+};
+
+Serials serials_of(const Datum& datum);
+
+}  // namespace meshtime

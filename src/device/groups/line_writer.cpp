@@ -1,0 +1,272 @@
+#include "device/groups/line_writer.h"
+
+#include <bit>
+#include <cmath>
+
+#include "device/steering/averages.h"
+#include "device/steering/rate_ensemble.h"
+#include "device/wire/fields.h"
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kFirstPiece = 8 * kSecond;  // On rates that have had only seconds to be measured.
+constexpr Nanos kAdmitWithin = 30 * kMicrosecond;
+constexpr Nanos kStayWithin = 300 * kMicrosecond;
+constexpr Nanos kFurthestSlew = 600 * kSecond;  // Any further would take weeks.
+constexpr Nanos kShortLease = 25 * kSecond;
+constexpr double kSharpestTurnPpb = 2'000;
+// The datum wanders, and the votes are old. The devices around it show how far it has gone since, and it will
+// go about as far again before the next piece is half over.
+constexpr double kCarryOn = 1.8;
+
+Nanos lead_of(const Pace& pace) { return std::clamp(9 * pace.period, 5 * kSecond, kLongestLead - kSecond); }
+
+// To the next multiple of the segment, unless that leaves no time to state the piece after.
+Nanos length_from(MeshTime knee, const Pace& pace) {
+  const Nanos length = kSegment - knee.ns % kSegment;
+  const Nanos shortest = divide_up(lead_of(pace), kSecond) * kSecond + 2 * kSecond;
+  return length >= shortest ? length : shortest + 2 * kSecond;
+}
+
+// The fastest slew that every device's clock can follow.
+double slew_limit(const Ratings& ratings) {
+  return static_cast<double>(std::max(20 * kPpm, 500 * kPpm - 4 * ratings.offset_ppb));
+}
+
+double per_span(Nanos offset, Nanos span) { return static_cast<double>(offset) * 1e9 / static_cast<double>(span); }
+
+double worst_rate_doubt(const Charter& charter, const Neighbourhood& neighbourhood) {
+  double doubt = 0;
+  for (const Member& member : charter.members) {
+    if (const Neighbour* neighbour = neighbourhood.find(member.device))
+      doubt = std::max(doubt, neighbour->estimator.rate_doubt_ppb());
+  }
+  return doubt;
+}
+
+// A first time is worth a short wait, as what is wrong with it could afterwards only be slewed away.
+Obstacle reason_to_wait(const Line& line, const Situation& situation) {
+  if (line.pedigree >= Pedigree::kept || line.grant) return Obstacle::none;
+  if (situation.roster->has_anchors() && situation.uptime < kWaitForAnchors) return Obstacle::awaiting_anchor;
+  const Pace pace(situation.rules());
+  const bool placed = situation.reach && situation.reach_known_for > 8 * pace.period &&
+                      std::abs(line.first_turn_ppb.value_or(0)) <= kFirstTurnPpb;
+  return situation.era_has_time || placed || situation.uptime > kWaitForAnchors + 50 * pace.period
+             ? Obstacle::none
+             : Obstacle::placing_datum;
+}
+
+MeshTime leased_until(const Line& line) {
+  return std::max(line.exact_until.value_or(MeshTime{}), line.grant ? line.grant->until : MeshTime{});
+}
+
+// Whether the mine should hear of the difference before the next piece is due.
+bool is_news(const Line& stated, const Line& line, MeshTime now) {
+  const auto exact_from = [&](const Line& each) {
+    return each.exact_until > now ? MeshTime{} : each.grant ? each.grant->exact_from : MeshTime::never();
+  };
+  const bool longer = leased_until(line) > leased_until(stated) && leased_until(stated) - now < kShortLease;
+  const bool sooner = exact_from(line) < now + kShortLease && exact_from(line) + kSecond < exact_from(stated);
+  const auto turns = [](const Line& each) { return std::abs(each.first_turn_ppb.value_or(0)) > kFirstTurnPpb; };
+  const bool grown = !line.quorate && std::popcount(line.seats_silent) + 4 <= std::popcount(stated.seats_silent);
+  return longer || sooner || grown || line.asks != stated.asks || line.quorate != stated.quorate ||
+         turns(line) != turns(stated) || (line.mine_wide && !stated.mine_wide && !stated.exact_until) ||
+         (line.reach != stated.reach && stated.reach == kUnknownReach);
+}
+
+}  // namespace
+
+LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigree, const Situation& situation)
+    : group_(datum.group), born_(situation.now), stated_(situation.now) {
+  const Charter& charter = datum.charter;
+  const std::int64_t limit = steering_limit(situation.rules().ratings);
+  const bool shared = situation.origin.shared;
+  const Nanos length = length_from(charter.born, Pace(situation.rules()));
+  line_ = {.knee = charter.born,
+           .counter = course.solve(charter.born.ns),
+           .after = shared || length < 2 * kFirstPiece ? length : std::max(kFirstPiece, length / 2 / kSecond * kSecond),
+           .slope_ppb = std::clamp<std::int64_t>(std::llround(course.ppb), -limit, limit),
+           .pedigree = pedigree};
+  line_.slope_before_ppb = line_.slope_ppb;
+  const auto& truth = situation.truth;
+  line_.anchored = pedigree == Pedigree::true_time && truth &&
+                   std::abs(truth->course.at(course.x) - course.y) <= truth->half_width + kStayWithin;
+  line_.unanchored_until = line_.knee + (line_.anchored ? 0 : truth ? 2 * kSegment : kNotice);
+  const auto instant =
+      charter.parent != 0 ? situation.history->instant_of(charter.parent, charter.born - kLookBack) : std::nullopt;
+  if (instant) line_.earlier_counter = {instant->earliest.ns, instant->latest.ns};
+  if (const auto& parent = situation.followed; parent && charter.generation > 0) {
+    parent_seats_ = parent->summary.seats_heard;
+    line_.turn_ppb = parent->summary.turn_ppb;
+  }
+  if (const auto& mark = situation.mine_wide) line_.mine_wide = mark->cone(Counter{line_.counter}, situation.rules().ratings);
+  give_notice(line_, shared ? 0 : 2 * worst_rate_doubt(charter, *situation.neighbourhood), situation);
+  state_support(line_, charter, situation);
+}
+
+// A notice is just wide enough to follow a shock, unless the line wants to turn further. It then can, once the
+// narrower notices have run out.
+void LineWriter::give_notice(Line& line, double wanted_ppb, const Situation& situation) {
+  const Ratings& ratings = situation.rules().ratings;
+  const std::int64_t usual = 2 * ratings.shock_ppb + drift(kNotice, ratings.wander_ppb_s) + 2 * kPpm;
+  const auto extra = static_cast<std::int64_t>(std::min(2 * wanted_ppb, static_cast<double>(kNoNoticePpb)));
+  line.notice_ppb = std::min(divide_up(usual + extra, kPpm) * kPpm, kNoNoticePpb);
+  notices_.push_back({line.knee + kNotice, line.slope_ppb, line.notice_ppb});
+  std::erase_if(notices_, [&](const Notice& notice) { return notice.until <= line.until(); });
+  std::int64_t leeway = kNoNoticePpb;
+  for (const Notice& notice : notices_)
+    leeway = std::min(leeway, notice.within_ppb - std::abs(line.natural_ppb() - notice.slope_ppb));
+  line.leeway_ppb = std::max<std::int64_t>(leeway, 0) / kPpm * kPpm;
+}
+
+// Members go by the leeway that most of them have, so that they begin a fast slew together.
+LineWriter::Aim LineWriter::aim_of(const GroupView& view, const Situation& situation, const Trend& at_knee,
+                                   Nanos span) const {
+  const auto leeway = static_cast<double>(std::max(view.summary.leeway_ppb, kPpm));
+  Aim aim{.natural_ppb = view.natural_ppb, .turn_ppb = view.summary.turn_ppb};
+  const auto& truth = situation.truth;
+  if (truth && std::abs(truth->course.at(at_knee.x) - at_knee.y) < kFurthestSlew) {
+    aim.from_truth = truth->course.at(at_knee.x) - at_knee.y;
+    const double limit = slew_limit(situation.rules().ratings);
+    const double turn = truth->course.ppb - view.natural_ppb;
+    const double slew = std::clamp(per_span(*aim.from_truth, span), -limit, limit);
+    const double share = std::min(1.0, leeway / (std::abs(turn) + std::abs(slew) + 1));
+    aim.natural_ppb += share * turn;
+    aim.slew_ppb = share * slew;
+    aim.unmet_ppb = (1 - share) * (std::abs(turn) + std::abs(slew));
+    return aim;
+  }
+  const auto regions = tally_.regions(false, situation.now - 3 * vote_gap(situation.rules()) / 2);
+  // Liars must be too few among them to be the median.
+  if (regions.size() > 2 * situation.roster->faulty_voters() && line_.pedigree == Pedigree::kept) {
+    const auto& regional = situation.regional_ppb;
+    const double since = regional && regional_at_vote_ ? static_cast<double>(*regional - *regional_at_vote_) : 0;
+    const double turn = mean_of_regions(regions) + kCarryOn * since - static_cast<double>(aim.turn_ppb);
+    const double sharpest = std::min(kSharpestTurnPpb, leeway);
+    aim.turn_ppb += std::llround(std::clamp(turn, -sharpest, sharpest));
+    aim.turn_ppb = std::clamp(aim.turn_ppb, -kMaxTurnPpb, kMaxTurnPpb);
+  }
+  aim.natural_ppb = natural_ppb(view.datum(), view.rulers, aim.turn_ppb).value_or(aim.natural_ppb);
+  return aim;
+}
+
+Line LineWriter::next_piece(const GroupView& view, const Situation& situation) {
+  const Ratings& ratings = situation.rules().ratings;
+  Line next = line_;
+  next.knee = line_.until();
+  next.counter = Trend{line_.counter, line_.knee.ns, static_cast<double>(line_.slope_ppb)}.solve(next.knee.ns);
+  next.before = line_.after;
+  next.after = length_from(next.knee, Pace(situation.rules()));
+  next.slope_before_ppb = line_.slope_ppb;
+  if (next.knee - view.datum().charter.born > kSegment) next.earlier_counter.reset();
+
+  const Trend common = course_of(view.datum(), view.rulers, next.counter).value_or(view.course);
+  const auto& own_ruler = view.rulers[view.datum().charter.index_of(situation.self).value_or(0)];
+  const Nanos behind = common.y - course_of(line_, own_ruler.value_or(Trend{}), next.counter).y;
+  const Aim aim = aim_of(view, situation, common, next.after);
+  const double wanted = aim.natural_ppb + aim.slew_ppb + per_span(behind, next.after);
+  Interval<std::int64_t> allowed{-steering_limit(ratings), steering_limit(ratings)};
+  const auto within_limit = [&](double ppb) {
+    return std::llround(std::clamp(ppb, static_cast<double>(allowed.earliest), static_cast<double>(allowed.latest)));
+  };
+  const std::int64_t natural = within_limit(aim.natural_ppb);
+  for (const Notice& notice : notices_) {
+    allowed = {std::max(allowed.earliest, notice.slope_ppb - notice.within_ppb),
+               std::min(allowed.latest, notice.slope_ppb + notice.within_ppb)};
+  }
+  next.slope_ppb = within_limit(wanted);
+  next.correction_ppb = next.slope_ppb - natural;
+  next.turn_ppb = aim.turn_ppb;
+  const double unmet = aim.unmet_ppb + std::abs(wanted - static_cast<double>(next.slope_ppb));
+  give_notice(next, unmet + std::abs(aim.slew_ppb), situation);
+
+  const Nanos close = (situation.truth ? situation.truth->half_width : 0) + (line_.anchored ? kStayWithin : kAdmitWithin);
+  const bool on_truth = aim.from_truth && std::abs(*aim.from_truth) <= close;
+  next.anchored_before = line_.anchored;
+  next.anchored = on_truth && (line_.anchored || line_.unanchored_until <= next.knee);
+  // While it slews to a live feed it promises no more than it needs to stay tight.
+  const MeshTime promised = on_truth ? next.knee : aim.from_truth ? next.until() + kSegment / 2 : next.knee + kNotice;
+  next.unanchored_until = next.anchored ? next.knee : std::max(line_.unanchored_until, promised);
+  if (on_truth) next.pedigree = Pedigree::true_time;
+  if (!aim.from_truth && line_.pedigree == Pedigree::true_time) next.pedigree = Pedigree::kept;
+  return next;
+}
+
+// Members are much nearer the parent's datum than most voters are, and they measure later.
+std::optional<Grant> LineWriter::terms_as_heir(const GroupView& view, const Situation& situation) {
+  const auto until = tally_.parent_until(*situation.roster);
+  const auto& former = situation.former;
+  if (until && former && former->datum().group == view.datum().charter.parent) {
+    const auto time = former->footing.time(situation.now);
+    const Nanos left = time ? *until - time->earliest : 0;
+    const Counter ends = situation.now + left + drift(left, 2 * widening_rate(situation.rules().ratings));
+    const bool running = time && left > 0 && left <= longest_lease(situation.rules());
+    if (const auto band = running ? former->footing.band({situation.now, ends}) : std::nullopt)
+      parent_ = {former->datum().group, *until, *band, former->footing.promises_no_anchor({time->earliest, *until})};
+  }
+  auto terms = parent_ ? terms_after(*parent_, view.footing, situation.now) : std::nullopt;
+  if (parent_ && terms) terms->until = parent_->until;
+  return terms;
+}
+
+void LineWriter::state_lease(Line& line, const GroupView& view, const Situation& situation) {
+  const auto time = view.footing.time(situation.now);
+  if (!time) return;
+  const Count count = tally_.count(*situation.roster, time->earliest, terms_as_heir(view, situation));
+  if (count.exact_until || count.grant) line.seating = count.seating;
+  line.exact_until = std::max(line.exact_until, count.exact_until);
+  line.grant = count.grant;
+  if (line.exact_until < line.knee - kSegment) line.exact_until.reset();
+  if (line.exact_until || line.grant) line.pedigree = std::max(line.pedigree, Pedigree::kept);
+  line.mine_wide.reset();
+  if (const auto& mark = situation.mine_wide; mark && line.exact_until < line.until()) {
+    const Interval<MeshTime> cone = mark->cone(Counter{line.counter}, situation.rules().ratings);
+    if (writable(cone, line.knee)) line.mine_wide = cone;
+  }
+}
+
+void LineWriter::state_support(Line& line, const Charter& charter, const Situation& situation) const {
+  const Roster& roster = *situation.roster;
+  const Nanos gap = vote_gap(roster.rules());
+  const Counter since = situation.now - 9 * gap / 4;
+  const auto is_quorum = [&](std::uint32_t seating, std::uint32_t heard) {
+    const Seats* seats = countable_seats(roster, seating);
+    return seats != nullptr && static_cast<std::size_t>(std::popcount(heard)) >= seats->quorum();
+  };
+  const std::uint32_t seating = roster.seating();
+  const std::uint32_t heard = tally_.heard(seating, since);
+  const bool answered = is_quorum(seating, heard) || is_quorum(seating - 1, tally_.heard(seating - 1, since));
+  const std::uint32_t inherited = born_ > since ? parent_seats_ : 0;
+  line.quorate = answered || is_quorum(seating, heard | inherited);
+  line.seats_silent = all_seats(*roster.seats(seating)) & ~(heard | inherited);
+  line.reach = situation.at_feed(charter) ? 0 : situation.reach.value_or(kUnknownReach);
+
+  std::vector<double> plain = tally_.regions(true, since);
+  line.first_turn_ppb.reset();
+  if (answered && line.pedigree < Pedigree::recalled && !plain.empty()) {
+    const double mean = trimmed_mean(plain, std::min(roster.faulty_voters(), (plain.size() - 1) / 2));
+    line.first_turn_ppb = std::clamp<std::int64_t>(std::llround(mean), -kMaxRatePpb, kMaxRatePpb);
+  }
+  const Obstacle waiting = line.asks ? Obstacle::none : reason_to_wait(line, situation);
+  line.asks = answered && waiting == Obstacle::none;
+  line.obstacle = !answered ? Obstacle::too_few_voters : !line.asks ? waiting : tally_.refusal(since);
+}
+
+bool LineWriter::review(const GroupView& view, const Situation& situation) {
+  const Pace pace(situation.rules());
+  const MeshTime own_time{course_of(line_, Trend{}, situation.now.ns).y};
+  if (own_time.ns % vote_gap(situation.rules()) < 2 * pace.period) regional_at_vote_ = situation.regional_ppb;
+  const bool due = own_time >= line_.until() - lead_of(pace) && own_time >= line_.knee;
+  if (!due && situation.now - stated_ < 2 * pace.period) return false;
+  Line line = due ? next_piece(view, situation) : line_;
+  state_lease(line, view, situation);
+  state_support(line, view.datum().charter, situation);
+  if (!due && !is_news(line_, line, own_time)) return false;
+  line.serial = static_cast<std::uint8_t>(line_.serial % 15 + 1);
+  line_ = line;
+  stated_ = situation.now;
+  return true;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,61 @@
+// A member's own line. Nobody proposes it and nobody approves it: each member steers to the median of all.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "device/groups/situation.h"
+#include "device/groups/tally.h"
+
+namespace meshtime {
+
+class LineWriter {
+ public:
+  /// Draws the first piece of a line for a new group, on `course`.
+  LineWriter(const Datum& datum, const Trend& course, Pedigree pedigree, const Situation& situation);
+
+  /// Call each round. True if `line` has changed.
+  bool review(const GroupView& view, const Situation& situation);
+  void count(const Vote& vote, Counter now) { tally_.add(vote, now); }
+
+  [[nodiscard]] GroupId group() const { return group_; }
+  [[nodiscard]] const Line& line() const { return line_; }
+
+ private:
+  /// A promise about the slopes of later pieces.
+  struct Notice {
+    MeshTime until;
+    std::int64_t slope_ppb = 0;
+    std::int64_t within_ppb = 0;
+  };
+  /// The rate that the next piece should have, and what it would have but for the notices.
+  struct Aim {
+    double natural_ppb = 0;
+    double slew_ppb = 0;
+    double unmet_ppb = 0;
+    std::int64_t turn_ppb = 0;
+    std::optional<Nanos> from_truth;
+  };
+
+  [[nodiscard]] Aim aim_of(const GroupView& view, const Situation& situation, const Trend& at_knee, Nanos span) const;
+  [[nodiscard]] Line next_piece(const GroupView& view, const Situation& situation);
+  void give_notice(Line& line, double wanted_ppb, const Situation& situation);
+  [[nodiscard]] std::optional<Grant> terms_as_heir(const GroupView& view, const Situation& situation);
+  void state_lease(Line& line, const GroupView& view, const Situation& situation);
+  void state_support(Line& line, const Charter& charter, const Situation& situation) const;
+
+  GroupId group_;
+  Counter born_;
+  Line line_;
+  Counter stated_;
+  std::vector<Notice> notices_;
+  Tally tally_;
+  std::uint32_t parent_seats_ = 0;  ///< Those that a live parent had heard.
+  std::optional<Pledge> parent_;    ///< The parent's time, up to the end of the voters' pledges to it.
+  std::optional<std::int64_t> regional_at_vote_;
+};
+
+/// A first rate is worth founding a group again for if it is further than this from the oscillators' mean.
+inline constexpr std::int64_t kFirstTurnPpb = 5 * kPpm;
+
+}  // namespace meshtime

@@ -1,0 +1,26 @@
+// How far a new group's time may be from any time line that keeps an earlier lease.
+#pragma once
+
+#include "device/bounds/footing.h"
+
+namespace meshtime {
+
+/// A lease that a voter has granted, or may have.
+struct Pledge {
+  GroupId group = 0;  ///< 0 if it is not known.
+  MeshTime until;
+  Band course;              ///< Holds the group's time, for as long as the lease can last.
+  bool unanchored = false;  ///< No anchor is admitted under it.
+};
+
+/// The terms on which `group` may have a lease from `now` on. Absent if its time is not bounded. `until` is
+/// left for the caller.
+std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Counter now);
+/// Terms that satisfy both.
+Grant stricter(const Grant& a, const Grant& b);
+
+/// How often voters vote, and the longest that a vote can last.
+Nanos vote_gap(const MineRules& rules);
+inline Nanos longest_lease(const MineRules& rules) { return 3 * vote_gap(rules) + kLeaseOverhang + kSecond; }
+
+}  // namespace meshtime

@@ -1,0 +1,36 @@
+// The time that a device would found a group on: the best of all that it has to go by.
+#pragma once
+
+#include <optional>
+
+#include "device/groups/situation.h"
+
+namespace meshtime {
+
+/// What a device last knew of mesh time, for after a blackout.
+struct Recall {
+  std::optional<Counter> at;  ///< Absent if no calendar has carried it into this start.
+  Interval<MeshTime> bounds;
+  MeshTime guess;
+  std::int64_t ppb = 0;
+  std::optional<Nanos> past_truth;  ///< How far the guess was ahead of true time.
+};
+
+/// What a device has to go by besides groups and feeds.
+struct Memory {
+  Counter started;
+  std::optional<CalendarTime> calendar_zero;  ///< The calendar when the counter read 0, unless that has broken.
+  std::optional<Recall> recall;               ///< In this era.
+  std::optional<MeshTime> ceiling;            ///< No time that it gave in an earlier era was later.
+  std::optional<double> natural_ppb;          ///< The last good measure of mesh time's rate.
+  bool young = false;                         ///< It has only just joined its group, and knows no rates yet.
+};
+
+/// The situation must have its groups and its truth.
+Origin choose_origin(const Situation& situation, const Memory& memory);
+/// The mean rate of the oscillators in reach, against this one.
+double local_rate_ppb(const Neighbourhood& neighbourhood, Counter now);
+/// Mesh time is an average of oscillators, or true time. Any other rate was measured over bad links.
+bool plausible_rate(double ppb, const Ratings& ratings);
+
+}  // namespace meshtime

@@ -1,0 +1,157 @@
+#include "device/groups/peers.h"
+
+#include "device/bounds/footing.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kGroupsKept = 3;
+// Those that agree must be of one neighbourhood, which has one faulty device at a time.
+constexpr Nanos kFixedWindow = 20 * kSecond;
+constexpr Nanos kVehicleWindow = 2 * kSecond;
+
+bool is_newer(const Line& line, const std::optional<Line>& held) {
+  if (!held || line.knee != held->knee) return !held || line.knee > held->knee;
+  const int ahead = serials_ahead(line.serial, held->serial);
+  return ahead > 0 && ahead < 8;
+}
+
+bool fits_roster(const Charter& charter, const Roster& roster) {
+  return charter.era == roster.era().number &&
+         large_enough(charter.members.size(), roster.rules().tolerated_faults) &&
+         std::all_of(charter.members.begin(), charter.members.end(), [&](const Member& member) {
+           const auto entry = roster.entry(member.device);
+           return entry && !entry->vehicle;
+         });
+}
+
+}  // namespace
+
+const Serials* Peer::serials(GroupId group) const {
+  if (group == followed) return &position.followed;
+  return group == former && position.former ? &*position.former : nullptr;
+}
+
+Peers::Peers(const MineRules& rules, bool vehicle)
+    : rules_(rules),
+      silence_(Pace(rules).silence),
+      window_(vehicle ? std::max(kVehicleWindow, std::min(2 * Pace(rules).period, kFixedWindow)) : kFixedWindow) {}
+
+const Peer* Peers::find(DeviceId device) const {
+  const auto found =
+      std::find_if(peers_.begin(), peers_.end(), [&](const Peer& peer) { return peer.member.device == device; });
+  return found == peers_.end() ? nullptr : &*found;
+}
+
+const Charter* Peers::charter_of(GroupId group, std::span<const Datum* const> known) const {
+  for (const Datum* datum : known) {
+    if (datum != nullptr && datum->group == group) return &datum->charter;
+  }
+  for (const Peer& peer : peers_) {
+    for (const Peer::Told& told : peer.told) {
+      if (told.datum.group == group) return &told.datum.charter;
+    }
+  }
+  return nullptr;
+}
+
+void Peers::note(Peer& peer, const Telling& telling, GroupId group, const Charter& charter, Counter now) const {
+  Peer::Told told{{.group = group, .charter = charter}};
+  const auto earlier = std::find_if(peer.told.begin(), peer.told.end(),
+                                    [&](const Peer::Told& each) { return each.datum.group == group; });
+  if (earlier != peer.told.end()) {
+    told = std::move(*earlier);
+    peer.told.erase(earlier);
+  }
+  for (std::size_t m = 0; m < told.datum.size(); ++m) {
+    Reader in(telling.lines[m]);
+    const Line line = read_line(in, told.datum.charter.born);
+    if (!in.done() || !well_formed(line, rules_.ratings)) continue;
+    told.datum.lines[m] = line;
+    told.when[m] = now;
+  }
+  if (peer.told.size() == kGroupsKept) peer.told.erase(peer.told.begin());
+  peer.told.push_back(std::move(told));
+}
+
+bool Peers::hear(const Neighbour& neighbour, std::span<const Datum* const> known, const Roster& roster,
+                 Counter now) {
+  const auto news = neighbour.confirmed ? decode_news(neighbour.payload()) : std::nullopt;
+  if (!news) return false;
+  auto peer = std::find_if(peers_.begin(), peers_.end(),
+                           [&](const Peer& each) { return each.member.device == neighbour.member().device; });
+  if (peer == peers_.end() && peers_.size() == kMaxNeighbours) return false;
+  if (peer == peers_.end()) peer = peers_.emplace(peer);
+  if (peer->member != neighbour.member()) *peer = {neighbour.member(), neighbour.vehicle};
+  peer->flagged = neighbour.flag.has_value();
+  peer->heard = now;
+  peer->followed = neighbour.group();
+  peer->former = neighbour.claim().former ? neighbour.claim().former->group : 0;
+  peer->position = news->position;
+  if (peer->vehicle) return false;
+  for (const Telling& telling : news->tellings) {
+    if (const auto& charter = telling.charter) {
+      if (fits_roster(*charter, roster)) note(*peer, telling, group_of(*charter, roster.scheme()), *charter, now);
+      continue;
+    }
+    const GroupId group = telling.topic == Topic::followed ? peer->followed : peer->former;
+    if (const Charter* charter = charter_of(group, known)) note(*peer, telling, group, *charter, now);
+  }
+  return !news->tellings.empty();
+}
+
+void Peers::forget_silent(Counter now) {
+  std::erase_if(peers_, [&](const Peer& peer) { return now - peer.heard > 2 * silence_; });
+  for (Peer& peer : peers_) {
+    std::erase_if(peer.told, [&](const Peer::Told& told) {
+      return now - *std::max_element(told.when.begin(), told.when.end()) > window_;
+    });
+  }
+}
+
+const Line* Peers::believed(const Datum& datum, std::size_t member, std::optional<MeshTime> time,
+                            Counter now) const {
+  std::array<const Line*, kMaxNeighbours> offered{};
+  std::size_t count = 0;
+  const Line* best = nullptr;
+  for (const Peer& peer : peers_) {
+    for (const Peer::Told& told : peer.told) {
+      const auto& line = told.datum.lines[member];
+      if (told.datum.group != datum.group || !line || now - told.when[member] > window_) continue;
+      // A liar must not leave a line behind for when it counts as sound again.
+      if (!is_newer(*line, datum.lines[member]) || (time && line->knee - *time > kLongestLead)) continue;
+      const bool direct = peer.member == datum.charter.members[member];
+      if (peer.flagged && !direct) continue;
+      const bool seconded = std::any_of(offered.begin(), offered.begin() + static_cast<std::ptrdiff_t>(count),
+                                        [&](const Line* other) { return *other == *line; });
+      offered[count++] = &*line;
+      if ((direct || seconded || rules_.tolerated_faults == 0) && (best == nullptr || is_newer(*line, *best)))
+        best = &*line;
+    }
+  }
+  return best;
+}
+
+bool Peers::update(Datum& datum, std::optional<MeshTime> time, Counter now) const {
+  bool changed = false;
+  for (std::size_t m = 0; m < datum.size(); ++m) {
+    if (const Line* line = believed(datum, m, time, now)) {
+      datum.lines[m] = *line;
+      changed = true;
+    }
+  }
+  return changed;
+}
+
+std::vector<Datum> Peers::groups_told() const {
+  std::vector<Datum> groups;
+  for (const Peer& peer : peers_) {
+    for (const Peer::Told& told : peer.told) {
+      const auto same = [&](const Datum& datum) { return datum.group == told.datum.group; };
+      if (std::none_of(groups.begin(), groups.end(), same)) groups.push_back({told.datum.group, told.datum.charter});
+    }
+  }
+  return groups;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,112 @@
+#include "device/groups/surveyor.h"
+
+#include "device/steering/averages.h"
+
+namespace meshtime {
+
+namespace {
+
+void update_watch(Watch& watch, Sightings& sightings, const std::optional<Pulse>& pulse, Counter now) {
+  const bool renewed = watch.survey.update(sightings.sources, pulse, sightings.at, now);
+  const Fix* fix = watch.survey.fix();
+  if (fix == nullptr) return;
+  if (renewed) {
+    Bearing bearing = bearing_of(*fix);
+    bearing.left_out = sightings.left_out;
+    watch.bearing = std::make_shared<const Bearing>(std::move(bearing));
+    watch.consensus.observe(*fix);
+  }
+  watch.consensus.average(watch.survey.view(), sightings.sources);
+}
+
+}  // namespace
+
+Nanos usual_half_width(const Bearing& bearing) {
+  std::array<Nanos, kMaxMembers> half_widths{};
+  std::size_t count = 0;
+  for (const auto& bounds : bearing.bounds) {
+    if (bounds) half_widths[count++] = bounds->half_width();
+  }
+  return count == 0 ? 0 : median(std::span(half_widths).first(count));
+}
+
+Surveyor::Surveyor(Member self, bool vehicle, const MineRules& rules)
+    : view_{.self = self, .vehicle = vehicle, .rules = rules}, pace_(rules), truth_(make(kTrueTime, {})) {}
+
+Watch Surveyor::make(Subject subject, std::optional<Charter> charter) const {
+  Viewpoint view = view_;
+  view.subject = subject;
+  view.charter = std::move(charter);
+  return {Survey(std::move(view), std::max(3 * kSecond, 3 * pace_.period))};
+}
+
+void Surveyor::update(Sightings& sightings, bool mine_has_anchors, Counter now) {
+  const std::optional<Pulse> own = pulse(now);
+  const auto tells = [](const Source& source) { return source.statement->claim.truth.has_value(); };
+  if (mine_has_anchors && (own || std::any_of(sightings.sources.begin(), sightings.sources.end(), tells))) {
+    update_watch(truth_, sightings, own, now);
+    // True time cannot jump, so bounds that fresh ones contradict came of a fault nearer home.
+    if (truth_.survey.fix() == nullptr) truth_.bearing.reset();
+  }
+  for (const auto& datum : datums_) update_watch(*datum, sightings, {}, now);
+}
+
+bool Surveyor::blames_own_clock() const {
+  return std::any_of(datums_.begin(), datums_.end(),
+                     [](const auto& datum) { return datum->survey.blames_own_clock(); });
+}
+
+const Watch& Surveyor::try_out(const Datum& datum, const Samples& earlier, Sightings& sightings, Counter now) {
+  auto watch = std::find_if(datums_.begin(), datums_.end(),
+                            [&](const auto& each) { return each->survey.view().subject == datum.group; });
+  if (watch == datums_.end()) {
+    auto begun = std::make_unique<Watch>(make(datum.group, datum.charter));
+    for (std::size_t r = 0; r < kMaxMembers; ++r) {
+      if (const auto& sample = earlier[r]) begun->survey.seed(r, *sample);
+    }
+    for (const auto& other : datums_) begun->survey.inherit(other->survey);
+    watch = datums_.insert(watch, std::move(begun));
+  }
+  update_watch(**watch, sightings, {}, now);
+  return **watch;
+}
+
+void Surveyor::keep_only(std::span<const GroupId> groups) {
+  std::erase_if(datums_, [&](const auto& datum) {
+    return std::find(groups.begin(), groups.end(), datum->survey.view().subject) == groups.end();
+  });
+}
+
+void Surveyor::clear() {
+  truth_ = make(kTrueTime, {});
+  datums_.clear();
+  pulse_.reset();
+}
+
+const Watch* Surveyor::find(GroupId group) const {
+  for (const auto& datum : datums_) {
+    if (datum->survey.view().subject == group && datum->bearing) return datum.get();
+  }
+  return nullptr;
+}
+
+bool Surveyor::truth_is_live(Counter now) const {
+  return truth_.survey.fix() != nullptr && truth_.survey.silence(now) < pace_.silence;
+}
+
+std::optional<Pulse> Surveyor::pulse(Counter now) const {
+  return pulse_ && now.ns - pulse_->reading < pace_.silence ? pulse_ : std::nullopt;
+}
+
+std::optional<RulerClaim> Surveyor::truth_claim(Nanos at, Counter now) const {
+  const std::optional<Pulse> own = pulse(now);
+  if (!own) return truth_.survey.claims(at)[0];
+  const Fix* fix = truth_.survey.fix();
+  Interval<Nanos> bounds = carry(*own, fix != nullptr ? fix->baselines[0] : std::nullopt, at, view_);
+  // A feed that contradicts the past is reported all the same, so that the neighbours can flag it.
+  if (bounds.width() < 0) bounds = carry(*own, std::nullopt, at, view_);
+  if (!RulerClaim::fits(bounds)) return std::nullopt;
+  return RulerClaim{bounds, own->time.earliest >> kOriginShift};
+}
+
+}  // namespace meshtime

@@ -1,0 +1,67 @@
+// All of a device's surveys: true time, its group's datum, and that of a group that it is leaving or trying.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "device/bounds/bearing.h"
+#include "device/links/pace.h"
+#include "device/steering/consensus.h"
+
+namespace meshtime {
+
+/// The bounds on one subject, and the best guess of it.
+struct Watch {
+  Survey survey;
+  Consensus consensus;
+  /// The latest fix. It outlasts a contradiction, as what the rulers did afterwards cannot make it wrong.
+  std::shared_ptr<const Bearing> bearing;
+};
+
+/// What one round's surveys go by.
+struct Sightings {
+  std::vector<Source> sources;
+  std::vector<LeftOut> left_out;
+  Nanos at = 0;
+};
+
+class Surveyor {
+ public:
+  Surveyor(Member self, bool vehicle, const MineRules& rules);
+
+  void on_pulse(const Pulse& pulse) { pulse_ = pulse; }
+  void update(Sightings& sightings, bool mine_has_anchors, Counter now);
+  [[nodiscard]] bool blames_own_clock() const;
+
+  /// Surveys a group's datum at once. A survey that begins now starts from these earlier bounds.
+  const Watch& try_out(const Datum& datum, const Samples& earlier, Sightings& sightings, Counter now);
+  void keep_only(std::span<const GroupId> groups);
+  /// Drops everything measured, after a fault in this device's own clock.
+  void clear();
+
+  /// Null until it has a bearing.
+  [[nodiscard]] const Watch* find(GroupId group) const;
+  [[nodiscard]] const Watch& truth() const { return truth_; }
+  /// Whether feeds that outvote a liar have been heard from lately.
+  [[nodiscard]] bool truth_is_live(Counter now) const;
+  /// The latest pulse of this device's own feed, while that is live.
+  [[nodiscard]] std::optional<Pulse> pulse(Counter now) const;
+  /// What to tell neighbours of true time: a device with a feed reports the feed, so that two can agree.
+  [[nodiscard]] std::optional<RulerClaim> truth_claim(Nanos at, Counter now) const;
+
+ private:
+  [[nodiscard]] Watch make(Subject subject, std::optional<Charter> charter) const;
+
+  Viewpoint view_;
+  Pace pace_;
+  Watch truth_;
+  std::vector<std::unique_ptr<Watch>> datums_;
+  std::optional<Pulse> pulse_;
+};
+
+/// The middling half-width of a bearing's rulers.
+Nanos usual_half_width(const Bearing& bearing);
+
+}  // namespace meshtime

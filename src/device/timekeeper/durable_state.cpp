@@ -1,0 +1,124 @@
+#include "device/timekeeper/durable_state.h"
+
+#include <cstdlib>
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kUndertakingGap = 300 * kSecond;
+constexpr Nanos kRecallGap = 600 * kSecond;
+constexpr Nanos kRetryAfter = 5 * kSecond;
+constexpr Nanos kOffCourse = 5 * kMillisecond;
+
+}  // namespace
+
+DurableState::DurableState(const MineRules& rules, std::uint32_t era, CalendarTime calendar_zero)
+    : rules_(rules), calendar_zero_(calendar_zero), wanted_{.era = era}, on_disk_(wanted_) {}
+
+void DurableState::forget_instants(Saved& saved) {
+  if (saved.recall) saved.recall->at.reset();
+  if (saved.undertaking) saved.undertaking->at.reset();
+}
+
+// A calendar that stands still while the power is off still counts all the time in which answers were given.
+std::optional<MeshTime> DurableState::last_time_given(const Saved& old, const Era& era, Counter now) const {
+  const auto& recall = old.recall;
+  if (!recall) return old.ceiling;
+  const Nanos lead = old.lead_s * kSecond + rules_.calendar_tick;
+  MeshTime last = recall->bounds.latest + 2 * kRecallGap + lead;
+  if (rules_.calendar != CalendarKind::none && recall->at && *recall->at <= now) {
+    last = std::min(last, Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).latest + lead);
+  } else if (recall->past_truth) {
+    const Nanos elapsed = std::clamp<Nanos>(era.date.ns - (recall->guess.ns - *recall->past_truth), 0, kMaxCounter);
+    last = std::min(last, recall->bounds.latest + elapsed + drift(elapsed, kTimelinePpb) + lead);
+  }
+  return std::max(last, old.ceiling.value_or(last));
+}
+
+void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
+  Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.number);
+  if (saved.era != era.number) {
+    saved = {.era = era.number, .ceiling = last_time_given(saved, era, now)};
+    dirty_ = saved.ceiling.has_value();
+  }
+  // No calendar runs backward, so one that seems to have was reset.
+  const auto ahead = [&](const auto& item) { return item && item->at > now + rules_.calendar_tick + 2 * longest_lease(rules_); };
+  if (rules_.calendar != CalendarKind::battery || !calendar_zero_ || ahead(saved.recall) || ahead(saved.undertaking))
+    forget_instants(saved);
+  // The calendar was read to a tick at each of the two starts.
+  const Nanos tick = rules_.calendar_tick + rules_.calendar_tick / 1000 + rules_.ratings.tick_ns;
+  if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(tick);
+  if (saved.undertaking) saved.undertaking->bounds = saved.undertaking->bounds.widened(tick);
+  saved.history = saved.history || wanted_.history;
+  saved.ceiling = std::max(saved.ceiling, wanted_.ceiling);
+  wanted_ = on_disk_ = saved;
+  restored_ = true;
+}
+
+void DurableState::on_clock_fault(Counter now) {
+  calendar_zero_.reset();
+  forget_instants(wanted_);
+  forget_instants(on_disk_);
+  if (writing_) forget_instants(*writing_);
+  if (failed_) failed_ = now;
+}
+
+void DurableState::note_history() { dirty_ = !std::exchange(wanted_.history, true) || dirty_; }
+
+void DurableState::want_lead(std::int64_t lead_s) { dirty_ = std::exchange(wanted_.lead_s, lead_s) != lead_s || dirty_; }
+
+void DurableState::raise_ceiling(MeshTime ceiling) {
+  wanted_.ceiling = std::max(ceiling, wanted_.ceiling.value_or(ceiling));
+  dirty_ = true;
+}
+
+void DurableState::remember(const Recall& recall) {
+  wanted_.recall = recall;
+  const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
+  if (!saved || !saved->at || !recall.at || saved->at->ns < 0) {
+    dirty_ = true;
+    return;
+  }
+  const Nanos age = *recall.at - *saved->at;
+  const MeshTime expected{Trend{saved->at->ns, saved->guess.ns, static_cast<double>(saved->ppb)}.at(recall.at->ns)};
+  const bool changed = std::abs(recall.guess - expected) > kOffCourse + recall.bounds.width() ||
+                       (recall.past_truth && !saved->past_truth);
+  dirty_ = dirty_ || age > kRecallGap || (changed && age > kSegment);
+}
+
+DurableState::Security DurableState::secure(const Offer& offer, const Bearing* truth, bool tracking) {
+  const Band exposure = offer.exposure();
+  const auto covers = [&](const Saved& saved) {
+    const auto& undertaking = saved.undertaking;
+    return undertaking && undertaking->group == offer.pledge.group && (offer.settled() || !undertaking->settled) &&
+           undertaking->covers(exposure, truth);
+  };
+  const auto& newest = wanted_.undertaking;
+  const bool on_truth = newest && newest->truth && newest->truth->spread_ppb == 0;
+  if (!covers(wanted_) || !newest || !newest->at || exposure.span.earliest - *newest->at > kUndertakingGap ||
+      newest->at->ns < 0 || newest->settled != offer.settled() || on_truth != tracking) {
+    Undertaking& fresh = wanted_.undertaking.emplace(Undertaking::around(exposure, truth, tracking, rules_.ratings));
+    fresh.group = offer.pledge.group;
+    fresh.settled = offer.settled();
+    dirty_ = true;
+  }
+  // A write that is under way may or may not have replaced the last.
+  if (covers(on_disk_) && (!writing_ || covers(*writing_))) return Security::secured;
+  return failed_ ? Security::cannot_save : Security::saving;
+}
+
+std::optional<Bytes> DurableState::poll(Counter now) {
+  if (!restored_ || !dirty_ || writing_ || (failed_ && now - *failed_ < kRetryAfter)) return std::nullopt;
+  dirty_ = false;
+  writing_ = wanted_;
+  return encode_saved(wanted_, calendar_zero_);
+}
+
+void DurableState::on_saved(bool durable, Counter now) {
+  if (durable && writing_) on_disk_ = *writing_;
+  writing_.reset();
+  failed_ = durable ? std::nullopt : std::optional(now);
+  dirty_ = dirty_ || !durable;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,54 @@
+// The timekeeper's disk. It alone decides whether something is safe enough there to be acted on.
+#pragma once
+
+#include <optional>
+
+#include "device/groups/voter.h"
+#include "device/timekeeper/saved.h"
+
+namespace meshtime {
+
+class DurableState {
+ public:
+  enum class Security : std::uint8_t { secured, saving, cannot_save };
+
+  DurableState(const MineRules& rules, std::uint32_t era, CalendarTime calendar_zero);
+
+  /// Keeps of the last state only what the roster's calendar rating and era let it rely on.
+  void restore(ByteView bytes, const Era& era, Counter now);
+  /// The counter no longer keeps step with the calendar.
+  void on_clock_fault(Counter now);
+
+  void note_history();
+  void want_lead(std::int64_t lead_s);
+  void raise_ceiling(MeshTime ceiling);
+  /// Call each round with the latest. It is written only every few minutes, unless the course has changed.
+  void remember(const Recall& recall);
+  /// A vote may leave only on `secured`. Otherwise what it needs is being written.
+  Security secure(const Offer& offer, const Bearing* truth, bool tracking);
+
+  /// The bytes to write, if any are due. Answer each with one `on_saved`.
+  std::optional<Bytes> poll(Counter now);
+  void on_saved(bool durable, Counter now);
+
+  [[nodiscard]] bool restored() const { return restored_; }
+  /// What it knows, whether or not that is on disk yet.
+  [[nodiscard]] const Saved& known() const { return wanted_; }
+  [[nodiscard]] const Saved& on_disk() const { return on_disk_; }
+  [[nodiscard]] std::optional<CalendarTime> calendar_zero() const { return calendar_zero_; }
+
+ private:
+  [[nodiscard]] std::optional<MeshTime> last_time_given(const Saved& old, const Era& era, Counter now) const;
+  static void forget_instants(Saved& saved);
+
+  MineRules rules_;
+  std::optional<CalendarTime> calendar_zero_;
+  bool restored_ = false;
+  Saved wanted_;
+  std::optional<Saved> writing_;
+  Saved on_disk_;
+  bool dirty_ = false;
+  std::optional<Counter> failed_;  ///< When the last write did.
+};
+
+}  // namespace meshtime

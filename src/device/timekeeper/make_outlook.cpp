@@ -1,0 +1,85 @@
+#include "device/timekeeper/make_outlook.h"
+
+#include "device/links/pace.h"
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kRefuseAfterHorizon = 2'400 * kMillisecond;
+constexpr std::int64_t kGainUnit = std::int64_t{1} << 32U;
+
+Corridor corridor_of(const std::optional<Band>& band) {
+  if (!band) return {};
+  const Nanos horizon = band->span.width();
+  const auto gained = [&](Nanos advance) { return Wide{advance - horizon} * kGainUnit; };
+  return {{band->first.earliest.ns, divide_down(gained(band->last.earliest - band->first.earliest), horizon)},
+          {band->first.latest.ns + 1, divide_up(gained(band->last.latest - band->first.latest), horizon)},
+          true};
+}
+
+std::optional<Band> true_band(const Bearing* truth, Interval<Counter> span) {
+  const auto first = true_bounds(truth, span.earliest);
+  const auto last = true_bounds(truth, span.latest);
+  if (!first || !last) return std::nullopt;
+  const auto as_mesh = [](Interval<TrueTime> time) { return Interval<MeshTime>{{time.earliest.ns}, {time.latest.ns}}; };
+  const Freedom& freedom = truth->freedom;
+  return Band{span, as_mesh(*first), as_mesh(*last)}.widened(
+      drift(span.width() / 4 + 1, freedom.shock_ppb + drift(span.width(), freedom.wander_ppb_s)) + 2);
+}
+
+// Each edge keeps to true time or to the tolerance all the way, as a mixture of the two would not be straight.
+Band covering(const Band& line, const std::optional<Band>& truth) {
+  Band band = line.widened(kAnchorTolerance);
+  if (truth && truth->first.earliest > band.first.earliest) {
+    band.first.earliest = std::min(line.first.earliest, truth->first.earliest);
+    band.last.earliest = std::min(line.last.earliest, truth->last.earliest);
+  }
+  if (truth && truth->first.latest < band.first.latest) {
+    band.first.latest = std::max(line.first.latest, truth->first.latest);
+    band.last.latest = std::max(line.last.latest, truth->last.latest);
+  }
+  return band;
+}
+
+}  // namespace
+
+Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClock& clock, const MineRules& rules) {
+  Outlook outlook{.base = answer.counter,
+                  .horizon = Pace(rules).period * 3 / 2 + kSecond / 4,
+                  .widening_gain = divide_up(Wide{widening_rate(rules.ratings)} * kGainUnit, kSecond),
+                  .boot = answer.boot,
+                  .reason = answer.reason};
+  outlook.era = answer.era;
+  outlook.refuse_after = outlook.horizon + kRefuseAfterHorizon;
+  const Interval<Counter> span{outlook.base, outlook.base + outlook.horizon};
+  const auto truth = true_band(grounds.truth.get(), span);
+  outlook.true_interval = corridor_of(truth);
+
+  std::optional<Band> line = grounds.mark ? std::optional(grounds.mark->band(span, rules.ratings)) : std::nullopt;
+  bool leased = false;
+  bool nobody_anchored = false;
+  for (const Footing* footing : {&grounds.group, &grounds.other}) {
+    const auto band = *footing ? footing->band(span) : std::nullopt;
+    if (!band) continue;
+    if (footing == &grounds.group) {
+      outlook.group = footing->group();
+      outlook.group_interval = corridor_of(band);
+    }
+    const Interval<MeshTime> times = band->first.hull(band->last);
+    const auto margin = footing->lease(times).margin;
+    if (margin && (!line || band->last.width() + 2 * *margin < line->last.width())) line = band->widened(*margin);
+    leased = leased || margin;
+    nobody_anchored = nobody_anchored ||
+                      footing->lease({times.earliest, times.latest + kRefuseAfterHorizon + kSecond / 100}).nobody_anchored;
+  }
+  if (!answer.time || !line) return outlook;
+  outlook.status = leased ? answer.status : Status::holdover;
+  if (outlook.status != answer.status) outlook.reason = Reason::certificate_expired;
+  outlook.interval = corridor_of(nobody_anchored ? *line : covering(*line, truth));
+  const auto last = mine_wide(grounds, span.latest, rules.ratings);
+  outlook.anchored = answer.anchored && last && last->anchored && !nobody_anchored;
+  clock.describe(outlook);
+  return outlook;
+}
+
+}  // namespace meshtime

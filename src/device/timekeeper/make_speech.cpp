@@ -1,0 +1,49 @@
+#include "device/timekeeper/make_speech.h"
+
+namespace meshtime {
+namespace {
+
+// The sweep turns to an heir this many rounds before its parent's lease ends.
+constexpr std::int64_t kTurnEarly = 6;
+
+// Bounds that no news renews only age. Everybody has them already, but for a device that has just started.
+bool truth_is_worth_saying(const Situation& situation) {
+  const Nanos silence = Pace(situation.rules()).silence;
+  const auto& peers = situation.peers->all();
+  return situation.own_feed || situation.truth_silence < 2 * silence ||
+         std::any_of(peers.begin(), peers.end(), [&](const Peer& peer) {
+           return peer.position.orphan && situation.now - peer.heard < silence;
+         });
+}
+
+}  // namespace
+
+Speech make_speech(const Situation& situation, const Surveyor& surveyor, bool vehicle, Nanos at) {
+  Speech speech{.claim = {.at = at}};
+  Claim& claim = speech.claim;
+  const auto& former = situation.former;
+  if (const auto& followed = situation.followed) {
+    const GroupId group = followed->datum().group;
+    const bool handing_over = former && former->live && situation.leading() == &*former &&
+                              former->summary.exact_until > former->time() + kTurnEarly * Pace(situation.rules()).period;
+    speech.sweep_group = group;
+    speech.member = (handing_over ? former : followed)->datum().charter.index_of(situation.self).has_value();
+    speech.course = followed->course;
+    claim.followed = {group, {}};
+    if (const Watch* watch = surveyor.find(group); watch != nullptr && !vehicle) {
+      claim.followed->rulers = watch->survey.claims(at);
+      speech.leans.datum = watch->consensus.lean(claim.followed->rulers, at);
+    }
+  }
+  if (former && former->live && former->leased()) {
+    const Watch* watch = surveyor.find(former->datum().group);
+    claim.former = {former->datum().group, watch != nullptr && !vehicle ? watch->survey.claims(at) : RulerClaims{}};
+  }
+  if (!vehicle && truth_is_worth_saying(situation)) {
+    claim.truth = surveyor.truth_claim(at, situation.now);
+    speech.leans.truth = surveyor.truth().consensus.lean({claim.truth}, at);
+  }
+  return speech;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,70 @@
+#include "device/timekeeper/renew_grounds.h"
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kOldestKeptBearing = 20 * kSecond;
+
+const Footing* earlier_footing(const Grounds& last, GroupId group) {
+  for (const Footing* footing : {&last.group, &last.other}) {
+    if (*footing && footing->group() == group) return footing;
+  }
+  return nullptr;
+}
+
+// Lines arrive one by one, seconds before they matter. Taking them all at the knee gives neighbours the same
+// evidence, so that a record need not carry it to them.
+bool still_serves(const Datum& datum, const GroupView& view, const Situation& situation, Counter until) {
+  const Footing footing{std::shared_ptr<const Datum>(view.footing.datum, &datum), view.footing.bearing};
+  const MeshTime end = view.time() + (until - situation.now);
+  for (std::size_t m = 0; m < datum.size(); ++m) {
+    const auto& held = datum.lines[m];
+    if (held != view.datum().lines[m] && (!held || held->until() < end)) return false;
+  }
+  return footing.lease({view.time(), end + kSegment / 2}).exact;
+}
+
+Footing renewed(const Grounds& last, const GroupView& view, const Situation& situation) {
+  Footing footing = view.footing;
+  const Footing* earlier = earlier_footing(last, footing.group());
+  if (earlier == nullptr) return footing;
+  const Counter next = situation.now + Pace(situation.rules()).period;
+  if (earlier->datum != footing.datum && still_serves(*earlier->datum, view, situation, next + 3 * kSecond / 2))
+    footing.datum = earlier->datum;
+  if (earlier->bearing == footing.bearing || situation.now.ns - earlier->bearing->at > kOldestKeptBearing) return footing;
+  const Footing kept{footing.datum, earlier->bearing};
+  const auto old_time = kept.time(next);
+  const auto new_time = footing.time(next);
+  return old_time && (!new_time || new_time->width() > old_time->width()) ? kept : footing;
+}
+
+// Through a planned hand-over everybody keeps to the parent, and all change group at once when its lease ends.
+bool former_leads(const Grounds& grounds, const Situation& situation) {
+  const auto time = grounds.other ? grounds.other.time(situation.now) : std::nullopt;
+  if (!time || !situation.former || !grounds.group) return time.has_value();
+  const Charter& charter = grounds.group.datum->charter;
+  if (charter.parent != grounds.other.group() || !grounds.other.lease(time->widened(kSecond)).exact) return false;
+  const auto followed = grounds.group.time(situation.now);
+  return (charter.generation > 0 && situation.former->live) || !followed || followed->width() > time->width();
+}
+
+}  // namespace
+
+Grounds renew_grounds(const Grounds& last, const Situation& situation, std::shared_ptr<const Bearing> truth) {
+  const Ratings& ratings = situation.rules().ratings;
+  const Counter now = situation.now;
+  Grounds grounds{.mark = last.mark, .truth = std::move(truth)};
+  if (situation.followed) grounds.group = renewed(last, *situation.followed, situation);
+  if (situation.former) grounds.other = renewed(last, *situation.former, situation);
+
+  const auto mine = mine_wide(grounds, now, ratings);
+  // A mark that nothing has bettered stays as it is.
+  if (mine && (!grounds.mark || mine->time_line != grounds.mark->cone(now, ratings))) grounds.mark = {now, mine->time_line};
+  const auto told = grounds.group && (!mine || mine->uses_mark) ? grounds.group.members_mine_wide(now) : std::nullopt;
+  if (told && (!mine || !told->overlaps(mine->time_line) || told->width() < mine->time_line.width()))
+    grounds.mark = {now, *told};
+  if (former_leads(grounds, situation)) std::swap(grounds.group, grounds.other);
+  return grounds;
+}
+
+}  // namespace meshtime

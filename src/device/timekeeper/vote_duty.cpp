@@ -1,0 +1,55 @@
+#include "device/timekeeper/vote_duty.h"
+
+#include <cmath>
+
+#include "device/groups/groups.h"
+
+namespace meshtime {
+
+std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_for, const KeyPair& key,
+                                     DurableState& durable) {
+  const Roster& roster = *situation.roster;
+  const auto voters = roster.voters();
+  const auto seat = static_cast<std::size_t>(std::find(voters.begin(), voters.end(), situation.self.device) - voters.begin());
+  // Rival groups sort themselves out within a round or two.
+  const auto& view = situation.followed;
+  if (seat == voters.size() || !view || situation.orphan_for || in_group_for < 2 * Pace(roster.rules()).period)
+    return std::nullopt;
+  Vote vote{.seating = roster.seating(), .seat = seat, .round = vote_round(*view, roster.rules())};
+  if (group_ == view->datum().group && vote.round <= round_) return std::nullopt;
+
+  if (view->summary.asks) {
+    const Nanos gap = vote_gap(roster.rules());
+    const MeshTime began{view->time().ns / gap * gap};
+    // The newest lines give notice of all of the lease, so they are worth a short wait.
+    if (view->summary.knee < began && view->time() - began < gap / 4) return std::nullopt;
+    const Grounds& grounds = situation.history->latest();
+    const Offer offer = voter_.consider(view->footing, began + 3 * gap + kLeaseOverhang, grounds, situation.era_has_time,
+                                        situation.now);
+    vote.obstacle = offer.obstacle;
+    if (offer.obstacle == Obstacle::none) {
+      const bool tracking = situation.truth && view->summary.pedigree == Pedigree::true_time;
+      const auto security = durable.secure(offer, grounds.truth.get(), tracking);
+      if (security == DurableState::Security::saving) return std::nullopt;
+      if (security == DurableState::Security::secured) {
+        voter_.pledge(offer);
+        vote.grant = offer.grant;
+        vote.parent_until = offer.parent_until;
+      } else {
+        vote.obstacle = Obstacle::cannot_save;
+      }
+    }
+  }
+  vote.plain_rate = view->summary.pedigree < Pedigree::recalled;
+  vote.regional_ppb = situation.regional_ppb;
+  if (vote.plain_rate) {
+    const double faster = local_rate_ppb(*situation.neighbourhood, situation.now) - view->natural_ppb;
+    vote.regional_ppb = std::clamp<std::int64_t>(std::llround(faster), -kMaxRatePpb, kMaxRatePpb);
+  }
+  vote.signature = roster.scheme().sign(key, signed_bytes(vote, view->datum()));
+  group_ = view->datum().group;
+  round_ = vote.round;
+  return vote;
+}
+
+}  // namespace meshtime

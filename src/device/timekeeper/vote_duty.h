@@ -1,0 +1,26 @@
+// When a device that has a seat votes, and what it says.
+#pragma once
+
+#include <optional>
+
+#include "device/groups/situation.h"
+#include "device/timekeeper/durable_state.h"
+#include "device/wire/votes.h"
+
+namespace meshtime {
+
+class VoteDuty {
+ public:
+  explicit VoteDuty(const MineRules& rules) : voter_(rules) {}
+
+  void forget(Counter now, const std::optional<Undertaking>& saved) { voter_.forget(now, saved); }
+  /// Call each round. A signed vote, once in each round of votes. It is safe to send.
+  std::optional<Vote> review(const Situation& situation, Nanos in_group_for, const KeyPair& key, DurableState& durable);
+
+ private:
+  Voter voter_;
+  GroupId group_ = 0;
+  std::int64_t round_ = 0;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,159 @@
+#include "device/wire/datum.h"
+
+#include "device/wire/fields.h"
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kLongestPiece = 60 * kSecond;
+constexpr Nanos kMaxAge = Nanos{1} << 57U;
+constexpr Nanos kNearby = Nanos{1} << 50U;
+
+enum BoundFlag : unsigned { kExact = 1, kGranted = 2, kAnchoredBefore = 4, kAnchored = 8 };
+enum OtherFlag : unsigned { kMineWide = 1, kEarlier = 2, kQuorate = 4, kAsks = 8, kFirstTurn = 16, kPedigreeUnit = 32, kObstacleUnit = 256 };
+enum GrantFlag : unsigned { kEnds = 1, kUnanchored = 2, kEnded = 4 };
+
+void write_seconds(Writer& out, Nanos span) { out.zigzag(span / kSecond); }
+Nanos read_seconds(Reader& in) { return in.zigzag(kNearby / kSecond) * kSecond; }
+
+}  // namespace
+
+std::optional<std::size_t> Charter::index_of(const Member& member) const {
+  const auto found = std::find(members.begin(), members.end(), member);
+  if (found == members.end()) return std::nullopt;
+  return static_cast<std::size_t>(found - members.begin());
+}
+
+void write(Writer& out, const Charter& charter) {
+  out.varint(charter.members.size() * 2 + (charter.parent != 0 ? 1 : 0));
+  for (const Member& member : charter.members) {
+    out.varint(member.device);
+    out.word(member.boot);
+  }
+  out.varint(charter.era);
+  out.natural(charter.born.ns / kSecond);
+  if (charter.parent != 0) out.word(charter.parent);
+  out.word(charter.map);
+  out.natural(charter.generation);
+  out.byte(charter.reach);
+}
+
+Charter read_charter(Reader& in) {
+  Charter charter;
+  const std::uint64_t head = in.varint(2 * kMaxMembers + 1);
+  charter.members.resize(head / 2);
+  if (charter.members.empty()) in.fail();
+  for (std::size_t m = 0; m < charter.members.size(); ++m) {
+    charter.members[m] = {.device = static_cast<DeviceId>(in.varint(kMaxDevices)), .boot = in.word<BootId>()};
+    if (m > 0 && charter.members[m].device <= charter.members[m - 1].device) in.fail();
+  }
+  charter.era = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
+  charter.born.ns = in.natural(kMaxSeconds) * kSecond;
+  if (head % 2 != 0) charter.parent = in.word<GroupId>();
+  if (head % 2 != 0 && charter.parent == 0) in.fail();
+  charter.map = in.word<std::uint32_t>();
+  charter.generation = in.natural(UINT32_MAX);
+  charter.reach = in.byte();
+  return charter;
+}
+
+GroupId group_of(const Charter& charter, const Scheme& scheme) {
+  Writer out;
+  out.raw(bytes_of("meshtime charter"));
+  write(out, charter);
+  const Digest digest = scheme.digest(out.view());
+  return Reader(digest).word<GroupId>() | 1U;  // Never kTrueTime.
+}
+
+void write(Writer& out, const Grant& grant, MeshTime near) {
+  const bool ended = grant.exact_from == MeshTime{};
+  const bool ends = !ended && grant.exact_from != MeshTime::never();
+  out.varint(flag_if(ends, kEnds) | flag_if(ended, kEnded) | flag_if(grant.unanchored, kUnanchored));
+  write_seconds(out, grant.until - near);
+  out.natural(grant.margin / kMicrosecond);
+  if (ends) out.zigzag((grant.exact_from - near) / kMillisecond);
+}
+
+Grant read_grant(Reader& in, MeshTime near) {
+  const std::uint64_t flags = in.varint(kEnded | kUnanchored);
+  if ((flags & kEnded) != 0 && (flags & kEnds) != 0) in.fail();
+  Grant grant{.until = near + read_seconds(in),
+              .margin = in.natural(kNearby / kMicrosecond) * kMicrosecond,
+              .unanchored = (flags & kUnanchored) != 0};
+  if ((flags & kEnded) != 0) grant.exact_from = {};
+  if ((flags & kEnds) != 0) grant.exact_from = near + in.zigzag(kNearby / kMillisecond) * kMillisecond;
+  return grant;
+}
+
+void write_bounds(Writer& out, const Line& line, MeshTime born) {
+  out.varint(flag_if(line.exact_until.has_value(), kExact) | flag_if(line.grant.has_value(), kGranted) |
+             flag_if(line.anchored_before, kAnchoredBefore) | flag_if(line.anchored, kAnchored));
+  out.natural((line.knee - born) / kSecond);
+  out.zigzag(line.counter - (line.knee - born));
+  out.natural(line.before / kSecond);
+  out.natural(line.after / kSecond);
+  out.zigzag(line.slope_ppb);
+  out.zigzag(line.slope_before_ppb - line.slope_ppb);
+  out.natural(line.notice_ppb / kPpm);
+  if (line.exact_until) write_seconds(out, *line.exact_until - line.knee);
+  if (line.grant) write(out, *line.grant, line.knee);
+  out.varint(line.seating);
+  if (!line.anchored) write_seconds(out, line.unanchored_until - line.knee);
+}
+
+Line read_bounds(Reader& in, MeshTime born) {
+  const std::uint64_t flags = in.varint(2 * kAnchored - 1);
+  Line line{.knee = born + in.natural(kMaxAge / kSecond) * kSecond};
+  line.counter = (line.knee - born) + in.zigzag(kMaxAge);
+  line.before = in.natural(kLongestPiece / kSecond) * kSecond;
+  line.after = in.natural(kLongestPiece / kSecond) * kSecond;
+  line.slope_ppb = in.zigzag(kMaxRatePpb);
+  line.slope_before_ppb = line.slope_ppb + in.zigzag(2 * kMaxRatePpb);
+  line.notice_ppb = in.natural(kMaxRatePpb / kPpm) * kPpm;
+  if ((flags & kExact) != 0) line.exact_until = line.knee + read_seconds(in);
+  if ((flags & kGranted) != 0) line.grant = read_grant(in, line.knee);
+  line.seating = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
+  line.anchored_before = (flags & kAnchoredBefore) != 0;
+  line.anchored = (flags & kAnchored) != 0;
+  line.unanchored_until = line.knee + (line.anchored ? 0 : read_seconds(in));
+  return line;
+}
+
+void write(Writer& out, const Line& line, MeshTime born) {
+  write_bounds(out, line, born);
+  out.byte(line.serial);
+  out.varint(flag_if(line.mine_wide.has_value(), kMineWide) | flag_if(line.earlier_counter.has_value(), kEarlier) |
+             flag_if(line.quorate, kQuorate) | flag_if(line.asks, kAsks) |
+             flag_if(line.first_turn_ppb.has_value(), kFirstTurn) | static_cast<unsigned>(line.pedigree) * kPedigreeUnit | static_cast<unsigned>(line.obstacle) * kObstacleUnit);
+  if (line.first_turn_ppb) out.zigzag(*line.first_turn_ppb);
+  if (line.mine_wide) write_interval(out, *line.mine_wide, line.knee);
+  if (line.earlier_counter) write_interval(out, *line.earlier_counter, line.counter);
+  out.varint(line.seats_silent);
+  out.zigzag(line.correction_ppb);
+  out.zigzag(line.turn_ppb);
+  out.natural(line.leeway_ppb / kPpm);
+  out.byte(line.reach);
+}
+
+Line read_line(Reader& in, MeshTime born) {
+  Line line = read_bounds(in, born);
+  line.serial = in.byte();
+  if (line.serial < 1 || line.serial > 15) in.fail();
+  const std::uint64_t flags = in.varint((static_cast<unsigned>(Obstacle::other_time) + 1) * kObstacleUnit - 1);
+  if ((flags & kFirstTurn) != 0) line.first_turn_ppb = in.zigzag(kMaxRatePpb);
+  if ((flags & kMineWide) != 0) line.mine_wide = read_interval(in, line.knee);
+  if ((flags & kEarlier) != 0) line.earlier_counter = read_interval(in, line.counter);
+  line.pedigree = static_cast<Pedigree>(flags % kObstacleUnit / kPedigreeUnit);
+  if (line.pedigree > Pedigree::true_time) in.fail();
+  line.obstacle = static_cast<Obstacle>(flags / kObstacleUnit);
+  line.quorate = (flags & kQuorate) != 0;
+  line.asks = (flags & kAsks) != 0;
+  line.seats_silent = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
+  line.correction_ppb = in.zigzag(2 * kMaxRatePpb);
+  line.turn_ppb = in.zigzag(kMaxTurnPpb);
+  line.leeway_ppb = in.natural(kMaxRatePpb / kPpm) * kPpm;
+  line.reach = in.byte();
+  return line;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,133 @@
+// A group's datum: its members, and the line that each draws from its own counter to the group's time.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "device/roster/roster.h"
+#include "device/wire/claim.h"
+
+namespace meshtime {
+
+inline constexpr std::uint8_t kUnknownReach = 255;
+inline constexpr std::int64_t kMaxRatePpb = 1'000 * kPpm;
+inline constexpr std::int64_t kMaxTurnPpb = std::int64_t{1} << 40U;
+/// Times in charters, lines and votes are whole seconds, but for measured ones.
+inline constexpr std::int64_t kMaxSeconds = kMaxTime / kSecond / 2;
+
+/// What never changes in a group. Its digest is the group's name.
+struct Charter {
+  std::vector<Member> members;  ///< One to `kMaxMembers` mutual neighbours, in order of device.
+  std::uint32_t era = 0;
+  MeshTime born;
+  GroupId parent = 0;           ///< The group that its founder followed, or 0.
+  std::uint32_t map = 0;        ///< Names the landmark map, which the heir of a live group inherits.
+  std::int64_t generation = 0;  ///< For such an heir, one more than its parent's. Otherwise 0.
+  std::uint8_t reach = kUnknownReach;
+
+  [[nodiscard]] std::optional<std::size_t> index_of(const Member& member) const;
+  friend bool operator==(const Charter&, const Charter&) = default;
+};
+
+/// Where a group's time came from. Of two groups with no quorum, the later kind wins.
+enum class Pedigree : std::uint8_t {
+  roster_date,  ///< Nothing was believable.
+  calendar,
+  recalled,  ///< From a disk, after a blackout.
+  kept,      ///< It carries on a time line that had a lease.
+  true_time,
+};
+
+/// Why a voter grants nothing, or a group has no lease.
+enum class Obstacle : std::uint8_t {
+  none,
+  too_few_voters,
+  awaiting_anchor,   ///< A first time is better taken from a feed, which may be about to come up.
+  placing_datum,     ///< A first time is being founded again, in a better place or at a better rate.
+  cannot_save,
+  earlier_time_unknown,  ///< After a restart, nothing bounds what was granted before it.
+  other_time,            ///< The group's time is not one that mesh time could have.
+};
+
+/// Permission to speak for the whole mine, while an earlier group's time line may still be out of reach.
+struct Grant {
+  MeshTime until;
+  Nanos margin = 0;  ///< Mesh time is within this of the group's time...
+  /// ...and equal to it from this time on, when every earlier lease has ended. 0 if that is so already.
+  MeshTime exact_from = MeshTime::never();
+  bool unanchored = true;  ///< No earlier lease that is still running admits an anchor.
+  friend bool operator==(const Grant&, const Grant&) = default;
+};
+
+/// One member's word: two straight pieces that meet at a knee, and what it has seen voters grant.
+struct Line {
+  std::uint8_t serial = 1;  ///< Goes round 1 to 15.
+  MeshTime knee;
+  Nanos counter = 0;  ///< The member's, at the knee.
+  Nanos before = 0;   ///< How long the piece before the knee is, and the one after.
+  Nanos after = 0;
+  std::int64_t slope_before_ppb = 0;  ///< What group time gains on the counter.
+  std::int64_t slope_ppb = 0;
+  /// Until `kNotice` after the knee, later pieces keep their slopes within this of `slope_ppb`.
+  std::int64_t notice_ppb = 0;
+
+  std::optional<MeshTime> exact_until;  ///< A quorum has made group time the mine's time until then.
+  std::optional<Grant> grant;           ///< A later lease than that, with a margin.
+  std::uint32_t seating = 0;            ///< Of those voters.
+  bool anchored_before = false;         ///< Whether each piece admits an anchor.
+  bool anchored = false;
+  MeshTime unanchored_until;  ///< If the second does not, none will before this.
+
+  // No record depends on the rest.
+
+  /// Without an exact lease: bounds on mesh time at `counter`, for devices that have none of their own.
+  std::optional<Interval<MeshTime>> mine_wide;
+  /// In a young group: its counter when the parent's time was `kLookBack` before the birth. It gives the new
+  /// survey a rate at once.
+  std::optional<Interval<Nanos>> earlier_counter;
+  Pedigree pedigree = Pedigree::roster_date;
+  bool quorate = false;  ///< A quorum of voters is in reach, or lately was of its parent.
+  bool asks = false;     ///< It wants votes that bind.
+  Obstacle obstacle = Obstacle::too_few_voters;
+  /// Before the mine has a time: how much faster than group time the oscillators around the voters run.
+  std::optional<std::int64_t> first_turn_ppb;
+  std::uint32_t seats_silent = 0;
+  std::int64_t correction_ppb = 0;  ///< The part of the slope that corrects an offset.
+  std::int64_t turn_ppb = 0;        ///< The sum of the changes of rate that the ensemble has asked for.
+  std::int64_t leeway_ppb = 0;      ///< How far its notices let the next piece turn.
+  std::uint8_t reach = kUnknownReach;  ///< Hops to the furthest landmark; 0 beside a live feed.
+
+  [[nodiscard]] MeshTime until() const { return knee + after; }
+  [[nodiscard]] std::int64_t natural_ppb() const { return slope_ppb - correction_ppb; }
+  friend bool operator==(const Line&, const Line&) = default;
+};
+
+inline constexpr Nanos kLookBack = 25 * kSecond;
+
+/// What a device holds of a group.
+struct Datum {
+  GroupId group = 0;
+  Charter charter;
+  std::array<std::optional<Line>, kMaxMembers> lines;  ///< Each member's newest.
+
+  [[nodiscard]] std::size_t size() const { return charter.members.size(); }
+  friend bool operator==(const Datum&, const Datum&) = default;
+};
+
+void write(Writer& out, const Charter& charter);
+Charter read_charter(Reader& in);
+GroupId group_of(const Charter& charter, const Scheme& scheme);
+
+/// Times are written from the group's birth, so a line can be read only with its charter.
+void write(Writer& out, const Line& line, MeshTime born);
+Line read_line(Reader& in, MeshTime born);
+/// Only the fields that a record depends on.
+void write_bounds(Writer& out, const Line& line, MeshTime born);
+Line read_bounds(Reader& in, MeshTime born);
+
+void write(Writer& out, const Grant& grant, MeshTime near);
+Grant read_grant(Reader& in, MeshTime near);
+
+}  // namespace meshtime

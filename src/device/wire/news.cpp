@@ -1,0 +1,105 @@
+#include "device/wire/news.h"
+
+#include "device/wire/fields.h"
+
+namespace meshtime {
+namespace {
+
+enum Flag : unsigned {
+  kHistory = 1,
+  kVotes = 2,
+  kRegional = 4,
+  kOrphan = 8,
+  kOddEra = 16,
+  kFormer = 32,
+  kLead = 64,
+};
+constexpr std::size_t kMaxTellings = 3;
+constexpr unsigned kTopicUnit = 1U << kMaxMembers;
+
+void write_serials(Writer& out, const Serials& serials) {
+  for (std::size_t m = 0; m < kMaxMembers; m += 2)
+    out.byte(static_cast<std::uint8_t>(serials[m] << 4U | serials[m + 1]));
+}
+
+Serials read_serials(Reader& in) {
+  Serials serials{};
+  for (std::size_t m = 0; m < kMaxMembers; m += 2) {
+    const std::uint8_t both = in.byte();
+    serials[m] = both >> 4U;
+    serials[m + 1] = both & 15U;
+  }
+  return serials;
+}
+
+void write_position(Writer& out, const Position& position) {
+  out.varint(flag_if(position.history, kHistory) | flag_if(position.votes != 0, kVotes) |
+             flag_if(position.regional_ppb.has_value(), kRegional) | flag_if(position.orphan, kOrphan) |
+             flag_if(position.odd_era, kOddEra) | flag_if(position.former.has_value(), kFormer) |
+             flag_if(position.lead_s != kUsualLeadSeconds, kLead));
+  out.byte(position.rank);
+  write_serials(out, position.followed);
+  if (position.former) write_serials(out, *position.former);
+  out.natural(position.distance);
+  out.byte(position.reach);
+  if (position.votes != 0) {
+    out.byte(position.vote_round);
+    out.word(position.votes);
+  }
+  if (position.lead_s != kUsualLeadSeconds) out.natural(position.lead_s);
+  if (position.regional_ppb) out.zigzag(*position.regional_ppb);
+}
+
+Position read_position(Reader& in) {
+  const std::uint64_t flags = in.varint(2 * kLead - 1);
+  Position position{.orphan = (flags & kOrphan) != 0,
+                    .history = (flags & kHistory) != 0,
+                    .odd_era = (flags & kOddEra) != 0,
+                    .rank = in.byte(),
+                    .followed = read_serials(in)};
+  if ((flags & kFormer) != 0) position.former = read_serials(in);
+  position.distance = in.natural(kUnknownDistance);
+  position.reach = in.byte();
+  if ((flags & kVotes) != 0) {
+    position.vote_round = in.byte();
+    position.votes = in.word<std::uint32_t>();
+  }
+  if ((flags & kLead) != 0) position.lead_s = in.natural(kMaxLeadSeconds);
+  if ((flags & kRegional) != 0) position.regional_ppb = in.zigzag(kMaxRatePpb);
+  return position;
+}
+
+}  // namespace
+
+Bytes encode(const News& news) {
+  Writer out;
+  write_position(out, news.position);
+  for (const Telling& telling : news.tellings) {
+    unsigned head = static_cast<unsigned>(telling.topic) * kTopicUnit;
+    for (std::size_t m = 0; m < kMaxMembers; ++m) head |= flag_if(!telling.lines[m].empty(), 1U << m);
+    out.varint(head);
+    if (telling.charter) write(out, *telling.charter);
+    for (const Bytes& line : telling.lines) {
+      if (!line.empty()) out.sized(line);
+    }
+  }
+  return out.take();
+}
+
+std::optional<News> decode_news(ByteView payload) {
+  Reader in(payload);
+  News news{.position = read_position(in)};
+  while (!in.rest().empty() && news.tellings.size() < kMaxTellings) {
+    const std::uint64_t head = in.varint((static_cast<unsigned>(Topic::chartered) + 1) * kTopicUnit - 1);
+    Telling& telling = news.tellings.emplace_back(Telling{static_cast<Topic>(head / kTopicUnit)});
+    if (telling.topic == Topic::chartered) telling.charter = read_charter(in);
+    for (std::size_t m = 0; m < kMaxMembers; ++m) {
+      if ((head >> m & 1U) == 0) continue;
+      const ByteView line = in.sized();
+      telling.lines[m].assign(line.begin(), line.end());
+    }
+  }
+  return in.done() ? std::optional(std::move(news)) : std::nullopt;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,54 @@
+// What a beacon carries for the groups layer: where its sender stands, and lines that a neighbour lacks.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "device/wire/datum.h"
+
+namespace meshtime {
+
+inline constexpr std::int64_t kDistancePerHop = 4;
+inline constexpr std::int64_t kUnknownDistance = 4'095;
+/// Every device may lead mesh time by this much without telling anybody.
+inline constexpr std::int64_t kUsualLeadSeconds = 2;
+inline constexpr std::int64_t kMaxLeadSeconds = 1'000'000;
+
+/// For each member, the serial of the line that is held, or 0.
+using Serials = std::array<std::uint8_t, kMaxMembers>;
+
+/// No bound depends on any of it.
+struct Position {
+  bool orphan = true;    ///< It follows no live group.
+  bool history = false;  ///< It knows that this era has had a time.
+  bool odd_era = false;
+  std::uint8_t rank = 0;  ///< The leading part of its group's.
+  Serials followed{};
+  std::optional<Serials> former;  ///< Of a group whose lease is still running.
+  std::int64_t distance = kUnknownDistance;
+  std::uint8_t reach = kUnknownReach;
+  std::uint8_t vote_round = 0;  ///< The low bits of the round,
+  std::uint32_t votes = 0;      ///< and the seats whose votes in it it will see to the datum.
+  std::int64_t lead_s = kUsualLeadSeconds;   ///< The most that it lets its clock lead mesh time.
+  std::optional<std::int64_t> regional_ppb;  ///< Less its group's turns.
+};
+
+/// The group that some lines belong to.
+enum class Topic : std::uint8_t { followed, former, chartered };
+
+/// Lines that the sender believes. They stay encoded until the receiver knows which charter they go with.
+struct Telling {
+  Topic topic = Topic::followed;
+  std::optional<Charter> charter;  ///< For the topic `chartered`.
+  std::array<Bytes, kMaxMembers> lines;
+};
+
+struct News {
+  Position position;
+  std::vector<Telling> tellings;  ///< At most three.
+};
+
+Bytes encode(const News& news);
+std::optional<News> decode_news(ByteView payload);
+
+}  // namespace meshtime

@@ -1,0 +1,84 @@
+#include "device/wire/votes.h"
+
+#include "device/wire/fields.h"
+
+namespace meshtime {
+namespace {
+
+enum Flag : unsigned { kGrant = 1, kParent = 2, kRegional = 4, kPlainRate = 8, kSeatUnit = 16 };
+constexpr std::int64_t kMaxRound = std::int64_t{1} << 32U;
+
+// A vote's times are written from the end of its grant.
+void write_unsigned(Writer& out, const Vote& vote, MeshTime born) {
+  out.varint(vote.seat * kSeatUnit + (flag_if(vote.grant.has_value(), kGrant) |
+                                      flag_if(vote.grant && vote.parent_until, kParent) |
+                                      flag_if(vote.regional_ppb.has_value(), kRegional) | flag_if(vote.plain_rate, kPlainRate)));
+  out.varint(vote.seating);
+  out.natural(vote.round);
+  if (const auto& grant = vote.grant) {
+    out.natural((grant->until - born) / kSecond);
+    write(out, *grant, grant->until);
+    if (vote.parent_until) out.zigzag((*vote.parent_until - grant->until) / kSecond);
+  } else {
+    out.byte(static_cast<std::uint8_t>(vote.obstacle));
+  }
+  if (vote.regional_ppb) out.zigzag(*vote.regional_ppb);
+}
+
+Vote read_vote(Reader& in, MeshTime born) {
+  const std::uint64_t head = in.varint(kMaxVoters * kSeatUnit - 1);
+  Vote vote{.seating = static_cast<std::uint32_t>(in.varint(UINT32_MAX)),
+            .seat = head / kSeatUnit,
+            .round = in.natural(kMaxRound)};
+  if ((head & kGrant) != 0) {
+    const MeshTime until = born + in.natural(kMaxCounter / kSecond) * kSecond;
+    if (vote.grant.emplace(read_grant(in, until)).until != until) in.fail();
+    if ((head & kParent) != 0) vote.parent_until = until + in.zigzag(kMaxCounter / kSecond) * kSecond;
+  } else {
+    vote.obstacle = static_cast<Obstacle>(in.varint(static_cast<unsigned>(Obstacle::other_time)));
+    if ((head & kParent) != 0) in.fail();
+  }
+  if ((head & kRegional) != 0) vote.regional_ppb = in.zigzag(kMaxTurnPpb);
+  vote.plain_rate = (head & kPlainRate) != 0;
+  vote.signature = in.array<sizeof(Signature)>();
+  return vote;
+}
+
+}  // namespace
+
+Bytes signed_bytes(const Vote& vote, const Datum& datum) {
+  Writer out;
+  out.raw(bytes_of("meshtime lease"));
+  out.word(datum.group);
+  write_unsigned(out, vote, datum.charter.born);
+  return out.take();
+}
+
+std::size_t write(Writer& out, const VoteBatch& batch, MeshTime born, std::size_t room) {
+  out.word(static_cast<std::uint16_t>(batch.group));
+  out.natural(batch.distance);
+  out.varint(batch.carrier);
+  std::size_t count = 0;
+  for (const Vote& vote : batch.votes) {
+    Writer one;
+    write_unsigned(one, vote, born);
+    one.raw(vote.signature);
+    if (count > 0 && out.view().size() + one.view().size() > room) break;
+    out.raw(one.view());
+    ++count;
+  }
+  return count;
+}
+
+std::optional<VoteBatch> decode_votes(ByteView body, const Datum& datum) {
+  Reader in(body);
+  VoteBatch batch{.group = in.word<std::uint16_t>(),
+                  .distance = in.natural(UINT16_MAX),
+                  .carrier = static_cast<DeviceId>(in.varint(kMaxDevices))};
+  if (batch.group != short_name(datum.group)) return std::nullopt;
+  while (!in.rest().empty() && batch.votes.size() < kMaxVoters)
+    batch.votes.push_back(read_vote(in, datum.charter.born));
+  return in.done() ? std::optional(std::move(batch)) : std::nullopt;
+}
+
+}  // namespace meshtime
