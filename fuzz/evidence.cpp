@@ -10,21 +10,29 @@
 namespace meshtime::fuzz {
 namespace {
 
-// With the earliest and the latest certificate that there can be, at both ends of the counter.
-void use_fix(const Fix& fix) {
-  for (const Nanos counter : {-kMaxCounter, fix.at, kMaxCounter}) {
-    const Counter reading{counter};
-    if (!fix.view.charter) (void)true_bounds(&fix, reading);
-    for (const Nanos from : {Nanos{0}, kMaxTime}) {
-      if (!fix.view.charter) continue;
-      const Certificate certificate{.charter = *fix.view.charter,
-                                    .from = {from},
-                                    .until = {from + 30 * kSecond},
-                                    .lines = {fix.view.rulers(), Line{fix.at, fix.at + 30 * kSecond}}};
-      const Grounds grounds{.mine = {&certificate, &fix}, .group = {&certificate, &fix}};
-      (void)terms_of(grounds, conclude(grounds, {.counter = reading, .time = MeshTime{from}}));
-    }
+// Each part is tried with ordinary ones of the other kinds, at both ends of the counter.
+void use_part(const PartPtr& part) {
+  const Roster& roster = *sample_roster();
+  const Ratings& ratings = roster.rules().ratings;
+  Datum datum{.charter = {.members = {{0, 1}, {1, 1}, {2, 1}, {3, 1}}}};
+  datum.lines.fill(Line{.after = kSegment, .exact_until = MeshTime{kSegment}});
+  Bearing bearing{.rules = roster.rules(), .freedom = between_devices(ratings, false, false)};
+  bearing.bounds.fill(Interval<Nanos>{0, kMicrosecond});
+  Grounds grounds;
+  if (const auto* held = std::get_if<DatumPart>(&part->content)) datum = *held->datum;
+  if (const auto* mark = std::get_if<Mark>(&part->content)) grounds.mark = *mark;
+  if (const auto* held = std::get_if<BearingPart>(&part->content)) {
+    bearing.at = held->bearing.at;
+    bearing.bounds = held->bearing.bounds;
+    bearing.baselines = held->bearing.baselines;
   }
+  grounds.truth = std::make_shared<const Bearing>(bearing);
+  grounds.group = {std::make_shared<const Datum>(datum), grounds.truth};
+  for (const Nanos counter : {-kMaxCounter, bearing.at, kMaxCounter}) {
+    for (const Nanos time : {Nanos{0}, kMaxTime})
+      (void)terms_of(grounds, conclude(grounds, {.counter = {counter}, .time = MeshTime{time}}, ratings), ratings);
+  }
+  if (const auto* stated = std::get_if<v1::StatedFix>(&part->content)) (void)stated->fix.at_reading({kMaxCounter});
 }
 
 }  // namespace
@@ -32,8 +40,10 @@ void use_fix(const Fix& fix) {
 void evidence(ByteView input) {
   allowing_refusal([&] {
     const PartPtr part = open_part(input, *sample_roster());
-    ensure_same(std::visit([](const auto& each) { return encode_part(each); }, part->content), input);
-    if (const auto* stated = std::get_if<StatedFix>(&part->content)) use_fix(stated->fix);
+    if (const auto* held = std::get_if<DatumPart>(&part->content)) ensure_same(encode_part(held->role, *held->datum), input);
+    if (const auto* held = std::get_if<BearingPart>(&part->content)) ensure_same(encode_part(held->role, held->bearing), input);
+    if (const auto* mark = std::get_if<Mark>(&part->content)) ensure_same(encode_part(*mark), input);
+    use_part(part);
   });
   for (const Trail& trail : decode_trails(input)) {
     for (const TrailLink& link : trail.links) {
@@ -41,7 +51,7 @@ void evidence(ByteView input) {
     }
   }
   const CalendarTime calendar{1'800'000'000 * kSecond};
-  (void)encode_saved(decode_saved(input, calendar), calendar);
+  (void)encode_saved(decode_saved(input, calendar, 0), calendar);
 }
 
 }  // namespace meshtime::fuzz

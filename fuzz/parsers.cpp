@@ -12,7 +12,9 @@
 #include "device/roster/builder.h"
 #include "device/transport/transport.h"
 #include "device/wire/beacon_reader.h"
-#include "device/wire/gossip.h"
+#include "device/wire/hop_map.h"
+#include "device/wire/news.h"
+#include "device/wire/votes.h"
 #include "fuzz/checks.h"
 #include "fuzz/small_mine.h"
 #include "fuzz/targets.h"
@@ -76,9 +78,10 @@ void messages(ByteView input) {
   const Roster& roster = *sample_roster();
   read_frames(input);
   read_beacon(input, roster);
-  if (const auto gossip = decode_gossip(input)) {
-    ensure_same(std::visit([](const auto& each) { return encode(each); }, *gossip), input);
-  }
+  (void)decode_news(input);
+  (void)decode_votes(input, {});
+  Reader line(input);
+  (void)read_line(line, {});
   (void)open_hop_map(input, roster);
   if (const auto item = decode_item(input)) (void)encode_item(*item);
   (void)decode_copy_reply(input);

@@ -62,17 +62,11 @@ TEST_F(Inquest, ATraceExposesAnIssuerThatMovedItsLinks) {
 
   for (SharedBytes& bytes : record.entry.parts) {
     Part part = *open_part(*bytes, *accident.roster);
-    auto* stated = std::get_if<StatedFix>(&part.content);
-    if (stated == nullptr) continue;
-    stated->fix.baselines = {};
-    stated->fix.at += 5 * kMillisecond;
-    for (Witness& witness : stated->fix.witnesses) {
-      for (Edge* edge : {&witness.crossing.lower, &witness.crossing.upper}) {
-        edge->near.y += 5 * kMillisecond;
-        if (edge->far) edge->far->y += 5 * kMillisecond;
-      }
-    }
-    bytes = std::make_shared<const Bytes>(encode_part(*stated));
+    auto* held = std::get_if<BearingPart>(&part.content);
+    if (held == nullptr) continue;
+    held->bearing.baselines = {};
+    held->bearing.at += 5 * kMillisecond;
+    bytes = std::make_shared<const Bytes>(encode_part(held->role, held->bearing));
   }
   const std::vector<Strand> strands = Tracer(accident.archive()).trace(record);
   EXPECT_EQ(verdict_of(strands), TraceVerdict::contradicted);

@@ -29,8 +29,6 @@ class Forger {
   void forge() {
     damage();
     misstate();
-    alter_certificates();
-    alter_fixes();
   }
 
  private:
@@ -52,20 +50,6 @@ class Forger {
 
   void restate(const std::string& how, const std::function<void(Answer&)>& change) const {
     resign(how, [&](Entry& entry) { change(entry.stamps[good_.index].answer); });
-  }
-
-  /// Changes each of the stamp's parts of one kind.
-  template <class Kind>
-  void alter(const std::string& how, const std::function<void(Kind&)>& change) const {
-    resign(how, [&](Entry& entry) {
-      for (const std::uint8_t index : good_.stamp().parts) {
-        Part part = *open_part(*entry.parts[index], *roster_);
-        Kind* wanted = std::get_if<Kind>(&part.content);
-        if (wanted == nullptr) continue;
-        change(*wanted);
-        entry.parts[index] = std::make_shared<const Bytes>(encode_part(*wanted));
-      }
-    });
   }
 
   void damage() const {
@@ -109,36 +93,6 @@ class Forger {
     if (!good_.stamp().answer.interval) return;
     resign("no-evidence", [&](Entry& entry) { entry.stamps[good_.index].parts.clear(); });
     resign("other-start", [](Entry& entry) { entry.log.boot ^= 1U; });
-  }
-
-  void alter_certificates() const {
-    using Proven = ProvenCertificate;
-    alter<Proven>("short-quorum", [&](Proven& proven) {
-      if (proven.mine_wide()) proven.votes.resize(roster_->quorum() - 1);
-    });
-    alter<Proven>("few-endorsements",
-                  [](Proven& proven) { proven.endorsements.resize(proven.mine_wide() ? 0 : 2); });
-    alter<Proven>("forged-vote", [](Proven& proven) {
-      (proven.mine_wide() ? proven.votes.back().signature : proven.endorsements.back().signature)[5] ^= 1U;
-    });
-    alter<Proven>("other-number", [](Proven& proven) { ++proven.certificate.number; });
-  }
-
-  void alter_fixes() const {
-    if (!good_.stamp().answer.interval) return;
-    const auto alter_witnesses = [&](const std::string& how,
-                                     const std::function<void(std::vector<Witness>&)>& change) {
-      alter<StatedFix>(how, [&](StatedFix& stated) {
-        if (!stated.fix.witnesses.empty()) change(stated.fix.witnesses);
-      });
-    };
-    alter_witnesses("one-witness", [](auto& witnesses) { witnesses.resize(1); });
-    alter_witnesses("witness-twice",
-                    [](auto& witnesses) { witnesses.insert(witnesses.begin(), witnesses.front()); });
-    alter_witnesses("forged-claim", [](auto& witnesses) { witnesses.back().statement.signature[5] ^= 1U; });
-    alter_witnesses("moved-links", [](auto& witnesses) {
-      for (Witness& witness : witnesses) witness.crossing.upper.near.y += kMillisecond;
-    });
   }
 
   const lab::Cast& cast_;

@@ -14,42 +14,45 @@ constexpr std::string_view kVersion1 =
     "3180a0d7c2bba3f1fa31f403";
 
 Saved full() {
-  return {
-      .history = true,
-      .lead_s = 7,
-      .recall = Trend{40 * kSecond, kUntil.ns - 60 * kSecond, -1234},
-      .pledge = Pledge{0xABCDEF01, 12, kUntil, {{{100 * kSecond}, {100 * kSecond + 500}}}, kUntil - kSecond}};
+  return {.era = 3, .history = true, .lead_s = 7,
+          .recall = Recall{Counter{40 * kSecond}, {kUntil, kUntil + 9}, kUntil + 4, -1234, 55},
+          .undertaking = Undertaking{77, true, Counter{kSecond}, {kUntil, kUntil + 500}, 20, 4000, {{{-5, 5}, {kUntil.ns}, 8}}},
+          .ceiling = kUntil - kSecond};
 }
 
-TEST(Saved, IsWrittenAsVersion1) { EXPECT_EQ(to_hex(encode_saved(full(), kZero)), kVersion1); }
-
-TEST(Saved, ComesBackOnTheCounterOfALaterStart) {
-  const Saved saved = decode_saved(from_hex(kVersion1).value_or(Bytes{}), kZero + 150 * kSecond);
+TEST(Saved, Version1ComesBackOnTheCounterOfALaterStart) {
+  const Saved saved = decode_saved(from_hex(kVersion1).value_or(Bytes{}), kZero + 150 * kSecond, 0);
   EXPECT_TRUE(saved.history);
   EXPECT_EQ(saved.lead_s, 7);
-  EXPECT_EQ(saved.recall.value_or(Trend{}).at(-110 * kSecond), kUntil.ns - 60 * kSecond);
-  EXPECT_EQ(saved.recall.value_or(Trend{}).ppb, -1234);
-  const Pledge pledge = saved.pledge.value_or(Pledge{});
-  EXPECT_EQ(std::tuple(pledge.group, pledge.number, pledge.until, pledge.unanchored_until),
-            std::tuple(0xABCDEF01, 12, kUntil, kUntil - kSecond));
-  EXPECT_EQ(pledge.ends,
-            (Interval<Counter>{{-50 * kSecond - kMillisecond}, {-50 * kSecond + kMillisecond + 500}}));
+  const Recall recall = saved.recall.value_or(Recall{});
+  EXPECT_EQ(std::tuple(recall.at, recall.guess, recall.ppb), std::tuple(Counter{-110 * kSecond}, kUntil - 60 * kSecond, -1234));
+  // Its pledge ended at some instant in the 500 ns from then.
+  const Undertaking undertaking = saved.undertaking.value_or(Undertaking{});
+  EXPECT_EQ(undertaking.at, Counter{-50 * kSecond});
+  EXPECT_TRUE(undertaking.bounds.holds({kUntil - 500, kUntil}));
+}
+
+TEST(Saved, ComesBackWhole) {
+  const Bytes bytes = encode_saved(full(), kZero);
+  const Saved saved = decode_saved(bytes, kZero + kSecond, 0);
+  EXPECT_EQ(saved.undertaking.value_or(Undertaking{}).at, Counter{});
+  EXPECT_EQ(encode_saved(saved, kZero + kSecond), bytes);
 }
 
 TEST(Saved, BytesCutShortStillSayThatThereWasATime) {
   const Bytes bytes = encode_saved(full(), kZero);
-  EXPECT_FALSE(decode_saved({}, kZero).history);
+  EXPECT_FALSE(decode_saved({}, kZero, 0).history);
   for (std::size_t size = 1; size < bytes.size(); ++size) {
-    const Saved saved = decode_saved(ByteView(bytes).first(size), kZero);
-    EXPECT_TRUE(saved.history && !saved.recall && !saved.pledge) << size;
+    const Saved saved = decode_saved(ByteView(bytes).first(size), kZero, 0);
+    EXPECT_TRUE(saved.history && !saved.recall && !saved.undertaking) << size;
   }
 }
 
-TEST(Saved, ACalendarDecadesOffLosesTheInstantsButNotThePledge) {
-  const Saved saved = decode_saved(encode_saved(full(), kZero), CalendarTime{0});
-  EXPECT_FALSE(saved.recall);
-  EXPECT_EQ(saved.pledge.value_or(Pledge{}).until, kUntil);
-  EXPECT_FALSE(saved.pledge.value_or(Pledge{}).ends);
+TEST(Saved, ACalendarDecadesOffLosesTheInstantsButNotTheUndertaking) {
+  const Saved saved = decode_saved(encode_saved(full(), kZero), CalendarTime{0}, 0);
+  EXPECT_FALSE(saved.recall.value_or(full().recall.value_or(Recall{})).at);
+  EXPECT_EQ(saved.undertaking.value_or(Undertaking{}).group, 77U);
+  EXPECT_FALSE(saved.undertaking.value_or(Undertaking{}).at);
 }
 
 }  // namespace

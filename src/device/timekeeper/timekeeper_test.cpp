@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "device/timekeeper/test_room.h"
-#include "device/wire/gossip.h"
 
 namespace meshtime {
 namespace {
@@ -103,53 +102,6 @@ TEST(Timekeeper, TimeNeverRunsBackwardAcrossARestartWithAnEmptyOrDamagedDiskAndA
     asker.run(40 * kSecond);
   }
   expect_all_synchronized(room);
-}
-
-/// Whoever proposes a certificate signs a slightly different one too. Notes what the others endorse.
-class Equivocation {
- public:
-  explicit Equivocation(TestRoom& room) : room_(room) {}
-
-  bool operator()(DeviceId sender, const Message& message) {
-    const auto gossip = message.kind == MessageKind::certificate ? decode_gossip(message.body) : std::nullopt;
-    const auto* announcement = gossip ? std::get_if<Announcement>(&*gossip) : nullptr;
-    if (announcement == nullptr) return true;
-    const Certificate& certificate = announcement->certificate;
-    if (announcement->endorsements.size() == 1) {
-      send_twin(sender, *announcement);
-      return true;
-    }
-    const std::pair name(group_of(certificate.charter, ed25519()), certificate.number);
-    const Digest digest = digest_of(certificate, ed25519());
-    if (announcement->endorsements.size() >= endorsements_needed(certificate.lines.size(), 1)) {
-      EXPECT_TRUE(endorsed.try_emplace(name, digest).first->second == digest) << "number " << name.second;
-    }
-    return true;
-  }
-
-  std::map<std::pair<GroupId, std::int64_t>, Digest> endorsed;
-
- private:
-  void send_twin(DeviceId sender, Announcement twin) {
-    for (Line& line : twin.certificate.lines) line.until += 10 * kMicrosecond;
-    twin.endorsements[0].signature =
-        ed25519().sign(test_key(sender), endorsement_bytes(digest_of(twin.certificate, ed25519())));
-    std::size_t told = 0;
-    for (const Member& member : twin.certificate.charter.members) {
-      if (member.device != sender && told++ < 2)
-        room_.inject(member.device, {MessageKind::certificate, encode(twin)});
-    }
-  }
-
-  TestRoom& room_;
-};
-
-TEST(Timekeeper, AProposerThatEquivocatesNeverGetsTwoCertificatesWithOneNumber) {
-  TestRoom room(6, 0, 5);
-  Equivocation equivocation(room);
-  room.tap = std::ref(equivocation);
-  room.run(90 * kSecond);
-  EXPECT_GT(equivocation.endorsed.size(), 3U);
 }
 
 }  // namespace

@@ -1,45 +1,61 @@
 #include <gtest/gtest.h>
 
 #include "device/roster/test_mine.h"
-#include "device/wire/gossip.h"
+#include "device/wire/hop_map.h"
+#include "device/wire/news.h"
+#include "device/wire/votes.h"
 
 namespace meshtime {
 namespace {
 
-Announcement announcement() {
-  Announcement made;
-  made.certificate = {.number = 4,
-                      .from = {100 * kSecond},
-                      .until = {130 * kSecond},
-                      .lines = {{-5, 30 * kSecond}, {7, 30 * kSecond}},
-                      .binding = true,
-                      .anchored_from = MeshTime{97 * kSecond},
-                      .slew_ppb = -9};
-  made.certificate.charter.members = {{1, 11}, {2, 22}};
-  made.endorsements = {{0, {1}}, {1, {2}}};
-  return made;
+constexpr MeshTime kBorn{1'800'000'000 * kSecond};
+
+Datum some_datum() { return {0xABCD'0000'0000'0001, {{{3, 30}, {5, 50}}, 2, kBorn, 77, 9, 4, 40}}; }
+
+Line some_line() {
+  return {.serial = 15, .knee = kBorn + 40 * kSecond, .counter = 123'456'789'012, .before = 8 * kSecond,
+          .after = 20 * kSecond, .slope_before_ppb = -31'000, .slope_ppb = -30'100, .notice_ppb = 5 * kPpm,
+          .exact_until = kBorn + 62 * kSecond,
+          .grant = Grant{kBorn + 82 * kSecond, 40 * kMicrosecond, kBorn + 62'100 * kMillisecond, false},
+          .seating = 3, .anchored_before = true, .unanchored_until = kBorn + 103 * kSecond,
+          .mine_wide = {{kBorn, kBorn + kSecond}}, .earlier_counter = {{5, 900}}, .pedigree = Pedigree::true_time,
+          .quorate = true, .asks = true, .obstacle = Obstacle::other_time, .first_turn_ppb = -7,
+          .seats_silent = 0x4000'0001, .correction_ppb = 12, .turn_ppb = -900, .leeway_ppb = 3 * kPpm, .reach = 41};
 }
 
-TEST(Gossip, ComesBackWholeOrNotAtAll) {
-  const Ballots ballots{.certificate = 5, .bundle = 0b101, .votes = {{0, -3, 40, {1}}, {2, {}, 0, {2}}}};
-  for (Bytes body : {encode(announcement()), encode(ballots)}) {
-    const Gossip gossip = decode_gossip(body).value_or(Ballots{});
-    EXPECT_EQ(std::visit([](const auto& each) { return encode(each); }, gossip), body);
-    for (std::size_t size = 0; size < body.size(); ++size)
-      EXPECT_FALSE(decode_gossip(ByteView(body).first(size)));
-    body.push_back(0);
-    EXPECT_FALSE(decode_gossip(body));
+TEST(Line, ComesBackWholeAndNotAtAllIfCutShort) {
+  Writer out;
+  write(out, some_line(), kBorn);
+  Reader whole(out.view());
+  EXPECT_EQ(read_line(whole, kBorn), some_line());
+  EXPECT_TRUE(whole.done());
+  for (std::size_t size = 0; size < out.view().size(); ++size) {
+    Reader in(out.view().first(size));
+    (void)read_line(in, kBorn);
+    EXPECT_FALSE(in.ok()) << size;
   }
 }
 
-TEST(Gossip, NobodyIsListedTwice) {
-  Announcement member_twice = announcement();
-  member_twice.certificate.charter.members[1].device = 1;
-  EXPECT_FALSE(decode_gossip(encode(member_twice)));
-  Announcement endorser_twice = announcement();
-  endorser_twice.endorsements[1].member = 0;
-  EXPECT_FALSE(decode_gossip(encode(endorser_twice)));
-  EXPECT_FALSE(decode_gossip(encode(Ballots{.votes = {{.seat = 3}, {.seat = 3}}})));
+TEST(News, ComesBackWholeAndRefusesAMemberTwice) {
+  News news{{.orphan = false, .rank = 200, .followed = {1, 15, 0, 7}, .former = Serials{2, 2, 2, 2}, .distance = 300,
+             .vote_round = 9, .votes = 5, .lead_s = 30, .regional_ppb = -12},
+            {{Topic::chartered, some_datum().charter, {Bytes{1, 2}, Bytes{}}}}};
+  const Bytes bytes = encode(news);
+  EXPECT_EQ(encode(decode_news(bytes).value_or(News{})), bytes);
+  news.tellings[0].charter = Charter{{{3, 30}, {3, 31}}};
+  EXPECT_FALSE(decode_news(encode(news)));
+}
+
+TEST(Votes, FillTheRoomAndAreSignedForOneGroup) {
+  const Datum datum = some_datum();
+  const Vote vote{.seating = 1, .seat = 30, .round = 7, .grant = some_line().grant, .parent_until = kBorn, .regional_ppb = -40};
+  Writer out;
+  ASSERT_EQ(write(out, {short_name(datum.group), 12, 4000, {vote, vote}}, kBorn, 115), 1U);
+  const VoteBatch batch = decode_votes(out.view(), datum).value_or(VoteBatch{});
+  ASSERT_EQ(batch.votes.size(), 1U);
+  EXPECT_EQ(batch.votes[0].grant, vote.grant);
+  EXPECT_EQ(signed_bytes(batch.votes[0], datum), signed_bytes(vote, datum));
+  EXPECT_NE(signed_bytes(vote, {datum.group + 2, datum.charter}), signed_bytes(vote, datum));
 }
 
 TEST(HopMap, CountsOnlyUnderItsOwnSignature) {
