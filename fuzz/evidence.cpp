@@ -30,9 +30,11 @@ void use_part(const PartPtr& part) {
   grounds.group = {std::make_shared<const Datum>(datum), grounds.truth};
   for (const Nanos counter : {-kMaxCounter, bearing.at, kMaxCounter}) {
     for (const Nanos time : {Nanos{0}, kMaxTime})
-      (void)terms_of(grounds, conclude(grounds, {.counter = {counter}, .time = MeshTime{time}}, ratings), ratings);
+      (void)terms_of(grounds, conclude(grounds, {.counter = {counter}, .time = MeshTime{time}}, ratings),
+                     ratings);
   }
-  if (const auto* stated = std::get_if<v1::StatedFix>(&part->content)) (void)stated->fix.at_reading({kMaxCounter});
+  if (const auto* stated = std::get_if<v1::StatedFix>(&part->content))
+    (void)stated->fix.at_reading({kMaxCounter});
 }
 
 }  // namespace
@@ -40,8 +42,10 @@ void use_part(const PartPtr& part) {
 void evidence(ByteView input) {
   allowing_refusal([&] {
     const PartPtr part = open_part(input, *sample_roster());
-    if (const auto* held = std::get_if<DatumPart>(&part->content)) ensure_same(encode_part(held->role, *held->datum), input);
-    if (const auto* held = std::get_if<BearingPart>(&part->content)) ensure_same(encode_part(held->role, held->bearing), input);
+    if (const auto* held = std::get_if<DatumPart>(&part->content))
+      ensure_same(encode_part(held->role, *held->datum), input);
+    if (const auto* held = std::get_if<BearingPart>(&part->content))
+      ensure_same(encode_part(held->role, held->bearing), input);
     if (const auto* mark = std::get_if<Mark>(&part->content)) ensure_same(encode_part(*mark), input);
     use_part(part);
   });

@@ -61,7 +61,8 @@ class Mutant final : public lab::Liar {
   std::optional<Bytes> twisted(MessageKind kind, ByteView honest) {
     std::optional<Bytes> body;
     for (const Twist& twist : twists_) {
-      if (static_cast<MessageKind>(twist.when % 8) != kind || random_.below(1 + twist.when / 32) != 0) continue;
+      if (static_cast<MessageKind>(twist.when % 8) != kind || random_.below(1 + twist.when / 32) != 0)
+        continue;
       if (!body) body.emplace(honest.begin(), honest.end());
       twist_varint(*body, twist);
     }

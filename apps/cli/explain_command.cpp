@@ -3,8 +3,8 @@
 
 #include "common/utc/utc.h"
 #include "corroboration_text.h"
-#include "device/evidence/v1/grounds.h"
 #include "device/evidence/part.h"
+#include "device/evidence/v1/grounds.h"
 #include "device/roster/standing.h"
 #include "exhibits.h"
 #include "inquiry/reconcile.h"
@@ -22,7 +22,8 @@ class Account {
         record_(record),
         answer_(record.stamp().answer),
         parts_(Verifier(exhibits.roster()).open_parts(record.entry, record.index)),
-        grounds_(v1::grounds_of(parts_, {record.entry.log.device, answer_.boot, answer_.counter, answer_.time})) {
+        grounds_(
+            v1::grounds_of(parts_, {record.entry.log.device, answer_.boot, answer_.counter, answer_.time})) {
     add_terms();
     for (const PartPtr& part : parts_) std::visit([this](const auto& held) { add(held); }, part->content);
     add_assumptions();

@@ -1,6 +1,5 @@
 #include "inquiry/trace_sources.h"
 
-
 #include "device/evidence/v1/grounds.h"
 
 namespace meshtime::inquiry {

@@ -80,7 +80,8 @@ std::string_view advice(Reason reason) {
       return "check the radio, or place devices so that three or more are in reach";
     case Reason::no_certificate:
     case Reason::certificate_expired:
-      return "use the group interval, and restore the links or switch on the other devices; if they are gone for "
+      return "use the group interval, and restore the links or switch on the other devices; if they are gone "
+             "for "
              "good, run `meshtime roster new-era`";
     case Reason::own_clock_fault:
       return "replace the device if this recurs";

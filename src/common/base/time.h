@@ -47,7 +47,9 @@ struct Interval {
     return earliest <= other.latest && other.earliest <= latest;
   }
   [[nodiscard]] constexpr Interval widened(Nanos by) const { return {earliest - by, latest + by}; }
-  [[nodiscard]] constexpr bool holds(const Interval& other) const { return earliest <= other.earliest && other.latest <= latest; }
+  [[nodiscard]] constexpr bool holds(const Interval& other) const {
+    return earliest <= other.earliest && other.latest <= latest;
+  }
   [[nodiscard]] constexpr Interval hull(const Interval& other) const {
     return {std::min(earliest, other.earliest), std::max(latest, other.latest)};
   }

@@ -36,7 +36,8 @@ struct Bearing {
 
   /// Bounds on the rulers whenever the counter reads this.
   [[nodiscard]] RulerBounds at_reading(Counter reading) const {
-    return project_rulers({at, bounds, baselines, own, freedom}, {reading.ns, reading.ns + rules.ratings.tick_ns});
+    return project_rulers({at, bounds, baselines, own, freedom},
+                          {reading.ns, reading.ns + rules.ratings.tick_ns});
   }
   /// How long before that reading the bounds on a ruler began to be measured.
   [[nodiscard]] Nanos age(std::size_t ruler, Counter reading) const {

@@ -51,7 +51,9 @@ struct Viewpoint {
   [[nodiscard]] bool is_ruler(std::size_t ruler, const Member& member) const {
     return charter && charter->members[ruler] == member;
   }
-  [[nodiscard]] std::optional<std::size_t> own_ruler() const { return charter ? charter->index_of(self) : std::nullopt; }
+  [[nodiscard]] std::optional<std::size_t> own_ruler() const {
+    return charter ? charter->index_of(self) : std::nullopt;
+  }
   [[nodiscard]] std::size_t vouches_needed() const {
     return static_cast<std::size_t>(rules.tolerated_faults) + 1;
   }

@@ -62,10 +62,12 @@ std::optional<Nanos> member_time(Side side, const Line& line, Nanos counter) {
   const Nanos step = counter - line.counter;
   if (step < -2 * kNotice || step > 2 * kNotice) return std::nullopt;
   const Nanos gained = step * (step < 0 ? line.slope_before_ppb : line.slope_ppb);
-  const Nanos elapsed = step + (side == Side::lower ? divide_down(gained, kSecond) : divide_up(gained, kSecond));
+  const Nanos elapsed =
+      step + (side == Side::lower ? divide_down(gained, kSecond) : divide_up(gained, kSecond));
   if (elapsed < -line.before || elapsed > kNotice) return std::nullopt;
   // The notice is against the counter, which may be that much faster than group time.
-  const Nanos spread = drift(std::max<Nanos>(elapsed - line.after, 0), line.notice_ppb + line.notice_ppb / 1000);
+  const Nanos spread =
+      drift(std::max<Nanos>(elapsed - line.after, 0), line.notice_ppb + line.notice_ppb / 1000);
   return line.knee.ns + elapsed + (side == Side::lower ? -1 : 1) * (spread + kRounding);
 }
 
@@ -131,7 +133,8 @@ std::optional<Band> band_then_cone(const Footing& footing, Interval<Counter> spa
     }
   }
   if (!band) return std::nullopt;
-  return Band{span, band->first, Mark{band->span.latest, band->last}.cone(span.latest, footing.bearing->rules.ratings)};
+  return Band{span, band->first,
+              Mark{band->span.latest, band->last}.cone(span.latest, footing.bearing->rules.ratings)};
 }
 
 Nanos margin_by(const Line& line, Interval<MeshTime> time) {
@@ -140,7 +143,8 @@ Nanos margin_by(const Line& line, Interval<MeshTime> time) {
   if (!grant || time.latest > grant->until) return kNoMargin;
   if (grant->exact_from == MeshTime::never()) return grant->margin;
   // Two time lines close on each other at no more than twice the limit of each.
-  return std::min(grant->margin, drift(std::max<Nanos>(grant->exact_from - time.earliest, 0), 2 * kTimelinePpb + kPpm));
+  return std::min(grant->margin,
+                  drift(std::max<Nanos>(grant->exact_from - time.earliest, 0), 2 * kTimelinePpb + kPpm));
 }
 
 bool is_exact(const Line& line, Interval<MeshTime> time) {
@@ -150,7 +154,8 @@ bool is_exact(const Line& line, Interval<MeshTime> time) {
 
 bool admits_anchor(const Line& line, Interval<MeshTime> time) {
   return time.earliest >= line.knee - (line.anchored_before ? line.before : 0) &&
-         time.latest <= line.knee + (line.anchored ? line.after : 0) && (line.anchored || line.anchored_before);
+         time.latest <= line.knee + (line.anchored ? line.after : 0) &&
+         (line.anchored || line.anchored_before);
 }
 
 bool refuses_anchor(const Line& line, Interval<MeshTime> time) {
@@ -214,7 +219,8 @@ std::optional<Interval<MeshTime>> Footing::time(Counter reading) const {
   const RulerBounds times = member_times(reading);
   const auto panel = panel_of(*this, times, reading);
   if (!panel) return std::nullopt;
-  return hull_of(times, without_outermost(Side::lower, times, *panel), without_outermost(Side::upper, times, *panel));
+  return hull_of(times, without_outermost(Side::lower, times, *panel),
+                 without_outermost(Side::upper, times, *panel));
 }
 
 std::optional<Band> Footing::band(Interval<Counter> span) const {
@@ -235,13 +241,15 @@ LeaseState Footing::lease(Interval<MeshTime> time) const {
   if (margins.without(panel->liars) == kNoMargin) return {};
   const auto count = [&](auto test) { return count_lines(*datum, *panel, test); };
   const auto alone = [&](const Line& line) {
-    return is_exact(line, time) || (margin_by(line, time) != kNoMargin && line.grant && line.grant->unanchored);
+    return is_exact(line, time) ||
+           (margin_by(line, time) != kNoMargin && line.grant && line.grant->unanchored);
   };
   const std::size_t spare = members_trimmed(datum->size(), bearing->rules.tolerated_faults);
   LeaseState state{.margin = margins.without(panel->liars),
                    .exact = count([&](const Line& line) { return is_exact(line, time); }) > panel->liars};
   state.admits_anchor =
-      state.exact && count([&](const Line& line) { return admits_anchor(line, time); }) + spare >= datum->size();
+      state.exact &&
+      count([&](const Line& line) { return admits_anchor(line, time); }) + spare >= datum->size();
   state.nobody_anchored = count(alone) > panel->liars && refuses_anchor(*this, *panel, time);
   return state;
 }
@@ -261,7 +269,8 @@ std::optional<Interval<MeshTime>> Footing::members_mine_wide(Counter reading) co
     const auto& line = datum->lines[m];
     const auto& ruler = rulers[m];
     if (!panel->has(m) || !line || !line->mine_wide || !ruler) continue;
-    const Interval<MeshTime> cone = Mark{{line->counter}, *line->mine_wide}.cone(*ruler, bearing->rules.ratings);
+    const Interval<MeshTime> cone =
+        Mark{{line->counter}, *line->mine_wide}.cone(*ruler, bearing->rules.ratings);
     earliest.add(cone.earliest);
     latest.add(cone.latest);
   }

@@ -9,7 +9,8 @@
 
 namespace meshtime {
 
-/// Bounds on a time line at two readings. Between them it keeps inside the straight lines that join the edges.
+/// Bounds on a time line at two readings. Between them it keeps inside the straight lines that join the
+/// edges.
 struct Band {
   Interval<Counter> span;
   Interval<MeshTime> first;

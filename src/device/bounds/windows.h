@@ -5,8 +5,8 @@
 
 namespace meshtime {
 
-/// A device counts as faulty for 60 s after its fault, so a neighbourhood has at most one faulty device in any
-/// span shorter than that, and two in twice that. These are a little less, as counters measure them.
+/// A device counts as faulty for 60 s after its fault, so a neighbourhood has at most one faulty device in
+/// any span shorter than that, and two in twice that. These are a little less, as counters measure them.
 inline constexpr Nanos kOneFaultWindow = 58 * kSecond;
 inline constexpr Nanos kTwoFaultWindow = 118 * kSecond;
 
@@ -34,7 +34,9 @@ constexpr std::int64_t steering_limit(const Ratings& ratings) {
   return kTimelinePpb - ratings.offset_ppb - 5 * kPpm;
 }
 /// The most that mesh time can gain on a sound counter, or lose.
-constexpr std::int64_t widening_rate(const Ratings& ratings) { return kTimelinePpb + ratings.offset_ppb + kPpm; }
+constexpr std::int64_t widening_rate(const Ratings& ratings) {
+  return kTimelinePpb + ratings.offset_ppb + kPpm;
+}
 
 static_assert(kLongestLead + kSegment < kOneFaultWindow, "a line is fresh until well after the next is due");
 static_assert(kLongestLead + kNotice < kTwoFaultWindow, "no notice outlasts two faults");

@@ -87,7 +87,8 @@ std::optional<BoundTerms> terms_of(const Grounds& grounds, const Answer& answer,
   if (!answer.interval || !mine) return std::nullopt;
   const Nanos line = mine->time_line.half_width();
   BoundTerms terms{.expiry = line, .cover = answer.interval->half_width() - line};
-  const Footing& footing = mine->uses_other && !leased(grounds.group, answer.counter) ? grounds.other : grounds.group;
+  const Footing& footing =
+      mine->uses_other && !leased(grounds.group, answer.counter) ? grounds.other : grounds.group;
   const auto time = footing ? footing.time(answer.counter) : std::nullopt;
   if (!time) return terms;
 

@@ -11,8 +11,8 @@ namespace meshtime {
 
 /// All that one answer rests on. Cheap to copy.
 struct Grounds {
-  Footing group;  ///< Gives the group interval, and the mine-wide one while it has a lease.
-  Footing other;  ///< A group that is being left or joined, which may have a lease too.
+  Footing group;             ///< Gives the group interval, and the mine-wide one while it has a lease.
+  Footing other;             ///< A group that is being left or joined, which may have a lease too.
   std::optional<Mark> mark;  ///< An earlier mine-wide interval.
   std::shared_ptr<const Bearing> truth;
 };

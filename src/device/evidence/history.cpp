@@ -33,7 +33,8 @@ SharedBytes History::encoded(Role role, const std::shared_ptr<const Source>& sou
   return encoded_.back().bytes;
 }
 
-Evidence History::evidence(const Grounds& grounds, Counter reading, bool has_time, const Ratings& ratings) const {
+Evidence History::evidence(const Grounds& grounds, Counter reading, bool has_time,
+                           const Ratings& ratings) const {
   Evidence parts;
   if (grounds.truth) parts.push_back(encoded(Role::truth, grounds.truth));
   const auto add_footing = [&](Role role, const Footing& footing) {
@@ -43,7 +44,8 @@ Evidence History::evidence(const Grounds& grounds, Counter reading, bool has_tim
   if (grounds.group && grounds.group.time(reading)) add_footing(Role::group, grounds.group);
   const auto mine = has_time ? mine_wide(grounds, reading, ratings) : std::nullopt;
   if (mine && mine->uses_other) add_footing(Role::other, grounds.other);
-  if (mine && mine->uses_mark && grounds.mark) parts.push_back(std::make_shared<const Bytes>(encode_part(*grounds.mark)));
+  if (mine && mine->uses_mark && grounds.mark)
+    parts.push_back(std::make_shared<const Bytes>(encode_part(*grounds.mark)));
   return parts;
 }
 

@@ -35,7 +35,8 @@ DatumPart open_datum(Reader& in, Role role, const Roster& roster) {
   for (std::size_t m = 0; m < datum.size(); ++m) {
     if ((has_line >> m & 1U) == 0) continue;
     const Line& line = datum.lines[m].emplace(read_bounds(in, datum.charter.born));
-    require(!in.ok() || well_formed(line, roster.rules().ratings), "a member's line breaks the limits on lines");
+    require(!in.ok() || well_formed(line, roster.rules().ratings),
+            "a member's line breaks the limits on lines");
   }
   require(in.done(), "a datum is malformed");
   require(large_enough(datum.size(), roster.rules().tolerated_faults), "a datum has too few members");
@@ -49,7 +50,8 @@ DatumPart open_datum(Reader& in, Role role, const Roster& roster) {
 }
 
 Interval<Nanos> checked(Reader& in, Nanos earliest, Nanos width) {
-  if (earliest <= kMaxTime && width >= 0 && width <= kMaxCounter && RulerClaim::fits({earliest, earliest + width}))
+  if (earliest <= kMaxTime && width >= 0 && width <= kMaxCounter &&
+      RulerClaim::fits({earliest, earliest + width}))
     return {earliest, earliest + width};
   in.fail();
   return {};
@@ -179,9 +181,12 @@ bool is_version_1(std::span<const PartPtr> parts) {
 
 Grounds grounds_of(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster) {
   Grounds grounds;
-  const auto footing = [&](Role role) -> Footing& { return role == Role::group ? grounds.group : grounds.other; };
+  const auto footing = [&](Role role) -> Footing& {
+    return role == Role::group ? grounds.group : grounds.other;
+  };
   for (const PartPtr& part : parts) {
-    if (const auto* held = std::get_if<DatumPart>(&part->content)) set_once(footing(held->role).datum, held->datum);
+    if (const auto* held = std::get_if<DatumPart>(&part->content))
+      set_once(footing(held->role).datum, held->datum);
     if (const auto* mark = std::get_if<Mark>(&part->content)) set_once(grounds.mark, *mark);
   }
   Viewpoint view{.self = {reading.device, reading.boot},
@@ -222,7 +227,8 @@ std::optional<std::uint32_t> mine_wide_seating(const Part& part) {
   if (held == nullptr) return std::nullopt;
   std::optional<std::uint32_t> oldest;
   for (const auto& line : held->datum->lines) {
-    if (line && (line->exact_until || line->grant)) oldest = std::min(oldest.value_or(UINT32_MAX), line->seating);
+    if (line && (line->exact_until || line->grant))
+      oldest = std::min(oldest.value_or(UINT32_MAX), line->seating);
   }
   return oldest;
 }

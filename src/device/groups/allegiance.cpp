@@ -19,7 +19,8 @@ constexpr Nanos kLongestPatience = 30 * kSecond;
 Samples earlier_samples(const Datum& datum, const History& history, const Ratings& ratings) {
   Samples samples;
   const Charter& charter = datum.charter;
-  const auto instant = charter.parent != 0 ? history.instant_of(charter.parent, charter.born - kLookBack) : std::nullopt;
+  const auto instant =
+      charter.parent != 0 ? history.instant_of(charter.parent, charter.born - kLookBack) : std::nullopt;
   for (std::size_t m = 0; instant && m < datum.size(); ++m) {
     const auto& line = datum.lines[m];
     if (!line || !line->earlier_counter) continue;
@@ -52,8 +53,8 @@ Nanos Allegiance::patience() const {
   return std::max(9 * pace_.period / 2, std::min(2 * longest_silence_ + pace_.period, kLongestPatience));
 }
 
-std::optional<GroupView> Allegiance::view_of(const DatumPtr& datum, const Roster& roster, const Surveyor& surveyor,
-                                             Counter now) const {
+std::optional<GroupView> Allegiance::view_of(const DatumPtr& datum, const Roster& roster,
+                                             const Surveyor& surveyor, Counter now) const {
   const Watch* watch = datum ? surveyor.find(datum->group) : nullptr;
   if (watch == nullptr) return std::nullopt;
   GroupView view{{datum, watch->bearing}, summarize(*datum, roster), watch->consensus.trends()};
@@ -105,11 +106,13 @@ std::vector<Datum> Allegiance::candidates(const Peers& peers, const Roster& rost
   std::erase_if(groups, [&](const Datum& datum) { return followed_ && datum.group == followed_->group; });
   for (Datum& datum : groups) peers.update(datum, std::nullopt, now);
   std::erase_if(groups, [&](const Datum& datum) {
-    const auto lines = std::count_if(datum.lines.begin(), datum.lines.end(), [](const auto& line) { return line; });
+    const auto lines =
+        std::count_if(datum.lines.begin(), datum.lines.end(), [](const auto& line) { return line; });
     const auto followers = std::count_if(peers.all().begin(), peers.all().end(), [&](const Peer& peer) {
       return peer.followed == datum.group && !peer.position.orphan && now - peer.heard < pace_.silence;
     });
-    return static_cast<std::size_t>(lines) + members_trimmed(datum.size(), tolerated_faults_) < datum.size() ||
+    return static_cast<std::size_t>(lines) + members_trimmed(datum.size(), tolerated_faults_) <
+               datum.size() ||
            (followers <= tolerated_faults_ && !(invitation_ && invitation_->group == datum.group)) ||
            (followed_ && !orphaned_ && rank(datum) < rank(*followed_));
   });
@@ -122,20 +125,22 @@ bool Allegiance::may_return(const Survey& survey) const {
   const Viewpoint& view = survey.view();
   return std::none_of(left_.begin(), left_.end(), [&](const Left& left) {
     std::size_t silent = 0;
-    for (std::size_t r = 0; r < view.rulers(); ++r) silent += survey.origins()[r] <= left.origins[r] ? 1U : 0U;
+    for (std::size_t r = 0; r < view.rulers(); ++r)
+      silent += survey.origins()[r] <= left.origins[r] ? 1U : 0U;
     return left.group == view.subject && silent > members_trimmed(view.rulers(), tolerated_faults_);
   });
 }
 
-bool Allegiance::join_better(const Peers& peers, const Roster& roster, const History& history, Surveyor& surveyor,
-                             const std::function<Sightings()>& look, Counter now) {
+bool Allegiance::join_better(const Peers& peers, const Roster& roster, const History& history,
+                             Surveyor& surveyor, const std::function<Sightings()>& look, Counter now) {
   std::vector<Datum> groups = candidates(peers, roster, now);
   if (groups.empty()) return false;
   Sightings sightings = look();
   bool joined = false;
   for (std::size_t g = 0; g < groups.size() && !joined; ++g) {
     const auto datum = std::make_shared<const Datum>(std::move(groups[g]));
-    const Watch& watch = surveyor.try_out(*datum, earlier_samples(*datum, history, roster.rules().ratings), sightings, now);
+    const Watch& watch =
+        surveyor.try_out(*datum, earlier_samples(*datum, history, roster.rules().ratings), sightings, now);
     const auto view = view_of(datum, roster, surveyor, now);
     joined = view && view->live && may_return(watch.survey);
     if (joined) join(datum, roster, surveyor, now);
@@ -156,7 +161,8 @@ void Allegiance::join(DatumPtr datum, const Roster& roster, const Surveyor& surv
       const Summary summary = summarize(held, roster);
       return std::pair(summary.exact_until, summary.leased_until);
     };
-    if (lease_of(*followed_).second && (!former_ || lease_of(*followed_) > lease_of(*former_))) former_ = followed_;
+    if (lease_of(*followed_).second && (!former_ || lease_of(*followed_) > lease_of(*former_)))
+      former_ = followed_;
   }
   followed_ = std::move(datum);
   joined_ = now;
@@ -180,8 +186,8 @@ void Allegiance::watch_members(const GroupView& view, const Watch& watch, const 
     const auto& ruler = view.rulers[m];
     const auto& bounds = watch.bearing->bounds[m];
     Nanos off = kMaxCounter;
-    if (line && ruler && bounds && watch.survey.silence(m, now) < patience() && (neighbour == nullptr || !neighbour->flag) &&
-        view.time() < line->until() + patience()) {
+    if (line && ruler && bounds && watch.survey.silence(m, now) < patience() &&
+        (neighbour == nullptr || !neighbour->flag) && view.time() < line->until() + patience()) {
       off = std::abs(course_of(*line, *ruler, now.ns).y - view.course.y) - kOffItsLine - bounds->width() -
             drift(2 * kSegment, watch.bearing->rules.ratings.shock_ppb);
     }
@@ -198,14 +204,17 @@ void Allegiance::watch_members(const GroupView& view, const Watch& watch, const 
   shunned_.emplace_back(*ailing, now);
 }
 
-void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood, Surveyor& surveyor, Counter now) {
+void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood, Surveyor& surveyor,
+                        Counter now) {
   const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(reviewed_, now), 0, kForgetSilence);
   const auto view = view_of(followed_, roster, surveyor, now);
   if (view && view->live) {
     const Watch& watch = *surveyor.find(followed_->group);
-    const Nanos silence = orphaned_ ? std::min(now - *orphaned_, patience()) + patience() / 2 : watch.survey.silence(now);
-    longest_silence_ = std::max(longest_silence_ - longest_silence_ / 1024 * (elapsed * 1024 / kForgetSilence + 1),
-                                silence + pace_.period);
+    const Nanos silence =
+        orphaned_ ? std::min(now - *orphaned_, patience()) + patience() / 2 : watch.survey.silence(now);
+    longest_silence_ =
+        std::max(longest_silence_ - longest_silence_ / 1024 * (elapsed * 1024 / kForgetSilence + 1),
+                 silence + pace_.period);
     orphaned_.reset();
     watch_members(*view, watch, neighbourhood, now);
   } else if (!orphaned_) {
@@ -213,7 +222,8 @@ void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood
   }
   // Voters may have granted a round more than its members had counted.
   const auto former = view_of(former_, roster, surveyor, now);
-  if (!former || !(former->summary.leased_until > former->time() - vote_gap(roster.rules()) - kSecond)) former_.reset();
+  if (!former || !(former->summary.leased_until > former->time() - vote_gap(roster.rules()) - kSecond))
+    former_.reset();
   if (now - invited_ > 3 * pace_.period) invitation_.reset();
   keep_surveys(surveyor);
 }

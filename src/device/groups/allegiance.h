@@ -46,13 +46,14 @@ class Allegiance {
     Origins origins{};
   };
 
-  [[nodiscard]] std::optional<GroupView> view_of(const DatumPtr& datum, const Roster& roster, const Surveyor& surveyor,
-                                                 Counter now) const;
+  [[nodiscard]] std::optional<GroupView> view_of(const DatumPtr& datum, const Roster& roster,
+                                                 const Surveyor& surveyor, Counter now) const;
   [[nodiscard]] std::vector<Datum> candidates(const Peers& peers, const Roster& roster, Counter now) const;
   [[nodiscard]] bool may_return(const Survey& survey) const;
   [[nodiscard]] Nanos patience() const;
   void join(DatumPtr datum, const Roster& roster, const Surveyor& surveyor, Counter now);
-  void watch_members(const GroupView& view, const Watch& watch, const Neighbourhood& neighbourhood, Counter now);
+  void watch_members(const GroupView& view, const Watch& watch, const Neighbourhood& neighbourhood,
+                     Counter now);
   void keep_surveys(Surveyor& surveyor) const;
 
   Member self_;

@@ -45,7 +45,8 @@ std::vector<Member> choose_datum(const Situation& situation, bool orphans_only, 
   std::vector<std::pair<double, const Neighbour*>> ranked;
   for (const auto& neighbour : situation.neighbourhood->all()) {
     const Peer* peer = situation.peers->find(neighbour->member().device);
-    if (peer == nullptr || !fit_for_datum(*neighbour, situation) || (orphans_only && !peer->position.orphan)) continue;
+    if (peer == nullptr || !fit_for_datum(*neighbour, situation) || (orphans_only && !peer->position.orphan))
+      continue;
     if (situation.shuns(peer->member.device)) continue;
     // Chance lets a second try leave out a neighbour that would not sign.
     const auto width = static_cast<double>(neighbour->link_width.value_or(0) + 1);

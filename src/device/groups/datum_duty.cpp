@@ -9,15 +9,19 @@ constexpr int kLongestBackOff = 4;
 
 }  // namespace
 
-bool DatumDuty::has_drawn(GroupId group) const { return std::find(drawn_.begin(), drawn_.end(), group) != drawn_.end(); }
+bool DatumDuty::has_drawn(GroupId group) const {
+  return std::find(drawn_.begin(), drawn_.end(), group) != drawn_.end();
+}
 
 bool DatumDuty::is_invited(const Peers& peers, const Member& self) const {
   return std::any_of(peers.all().begin(), peers.all().end(), [&](const Peer& peer) {
-    return !peer.told.empty() && peer.told.back().datum.charter.index_of(self) && !has_drawn(peer.told.back().datum.group);
+    return !peer.told.empty() && peer.told.back().datum.charter.index_of(self) &&
+           !has_drawn(peer.told.back().datum.group);
   });
 }
 
-bool DatumDuty::begin(const Datum& datum, const Start& start, const Situation& situation, Allegiance& allegiance) {
+bool DatumDuty::begin(const Datum& datum, const Start& start, const Situation& situation,
+                      Allegiance& allegiance) {
   const auto member = datum.charter.index_of(situation.self);
   if (!member) return false;
   const auto idle = std::find_if(writers_.begin(), writers_.end(), [&](const LineWriter& writer) {
@@ -38,9 +42,11 @@ bool DatumDuty::answer_invitations(const Situation& situation, Allegiance& alleg
     if (!datum.charter.index_of(situation.self) || has_drawn(datum.group)) continue;
     // Rivals must not starve each other, so only a better one displaces an invitation.
     const auto key = [](const Datum& each) { return std::pair(-each.charter.reach, each.group); };
-    if (const Datum* pending = allegiance.invitation(); pending != nullptr && key(datum) < key(*pending)) continue;
+    if (const Datum* pending = allegiance.invitation(); pending != nullptr && key(datum) < key(*pending))
+      continue;
     situation.peers->update(datum, std::nullopt, situation.now);
-    if (const auto start = accept_invitation(datum, situation)) return begin(datum, *start, situation, allegiance);
+    if (const auto start = accept_invitation(datum, situation))
+      return begin(datum, *start, situation, allegiance);
   }
   return false;
 }
@@ -52,9 +58,11 @@ bool DatumDuty::review(const Situation& situation, Allegiance& allegiance) {
       if (!*view || (*view)->datum().group != writer.group()) continue;
       const Datum& datum = (*view)->datum();
       const std::size_t member = datum.charter.index_of(situation.self).value_or(0);
-      // A line is steered only on fresh measures, or it could wander from a group that has gone on without it.
+      // A line is steered only on fresh measures, or it could wander from a group that has gone on without
+      // it.
       const bool changed = (*view)->live && writer.review(**view, situation);
-      if (changed || datum.lines[member] != writer.line()) allegiance.put_own(datum, member, writer.line(), situation.now);
+      if (changed || datum.lines[member] != writer.line())
+        allegiance.put_own(datum, member, writer.line(), situation.now);
       drew = drew || changed;
     }
   }
@@ -62,8 +70,10 @@ bool DatumDuty::review(const Situation& situation, Allegiance& allegiance) {
   if (answer_invitations(situation, allegiance)) return true;
   const auto charter = situation.now >= next_founding_ ? draft_charter(situation, random_) : std::nullopt;
   if (!charter) return drew;
-  begin({group_of(*charter, situation.roster->scheme()), *charter}, founders_start(*charter, situation), situation, allegiance);
-  if (!situation.orphan_for) next_founding_ = situation.now + (4 * pace_.period << std::min(failed_foundings_++, kLongestBackOff));
+  begin({group_of(*charter, situation.roster->scheme()), *charter}, founders_start(*charter, situation),
+        situation, allegiance);
+  if (!situation.orphan_for)
+    next_founding_ = situation.now + (4 * pace_.period << std::min(failed_foundings_++, kLongestBackOff));
   return true;
 }
 

@@ -30,7 +30,8 @@ bool good_moment(const GroupView& view, const Situation& situation, bool founder
 
 bool worth_moving(int reach, const GroupView& view, const Situation& situation) {
   const int datum = view.summary.reach;
-  return situation.truth_silence > kLeaveFeedAfter && datum != kUnknownReach && reach + reach / 16 + 1 < datum;
+  return situation.truth_silence > kLeaveFeedAfter && datum != kUnknownReach &&
+         reach + reach / 16 + 1 < datum;
 }
 
 // Whether no neighbour is better placed to found a group.
@@ -68,7 +69,8 @@ bool is_its_turn(Cause cause, const Situation& situation, const Pace& pace, Rand
 std::optional<Trend> ruler_of(const Member& member, const Situation& situation) {
   if (member == situation.self) return Trend{};
   const Neighbour* neighbour = situation.neighbourhood->find(member.device);
-  if (neighbour == nullptr || neighbour->member() != member || !situation.neighbourhood->live(*neighbour, situation.now))
+  if (neighbour == nullptr || neighbour->member() != member ||
+      !situation.neighbourhood->live(*neighbour, situation.now))
     return std::nullopt;
   return neighbour->estimator.trend();
 }
@@ -94,9 +96,11 @@ Cause cause_for(const Charter& charter, const Situation& situation, bool founder
   if (!situation.reach) return Cause::none;
   if (worth_moving(*situation.reach - (founder ? 0 : kReachSlack / 2), view, situation)) return Cause::middle;
   // A move to the middle would mend the rate too, so that is given time.
-  const bool off_rate = !view.summary.asks && std::abs(view.summary.first_turn_ppb.value_or(0)) > kFirstTurnPpb;
-  return off_rate && (!founder || situation.reach_known_for > 8 * Pace(situation.rules()).period) ? Cause::first_rate
-                                                                                                  : Cause::none;
+  const bool off_rate =
+      !view.summary.asks && std::abs(view.summary.first_turn_ppb.value_or(0)) > kFirstTurnPpb;
+  return off_rate && (!founder || situation.reach_known_for > 8 * Pace(situation.rules()).period)
+             ? Cause::first_rate
+             : Cause::none;
 }
 
 std::optional<Charter> draft_charter(const Situation& situation, Random& random) {
@@ -104,7 +108,8 @@ std::optional<Charter> draft_charter(const Situation& situation, Random& random)
   const Pace pace(rules);
   // Choosing members is the costly part, so a full datum of this device alone stands in for them at first.
   const Charter ideal{std::vector<Member>(rules.tolerated_faults > 0 ? kMaxMembers : 1, situation.self)};
-  if (situation.uptime < 4 * pace.period || !is_its_turn(cause_for(ideal, situation, true), situation, pace, random))
+  if (situation.uptime < 4 * pace.period ||
+      !is_its_turn(cause_for(ideal, situation, true), situation, pace, random))
     return std::nullopt;
   Charter charter{.members = choose_datum(situation, situation.orphan_for.has_value(), random),
                   .era = situation.roster->era().number,
@@ -144,15 +149,18 @@ std::optional<Start> accept_invitation(const Datum& datum, const Situation& situ
   if (cause == Cause::none || is_heir(cause) != (charter.generation > 0)) return std::nullopt;
   if (const auto& parent = situation.followed; parent && is_heir(cause)) {
     const Charter& present = parent->datum().charter;
-    if (charter.parent != parent->datum().group || charter.generation != present.generation + 1 || charter.map != present.map)
+    if (charter.parent != parent->datum().group || charter.generation != present.generation + 1 ||
+        charter.map != present.map)
       return std::nullopt;
   }
-  if (charter.reach == 0 ? !situation.at_feed(charter)
-                         : situation.last_reach != kUnknownReach && charter.reach + kReachSlack < situation.last_reach) {
+  if (charter.reach == 0
+          ? !situation.at_feed(charter)
+          : situation.last_reach != kUnknownReach && charter.reach + kReachSlack < situation.last_reach) {
     return std::nullopt;
   }
   Random unused(0);
-  if (charter.members.size() < choose_datum(situation, cause == Cause::orphan, unused).size()) return std::nullopt;
+  if (charter.members.size() < choose_datum(situation, cause == Cause::orphan, unused).size())
+    return std::nullopt;
 
   // Every member must be this device's neighbour: that is what leaves at most one of them faulty.
   RulerTrends rulers;
@@ -161,7 +169,8 @@ std::optional<Start> accept_invitation(const Datum& datum, const Situation& situ
     if (!rulers[m]) return std::nullopt;
   }
   const auto theirs = course_of(datum, rulers, situation.now.ns);
-  if (!theirs || theirs->y < charter.born.ns || theirs->y - charter.born.ns > kOldestInvitation + 2 * Pace(situation.rules()).period)
+  if (!theirs || theirs->y < charter.born.ns ||
+      theirs->y - charter.born.ns > kOldestInvitation + 2 * Pace(situation.rules()).period)
     return std::nullopt;
   const Origin& origin = situation.origin;
   const bool agrees = std::abs(theirs->y - origin.course.at(situation.now.ns)) <= origin.doubt;
@@ -169,9 +178,11 @@ std::optional<Start> accept_invitation(const Datum& datum, const Situation& situ
   // Memories that disagree must not keep neighbours without a group for ever.
   const bool desperate = situation.orphan_for > 4 * Pace(situation.rules()).silence;
   const bool plausible = plausible_rate(theirs->ppb, situation.rules().ratings);
-  const bool better = cause == Cause::orphan && summarize(datum, *situation.roster).pedigree > origin.pedigree &&
+  const bool better = cause == Cause::orphan &&
+                      summarize(datum, *situation.roster).pedigree > origin.pedigree &&
                       origin.pedigree < Pedigree::recalled;
-  if (!plausible || !(agrees || better || desperate) || charter.born.ns < situation.roster->sealed().ns - 2 * kSecond)
+  if (!plausible || !(agrees || better || desperate) ||
+      charter.born.ns < situation.roster->sealed().ns - 2 * kSecond)
     return std::nullopt;
   return Start{*theirs, agrees ? origin.pedigree : Pedigree::roster_date};
 }

@@ -26,8 +26,8 @@ struct Start {
   Pedigree pedigree = Pedigree::roster_date;
 };
 
-/// Why a datum with these members would be better than the one that is followed. A founder needs a little more
-/// cause than those it invites, whose view is slightly different.
+/// Why a datum with these members would be better than the one that is followed. A founder needs a little
+/// more cause than those it invites, whose view is slightly different.
 Cause cause_for(const Charter& charter, const Situation& situation, bool founder);
 
 /// A charter, if this device has cause to found a group now.

@@ -9,7 +9,8 @@ constexpr std::int64_t kFormingRounds = 80;
 
 std::int64_t vote_round(const GroupView& view, const MineRules& rules) {
   const Nanos gap = vote_gap(rules);
-  const std::int64_t gaps = std::max<std::int64_t>(view.time().ns / gap - view.datum().charter.born.ns / gap, 0);
+  const std::int64_t gaps =
+      std::max<std::int64_t>(view.time().ns / gap - view.datum().charter.born.ns / gap, 0);
   return 2 * gaps + (view.summary.asks ? 1 : 0);
 }
 
@@ -25,7 +26,8 @@ Groups::Groups(Member self, bool vehicle, const MineRules& rules, Counter now, s
       landmarks_(self.device, vehicle, rules, seed + 2) {}
 
 bool Groups::join_better(const Means& means, Counter now) {
-  const bool joined = means.look && allegiance_.join_better(peers_, means.roster, means.history, means.surveyor, means.look, now);
+  const bool joined = means.look && allegiance_.join_better(peers_, means.roster, means.history,
+                                                            means.surveyor, means.look, now);
   forming_ = forming_ || joined;
   return joined;
 }
@@ -44,7 +46,8 @@ void Groups::on_message(MessageKind kind, ByteView body, const Means& means, Cou
   const Datum* followed = allegiance_.followed();
   if (vehicle_ || followed == nullptr) return;
   if (kind == MessageKind::certificate) {
-    for (const Vote& vote : relay_.receive(body, *followed, means.roster, now)) duty_.count(followed->group, vote, now);
+    for (const Vote& vote : relay_.receive(body, *followed, means.roster, now))
+      duty_.count(followed->group, vote, now);
   } else if (const auto map = open_hop_map(body, means.roster)) {
     landmarks_.receive(*map, means.neighbourhood, now);
   }
@@ -62,14 +65,16 @@ bool Groups::serve(const Situation& situation, const std::optional<Vote>& own_vo
   forming_ = !view || (!view->leased() && now - allegiance_.joined() < kFormingRounds * pace_.period);
   if (vehicle_) return false;
   const Datum* datum = view ? &view->datum() : nullptr;
-  relay_.review(datum, view ? vote_round(*view, situation.rules()) : 0, view && datum->charter.index_of(self_), peers_, now);
+  relay_.review(datum, view ? vote_round(*view, situation.rules()) : 0,
+                view && datum->charter.index_of(self_), peers_, now);
   if (own_vote && view) {
     relay_.add_own(*own_vote, now);
     duty_.count(datum->group, *own_vote, now);
   }
   // Beside a live feed, the datum has no use for the middle.
   const bool unplaced = view && view->summary.pedigree < Pedigree::recalled && !situation.era_has_time;
-  landmarks_.follow(view && !situation.truth ? datum->charter.map : 0, unplaced, *situation.roster, *situation.neighbourhood, now);
+  landmarks_.follow(view && !situation.truth ? datum->charter.map : 0, unplaced, *situation.roster,
+                    *situation.neighbourhood, now);
   return duty_.review(situation, allegiance_);
 }
 
@@ -97,7 +102,8 @@ Bytes Groups::payload(Position position, const Situation& situation, std::size_t
     position.followed = serials_of(*allegiance_.followed());
     if (!position.orphan) holdings.followed = allegiance_.followed();
   }
-  if (const auto& view = situation.former; view && view->live && view->leased() && allegiance_.former() != nullptr) {
+  if (const auto& view = situation.former;
+      view && view->live && view->leased() && allegiance_.former() != nullptr) {
     position.former = serials_of(*allegiance_.former());
     holdings.former = allegiance_.former();
   }
@@ -109,7 +115,8 @@ Bytes Groups::payload(Position position, const Situation& situation, std::size_t
 
 void Groups::poll(const Roster& roster, const KeyPair& key, std::vector<Message>& out, Counter now) {
   if (const Datum* followed = allegiance_.followed()) relay_.poll(*followed, peers_, out, now);
-  if (const auto map = landmarks_.poll(now)) out.push_back({MessageKind::map, seal(*map, key, roster.scheme())});
+  if (const auto map = landmarks_.poll(now))
+    out.push_back({MessageKind::map, seal(*map, key, roster.scheme())});
 }
 
 }  // namespace meshtime

@@ -35,7 +35,8 @@ bool LineTeller::is_due(Effort& effort, std::uint64_t subject, Counter heard, Co
   if (effort.subject != subject) effort = {subject};
   if (effort.tries == 0) return true;
   const int rounds = std::clamp(effort.tries - kEagerTries, 0, kLongestWait);
-  return (heard > effort.last || now - effort.last > 5 * period_ / 2) && now - effort.last >= rounds * period_;
+  return (heard > effort.last || now - effort.last > 5 * period_ / 2) &&
+         now - effort.last >= rounds * period_;
 }
 
 bool LineTeller::lacks_line(const Datum& datum, std::size_t member, Effort& effort, const Peers& peers,
@@ -74,9 +75,11 @@ bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peer
   return due;
 }
 
-void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, std::size_t room, Counter now) {
+void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, std::size_t room,
+                      Counter now) {
   if (holdings.invitation != nullptr) news.tellings.push_back(whole(*holdings.invitation));
-  const bool invite = holdings.followed != nullptr && should_invite(*holdings.followed, news.position.rank, peers, now);
+  const bool invite =
+      holdings.followed != nullptr && should_invite(*holdings.followed, news.position.rank, peers, now);
   if (invite) news.tellings.push_back(whole(*holdings.followed));
 
   // Every device tells the lines in the same order, so that the next hears each from two of them at once.

@@ -34,7 +34,9 @@ double slew_limit(const Ratings& ratings) {
   return static_cast<double>(std::max(20 * kPpm, 500 * kPpm - 4 * ratings.offset_ppb));
 }
 
-double per_span(Nanos offset, Nanos span) { return static_cast<double>(offset) * 1e9 / static_cast<double>(span); }
+double per_span(Nanos offset, Nanos span) {
+  return static_cast<double>(offset) * 1e9 / static_cast<double>(span);
+}
 
 double worst_rate_doubt(const Charter& charter, const Neighbourhood& neighbourhood) {
   double doubt = 0;
@@ -68,8 +70,11 @@ bool is_news(const Line& stated, const Line& line, MeshTime now) {
   };
   const bool longer = leased_until(line) > leased_until(stated) && leased_until(stated) - now < kShortLease;
   const bool sooner = exact_from(line) < now + kShortLease && exact_from(line) + kSecond < exact_from(stated);
-  const auto turns = [](const Line& each) { return std::abs(each.first_turn_ppb.value_or(0)) > kFirstTurnPpb; };
-  const bool grown = !line.quorate && std::popcount(line.seats_silent) + 4 <= std::popcount(stated.seats_silent);
+  const auto turns = [](const Line& each) {
+    return std::abs(each.first_turn_ppb.value_or(0)) > kFirstTurnPpb;
+  };
+  const bool grown =
+      !line.quorate && std::popcount(line.seats_silent) + 4 <= std::popcount(stated.seats_silent);
   return longer || sooner || grown || line.asks != stated.asks || line.quorate != stated.quorate ||
          turns(line) != turns(stated) || (line.mine_wide && !stated.mine_wide && !stated.exact_until) ||
          (line.reach != stated.reach && stated.reach == kUnknownReach);
@@ -85,7 +90,9 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
   const Nanos length = length_from(charter.born, Pace(situation.rules()));
   line_ = {.knee = charter.born,
            .counter = course.solve(charter.born.ns),
-           .after = shared || length < 2 * kFirstPiece ? length : std::max(kFirstPiece, length / 2 / kSecond * kSecond),
+           .after = shared || length < 2 * kFirstPiece
+                        ? length
+                        : std::max(kFirstPiece, length / 2 / kSecond * kSecond),
            .slope_ppb = std::clamp<std::int64_t>(std::llround(course.ppb), -limit, limit),
            .pedigree = pedigree};
   line_.slope_before_ppb = line_.slope_ppb;
@@ -93,20 +100,22 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
   line_.anchored = pedigree == Pedigree::true_time && truth &&
                    std::abs(truth->course.at(course.x) - course.y) <= truth->half_width + kStayWithin;
   line_.unanchored_until = line_.knee + (line_.anchored ? 0 : truth ? 2 * kSegment : kNotice);
-  const auto instant =
-      charter.parent != 0 ? situation.history->instant_of(charter.parent, charter.born - kLookBack) : std::nullopt;
+  const auto instant = charter.parent != 0
+                           ? situation.history->instant_of(charter.parent, charter.born - kLookBack)
+                           : std::nullopt;
   if (instant) line_.earlier_counter = {instant->earliest.ns, instant->latest.ns};
   if (const auto& parent = situation.followed; parent && charter.generation > 0) {
     parent_seats_ = parent->summary.seats_heard;
     line_.turn_ppb = parent->summary.turn_ppb;
   }
-  if (const auto& mark = situation.mine_wide) line_.mine_wide = mark->cone(Counter{line_.counter}, situation.rules().ratings);
+  if (const auto& mark = situation.mine_wide)
+    line_.mine_wide = mark->cone(Counter{line_.counter}, situation.rules().ratings);
   give_notice(line_, shared ? 0 : 2 * worst_rate_doubt(charter, *situation.neighbourhood), situation);
   state_support(line_, charter, situation);
 }
 
-// A notice is just wide enough to follow a shock, unless the line wants to turn further. It then can, once the
-// narrower notices have run out.
+// A notice is just wide enough to follow a shock, unless the line wants to turn further. It then can, once
+// the narrower notices have run out.
 void LineWriter::give_notice(Line& line, double wanted_ppb, const Situation& situation) {
   const Ratings& ratings = situation.rules().ratings;
   const std::int64_t usual = 2 * ratings.shock_ppb + drift(kNotice, ratings.wander_ppb_s) + 2 * kPpm;
@@ -141,7 +150,8 @@ LineWriter::Aim LineWriter::aim_of(const GroupView& view, const Situation& situa
   // Liars must be too few among them to be the median.
   if (regions.size() > 2 * situation.roster->faulty_voters() && line_.pedigree == Pedigree::kept) {
     const auto& regional = situation.regional_ppb;
-    const double since = regional && regional_at_vote_ ? static_cast<double>(*regional - *regional_at_vote_) : 0;
+    const double since =
+        regional && regional_at_vote_ ? static_cast<double>(*regional - *regional_at_vote_) : 0;
     const double turn = mean_of_regions(regions) + kCarryOn * since - static_cast<double>(aim.turn_ppb);
     const double sharpest = std::min(kSharpestTurnPpb, leeway);
     aim.turn_ppb += std::llround(std::clamp(turn, -sharpest, sharpest));
@@ -155,7 +165,8 @@ Line LineWriter::next_piece(const GroupView& view, const Situation& situation) {
   const Ratings& ratings = situation.rules().ratings;
   Line next = line_;
   next.knee = line_.until();
-  next.counter = Trend{line_.counter, line_.knee.ns, static_cast<double>(line_.slope_ppb)}.solve(next.knee.ns);
+  next.counter =
+      Trend{line_.counter, line_.knee.ns, static_cast<double>(line_.slope_ppb)}.solve(next.knee.ns);
   next.before = line_.after;
   next.after = length_from(next.knee, Pace(situation.rules()));
   next.slope_before_ppb = line_.slope_ppb;
@@ -168,7 +179,8 @@ Line LineWriter::next_piece(const GroupView& view, const Situation& situation) {
   const double wanted = aim.natural_ppb + aim.slew_ppb + per_span(behind, next.after);
   Interval<std::int64_t> allowed{-steering_limit(ratings), steering_limit(ratings)};
   const auto within_limit = [&](double ppb) {
-    return std::llround(std::clamp(ppb, static_cast<double>(allowed.earliest), static_cast<double>(allowed.latest)));
+    return std::llround(
+        std::clamp(ppb, static_cast<double>(allowed.earliest), static_cast<double>(allowed.latest)));
   };
   const std::int64_t natural = within_limit(aim.natural_ppb);
   for (const Notice& notice : notices_) {
@@ -181,12 +193,15 @@ Line LineWriter::next_piece(const GroupView& view, const Situation& situation) {
   const double unmet = aim.unmet_ppb + std::abs(wanted - static_cast<double>(next.slope_ppb));
   give_notice(next, unmet + std::abs(aim.slew_ppb), situation);
 
-  const Nanos close = (situation.truth ? situation.truth->half_width : 0) + (line_.anchored ? kStayWithin : kAdmitWithin);
+  const Nanos close =
+      (situation.truth ? situation.truth->half_width : 0) + (line_.anchored ? kStayWithin : kAdmitWithin);
   const bool on_truth = aim.from_truth && std::abs(*aim.from_truth) <= close;
   next.anchored_before = line_.anchored;
   next.anchored = on_truth && (line_.anchored || line_.unanchored_until <= next.knee);
   // While it slews to a live feed it promises no more than it needs to stay tight.
-  const MeshTime promised = on_truth ? next.knee : aim.from_truth ? next.until() + kSegment / 2 : next.knee + kNotice;
+  const MeshTime promised = on_truth         ? next.knee
+                            : aim.from_truth ? next.until() + kSegment / 2
+                                             : next.knee + kNotice;
   next.unanchored_until = next.anchored ? next.knee : std::max(line_.unanchored_until, promised);
   if (on_truth) next.pedigree = Pedigree::true_time;
   if (!aim.from_truth && line_.pedigree == Pedigree::true_time) next.pedigree = Pedigree::kept;
@@ -203,7 +218,8 @@ std::optional<Grant> LineWriter::terms_as_heir(const GroupView& view, const Situ
     const Counter ends = situation.now + left + drift(left, 2 * widening_rate(situation.rules().ratings));
     const bool running = time && left > 0 && left <= longest_lease(situation.rules());
     if (const auto band = running ? former->footing.band({situation.now, ends}) : std::nullopt)
-      parent_ = {former->datum().group, *until, *band, former->footing.promises_no_anchor({time->earliest, *until})};
+      parent_ = {former->datum().group, *until, *band,
+                 former->footing.promises_no_anchor({time->earliest, *until})};
   }
   auto terms = parent_ ? terms_after(*parent_, view.footing, situation.now) : std::nullopt;
   if (parent_ && terms) terms->until = parent_->until;

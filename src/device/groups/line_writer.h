@@ -37,7 +37,8 @@ class LineWriter {
     std::optional<Nanos> from_truth;
   };
 
-  [[nodiscard]] Aim aim_of(const GroupView& view, const Situation& situation, const Trend& at_knee, Nanos span) const;
+  [[nodiscard]] Aim aim_of(const GroupView& view, const Situation& situation, const Trend& at_knee,
+                           Nanos span) const;
   [[nodiscard]] Line next_piece(const GroupView& view, const Situation& situation);
   void give_notice(Line& line, double wanted_ppb, const Situation& situation);
   [[nodiscard]] std::optional<Grant> terms_as_heir(const GroupView& view, const Situation& situation);

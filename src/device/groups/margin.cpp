@@ -19,7 +19,8 @@ std::array<Nanos, 2> shortfall(const Band& earlier, const Band& later, Counter a
 }  // namespace
 
 Nanos vote_gap(const MineRules& rules) {
-  return kSegment * std::max<std::int64_t>(1, (kUsualFramesPerKs + rules.frames_per_ks / 2) / rules.frames_per_ks);
+  return kSegment *
+         std::max<std::int64_t>(1, (kUsualFramesPerKs + rules.frames_per_ks / 2) / rules.frames_per_ks);
 }
 
 std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Counter now) {
@@ -34,7 +35,8 @@ std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Co
     for (const Nanos gap : shortfall(earlier.course, *held, at, ratings)) margin = std::max(margin, gap);
   }
   if (margin > kLargestMargin) return std::nullopt;
-  Grant grant{.margin = divide_up(margin, kMicrosecond) * kMicrosecond, .unanchored = earlier.unanchored || ends == now};
+  Grant grant{.margin = divide_up(margin, kMicrosecond) * kMicrosecond,
+              .unanchored = earlier.unanchored || ends == now};
   if (margin == 0 && ends == now) {
     grant.exact_from = MeshTime{};
     return grant;
@@ -45,7 +47,8 @@ std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Co
   Nanos wait = 0;
   for (std::size_t side = 0; side < first.size(); ++side) {
     if (first[side] > 0 && last[side] >= 0) return grant;
-    if (first[side] > 0) wait = std::max(wait, divide_up(Wide{kSegment} * first[side], first[side] - last[side]));
+    if (first[side] > 0)
+      wait = std::max(wait, divide_up(Wide{kSegment} * first[side], first[side] - last[side]));
   }
   grant.exact_from.ns = divide_up(closing->at(ends + wait).latest.ns, kMillisecond) * kMillisecond;
   return grant;

@@ -15,11 +15,14 @@ constexpr Nanos kWorthWaiting = 30 * kSecond;
 
 Origin from_group(const GroupView& view, const Situation& situation, const Memory& memory) {
   const Ratings& ratings = situation.rules().ratings;
-  Origin origin{view.course, view.summary.pedigree,
-                kSurveyedDoubt + 4 * view.half_width + drift(situation.orphan_for.value_or(0), 2 * ratings.offset_ppb), true};
+  Origin origin{
+      view.course, view.summary.pedigree,
+      kSurveyedDoubt + 4 * view.half_width + drift(situation.orphan_for.value_or(0), 2 * ratings.offset_ppb),
+      true};
   const bool unmeasured = memory.young || !plausible_rate(view.natural_ppb, ratings);
   origin.course.ppb = unmeasured ? memory.natural_ppb.value_or(view.natural_ppb) : view.natural_ppb;
-  if (!plausible_rate(origin.course.ppb, ratings)) origin.course.ppb = local_rate_ppb(*situation.neighbourhood, situation.now);
+  if (!plausible_rate(origin.course.ppb, ratings))
+    origin.course.ppb = local_rate_ppb(*situation.neighbourhood, situation.now);
   if (origin.pedigree == Pedigree::true_time && !situation.truth) origin.pedigree = Pedigree::kept;
   return origin;
 }
@@ -33,15 +36,18 @@ std::optional<Origin> from_feed(const Situation& situation, const Memory& memory
   if (!recall || (recall->past_truth && std::abs(*recall->past_truth) < origin.doubt)) return origin;
   if (!recall->past_truth) return std::nullopt;
   origin.course.y += *recall->past_truth;
-  return Origin{origin.course, Pedigree::recalled, origin.doubt + kRecalledDoubt + std::abs(*recall->past_truth)};
+  return Origin{origin.course, Pedigree::recalled,
+                origin.doubt + kRecalledDoubt + std::abs(*recall->past_truth)};
 }
 
 std::optional<Origin> from_disk(const Situation& situation, const Memory& memory) {
   const auto& recall = memory.recall;
   if (!recall || !recall->at) return std::nullopt;
   const MineRules& rules = situation.rules();
-  return Origin{{recall->at->ns, recall->guess.ns, static_cast<double>(recall->ppb)}, Pedigree::recalled,
-                kRecalledDoubt + 2 * rules.calendar_tick + drift(situation.now - *recall->at, 2 * rules.ratings.offset_ppb)};
+  return Origin{{recall->at->ns, recall->guess.ns, static_cast<double>(recall->ppb)},
+                Pedigree::recalled,
+                kRecalledDoubt + 2 * rules.calendar_tick +
+                    drift(situation.now - *recall->at, 2 * rules.ratings.offset_ppb)};
 }
 
 // A calendar that reads earlier than the era's date is not believed.
@@ -53,7 +59,8 @@ Origin from_calendar(const Situation& situation, const Memory& memory) {
   Nanos time = believed ? memory.calendar_zero->ns + now : date + (situation.now - memory.started);
   if (memory.ceiling && time < memory.ceiling->ns - kWorthWaiting) time = memory.ceiling->ns;
   return {{now, time, situation.orphan_for ? local_rate_ppb(*situation.neighbourhood, situation.now) : 0},
-          believed ? Pedigree::calendar : Pedigree::roster_date, kCalendarDoubt};
+          believed ? Pedigree::calendar : Pedigree::roster_date,
+          kCalendarDoubt};
 }
 
 }  // namespace
@@ -74,11 +81,13 @@ double local_rate_ppb(const Neighbourhood& neighbourhood, Counter now) {
 Origin choose_origin(const Situation& situation, const Memory& memory) {
   const auto& view = situation.followed;
   // A time that has had a lease can only be slewed, and one calendar is no better than another.
-  if (view && (view->summary.pedigree >= Pedigree::kept || view->summary.asks)) return from_group(*view, situation, memory);
+  if (view && (view->summary.pedigree >= Pedigree::kept || view->summary.asks))
+    return from_group(*view, situation, memory);
   std::optional<Origin> best = from_feed(situation, memory);
   if (!best) best = from_disk(situation, memory);
   if (!best) best = from_calendar(situation, memory);
-  if (view && (view->summary.pedigree >= best->pedigree || best->pedigree <= Pedigree::calendar)) return from_group(*view, situation, memory);
+  if (view && (view->summary.pedigree >= best->pedigree || best->pedigree <= Pedigree::calendar))
+    return from_group(*view, situation, memory);
   return *best;
 }
 

@@ -19,11 +19,12 @@ struct Recall {
 /// What a device has to go by besides groups and feeds.
 struct Memory {
   Counter started;
-  std::optional<CalendarTime> calendar_zero;  ///< The calendar when the counter read 0, unless that has broken.
-  std::optional<Recall> recall;               ///< In this era.
-  std::optional<MeshTime> ceiling;            ///< No time that it gave in an earlier era was later.
-  std::optional<double> natural_ppb;          ///< The last good measure of mesh time's rate.
-  bool young = false;                         ///< It has only just joined its group, and knows no rates yet.
+  std::optional<CalendarTime>
+      calendar_zero;                  ///< The calendar when the counter read 0, unless that has broken.
+  std::optional<Recall> recall;       ///< In this era.
+  std::optional<MeshTime> ceiling;    ///< No time that it gave in an earlier era was later.
+  std::optional<double> natural_ppb;  ///< The last good measure of mesh time's rate.
+  bool young = false;                 ///< It has only just joined its group, and knows no rates yet.
 };
 
 /// The situation must have its groups and its truth.

@@ -35,11 +35,12 @@ const Serials* Peer::serials(GroupId group) const {
 Peers::Peers(const MineRules& rules, bool vehicle)
     : rules_(rules),
       silence_(Pace(rules).silence),
-      window_(vehicle ? std::max(kVehicleWindow, std::min(2 * Pace(rules).period, kFixedWindow)) : kFixedWindow) {}
+      window_(vehicle ? std::max(kVehicleWindow, std::min(2 * Pace(rules).period, kFixedWindow))
+                      : kFixedWindow) {}
 
 const Peer* Peers::find(DeviceId device) const {
-  const auto found =
-      std::find_if(peers_.begin(), peers_.end(), [&](const Peer& peer) { return peer.member.device == device; });
+  const auto found = std::find_if(peers_.begin(), peers_.end(),
+                                  [&](const Peer& peer) { return peer.member.device == device; });
   return found == peers_.end() ? nullptr : &*found;
 }
 
@@ -55,7 +56,8 @@ const Charter* Peers::charter_of(GroupId group, std::span<const Datum* const> kn
   return nullptr;
 }
 
-void Peers::note(Peer& peer, const Telling& telling, GroupId group, const Charter& charter, Counter now) const {
+void Peers::note(Peer& peer, const Telling& telling, GroupId group, const Charter& charter,
+                 Counter now) const {
   Peer::Told told{{.group = group, .charter = charter}};
   const auto earlier = std::find_if(peer.told.begin(), peer.told.end(),
                                     [&](const Peer::Told& each) { return each.datum.group == group; });
@@ -91,7 +93,8 @@ bool Peers::hear(const Neighbour& neighbour, std::span<const Datum* const> known
   if (peer->vehicle) return false;
   for (const Telling& telling : news->tellings) {
     if (const auto& charter = telling.charter) {
-      if (fits_roster(*charter, roster)) note(*peer, telling, group_of(*charter, roster.scheme()), *charter, now);
+      if (fits_roster(*charter, roster))
+        note(*peer, telling, group_of(*charter, roster.scheme()), *charter, now);
       continue;
     }
     const GroupId group = telling.topic == Topic::followed ? peer->followed : peer->former;
@@ -148,7 +151,8 @@ std::vector<Datum> Peers::groups_told() const {
   for (const Peer& peer : peers_) {
     for (const Peer::Told& told : peer.told) {
       const auto same = [&](const Datum& datum) { return datum.group == told.datum.group; };
-      if (std::none_of(groups.begin(), groups.end(), same)) groups.push_back({told.datum.group, told.datum.charter});
+      if (std::none_of(groups.begin(), groups.end(), same))
+        groups.push_back({told.datum.group, told.datum.charter});
     }
   }
   return groups;

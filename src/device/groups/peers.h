@@ -34,7 +34,8 @@ class Peers {
 
   /// Takes a neighbour's latest beacon. `known` are groups whose charters it need not repeat. True if it told
   /// any line.
-  bool hear(const Neighbour& neighbour, std::span<const Datum* const> known, const Roster& roster, Counter now);
+  bool hear(const Neighbour& neighbour, std::span<const Datum* const> known, const Roster& roster,
+            Counter now);
   void forget_silent(Counter now);
   void clear() { peers_.clear(); }
 

@@ -55,7 +55,7 @@ struct Situation {
   std::optional<GroupView> followed;
   std::optional<GroupView> former;
   std::optional<Nanos> orphan_for;
-  Nanos ailing_for = 0;           ///< How long some member has been silent, flagged or far off the others' time.
+  Nanos ailing_for = 0;  ///< How long some member has been silent, flagged or far off the others' time.
   std::vector<DeviceId> shunned;  ///< Members that have lately been so.
 
   bool era_has_time = false;

@@ -28,7 +28,8 @@ class Lines {
     std::array<std::decay_t<std::invoke_result_t<Field, const Line&>>, kMaxMembers> values{};
     for (std::size_t m = 0; m < count_; ++m) {
       values[m] = std::invoke(field, *lines_[m]);
-      for (std::size_t at = m; at > 0 && values[at - 1] < values[at]; --at) std::swap(values[at - 1], values[at]);
+      for (std::size_t at = m; at > 0 && values[at - 1] < values[at]; --at)
+        std::swap(values[at - 1], values[at]);
     }
     return values[std::min(place, count_ - 1)];
   }
@@ -80,12 +81,15 @@ Summary summarize(const Datum& datum, const Roster& roster) {
                   .leeway_ppb = lines.lowest(&Line::leeway_ppb),
                   .reach = lines.lowest(&Line::reach)};
   const Seats& seats = *roster.seats(roster.seating());
-  const std::uint32_t silent =
-      lines.lowest([](const Line& line) { return std::pair(std::popcount(line.seats_silent), line.seats_silent); }).second;
+  const std::uint32_t silent = lines
+                                   .lowest([](const Line& line) {
+                                     return std::pair(std::popcount(line.seats_silent), line.seats_silent);
+                                   })
+                                   .second;
   summary.seats_heard = all_seats(seats) & ~silent;
   const auto support = summary.quorate ? 15U : static_cast<unsigned>(std::popcount(summary.seats_heard)) / 2;
-  summary.rank =
-      static_cast<std::uint8_t>((summary.quorate ? 128U : 0U) | static_cast<unsigned>(summary.pedigree) << 4U | support);
+  summary.rank = static_cast<std::uint8_t>((summary.quorate ? 128U : 0U) |
+                                           static_cast<unsigned>(summary.pedigree) << 4U | support);
   return summary;
 }
 

@@ -56,7 +56,8 @@ bool Surveyor::blames_own_clock() const {
                      [](const auto& datum) { return datum->survey.blames_own_clock(); });
 }
 
-const Watch& Surveyor::try_out(const Datum& datum, const Samples& earlier, Sightings& sightings, Counter now) {
+const Watch& Surveyor::try_out(const Datum& datum, const Samples& earlier, Sightings& sightings,
+                               Counter now) {
   auto watch = std::find_if(datums_.begin(), datums_.end(),
                             [&](const auto& each) { return each->survey.view().subject == datum.group; });
   if (watch == datums_.end()) {

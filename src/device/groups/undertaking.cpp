@@ -20,14 +20,16 @@ Interval<Nanos> allowed_offset(const Undertaking::AgainstTruth& truth, TrueTime 
 
 }  // namespace
 
-Undertaking Undertaking::around(const Band& course, const Bearing* truth, bool tracking, const Ratings& ratings) {
+Undertaking Undertaking::around(const Band& course, const Bearing* truth, bool tracking,
+                                const Ratings& ratings) {
   const Nanos span = std::max<Nanos>(course.span.width(), 1);
   const Nanos gained = course.last.middle() - course.first.middle() - span;
   const std::int64_t limit = steering_limit(ratings);
-  Undertaking undertaking{.at = course.span.earliest,
-                          .bounds = course.first.widened(course.last.width() * 3 / 4 + kSlack),
-                          .ppb = std::clamp(divide_down(Wide{gained} * kSecond, span), -limit, limit),
-                          .spread_ppb = 2 * ratings.shock_ppb + drift(300 * kSecond, ratings.wander_ppb_s) + kPpm};
+  Undertaking undertaking{
+      .at = course.span.earliest,
+      .bounds = course.first.widened(course.last.width() * 3 / 4 + kSlack),
+      .ppb = std::clamp(divide_down(Wide{gained} * kSecond, span), -limit, limit),
+      .spread_ppb = 2 * ratings.shock_ppb + drift(300 * kSecond, ratings.wander_ppb_s) + kPpm};
   const auto first = offset_at(course.first, truth, course.span.earliest);
   const auto last = offset_at(course.last, truth, course.span.latest);
   const auto now = true_bounds(truth, course.span.earliest);
@@ -44,7 +46,8 @@ std::optional<Band> Undertaking::by_counter(Interval<Counter> span) const {
   const auto bounds_at = [&](Counter reading) {
     const Nanos elapsed = reading - *at;
     const Nanos gain = elapsed + divide_down(Wide{elapsed} * ppb, kSecond);
-    return Interval<MeshTime>{bounds.earliest + gain, bounds.latest + gain}.widened(drift(elapsed, spread_ppb));
+    return Interval<MeshTime>{bounds.earliest + gain, bounds.latest + gain}.widened(
+        drift(elapsed, spread_ppb));
   };
   return Band{span, bounds_at(span.earliest), bounds_at(span.latest)};
 }

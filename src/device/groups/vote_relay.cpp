@@ -22,11 +22,12 @@ bool VoteRelay::is_nearer(const Peer& peer, Counter now) const {
 }
 
 bool VoteRelay::keeps(const Peer& peer, const Vote& vote) const {
-  return peer.position.vote_round == static_cast<std::uint8_t>(vote.round) && (peer.position.votes >> vote.seat & 1U) != 0;
+  return peer.position.vote_round == static_cast<std::uint8_t>(vote.round) &&
+         (peer.position.votes >> vote.seat & 1U) != 0;
 }
 
-// One hop past the nearest neighbours that a liar cannot have made up. Averaging two of them gives each device
-// along a tunnel a distance of its own.
+// One hop past the nearest neighbours that a liar cannot have made up. Averaging two of them gives each
+// device along a tunnel a distance of its own.
 std::int64_t VoteRelay::find_distance(const Peers& peers, Counter now) const {
   Lowest<std::int64_t, 3> lowest(kUnknownDistance);
   for (const Peer& peer : peers.all()) {
@@ -57,7 +58,8 @@ void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, cons
       keeping += keeps(peer, kept.vote) ? 1U : 0U;
       lacking += !keeps(peer, kept.vote) && peer.heard > kept.last + pace_.period / 2 ? 1U : 0U;
     }
-    const std::size_t wanted = member ? nearer : std::min(nearer, static_cast<std::size_t>(rules_.tolerated_faults) + 1);
+    const std::size_t wanted =
+        member ? nearer : std::min(nearer, static_cast<std::size_t>(rules_.tolerated_faults) + 1);
     kept.safe = nearer > 0 && keeping >= wanted;
     if (kept.safe) kept.due = Counter::never();
     const bool overdue = now - kept.last > 4 * pace_.period && nearer > 0;
@@ -88,7 +90,8 @@ std::vector<Vote> VoteRelay::receive(ByteView body, const Datum& datum, const Ro
     if (kept == nullptr || kept->vote.round < vote.round) {
       const Seats* seats = countable_seats(roster, vote.seating);
       const bool mine = named || batch->distance > distance_ || distance_ == 0;
-      if (!mine || seats == nullptr || vote.seat >= seats->voters.size() || std::abs(vote.round / 2 - round_ / 2) > 1 ||
+      if (!mine || seats == nullptr || vote.seat >= seats->voters.size() ||
+          std::abs(vote.round / 2 - round_ / 2) > 1 ||
           !roster.verify(seats->voters[vote.seat], signed_bytes(vote, datum), vote.signature)) {
         continue;
       }
@@ -106,7 +109,9 @@ std::vector<Vote> VoteRelay::receive(ByteView body, const Datum& datum, const Ro
   return fresh;
 }
 
-void VoteRelay::add_own(const Vote& vote, Counter now) { keep(vote, now).due = now + random_.below(pace_.period); }
+void VoteRelay::add_own(const Vote& vote, Counter now) {
+  keep(vote, now).due = now + random_.below(pace_.period);
+}
 
 Counter VoteRelay::next_timer() const {
   Counter next = Counter::never();
@@ -121,7 +126,8 @@ DeviceId VoteRelay::choose_carrier(const Kept& kept, const Peers& peers, Counter
   for (const Peer& peer : peers.all()) {
     if (!is_nearer(peer, now)) continue;
     const std::int64_t chance = random_.below(kept.sends == 0 ? 2 : 4 * kDistancePerHop);
-    const std::int64_t cost = peer.position.distance + chance + (keeps(peer, kept.vote) ? kUnknownDistance : 0);
+    const std::int64_t cost =
+        peer.position.distance + chance + (keeps(peer, kept.vote) ? kUnknownDistance : 0);
     if (cost < least) carrier = peer.member.device;
     least = std::min(least, cost);
   }
@@ -138,10 +144,12 @@ void VoteRelay::poll(const Datum& datum, const Peers& peers, std::vector<Message
     // Members do not pass votes on, so there is nothing to listen for beside the datum.
     const Peer* carrier = peers.find(batch.carrier);
     const bool awaited = !kept.carried && carrier != nullptr && carrier->position.distance > 0;
-    kept.due = ++kept.sends < kPromptSends && awaited ? now + pace_.period / 3 + random_.below(pace_.period / 4)
-                                                      : Counter::never();
+    kept.due = ++kept.sends < kPromptSends && awaited
+                   ? now + pace_.period / 3 + random_.below(pace_.period / 4)
+                   : Counter::never();
   }
-  const std::size_t room = std::min(static_cast<std::size_t>(rules_.ratings.max_frame_bytes) - 1, kLongestBatch);
+  const std::size_t room =
+      std::min(static_cast<std::size_t>(rules_.ratings.max_frame_bytes) - 1, kLongestBatch);
   while (!batch.votes.empty() && datum.group == group_) {
     Writer body;
     const std::size_t written = write(body, batch, datum.charter.born, room);

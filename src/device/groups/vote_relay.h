@@ -9,9 +9,9 @@
 
 namespace meshtime {
 
-/// The sender names one neighbour to pass a vote on at once. Everybody else that is nearer the datum keeps it,
-/// and sends it until the beacons of two that are nearer still show that they keep it too. So nothing that
-/// one liar says can stop a vote.
+/// The sender names one neighbour to pass a vote on at once. Everybody else that is nearer the datum keeps
+/// it, and sends it until the beacons of two that are nearer still show that they keep it too. So nothing
+/// that one liar says can stop a vote.
 class VoteRelay {
  public:
   VoteRelay(DeviceId self, const MineRules& rules, std::uint64_t seed);

@@ -11,8 +11,9 @@ constexpr Nanos kMemoriesDiffer = 50 * kMillisecond;
 bool is_plausible(const Band& earlier, const Footing& group, Counter now) {
   const auto time = group.time(now);
   const Interval<MeshTime> possible =
-      now <= earlier.span.latest ? earlier.at(now)
-                                 : Mark{earlier.span.latest, earlier.last}.cone(now, group.bearing->rules.ratings);
+      now <= earlier.span.latest
+          ? earlier.at(now)
+          : Mark{earlier.span.latest, earlier.last}.cone(now, group.bearing->rules.ratings);
   return time && time->overlaps(possible.widened(earlier.last.width() + kMemoriesDiffer));
 }
 
@@ -54,12 +55,14 @@ std::vector<Band> Voter::bounds_on_forgotten(const Grounds& grounds, Counter now
   return bands;
 }
 
-Obstacle Voter::weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds, Counter now) const {
+Obstacle Voter::weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds,
+                                Counter now) const {
   std::optional<Grant> best;
   for (const Band& band : bounds_on_forgotten(grounds, now)) {
     if (!is_plausible(band, group, now)) return Obstacle::other_time;
     const auto terms = terms_after({.course = band}, group, now);
-    if (terms && (!best || std::pair(terms->exact_from, terms->margin) < std::pair(best->exact_from, best->margin)))
+    if (terms &&
+        (!best || std::pair(terms->exact_from, terms->margin) < std::pair(best->exact_from, best->margin)))
       best = terms;
   }
   if (!best) return Obstacle::earlier_time_unknown;
@@ -68,7 +71,8 @@ Obstacle Voter::weigh_forgotten(Grant& grant, const Footing& group, const Ground
   return Obstacle::none;
 }
 
-Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& grounds, bool history, Counter now) {
+Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& grounds, bool history,
+                      Counter now) {
   const auto time = group.time(now);
   const Nanos left = time ? until - time->earliest : 0;
   const auto course = left > 0 && left <= longest_lease(rules_)
@@ -103,7 +107,8 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
 void Voter::pledge(const Offer& offer) {
   // Whatever can be reached from a time that needed no margin can be reached from all before it.
   if (offer.settled()) forgotten_.reset();
-  std::erase_if(pledges_, [&](const Pledge& pledge) { return offer.settled() || pledge.group == offer.pledge.group; });
+  std::erase_if(pledges_,
+                [&](const Pledge& pledge) { return offer.settled() || pledge.group == offer.pledge.group; });
   pledges_.push_back(offer.pledge);
 }
 

@@ -43,7 +43,8 @@ class Voter {
 
   void drop_overtaken(const Footing& group, Counter now);
   [[nodiscard]] std::vector<Band> bounds_on_forgotten(const Grounds& grounds, Counter now) const;
-  [[nodiscard]] Obstacle weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds, Counter now) const;
+  [[nodiscard]] Obstacle weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds,
+                                         Counter now) const;
 
   MineRules rules_;
   std::optional<Forgotten> forgotten_;

@@ -31,8 +31,8 @@ void Landmarks::speak_soon(int times, Counter now) {
   due_ = std::min(due_, soonest + random_.below(gap));
 }
 
-void Landmarks::follow(std::uint32_t map, bool urgent, const Roster& roster, const Neighbourhood& neighbourhood,
-                       Counter now) {
+void Landmarks::follow(std::uint32_t map, bool urgent, const Roster& roster,
+                       const Neighbourhood& neighbourhood, Counter now) {
   urgent_ = urgent;
   last_reach_ = reach(now).value_or(last_reach_);
   const auto stride = static_cast<DeviceId>(divide_up(roster.size(), kMaxLandmarks));
@@ -80,7 +80,8 @@ std::optional<HopMap> Landmarks::poll(Counter now) {
 
 Nanos Landmarks::settled_for(Counter now) const {
   const Counter begun = joined_ + (urgent_ ? 4 * pace_.period : kCalmAfter);
-  const Nanos quiet = urgent_ ? std::max(16 * quickest_, 4 * pace_.period) : std::max(16 * quickest_, 2 * pace_.silence);
+  const Nanos quiet =
+      urgent_ ? std::max(16 * quickest_, 4 * pace_.period) : std::max(16 * quickest_, 2 * pace_.silence);
   return now - std::max(changed_, begun) - quiet;
 }
 

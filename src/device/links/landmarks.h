@@ -16,7 +16,8 @@ class Landmarks {
   Landmarks(DeviceId self, bool vehicle, const MineRules& rules, std::uint64_t seed);
 
   /// Call once a round with the group's map, or 0 for none. It is `urgent` while the mine waits for it.
-  void follow(std::uint32_t map, bool urgent, const Roster& roster, const Neighbourhood& neighbourhood, Counter now);
+  void follow(std::uint32_t map, bool urgent, const Roster& roster, const Neighbourhood& neighbourhood,
+              Counter now);
   void receive(const HopMap& map, const Neighbourhood& neighbourhood, Counter now);
 
   [[nodiscard]] Counter next_timer() const { return due_; }

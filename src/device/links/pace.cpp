@@ -7,8 +7,8 @@ namespace {
 
 constexpr std::int64_t kLongBeaconBytes = 270;  // At a junction, with room for long echoes.
 constexpr Nanos kWindowGap = 40 * kMillisecond;
-constexpr std::int64_t kBeaconPercent = 88;  // Of the budget. Certificates and votes have the rest.
-constexpr std::int64_t kFewestSlots = 64;    // Enough for every device within two hops, at a junction.
+constexpr std::int64_t kBeaconPercent = 88;     // Of the budget. Certificates and votes have the rest.
+constexpr std::int64_t kFewestSlots = 64;       // Enough for every device within two hops, at a junction.
 constexpr Nanos kBackOff = 800 * kMicrosecond;  // Lets the sweep catch up after a beacon has waited.
 constexpr Nanos kLateness = 5 * kMillisecond;
 

@@ -23,7 +23,7 @@ struct Pace {
   /// With rounds this far apart, a device that speaks out of turn costs more than a slower sweep does, and a
   /// claim's age costs more than the frames that waiting would put on both sides of it.
   bool slow = false;
-  Nanos silence = 0;       ///< A neighbour, datum or feed that is quiet for this long is taken to be gone.
+  Nanos silence = 0;  ///< A neighbour, datum or feed that is quiet for this long is taken to be gone.
 };
 
 }  // namespace meshtime

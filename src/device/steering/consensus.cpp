@@ -108,7 +108,8 @@ bool Consensus::steady() const {
 Trend course_of(const Line& line, const Trend& ruler, Nanos x) {
   const Nanos counter = std::clamp(ruler.at(x), -kMaxCounter, kMaxCounter);
   Trend piece{line.counter, line.knee.ns,
-              static_cast<double>(counter < line.counter && line.before > 0 ? line.slope_before_ppb : line.slope_ppb)};
+              static_cast<double>(counter < line.counter && line.before > 0 ? line.slope_before_ppb
+                                                                            : line.slope_ppb)};
   if (piece.at(counter) > line.until().ns)
     piece = {piece.solve(line.until().ns), line.until().ns, static_cast<double>(line.natural_ppb())};
   return {x, piece.at(counter), chain(piece.ppb, ruler.ppb)};
@@ -129,7 +130,8 @@ std::optional<Trend> course_of(const Datum& datum, const RulerTrends& rulers, Na
   return time ? std::optional(Trend{x, *time, rates.middle().value_or(0)}) : std::nullopt;
 }
 
-std::optional<double> natural_ppb(const Datum& datum, const RulerTrends& rulers, std::optional<std::int64_t> turn_ppb) {
+std::optional<double> natural_ppb(const Datum& datum, const RulerTrends& rulers,
+                                  std::optional<std::int64_t> turn_ppb) {
   PerRuler<double> rates;
   for (std::size_t m = 0; m < kMaxMembers; ++m) {
     const auto& line = datum.lines[m];

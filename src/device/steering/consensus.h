@@ -34,7 +34,8 @@ class Consensus {
   Nanos correction_ = 0;           ///< What averaging adds to every estimator.
 };
 
-/// One member's line against this device's counter at x. Past its end it runs straight on, at its natural rate.
+/// One member's line against this device's counter at x. Past its end it runs straight on, at its natural
+/// rate.
 Trend course_of(const Line& line, const Trend& ruler, Nanos x);
 /// Group time, likewise: the median of the lines.
 std::optional<Trend> course_of(const Datum& datum, const RulerTrends& rulers, Nanos x);

@@ -28,7 +28,8 @@ class Floor {
   [[nodiscard]] std::int64_t wanted_s() const { return wanted_s_; }
   [[nodiscard]] bool allows(Nanos lead) const { return lead <= allowed_s_ * kSecond; }
   /// No time given before this start was later than this.
-  [[nodiscard]] MeshTime last_possible(Interval<MeshTime> time_line, Nanos uptime, const LeadCaps& caps) const;
+  [[nodiscard]] MeshTime last_possible(Interval<MeshTime> time_line, Nanos uptime,
+                                       const LeadCaps& caps) const;
 
  private:
   /// The cap that may be used, and the highest that may have been.

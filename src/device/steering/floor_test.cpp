@@ -28,7 +28,8 @@ TEST(Floor, ARestartWaitsOutTheSavedLeadEvenIfMeshTimeRanSlowestSince) {
     const MeshTime at_start{1000 * kSecond};
     const Nanos uptime = 100 * kSecond;
     const MeshTime now = at_start + uptime - drift(uptime, 530 * kPpm);
-    const Nanos lead = floor.last_possible({now - kSecond, now}, uptime, {std::max(saved_s, kUsualLeadSeconds)}) - at_start;
+    const Nanos lead =
+        floor.last_possible({now - kSecond, now}, uptime, {std::max(saved_s, kUsualLeadSeconds)}) - at_start;
     EXPECT_GE(lead, std::max(saved_s, kUsualLeadSeconds) * kSecond);
     EXPECT_LE(lead, std::max(saved_s, kUsualLeadSeconds) * kSecond + kMillisecond);
   }

@@ -30,13 +30,14 @@ void RateEnsemble::update(const Sighting& sighting, Nanos elapsed) {
   const bool surrounded = sighting.regions_ppb.size() > 2 * sighting.liars;
   const double around = surrounded ? trimmed_mean(sighting.regions_ppb, sighting.liars) : 0;
 
-  // A newcomer predicts what gives it the input of those around it. It takes the mean of many measures, as the
-  // first is off alike across a whole region, and a split would turn that into a difference of rate.
+  // A newcomer predicts what gives it the input of those around it. It takes the mean of many measures, as
+  // the first is off alike across a whole region, and a split would turn that into a difference of rate.
   const bool enrolling = enrolled_for_ < kEnrolment;
   enrolled_for_ += elapsed;
   const double fitting = sighting.mesh_ppb + (sighting.tracking ? 0 : around);
   double predicted = predicted_ppb_.value_or(fitting);
-  if (enrolling) predicted += (fitting - predicted) * share(elapsed, static_cast<double>(enrolled_for_) * 1e-9 / 2 + 1);
+  if (enrolling)
+    predicted += (fitting - predicted) * share(elapsed, static_cast<double>(enrolled_for_) * 1e-9 / 2 + 1);
   if (!enrolling && sighting.tracking) predicted += (fitting - predicted) * share(elapsed, kTrackingSeconds);
   predicted_ppb_ = predicted - predicted * share(elapsed, kFadeSeconds);
 

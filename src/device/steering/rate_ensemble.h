@@ -10,8 +10,8 @@
 namespace meshtime {
 
 /// A device's input is how much faster its oscillator runs, against mesh time, than it predicted. Neighbours
-/// average their inputs into a regional mean, and the datum steers the mine's mean of those to zero. Means are
-/// kept with the group's turns added back, so that steering does not disturb what it steers by.
+/// average their inputs into a regional mean, and the datum steers the mine's mean of those to zero. Means
+/// are kept with the group's turns added back, so that steering does not disturb what it steers by.
 ///
 /// A prediction is made once, and never follows mesh time afterwards. So whatever liars add to the mean stays
 /// in the sound devices' inputs, and cannot build up.
@@ -22,8 +22,8 @@ class RateEnsemble {
     double mesh_ppb = 0;  ///< Its natural rate against this oscillator.
     std::uint32_t map = 0;
     std::int64_t turn_ppb = 0;
-    bool tracking = false;           ///< It follows true time, which a prediction may safely follow too.
-    std::span<double> regions_ppb;   ///< The neighbours' means, less the turns. They are reordered.
+    bool tracking = false;          ///< It follows true time, which a prediction may safely follow too.
+    std::span<double> regions_ppb;  ///< The neighbours' means, less the turns. They are reordered.
     std::size_t liars = 0;
   };
 

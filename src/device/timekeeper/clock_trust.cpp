@@ -13,7 +13,11 @@ constexpr Nanos kJump = 5 * kMillisecond;  // Anything less is slewed away as so
 }  // namespace
 
 ClockTrust::ClockTrust(const MineRules& rules, Counter start)
-    : needs_witness_(rules.tolerated_faults > 0), pace_(rules), since_(start), latest_(start), witnessed_(start) {}
+    : needs_witness_(rules.tolerated_faults > 0),
+      pace_(rules),
+      since_(start),
+      latest_(start),
+      witnessed_(start) {}
 
 Trust ClockTrust::at(Counter reading) const {
   if (reading < probation_ends_) return Trust::probation;
@@ -50,7 +54,8 @@ bool ClockTrust::has_jumped(std::optional<MeshTime> time, Interval<MeshTime> tim
     const Nanos since = now - error_->second;
     const Nanos possible = error_->first + drift(since, 1100 * kPpm);
     const bool jumped = std::max(time_line.earliest - *time, *time - time_line.latest) > possible + kJump;
-    // Any later, the device is held to its promises again, and may only slew, unless it has given no time since.
+    // Any later, the device is held to its promises again, and may only slew, unless it has given no time
+    // since.
     if (jumped && (withheld || since + pace_.silence < kOneFaultWindow)) return true;
     if (!jumped && possible < most) return false;
   }

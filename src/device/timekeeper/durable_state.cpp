@@ -29,7 +29,8 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old, const Er
   if (rules_.calendar != CalendarKind::none && recall->at && *recall->at <= now) {
     last = std::min(last, Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).latest + lead);
   } else if (recall->past_truth) {
-    const Nanos elapsed = std::clamp<Nanos>(era.date.ns - (recall->guess.ns - *recall->past_truth), 0, kMaxCounter);
+    const Nanos elapsed =
+        std::clamp<Nanos>(era.date.ns - (recall->guess.ns - *recall->past_truth), 0, kMaxCounter);
     last = std::min(last, recall->bounds.latest + elapsed + drift(elapsed, kTimelinePpb) + lead);
   }
   return std::max(last, old.ceiling.value_or(last));
@@ -42,8 +43,11 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
     dirty_ = saved.ceiling.has_value();
   }
   // No calendar runs backward, so one that seems to have was reset.
-  const auto ahead = [&](const auto& item) { return item && item->at > now + rules_.calendar_tick + 2 * longest_lease(rules_); };
-  if (rules_.calendar != CalendarKind::battery || !calendar_zero_ || ahead(saved.recall) || ahead(saved.undertaking))
+  const auto ahead = [&](const auto& item) {
+    return item && item->at > now + rules_.calendar_tick + 2 * longest_lease(rules_);
+  };
+  if (rules_.calendar != CalendarKind::battery || !calendar_zero_ || ahead(saved.recall) ||
+      ahead(saved.undertaking))
     forget_instants(saved);
   // The calendar was read to a tick at each of the two starts.
   const Nanos tick = rules_.calendar_tick + rules_.calendar_tick / 1000 + rules_.ratings.tick_ns;
@@ -65,7 +69,9 @@ void DurableState::on_clock_fault(Counter now) {
 
 void DurableState::note_history() { dirty_ = !std::exchange(wanted_.history, true) || dirty_; }
 
-void DurableState::want_lead(std::int64_t lead_s) { dirty_ = std::exchange(wanted_.lead_s, lead_s) != lead_s || dirty_; }
+void DurableState::want_lead(std::int64_t lead_s) {
+  dirty_ = std::exchange(wanted_.lead_s, lead_s) != lead_s || dirty_;
+}
 
 void DurableState::raise_ceiling(MeshTime ceiling) {
   wanted_.ceiling = std::max(ceiling, wanted_.ceiling.value_or(ceiling));
@@ -80,7 +86,8 @@ void DurableState::remember(const Recall& recall) {
     return;
   }
   const Nanos age = *recall.at - *saved->at;
-  const MeshTime expected{Trend{saved->at->ns, saved->guess.ns, static_cast<double>(saved->ppb)}.at(recall.at->ns)};
+  const MeshTime expected{
+      Trend{saved->at->ns, saved->guess.ns, static_cast<double>(saved->ppb)}.at(recall.at->ns)};
   const bool changed = std::abs(recall.guess - expected) > kOffCourse + recall.bounds.width() ||
                        (recall.past_truth && !saved->past_truth);
   dirty_ = dirty_ || age > kRecallGap || (changed && age > kSegment);
@@ -90,14 +97,15 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
   const Band exposure = offer.exposure();
   const auto covers = [&](const Saved& saved) {
     const auto& undertaking = saved.undertaking;
-    return undertaking && undertaking->group == offer.pledge.group && (offer.settled() || !undertaking->settled) &&
-           undertaking->covers(exposure, truth);
+    return undertaking && undertaking->group == offer.pledge.group &&
+           (offer.settled() || !undertaking->settled) && undertaking->covers(exposure, truth);
   };
   const auto& newest = wanted_.undertaking;
   const bool on_truth = newest && newest->truth && newest->truth->spread_ppb == 0;
   if (!covers(wanted_) || !newest || !newest->at || exposure.span.earliest - *newest->at > kUndertakingGap ||
       newest->at->ns < 0 || newest->settled != offer.settled() || on_truth != tracking) {
-    Undertaking& fresh = wanted_.undertaking.emplace(Undertaking::around(exposure, truth, tracking, rules_.ratings));
+    Undertaking& fresh =
+        wanted_.undertaking.emplace(Undertaking::around(exposure, truth, tracking, rules_.ratings));
     fresh.group = offer.pledge.group;
     fresh.settled = offer.settled();
     dirty_ = true;

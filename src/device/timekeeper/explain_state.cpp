@@ -17,7 +17,8 @@ std::optional<Nanos> offset_of(const Watch& watch, const Neighbour& neighbour) {
   if (!trend) return std::nullopt;
   const Nanos when = trend->solve(neighbour.claim().at);
   return watch.consensus.offset_of(
-      watch.survey.view(), {.statement = &neighbour.beacon.statement, .leans = neighbour.leans(), .when = {when, when}});
+      watch.survey.view(),
+      {.statement = &neighbour.beacon.statement, .leans = neighbour.leans(), .when = {when, when}});
 }
 
 }  // namespace
@@ -27,7 +28,8 @@ Reason why_no_lease(const Situation& situation, bool has_interval) {
   if (!situation.followed || situation.orphan_for) {
     if (situation.uptime < 8 * Pace(situation.rules()).period) return Reason::starting;
     const auto liars = static_cast<std::size_t>(situation.rules().tolerated_faults);
-    return situation.neighbourhood->count_sound(situation.now) <= liars ? Reason::too_few_neighbours : Reason::no_survey;
+    return situation.neighbourhood->count_sound(situation.now) <= liars ? Reason::too_few_neighbours
+                                                                        : Reason::no_survey;
   }
   switch (situation.followed->summary.obstacle) {
     case Obstacle::too_few_voters:
@@ -48,7 +50,8 @@ Reason why_no_lease(const Situation& situation, bool has_interval) {
   return Reason::awaiting_lease;
 }
 
-Verdict verdict_on(const Neighbour& neighbour, std::span<const Voucher> vouchers, Nanos silence, Counter now) {
+Verdict verdict_on(const Neighbour& neighbour, std::span<const Voucher> vouchers, Nanos silence,
+                   Counter now) {
   if (neighbour.flag) return *neighbour.flag;
   if (neighbour.vehicle) return Verdict::vehicle;
   if (now - neighbour.heard.counter >= silence) return Verdict::silent;
@@ -67,23 +70,25 @@ std::vector<LeftOut> left_out(const Neighbourhood& neighbourhood, Nanos silence,
   return left;
 }
 
-std::vector<NeighbourReport> report_neighbours(const Neighbourhood& neighbourhood, const Watch* watch, Nanos silence,
-                                               Counter now) {
-  const std::span<const Voucher> vouchers = watch != nullptr ? watch->bearing->vouchers : std::span<const Voucher>{};
+std::vector<NeighbourReport> report_neighbours(const Neighbourhood& neighbourhood, const Watch* watch,
+                                               Nanos silence, Counter now) {
+  const std::span<const Voucher> vouchers =
+      watch != nullptr ? watch->bearing->vouchers : std::span<const Voucher>{};
   std::vector<NeighbourReport> reports;
   reports.reserve(neighbourhood.all().size());
   for (const auto& each : neighbourhood.all()) {
     const Neighbour& neighbour = *each;
     const auto& trend = neighbour.estimator.trend();
-    reports.push_back({.device = neighbour.member().device,
-                       .boot = neighbour.member().boot,
-                       .verdict = verdict_on(neighbour, vouchers, silence, now),
-                       .silent_for = now - neighbour.heard.counter,
-                       .heard_share = share_of(neighbour.heard_bits),
-                       .echoed_share = share_of(neighbour.echoed_bits >> 1U),
-                       .link_half_width = neighbour.link_width ? std::optional(*neighbour.link_width / 2) : std::nullopt,
-                       .offset = watch != nullptr ? offset_of(*watch, neighbour) : std::nullopt,
-                       .drift_ppm = trend ? std::optional(trend->ppb / kPpm) : std::nullopt});
+    reports.push_back(
+        {.device = neighbour.member().device,
+         .boot = neighbour.member().boot,
+         .verdict = verdict_on(neighbour, vouchers, silence, now),
+         .silent_for = now - neighbour.heard.counter,
+         .heard_share = share_of(neighbour.heard_bits),
+         .echoed_share = share_of(neighbour.echoed_bits >> 1U),
+         .link_half_width = neighbour.link_width ? std::optional(*neighbour.link_width / 2) : std::nullopt,
+         .offset = watch != nullptr ? offset_of(*watch, neighbour) : std::nullopt,
+         .drift_ppm = trend ? std::optional(trend->ppb / kPpm) : std::nullopt});
   }
   return reports;
 }
@@ -99,11 +104,13 @@ void report_group(KeeperReport& report, const Situation& situation) {
   if (view->live) {
     report.seats_heard = view->summary.seats_heard;
     report.support = static_cast<std::size_t>(std::popcount(report.seats_heard));
-    report.votes_to_spare = static_cast<std::int64_t>(report.support) - static_cast<std::int64_t>(roster.quorum());
+    report.votes_to_spare =
+        static_cast<std::int64_t>(report.support) - static_cast<std::int64_t>(roster.quorum());
   }
   for (const auto* each : {&situation.followed, &situation.former}) {
     const auto until = *each ? (*each)->summary.leased_until : std::nullopt;
-    if (until && *until > view->time()) report.certificate_left = std::max(report.certificate_left, {*until - view->time()});
+    if (until && *until > view->time())
+      report.certificate_left = std::max(report.certificate_left, {*until - view->time()});
   }
   // Corrections within the usual notice only keep the lines together.
   const std::int64_t slew_ppb = view->summary.correction_ppb;

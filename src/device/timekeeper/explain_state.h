@@ -14,8 +14,8 @@ Verdict verdict_on(const Neighbour& neighbour, std::span<const Voucher> vouchers
 /// The neighbours that have no say in a survey now.
 std::vector<LeftOut> left_out(const Neighbourhood& neighbourhood, Nanos silence, Counter now);
 /// `watch` is the followed group's, or null.
-std::vector<NeighbourReport> report_neighbours(const Neighbourhood& neighbourhood, const Watch* watch, Nanos silence,
-                                               Counter now);
+std::vector<NeighbourReport> report_neighbours(const Neighbourhood& neighbourhood, const Watch* watch,
+                                               Nanos silence, Counter now);
 /// Fills in the datum, the voters, the lease and the slew.
 void report_group(KeeperReport& report, const Situation& situation);
 

@@ -21,13 +21,16 @@ std::optional<Band> true_band(const Bearing* truth, Interval<Counter> span) {
   const auto first = true_bounds(truth, span.earliest);
   const auto last = true_bounds(truth, span.latest);
   if (!first || !last) return std::nullopt;
-  const auto as_mesh = [](Interval<TrueTime> time) { return Interval<MeshTime>{{time.earliest.ns}, {time.latest.ns}}; };
+  const auto as_mesh = [](Interval<TrueTime> time) {
+    return Interval<MeshTime>{{time.earliest.ns}, {time.latest.ns}};
+  };
   const Freedom& freedom = truth->freedom;
   return Band{span, as_mesh(*first), as_mesh(*last)}.widened(
       drift(span.width() / 4 + 1, freedom.shock_ppb + drift(span.width(), freedom.wander_ppb_s)) + 2);
 }
 
-// Each edge keeps to true time or to the tolerance all the way, as a mixture of the two would not be straight.
+// Each edge keeps to true time or to the tolerance all the way, as a mixture of the two would not be
+// straight.
 Band covering(const Band& line, const std::optional<Band>& truth) {
   Band band = line.widened(kAnchorTolerance);
   if (truth && truth->first.earliest > band.first.earliest) {
@@ -43,7 +46,8 @@ Band covering(const Band& line, const std::optional<Band>& truth) {
 
 }  // namespace
 
-Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClock& clock, const MineRules& rules) {
+Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClock& clock,
+                     const MineRules& rules) {
   Outlook outlook{.base = answer.counter,
                   .horizon = Pace(rules).period * 3 / 2 + kSecond / 4,
                   .widening_gain = divide_up(Wide{widening_rate(rules.ratings)} * kGainUnit, kSecond),
@@ -55,7 +59,8 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
   const auto truth = true_band(grounds.truth.get(), span);
   outlook.true_interval = corridor_of(truth);
 
-  std::optional<Band> line = grounds.mark ? std::optional(grounds.mark->band(span, rules.ratings)) : std::nullopt;
+  std::optional<Band> line =
+      grounds.mark ? std::optional(grounds.mark->band(span, rules.ratings)) : std::nullopt;
   bool leased = false;
   bool nobody_anchored = false;
   for (const Footing* footing : {&grounds.group, &grounds.other}) {
@@ -67,10 +72,12 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
     }
     const Interval<MeshTime> times = band->first.hull(band->last);
     const auto margin = footing->lease(times).margin;
-    if (margin && (!line || band->last.width() + 2 * *margin < line->last.width())) line = band->widened(*margin);
+    if (margin && (!line || band->last.width() + 2 * *margin < line->last.width()))
+      line = band->widened(*margin);
     leased = leased || margin;
-    nobody_anchored = nobody_anchored ||
-                      footing->lease({times.earliest, times.latest + kRefuseAfterHorizon + kSecond / 100}).nobody_anchored;
+    nobody_anchored =
+        nobody_anchored ||
+        footing->lease({times.earliest, times.latest + kRefuseAfterHorizon + kSecond / 100}).nobody_anchored;
   }
   if (!answer.time || !line) return outlook;
   outlook.status = leased ? answer.status : Status::holdover;

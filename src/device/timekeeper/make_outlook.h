@@ -8,6 +8,7 @@
 namespace meshtime {
 
 /// `answer` is the one that the grounds give now.
-Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClock& clock, const MineRules& rules);
+Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClock& clock,
+                     const MineRules& rules);
 
 }  // namespace meshtime

@@ -24,8 +24,9 @@ Speech make_speech(const Situation& situation, const Surveyor& surveyor, bool ve
   const auto& former = situation.former;
   if (const auto& followed = situation.followed) {
     const GroupId group = followed->datum().group;
-    const bool handing_over = former && former->live && situation.leading() == &*former &&
-                              former->summary.exact_until > former->time() + kTurnEarly * Pace(situation.rules()).period;
+    const bool handing_over =
+        former && former->live && situation.leading() == &*former &&
+        former->summary.exact_until > former->time() + kTurnEarly * Pace(situation.rules()).period;
     speech.sweep_group = group;
     speech.member = (handing_over ? former : followed)->datum().charter.index_of(situation.self).has_value();
     speech.course = followed->course;
@@ -37,7 +38,8 @@ Speech make_speech(const Situation& situation, const Surveyor& surveyor, bool ve
   }
   if (former && former->live && former->leased()) {
     const Watch* watch = surveyor.find(former->datum().group);
-    claim.former = {former->datum().group, watch != nullptr && !vehicle ? watch->survey.claims(at) : RulerClaims{}};
+    claim.former = {former->datum().group,
+                    watch != nullptr && !vehicle ? watch->survey.claims(at) : RulerClaims{}};
   }
   if (!vehicle && truth_is_worth_saying(situation)) {
     claim.truth = surveyor.truth_claim(at, situation.now);

@@ -5,14 +5,17 @@ namespace meshtime {
 std::optional<Trail> make_trail(const Situation& situation, Interval<Nanos> span,
                                 const std::function<Answer(Counter)>& answer_at) {
   const GroupView* view = situation.leading();
-  const Trend course = view != nullptr ? course_of(view->datum(), view->rulers, span.latest).value_or(view->course) : Trend{};
+  const Trend course =
+      view != nullptr ? course_of(view->datum(), view->rulers, span.latest).value_or(view->course) : Trend{};
   const std::int64_t round = divide_down(course.at(span.latest), kTrailGap);
   const Counter instant{course.solve(round * kTrailGap)};
   // The slack allows for the course having moved a little since the last round.
   if (instant.ns <= span.earliest - kMillisecond || round < 0 || instant < situation.now - situation.uptime)
     return std::nullopt;
 
-  Trail trail{.answer = answer_at(instant), .group = view != nullptr ? view->datum().group : 0, .round = view != nullptr ? round : 0};
+  Trail trail{.answer = answer_at(instant),
+              .group = view != nullptr ? view->datum().group : 0,
+              .round = view != nullptr ? round : 0};
   if (trail.answer.group != trail.group) trail.answer.group_interval.reset();
   const Neighbourhood& neighbourhood = *situation.neighbourhood;
   for (const auto& neighbour : neighbourhood.all()) {

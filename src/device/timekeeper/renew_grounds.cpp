@@ -29,21 +29,25 @@ Footing renewed(const Grounds& last, const GroupView& view, const Situation& sit
   const Footing* earlier = earlier_footing(last, footing.group());
   if (earlier == nullptr) return footing;
   const Counter next = situation.now + Pace(situation.rules()).period;
-  if (earlier->datum != footing.datum && still_serves(*earlier->datum, view, situation, next + 3 * kSecond / 2))
+  if (earlier->datum != footing.datum &&
+      still_serves(*earlier->datum, view, situation, next + 3 * kSecond / 2))
     footing.datum = earlier->datum;
-  if (earlier->bearing == footing.bearing || situation.now.ns - earlier->bearing->at > kOldestKeptBearing) return footing;
+  if (earlier->bearing == footing.bearing || situation.now.ns - earlier->bearing->at > kOldestKeptBearing)
+    return footing;
   const Footing kept{footing.datum, earlier->bearing};
   const auto old_time = kept.time(next);
   const auto new_time = footing.time(next);
   return old_time && (!new_time || new_time->width() > old_time->width()) ? kept : footing;
 }
 
-// Through a planned hand-over everybody keeps to the parent, and all change group at once when its lease ends.
+// Through a planned hand-over everybody keeps to the parent, and all change group at once when its lease
+// ends.
 bool former_leads(const Grounds& grounds, const Situation& situation) {
   const auto time = grounds.other ? grounds.other.time(situation.now) : std::nullopt;
   if (!time || !situation.former || !grounds.group) return time.has_value();
   const Charter& charter = grounds.group.datum->charter;
-  if (charter.parent != grounds.other.group() || !grounds.other.lease(time->widened(kSecond)).exact) return false;
+  if (charter.parent != grounds.other.group() || !grounds.other.lease(time->widened(kSecond)).exact)
+    return false;
   const auto followed = grounds.group.time(situation.now);
   return (charter.generation > 0 && situation.former->live) || !followed || followed->width() > time->width();
 }
@@ -59,8 +63,10 @@ Grounds renew_grounds(const Grounds& last, const Situation& situation, std::shar
 
   const auto mine = mine_wide(grounds, now, ratings);
   // A mark that nothing has bettered stays as it is.
-  if (mine && (!grounds.mark || mine->time_line != grounds.mark->cone(now, ratings))) grounds.mark = {now, mine->time_line};
-  const auto told = grounds.group && (!mine || mine->uses_mark) ? grounds.group.members_mine_wide(now) : std::nullopt;
+  if (mine && (!grounds.mark || mine->time_line != grounds.mark->cone(now, ratings)))
+    grounds.mark = {now, mine->time_line};
+  const auto told =
+      grounds.group && (!mine || mine->uses_mark) ? grounds.group.members_mine_wide(now) : std::nullopt;
   if (told && (!mine || !told->overlaps(mine->time_line) || told->width() < mine->time_line.width()))
     grounds.mark = {now, *told};
   if (former_leads(grounds, situation)) std::swap(grounds.group, grounds.other);

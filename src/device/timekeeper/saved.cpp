@@ -14,7 +14,8 @@ std::optional<Counter> read_instant(Reader& in, CalendarTime calendar_zero) {
   const Nanos then = in.zigzag(kMaxTime);
   if (calendar_zero.ns < -kMaxTime / 2 || calendar_zero.ns > kMaxTime / 2) return std::nullopt;
   const Nanos counter = then - calendar_zero.ns;
-  return counter >= -kMaxCounter / 2 && counter <= kMaxCounter / 2 ? std::optional(Counter{counter}) : std::nullopt;
+  return counter >= -kMaxCounter / 2 && counter <= kMaxCounter / 2 ? std::optional(Counter{counter})
+                                                                   : std::nullopt;
 }
 
 MeshTime read_time(Reader& in) { return {in.zigzag(kMaxTime)}; }
@@ -104,7 +105,8 @@ Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero
   Writer out;
   out.byte(kVersion);
   out.varint(flag_if(saved.history, kHasHistory) | flag_if(saved.recall.has_value(), kHasRecall) |
-             flag_if(saved.undertaking.has_value(), kHasUndertaking) | flag_if(saved.ceiling.has_value(), kHasCeiling));
+             flag_if(saved.undertaking.has_value(), kHasUndertaking) |
+             flag_if(saved.ceiling.has_value(), kHasCeiling));
   out.varint(saved.era);
   out.natural(saved.lead_s);
   if (saved.recall) write_recall(out, *saved.recall, calendar_zero);
@@ -123,7 +125,8 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era
   } else {
     if (version != kVersion) in.fail();
     const std::uint64_t flags = in.varint(2 * kHasCeiling - 1);
-    saved = {static_cast<std::uint32_t>(in.varint(UINT32_MAX)), (flags & kHasHistory) != 0, in.natural(kMaxLeadSeconds)};
+    saved = {static_cast<std::uint32_t>(in.varint(UINT32_MAX)), (flags & kHasHistory) != 0,
+             in.natural(kMaxLeadSeconds)};
     if ((flags & kHasRecall) != 0) saved.recall = read_recall(in, calendar_zero);
     if ((flags & kHasUndertaking) != 0) saved.undertaking = read_undertaking(in, calendar_zero);
     if ((flags & kHasCeiling) != 0) saved.ceiling = read_time(in);

@@ -14,9 +14,13 @@ constexpr std::string_view kVersion1 =
     "3180a0d7c2bba3f1fa31f403";
 
 Saved full() {
-  return {.era = 3, .history = true, .lead_s = 7,
+  return {.era = 3,
+          .history = true,
+          .lead_s = 7,
           .recall = Recall{Counter{40 * kSecond}, {kUntil, kUntil + 9}, kUntil + 4, -1234, 55},
-          .undertaking = Undertaking{77, true, Counter{kSecond}, {kUntil, kUntil + 500}, 20, 4000, {{{-5, 5}, {kUntil.ns}, 8}}},
+          .undertaking =
+              Undertaking{
+                  77, true, Counter{kSecond}, {kUntil, kUntil + 500}, 20, 4000, {{{-5, 5}, {kUntil.ns}, 8}}},
           .ceiling = kUntil - kSecond};
 }
 
@@ -25,7 +29,8 @@ TEST(Saved, Version1ComesBackOnTheCounterOfALaterStart) {
   EXPECT_TRUE(saved.history);
   EXPECT_EQ(saved.lead_s, 7);
   const Recall recall = saved.recall.value_or(Recall{});
-  EXPECT_EQ(std::tuple(recall.at, recall.guess, recall.ppb), std::tuple(Counter{-110 * kSecond}, kUntil - 60 * kSecond, -1234));
+  EXPECT_EQ(std::tuple(recall.at, recall.guess, recall.ppb),
+            std::tuple(Counter{-110 * kSecond}, kUntil - 60 * kSecond, -1234));
   // Its pledge ended at some instant in the 500 ns from then.
   const Undertaking undertaking = saved.undertaking.value_or(Undertaking{});
   EXPECT_EQ(undertaking.at, Counter{-50 * kSecond});

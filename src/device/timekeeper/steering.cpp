@@ -15,10 +15,12 @@ std::optional<Trend> target_at(const Situation& situation, const MineWide& mine,
   if (view != nullptr) target = course_of(view->datum(), view->rulers, when.ns);
   if (mine.anchored && situation.truth) target = situation.truth->course;
   const Nanos stray = kStray + mine.interval.width() + drift(when - situation.now, 1000 * kPpm);
-  return target && mine.interval.widened(stray).contains({target->at(situation.now.ns)}) ? target : std::nullopt;
+  return target && mine.interval.widened(stray).contains({target->at(situation.now.ns)}) ? target
+                                                                                         : std::nullopt;
 }
 
-// An error in the first setting can only be slewed away, so it is worth waiting about as long as that would take.
+// An error in the first setting can only be slewed away, so it is worth waiting about as long as that would
+// take.
 bool known_well_enough(const Situation& situation, Nanos waited) {
   const GroupView* view = situation.leading();
   const auto bounds = view != nullptr ? view->footing.time(situation.now) : std::nullopt;

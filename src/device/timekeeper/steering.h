@@ -22,8 +22,8 @@ class Steering {
 
   void restore(std::int64_t lead_s) { floor_.restore(lead_s); }
   /// Call each round. Sets the clock if it may, and otherwise steers it. Returns what it steered by.
-  std::optional<Trend> steer(const Situation& situation, const std::optional<MineWide>& mine, const LeadCaps& caps,
-                             const FirstTime& first);
+  std::optional<Trend> steer(const Situation& situation, const std::optional<MineWide>& mine,
+                             const LeadCaps& caps, const FirstTime& first);
   /// Call each round. `steady` says that the survey knows its rates.
   void take_part(const Situation& situation, bool steady, Nanos elapsed);
   /// Coming from another course, it enters the ensemble as a newcomer, and leaves the mean where it is.

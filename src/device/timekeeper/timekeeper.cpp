@@ -73,8 +73,9 @@ class Timekeeper::Impl {
   [[nodiscard]] Answer answer(Counter at) const {
     const Grounds& grounds = grounds_at(at);
     const auto hindered = hindrance(grounds, at);
-    Answer answer = conclude(grounds, {identity.device, identity.boot, at, hindered ? std::nullopt : steering.clock().at(at)},
-                             rules.ratings);
+    Answer answer = conclude(
+        grounds, {identity.device, identity.boot, at, hindered ? std::nullopt : steering.clock().at(at)},
+        rules.ratings);
     answer.era = roster().era().number;
     if (answer.status != Status::synchronized) answer.reason = hindered.value_or(no_lease_);
     return answer;
@@ -92,20 +93,23 @@ class Timekeeper::Impl {
                         .own_feed = surveyor.pulse(now).has_value()};
     groups.describe(situation, surveyor);
     const Watch& truth = surveyor.truth();
-    if (const auto course = truth.consensus.trends()[0]; course && truth.bearing && surveyor.truth_is_live(now))
+    if (const auto course = truth.consensus.trends()[0];
+        course && truth.bearing && surveyor.truth_is_live(now))
       situation.truth = {*course, usual_half_width(*truth.bearing)};
-    if (const auto& view = situation.followed) situation.regional_ppb = steering.ensemble().regional_ppb(view->datum().charter.map);
+    if (const auto& view = situation.followed)
+      situation.regional_ppb = steering.ensemble().regional_ppb(view->datum().charter.map);
 
     const Saved& saved = durable.known();
     const auto& peers = situation.peers->all();
     const auto tells_of_time = [&](const Peer& peer) {
       return peer.position.history && !peer.vehicle && peer.position.odd_era == (saved.era % 2 != 0);
     };
-    situation.era_has_time = saved.history || std::count_if(peers.begin(), peers.end(), tells_of_time) > rules.tolerated_faults;
+    situation.era_has_time =
+        saved.history || std::count_if(peers.begin(), peers.end(), tells_of_time) > rules.tolerated_faults;
     if (const auto& recall = saved.recall; !situation.mine_wide && recall && recall->at)
       situation.mine_wide = {*recall->at, recall->bounds};
-    situation.origin = choose_origin(situation, {started, calendar_zero(), saved.recall, saved.ceiling, steering.natural_ppb(),
-                                                 now - groups.joined() < kSegment});
+    situation.origin = choose_origin(situation, {started, calendar_zero(), saved.recall, saved.ceiling,
+                                                 steering.natural_ppb(), now - groups.joined() < kSegment});
     return situation;
   }
 
@@ -129,7 +133,8 @@ class Timekeeper::Impl {
  private:
   // In a new era, the last one's time is a better guess than any calendar.
   [[nodiscard]] std::optional<CalendarTime> calendar_zero() const {
-    return carried_on && !trust.ever_broken() ? std::max(carried_on, durable.calendar_zero()) : durable.calendar_zero();
+    return carried_on && !trust.ever_broken() ? std::max(carried_on, durable.calendar_zero())
+                                              : durable.calendar_zero();
   }
 
   Sightings look(Nanos at, Counter now) {
@@ -146,12 +151,14 @@ class Timekeeper::Impl {
   [[nodiscard]] std::optional<Reason> hindrance(const Grounds& grounds, Counter at) const {
     const Trust state = trust.at(at);
     if (state == Trust::probation) return Reason::own_clock_fault;
-    if (state == Trust::unwitnessed) return no_lease_ == Reason::revoked ? no_lease_ : Reason::too_few_neighbours;
+    if (state == Trust::unwitnessed)
+      return no_lease_ == Reason::revoked ? no_lease_ : Reason::too_few_neighbours;
     const auto time = steering.clock().at(at);
     if (steering.clock().is_set() && !time) return Reason::before_history;
     const auto mine = mine_wide(grounds, at, rules.ratings);
     if (!mine) return no_lease_;
-    if (!time || state == Trust::unchecked) return mine->leased || no_lease_ == Reason::certificate_expired ? Reason::confirming_floor : no_lease_;
+    if (!time || state == Trust::unchecked)
+      return mine->leased || no_lease_ == Reason::certificate_expired ? Reason::confirming_floor : no_lease_;
     if (!steering.floor().allows(*time - mine->time_line.earliest)) return Reason::alone_too_long;
     return std::nullopt;
   }
@@ -194,7 +201,8 @@ class Timekeeper::Impl {
     }
     // A survey that began with no earlier bounds keeps to the present until it knows its rates.
     Sightings sightings = look(links.survey_instant(now, now - groups.joined() < 4 * pace.period), now);
-    if (std::any_of(sightings.sources.begin(), sightings.sources.end(), [](const Source& each) { return each.fresh; }))
+    if (std::any_of(sightings.sources.begin(), sightings.sources.end(),
+                    [](const Source& each) { return each.fresh; }))
       trust.on_witnessed(now);
     if (trust.at(now) == Trust::probation) return sightings.at;
     surveyor.update(sightings, roster().has_anchors(), now);
@@ -212,7 +220,8 @@ class Timekeeper::Impl {
     no_lease_ = why_no_lease(situation, mine.has_value());
     const auto& view = situation.followed;
     // An old fix jumps with the counter, so it shows nothing.
-    if (mine && view && view->live && trust.has_jumped(steering.clock().at(now), mine->time_line, now)) return false;
+    if (mine && view && view->live && trust.has_jumped(steering.clock().at(now), mine->time_line, now))
+      return false;
     if (!durable.restored()) return true;
     if (mine && mine->leased) durable.note_history();
 
@@ -223,8 +232,9 @@ class Timekeeper::Impl {
     if (view) last_course_ = view->course;
     const Watch* watch = view ? surveyor.find(view->datum().group) : nullptr;
     const Nanos known_for = now - groups.joined();
-    steering.take_part(situation, watch != nullptr && known_for > (watch->consensus.steady() ? kSegment / 2 : 2 * kSegment),
-                       now - last_round_);
+    steering.take_part(
+        situation, watch != nullptr && known_for > (watch->consensus.steady() ? kSegment / 2 : 2 * kSegment),
+        now - last_round_);
     std::vector<std::int64_t> caps;
     for (const Peer& peer : situation.peers->all()) {
       if (!peer.vehicle && now - peer.heard < pace.silence) caps.push_back(peer.position.lead_s);
@@ -232,7 +242,9 @@ class Timekeeper::Impl {
     const auto target = steering.steer(situation, mine, {durable.on_disk().lead_s, caps},
                                        {now - trust.since(), durable.known().ceiling});
     durable.want_lead(steering.floor().wanted_s());
-    if (mine && target && view) remember(mine->time_line, {target->at(now.ns)}, steering.natural_ppb().value_or(view->natural_ppb), now);
+    if (mine && target && view)
+      remember(mine->time_line, {target->at(now.ns)}, steering.natural_ppb().value_or(view->natural_ppb),
+               now);
     return true;
   }
 
@@ -245,17 +257,22 @@ class Timekeeper::Impl {
 
   void speak(const Situation& situation, Nanos at) {
     const Counter now = situation.now;
-    Position position{.history = durable.known().history, .odd_era = durable.known().era % 2 != 0, .lead_s = durable.on_disk().lead_s};
+    Position position{.history = durable.known().history,
+                      .odd_era = durable.known().era % 2 != 0,
+                      .lead_s = durable.on_disk().lead_s};
     if (const auto& view = situation.followed; view && situation.regional_ppb && !vehicle)
-      position.regional_ppb = std::clamp(*situation.regional_ppb - view->summary.turn_ppb, -kMaxRatePpb, kMaxRatePpb);
+      position.regional_ppb =
+          std::clamp(*situation.regional_ppb - view->summary.turn_ppb, -kMaxRatePpb, kMaxRatePpb);
     Speech speech = make_speech(situation, surveyor, vehicle, at);
     speech.payload = groups.payload(position, situation, links.payload_room());
     links.speak(speech, now, output.messages);
-    for (Accusation& accusation : links.neighbourhood().take_accusations()) output.accusations.push_back(std::move(accusation));
+    for (Accusation& accusation : links.neighbourhood().take_accusations())
+      output.accusations.push_back(std::move(accusation));
 
     const Nanos settled = now.ns - pace.period * 3 / 2;
     if (settled <= trailed_) return;
-    auto trail = make_trail(situation, {trailed_, settled}, [this](Counter instant) { return answer(instant); });
+    auto trail =
+        make_trail(situation, {trailed_, settled}, [this](Counter instant) { return answer(instant); });
     trailed_ = trail ? settled + kSecond : settled;
     if (!trail) return;
     trail->pulse = surveyor.pulse(trail->answer.counter);
@@ -297,7 +314,8 @@ void Timekeeper::restore(ByteView saved, Counter now) {
 
 void Timekeeper::follow_on(const Timekeeper& last, Counter now) {
   const auto time = last.impl_->steering.clock().at(now);
-  if (const auto ceiling = std::max(time, last.impl_->durable.known().ceiling)) impl_->durable.raise_ceiling(*ceiling);
+  if (const auto ceiling = std::max(time, last.impl_->durable.known().ceiling))
+    impl_->durable.raise_ceiling(*ceiling);
   if (time) impl_->carried_on = CalendarTime{time->ns - now.ns};
   if (last.impl_->trust.ever_broken()) impl_->durable.on_clock_fault(now);
 }
@@ -331,7 +349,9 @@ void Timekeeper::on_roster(RosterPtr roster, const KeyPair& key) {
 Links& Timekeeper::links() { return impl_->links; }
 const Links& Timekeeper::links() const { return impl_->links; }
 const Datum* Timekeeper::datum() const { return impl_->groups.followed(); }
-Counter Timekeeper::next_timer() const { return std::min(impl_->links.next_round(), impl_->groups.next_timer()); }
+Counter Timekeeper::next_timer() const {
+  return std::min(impl_->links.next_round(), impl_->groups.next_timer());
+}
 KeeperOutput& Timekeeper::output() { return impl_->output; }
 Answer Timekeeper::answer(Counter at) const { return impl_->answer(at); }
 
@@ -346,7 +366,8 @@ std::optional<Answer> Timekeeper::answer_for(Member neighbour, Counter their_rea
 }
 
 Evidence Timekeeper::evidence(Counter at) const {
-  return impl_->history.evidence(impl_->grounds_at(at), at, answer(at).time.has_value(), impl_->rules.ratings);
+  return impl_->history.evidence(impl_->grounds_at(at), at, answer(at).time.has_value(),
+                                 impl_->rules.ratings);
 }
 
 Outlook Timekeeper::outlook(Counter now) const {
@@ -364,18 +385,21 @@ KeeperReport Timekeeper::report(Counter now) const {
   report.terms = terms_of(keeper.grounds_at(now), report.answer, keeper.rules.ratings);
   report_group(report, keeper.situation(now));
   if (links().depth() != kUnknownDepth) report.depth = static_cast<double>(links().depth()) / kDepthPerHop;
-  if (report.answer.reason == Reason::own_clock_fault) report.reason_lasts = keeper.trust.since() + keeper.pace.probation() - now;
+  if (report.answer.reason == Reason::own_clock_fault)
+    report.reason_lasts = keeper.trust.since() + keeper.pace.probation() - now;
   for (const Nanos seconds : kForecastSeconds) {
     const Answer then = answer(now + seconds * kSecond);
     const auto group = then.group == report.answer.group ? then.group_interval : std::nullopt;
-    report.forecast.push_back({seconds * kSecond, assured(report.answer.time ? then.interval : std::nullopt), assured(group)});
+    report.forecast.push_back(
+        {seconds * kSecond, assured(report.answer.time ? then.interval : std::nullopt), assured(group)});
   }
   return report;
 }
 
 std::vector<NeighbourReport> Timekeeper::neighbours(Counter now) const {
   const Datum* followed = datum();
-  return report_neighbours(links().neighbourhood(), followed != nullptr ? impl_->surveyor.find(followed->group) : nullptr,
+  return report_neighbours(links().neighbourhood(),
+                           followed != nullptr ? impl_->surveyor.find(followed->group) : nullptr,
                            impl_->pace.silence, now);
 }
 

@@ -10,10 +10,12 @@ std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_
                                      DurableState& durable) {
   const Roster& roster = *situation.roster;
   const auto voters = roster.voters();
-  const auto seat = static_cast<std::size_t>(std::find(voters.begin(), voters.end(), situation.self.device) - voters.begin());
+  const auto seat = static_cast<std::size_t>(std::find(voters.begin(), voters.end(), situation.self.device) -
+                                             voters.begin());
   // Rival groups sort themselves out within a round or two.
   const auto& view = situation.followed;
-  if (seat == voters.size() || !view || situation.orphan_for || in_group_for < 2 * Pace(roster.rules()).period)
+  if (seat == voters.size() || !view || situation.orphan_for ||
+      in_group_for < 2 * Pace(roster.rules()).period)
     return std::nullopt;
   Vote vote{.seating = roster.seating(), .seat = seat, .round = vote_round(*view, roster.rules())};
   if (group_ == view->datum().group && vote.round <= round_) return std::nullopt;
@@ -24,8 +26,8 @@ std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_
     // The newest lines give notice of all of the lease, so they are worth a short wait.
     if (view->summary.knee < began && view->time() - began < gap / 4) return std::nullopt;
     const Grounds& grounds = situation.history->latest();
-    const Offer offer = voter_.consider(view->footing, began + 3 * gap + kLeaseOverhang, grounds, situation.era_has_time,
-                                        situation.now);
+    const Offer offer = voter_.consider(view->footing, began + 3 * gap + kLeaseOverhang, grounds,
+                                        situation.era_has_time, situation.now);
     vote.obstacle = offer.obstacle;
     if (offer.obstacle == Obstacle::none) {
       const bool tracking = situation.truth && view->summary.pedigree == Pedigree::true_time;

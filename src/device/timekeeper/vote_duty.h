@@ -15,7 +15,8 @@ class VoteDuty {
 
   void forget(Counter now, const std::optional<Undertaking>& saved) { voter_.forget(now, saved); }
   /// Call each round. A signed vote, once in each round of votes. It is safe to send.
-  std::optional<Vote> review(const Situation& situation, Nanos in_group_for, const KeyPair& key, DurableState& durable);
+  std::optional<Vote> review(const Situation& situation, Nanos in_group_for, const KeyPair& key,
+                             DurableState& durable);
 
  private:
   Voter voter_;

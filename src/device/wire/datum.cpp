@@ -10,7 +10,15 @@ constexpr Nanos kMaxAge = Nanos{1} << 57U;
 constexpr Nanos kNearby = Nanos{1} << 50U;
 
 enum BoundFlag : unsigned { kExact = 1, kGranted = 2, kAnchoredBefore = 4, kAnchored = 8 };
-enum OtherFlag : unsigned { kMineWide = 1, kEarlier = 2, kQuorate = 4, kAsks = 8, kFirstTurn = 16, kPedigreeUnit = 32, kObstacleUnit = 256 };
+enum OtherFlag : unsigned {
+  kMineWide = 1,
+  kEarlier = 2,
+  kQuorate = 4,
+  kAsks = 8,
+  kFirstTurn = 16,
+  kPedigreeUnit = 32,
+  kObstacleUnit = 256
+};
 enum GrantFlag : unsigned { kEnds = 1, kUnanchored = 2, kEnded = 4 };
 
 void write_seconds(Writer& out, Nanos span) { out.zigzag(span / kSecond); }
@@ -122,9 +130,11 @@ Line read_bounds(Reader& in, MeshTime born) {
 void write(Writer& out, const Line& line, MeshTime born) {
   write_bounds(out, line, born);
   out.byte(line.serial);
-  out.varint(flag_if(line.mine_wide.has_value(), kMineWide) | flag_if(line.earlier_counter.has_value(), kEarlier) |
-             flag_if(line.quorate, kQuorate) | flag_if(line.asks, kAsks) |
-             flag_if(line.first_turn_ppb.has_value(), kFirstTurn) | static_cast<unsigned>(line.pedigree) * kPedigreeUnit | static_cast<unsigned>(line.obstacle) * kObstacleUnit);
+  out.varint(flag_if(line.mine_wide.has_value(), kMineWide) |
+             flag_if(line.earlier_counter.has_value(), kEarlier) | flag_if(line.quorate, kQuorate) |
+             flag_if(line.asks, kAsks) | flag_if(line.first_turn_ppb.has_value(), kFirstTurn) |
+             static_cast<unsigned>(line.pedigree) * kPedigreeUnit |
+             static_cast<unsigned>(line.obstacle) * kObstacleUnit);
   if (line.first_turn_ppb) out.zigzag(*line.first_turn_ppb);
   if (line.mine_wide) write_interval(out, *line.mine_wide, line.knee);
   if (line.earlier_counter) write_interval(out, *line.earlier_counter, line.counter);
@@ -139,7 +149,8 @@ Line read_line(Reader& in, MeshTime born) {
   Line line = read_bounds(in, born);
   line.serial = in.byte();
   if (line.serial < 1 || line.serial > 15) in.fail();
-  const std::uint64_t flags = in.varint((static_cast<unsigned>(Obstacle::other_time) + 1) * kObstacleUnit - 1);
+  const std::uint64_t flags =
+      in.varint((static_cast<unsigned>(Obstacle::other_time) + 1) * kObstacleUnit - 1);
   if ((flags & kFirstTurn) != 0) line.first_turn_ppb = in.zigzag(kMaxRatePpb);
   if ((flags & kMineWide) != 0) line.mine_wide = read_interval(in, line.knee);
   if ((flags & kEarlier) != 0) line.earlier_counter = read_interval(in, line.counter);

@@ -44,8 +44,8 @@ enum class Pedigree : std::uint8_t {
 enum class Obstacle : std::uint8_t {
   none,
   too_few_voters,
-  awaiting_anchor,   ///< A first time is better taken from a feed, which may be about to come up.
-  placing_datum,     ///< A first time is being founded again, in a better place or at a better rate.
+  awaiting_anchor,  ///< A first time is better taken from a feed, which may be about to come up.
+  placing_datum,    ///< A first time is being founded again, in a better place or at a better rate.
   cannot_save,
   earlier_time_unknown,  ///< After a restart, nothing bounds what was granted before it.
   other_time,            ///< The group's time is not one that mesh time could have.
@@ -94,9 +94,9 @@ struct Line {
   /// Before the mine has a time: how much faster than group time the oscillators around the voters run.
   std::optional<std::int64_t> first_turn_ppb;
   std::uint32_t seats_silent = 0;
-  std::int64_t correction_ppb = 0;  ///< The part of the slope that corrects an offset.
-  std::int64_t turn_ppb = 0;        ///< The sum of the changes of rate that the ensemble has asked for.
-  std::int64_t leeway_ppb = 0;      ///< How far its notices let the next piece turn.
+  std::int64_t correction_ppb = 0;     ///< The part of the slope that corrects an offset.
+  std::int64_t turn_ppb = 0;           ///< The sum of the changes of rate that the ensemble has asked for.
+  std::int64_t leeway_ppb = 0;         ///< How far its notices let the next piece turn.
   std::uint8_t reach = kUnknownReach;  ///< Hops to the furthest landmark; 0 beside a live feed.
 
   [[nodiscard]] MeshTime until() const { return knee + after; }

@@ -10,9 +10,9 @@ constexpr std::int64_t kMaxRound = std::int64_t{1} << 32U;
 
 // A vote's times are written from the end of its grant.
 void write_unsigned(Writer& out, const Vote& vote, MeshTime born) {
-  out.varint(vote.seat * kSeatUnit + (flag_if(vote.grant.has_value(), kGrant) |
-                                      flag_if(vote.grant && vote.parent_until, kParent) |
-                                      flag_if(vote.regional_ppb.has_value(), kRegional) | flag_if(vote.plain_rate, kPlainRate)));
+  out.varint(vote.seat * kSeatUnit +
+             (flag_if(vote.grant.has_value(), kGrant) | flag_if(vote.grant && vote.parent_until, kParent) |
+              flag_if(vote.regional_ppb.has_value(), kRegional) | flag_if(vote.plain_rate, kPlainRate)));
   out.varint(vote.seating);
   out.natural(vote.round);
   if (const auto& grant = vote.grant) {

@@ -13,14 +13,31 @@ constexpr MeshTime kBorn{1'800'000'000 * kSecond};
 Datum some_datum() { return {0xABCD'0000'0000'0001, {{{3, 30}, {5, 50}}, 2, kBorn, 77, 9, 4, 40}}; }
 
 Line some_line() {
-  return {.serial = 15, .knee = kBorn + 40 * kSecond, .counter = 123'456'789'012, .before = 8 * kSecond,
-          .after = 20 * kSecond, .slope_before_ppb = -31'000, .slope_ppb = -30'100, .notice_ppb = 5 * kPpm,
+  return {.serial = 15,
+          .knee = kBorn + 40 * kSecond,
+          .counter = 123'456'789'012,
+          .before = 8 * kSecond,
+          .after = 20 * kSecond,
+          .slope_before_ppb = -31'000,
+          .slope_ppb = -30'100,
+          .notice_ppb = 5 * kPpm,
           .exact_until = kBorn + 62 * kSecond,
           .grant = Grant{kBorn + 82 * kSecond, 40 * kMicrosecond, kBorn + 62'100 * kMillisecond, false},
-          .seating = 3, .anchored_before = true, .unanchored_until = kBorn + 103 * kSecond,
-          .mine_wide = {{kBorn, kBorn + kSecond}}, .earlier_counter = {{5, 900}}, .pedigree = Pedigree::true_time,
-          .quorate = true, .asks = true, .obstacle = Obstacle::other_time, .first_turn_ppb = -7,
-          .seats_silent = 0x4000'0001, .correction_ppb = 12, .turn_ppb = -900, .leeway_ppb = 3 * kPpm, .reach = 41};
+          .seating = 3,
+          .anchored_before = true,
+          .unanchored_until = kBorn + 103 * kSecond,
+          .mine_wide = {{kBorn, kBorn + kSecond}},
+          .earlier_counter = {{5, 900}},
+          .pedigree = Pedigree::true_time,
+          .quorate = true,
+          .asks = true,
+          .obstacle = Obstacle::other_time,
+          .first_turn_ppb = -7,
+          .seats_silent = 0x4000'0001,
+          .correction_ppb = 12,
+          .turn_ppb = -900,
+          .leeway_ppb = 3 * kPpm,
+          .reach = 41};
 }
 
 TEST(Line, ComesBackWholeAndNotAtAllIfCutShort) {
@@ -37,8 +54,15 @@ TEST(Line, ComesBackWholeAndNotAtAllIfCutShort) {
 }
 
 TEST(News, ComesBackWholeAndRefusesAMemberTwice) {
-  News news{{.orphan = false, .rank = 200, .followed = {1, 15, 0, 7}, .former = Serials{2, 2, 2, 2}, .distance = 300,
-             .vote_round = 9, .votes = 5, .lead_s = 30, .regional_ppb = -12},
+  News news{{.orphan = false,
+             .rank = 200,
+             .followed = {1, 15, 0, 7},
+             .former = Serials{2, 2, 2, 2},
+             .distance = 300,
+             .vote_round = 9,
+             .votes = 5,
+             .lead_s = 30,
+             .regional_ppb = -12},
             {{Topic::chartered, some_datum().charter, {Bytes{1, 2}, Bytes{}}}}};
   const Bytes bytes = encode(news);
   EXPECT_EQ(encode(decode_news(bytes).value_or(News{})), bytes);
@@ -48,7 +72,12 @@ TEST(News, ComesBackWholeAndRefusesAMemberTwice) {
 
 TEST(Votes, FillTheRoomAndAreSignedForOneGroup) {
   const Datum datum = some_datum();
-  const Vote vote{.seating = 1, .seat = 30, .round = 7, .grant = some_line().grant, .parent_until = kBorn, .regional_ppb = -40};
+  const Vote vote{.seating = 1,
+                  .seat = 30,
+                  .round = 7,
+                  .grant = some_line().grant,
+                  .parent_until = kBorn,
+                  .regional_ppb = -40};
   Writer out;
   ASSERT_EQ(write(out, {short_name(datum.group), 12, 4000, {vote, vote}}, kBorn, 115), 1U);
   const VoteBatch batch = decode_votes(out.view(), datum).value_or(VoteBatch{});

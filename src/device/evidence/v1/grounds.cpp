@@ -1,8 +1,8 @@
 #include "device/evidence/v1/grounds.h"
 
 #include "common/base/error.h"
-#include "device/evidence/v1/timeline.h"
 #include "device/evidence/part.h"
+#include "device/evidence/v1/timeline.h"
 
 namespace meshtime::v1 {
 namespace {
@@ -88,15 +88,14 @@ Grounds grounds_of(std::span<const PartPtr> parts, const Reading& reading) {
       continue;
     }
     if (!std::holds_alternative<StatedFix>(part->content)) throw NotProven("the evidence mixes two versions");
- const auto& stated = std::get<StatedFix>(part->content);
+    const auto& stated = std::get<StatedFix>(part->content);
     if (stated.fix.view.self != Member{reading.device, reading.boot}) {
       throw NotProven("a fix in the evidence is from another device or another start");
     }
     set_once(!stated.fix.view.charter ? grounds.truth : stated.followed ? followed : former, stated.fix);
   }
   const auto footing = [](const ProvenCertificate* proven, const Fix* fix) {
-    const bool match =
-        proven != nullptr && fix != nullptr && fix->view.subject == proven->group;
+    const bool match = proven != nullptr && fix != nullptr && fix->view.subject == proven->group;
     return match ? Footing{&proven->certificate, fix} : Footing{};
   };
   grounds.mine = footing(mine, followed) ? footing(mine, followed) : footing(mine, former);

@@ -91,7 +91,8 @@ void read_measurements(Reader& in, Fix& fix) {
   fix.at = in.zigzag(kMaxCounter);
   const std::uint64_t has_baseline = in.varint((1U << fix.view.rulers()) - 1);
   for (std::size_t r = 0; r < fix.view.rulers(); ++r) {
-    if ((has_baseline >> r & 1U) != 0) fix.baselines[r] = {fix.at - in.natural(kOldestBaseline), read_bounds(in)};
+    if ((has_baseline >> r & 1U) != 0)
+      fix.baselines[r] = {fix.at - in.natural(kOldestBaseline), read_bounds(in)};
   }
   if (!fix.view.charter && in.varint(1) == 1) fix.pulse = read_pulse(in, fix.at);
   fix.witnesses.resize(in.varint(kMaxWitnesses));
@@ -110,7 +111,7 @@ StatedFix open_fix(Reader& in, std::uint8_t kind, const Roster& roster) {
   view.self = {.device = static_cast<DeviceId>(in.varint(kMaxDevices)), .boot = in.word<BootId>()};
   if (kind != kTrueFix) {
     const Charter charter = v1::read_charter(in);
- view.charter = {charter.members};
+    view.charter = {charter.members};
     view.subject = group_of(charter, roster.scheme());
   }
   read_measurements(in, fix);
@@ -155,7 +156,7 @@ bool is_certificate(ByteView part) {
 }
 
 std::variant<ProvenCertificate, StatedFix> open_part(ByteView bytes, const Roster& roster) {
-Reader in(bytes);
+  Reader in(bytes);
   const std::uint8_t kind = in.byte();
   require(kind >= kMineCertificate && kind <= kFormerFix,
           "a part of the evidence is of an unknown kind or version");

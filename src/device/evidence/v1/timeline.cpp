@@ -22,7 +22,8 @@ Nanos member_time(Side side, const Certificate& certificate, const Line& line, N
 
 bool reachable(Nanos counter, Nanos mesh, const Ratings& ratings) {
   return counter >= 0 && mesh >= 0 &&
-         Wide{std::abs(mesh - counter)} * kSecond <= Wide{counter} * (kTimelinePpb - ratings.offset_ppb - kPpm);
+         Wide{std::abs(mesh - counter)} * kSecond <=
+             Wide{counter} * (kTimelinePpb - ratings.offset_ppb - kPpm);
 }
 
 std::optional<std::size_t> member_left_out(Side side, const RulerBounds& times, std::size_t members,
