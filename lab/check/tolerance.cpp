@@ -21,6 +21,8 @@ constexpr double kUsualWidths = 3;
 constexpr double kMostDragPpm = 1;
 /// A rate is measured over this long.
 constexpr Nanos kRateSpan = 100 * kSecond;
+/// The rate before a fault is the median of this many parts, as one may hold the slew of a hand-over.
+constexpr std::size_t kBaseParts = 5;
 
 /// Whether something other than a tolerated fault may be widening bounds, or turning clocks, at that time.
 bool excused(const Index& index, Nanos at) {
@@ -79,16 +81,23 @@ class Siege {
   std::vector<Nanos> unserved_;
 };
 
-/// How fast a sound device's clock ran against its own crystal, if it kept mine-wide time with no anchor.
-double steering_ppm(const Index& index, Device device, Nanos from) {
-  const auto track = index.track(device, from, from + kRateSpan);
-  if (track.empty() || index.exempt(device, from, from + kRateSpan)) return kNotKnown;
-  const Answer& first = track.front()->answer;
-  const Answer& last = track.back()->answer;
+/// How fast a clock ran against its own crystal between two answers, if no anchor can have set its rate.
+double steering_ppm(const Answer& first, const Answer& last) {
   const Nanos span = last.counter - first.counter;
-  if (!first.time || !last.time || first.boot != last.boot || span < kRateSpan / 2) return kNotKnown;
+  if (!first.time || !last.time || first.boot != last.boot || span <= 0) return kNotKnown;
   if (first.true_interval || last.true_interval) return kNotKnown;
   return 1e6 * static_cast<double>(*last.time - *first.time - span) / static_cast<double>(span);
+}
+
+/// The median of that over `parts` equal parts of a sound device's answers in a span.
+double steering_ppm(const Index& index, Device device, Nanos from, std::size_t parts) {
+  const auto track = index.track(device, from, from + kRateSpan);
+  if (track.size() <= parts || index.exempt(device, from, from + kRateSpan)) return kNotKnown;
+  std::vector<double> rates;
+  const auto edge = [&](std::size_t part) { return track[part * (track.size() - 1) / parts]->answer; };
+  for (std::size_t part = 0; part < parts; ++part) rates.push_back(steering_ppm(edge(part), edge(part + 1)));
+  return std::ranges::any_of(rates, [](double rate) { return std::isnan(rate); }) ? kNotKnown
+                                                                                  : percentile(rates, 0.5);
 }
 
 bool crystals_undisturbed(const Index& index, Nanos from, Nanos to) {
@@ -126,21 +135,26 @@ std::optional<Drag> greatest_drag(const Index& index) {
   if (base < index.setup().start_ns + kRateSpan) return std::nullopt;
   std::vector<double> before;
   for (Device device = 0; device < index.setup().sites.size(); ++device)
-    before.push_back(steering_ppm(index, device, base));
+    before.push_back(steering_ppm(index, device, base, kBaseParts));
 
   std::optional<Drag> greatest;
+  double last = kNotKnown;
   for (Nanos from = onset; from + kRateSpan <= index.end_ns(); from += kRateSpan) {
     if (!crystals_undisturbed(index, base, from + kRateSpan)) break;
     double sum = 0;
     double count = 0;
     for (Device device = 0; device < before.size(); ++device) {
-      const double change = steering_ppm(index, device, from) - before[device];
-      if (std::isnan(change)) continue;
-      sum += change;
+      const double own = steering_ppm(index, device, from, 1) - before[device];
+      if (std::isnan(own)) continue;
+      sum += own;
       count += 1;
     }
-    if (count > 0 && (!greatest || std::abs(sum / count) > std::abs(greatest->ppm)))
-      greatest = {from + kRateSpan, sum / count};
+    // One slew can fall in a single span, so a change counts as far as it shows in two running.
+    const double change = count > 0 ? sum / count : kNotKnown;
+    const double lasting = std::abs(last) < std::abs(change) ? last : change;
+    if (!std::isnan(last + change) && (!greatest || std::abs(lasting) > std::abs(greatest->ppm)))
+      greatest = {from + kRateSpan, lasting};
+    last = change;
   }
   return greatest;
 }

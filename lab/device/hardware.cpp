@@ -85,6 +85,9 @@ HostTime Hardware::host_time(Counter at) { return board_->host_time(instant_of(a
 
 void Hardware::start(Port& port) {
   port_ = &port;
+  port.device().set_editor([this](Beacon& beacon, const Datum* followed) {
+    if (Liar* lying = liar(latest_)) lying->on_beacon(beacon, followed, counter(latest_));
+  });
   boot_ = port.answer(now()).boot;
   port.watch(air_.fd(), [this] { advance(true); });
   if (mine_->scenario().is_gateway(device_)) {

@@ -7,7 +7,7 @@ namespace meshtime::lab {
 namespace {
 
 /// Marks the transmit timestamps that belong to the second copy.
-constexpr std::uint32_t kSecondToken = 1U << 31U;
+constexpr std::uint32_t kSecondToken = 1U << 30U;
 
 Identity identity_of_second(const LiarSetup& setup) {
   Identity identity = setup.identity;

@@ -1,65 +1,99 @@
 #include "lab/liar/liars.h"
 
-#include <deque>
-
-#include "common/base/random.h"
-#include "device/transport/transport.h"
+#include "device/record/layout.h"
 #include "lab/liar/clone.h"
+#include "lab/liar/forger.h"
+#include "lab/liar/fuzzer.h"
+#include "lab/liar/impostors.h"
+#include "lab/liar/plotters.h"
 
 namespace meshtime::lab {
 namespace {
 
-// Resends what it has heard and said: some of it at once, and some of it minutes later.
-class Replayer final : public Liar {
+/// `offset`, `two_faced`, `tight` and `edge`.
+class Shifter final : public Forger {
  public:
-  explicit Replayer(const LiarSetup& setup) : random_(setup.seed), due_(setup.now) {}
+  using Forger::Forger;
 
-  bool on_frame(ByteView frame, Counter /*arrived*/, Counter /*now*/) override {
-    remember(frame);
-    return true;
+ private:
+  void edit_beacon(Beacon& beacon) override {
+    const Lie how = setup().lie.how;
+    const int side = how == Lie::two_faced ? address_half(beacon, setup().neighbours) : 1;
+    if (how != Lie::edge) shift(beacon, side * shift_now());
+    if (how == Lie::tight || how == Lie::edge) sharpen(beacon, how == Lie::edge);
+    if (how == Lie::edge) beacon.leans = {};
   }
+};
+
+/// Goes on exchanging timestamps and acknowledging copies, but claims nothing, relays nothing and keeps
+/// nothing.
+class Mute final : public Forger {
+ public:
+  using Forger::Forger;
+
   void on_outgoing(OutgoingFrame frame, Counter now) override {
-    remember(frame.bytes);
-    Liar::on_outgoing(std::move(frame), now);
+    if (frame.kind == MessageKind::beacon || frame.kind == MessageKind::record)
+      Forger::on_outgoing(std::move(frame), now);
   }
-  [[nodiscard]] Counter next_timer() const override { return due_; }
-  void on_timer(Counter now) override {
-    if (now < due_) return;
-    due_ = now + random_.below(2 * kMeanGap);
-    const std::deque<Bytes>& from = old_.empty() || random_.below(2) == 0 ? recent_ : old_;
-    if (from.empty()) return;
-    const Bytes& frame = from[static_cast<std::size_t>(random_.below(std::ssize(from)))];
-    frames().push_back({frame, frame_kind(frame).value_or(MessageKind::beacon), 0, {}});
+
+  void on_disk_request(DiskRequest& request) override {
+    const LogId own{setup().identity.device};
+    const Bytes own_prefix = place_key(own, 0);
+    const std::size_t table = 1;
+    std::erase_if(request.puts, [&](const Row& row) {
+      return row.key.size() >= own_prefix.size() && row.key[0] == own_prefix[0] &&
+             !std::equal(own_prefix.begin(), own_prefix.begin() + table + sizeof(DeviceId), row.key.begin());
+    });
   }
 
  private:
-  static constexpr Nanos kMeanGap = 250 * kMillisecond;
-  static constexpr std::size_t kKept = 64;
-
-  void remember(ByteView frame) {
-    std::deque<Bytes>& into = random_.below(32) == 0 ? old_ : recent_;
-    into.emplace_back(frame.begin(), frame.end());
-    if (into.size() > kKept) into.pop_front();
+  void edit_news(News& news, const Claim& /*claim*/) override {
+    news.tellings.clear();
+    news.position.regional_ppb.reset();
   }
-
-  Random random_;
-  Counter due_;
-  std::deque<Bytes> recent_;
-  std::deque<Bytes> old_;
+  void edit_beacon(Beacon& beacon) override {
+    Claim& claim = beacon.statement.claim;
+    if (claim.followed) claim.followed->rulers = {};
+    claim.former.reset();
+    claim.truth.reset();
+  }
 };
 
 }  // namespace
 
 std::unique_ptr<Liar> make_liar(const LiarSetup& setup) {
   switch (setup.lie.how) {
+    case Lie::offset:
+    case Lie::two_faced:
+    case Lie::tight:
+    case Lie::edge:
+      break;
+    case Lie::mute:
+      return std::make_unique<Mute>(setup);
     case Lie::replay:
-      return std::make_unique<Replayer>(setup);
+      return make_replayer(setup);
+    case Lie::twin:
+    case Lie::wormhole:
+      return make_twin(setup);
+    case Lie::usurp:
+      return make_usurper(setup);
+    case Lie::hush:
+      return make_husher(setup);
+    case Lie::refound:
+      return make_refounder(setup);
+    case Lie::drag:
+      return make_dragger(setup);
+    case Lie::bend:
+      return make_bender(setup);
+    case Lie::split:
+      return make_splitter(setup);
     case Lie::clone:
       return std::make_unique<Clone>(setup);
-    default:
-      break;
+    case Lie::garbage:
+    case Lie::fuzz:
+      return make_fuzzer(setup);
   }
-  return std::make_unique<Liar>();
+  return std::make_unique<Shifter>(setup);
 }
 
 }  // namespace meshtime::lab

@@ -30,6 +30,8 @@ class Liar {
 
   /// Sees each frame before the honest code does. False keeps the frame from it.
   virtual bool on_frame(ByteView /*frame*/, Counter /*arrived*/, Counter /*now*/) { return true; }
+  /// May change each beacon before it is sealed. `followed` is what the honest code holds of its group.
+  virtual void on_beacon(Beacon& /*beacon*/, const Datum* /*followed*/, Counter /*now*/) {}
   /// Takes each frame that the honest code wants to send, and appends to `frames()` what goes out instead.
   virtual void on_outgoing(OutgoingFrame frame, Counter /*now*/) {
     frames_.push_back({std::move(frame.bytes), frame.kind, frame.stamp_token, {}});

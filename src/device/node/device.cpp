@@ -117,6 +117,12 @@ void Device::follow_era(Counter now) {
   impl_ = std::make_unique<Impl>(std::move(last->restarts), std::move(last->membership), output_, now);
   impl_->keeper.follow_on(last->keeper, now);
   impl_->surface.inherit(last->surface, now);
+  if (editor_) set_editor(editor_);
+}
+
+void Device::set_editor(BeaconEditor editor) {
+  editor_ = std::move(editor);
+  impl_->keeper.links().set_editor([this](Beacon& beacon) { editor_(beacon, impl_->keeper.datum()); });
 }
 
 Device::~Device() = default;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -32,6 +33,11 @@ struct DeviceOutput {
   std::optional<BootId> restarted;
 };
 
+struct Beacon;
+struct Datum;
+/// Gets each beacon before it is sealed, with the group that the device follows, if any.
+using BeaconEditor = std::function<void(Beacon&, const Datum*)>;
+
 /// Not thread-safe. `now` is the counter at the call. Frames are untrusted.
 class Device {
  public:
@@ -60,6 +66,8 @@ class Device {
   CensusReport census(ByteView call, Counter now);
   /// A private key that a rotation has named, or will. The device moves to it by itself.
   void add_key(const KeyPair& key, Counter now);
+  /// For tests of lying devices. A beacon cannot be changed once sealed, as its echoes name its bytes.
+  void set_editor(BeaconEditor editor);
   /// The newest roster heard of.
   [[nodiscard]] const RosterPtr& roster() const;
 
@@ -95,6 +103,7 @@ class Device {
 
   DeviceOutput output_;
   std::unique_ptr<Impl> impl_;
+  BeaconEditor editor_;
 };
 
 }  // namespace meshtime
