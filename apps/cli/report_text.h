@@ -11,7 +11,15 @@ namespace meshtime::cli {
 using monitor::list_terms;
 using monitor::Term;
 
-/// True while the mesh clock owes enough to spoil a delay that is measured on it.
+inline constexpr const char* kThinAdvice =
+    "too few fixed neighbours to keep a tight bound beside one liar. Add or move devices until this one "
+    "hears three nearer the datum, or set tolerated_faults = 0 in the roster to trust every neighbour";
+
+/// The most pressing thing for an operator to do; empty if there is none.
+std::string advice_on(const KeeperReport& report);
+
+/// True while this device's clock, or the whole mine's, is slewed enough to spoil a delay that is measured on
+/// it.
 bool is_slewing(const KeeperReport& report);
 std::string describe_slew(const KeeperReport& report);
 

@@ -89,11 +89,13 @@ int wait(const Arguments& arguments) {
               .set("go", report.has_value())
               .set("half_width_ns", interval ? Json::nanos(interval->half_width()) : Json())
               .set("slewing", report ? Json(is_slewing(*report)) : Json())
+              .set("line_slew_ppm", report ? Json(report->line_slew_ppm) : Json())
               .set("slew_left_ns", report ? Json::nanos(report->slew_left) : Json())
               .set("assured_ns", report ? Json::nanos(assured_for(demand, *report)) : Json()));
   } else {
     print_line(verdict(demand, answer));
     if (report) print_cautions(demand, *report);
+    if (!report && !advice(answer.reason).empty()) print_row("Advice", advice(answer.reason));
   }
   return report ? kYes : kNo;
 }

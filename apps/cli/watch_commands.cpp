@@ -11,11 +11,6 @@
 namespace meshtime::cli {
 namespace {
 
-constexpr const char* kThinAdvice =
-    "too few fixed neighbours to keep a tight bound beside one liar. Add or move devices until this one "
-    "hears "
-    "three nearer the datum, or set tolerated_faults = 0 in the roster to trust every neighbour";
-
 bool is_silent(Verdict verdict) { return verdict == Verdict::silent; }
 
 std::vector<DeviceId> neighbours_that(bool (*matches)(Verdict), const KeeperReport& report) {
@@ -68,10 +63,13 @@ Json status_json(const ipc::Report& report) {
       .set("datum", to_json(keeper.datum))
       .set("depth", keeper.depth)
       .set("support", keeper.support)
+      .set("votes_to_spare", keeper.votes_to_spare)
+      .set("voters_unheard", to_json(report.voters_unheard))
       .set("voter", keeper.voter)
       .set("certificate_left_ns", Json::nanos(keeper.certificate_left))
       .set("rate_ppm", keeper.rate_ppm)
       .set("slewing", is_slewing(keeper))
+      .set("line_slew_ppm", keeper.line_slew_ppm)
       .set("slew_left_ns", Json::nanos(keeper.slew_left))
       .set("beacon_period_ns", Json::nanos(keeper.beacon_period))
       .set("neighbours", keeper.neighbours.size())
@@ -81,7 +79,8 @@ Json status_json(const ipc::Report& report) {
       .set("feed_pulses", report.counters.feed_pulses)
       .set("feed_pulses_dropped", report.counters.feed_pulses_dropped)
       .set("too_thin", keeper.too_thin)
-      .set("advice", keeper.too_thin ? Json(kThinAdvice) : Json())
+      .set("advice", text_or_null(advice_on(keeper)))
+      .set("reason_lasts_ns", Json::nanos(keeper.reason_lasts))
       .set("gateway", report.uplink.gateway)
       .set("backlog", report.uplink.backlog)
       .set("records", records_json(report.log))
@@ -90,18 +89,29 @@ Json status_json(const ipc::Report& report) {
       .set("disk_error", text_or_null(report.disk_error));
 }
 
-std::string describe_certificate(const KeeperReport& report) {
+std::string describe_lease(const KeeperReport& report) {
   if (!report.certificate_left) return "none";
   if (*report.certificate_left < 0)
     return fmt::format("expired {} ago", format_span(-*report.certificate_left));
   return fmt::format("in force for {} more", format_span(*report.certificate_left));
 }
 
+std::string describe_voters(const ipc::Report& report) {
+  const std::optional<std::int64_t> spare = report.keeper.votes_to_spare;
+  if (!spare) return "not known";
+  return fmt::format("{} heard, {} {}; unheard: {}", report.keeper.support, std::abs(*spare),
+                     *spare < 0 ? "too few" : "to spare", named(report, report.voters_unheard));
+}
+
 void print_status(const ipc::Report& report) {
   const KeeperReport& keeper = report.keeper;
   print_row("Device", fmt::format("{}{}, roster version {}", named(report, {report.device}),
-                                  keeper.voter ? " (a voter)" : "", report.roster_version));
+                                  keeper.voter ? ", a voter" : "", report.roster_version));
   print_rows(keeper.answer);
+  if (keeper.reason_lasts)
+    print_row("Should pass in", fmt::format("about {} s", divide_up(*keeper.reason_lasts, kSecond)));
+  const std::string advice = advice_on(keeper);
+  if (!advice.empty()) print_row("Advice", advice);
   if (keeper.terms) {
     for (const Term& term : list_terms(*keeper.terms)) {
       print_row(fmt::format("Bound: {}", term.name),
@@ -120,8 +130,8 @@ void print_status(const ipc::Report& report) {
               fmt::format("devices {}{}", named(report, keeper.datum),
                           keeper.depth ? fmt::format("; about {:.0f} hops away", *keeper.depth) : ""));
   }
-  print_row("Certificate",
-            fmt::format("{}; {} voters back the group", describe_certificate(keeper), keeper.support));
+  print_row("Lease", describe_lease(keeper));
+  print_row("Voters", describe_voters(report));
   print_row("Clock rate", fmt::format("{:+.3f} ppm against the oscillator", keeper.rate_ppm));
   print_row("Slew", describe_slew(keeper));
   print_row("Beacon period", format_span(keeper.beacon_period));
@@ -140,7 +150,7 @@ void print_status(const ipc::Report& report) {
   print_row("Stamps", fmt::format("{} issued and {} failed since the start", report.counters.stamps_issued,
                                   report.counters.stamps_failed));
   for (const std::string& warning : report.warnings) print_row("Warning", warning);
-  if (keeper.too_thin) print_row("Warning", kThinAdvice);
+  if (keeper.too_thin && advice != kThinAdvice) print_row("Warning", kThinAdvice);
   if (!report.disk_error.empty())
     print_row("Warning", "stamps are refused until the disk works: " + report.disk_error);
 }

@@ -10,7 +10,8 @@ from pathlib import Path
 
 import meshtime
 from feeds import SECOND, Bridge, Feed, NtpServer, true_posix_ns
-from mine import BUILD, SOURCE, FolderTest, HostMine, free_ports, must, run, status, until, warned
+from mine import (BUILD, LOOSE_US, PATIENCE_S, SOURCE, FolderTest, HostMine, ask, free_ports, must, run, status, text,
+                  until, warned)
 
 DAY = 86_400 * SECOND
 CALENDAR_IN_1970 = """#include <sys/syscall.h>
@@ -76,6 +77,18 @@ class WrongFeedTest(FeedTest):
         for bridge in bridges:
             bridge.wrong_ns = 0
         until(lambda: status(mine.devices[4])["true_latest_ns"], "true time")
+
+    def test_a_go_says_that_the_whole_mine_is_being_slewed(self) -> None:
+        mine = self.own_mine(3, anchors=1, tolerated=0)
+        bridge = Bridge(mine.devices[0], None)
+        self.attach(mine, [bridge])
+        mine.settle()
+        bridge.wrong_ns = 21 * DAY
+        wait = ["--device", mine.devices[2], "wait", "--group", "--within-us", LOOSE_US, "--timeout-s", PATIENCE_S]
+        until(lambda: ask(*wait)["line_slew_ppm"] > 100, "the slew")
+        self.assertTrue(ask(*wait)["slewing"])
+        self.assertRegex(text(*wait), r"RUNNING, the whole mine at \+")
+        self.assertIn("new-era", status(mine.devices[2])["advice"])
 
     def test_a_server_that_is_weeks_out_is_outvoted_flagged_and_told_of(self) -> None:
         mine = self.own_mine(5, anchors=3)

@@ -74,14 +74,13 @@ class UpgradeTest(FolderTest):
         self.assertEqual(old_program.returncode, 0)
         self.assertTrue(verify(bytes.fromhex(last_words), mine.roster, b"old program")["verified"])
 
+        must("c++", "-std=c++17", "-I", RELEASED / "include", RELEASED / "examples/triggers.cpp",
+             RELEASED / "build/lib/libmeshtime.so", "-o", self.folder / "triggers")
+        done = run("env", f"LD_LIBRARY_PATH={BUILD}/lib", self.folder / "triggers", mine.devices[0])
+        self.assertIn("surely came first", done.stdout)
+
         for device in mine.devices:
             mine.stop(device)
         archive = self.folder / "archive"
         text("collect", archive, *mine.devices, "--roster", mine.roster)
         text("audit", archive)
-
-        mine.settle()
-        must("c++", "-std=c++17", "-I", RELEASED / "include", RELEASED / "examples/triggers.cpp",
-             RELEASED / "build/lib/libmeshtime.so", "-o", self.folder / "triggers")
-        done = run("env", f"LD_LIBRARY_PATH={BUILD}/lib", self.folder / "triggers", mine.devices[0])
-        self.assertIn("surely came first", done.stdout)

@@ -102,10 +102,17 @@ ipc::Report FrontDesk::report() {
   report.log = device_.log_report(now);
   report.warnings = record_warnings(report.log, roster);
   platform_.add_to(report);
+  if (const Seats* seats = roster.seats(report.keeper.seating);
+      seats != nullptr && report.keeper.votes_to_spare) {
+    for (std::size_t seat = 0; seat < seats->voters.size(); ++seat) {
+      if ((report.keeper.seats_heard >> seat & 1U) == 0) report.voters_unheard.push_back(seats->voters[seat]);
+    }
+  }
 
   std::set<DeviceId> mentioned(report.keeper.datum.begin(), report.keeper.datum.end());
   mentioned.insert({report.device, report.uplink.gateway.value_or(report.device)});
   for (const NeighbourReport& neighbour : report.keeper.neighbours) mentioned.insert(neighbour.device);
+  mentioned.insert(report.voters_unheard.begin(), report.voters_unheard.end());
   for (const Accusation& flag : report.flags) mentioned.insert(flag.accused);
   for (const DeviceId device : mentioned) {
     if (const auto entry = roster.entry(device); entry && !entry->name.empty())

@@ -39,7 +39,8 @@ template <>
 struct Fields<KeeperReport> {
   static void list(auto& io, auto& v) {
     io(v.answer, v.terms, v.datum, v.depth, v.support, v.certificate_left, v.rate_ppm, v.slew_left, v.voter,
-       v.too_thin, v.beacon_period, v.neighbours, v.forecast);
+       v.too_thin, v.beacon_period, v.neighbours, v.forecast, v.seating, v.seats_heard, v.votes_to_spare,
+       v.reason_lasts, v.line_slew_ppm);
   }
 };
 template <>
@@ -138,8 +139,8 @@ struct Fields<LogReport> {
 template <>
 struct Fields<Report> {
   static void list(auto& io, auto& v) {
-    io(v.device, v.roster_version, v.keeper, v.counters, v.disk_error, v.flags, v.names, v.warnings, v.uplink,
-       v.log);
+    io(v.device, v.roster_version, v.keeper, v.counters, v.disk_error, v.flags, v.names, v.warnings,
+       v.voters_unheard, v.uplink, v.log);
   }
 };
 template <>

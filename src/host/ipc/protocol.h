@@ -138,6 +138,7 @@ struct Report {
   std::vector<std::string> warnings;  ///< What is wrong just now with the network, the feed or the host.
   UplinkReport uplink;
   LogReport log;
+  std::vector<DeviceId> voters_unheard;  ///< Those missing from the timekeeper's `seats_heard`.
 
   /// Empty if it has none.
   [[nodiscard]] std::string name_of(DeviceId named) const;

@@ -78,6 +78,12 @@ void add_time(MetricList& list, const KeeperReport& keeper) {
   list.single("certificate_left_seconds", seconds(keeper.certificate_left.value_or(0)),
               "Until the certificate in force expires.");
   list.single("supporting_voters", keeper.support, "Voters known to back the group.");
+  if (keeper.votes_to_spare)
+    list.single("votes_to_spare", *keeper.votes_to_spare,
+                "Voters that can still be lost. Negative without a quorum.");
+  list.single("era", answer.era, "How often mine-wide time has been started afresh.");
+  list.single("line_slew_ratio", keeper.line_slew_ppm / 1e6,
+              "How fast the whole mine is being slewed to true time.");
   list.single("clock_rate_offset_ratio", keeper.rate_ppm / 1e6,
               "The mesh clock's rate against the oscillator, less 1.");
   list.single("slew_left_seconds", seconds(keeper.slew_left),
