@@ -6,7 +6,7 @@ target_compile_options(meshtime_warnings INTERFACE
 function(meshtime_configure target scope)
   target_include_directories(${target} ${scope} ${PROJECT_SOURCE_DIR}/src)
   file(RELATIVE_PATH folder ${PROJECT_SOURCE_DIR} ${CMAKE_CURRENT_SOURCE_DIR})
-  if(NOT folder MATCHES "^(src|examples)" AND NOT folder MATCHES "^apps/(daemon|cli)")
+  if(NOT folder MATCHES "^(src|examples)" AND NOT folder MATCHES "^apps/(daemon|cli|http)")
     target_include_directories(${target} ${scope} ${PROJECT_SOURCE_DIR})
   endif()
   target_link_libraries(${target} PRIVATE $<BUILD_INTERFACE:meshtime_warnings>)

@@ -29,7 +29,7 @@ def refusal(folder: str, header: str, quoted: bool, test: bool) -> str:
     host = used.startswith(HOST)
     if ".." in header:
         return "name headers from the root of src/ or of the checkout"
-    if used.startswith("lab/") and re.match(r"src/|include/|examples/|apps/(cli|daemon)", folder):
+    if used.startswith("lab/") and re.match(r"src/|include/|examples/|apps/(cli|daemon|http)", folder):
         return "the product must not see the lab"
     if core and host:
         return "the device must not depend on its host"

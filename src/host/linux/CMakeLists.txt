@@ -1,1 +1,1 @@
-meshtime_library(host mt_daemon mt_gateway mt_monitor mt_ntp mt_utc tomlplusplus::tomlplusplus)
+meshtime_library(host mt_daemon mt_gateway mt_ntp mt_utc tomlplusplus::tomlplusplus)

@@ -17,6 +17,7 @@ class GatewayService final : public Service {
   void start(Port& port) override;
   [[nodiscard]] HostTime next_wake() const override;
   void on_wake() override;
+  void report(ipc::Report& report) const override { trouble_.report(report); }
 
   void archive(ArchiveBatch batch);
   void send(const CableMessage& message);

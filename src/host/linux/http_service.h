@@ -1,5 +1,7 @@
-// Serves metrics over HTTP, and on a gateway the mine's page. Nothing can be changed through it.
+// Keeps the program meshtime-http running, which lies beside meshtimed.
 #pragma once
+
+#include <sys/types.h>
 
 #include "host/linux/config.h"
 #include "host/linux/service.h"
@@ -8,16 +10,24 @@ namespace meshtime {
 
 class HttpService final : public Service {
  public:
-  HttpService(const HttpConfig& config, Platform& platform);
-  ~HttpService() override;
+  HttpService(const HttpConfig& config, std::filesystem::path folder);
+  ~HttpService() override { stop(); }
   HttpService(const HttpService&) = delete;
   HttpService& operator=(const HttpService&) = delete;
 
-  void start(Port& port) override;
+  void start(Port& /*port*/) override {}
+  [[nodiscard]] HostTime next_wake() const override { return check_at_; }
+  void on_wake() override;
 
  private:
-  struct State;
-  std::unique_ptr<State> state_;
+  void spawn();
+  void stop();
+
+  HttpConfig config_;
+  std::filesystem::path folder_;
+  pid_t child_ = 0;
+  Descriptor line_;  ///< The child ends when this closes, however the daemon dies.
+  HostTime check_at_;
 };
 
 }  // namespace meshtime

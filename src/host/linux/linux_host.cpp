@@ -25,7 +25,7 @@ class LinuxHost final : public Platform {
     if (config.ntp_anchor) add<NtpAnchor>(*config.ntp_anchor, oscillator_, wall_);
     if (config.feed_socket) add<FeedSocket>(*config.feed_socket, oscillator_, wall_);
     if (config.ntp_listen) add<NtpServer>(*config.ntp_listen, oscillator_, wall_);
-    if (config.http) add<HttpService>(*config.http, *this);
+    if (config.http) add<HttpService>(*config.http, config.folder);
     if (config.chrony) add<ChronyFeed>(*config.chrony, oscillator_, wall_);
     add<Notifier>();
   }

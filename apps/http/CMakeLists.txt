@@ -1,0 +1,1 @@
+meshtime_program(meshtime-http mt_monitor mt_provision)

@@ -1,0 +1,127 @@
+// Serves a device's metrics over HTTP, and on a gateway the mine's page. meshtimed starts it if its
+// configuration has [http]. As a program of its own, it costs other devices no memory, and no request can
+// hold up the time.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "common/base/text.h"
+#include "host/ipc/connection.h"
+#include "host/monitor/metrics.h"
+#include "host/monitor/mine_page.h"
+#include "host/provision/folder.h"
+#include "host/web/server.h"
+
+namespace meshtime {
+namespace {
+
+using httplib::Request;
+using httplib::Response;
+
+constexpr Nanos kDaemonPatience = 2 * kSecond;
+
+/// An address as it is written in a URL, less its port and brackets.
+std::string host_in(const std::string& authority) {
+  if (authority.starts_with('[')) return authority.substr(1, authority.find(']') - 1);
+  return authority.substr(0, authority.find(':'));
+}
+
+class Site {
+ public:
+  Site(std::filesystem::path folder, const std::string& listen, Nanos within)
+      : folder_(std::move(folder)),
+        within_(within),
+        address_(host_in(listen)),
+        server_(address_, parse_number<int>(listen.substr(listen.rfind(':') + 1)).value_or(-1),
+                [this](const Request& request, Response& response) { return admit(request, response); }) {
+    server_.routes().Get("/metrics", [this](const Request&, Response& response) {
+      response.set_content(monitor::to_prometheus(metrics()) + "\n",
+                           "text/plain; version=0.0.4; charset=utf-8");
+    });
+    serve_mine("/", monitor::mine_page, web::kHtml);
+    serve_mine("/mine.json", monitor::mine_json, web::kJson);
+    server_.start();
+  }
+
+ private:
+  bool admit(const Request& request, Response& response) const {
+    // A page from elsewhere can point a name of its own at the loopback address, but that name then shows in
+    // Host.
+    const std::string asked = host_in(request.get_header_value("Host"));
+    if ((address_.starts_with("127.") || address_ == "::1") && asked != address_ && asked != "localhost") {
+      web::refuse(response, 403, "On the loopback address, ask for that address or for localhost.\n");
+    } else if (request.method != "GET" && request.method != "HEAD") {
+      web::refuse(response, 405, "Only GET is served.\n");
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  template <class Expected>
+  [[nodiscard]] Expected ask(ipc::RequestBody request) const {
+    ipc::ReplyBody reply = ipc::Connection(folder_).call(std::move(request), kDaemonPatience);
+    if (auto* expected = std::get_if<Expected>(&reply)) return std::move(*expected);
+    throw ipc::Unreachable("the daemon refuses to answer");
+  }
+
+  [[nodiscard]] std::optional<monitor::MineView> mine() const {
+    const auto known = ask<ipc::Mine>(ipc::AskMine{});
+    if (!known.report) return std::nullopt;
+    return monitor::judge_mine(*known.report, *load_roster(folder_ / kRosterFile), known.device, within_);
+  }
+
+  [[nodiscard]] std::vector<monitor::Metric> metrics() const {
+    try {
+      std::vector<monitor::Metric> all = monitor::list_metrics(ask<ipc::Report>(ipc::AskReport{}));
+      if (const auto view = mine()) monitor::add_mine_metrics(all, *view);
+      return all;
+    } catch (const ipc::Unreachable&) {
+      return monitor::metrics_without_daemon();
+    }
+  }
+
+  void serve_mine(const char* path, std::string (*render)(const monitor::MineView&), const char* type) {
+    server_.routes().Get(path, [=, this](const Request&, Response& response) {
+      try {
+        const auto view = mine();
+        if (!view)
+          return web::refuse(response, 404, "This device is not a gateway, so it serves only /metrics.\n");
+        response.set_content(render(*view), type);
+      } catch (const std::runtime_error& error) {
+        web::refuse(response, 503, fmt::format("{}\n", error.what()));
+      }
+    });
+  }
+
+  std::filesystem::path folder_;
+  Nanos within_;
+  std::string address_;
+  web::Server server_;
+};
+
+}  // namespace
+}  // namespace meshtime
+
+/// Its standard input is a socket to the daemon. It writes a line there, which is empty if it is serving and
+/// otherwise says why not, and ends when the daemon closes it.
+int main(int count, char** words) {
+  const auto tell = [](const std::string& line) {
+    return write(STDIN_FILENO, line.data(), line.size()) >= 0;
+  };
+  const auto within = count == 4 ? meshtime::parse_number<meshtime::Nanos>(words[3]) : std::nullopt;
+  if (!within) {
+    (void)std::fputs("meshtimed starts this program itself: put [http] in its configuration\n", stderr);
+    return 2;
+  }
+  try {
+    (void)std::signal(SIGPIPE, SIG_IGN);
+    const meshtime::Site site(words[1], words[2], *within);
+    char ignored = 0;
+    _exit(tell("\n") && read(STDIN_FILENO, &ignored, 1) == 0 ? 0 : 1);
+  } catch (const std::exception& error) {
+    tell(error.what());
+    return 2;
+  }
+}
