@@ -82,6 +82,8 @@ void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, 
       holdings.followed != nullptr && should_invite(*holdings.followed, news.position.rank, peers, now);
   if (invite) news.tellings.push_back(whole(*holdings.followed));
 
+  if (room == 0 && !holdings.urgent) return;
+
   // Every device tells the lines in the same order, so that the next hears each from two of them at once.
   std::vector<std::tuple<int, std::size_t, std::size_t>> wanted;
   const std::array<const Datum*, 2> datums{holdings.followed, holdings.former};

@@ -20,6 +20,7 @@ class LineTeller {
   explicit LineTeller(Nanos period) : period_(period) {}
 
   /// Adds tellings to `news`: one line at least if any is lacking, and more while they fit in `room` bytes.
+  /// With a `room` of 0, lines that are not urgent wait.
   void fill(News& news, const Holdings& holdings, const Peers& peers, std::size_t room, Counter now);
 
  private:

@@ -20,6 +20,11 @@ bool recent(Counter when, const Pace& pace, Counter now) {
   return now - when < std::min(kEchoedRounds * pace.period, std::max(kOldestEcho, 2 * pace.period));
 }
 
+std::optional<Nanos> soonest_arrival(const SentBeacon& sent, const Speaker& self) {
+  return sent.at ? std::optional(sent.at->ns + self.roster->rules().ratings.floor(sent.frame_bytes))
+                 : std::nullopt;
+}
+
 }  // namespace
 
 bool Contact::proven(const Pace& pace, Counter now) const {
@@ -71,7 +76,7 @@ Opened Contact::open(ByteView body, const Outline& outline, const SentBeacon& ec
   Knowledge knowledge{.reader = self.device,
                       .echoed_sequence = echoed.sequence,
                       .echoed_name = echoed.name,
-                      .expected_echo = echoed.at.value_or(Counter{}).ns + echo_offset_.value_or(0),
+                      .expected_echo = soonest_arrival(echoed, self).value_or(0) + echo_offset_.value_or(0),
                       .held = held_ ? &*held_ : nullptr};
   for (std::size_t index = 0; index < keys_.size(); ++index) {
     const auto& key = shared_key(index, self);
@@ -97,7 +102,8 @@ bool Contact::is_news(const Reference& reference, const SentBeacon& echoed) cons
 }
 
 void Contact::accept(const Beacon& beacon, const Reference& reference, const SentBeacon& echoed,
-                     const Pace& pace, Counter now) {
+                     const Speaker& self, Counter now) {
+  const Pace& pace = self.pace;
   const Echo& echo = beacon.echoes.front();
   if (!held_ || held_->boot != reference.boot) {
     holds_ = 0;
@@ -117,7 +123,8 @@ void Contact::accept(const Beacon& beacon, const Reference& reference, const Sen
   }
   if (need_ == Need::introduction) holds_ = 0;
 
-  const auto offset = echoed.at ? std::optional(echo.received - echoed.at->ns) : std::nullopt;
+  const auto soonest = soonest_arrival(echoed, self);
+  const auto offset = soonest ? std::optional(echo.received - *soonest) : std::nullopt;
   const Nanos guessable = kTimeUnit << (pace.format.short_time_bits - 1);
   if (offset && echo_offset_ && std::abs(*offset - *echo_offset_) > guessable)
     long_echoes_until_ = std::max(long_echoes_until_, now + kDoubtRounds / 2 * pace.period);
@@ -161,7 +168,7 @@ Opened Contact::receive(ByteView body, const Outline& outline, Arrival arrival, 
 
   if (hearsay_ && proven(self.pace, now) && ahead(hearsay_->low_sequence) >= ahead(frame.low_sequence))
     deceived_until_ = now + kDoubtRounds * self.pace.period;
-  accept(beacon, reference, echoed, self.pace, now);
+  accept(beacon, reference, echoed, self, now);
   opened_ = frame;
   if (frame.in_turn) turn_ = frame;
   hearsay_.reset();

@@ -71,7 +71,7 @@ class Contact {
   Opened open(ByteView body, const Outline& outline, const SentBeacon& echoed, const Speaker& self,
               Counter now, Beacon& beacon, Reference& reference);
   [[nodiscard]] bool is_news(const Reference& reference, const SentBeacon& echoed) const;
-  void accept(const Beacon& beacon, const Reference& reference, const SentBeacon& echoed, const Pace& pace,
+  void accept(const Beacon& beacon, const Reference& reference, const SentBeacon& echoed, const Speaker& self,
               Counter now);
   void overhear(const Frame& frame, const Pace& pace, Random& random);
   [[nodiscard]] const Frame* frame_to_echo(const Pace& pace, Counter now) const;
@@ -93,7 +93,7 @@ class Contact {
   std::uint64_t echoed_ = 0;  ///< The latest of this device's beacons that it echoed,
   std::uint64_t holds_ = 0;   ///< and that it opened.
   Need need_ = Need::introduction;
-  std::optional<Nanos> echo_offset_;  ///< Its last echo's time, less the transmit timestamp.
+  std::optional<Nanos> echo_offset_;  ///< Its last echo's time, less the soonest that it could have been.
   Counter long_echoes_until_{-kMaxCounter};
   int short_failures_ = 0;
 

@@ -9,7 +9,7 @@ namespace meshtime {
 namespace {
 
 // Beacons out of turn are rationed: this many at once, and one more after every so many rounds.
-constexpr std::int64_t kMostSpare = 16;
+constexpr std::int64_t kMostSpare = 64;
 constexpr std::int64_t kRoundsForSpare = 16;
 constexpr std::uint64_t kRoundsBetweenBusy = 8;
 constexpr std::size_t kBesidePayload = 66;  // Bytes: one datum's claims, and four short echoes.
@@ -119,7 +119,7 @@ Counter Links::next_turn(Counter now) const {
 void Links::follow(const std::optional<Trend>& course, Counter now) {
   if (!course) return;
   const Nanos jump = centred(course->at(now.ns) - clock_.at(now.ns), pace_.period);
-  if (sleep_ && std::abs(jump) > pace_.lateness / 4) sleep_->stay_awake(now + 4 * pace_.period);
+  if (sleep_ && std::abs(jump) > pace_.lateness / 4) sleep_->unsettle(now);
   clock_ = *course;
 }
 
@@ -182,7 +182,7 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
       neighbourhood_,
       {speech.sweep_group, speech.member, contacts_.unheard(now), windows(now).sleepers_clock().has_value()},
       now);
-  if (sleep_) sleep_->review(contacts_, sweep_.depth() != kUnknownDepth, now);
+  if (sleep_) sleep_->review(contacts_, windows(now), sweep_.depth() != kUnknownDepth, now);
 
   const Scheme& scheme = contacts_.self().roster->scheme();
   Beacon beacon = compose(speech, now);

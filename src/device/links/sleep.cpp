@@ -7,7 +7,9 @@
 namespace meshtime {
 namespace {
 
-constexpr std::int64_t kSearchRounds = 120;  // Without a place, it listens throughout for this long.
+// While groups form and merge, it listens throughout: until it has been calm for a while, but not for ever.
+constexpr std::int64_t kCalmRounds = 24;
+constexpr std::int64_t kSearchRounds = 160;
 constexpr std::int64_t kWarningRounds = 4;
 
 // Mean rounds between scans.
@@ -43,7 +45,8 @@ Sleep::Sleep(const MineRules& rules, Counter now, std::uint64_t seed)
     : pace_(rules),
       random_(seed),
       awake_until_(now + kWarningRounds * pace_.period),
-      placed_at_(now),
+      unsettled_(now),
+      calm_at_(now),
       scanned_(now),
       scan_share_(random_.unit()),
       most_seen_(now) {}
@@ -61,25 +64,29 @@ void Sleep::scan_within(std::int64_t rounds, Counter now) {
   scan_share_ = 0.5 + random_.unit();
 }
 
-void Sleep::review(const Contacts& contacts, bool placed, Counter now) {
-  if (placed) placed_at_ = now;
-  sleeps_ = placed || now - placed_at_ > kSearchRounds * pace_.period;
-  if (!sleeps_) stay_awake(now + kWarningRounds * pace_.period);
-
+void Sleep::review(const Contacts& contacts, const Windows& windows, bool placed, Counter now) {
   std::size_t present = 0;
   std::size_t missing = 0;
+  std::size_t out_of_step = 0;
   for (const auto& contact : contacts.all()) {
     if (contact->rhythm.slot() == kNoSlot || !contact->proven(pace_, now)) continue;
     ++present;
     missing += now - contact->heard() > 2 * pace_.period ? 1U : 0U;
+    out_of_step += windows.in_step(*contact) ? 0U : 1U;
   }
+  if (!placed || out_of_step >= 2) unsettle(now);
+  const bool calm = now - unsettled_ > kCalmRounds * pace_.period;
+  if (calm) calm_at_ = now;
+  sleeps_ = calm || now - calm_at_ > kSearchRounds * pace_.period;
+  if (!sleeps_) stay_awake(now + kWarningRounds * pace_.period);
+
   if (present >= most_neighbours_ || now - most_seen_ > kDay) {
     most_neighbours_ = std::max(present + 1, most_neighbours_) - 1;
     most_seen_ = now;
   }
   const bool lost = missing >= 3 && 2 * missing >= present;
   const bool bereaved = present + 2 <= most_neighbours_ && now - most_seen_ > 2 * pace_.silence;
-  scan_within(lost ? kLostScan : !placed ? kLonelyScan : bereaved ? kBereavedScan : kUsualScan, now);
+  scan_within(lost ? kLostScan : !calm ? kLonelyScan : bereaved ? kBereavedScan : kUsualScan, now);
 }
 
 ListeningPlan Sleep::plan(const Contacts& contacts, const Windows& windows, const RoundClock& clock,

@@ -15,7 +15,9 @@ class Sleep {
   Sleep(const MineRules& rules, Counter now, std::uint64_t seed);
 
   /// Call once a round. A device is `placed` once it has a depth in a group.
-  void review(const Contacts& contacts, bool placed, Counter now);
+  void review(const Contacts& contacts, const Windows& windows, bool placed, Counter now);
+  /// Its own time has jumped, so its neighbours' may too.
+  void unsettle(Counter now) { unsettled_ = now; }
   /// True if that is longer than was planned.
   bool stay_awake(Counter until);
   /// What it tells its neighbours. It stays awake for a few rounds after it first says so.
@@ -32,7 +34,8 @@ class Sleep {
   Random random_;
   bool sleeps_ = false;
   Counter awake_until_;
-  Counter placed_at_;  ///< When it last had a place, or started.
+  Counter unsettled_;
+  Counter calm_at_;
   Counter scanned_;
   double scan_share_ = 1;            ///< Scatters the gaps between scans, so that neighbours take turns.
   std::size_t most_neighbours_ = 0;  ///< Falls by one a day.
