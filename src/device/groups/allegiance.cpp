@@ -166,6 +166,7 @@ void Allegiance::join(DatumPtr datum, const Roster& roster, const Surveyor& surv
   }
   followed_ = std::move(datum);
   joined_ = now;
+  last_silence_ = 0;
   orphaned_.reset();
   ailing_since_.reset();
 }
@@ -210,16 +211,17 @@ void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood
   const auto view = view_of(followed_, roster, surveyor, now);
   if (view && view->live) {
     const Watch& watch = *surveyor.find(followed_->group);
-    const Nanos silence =
-        orphaned_ ? std::min(now - *orphaned_, patience()) + patience() / 2 : watch.survey.silence(now);
+    // Only a silence that has ended says how long one can be.
+    const Nanos silence = watch.survey.silence(now);
+    const Nanos ended = silence <= last_silence_ ? std::min(last_silence_ + elapsed, patience()) : 0;
     longest_silence_ =
-        std::max(longest_silence_ - longest_silence_ / 1024 * (elapsed * 1024 / kForgetSilence + 1),
-                 silence + pace_.period);
+        std::max(longest_silence_ - longest_silence_ / 1024 * (elapsed * 1024 / kForgetSilence + 1), ended);
     orphaned_.reset();
     watch_members(*view, watch, neighbourhood, now);
   } else if (!orphaned_) {
     orphaned_ = now;
   }
+  if (view) last_silence_ = surveyor.find(followed_->group)->survey.silence(now);
   // Voters may have granted a round more than its members had counted.
   const auto former = view_of(former_, roster, surveyor, now);
   if (!former || !(former->summary.leased_until > former->time() - vote_gap(roster.rules()) - kSecond))

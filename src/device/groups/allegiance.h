@@ -67,6 +67,7 @@ class Allegiance {
   std::optional<Counter> orphaned_;
   std::deque<Left> left_;
   Nanos longest_silence_;  ///< Between news from the datum, lately.
+  Nanos last_silence_ = 0;
   Counter reviewed_;
   std::optional<Counter> ailing_since_;
   std::vector<std::pair<DeviceId, Counter>> shunned_;

@@ -66,15 +66,6 @@ bool is_its_turn(Cause cause, const Situation& situation, const Pace& pace, Rand
   }
 }
 
-std::optional<Trend> ruler_of(const Member& member, const Situation& situation) {
-  if (member == situation.self) return Trend{};
-  const Neighbour* neighbour = situation.neighbourhood->find(member.device);
-  if (neighbour == nullptr || neighbour->member() != member ||
-      !situation.neighbourhood->live(*neighbour, situation.now))
-    return std::nullopt;
-  return neighbour->estimator.trend();
-}
-
 bool is_heir(Cause cause) { return cause >= Cause::ailing_member; }
 
 }  // namespace
@@ -163,11 +154,10 @@ std::optional<Start> accept_invitation(const Datum& datum, const Situation& situ
     return std::nullopt;
 
   // Every member must be this device's neighbour: that is what leaves at most one of them faulty.
-  RulerTrends rulers;
-  for (std::size_t m = 0; m < datum.size(); ++m) {
-    rulers[m] = ruler_of(charter.members[m], situation);
-    if (!rulers[m]) return std::nullopt;
-  }
+  const RulerTrends rulers = members_counters(charter, situation);
+  if (std::count_if(rulers.begin(), rulers.end(), [](const auto& ruler) { return ruler; }) <
+      std::ssize(charter.members))
+    return std::nullopt;
   const auto theirs = course_of(datum, rulers, situation.now.ns);
   if (!theirs || theirs->y < charter.born.ns ||
       theirs->y - charter.born.ns > kOldestInvitation + 2 * Pace(situation.rules()).period)

@@ -71,10 +71,8 @@ bool Groups::serve(const Situation& situation, const std::optional<Vote>& own_vo
     relay_.add_own(*own_vote, now);
     duty_.count(datum->group, *own_vote, now);
   }
-  // Beside a live feed, the datum has no use for the middle.
   const bool unplaced = view && view->summary.pedigree < Pedigree::recalled && !situation.era_has_time;
-  landmarks_.follow(view && !situation.truth ? datum->charter.map : 0, unplaced, *situation.roster,
-                    *situation.neighbourhood, now);
+  landmarks_.follow(view ? datum->charter.map : 0, unplaced, *situation.roster, now);
   return duty_.review(situation, allegiance_);
 }
 

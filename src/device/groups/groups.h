@@ -2,8 +2,8 @@
 #pragma once
 
 #include "device/groups/datum_duty.h"
+#include "device/groups/landmarks.h"
 #include "device/groups/vote_relay.h"
-#include "device/links/landmarks.h"
 
 namespace meshtime {
 

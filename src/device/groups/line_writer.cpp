@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 
+#include "common/base/extremes.h"
 #include "device/steering/averages.h"
 #include "device/steering/rate_ensemble.h"
 #include "device/wire/fields.h"
@@ -38,13 +39,15 @@ double per_span(Nanos offset, Nanos span) {
   return static_cast<double>(offset) * 1e9 / static_cast<double>(span);
 }
 
-double worst_rate_doubt(const Charter& charter, const Neighbourhood& neighbourhood) {
-  double doubt = 0;
+// How far off the rates of the other members may be, on links that have had only this long to be measured.
+double rate_doubt_ppb(const Charter& charter, const Situation& situation) {
+  Highest<Nanos> widths(0);
   for (const Member& member : charter.members) {
-    if (const Neighbour* neighbour = neighbourhood.find(member.device))
-      doubt = std::max(doubt, neighbour->estimator.rate_doubt_ppb());
+    if (const Neighbour* neighbour = situation.neighbourhood->find(member.device))
+      widths.add(neighbour->link_width.value_or(0));
   }
-  return doubt;
+  const Nanos width = widths.without(charter.members.size() == kMaxMembers ? 1 : 0);
+  return per_span(4 * width, std::max(situation.uptime - 2 * Pace(situation.rules()).period, kSecond));
 }
 
 // A first time is worth a short wait, as what is wrong with it could afterwards only be slewed away.
@@ -82,6 +85,20 @@ bool is_news(const Line& stated, const Line& line, MeshTime now) {
 
 }  // namespace
 
+RulerTrends members_counters(const Charter& charter, const Situation& situation) {
+  RulerTrends rulers;
+  for (std::size_t m = 0; m < charter.members.size(); ++m) {
+    const Neighbour* neighbour = situation.neighbourhood->find(charter.members[m].device);
+    if (charter.members[m] == situation.self) {
+      rulers[m] = Trend{};
+    } else if (neighbour != nullptr && neighbour->member() == charter.members[m] &&
+               situation.neighbourhood->live(*neighbour, situation.now)) {
+      rulers[m] = neighbour->estimator.trend();
+    }
+  }
+  return rulers;
+}
+
 LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigree, const Situation& situation)
     : group_(datum.group), born_(situation.now), stated_(situation.now) {
   const Charter& charter = datum.charter;
@@ -110,7 +127,7 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
   }
   if (const auto& mark = situation.mine_wide)
     line_.mine_wide = mark->cone(Counter{line_.counter}, situation.rules().ratings);
-  give_notice(line_, shared ? 0 : 2 * worst_rate_doubt(charter, *situation.neighbourhood), situation);
+  give_notice(line_, rate_doubt_ppb(charter, situation), situation);
   state_support(line_, charter, situation);
 }
 
@@ -172,10 +189,14 @@ Line LineWriter::next_piece(const GroupView& view, const Situation& situation) {
   next.slope_before_ppb = line_.slope_ppb;
   if (next.knee - view.datum().charter.born > kSegment) next.earlier_counter.reset();
 
-  const Trend common = course_of(view.datum(), view.rulers, next.counter).value_or(view.course);
-  const auto& own_ruler = view.rulers[view.datum().charter.index_of(situation.self).value_or(0)];
-  const Nanos behind = common.y - course_of(line_, own_ruler.value_or(Trend{}), next.counter).y;
-  const Aim aim = aim_of(view, situation, common, next.after);
+  // Links have been measured for longer than a young survey has. The survey stands in for one that is down.
+  GroupView linked = view;
+  const RulerTrends links = members_counters(view.datum().charter, situation);
+  for (std::size_t m = 0; m < kMaxMembers; ++m) linked.rulers[m] = links[m] ? links[m] : view.rulers[m];
+  linked.natural_ppb = natural_ppb(view.datum(), linked.rulers).value_or(view.natural_ppb);
+  const Trend common = course_of(view.datum(), linked.rulers, next.counter).value_or(view.course);
+  const Nanos behind = common.y - next.knee.ns;
+  const Aim aim = aim_of(linked, situation, common, next.after);
   const double wanted = aim.natural_ppb + aim.slew_ppb + per_span(behind, next.after);
   Interval<std::int64_t> allowed{-steering_limit(ratings), steering_limit(ratings)};
   const auto within_limit = [&](double ppb) {
@@ -191,7 +212,8 @@ Line LineWriter::next_piece(const GroupView& view, const Situation& situation) {
   next.correction_ppb = next.slope_ppb - natural;
   next.turn_ppb = aim.turn_ppb;
   const double unmet = aim.unmet_ppb + std::abs(wanted - static_cast<double>(next.slope_ppb));
-  give_notice(next, unmet + std::abs(aim.slew_ppb), situation);
+  give_notice(next, unmet + std::abs(aim.slew_ppb) + rate_doubt_ppb(view.datum().charter, situation),
+              situation);
 
   const Nanos close =
       (situation.truth ? situation.truth->half_width : 0) + (line_.anchored ? kStayWithin : kAdmitWithin);
@@ -260,7 +282,7 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
 
   std::vector<double> plain = tally_.regions(true, since);
   line.first_turn_ppb.reset();
-  if (answered && line.pedigree < Pedigree::recalled && !plain.empty()) {
+  if (answered && charter.generation == 0 && line.pedigree < Pedigree::recalled && !plain.empty()) {
     const double mean = trimmed_mean(plain, std::min(roster.faulty_voters(), (plain.size() - 1) / 2));
     line.first_turn_ppb = std::clamp<std::int64_t>(std::llround(mean), -kMaxRatePpb, kMaxRatePpb);
   }

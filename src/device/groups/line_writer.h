@@ -56,6 +56,9 @@ class LineWriter {
   std::optional<std::int64_t> regional_at_vote_;
 };
 
+/// Each member's counter against this device's, by the link between them, if that is live.
+RulerTrends members_counters(const Charter& charter, const Situation& situation);
+
 /// A first rate is worth founding a group again for if it is further than this from the oscillators' mean.
 inline constexpr std::int64_t kFirstTurnPpb = 5 * kPpm;
 

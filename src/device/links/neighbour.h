@@ -67,7 +67,6 @@ struct Neighbour {
   Counter flagged_until;
 
   Backoff repair;
-  Bytes hops;  ///< Its landmark map, if it is on the same one.
 };
 
 }  // namespace meshtime

@@ -17,6 +17,9 @@ std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_
   if (seat == voters.size() || !view || situation.orphan_for ||
       in_group_for < 2 * Pace(roster.rules()).period)
     return std::nullopt;
+  // The first rate is taken from the first group's polls, so they wait until the survey knows it.
+  const bool first = view->summary.pedigree < Pedigree::recalled && view->datum().charter.generation == 0;
+  if (first && in_group_for < 10 * Pace(roster.rules()).period) return std::nullopt;
   Vote vote{.seating = roster.seating(), .seat = seat, .round = vote_round(*view, roster.rules())};
   if (group_ == view->datum().group && vote.round <= round_) return std::nullopt;
 

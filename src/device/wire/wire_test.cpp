@@ -89,8 +89,9 @@ TEST(Votes, FillTheRoomAndAreSignedForOneGroup) {
 
 TEST(HopMap, CountsOnlyUnderItsOwnSignature) {
   const TestMine mine(3);
-  const HopMap map{.device = 1, .map = 8, .hops = {0, 1, 2}};
-  EXPECT_EQ(open_hop_map(seal(map, test_key(1), ed25519()), *mine.roster).value_or(HopMap{}).hops, map.hops);
+  const HopMap map{.device = 1, .map = 8, .counts = {{0, 1}, {7, 2}}};
+  EXPECT_EQ(open_hop_map(seal(map, test_key(1), ed25519()), *mine.roster).value_or(HopMap{}).counts,
+            map.counts);
   EXPECT_FALSE(open_hop_map(seal(map, test_key(2), ed25519()), *mine.roster));
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "common/base/random.h"
 #include "device/links/neighbourhood.h"
@@ -16,34 +17,43 @@ class Landmarks {
   Landmarks(DeviceId self, bool vehicle, const MineRules& rules, std::uint64_t seed);
 
   /// Call once a round with the group's map, or 0 for none. It is `urgent` while the mine waits for it.
-  void follow(std::uint32_t map, bool urgent, const Roster& roster, const Neighbourhood& neighbourhood,
-              Counter now);
+  void follow(std::uint32_t map, bool urgent, const Roster& roster, Counter now);
   void receive(const HopMap& map, const Neighbourhood& neighbourhood, Counter now);
 
   [[nodiscard]] Counter next_timer() const { return due_; }
-  /// The map to broadcast, once it is due.
+  /// The counts to broadcast, once they are due. They fit one frame.
   std::optional<HopMap> poll(Counter now);
-
-  /// Hops to the furthest few landmarks, once the counts have stopped changing.
-  [[nodiscard]] std::optional<std::uint8_t> reach(Counter now) const;
+  /// How long the counts have been settled; negative until then.
   [[nodiscard]] Nanos settled_for(Counter now) const;
+  /// Hops to the furthest few landmarks, once they are.
+  [[nodiscard]] std::optional<std::uint8_t> reach(Counter now) const;
   /// The last such figure, perhaps from an earlier map.
   [[nodiscard]] std::uint8_t last_reach() const { return last_reach_; }
 
  private:
-  void speak_soon(int times, Counter now);
+  [[nodiscard]] Nanos gap() const;
+  [[nodiscard]] Counter begins() const;
+  void tell(std::size_t landmark, std::uint8_t times, Counter now);
+  Bytes& counts_of(DeviceId device, bool fresh, const Neighbourhood& neighbourhood, Counter now);
 
-  HopMap own_;
+  DeviceId self_;
   bool vehicle_;
-  std::size_t trim_;
+  std::size_t liars_;
   Pace pace_;
-  Nanos quickest_;  ///< The least gap between its maps that leaves room for every neighbour's.
-  bool urgent_ = false;
+  std::size_t counts_per_frame_;
+  Nanos quickest_;  ///< The least gap between its frames that leaves room for every neighbour's.
   Random random_;
+
+  std::uint32_t map_ = 0;
+  DeviceId stride_ = 1;
+  bool urgent_ = false;
+  Bytes hops_;
+  Bytes owed_;  ///< How many more times to tell each.
+  std::vector<std::pair<DeviceId, Bytes>> neighbours_;
+  int fresh_sends_ = 0;
   Counter joined_;
   Counter changed_;
   Counter due_ = Counter::never();
-  int repeats_ = 0;
   std::uint8_t last_reach_ = kUnknownReach;
 };
 
