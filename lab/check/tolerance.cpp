@@ -92,7 +92,8 @@ double steering_ppm(const Answer& first, const Answer& last) {
 /// The median of that over `parts` equal parts of a sound device's answers in a span.
 double steering_ppm(const Index& index, Device device, Nanos from, std::size_t parts) {
   const auto track = index.track(device, from, from + kRateSpan);
-  if (track.size() <= parts || index.exempt(device, from, from + kRateSpan)) return kNotKnown;
+  if (track.size() < 2 || index.exempt(device, from, from + kRateSpan)) return kNotKnown;
+  parts = std::min(parts, track.size() - 1);
   std::vector<double> rates;
   const auto edge = [&](std::size_t part) { return track[part * (track.size() - 1) / parts]->answer; };
   for (std::size_t part = 0; part < parts; ++part) rates.push_back(steering_ppm(edge(part), edge(part + 1)));

@@ -1,0 +1,224 @@
+// What each liar makes of the honest code's words.
+#include "lab/liar/liars.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "device/record/layout.h"
+#include "device/roster/test_mine.h"
+#include "device/wire/beacon_reader.h"
+#include "device/wire/beacon_writer.h"
+#include "lab/liar/forger.h"
+
+namespace meshtime::lab {
+namespace {
+
+constexpr Member kLiar{1, 11};
+constexpr Counter kNow{10 * kSecond};
+constexpr Nanos kOffset = 500 * kMicrosecond;
+constexpr MeshTime kBorn{1'800'000'000 * kSecond};
+
+/// A member and a voter, with four neighbours.
+class Liars : public testing::Test {
+ protected:
+  Liars() {
+    datum.lines.fill(Line{
+        .knee = kBorn, .counter = kSecond, .after = 20 * kSecond, .unanchored_until = kBorn, .reach = 9});
+    Claim& claim = honest.statement.claim;
+    claim = {.device = kLiar.device, .boot = kLiar.boot, .at = kNow.ns, .followed = DatumClaim{datum.group}};
+    claim.followed->rulers.fill(RulerClaim{{kNow.ns - 4'000, kNow.ns + 4'000}});
+    for (const DeviceId neighbour : neighbours)
+      honest.echoes.push_back({.device = neighbour, .received = kNow.ns - 900});
+    Telling telling;
+    for (Bytes& bytes : telling.lines) {
+      Writer out;
+      write(out, line(), kBorn);
+      bytes = out.take();
+    }
+    honest.payload = encode(News{{.distance = 40, .regional_ppb = 0}, {telling}});
+  }
+
+  void become(Lie how, std::uint32_t variant = 8) {
+    LiarSetup setup;
+    setup.identity = {kLiar.device, kLiar.boot, test_key(kLiar.device), mine.roster};
+    setup.lie = {.action = Action::lie, .how = how, .variant = variant, .offset_us = 500};
+    setup.now = kNow;
+    setup.neighbours = neighbours;
+    liar = make_liar(setup);
+    speak();
+  }
+  Beacon speak(Counter now = kNow) {
+    ++honest.sequence;
+    Beacon beacon = honest;
+    liar->on_beacon(beacon, &datum, now);
+    return beacon;
+  }
+  [[nodiscard]] Line line() const { return datum.lines[0].value_or(Line{}); }
+  static News news_in(const Beacon& beacon) { return decode_news(beacon.payload).value_or(News{}); }
+  static Line line_in(const Beacon& beacon, std::size_t member) {
+    const News news = news_in(beacon);
+    Reader in(news.tellings.at(0).lines.at(member));
+    return read_line(in, kBorn);
+  }
+  static Interval<Nanos> bounds_in(const Beacon& beacon) {
+    return beacon.statement.claim.followed.value_or(DatumClaim{}).rulers[0].value_or(RulerClaim{}).bounds;
+  }
+  [[nodiscard]] Bytes own_vote() const {
+    const auto voters = mine.roster->voters();
+    const Vote vote{
+        .seat = static_cast<std::size_t>(std::ranges::find(voters, kLiar.device) - voters.begin()),
+        .regional_ppb = 0};
+    Writer out;
+    write(out, VoteBatch{.group = short_name(datum.group), .distance = 8, .votes = {vote}}, kBorn, 1'000);
+    return split_message(MessageKind::certificate, out.view(), 1'024).at(0);
+  }
+  VoteBatch votes_sent() {
+    Reassembler parts;
+    const auto message = parts.add(liar->frames().at(0).bytes, kNow);
+    return decode_votes(message.value_or(Received{}).body, datum).value_or(VoteBatch{});
+  }
+
+  TestMine mine{5};
+  std::vector<DeviceId> neighbours{0, 2, 3, 4};
+  Datum datum{.group = GroupId{7} << 48U,
+              .charter = {.members = {{0, 10}, kLiar, {2, 12}, {3, 13}}, .born = kBorn}};
+  Beacon honest;
+  std::unique_ptr<Liar> liar;
+};
+
+TEST_F(Liars, OffsetShiftsEveryTime) {
+  become(Lie::offset);
+  const Beacon told = speak();
+  EXPECT_EQ(told.statement.claim.at - kNow.ns, kOffset);
+  EXPECT_EQ(told.echoes.at(0).received - honest.echoes[0].received, kOffset);
+  EXPECT_EQ(bounds_in(told).latest - bounds_in(honest).latest, kOffset);
+  EXPECT_EQ(told.payload, honest.payload);
+}
+
+TEST_F(Liars, TwoFacedTellsEachHalfTheOpposite) {
+  become(Lie::two_faced);
+  std::set<std::pair<DeviceId, Nanos>> told;
+  for (int beacon = 0; beacon < 4; ++beacon) {
+    const Beacon said = speak();
+    for (const Echo& echo : said.echoes) told.emplace(echo.device, said.statement.claim.at - kNow.ns);
+  }
+  EXPECT_EQ(told,
+            (std::set<std::pair<DeviceId, Nanos>>{{0, kOffset}, {2, -kOffset}, {3, kOffset}, {4, -kOffset}}));
+}
+
+TEST_F(Liars, TightAndEdgeClaimAPoint) {
+  become(Lie::tight);
+  EXPECT_EQ(bounds_in(speak()), (Interval<Nanos>{kNow.ns + kOffset, kNow.ns + kOffset}));
+  become(Lie::edge);
+  EXPECT_EQ(bounds_in(speak()), (Interval<Nanos>{kNow.ns + 4'000, kNow.ns + 4'000}));
+}
+
+TEST_F(Liars, MuteExchangesButPassesNothingOnAndKeepsOnlyItsOwnLog) {
+  become(Lie::mute);
+  const Beacon told = speak();
+  EXPECT_EQ(told.echoes.size(), neighbours.size());
+  EXPECT_TRUE(told.statement.claim.find(datum.group, 0) == nullptr && news_in(told).tellings.empty());
+  liar->on_outgoing({own_vote(), MessageKind::certificate}, kNow);
+  EXPECT_TRUE(liar->frames().empty());
+  DiskRequest request{.puts = {{place_key({0}, 3), {}}, {place_key({kLiar.device}, 3), {}}}};
+  liar->on_disk_request(request);
+  ASSERT_EQ(request.puts.size(), 1U);
+  EXPECT_EQ(request.puts[0].key, place_key({kLiar.device}, 3));
+}
+
+TEST_F(Liars, ReplayResendsOthersFramesAndItsOwn) {
+  become(Lie::replay);
+  const Bytes others = split_message(MessageKind::beacon, Bytes{1, 2, 3}, 100).at(0);
+  liar->on_frame(others, {}, {});
+  liar->on_outgoing({own_vote(), MessageKind::certificate}, kNow);
+  liar->frames().clear();
+  for (int n = 0; n < 50; ++n) liar->on_timer(liar->next_timer());
+  std::set<std::string> resent;
+  for (const AirFrame& frame : liar->frames()) resent.insert(to_hex(frame.bytes));
+  EXPECT_EQ(resent, (std::set{to_hex(others), to_hex(own_vote())}));
+}
+
+TEST_F(Liars, UsurpAndDragSignVotesThatVerify) {
+  for (const Lie how : {Lie::usurp, Lie::drag}) {
+    become(how);
+    liar->on_outgoing({own_vote(), MessageKind::certificate}, kNow);
+    const Vote vote = votes_sent().votes.at(0);
+    EXPECT_TRUE(mine.roster->verify(kLiar.device, signed_bytes(vote, datum), vote.signature));
+    EXPECT_GT(vote.regional_ppb, 0);
+    EXPECT_EQ(vote.grant.has_value(), how == Lie::usurp);
+  }
+}
+
+TEST_F(Liars, HushSaysItKeepsVotesAndRepeatsThemFromTheDatum) {
+  become(Lie::hush);
+  EXPECT_EQ(news_in(speak()).position.votes, UINT32_MAX >> 1U);
+  liar->on_outgoing({own_vote(), MessageKind::certificate}, kNow);
+  EXPECT_TRUE(liar->frames().empty());
+  liar->on_frame(own_vote(), kNow, kNow);
+  EXPECT_EQ(votes_sent().votes.size(), 1U);
+  EXPECT_EQ(votes_sent().distance, 0);
+}
+
+TEST_F(Liars, BendMovesOnlyItsOwnLineAndSplitTellsTwo) {
+  become(Lie::bend);
+  EXPECT_EQ(line_in(speak(), 1).counter, line().counter + kOffset);
+  EXPECT_EQ(line_in(speak(), 0), line());
+  become(Lie::split);
+  const Nanos first = line_in(speak(), 1).counter;
+  EXPECT_EQ(std::abs(line_in(speak(), 1).counter - first), 2 * kOffset);
+}
+
+TEST_F(Liars, RefoundAilsAndInvitesTheMembersToAnHeir) {
+  become(Lie::refound);
+  EXPECT_EQ(speak(kNow + 30 * kSecond).statement.claim.find(datum.group, 1), nullptr);
+  std::set<GroupId> parents;
+  for (int beacon = 0; beacon < 20; ++beacon) {
+    for (const Telling& telling : news_in(speak()).tellings) {
+      if (telling.charter && telling.charter->members == datum.charter.members)
+        parents.insert(telling.charter->parent);
+    }
+  }
+  EXPECT_EQ(parents, std::set{datum.group});
+}
+
+TEST_F(Liars, WormholeRelaysABeaconAndImitatesTheNext) {
+  become(Lie::wormhole, 2);
+  const BeaconFormat format = Pace(mine.roster->rules()).format;
+  Beacon real{.statement = {{.device = 3}}, .sequence = 41, .timing = {.slot = 5, .in_turn = true}};
+  const Bytes frame =
+      split_message(MessageKind::beacon, BeaconWriter(format).seal(real, ed25519()), 1'024).at(0);
+  liar->on_frame(frame, kNow, kNow);
+  liar->on_timer(kNow + format.period);
+  ASSERT_EQ(liar->frames().size(), 2U);
+  EXPECT_EQ(liar->frames()[0].bytes, frame);
+  const Outline forged =
+      outline_of(ByteView(liar->frames()[1].bytes).subspan(1), 0, format).value_or(Outline{});
+  EXPECT_EQ(std::pair(forged.device, int{forged.low_sequence}), std::pair(DeviceId{3}, 42));
+}
+
+TEST_F(Liars, FuzzMovesOneFieldOfALineThatStillDecodes) {
+  constexpr std::uint32_t kOwnLine = 2;
+  constexpr std::uint32_t kParts = 8;
+  std::set<std::string> told;
+  for (std::uint32_t field = 0; field < 19; ++field) {
+    become(Lie::fuzz, kOwnLine + field * kParts);
+    const Beacon beacon = speak();
+    EXPECT_NE(line_in(beacon, 1), line()) << field;
+    EXPECT_EQ(line_in(beacon, 0), line());
+    told.insert(to_hex(beacon.payload));
+  }
+  EXPECT_EQ(told.size(), 19U);
+}
+
+TEST_F(Liars, CloneSpeaksUnderTheSameNumber) {
+  become(Lie::clone, 6);
+  while (liar->next_timer() < kNow + 5 * kSecond) liar->on_timer(liar->next_timer());
+  std::erase_if(liar->frames(), [](const AirFrame& frame) { return frame.kind != MessageKind::beacon; });
+  const auto outline =
+      outline_of(ByteView(liar->frames().at(0).bytes).subspan(1), 0, Pace(mine.roster->rules()).format);
+  EXPECT_EQ(outline.value_or(Outline{}).device, kLiar.device);
+}
+
+}  // namespace
+}  // namespace meshtime::lab
