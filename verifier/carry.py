@@ -77,6 +77,15 @@ class Freedom(NamedTuple):
                 far = sample.edge(side)
         return self.project(side, near, far, x)
 
+    def across(self, known: Sample, baseline: Sample | None, first: int, last: int) -> Bounds:
+        """Bounds that hold from the reading `first` to the reading `last`. They may come out reversed."""
+        def edge(side: int, x: int) -> int:
+            if baseline and x < baseline.x < known.x:
+                return self.towards(side, baseline.edge(side), known, x)
+            return self.towards(side, known.edge(side), baseline, x)
+
+        return Bounds(edge(LOWER, first), edge(UPPER, last))
+
 
 def freedom(terms: Terms, issuer_is_fixed: bool, against_true_time: bool) -> Freedom:
     wander = terms.wander_ppb_s if issuer_is_fixed else terms.vehicle_wander_ppb_s

@@ -6,8 +6,8 @@ from typing import Any, NamedTuple
 import cbor2  # type: ignore[import]
 
 from .answer import Answer
-from .parts import MAX_DEVICE, Start
-from .wire import Bounds, Refused, require
+from .roster import MAX_DEVICES
+from .wire import Bounds, Refused, Start, require
 
 MAX_RECORD = 512 * 1024
 SIGN1_TAG = b"\xd2"
@@ -119,7 +119,7 @@ def read_entry(payload: bytes) -> Entry:
     binding = None if version == 1 else Binding(_bytes(terms[11], 32), _uint(terms[12], 255), _int(terms[13]))
     stamps = [_stamp(stamp, parts, version) for stamp in _list(fields["stamps"], 0, 64)]
     require(_uint(stream, 1) == 0 or not stamps, "a journal holds no stamps")
-    return Entry(Start(_uint(device, MAX_DEVICE), _uint(boot)), stream, seq, prev, sha256(b"\0" + payload).digest(),
+    return Entry(Start(_uint(device, MAX_DEVICES), _uint(boot)), stream, seq, prev, sha256(b"\0" + payload).digest(),
                  _bytes(terms[0], 32), _uint(terms[1]), tuple(map(_int, terms[2:11])), binding, stamps, notes)
 
 

@@ -5,10 +5,9 @@ from typing import NamedTuple
 
 from .entry import Entry, Stamp, read_entry, read_envelope
 from .excerpt import Excerpt
-from .parts import Start
 from .receipts import Place, Receipt, read_receipt
 from .record import check_entry, check_stamp
-from .wire import SECOND, Bounds, Reader, Refused
+from .wire import SECOND, Bounds, Reader, Refused, Start
 
 ACCUSATION = 1
 FLAG_DELAY = 60 * SECOND

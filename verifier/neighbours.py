@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
+from .answer import Scales
 from .carry import up
 from .entry import Stamp
 from .receipts import Testimony
@@ -10,8 +11,6 @@ from .wire import SECOND, Bounds
 
 FURTHEST_READING = 1000 * SECOND
 USUAL_AGE = 5 * SECOND
-Scales = tuple[Bounds | None, Bounds | None, Bounds | None]
-"""Mesh time, group time and true time."""
 
 
 def at_stamp(said: Testimony, stamps: Sequence[Stamp], stamp: Stamp) -> Testimony:

@@ -1,73 +1,51 @@
-"""Opens the parts of evidence and checks their signatures: docs/formats-time.md, up to "From evidence to an answer"."""
+"""Opens the parts of evidence: "The parts" in docs/formats-evidence.md."""
 
-from dataclasses import dataclass
 from hashlib import sha256
 from typing import NamedTuple
 
-from .carry import Point, Sample
-from .roster import ANCHOR, Roster
-from .wire import SECOND, Bounds, Reader, Refused, counter, require
+from .carry import Sample
+from .roster import MAX_DEVICES, Roster
+from .wire import MAX_COUNTER, SECOND, Bounds, Reader, Refused, Start, require
 
-MINE_CERTIFICATE, GROUP_CERTIFICATE, TRUE_FIX, GROUP_FIX, OTHER_FIX = range(0x10, 0x15)
-BINDING, ANCHORED = 1, 2
-MAX_DEVICE = MAX_FIGURE = 10**6
-
-
-class Start(NamedTuple):
-    """One start of one device."""
-
-    device: int
-    boot: int
+GROUP_DATUM, OTHER_DATUM, GROUP_BEARING, OTHER_BEARING, TRUE_BEARING, MARK = range(0x20, 0x26)
+EXACT, GRANTED, ANCHORED_BEFORE, ANCHORED = 1, 2, 4, 8
+ENDS, UNANCHORED, ENDED = 1, 2, 4
+ONE_FAULT_WINDOW = 58 * SECOND
+NEARBY = 2**50
 
 
-class Charter(NamedTuple):
-    members: list[Start]
-    group: int
-    encoded: bytes
-
-
-class Claim(NamedTuple):
-    speaker: Start
-    at: int
-    datums: list[tuple[int, dict[int, Bounds]]]
-    truth: Bounds | None
-
-
-class Edge(NamedTuple):
-    near: Point
-    far: Point | None
-
-
-class Witness(NamedTuple):
-    rulers: list[int]
-    claim: Claim
-    lower: Edge
-    upper: Edge
-
-
-@dataclass
-class Fix:
-    issuer: Start
-    charter: Charter | None
-    at: int
-    baselines: dict[int, Sample]
-    pulse: Sample | None
-    witnesses: list[Witness]
-
-
-@dataclass
-class Certificate:
-    charter: Charter
-    start: int
+class Grant(NamedTuple):
     until: int
-    lines: list[Bounds]
-    binding: bool
-    anchored_from: int | None
-    seating: int
+    margin: int
+    exact_from: int | None
+    unanchored: bool
 
 
-def _rising(numbers: list[int]) -> bool:
-    return numbers == sorted(set(numbers))
+class Line(NamedTuple):
+    knee: int
+    counter: int
+    before: int
+    after: int
+    slope: int
+    slope_before: int
+    notice: int
+    exact_until: int | None
+    grant: Grant | None
+    anchored_before: bool
+    anchored: bool
+    unanchored_until: int
+
+
+class Datum(NamedTuple):
+    group: int
+    members: list[Start]
+    lines: dict[int, Line]
+
+
+class Bearing(NamedTuple):
+    at: int
+    bounds: dict[int, Bounds]
+    baselines: dict[int, Sample]
 
 
 class Opener(Reader):
@@ -78,134 +56,90 @@ class Opener(Reader):
         self.roster = roster
         self.version = version
 
-    def open(self) -> tuple[int, Fix | Certificate]:
+    def open(self) -> tuple[int, Datum | Bearing | Sample]:
         kind = self.u(8)
-        part: Fix | Certificate
-        if kind in (MINE_CERTIFICATE, GROUP_CERTIFICATE):
-            part = self.certificate()
-            digest = sha256(self.since(1)).digest()
-            (self.votes if kind == MINE_CERTIFICATE else self.endorsements)(part, digest)
-        elif kind in (TRUE_FIX, GROUP_FIX, OTHER_FIX):
-            part = self.fix(kind == TRUE_FIX)
+        part: Datum | Bearing | Sample
+        if kind in (GROUP_DATUM, OTHER_DATUM):
+            part = self.datum()
+        elif kind in (GROUP_BEARING, OTHER_BEARING, TRUE_BEARING):
+            part = self.bearing()
+        elif kind == MARK:
+            part = Sample(self.z(MAX_COUNTER), self.bounds())
         else:
             raise Refused("a part of the evidence is of an unknown kind")
         require(not self.left(), "a part of the evidence has bytes left over")
         return kind, part
 
-    def signature(self, device: int, message: bytes) -> None:
-        self.roster.check_evidence(device, self.version, message, self.take(64))
+    def seconds(self) -> int:
+        return self.z(NEARBY // SECOND) * SECOND
 
-    def is_fixed(self, device: int) -> bool:
-        return self.roster.device(device, self.version).fixed
-
-    def start(self) -> Start:
-        return Start(self.v(MAX_DEVICE), self.u(64))
-
-    def mask(self, size: int) -> list[int]:
-        mask = self.v(2**size - 1)
-        return [bit for bit in range(size) if mask >> bit & 1]
-
-    def charter(self) -> Charter:
+    def datum(self) -> Datum:
         first = self.place
-        members = [self.start() for _ in range(self.v(4))]
-        require(members and _rising([member.device for member in members]), "a charter's members are out of order")
-        self.u(64), self.u(32), self.v(2**40), self.u(8)  # birth, map, generation, reach
-        encoded = self.since(first)
-        return Charter(members, int.from_bytes(sha256(encoded).digest()[:8], "big") | 1, encoded)
+        count, has_parent = divmod(self.v(9), 2)
+        members = [Start(self.v(MAX_DEVICES), self.u(64)) for _ in range(count)]
+        devices = [member.device for member in members]
+        require(count > self.roster.terms.tolerated_faults and devices == sorted(set(devices))
+                and all(self.roster.device(device, self.version).fixed for device in devices),
+                "a datum's members are not enough fixed devices, in order")
+        require(self.v() == self.roster.era(self.version), "a datum is of another era")
+        born = self.v(2**61 // SECOND) * SECOND
+        require(not has_parent or self.u(64), "a datum's parent has no name")
+        self.u(32), self.v(2**32 - 1), self.u(8)  # map, generation, reach
+        group = int.from_bytes(sha256(b"meshtime charter" + self.since(first)).digest()[:8], "big") | 1
+        return Datum(group, members, {member: self.line(born) for member in self.mask(count)})
 
-    def certificate(self) -> Certificate:
-        require(self.u(8) == 1, "a certificate is of an unknown version")
-        charter = self.charter()
-        self.v(2**40)  # number
-        start, span = self.v(2**62), self.v(3600 * SECOND)
-        require(span >= 5 * SECOND, "a certificate is too short")
-        lines = []
-        for member in charter.members:
-            first, length = counter(self.z()), self.z() + span
-            require(self.is_fixed(member.device), "a datum's member is not a fixed device")
-            require(length >= 0 and abs(span - length) * SECOND <= length * (479_000 - self.roster.terms.offset_ppb),
-                    "a certificate's line is too steep")
-            lines.append(Bounds(first, first + length))
-        flags = self.v(7)
-        anchored_from = self.v(2**62) if flags & ANCHORED else None
-        seating = self.v(2**32 - 1)
-        self.v(31), self.z(MAX_FIGURE), self.z(MAX_FIGURE), self.u(8)  # support, slew, turn, reach
-        require(self.endorsements_needed(charter) <= len(lines), "a datum is too small to outvote a fault")
-        return Certificate(charter, start, start + span, lines, bool(flags & BINDING), anchored_from, seating)
+    def grant(self, knee: int) -> Grant:
+        flags = self.v(6)
+        require(flags != ENDS | ENDED, "a grant is malformed")
+        until, margin = knee + self.seconds(), self.v(NEARBY // 1000) * 1000
+        exact_from = knee + self.z(NEARBY // 10**6) * 10**6 if flags & ENDS else 0 if flags & ENDED else None
+        return Grant(until, margin, exact_from, bool(flags & UNANCHORED))
 
-    def endorsements_needed(self, charter: Charter) -> int:
-        return (len(charter.members) + self.roster.terms.tolerated_faults) // 2 + 1
+    def line(self, born: int) -> Line:
+        flags, age = self.v(15), self.v(2**57 // SECOND) * SECOND
+        knee, counter = born + age, age + self.z(2**57)
+        before, after = self.v(20) * SECOND, self.v(20) * SECOND
+        slope = self.z()
+        slope_before, notice = slope + self.z(), self.v(1000) * 1000
+        require(after and max(abs(slope), abs(slope_before)) <= 475_000 - self.roster.terms.offset_ppb,
+                "a member's line breaks the limits on lines")
+        exact_until = knee + self.seconds() if flags & EXACT else None
+        grant = self.grant(knee) if flags & GRANTED else None
+        self.v(2**32 - 1)  # seating
+        unanchored_until = knee + (0 if flags & ANCHORED else self.seconds())
+        return Line(knee, counter, before, after, slope, slope_before, notice, exact_until, grant,
+                    bool(flags & ANCHORED_BEFORE), bool(flags & ANCHORED), unanchored_until)
 
-    def endorsements(self, certificate: Certificate, digest: bytes) -> None:
-        members = certificate.charter.members
-        signers = []
-        for _ in range(self.v(len(members))):
-            signers.append(self.v(len(members) - 1))
-            self.signature(members[signers[-1]].device, b"meshtime endorsement" + digest)
-        require(_rising(signers) and len(signers) >= self.endorsements_needed(certificate.charter),
-                "a certificate lacks endorsements")
-
-    def votes(self, certificate: Certificate, digest: bytes) -> None:
-        require(certificate.binding, "a mine-wide certificate is not binding")
-        seating = self.roster.seating(certificate.seating, self.version)
-        seats = []
-        for _ in range(self.v(len(seating.voters))):
-            first = self.place
-            seat, has_mean = divmod(self.v(2 * len(seating.voters) - 1), 2)
-            self.z(MAX_FIGURE) if has_mean else None, self.v(MAX_FIGURE)  # regional mean, half-width
-            self.signature(seating.voters[seat], b"meshtime vote" + digest + self.since(first))
-            seats.append(seat)
-        require(_rising(seats) and len(seats) >= seating.quorum, "a certificate lacks a quorum of votes")
-
-    def ruler_claim(self, at: int) -> Bounds:
-        bounds = self.bounds(at)
-        self.z(2**40)  # lag
+    def bounds_after(self, base: int, width: int) -> Bounds:
+        """A start that is counted from `base`, and a width that is counted from `width`."""
+        earliest = base + self.z()
+        bounds = Bounds(earliest, earliest + width + self.z())
+        require(bounds.valid(), "a bearing's bounds are out of range")
         return bounds
 
-    def statement(self) -> Claim:
-        first = self.place
-        head = self.u(8)
-        require(head >> 3 == 2, "a claim is of an unknown version")
-        speaker, at = self.start(), counter(self.z())
-        datums = []
-        for _ in range((head & 3).bit_count()):
-            group = self.u(64)
-            require(group, "a claim names no group")
-            datums.append((group, {ruler: self.ruler_claim(at) for ruler in self.mask(4)}))
-        truth = self.ruler_claim(at) if head & 4 else None
-        self.take(16)
-        self.signature(speaker.device, b"meshtime beacon" + self.since(first))
-        return Claim(speaker, at, datums, truth)
+    def bearing(self) -> Bearing:
+        bearing = Bearing(self.z(MAX_COUNTER), {}, {})
+        bits = self.mask(8)
+        require(all(bit - 4 in bits for bit in bits if bit >= 4), "a bearing has a baseline with no bounds")
+        width = age = 0
+        for ruler in (bit for bit in bits if bit < 4):
+            bounds = bearing.bounds[ruler] = self.bounds_after(bearing.at, width)
+            width = bounds.latest - bounds.earliest
+            if ruler + 4 in bits:
+                age += self.z()
+                require(0 < age <= ONE_FAULT_WINDOW, "a bearing's baseline is too old")
+                earlier = self.bounds_after(bounds.earliest - age, width)
+                require(abs(earlier.earliest - bounds.earliest + age) <= 2 * MAX_COUNTER, "a baseline is out of range")
+                bearing.baselines[ruler] = Sample(bearing.at - age, earlier)
+        self.skip_account()
+        return bearing
 
-    def point(self, base: Point) -> Point:
-        step = self.z()
-        point = Point(base.x + step, base.y + step + self.z())
-        require(max(abs(point.x), abs(point.y)) <= 2**59, "a crossing is out of range")
-        return point
-
-    def edge(self, base: Point, has_far: bool) -> Edge:
-        near = self.point(base)
-        return Edge(near, self.point(near) if has_far else None)
-
-    def witness(self, size: int, at: int) -> Witness:
-        rulers, claim, fars = self.mask(size), self.statement(), self.mask(2)
-        base = Point(claim.at, at)
-        return Witness(rulers, claim, self.edge(base, 0 in fars), self.edge(base, 1 in fars))
-
-    def fix(self, of_true_time: bool) -> Fix:
-        issuer = self.start()
-        has_feed = self.roster.device(issuer.device, self.version).flags & ANCHOR
-        charter = None if of_true_time else self.charter()
-        size = len(charter.members) if charter else 1
-        at = counter(self.z())
-        baselines = {ruler: Sample(at - self.v(54 * SECOND), self.bounds()) for ruler in self.mask(size)}
-        pulse = Sample(counter(at + self.z()), self.bounds()) if of_true_time and self.v(1) else None
-        require(pulse is None or has_feed, "a device with no feed claims a pulse")
-        witnesses = [self.witness(size, at) for _ in range(self.v(16))]
-        devices = [witness.claim.speaker.device for witness in witnesses]
-        require(_rising(devices) and issuer.device not in devices and all(map(self.is_fixed, devices)),
-                "the witnesses are not other fixed devices, in order")
+    def skip_account(self) -> None:
+        """Whom the issuer relied on and left out, from which nothing is derived."""
+        widest = MAX_COUNTER // 100 + 1
+        relied_on, has_feed = divmod(self.v(129), 2)
+        self.v(widest) if has_feed else None
+        for _ in range(relied_on):
+            self.v(MAX_DEVICES), self.v(widest), self.v(widest)
         for _ in range(self.v(64)):
-            self.v(MAX_DEVICE)
-            require(self.u(8) in (3, 5, 6, 7, 8), "a neighbour is left out for an unknown reason")
-        return Fix(issuer, charter, at, baselines, pulse, witnesses)
+            self.v(MAX_DEVICES), self.u(8)

@@ -4,13 +4,13 @@ from collections.abc import Iterable
 from hashlib import sha256
 from typing import NamedTuple
 
-from .answer import Answer, Evidence
+from .answer import Answer
 from .entry import Binding, Entry, Stamp, choose_stamp, protected_header, read_entry, read_envelope, to_be_signed
+from .evidence import open_evidence
 from .neighbours import USUAL_AGE, Neighbours, at_stamp
-from .parts import Start
 from .receipts import KEY_DATE_SLACK, Place, Receipt, receipt_problem
 from .roster import Roster
-from .wire import Refused, counter, require, signed_by
+from .wire import Refused, Start, counter, require, signed_by
 
 
 class Verified(NamedTuple):
@@ -53,11 +53,12 @@ def check_entry(entry: Entry, payload: bytes, signature: bytes, roster: Roster) 
 def check_stamp(entry: Entry, stamp: Stamp, roster: Roster,
                 receipts: Iterable[Receipt]) -> tuple[Neighbours, list[str]]:
     """Checks the stamp's answer against its evidence and its receipts. Returns what they say, and any cautions."""
-    evidence = Evidence(stamp.parts, entry.issuer, roster, entry.roster_version)
+    evidence = open_evidence(stamp.parts, entry.issuer, roster, entry.roster_version)
     derived = evidence.answer(counter(stamp.counter), stamp.answer.time)
     for field, stated, proven in zip(Answer._fields, stamp.answer, derived):
         require(stated == proven, f"the record's {field} is {stated}, but its evidence gives {proven}")
-    require(not derived.interval or stamp.era == evidence.era, "the record's era is not its evidence's")
+    require(not derived.interval or stamp.era == roster.era(entry.roster_version),
+            "the record's era is not its roster's")
     neighbours, cautions = Neighbours((derived.interval, derived.group_interval, derived.true_interval)), []
     for witness, said in evidence.claims(stamp.counter):
         neighbours.hear_claim(witness, said)

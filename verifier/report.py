@@ -1,6 +1,6 @@
 """A verified stamp as JSON."""
 
-from .neighbours import Scales
+from .answer import Scales
 from .record import Verified
 
 

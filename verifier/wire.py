@@ -19,12 +19,22 @@ def require(condition: object, otherwise: str) -> None:
         raise Refused(otherwise)
 
 
+class Start(NamedTuple):
+    """One start of one device."""
+
+    device: int
+    boot: int
+
+
 class Bounds(NamedTuple):
     earliest: int
     latest: int
 
     def valid(self) -> bool:
         return -MAX_COUNTER <= self.earliest <= self.latest <= 2**62 and self.latest - self.earliest <= MAX_COUNTER
+
+    def unless_reversed(self) -> "Bounds | None":
+        return self if self.earliest <= self.latest else None
 
     def of_counter(self) -> bool:
         return -MAX_COUNTER <= self.earliest <= self.latest <= MAX_COUNTER
@@ -86,6 +96,10 @@ class Reader:
         value = (folded >> 1) ^ -(folded & 1)
         require(abs(value) <= most, "a number is out of range")
         return value
+
+    def mask(self, size: int) -> list[int]:
+        mask = self.v(2**size - 1)
+        return [bit for bit in range(size) if mask >> bit & 1]
 
     def bounds(self, base: int = 0) -> Bounds:
         earliest = base + self.z()

@@ -29,6 +29,7 @@ class Forger {
   void forge() {
     damage();
     misstate();
+    alter_evidence();
   }
 
  private:
@@ -50,6 +51,51 @@ class Forger {
 
   void restate(const std::string& how, const std::function<void(Answer&)>& change) const {
     resign(how, [&](Entry& entry) { change(entry.stamps[good_.index].answer); });
+  }
+
+  /// Changes each of the stamp's parts of one kind, and leaves its answer as it was.
+  template <class Kind>
+  void alter(const std::string& how, const std::function<Bytes(Kind)>& change) const {
+    resign(how, [&](Entry& entry) {
+      for (const std::uint8_t index : good_.stamp().parts) {
+        const PartPtr part = open_part(*entry.parts[index], *roster_);
+        if (const Kind* wanted = std::get_if<Kind>(&part->content))
+          entry.parts[index] = std::make_shared<const Bytes>(change(*wanted));
+      }
+    });
+  }
+
+  void alter_evidence() const {
+    if (!good_.stamp().answer.group_interval) return;
+    const auto alter_datum = [&](const std::string& how, const std::function<void(Datum&)>& change) {
+      alter<DatumPart>(how, [&](const DatumPart& part) {
+        Datum datum = *part.datum;
+        change(datum);
+        return encode_part(part.role, datum);
+      });
+    };
+    const auto alter_lines = [&](const std::string& how, const std::function<void(Line&)>& change) {
+      alter_datum(how, [&](Datum& datum) {
+        for (auto& line : datum.lines) {
+          if (line) change(*line);
+        }
+      });
+    };
+    alter_datum("other-era", [](Datum& datum) { ++datum.charter.era; });
+    alter_datum("other-charter", [](Datum& datum) { ++datum.charter.generation; });
+    alter_datum("two-lines", [](Datum& datum) { datum.lines[0] = datum.lines[1] = std::nullopt; });
+    alter_lines("moved-lines", [](Line& line) { line.counter += kMillisecond; });
+    alter_lines("steep-lines", [](Line& line) { line.slope_before_ppb = 500 * kPpm; });
+    alter<BearingPart>("moved-bearing", [](BearingPart part) {
+      part.bearing.baselines = {};
+      part.bearing.at += kMillisecond;
+      return encode_part(part.role, part.bearing);
+    });
+    if (good_.stamp().answer.status != Status::synchronized) return;
+    alter_lines("no-lease", [](Line& line) {
+      line.exact_until.reset();
+      line.grant.reset();
+    });
   }
 
   void damage() const {
@@ -90,9 +136,14 @@ class Forger {
     resign("no-faults-tolerated", [](Entry& entry) { entry.terms.tolerated_faults = 0; });
     resign("future-roster", [](Entry& entry) { ++entry.terms.roster_version; });
     resign("other-authority", [](Entry& entry) { entry.terms.authority[0] ^= 1U; });
+    resign("other-roster", [](Entry& entry) {
+      if (entry.terms.binding) entry.terms.binding->digest[0] ^= 1U;
+    });
     if (!good_.stamp().answer.interval) return;
+    restate("other-stated-era", [&](Answer& answer) { answer.era += good_.entry.version() > 1 ? 1U : 0U; });
     resign("no-evidence", [&](Entry& entry) { entry.stamps[good_.index].parts.clear(); });
-    resign("other-start", [](Entry& entry) { entry.log.boot ^= 1U; });
+    // Only evidence of version 1 names the start that made it.
+    if (good_.entry.version() == 1) resign("other-start", [](Entry& entry) { entry.log.boot ^= 1U; });
   }
 
   const lab::Cast& cast_;

@@ -1,4 +1,4 @@
-"""Makes the sample records afresh from mine.toml. Run it only for a new format, and keep the old samples too."""
+"""Makes sample records from mine.toml, in v2/. Once they are released, keep them and take a new folder."""
 
 import csv
 import json
@@ -13,6 +13,7 @@ from typing import Any
 
 HERE = Path(__file__).resolve().parent
 BIN = Path(os.environ.get("MESHTIME_BUILD", HERE.parents[1] / "build")) / "bin"
+NEWEST = HERE / "v2"
 FIRST_VEHICLE = 161
 
 Row = dict[str, str]
@@ -33,9 +34,11 @@ def kinds(archive: Path) -> dict[str, Callable[[Row], bool]]:
     return {
         "anchored": lambda row: row["anchored"] == "1" and 50 < int(row["device"]) < FIRST_VEHICLE,
         "synchronized": lambda row: row["status"] == "synchronized" and row["anchored"] == "0",
-        "holdover": lambda row: row["status"] == "holdover" and len(account(row)["certificates"]) == 2,
+        "holdover": lambda row: row["status"] == "holdover" and bool(row["group"]),
+        "group-only": lambda row: row["status"] == "unsynchronized" and bool(row["group"]),
+        "two-groups": lambda row: row["status"] == "synchronized" and row["anchored"] == "0"
+        and len(account(row)["certificates"]) == 2,
         "unsynchronized": lambda row: row["status"] == "unsynchronized" and not row["true_latest_ns"],
-        "true-time-only": lambda row: row["status"] == "unsynchronized" and bool(row["true_latest_ns"]),
         "vehicle": lambda row: row["anchored"] == "1" and int(row["device"]) >= FIRST_VEHICLE,
         "own-feed": lambda row: row["anchored"] == "1" and row["device"] == "0",
         "datum-member": lambda row: row["status"] == "synchronized" and in_datum(row),
@@ -47,13 +50,15 @@ def remake(run: Path, archive: Path) -> None:
     meshtime("collect", archive, run / "devices", "--roster", run / "roster")
     with (run / "stamps.csv").open() as table:
         rows = [row for row in csv.DictReader(table) if row["issued_ns"]]
-    shutil.copyfile(run / "roster", HERE / "roster")
+    shutil.rmtree(NEWEST, ignore_errors=True)
+    NEWEST.mkdir()
+    shutil.copyfile(run / "roster", NEWEST / "roster")
     expected = {}
     for kind, fits in kinds(archive).items():
-        record = HERE / f"{kind}.record"
+        record = NEWEST / f"{kind}.record"
         meshtime("export", archive, next(row for row in rows if fits(row))["id"], "--out", record)
-        expected[kind] = meshtime("verify", record, "--roster", HERE / "roster")
-    (HERE / "expected.json").write_text(json.dumps(expected, indent=1) + "\n")
+        expected[kind] = meshtime("verify", record, "--roster", NEWEST / "roster")
+    (NEWEST / "expected.json").write_text(json.dumps(expected, indent=1) + "\n")
 
 
 def main() -> None:

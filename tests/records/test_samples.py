@@ -6,34 +6,41 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from remake import BIN, HERE, meshtime
-
-EXPECTED = json.loads((HERE / "expected.json").read_text())
+from remake import BIN, HERE, NEWEST, meshtime
 
 
-def forge(folder: Path) -> list[Path]:
-    """Bad variants of every sample."""
-    samples = [HERE / f"{kind}.record" for kind in EXPECTED]
-    subprocess.check_call([BIN / "forge-records", HERE / "mine.toml", folder, *samples])
-    return sorted(folder.glob("*.record"))
+def forge(samples: Path, out: Path) -> list[Path]:
+    """Bad variants of every sample in a folder. altered/ has those that only the first release could write."""
+    subprocess.check_call([BIN / "forge-records", HERE / "mine.toml", out, *samples.glob("*.record")])
+    return sorted([*out.glob("*.record"), *samples.glob("altered/*.record")])
 
 
 class Samples(unittest.TestCase):
-    def test_good_records_verify(self) -> None:
-        for kind, expected in EXPECTED.items():
-            with self.subTest(kind):
-                found = meshtime("verify", HERE / f"{kind}.record", "--roster", HERE / "roster")
-                fields = [field for field in expected if field != "reason"]
-                self.assertEqual([found[field] for field in fields], [expected[field] for field in fields])
+    def test_good_records_verify_and_are_explained(self) -> None:
+        for samples in (HERE, NEWEST):
+            for kind, expected in json.loads((samples / "expected.json").read_text()).items():
+                with self.subTest(kind, samples=samples.name):
+                    words = (samples / f"{kind}.record", "--roster", samples / "roster")
+                    found = meshtime("verify", *words)
+                    fields = [field for field in expected if field != "reason"]
+                    self.assertEqual([found[field] for field in fields], [expected[field] for field in fields])
+                    if found["earliest_ns"]:
+                        terms = meshtime("explain", *words)["terms"]
+                        width = int(found["latest_ns"]) - int(found["earliest_ns"])
+                        self.assertEqual(sum(map(int, terms.values())), (width + 1) // 2)
 
     def test_forgeries_do_not(self) -> None:
-        with tempfile.TemporaryDirectory() as folder:
-            forgeries = forge(Path(folder))
-            self.assertGreater(len(forgeries), 300)
-            for record in forgeries:
-                with self.subTest(record.name):
-                    done = subprocess.run([BIN / "meshtime", "verify", record, "--roster", HERE / "roster"],
-                                          capture_output=True, text=True, check=False)
-                    self.assertIn(done.returncode, (1, 2), done.stdout)
-                    if not any(how in record.name for how in ("flipped", "cut-short", "trailing", "another-key")):
-                        self.assertNotIn("the signature is not", done.stdout)
+        for samples in (HERE, NEWEST):
+            with tempfile.TemporaryDirectory() as folder:
+                forgeries = forge(samples, Path(folder))
+                self.assertGreater(len(forgeries), 300)
+                for record in forgeries:
+                    with self.subTest(record.name, samples=samples.name):
+                        self.refuse(record, samples / "roster")
+
+    def refuse(self, record: Path, roster: Path) -> None:
+        done = subprocess.run([BIN / "meshtime", "verify", record, "--roster", roster],
+                              capture_output=True, text=True, check=False)
+        self.assertIn(done.returncode, (1, 2), done.stdout)
+        if not any(how in record.name for how in ("flipped", "cut-short", "trailing", "another-key")):
+            self.assertNotIn("the signature is not", done.stdout)

@@ -9,9 +9,11 @@ from typing import Any
 from nacl.signing import SigningKey
 
 from verifier import Refused, Roster, read_roster
-from verifier.answer import Evidence
 from verifier.entry import CHOICE, SIGN1_TAG, decode, encode, to_be_signed
-from verifier.parts import Opener, Start
+from verifier.evidence import open_evidence
+from verifier.first_parts import FirstOpener
+from verifier.parts import GROUP_DATUM, Opener
+from verifier.wire import Start
 
 COUNTER, PARTS, STATUS, TIME, INTERVAL, ANCHORED, GROUP, GROUP_INTERVAL, TRUE_INTERVAL = 1, 2, 3, 5, 6, 7, 8, 9, 10
 AUTHORITY = SigningKey(bytes(32))
@@ -32,9 +34,10 @@ class Mint:
     """The roster, signed anew. `edits` replace bytes of its founding list, by offset."""
 
     def __init__(self, original: bytes, edits: dict[int, bytes] | None = None) -> None:
-        count, voters = struct.unpack_from(">IB", original, 122)
-        self.entries = 127 + 4 * voters
-        body = bytearray(original[:self.entries + 64 * count])
+        places, start = (0, 122) if original[4] == 1 else (struct.unpack_from(">I", original, 131)[0], 135)
+        count, voters = struct.unpack_from(">IB", original, start)
+        self.entries = start + 5 + 4 * voters
+        body = bytearray(original[:self.entries + 64 * (count + places)])
         keys = {self.entries + 64 * device: bytes(key_of(device).verify_key) for device in range(count)}
         for offset, new in {9: bytes(AUTHORITY.verify_key), **keys, **(edits or {})}.items():
             body[offset:offset + len(new)] = new
@@ -51,15 +54,15 @@ class Mint:
         return self
 
 
-class Resigner(Opener):
+class Resigner(FirstOpener, Opener):
     """Goes through a part, replacing each signature and noting where each variable-length number is."""
 
     def __init__(self, data: bytes, roster: Roster, key: Callable[[int], SigningKey] = key_of) -> None:
-        super().__init__(data, roster, roster.version)
+        Opener.__init__(self, data, roster, roster.version)
         self.key = key
         self.numbers: list[tuple[int, int, int]] = []
         try:
-            self.open()
+            self.open_first() if data[0] < GROUP_DATUM else self.open()
         except Refused:
             pass  # What cannot be opened is still worth putting to both verifiers.
 
@@ -81,6 +84,8 @@ class Draft:
         self.roster = roster
         self.entry: dict[str, Any] = decode(payload)
         self.entry["terms"] = [roster.authority, roster.version, *roster.terms]
+        if self.entry["v"] > 1:
+            self.entry["terms"] += [roster.heads[-1], *roster.calendar(roster.version)]
         self.entry["parts"] = [Resigner(part, roster).data for part in self.entry["parts"]]
         self.stamp: list[Any] = self.entry["stamps"][self.unprotected.get(CHOICE, [0])[0]]
         self.issuer = Start(*self.entry["log"][:2])
@@ -89,7 +94,7 @@ class Draft:
         """States whatever the second verifier derives from the evidence as it now is, if it derives anything."""
         try:
             parts = [self.entry["parts"][index] for index in self.stamp[PARTS]]
-            evidence = Evidence(parts, self.issuer, self.roster, self.roster.version)
+            evidence = open_evidence(parts, self.issuer, self.roster, self.roster.version)
             self.stamp[STATUS], *self.stamp[TIME:] = evidence.answer(self.stamp[COUNTER], self.stamp[TIME])
         except Refused:
             pass

@@ -38,14 +38,15 @@ class Records(unittest.TestCase):
                 self.assertTrue(agreed_verdict(*record)["verified"])
 
     def test_the_second_refuses_what_the_first_is_tested_on(self) -> None:
-        roster = read_roster(ROSTER)
-        with tempfile.TemporaryDirectory() as folder:
-            subprocess.check_call([BIN / "forge-records", SAMPLES / "mine.toml", folder, *SAMPLES.glob("*.record")])
-            forgeries = sorted(Path(folder).glob("*.record"))
-            self.assertGreater(len(forgeries), 300)
-            for path in forgeries:
-                with self.subTest(path.name), self.assertRaises(Refused):
-                    verify(path.read_bytes(), roster)
+        for kept in (SAMPLES, SAMPLES / "v2"):
+            roster = read_roster((kept / "roster").read_bytes())
+            with tempfile.TemporaryDirectory() as folder:
+                subprocess.check_call([BIN / "forge-records", SAMPLES / "mine.toml", folder, *kept.glob("*.record")])
+                forgeries = sorted([*Path(folder).glob("*.record"), *kept.glob("altered/*.record")])
+                self.assertGreater(len(forgeries), 300)
+                for path in forgeries:
+                    with self.subTest(path.name, kept=kept.name), self.assertRaises(Refused):
+                        verify(path.read_bytes(), roster)
 
     def test_both_refuse_a_wrong_answer_under_a_valid_signature(self) -> None:
         for kind, (_, roster) in RECORDS.items():
@@ -72,7 +73,7 @@ class Records(unittest.TestCase):
 
     def test_they_agree_on_malformed_entries(self) -> None:
         mint = Mint(ROSTER)
-        changes = [("v", 2), ("v", True), ("seq", 0), ("seq", 2**40 - 2), ("seq", 2**40 - 1), ("prev", b""),
+        changes = [("v", 2), ("v", 3), ("v", True), ("seq", 0), ("seq", 2**40 - 2), ("seq", 2**40 - 1), ("prev", b""),
                    ("notes", [[255, bytes(8192)]]), ("notes", [[256, b""]]), ("notes", [[0, bytes(8193)]]),
                    ("notes", [[0, b""]] * 17), ("follows", [[1, 2**40, bytes(32)]]), ("stamps", []),
                    ("follows", [[1, 2**40 - 1, bytes(32)]]),

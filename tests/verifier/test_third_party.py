@@ -11,7 +11,7 @@ from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
-from both import BIN, SAMPLES, agreed_verdict, samples
+from both import BIN, agreed_verdict, samples
 from verifier import read_roster, verify
 from verifier.entry import decode
 
@@ -68,9 +68,9 @@ def audit_path(index: int, leaves: list[bytes]) -> list[bytes]:
 
 class Cose(unittest.TestCase):
     def test_samples_are_accepted_until_a_bit_flips(self) -> None:
-        roster = read_roster((SAMPLES / "roster").read_bytes())
+        kept = [(record, read_roster(roster)) for record, roster in samples().values()]
         good = [(record, roster.devices[verify(record, roster).issuer.device].keys[0].public)
-                for record, _ in samples().values()]
+                for record, roster in kept]
         self.assertEqual(refusals([{"record": record, "key": key} for record, key in good]), [None] * len(good))
         bad = [{"record": flipped(record, place), "key": key} for record, key in good for place in (20, -100, -1)]
         self.assertEqual([why for why in refusals(bad) if "signature" not in str(why)], [])
