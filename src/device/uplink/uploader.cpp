@@ -6,9 +6,9 @@ namespace meshtime::uplink {
 namespace {
 
 /// After an outage, devices begin over this long.
-constexpr Nanos kStartSpread = 10 * kSecond;
-/// What a gateway may take to archive a batch and hear from its partner.
-constexpr Nanos kGatewayPatience = 8 * kSecond;
+constexpr Nanos kStartSpread = 20 * kSecond;
+/// What a batch may spend in queues, and at a gateway that waits for its partner.
+constexpr Nanos kGatewayPatience = 16 * kSecond;
 /// The checkpoint of a log with this many entries waiting goes ahead of them.
 constexpr Seq kLongWait = 64;
 /// Beyond this, relays have long queues, and fewer batches are kept on their way.
@@ -18,11 +18,16 @@ constexpr Nanos kSlowRoundTrip = 8 * kSecond;
 
 void Uploader::on_round() {
   const bool has_gateway = usable_route(0) != nullptr;
-  if (has_gateway && !had_gateway_) start_at_ = context_.now + context_.random.below(kStartSpread);
+  if (has_gateway && !had_gateway_) {
+    start_at_ = context_.now + context_.random.below(kStartSpread);
+    hold_journals();
+  }
   had_gateway_ = has_gateway;
   stirred_ = true;
   if (stage_ == Stage::dormant) list_logs();
 }
+
+void Uploader::hold_journals() { journals_at_ = context_.now + kNoHurry + context_.random.below(kNoHurry); }
 
 void Uploader::list_logs() {
   stage_ = Stage::listing;
@@ -60,8 +65,6 @@ void Uploader::on_written(const Row& row) {
   if (!place || place->kind != RowPlace::Kind::entry) return;
   if (logs_.size() >= kMaxLogs && !logs_.contains(place->log) && place->log.boot != context_.boot()) return;
   Log& log = logs_[place->log];
-  if (place->log.stream == Stream::journal && log.progress.delivered() >= log.end)
-    log.not_before = context_.now + context_.random.below(kNoHurry);
   if (const bool passed_over = log.progress.reopen(place->seq); passed_over || place->seq < log.hopeless) {
     log.hopeless = 0;
     job_.reset();
@@ -78,7 +81,6 @@ void Uploader::gather() {
   for (auto& [id, log] : logs_) {
     log.ripe = std::exchange(log.ripening, log.end);
     if (log.ripe < log.end) gather_at_ = context_.now + kGather;
-    if (id.stream == Stream::journal && context_.now < journal_hurried_until_) log.not_before = {};
   }
 }
 
@@ -103,9 +105,9 @@ std::optional<Uploader::Job> Uploader::choose_job() const {
     best_urgency = std::max(best_urgency, urgency);
   };
   for (const auto& [id, log] : logs_) {
-    if (context_.now < log.not_before) continue;
+    const bool pressing = id.stream == Stream::stamps || context_.now < journal_hurried_until_;
+    if (context_.now < log.not_before || (!pressing && context_.now < journals_at_)) continue;
     if (std::max(log.progress.delivered(), log.hopeless) < log.ripe) {
-      const bool pressing = id.stream == Stream::stamps || context_.now < journal_hurried_until_;
       consider({id, first->advert.gateway}, !pressing ? 2 : id.boot == context_.boot() ? 4 : 3);
     } else if (context_.now >= log.second_opinion_at) {
       for (const Route* route : {first, usable_route(rank + 1)}) {
@@ -140,6 +142,7 @@ void Uploader::run() {
 void Uploader::pump() {
   if (source_.busy() || in_flight_.size() >= window_) return;
   const std::optional<Job> job = choose_job();
+  if (!job && in_flight_.empty() && context_.now >= journals_at_) hold_journals();
   if (!job || (job != job_ && !in_flight_.empty())) return;
   Log& log = logs_.at(job->log);
   if (job != job_) {
@@ -266,6 +269,7 @@ void Uploader::note_progress(const LogId& id, Log& log) {
     round_trip_ = context_.now - in_flight_.front().second;
   if (round_trip_ > kSlowRoundTrip) {
     window_ = std::max<std::size_t>(window_ - 1, 1);
+    if (job_->log.stream == Stream::stamps) hold_journals();
   } else if (was_full) {
     window_ = std::min(window_ + 1, kMaxInFlight);
   }

@@ -16,7 +16,7 @@ class Uploader {
   static constexpr std::size_t kMaxLogs = 512;
   /// An entry waits one to two of these, for its receipts and for company.
   static constexpr Nanos kGather = 3 * kSecond;
-  /// How long a journal waits, and how long one gateway's word stands alone before a second is asked.
+  /// The least that a journal waits, and how long one gateway's word stands alone before a second is asked.
   static constexpr Nanos kNoHurry = 300 * kSecond;
   static constexpr std::size_t kMaxInFlight = 6;
 
@@ -59,6 +59,8 @@ class Uploader {
   };
   enum class Stage : std::uint8_t { dormant, listing, running };
 
+  /// Journals wait while stamps may need the air.
+  void hold_journals();
   void list_logs();
   void gather();
   [[nodiscard]] const Route* usable_route(std::size_t rank) const;
@@ -81,6 +83,7 @@ class Uploader {
   Counter gather_at_ = Counter::never();
   Counter review_at_ = Counter::never();  ///< When to look again for work that was in no hurry.
   Counter start_at_;
+  Counter journals_at_;
   Counter journal_hurried_until_;
   bool had_gateway_ = false;
   bool stirred_ = false;  ///< Something has happened since it last looked for work.
