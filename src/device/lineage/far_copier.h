@@ -25,12 +25,13 @@ class FarCopier {
 
   /// There may be new entries to send.
   void wake();
+  void delay_until(Counter until) { delayed_until_ = until; }
   /// How many entries are owed a far copy; none where every device in reach hears the same ones.
   [[nodiscard]] std::uint64_t backlog() const;
 
   void on_timer();
   [[nodiscard]] Counter next_timer() const {
-    return filling_ || batches_.size() >= window_ ? Counter::never() : due_;
+    return filling_ || batches_.size() >= window_ ? Counter::never() : std::max(due_, delayed_until_);
   }
 
  private:
@@ -60,6 +61,7 @@ class FarCopier {
   bool filling_ = false;  ///< The last batch.
   Counter due_ = Counter::never();
   Counter rest_until_;
+  Counter delayed_until_;
   HolderTable::Surroundings avoided_ = HolderTable::kAllRound;  ///< The side that led nowhere.
   DeviceId last_first_hop_ = 0;
   std::uint8_t detour_ = 0;

@@ -155,6 +155,13 @@ void Lineage::release(const LogId& log, Seq end, ByteView proof, Counter now) {
   finish();
 }
 
+void Lineage::spare_far_copy(const LogId& log, Seq first, Seq end, Counter now) {
+  parts_->context.now = now;
+  if (first < end) parts_->store.update(log, [&](LogState& state) { state.far.add({first, end}); });
+}
+
+void Lineage::delay_far_copies(Counter until) { parts_->far.delay_until(until); }
+
 void Lineage::read(std::vector<KeyRange> ranges, std::function<void(DiskResult& result)> done, Counter now) {
   parts_->begin(now);
   parts_->context.disk.read(std::move(ranges), std::move(done));

@@ -33,6 +33,9 @@ class Lineage {
   /// The entries of an own log before `end` are archived, as the caller has verified. They and their copies
   /// are erased when the space is needed.
   void release(const LogId& log, Seq end, ByteView proof, Counter now);
+  /// Own entries that are as safe from a fall as a far copy would make them.
+  void spare_far_copy(const LogId& log, Seq first, Seq end, Counter now);
+  void delay_far_copies(Counter until);
   void set_credentials(RosterPtr roster, const KeyPair& key);
 
   /// These three start at the next `on_timer`, so they may be called from within any callback of the log's.

@@ -34,18 +34,27 @@ struct UplinkOutput {
     Archived span;
     Bytes proof;
   };
+  struct Span {
+    LogId log;
+    Seq first = 0;
+    Seq end = 0;
+  };
 
   std::vector<Bytes> adverts;  ///< For every neighbour's `on_advert`.
   std::vector<Transfer> transfers;
   std::vector<DiskRequest> reads;  ///< Answer each with one `on_read`.
   std::vector<Row> notes;          ///< To be written when convenient. Losing one only costs air time.
   std::vector<Release> releases;   ///< Own entries that may be erased, here and by their holders.
+  std::vector<Span>
+      far_enough;  ///< Own entries that two at the surface have signed for, so need no far copy.
+  /// New entries are expected to be so by then, and far copies can wait.
+  std::optional<Counter> far_copies_at;
   std::vector<ArchiveBatch> archive;
   std::vector<CableMessage> cable;
 
   [[nodiscard]] bool empty() const {
     return adverts.empty() && transfers.empty() && reads.empty() && notes.empty() && releases.empty() &&
-           archive.empty() && cable.empty();
+           far_enough.empty() && !far_copies_at && archive.empty() && cable.empty();
   }
 };
 

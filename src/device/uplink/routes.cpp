@@ -144,8 +144,10 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
     return std::tuple(each.failed, avoided(each), each.hops, -each.parents, mix(each.device));
   };
   std::sort(able.begin(), able.end(), [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
-  // Where the lane would avoid them all, it at least avoids the one that the other lane takes.
-  const Route::Neighbour& best = able[avoided(able[0]) && able.size() > 1 && !able[1].failed ? 1 : 0];
+  // Where the lane would avoid them all, it at least avoids the one that the other lane takes. After a step
+  // sideways, that is not the best of these but the last sender's.
+  const bool second = avoided(able[0]) && !lane.sideways && able.size() > 1 && !able[1].failed;
+  const Route::Neighbour& best = able[second ? 1 : 0];
   return Step{best.device, best.hops == route->advert.hops, avoided(best)};
 }
 

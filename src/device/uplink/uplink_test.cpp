@@ -93,6 +93,23 @@ TEST(Uplink, ABacklogIsShownAndDrainsThroughLossOnceTheCableIsBack) {
   EXPECT_EQ(tunnel.nodes[15].uplink->report().backlog, 0);
 }
 
+TEST(Uplink, NewEntriesDoNotWaitBehindABacklog) {
+  TestTunnel tunnel(16, {0, 15});
+  TestTunnel::Node& node = tunnel.nodes[7];
+  tunnel.stamp(7, 9'000);
+  while (tunnel.nodes[0].archive.empty()) tunnel.run(1);
+  tunnel.stamp(7);
+  tunnel.run(7);
+  EXPECT_TRUE(tunnel.nodes[0].archive.contains(memory_key(entry_key(node.log, 9'000))));
+  EXPECT_GT(node.uplink->report().backlog, 1000);
+  for (int second = 0; second < 100; ++second) {
+    tunnel.stamp(7, second < 80 ? 5 : 0);
+    tunnel.run(1);
+  }
+  EXPECT_EQ(tunnel.archived(15, 7), 2 * node.size);
+  EXPECT_EQ(node.uplink->report().backlog, 0);
+}
+
 TEST(Uplink, ARestartSendsOnlyWhatIsLeftAndStepsOverALostEntry) {
   TestTunnel tunnel(12, {0, 11});
   TestTunnel::Node& node = tunnel.nodes[5];

@@ -6,13 +6,15 @@ namespace meshtime::uplink {
 namespace {
 
 /// After an outage, devices begin over this long.
-constexpr Nanos kStartSpread = 20 * kSecond;
+constexpr Nanos kStartSpread = 10 * kSecond;
 /// What a batch may spend in queues, and at a gateway that waits for its partner.
 constexpr Nanos kGatewayPatience = 16 * kSecond;
 /// The checkpoint of a log with this many entries waiting goes ahead of them.
 constexpr Seq kLongWait = 64;
 /// Beyond this, relays have long queues, and fewer batches are kept on their way.
 constexpr Nanos kSlowRoundTrip = 8 * kSecond;
+constexpr std::size_t kMaxNewestInFlight = 8;
+constexpr Nanos kFarCopiesWait = 15 * kSecond;
 
 }  // namespace
 
@@ -70,6 +72,9 @@ void Uploader::on_written(const Row& row) {
     job_.reset();
     restart_flow();
   }
+  if (doubly_signed_ && had_gateway_ && place->log.stream == Stream::stamps &&
+      log.progress.delivered() >= log.end)
+    context_.output.far_copies_at = context_.now + kFarCopiesWait;
   log.end = std::max(log.end, place->seq + 1);
   gather_at_ = std::min(gather_at_, context_.now + kGather);
 }
@@ -140,7 +145,7 @@ void Uploader::run() {
 }
 
 void Uploader::pump() {
-  if (source_.busy() || in_flight_.size() >= window_) return;
+  if (source_.busy()) return;
   const std::optional<Job> job = choose_job();
   if (!job && in_flight_.empty() && context_.now >= journals_at_) hold_journals();
   if (!job || (job != job_ && !in_flight_.empty())) return;
@@ -148,11 +153,14 @@ void Uploader::pump() {
   if (job != job_) {
     job_ = job;
     confirmed_ = 0;
+    newest_from_.reset();
     restart_flow();
   }
   confirmed_ = std::max(confirmed_, log.progress.resume(job->gateway));
   next_ = std::max(next_, confirmed_);
-  if (next_ >= log.ripe) return;
+  if (pump_newest(*job, log) || next_ >= log.ripe || in_flight_.size() >= window_) return;
+  // Past the backlog only gaps are left, and each answer says where the next is.
+  if (newest_from_ && next_ >= *newest_from_ && !in_flight_.empty()) return;
   BatchHead head{job->log, next_};
   if (!std::exchange(introduced_, true)) head.acknowledgements = log.progress.credentials(job->gateway);
   if (std::exchange(log.checkpoint_at, Counter::never()) != Counter::never())
@@ -162,6 +170,43 @@ void Uploader::pump() {
                        stirred_ = true;
                        on_batch(job, first, std::move(batch));
                      });
+}
+
+bool Uploader::pump_newest(const Job& job, const Log& log) {
+  if (newest_from_ && confirmed_ >= *newest_from_ && confirmed_ + kLongWait >= newest_next_) {
+    next_ = std::max(next_, newest_in_flight_.empty() ? confirmed_ : newest_next_);
+    newest_from_.reset();
+  }
+  if (!newest_from_) {
+    if (job.log != LogId{context_.self(), context_.boot()} || next_ + 2 * kLongWait > log.ripe) return false;
+    newest_from_ = newest_next_ = log.ripe;
+    newest_in_flight_.clear();
+  }
+  if (context_.now >= newest_given_up_at_) newest_in_flight_.clear();
+  if (newest_next_ + kLongWait < log.ripe) window_ = 1;
+  if (newest_next_ >= log.ripe || newest_in_flight_.size() >= kMaxNewestInFlight || timeouts_ > 0)
+    return false;
+  source_.read_batch({job.log, newest_next_}, log.ripe, [this, job](std::optional<BatchSource::Batch> batch) {
+    const Route* route = routes_.find(job.gateway);
+    if (!batch || route == nullptr) return;
+    stirred_ = true;
+    newest_next_ = batch->end;
+    if (batch->bytes.empty()) return;
+    newest_in_flight_.push_back(batch->end);
+    newest_given_up_at_ = context_.now + 2 * kGatewayPatience;
+    send(Packet::Kind::records, *route, std::move(batch->bytes));
+  });
+  return true;
+}
+
+void Uploader::note_safe(const LogId& id, const Log& log, const std::vector<Acknowledgement>& verified) {
+  const bool by_two = verified.size() >= 2 && verified[0].collector != verified[1].collector;
+  if (!verified.empty()) doubly_signed_ = by_two;
+  if (!by_two) return;
+  const Seq end = std::min(verified[0].end, verified[1].end);
+  context_.output.far_enough.push_back({id, std::max(verified[0].first, verified[1].first), end});
+  if (id.stream == Stream::stamps && end + 2 * kLongWait >= log.end)
+    context_.output.far_copies_at = context_.now + kFarCopiesWait;
 }
 
 void Uploader::on_batch(const Job& job, Seq first, std::optional<BatchSource::Batch> batch) {
@@ -226,19 +271,23 @@ void Uploader::time_out() {
 
 void Uploader::on_reply(ByteView body) {
   Reader in(body);
-  const std::vector<Acknowledgement> acknowledgements = read_acknowledgements(in);
+  std::vector<Acknowledgement> acknowledgements = read_acknowledgements(in);
   const auto found = acknowledgements.empty() ? logs_.end() : logs_.find(acknowledgements[0].log);
   if (found == logs_.end()) return;
   Log& log = found->second;
   const bool current = job_ && job_->log == found->first;
+  std::erase_if(acknowledgements, [&](const Acknowledgement& each) {
+    return each.end > log.end || each.end <= log.progress.settled() ||
+           !is_from_the_surface(each, context_.roster());
+  });
+  note_safe(found->first, log, acknowledgements);
   bool overtaken = false;
   for (const Acknowledgement& each : acknowledgements) {
-    if (each.end > log.end || each.end <= log.progress.settled() ||
-        !is_from_the_surface(each, context_.roster()))
-      continue;
     const bool leaves_gap = each.first > (current ? confirmed_ : 0);
     if (!leaves_gap) log.progress.add(each, context_.roster());
     if (!current || each.collector != job_->gateway) continue;
+    newest_in_flight_.remove_if([&](Seq end) { return end <= each.end; });
+    if (newest_from_ && each.first >= *newest_from_) continue;
     overtaken = leaves_gap;
     if (each.first > 0) introduced_ = false;
   }

@@ -66,6 +66,8 @@ class Uploader {
   [[nodiscard]] const Route* usable_route(std::size_t rank) const;
   [[nodiscard]] std::optional<Job> choose_job() const;
   void pump();
+  bool pump_newest(const Job& job, const Log& log);
+  void note_safe(const LogId& id, const Log& log, const std::vector<Acknowledgement>& verified);
   void on_batch(const Job& job, Seq first, std::optional<BatchSource::Batch> batch);
   void send(Packet::Kind kind, const Route& route, Bytes batch);
   void set_deadline();
@@ -97,6 +99,12 @@ class Uploader {
   std::size_t window_ = 1;
   bool introduced_ = false;  ///< The gateway has been shown the log's acknowledgements.
   bool resent_ = false;      ///< Since `confirmed_` last moved.
+  // Behind a long backlog, the newest entries go ahead, once each. The backlog's own batches fill any gap.
+  std::optional<Seq> newest_from_;
+  Seq newest_next_ = 0;
+  std::list<Seq> newest_in_flight_;
+  Counter newest_given_up_at_;
+  bool doubly_signed_ = false;  ///< The last reply was.
   Counter deadline_ = Counter::never();
   unsigned timeouts_ = 0;  ///< In a row.
   unsigned attempt_ = 0;   ///< Picks the lane and the gateway. It stays while it works.
