@@ -17,8 +17,16 @@ MeshTime likeliest(const Answer& answer) {
 }
 
 void sort_events(std::vector<Event>& events) {
-  const auto key = [](const Event& event) {
-    return std::tuple(likeliest(event.timing.answer), event.id.log, event.timing.answer.counter, event.id);
+  // A group that never had mine-wide time compares with nothing else, and would stand between all that do.
+  std::set<GroupId> placed;
+  for (const Event& event : events) {
+    const Answer& answer = event.timing.answer;
+    if (answer.group_interval && (answer.interval || answer.true_interval)) placed.insert(answer.group);
+  }
+  const auto key = [&](const Event& event) {
+    const Answer& answer = event.timing.answer;
+    const bool apart = !answer.interval && !answer.true_interval && !placed.contains(answer.group);
+    return std::tuple(apart, likeliest(answer), event.id.log, answer.counter, event.id);
   };
   std::sort(events.begin(), events.end(), [&](const Event& a, const Event& b) { return key(a) < key(b); });
   // A counter or a note can prove an order that the middles do not show.

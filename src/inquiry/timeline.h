@@ -18,8 +18,8 @@ struct TimelineRow {
   [[nodiscard]] bool could_be_first() const { return !surely_after; }
 };
 
-/// Lists events in their likeliest order, with those that have no time last. A place in the list proves
-/// nothing: only the fields of its row do.
+/// Lists events in their likeliest order, with those that have no mine-wide or true time last. A place in the
+/// list proves nothing: only the fields of its row do.
 std::vector<TimelineRow> arrange(std::vector<Event> events);
 
 /// The interval to draw: the group's if it is the narrower, else the mine's, else that of true time.

@@ -10,7 +10,8 @@ for (const {group} of allRows) {
 /** @param {Row} row */
 function timeCell(row) {
   if (!row.time) return element('td', 'time', 'No time is known');
-  const scale = row.doubt ? 'as claimed' : row.utc ? data.zone : 'mine clock, not UTC';
+  const clock = row.group && !row.outer ? 'its group\'s clock' : 'mine clock';
+  const scale = row.doubt ? 'as claimed' : row.utc ? data.zone : `${clock}, not UTC`;
   const date = `${row.time.slice(0, 10)}, ${scale}${row.era ? `, era ${row.era}` : ''}`;
   // The digits that are left off are added to the range.
   const within = ` ± ${duration(row.halfWidth + Number(row.time.slice(26, 29)), Math.ceil)}`.replace(
