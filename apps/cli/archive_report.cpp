@@ -39,10 +39,11 @@ std::string in_plain_words(const Finding& finding, const Roster& roster) {
   const bool absent = finding.kind == FindingKind::gap || finding.kind == FindingKind::lost_tail;
   const char* lost = finding.log.stream == Stream::journal ? "part of its diary of its neighbours is missing"
                                                            : "some of its records are missing";
-  const std::string what = absent ? lost
-                           : is_blind_spot(finding.kind)
-                               ? "its own disk is missing, so it may have recorded more"
-                               : finding.detail;
+  const std::string what =
+      absent ? lost
+      : is_blind_spot(finding.kind)
+          ? "its own disk is missing, or was read too early, so it may have recorded more"
+          : finding.detail;
   return fmt::format(
       "{}: {}{}.{}",
       finding.log == kWholeArchive ? "The archive" : describe_device(roster, finding.log.device), what,

@@ -268,7 +268,7 @@ void check_continuity(const Archive& archive, const FlagBook& flags, DeviceId de
   check_endings(shared);
   shared.starts.report_overlaps(volume, report);
   if (archive.excerpt()) return;
-  shared.starts.report_uncovered(report);
+  shared.starts.report_uncovered(flags.horizon(), report);
   if (archive.lost_volume(device))
     shared.find({device}, 0, 0, FindingKind::damaged, "its file in the archive is gone or empty");
   if (!volume.breakage().empty()) {

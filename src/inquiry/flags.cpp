@@ -39,11 +39,13 @@ class JournalFlags {
     }
   }
 
-  void finish() {
+  /// Returns the last time in the journal.
+  MeshTime finish() {
     for (const auto& [accused, index] : open_) {
       Interval<MeshTime>& during = spells_[index].second.during;
       during.latest = during.latest + kTrailGap;
     }
+    return now_.earliest;
   }
 
  private:
@@ -67,6 +69,7 @@ class JournalFlags {
 FlagBook::FlagBook(const Archive& archive, std::size_t threads) : roster_(archive.roster()) {
   const std::vector<DeviceId> devices = archive.devices();
   std::vector<Spells> found(devices.size());
+  std::vector<MeshTime> ends(devices.size());
   std::atomic<std::size_t> journals = 0;
   run_jobs(threads, devices.size(), [&](std::size_t job) {
     StoredRows volume = archive.volume(devices[job]);
@@ -74,11 +77,13 @@ FlagBook::FlagBook(const Archive& archive, std::size_t threads) : roster_(archiv
       if (span.log.stream != Stream::journal) continue;
       JournalFlags journal(archive.roster(), found[job]);
       volume.walk(span.log, {.on_entry = [&](const Entry& entry) { journal.take(entry); }});
-      journal.finish();
+      ends[job] = std::max(ends[job], journal.finish());
       ++journals;
     }
   });
   journals_ = journals;
+  std::sort(ends.begin(), ends.end());
+  if (!ends.empty()) horizon_ = ends[ends.size() / 2];
   for (const Spells& each : found) {
     for (const auto& [accused, spell] : each) spells_[accused].push_back(spell);
   }

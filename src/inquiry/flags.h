@@ -32,6 +32,8 @@ class FlagBook {
   [[nodiscard]] bool convicted(DeviceId device, Interval<MeshTime> when) const;
   /// Whether the only witness against a stamp of the entry was convicted.
   [[nodiscard]] bool dismisses(const Corroboration& heard, const Entry& entry) const;
+  /// Half of the devices' journals go on to this time.
+  [[nodiscard]] MeshTime horizon() const { return horizon_; }
   [[nodiscard]] std::size_t journals() const { return journals_; }
 
  private:
@@ -40,6 +42,7 @@ class FlagBook {
   RosterPtr roster_;
   std::map<DeviceId, std::vector<FlagSpell>> spells_;
   std::size_t journals_ = 0;
+  MeshTime horizon_;
 };
 
 }  // namespace meshtime::inquiry

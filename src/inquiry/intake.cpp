@@ -120,6 +120,8 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
   for (const LogSpan& span : spans) logs[span.log.device].insert(span.log);
   walk_checkpoints(source.view(), [&](const Checkpoint& each) { logs[each.log.device].insert(each.log); });
 
+  if (owner) logs[*owner];  // It may have none yet.
+
   std::vector<LogSpan> safe;
   for (const auto& [issuer, its_logs] : logs) {
     if (!archive_.roster()->entry(issuer)) {
@@ -129,6 +131,7 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
     const std::lock_guard lock(volumes_.at(issuer % volumes_.size()));
     Merge merge(archive_, issuer, source, name, counts_);
     for (const LogId& log : its_logs) merge.take(log, safe);
+    if (owner == issuer) merge.volume().put_own_disk({{issuer}});
     for (const LogSpan& span : spans) {
       if (span.log.device == issuer && owner == issuer) merge.volume().put_own_disk(span);
     }

@@ -125,7 +125,8 @@ std::vector<Finding> Judge::general_findings() const {
                         .kind = FindingKind::unread,
                         .detail = fmt::format("{} was not read in full: {}", source.name, source.problem)});
   }
-  if (archive_.devices().empty())
+  const auto has_no_log = [&](DeviceId device) { return archive_.volume(device).logs(device).empty(); };
+  if (std::ranges::all_of(archive_.devices(), has_no_log))
     findings.push_back(
         {.log = kWholeArchive, .kind = FindingKind::unread, .detail = "it holds no log at all"});
   return findings;

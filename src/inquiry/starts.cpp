@@ -5,6 +5,12 @@
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {
+namespace {
+
+/// A running device writes its journal more often than this.
+constexpr Nanos kLongestSilence = 900 * kSecond;
+
+}  // namespace
 
 Starts::Starts(const Archive& archive, DeviceId device, Rows& volume)
     : archive_(archive), device_(device), own_disk_(own_disk_spans(volume, device)) {
@@ -82,7 +88,7 @@ void Starts::report_overlaps(Rows& volume, const Report& report) const {
   }
 }
 
-void Starts::report_uncovered(const Report& report) const {
+void Starts::report_uncovered(MeshTime horizon, const Report& report) const {
   if (archive_.roster()->entry(device_).value_or(RosterEntry{.collector = true}).collector) return;
   const bool disk = !own_disk_.empty() || std::any_of(starts_.begin(), starts_.end(), [](const auto& each) {
     return each.second.last_private_trail.has_value();
@@ -98,7 +104,18 @@ void Starts::report_uncovered(const Report& report) const {
     finding.when.earliest = start.last_stamped.value_or(MeshTime{});
     report(std::move(finding));
   }
-  if (disk || reported) return;
+  if (reported) return;
+  if (disk) {
+    MeshTime last;
+    for (const auto& [boot, start] : starts_)
+      last = std::max(last, start.running_until.value_or(Mark{}).time);
+    if (last == MeshTime{} || last + kLongestSilence >= horizon) return;
+    return report(
+        {.log = {device_},
+         .kind = FindingKind::uncovered,
+         .detail = "its logs end well before the others': it had stopped, or its disk was not read again",
+         .when = {last, kAllTime.latest}});
+  }
   report({.log = {device_},
           .kind = FindingKind::missing_disk,
           .detail = "its own disk is not here, so it may have made stamps that nobody copied"});

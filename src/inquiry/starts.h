@@ -20,7 +20,8 @@ class Starts {
 
   void report_overlaps(Rows& volume, const Report& report) const;
   /// Reports each log that may have gone on unseen, as the device's own disk was not read after it.
-  void report_uncovered(const Report& report) const;
+  /// `horizon` is how far the logs of other devices go.
+  void report_uncovered(MeshTime horizon, const Report& report) const;
 
  private:
   /// An instant that a start says it had reached, or had not yet passed.

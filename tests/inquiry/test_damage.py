@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 from case import BLAST, Case, change_store, place_key
-from mine import BUILD, ask, text
+from mine import BUILD, ask, run, text
 
 
 def contents(folder: Path) -> dict[Path, bytes]:
@@ -50,6 +50,18 @@ class Damage(Case):
         last = max(int(name.split("-")[2]) for name in self.truth if name.startswith(f"{buried[0]}-"))
         self.assertEqual([(each["device"], each["first"]) for each in found["uncovered"]], [(buried[0], last + 1)])
         self.assertRegex(text("audit", self.archive), rf"Disks missing +: 1: device {buried[0]} \(")
+
+    def test_a_disk_that_was_read_long_before_the_others_does_not_cover_what_came_after(self) -> None:
+        archive = self.place("archive")
+        for seconds, disks in ((100, ["0"]), (1500, ["1", "2", "3", "4"])):
+            scenario, mine = self.place("toml"), self.place(str(seconds))
+            self.place("csv").write_text("tunnel,from,to,length_m\ndrive,portal,,120\n")
+            scenario.write_text(f'duration_s = {seconds}\nsettle_s = 90\nlayout = "{self.place("csv")}"\n'
+                                "load = {stamps_per_s = 0}")
+            run(BUILD / "bin/meshtime-lab", "sim", scenario, "--keep-disks", "--out", mine)
+            text("collect", archive, *(mine / "devices" / disk for disk in disks), "--roster", mine / "roster")
+        found = ask("audit", archive)
+        self.assertEqual([(each["kind"], each["name"]) for each in found["uncovered"]], [("uncovered", "lab-0")])
 
     def test_archives_merge_and_can_be_read_while_they_grow(self) -> None:
         disks, merged = sorted(self.disks.iterdir()), self.place("merged")
