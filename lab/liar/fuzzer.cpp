@@ -55,9 +55,9 @@ class Fuzzer final : public Forger {
   }
   /// A step of the lie's offset, which may be nanoseconds or parts per billion.
   [[nodiscard]] std::int64_t fine() const { return offset_or(20 * kMicrosecond); }
-  /// A step of one, or of a few for a large offset, in the offset's direction.
+  /// A step of one, or of more for a large offset, in the offset's direction.
   [[nodiscard]] std::int64_t coarse() const {
-    return (fine() < 0 ? -1 : 1) + std::clamp<Nanos>(fine() / kMillisecond, -20, 20);
+    return (fine() < 0 ? -1 : 1) + std::clamp<Nanos>(fine() / kMillisecond, -200, 200);
   }
 
   template <class Number>
@@ -129,7 +129,7 @@ class Fuzzer final : public Forger {
     count(position.rank, UINT8_MAX);
     if (turn()) {
       for (std::uint8_t& serial : position.followed)
-        serial = static_cast<std::uint8_t>((serial + 30 + coarse()) % 15 + 1);
+        serial = static_cast<std::uint8_t>((serial + 300 + coarse()) % 15 + 1);
     }
     count(position.distance, kUnknownDistance);
     count(position.reach, kUnknownReach);
