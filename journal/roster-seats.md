@@ -48,12 +48,20 @@ devices in boxes until the quorum was gone; `reseat` then waited for a certifica
 | flood signed answers, passing on only the voters' and the 31 lowest tickets met so far | chosen |
 
 The draw takes the lowest tickets, so the lowest 31 among the living are all that the authority needs, and any device can drop the rest.
-Low tickets answer first, so most devices never answer at all. In `census_test.cpp`, 81 reachable devices of 120 with 10% loss find the
-exact draw, with under 120 messages each. None of the rejected options was built; their costs are arithmetic.
+Low tickets answer first, so in a large mine most devices never answer at all. None of the rejected options was built; their costs are arithmetic.
 
-The first plan was to stay quiet after hearing three copies of an answer, as the roster's spreading does. That spreading repeats for ever,
-and a census does not: the one device that joins two clusters hears three copies from its own side and would never pass anything on. So
-everybody sends each item once, and only the repeats are held back.
+The first version had everybody send each answer once, and twice more unless it had heard three copies. With 10% random loss and no
+collisions it found the exact draw, and it looked finished. On real processes with sleeping radios, a second census then moved 13 seats
+that the first had just filled. All frames but beacons share short windows there, and a flood crowds them: the copies that a device heard
+came from behind it, while those ahead had heard nothing. A census that loses answers is safe, but it reports a lost quorum where there is none.
+
+| 161 devices in 40 hops, 16 of them dead, 802.15.4, asleep | of the 31 drawn, missing | frames a device | takes |
+| --- | --- | --- | --- |
+| send once, repeat if few copies are heard (4 seeds, 10% loss) | 9 to 14 | not measured | 40 to 50 s |
+| hold back after two copies; summaries ask for what is lacking (6 seeds, 10% loss) | 0 | about 160 | about 60 s |
+| the same at 30% loss (6 seeds) | 0 | not measured | 60 to 70 s |
+
+`lab/sim/census_test.cpp` is that mine.
 
 A step then either seats a device that has just answered or unseats one that has not, so a live quorum stays one. A property test starts
 from exactly a quorum and checks that at every step.

@@ -46,8 +46,9 @@ class Seating {
     if (arguments_.has("--alive")) {
       alive_ = named_devices(arguments_, "--alive", mine.roster());
     } else {
-      tell("Asking the mine which devices are alive.");
-      alive_ = device().census(mine, calendar_now());
+      RunningDevice& asked = device();
+      tell("Asking the mine which devices are alive. On a slow radio this takes a minute or two.");
+      alive_ = asked.census(mine, calendar_now());
     }
     counted_ = host_now();
     return alive_;
@@ -81,6 +82,7 @@ class Seating {
 
   void tell(const std::string& progress) const {
     if (!arguments_.json()) print_line(progress);
+    std::fflush(stdout);
   }
 
   Mine mine;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "common/base/codec.h"
 #include "device/roster/rules.h"
@@ -12,10 +13,18 @@ namespace {
 // The first byte of a message. The spreader's is 1.
 constexpr std::uint8_t kCall = 2;
 constexpr std::uint8_t kAnswer = 3;
+constexpr std::uint8_t kSummary = 4;
 
-/// An item is sent once, and then again until it has been heard this often or sent this often.
-constexpr int kEnough = 3;
-constexpr Nanos kRetryAfter = kSecond;
+constexpr std::size_t kFilterBytes = 64;
+constexpr int kCallSendings = 4;
+constexpr int kEnoughHeard = 2;    ///< Copies from neighbours, after which a device's own would add little.
+constexpr int kMostSendings = 10;  ///< Of one answer. Summaries are not signed, so anybody can ask for more.
+constexpr int kCalmSummaries = 5;
+// Spans, in gaps between frames.
+constexpr Nanos kRelayGaps = 2;
+constexpr Nanos kSummaryGaps = 4;
+constexpr Nanos kPatienceInGaps = 120;  ///< For the call and an answer to cross forty hops each.
+constexpr Nanos kLongestInGaps = 3000;
 constexpr Nanos kWaitForEachHalving = 2 * kSecond;
 
 /// The least time between two of a device's frames: about 1% of the air.
@@ -26,6 +35,11 @@ Nanos frame_gap(const Roster& roster) {
 /// How long a device waits before it answers, if about `rank` devices have lower tickets.
 Nanos turn_of(std::uint64_t rank) {
   return static_cast<Nanos>(std::bit_width(rank / 16)) * kWaitForEachHalving;
+}
+
+/// An answer's place in a summary's filter. Two that share it under one salt will not under the next.
+std::size_t bit_of(DeviceId device, std::uint16_t salt) {
+  return mix(std::uint64_t{salt} << 32U | device) % (8 * kFilterBytes);
 }
 
 Bytes signed_part(const PublicKey& authority, ByteView body) {
@@ -87,49 +101,115 @@ void Census::keep(DeviceId device, const Roster& roster, Counter now, Make make)
   if (!is_voter(roster, device) && place - items_.begin() >= beyond_draw) return;
   std::optional<Bytes> answer = make();
   if (!answer) return;
-  items_.insert(place, {std::move(*answer), device, ticket, 1, 0, now + random_.below(frame_gap(roster))});
+  items_.insert(
+      place, {std::move(*answer), device, ticket, 0, 0, now + random_.below(kRelayGaps * frame_gap(roster))});
   if (std::ssize(items_) > beyond_draw) {
     items_.erase(std::remove_if(items_.begin() + beyond_draw, items_.end(),
                                 [&](const Item& item) { return !is_voter(roster, item.device); }),
                  items_.end());
   }
+  summarize_soon(roster, now);
   last_news_ = std::max(last_news_, now);
 }
 
 bool Census::on_message(ByteView body, const Roster& roster, Counter now) {
   for (Item& item : items_) {
     if (!std::equal(body.begin(), body.end(), item.bytes.begin(), item.bytes.end())) continue;
-    item.heard = std::min(item.heard + 1, kEnough);
+    if (item.bytes.front() == kAnswer && item.due != Counter::never() && ++item.heard >= kEnoughHeard)
+      item.due = Counter::never();
     return false;
   }
   const Parsed parsed = parse(body, roster);
-  if (parsed.kind == kAnswer && parsed.number == number_ && !items_.empty()) {
+  if (parsed.kind == kCall && parsed.number > number_ &&
+      roster.scheme().verify(roster.authority(), parsed.signed_bytes, parsed.signature)) {
+    on_call(body, parsed.number, roster, now);
+    return true;
+  }
+  if (items_.empty() || now >= ends_) return false;
+  if (parsed.kind == kAnswer && parsed.number == number_) {
     keep(parsed.device, roster, now, [&]() -> std::optional<Bytes> {
       if (!census_answerer(body, number_, roster)) return std::nullopt;
       return Bytes(body.begin(), body.end());
     });
   }
-  if (parsed.kind != kCall || parsed.number <= number_ ||
-      !roster.scheme().verify(roster.authority(), parsed.signed_bytes, parsed.signature)) {
-    return false;
-  }
-  number_ = parsed.number;
-  items_ = {{.bytes = {body.begin(), body.end()}, .heard = 1, .due = now + random_.below(frame_gap(roster))}};
-  const Digest ticket = ticket_of(roster.authority(), device_, roster.scheme());
-  const std::uint64_t rank = std::uint64_t{Reader(ticket).word<std::uint32_t>()} * roster.size() >> 32U;
-  answer_at_ = now + (is_voter(roster, device_) ? 0 : turn_of(rank)) + random_.below(kSecond);
-  last_news_ = now + turn_of(roster.size());
-  return true;
+  on_summary(body, roster, now);
+  return false;
 }
 
-bool Census::wants_sending(const Item& item) {
-  return item.sent == 0 || (item.sent < kEnough && item.heard < kEnough);
+void Census::on_call(ByteView body, std::uint64_t number, const Roster& roster, Counter now) {
+  number_ = number;
+  items_ = {{.bytes = {body.begin(), body.end()}, .due = now + random_.below(frame_gap(roster))}};
+  const Digest ticket = ticket_of(roster.authority(), device_, roster.scheme());
+  const std::uint64_t rank = std::uint64_t{Reader(ticket).word<std::uint32_t>()} * roster.size() >> 32U;
+  // The call goes ahead alone, so that nothing gets in its way.
+  answer_at_ = now + kCallSendings * frame_gap(roster) + (is_voter(roster, device_) ? 0 : turn_of(rank)) +
+               random_.below(kSecond);
+  last_news_ = now + turn_of(roster.size());
+  ends_ = last_news_ + kLongestInGaps * frame_gap(roster);
+}
+
+Bytes Census::summary(std::uint16_t salt) const {
+  std::array<std::uint8_t, kFilterBytes> filter{};
+  for (std::size_t i = 1; i < items_.size(); ++i) {
+    const std::size_t bit = bit_of(items_[i].device, salt);
+    filter.at(bit / 8) |= static_cast<std::uint8_t>(1U << (bit % 8));
+  }
+  Writer out;
+  out.byte(kSummary);
+  out.word(number_);
+  out.word(salt);
+  out.raw(filter);
+  return out.take();
+}
+
+void Census::on_summary(ByteView body, const Roster& roster, Counter now) {
+  Reader in(body);
+  if (in.byte() != kSummary || in.word<std::uint64_t>() != number_) return;
+  const auto salt = in.word<std::uint16_t>();
+  const ByteView filter = in.raw(kFilterBytes);
+  if (!in.done()) return;
+  if (const Bytes own = summary(salt); std::equal(own.begin(), own.end(), body.begin())) {
+    agreeing_ = std::min(agreeing_ + 1, kEnoughHeard);
+    return;
+  }
+  summarize_soon(roster, now);
+  for (std::size_t i = 1; i < items_.size(); ++i) {
+    Item& item = items_[i];
+    const std::size_t bit = bit_of(item.device, salt);
+    const bool lacked = (filter[bit / 8] & (1U << (bit % 8))) == 0;
+    if (!lacked || item.due != Counter::never() || item.sent >= kMostSendings) continue;
+    item.heard = 1;
+    item.due = now + random_.below(kRelayGaps * frame_gap(roster));
+  }
+}
+
+void Census::summarize_soon(const Roster& roster, Counter now) {
+  const Nanos span = kSummaryGaps * frame_gap(roster);
+  calm_summaries_ = agreeing_ = 0;
+  summary_at_ = std::min(summary_at_, now + span + random_.below(span));
+}
+
+std::optional<Bytes> Census::next_message(const Roster& roster, Counter now) {
+  const Nanos gap = frame_gap(roster);
+  if (now >= summary_at_) {
+    const Nanos span = kSummaryGaps * gap << ++calm_summaries_;
+    summary_at_ = calm_summaries_ < kCalmSummaries ? now + span + random_.below(span) : Counter::never();
+    if (std::exchange(agreeing_, 0) < kEnoughHeard)
+      return summary(static_cast<std::uint16_t>(random_.next()));
+  }
+  const auto next =
+      std::find_if(items_.begin(), items_.end(), [&](const Item& item) { return item.due <= now; });
+  if (next == items_.end()) return std::nullopt;
+  const bool again = ++next->sent < kCallSendings && next == items_.begin();
+  next->due = again ? now + gap : Counter::never();
+  return next->bytes;
 }
 
 void Census::on_timer(const Credentials& own, Counter now, std::vector<Message>& out) {
   const Roster& roster = *own.roster;
   if (now >= answer_at_) {
     answer_at_ = Counter::never();
+    summarize_soon(roster, now);
     keep(device_, roster, now, [&] {
       Writer body;
       body.byte(kAnswer);
@@ -138,29 +218,23 @@ void Census::on_timer(const Credentials& own, Counter now, std::vector<Message>&
       return std::optional(with_signature(std::move(body), roster.authority(), own.key, roster.scheme()));
     });
   }
-  const auto next = std::find_if(items_.begin(), items_.end(),
-                                 [&](const Item& item) { return wants_sending(item) && item.due <= now; });
-  if (now < quiet_until_ || next == items_.end()) return;
-  out.push_back({MessageKind::roster, next->bytes});
-  const Nanos gap = frame_gap(roster);
-  ++next->sent;
-  next->due = now + kRetryAfter + 4 * gap;
-  quiet_until_ = now + gap / 2 + random_.below(gap);
+  if (now < quiet_until_) return;
+  if (std::optional<Bytes> message = next_message(roster, now)) {
+    out.push_back({MessageKind::roster, std::move(*message)});
+    quiet_until_ = now + frame_gap(roster) / 2 + random_.below(frame_gap(roster));
+  }
 }
 
 Counter Census::next_timer() const {
-  Counter due = answer_at_;
-  for (const Item& item : items_) {
-    if (wants_sending(item)) due = std::min(due, std::max(item.due, quiet_until_));
-  }
-  return due;
+  Counter due = summary_at_;
+  for (const Item& item : items_) due = std::min(due, item.due);
+  return std::min(answer_at_, std::max(due, quiet_until_));
 }
 
 CensusReport Census::report(const Roster& roster, Counter now) const {
   CensusReport report{.number = number_};
   for (std::size_t i = 1; i < items_.size(); ++i) report.answers.push_back(items_[i].bytes);
-  // Time for the call and an answer to cross forty hops each.
-  const Nanos patience = 3 * kSecond + 80 * frame_gap(roster);
+  const Nanos patience = kSecond + kPatienceInGaps * frame_gap(roster);
   report.finished = report.answers.size() == roster.size() || now - last_news_ > patience;
   return report;
 }

@@ -29,7 +29,8 @@ std::optional<DeviceId> census_answerer(ByteView answer, std::uint64_t number, c
 
 /// The call is flooded. Fixed devices sign an answer, those with low tickets first, and every device passes
 /// on the answers of voters and of the `kMaxVoters` lowest tickets that it has met. So each device comes to
-/// know the draw among all the devices that it can reach, and no liar can make a dead one seem alive.
+/// know the draw among all the devices that it can reach, and no liar can make a dead one seem alive. Devices
+/// tell each other what they hold, ever more rarely while they agree, and send again what a neighbour lacks.
 class Census {
  public:
   Census(DeviceId device, std::uint64_t seed) : device_(device), random_(seed) {}
@@ -48,21 +49,29 @@ class Census {
     Bytes bytes;
     DeviceId device = 0;
     Digest ticket{};
-    int heard = 0;
+    int heard = 0;  ///< Copies since it became due.
     int sent = 0;
-    Counter due;
+    Counter due = Counter::never();
   };
 
   /// Keeps an answer of `device`'s if it is wanted, and if `make` gives one.
   template <class Make>
   void keep(DeviceId device, const Roster& roster, Counter now, Make make);
-  [[nodiscard]] static bool wants_sending(const Item& item);
+  void on_call(ByteView body, std::uint64_t number, const Roster& roster, Counter now);
+  void on_summary(ByteView body, const Roster& roster, Counter now);
+  [[nodiscard]] Bytes summary(std::uint16_t salt) const;
+  void summarize_soon(const Roster& roster, Counter now);
+  std::optional<Bytes> next_message(const Roster& roster, Counter now);
 
   DeviceId device_;
   Random random_;
   std::uint64_t number_ = 0;
   std::vector<Item> items_;  ///< The call, then at most twice `kMaxVoters` answers, by ticket.
   Counter answer_at_ = Counter::never();
+  Counter summary_at_ = Counter::never();
+  int calm_summaries_ = 0;  ///< Turns since the last sign of disagreement.
+  int agreeing_ = 0;        ///< Summaries like its own, heard since its last turn.
+  Counter ends_;
   Counter quiet_until_;  ///< Keeps the census to a small share of the air.
   Counter last_news_;
 };
