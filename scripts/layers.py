@@ -15,9 +15,14 @@ INCLUDE = re.compile(r'^\s*#\s*include\s*([<"])([^>"]+)[>"]')
 TYPE = re.compile(r"(?:class|struct|enum class) (\w+)(?: final)?(?: : .*)? \{")
 
 
+def component_of(file: Path) -> str:
+    """The nearest folder above that is built as one component."""
+    return str(next((folder for folder in file.parents if (folder / "CMakeLists.txt").exists()), file.parent))
+
+
 def folder_of(path: str) -> str:
     """`src/common/base/time.h` and `common/base/time.h` are both in `src/common/base`."""
-    return str((Path("src", path) if Path("src", path).exists() else Path(path)).parent)
+    return component_of(Path("src", path) if Path("src", path).exists() else Path(path))
 
 
 def refusal(folder: str, header: str, quoted: bool, test: bool) -> str:
@@ -52,7 +57,7 @@ def find_cycle() -> list[str]:
     uses: dict[str, set[str]] = {}
     for path in [*Path("src").rglob("*"), *Path("lab").glob("*/*")]:
         if path.suffix in (".h", ".cpp") and "test" not in path.stem.split("_"):
-            folder = str(path.parent)
+            folder = component_of(path)
             used = {folder_of(header) for _, header, quoted in includes(path) if quoted}
             uses.setdefault(folder, set()).update(used - {folder})
     while leaves := [folder for folder, used in uses.items() if not used & uses.keys()]:

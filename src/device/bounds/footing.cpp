@@ -51,20 +51,20 @@ std::optional<Panel> panel_of(const Footing& footing, MeshTime time) {
   unsigned usable = 0;
   for (std::size_t m = 0; m < footing.datum->size(); ++m) {
     const auto& line = footing.datum->lines[m];
-    if (!line || time - line->knee > kNotice) continue;
+    if (!line || time - line->knee > notice_span(footing.bearing->rules)) continue;
     usable |= 1U << m;
     if (is_fresh(*line, time)) fresh |= 1U << m;
   }
   return panel_of(fresh, usable, footing.datum->size(), footing.bearing->rules.tolerated_faults);
 }
 
-std::optional<Nanos> member_time(Side side, const Line& line, Nanos counter) {
+std::optional<Nanos> member_time(Side side, const Line& line, Nanos counter, Nanos notice) {
   const Nanos step = counter - line.counter;
-  if (step < -2 * kNotice || step > 2 * kNotice) return std::nullopt;
+  if (step < -2 * notice || step > 2 * notice) return std::nullopt;
   const Nanos gained = step * (step < 0 ? line.slope_before_ppb : line.slope_ppb);
   const Nanos elapsed =
       step + (side == Side::lower ? divide_down(gained, kSecond) : divide_up(gained, kSecond));
-  if (elapsed < -line.before || elapsed > kNotice) return std::nullopt;
+  if (elapsed < -line.before || elapsed > notice) return std::nullopt;
   // The notice is against the counter, which may be that much faster than group time.
   const Nanos spread =
       drift(std::max<Nanos>(elapsed - line.after, 0), line.notice_ppb + line.notice_ppb / 1000);
@@ -204,12 +204,14 @@ bool well_formed(const Line& line, const Ratings& ratings) {
 }
 
 RulerBounds Footing::member_times(Counter reading) const {
+  const Nanos notice = notice_span(bearing->rules);
   RulerBounds times = bearing->at_reading(reading);
   for (std::size_t m = 0; m < kMaxMembers; ++m) {
     const auto& line = datum->lines[m];
     auto& time = times[m];
-    const auto earliest = line && time ? member_time(Side::lower, *line, time->earliest) : std::nullopt;
-    const auto latest = line && time ? member_time(Side::upper, *line, time->latest) : std::nullopt;
+    const auto earliest =
+        line && time ? member_time(Side::lower, *line, time->earliest, notice) : std::nullopt;
+    const auto latest = line && time ? member_time(Side::upper, *line, time->latest, notice) : std::nullopt;
     time = earliest && latest ? std::optional(Interval<Nanos>{*earliest, *latest}) : std::nullopt;
   }
   return times;

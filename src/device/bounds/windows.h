@@ -1,7 +1,7 @@
 // Every window of time that the proof relies on, and how they must relate. See docs/bound.md.
 #pragma once
 
-#include "common/base/ratings.h"
+#include "device/roster/roster.h"
 
 namespace meshtime {
 
@@ -15,7 +15,12 @@ inline constexpr Nanos kSegment = 20 * kSecond;
 /// A line is stated at most this long before its knee.
 inline constexpr Nanos kLongestLead = 10 * kSecond;
 /// For this long after its knee, a line says how far later ones may turn from it.
-inline constexpr Nanos kNotice = 63 * kSecond;
+inline constexpr Nanos kUsualNotice = 63 * kSecond;
+/// The same on a radio so slow that a line may take a minute to cross the mine.
+inline constexpr Nanos kLongNotice = 103 * kSecond;
+constexpr Nanos notice_span(const MineRules& rules) {
+  return rules.frames_per_ks < 1'000 ? kLongNotice : kUsualNotice;
+}
 /// A vote outlasts the next two, and this much more, so that a lease ends just after a knee.
 inline constexpr Nanos kLeaseOverhang = 2 * kSecond;
 /// How long past readings stay answerable.
@@ -39,7 +44,7 @@ constexpr std::int64_t widening_rate(const Ratings& ratings) {
 }
 
 static_assert(kLongestLead + kSegment < kOneFaultWindow, "a line is fresh until well after the next is due");
-static_assert(kLongestLead + kNotice < kTwoFaultWindow, "no notice outlasts two faults");
-static_assert(3 * kSegment + kLeaseOverhang < kNotice, "the usual lease ends inside the notice");
+static_assert(kLongestLead + kLongNotice < kTwoFaultWindow, "no notice outlasts two faults");
+static_assert(3 * kSegment + kLeaseOverhang < kUsualNotice, "the usual lease ends inside the notice");
 
 }  // namespace meshtime

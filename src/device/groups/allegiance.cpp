@@ -192,6 +192,8 @@ void Allegiance::watch_members(const GroupView& view, const Watch& watch, const 
       off = std::abs(course_of(*line, *ruler, now.ns).y - view.course.y) - kOffItsLine - bounds->width() -
             drift(2 * kSegment, watch.bearing->rules.ratings.shock_ppb);
     }
+    // Young lines are still finding each other.
+    if (off < kMaxCounter / 2 && view.time() - datum.charter.born < 2 * kSegment) off = 0;
     if (off > furthest) ailing = device;
     furthest = std::max(furthest, off);
   }

@@ -45,8 +45,8 @@ bool DatumDuty::answer_invitations(const Situation& situation, Allegiance& alleg
     if (const Datum* pending = allegiance.invitation(); pending != nullptr && key(datum) < key(*pending))
       continue;
     situation.peers->update(datum, std::nullopt, situation.now);
-    if (const auto start = accept_invitation(datum, situation))
-      return begin(datum, *start, situation, allegiance);
+    const auto answer = accept_invitation(datum, situation);
+    if (const auto* start = std::get_if<Start>(&answer)) return begin(datum, *start, situation, allegiance);
   }
   return false;
 }

@@ -21,10 +21,10 @@ std::uint8_t own_reach(const Situation& situation) {
 
 // One hand-over at a time, and only once this round's votes are in, so that all pledges end together.
 bool good_moment(const GroupView& view, const Situation& situation, bool founder) {
+  if (situation.former && situation.former->leased()) return false;
   if (!view.leased()) return !view.summary.asks || view.summary.obstacle != Obstacle::none;
   const Nanos gap = vote_gap(situation.rules());
   const Nanos phase = view.time().ns % gap;
-  if (situation.former && situation.former->leased()) return false;
   return founder ? phase > gap / 4 && phase < gap / 2 : phase > gap / 5 && phase < gap * 3 / 4;
 }
 
@@ -58,7 +58,10 @@ bool is_its_turn(Cause cause, const Situation& situation, const Pace& pace, Rand
     case Cause::feed:
       return situation.own_feed && random.below(2) == 0;
     case Cause::middle:
-      return best_placed(situation) || random.below(64) == 0;
+      return best_placed(situation) ||
+             (std::min(situation.reach_known_for, situation.truth_silence - kLeaveFeedAfter) >
+                  2 * vote_gap(situation.rules()) &&
+              random.below(64) == 0);
     case Cause::none:
       return false;
     default:
@@ -83,6 +86,7 @@ Cause cause_for(const Charter& charter, const Situation& situation, bool founder
   const bool feed = situation.at_feed(charter);
   if (charter.members.size() > present.members.size() && (feed || !situation.truth)) return Cause::thin_datum;
   if (charter.members.size() < present.members.size()) return Cause::none;
+  if (situation.truth && view.summary.pedigree < Pedigree::kept) return Cause::none;
   if (situation.truth) return feed && !situation.at_feed(present) ? Cause::feed : Cause::none;
   if (!situation.reach) return Cause::none;
   if (worth_moving(*situation.reach - (founder ? 0 : kReachSlack / 2), view, situation)) return Cause::middle;
@@ -134,46 +138,47 @@ Start founders_start(const Charter& charter, const Situation& situation) {
   return start;
 }
 
-std::optional<Start> accept_invitation(const Datum& datum, const Situation& situation) {
+std::variant<Start, Declined> accept_invitation(const Datum& datum, const Situation& situation) {
   const Charter& charter = datum.charter;
+  const Pace pace(situation.rules());
   const Cause cause = cause_for(charter, situation, false);
-  if (cause == Cause::none || is_heir(cause) != (charter.generation > 0)) return std::nullopt;
+  if (cause == Cause::none || is_heir(cause) != (charter.generation > 0)) return Declined::no_cause;
   if (const auto& parent = situation.followed; parent && is_heir(cause)) {
     const Charter& present = parent->datum().charter;
     if (charter.parent != parent->datum().group || charter.generation != present.generation + 1 ||
         charter.map != present.map)
-      return std::nullopt;
+      return Declined::wrong_parent;
   }
-  if (charter.reach == 0
-          ? !situation.at_feed(charter)
-          : situation.last_reach != kUnknownReach && charter.reach + kReachSlack < situation.last_reach) {
-    return std::nullopt;
+  if (charter.reach == 0 ? !situation.at_feed(charter)
+                         : situation.reach && charter.reach != kUnknownReach &&
+                               charter.reach + kReachSlack < *situation.reach) {
+    return Declined::false_reach;
   }
   Random unused(0);
   if (charter.members.size() < choose_datum(situation, cause == Cause::orphan, unused).size())
-    return std::nullopt;
+    return Declined::too_thin;
 
   // Every member must be this device's neighbour: that is what leaves at most one of them faulty.
   const RulerTrends rulers = members_counters(charter, situation);
   if (std::count_if(rulers.begin(), rulers.end(), [](const auto& ruler) { return ruler; }) <
       std::ssize(charter.members))
-    return std::nullopt;
+    return Declined::stranger;
   const auto theirs = course_of(datum, rulers, situation.now.ns);
   if (!theirs || theirs->y < charter.born.ns ||
-      theirs->y - charter.born.ns > kOldestInvitation + 2 * Pace(situation.rules()).period)
-    return std::nullopt;
+      theirs->y - charter.born.ns > kOldestInvitation + 2 * pace.period)
+    return Declined::stale;
   const Origin& origin = situation.origin;
   const bool agrees = std::abs(theirs->y - origin.course.at(situation.now.ns)) <= origin.doubt;
   if (agrees && origin.shared) return founders_start(charter, situation);
   // Memories that disagree must not keep neighbours without a group for ever.
-  const bool desperate = situation.orphan_for > 4 * Pace(situation.rules()).silence;
-  const bool plausible = plausible_rate(theirs->ppb, situation.rules().ratings);
+  const bool desperate = situation.orphan_for > 4 * pace.silence;
   const bool better = cause == Cause::orphan &&
                       summarize(datum, *situation.roster).pedigree > origin.pedigree &&
                       origin.pedigree < Pedigree::recalled;
-  if (!plausible || !(agrees || better || desperate) ||
-      charter.born.ns < situation.roster->sealed().ns - 2 * kSecond)
-    return std::nullopt;
+  if (!plausible_rate(theirs->ppb, situation.rules().ratings) || !(agrees || better || desperate) ||
+      charter.born.ns < situation.roster->sealed().ns - 2 * kSecond) {
+    return Declined::other_time;
+  }
   return Start{*theirs, agrees ? origin.pedigree : Pedigree::roster_date};
 }
 

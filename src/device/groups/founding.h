@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <variant>
 
 #include "common/base/random.h"
 #include "device/groups/situation.h"
@@ -20,6 +21,17 @@ enum class Cause : std::uint8_t {
   first_rate,
 };
 
+/// Why a device will not be a member of a new datum.
+enum class Declined : std::uint8_t {
+  no_cause,
+  wrong_parent,
+  false_reach,  ///< The charter makes its datum seem better placed than it is.
+  too_thin,     ///< A fuller datum could be had here.
+  stranger,     ///< Some member is not this device's neighbour.
+  stale,
+  other_time,
+};
+
 /// How a member starts its line in a new group.
 struct Start {
   Trend course;
@@ -34,6 +46,6 @@ Cause cause_for(const Charter& charter, const Situation& situation, bool founder
 std::optional<Charter> draft_charter(const Situation& situation, Random& random);
 Start founders_start(const Charter& charter, const Situation& situation);
 /// How to start, if this device should join the datum of a group that has these first lines.
-std::optional<Start> accept_invitation(const Datum& datum, const Situation& situation);
+std::variant<Start, Declined> accept_invitation(const Datum& datum, const Situation& situation);
 
 }  // namespace meshtime

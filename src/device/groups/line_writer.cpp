@@ -11,7 +11,7 @@
 namespace meshtime {
 namespace {
 
-constexpr Nanos kFirstPiece = 8 * kSecond;  // On rates that have had only seconds to be measured.
+constexpr double kSureRatePpb = 2'000;  // A first piece on rates less sure than this is kept short.
 constexpr Nanos kAdmitWithin = 30 * kMicrosecond;
 constexpr Nanos kStayWithin = 300 * kMicrosecond;
 constexpr Nanos kFurthestSlew = 600 * kSecond;  // Any further would take weeks.
@@ -23,11 +23,13 @@ constexpr double kCarryOn = 1.8;
 
 Nanos lead_of(const Pace& pace) { return std::clamp(9 * pace.period, 5 * kSecond, kLongestLead - kSecond); }
 
-// To the next multiple of the segment, unless that leaves no time to state the piece after.
+// Leaves time to state the piece after.
+Nanos shortest_piece(const Pace& pace) { return divide_up(lead_of(pace), kSecond) * kSecond + 2 * kSecond; }
+
+// To the next multiple of the segment, unless that is too near.
 Nanos length_from(MeshTime knee, const Pace& pace) {
   const Nanos length = kSegment - knee.ns % kSegment;
-  const Nanos shortest = divide_up(lead_of(pace), kSecond) * kSecond + 2 * kSecond;
-  return length >= shortest ? length : shortest + 2 * kSecond;
+  return length >= shortest_piece(pace) ? length : shortest_piece(pace) + 2 * kSecond;
 }
 
 // The fastest slew that every device's clock can follow.
@@ -47,7 +49,9 @@ double rate_doubt_ppb(const Charter& charter, const Situation& situation) {
       widths.add(neighbour->link_width.value_or(0));
   }
   const Nanos width = widths.without(charter.members.size() == kMaxMembers ? 1 : 0);
-  return per_span(4 * width, std::max(situation.uptime - 2 * Pace(situation.rules()).period, kSecond));
+  const double of_truth = situation.truth ? situation.truth->rate_doubt_ppb : 0;
+  return of_truth +
+         per_span(4 * width, std::max(situation.uptime - 2 * Pace(situation.rules()).period, kSecond));
 }
 
 // A first time is worth a short wait, as what is wrong with it could afterwards only be slewed away.
@@ -103,7 +107,7 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
     : group_(datum.group), born_(situation.now), stated_(situation.now) {
   const Charter& charter = datum.charter;
   const std::int64_t limit = steering_limit(situation.rules().ratings);
-  const bool shared = situation.origin.shared;
+  const double doubt_ppb = rate_doubt_ppb(charter, situation);
   const Nanos length = length_from(charter.born, Pace(situation.rules()));
   line_ = {.knee = charter.born,
            .counter = course.solve(charter.born.ns),
@@ -116,7 +120,9 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
   const auto& truth = situation.truth;
   line_.anchored = pedigree == Pedigree::true_time && truth &&
                    std::abs(truth->course.at(course.x) - course.y) <= truth->half_width + kStayWithin;
-  line_.unanchored_until = line_.knee + (line_.anchored ? 0 : truth ? 2 * kSegment : kNotice);
+  line_.unanchored_until = line_.knee + (line_.anchored ? 0
+                                         : truth        ? 2 * kSegment
+                                                        : notice_span(situation.rules()));
   const auto instant = charter.parent != 0
                            ? situation.history->instant_of(charter.parent, charter.born - kLookBack)
                            : std::nullopt;
@@ -127,7 +133,7 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
   }
   if (const auto& mark = situation.mine_wide)
     line_.mine_wide = mark->cone(Counter{line_.counter}, situation.rules().ratings);
-  give_notice(line_, rate_doubt_ppb(charter, situation), situation);
+  give_notice(line_, doubt_ppb, situation);
   state_support(line_, charter, situation);
 }
 
@@ -135,10 +141,11 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
 // the narrower notices have run out.
 void LineWriter::give_notice(Line& line, double wanted_ppb, const Situation& situation) {
   const Ratings& ratings = situation.rules().ratings;
-  const std::int64_t usual = 2 * ratings.shock_ppb + drift(kNotice, ratings.wander_ppb_s) + 2 * kPpm;
+  const std::int64_t usual =
+      2 * ratings.shock_ppb + drift(notice_span(situation.rules()), ratings.wander_ppb_s) + 2 * kPpm;
   const auto extra = static_cast<std::int64_t>(std::min(2 * wanted_ppb, static_cast<double>(kNoNoticePpb)));
   line.notice_ppb = std::min(divide_up(usual + extra, kPpm) * kPpm, kNoNoticePpb);
-  notices_.push_back({line.knee + kNotice, line.slope_ppb, line.notice_ppb});
+  notices_.push_back({line.knee + notice_span(situation.rules()), line.slope_ppb, line.notice_ppb});
   std::erase_if(notices_, [&](const Notice& notice) { return notice.until <= line.until(); });
   std::int64_t leeway = kNoNoticePpb;
   for (const Notice& notice : notices_)
@@ -152,7 +159,9 @@ LineWriter::Aim LineWriter::aim_of(const GroupView& view, const Situation& situa
   const auto leeway = static_cast<double>(std::max(view.summary.leeway_ppb, kPpm));
   Aim aim{.natural_ppb = view.natural_ppb, .turn_ppb = view.summary.turn_ppb};
   const auto& truth = situation.truth;
-  if (truth && std::abs(truth->course.at(at_knee.x) - at_knee.y) < kFurthestSlew) {
+  // A group that has never had a lease is founded again on the feed instead.
+  if (truth && line_.pedigree >= Pedigree::kept &&
+      std::abs(truth->course.at(at_knee.x) - at_knee.y) < kFurthestSlew) {
     aim.from_truth = truth->course.at(at_knee.x) - at_knee.y;
     const double limit = slew_limit(situation.rules().ratings);
     const double turn = truth->course.ppb - view.natural_ppb;
@@ -223,7 +232,7 @@ Line LineWriter::next_piece(const GroupView& view, const Situation& situation) {
   // While it slews to a live feed it promises no more than it needs to stay tight.
   const MeshTime promised = on_truth         ? next.knee
                             : aim.from_truth ? next.until() + kSegment / 2
-                                             : next.knee + kNotice;
+                                             : next.knee + notice_span(situation.rules());
   next.unanchored_until = next.anchored ? next.knee : std::max(line_.unanchored_until, promised);
   if (on_truth) next.pedigree = Pedigree::true_time;
   if (!aim.from_truth && line_.pedigree == Pedigree::true_time) next.pedigree = Pedigree::kept;

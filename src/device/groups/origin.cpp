@@ -9,6 +9,7 @@ namespace {
 
 constexpr Nanos kSurveyedDoubt = 2 * kMillisecond;
 constexpr Nanos kRecalledDoubt = 10 * kMillisecond;
+constexpr Nanos kWaitForRate = 20 * kSecond;
 constexpr Nanos kCalendarDoubt = 3'600 * kSecond;
 // Devices would rather wait this long for a new era's time to pass their last than put it ahead of true time.
 constexpr Nanos kWorthWaiting = 30 * kSecond;
@@ -24,6 +25,10 @@ Origin from_group(const GroupView& view, const Situation& situation, const Memor
   if (!plausible_rate(origin.course.ppb, ratings))
     origin.course.ppb = local_rate_ppb(*situation.neighbourhood, situation.now);
   if (origin.pedigree == Pedigree::true_time && !situation.truth) origin.pedigree = Pedigree::kept;
+  if (const auto& truth = situation.truth; truth && origin.pedigree == Pedigree::true_time) {
+    origin.course.ppb = truth->course.ppb;
+    if (!view.summary.asks && !view.leased()) origin.course = truth->course;
+  }
   return origin;
 }
 
@@ -31,6 +36,7 @@ std::optional<Origin> from_feed(const Situation& situation, const Memory& memory
   const auto& truth = situation.truth;
   if (!truth || (memory.ceiling && truth->course.at(situation.now.ns) < memory.ceiling->ns - kWorthWaiting))
     return std::nullopt;
+  if (truth->rate_doubt_ppb > kKnownRatePpb && situation.uptime < kWaitForRate) return std::nullopt;
   Origin origin{truth->course, Pedigree::true_time, kSurveyedDoubt + 4 * truth->half_width};
   const auto& recall = memory.recall;
   if (!recall || (recall->past_truth && std::abs(*recall->past_truth) < origin.doubt)) return origin;

@@ -7,7 +7,7 @@
 #include "device/evidence/history.h"
 #include "device/groups/peers.h"
 #include "device/groups/summary.h"
-#include "device/steering/consensus.h"
+#include "device/groups/surveyor.h"
 
 namespace meshtime {
 
@@ -36,11 +36,6 @@ struct Origin {
   Nanos doubt = 0;  ///< How far another sound device's may be.
   /// It is the followed group's, which every member knows well enough to draw its own line from.
   bool shared = false;
-};
-
-struct LiveTruth {
-  Trend course;
-  Nanos half_width = 0;
 };
 
 struct Situation {

@@ -91,8 +91,30 @@ const Watch* Surveyor::find(GroupId group) const {
   return nullptr;
 }
 
-bool Surveyor::truth_is_live(Counter now) const {
-  return truth_.survey.fix() != nullptr && truth_.survey.silence(now) < pace_.silence;
+// A young filter is still misled by its first, wide intervals, so its guess is held to what is proven.
+std::optional<LiveTruth> Surveyor::live_truth(Counter now) const {
+  const auto guess = truth_.consensus.trends()[0];
+  const auto bounds = truth_.bearing ? truth_.bearing->bounds[0] : std::nullopt;
+  if (!guess || !bounds || truth_.survey.silence(now) >= pace_.silence) return std::nullopt;
+  const Bearing& bearing = *truth_.bearing;
+  LiveTruth truth{
+      {bearing.at, std::clamp(guess->at(bearing.at), bounds->earliest, bounds->latest), guess->ppb},
+      bounds->half_width(),
+      static_cast<double>(bearing.freedom.slope_ppb)};
+  if (const auto& baseline = bearing.baselines[0]) {
+    const Nanos span = bearing.at - baseline->x;
+    const auto per_span = [&](Nanos gain) {
+      return static_cast<double>(gain) * 1e9 / static_cast<double>(span);
+    };
+    const double mean = per_span(bounds->middle() - baseline->y.middle() - span);
+    truth.rate_doubt_ppb =
+        std::min(truth.rate_doubt_ppb, per_span(truth.half_width + baseline->y.half_width()));
+    const double room = truth.rate_doubt_ppb + static_cast<double>(bearing.freedom.shock_ppb);
+    truth.course.ppb = truth_.consensus.steady() ? std::clamp(guess->ppb, mean - room, mean + room)
+                       : truth.rate_doubt_ppb < kKnownRatePpb ? mean
+                                                              : guess->ppb;
+  }
+  return truth;
 }
 
 std::optional<Pulse> Surveyor::pulse(Counter now) const {

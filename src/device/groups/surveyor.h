@@ -20,6 +20,16 @@ struct Watch {
   std::shared_ptr<const Bearing> bearing;
 };
 
+/// A rate that is known this well will do to found a group on.
+inline constexpr double kKnownRatePpb = 10'000;
+
+/// The best guess of true time, and how well it is known.
+struct LiveTruth {
+  Trend course;
+  Nanos half_width = 0;
+  double rate_doubt_ppb = 0;
+};
+
 /// What one round's surveys go by.
 struct Sightings {
   std::vector<Source> sources;
@@ -44,8 +54,8 @@ class Surveyor {
   /// Null until it has a bearing.
   [[nodiscard]] const Watch* find(GroupId group) const;
   [[nodiscard]] const Watch& truth() const { return truth_; }
-  /// Whether feeds that outvote a liar have been heard from lately.
-  [[nodiscard]] bool truth_is_live(Counter now) const;
+  /// Absent unless feeds that outvote a liar have been heard from lately.
+  [[nodiscard]] std::optional<LiveTruth> live_truth(Counter now) const;
   /// The latest pulse of this device's own feed, while that is live.
   [[nodiscard]] std::optional<Pulse> pulse(Counter now) const;
   /// What to tell neighbours of true time: a device with a feed reports the feed, so that two can agree.

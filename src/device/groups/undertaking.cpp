@@ -27,7 +27,8 @@ Undertaking Undertaking::around(const Band& course, const Bearing* truth, bool t
   const std::int64_t limit = steering_limit(ratings);
   Undertaking undertaking{
       .at = course.span.earliest,
-      .bounds = course.first.widened(course.last.width() * 3 / 4 + kSlack),
+      .bounds = course.first.widened(std::max<Nanos>(course.last.width() - course.first.width(), 0) * 2 / 3 +
+                                     kSlack),
       .ppb = std::clamp(divide_down(Wide{gained} * kSecond, span), -limit, limit),
       .spread_ppb = 2 * ratings.shock_ppb + drift(300 * kSecond, ratings.wander_ppb_s) + kPpm};
   const auto first = offset_at(course.first, truth, course.span.earliest);
@@ -35,7 +36,7 @@ Undertaking Undertaking::around(const Band& course, const Bearing* truth, bool t
   const auto now = true_bounds(truth, course.span.earliest);
   if (first && last && now) {
     const Interval<Nanos> offset = first->hull(*last);
-    undertaking.truth = {offset.widened(offset.width() / 4 + kSlack), now->latest,
+    undertaking.truth = {offset.widened(std::abs(last->width() - first->width()) / 4 + kSlack), now->latest,
                          tracking ? 0 : 2 * ratings.offset_ppb + 10 * kPpm};
   }
   return undertaking;

@@ -18,7 +18,8 @@ struct Undertaking {
   };
 
   GroupId group = 0;
-  bool settled = false;  ///< No pledge to another group still mattered.
+  bool settled = false;     ///< No pledge to another group still mattered.
+  bool unanchored = false;  ///< No anchor is admitted under any of them.
   /// Every granted time is within `bounds` at `at`, moving on at `ppb` and widened by `spread_ppb`. The
   /// instant is absent if no calendar has carried it into this start.
   std::optional<Counter> at;

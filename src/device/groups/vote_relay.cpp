@@ -6,7 +6,7 @@
 namespace meshtime {
 namespace {
 
-constexpr int kPromptSends = 3;
+constexpr int kPromptSends = 2;
 constexpr int kMaxSends = 10;
 constexpr std::size_t kLongestBatch = 1'000;
 
@@ -102,6 +102,10 @@ std::vector<Vote> VoteRelay::receive(ByteView body, const Datum& datum, const Ro
     if (batch->distance < distance_) {
       kept->carried = true;
       kept->due = Counter::never();
+    } else if (!named && kept->due > now) {
+      // Somebody beside it has tried, and beacons will show whether that was enough.
+      kept->due = Counter::never();
+      kept->last = now;
     } else if (named && !kept->carried && kept->sends == 0 && distance_ > 0) {
       kept->due = now;
     }

@@ -57,10 +57,11 @@ std::vector<Band> Voter::bounds_on_forgotten(const Grounds& grounds, Counter now
 
 Obstacle Voter::weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds,
                                 Counter now) const {
+  const bool unanchored = forgotten_ && forgotten_->saved && forgotten_->saved->unanchored;
   std::optional<Grant> best;
   for (const Band& band : bounds_on_forgotten(grounds, now)) {
     if (!is_plausible(band, group, now)) return Obstacle::other_time;
-    const auto terms = terms_after({.course = band}, group, now);
+    const auto terms = terms_after({.course = band, .unanchored = unanchored}, group, now);
     if (terms &&
         (!best || std::pair(terms->exact_from, terms->margin) < std::pair(best->exact_from, best->margin)))
       best = terms;

@@ -10,6 +10,15 @@ constexpr Nanos kRecallGap = 600 * kSecond;
 constexpr Nanos kRetryAfter = 5 * kSecond;
 constexpr Nanos kOffCourse = 5 * kMillisecond;
 
+// Whether a restart would do noticeably better with the fresh one.
+bool is_outdated(const Undertaking& held, const Undertaking& fresh) {
+  const auto terms = [](const Undertaking& each) {
+    return std::tuple(each.settled, each.unanchored, each.truth && each.truth->spread_ppb == 0);
+  };
+  return terms(held) != terms(fresh) || held.bounds.width() > 3 * fresh.bounds.width() || !held.at ||
+         !fresh.at || *fresh.at - *held.at > kUndertakingGap;
+}
+
 }  // namespace
 
 DurableState::DurableState(const MineRules& rules, std::uint32_t era, CalendarTime calendar_zero)
@@ -95,19 +104,17 @@ void DurableState::remember(const Recall& recall) {
 
 DurableState::Security DurableState::secure(const Offer& offer, const Bearing* truth, bool tracking) {
   const Band exposure = offer.exposure();
+  Undertaking fresh = Undertaking::around(exposure, truth, tracking, rules_.ratings);
+  fresh.group = offer.pledge.group;
+  fresh.settled = offer.settled();
+  fresh.unanchored = offer.pledge.unanchored && offer.grant.unanchored;
   const auto covers = [&](const Saved& saved) {
     const auto& undertaking = saved.undertaking;
-    return undertaking && undertaking->group == offer.pledge.group &&
-           (offer.settled() || !undertaking->settled) && undertaking->covers(exposure, truth);
+    return undertaking && undertaking->group == fresh.group && (fresh.settled || !undertaking->settled) &&
+           (fresh.unanchored || !undertaking->unanchored) && undertaking->covers(exposure, truth);
   };
-  const auto& newest = wanted_.undertaking;
-  const bool on_truth = newest && newest->truth && newest->truth->spread_ppb == 0;
-  if (!covers(wanted_) || !newest || !newest->at || exposure.span.earliest - *newest->at > kUndertakingGap ||
-      newest->at->ns < 0 || newest->settled != offer.settled() || on_truth != tracking) {
-    Undertaking& fresh =
-        wanted_.undertaking.emplace(Undertaking::around(exposure, truth, tracking, rules_.ratings));
-    fresh.group = offer.pledge.group;
-    fresh.settled = offer.settled();
+  if (!covers(wanted_) || is_outdated(wanted_.undertaking.value_or(fresh), fresh)) {
+    wanted_.undertaking = fresh;
     dirty_ = true;
   }
   // A write that is under way may or may not have replaced the last.

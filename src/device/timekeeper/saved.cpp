@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::uint8_t kVersion = 2;
 enum Flag : unsigned { kHasHistory = 1, kHasRecall = 2, kHasUndertaking = 4, kHasCeiling = 8 };
-enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4 };
+enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8 };
 
 // Absent if the calendar is now too far from what was saved to be believed.
 std::optional<Counter> read_instant(Reader& in, CalendarTime calendar_zero) {
@@ -43,7 +43,7 @@ Recall read_recall(Reader& in, CalendarTime zero) {
 void write_undertaking(Writer& out, const Undertaking& undertaking, std::optional<CalendarTime> zero) {
   const auto& truth = undertaking.truth;
   out.varint(flag_if(undertaking.at && zero, kHasInstant) | flag_if(truth.has_value(), kHasTruth) |
-             flag_if(undertaking.settled, kSettled));
+             flag_if(undertaking.settled, kSettled) | flag_if(undertaking.unanchored, kUnanchored));
   if (undertaking.at && zero) out.zigzag(zero->ns + undertaking.at->ns);
   out.word(undertaking.group);
   out.zigzag(undertaking.bounds.earliest.ns);
@@ -58,8 +58,8 @@ void write_undertaking(Writer& out, const Undertaking& undertaking, std::optiona
 }
 
 Undertaking read_undertaking(Reader& in, CalendarTime zero) {
-  const std::uint64_t flags = in.varint(2 * kSettled - 1);
-  Undertaking undertaking{.settled = (flags & kSettled) != 0};
+  const std::uint64_t flags = in.varint(2 * kUnanchored - 1);
+  Undertaking undertaking{.settled = (flags & kSettled) != 0, .unanchored = (flags & kUnanchored) != 0};
   if ((flags & kHasInstant) != 0) undertaking.at = read_instant(in, zero);
   undertaking.group = in.word<GroupId>();
   undertaking.bounds.earliest = read_time(in);

@@ -18,9 +18,14 @@ Saved full() {
           .history = true,
           .lead_s = 7,
           .recall = Recall{Counter{40 * kSecond}, {kUntil, kUntil + 9}, kUntil + 4, -1234, 55},
-          .undertaking =
-              Undertaking{
-                  77, true, Counter{kSecond}, {kUntil, kUntil + 500}, 20, 4000, {{{-5, 5}, {kUntil.ns}, 8}}},
+          .undertaking = Undertaking{77,
+                                     true,
+                                     true,
+                                     Counter{kSecond},
+                                     {kUntil, kUntil + 500},
+                                     20,
+                                     4000,
+                                     {{{-5, 5}, {kUntil.ns}, 8}}},
           .ceiling = kUntil - kSecond};
 }
 

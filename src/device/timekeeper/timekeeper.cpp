@@ -92,10 +92,7 @@ class Timekeeper::Impl {
                         .truth_silence = surveyor.truth().survey.silence(now),
                         .own_feed = surveyor.pulse(now).has_value()};
     groups.describe(situation, surveyor);
-    const Watch& truth = surveyor.truth();
-    if (const auto course = truth.consensus.trends()[0];
-        course && truth.bearing && surveyor.truth_is_live(now))
-      situation.truth = {*course, usual_half_width(*truth.bearing)};
+    situation.truth = surveyor.live_truth(now);
     if (const auto& view = situation.followed)
       situation.regional_ppb = steering.ensemble().regional_ppb(view->datum().charter.map);
 

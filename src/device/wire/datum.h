@@ -70,7 +70,7 @@ struct Line {
   Nanos after = 0;
   std::int64_t slope_before_ppb = 0;  ///< What group time gains on the counter.
   std::int64_t slope_ppb = 0;
-  /// Until `kNotice` after the knee, later pieces keep their slopes within this of `slope_ppb`.
+  /// Until `notice_span` after the knee, later pieces keep their slopes within this of `slope_ppb`.
   std::int64_t notice_ppb = 0;
 
   std::optional<MeshTime> exact_until;  ///< A quorum has made group time the mine's time until then.
