@@ -109,13 +109,12 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
   const std::int64_t limit = steering_limit(situation.rules().ratings);
   const double doubt_ppb = rate_doubt_ppb(charter, situation);
   const Nanos length = length_from(charter.born, Pace(situation.rules()));
-  line_ = {.knee = charter.born,
-           .counter = course.solve(charter.born.ns),
-           .after = shared || length < 2 * kFirstPiece
-                        ? length
-                        : std::max(kFirstPiece, length / 2 / kSecond * kSecond),
-           .slope_ppb = std::clamp<std::int64_t>(std::llround(course.ppb), -limit, limit),
-           .pedigree = pedigree};
+  line_ = {
+      .knee = charter.born,
+      .counter = course.solve(charter.born.ns),
+      .after = doubt_ppb < kSureRatePpb ? length : std::min(length, shortest_piece(Pace(situation.rules()))),
+      .slope_ppb = std::clamp<std::int64_t>(std::llround(course.ppb), -limit, limit),
+      .pedigree = pedigree};
   line_.slope_before_ppb = line_.slope_ppb;
   const auto& truth = situation.truth;
   line_.anchored = pedigree == Pedigree::true_time && truth &&
