@@ -19,7 +19,7 @@ constexpr double kGatherPerStamp = 2 * kMillisecond;
 constexpr double kLongestOwnGather = 100 * kMillisecond;
 /// Rounds fail this often on a quiet radio too. Each 2% beyond it counts as a rival.
 constexpr double kUsualFailures = 0.6;
-constexpr double kRivalsPerFailureShare = 50;
+constexpr double kRivalsPerFailureShare = 0;
 /// So many rounds are assumed to have gone well, so that one failure means nothing.
 constexpr double kAssumedRounds = 2;
 
@@ -80,8 +80,9 @@ Nanos AirLoad::gather_time(Counter now) const {
                                               T("bmax", 120) * kMillisecond)
                                  : slowness_ * std::clamp((slowness_ * rate - kFreeRate) * kGatherPerStamp,
                                                           0.0, kLongestOwnGather);
+  const double many = rivals(now);
   const double crowd =
-      slowness_ * std::max(0.0, rivals(now) - T("chance", kRivalsByChance)) * T("gat", 34) * kMillisecond;
+      slowness_ * (many > 2 ? T("gat", 34) * many : T("gat2", 6) * many * many) * kMillisecond;
   return static_cast<Nanos>(std::max(own, crowd));
 }
 

@@ -5,7 +5,8 @@
 namespace meshtime {
 namespace {
 
-constexpr std::size_t kMaxTagged = 16;
+constexpr std::size_t kMaxTagged = 6;
+constexpr std::size_t kMaxCommon = 24;
 
 }  // namespace
 
@@ -62,13 +63,29 @@ Blob Context::tagged(const SharedBytes& part) {
 
 std::optional<Blob> Context::find_common(const Tag& tag) {
   if (tag == terms_.tag) return terms_;
-  if (const Blob* known = find_blob(tagged_, tag)) return *known;
-  for (const Nanos age : {Nanos{0}, 2 * kSecond}) {
-    for (const SharedBytes& part : time.evidence(now - age)) {
-      if (time.is_common(*part) && tagged(part).tag == tag) return tagged_.back();
-    }
+  note_common_parts(0);
+  for (const Common& known : common_) {
+    if (known.blob.tag == tag) return known.blob;
   }
   return std::nullopt;
+}
+
+SharedBytes Context::settled_common_part() const {
+  const auto settled = std::find_if(common_.rbegin(), common_.rend(), [&](const Common& one) {
+    return now - one.first_seen >= 3 * beacon_period();
+  });
+  return settled == common_.rend() ? nullptr : settled->blob.bytes;
+}
+
+void Context::note_common_parts(Nanos unless_within) {
+  if (now - common_noted_ < unless_within) return;
+  common_noted_ = now;
+  for (const SharedBytes& part : time.evidence(now)) {
+    const auto same = [&](const Common& old) { return *old.blob.bytes == *part; };
+    if (!time.is_common(*part) || std::any_of(common_.rbegin(), common_.rend(), same)) continue;
+    if (common_.size() == kMaxCommon) common_.erase(common_.begin());
+    common_.push_back({{tag_of(*part, scheme()), part}, now});
+  }
 }
 
 Answer withheld(const Answer& answer) {

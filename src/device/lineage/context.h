@@ -40,8 +40,12 @@ class Context {
   [[nodiscard]] const Blob& terms() const { return terms_; }
   /// A part of this device's own evidence, with its tag.
   Blob tagged(const SharedBytes& part);
-  /// A blob that this device has of its own accord: its terms, or a recent certificate.
+  /// A blob that this device has of its own accord: its terms, or a part that was lately in its own evidence.
   std::optional<Blob> find_common(const Tag& tag);
+  /// The newest common part that has had time to reach the neighbours; null if there is none.
+  [[nodiscard]] SharedBytes settled_common_part() const;
+  /// Remembers the common parts of its present evidence, unless it has looked within this span.
+  void note_common_parts(Nanos unless_within);
 
   void refuse(std::uint64_t ticket, std::string error) { results.push_back({ticket, std::move(error)}); }
 
@@ -56,9 +60,16 @@ class Context {
   std::vector<StampResult> results;
 
  private:
+  struct Common {
+    Blob blob;
+    Counter first_seen;
+  };
+
   Identity identity_;
   Blob terms_;
-  std::vector<Blob> tagged_;  ///< Most recently used last.
+  std::vector<Blob> tagged_;    ///< Most recently used last.
+  std::vector<Common> common_;  ///< Newest last.
+  Counter common_noted_;
 };
 
 /// The answer of a device that has not yet confirmed the head of its log, given the timekeeper's.

@@ -16,6 +16,7 @@ constexpr int kStallsOfTheMute = 8;
 /// A neighbour that was mute for the last entry gets this many chances.
 constexpr int kStallsOfTheKnownMute = 3;
 /// A pair of holders will do if it is within this many neighbours of the best.
+constexpr double kHighestCost = 1000;
 constexpr int kGoodEnough = 2;
 
 bool has_signed(const std::vector<Receipt>& receipts, DeviceId holder) {
@@ -54,9 +55,14 @@ CopySender::Candidates CopySender::candidates(const Flight& flight) const {
 }
 
 const Holder* CopySender::take_best(Serial serial, Candidates& candidates, HolderTable::Surroundings others) {
+  double least = kHighestCost;
+  for (const Holder* holder : candidates) least = std::min(least, holders_.cost(*holder, others));
+  // The best two or so take turns, and nearer ones are asked only once those have each failed several times.
   const auto cost = [&](const Holder* holder) {
     const TransferSender::Progress so_far = transfers_.progress(serial, holder->device);
-    return holders_.cost(*holder, others) + T("cst", 0.5) * so_far.stalls + so_far.asks / 16.0;
+    const double place = holders_.cost(*holder, others) - least;
+    return std::max(place - 1.1, place / 10) + T("cst", 0.3) * so_far.stalls + so_far.asks / 64.0 -
+           (so_far.lacking ? T("lack", 0.5) : 0) - T("stick", 0.3) * so_far.share_had;
   };
   const auto best = std::min_element(candidates.begin(), candidates.end(),
                                      [&](const Holder* a, const Holder* b) { return cost(a) < cost(b); });
@@ -73,7 +79,7 @@ bool CopySender::wants_more(Serial serial, const Candidates& candidates) {
   if (first == nullptr || second == nullptr) return false;
   return std::any_of(candidates.begin(), candidates.end(), [&](const Holder* other) {
     const double stalls = transfers_.progress(serial, other->device).stalls;
-    return holders_.cost(*other, first->shared) + kGoodEnough + stalls / 2 <
+    return holders_.cost(*other, first->shared) + kGoodEnough + stalls / 4 <
            holders_.overlap(*second, first->shared);
   });
 }
@@ -105,8 +111,10 @@ std::vector<DeviceId> CopySender::choose(Serial serial) {
   };
   // A spare for each saves a round, but costs air that a crowded neighbourhood lacks.
   const bool spares = context_.air_load.rivals(context_.now) < T("spriv", 2) &&
-                      std::any_of(left.begin(), left.end(), stalled);
-  const std::size_t count = (flight.receipts.empty() ? kWantedReceipts : 1) * (spares ? 2 : 1);
+                      (std::any_of(left.begin(), left.end(), stalled) ||
+                       (T("four", 0) > 0 && context_.air_load.quiet(context_.now)));
+  std::size_t count = (flight.receipts.empty() ? kWantedReceipts : 1) * (spares ? 2 : 1);
+  if (context_.air_load.rivals(context_.now) > T("one", 99)) count = 1;
   std::vector<DeviceId> named;
   while (named.size() < count && !left.empty()) {
     const Holder* holder = take_best(serial, left, partner);
@@ -121,15 +129,9 @@ std::vector<DeviceId> CopySender::choose(Serial serial) {
 Wants CopySender::likely_lacking(const Flight& flight, DeviceId holder) const {
   const PackedEntry& entry = flight.open.parcel;
   Wants lacking = news_in(entry, last_signed_.of(holder));
-  std::size_t bytes = entry.packed.bytes->size();
   for (std::size_t i = 1; i < entry.blobs.size(); ++i) {
     if (context_.time.is_common(*entry.blobs[i].bytes)) lacking &= ~(Wants{1} << i);
-    bytes += entry.blobs[i].bytes->size();
   }
-  // What fits in one frame anyway costs less than a round for a wrong guess.
-  const bool fits = bytes + 64 < static_cast<std::size_t>(context_.ratings().max_frame_bytes);
-  if (fits && T("fits", 1) > 0 && context_.air_load.quiet(context_.now))
-    lacking = news_in(entry, std::nullopt);
   return lacking & ~Wants{1};  // Its roster gives it the terms.
 }
 

@@ -1,5 +1,9 @@
 #include "device/lineage/evidence_chooser.h"
 
+#include <algorithm>
+
+#include "device/lineage/tune.h"
+
 namespace meshtime {
 namespace {
 
@@ -7,7 +11,7 @@ template <class T>
 bool nearly_as_tight(const std::optional<Interval<T>>& older, const std::optional<Interval<T>>& newer) {
   if (!older || !newer) return !older && !newer;
   return older->overlaps(*newer) &&
-         older->width() <= newer->width() + std::max(EvidenceChooser::kSlack, newer->width() / 25);
+         older->width() <= newer->width() + std::max(EvidenceChooser::kSlack, newer->width() / 50);
 }
 
 bool nearly_as_good(const Answer& older, const Answer& newer) {
@@ -22,17 +26,34 @@ bool nearly_as_good(const Answer& older, const Answer& newer) {
 AnswerWithEvidence EvidenceChooser::at(Counter reading) {
   const Answer answer = context_.time.answer(reading);
   if (!context_.head_confirmed) return {withheld(answer)};
-  Evidence evidence = context_.time.evidence(reading);
-  if (evidence == last_) return {answer, last_};
-  if (answer.time && context_.now < reuse_until_) {
-    if (auto older = context_.time.rederive(answer, last_); older && nearly_as_good(*older, answer)) {
-      older->reason = answer.reason;
-      return {*older, last_};
+  const Evidence fresh = context_.time.evidence(reading);
+  if (fresh == last_) return {answer, last_};
+  if (context_.now < reuse_until_) {
+    if (const auto older = answer_from(last_, answer)) return {*older, last_};
+  }
+  reuse_until_ = context_.now + kLongestReuse;
+  // The oldest first: it is the likeliest to be the last stamp's, and to have reached every neighbour.
+  const auto common = std::find_if(fresh.begin(), fresh.end(),
+                                   [&](const SharedBytes& part) { return context_.time.is_common(*part); });
+  if (const auto place = static_cast<std::size_t>(common - fresh.begin()); common != fresh.end()) {
+    for (const SharedBytes& part :
+         {place < last_.size() ? last_[place] : nullptr, context_.settled_common_part()}) {
+      if (!part || !context_.time.is_common(*part) || T("old", 1) == 0) continue;
+      Evidence mixed = fresh;
+      mixed[place] = part;
+      const auto older = answer_from(mixed, answer);
+      DBG("mix ok=%d", older.has_value());
+      if (older) return {*older, last_ = std::move(mixed)};
     }
   }
-  last_ = std::move(evidence);
-  reuse_until_ = context_.now + kLongestReuse;
-  return {answer, last_};
+  return {answer, last_ = fresh};
+}
+
+std::optional<Answer> EvidenceChooser::answer_from(const Evidence& evidence, const Answer& fresh) const {
+  auto older = fresh.time ? context_.time.rederive(fresh, evidence) : std::nullopt;
+  if (!older || !nearly_as_good(*older, fresh)) return std::nullopt;
+  older->reason = fresh.reason;
+  return older;
 }
 
 }  // namespace meshtime

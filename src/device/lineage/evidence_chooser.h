@@ -15,14 +15,17 @@ struct AnswerWithEvidence {
 class EvidenceChooser {
  public:
   static constexpr Nanos kLongestReuse = 3 * kSecond;
-  /// An interval may be wider than the newest evidence allows by a 25th, or by this if it is more.
-  static constexpr Nanos kSlack = 4 * kMicrosecond;
+  /// An interval may be wider than the newest evidence allows by a 50th, or by this if it is more.
+  static constexpr Nanos kSlack = 3 * kMicrosecond;
 
   explicit EvidenceChooser(const Context& context) : context_(context) {}
 
   AnswerWithEvidence at(Counter reading);
 
  private:
+  /// What other evidence gives, if that is nearly as good.
+  [[nodiscard]] std::optional<Answer> answer_from(const Evidence& evidence, const Answer& fresh) const;
+
   const Context& context_;
   Evidence last_;
   Counter reuse_until_;

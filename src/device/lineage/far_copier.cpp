@@ -89,7 +89,8 @@ void FarCopier::on_timer() {
 void FarCopier::fill() {
   Batch& batch = batches_.back();
   const auto owed = next_owed();
-  if (owed && batch.entries.bytes().size() < kBatchBytes && context_.disk.blockage().empty()) {
+  if (owed && batch.entries.bytes().size() < static_cast<std::size_t>(T("batch", kBatchBytes)) &&
+      context_.disk.blockage().empty()) {
     // The holder checks the signatures. If it refuses, the cause may be damage here.
     const Check check = failures_ > 0 ? Check::signature : Check::none;
     const RangeSet::Range place{owed->second, owed->second + 1};
@@ -97,9 +98,12 @@ void FarCopier::fill() {
         owed->first, place, check,
         [this, &batch, log = owed->first, place](Seq, const std::optional<StoredEntry>& stored) {
           if (stored) {
-            batch.entries.add(*stored, T("rcpt", 1) > 0 ? stored->receipts : std::vector<Receipt>(),
-                              context_.roster());
             batch.places.emplace_back(log, place.first);
+            const bool last = !next_owed();
+            auto receipts = stored->receipts;
+            receipts.resize(
+                std::min<std::size_t>(receipts.size(), last ? static_cast<std::size_t>(T("rcpt", 2)) : 0));
+            batch.entries.add(*stored, receipts, context_.roster());
           } else if (context_.disk.blockage().empty() && !store_.mark_damaged(log, place)) {
             store_.update(log, [&](LogState& state) { state.far.add(place); });
           }
@@ -113,8 +117,9 @@ void FarCopier::seal(bool more_owed) {
   Batch& batch = batches_.back();
   filling_ = false;
   if (!more_owed)
-    rest_until_ =
-        context_.now + std::max(context_.on_battery() ? kRestOnBattery : kRestOnMains, 2 * round_trip_);
+    rest_until_ = context_.now + std::max(context_.on_battery() ? kRestOnBattery
+                                                                : static_cast<Nanos>(T("rest", 4) * kSecond),
+                                          2 * round_trip_);
   due_ = more_owed ? context_.now : rest_until_;
   if (batch.places.empty()) return batches_.pop_back();
   Writer request;
@@ -135,8 +140,15 @@ void FarCopier::send(Batches::iterator batch) {
   batch->sent = context_.now;
   // A batch that is only slow must not be sent again: that would slow the rest.
   const Nanos patience = std::max(15 * kSecond + 300 * train_time(1000, context_.ratings()), 4 * round_trip_);
-  router_.request({{first->device}, kFarHops - 1, detour_}, batch->request, patience,
+  router_.request({{first->device}, hops_needed() - 1, detour_}, batch->request, patience,
                   [this, batch](const Route& route, ByteView reply) { on_reply(batch, route, reply); });
+}
+
+std::size_t FarCopier::hops_needed() const {
+  const HolderTable::Holder* one_way = router_.first_hop(HolderTable::kAllRound, 0);
+  const HolderTable::Holder* other_way = one_way == nullptr ? nullptr : router_.first_hop(one_way->shared, 0);
+  const bool two_sided = other_way != nullptr && holders_.overlap(*other_way, one_way->shared) == 0;
+  return two_sided && !context_.is_vehicle(context_.self()) ? kFarHops - 1 : kFarHops;
 }
 
 void FarCopier::turn_round() {
@@ -165,7 +177,7 @@ void FarCopier::on_reply(Batches::iterator batch, const Route& route, ByteView r
   failures_ = 0;
   const bool quick = round_trip_ < 2 * kSecond + 100 * train_time(1000, context_.ratings());
   window_ = quick ? std::min(window_ + 1, kWidestWindow) : 1;
-  const bool far_enough = route.size() >= kFarHops;
+  const bool far_enough = route.size() >= hops_needed();
   for (const auto& [log, seq] : batch->places) {
     store_.update(log, [&, place = seq](LogState& state) {
       if (far_enough || batch->went_one_way) state.far.add({place, place + 1});

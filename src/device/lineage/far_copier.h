@@ -49,6 +49,8 @@ class FarCopier {
   void seal(bool more_owed);
   void send(Batches::iterator batch);
   void on_reply(Batches::iterator batch, const Route& route, ByteView reply);
+  /// One less where a first holder lies a whole hop the other way.
+  [[nodiscard]] std::size_t hops_needed() const;
   void turn_round();
 
   Context& context_;

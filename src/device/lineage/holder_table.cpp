@@ -114,6 +114,13 @@ int HolderTable::overlap(const Holder& holder, Surroundings others) const {
   return std::popcount(holder.shared & others & landmarks_);
 }
 
+bool HolderTable::is_far(DeviceId device) const {
+  const Holder* holder = find(device);
+  return holder != nullptr &&
+         (!holder->hears || 100 * overlap(*holder, kAllRound) <= T("isfar", 67) * std::popcount(landmarks_) ||
+          holder->beyond >= 3);
+}
+
 double HolderTable::cost(const Holder& holder, Surroundings others) const {
   const bool fading = context_.now - holder.heard > kRefreshEvery + 6 * context_.beacon_period();
   const bool poor =
@@ -122,7 +129,7 @@ double HolderTable::cost(const Holder& holder, Surroundings others) const {
   const double crowd = std::max(1.0, std::popcount(landmarks_) / 8.0);
   return overlap(holder, others) / crowd - kWorthOfBeyond * std::min(holder.beyond, kMostBeyond) +
          (poor ? kCostOfPoor : 0) + T("cof", kCostOfFailure) * std::max(0.0, 0.5 - holder.success) +
-         kCostOfMiss * holder.misses;
+         T("miss", 0.25) * std::max(0, holder.misses - static_cast<int>(T("miss0", 4)));
 }
 
 void HolderTable::heard(DeviceId device, BootId boot) {

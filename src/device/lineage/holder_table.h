@@ -47,6 +47,8 @@ class HolderTable {
   /// How many neighbours lie in these surroundings and in the holder's too. An accident that takes them all
   /// is the least that could take this device and its holders.
   [[nodiscard]] int overlap(const Holder& holder, Surroundings others) const;
+  /// Whether a neighbour lies in the outer half of this device's range.
+  [[nodiscard]] bool is_far(DeviceId device) const;
   /// The same, and more for a holder that is unlikely to answer or to stay.
   [[nodiscard]] double cost(const Holder& holder, Surroundings others) const;
 

@@ -22,9 +22,10 @@ struct Lineage::Parts {
   }
 
   void take(const PieceItem& piece) {
-    if (piece.urgent && piece.from != context.self()) context.air_load.on_rival(piece.from, context.now);
+    if (piece.urgent && !piece.named.empty() && piece.from != context.self())
+      context.air_load.on_rival(piece.from, context.now);
     outgoing.on_piece(piece);
-    incoming.on_piece(piece);
+    incoming.on_piece(piece, piece.urgent && holders.is_far(piece.from));
   }
   void take(const AnswerItem& answer) { outgoing.on_answer(answer); }
   void take(const NeighbourListItem& item) { holders.on_neighbour_list(item); }
@@ -237,6 +238,7 @@ void Lineage::on_disk(DiskResult result, Counter now) {
 void Lineage::on_timer(Counter now) {
   Parts& parts = *parts_;
   parts.begin(now);
+  parts.context.note_common_parts(parts.context.beacon_period());
   next_timer_ = std::min(next_timer_, parts.holders.next_timer());
   if (now < next_timer_) return;
   parts.issuer.on_timer();

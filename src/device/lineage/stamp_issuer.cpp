@@ -136,7 +136,7 @@ void StampIssuer::admit(Pending pending) {
   if (unsealed_.empty()) {
     // Devices that felt the same blast must not all stop gathering at the same instant.
     gather_from_ = context_.now;
-    gather_share_ = 1 - context_.random.unit() / 2;
+    gather_share_ = 1 - context_.random.unit() * T("shr", 0.25);
   }
   unsealed_.push_back(std::move(pending));
 }
@@ -189,7 +189,7 @@ Counter StampIssuer::seal_at() const {
   const double gather = gather_share_ * static_cast<double>(context_.air_load.gather_time(context_.now));
   // An entry would only queue behind those that are still out.
   const Nanos turn =
-      std::max(2 * kMillisecond, static_cast<Nanos>(T("beh", 4)) * train_time(500, context_.ratings()));
+      std::max(2 * kMillisecond, static_cast<Nanos>(T("beh", 6)) * train_time(500, context_.ratings()));
   const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_, 100));
   return gather_from_ + std::min(kLongestGather, static_cast<Nanos>(gather) + behind * behind * turn);
 }
@@ -246,6 +246,8 @@ std::vector<Head> StampIssuer::take_unlinked_heads() {
 // The entry goes to the disk and the air together. If the power fails first, nobody has been given its
 // stamps.
 void StampIssuer::issue(const std::shared_ptr<Batch>& batch, std::vector<Row> retry_rows) {
+  DBG("seal n=%zu gathered=%.1f", batch->requests.size(),
+      static_cast<double>(context_.now - gather_from_) / 1e6);
   ++unsynced_;
   ++uncopied_;
   store_.put(batch->sealed.parcel, false, std::move(retry_rows), [this, batch](DiskResult& result) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "device/lineage/send_queue.h"
+#include "device/lineage/tune.h"
 
 namespace meshtime {
 
@@ -28,6 +29,10 @@ inline Bytes letter_message(const SignedItem& letter) {
   out.raw(encode_item(letter));
   return out.take();
 }
+
+/// A sleeper that may be named in an urgent transfer listens this long after each of its pieces, or until a
+/// piece names nobody. So a round that fails is repeated at once, and not in a window that others use too.
+#define kStandBy (static_cast<Nanos>(T("sb", 60)) * kMillisecond)
 
 /// The air set aside for each answer, so that neighbours that cannot hear each other do not collide.
 inline Nanos answer_slot(const Ratings& ratings) { return turn_of(100, ratings); }

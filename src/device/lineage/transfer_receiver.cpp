@@ -30,10 +30,10 @@ TransferReceiver::Incoming* TransferReceiver::find_or_add(const PieceItem& piece
     bytes -= oldest->message.size();
     incoming_.erase(oldest);
   }
-  return &incoming_.emplace_back(Incoming{piece.from, piece.serial, context_.now});
+  return &incoming_.emplace_back(Incoming{piece.from, piece.serial, context_.now, piece.urgent});
 }
 
-void TransferReceiver::on_piece(const PieceItem& piece) {
+void TransferReceiver::on_piece(const PieceItem& piece, bool reserve) {
   const auto place = std::find(piece.named.begin(), piece.named.end(), context_.self());
   const bool named = place != piece.named.end();
   // An urgent transfer may name this device next, in place of one that missed it.
@@ -48,15 +48,18 @@ void TransferReceiver::on_piece(const PieceItem& piece) {
               incoming->message.begin() + static_cast<std::ptrdiff_t>(piece.offset));
     incoming->have.add({piece.offset, piece.offset + piece.bytes.size()});
   }
-  if (!named) return;
 
   const Ratings& ratings = context_.ratings();
   const Nanos rest = static_cast<Nanos>(piece.following) *
                      turn_of(static_cast<std::size_t>(ratings.max_frame_bytes), ratings);
+  if (named || reserve) {
+    incoming->listen_until = piece.named.empty() ? Counter{} : context_.now + rest + kStandBy;
+  }
+  if (!named) return;
   incoming->train_end = context_.now + rest + (piece.following > 0 ? kListenMargin : 0);
   incoming->turn = (place - piece.named.begin()) * answer_slot(ratings);
   incoming->answer_at = incoming->train_end + incoming->turn;
-  awake_until_ = incoming->train_end;
+  incoming->listen_until = std::max(incoming->listen_until, incoming->train_end);
   if (incoming->stage == Stage::gathering && incoming->have.gap_from(0).first >= incoming->message.size()) {
     hand_over(*incoming);
   }
@@ -83,6 +86,7 @@ void TransferReceiver::answer(Incoming& incoming) {
   AnswerItem item{context_.self(), incoming.from, incoming.serial};
   if (incoming.stage == Stage::replied) {
     item.reply = incoming.reply;
+    if (!incoming.urgent) incoming.listen_until = {};
   } else {
     const std::size_t total = incoming.message.size();
     for (auto gap = incoming.have.gap_from(0); gap.first < total && item.gaps.size() < kMaxGaps;
@@ -90,7 +94,8 @@ void TransferReceiver::answer(Incoming& incoming) {
       item.gaps.push_back({gap.first, std::min(gap.end, total)});
     }
     // Its own slot, the next neighbour's, and the first frame of the repair.
-    awake_until_ = std::max(awake_until_, context_.now + 3 * answer_slot(context_.ratings()) + kListenMargin);
+    incoming.listen_until =
+        std::max(incoming.listen_until, context_.now + 3 * answer_slot(context_.ratings()) + kListenMargin);
   }
   context_.air.send_at(item, context_.now);
 }
@@ -99,6 +104,12 @@ void TransferReceiver::on_timer() {
   for (Incoming& incoming : incoming_) {
     if (incoming.answer_at <= context_.now) answer(incoming);
   }
+}
+
+Counter TransferReceiver::awake_until() const {
+  Counter until;
+  for (const Incoming& incoming : incoming_) until = std::max(until, incoming.listen_until);
+  return until;
 }
 
 Counter TransferReceiver::next_timer() const {

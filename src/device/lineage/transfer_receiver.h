@@ -15,7 +15,7 @@ class TransferReceiver {
   static constexpr std::size_t kMaxTransfers = 48;
   static constexpr std::ptrdiff_t kMaxTransfersEach = 10;
   static constexpr std::size_t kMaxBytes = 256 * std::size_t{1024};
-  static constexpr Nanos kKeepFor = 30 * kSecond;
+  static constexpr Nanos kKeepFor = 60 * kSecond;
 
   /// Takes the reply, which is repeated whenever the sender asks. With none, the message is thrown away, and
   /// the sender must send it again.
@@ -25,11 +25,12 @@ class TransferReceiver {
 
   TransferReceiver(Context& context, Handler handler) : context_(context), handler_(std::move(handler)) {}
 
-  void on_piece(const PieceItem& piece);
+  /// A `reserve` lies where the sender would turn next, so it stays awake for the whole round.
+  void on_piece(const PieceItem& piece, bool reserve);
   void on_timer();
   [[nodiscard]] Counter next_timer() const;
   /// More pieces for this device are expected until then.
-  [[nodiscard]] Counter awake_until() const { return awake_until_; }
+  [[nodiscard]] Counter awake_until() const;
 
  private:
   enum class Stage : std::uint8_t { gathering, working, replied };
@@ -37,12 +38,14 @@ class TransferReceiver {
     DeviceId from = 0;
     Serial serial = 0;
     Counter started;
+    bool urgent = false;
     Stage stage = Stage::gathering;
     Bytes message;
     RangeSet have;
     Bytes reply;
     Nanos turn = 0;  ///< How long its answer waits, to let those named earlier speak.
     Counter train_end;
+    Counter listen_until;
     Counter answer_at = Counter::never();
   };
 
@@ -53,7 +56,6 @@ class TransferReceiver {
   Context& context_;
   Handler handler_;
   std::list<Incoming> incoming_;  ///< Oldest first. One that is being worked on is never dropped.
-  Counter awake_until_;
 };
 
 }  // namespace meshtime

@@ -13,7 +13,7 @@ constexpr int kMostActive = 8;
 /// A background train is short, since a stamp may have to wait for it.
 constexpr std::size_t kUrgentTrainBytes = 4000;
 constexpr std::size_t kBackgroundTrainBytes = 1000;
-constexpr int kStallsBeforeGivingUp = 12;
+constexpr int kStallsBeforeGivingUp = 16;
 constexpr int kMostAsks = 400;
 constexpr Nanos kAskOwnerAgain = 250 * kMillisecond;
 constexpr Nanos kLongestPatience = kSecond;
@@ -51,7 +51,13 @@ void TransferSender::extend(Serial serial, ByteView more) {
 }
 
 void TransferSender::close(Serial serial) {
-  if (Transfer* transfer = find(serial)) transfer->closed = true;
+  Transfer* transfer = find(serial);
+  if (transfer == nullptr) return;
+  transfer->closed = true;
+  if (transfer->urgent && context_.on_battery() && context_.now < transfer->standby_until &&
+      !context_.air_load.all_awake(context_.now)) {
+    context_.air.send_at(PieceItem{context_.self(), serial, true, 0, {}, 1}, context_.now);
+  }
 }
 
 TransferSender::Progress TransferSender::progress(Serial serial, DeviceId device) {
@@ -67,7 +73,8 @@ void TransferSender::send(DeviceId to, Bytes message, Replied done) {
   const auto finish = std::make_shared<Replied>(std::move(done));
   const auto choose = [this, to, finish](Serial serial) -> std::vector<DeviceId> {
     const Progress so_far = progress(serial, to);
-    if (so_far.stalls < kStallsBeforeGivingUp && so_far.asks < kMostAsks) return {to};
+    if (find(serial)->failures < kStallsBeforeGivingUp && so_far.asks < kMostAsks) return {to};
+    DBG("gaveup asks=%d", so_far.asks);
     close(serial);
     (*finish)(std::nullopt);
     return {};
@@ -89,7 +96,9 @@ std::pair<Serial, Counter> TransferSender::next_round() const {
       if (active++ == kMostActive) break;
       const bool out = transfer.round_end != Counter::never();
       if (out && one_at_a_time) return {0, Counter::never()};
-      const Counter at = std::max({transfer.due, turns_.free_at(urgent), context_.now});
+      const Counter at =
+          std::max({transfer.due, context_.now < transfer.cleared_until ? Counter{} : turns_.free_at(urgent),
+                    context_.now});
       if (!out && at < next.second) next = {transfer.serial, at};
     }
     if (active > 0 && one_at_a_time && next.second - context_.now < kAskOwnerAgain / 2) break;
@@ -101,16 +110,26 @@ std::vector<PieceItem> TransferSender::cut(Transfer& transfer, const std::vector
   const std::size_t total = transfer.message.size();
   RangeSet wanted;
   wanted.add({transfer.unsent_from, total});
+  // If nobody has answered at all, the message itself was most likely lost.
+  if (transfer.urgent && !transfer.answered && transfer.failures % 2 == 1 && T("resend", 1) > 0)
+    wanted.add({0, total});
   for (const DeviceId device : named) {
     for (const RangeSet::Range gap : peer_of(transfer, device).wanted.ranges()) wanted.add(gap);
   }
   const PieceItem bare{context_.self(), transfer.serial, transfer.urgent, 0, named, total, total};
   const auto frame = static_cast<std::size_t>(context_.ratings().max_frame_bytes);
-  const std::size_t room = frame - 1 - encode_item(bare).size();
-  const std::size_t most = std::max(room, transfer.urgent ? kUrgentTrainBytes : kBackgroundTrainBytes);
+  std::size_t room = frame - 1 - encode_item(bare).size();
+  const std::size_t most =
+      transfer.urgent ? kUrgentTrainBytes : static_cast<std::size_t>(T("bgb", kBackgroundTrainBytes));
+  if (context_.ratings().bit_rate != 0) room = std::min(room, most);
   std::size_t frames = context_.ratings().bit_rate == 0 ? kMaxTrain : std::min(kMaxTrain, most / room);
-  // On crowded air one piece goes first. The gaps that come back clear the air round each receiver.
-  if (transfer.unsent_from == 0 && context_.air_load.rivals(context_.now) > T("rts", 2)) frames = 1;
+  // One piece goes first on crowded air, where the gaps that come back clear the air round each receiver, and
+  // in the background to a sleeper, which would miss the whole train with its first frame.
+  const bool probe = transfer.urgent
+                         ? transfer.unsent_from == 0 && context_.air_load.rivals(context_.now) > T("rts", 2)
+                         : context_.on_battery() && T("probe", 1) > 0 &&
+                               context_.now >= peer_of(transfer, named[0]).listening_until;
+  if (probe) frames = 1;
 
   std::vector<PieceItem> train;
   for (const RangeSet::Range range : wanted.ranges()) {
@@ -138,9 +157,17 @@ void TransferSender::start_round(Transfer& transfer) {
   for (const PieceItem& piece : train) sending += turn_of(header + piece.bytes.size(), ratings);
   const Nanos air = sending + static_cast<Nanos>(named.size()) * answer_slot(ratings);
   const auto listening = [&](DeviceId device) { return now < peer_of(transfer, device).listening_until; };
+  const Nanos late =
+      std::clamp(std::max(delay_ + static_cast<Nanos>(T("spr", 1.5) * static_cast<double>(spread_)),
+                          context_.disk.latency() * 3 / 2),
+                 Nanos{0}, static_cast<Nanos>(T("maxlate", 1000) * kMillisecond));
   const bool awake = std::any_of(named.begin(), named.end(), listening) ||
                      (context_.air_load.all_awake(now) && transfer.failures % 4 != 3);
   transfer.due = context_.time.send_time(now, air, awake);
+  // Those that were woken by the last round are tried again, if that does not cost the next window.
+  if (transfer.urgent && now < transfer.standby_until && now + air + late < transfer.due) {
+    if (context_.time.send_time(now, air, true) == now) transfer.due = now;
+  }
   if (transfer.due > now) return;
 
   Counter expected = now + sending;
@@ -148,6 +175,7 @@ void TransferSender::start_round(Transfer& transfer) {
     Peer& peer = peer_of(transfer, device);
     ++peer.asks;
     peer.awaited = true;
+    peer.lacking = false;
     peer.expected = expected = expected + answer_slot(ratings);
   }
   for (const PieceItem& piece : train) {
@@ -159,9 +187,8 @@ void TransferSender::start_round(Transfer& transfer) {
       N(named[0]), N(named.back()), (delay_ + 2 * spread_) / 1000, context_.air_load.rivals(now));
   transfer.unsent_from = transfer.message.size();
   turns_.spend(air, transfer.urgent);
-  const Nanos late = std::max(delay_ + static_cast<Nanos>(T("spr", 2) * static_cast<double>(spread_)),
-                              context_.disk.latency() * 3 / 2);
-  transfer.round_end = expected + std::min(late, kLongestPatience);
+  transfer.standby_until = now + sending + kStandBy - 5 * kMillisecond;
+  transfer.round_end = expected + late;
   transfer.round_air = std::max(air, late);
 }
 
@@ -176,14 +203,16 @@ void TransferSender::end_round(Transfer& transfer) {
   transfer.failures = failed ? transfer.failures + 1 : 0;
   transfer.round_end = Counter::never();
   transfer.due = context_.now;
-  const auto listening = [&](const Peer& peer) { return context_.now < peer.listening_until; };
-  if (!failed || std::any_of(transfer.peers.begin(), transfer.peers.end(), listening)) return;
+  const auto waiting = [&](const Peer& peer) { return peer.lacking && context_.now < peer.listening_until; };
+  if (!failed || std::any_of(transfer.peers.begin(), transfer.peers.end(), waiting)) return;
   // Two senders that collided at a receiver must not do so again.
-  const double rounds = T("bor", 0.5) * context_.air_load.rivals(context_.now) +
-                        T("bof", 1) * (transfer.failures - 1) +
-                        (transfer.urgent ? 0 : T("bob", 4) * transfer.failures);
+  const double rounds = T("bor", 0.25) * context_.air_load.rivals(context_.now) +
+                        T("bof", 0.5) * (transfer.failures - T("free", 2));
   const auto window = static_cast<Nanos>(rounds * static_cast<double>(transfer.round_air));
-  transfer.due = context_.now + context_.random.below(std::min(window, kLongestBackOff) + 1);
+  transfer.due = context_.now + context_.random.below(std::clamp<Nanos>(window, 0, kLongestBackOff) + 1);
+  const auto awake = [&](const Peer& peer) { return context_.now < peer.listening_until; };
+  if (!transfer.urgent && std::none_of(transfer.peers.begin(), transfer.peers.end(), awake))
+    turns_.back_off(transfer.failures);
 }
 
 void TransferSender::on_answer(const AnswerItem& answer) {
@@ -196,6 +225,7 @@ void TransferSender::on_answer(const AnswerItem& answer) {
   spread_ += (std::abs(late - delay_) - spread_) / 8;
   delay_ += (late - delay_) / 8;
 
+  transfer->answered = true;
   peer.wanted = {};
   for (const RangeSet::Range gap : answer.gaps)
     peer.wanted.add({gap.first, std::min(gap.end, transfer->message.size())});
@@ -208,8 +238,14 @@ void TransferSender::on_answer(const AnswerItem& answer) {
   }
   DBG("answer s=%d from=%s lacks=%zu reply=%zu", answer.serial, N(answer.from), lacks, answer.reply.size());
   peer.lacked = lacks;
-  peer.listening_until =
-      lacks == 0 ? Counter{} : context_.now + 2 * answer_slot(context_.ratings()) + 4 * kMillisecond;
+  peer.lacking = lacks > 0;
+  peer.share_had = stalled && lacks == 0
+                       ? 0
+                       : 1 - static_cast<double>(lacks) / static_cast<double>(transfer->message.size());
+  if (lacks > 0 && !stalled)
+    transfer->cleared_until = context_.now + static_cast<Nanos>(T("cts", 10) * kMillisecond);
+  const Nanos linger = 2 * answer_slot(context_.ratings()) + 4 * kMillisecond;
+  peer.listening_until = std::max(transfer->standby_until, lacks == 0 ? Counter{} : context_.now + linger);
   if (answer.gaps.empty()) transfer->owner.on_reply(answer.serial, answer.from, answer.reply);
   const auto awaited = [](const Peer& other) { return other.awaited; };
   if (transfer->round_end != Counter::never() &&

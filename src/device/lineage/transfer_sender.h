@@ -14,7 +14,9 @@ class TransferSender {
   struct Progress {
     DeviceId device = 0;
     int asks = 0;
-    int stalls = 0;  ///< Rounds that brought it no nearer to having the message.
+    int stalls = 0;        ///< Rounds that brought it no nearer to having the message.
+    double share_had = 0;  ///< Of the message, when it last answered.
+    bool lacking = false;  ///< It has answered with its gaps, and waits for them.
   };
 
   /// Both may call any function of the sender. Neither is called from within `open`, or after `close`.
@@ -64,6 +66,9 @@ class TransferSender {
     Counter round_end = Counter::never();  ///< Never, unless a round is out.
     Nanos round_air = 0;
     int failures = 0;  ///< Rounds in a row in which somebody stalled.
+    Counter standby_until;
+    Counter cleared_until;
+    bool answered = false;
     bool stalled = false;
     bool closed = false;
   };

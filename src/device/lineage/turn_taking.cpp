@@ -17,7 +17,7 @@ constexpr Nanos kUsualSync = 2 * kMillisecond;
 void TurnTaking::defer(Nanos span) {
   if (context_.ratings().bit_rate == 0) return;
   // Those who waited for the same round must not all start at its end.
-  const double slots = T("jit0", 0.5) + T("jit", 0.5) * context_.air_load.rivals(context_.now);
+  const double slots = T("jit0", 0.5) + T("jit", 0.25) * context_.air_load.rivals(context_.now);
   const auto spread = static_cast<Nanos>(slots * static_cast<double>(answer_slot(context_.ratings())));
   if (context_.now + span > others_until_)
     others_until_ = context_.now + span + context_.random.below(spread + 1);
@@ -34,6 +34,7 @@ void TurnTaking::yield() {
 }
 
 void TurnTaking::overhear(const PieceItem& piece) {
+  if (piece.named.empty()) return;
   const Ratings& ratings = context_.ratings();
   const Nanos frame = turn_of(static_cast<std::size_t>(ratings.max_frame_bytes), ratings);
   defer(static_cast<Nanos>(piece.following) * frame + kUsualSync +
@@ -49,6 +50,12 @@ void TurnTaking::overhear(const AnswerItem& answer) {
   defer(answer_slot(ratings) + train_time(std::min<std::size_t>(bytes, 1500), ratings));
 }
 
+void TurnTaking::back_off(int failures) {
+  const auto longest = static_cast<Nanos>(T("bob", 4) * std::min(failures, static_cast<int>(T("bmaxf", 8)))) *
+                       train_time(1000, context_.ratings());
+  backed_off_until_ = context_.now + context_.random.below(longest + 1);
+}
+
 void TurnTaking::spend(Nanos air, bool urgent) {
   const auto cost = static_cast<Nanos>(static_cast<double>(air) /
                                        (urgent ? T("ush", kUrgentShare) : T("bsh", kBackgroundShare)));
@@ -59,7 +66,7 @@ void TurnTaking::spend(Nanos air, bool urgent) {
 Counter TurnTaking::free_at(bool urgent) const {
   if (urgent) return std::max(others_until_, urgent_paid_at_ - kUrgentCredit);
   const Nanos credit = static_cast<Nanos>(T("bcr", 8)) * train_time(1000, context_.ratings());
-  return std::max({others_until_, background_at_, background_paid_at_ - credit});
+  return std::max({others_until_, background_at_, backed_off_until_, background_paid_at_ - credit});
 }
 
 }  // namespace meshtime

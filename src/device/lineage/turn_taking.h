@@ -19,6 +19,8 @@ class TurnTaking {
   void overhear(const AnswerItem& answer);
   /// A round of this device's own has taken this much air.
   void spend(Nanos air, bool urgent);
+  /// A background transfer has failed this many rounds in a row. All of them wait, as the cause is shared.
+  void back_off(int failures);
   [[nodiscard]] Counter free_at(bool urgent) const;
 
  private:
@@ -29,6 +31,7 @@ class TurnTaking {
   Counter others_until_;
   Counter urgent_paid_at_;
   Counter background_paid_at_;
+  Counter backed_off_until_;
   Counter background_at_;  ///< On crowded air, background transfers wait for a lull.
 };
 

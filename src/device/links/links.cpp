@@ -245,6 +245,10 @@ void Links::stay_awake(Counter until, Counter now) {
   if (sleep_ && until > now && sleep_->stay_awake(until)) replan_ = true;
 }
 
+void Links::listen_for_records(Counter until, Counter now) {
+  if (sleep_ && sleep_->listen_for_records(until, now)) replan_ = true;
+}
+
 std::optional<ListeningPlan> Links::take_plan(Counter now) {
   if (!sleep_ || !std::exchange(replan_, false)) return std::nullopt;
   return sleep_->plan(contacts_, windows(now), clock_, now);

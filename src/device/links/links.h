@@ -57,6 +57,8 @@ class Links {
   /// For a device on a battery. Without it there is never a plan, and the receiver stays on.
   void allow_sleep(Counter now);
   void stay_awake(Counter until, Counter now);
+  /// The same for the log, whose latest word replaces its last.
+  void listen_for_records(Counter until, Counter now);
   /// When the receiver must be on, if that has changed.
   std::optional<ListeningPlan> take_plan(Counter now);
   /// The first moment at which other frames, taking `air` in all, will be heard and disturb no beacon. They

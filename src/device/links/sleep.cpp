@@ -4,6 +4,8 @@
 
 #include "common/base/extremes.h"
 
+#include <utility>
+
 namespace meshtime {
 namespace {
 
@@ -57,6 +59,10 @@ bool Sleep::stay_awake(Counter until) {
   return longer;
 }
 
+bool Sleep::listen_for_records(Counter until, Counter now) {
+  return std::max(std::exchange(records_until_, until), now) != std::max(until, now);
+}
+
 void Sleep::scan_within(std::int64_t rounds, Counter now) {
   if (static_cast<double>(now - scanned_) < scan_share_ * static_cast<double>(rounds * pace_.period)) return;
   stay_awake(now + pace_.period + pace_.lateness);
@@ -95,7 +101,7 @@ ListeningPlan Sleep::plan(const Contacts& contacts, const Windows& windows, cons
   if (awake_until_ >= horizon) return {{now, Counter::never()}};
   ListeningPlan plan;
   plan.reserve(2 * contacts.all().size() + static_cast<std::size_t>((horizon - now) / pace_.window_gap) + 4);
-  plan.push_back({now, awake_until_});
+  plan.push_back({now, std::max(awake_until_, records_until_)});
   plan.push_back({horizon, Counter::never()});
   const auto every = [&](const RoundClock& by, Nanos phase, Nanos step, Nanos before, Nanos after,
                          Counter from) {

@@ -20,6 +20,8 @@ class Sleep {
   void unsettle(Counter now) { unsettled_ = now; }
   /// True if that is longer than was planned.
   bool stay_awake(Counter until);
+  /// The same for the log, which may also cut its own wish short. True if the plan changes.
+  bool listen_for_records(Counter until, Counter now);
   /// What it tells its neighbours. It stays awake for a few rounds after it first says so.
   [[nodiscard]] bool sleeps() const { return sleeps_; }
 
@@ -36,6 +38,7 @@ class Sleep {
   Counter awake_until_;
   Counter unsettled_;
   Counter calm_at_;
+  Counter records_until_;
   Counter scanned_;
   double scan_share_ = 1;            ///< Scatters the gaps between scans, so that neighbours take turns.
   std::size_t most_neighbours_ = 0;  ///< Falls by one a day.

@@ -61,7 +61,7 @@ class Device::Impl {
     for (const StampResult& result : logged.stamps) restarts.answered(result.ticket);
     move_all(logged.stamps, output.stamps);
     gate.poll(keeper.links(), now, output.frames);
-    keeper.links().stay_awake(lineage.awake_until(), now);
+    keeper.links().listen_for_records(lineage.awake_until(), now);
     if (auto plan = keeper.links().take_plan(now)) output.listen = std::move(plan);
   }
 

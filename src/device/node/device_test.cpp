@@ -46,7 +46,7 @@ class Room {
     last_ = {.error = "no answer"};
     devices.at(device)->stamp({.digest = sha256(bytes_of(std::to_string(now_))), .at = now(device) - ago},
                               now(device));
-    run(200 * kMillisecond);
+    for (int step = 0; step < 10 && last_.error == "no answer"; ++step) run(200 * kMillisecond);
     return last_;
   }
 
