@@ -39,8 +39,8 @@ std::string advice_on(const KeeperReport& report) {
           : 0;
   if (std::abs(behind) > 10 * kSecond) {
     return fmt::format(
-        "mesh time is {} {} true time, and slewing closes at most 43 s a day. {}",
-        format_span(std::abs(behind)), behind > 0 ? "behind" : "ahead of",
+        "mesh time is {} {} true time, which is too far to slew away soon. {}", format_span(std::abs(behind)),
+        behind > 0 ? "behind" : "ahead of",
         behind > 0 ? "To step it, run `meshtime roster new-era`" : "Only a new roster can set it back");
   }
   if (report.too_thin) return kThinAdvice;

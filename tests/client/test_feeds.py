@@ -83,7 +83,7 @@ class WrongFeedTest(FeedTest):
         bridge = Bridge(mine.devices[0], None)
         self.attach(mine, [bridge])
         mine.settle()
-        bridge.wrong_ns = 21 * DAY
+        bridge.wrong_ns = 100 * SECOND
         wait = ["--device", mine.devices[2], "wait", "--group", "--within-us", LOOSE_US, "--timeout-s", PATIENCE_S]
         until(lambda: ask(*wait)["line_slew_ppm"] > 100, "the slew")
         self.assertTrue(ask(*wait)["slewing"])

@@ -4,10 +4,12 @@ import os
 import subprocess
 import sys
 import unittest
+from collections.abc import Callable
 from pathlib import Path
 
+from feeds import Bridge
 from meshtime import Client, Event, verify
-from mine import BUILD, SOURCE, FolderTest, must, run, status, text, until, warned
+from mine import BUILD, SOURCE, FolderTest, HostMine, must, run, status, text, until, warned
 
 RELEASED = Path(os.environ.get("MESHTIME_RELEASED", BUILD / "released"))
 # It stays running, with the old library loaded, until it is told that the upgrade is over.
@@ -37,8 +39,25 @@ class UpgradeTest(FolderTest):
             raise unittest.SkipTest("this checkout's history does not reach version 0.1.0")
         done.check_returncode()
 
-    def test_no_record_is_lost_and_no_time_runs_backward(self) -> None:
+    def test_a_mine_whose_calendars_are_rated_keeps_its_era(self) -> None:
         mine = self.own_mine(5, build=RELEASED / "build")
+        text("roster", "calendar", "--mine", mine.roster.parent, "battery")
+        self.upgrade(mine, lambda: None)
+        self.assertEqual(status(mine.devices[0])["era"], 0)
+
+    def test_any_other_mine_starts_a_new_era(self) -> None:
+        mine = self.own_mine(5, anchors=3, build=RELEASED / "build")
+        for device in mine.devices[:3]:
+            mine.add_config(device, self.enterContext(Bridge(device)).config)
+
+        def start_era() -> None:
+            until(lambda: all("new-era" in (status(device)["advice"] or "") for device in mine.devices), "the advice")
+            text("roster", "new-era", "--mine", mine.roster.parent, "--device", mine.devices[0])
+
+        self.upgrade(mine, start_era)
+
+    def upgrade(self, mine: HostMine, last_step: Callable[[], None]) -> None:
+        """Follows the changelog, and checks that no record is lost and no time runs backward."""
         mine.settle()
         old = {"PYTHONPATH": str(RELEASED / "python"), "MESHTIME_LIBRARY": str(RELEASED / "build/lib/libmeshtime.so")}
         old_program = self.enterContext(subprocess.Popen([sys.executable, "-c", OLD_PROGRAM, *mine.devices], env=old,
@@ -50,7 +69,7 @@ class UpgradeTest(FolderTest):
         records: dict[str, tuple[Path, bytes]] = {}
 
         def stamp(build: Path, device: Path) -> None:
-            record = self.folder / f"{len(records)}.record"
+            record = device.with_suffix(f".{len(records)}.record")
             must(build / "bin/meshtime", "--device", device, "stamp", event, "--out", record)
             records[verify(record.read_bytes(), mine.roster)["id"]] = device, record.read_bytes()
 
@@ -60,9 +79,11 @@ class UpgradeTest(FolderTest):
         for device in mine.devices:
             stamp(RELEASED / "build", device)
             mine.stop(device)
+            text("roster", "install", mine.roster, "--device", device)
             mine.start(device)
             if device == mine.devices[0]:
                 until(lambda: warned(device, "another version"), "the old neighbours to be reported")
+        last_step()
         mine.settle()
 
         for stamp_id, (device, record) in records.items():
@@ -78,9 +99,11 @@ class UpgradeTest(FolderTest):
              RELEASED / "build/lib/libmeshtime.so", "-o", self.folder / "triggers")
         done = run("env", f"LD_LIBRARY_PATH={BUILD}/lib", self.folder / "triggers", mine.devices[0])
         self.assertIn("surely came first", done.stdout)
+        self.check_archive(mine)
 
+    def check_archive(self, mine: HostMine) -> None:
         for device in mine.devices:
             mine.stop(device)
-        archive = self.folder / "archive"
+        archive = mine.roster.parent / "archive"
         text("collect", archive, *mine.devices, "--roster", mine.roster)
         text("audit", archive)

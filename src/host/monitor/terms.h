@@ -18,7 +18,7 @@ inline std::vector<Term> list_terms(const BoundTerms& terms) {
           {"link", terms.link, "the last hop"},
           {"age", terms.age, "possible drift since the survey"},
           {"datum", terms.datum, "disagreement within the datum"},
-          {"expiry", terms.expiry, "widening past the certificate"},
+          {"expiry", terms.expiry, "a hand-over, or widening with no lease"},
           {"cover", terms.cover, "holding true time and this clock too"}};
 }
 
