@@ -4,7 +4,6 @@ import os
 import subprocess
 import sys
 import unittest
-from collections.abc import Callable
 from pathlib import Path
 
 from feeds import Bridge
@@ -39,24 +38,16 @@ class UpgradeTest(FolderTest):
             raise unittest.SkipTest("this checkout's history does not reach version 0.1.0")
         done.check_returncode()
 
-    def test_a_mine_whose_calendars_are_rated_keeps_its_era(self) -> None:
-        mine = self.own_mine(5, build=RELEASED / "build")
-        text("roster", "calendar", "--mine", mine.roster.parent, "battery")
-        self.upgrade(mine, lambda: None)
-        self.assertEqual(status(mine.devices[0])["era"], 0)
+    def test_a_mine_with_no_anchor(self) -> None:
+        self.upgrade(self.own_mine(5, build=RELEASED / "build"))
 
-    def test_any_other_mine_starts_a_new_era(self) -> None:
+    def test_a_mine_with_anchors(self) -> None:
         mine = self.own_mine(5, anchors=3, build=RELEASED / "build")
         for device in mine.devices[:3]:
             mine.add_config(device, self.enterContext(Bridge(device)).config)
+        self.upgrade(mine)
 
-        def start_era() -> None:
-            until(lambda: all("new-era" in (status(device)["advice"] or "") for device in mine.devices), "the advice")
-            text("roster", "new-era", "--mine", mine.roster.parent, "--device", mine.devices[0])
-
-        self.upgrade(mine, start_era)
-
-    def upgrade(self, mine: HostMine, last_step: Callable[[], None]) -> None:
+    def upgrade(self, mine: HostMine) -> None:
         """Follows the changelog, and checks that no record is lost and no time runs backward."""
         mine.settle()
         old = {"PYTHONPATH": str(RELEASED / "python"), "MESHTIME_LIBRARY": str(RELEASED / "build/lib/libmeshtime.so")}
@@ -79,11 +70,11 @@ class UpgradeTest(FolderTest):
         for device in mine.devices:
             stamp(RELEASED / "build", device)
             mine.stop(device)
-            text("roster", "install", mine.roster, "--device", device)
             mine.start(device)
             if device == mine.devices[0]:
                 until(lambda: warned(device, "another version"), "the old neighbours to be reported")
-        last_step()
+        until(lambda: all("new-era" in (status(device)["advice"] or "") for device in mine.devices), "the advice")
+        text("roster", "new-era", "--mine", mine.roster.parent, "--device", mine.devices[0])
         mine.settle()
 
         for stamp_id, (device, record) in records.items():
