@@ -9,6 +9,7 @@
 #include "host/provision/folder.h"
 #include "lab/describe/describe.h"
 #include "lab/run/mine_folder.h"
+#include "lab/run/physical_limit.h"
 #include "lab/run/recovery.h"
 #include "lab/run/replay.h"
 
@@ -193,6 +194,7 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
   // A host may have handed in its logbook alone.
   const std::filesystem::path saved = hosts.front().folder / kRosterFile;
   outcome.seatings = describe_seatings(cast, *(exists(saved) ? load_roster(saved) : cast.roster(ed25519())));
+  add_physical_limits(mine, outcome);
   add_radio(hosts, outcome);
   outcome.radio.device_seconds = replay.device_seconds(scenario.settle, end);
   for (const auto& [device, work] : rows.spent) {

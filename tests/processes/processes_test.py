@@ -145,6 +145,7 @@ event = [{at_s = 60, do = "new_era", devices = [3]}, {at_s = 100, do = "gateway_
         report = Report(out)
         self.assertEqual({int(row["device"]) for row in report.rows("power")}, set(range(13)) - {0, 8})
         self.assertGreater(report.figures["current_p50_ma"], 0.1)
+        self.assertTrue(0 < report.figures["limit_p99_us"] < 200)
         for device in range(13):
             self.assertEqual(len({row["boot"] for row in report.rows("answers", device) if row["boot"]}), 2)
         mended = int(report.figures["start_ns"]) + 120 * SECOND
