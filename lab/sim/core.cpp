@@ -5,8 +5,8 @@ namespace {
 
 class DeviceCore final : public Core {
  public:
-  DeviceCore(Identity identity, Counter now, CalendarTime calendar)
-      : device_(std::move(identity), now, calendar) {}
+  DeviceCore(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits)
+      : device_(std::move(identity), now, calendar, limits) {}
 
   void on_frame(ByteView frame, Counter arrived, Counter now) override {
     device_.on_frame(frame, arrived, now);
@@ -39,7 +39,13 @@ class DeviceCore final : public Core {
 }  // namespace
 
 std::unique_ptr<Core> make_device(Identity identity, Counter now, CalendarTime calendar) {
-  return std::make_unique<DeviceCore>(std::move(identity), now, calendar);
+  return std::make_unique<DeviceCore>(std::move(identity), now, calendar, CopyLimits{});
+}
+
+CoreFactory devices_with(CopyLimits limits) {
+  return [limits](Identity identity, Counter now, CalendarTime calendar) {
+    return std::make_unique<DeviceCore>(std::move(identity), now, calendar, limits);
+  };
 }
 
 }  // namespace meshtime::lab

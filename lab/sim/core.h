@@ -45,5 +45,7 @@ using CoreFactory = std::function<std::unique_ptr<Core>(Identity, Counter now, C
 
 /// The real device.
 std::unique_ptr<Core> make_device(Identity identity, Counter now, CalendarTime calendar);
+/// The same, with other limits on its disk.
+CoreFactory devices_with(CopyLimits limits);
 
 }  // namespace meshtime::lab

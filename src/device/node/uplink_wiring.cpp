@@ -6,7 +6,7 @@ UplinkWiring::UplinkWiring(const Identity& identity, const Timekeeper& keeper, L
                            const Counter& now, CalendarTime calendar)
     : uplink(identity, *this, now, calendar), keeper_(keeper), lineage_(lineage), now_(now) {
   lineage.on_uplink([this](DeviceId /*from*/, ByteView body) {
-    return uplink.on_transfer(body, now_) ? Bytes() : Bytes{0};
+    return uplink.on_transfer(body, now_);
   });
 }
 
@@ -17,8 +17,8 @@ std::vector<Bytes> UplinkWiring::drain(DeviceOutput& output, Counter now) {
   if (uplink.output().empty()) return {};
   UplinkOutput asked = std::exchange(uplink.output(), {});
   for (const UplinkOutput::Transfer& transfer : asked.transfers) {
-    const auto done = [this, token = transfer.token](std::optional<ByteView> refusal) {
-      uplink.on_transferred(token, refusal && refusal->empty(), now_);
+    const auto done = [this, token = transfer.token](std::optional<ByteView> reply) {
+      uplink.on_transferred(token, reply.value_or(ByteView()), now_);
     };
     lineage_.send(transfer.to, transfer.body, done, now);
   }

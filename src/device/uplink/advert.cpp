@@ -15,6 +15,7 @@ Bytes signed_bytes(const Advert& advert, const Scheme& scheme) {
   out.varint(advert.gateway);
   out.varint(advert.round);
   out.byte(advert.archiving ? 1 : 0);
+  out.byte(advert.depth);
   out.raw(advance(advert.link, kMaxHops - advert.hops, scheme));
   return out.take();
 }
@@ -26,6 +27,7 @@ Bytes encode_advert(const Advert& advert) {
   out.varint(advert.sender);
   out.byte(advert.hops);
   out.byte(static_cast<std::uint8_t>(advert.parents * 2 + (advert.archiving ? 1 : 0)));
+  out.byte(advert.depth);
   out.raw(advert.link);
   out.raw(advert.signature);
   return out.take();
@@ -38,6 +40,7 @@ std::optional<Advert> decode_advert(ByteView bytes) {
   const std::uint64_t flags = in.varint(15);
   advert.archiving = flags % 2 != 0;
   advert.parents = static_cast<std::uint8_t>(flags / 2);
+  advert.depth = static_cast<std::uint8_t>(in.varint(kUsualDepth));
   advert.link = in.array<8>();
   advert.signature = in.array<64>();
   return in.done() ? std::optional(advert) : std::nullopt;

@@ -31,8 +31,9 @@ void Gateway::set_archiving(bool archiving) {
 
 void Gateway::on_packet(const Packet& packet) {
   if (packet.kind != Packet::Kind::health) return archiver_.on_packet(packet);
-  for (const Round& round : rounds_) {
+  for (Round& round : rounds_) {
     if (static_cast<std::uint8_t>(round.number) != packet.round) continue;
+    round.depth = std::max<int>(round.depth, packet.depth);
     read_reports(packet.body, [&](const Report& report) {
       if (context_.check_mac(report.device, covered_bytes(round.number, report.said), report.mac, UINT32_MAX))
         table_.add(report.device, report.health);
@@ -75,11 +76,12 @@ Advert Gateway::begin_round() {
   std::uint64_t number =
       std::max(last + 1, static_cast<std::uint64_t>(std::max<Nanos>(time, 0) / (kSecond / 2)));
   number += (number + last + 1) % 2;
+  const int deepest = rounds_.empty() ? 0 : rounds_.back().depth;
   rounds_.remove_if([&](const Round& round) { return context_.now - round.began >= kHealthPeriod; });
   rounds_.push_back({number, context_.now});
 
   Advert advert{
-      .gateway = context_.self(), .round = number, .archiving = peers_.archiving, .sender = context_.self()};
+      .gateway = context_.self(), .round = number, .archiving = peers_.archiving, .depth = deepest == 0 ? kUsualDepth : static_cast<std::uint8_t>(std::min<int>(deepest + 4, kUsualDepth)), .sender = context_.self()};
   // The chain's start comes from a signature that is never shown, so nobody else can work it out.
   Writer secret;
   secret.raw(bytes_of("meshtime hop chain"));

@@ -30,6 +30,7 @@ class Gateway {
   struct Round {
     std::uint64_t number = 0;
     Counter began;
+    int depth = 0;
   };
 
   Advert begin_round();

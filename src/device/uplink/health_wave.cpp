@@ -5,13 +5,6 @@
 namespace meshtime::uplink {
 namespace {
 
-/// The wave starts this many hops out. Devices beyond it report at once.
-constexpr int kWaveHops = 44;
-/// Each hop's turn. The advert takes a quarter of it on its way out.
-constexpr Nanos kTurn = 4 * Routes::kHopDelay;
-/// Reports that miss the wave wait this long for company.
-constexpr Nanos kStragglerWait = kTurn / 2;
-
 /// Odd and even rounds take turns, so no liar silences a device twice running.
 Lane lane_of(const Route& route) { return {static_cast<std::uint8_t>(1 + route.advert.round % 2)}; }
 
@@ -39,9 +32,10 @@ void read_reports(ByteView body, const std::function<void(const Report&)>& visit
 Counter HealthWave::turn_in(const Route& route) const {
   // One that must step sideways goes half a turn early, to catch its neighbour's packet.
   const std::optional<Step> step = routes_.step(route.advert.gateway, lane_of(route), {});
-  const auto offset = static_cast<Nanos>(mix(context_.self() ^ route.advert.round) % (kTurn / 4));
-  return route.heard + std::max(kWaveHops - route.advert.hops, 2) * kTurn + offset -
-         (step && step->sideways ? kTurn / 2 : 0);
+  const Nanos turn = route.advert.turn();
+  const auto offset = static_cast<Nanos>(mix(context_.self() ^ route.advert.round) % static_cast<std::uint64_t>(turn / 4));
+  // Devices beyond the stated depth report at once.
+  return route.heard + std::max(route.advert.depth - route.advert.hops, 2) * turn + offset - (step && step->sideways ? turn / 2 : 0);
 }
 
 void HealthWave::on_round(const Route& route) {
@@ -53,7 +47,7 @@ void HealthWave::plan_report(const Route& route) {
   if (report_at_ != Counter::never()) return;
   report_to_ = route.advert.gateway;
   // By then the rest of the round's adverts are in, and its turn can be worked out.
-  report_at_ = context_.now + kTurn;
+  report_at_ = context_.now + route.advert.turn();
 }
 
 bool HealthWave::take(Packet packet) {
@@ -68,8 +62,12 @@ bool HealthWave::take(Packet packet) {
   });
   packet.body = unseen.take();
   if (packet.body.empty()) return true;
+  // It can join this device's own packet if that goes inward anyway.
+  const std::optional<Step> step = routes_.step(packet.gateway, lane_of(*route), {});
+  packet.lane = {lane_of(*route).number, packet.lane.sideways && step && step->sideways};
   const Counter turn = turn_in(*route);
-  hold(std::move(packet), turn > context_.now ? turn : context_.now + kStragglerWait);
+  // Reports that miss the wave wait a little for company.
+  hold(std::move(packet), turn > context_.now ? turn : context_.now + route->advert.turn() / 2);
   return true;
 }
 
@@ -77,12 +75,12 @@ void HealthWave::hold(Packet packet, Counter send_at) {
   held_bytes_ += packet.body.size();
   for (Held& held : held_) {
     Packet& other = held.packet;
-    if (other.gateway != packet.gateway || other.round != packet.round ||
+    if (other.gateway != packet.gateway || other.round != packet.round || other.lane.sideways != packet.lane.sideways ||
         other.body.size() + packet.body.size() > context_.transfer_bytes()) {
       continue;
     }
     other.body.insert(other.body.end(), packet.body.begin(), packet.body.end());
-    other.lane.sideways = other.lane.sideways || packet.lane.sideways;
+    other.depth = std::max(other.depth, packet.depth);
     held.send_at = std::min(held.send_at, send_at);
     return;
   }
@@ -99,6 +97,7 @@ void HealthWave::report(const Route& route, const Health& health) {
         .gateway = route.advert.gateway,
         .lane = lane_of(route),
         .round = static_cast<std::uint8_t>(route.advert.round),
+        .depth = route.advert.hops,
         .body = out.take()},
        context_.now);
 }

@@ -9,6 +9,7 @@ Bytes encode_packet(const Packet& packet) {
   out.varint(packet.gateway);
   if (packet.kind == Packet::Kind::health) {
     out.byte(packet.round);
+    out.byte(packet.depth);
   } else {
     out.varint(packet.path.size());
     for (const DeviceId device : packet.path) out.varint(device);
@@ -25,6 +26,7 @@ std::optional<Packet> decode_packet(ByteView bytes) {
                 .lane = {static_cast<std::uint8_t>(first / 8), (first & 4U) != 0}};
   if (packet.kind == Packet::Kind::health) {
     packet.round = in.byte();
+    packet.depth = in.byte();
   } else {
     packet.path.resize(in.varint(std::size_t{2} * kMaxHops));
     for (DeviceId& device : packet.path) device = read_device(in);

@@ -20,6 +20,7 @@ struct Packet {
   /// Of health, relays to keep away from, which are not sent.
   std::vector<DeviceId> path;
   std::uint8_t round = 0;  ///< Of health: the low bits of the round that it answers.
+  std::uint8_t depth = 0;  ///< Of health: the most hops that any of its reports has to go.
   Bytes body;
 };
 

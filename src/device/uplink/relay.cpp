@@ -5,6 +5,10 @@
 namespace meshtime::uplink {
 namespace {
 
+/// For each packet beyond this in the next relay, a sender rests as long as its last transfer took, up to a limit.
+constexpr int kEasyQueue = 2;
+constexpr int kLongestPause = 8;
+
 std::size_t size_of(const Packet& packet) {
   return sizeof(Packet) + packet.body.size() + packet.path.size() * sizeof(DeviceId);
 }
@@ -14,7 +18,7 @@ std::size_t size_of(const Packet& packet) {
 bool Relay::send(Packet packet) {
   const std::size_t index = packet.kind == Packet::Kind::records ? 0 : 1;
   Queue& queue = queues_[index];
-  const bool fits = queue.packets.empty() || queue.bytes + size_of(packet) <= kMaxQueuedBytes[index];
+  const bool fits = queue.packets.empty() || queue.bytes + size_of(packet) <= (index == 0 ? kMaxQueuedRecords * context_.transfer_bytes() : kMaxQueuedOtherBytes);
   if (!fits || !next_step(packet, {})) return false;
   queue.bytes += size_of(packet);
   queue.packets.push_back(std::move(packet));
@@ -39,7 +43,7 @@ std::optional<Step> Relay::next_step(const Packet& packet, std::vector<DeviceId>
 
 void Relay::pump(std::size_t index) {
   Queue& queue = queues_[index];
-  while (!queue.busy && !queue.packets.empty()) {
+  while (!queue.busy && !queue.packets.empty() && context_.now >= queue.resume_at) {
     const std::optional<Step> step = next_step(queue.packets.front(), queue.tried);
     if (!step) {
       pop(queue);
@@ -54,15 +58,25 @@ void Relay::pump(std::size_t index) {
     }
     queue.tried.push_back(step->to);
     queue.busy = true;
+    queue.started = context_.now;
     context_.output.transfers.push_back({index, step->to, encode_packet(onward)});
   }
 }
 
-void Relay::on_transferred(std::uint64_t token, bool taken) {
+void Relay::on_transferred(std::uint64_t token, std::optional<std::uint8_t> waiting) {
+  const bool taken = waiting.has_value();
   Queue& queue = queues_.at(token);
   if (!std::exchange(queue.busy, false)) return;
   taken ? pop(queue) : routes_.note_failure(queue.tried.back());
+  if (token == 0 && waiting > kEasyQueue) {
+    const Nanos took = std::min(context_.now - queue.started, kSecond);
+    queue.resume_at = context_.now + std::min(*waiting - kEasyQueue, kLongestPause) * took;
+  }
   pump(token);
+}
+
+Counter Relay::next_timer() const {
+  return queues_[0].busy || queues_[0].packets.empty() ? Counter::never() : queues_[0].resume_at;
 }
 
 void Relay::pop(Queue& queue) {

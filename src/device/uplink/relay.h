@@ -11,8 +11,9 @@ namespace meshtime::uplink {
 
 class Relay {
  public:
-  /// Of records, and of all else. The last relay before a lone gateway carries the whole mine's health.
-  static constexpr std::array<std::size_t, 2> kMaxQueuedBytes{48'000, 96'000};
+  /// In full transfers. The last relay before a lone gateway carries the whole mine's health.
+  static constexpr std::size_t kMaxQueuedRecords = 12;
+  static constexpr std::size_t kMaxQueuedOtherBytes = 96'000;
   /// A packet is dropped once this many neighbours have not taken it. Its issuer sends it again.
   static constexpr std::size_t kMaxTries = 4;
 
@@ -20,7 +21,13 @@ class Relay {
 
   /// False if there is no room for it, or no way on.
   bool send(Packet packet);
-  void on_transferred(std::uint64_t token, bool taken);
+  /// `waiting` is the neighbour's own, if it took the packet.
+  void on_transferred(std::uint64_t token, std::optional<std::uint8_t> waiting);
+  void run() { pump(0); }
+
+  [[nodiscard]] Counter next_timer() const;
+  /// How many packets of records are here. Those who send more slow down by it, so backlogs stay with their issuers.
+  [[nodiscard]] std::uint8_t waiting() const { return static_cast<std::uint8_t>(std::min<std::size_t>(queues_[0].packets.size(), 255)); }
 
  private:
   struct Queue {
@@ -28,6 +35,8 @@ class Relay {
     std::size_t bytes = 0;
     std::vector<DeviceId> tried;  ///< With the first packet. The last of them has it in hand, if `busy`.
     bool busy = false;
+    Counter started;
+    Counter resume_at;
   };
 
   [[nodiscard]] std::optional<Step> next_step(const Packet& packet, std::vector<DeviceId> tried) const;

@@ -51,7 +51,7 @@ const Route* Routes::begin_round(const Advert& advert) {
   fresh.advert.sender = context_.self();
   fresh.advert.link = advance(advert.link, 1, scheme);
   if (!context_.is_vehicle(context_.self()) && fresh.advert.hops < kMaxHops)
-    fresh.pass_on_at = context_.now + kHopDelay * 6 / 10 + context_.random.below(kHopDelay);
+    fresh.pass_on_at = context_.now + advert.turn() / 8 + context_.random.below(advert.turn() / 4);
   if (replaced != nullptr) routes_.erase(routes_.begin() + (replaced - routes_.data()));
   return &routes_.emplace_back(std::move(fresh));
 }
@@ -93,7 +93,7 @@ void Routes::run() {
     context_.output.adverts.push_back(encode_advert(route.advert));
     // It goes once more unless somebody further out is heard to pass it on.
     if (++route.sendings < (route.advert.hops == 0 ? 3 : 2))
-      route.pass_on_at = context_.now + 3 * kHopDelay + context_.random.below(kHopDelay);
+      route.pass_on_at = context_.now + route.advert.turn() + context_.random.below(route.advert.turn() / 4);
   }
 }
 

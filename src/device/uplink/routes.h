@@ -45,10 +45,8 @@ class Routes {
   static constexpr std::size_t kMaxNeighbours = 16;
   /// Each device passes on its two best, so that everybody has a second gateway to turn to.
   static constexpr std::size_t kPassedOn = 2;
-  /// About how long an advert waits at each hop, for better ones to arrive.
-  static constexpr Nanos kHopDelay = 100 * kMillisecond;
   /// A gateway that has begun no round for this long goes behind all others.
-  static constexpr Nanos kOverdueAfter = kHealthPeriod + 6 * kSecond;
+  static constexpr Nanos kOverdueAfter = kHealthPeriod + 8 * kSecond;
 
   explicit Routes(Context& context) : context_(context) {}
 

@@ -140,8 +140,8 @@ class TestTunnel {
       node.sent_bytes += transfer.body.size();
       Node& to = nodes.at(transfer.to);
       const bool dropped = random_.unit() < loss || (to.on_packet && !to.on_packet(transfer.body));
-      const bool taken = to.uplink && (dropped || to.uplink->on_transfer(transfer.body, now(transfer.to)));
-      node.uplink->on_transferred(transfer.token, taken, now(id));
+      const Bytes reply = !to.uplink ? Bytes() : dropped ? Bytes{0} : to.uplink->on_transfer(transfer.body, now(transfer.to));
+      node.uplink->on_transferred(transfer.token, reply, now(id));
     }
     apply_request(node.disk, {.puts = asked.notes});
     for (const DiskRequest& request : asked.reads) {

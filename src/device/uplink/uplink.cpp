@@ -61,7 +61,7 @@ struct Uplink::Parts {
   uplink::Routes routes{context};
   uplink::Relay relay{context, routes};
   uplink::HealthWave wave{context, routes, relay};
-  uplink::Uploader uploader{context, routes, [this](Packet packet) { send_up(std::move(packet)); }};
+  uplink::Uploader uploader{context, routes, relay, [this](Packet packet) { send_up(std::move(packet)); }};
   std::optional<uplink::Gateway> gateway;
   bool cable_up = false;
   std::optional<std::pair<DeviceId, KeyPair>> collector;
@@ -83,9 +83,10 @@ void Uplink::finish() {
     parts.uploader.on_round();
   }
   parts.routes.run();
+  parts.relay.run();
   parts.wave.run(health);
   parts.uploader.run();
-  next_timer_ = std::min({parts.routes.next_timer(), parts.wave.next_timer(), parts.uploader.next_timer(),
+  next_timer_ = std::min({parts.routes.next_timer(), parts.relay.next_timer(), parts.wave.next_timer(), parts.uploader.next_timer(),
                           parts.gateway ? parts.gateway->next_timer() : Counter::never()});
 }
 
@@ -106,17 +107,18 @@ void Uplink::on_advert(ByteView bytes, Counter now) {
   finish();
 }
 
-bool Uplink::on_transfer(ByteView bytes, Counter now) {
+Bytes Uplink::on_transfer(ByteView bytes, Counter now) {
   parts_->context.now = now;
   std::optional<Packet> packet = uplink::decode_packet(bytes);
   const bool taken = packet && parts_->take(std::move(*packet));
   finish();
-  return taken;
+  return taken ? Bytes{parts_->relay.waiting()} : Bytes();
 }
 
-void Uplink::on_transferred(std::uint64_t token, bool taken, Counter now) {
+void Uplink::on_transferred(std::uint64_t token, ByteView reply, Counter now) {
   parts_->context.now = now;
-  parts_->relay.on_transferred(token, taken);
+  parts_->relay.on_transferred(token, reply.empty() ? std::nullopt : std::optional(reply[0]));
+  next_timer_ = std::min(next_timer_, parts_->relay.next_timer());
 }
 
 void Uplink::on_read(DiskResult& result, Counter now) {

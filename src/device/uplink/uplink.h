@@ -19,9 +19,10 @@ class Uplink {
 
   void set_credentials(RosterPtr roster, const KeyPair& key, Counter now);
   void on_advert(ByteView bytes, Counter now);
-  /// False if it cannot pass the packet on, so the sender should try another neighbour.
-  bool on_transfer(ByteView bytes, Counter now);
-  void on_transferred(std::uint64_t token, bool taken, Counter now);
+  /// Returns the reply, which is empty if it cannot pass the packet on.
+  Bytes on_transfer(ByteView bytes, Counter now);
+  /// With no answer from the neighbour, `reply` is empty.
+  void on_transferred(std::uint64_t token, ByteView reply, Counter now);
   void on_read(DiskResult& result, Counter now);
   /// Must see every write that the device's log makes.
   void on_write(const DiskRequest& request, Counter now);

@@ -128,7 +128,8 @@ void Uploader::run() {
   if (stage_ != Stage::running) return;
   if (!std::exchange(stirred_, false) && context_.now < next_timer()) return;
   if (context_.now >= gather_at_) gather();
-  if (context_.now >= deadline_) time_out();
+  // While packets queue even here, the way is slow rather than broken.
+  if (context_.now >= deadline_) relay_.waiting() > 1 ? set_deadline() : time_out();
   if (context_.now >= calm_at_ && in_flight_.empty() && timeouts_ == 0) attempt_ = 0;
   review_at_ = context_.now < start_at_ ? start_at_ : Counter::never();
   const Route* route = usable_route(0);
@@ -146,6 +147,7 @@ void Uploader::run() {
 
 void Uploader::pump() {
   if (source_.busy()) return;
+  if (context_.now >= journals_at_ && relay_.waiting() > 2) hold_journals();
   const std::optional<Job> job = choose_job();
   if (!job && in_flight_.empty() && context_.now >= journals_at_) hold_journals();
   if (!job || (job != job_ && !in_flight_.empty())) return;

@@ -21,8 +21,8 @@ class Uploader {
   static constexpr std::size_t kMaxInFlight = 6;
 
   /// `send` takes a packet for a gateway, which may be this device.
-  Uploader(Context& context, const Routes& routes, std::function<void(Packet)> send)
-      : context_(context), routes_(routes), send_(std::move(send)), source_(context) {}
+  Uploader(Context& context, const Routes& routes, const Relay& relay, std::function<void(Packet)> send)
+      : context_(context), routes_(routes), relay_(relay), send_(std::move(send)), source_(context) {}
 
   /// A gateway has been heard. If none could take records until now, devices start at different times.
   void on_round();
@@ -78,6 +78,7 @@ class Uploader {
 
   Context& context_;
   const Routes& routes_;
+  const Relay& relay_;
   std::function<void(Packet)> send_;
   BatchSource source_;
   Stage stage_ = Stage::dormant;
