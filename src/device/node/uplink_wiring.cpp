@@ -5,9 +5,7 @@ namespace meshtime {
 UplinkWiring::UplinkWiring(const Identity& identity, const Timekeeper& keeper, Lineage& lineage,
                            const Counter& now, CalendarTime calendar)
     : uplink(identity, *this, now, calendar), keeper_(keeper), lineage_(lineage), now_(now) {
-  lineage.on_uplink([this](DeviceId /*from*/, ByteView body) {
-    return uplink.on_transfer(body, now_);
-  });
+  lineage.on_uplink([this](DeviceId /*from*/, ByteView body) { return uplink.on_transfer(body, now_); });
 }
 
 std::vector<Bytes> UplinkWiring::drain(DeviceOutput& output, Counter now) {

@@ -18,8 +18,8 @@ using ChainLink = std::array<std::uint8_t, 8>;
 
 struct Advert {
   DeviceId gateway = 0;
-  std::uint64_t round = 0;  ///< About the gateway's time in half seconds. It grows, by an odd step.
-  bool archiving = false;   ///< The gateway can take records.
+  std::uint64_t round = 0;           ///< About the gateway's time in half seconds. It grows, by an odd step.
+  bool archiving = false;            ///< The gateway can take records.
   std::uint8_t depth = kUsualDepth;  ///< The most hops that reports have lately come, and a few more.
   Signature signature{};
   // The rest are the sender's.
@@ -28,7 +28,8 @@ struct Advert {
   std::uint8_t parents = 0;  ///< How many neighbours it has that are nearer still, up to 7.
   ChainLink link{};
 
-  /// Each hop's share of the time that a wave of reports may take. The advert takes a quarter of it on its way out.
+  /// Each hop's share of the time that a wave of reports may take. The advert takes a quarter of it on its
+  /// way out.
   [[nodiscard]] Nanos turn() const { return 17'600 * kMillisecond / std::max<int>(depth, 11); }
 };
 

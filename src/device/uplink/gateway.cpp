@@ -80,8 +80,12 @@ Advert Gateway::begin_round() {
   rounds_.remove_if([&](const Round& round) { return context_.now - round.began >= kHealthPeriod; });
   rounds_.push_back({number, context_.now});
 
-  Advert advert{
-      .gateway = context_.self(), .round = number, .archiving = peers_.archiving, .depth = deepest == 0 ? kUsualDepth : static_cast<std::uint8_t>(std::min<int>(deepest + 4, kUsualDepth)), .sender = context_.self()};
+  Advert advert{.gateway = context_.self(),
+                .round = number,
+                .archiving = peers_.archiving,
+                .depth = deepest == 0 ? kUsualDepth
+                                      : static_cast<std::uint8_t>(std::min<int>(deepest + 4, kUsualDepth)),
+                .sender = context_.self()};
   // The chain's start comes from a signature that is never shown, so nobody else can work it out.
   Writer secret;
   secret.raw(bytes_of("meshtime hop chain"));

@@ -33,9 +33,11 @@ Counter HealthWave::turn_in(const Route& route) const {
   // One that must step sideways goes half a turn early, to catch its neighbour's packet.
   const std::optional<Step> step = routes_.step(route.advert.gateway, lane_of(route), {});
   const Nanos turn = route.advert.turn();
-  const auto offset = static_cast<Nanos>(mix(context_.self() ^ route.advert.round) % static_cast<std::uint64_t>(turn / 4));
+  const auto offset =
+      static_cast<Nanos>(mix(context_.self() ^ route.advert.round) % static_cast<std::uint64_t>(turn / 4));
   // Devices beyond the stated depth report at once.
-  return route.heard + std::max(route.advert.depth - route.advert.hops, 2) * turn + offset - (step && step->sideways ? turn / 2 : 0);
+  return route.heard + std::max(route.advert.depth - route.advert.hops, 2) * turn + offset -
+         (step && step->sideways ? turn / 2 : 0);
 }
 
 void HealthWave::on_round(const Route& route) {
@@ -75,7 +77,8 @@ void HealthWave::hold(Packet packet, Counter send_at) {
   held_bytes_ += packet.body.size();
   for (Held& held : held_) {
     Packet& other = held.packet;
-    if (other.gateway != packet.gateway || other.round != packet.round || other.lane.sideways != packet.lane.sideways ||
+    if (other.gateway != packet.gateway || other.round != packet.round ||
+        other.lane.sideways != packet.lane.sideways ||
         other.body.size() + packet.body.size() > context_.transfer_bytes()) {
       continue;
     }

@@ -5,7 +5,8 @@
 namespace meshtime::uplink {
 namespace {
 
-/// For each packet beyond this in the next relay, a sender rests as long as its last transfer took, up to a limit.
+/// For each packet beyond this in the next relay, a sender rests as long as its last transfer took, up to a
+/// limit.
 constexpr int kEasyQueue = 2;
 constexpr int kLongestPause = 8;
 
@@ -18,7 +19,9 @@ std::size_t size_of(const Packet& packet) {
 bool Relay::send(Packet packet) {
   const std::size_t index = packet.kind == Packet::Kind::records ? 0 : 1;
   Queue& queue = queues_[index];
-  const bool fits = queue.packets.empty() || queue.bytes + size_of(packet) <= (index == 0 ? kMaxQueuedRecords * context_.transfer_bytes() : kMaxQueuedOtherBytes);
+  const bool fits = queue.packets.empty() ||
+                    queue.bytes + size_of(packet) <=
+                        (index == 0 ? kMaxQueuedRecords * context_.transfer_bytes() : kMaxQueuedOtherBytes);
   if (!fits || !next_step(packet, {})) return false;
   queue.bytes += size_of(packet);
   queue.packets.push_back(std::move(packet));

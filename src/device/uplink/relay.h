@@ -26,8 +26,11 @@ class Relay {
   void run() { pump(0); }
 
   [[nodiscard]] Counter next_timer() const;
-  /// How many packets of records are here. Those who send more slow down by it, so backlogs stay with their issuers.
-  [[nodiscard]] std::uint8_t waiting() const { return static_cast<std::uint8_t>(std::min<std::size_t>(queues_[0].packets.size(), 255)); }
+  /// How many packets of records are here. Those who send more slow down by it, so backlogs stay with their
+  /// issuers.
+  [[nodiscard]] std::uint8_t waiting() const {
+    return static_cast<std::uint8_t>(std::min<std::size_t>(queues_[0].packets.size(), 255));
+  }
 
  private:
   struct Queue {

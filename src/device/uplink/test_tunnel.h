@@ -140,7 +140,9 @@ class TestTunnel {
       node.sent_bytes += transfer.body.size();
       Node& to = nodes.at(transfer.to);
       const bool dropped = random_.unit() < loss || (to.on_packet && !to.on_packet(transfer.body));
-      const Bytes reply = !to.uplink ? Bytes() : dropped ? Bytes{0} : to.uplink->on_transfer(transfer.body, now(transfer.to));
+      const Bytes reply = !to.uplink ? Bytes()
+                          : dropped  ? Bytes{0}
+                                     : to.uplink->on_transfer(transfer.body, now(transfer.to));
       node.uplink->on_transferred(transfer.token, reply, now(id));
     }
     apply_request(node.disk, {.puts = asked.notes});

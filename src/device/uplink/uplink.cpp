@@ -86,8 +86,9 @@ void Uplink::finish() {
   parts.relay.run();
   parts.wave.run(health);
   parts.uploader.run();
-  next_timer_ = std::min({parts.routes.next_timer(), parts.relay.next_timer(), parts.wave.next_timer(), parts.uploader.next_timer(),
-                          parts.gateway ? parts.gateway->next_timer() : Counter::never()});
+  next_timer_ =
+      std::min({parts.routes.next_timer(), parts.relay.next_timer(), parts.wave.next_timer(),
+                parts.uploader.next_timer(), parts.gateway ? parts.gateway->next_timer() : Counter::never()});
 }
 
 void Uplink::set_credentials(RosterPtr roster, const KeyPair& key, Counter now) {
