@@ -7,6 +7,7 @@
 #include "device/lineage/restore_messages.h"
 #include "device/links/pace.h"
 #include "device/record/accusation.h"
+#include "device/record/brief.h"
 #include "device/record/checkpoint.h"
 #include "device/record/verify.h"
 #include "device/roster/builder.h"
@@ -104,6 +105,8 @@ void records(ByteView input) {
     if (const auto entry = unpack_entry(input, blobs)) (void)encode_payload(*entry);
   }
   if (const auto receipt = decode_receipt(input)) ensure_same(encode_receipt(*receipt), input);
+  if (const auto receipts = decode_receipts(input)) ensure_same(encode_receipts(*receipts), input);
+  if (const auto brief = read_brief(input, 0)) (void)complete(*brief, *sample_roster());
   if (const auto checkpoint = decode_checkpoint(input)) (void)checkpoint_note(*checkpoint, *sample_roster());
   (void)decode_acknowledgement(input);
   (void)decode_accusation(input);

@@ -32,9 +32,9 @@ def at_stamp(said: Testimony, stamps: Sequence[Stamp], stamp: Stamp) -> Testimon
 
 
 def _second_least(said: Iterable[tuple[int, int]]) -> int | None:
-    """Of (witness, value) pairs, counting each witness once."""
+    """Of (witness, value) pairs, counting each witness once. With only one, its value."""
     values = sorted(dict(sorted(said, reverse=True)).values())
-    return values[1] if len(values) > 1 else None
+    return values[:2][-1] if values else None
 
 
 @dataclass

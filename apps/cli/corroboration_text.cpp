@@ -33,7 +33,7 @@ void print_bounds(std::string_view scale, const std::optional<Interval<T>>& stat
   if (vouched) {
     print_row(scale, format_bounds({vouched->earliest.ns, vouched->latest.ns}, proven));
   } else if (stated) {
-    print_row(scale, "the issuer's word, as fewer than two neighbours signed for it");
+    print_row(scale, "the issuer's word, as no neighbour signed for it");
   }
 }
 
@@ -43,6 +43,9 @@ void print_neighbours(const VerifiedRecord& record, const Roster& roster) {
     return print_row("Receipts", "none came with the record, so its time is the issuer's word");
   }
   print_row("Receipts", list_devices(said.holders, roster));
+  if (!is_vouched_for(record))
+    print_row("Witnesses",
+              "fewer than two vouch for all of it, so any line below may be one neighbour's word");
   const Answer& stated = record.stamp().answer;
   print_bounds("Interval", stated.interval, said.bounds.interval, false);
   print_bounds("Group interval", stated.group_interval, said.bounds.group_interval, false);

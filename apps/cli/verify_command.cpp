@@ -18,6 +18,9 @@ std::string_view headline(const VerifiedRecord& record, const inquiry::Judgement
   if (is_vouched_for(record))
     return "VERIFIED: the signatures hold, the evidence gives exactly this bound, and neighbours vouch for "
            "it";
+  if (!record.corroboration.vouching.empty())
+    return "VERIFIED: the signatures hold and the evidence gives exactly this bound, but only one neighbour "
+           "vouches for it";
   const ReadingBounds& vouched = record.corroboration.bounds;
   return vouched.interval || vouched.group_interval || vouched.true_interval
              ? "VERIFIED: the signatures hold and the evidence gives exactly this bound, but part of it is "

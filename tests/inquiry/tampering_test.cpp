@@ -236,7 +236,8 @@ TEST_F(Tampering, TheTimelineDoubtsJustWhatTheAuditNames) {
   sign(entries[20]);
   Verifier verifier(accident.roster);
   const VerifiedRecord other = verifier.verify(encode_record(entries[20], 0));
-  EXPECT_TRUE(Judge(*archive, 1).on(other).in_doubt) << "the archive holds another entry under its id";
+  EXPECT_TRUE(Judge(*archive, 1).on(other).in_doubt && Judge(*archive, 1).on(other).refuted)
+      << "the archive holds another entry under its id";
   collect();
   EXPECT_THAT(in_doubt(), ElementsAre(20, 30));
 }

@@ -22,6 +22,24 @@ class Inquest : public testing::Test {
     return lab::recover_stamps(archive, accident.stamps, 2);
   }
 
+  /// Its links are true, but it gives a false account of the datum, and its times follow from that.
+  [[nodiscard]] Record with_lines_moved(Record record, Nanos by) const {
+    for (SharedBytes& bytes : record.entry.parts) {
+      const PartPtr part = open_part(*bytes, *accident.roster);
+      const auto* held = std::get_if<DatumPart>(&part->content);
+      if (held == nullptr) continue;
+      Datum datum = *held->datum;
+      for (auto& line : datum.lines) {
+        if (line) line->knee = line->knee + by;
+      }
+      bytes = std::make_shared<const Bytes>(encode_part(held->role, datum));
+    }
+    Answer& answer = record.entry.stamps[record.index].answer;
+    answer = derive_answer(Verifier(accident.roster).open_parts(record.entry, record.index),
+                           {record.entry.log.device, answer.boot, answer.counter}, *accident.roster);
+    return record;
+  }
+
   const Accident& accident = Accident::get();
   TestFolder folder;
 };
@@ -59,6 +77,9 @@ TEST_F(Inquest, ATraceExposesAnIssuerThatMovedItsLinks) {
   const Archive far_half =
       accident.collect(folder.path / "far", {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15});
   EXPECT_EQ(verdict_of(Tracer(far_half).trace(record)), TraceVerdict::not_enough_evidence);
+
+  EXPECT_EQ(verdict_of(Tracer(accident.archive()).trace(with_lines_moved(record, 10 * kSecond))),
+            TraceVerdict::contradicted);
 
   for (SharedBytes& bytes : record.entry.parts) {
     Part part = *open_part(*bytes, *accident.roster);

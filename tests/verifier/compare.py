@@ -20,7 +20,8 @@ from mint import mutant
 def judge(scratch: Path, roster: bytes, mutants: int, name: str) -> list[str]:
     subprocess.check_output([BIN / "meshtime", "export", scratch / "archive", name, "--out", scratch / name])
     record = (scratch / name).read_bytes()
-    cases = [("as issued", (record, roster))]
+    receipts = (scratch / f"{name}.receipts").read_bytes()
+    cases: list[tuple[str, tuple[bytes, ...]]] = [("as issued", (record, roster, receipts))]
     cases += [("mutant", mutant(record, roster, Random(f"{name} {number}"))) for number in range(mutants)]
     outcomes = []
     for kind, case in cases:

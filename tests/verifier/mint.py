@@ -95,7 +95,8 @@ class Draft:
         try:
             parts = [self.entry["parts"][index] for index in self.stamp[PARTS]]
             evidence = open_evidence(parts, self.issuer, self.roster, self.roster.version)
-            self.stamp[STATUS], *self.stamp[TIME:] = evidence.answer(self.stamp[COUNTER], self.stamp[TIME])
+            answer = evidence.answer(self.stamp[COUNTER], self.stamp[TIME])
+            self.stamp[STATUS], *self.stamp[TIME:TRUE_INTERVAL + 1] = answer
         except Refused:
             pass
 
@@ -124,7 +125,9 @@ def mutant(record: bytes, roster: bytes, random: Random) -> tuple[bytes, bytes]:
     for _ in range(random.choice((0, 1, 1, 2, 4)) if uses else 0):
         index = random.choice(uses)
         start, end, value = random.choice(Resigner(parts[index], draft.roster).numbers or [(0, 1, 0)])
-        new = varint(abs(value + _shift(random)) % 2**64)
+        small = random.random() < 0.5  # As flags, and spans in whole seconds, must be to stay in range.
+        value += random.randint(-130, 130) >> random.choice((0, 3, 6)) if small else _shift(random)
+        new = varint(abs(value) % 2**64)
         parts[index] = Resigner(parts[index][:start] + new + parts[index][end:], draft.roster).data
     if uses and random.random() < 0.1:
         uses.remove(random.choice(uses))

@@ -64,12 +64,14 @@ class Records(unittest.TestCase):
                     self.assertFalse(agreed_verdict(draft.signed(), mint.file)["verified"])
 
     def test_they_agree_on_mutants(self) -> None:
-        verified: Counter[bool] = Counter()
+        outcomes: Counter[tuple[bool, bool]] = Counter()
         for kind, record in RECORDS.items():
             for seed in range(50):
                 with self.subTest(kind, seed=seed):
-                    verified[agreed_verdict(*mutant(*record, Random(f"{kind} {seed}")))["verified"]] += 1
-        self.assertGreater(min(verified[True], verified[False]), 50)
+                    verdict = agreed_verdict(*mutant(*record, Random(f"{kind} {seed}")))
+                    outcomes[kind.startswith("v2"), verdict["verified"]] += 1
+        self.assertEqual(len(outcomes), 4)
+        self.assertGreater(min(outcomes.values()), 50)
 
     def test_they_agree_on_malformed_entries(self) -> None:
         mint = Mint(ROSTER)

@@ -44,7 +44,7 @@ std::optional<Nanos> overrun(const std::optional<Interval<T>>& stated, const std
   return std::max<Nanos>(0, distance(stated->latest.ns, distance(-*age, said->latest.ns)));
 }
 
-/// The second least of what different witnesses said.
+/// The second least of what different witnesses said, or what the only one did.
 class SecondLeast {
  public:
   void add(DeviceId witness, Nanos value) {
@@ -56,7 +56,7 @@ class SecondLeast {
     std::vector<Nanos> values;
     for (const auto& [witness, value] : said_) values.push_back(value);
     std::sort(values.begin(), values.end());
-    return values.size() > 1 ? std::optional(values[1]) : std::nullopt;
+    return values.empty() ? std::nullopt : std::optional(values[values.size() > 1 ? 1 : 0]);
   }
 
  private:

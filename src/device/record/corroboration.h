@@ -15,7 +15,7 @@ namespace meshtime {
 inline constexpr Nanos kUsualAge = 5 * kSecond;
 
 /// Each bound is the second best that the holders signed, so it holds even if the issuer and one of them
-/// lied. A bound that only one of them signed is absent.
+/// lied. Where only one signed, it is that one's.
 struct Corroboration {
   std::set<DeviceId> holders;        ///< Signed a receipt for this entry.
   std::set<DeviceId> vouching;       ///< Those of them that bear out every bound that the stamp states.

@@ -52,7 +52,7 @@ TEST(Corroboration, TwoSoundHoldersBoundAStampAndItsBackdating) {
   EXPECT_GE(found.most_backdated, 20 * kMillisecond);
   EXPECT_LE(found.most_backdated, 23 * kMillisecond);
   EXPECT_EQ(found.dispute() + found.lateness(), "");
-  EXPECT_FALSE(hear(answer_at(kNow), {0}).bounds.interval);
+  EXPECT_EQ(hear(answer_at(kNow), {0}).bounds.interval, answer_at(kNow).interval);
 }
 
 TEST(Corroboration, TwoHoldersRefuteAMoveOnAnyScaleAndOneOnlyDisputesIt) {

@@ -135,11 +135,16 @@ TEST(Verify, ARecordOutlivesItsKey) {
   EXPECT_EQ(verify_record(record, authority.retire(*rotated, std::array{1U})).stamp().digest, Digest{2});
 }
 
-TEST(Verify, CatchesARosterThatWasSignedAgain) {
-  const TestMine mine(3);
-  Entry entry = untimed_entry(*mine.roster);
-  entry.terms.binding = RosterBinding{sha256({})};
-  EXPECT_THAT([&] { verify_record(signed_record(entry, test_key(1)), mine.roster); },
+TEST(Verify, CatchesARosterThatWasSignedAgainWithNamesSwapped) {
+  const auto named = [](const std::string& first, const std::string& second) {
+    const std::vector<RosterEntry> entries{{.key = test_key(0).public_key, .name = first},
+                                           {.key = test_key(1).public_key, .name = second},
+                                           {.key = test_key(2).public_key}};
+    return open_roster(build_roster(test_key(~0U), {}, entries));
+  };
+  const Bytes record = signed_record(untimed_entry(*named("fan", "pump")), test_key(1));
+  EXPECT_EQ(verify_record(record, named("fan", "pump")).caution, "");
+  EXPECT_THAT([&] { verify_record(record, named("pump", "fan")); },
               ThrowsMessage<NotProven>(HasSubstr("has signed two")));
 }
 
