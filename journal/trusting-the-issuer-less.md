@@ -21,7 +21,7 @@ It has 116 bytes less a signature and a header, so about 40, for an entry of up 
 | bounds at the first and last reading, with the rate limit between | 125 us is lost across an entry of a quarter of a second |
 | **bounds at the first reading and a rate, widened until they hold the holder's own bounds at every stamp** | an entry that spans minutes gets a wide bound |
 
-The holder works out its bounds at each reading and then covers them, so the rate needs no proof: a wrong one only widens. Whole microseconds, each counted from the last, bring the three scales to about 29 bytes.
+The holder works out its bounds at each reading and then covers them, so the rate needs no proof: a wrong one only widens. Whole microseconds, each counted from the last, bring the three scales to about 27 bytes.
 
 ## What cannot be prevented
 
@@ -32,6 +32,11 @@ counter, so it stays tight when the mine-wide interval is seconds wide.
 The first version of that figure ran from the *start* of the stated interval, and took the tightest scale. That blamed an honest wide interval, and let a liar hide on the widest scale. It now runs from the end, on the worst scale.
 
 The first rule for vouching asked for any one scale. An issuer in a mine with no anchor could then invent a true time, and have "neighbours vouch for it" on the strength of mesh time. It now takes every scale that the stamp states.
+
+We first showed no bound that only one holder had signed. But with three devices buried 5 s after a blast, a tenth of its stamps were left with one receipt, and if the issuer is the neighbourhood's
+one liar then that holder is sound. It is now shown, as one neighbour's word.
+
+The two verifiers "agreed" on 10,740 mutants of new records because the test had cut two fields off each, and both refused them all. The test now counts accepted mutants for each version.
 
 ## Old records
 

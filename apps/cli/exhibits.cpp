@@ -134,7 +134,7 @@ VerifiedRecord Exhibits::open(const std::string& name) const {
 inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
   if (judge_) return judge_->on(record);
   inquiry::Judgement judgement{record.caution};
-  if (const std::string dispute = record.corroboration.dispute(); !dispute.empty())
+  if (const std::string dispute = record.corroboration.dispute(*roster_); !dispute.empty())
     judgement.add(dispute, true);
   judgement.add(record.corroboration.lateness(), false);
   return judgement;

@@ -206,7 +206,7 @@ class LogCheck {
     if (found.contradicting.empty() || shared_.flags.dismisses(found, entry)) return;
     const FindingKind fault = found.postdated ? FindingKind::postdated : FindingKind::contradicted;
     shared_.report({log_, entry.seq, entry.seq, index, found.refutes() ? fault : FindingKind::disputed,
-                    found.dispute()});
+                    found.dispute(roster_)});
   }
 
   Shared& shared_;

@@ -98,7 +98,7 @@ Judgement Judge::on(const VerifiedRecord& record) const {
   const bool receipted =
       std::ranges::any_of(heard.contradicting, [&](DeviceId each) { return heard.holders.contains(each); });
   if (receipted && !judgement.in_doubt && !flags_.dismisses(heard, entry))
-    judgement.add(heard.dispute(), true);
+    judgement.add(heard.dispute(*archive_.roster()), true);
   if (same) return judgement;
   if (other) {
     judgement.add("fork: the archive holds another entry that its issuer signed under this id", true);

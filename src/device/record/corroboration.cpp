@@ -5,6 +5,7 @@
 #include <map>
 
 #include "device/record/testimony.h"
+#include "device/roster/signed_roster.h"
 
 namespace meshtime {
 namespace {
@@ -90,7 +91,7 @@ class Hearing {
 
   void object(DeviceId witness, const std::string& objection) {
     if (objection.empty()) return;
-    if (found_.contradicting.empty()) found_.contradiction = fmt::format("device {} {}", witness, objection);
+    if (found_.contradicting.empty()) found_.first_objection = {witness, objection};
     found_.contradicting.insert(witness);
   }
 
@@ -143,11 +144,12 @@ class Hearing {
 
 }  // namespace
 
-std::string Corroboration::dispute() const {
+std::string Corroboration::dispute(const Roster& roster) const {
   if (contradicting.empty()) return {};
-  if (!refutes()) return contradiction + ", so either it or the issuer was faulty";
+  const std::string first = describe_device(roster, first_objection.first) + " " + first_objection.second;
+  if (!refutes()) return first + ", so either it or the issuer was faulty";
   return fmt::format("its time is contradicted by what devices {} signed: {}", fmt::join(contradicting, ", "),
-                     contradiction);
+                     first);
 }
 
 std::string Corroboration::lateness() const {

@@ -20,9 +20,9 @@ struct Corroboration {
   std::set<DeviceId> holders;        ///< Signed a receipt for this entry.
   std::set<DeviceId> vouching;       ///< Those of them that bear out every bound that the stamp states.
   std::set<DeviceId> contradicting;  ///< Signed something that cannot be true if the stamp is.
-  std::string contradiction;         ///< What the first of those signed, for people.
-  bool postdated = false;            ///< One of them held the entry before its stated time.
-  ReadingBounds bounds;              ///< Without `age`.
+  std::pair<DeviceId, std::string> first_objection;  ///< What one of those signed, for people.
+  bool postdated = false;                            ///< One of them held the entry before its stated time.
+  ReadingBounds bounds;                              ///< Without `age`.
   std::optional<MeshTime> existed_by;
   /// The record existed at most this long after the end of each stated interval that the holders speak of.
   std::optional<Nanos> most_backdated;
@@ -30,7 +30,7 @@ struct Corroboration {
   /// One witness may be the liar, so it takes two.
   [[nodiscard]] bool refutes() const { return contradicting.size() > 1; }
   /// Empty if nobody contradicts the stamp.
-  [[nodiscard]] std::string dispute() const;
+  [[nodiscard]] std::string dispute(const Roster& roster) const;
   /// Empty unless the stamp was first seen unusually late.
   [[nodiscard]] std::string lateness() const;
 };

@@ -51,7 +51,7 @@ TEST(Corroboration, TwoSoundHoldersBoundAStampAndItsBackdating) {
             (Interval<MeshTime>{{kToday + kNow.ns - 130'000}, {kToday + kNow.ns + 150'000}}));
   EXPECT_GE(found.most_backdated, 20 * kMillisecond);
   EXPECT_LE(found.most_backdated, 23 * kMillisecond);
-  EXPECT_EQ(found.dispute() + found.lateness(), "");
+  EXPECT_EQ(found.dispute(*TestMine(3).roster) + found.lateness(), "");
   EXPECT_EQ(hear(answer_at(kNow), {0}).bounds.interval, answer_at(kNow).interval);
 }
 
@@ -107,7 +107,8 @@ TEST(Verify, CountsEachHolderOnceAndOnlyWithItsOwnKeyAtThatDate) {
     return verify_record(signed_record(entry, test_key(1)), roster, std::array{signed_by(2, 2), second});
   };
   EXPECT_THROW(verify(mine.roster, signed_by(3, 3)), NotProven);
-  EXPECT_THAT(verify(mine.roster, signed_by(2, 2)).corroboration.dispute(), HasSubstr("another entry"));
+  EXPECT_THAT(verify(mine.roster, signed_by(2, 2)).corroboration.dispute(*mine.roster),
+              HasSubstr("another entry"));
   EXPECT_THAT(verify(mine.roster, signed_by(3, 2)).caution, HasSubstr("signature is false"));
   EXPECT_THAT(verify(mine.roster, signed_by(1, 1)).caution, HasSubstr("set aside"));
 

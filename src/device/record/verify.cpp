@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/base/error.h"
+#include "device/roster/signed_roster.h"
 #include "device/roster/standing.h"
 
 namespace meshtime {
@@ -33,8 +34,8 @@ void check_terms(const Terms& stated, const Roster& roster) {
   if (stated != terms) throw NotProven("the record's ratings are not the roster's");
 }
 
-void require_unrefuted(const Corroboration& corroboration) {
-  if (corroboration.refutes()) throw NotProven(corroboration.dispute());
+void require_unrefuted(const Corroboration& corroboration, const Roster& roster) {
+  if (corroboration.refutes()) throw NotProven(corroboration.dispute(roster));
 }
 
 /// The receipts that count for the record. It adds a caution for the first that does not.
@@ -48,7 +49,8 @@ std::vector<Receipt> sound_receipts(VerifiedRecord& record, std::span<const Rece
         here ? judge_receipt(receipt, newest).value_or("its signature is false") : "it is for another record";
     if (problem.empty()) sound.push_back(receipt);
     if (!problem.empty() && first_problem.empty())
-      first_problem = fmt::format("device {}'s receipt was set aside: {}", receipt.holder, problem);
+      first_problem = fmt::format("the receipt of {} was set aside: {}",
+                                  describe_device(newest, receipt.holder), problem);
   }
   record.caution += (record.caution.empty() || first_problem.empty() ? "" : "; ") + first_problem;
   return sound;
@@ -114,7 +116,7 @@ std::vector<v1::WitnessClaim> Verifier::check_stamp(const Entry& entry, std::siz
     throw NotProven(fmt::format("the record's {} is not the one that its evidence gives", field));
   }
   std::vector<v1::WitnessClaim> claims = v1::witness_claims(parts, reading);
-  require_unrefuted(corroborate(entry, index, {}, {}, claims));
+  require_unrefuted(corroborate(entry, index, {}, {}, claims), *newest_);
   return claims;
 }
 
@@ -127,7 +129,7 @@ VerifiedRecord Verifier::verify(ByteView record, std::span<const Receipt> receip
   VerifiedRecord verified{std::move(decoded), std::move(checked)};
   verified.corroboration = corroborate(verified.entry, verified.index, verified.hash,
                                        sound_receipts(verified, receipts, *newest_), claims);
-  require_unrefuted(verified.corroboration);
+  require_unrefuted(verified.corroboration, *newest_);
   return verified;
 }
 
