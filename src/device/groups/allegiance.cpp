@@ -50,7 +50,8 @@ Allegiance::Allegiance(Member self, const MineRules& rules, Counter now)
 
 // News comes less evenly on a rough radio, and the further it has come.
 Nanos Allegiance::patience() const {
-  return std::max(9 * pace_.period / 2, std::min(2 * longest_silence_ + pace_.period, kLongestPatience));
+  return std::max(std::min(12 * pace_.period, kLongestPatience),
+                  std::min(2 * longest_silence_ + pace_.period, kLongestPatience));
 }
 
 std::optional<GroupView> Allegiance::view_of(const DatumPtr& datum, const Roster& roster,

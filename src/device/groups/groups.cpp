@@ -91,7 +91,7 @@ void Groups::describe(Situation& situation, const Surveyor& surveyor) const {
   situation.last_reach = landmarks_.last_reach();
 }
 
-Bytes Groups::payload(Position position, const Situation& situation, std::size_t room) {
+Bytes Groups::payload(Position position, const Situation& situation, Room room) {
   Holdings holdings{.invitation = allegiance_.invitation(), .urgent = forming_};
   position.orphan = situation.orphan_for.has_value();
   position.reach = situation.own_feed && situation.truth ? 0 : situation.last_reach;

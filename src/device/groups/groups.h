@@ -34,7 +34,10 @@ class Groups {
   /// Fills in the neighbours, the groups and the reach.
   void describe(Situation& situation, const Surveyor& surveyor) const;
   /// `position` has what the device says of itself, outside groups.
-  Bytes payload(Position position, const Situation& situation, std::size_t room);
+  Bytes payload(Position position, const Situation& situation, Room room);
+  [[nodiscard]] bool held_back() const { return teller_.held_back(); }
+  /// Those who most need the last payload.
+  [[nodiscard]] const std::vector<DeviceId>& audience() const { return teller_.audience(); }
   [[nodiscard]] Counter next_timer() const { return std::min(relay_.next_timer(), landmarks_.next_timer()); }
   void poll(const Roster& roster, const KeyPair& key, std::vector<Message>& out, Counter now);
 

@@ -15,6 +15,15 @@ Bytes encoded(const Datum& datum, std::size_t member) {
   return out.take();
 }
 
+// One that is a little ahead will tell this device instead.
+bool lacks(const Peer& peer, const Datum& datum, std::size_t member) {
+  const Serials* theirs = peer.serials(datum.group);
+  const auto& line = datum.lines[member];
+  if (theirs == nullptr || !line) return false;
+  const int ahead = serials_ahead(line->serial, (*theirs)[member]);
+  return (*theirs)[member] == 0 || (ahead > 0 && ahead < 13);
+}
+
 Telling whole(const Datum& datum) {
   Telling telling{Topic::chartered, datum.charter};
   for (std::size_t m = 0; m < datum.size(); ++m) telling.lines[m] = encoded(datum, m);
@@ -40,15 +49,12 @@ bool LineTeller::is_due(Effort& effort, std::uint64_t subject, Counter heard, Co
 }
 
 bool LineTeller::lacks_line(const Datum& datum, std::size_t member, Effort& effort, const Peers& peers,
-                            Counter now) const {
+                            bool ample, Counter now) const {
   const auto& line = datum.lines[member];
   return line && std::any_of(peers.all().begin(), peers.all().end(), [&](const Peer& peer) {
-           const Serials* theirs = peer.serials(datum.group);
-           if (theirs == nullptr || now - peer.heard > 6 * period_) return false;
-           // One that is a little ahead will tell this device instead.
-           const int ahead = serials_ahead(line->serial, (*theirs)[member]);
-           return ((*theirs)[member] == 0 || (ahead > 0 && ahead < 13)) &&
-                  is_due(effort, mix(datum.group) + line->serial, peer.heard, now);
+           return lacks(peer, datum, member) &&
+                  (is_due(effort, mix(datum.group) + line->serial, peer.heard, now) ||
+                   (ample && effort.tries < kEagerTries));
          });
 }
 
@@ -75,23 +81,30 @@ bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peer
   return due;
 }
 
-void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, std::size_t room,
-                      Counter now) {
+void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, Room room, Counter now) {
+  audience_.clear();
+  const auto efforts = outsiders_;
   if (holdings.invitation != nullptr) news.tellings.push_back(whole(*holdings.invitation));
-  const bool invite =
+  bool invite =
       holdings.followed != nullptr && should_invite(*holdings.followed, news.position.rank, peers, now);
   if (invite) news.tellings.push_back(whole(*holdings.followed));
-
-  if (room == 0 && !holdings.urgent) return;
+  held_back_ = !news.tellings.empty() && encode(news).size() > room.bytes;
+  if (held_back_) {
+    news.tellings.clear();
+    outsiders_ = efforts;
+    invite = false;
+  }
 
   // Every device tells the lines in the same order, so that the next hears each from two of them at once.
   std::vector<std::tuple<int, std::size_t, std::size_t>> wanted;
   const std::array<const Datum*, 2> datums{holdings.followed, holdings.former};
   for (std::size_t d = invite ? 1 : 0; d < datums.size(); ++d) {
     for (std::size_t m = 0; datums[d] != nullptr && m < datums[d]->size(); ++m) {
-      if (lacks_line(*datums[d], m, lines_[d][m], peers, now)) wanted.emplace_back(lines_[d][m].tries, d, m);
+      if (lacks_line(*datums[d], m, lines_[d][m], peers, room.ample, now))
+        wanted.emplace_back(lines_[d][m].tries, d, m);
     }
   }
+  if (room.catching_up) std::erase_if(wanted, [](const auto& each) { return std::get<0>(each) > 0; });
   std::sort(wanted.begin(), wanted.end());
   std::array<Telling, 2> tellings{Telling{Topic::followed}, Telling{Topic::former}};
   std::array<bool, 2> used{};
@@ -99,9 +112,15 @@ void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, 
   for (const auto& [tries, d, m] : wanted) {
     Bytes line = encoded(*datums[d], m);
     size += line.size() + kTellingHead;
-    if (size > room && !holdings.urgent && (used[0] || used[1])) break;
+    if (size > room.bytes) {
+      held_back_ = held_back_ || holdings.urgent || !(used[0] || used[1]);
+      break;
+    }
     tellings[d].lines[m] = std::move(line);
     used[d] = true;
+    for (const Peer& peer : peers.all()) {
+      if (lacks(peer, *datums[d], m)) audience_.push_back(peer.member.device);
+    }
     lines_[d][m].tries = tries + 1;
     lines_[d][m].last = now;
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "device/groups/peers.h"
+#include "device/links/room.h"
 
 namespace meshtime {
 
@@ -19,9 +20,12 @@ class LineTeller {
  public:
   explicit LineTeller(Nanos period) : period_(period) {}
 
-  /// Adds tellings to `news`: one line at least if any is lacking, and more while they fit in `room` bytes.
-  /// With a `room` of 0, lines that are not urgent wait.
-  void fill(News& news, const Holdings& holdings, const Peers& peers, std::size_t room, Counter now);
+  /// Adds tellings to `news` while they fit.
+  void fill(News& news, const Holdings& holdings, const Peers& peers, Room room, Counter now);
+  /// Whether the last `fill` left out something that should not wait for the next turn.
+  [[nodiscard]] bool held_back() const { return held_back_; }
+  /// The neighbours that lack a line of the last `fill`.
+  [[nodiscard]] const std::vector<DeviceId>& audience() const { return audience_; }
 
  private:
   /// Spaces out what a neighbour goes on lacking, so that one that never catches up costs little.
@@ -34,12 +38,14 @@ class LineTeller {
   /// Whether to try again for a neighbour that last spoke at `heard`.
   [[nodiscard]] bool is_due(Effort& effort, std::uint64_t subject, Counter heard, Counter now) const;
   [[nodiscard]] bool lacks_line(const Datum& datum, std::size_t member, Effort& effort, const Peers& peers,
-                                Counter now) const;
+                                bool ample, Counter now) const;
   [[nodiscard]] bool should_invite(const Datum& datum, std::uint8_t rank, const Peers& peers, Counter now);
 
   Nanos period_;
   std::array<std::array<Effort, kMaxMembers>, 2> lines_;  ///< Of the followed group, and of the former.
   std::vector<std::pair<DeviceId, Effort>> outsiders_;
+  std::vector<DeviceId> audience_;
+  bool held_back_ = false;
 };
 
 Serials serials_of(const Datum& datum);

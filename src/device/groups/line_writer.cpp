@@ -21,10 +21,17 @@ constexpr double kSharpestTurnPpb = 2'000;
 // go about as far again before the next piece is half over.
 constexpr double kCarryOn = 1.8;
 
-Nanos lead_of(const Pace& pace) { return std::clamp(9 * pace.period, 5 * kSecond, kLongestLead - kSecond); }
+// A small frame holds one line, so members take turns. Otherwise lines would crowd out echoes for rounds on
+// end.
+Nanos lead_of(std::size_t member, const Pace& pace) {
+  const Nanos turn = pace.slow ? 0 : 2 * kSecond;
+  return kLongestLead - kSecond - static_cast<Nanos>(member) * turn;
+}
 
 // Leaves time to state the piece after.
-Nanos shortest_piece(const Pace& pace) { return divide_up(lead_of(pace), kSecond) * kSecond + 2 * kSecond; }
+Nanos shortest_piece(const Pace& pace) {
+  return divide_up(lead_of(0, pace), kSecond) * kSecond + 2 * kSecond;
+}
 
 // To the next multiple of the segment, unless that is too near.
 Nanos length_from(MeshTime knee, const Pace& pace) {
@@ -303,7 +310,8 @@ bool LineWriter::review(const GroupView& view, const Situation& situation) {
   const Pace pace(situation.rules());
   const MeshTime own_time{course_of(line_, Trend{}, situation.now.ns).y};
   if (own_time.ns % vote_gap(situation.rules()) < 2 * pace.period) regional_at_vote_ = situation.regional_ppb;
-  const bool due = own_time >= line_.until() - lead_of(pace) && own_time >= line_.knee;
+  const std::size_t member = view.datum().charter.index_of(situation.self).value_or(0);
+  const bool due = own_time >= line_.until() - lead_of(member, pace) && own_time >= line_.knee;
   if (!due && situation.now - stated_ < 2 * pace.period) return false;
   Line line = due ? next_piece(view, situation) : line_;
   state_lease(line, view, situation);

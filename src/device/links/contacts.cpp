@@ -14,20 +14,26 @@ constexpr int kLongestWait = 3;  // Beacons. Then even the deepest neighbour giv
 
 int waited(const Contact& contact) { return std::countr_zero(contact.served()); }
 
-// Bounds flow outward, so in its turn a device serves deeper neighbours first, the deepest first of all. The
-// rest take turns.
-std::int64_t urgency(const Contact& contact, const Neighbour* neighbour, const Beacon& beacon) {
+// Bounds and news flow outward, so in its turn a device serves deeper neighbours first, the deepest first of
+// all. The rest take turns.
+std::int64_t urgency(const Contact& contact, const Neighbour* neighbour, const Beacon& beacon,
+                     bool awaits_news) {
   const std::int64_t deeper =
       neighbour == nullptr ? 0
                            : std::clamp(neighbour->depth() - beacon.depth, -kDepthPerHop, 2 * kDepthPerHop);
+  const bool has_news = is_long(beacon.payload);
   const bool fellow_member = neighbour != nullptr && beacon.depth == 0 && deeper == 0;
-  const bool pressing = waited(contact) >= (is_long(beacon.payload) ? 2 : 1) * kLongestWait ||
-                        contact.awaits_answer() || fellow_member;
+  const bool vehicle = neighbour != nullptr && neighbour->vehicle;
+  const auto ranked = [](std::int64_t rank, std::int64_t tie) { return rank * 4 * kDepthPerHop + tie; };
+  if (waited(contact) >= (has_news ? 2 : 1) * kLongestWait || contact.awaits_answer() ||
+      (fellow_member && (awaits_news || !has_news))) {
+    return ranked(kLongestWait + 2, waited(contact));
+  }
   const bool downstream = deeper > 0 && beacon.timing.in_turn;
-  const std::int64_t rank = pressing     ? kLongestWait + 1
-                            : downstream ? kLongestWait
-                                         : std::min(waited(contact), kLongestWait - 1);
-  return rank * 4 * kDepthPerHop + (pressing ? waited(contact) : deeper);
+  const std::int64_t order = vehicle ? 0 : deeper;
+  if (awaits_news && (downstream || waited(contact) == 0 || !beacon.timing.in_turn))
+    return ranked(kLongestWait + 1, order);
+  return ranked(downstream ? kLongestWait : std::min(waited(contact), kLongestWait - 1), order);
 }
 
 }  // namespace
@@ -77,7 +83,8 @@ bool Contacts::shares_tag(const Contact& contact, std::uint8_t low_sequence) con
   });
 }
 
-void Contacts::choose_echoes(Beacon& beacon, const Neighbourhood& neighbourhood, Counter now) {
+void Contacts::choose_echoes(Beacon& beacon, std::span<const DeviceId> audience,
+                             const Neighbourhood& neighbourhood, Counter now) {
   const auto introduced =
       static_cast<std::size_t>(std::count_if(contacts_.begin(), contacts_.end(), [&](const auto& each) {
         return each->introduced(beacon.sequence) && each->proven(self_.pace, now);
@@ -85,7 +92,8 @@ void Contacts::choose_echoes(Beacon& beacon, const Neighbourhood& neighbourhood,
   // With room to spare, an echo that needs no guess is the safer.
   const bool roomy = kOtherBytes + beacon.payload.size() + contacts_.size() * kLongEchoBytes <=
                      self_.pace.format.frame_bytes;
-  const bool may_introduce = roomy || introduced < kEstablished || beacon.sequence > last_introduction_ + 1;
+  const bool may_introduce = roomy || introduced < kEstablished || !beacon.timing.in_turn ||
+                             (beacon.sequence > last_introduction_ + 1 && !is_long(beacon.payload));
 
   std::vector<std::pair<std::int64_t, Echo>> wanted;
   wanted.reserve(contacts_.size());
@@ -96,7 +104,8 @@ void Contacts::choose_echoes(Beacon& beacon, const Neighbourhood& neighbourhood,
     if (!echo) continue;
     echo->is_short =
         echo->is_short && !roomy && !shares_tag(*contact, static_cast<std::uint8_t>(beacon.sequence));
-    wanted.emplace_back(urgency(*contact, neighbourhood.find(contact->device()), beacon), *echo);
+    const bool awaits_news = std::find(audience.begin(), audience.end(), contact->device()) != audience.end();
+    wanted.emplace_back(urgency(*contact, neighbourhood.find(contact->device()), beacon, awaits_news), *echo);
   }
   std::sort(wanted.begin(), wanted.end(), [](const auto& one, const auto& other) {
     return std::pair(one.first, one.second.device) > std::pair(other.first, other.second.device);

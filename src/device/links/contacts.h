@@ -29,7 +29,8 @@ class Contacts {
     return contact.receive(body, outline, arrival, sent, self_, random_, beacon);
   }
   /// Fills in the echoes, the most needed first. The beacon must have its sequence and depth.
-  void choose_echoes(Beacon& beacon, const Neighbourhood& neighbourhood, Counter now);
+  void choose_echoes(Beacon& beacon, std::span<const DeviceId> audience, const Neighbourhood& neighbourhood,
+                     Counter now);
   /// Takes the beacon as it was sealed.
   void on_spoken(const Beacon& beacon, bool in_turn, Counter now);
   void set_credentials(RosterPtr roster, const KeyPair& key);

@@ -12,9 +12,15 @@ namespace {
 constexpr std::int64_t kMostSpare = 64;
 constexpr std::int64_t kRoundsForSpare = 16;
 constexpr std::uint64_t kRoundsBetweenBusy = 8;
-constexpr std::size_t kBesidePayload = 66;  // Bytes: one datum's claims, and four short echoes.
+constexpr std::size_t kBesidePayload = 64;  // Bytes: one datum's claims, and four short echoes.
+constexpr std::size_t kDatumBytes = 17;
+constexpr std::size_t kTruthBytes = 6;
+constexpr std::size_t kAmpleBytes = 150;
+constexpr std::int64_t kLongestBeaconFrames = 4;
+constexpr std::int64_t kHurrySlots = 16;
 constexpr std::size_t kSureEchoes = 7;
 constexpr int kTurnsToCatchUp = 2;
+constexpr Nanos kSlowSlot = 4 * kMillisecond;
 constexpr Nanos kOnTime = 500 * kMicrosecond;
 
 bool is_vehicle(const Roster& roster, DeviceId device) {
@@ -156,6 +162,7 @@ Beacon Links::compose(const Speech& speech, Counter now) {
                 .sequence = neighbourhood_.sent().latest() + 1,
                 .timing = timing(now),
                 .depth = sweep_.depth(),
+                .depth_in_former = speech.claim.former && speech.claim.former->group == speech.sweep_group,
                 .leans = speech.leans,
                 .payload = speech.payload};
   beacon.statement.claim.device = self_.device;
@@ -165,12 +172,12 @@ Beacon Links::compose(const Speech& speech, Counter now) {
   beacon.nonce = contacts_.self().roster->scheme().mac(nonce_key_, sequence.view());
   const std::pair busy(sweep_.slot(), sweep_.busy(neighbourhood_, now));
   if (std::exchange(told_busy_, busy) != busy) busy_repeats_ = 2;
-  if (!vehicle_ && beacon.timing.in_turn &&
+  if (!vehicle_ && beacon.timing.in_turn && !is_long(beacon.payload) &&
       (busy_repeats_-- > 0 || (beacon.sequence + self_.device) % kRoundsBetweenBusy == 0))
     beacon.busy = busy.second;
   if (!vehicle_) beacon.ousted = sweep_.ousted(neighbourhood_, now);
   busy_repeats_ = std::max(busy_repeats_, 0);
-  contacts_.choose_echoes(beacon, neighbourhood_, now);
+  contacts_.choose_echoes(beacon, speech.audience, neighbourhood_, now);
   fill_timestamps(beacon);
   return beacon;
 }
@@ -178,11 +185,16 @@ Beacon Links::compose(const Speech& speech, Counter now) {
 void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) {
   const bool in_turn = now >= turn_;
   follow(speech.course, now);
-  sweep_.update(
-      neighbourhood_,
-      {speech.sweep_group, speech.member, contacts_.unheard(now), windows(now).sleepers_clock().has_value()},
-      now);
-  if (sleep_) sleep_->review(contacts_, windows(now), sweep_.depth() != kUnknownDepth, now);
+  const GroupId followed = speech.claim.followed ? speech.claim.followed->group : 0;
+  if (std::exchange(followed_, followed) != followed && sleep_) sleep_->unsettle(now);
+  const std::int64_t last_slot = sweep_.slot();
+  sweep_.update(neighbourhood_,
+                {speech.sweep_group, speech.member, contacts_.unheard(now), among_sleepers(now)}, now);
+  // Slots move in waves, and a neighbour whose word of it was lost would not be heard again.
+  if (sleep_ && sweep_.slot() != last_slot) sleep_->stay_awake(now + 4 * pace_.period);
+  if (sleep_)
+    sleep_->review(contacts_, windows(now),
+                   speech.sweep_group != 0 && (sweep_.depth() != kUnknownDepth || speech.claim.former), now);
 
   const Scheme& scheme = contacts_.self().roster->scheme();
   Beacon beacon = compose(speech, now);
@@ -205,26 +217,32 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   replan_ = true;
   // A sleeper that does not know when this device speaks can only be reached in its windows.
   if (const Contact* missed = in_turn && !vehicle_ ? contacts_.sleeper_to_call() : nullptr)
-    speak_out_of_turn(windows(now).clock_of(*missed), now);
+    speak_out_of_turn(windows(now).clock_of(*missed), kHurrySlots, now);
 }
 
-void Links::speak_out_of_turn(const std::optional<RoundClock>& sleepers, Counter now) {
+void Links::speak_out_of_turn(const std::optional<RoundClock>& sleepers, std::int64_t within_slots,
+                              Counter now) {
   if (spare_ < kRoundsForSpare || out_of_turn_ != Counter::never()) return;
-  // Neighbours often have the same news at the same moment.
-  const Counter soon =
-      std::max(now + pace_.slot, last_round_ + pace_.period / 8) + random_.below(16 * pace_.slot);
-  const Counter when = sleepers ? windows(now).next_window(*sleepers, soon, pace_.slot)
-                                : windows(now).next_clear(soon, pace_.slot);
+  const Windows around = windows(now);
+  const Nanos air = kLongestBeaconFrames * pace_.slot;
+  // Neighbours often have the same news at the same moment, and wait for the same sweep to pass.
+  const Counter clear = around.next_clear(std::max(now + pace_.slot, last_round_ + pace_.period / 8), air);
+  const Counter soon = clear + random_.below(std::min(within_slots * pace_.slot, pace_.period / 2));
+  const Counter when = sleepers ? around.next_window(*sleepers, soon, air) : around.next_clear(soon, air);
   if (when >= turn_) return;
   out_of_turn_ = when;
   spare_ -= kRoundsForSpare;
 }
 
-void Links::hurry(Counter now) {
+std::optional<RoundClock> Links::clock_for_news(Counter now) const {
   const Windows around = windows(now);
   const Contact* left_behind = around.sleeper_out_of_step();
-  speak_out_of_turn(left_behind != nullptr ? around.clock_of(*left_behind) : around.sleepers_clock(), now);
+  return left_behind != nullptr ? around.clock_of(*left_behind) : around.sleepers_clock();
 }
+
+void Links::hurry(Counter now) { speak_out_of_turn(clock_for_news(now), kHurrySlots, now); }
+
+void Links::ask_for_room(Counter now) { speak_out_of_turn(clock_for_news(now), 3 * kHurrySlots, now); }
 
 void Links::restart_timers(Counter now) {
   last_round_ = last_turn_ = turn_ = now;
@@ -233,7 +251,15 @@ void Links::restart_timers(Counter now) {
   if (sleep_) allow_sleep(now);
 }
 
-std::size_t Links::payload_room() const { return pace_.format.frame_bytes - kBesidePayload; }
+Room Links::room(const Claim& claim, Counter now) const {
+  const std::size_t frame = pace_.format.frame_bytes;
+  const std::size_t used =
+      kBesidePayload + (claim.former ? kDatumBytes : 0) + (claim.truth ? kTruthBytes : 0);
+  const std::size_t bytes = frame - std::min(frame, used);
+  // With no beacon to spare, several frames in its turn are better than none.
+  if (now < turn_ || spare_ < kRoundsForSpare) return {kMaxPayloadBytes, bytes >= kAmpleBytes};
+  return {std::min(bytes, kMaxPayloadBytes), bytes >= kAmpleBytes, catching_up_ > 0};
+}
 
 // A vehicle meets a new neighbour every few seconds, and has an engine.
 void Links::allow_sleep(Counter now) {
@@ -257,8 +283,9 @@ std::optional<ListeningPlan> Links::take_plan(Counter now) {
 std::optional<Counter> Links::send_time(Counter now, Nanos air, bool awake) const {
   const Windows around = windows(now);
   const auto sleepers = around.sleepers_clock();
-  if (!sleepers) return std::nullopt;
-  return awake ? around.next_clear(now, air) : around.next_window(*sleepers, now, air);
+  // On a fast radio a beacon loses little by waiting, and a stamp would lose much.
+  if (!sleepers && pace_.slot < kSlowSlot) return std::nullopt;
+  return awake || !sleepers ? around.next_clear(now, air) : around.next_window(*sleepers, now, air);
 }
 
 }  // namespace meshtime

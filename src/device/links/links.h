@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "device/links/room.h"
 #include "device/links/sleep.h"
 #include "device/links/sweep.h"
 #include "device/wire/beacon_writer.h"
@@ -15,7 +16,8 @@ namespace meshtime {
 struct Speech {
   Claim claim;  ///< Its `at` is the round's `survey_instant`. The device and boot are filled in.
   Leans leans;
-  Bytes payload;                ///< At most `kMaxPayloadBytes`. Neighbours read it as `Neighbour::payload`.
+  Bytes payload;  ///< At most `kMaxPayloadBytes`. Neighbours read it as `Neighbour::payload`.
+  std::vector<DeviceId> audience;  ///< Neighbours that need the payload, and so are served first.
   GroupId sweep_group = 0;      ///< Devices speak in order of their depth in this group, or at random for 0.
   bool member = false;          ///< Of that group's datum.
   std::optional<Trend> course;  ///< That group's time against the counter.
@@ -38,16 +40,15 @@ class Links {
   void speak(const Speech& speech, Counter now, std::vector<Message>& out);
   /// Adds a round soon, out of turn, so that news does not wait a round at each hop.
   void hurry(Counter now);
+  /// The same, but less soon, for a payload of several frames.
+  void ask_for_room(Counter now);
   /// After the counter has jumped back, which leaves every timer far off.
   void restart_timers(Counter now);
 
   /// As of the last round, in units of `kDepthPerHop`.
   [[nodiscard]] std::int64_t depth() const { return sweep_.depth(); }
-  /// The longest payload that leaves the next beacon in one frame.
-  [[nodiscard]] std::size_t payload_room() const;
-  /// Whether neighbours need a beacon or two with a short payload, after one that left no room to serve them.
-  /// News that can wait should wait.
-  [[nodiscard]] bool catching_up() const { return catching_up_ > 0; }
+  /// For the beacon of the round that is due `now`, which will make this claim.
+  [[nodiscard]] Room room(const Claim& claim, Counter now) const;
   [[nodiscard]] Neighbourhood& neighbourhood() { return neighbourhood_; }
   [[nodiscard]] const Neighbourhood& neighbourhood() const { return neighbourhood_; }
 
@@ -62,8 +63,9 @@ class Links {
   /// When the receiver must be on, if that has changed.
   std::optional<ListeningPlan> take_plan(Counter now);
   /// The first moment at which other frames, taking `air` in all, will be heard and disturb no beacon. They
-  /// need no window if their receivers are `awake`. Absent if no neighbour sleeps.
+  /// need no window if their receivers are `awake`. Absent if they need never wait.
   [[nodiscard]] std::optional<Counter> send_time(Counter now, Nanos air, bool awake) const;
+  [[nodiscard]] bool among_sleepers(Counter now) const { return windows(now).sleepers_clock().has_value(); }
   [[nodiscard]] const Pace& pace() const { return pace_; }
 
  private:
@@ -73,7 +75,8 @@ class Links {
   [[nodiscard]] BeaconTiming timing(Counter now) const;
   void fill_timestamps(Beacon& beacon) const;
   Beacon compose(const Speech& speech, Counter now);
-  void speak_out_of_turn(const std::optional<RoundClock>& sleepers, Counter now);
+  void speak_out_of_turn(const std::optional<RoundClock>& sleepers, std::int64_t within_slots, Counter now);
+  [[nodiscard]] std::optional<RoundClock> clock_for_news(Counter now) const;
 
   Member self_;
   bool vehicle_;
@@ -96,6 +99,7 @@ class Links {
   Counter out_of_turn_ = Counter::never();
   std::int64_t spare_;  ///< What it has saved up for beacons out of turn, in rounds.
   std::pair<std::int64_t, std::uint32_t> told_busy_;
+  GroupId followed_ = 0;
   int busy_repeats_ = 0;
   int catching_up_ = 0;  ///< Turns.
   bool replan_ = false;

@@ -35,6 +35,10 @@ struct Neighbour {
   [[nodiscard]] Member member() const { return {claim().device, claim().boot}; }
   /// The group that it follows, or 0.
   [[nodiscard]] GroupId group() const { return claim().followed ? claim().followed->group : 0; }
+  /// The group from whose datum its depth counts, or 0.
+  [[nodiscard]] GroupId sweep_group() const {
+    return beacon.depth_in_former && claim().former ? claim().former->group : group();
+  }
   /// Whether its latest beacons echo `other`. About one time in thirty, it mistakes another for that one.
   [[nodiscard]] bool hears(const Neighbour& other) const;
 

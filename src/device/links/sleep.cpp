@@ -12,6 +12,7 @@ namespace {
 // While groups form and merge, it listens throughout: until it has been calm for a while, but not for ever.
 constexpr std::int64_t kCalmRounds = 24;
 constexpr std::int64_t kSearchRounds = 160;
+constexpr std::int64_t kRestlessRounds = 1000;  // The same, in company.
 constexpr std::int64_t kWarningRounds = 4;
 
 // Mean rounds between scans.
@@ -80,17 +81,17 @@ void Sleep::review(const Contacts& contacts, const Windows& windows, bool placed
     missing += now - contact->heard() > 2 * pace_.period ? 1U : 0U;
     out_of_step += windows.in_step(*contact) ? 0U : 1U;
   }
+  const bool lost = missing >= 3 && 2 * missing >= present;
   if (!placed || out_of_step >= 2) unsettle(now);
   const bool calm = now - unsettled_ > kCalmRounds * pace_.period;
   if (calm) calm_at_ = now;
-  sleeps_ = calm || now - calm_at_ > kSearchRounds * pace_.period;
+  sleeps_ = calm || now - calm_at_ > (present < 2 ? kSearchRounds : kRestlessRounds) * pace_.period;
   if (!sleeps_) stay_awake(now + kWarningRounds * pace_.period);
 
   if (present >= most_neighbours_ || now - most_seen_ > kDay) {
     most_neighbours_ = std::max(present + 1, most_neighbours_) - 1;
     most_seen_ = now;
   }
-  const bool lost = missing >= 3 && 2 * missing >= present;
   const bool bereaved = present + 2 <= most_neighbours_ && now - most_seen_ > 2 * pace_.silence;
   scan_within(lost ? kLostScan : !calm ? kLonelyScan : bereaved ? kBereavedScan : kUsualScan, now);
 }

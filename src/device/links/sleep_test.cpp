@@ -71,10 +71,14 @@ TEST(Sleep, OtherFramesGoWhenEveryNeighbourListensAndNoBeaconIsDue) {
   }
 }
 
-TEST(Sleep, OnMainsNothingWaitsAndThereIsNoPlan) {
+TEST(Sleep, OnMainsThereIsNoPlanAndFramesWaitOnlyForTheSweep) {
   TestTunnel tunnel(5);
   tunnel.run(10 * kSecond);
-  EXPECT_FALSE(tunnel.nodes[0].links->send_time(tunnel.counter(0), kMillisecond, false));
+  const Links& links = *tunnel.nodes[0].links;
+  tunnel.run(links.next_round() - tunnel.counter(0));
+  EXPECT_GT(links.send_time(tunnel.counter(0), kMillisecond, false), tunnel.counter(0));
+  tunnel.run(links.pace().period / 2);
+  EXPECT_EQ(links.send_time(tunnel.counter(0), kMillisecond, false), tunnel.counter(0));
   EXPECT_EQ(share_awake(tunnel, 0), 1);
 }
 

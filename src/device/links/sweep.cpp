@@ -115,19 +115,23 @@ void Sweep::update(const Neighbourhood& neighbourhood, const Place& place, Count
   Peers peers;
   peers.reserve(neighbourhood.all().size());
   for (const auto& neighbour : neighbourhood.all()) {
-    if (neighbourhood.sound(*neighbour, now) && neighbour->group() == place.group)
+    if (neighbourhood.sound(*neighbour, now) && neighbour->sweep_group() == place.group)
       peers.push_back(neighbour.get());
   }
   std::sort(peers.begin(), peers.end(), [](const Neighbour* one, const Neighbour* other) {
     return std::pair(one->depth(), one->claim().device) < std::pair(other->depth(), other->claim().device);
   });
+  const std::int64_t last_depth = depth_;
+  const bool same_datum = std::exchange(group_, place.group) == place.group;
   depth_ = place.group == 0 ? kUnknownDepth : place.member ? 0 : find_depth(peers);
   if (depth_ == kUnknownDepth) {
-    if (!place.among_sleepers || place.unheard) slot_ = random_.below(pace_.slots);
+    if ((place.group == 0 && !place.among_sleepers) || (place.unheard && random_.below(kPatience) == 0))
+      slot_ = random_.below(pace_.slots);
   } else if (vehicle_) {
     // Nobody waits for a vehicle, and no slot would stay free for it, so it speaks once the sweep is past.
     slot_ = (first_after_sources(peers) + kSweepPassed + random_.below(kSweepPassed)) % pace_.slots;
-  } else {
+  } else if (!same_datum || depth_ <= last_depth + kDepthPerHop / 2) {
+    // Where the way to the datum is lost, depths only climb, and there is no order to keep.
     choose_slot(peers, place.unheard, now);
   }
 }

@@ -47,6 +47,7 @@ class Sweep {
   bool vehicle_;
   std::size_t trim_;
   Random random_;
+  GroupId group_ = 0;
   std::int64_t depth_ = kUnknownDepth;
   std::int64_t slot_;
   Counter moved_;

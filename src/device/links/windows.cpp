@@ -6,8 +6,8 @@ namespace meshtime {
 namespace {
 
 constexpr std::int64_t kExpectedRounds = 16;
-// A neighbour is listening to its own neighbours this many slots before and after it speaks.
-constexpr std::int64_t kHiddenSlots = 3;
+// A frame, and the answers to it, can drown beacons this many slots before and after a neighbour's.
+constexpr std::int64_t kHiddenSlots = 8;
 
 }  // namespace
 

@@ -41,6 +41,7 @@ void FrameGate::poll(const Links& links, Counter now, std::vector<OutgoingFrame>
     held_.clear();
   } else if (*when <= now) {
     release(count, now, out);
+    in_window_ = links.among_sleepers(now);
     clear_at_ = now + air + Windows::kOpen;
   }
   due_ = held_.empty() || !when ? Counter::never() : std::max(*when, clear_at_);
@@ -48,7 +49,7 @@ void FrameGate::poll(const Links& links, Counter now, std::vector<OutgoingFrame>
 
 bool FrameGate::on_sent(std::uint32_t token, Counter sent) {
   if (token != kToken) return false;
-  if (sent - released_ > Windows::kOpen - Windows::kSpread && !train_.empty() &&
+  if (in_window_ && sent - released_ > Windows::kOpen - Windows::kSpread && !train_.empty() &&
       ++train_.front().tries < kMostTries)
     held_.insert(held_.begin(), std::make_move_iterator(train_.begin()),
                  std::make_move_iterator(train_.end()));

@@ -17,7 +17,7 @@ class FrameGate {
 
   /// Takes all the frames of one message, or none if there is no room.
   void add(MessageKind kind, std::vector<Bytes> frames);
-  /// Appends the frames that may go now: all of them, if no neighbour sleeps.
+  /// Appends the frames that may go now: all of them, on a fast radio with no sleeping neighbour.
   void poll(const Links& links, Counter now, std::vector<OutgoingFrame>& out);
   /// False if the token is not this gate's. A train that began too late for its window goes again.
   bool on_sent(std::uint32_t token, Counter sent);
@@ -36,6 +36,7 @@ class FrameGate {
   std::vector<Held> held_;   ///< Votes first, and otherwise in order.
   std::vector<Held> train_;  ///< Those last released.
   Counter released_;
+  bool in_window_ = false;
   Counter clear_at_;  ///< When the train should be over.
   Counter due_ = Counter::never();
 };

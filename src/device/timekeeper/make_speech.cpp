@@ -27,7 +27,7 @@ Speech make_speech(const Situation& situation, const Surveyor& surveyor, bool ve
     const bool handing_over =
         former && former->live && situation.leading() == &*former &&
         former->summary.exact_until > former->time() + kTurnEarly * Pace(situation.rules()).period;
-    speech.sweep_group = group;
+    speech.sweep_group = handing_over ? former->datum().group : group;
     speech.member = (handing_over ? former : followed)->datum().charter.index_of(situation.self).has_value();
     speech.course = followed->course;
     claim.followed = {group, {}};

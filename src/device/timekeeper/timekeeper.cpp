@@ -261,8 +261,10 @@ class Timekeeper::Impl {
       position.regional_ppb =
           std::clamp(*situation.regional_ppb - view->summary.turn_ppb, -kMaxRatePpb, kMaxRatePpb);
     Speech speech = make_speech(situation, surveyor, vehicle, at);
-    speech.payload = groups.payload(position, situation, links.catching_up() ? 0 : links.payload_room());
+    speech.payload = groups.payload(position, situation, links.room(speech.claim, now));
+    speech.audience = groups.audience();
     links.speak(speech, now, output.messages);
+    if (groups.held_back()) links.ask_for_room(now);
     for (Accusation& accusation : links.neighbourhood().take_accusations())
       output.accusations.push_back(std::move(accusation));
 

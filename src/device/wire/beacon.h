@@ -73,6 +73,7 @@ struct Beacon {
   std::vector<Echo> echoes;  ///< The most needed first. A receiver gets only its own.
   BeaconTiming timing;
   std::int64_t depth = kUnknownDepth;
+  bool depth_in_former = false;  ///< It counts from the datum of `Claim::former`.
   /// One bit for each slot in which it has a neighbour, so that devices two hops apart avoid each other.
   std::optional<std::uint32_t> busy;
   std::optional<DeviceId> ousted;  ///< The deeper of two neighbours that share a slot.

@@ -87,6 +87,7 @@ bool read_content(Fields& in, const Outline& outline, const Reference* earlier, 
     if (in.flag()) sent = (at + (in.flag() ? in.offset(kSentTime) : 0)) * kTimeUnit;
   }
   beacon.depth = in.flag() ? in.within(in.natural(kDepth), 0, kUnknownDepth) : kUnknownDepth;
+  beacon.depth_in_former = in.flag();
   beacon.busy.reset();
   if (in.flag()) beacon.busy = static_cast<std::uint32_t>(in.bits(kBusySlots));
   beacon.ousted.reset();

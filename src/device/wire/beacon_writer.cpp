@@ -125,6 +125,7 @@ BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, cons
     if (out.flag(offset != 0)) write_offset(out, offset, kSentTime, format);
   }
   if (out.flag(beacon.depth != kUnknownDepth)) out.natural(beacon.depth, kDepth);
+  out.flag(beacon.depth_in_former);
   if (out.flag(beacon.busy.has_value())) out.bits(beacon.busy.value_or(0), kBusySlots);
   if (out.flag(beacon.ousted.has_value())) out.natural(beacon.ousted.value_or(0), kDevice);
   write_datum(out, claim, 0, held);

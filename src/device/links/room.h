@@ -1,0 +1,16 @@
+// What the next beacon can carry for the layers above.
+#pragma once
+
+#include <cstddef>
+
+namespace meshtime {
+
+struct Room {
+  /// A beacon in its turn must keep to its slot. Anything longer goes out of turn: see `Links::ask_for_room`.
+  std::size_t bytes = 0;
+  bool ample = false;  ///< Frames are so large that news takes the place of no echo.
+  /// News has just taken the place of echoes, so what has been told once should not be told again yet.
+  bool catching_up = false;
+};
+
+}  // namespace meshtime
