@@ -191,7 +191,8 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   sweep_.update(neighbourhood_,
                 {speech.sweep_group, speech.member, contacts_.unheard(now), among_sleepers(now)}, now);
   // Slots move in waves, and a neighbour whose word of it was lost would not be heard again.
-  if (sleep_ && sweep_.slot() != last_slot) sleep_->stay_awake(now + 4 * pace_.period);
+  if (sleep_ && sweep_.slot() != last_slot && sweep_.depth() != kUnknownDepth)
+    sleep_->stay_awake(now + 4 * pace_.period);
   if (sleep_)
     sleep_->review(contacts_, windows(now),
                    speech.sweep_group != 0 && (sweep_.depth() != kUnknownDepth || speech.claim.former), now);
