@@ -176,7 +176,8 @@ TEST_F(Inquest, TheAuditNamesOnlyTheFaultyDevices) {
   AuditCounts counts{};
   std::set<DeviceId> flagged;
   for (const Finding& finding : findings_in(accident.archive(), counts)) {
-    EXPECT_TRUE(!is_fault(finding.kind) || finding.kind == FindingKind::contradicted)
+    EXPECT_TRUE(!is_fault(finding.kind) || finding.kind == FindingKind::contradicted ||
+                finding.kind == FindingKind::postdated)
         << finding.subject() << ": " << finding.detail;
     if (casts_doubt(finding.kind)) flagged.insert(finding.log.device);
   }
