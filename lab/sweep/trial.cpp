@@ -72,6 +72,7 @@ std::string draw_hardware(Dice& dice, bool beyond) {
   maybe(toml, dice, 0.3, "calendar", dice.pick({"\"saved\"", "\"none\""}));
   toml += draw_radio(dice);
   if (dice.odds(0.3)) toml += "\n[power]\n";
+  if (dice.odds(0.2)) toml += "\n[gateways]\nwhere = [\"portal\", \"t0@150\"]\n";
   toml += "\n[roster]\n";
   maybe(toml, dice, beyond ? 0 : 0.1, "tolerated_faults", 0);
   toml += "\n[disk]\n";
