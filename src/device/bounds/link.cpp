@@ -6,7 +6,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kLookBack = 3;  // How many points to try on each side of the wanted reading.
-constexpr std::size_t kLookAhead = 2;
+constexpr std::size_t kLookAhead = 3;
 
 std::size_t index_of(Side side) { return static_cast<std::size_t>(side); }
 

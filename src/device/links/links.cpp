@@ -93,10 +93,10 @@ void Links::set_credentials(RosterPtr roster, const KeyPair& key) {
 }
 
 // Until rates are known, every moment between two claims is costly, so a young survey keeps to the present.
-// An older one surveys the instant of its last turn, as the echoes of that beacon are now in.
+// An older one surveys the instant of an earlier turn, as the echoes of that beacon are now in.
 Nanos Links::survey_instant(Counter now, bool young) const {
   Counter instant = now;
-  std::int64_t skip = now < turn_ ? 1 : 0;
+  std::int64_t skip = pace_.claim_lag + (now < turn_ ? 1 : 0);
   for (std::size_t back = 0; back < kEchoReach && !young; ++back) {
     const SentBeacon& beacon = neighbourhood_.sent().back(back);
     if (!beacon.in_turn || skip-- > 0) continue;

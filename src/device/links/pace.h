@@ -19,6 +19,9 @@ struct Pace {
   Nanos window_gap = 0;  ///< Between the windows in which sleeping devices listen. It divides the period.
   Nanos lateness = 0;    ///< How long a beacon is waited for.
   Nanos linger = 0;      ///< How long the next frame of a train is waited for. One may be lost.
+  /// By how many turns a claim is older than it need be. Where shocks are small, frames on both sides of the
+  /// instant take out more jitter than the age adds.
+  std::int64_t claim_lag = 0;
   BeaconFormat format;
   /// With rounds this far apart, a device that speaks out of turn costs more than a slower sweep does, and a
   /// claim's age costs more than the frames that waiting would put on both sides of it.

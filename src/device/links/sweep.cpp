@@ -1,5 +1,6 @@
 #include "device/links/sweep.h"
 
+#include <bit>
 #include <cstdlib>
 
 #include "common/base/extremes.h"
@@ -14,6 +15,13 @@ constexpr std::int64_t kMostPatience = 512;  // up to this.
 constexpr std::int64_t kSpareSlots = 6;
 constexpr std::int64_t kGapPatience = 32;  // Rounds times slots, for a longer gap.
 constexpr std::int64_t kSweepPassed = 16;  // Slots.
+constexpr std::int64_t kRemembered = 16;   // Rounds.
+
+// A run of losses must not move a slot, as that can move every slot behind it.
+bool is_peer(const Neighbour& neighbour, const Pace& pace, Counter now) {
+  return !neighbour.vehicle && !neighbour.flag && std::popcount(neighbour.heard_bits) >= 2 &&
+         now - neighbour.heard.counter < kRemembered * pace.period;
+}
 
 }  // namespace
 
@@ -115,7 +123,7 @@ void Sweep::update(const Neighbourhood& neighbourhood, const Place& place, Count
   Peers peers;
   peers.reserve(neighbourhood.all().size());
   for (const auto& neighbour : neighbourhood.all()) {
-    if (neighbourhood.sound(*neighbour, now) && neighbour->sweep_group() == place.group)
+    if (is_peer(*neighbour, pace_, now) && neighbour->sweep_group() == place.group)
       peers.push_back(neighbour.get());
   }
   std::sort(peers.begin(), peers.end(), [](const Neighbour* one, const Neighbour* other) {
@@ -156,7 +164,7 @@ std::uint32_t Sweep::busy(const Neighbourhood& neighbourhood, Counter now) const
   std::uint32_t bits = 0;
   for (const auto& neighbour : neighbourhood.all()) {
     const std::int64_t place = centred(neighbour->slot - slot_, pace_.slots) + kBusySlots / 2;
-    if (neighbourhood.live(*neighbour, now) && place >= 0 && place < kBusySlots) bits |= 1U << place;
+    if (is_peer(*neighbour, pace_, now) && place >= 0 && place < kBusySlots) bits |= 1U << place;
   }
   return bits;
 }
