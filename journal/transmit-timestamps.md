@@ -8,16 +8,17 @@ other copies had arrived by then. Bonds, macvlans, tunnels with several ends, `t
 
 ## Options
 
-From the timestamp to the receiver's, over one veth pair, with 50 ms between packets so that caches are cold; 60 packets each:
+From the timestamp to the receiver's, over one veth pair, with 50 ms between packets so that caches are cold; 60 packets each
+(`experiments/transmit-timestamps/compare.py`):
 
 | timestamp | p10 | p50 | p90 | early enough |
 | --- | --- | --- | --- | --- |
-| a reading before `sendmsg` | 14 us | 29 us | 36 us | always |
-| `SCM_TSTAMP_SCHED`, as the top interface takes the packet | 2.6 us | 5.0 us | 5.6 us | before any copy by the link layer |
-| the same with `OPT_TSONLY` | 3.2 us | 4.6 us | 5.6 us | the same |
-| `SCM_TSTAMP_SND`, in the driver | 1.0 us | 2.2 us | 2.7 us | only if there is one copy |
+| a reading before sending, in Python (29 us at p50 in C) | 42 us | 61 us | 69 us | always |
+| `SCM_TSTAMP_SCHED`, as the top interface takes the packet | 3.4 us | 5.5 us | 6.3 us | before any copy by the link layer |
+| the same with `OPT_TSONLY` | 2.4 us | 5.4 us | 6.4 us | the same |
+| `SCM_TSTAMP_SND`, in the driver | 1.5 us | 2.3 us | 2.8 us | only if there is one copy |
 
-We hoped to use the second everywhere, as one rule. It costs 2.8 us a hop, which over 14 hops is more than the whole bound
+We hoped to use the second everywhere, as one rule. It costs 3 us a hop, which over 14 hops is more than the whole bound
 with the driver's, and on a loaded card it costs the queue as well.
 
 Counting `SCHED` stamps tells a stack of interfaces from a single one with no further calls, but does not see a mirror.
@@ -32,4 +33,6 @@ the interface is looked at again.
 - A stamp is matched by the copy of the packet that comes with it. With `SOF_TIMESTAMPING_OPT_ID`, one miscounted failed send would
   put a later packet's timestamp on an earlier one, which is the unsafe direction.
 - With several destinations only the first is stamped, and a reading before the second send bounds the rest.
+- A host with four links is thus tight on each only once in four beacons, which is most of its bound. A follow-up datagram could tell each
+  receiver how late its copy was, but anyone could forge one and make an arrival early. It would have to be part of the beacon.
 - Left open: nftables' `dup` and tcx programs copy packets too, and an unprivileged process cannot list them.

@@ -30,7 +30,7 @@ def until(condition: Callable[[], object], what: str) -> None:
     print("ok:", what)
 
 
-def steer(offset_ns: int = 0, freq_ppm: int = 0, tick: int = 10_000) -> None:
+def steer(offset_ns: int, freq_ppm: int, tick: int) -> None:
     modes = ADJ_OFFSET | ADJ_FREQUENCY | ADJ_STATUS | ADJ_TIMECONST | ADJ_NANO | ADJ_TICK
     timex = (ctypes.c_long * 26)(modes, offset_ns, freq_ppm << 16, 0, 0, offset_ns != 0, 2, 0, 0, 0, 0, tick)
     assert ctypes.CDLL(None).adjtimex(timex) >= 0
@@ -71,9 +71,9 @@ def main() -> None:
     assert "adjtimex" not in sh("journalctl -u meshtimed"), "the unit must let adjtimex be read"
     assert "started as boot" in sh("journalctl -u meshtimed -p info..info")
 
-    for name, setting in (("not steered", {}), ("8% fast", {"freq_ppm": 333, "tick": 10_830}),
-                          ("10% slow", {"freq_ppm": -500, "tick": 9_000}), ("in the loop", {"offset_ns": 20_000_000})):
-        steer(**setting)
+    for name, offset_ns, freq_ppm, tick in (("not steered", 0, 0, 10_000), ("8% fast", 0, 333, 10_830),
+                                            ("10% slow", 0, -500, 9_000), ("in the loop", 20_000_000, 0, 10_000)):
+        steer(offset_ns, freq_ppm, tick)
         print(f"{name}:", sh("/trial/bench_timestamps"))
     assert [status(folder, "neighbours")["flags"] for folder in FOLDERS] == [[], [], []]
 

@@ -197,7 +197,8 @@ TEST_F(ServeTest, HalfSentMessagesStayWithinTheLimitOnMemory) {
     send(fd, start.data(), start.size(), MSG_NOSIGNAL);
   }
   await("the rest are dropped", [&] {
-    return first().report().counters.clients_dropped >= kClients - ClientServer::kMaxBufferedBytes / kSent / 2;
+    return first().report().counters.clients_dropped >=
+           kClients - ClientServer::kMaxBufferedBytes / kSent / 2;
   });
 }
 
