@@ -24,19 +24,19 @@ std::optional<VoteBatch> batch_in(Reassembler& parts, ByteView frame, Counter no
 }  // namespace
 
 void shift(Beacon& beacon, Nanos by) {
-  by = std::max(by, -beacon.statement.claim.at);
-  beacon.statement.claim.at += by;
+  by = std::max(by, -beacon.claim.at);
+  beacon.claim.at += by;
   for (auto& sent : beacon.sent) {
     if (sent) *sent += by;
   }
   for (Echo& echo : beacon.echoes) echo.received += by;
-  for_each_ruler(beacon.statement.claim, [&](RulerClaim& ruler) {
+  for_each_ruler(beacon.claim, [&](RulerClaim& ruler) {
     ruler = {{ruler.bounds.earliest + by, ruler.bounds.latest + by}, ruler.origin + (by >> kOriginShift)};
   });
 }
 
 void sharpen(Beacon& beacon, bool upper_end) {
-  for_each_ruler(beacon.statement.claim, [&](RulerClaim& ruler) {
+  for_each_ruler(beacon.claim, [&](RulerClaim& ruler) {
     const Nanos point = upper_end ? ruler.bounds.latest : ruler.bounds.middle();
     ruler.bounds = {point, point};
   });
@@ -58,8 +58,8 @@ void Forger::on_beacon(Beacon& beacon, const Datum* followed, Counter now) {
     if (datums_.size() > kDatumsKept) datums_.pop_front();
   }
   if (std::optional<News> news = decode_news(beacon.payload)) {
-    edit_news(*news, beacon.statement.claim);
-    for (Telling& telling : news->tellings) edit_lines(telling, beacon.statement.claim);
+    edit_news(*news, beacon.claim);
+    for (Telling& telling : news->tellings) edit_lines(telling, beacon.claim);
     beacon.payload = encode(*news);
   }
   edit_beacon(beacon);

@@ -83,7 +83,7 @@ class Fuzzer final : public Forger {
 
   void edit_beacon(Beacon& beacon) override {
     if (!begin(Part::beacon, 14)) return;
-    Claim& claim = beacon.statement.claim;
+    Claim& claim = beacon.claim;
     readings([&](auto move) { move(claim.at); });
     readings([&](auto move) {
       for (auto& sent : beacon.sent)

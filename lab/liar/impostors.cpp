@@ -104,7 +104,7 @@ class Twin final : public Forger {
 
   Bytes imitation(const Outline& real) {
     Beacon beacon{.sequence = real.low_sequence + 1U, .nonce = random().next(), .timing = real.timing};
-    beacon.statement.claim.device = real.device;
+    beacon.claim.device = real.device;
     for (const DeviceId reader : setup().neighbours) {
       if (beacon.echoes.size() < kMaxEchoes)
         beacon.echoes.push_back(

@@ -52,7 +52,7 @@ class Mute final : public Forger {
     news.position.regional_ppb.reset();
   }
   void edit_beacon(Beacon& beacon) override {
-    Claim& claim = beacon.statement.claim;
+    Claim& claim = beacon.claim;
     if (claim.followed) claim.followed->rulers = {};
     claim.former.reset();
     claim.truth.reset();

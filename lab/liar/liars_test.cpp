@@ -25,7 +25,7 @@ class Liars : public testing::Test {
   Liars() {
     datum.lines.fill(Line{
         .knee = kBorn, .counter = kSecond, .after = 20 * kSecond, .unanchored_until = kBorn, .reach = 9});
-    Claim& claim = honest.statement.claim;
+    Claim& claim = honest.claim;
     claim = {.device = kLiar.device, .boot = kLiar.boot, .at = kNow.ns, .followed = DatumClaim{datum.group}};
     claim.followed->rulers.fill(RulerClaim{{kNow.ns - 4'000, kNow.ns + 4'000}});
     for (const DeviceId neighbour : neighbours)
@@ -62,7 +62,7 @@ class Liars : public testing::Test {
     return read_line(in, kBorn);
   }
   static Interval<Nanos> bounds_in(const Beacon& beacon) {
-    return beacon.statement.claim.followed.value_or(DatumClaim{}).rulers[0].value_or(RulerClaim{}).bounds;
+    return beacon.claim.followed.value_or(DatumClaim{}).rulers[0].value_or(RulerClaim{}).bounds;
   }
   [[nodiscard]] Bytes own_vote() const {
     const auto voters = mine.roster->voters();
@@ -90,7 +90,7 @@ class Liars : public testing::Test {
 TEST_F(Liars, OffsetShiftsEveryTime) {
   become(Lie::offset);
   const Beacon told = speak();
-  EXPECT_EQ(told.statement.claim.at - kNow.ns, kOffset);
+  EXPECT_EQ(told.claim.at - kNow.ns, kOffset);
   EXPECT_EQ(told.echoes.at(0).received - honest.echoes[0].received, kOffset);
   EXPECT_EQ(bounds_in(told).latest - bounds_in(honest).latest, kOffset);
   EXPECT_EQ(told.payload, honest.payload);
@@ -101,7 +101,7 @@ TEST_F(Liars, TwoFacedTellsEachHalfTheOpposite) {
   std::set<std::pair<DeviceId, Nanos>> told;
   for (int beacon = 0; beacon < 4; ++beacon) {
     const Beacon said = speak();
-    for (const Echo& echo : said.echoes) told.emplace(echo.device, said.statement.claim.at - kNow.ns);
+    for (const Echo& echo : said.echoes) told.emplace(echo.device, said.claim.at - kNow.ns);
   }
   EXPECT_EQ(told,
             (std::set<std::pair<DeviceId, Nanos>>{{0, kOffset}, {2, -kOffset}, {3, kOffset}, {4, -kOffset}}));
@@ -118,7 +118,7 @@ TEST_F(Liars, MuteExchangesButPassesNothingOnAndKeepsOnlyItsOwnLog) {
   become(Lie::mute);
   const Beacon told = speak();
   EXPECT_EQ(told.echoes.size(), neighbours.size());
-  EXPECT_TRUE(told.statement.claim.find(datum.group, 0) == nullptr && news_in(told).tellings.empty());
+  EXPECT_TRUE(told.claim.find(datum.group, 0) == nullptr && news_in(told).tellings.empty());
   liar->on_outgoing({own_vote(), MessageKind::certificate}, kNow);
   EXPECT_TRUE(liar->frames().empty());
   DiskRequest request{.puts = {{place_key({0}, 3), {}}, {place_key({kLiar.device}, 3), {}}}};
@@ -171,7 +171,7 @@ TEST_F(Liars, BendMovesOnlyItsOwnLineAndSplitTellsTwo) {
 
 TEST_F(Liars, RefoundAilsAndInvitesTheMembersToAnHeir) {
   become(Lie::refound);
-  EXPECT_EQ(speak(kNow + 30 * kSecond).statement.claim.find(datum.group, 1), nullptr);
+  EXPECT_EQ(speak(kNow + 30 * kSecond).claim.find(datum.group, 1), nullptr);
   std::set<GroupId> parents;
   for (int beacon = 0; beacon < 20; ++beacon) {
     for (const Telling& telling : news_in(speak()).tellings) {
@@ -185,7 +185,7 @@ TEST_F(Liars, RefoundAilsAndInvitesTheMembersToAnHeir) {
 TEST_F(Liars, WormholeRelaysABeaconAndImitatesTheNext) {
   become(Lie::wormhole, 2);
   const BeaconFormat format = Pace(mine.roster->rules()).format;
-  Beacon real{.statement = {{.device = 3}}, .sequence = 41, .timing = {.slot = 5, .in_turn = true}};
+  Beacon real{.claim = {.device = 3}, .sequence = 41, .timing = {.slot = 5, .in_turn = true}};
   const Bytes frame =
       split_message(MessageKind::beacon, BeaconWriter(format).seal(real, ed25519()), 1'024).at(0);
   liar->on_frame(frame, kNow, kNow);

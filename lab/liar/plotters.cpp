@@ -34,7 +34,7 @@ class Usurper final : public Forger {
     line.seats_silent = line.reach = 0;
   }
   void edit_beacon(Beacon& beacon) override {
-    std::optional<RulerClaim>& truth = beacon.statement.claim.truth;
+    std::optional<RulerClaim>& truth = beacon.claim.truth;
     if (!truth && time_) truth = RulerClaim{{time_->ns, time_->ns}, time_->ns >> kOriginShift};
     shift(beacon, shift_now());
     sharpen(beacon, false);
@@ -99,7 +99,7 @@ class Refounder final : public Forger {
   }
   void edit_beacon(Beacon& beacon) override {
     const auto own = datum() != nullptr ? datum()->charter.index_of(self()) : std::nullopt;
-    auto& followed = beacon.statement.claim.followed;
+    auto& followed = beacon.claim.followed;
     if (chose(1) || !own || !followed || !ailing()) return;
     followed->rulers[*own].reset();
   }
@@ -132,7 +132,7 @@ class Dragger final : public Forger {
     beacon.leans.datum += push();
     beacon.leans.truth += push();
     if (!chose(1)) return;
-    for_each_ruler(beacon.statement.claim, [&](RulerClaim& ruler) {
+    for_each_ruler(beacon.claim, [&](RulerClaim& ruler) {
       const Nanos edge = push() > 0 ? ruler.bounds.latest : ruler.bounds.earliest;
       ruler.bounds = {edge, edge};
     });

@@ -15,7 +15,7 @@ Bearing bearing_of(const Fix& fix) {
   };
   bearing.vouchers.reserve(fix.witnesses.size());
   for (const Witness& witness : fix.witnesses) {
-    const Claim& claim = witness.statement.claim;
+    const Claim& claim = witness.claim;
     Nanos widest = 0;
     for (std::size_t r = 0; r < view.rulers(); ++r) {
       const auto said = claimed(view, claim, r);

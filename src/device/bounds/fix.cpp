@@ -75,7 +75,7 @@ RulerBounds evaluate(const Fix& fix) {
     }
     sources.clear();
     for (const Witness& witness : fix.witnesses) {
-      const Claim& claim = witness.statement.claim;
+      const Claim& claim = witness.claim;
       const auto said = claimed(view, claim, r);
       if ((witness.rulers >> r & 1U) == 0 || !said) continue;
       const Interval<Nanos> when = witness.crossing.at(claim.at, view.link_freedom());

@@ -10,9 +10,9 @@
 
 namespace meshtime {
 
-/// A neighbour's signed claim, and the link that carries it to this device's counter.
+/// A neighbour's claim, and the link that carries it to this device's counter.
 struct Witness {
-  Statement statement;
+  Claim claim;
   Crossing crossing;
   unsigned rulers = 0;  ///< One bit for each ruler that it counts for.
 };

@@ -79,7 +79,7 @@ void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& wo
   heard.reserve(sources.size() + 1);
   NewestOrigin newest;
   for (std::size_t s = 0; s < sources.size(); ++s) {
-    const Claim& claim = sources[s].statement->claim;
+    const Claim& claim = *sources[s].claim;
     const auto said = claimed(view_, claim, ruler);
     if (!said) continue;
     const bool direct = view_.is_ruler(ruler, {claim.device, claim.boot});
@@ -182,7 +182,7 @@ bool Survey::update(std::span<Source> sources, const std::optional<Pulse>& pulse
   }
   for (std::size_t s = 0; s < sources.size(); ++s) {
     if (work.counts_for[s] == 0) continue;
-    work.fix.witnesses.push_back({*sources[s].statement, sources[s].crossing, work.counts_for[s]});
+    work.fix.witnesses.push_back({*sources[s].claim, sources[s].crossing, work.counts_for[s]});
   }
   if (work.counts_for[sources.size()] != 0) work.fix.pulse = pulse;
   for (std::size_t r = 0; r < view_.rulers(); ++r) {

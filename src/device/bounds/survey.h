@@ -11,7 +11,7 @@ namespace meshtime {
 
 /// A fixed neighbour's latest beacon, with its link. The survey writes its findings back here.
 struct Source {
-  const Statement* statement = nullptr;
+  const Claim* claim = nullptr;
   Leans leans;
   Crossing crossing;
   Interval<Nanos> when;  ///< This device's counter at the claim's instant.

@@ -63,8 +63,8 @@ struct Outpost {
       DatumClaim datum{kGroup};
       for (std::size_t r = 0; r < kMaxMembers; ++r)
         datum.rulers[r] = claim(rulers[r].at(own.when(at)), n == liar);
-      statements[n].claim = {.device = static_cast<DeviceId>(n), .at = at, .followed = datum};
-      sources[n] = {.statement = &statements[n], .crossing = {{{at, at}}, {{at, at}}}, .when = {at, at}};
+      claims[n] = {.device = static_cast<DeviceId>(n), .at = at, .followed = datum};
+      sources[n] = {.claim = &claims[n], .crossing = {{{at, at}}, {{at, at}}}, .when = {at, at}};
     }
     survey.update(sources, {}, now - kSecond / 2, Counter{now});
   }
@@ -73,7 +73,7 @@ struct Outpost {
   TestClock own;
   std::array<TestClock, kMaxMembers> rulers;
   Survey survey;
-  std::array<Statement, 4> statements;
+  std::array<Claim, 4> claims;
   std::array<Source, 4> sources;
 };
 

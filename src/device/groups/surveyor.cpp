@@ -42,7 +42,7 @@ Watch Surveyor::make(Subject subject, std::optional<Charter> charter) const {
 
 void Surveyor::update(Sightings& sightings, bool mine_has_anchors, Counter now) {
   const std::optional<Pulse> own = pulse(now);
-  const auto tells = [](const Source& source) { return source.statement->claim.truth.has_value(); };
+  const auto tells = [](const Source& source) { return source.claim->truth.has_value(); };
   if (mine_has_anchors && (own || std::any_of(sightings.sources.begin(), sightings.sources.end(), tells))) {
     update_watch(truth_, sightings, own, now);
     // True time cannot jump, so bounds that fresh ones contradict came of a fault nearer home.

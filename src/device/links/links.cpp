@@ -152,21 +152,21 @@ void Links::fill_timestamps(Beacon& beacon) const {
   for (std::size_t back = 0; back < beacon.sent.size(); ++back) {
     const auto& at = neighbourhood_.sent().back(back).at;
     if (!at) continue;
-    const bool free = divide_down(at->ns, kTimeUnit) * kTimeUnit == beacon.statement.claim.at;
+    const bool free = divide_down(at->ns, kTimeUnit) * kTimeUnit == beacon.claim.at;
     if (free || (wanted >> back & 1U) != 0) beacon.sent[back] = at->ns;
   }
 }
 
 Beacon Links::compose(const Speech& speech, Counter now) {
-  Beacon beacon{.statement = {speech.claim},
+  Beacon beacon{.claim = speech.claim,
                 .sequence = neighbourhood_.sent().latest() + 1,
                 .timing = timing(now),
                 .depth = sweep_.depth(),
                 .depth_in_former = speech.claim.former && speech.claim.former->group == speech.sweep_group,
                 .leans = speech.leans,
                 .payload = speech.payload};
-  beacon.statement.claim.device = self_.device;
-  beacon.statement.claim.boot = self_.boot;
+  beacon.claim.device = self_.device;
+  beacon.claim.boot = self_.boot;
   Writer sequence;
   sequence.word(beacon.sequence);
   beacon.nonce = contacts_.self().roster->scheme().mac(nonce_key_, sequence.view());

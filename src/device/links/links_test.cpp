@@ -109,7 +109,7 @@ TEST(Links, ReplaysOfThisStartOrAnEarlierOneChangeNothing) {
   tunnel.start(1);
   tunnel.run(3 * kSecond);
   const Member restarted = tunnel.around(0).find(1)->member();
-  EXPECT_EQ(restarted.boot, tunnel.nodes[1].spoken.statement.claim.boot);
+  EXPECT_EQ(restarted.boot, tunnel.nodes[1].spoken.claim.boot);
   for (const Bytes& body : kept) {
     bool doubt = false;
     EXPECT_EQ(tunnel.nodes[0].links->receive(body, {tunnel.counter(0), body.size() + 1}, doubt), nullptr);
@@ -145,7 +145,7 @@ TEST(Links, AFloodOfMadeUpStrangersDisplacesNoNeighbour) {
   TestTunnel tunnel(5);
   tunnel.run(5 * kSecond);
   for (DeviceId stranger = 5; stranger < 205; ++stranger) {
-    Beacon beacon{.statement = {{.device = stranger}}, .sequence = 1, .timing = {.slot = 0}};
+    Beacon beacon{.claim = {.device = stranger}, .sequence = 1, .timing = {.slot = 0}};
     tunnel.inject(0, BeaconWriter({}).seal(beacon, ed25519()), tunnel.now + stranger * 100 * kMillisecond);
   }
   for (int second = 0; second < 20; ++second) {

@@ -26,7 +26,7 @@ struct Neighbour {
   Neighbour(const Ratings& ratings, bool self_is_vehicle, bool is_vehicle)
       : vehicle(is_vehicle), link(ratings, between_devices(ratings, self_is_vehicle, is_vehicle)) {}
 
-  [[nodiscard]] const Claim& claim() const { return beacon.statement.claim; }
+  [[nodiscard]] const Claim& claim() const { return beacon.claim; }
   /// What the layers above put in its latest beacon. Authenticated, but it may be malformed.
   [[nodiscard]] ByteView payload() const { return beacon.payload; }
   /// In units of `kDepthPerHop`.

@@ -65,7 +65,7 @@ void Neighbourhood::receive_absurd(DeviceId sender, ByteView body, Counter now) 
 
 Neighbour* Neighbourhood::receive(Beacon& beacon, const std::bitset<256>& tags, ByteView body,
                                   Arrival arrival, const Roster& roster) {
-  Neighbour* neighbour = admit(beacon.statement.claim, roster, arrival.counter);
+  Neighbour* neighbour = admit(beacon.claim, roster, arrival.counter);
   if (neighbour == nullptr || beacon.sequence <= neighbour->beacon.sequence) return nullptr;
 
   neighbour->heard_bits = shifted(neighbour->heard_bits, beacon.sequence - neighbour->beacon.sequence) | 1U;
@@ -152,7 +152,7 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
     }
     neighbour.link_width = when.width();
     neighbour.estimator.observe(when.middle(), {theirs - when.half_width(), theirs + when.half_width()});
-    sources.push_back({.statement = &neighbour.beacon.statement,
+    sources.push_back({.claim = &neighbour.claim(),
                        .leans = neighbour.leans(),
                        .crossing = *crossing,
                        .when = when,

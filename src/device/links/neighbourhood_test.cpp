@@ -50,7 +50,7 @@ TEST_F(Neighbours, ALiarCannotShakeOffASuspicionByPosingAsRestarted) {
   for (int n = 0; n < 5; ++n) round({0, 0, 0});
   round({0, 0, 10 * kMillisecond});
   Beacon reborn = kept.back();
-  reborn.statement.claim.boot += 1;
+  reborn.claim.boot += 1;
   ASSERT_NE(hear(reborn), nullptr);
   for (int n = 0; n < 5; ++n) round({0, 0});
   const std::vector<Accusation> accusations = own.take_accusations();

@@ -43,7 +43,7 @@ void Consensus::observe(const Fix& fix) {
 
 std::optional<Nanos> Consensus::offset_of(const Viewpoint& view, const Source& source) const {
   const Nanos lean = view.charter ? source.leans.datum : source.leans.truth;
-  const Claim& claim = source.statement->claim;
+  const Claim& claim = *source.claim;
   if (view.charter && (!claim.followed || claim.followed->group != view.subject)) return std::nullopt;
   PerRuler<Nanos> offsets;
   for (std::size_t r = 0; r < view.rulers(); ++r) {

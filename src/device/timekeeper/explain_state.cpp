@@ -17,8 +17,7 @@ std::optional<Nanos> offset_of(const Watch& watch, const Neighbour& neighbour) {
   if (!trend) return std::nullopt;
   const Nanos when = trend->solve(neighbour.claim().at);
   return watch.consensus.offset_of(
-      watch.survey.view(),
-      {.statement = &neighbour.beacon.statement, .leans = neighbour.leans(), .when = {when, when}});
+      watch.survey.view(), {.claim = &neighbour.claim(), .leans = neighbour.leans(), .when = {when, when}});
 }
 
 }  // namespace

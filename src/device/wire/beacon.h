@@ -65,7 +65,7 @@ struct BeaconTiming {
 };
 
 struct Beacon {
-  Statement statement;
+  Claim claim;
   std::uint64_t sequence = 0;  ///< From 1.
   std::uint64_t nonce = 0;     ///< Sent only where the MACs do not make the first frame unpredictable.
   /// Transmit timestamps of earlier beacons, the latest first.

@@ -92,13 +92,12 @@ bool read_content(Fields& in, const Outline& outline, const Reference* earlier, 
   if (in.flag()) beacon.busy = static_cast<std::uint32_t>(in.bits(kBusySlots));
   beacon.ousted.reset();
   if (in.flag()) beacon.ousted = static_cast<DeviceId>(in.within(in.natural(kDevice), 0, kMaxDevices));
-  beacon.statement.claim = {
-      .device = outline.device,
-      .boot = reference.boot,
-      .at = at * kTimeUnit,
-      .followed = read_datum(in, held, at, reference.parts[0]),
-      .former = read_datum(in, held, at, reference.parts[1]),
-      .truth = read_rulers(in, 1, held.parts[kTruthPart], at, reference.parts[kTruthPart])[0]};
+  beacon.claim = {.device = outline.device,
+                  .boot = reference.boot,
+                  .at = at * kTimeUnit,
+                  .followed = read_datum(in, held, at, reference.parts[0]),
+                  .former = read_datum(in, held, at, reference.parts[1]),
+                  .truth = read_rulers(in, 1, held.parts[kTruthPart], at, reference.parts[kTruthPart])[0]};
   for (Nanos* lean : {&beacon.leans.datum, &beacon.leans.truth})
     *lean = in.flag() ? in.around(in.integer(kLean), kMaxOffset) * kTimeUnit : 0;
   beacon.payload.resize(static_cast<std::size_t>(in.within(in.natural(kPayloadSize), 0, kMaxPayloadBytes)));
@@ -152,7 +151,7 @@ Opened open_beacon(ByteView body, const Outline& outline, const Knowledge& knowl
     return Opened::unproven;
 
   const Outline::Entry& entry = *outline.entry;
-  const std::int64_t at = beacon.statement.claim.at / kTimeUnit;
+  const std::int64_t at = beacon.claim.at / kTimeUnit;
   const std::int64_t received =
       entry.is_short ? nearest_with(static_cast<std::uint64_t>(entry.time), format.short_time_bits,
                                     knowledge.expected_echo / kTimeUnit)

@@ -39,7 +39,7 @@ Bytes sealed(Beacon beacon) { return BeaconWriter({}).seal(beacon, ed25519()); }
 Beacon usual(std::uint64_t sequence, std::uint64_t holds) {
   const Nanos at = static_cast<Nanos>(sequence) * (kSecond + 20'000);
   Beacon beacon = test_beacon(3999, sequence, at);
-  Claim& claim = beacon.statement.claim;
+  Claim& claim = beacon.claim;
   claim.former.reset();
   claim.truth.reset();
   Nanos middle = at + drift(at, 80 * kPpm);
@@ -88,10 +88,9 @@ TEST(Beacon, ComesBackWhole) {
   Receiver receiver;
   ASSERT_EQ(receiver.open(body, sent), Opened::sound);
   Beacon got = receiver.beacon;
-  EXPECT_EQ(got.statement.claim.find(7, 1), nullptr);
-  ASSERT_NE(got.statement.claim.find(7, 2), nullptr);
-  EXPECT_EQ(got.statement.claim.find(7, 2)->bounds,
-            (Interval<Nanos>{-41 * kSecond - 512, -41 * kSecond + 512}));
+  EXPECT_EQ(got.claim.find(7, 1), nullptr);
+  ASSERT_NE(got.claim.find(7, 2), nullptr);
+  EXPECT_EQ(got.claim.find(7, 2)->bounds, (Interval<Nanos>{-41 * kSecond - 512, -41 * kSecond + 512}));
   EXPECT_EQ(got.echoes.at(0).received, sent.echoes[0].received);
   got.echoes = sent.echoes;
   EXPECT_EQ(sealed(got), body);
@@ -100,7 +99,7 @@ TEST(Beacon, ComesBackWhole) {
 TEST(Beacon, RoundingNeverTightensABound) {
   for (Nanos odd = 0; odd < 3 * kTimeUnit; ++odd) {
     Beacon sent = test_beacon(2, 5, kSecond + odd / 2);
-    const Claim& claim = sent.statement.claim;
+    const Claim& claim = sent.claim;
     sent.echoes[0].received = kSecond + odd;
     sent.sent[1] = -odd;
     Receiver receiver;
@@ -109,8 +108,8 @@ TEST(Beacon, RoundingNeverTightensABound) {
     EXPECT_GE(got.echoes[0].received, kSecond + odd);
     EXPECT_LE(got.sent[1].value_or(1), -odd);
     // The claim is now about an instant a little earlier, when the ruler was behind by about as much.
-    const Nanos earlier = claim.at - got.statement.claim.at;
-    const Interval<Nanos> told = got.statement.claim.find(7, 0)->bounds;
+    const Nanos earlier = claim.at - got.claim.at;
+    const Interval<Nanos> told = got.claim.find(7, 0)->bounds;
     EXPECT_GE(earlier, 0);
     EXPECT_LE(told.earliest, claim.find(7, 0)->bounds.earliest - earlier - drift(earlier, 400 * kPpm));
     EXPECT_GE(told.latest, claim.find(7, 0)->bounds.latest);
@@ -129,8 +128,7 @@ TEST(Beacon, TheUsualOneServesEightNeighboursInOneSmallFrameWhicheverEarlierOnes
       ASSERT_EQ(receiver.open(body, sent), Opened::sound);
       EXPECT_LE(body.size(), kSmallFrames.frame_bytes);
       EXPECT_TRUE(sequence == 1 || sent.echoes.size() == 8);
-      EXPECT_TRUE(receiver.beacon.statement.claim.find(7, 3)->bounds.contains(
-          sent.statement.claim.find(7, 3)->bounds.latest));
+      EXPECT_TRUE(receiver.beacon.claim.find(7, 3)->bounds.contains(sent.claim.find(7, 3)->bounds.latest));
     }
   }
 }

@@ -32,7 +32,7 @@ void round_ruler(const RulerClaim& claim, Nanos earlier_by, std::size_t part, st
 }
 
 Rounded rounded(const Beacon& beacon) {
-  const Claim& claim = beacon.statement.claim;
+  const Claim& claim = beacon.claim;
   Rounded out{{claim.boot, beacon.sequence, divide_down(claim.at, kTimeUnit)}};
   const Nanos earlier_by = claim.at - out.reference.at * kTimeUnit;
   for (std::size_t part = 0; part < kTruthPart; ++part) {
@@ -147,7 +147,7 @@ BitWriter outline_of(const Beacon& beacon, std::span<const Echo> echoes, bool wi
   BitWriter out;
   out.reserve(128 + 12 * echoes.size());
   if (out.flag(with_nonce)) out.bits(beacon.nonce, 64);
-  out.natural(beacon.statement.claim.device, kDevice);
+  out.natural(beacon.claim.device, kDevice);
   out.bits(low_sequence, kSequenceBits);
   out.flag(beacon.timing.sleeps);
   out.natural(beacon.timing.slot + 1, kSlot);

@@ -11,13 +11,12 @@ inline Beacon test_beacon(DeviceId device, std::uint64_t sequence, Nanos at) {
     return RulerClaim{{middle - 512, middle + 512}, middle >> kOriginShift};
   };
   Beacon beacon;
-  beacon.statement.claim = {
-      .device = device,
-      .boot = 100 + device,
-      .at = at,
-      .followed = DatumClaim{7, {ruler(at + 40 * kSecond), {}, ruler(at - 50 * kSecond)}},
-      .former = DatumClaim{9, {ruler(at + kSecond)}},
-      .truth = ruler(1'800'000'000 * kSecond + at)};
+  beacon.claim = {.device = device,
+                  .boot = 100 + device,
+                  .at = at,
+                  .followed = DatumClaim{7, {ruler(at + 40 * kSecond), {}, ruler(at - 50 * kSecond)}},
+                  .former = DatumClaim{9, {ruler(at + kSecond)}},
+                  .truth = ruler(1'800'000'000 * kSecond + at)};
   beacon.sequence = sequence;
   beacon.sent = {at, at - kSecond};
   for (const DeviceId to : {0U, 8U, 9U}) {
