@@ -2,26 +2,29 @@
 
 #include <algorithm>
 
-#include "device/lineage/tune.h"
-
 namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxRivals = 9;
 constexpr double kSlowest = 8;
 constexpr double kSpan = 275 * kMillisecond;
-/// Two neighbours often stamp together by chance, which calls for only a short wait.
-constexpr double kRivalsByChance = 0.7;
-constexpr double kQuietLoad = 0.2;
-/// Above this many stamps a second, each one more adds to the wait, up to a limit.
-constexpr double kFreeRate = 30;
-constexpr double kGatherPerStamp = 2 * kMillisecond;
-constexpr double kLongestOwnGather = 100 * kMillisecond;
-/// Rounds fail this often on a quiet radio too. Each 2% beyond it counts as a rival.
-constexpr double kUsualFailures = 0.6;
-constexpr double kRivalsPerFailureShare = 0;
-/// So many rounds are assumed to have gone well, so that one failure means nothing.
-constexpr double kAssumedRounds = 2;
+constexpr std::ptrdiff_t kIssuersInABlast = 4;
+/// A few neighbours often stamp together by chance, which calls for only a short wait.
+constexpr double kGatherByChance = 3 * kMillisecond;
+constexpr double kGatherPerRival = 36 * kMillisecond;
+
+/// Above so many stamps a second of its own, each one more adds to the wait, up to a limit.
+struct OwnGather {
+  double free_rate = 0;
+  double per_stamp = 0;
+  double longest = 0;
+
+  [[nodiscard]] double at(double rate) const {
+    return std::clamp((rate - free_rate) * per_stamp, 0.0, longest);
+  }
+};
+constexpr OwnGather kToSaveAir{30, 2 * kMillisecond, 100 * kMillisecond};
+constexpr OwnGather kToSaveCharge{3, 20 * kMillisecond, 120 * kMillisecond};
 
 }  // namespace
 
@@ -51,38 +54,23 @@ void AirLoad::on_rival(DeviceId issuer, Counter now) {
   issuers_.emplace_back(issuer, now);
 }
 
-void AirLoad::on_round(bool failed, Counter now) {
-  rounds_.add(1, now);
-  if (failed) failed_rounds_.add(1, now);
-}
-
-double AirLoad::rivals(Counter now) const {
+int AirLoad::rivals(Counter now) const {
   const auto heard = std::count_if(issuers_.begin(), issuers_.end(),
                                    [&](const auto& issuer) { return now - issuer.second < span_; });
-  // When the air is at its worst few rivals are heard at all, but this device's own rounds fail.
-  const double failures = failed_rounds_.at(now) / (rounds_.at(now) + kAssumedRounds);
-  return std::max({0.0, static_cast<double>(heard - 1),
-                   (failures - T("uf", kUsualFailures)) * T("rpf", kRivalsPerFailureShare)});
+  return std::max(0, static_cast<int>(heard) - 1);
 }
 
-bool AirLoad::quiet(Counter now) const { return load(now) < kQuietLoad && rivals(now) == 0; }
-
 Counter AirLoad::awake_until() const {
-  const auto kRivalsToStayAwake = static_cast<std::size_t>(T("awk", 4));
-  return issuers_.size() < kRivalsToStayAwake
-             ? Counter{}
-             : (issuers_.end() - static_cast<std::ptrdiff_t>(kRivalsToStayAwake))->second + span_;
+  return std::ssize(issuers_) < kIssuersInABlast ? Counter{}
+                                                 : (issuers_.end() - kIssuersInABlast)->second + span_;
 }
 
 Nanos AirLoad::gather_time(Counter now) const {
   const double rate = stamps_.at(now);
-  const double own = on_battery_ ? std::clamp((rate - T("brate", 3)) * T("bgat", 20) * kMillisecond, 0.0,
-                                              T("bmax", 120) * kMillisecond)
-                                 : slowness_ * std::clamp((slowness_ * rate - kFreeRate) * kGatherPerStamp,
-                                                          0.0, kLongestOwnGather);
-  const double many = rivals(now);
+  const double own = on_battery_ ? kToSaveCharge.at(rate) : slowness_ * kToSaveAir.at(slowness_ * rate);
+  const int many = rivals(now);
   const double crowd =
-      slowness_ * (many > 2 ? T("gat", 34) * many : T("gat2", 6) * many * many) * kMillisecond;
+      slowness_ * many * (many + 1 >= kIssuersInABlast ? kGatherPerRival : many * kGatherByChance);
   return static_cast<Nanos>(std::max(own, crowd));
 }
 

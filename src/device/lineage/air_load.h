@@ -32,15 +32,13 @@ class AirLoad {
   void on_frame(Nanos air_time, Counter now);
   /// A neighbour asked for copies.
   void on_rival(DeviceId issuer, Counter now);
-  /// A round of this device's own ended, with or without its receipts.
-  void on_round(bool failed, Counter now);
   void on_stamp(Counter now) { stamps_.add(1, now); }
 
   /// The share of the air that records have lately taken.
   [[nodiscard]] double load(Counter now) const { return load_.at(now); }
   /// About how many neighbours are competing for the air, beyond the one that does no harm.
-  [[nodiscard]] double rivals(Counter now) const;
-  [[nodiscard]] bool quiet(Counter now) const;
+  [[nodiscard]] int rivals(Counter now) const;
+  [[nodiscard]] bool crowded(Counter now) const { return rivals(now) >= 2; }
   /// While several neighbours stamp at once, every receiver stays on: its windows could not carry them all.
   [[nodiscard]] Counter awake_until() const;
   /// Whether the neighbours can be taken to be doing so.
@@ -55,8 +53,6 @@ class AirLoad {
   Nanos span_;  ///< How long the air is remembered.
   FadingSum load_{span_};
   FadingSum stamps_{kSecond};
-  FadingSum rounds_{2 * span_};
-  FadingSum failed_rounds_{2 * span_};
   std::vector<std::pair<DeviceId, Counter>> issuers_;  ///< Most recently heard last.
 };
 

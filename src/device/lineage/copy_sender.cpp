@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "device/lineage/tune.h"
-
 namespace meshtime {
 namespace {
 
@@ -16,8 +14,12 @@ constexpr int kStallsOfTheMute = 8;
 /// A neighbour that was mute for the last entry gets this many chances.
 constexpr int kStallsOfTheKnownMute = 3;
 /// A pair of holders will do if it is within this many neighbours of the best.
-constexpr double kHighestCost = 1000;
 constexpr int kGoodEnough = 2;
+// In the units of `HolderTable::cost`.
+constexpr double kAboutEqual = 1.1;
+constexpr double kCostOfStall = 0.3;
+constexpr double kCostOfAsk = 1.0 / 64;
+constexpr double kWorthOfWaiting = 0.5;
 
 bool has_signed(const std::vector<Receipt>& receipts, DeviceId holder) {
   return std::any_of(receipts.begin(), receipts.end(),
@@ -55,14 +57,14 @@ CopySender::Candidates CopySender::candidates(const Flight& flight) const {
 }
 
 const Holder* CopySender::take_best(Serial serial, Candidates& candidates, HolderTable::Surroundings others) {
-  double least = kHighestCost;
+  double least = holders_.cost(*candidates.front(), others);
   for (const Holder* holder : candidates) least = std::min(least, holders_.cost(*holder, others));
   // The best two or so take turns, and nearer ones are asked only once those have each failed several times.
   const auto cost = [&](const Holder* holder) {
-    const TransferSender::Progress so_far = transfers_.progress(serial, holder->device);
+    const Progress so_far = transfers_.progress(serial, holder->device);
     const double place = holders_.cost(*holder, others) - least;
-    return std::max(place - 1.1, place / 10) + T("cst", 0.3) * so_far.stalls + so_far.asks / 64.0 -
-           (so_far.lacking ? T("lack", 0.5) : 0) - T("stick", 0.3) * so_far.share_had;
+    return std::max(place - kAboutEqual, place / 10) + kCostOfStall * (so_far.stalls - so_far.share_had) +
+           kCostOfAsk * so_far.asks - (so_far.lacking ? kWorthOfWaiting : 0);
   };
   const auto best = std::min_element(candidates.begin(), candidates.end(),
                                      [&](const Holder* a, const Holder* b) { return cost(a) < cost(b); });
@@ -106,15 +108,11 @@ std::vector<DeviceId> CopySender::choose(Serial serial) {
 
   const Holder* signer = flight.receipts.empty() ? nullptr : holders_.find(flight.receipts[0].holder);
   HolderTable::Surroundings partner = signer == nullptr ? HolderTable::kAllRound : signer->shared;
-  const auto stalled = [&](const Holder* one) {
-    return transfers_.progress(serial, one->device).stalls >= static_cast<int>(T("spare", 1));
-  };
+  const auto stalled = [&](const Holder* one) { return transfers_.progress(serial, one->device).stalls > 0; };
   // A spare for each saves a round, but costs air that a crowded neighbourhood lacks.
-  const bool spares = context_.air_load.rivals(context_.now) < T("spriv", 2) &&
-                      (std::any_of(left.begin(), left.end(), stalled) ||
-                       (T("four", 0) > 0 && context_.air_load.quiet(context_.now)));
-  std::size_t count = (flight.receipts.empty() ? kWantedReceipts : 1) * (spares ? 2 : 1);
-  if (context_.air_load.rivals(context_.now) > T("one", 99)) count = 1;
+  const bool spares =
+      !context_.air_load.crowded(context_.now) && std::any_of(left.begin(), left.end(), stalled);
+  const std::size_t count = (flight.receipts.empty() ? kWantedReceipts : 1) * (spares ? 2 : 1);
   std::vector<DeviceId> named;
   while (named.size() < count && !left.empty()) {
     const Holder* holder = take_best(serial, left, partner);

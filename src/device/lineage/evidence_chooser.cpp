@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "device/lineage/tune.h"
-
 namespace meshtime {
 namespace {
 
@@ -32,21 +30,26 @@ AnswerWithEvidence EvidenceChooser::at(Counter reading) {
     if (const auto older = answer_from(last_, answer)) return {*older, last_};
   }
   reuse_until_ = context_.now + kLongestReuse;
-  // The oldest first: it is the likeliest to be the last stamp's, and to have reached every neighbour.
+  // The datum's lines need not be sent if they are the last stamp's, or old enough to have reached everybody.
   const auto common = std::find_if(fresh.begin(), fresh.end(),
                                    [&](const SharedBytes& part) { return context_.time.is_common(*part); });
   if (const auto place = static_cast<std::size_t>(common - fresh.begin()); common != fresh.end()) {
     for (const SharedBytes& part :
          {place < last_.size() ? last_[place] : nullptr, context_.settled_common_part()}) {
-      if (!part || !context_.time.is_common(*part) || T("old", 1) == 0) continue;
+      if (!part || !context_.time.is_common(*part)) continue;
       Evidence mixed = fresh;
       mixed[place] = part;
       const auto older = answer_from(mixed, answer);
-      DBG("mix ok=%d", older.has_value());
       if (older) return {*older, last_ = std::move(mixed)};
     }
   }
   return {answer, last_ = fresh};
+}
+
+void EvidenceChooser::share(AnswerWithEvidence& backed, const Evidence& later) const {
+  if (backed.evidence == later) return;
+  const auto answer = answer_from(later, backed.answer);
+  if (answer) backed = {*answer, later};
 }
 
 std::optional<Answer> EvidenceChooser::answer_from(const Evidence& evidence, const Answer& fresh) const {

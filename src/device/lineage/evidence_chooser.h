@@ -21,6 +21,8 @@ class EvidenceChooser {
   explicit EvidenceChooser(const Context& context) : context_(context) {}
 
   AnswerWithEvidence at(Counter reading);
+  /// Moves a stamp to a later stamp's evidence, if that serves it nearly as well.
+  void share(AnswerWithEvidence& backed, const Evidence& later) const;
 
  private:
   /// What other evidence gives, if that is nearly as good.

@@ -2,18 +2,18 @@
 
 #include <algorithm>
 
-#include "device/lineage/tune.h"
-
 namespace meshtime {
 namespace {
 
 constexpr std::size_t kBatchBytes = 3000;
 constexpr std::size_t kWidestWindow = 4;
+/// Receipts would nearly double a small entry. Those of the last in a batch date the others too.
+constexpr std::size_t kStampsWorthReceipts = 6;
 /// Lets the rest of a burst join the first entry.
 constexpr Nanos kGather = 1500 * kMillisecond;
 /// Between batches that are not full. Each costs a dozen transfers, whatever it holds.
-constexpr Nanos kRestOnMains = 3 * kSecond;
-constexpr Nanos kRestOnBattery = 20 * kSecond;
+constexpr Nanos kRestOnMains = 4 * kSecond;
+constexpr Nanos kRestOnBattery = 35 * kSecond;
 constexpr Nanos kLookAgain = 30 * kSecond;
 constexpr Nanos kLongestRest = 300 * kSecond;
 
@@ -43,7 +43,6 @@ void keep_far_copies(Context& context, CopyReceiver& receiver, DeviceId issuer, 
 }
 
 void FarCopier::wake() {
-  if (T("far", 1) == 0) return;
   if (due_ == Counter::never()) due_ = std::max(rest_until_, context_.now + kGather);
 }
 
@@ -89,8 +88,7 @@ void FarCopier::on_timer() {
 void FarCopier::fill() {
   Batch& batch = batches_.back();
   const auto owed = next_owed();
-  if (owed && batch.entries.bytes().size() < static_cast<std::size_t>(T("batch", kBatchBytes)) &&
-      context_.disk.blockage().empty()) {
+  if (owed && batch.entries.bytes().size() < kBatchBytes && context_.disk.blockage().empty()) {
     // The holder checks the signatures. If it refuses, the cause may be damage here.
     const Check check = failures_ > 0 ? Check::signature : Check::none;
     const RangeSet::Range place{owed->second, owed->second + 1};
@@ -99,11 +97,9 @@ void FarCopier::fill() {
         [this, &batch, log = owed->first, place](Seq, const std::optional<StoredEntry>& stored) {
           if (stored) {
             batch.places.emplace_back(log, place.first);
-            const bool last = !next_owed();
-            auto receipts = stored->receipts;
-            receipts.resize(
-                std::min<std::size_t>(receipts.size(), last ? static_cast<std::size_t>(T("rcpt", 2)) : 0));
-            batch.entries.add(*stored, receipts, context_.roster());
+            const bool vouched = stored->entry.stamps.size() >= kStampsWorthReceipts || !next_owed();
+            batch.entries.add(*stored, vouched ? stored->receipts : std::vector<Receipt>(),
+                              context_.roster());
           } else if (context_.disk.blockage().empty() && !store_.mark_damaged(log, place)) {
             store_.update(log, [&](LogState& state) { state.far.add(place); });
           }
@@ -117,9 +113,8 @@ void FarCopier::seal(bool more_owed) {
   Batch& batch = batches_.back();
   filling_ = false;
   if (!more_owed)
-    rest_until_ = context_.now + std::max(context_.on_battery() ? kRestOnBattery
-                                                                : static_cast<Nanos>(T("rest", 4) * kSecond),
-                                          2 * round_trip_);
+    rest_until_ =
+        context_.now + std::max(context_.on_battery() ? kRestOnBattery : kRestOnMains, 2 * round_trip_);
   due_ = more_owed ? context_.now : rest_until_;
   if (batch.places.empty()) return batches_.pop_back();
   Writer request;
@@ -157,9 +152,6 @@ void FarCopier::turn_round() {
 }
 
 void FarCopier::on_reply(Batches::iterator batch, const Route& route, ByteView reply) {
-  DBG("far n=%zu bytes=%zu hops=%zu to=%s reply=%zu rtt=%.2f", batch->places.size(), batch->request.size(),
-      route.size(), route.empty() ? "-" : N(route.back()), reply.size(),
-      static_cast<double>(context_.now - batch->sent) / 1e9);
   round_trip_ = std::min(context_.now - batch->sent, kLongestRest / 4);
   Reader in(reply);
   const auto signature = in.array<sizeof(Signature)>();

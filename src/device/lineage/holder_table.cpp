@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "device/lineage/tune.h"
-
 namespace meshtime {
 namespace {
 
@@ -14,6 +12,7 @@ constexpr double kCostOfMiss = 0.25;
 /// Only breaks ties, as anybody can forge a list.
 constexpr double kWorthOfBeyond = 0.05;
 constexpr int kMostBeyond = 8;
+constexpr int kMissesByChance = 4;
 constexpr int kMostMisses = 24;
 constexpr Nanos kMuteFor = 30 * kSecond;
 constexpr Nanos kRefreshEvery = 2 * kSecond;
@@ -117,7 +116,7 @@ int HolderTable::overlap(const Holder& holder, Surroundings others) const {
 bool HolderTable::is_far(DeviceId device) const {
   const Holder* holder = find(device);
   return holder != nullptr &&
-         (!holder->hears || 100 * overlap(*holder, kAllRound) <= T("isfar", 67) * std::popcount(landmarks_) ||
+         (!holder->hears || 3 * overlap(*holder, kAllRound) <= 2 * std::popcount(landmarks_) ||
           holder->beyond >= 3);
 }
 
@@ -128,8 +127,8 @@ double HolderTable::cost(const Holder& holder, Surroundings others) const {
   // In units of one neighbour in eight, so that the rest weighs the same in a denser mesh.
   const double crowd = std::max(1.0, std::popcount(landmarks_) / 8.0);
   return overlap(holder, others) / crowd - kWorthOfBeyond * std::min(holder.beyond, kMostBeyond) +
-         (poor ? kCostOfPoor : 0) + T("cof", kCostOfFailure) * std::max(0.0, 0.5 - holder.success) +
-         T("miss", 0.25) * std::max(0, holder.misses - static_cast<int>(T("miss0", 4)));
+         (poor ? kCostOfPoor : 0) + kCostOfFailure * std::max(0.0, 0.5 - holder.success) +
+         kCostOfMiss * std::max(0, holder.misses - kMissesByChance);
 }
 
 void HolderTable::heard(DeviceId device, BootId boot) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "device/lineage/retry_keys.h"
-#include "device/lineage/tune.h"
 #include "device/record/label.h"
 #include "device/record/record.h"
 
@@ -15,7 +14,8 @@ constexpr std::size_t kMostUnsynced = 8;
 /// However crowded the air, an event is logged this soon.
 constexpr Nanos kLongestGather = kSecond;
 /// What a stamp adds to an entry on the air, about.
-constexpr std::size_t kStampBytes = 56;
+constexpr std::size_t kStampBytes = 48;
+constexpr std::size_t kUsualEntryBytes = 300;
 constexpr std::size_t kMaxHeadsPerEntry = 4;
 
 StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, std::vector<Receipt> receipts) {
@@ -136,7 +136,7 @@ void StampIssuer::admit(Pending pending) {
   if (unsealed_.empty()) {
     // Devices that felt the same blast must not all stop gathering at the same instant.
     gather_from_ = context_.now;
-    gather_share_ = 1 - context_.random.unit() * T("shr", 0.25);
+    gather_share_ = 1 - context_.random.unit() / 4;
   }
   unsealed_.push_back(std::move(pending));
 }
@@ -188,10 +188,15 @@ Counter StampIssuer::seal_at() const {
   if (unsealed_.size() >= kMaxStamps) return Counter{};
   const double gather = gather_share_ * static_cast<double>(context_.air_load.gather_time(context_.now));
   // An entry would only queue behind those that are still out.
-  const Nanos turn =
-      std::max(2 * kMillisecond, static_cast<Nanos>(T("beh", 6)) * train_time(500, context_.ratings()));
+  const Nanos turn = std::max(2 * kMillisecond, 3 * train_time(500, context_.ratings()));
   const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_, 100));
-  return gather_from_ + std::min(kLongestGather, static_cast<Nanos>(gather) + behind * behind * turn);
+  const Counter ready =
+      gather_from_ + std::min(kLongestGather, static_cast<Nanos>(gather) + behind * behind * turn);
+  if (ready > context_.now) return ready;
+  // More stamps may come while the neighbours are not listening.
+  const Nanos air = train_time(kUsualEntryBytes, context_.ratings()) + 2 * answer_slot(context_.ratings());
+  return std::min(gather_from_ + kLongestGather,
+                  context_.time.send_time(context_.now, air, context_.air_load.all_awake(context_.now)));
 }
 
 void StampIssuer::on_timer() {
@@ -212,7 +217,8 @@ void StampIssuer::seal() {
   std::vector<Blob> parts;
   std::vector<Row> retry_rows;
   for (; !unsealed_.empty() && entry.stamps.size() < kMaxStamps; unsealed_.pop_front()) {
-    const Pending& pending = unsealed_.front();
+    Pending& pending = unsealed_.front();
+    chooser_.share(pending.backed, unsealed_.back().backed.evidence);
     if (!parts.empty() && parts.size() + pending.backed.evidence.size() > kMaxParts) break;
     Stamp stamp{pending.request.digest, pending.backed.answer, {}, pending.request.label};
     for (const SharedBytes& part : pending.backed.evidence) {
@@ -246,8 +252,6 @@ std::vector<Head> StampIssuer::take_unlinked_heads() {
 // The entry goes to the disk and the air together. If the power fails first, nobody has been given its
 // stamps.
 void StampIssuer::issue(const std::shared_ptr<Batch>& batch, std::vector<Row> retry_rows) {
-  DBG("seal n=%zu gathered=%.1f", batch->requests.size(),
-      static_cast<double>(context_.now - gather_from_) / 1e6);
   ++unsynced_;
   ++uncopied_;
   store_.put(batch->sealed.parcel, false, std::move(retry_rows), [this, batch](DiskResult& result) {

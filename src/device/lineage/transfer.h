@@ -6,7 +6,6 @@
 #pragma once
 
 #include "device/lineage/send_queue.h"
-#include "device/lineage/tune.h"
 
 namespace meshtime {
 
@@ -30,9 +29,12 @@ inline Bytes letter_message(const SignedItem& letter) {
   return out.take();
 }
 
-/// A sleeper that may be named in an urgent transfer listens this long after each of its pieces, or until a
-/// piece names nobody. So a round that fails is repeated at once, and not in a window that others use too.
-#define kStandBy (static_cast<Nanos>(T("sb", 60)) * kMillisecond)
+/// A sleeper that is named, or may be next, listens this long after each piece, or until one names nobody. So
+/// a round that fails is repeated at once, and not in a window that others use too.
+inline constexpr Nanos kStandBy = 60 * kMillisecond;
+
+/// A holder syncs its disk before it replies.
+inline constexpr Nanos kUsualSync = 2 * kMillisecond;
 
 /// The air set aside for each answer, so that neighbours that cannot hear each other do not collide.
 inline Nanos answer_slot(const Ratings& ratings) { return turn_of(100, ratings); }
@@ -42,6 +44,14 @@ inline Nanos train_time(std::size_t bytes, const Ratings& ratings) {
   constexpr std::size_t kUsualHeader = 15;
   const auto room = static_cast<std::size_t>(ratings.max_frame_bytes) - kUsualHeader;
   return ratings.air_time(bytes) + static_cast<Nanos>(1 + bytes / room) * turn_of(kUsualHeader, ratings);
+}
+
+/// About how long the pieces behind this one take.
+inline Nanos rest_of_train(const PieceItem& piece, const Ratings& ratings) {
+  if (piece.following == 0) return 0;
+  const Nanos full = static_cast<Nanos>(piece.following) *
+                     turn_of(static_cast<std::size_t>(ratings.max_frame_bytes), ratings);
+  return std::min(full, train_time(piece.total - piece.offset - piece.bytes.size(), ratings));
 }
 
 }  // namespace meshtime

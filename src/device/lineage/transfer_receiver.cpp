@@ -6,7 +6,7 @@ namespace meshtime {
 namespace {
 
 /// Allows for other traffic that holds a frame up.
-constexpr Nanos kListenMargin = 4 * kMillisecond;
+constexpr Nanos kTrainMargin = kMillisecond;
 
 }  // namespace
 
@@ -50,16 +50,16 @@ void TransferReceiver::on_piece(const PieceItem& piece, bool reserve) {
   }
 
   const Ratings& ratings = context_.ratings();
-  const Nanos rest = static_cast<Nanos>(piece.following) *
-                     turn_of(static_cast<std::size_t>(ratings.max_frame_bytes), ratings);
+  const Nanos rest = rest_of_train(piece, ratings);
   if (named || reserve) {
     incoming->listen_until = piece.named.empty() ? Counter{} : context_.now + rest + kStandBy;
   }
   if (!named) return;
-  incoming->train_end = context_.now + rest + (piece.following > 0 ? kListenMargin : 0);
+  // Every answer allows for a sync, or a quick one would fall into an earlier neighbour's slot.
+  const Nanos sync = piece.named.size() > 1 && ratings.bit_rate != 0 ? kUsualSync : 0;
+  incoming->first_slot = context_.now + rest + sync;
   incoming->turn = (place - piece.named.begin()) * answer_slot(ratings);
-  incoming->answer_at = incoming->train_end + incoming->turn;
-  incoming->listen_until = std::max(incoming->listen_until, incoming->train_end);
+  incoming->answer_at = incoming->first_slot + incoming->turn + (piece.following > 0 ? kTrainMargin : 0);
   if (incoming->stage == Stage::gathering && incoming->have.gap_from(0).first >= incoming->message.size()) {
     hand_over(*incoming);
   }
@@ -69,7 +69,7 @@ void TransferReceiver::hand_over(Incoming& incoming) {
   incoming.stage = Stage::working;
   handler_(incoming.from, incoming.message, [this, &incoming](std::optional<Bytes> reply) {
     incoming.stage = reply ? Stage::replied : Stage::gathering;
-    incoming.answer_at = std::max(context_.now, incoming.train_end) + incoming.turn;
+    incoming.answer_at = std::max(context_.now, incoming.first_slot) + incoming.turn;
     if (reply) {
       incoming.reply = std::move(*reply);
     } else {
@@ -93,9 +93,6 @@ void TransferReceiver::answer(Incoming& incoming) {
          gap = incoming.have.gap_from(gap.end)) {
       item.gaps.push_back({gap.first, std::min(gap.end, total)});
     }
-    // Its own slot, the next neighbour's, and the first frame of the repair.
-    incoming.listen_until =
-        std::max(incoming.listen_until, context_.now + 3 * answer_slot(context_.ratings()) + kListenMargin);
   }
   context_.air.send_at(item, context_.now);
 }

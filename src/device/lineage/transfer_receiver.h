@@ -44,7 +44,7 @@ class TransferReceiver {
     RangeSet have;
     Bytes reply;
     Nanos turn = 0;  ///< How long its answer waits, to let those named earlier speak.
-    Counter train_end;
+    Counter first_slot;
     Counter listen_until;
     Counter answer_at = Counter::never();
   };

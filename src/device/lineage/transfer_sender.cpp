@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "device/lineage/tune.h"
-
 namespace meshtime {
 namespace {
 
@@ -18,15 +16,18 @@ constexpr int kMostAsks = 400;
 constexpr Nanos kAskOwnerAgain = 250 * kMillisecond;
 constexpr Nanos kLongestPatience = kSecond;
 constexpr Nanos kLongestBackOff = kSecond;
-/// A round that gets less than this across counts as a stall.
-constexpr std::size_t kLeastProgress = 16;
+/// A lost answer or two is no sign of a crowd.
+constexpr int kFailuresWithoutBackOff = 2;
+constexpr Nanos kClearedFor = 10 * kMillisecond;
+/// Allows for a round that is held up on its way.
+constexpr Nanos kStandByMargin = 5 * kMillisecond;
 
 }  // namespace
 
 Serial TransferSender::open(Bytes message, bool urgent, Owner owner) {
   do ++last_serial_;
   while (find(last_serial_) != nullptr);
-  transfers_.push_back({last_serial_, urgent, std::move(message), std::move(owner)});
+  transfers_.push_back({last_serial_, urgent, OutgoingMessage(std::move(message)), std::move(owner)});
   return last_serial_;
 }
 
@@ -36,37 +37,24 @@ TransferSender::Transfer* TransferSender::find(Serial serial) {
   return found == transfers_.end() ? nullptr : &*found;
 }
 
-TransferSender::Peer& TransferSender::peer_of(Transfer& transfer, DeviceId device) {
-  for (Peer& peer : transfer.peers) {
-    if (peer.device == device) return peer;
-  }
-  return transfer.peers.emplace_back(Peer{{device}, {}, transfer.message.size()});
-}
-
 void TransferSender::extend(Serial serial, ByteView more) {
-  Transfer* transfer = find(serial);
-  if (transfer == nullptr || transfer->message.size() + more.size() > kMaxTransferBytes) return;
-  transfer->message.insert(transfer->message.end(), more.begin(), more.end());
-  for (Peer& peer : transfer->peers) peer.lacked += more.size();
+  if (Transfer* transfer = find(serial)) transfer->message.extend(more);
 }
 
 void TransferSender::close(Serial serial) {
   Transfer* transfer = find(serial);
   if (transfer == nullptr) return;
   transfer->closed = true;
+  // Lets those that stand by go back to sleep.
   if (transfer->urgent && context_.on_battery() && context_.now < transfer->standby_until &&
       !context_.air_load.all_awake(context_.now)) {
     context_.air.send_at(PieceItem{context_.self(), serial, true, 0, {}, 1}, context_.now);
   }
 }
 
-TransferSender::Progress TransferSender::progress(Serial serial, DeviceId device) {
-  if (const Transfer* transfer = find(serial)) {
-    for (const Progress& peer : transfer->peers) {
-      if (peer.device == device) return peer;
-    }
-  }
-  return {device};
+Progress TransferSender::progress(Serial serial, DeviceId device) {
+  const Transfer* transfer = find(serial);
+  return transfer == nullptr ? Progress{device} : transfer->message.progress(device);
 }
 
 void TransferSender::send(DeviceId to, Bytes message, Replied done) {
@@ -74,7 +62,6 @@ void TransferSender::send(DeviceId to, Bytes message, Replied done) {
   const auto choose = [this, to, finish](Serial serial) -> std::vector<DeviceId> {
     const Progress so_far = progress(serial, to);
     if (find(serial)->failures < kStallsBeforeGivingUp && so_far.asks < kMostAsks) return {to};
-    DBG("gaveup asks=%d", so_far.asks);
     close(serial);
     (*finish)(std::nullopt);
     return {};
@@ -106,152 +93,115 @@ std::pair<Serial, Counter> TransferSender::next_round() const {
   return next;
 }
 
-std::vector<PieceItem> TransferSender::cut(Transfer& transfer, const std::vector<DeviceId>& named) const {
-  const std::size_t total = transfer.message.size();
-  RangeSet wanted;
-  wanted.add({transfer.unsent_from, total});
-  // If nobody has answered at all, the message itself was most likely lost.
-  if (transfer.urgent && !transfer.answered && transfer.failures % 2 == 1 && T("resend", 1) > 0)
-    wanted.add({0, total});
-  for (const DeviceId device : named) {
-    for (const RangeSet::Range gap : peer_of(transfer, device).wanted.ranges()) wanted.add(gap);
-  }
-  const PieceItem bare{context_.self(), transfer.serial, transfer.urgent, 0, named, total, total};
-  const auto frame = static_cast<std::size_t>(context_.ratings().max_frame_bytes);
-  std::size_t room = frame - 1 - encode_item(bare).size();
-  const std::size_t most =
-      transfer.urgent ? kUrgentTrainBytes : static_cast<std::size_t>(T("bgb", kBackgroundTrainBytes));
-  if (context_.ratings().bit_rate != 0) room = std::min(room, most);
-  std::size_t frames = context_.ratings().bit_rate == 0 ? kMaxTrain : std::min(kMaxTrain, most / room);
-  // One piece goes first on crowded air, where the gaps that come back clear the air round each receiver, and
-  // in the background to a sleeper, which would miss the whole train with its first frame.
-  const bool probe = transfer.urgent
-                         ? transfer.unsent_from == 0 && context_.air_load.rivals(context_.now) > T("rts", 2)
-                         : context_.on_battery() && T("probe", 1) > 0 &&
-                               context_.now >= peer_of(transfer, named[0]).listening_until;
-  if (probe) frames = 1;
+bool TransferSender::any_listening(const Transfer& transfer, const std::vector<DeviceId>& named) const {
+  return context_.now < transfer.standby_until &&
+         std::any_of(named.begin(), named.end(),
+                     [&](DeviceId device) { return transfer.message.progress(device).answered; });
+}
 
-  std::vector<PieceItem> train;
-  for (const RangeSet::Range range : wanted.ranges()) {
-    for (std::size_t at = range.first; at < range.end && train.size() < frames; at += room) {
-      PieceItem& piece = train.emplace_back(bare);
-      piece.offset = at;
-      piece.bytes = ByteView(transfer.message).subspan(at, std::min(room, range.end - at));
-    }
+/// A silent neighbour has most likely missed the message, and asking it first would cost a round.
+bool TransferSender::sends_whole(const Transfer& transfer, const std::vector<DeviceId>& named) const {
+  const OutgoingMessage& message = transfer.message;
+  const Nanos air = train_time(message.size(), context_.ratings());
+  const Nanos slot = answer_slot(context_.ratings());
+  if (!transfer.urgent) return !message.any_answered() && air <= slot;
+  if (!message.any_answered() && transfer.failures % 2 == 1) return true;
+  const bool cheap = air < 4 * slot && !context_.air_load.crowded(context_.now) && transfer.failures <= 4;
+  return cheap && std::any_of(named.begin(), named.end(),
+                              [&](DeviceId device) { return !message.progress(device).answered; });
+}
+
+std::vector<PieceItem> TransferSender::next_train(const Transfer& transfer,
+                                                  const std::vector<DeviceId>& named) const {
+  const std::size_t total = transfer.message.size();
+  const PieceItem bare{context_.self(), transfer.serial, transfer.urgent, 0, named, total, total};
+  std::size_t room =
+      static_cast<std::size_t>(context_.ratings().max_frame_bytes) - 1 - encode_item(bare).size();
+  std::size_t frames = kMaxTrain;
+  if (context_.ratings().bit_rate != 0) {
+    const std::size_t bytes = transfer.urgent ? kUrgentTrainBytes : kBackgroundTrainBytes;
+    room = std::min(room, bytes);
+    frames = std::min(frames, bytes / room);
   }
-  if (train.empty()) train.push_back(bare);
-  for (std::size_t i = 0; i < train.size(); ++i) train[i].following = train.size() - 1 - i;
-  return train;
+  // One piece goes first in a blast, where the gaps that come back clear the air round each receiver, and in
+  // the background to a sleeper, which would miss the whole train with its first frame.
+  const bool probe = transfer.urgent ? transfer.message.is_new() && context_.air_load.rivals(context_.now) > 2
+                                     : context_.on_battery() && !any_listening(transfer, named);
+  return transfer.message.cut(bare, room, probe ? 1 : frames, sends_whole(transfer, named));
+}
+
+Nanos TransferSender::patience() const {
+  return std::min(kLongestPatience, std::max(delay_ + spread_ * 3 / 2, context_.disk.latency() * 3 / 2));
+}
+
+Counter TransferSender::start_time(const Transfer& transfer, const std::vector<DeviceId>& named,
+                                   Nanos air) const {
+  const Counter now = context_.now;
+  // Now and then a window is used even in a blast, in case the neighbours are not awake after all.
+  const bool awake =
+      any_listening(transfer, named) || (context_.air_load.all_awake(now) && transfer.failures % 4 != 3);
+  const Counter start = context_.time.send_time(now, air, awake);
+  // Those that the last round may have woken are tried again, if that does not cost the next window.
+  const bool spare_time = transfer.urgent && now < transfer.standby_until && now + air + patience() < start;
+  return spare_time && context_.time.send_time(now, air, true) == now ? now : start;
 }
 
 void TransferSender::start_round(Transfer& transfer) {
   const Counter now = context_.now;
   const Ratings& ratings = context_.ratings();
-  const std::vector<DeviceId> named = transfer.owner.choose(transfer.serial);
+  std::vector<DeviceId> named = transfer.owner.choose(transfer.serial);
   transfer.due = now + kAskOwnerAgain;
   if (named.empty() || transfer.closed) return;
 
-  const std::vector<PieceItem> train = cut(transfer, named);
+  const std::vector<PieceItem> train = next_train(transfer, named);
   const std::size_t header = 1 + encode_item(train[0]).size() - train[0].bytes.size();
   Nanos sending = 0;
   for (const PieceItem& piece : train) sending += turn_of(header + piece.bytes.size(), ratings);
   const Nanos air = sending + static_cast<Nanos>(named.size()) * answer_slot(ratings);
-  const auto listening = [&](DeviceId device) { return now < peer_of(transfer, device).listening_until; };
-  const Nanos late =
-      std::clamp(std::max(delay_ + static_cast<Nanos>(T("spr", 1.5) * static_cast<double>(spread_)),
-                          context_.disk.latency() * 3 / 2),
-                 Nanos{0}, static_cast<Nanos>(T("maxlate", 1000) * kMillisecond));
-  const bool awake = std::any_of(named.begin(), named.end(), listening) ||
-                     (context_.air_load.all_awake(now) && transfer.failures % 4 != 3);
-  transfer.due = context_.time.send_time(now, air, awake);
-  // Those that were woken by the last round are tried again, if that does not cost the next window.
-  if (transfer.urgent && now < transfer.standby_until && now + air + late < transfer.due) {
-    if (context_.time.send_time(now, air, true) == now) transfer.due = now;
-  }
+  transfer.due = start_time(transfer, named, air);
   if (transfer.due > now) return;
 
-  Counter expected = now + sending;
-  for (const DeviceId device : named) {
-    Peer& peer = peer_of(transfer, device);
-    ++peer.asks;
-    peer.awaited = true;
-    peer.lacking = false;
-    peer.expected = expected = expected + answer_slot(ratings);
-  }
-  for (const PieceItem& piece : train) {
-    context_.air.send_at(piece, now);
-    for (Peer& peer : transfer.peers) peer.wanted.remove({piece.offset, piece.offset + piece.bytes.size()});
-  }
-  DBG("round u=%d s=%d total=%zu frames=%zu first=%zu named=%zu %s %s late=%ld riv=%.1f", transfer.urgent,
-      transfer.serial, transfer.message.size(), train.size(), train[0].bytes.size(), named.size(),
-      N(named[0]), N(named.back()), (delay_ + 2 * spread_) / 1000, context_.air_load.rivals(now));
-  transfer.unsent_from = transfer.message.size();
+  for (const PieceItem& piece : train) context_.air.send_at(piece, now);
+  transfer.message.on_sent(train);
   turns_.spend(air, transfer.urgent);
-  transfer.standby_until = now + sending + kStandBy - 5 * kMillisecond;
-  transfer.round_end = expected + late;
-  transfer.round_air = std::max(air, late);
+  transfer.named = std::move(named);
+  transfer.train_end = now + sending;
+  transfer.round_end = now + air + patience();
+  transfer.round_air = std::max(air, patience());
+  transfer.standby_until = transfer.train_end + kStandBy - kStandByMargin;
 }
 
 void TransferSender::end_round(Transfer& transfer) {
-  for (Peer& peer : transfer.peers) {
-    if (!std::exchange(peer.awaited, false)) continue;
-    ++peer.stalls;
-    transfer.stalled = true;
-  }
-  const bool failed = std::exchange(transfer.stalled, false);
-  if (transfer.urgent) context_.air_load.on_round(failed, context_.now);
-  transfer.failures = failed ? transfer.failures + 1 : 0;
+  transfer.failures = transfer.message.end_round() ? transfer.failures + 1 : 0;
   transfer.round_end = Counter::never();
   transfer.due = context_.now;
-  const auto waiting = [&](const Peer& peer) { return peer.lacking && context_.now < peer.listening_until; };
-  if (!failed || std::any_of(transfer.peers.begin(), transfer.peers.end(), waiting)) return;
+  if (transfer.failures == 0 || transfer.message.any_lacking()) return;
   // Two senders that collided at a receiver must not do so again.
-  const double rounds = T("bor", 0.25) * context_.air_load.rivals(context_.now) +
-                        T("bof", 0.5) * (transfer.failures - T("free", 2));
-  const auto window = static_cast<Nanos>(rounds * static_cast<double>(transfer.round_air));
-  transfer.due = context_.now + context_.random.below(std::clamp<Nanos>(window, 0, kLongestBackOff) + 1);
-  const auto awake = [&](const Peer& peer) { return context_.now < peer.listening_until; };
-  if (!transfer.urgent && std::none_of(transfer.peers.begin(), transfer.peers.end(), awake))
-    turns_.back_off(transfer.failures);
+  const Nanos quarters =
+      context_.air_load.rivals(context_.now) + 2 * (transfer.failures - kFailuresWithoutBackOff);
+  transfer.due =
+      context_.now +
+      context_.random.below(std::clamp<Nanos>(quarters * transfer.round_air / 4, 0, kLongestBackOff) + 1);
+  if (!transfer.urgent && !any_listening(transfer, transfer.named)) turns_.back_off(transfer.failures);
 }
 
 void TransferSender::on_answer(const AnswerItem& answer) {
   if (answer.to != context_.self()) return turns_.overhear(answer);
   Transfer* transfer = find(answer.serial);
-  if (transfer == nullptr || progress(answer.serial, answer.from).asks == 0) return;
-  Peer& peer = peer_of(*transfer, answer.from);
-  const Nanos late =
-      std::clamp<Nanos>(context_.now - peer.expected, 0, 2 * delay_ + 4 * spread_ + kMillisecond);
+  if (transfer == nullptr || transfer->message.progress(answer.from).asks == 0) return;
+  const Nanos slots =
+      1 + std::find(transfer->named.begin(), transfer->named.end(), answer.from) - transfer->named.begin();
+  const Counter expected = transfer->train_end + slots * answer_slot(context_.ratings());
+  const Nanos late = std::clamp<Nanos>(context_.now - expected, 0, 2 * delay_ + 4 * spread_ + kMillisecond);
   spread_ += (std::abs(late - delay_) - spread_) / 8;
   delay_ += (late - delay_) / 8;
 
-  transfer->answered = true;
-  peer.wanted = {};
-  for (const RangeSet::Range gap : answer.gaps)
-    peer.wanted.add({gap.first, std::min(gap.end, transfer->message.size())});
-  const std::size_t lacks = peer.wanted.count_without({});
-  const bool stalled =
-      peer.lacked == 0 || (lacks > 0 && peer.asks > 1 && lacks + kLeastProgress > peer.lacked);
-  if (std::exchange(peer.awaited, false) && stalled) {
-    ++peer.stalls;
-    transfer->stalled = true;
+  if (transfer->message.on_answer(answer) && !answer.gaps.empty()) {
+    transfer->due = context_.now;
+    transfer->cleared_until = context_.now + kClearedFor;
   }
-  DBG("answer s=%d from=%s lacks=%zu reply=%zu", answer.serial, N(answer.from), lacks, answer.reply.size());
-  peer.lacked = lacks;
-  peer.lacking = lacks > 0;
-  peer.share_had = stalled && lacks == 0
-                       ? 0
-                       : 1 - static_cast<double>(lacks) / static_cast<double>(transfer->message.size());
-  if (lacks > 0 && !stalled)
-    transfer->cleared_until = context_.now + static_cast<Nanos>(T("cts", 10) * kMillisecond);
-  const Nanos linger = 2 * answer_slot(context_.ratings()) + 4 * kMillisecond;
-  peer.listening_until = std::max(transfer->standby_until, lacks == 0 ? Counter{} : context_.now + linger);
   if (answer.gaps.empty()) transfer->owner.on_reply(answer.serial, answer.from, answer.reply);
-  const auto awaited = [](const Peer& other) { return other.awaited; };
-  if (transfer->round_end != Counter::never() &&
-      std::none_of(transfer->peers.begin(), transfer->peers.end(), awaited)) {
-    end_round(*transfer);
-  }
+  if (transfer->round_end != Counter::never() && !transfer->message.any_awaited()) end_round(*transfer);
 }
 
 void TransferSender::on_timer() {

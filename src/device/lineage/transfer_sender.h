@@ -4,21 +4,13 @@
 #include <functional>
 #include <list>
 
+#include "device/lineage/outgoing_message.h"
 #include "device/lineage/turn_taking.h"
 
 namespace meshtime {
 
 class TransferSender {
  public:
-  /// How a transfer has gone with one neighbour.
-  struct Progress {
-    DeviceId device = 0;
-    int asks = 0;
-    int stalls = 0;        ///< Rounds that brought it no nearer to having the message.
-    double share_had = 0;  ///< Of the message, when it last answered.
-    bool lacking = false;  ///< It has answered with its gaps, and waits for them.
-  };
-
   /// Both may call any function of the sender. Neither is called from within `open`, or after `close`.
   struct Owner {
     /// Who is named in the next round. With nobody, it is asked again a little later.
@@ -48,37 +40,37 @@ class TransferSender {
   [[nodiscard]] Counter awake_until() const;
 
  private:
-  struct Peer : Progress {
-    RangeSet wanted;         ///< As it last said, less what has been sent since.
-    std::size_t lacked = 0;  ///< How many bytes it last said.
-    bool awaited = false;    ///< Named in this round, and not yet heard from.
-    Counter expected;        ///< When its answer would come if disks and air took no time.
-    Counter listening_until;
-  };
   struct Transfer {
     Serial serial = 0;
     bool urgent = false;
-    Bytes message;
+    OutgoingMessage message;
     Owner owner;
-    std::size_t unsent_from = 0;
-    std::vector<Peer> peers;
     Counter due;
-    Counter round_end = Counter::never();  ///< Never, unless a round is out.
-    Nanos round_air = 0;
-    int failures = 0;  ///< Rounds in a row in which somebody stalled.
-    Counter standby_until;
-    Counter cleared_until;
-    bool answered = false;
-    bool stalled = false;
     bool closed = false;
+    int failures = 0;  ///< Rounds in a row in which somebody stalled.
+
+    // Of its latest round:
+    std::vector<DeviceId> named;
+    Counter train_end;                     ///< If the air was clear.
+    Counter round_end = Counter::never();  ///< Never, unless the round is still out.
+    Nanos round_air = 0;
+    Counter standby_until;  ///< Sleepers that heard it are listening until then.
+    Counter cleared_until;  ///< Those who heard a receiver ask for more keep quiet until then.
   };
 
   Transfer* find(Serial serial);
-  static Peer& peer_of(Transfer& transfer, DeviceId device);
   /// The transfer whose round comes next, and when it may start.
   [[nodiscard]] std::pair<Serial, Counter> next_round() const;
+  [[nodiscard]] bool any_listening(const Transfer& transfer, const std::vector<DeviceId>& named) const;
+  [[nodiscard]] bool sends_whole(const Transfer& transfer, const std::vector<DeviceId>& named) const;
+  [[nodiscard]] std::vector<PieceItem> next_train(const Transfer& transfer,
+                                                  const std::vector<DeviceId>& named) const;
+  /// When the neighbours can be reached with a round that lasts this long.
+  [[nodiscard]] Counter start_time(const Transfer& transfer, const std::vector<DeviceId>& named,
+                                   Nanos air) const;
+  /// How long answers are waited for beyond their slots.
+  [[nodiscard]] Nanos patience() const;
   void start_round(Transfer& transfer);
-  [[nodiscard]] std::vector<PieceItem> cut(Transfer& transfer, const std::vector<DeviceId>& named) const;
   void end_round(Transfer& transfer);
 
   Context& context_;

@@ -25,7 +25,8 @@ class TurnTaking {
 
  private:
   void defer(Nanos span);
-  void yield();
+  /// The unit of the background's pauses: about one of its rounds.
+  [[nodiscard]] Nanos background_round() const;
 
   Context& context_;
   Counter others_until_;
