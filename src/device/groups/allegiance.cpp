@@ -64,8 +64,10 @@ std::optional<GroupView> Allegiance::view_of(const DatumPtr& datum, const Roster
   view.course = *course;
   view.natural_ppb = natural_ppb(*datum, view.rulers).value_or(course->ppb);
   view.half_width = usual_half_width(*watch->bearing);
-  view.live = watch->survey.silence(now) < patience() &&
-              view.time() < view.summary.until + pace_.silence + 2 * patience() && view.footing.time(now);
+  // A stall further up is for those beside it to judge, so that it does not break the mine into pieces.
+  const bool waits = datum != followed_ || (led_ && !orphaned_);
+  view.live = watch->survey.silence(now) < (waits ? std::min(4 * patience(), kLongestPatience) : patience()) &&
+              view.time() < view.summary.until + kSegment + patience() && view.footing.time(now);
   return view;
 }
 
@@ -139,9 +141,14 @@ bool Allegiance::join_better(const Peers& peers, const Roster& roster, const His
   Sightings sightings = look();
   bool joined = false;
   for (std::size_t g = 0; g < groups.size() && !joined; ++g) {
-    const auto datum = std::make_shared<const Datum>(std::move(groups[g]));
+    auto datum = std::make_shared<Datum>(std::move(groups[g]));
     const Watch& watch =
         surveyor.try_out(*datum, earlier_samples(*datum, history, roster.rules().ratings), sightings, now);
+    // Only now can its lines be held against its time.
+    const auto time = time_of(*datum, surveyor, now);
+    for (auto& line : datum->lines) {
+      if (line && time && is_early(*line, *time)) line.reset();
+    }
     const auto view = view_of(datum, roster, surveyor, now);
     joined = view && view->live && may_return(watch.survey);
     if (joined) join(datum, roster, surveyor, now);
@@ -208,8 +215,9 @@ void Allegiance::watch_members(const GroupView& view, const Watch& watch, const 
   shunned_.emplace_back(*ailing, now);
 }
 
-void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood, Surveyor& surveyor,
+void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood, bool led, Surveyor& surveyor,
                         Counter now) {
+  led_ = led;
   const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(reviewed_, now), 0, kForgetSilence);
   const auto view = view_of(followed_, roster, surveyor, now);
   if (view && view->live) {

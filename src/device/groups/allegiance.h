@@ -23,8 +23,8 @@ class Allegiance {
   /// `look` is called at most once, and only if some group might do.
   bool join_better(const Peers& peers, const Roster& roster, const History& history, Surveyor& surveyor,
                    const std::function<Sightings()>& look, Counter now);
-  /// Call each round, after the surveys.
-  void review(const Roster& roster, const Neighbourhood& neighbourhood, Surveyor& surveyor, Counter now);
+  /// Call each round, after the surveys. It is `led` if neighbours nearer the datum still follow the group.
+  void review(const Roster& roster, const Neighbourhood& neighbourhood, bool led, Surveyor& surveyor, Counter now);
   /// Leaves every group, after a fault in this device's own clock.
   void leave(Counter now);
 
@@ -68,6 +68,7 @@ class Allegiance {
   std::deque<Left> left_;
   Nanos longest_silence_;  ///< Between news from the datum, lately.
   Nanos last_silence_ = 0;
+  bool led_ = false;
   Counter reviewed_;
   std::optional<Counter> ailing_since_;
   std::vector<std::pair<DeviceId, Counter>> shunned_;

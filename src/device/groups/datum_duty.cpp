@@ -38,6 +38,9 @@ bool DatumDuty::begin(const Datum& datum, const Start& start, const Situation& s
 }
 
 bool DatumDuty::answer_invitations(const Situation& situation, Allegiance& allegiance) {
+  if (const auto& view = situation.followed; view && !has_drawn(view->datum().group)) {
+    if (const auto start = late_start(situation)) return begin(view->datum(), *start, situation, allegiance);
+  }
   for (Datum& datum : situation.peers->groups_told()) {
     if (!datum.charter.index_of(situation.self) || has_drawn(datum.group)) continue;
     // Rivals must not starve each other, so only a better one displaces an invitation.

@@ -69,6 +69,11 @@ bool is_its_turn(Cause cause, const Situation& situation, const Pace& pace, Rand
   }
 }
 
+// Every member must be this device's neighbour: that is what leaves at most one of them faulty.
+bool all_in_reach(const Charter& charter, const RulerTrends& rulers) {
+  return std::count_if(rulers.begin(), rulers.end(), [](const auto& ruler) { return ruler; }) == std::ssize(charter.members);
+}
+
 bool is_heir(Cause cause) { return cause >= Cause::ailing_member; }
 
 }  // namespace
@@ -138,6 +143,15 @@ Start founders_start(const Charter& charter, const Situation& situation) {
   return start;
 }
 
+std::optional<Start> late_start(const Situation& situation) {
+  const auto& view = situation.followed;
+  if (!view || !view->live || !view->datum().charter.index_of(situation.self)) return std::nullopt;
+  const RulerTrends rulers = members_counters(view->datum().charter, situation);
+  const auto course = course_of(view->datum(), rulers, situation.now.ns);
+  if (!course || !all_in_reach(view->datum().charter, rulers)) return std::nullopt;
+  return Start{*course, view->summary.pedigree};
+}
+
 std::variant<Start, Declined> accept_invitation(const Datum& datum, const Situation& situation) {
   const Charter& charter = datum.charter;
   const Pace pace(situation.rules());
@@ -158,11 +172,8 @@ std::variant<Start, Declined> accept_invitation(const Datum& datum, const Situat
   if (charter.members.size() < choose_datum(situation, cause == Cause::orphan, unused).size())
     return Declined::too_thin;
 
-  // Every member must be this device's neighbour: that is what leaves at most one of them faulty.
   const RulerTrends rulers = members_counters(charter, situation);
-  if (std::count_if(rulers.begin(), rulers.end(), [](const auto& ruler) { return ruler; }) <
-      std::ssize(charter.members))
-    return Declined::stranger;
+  if (!all_in_reach(charter, rulers)) return Declined::stranger;
   const auto theirs = course_of(datum, rulers, situation.now.ns);
   if (!theirs || theirs->y < charter.born.ns ||
       theirs->y - charter.born.ns > kOldestInvitation + 2 * pace.period)

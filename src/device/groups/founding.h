@@ -45,6 +45,8 @@ Cause cause_for(const Charter& charter, const Situation& situation, bool founder
 /// A charter, if this device has cause to found a group now.
 std::optional<Charter> draft_charter(const Situation& situation, Random& random);
 Start founders_start(const Charter& charter, const Situation& situation);
+/// How to start, if it is named in the datum that it follows, having missed the invitation.
+std::optional<Start> late_start(const Situation& situation);
 /// How to start, if this device should join the datum of a group that has these first lines.
 std::variant<Start, Declined> accept_invitation(const Datum& datum, const Situation& situation);
 

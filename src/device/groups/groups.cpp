@@ -55,7 +55,14 @@ void Groups::on_message(MessageKind kind, ByteView body, const Means& means, Cou
 
 void Groups::review(const Means& means, Counter now) {
   peers_.forget_silent(now);
-  allegiance_.review(means.roster, means.neighbourhood, means.surveyor, now);
+  const Datum* followed = allegiance_.followed();
+  const Watch* watch = followed != nullptr ? means.surveyor.find(followed->group) : nullptr;
+  if (watch != nullptr && watch->survey.silence(now) < pace_.period) distance_at_news_ = relay_.distance();
+  const auto leaders = std::count_if(peers_.all().begin(), peers_.all().end(), [&](const Peer& peer) {
+    return followed != nullptr && peer.followed == followed->group && !peer.position.orphan && !peer.vehicle &&
+           peer.position.distance < distance_at_news_ && now - peer.heard < 4 * pace_.period;
+  });
+  allegiance_.review(means.roster, means.neighbourhood, leaders > means.roster.rules().tolerated_faults, means.surveyor, now);
   join_better(means, now);
 }
 

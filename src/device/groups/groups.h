@@ -56,6 +56,7 @@ class Groups {
   DatumDuty duty_;
   VoteRelay relay_;
   Landmarks landmarks_;
+  std::int64_t distance_at_news_ = kUnknownDistance;  ///< When news last came from the datum.
   bool forming_ = true;  ///< Its group is young, and has no lease yet.
 };
 

@@ -115,10 +115,11 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
   const Charter& charter = datum.charter;
   const std::int64_t limit = steering_limit(situation.rules().ratings);
   const double doubt_ppb = rate_doubt_ppb(charter, situation);
-  const Nanos length = length_from(charter.born, Pace(situation.rules()));
+  const MeshTime knee = std::max(charter.born, MeshTime{(course.at(situation.now.ns) / kSecond - 1) * kSecond});
+  const Nanos length = length_from(knee, Pace(situation.rules()));
   line_ = {
-      .knee = charter.born,
-      .counter = course.solve(charter.born.ns),
+      .knee = knee,
+      .counter = course.solve(knee.ns),
       .after = doubt_ppb < kSureRatePpb ? length : std::min(length, shortest_piece(Pace(situation.rules()))),
       .slope_ppb = std::clamp<std::int64_t>(std::llround(course.ppb), -limit, limit),
       .pedigree = pedigree};
@@ -133,7 +134,7 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
                            ? situation.history->instant_of(charter.parent, charter.born - kLookBack)
                            : std::nullopt;
   if (instant) line_.earlier_counter = {instant->earliest.ns, instant->latest.ns};
-  if (const auto& parent = situation.followed; parent && charter.generation > 0) {
+  if (const auto& parent = situation.followed; parent && (charter.generation > 0 || parent->datum().group == group_)) {
     parent_seats_ = parent->summary.seats_heard;
     line_.turn_ppb = parent->summary.turn_ppb;
   }

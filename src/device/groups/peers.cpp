@@ -1,6 +1,7 @@
 #include "device/groups/peers.h"
 
 #include "device/bounds/footing.h"
+#include "device/wire/line_change.h"
 
 namespace meshtime {
 namespace {
@@ -14,6 +15,11 @@ bool is_newer(const Line& line, const std::optional<Line>& held) {
   if (!held || line.knee != held->knee) return !held || line.knee > held->knee;
   const int ahead = serials_ahead(line.serial, held->serial);
   return ahead > 0 && ahead < 8;
+}
+
+const Datum* find_datum(GroupId group, std::span<const Datum* const> known) {
+  const auto found = std::find_if(known.begin(), known.end(), [&](const Datum* datum) { return datum != nullptr && datum->group == group; });
+  return found == known.end() ? nullptr : *found;
 }
 
 bool fits_roster(const Charter& charter, const Roster& roster) {
@@ -45,9 +51,7 @@ const Peer* Peers::find(DeviceId device) const {
 }
 
 const Charter* Peers::charter_of(GroupId group, std::span<const Datum* const> known) const {
-  for (const Datum* datum : known) {
-    if (datum != nullptr && datum->group == group) return &datum->charter;
-  }
+  if (const Datum* datum = find_datum(group, known)) return &datum->charter;
   for (const Peer& peer : peers_) {
     for (const Peer::Told& told : peer.told) {
       if (told.datum.group == group) return &told.datum.charter;
@@ -56,7 +60,7 @@ const Charter* Peers::charter_of(GroupId group, std::span<const Datum* const> kn
   return nullptr;
 }
 
-void Peers::note(Peer& peer, const Telling& telling, GroupId group, const Charter& charter,
+void Peers::note(Peer& peer, const Telling& telling, GroupId group, const Charter& charter, const Datum* held,
                  Counter now) const {
   Peer::Told told{{.group = group, .charter = charter}};
   const auto earlier = std::find_if(peer.told.begin(), peer.told.end(),
@@ -66,9 +70,8 @@ void Peers::note(Peer& peer, const Telling& telling, GroupId group, const Charte
     peer.told.erase(earlier);
   }
   for (std::size_t m = 0; m < told.datum.size(); ++m) {
-    Reader in(telling.lines[m]);
-    const Line line = read_line(in, told.datum.charter.born);
-    if (!in.done() || !well_formed(line, rules_.ratings)) continue;
+    const auto line = decode_line(telling.lines[m], held != nullptr ? held->lines[m] : std::nullopt, told.datum.charter.born);
+    if (!line || !well_formed(*line, rules_.ratings)) continue;
     told.datum.lines[m] = line;
     told.when[m] = now;
   }
@@ -94,11 +97,11 @@ bool Peers::hear(const Neighbour& neighbour, std::span<const Datum* const> known
   for (const Telling& telling : news->tellings) {
     if (const auto& charter = telling.charter) {
       if (fits_roster(*charter, roster))
-        note(*peer, telling, group_of(*charter, roster.scheme()), *charter, now);
+        note(*peer, telling, group_of(*charter, roster.scheme()), *charter, nullptr, now);
       continue;
     }
     const GroupId group = telling.topic == Topic::followed ? peer->followed : peer->former;
-    if (const Charter* charter = charter_of(group, known)) note(*peer, telling, group, *charter, now);
+    if (const Charter* charter = charter_of(group, known)) note(*peer, telling, group, *charter, find_datum(group, known), now);
   }
   return !news->tellings.empty();
 }
@@ -121,8 +124,7 @@ const Line* Peers::believed(const Datum& datum, std::size_t member, std::optiona
     for (const Peer::Told& told : peer.told) {
       const auto& line = told.datum.lines[member];
       if (told.datum.group != datum.group || !line || now - told.when[member] > window_) continue;
-      // A liar must not leave a line behind for when it counts as sound again.
-      if (!is_newer(*line, datum.lines[member]) || (time && line->knee - *time > kLongestLead)) continue;
+      if (!is_newer(*line, datum.lines[member]) || (time && is_early(*line, *time))) continue;
       const bool direct = peer.member == datum.charter.members[member];
       if (peer.flagged && !direct) continue;
       const bool seconded = std::any_of(offered.begin(), offered.begin() + static_cast<std::ptrdiff_t>(count),

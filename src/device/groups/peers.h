@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "device/bounds/windows.h"
 #include "device/links/neighbourhood.h"
 #include "device/wire/news.h"
 
@@ -53,13 +54,16 @@ class Peers {
   [[nodiscard]] const Charter* charter_of(GroupId group, std::span<const Datum* const> known) const;
   [[nodiscard]] const Line* believed(const Datum& datum, std::size_t member, std::optional<MeshTime> time,
                                      Counter now) const;
-  void note(Peer& peer, const Telling& telling, GroupId group, const Charter& charter, Counter now) const;
+  void note(Peer& peer, const Telling& telling, GroupId group, const Charter& charter, const Datum* held, Counter now) const;
 
   MineRules rules_;
   Nanos silence_;
   Nanos window_;
   std::vector<Peer> peers_;
 };
+
+/// A liar must not leave a line behind for when it counts as sound again.
+inline bool is_early(const Line& line, MeshTime time) { return line.knee - time > kLongestLead; }
 
 /// How many serials `ours` is past `theirs`, from 0 to 14.
 constexpr int serials_ahead(std::uint8_t ours, std::uint8_t theirs) { return (ours + 15 - theirs) % 15; }

@@ -129,7 +129,7 @@ Line read_bounds(Reader& in, MeshTime born) {
 
 void write(Writer& out, const Line& line, MeshTime born) {
   write_bounds(out, line, born);
-  out.byte(line.serial);
+  out.varint(line.serial);
   out.varint(flag_if(line.mine_wide.has_value(), kMineWide) |
              flag_if(line.earlier_counter.has_value(), kEarlier) | flag_if(line.quorate, kQuorate) |
              flag_if(line.asks, kAsks) | flag_if(line.first_turn_ppb.has_value(), kFirstTurn) |
@@ -142,7 +142,7 @@ void write(Writer& out, const Line& line, MeshTime born) {
   out.zigzag(line.correction_ppb);
   out.zigzag(line.turn_ppb);
   out.natural(line.leeway_ppb / kPpm);
-  out.byte(line.reach);
+  out.varint(line.reach);
 }
 
 Line read_line(Reader& in, MeshTime born) {
@@ -163,7 +163,7 @@ Line read_line(Reader& in, MeshTime born) {
   line.correction_ppb = in.zigzag(2 * kMaxRatePpb);
   line.turn_ppb = in.zigzag(kMaxTurnPpb);
   line.leeway_ppb = in.natural(kMaxRatePpb / kPpm) * kPpm;
-  line.reach = in.byte();
+  line.reach = static_cast<std::uint8_t>(in.varint(kUnknownReach));
   return line;
 }
 
