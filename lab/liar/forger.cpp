@@ -1,5 +1,7 @@
 #include "lab/liar/forger.h"
 
+#include "device/wire/line_change.h"
+
 #include <algorithm>
 
 #include "device/bounds/windows.h"
@@ -66,14 +68,16 @@ void Forger::on_beacon(Beacon& beacon, const Datum* followed, Counter now) {
 }
 
 void Forger::edit_lines(Telling& telling, const Claim& claim) {
-  const auto& told = telling.topic == Topic::followed ? claim.followed : claim.former;
+  const auto& told = telling.topic == LinesOf::followed ? claim.followed : claim.former;
   const auto known = std::ranges::find(datums_, told ? told->group : 0, &Datum::group);
   if (!telling.charter && known == datums_.end()) return;
   const Charter& charter = telling.charter ? *telling.charter : known->charter;
   for (std::size_t m = 0; m < charter.members.size(); ++m) {
-    Reader in(telling.lines[m]);
-    Line line = read_line(in, charter.born);
-    if (!in.done()) continue;
+    // A line that is told as a change from the last is the one that the device holds.
+    auto told_line = decode_line(telling.lines[m], std::nullopt, charter.born);
+    if (!told_line && !telling.lines[m].empty() && !telling.charter) told_line = known->lines[m];
+    if (!told_line) continue;
+    Line& line = *told_line;
     charter.members[m] == self() ? edit_own_line(line) : edit_relayed_line(line);
     telling.lines[m] = encoded(line, charter.born);
   }
@@ -125,7 +129,7 @@ std::optional<Telling> Forger::invitation(const Claim& claim) {
                   .pedigree = Pedigree::true_time,
                   .quorate = true,
                   .reach = charter.reach};
-  Telling telling{Topic::chartered, charter};
+  Telling telling{LinesOf::chartered, charter};
   telling.lines.at(charter.index_of(self()).value_or(0)) = encoded(line, charter.born);
   return telling;
 }
@@ -134,9 +138,9 @@ void Forger::tell_own_line(News& news) const {
   const auto own = datum() != nullptr ? datum()->charter.index_of(self()) : std::nullopt;
   const std::optional<Line> line = own ? datum()->lines[*own] : std::nullopt;
   if (!own || !line) return;
-  auto telling = std::ranges::find(news.tellings, Topic::followed, &Telling::topic);
+  auto telling = std::ranges::find(news.tellings, LinesOf::followed, &Telling::topic);
   if (telling == news.tellings.end() && news.tellings.size() > 2) return;
-  if (telling == news.tellings.end()) telling = news.tellings.insert(telling, {Topic::followed});
+  if (telling == news.tellings.end()) telling = news.tellings.insert(telling, {LinesOf::followed});
   telling->lines[*own] = encoded(*line, datum()->charter.born);
 }
 

@@ -1,6 +1,7 @@
 #include "device/groups/line_teller.h"
 
 #include "common/base/random.h"
+#include "device/wire/line_change.h"
 
 namespace meshtime {
 namespace {
@@ -8,12 +9,6 @@ namespace {
 constexpr int kEagerTries = 6;
 constexpr int kLongestWait = 8;  // Rounds. Two neighbours' tellings must fall within one window.
 constexpr std::size_t kTellingHead = 2;
-
-Bytes encoded(const Datum& datum, std::size_t member) {
-  Writer out;
-  if (const auto& line = datum.lines[member]) write(out, *line, datum.charter.born);
-  return out.take();
-}
 
 // One that is a little ahead will tell this device instead.
 bool lacks(const Peer& peer, const Datum& datum, std::size_t member) {
@@ -25,8 +20,11 @@ bool lacks(const Peer& peer, const Datum& datum, std::size_t member) {
 }
 
 Telling whole(const Datum& datum) {
-  Telling telling{Topic::chartered, datum.charter};
-  for (std::size_t m = 0; m < datum.size(); ++m) telling.lines[m] = encoded(datum, m);
+  Telling telling{LinesOf::chartered, datum.charter};
+  for (std::size_t m = 0; m < datum.size(); ++m) {
+    if (const auto& line = datum.lines[m])
+      telling.lines[m] = encode_line(*line, std::nullopt, datum.charter.born);
+  }
   return telling;
 }
 
@@ -38,6 +36,24 @@ Serials serials_of(const Datum& datum) {
     if (const auto& line = datum.lines[m]) serials[m] = line->serial;
   }
   return serials;
+}
+
+void LineTeller::Succession::note(const Datum& datum, std::size_t member) {
+  if (std::exchange(group, datum.group) != datum.group) newest.reset();
+  if (newest != datum.lines[member]) last = std::exchange(newest, datum.lines[member]);
+}
+
+// A change will do if all that lack the line hold the one before.
+Bytes LineTeller::shortest_form(const Datum& datum, std::size_t member, const Succession& lines,
+                                const Peers& peers) {
+  const bool known = lines.last && lines.newest &&
+                     std::all_of(peers.all().begin(), peers.all().end(), [&](const Peer& peer) {
+                       const Serials* theirs = peer.serials(datum.group);
+                       return theirs == nullptr || ((*theirs)[member] != 0 &&
+                                                    serials_ahead((*theirs)[member], lines.last->serial) < 4);
+                     });
+  return lines.newest ? encode_line(*lines.newest, known ? lines.last : std::nullopt, datum.charter.born)
+                      : Bytes{};
 }
 
 bool LineTeller::is_due(Effort& effort, std::uint64_t subject, Counter heard, Counter now) const {
@@ -100,17 +116,18 @@ void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, 
   const std::array<const Datum*, 2> datums{holdings.followed, holdings.former};
   for (std::size_t d = invite ? 1 : 0; d < datums.size(); ++d) {
     for (std::size_t m = 0; datums[d] != nullptr && m < datums[d]->size(); ++m) {
+      told_[d][m].note(*datums[d], m);
       if (lacks_line(*datums[d], m, lines_[d][m], peers, room.ample, now))
         wanted.emplace_back(lines_[d][m].tries, d, m);
     }
   }
   if (room.catching_up) std::erase_if(wanted, [](const auto& each) { return std::get<0>(each) > 0; });
   std::sort(wanted.begin(), wanted.end());
-  std::array<Telling, 2> tellings{Telling{Topic::followed}, Telling{Topic::former}};
+  std::array<Telling, 2> tellings{Telling{LinesOf::followed}, Telling{LinesOf::former}};
   std::array<bool, 2> used{};
   std::size_t size = wanted.empty() ? 0 : encode(news).size();
   for (const auto& [tries, d, m] : wanted) {
-    Bytes line = encoded(*datums[d], m);
+    Bytes line = shortest_form(*datums[d], m, told_[d][m], peers);
     size += line.size() + kTellingHead;
     if (size > room.bytes) {
       held_back_ = held_back_ || holdings.urgent || !(used[0] || used[1]);

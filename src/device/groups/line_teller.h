@@ -35,6 +35,17 @@ class LineTeller {
     Counter last;
   };
 
+  /// One member's newest line, and the one that this device held before it.
+  struct Succession {
+    GroupId group = 0;
+    std::optional<Line> last;
+    std::optional<Line> newest;
+
+    void note(const Datum& datum, std::size_t member);
+  };
+
+  static Bytes shortest_form(const Datum& datum, std::size_t member, const Succession& lines,
+                             const Peers& peers);
   /// Whether to try again for a neighbour that last spoke at `heard`.
   [[nodiscard]] bool is_due(Effort& effort, std::uint64_t subject, Counter heard, Counter now) const;
   [[nodiscard]] bool lacks_line(const Datum& datum, std::size_t member, Effort& effort, const Peers& peers,
@@ -43,6 +54,7 @@ class LineTeller {
 
   Nanos period_;
   std::array<std::array<Effort, kMaxMembers>, 2> lines_;  ///< Of the followed group, and of the former.
+  std::array<std::array<Succession, kMaxMembers>, 2> told_;
   std::vector<std::pair<DeviceId, Effort>> outsiders_;
   std::vector<DeviceId> audience_;
   bool held_back_ = false;

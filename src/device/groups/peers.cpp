@@ -18,7 +18,9 @@ bool is_newer(const Line& line, const std::optional<Line>& held) {
 }
 
 const Datum* find_datum(GroupId group, std::span<const Datum* const> known) {
-  const auto found = std::find_if(known.begin(), known.end(), [&](const Datum* datum) { return datum != nullptr && datum->group == group; });
+  const auto found = std::find_if(known.begin(), known.end(), [&](const Datum* datum) {
+    return datum != nullptr && datum->group == group;
+  });
   return found == known.end() ? nullptr : *found;
 }
 
@@ -70,7 +72,8 @@ void Peers::note(Peer& peer, const Telling& telling, GroupId group, const Charte
     peer.told.erase(earlier);
   }
   for (std::size_t m = 0; m < told.datum.size(); ++m) {
-    const auto line = decode_line(telling.lines[m], held != nullptr ? held->lines[m] : std::nullopt, told.datum.charter.born);
+    const auto line = decode_line(telling.lines[m], held != nullptr ? held->lines[m] : std::nullopt,
+                                  told.datum.charter.born);
     if (!line || !well_formed(*line, rules_.ratings)) continue;
     told.datum.lines[m] = line;
     told.when[m] = now;
@@ -100,8 +103,9 @@ bool Peers::hear(const Neighbour& neighbour, std::span<const Datum* const> known
         note(*peer, telling, group_of(*charter, roster.scheme()), *charter, nullptr, now);
       continue;
     }
-    const GroupId group = telling.topic == Topic::followed ? peer->followed : peer->former;
-    if (const Charter* charter = charter_of(group, known)) note(*peer, telling, group, *charter, find_datum(group, known), now);
+    const GroupId group = telling.topic == LinesOf::followed ? peer->followed : peer->former;
+    if (const Charter* charter = charter_of(group, known))
+      note(*peer, telling, group, *charter, find_datum(group, known), now);
   }
   return !news->tellings.empty();
 }

@@ -15,7 +15,7 @@ enum Flag : unsigned {
   kLead = 64,
 };
 constexpr std::size_t kMaxTellings = 3;
-constexpr unsigned kTopicUnit = 1U << kMaxMembers;
+constexpr unsigned kLinesOfUnit = 1U << kMaxMembers;
 
 void write_serials(Writer& out, const Serials& serials) {
   for (std::size_t m = 0; m < kMaxMembers; m += 2)
@@ -75,7 +75,7 @@ Bytes encode(const News& news) {
   Writer out;
   write_position(out, news.position);
   for (const Telling& telling : news.tellings) {
-    unsigned head = static_cast<unsigned>(telling.topic) * kTopicUnit;
+    unsigned head = static_cast<unsigned>(telling.topic) * kLinesOfUnit;
     for (std::size_t m = 0; m < kMaxMembers; ++m) head |= flag_if(!telling.lines[m].empty(), 1U << m);
     out.varint(head);
     if (telling.charter) write(out, *telling.charter);
@@ -90,9 +90,9 @@ std::optional<News> decode_news(ByteView payload) {
   Reader in(payload);
   News news{.position = read_position(in)};
   while (!in.rest().empty() && news.tellings.size() < kMaxTellings) {
-    const std::uint64_t head = in.varint((static_cast<unsigned>(Topic::chartered) + 1) * kTopicUnit - 1);
-    Telling& telling = news.tellings.emplace_back(Telling{static_cast<Topic>(head / kTopicUnit)});
-    if (telling.topic == Topic::chartered) telling.charter = read_charter(in);
+    const std::uint64_t head = in.varint((static_cast<unsigned>(LinesOf::chartered) + 1) * kLinesOfUnit - 1);
+    Telling& telling = news.tellings.emplace_back(Telling{static_cast<LinesOf>(head / kLinesOfUnit)});
+    if (telling.topic == LinesOf::chartered) telling.charter = read_charter(in);
     for (std::size_t m = 0; m < kMaxMembers; ++m) {
       if ((head >> m & 1U) == 0) continue;
       const ByteView line = in.sized();

@@ -34,11 +34,11 @@ struct Position {
 };
 
 /// The group that some lines belong to.
-enum class Topic : std::uint8_t { followed, former, chartered };
+enum class LinesOf : std::uint8_t { followed, former, chartered };
 
 /// Lines that the sender believes. They stay encoded until the receiver knows which charter they go with.
 struct Telling {
-  Topic topic = Topic::followed;
+  LinesOf topic = LinesOf::followed;
   std::optional<Charter> charter;  ///< For the topic `chartered`.
   std::array<Bytes, kMaxMembers> lines;
 };

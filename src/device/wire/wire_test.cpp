@@ -2,6 +2,7 @@
 
 #include "device/roster/test_mine.h"
 #include "device/wire/hop_map.h"
+#include "device/wire/line_change.h"
 #include "device/wire/news.h"
 #include "device/wire/votes.h"
 
@@ -53,6 +54,24 @@ TEST(Line, ComesBackWholeAndNotAtAllIfCutShort) {
   }
 }
 
+TEST(Line, AUsualChangeIsShortAndFitsOnlyTheLineThatItIsFrom) {
+  const Line last = some_line();
+  Line next = last;
+  next.serial = 1;
+  next.knee = last.until();
+  next.counter = last.counter + 20'000'602'018;
+  next.before = last.after;
+  next.slope_before_ppb = last.slope_ppb;
+  next.slope_ppb += 90;
+  next.exact_until = last.knee + 42 * kSecond;
+  next.unanchored_until = last.unanchored_until + last.after;
+  const Bytes change = encode_line(next, last, kBorn);
+  EXPECT_LT(2 * change.size(), encode_line(next, std::nullopt, kBorn).size());
+  EXPECT_EQ(decode_line(change, last, kBorn), next);
+  EXPECT_FALSE(decode_line(change, next, kBorn));
+  EXPECT_FALSE(decode_line(change, std::nullopt, kBorn));
+}
+
 TEST(News, ComesBackWholeAndRefusesAMemberTwice) {
   News news{{.orphan = false,
              .rank = 200,
@@ -63,7 +82,7 @@ TEST(News, ComesBackWholeAndRefusesAMemberTwice) {
              .votes = 5,
              .lead_s = 30,
              .regional_ppb = -12},
-            {{Topic::chartered, some_datum().charter, {Bytes{1, 2}, Bytes{}}}}};
+            {{LinesOf::chartered, some_datum().charter, {Bytes{1, 2}, Bytes{}}}}};
   const Bytes bytes = encode(news);
   EXPECT_EQ(encode(decode_news(bytes).value_or(News{})), bytes);
   news.tellings[0].charter = Charter{{{3, 30}, {3, 31}}};
