@@ -66,8 +66,9 @@ std::optional<GroupView> Allegiance::view_of(const DatumPtr& datum, const Roster
   view.half_width = usual_half_width(*watch->bearing);
   // A stall further up is for those beside it to judge, so that it does not break the mine into pieces.
   const bool waits = datum != followed_ || (led_ && !orphaned_);
-  view.live = watch->survey.silence(now) < (waits ? std::min(4 * patience(), kLongestPatience) : patience()) &&
-              view.time() < view.summary.until + kSegment + patience() && view.footing.time(now);
+  const Nanos silence = watch->survey.silence(now);
+  view.live = view.footing.time(now) && (waits ? silence < std::min(4 * patience(), kOneFaultWindow)
+                                               : silence < patience() && view.time() < view.summary.until + kSegment + patience());
   return view;
 }
 

@@ -8,6 +8,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::uint8_t kRepeats = 2;
+constexpr int kRepairs = 8;
 constexpr DeviceId kLeastStride = 4;
 constexpr std::size_t kFewestLandmarks = 40;
 constexpr std::size_t kFurthest = 3;
@@ -90,7 +91,18 @@ void Landmarks::receive(const HopMap& map, const Neighbourhood& neighbourhood, C
       continue;
     hops_[landmark] = static_cast<std::uint8_t>(hops);
     changed_ = now;
+    repairs_ = 0;
     tell(landmark, kRepeats, now);
+  }
+}
+
+// A count that a neighbour has never told may have been lost on the way to it, and so to all beyond it.
+void Landmarks::repair(Counter now) {
+  ++repairs_;
+  for (std::size_t landmark = 0; landmark < kMaxLandmarks; ++landmark) {
+    const auto lacking = std::count_if(neighbours_.begin(), neighbours_.end(),
+                                       [&](const auto& each) { return each.second[landmark] == kUnknownReach; });
+    if (static_cast<std::size_t>(lacking) > liars_) tell(landmark, 1, now);
   }
 }
 
@@ -111,10 +123,11 @@ std::optional<HopMap> Landmarks::poll(Counter now) {
     map.counts.emplace_back(landmark, hops_[landmark]);
     --owed_[landmark];
   }
-  const bool more =
+  if (map.counts.empty() && fresh_sends_ == 0 && repairs_ < kRepairs) repair(now);
+  const bool more = !map.counts.empty() ||
       fresh_sends_ > 0 || std::any_of(owed_.begin(), owed_.end(), [](std::uint8_t owed) { return owed > 0; });
   due_ = more ? now + gap() / 2 + random_.below(gap()) : Counter::never();
-  return map;
+  return map.counts.empty() && !map.fresh ? std::nullopt : std::optional(map);
 }
 
 Nanos Landmarks::settled_for(Counter now) const {

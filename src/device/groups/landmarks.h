@@ -34,6 +34,7 @@ class Landmarks {
   [[nodiscard]] Nanos gap() const;
   [[nodiscard]] Counter begins() const;
   void tell(std::size_t landmark, std::uint8_t times, Counter now);
+  void repair(Counter now);
   Bytes& counts_of(DeviceId device, bool fresh, const Neighbourhood& neighbourhood, Counter now);
 
   DeviceId self_;
@@ -51,6 +52,7 @@ class Landmarks {
   Bytes owed_;  ///< How many more times to tell each.
   std::vector<std::pair<DeviceId, Bytes>> neighbours_;
   int fresh_sends_ = 0;
+  int repairs_ = 0;
   Counter joined_;
   Counter changed_;
   Counter due_ = Counter::never();
