@@ -50,7 +50,7 @@ Allegiance::Allegiance(Member self, const MineRules& rules, Counter now)
 
 // News comes less evenly on a rough radio, and the further it has come.
 Nanos Allegiance::patience() const {
-  return std::max(std::min(12 * pace_.period, kLongestPatience),
+  return std::max(std::min(6 * pace_.period, kLongestPatience),
                   std::min(2 * longest_silence_ + pace_.period, kLongestPatience));
 }
 
@@ -67,8 +67,9 @@ std::optional<GroupView> Allegiance::view_of(const DatumPtr& datum, const Roster
   // A stall further up is for those beside it to judge, so that it does not break the mine into pieces.
   const bool waits = datum != followed_ || (led_ && !orphaned_);
   const Nanos silence = watch->survey.silence(now);
-  view.live = view.footing.time(now) && (waits ? silence < std::min(4 * patience(), kOneFaultWindow)
-                                               : silence < patience() && view.time() < view.summary.until + kSegment + patience());
+  view.live = view.footing.time(now) &&
+              (waits ? silence < std::min(4 * patience(), kOneFaultWindow)
+                     : silence < patience() && view.time() < view.summary.until + kSegment + patience());
   return view;
 }
 
@@ -216,8 +217,8 @@ void Allegiance::watch_members(const GroupView& view, const Watch& watch, const 
   shunned_.emplace_back(*ailing, now);
 }
 
-void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood, bool led, Surveyor& surveyor,
-                        Counter now) {
+void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood, bool led,
+                        Surveyor& surveyor, Counter now) {
   led_ = led;
   const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(reviewed_, now), 0, kForgetSilence);
   const auto view = view_of(followed_, roster, surveyor, now);
