@@ -174,11 +174,11 @@ void Lineage::write_lazily(Row row, Counter now) {
   next_timer_ = std::min(next_timer_, parts_->context.disk.next_timer());
 }
 
-void Lineage::send(DeviceId neighbour, ByteView body, std::function<void(std::optional<ByteView> reply)> done,
-                   Counter now) {
+void Lineage::send(DeviceId neighbour, ByteView body, bool urgent,
+                   std::function<void(std::optional<ByteView> reply)> done, Counter now) {
   Writer message = start_message(Topic::uplink);
   message.raw(body);
-  parts_->outgoing.send(neighbour, message.take(), std::move(done));
+  parts_->outgoing.send(neighbour, message.take(), std::move(done), urgent);
   next_timer_ = now;
 }
 

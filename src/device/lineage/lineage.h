@@ -43,10 +43,10 @@ class Lineage {
   void read(std::vector<KeyRange> ranges, std::function<void(DiskResult& result)> done, Counter now);
   /// Writes a row when convenient. It is lost if the power fails first.
   void write_lazily(Row row, Counter now);
-  /// Takes up to 60,000 bytes to a neighbour's uplink handler, in the background. `done` gets its reply, or
-  /// nothing if it did not answer. Neither the message nor the reply is authenticated.
-  void send(DeviceId neighbour, ByteView body, std::function<void(std::optional<ByteView> reply)> done,
-            Counter now);
+  /// Takes up to 60,000 bytes to a neighbour's uplink handler, in the background unless `urgent`. `done` gets
+  /// its reply, or nothing if it did not answer. Neither the message nor the reply is authenticated.
+  void send(DeviceId neighbour, ByteView body, bool urgent,
+            std::function<void(std::optional<ByteView> reply)> done, Counter now);
   /// A reply should fit in one frame, less 10 bytes.
   using UplinkHandler = std::function<Bytes(DeviceId from, ByteView body)>;
   void on_uplink(UplinkHandler handler);

@@ -57,7 +57,7 @@ Progress TransferSender::progress(Serial serial, DeviceId device) {
   return transfer == nullptr ? Progress{device} : transfer->message.progress(device);
 }
 
-void TransferSender::send(DeviceId to, Bytes message, Replied done) {
+void TransferSender::send(DeviceId to, Bytes message, Replied done, bool urgent) {
   const auto finish = std::make_shared<Replied>(std::move(done));
   const auto choose = [this, to, finish](Serial serial) -> std::vector<DeviceId> {
     const Progress so_far = progress(serial, to);
@@ -66,10 +66,10 @@ void TransferSender::send(DeviceId to, Bytes message, Replied done) {
     (*finish)(std::nullopt);
     return {};
   };
-  open(std::move(message), false, {choose, [this, finish](Serial serial, DeviceId, ByteView reply) {
-                                     close(serial);
-                                     (*finish)(reply);
-                                   }});
+  open(std::move(message), urgent, {choose, [this, finish](Serial serial, DeviceId, ByteView reply) {
+                                      close(serial);
+                                      (*finish)(reply);
+                                    }});
 }
 
 std::pair<Serial, Counter> TransferSender::next_round() const {

@@ -29,8 +29,8 @@ class TransferSender {
   void close(Serial serial);
   [[nodiscard]] Progress progress(Serial serial, DeviceId device);
 
-  /// A whole background transfer to one neighbour.
-  void send(DeviceId to, Bytes message, Replied done);
+  /// A whole transfer to one neighbour.
+  void send(DeviceId to, Bytes message, Replied done, bool urgent = false);
 
   void on_piece(const PieceItem& piece) { turns_.overhear(piece); }
   void on_answer(const AnswerItem& answer);

@@ -18,7 +18,7 @@ std::vector<Bytes> UplinkWiring::drain(DeviceOutput& output, Counter now) {
     const auto done = [this, token = transfer.token](std::optional<ByteView> reply) {
       uplink.on_transferred(token, reply.value_or(ByteView()), now_);
     };
-    lineage_.send(transfer.to, transfer.body, done, now);
+    lineage_.send(transfer.to, transfer.body, transfer.urgent, done, now);
   }
   for (DiskRequest& request : asked.reads)
     lineage_.read(

@@ -29,6 +29,7 @@ struct UplinkOutput {
     std::uint64_t token = 0;
     DeviceId to = 0;
     Bytes body;
+    bool urgent = false;  ///< It has the same claim on the air as a stamp.
   };
   struct Release {
     Archived span;
@@ -70,6 +71,7 @@ class Context {
 
   [[nodiscard]] DeviceId self() const { return identity_.device; }
   [[nodiscard]] BootId boot() const { return identity_.boot; }
+  [[nodiscard]] bool on_battery() const { return identity_.on_battery; }
   [[nodiscard]] const PublicKey& public_key() const { return identity_.key.public_key; }
   [[nodiscard]] const Roster& roster() const { return *identity_.roster; }
   [[nodiscard]] const Ratings& ratings() const { return roster().rules().ratings; }

@@ -67,23 +67,15 @@ bool HealthWave::take(Packet packet) {
   // It can join this device's own packet if that goes inward anyway.
   const std::optional<Step> step = routes_.step(packet.gateway, lane_of(*route), {});
   packet.lane = {lane_of(*route).number, packet.lane.sideways && step && step->sideways};
-  const Counter turn = turn_in(*route);
-  // Reports that miss the wave wait a little for company.
-  hold(std::move(packet), turn > context_.now ? turn : context_.now + route->advert.turn() / 2);
+  // Reports that have missed this turn go on at once, to catch up with the wave.
+  hold(std::move(packet), std::max(turn_in(*route), context_.now));
   return true;
 }
 
 void HealthWave::hold(Packet packet, Counter send_at) {
   held_bytes_ += packet.body.size();
   for (Held& held : held_) {
-    Packet& other = held.packet;
-    if (other.gateway != packet.gateway || other.round != packet.round ||
-        other.lane.sideways != packet.lane.sideways ||
-        other.body.size() + packet.body.size() > context_.transfer_bytes()) {
-      continue;
-    }
-    other.body.insert(other.body.end(), packet.body.begin(), packet.body.end());
-    other.depth = std::max(other.depth, packet.depth);
+    if (!merge_reports(held.packet, packet, context_.transfer_bytes())) continue;
     held.send_at = std::min(held.send_at, send_at);
     return;
   }
@@ -124,6 +116,8 @@ void HealthWave::run(const std::function<Health()>& own) {
   if (context_.now >= report_at_) {
     const Route* route = routes_.find(report_to_);
     report_at_ = route != nullptr ? turn_in(*route) : Counter::never();
+    if (route != nullptr)
+      relay_.expect_wave({report_at_ - 4 * route->advert.turn(), report_at_ + 4 * route->advert.turn()});
     if (route != nullptr && context_.now >= report_at_) {
       report_at_ = Counter::never();
       report(*route, own());

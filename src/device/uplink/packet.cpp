@@ -1,6 +1,20 @@
 #include "device/uplink/packet.h"
 
+#include <tuple>
+
 namespace meshtime::uplink {
+
+bool merge_reports(Packet& packet, const Packet& more, std::size_t limit) {
+  const auto way = [](const Packet& each) {
+    return std::tie(each.kind, each.gateway, each.round, each.lane.sideways, each.path);
+  };
+  if (more.kind != Packet::Kind::health || way(packet) != way(more) ||
+      packet.body.size() + more.body.size() > limit)
+    return false;
+  packet.body.insert(packet.body.end(), more.body.begin(), more.body.end());
+  packet.depth = std::max(packet.depth, more.depth);
+  return true;
+}
 
 Bytes encode_packet(const Packet& packet) {
   Writer out;

@@ -24,6 +24,9 @@ struct Packet {
   Bytes body;
 };
 
+/// Adds the reports of `more` to a packet of health, if they go the same way and fit. True if it did.
+bool merge_reports(Packet& packet, const Packet& more, std::size_t limit);
+
 Bytes encode_packet(const Packet& packet);
 std::optional<Packet> decode_packet(ByteView bytes);
 

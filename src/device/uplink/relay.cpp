@@ -9,6 +9,10 @@ namespace {
 /// limit.
 constexpr int kEasyQueue = 2;
 constexpr int kLongestPause = 8;
+constexpr Nanos kLongestRest = 2 * kSecond;
+/// Where receivers sleep, records share a few short windows with votes and stamps, and must leave most to
+/// them.
+constexpr int kRestsOnBattery = 1;
 
 std::size_t size_of(const Packet& packet) {
   return sizeof(Packet) + packet.body.size() + packet.path.size() * sizeof(DeviceId);
@@ -23,6 +27,12 @@ bool Relay::send(Packet packet) {
                     queue.bytes + size_of(packet) <=
                         (index == 0 ? kMaxQueuedRecords * context_.transfer_bytes() : kMaxQueuedOtherBytes);
   if (!fits || !next_step(packet, {})) return false;
+  for (auto other = std::next(queue.packets.begin(), queue.busy ? 1 : 0); other != queue.packets.end();
+       ++other) {
+    if (!merge_reports(*other, packet, context_.transfer_bytes())) continue;
+    queue.bytes += packet.body.size();
+    return true;
+  }
   queue.bytes += size_of(packet);
   queue.packets.push_back(std::move(packet));
   pump(index);
@@ -47,6 +57,10 @@ std::optional<Step> Relay::next_step(const Packet& packet, std::vector<DeviceId>
 void Relay::pump(std::size_t index) {
   Queue& queue = queues_[index];
   while (!queue.busy && !queue.packets.empty() && context_.now >= queue.resume_at) {
+    if (index == 0 && context_.on_battery() && wave_.contains(context_.now)) {
+      queue.resume_at = wave_.latest + 1;
+      return;
+    }
     const std::optional<Step> step = next_step(queue.packets.front(), queue.tried);
     if (!step) {
       pop(queue);
@@ -62,7 +76,8 @@ void Relay::pump(std::size_t index) {
     queue.tried.push_back(step->to);
     queue.busy = true;
     queue.started = context_.now;
-    context_.output.transfers.push_back({index, step->to, encode_packet(onward)});
+    context_.output.transfers.push_back({index, step->to, encode_packet(onward),
+                                         context_.on_battery() && onward.kind == Packet::Kind::health});
   }
 }
 
@@ -71,9 +86,10 @@ void Relay::on_transferred(std::uint64_t token, std::optional<std::uint8_t> wait
   Queue& queue = queues_.at(token);
   if (!std::exchange(queue.busy, false)) return;
   taken ? pop(queue) : routes_.note_failure(queue.tried.back());
-  if (token == 0 && waiting > kEasyQueue) {
-    const Nanos took = std::min(context_.now - queue.started, kSecond);
-    queue.resume_at = context_.now + std::min(*waiting - kEasyQueue, kLongestPause) * took;
+  if (token == 0) {
+    const int rests = std::clamp(waiting.value_or(0) - kEasyQueue, 0, kLongestPause) +
+                      (context_.on_battery() ? kRestsOnBattery : 0);
+    queue.resume_at = context_.now + rests * std::min(context_.now - queue.started, kLongestRest);
   }
   pump(token);
 }

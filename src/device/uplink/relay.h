@@ -23,6 +23,8 @@ class Relay {
   bool send(Packet packet);
   /// `waiting` is the neighbour's own, if it took the packet.
   void on_transferred(std::uint64_t token, std::optional<std::uint8_t> waiting);
+  /// Records keep off a sleeping radio while the wave of reports passes.
+  void expect_wave(Interval<Counter> passing) { wave_ = passing; }
   void run() { pump(0); }
 
   [[nodiscard]] Counter next_timer() const;
@@ -49,6 +51,7 @@ class Relay {
   Context& context_;
   Routes& routes_;
   std::array<Queue, 2> queues_;
+  Interval<Counter> wave_;
 };
 
 }  // namespace meshtime::uplink
