@@ -30,7 +30,7 @@ bool has_signed(const std::vector<Receipt>& receipts, DeviceId holder) {
 
 void CopySender::start(OpenedEntry entry, std::vector<Receipt> receipts, bool urgent, Settled done) {
   holders_.freshen();
-  Writer message = start_message(Topic::copy);
+  Writer message = start_message(TransferTopic::copy);
   const Wants sent = write_entry(message, entry, kWantsBrief, {}, context_.roster());
   const Serial serial =
       transfers_.open(message.take(), urgent,

@@ -169,7 +169,8 @@ void CopyTracker::catch_up_with(StoredEntry stored) {
   // Old receipts may be stale, and a holder that still has the entry soon says so again.
   if (stored.receipts.size() >= kWantedReceipts || sender_.willing().size() >= kWantedReceipts)
     stored.receipts.clear();
-  sender_.start(stored, stored.receipts, false, done);
+  sender_.start({std::move(stored.parcel), std::move(stored.entry), std::move(stored.payload)},
+                std::move(stored.receipts), false, done);
 }
 
 }  // namespace meshtime

@@ -17,27 +17,28 @@ constexpr Nanos kRestOnBattery = 35 * kSecond;
 constexpr Nanos kLookAgain = 30 * kSecond;
 constexpr Nanos kLongestRest = 300 * kSecond;
 
-Bytes kept_text(ByteView request, std::size_t hops, const Scheme& scheme) {
+Bytes kept_text(ByteView request, std::size_t short_by, const Scheme& scheme) {
   Writer out;
   out.raw(bytes_of("meshtime kept far"));
   out.raw(scheme.digest(request));
-  out.varint(hops);
+  out.varint(short_by);
   return out.take();
 }
 
 }  // namespace
 
-void keep_far_copies(Context& context, CopyReceiver& receiver, DeviceId issuer, std::size_t hops,
+void keep_far_copies(Context& context, CopyReceiver& receiver, DeviceId issuer, std::size_t short_by,
                      ByteView request, std::function<void(Bytes reply)> respond) {
   Reader in(request.subspan(1));
   const ByteView checkpoint = in.sized();
   receiver.on_far_copies(
       issuer, in.rest(),
-      [&context, &receiver, checkpoint = Bytes(checkpoint.begin(), checkpoint.end()),
-       text = kept_text(request, hops, context.scheme()), respond = std::move(respond)](bool kept) {
+      [&context, &receiver, short_by, checkpoint = Bytes(checkpoint.begin(), checkpoint.end()),
+       text = kept_text(request, short_by, context.scheme()), respond = std::move(respond)](bool kept) {
         receiver.on_checkpoint(checkpoint);
         Writer reply;
         if (kept) reply.raw(context.sign(text));
+        reply.varint(short_by);
         respond(reply.take());
       });
 }
@@ -135,15 +136,8 @@ void FarCopier::send(Batches::iterator batch) {
   batch->sent = context_.now;
   // A batch that is only slow must not be sent again: that would slow the rest.
   const Nanos patience = std::max(15 * kSecond + 300 * train_time(1000, context_.ratings()), 4 * round_trip_);
-  router_.request({{first->device}, hops_needed() - 1, detour_}, batch->request, patience,
+  router_.request({{first->device}, kDistance - holders_.distance(*first), detour_}, batch->request, patience,
                   [this, batch](const Route& route, ByteView reply) { on_reply(batch, route, reply); });
-}
-
-std::size_t FarCopier::hops_needed() const {
-  const HolderTable::Holder* one_way = router_.first_hop(HolderTable::kAllRound, 0);
-  const HolderTable::Holder* other_way = one_way == nullptr ? nullptr : router_.first_hop(one_way->shared, 0);
-  const bool two_sided = other_way != nullptr && holders_.overlap(*other_way, one_way->shared) == 0;
-  return two_sided && !context_.is_vehicle(context_.self()) ? kFarHops - 1 : kFarHops;
 }
 
 void FarCopier::turn_round() {
@@ -155,21 +149,24 @@ void FarCopier::on_reply(Batches::iterator batch, const Route& route, ByteView r
   round_trip_ = std::min(context_.now - batch->sent, kLongestRest / 4);
   Reader in(reply);
   const auto signature = in.array<sizeof(Signature)>();
+  const std::size_t short_by = in.varint();
   if (route.empty() || !in.done() ||
-      !context_.roster().verify(route.back(), kept_text(batch->request, route.size(), context_.scheme()),
+      !context_.roster().verify(route.back(), kept_text(batch->request, short_by, context_.scheme()),
                                 signature)) {
     batches_.erase(batch);
     turn_round();
     window_ = 1;
-    if (++failures_ > 1) ++detour_;
+    if (++failures_ > 1) detour_ = static_cast<std::uint8_t>(1 + context_.random.below(255));
     round_trip_ /= failures_ > 1 ? 2 : 4;
     due_ = rest_until_ = context_.now + std::min(kLongestRest, (failures_ - 1) * kSecond);
     return;
   }
   failures_ = 0;
+  // The best way may have mended.
+  if (context_.random.below(4) == 0) detour_ = 0;
   const bool quick = round_trip_ < 2 * kSecond + 100 * train_time(1000, context_.ratings());
   window_ = quick ? std::min(window_ + 1, kWidestWindow) : 1;
-  const bool far_enough = route.size() >= hops_needed();
+  const bool far_enough = short_by == 0;
   for (const auto& [log, seq] : batch->places) {
     store_.update(log, [&, place = seq](LogState& state) {
       if (far_enough || batch->went_one_way) state.far.add({place, place + 1});

@@ -9,10 +9,12 @@
 
 namespace meshtime {
 
-/// If the way ends short of `kFarHops`, the batch also goes the other way.
+/// If the way ends short of `kDistance`, the batch also goes the other way.
 class FarCopier {
  public:
-  static constexpr std::size_t kFarHops = 6;
+  /// In quarters of the range: five full hops. A first holder lies one more the other way, and where the
+  /// tunnel ends sooner than that, the first hop counts for as much less.
+  static constexpr std::size_t kDistance = 20;
 
   FarCopier(Context& context, LogStore& store, CopyTracker& tracker, Router& router, HolderTable& holders,
             std::function<Checkpoint()> sign_checkpoint)
@@ -49,8 +51,6 @@ class FarCopier {
   void seal(bool more_owed);
   void send(Batches::iterator batch);
   void on_reply(Batches::iterator batch, const Route& route, ByteView reply);
-  /// One less where a first holder lies a whole hop the other way.
-  [[nodiscard]] std::size_t hops_needed() const;
   void turn_round();
 
   Context& context_;
@@ -73,7 +73,7 @@ class FarCopier {
 };
 
 /// The far holder's side: keeps the batch in a request, and signs for it.
-void keep_far_copies(Context& context, CopyReceiver& receiver, DeviceId issuer, std::size_t hops,
+void keep_far_copies(Context& context, CopyReceiver& receiver, DeviceId issuer, std::size_t short_by,
                      ByteView request, std::function<void(Bytes reply)> respond);
 
 }  // namespace meshtime

@@ -113,6 +113,13 @@ int HolderTable::overlap(const Holder& holder, Surroundings others) const {
   return std::popcount(holder.shared & others & landmarks_);
 }
 
+std::size_t HolderTable::distance(const Holder& holder) const {
+  const auto unheard = static_cast<std::size_t>(std::popcount(landmarks_ & ~holder.shared));
+  const std::size_t crowd = std::max({static_cast<std::size_t>(std::popcount(landmarks_)),
+                                      holder.hears ? holder.hears->size() : 0, std::size_t{1}});
+  return std::min<std::size_t>(4, (8 * unheard + crowd / 2) / crowd);
+}
+
 bool HolderTable::is_far(DeviceId device) const {
   const Holder* holder = find(device);
   return holder != nullptr &&

@@ -47,6 +47,8 @@ class HolderTable {
   /// How many neighbours lie in these surroundings and in the holder's too. An accident that takes them all
   /// is the least that could take this device and its holders.
   [[nodiscard]] int overlap(const Holder& holder, Surroundings others) const;
+  /// About how far away it is, in quarters of the range. At the end of a tunnel the answer is too small.
+  [[nodiscard]] std::size_t distance(const Holder& holder) const;
   /// Whether a neighbour lies in the outer half of this device's range.
   [[nodiscard]] bool is_far(DeviceId device) const;
   /// The same, and more for a holder that is unlikely to answer or to stay.

@@ -39,20 +39,21 @@ struct Lineage::Parts {
   }
 
   void on_transfer(DeviceId from, ByteView message, TransferReceiver::Respond respond) {
-    const auto topic = static_cast<Topic>(message[0]);
+    const auto topic = static_cast<TransferTopic>(message[0]);
     const ByteView body = message.subspan(1);
-    if (topic == Topic::copy) return receiver.on_copy(from, body, std::move(respond));
-    if (topic == Topic::uplink && uplink) return respond(uplink(from, body));
-    if (topic == Topic::routed) router.on_message(body);
-    const auto item = topic == Topic::letter ? decode_item(body) : std::nullopt;
+    if (topic == TransferTopic::copy) return receiver.on_copy(from, body, std::move(respond));
+    if (topic == TransferTopic::uplink && uplink) return respond(uplink(from, body));
+    if (topic == TransferTopic::routed) router.on_message(body);
+    const auto item = topic == TransferTopic::letter ? decode_item(body) : std::nullopt;
     if (item && std::holds_alternative<SignedItem>(*item)) take(std::get<SignedItem>(*item));
     respond(Bytes());
   }
 
-  void on_errand(DeviceId origin, std::size_t hops, ByteView request, std::function<void(Bytes)> respond) {
+  void on_errand(DeviceId origin, std::size_t short_by, ByteView request,
+                 std::function<void(Bytes)> respond) {
     if (request.empty()) return;
     if (static_cast<Errand>(request[0]) == Errand::keep) {
-      return keep_far_copies(context, receiver, origin, hops, request, std::move(respond));
+      return keep_far_copies(context, receiver, origin, short_by, request, std::move(respond));
     }
     respond(news.on_news(request) ? Bytes{1} : Bytes());
   }
@@ -176,7 +177,7 @@ void Lineage::write_lazily(Row row, Counter now) {
 
 void Lineage::send(DeviceId neighbour, ByteView body, bool urgent,
                    std::function<void(std::optional<ByteView> reply)> done, Counter now) {
-  Writer message = start_message(Topic::uplink);
+  Writer message = start_message(TransferTopic::uplink);
   message.raw(body);
   parts_->outgoing.send(neighbour, message.take(), std::move(done), urgent);
   next_timer_ = now;

@@ -18,7 +18,7 @@ using Route = std::vector<DeviceId>;
 
 inline constexpr std::size_t kMaxHeldSpans = 16;
 inline constexpr std::size_t kMaxRoutes = 6;
-inline constexpr std::size_t kMaxHops = 8;
+inline constexpr std::size_t kMaxHops = 10;
 
 struct LogState {
   std::uint64_t order = 0;  ///< Greater for logs written to later.

@@ -33,16 +33,16 @@ void RestoreClient::repair(const LogId& log) {
   });
   for (const HolderTable::Holder* holder : reach) {
     const auto queued = std::any_of(tasks_.begin(), tasks_.end(), [&](const Task& task) {
-      return task.kind == Task::repair && task.log == log && task.holder == holder->device;
+      return task.kind == Task::damaged && task.log == log && task.holder == holder->device;
     });
     if (!queued && tasks_.size() < kMaxTasks)
-      tasks_.push_back({holder->device, log, {0, kMaxSeq + 1}, Task::repair});
+      tasks_.push_back({holder->device, log, {0, kMaxSeq + 1}, Task::damaged});
   }
 }
 
 RangeSet::Range RestoreClient::first_gap(const Task& task) const {
   const LogState* state = store_.find(task.log);
-  if (task.kind == Task::repair) {
+  if (task.kind == Task::damaged) {
     const auto first = state == nullptr ? std::nullopt : state->damaged.first_without({}, task.span.first);
     return first ? RangeSet::Range{*first, state->damaged.gap_from(*first).first} : RangeSet::Range{};
   }
@@ -104,7 +104,7 @@ bool RestoreClient::restore(const Task& task, ReceivedEntry received, RangeSet::
   std::erase_if(entry->receipts,
                 [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
   asked.first = entry->parcel.seq + 1;
-  restored_ += task.kind == Task::repair ? 0 : 1;
+  restored_ += task.kind == Task::damaged ? 0 : 1;
   ++storing_;
   store_.put(entry->parcel, false, receipt_rows(entry->receipts), [this](DiskResult&) { --storing_; });
   return true;

@@ -39,7 +39,7 @@ class RestoreClient {
     DeviceId holder = 0;
     LogId log;
     RangeSet::Range span;  ///< Still to go through.
-    enum Kind : std::uint8_t { head, rest, repair } kind = rest;
+    enum Kind : std::uint8_t { head, rest, damaged } kind = rest;
     int failures = 0;  ///< In a row.
   };
 

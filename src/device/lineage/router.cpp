@@ -54,7 +54,7 @@ void Router::request(const Heading& heading, ByteView request, Nanos patience, R
 void Router::forward(const Packet& packet, DeviceId to) {
   const std::size_t size = packet.body.size();
   if (relayed_ == kMaxRelayed || relayed_bytes_ + size > kMaxRelayedBytes) return;
-  Writer out = start_message(Topic::routed);
+  Writer out = start_message(TransferTopic::routed);
   out.varint(2 * packet.onward + (packet.is_reply ? 1 : 0));
   out.word(packet.id);
   out.byte(packet.detour);
@@ -70,7 +70,7 @@ void Router::forward(const Packet& packet, DeviceId to) {
 
 void Router::on_message(ByteView message) {
   Reader in(message);
-  const std::size_t state = in.varint(2 * kMaxHops);
+  const std::size_t state = in.varint(2 * kMaxOnward);
   Packet packet{state % 2 == 1, in.word<std::uint16_t>(), {}, state / 2, in.byte()};
   packet.path = read_devices(in, kMaxHops + 1);
   packet.body = in.rest();
@@ -80,7 +80,7 @@ void Router::on_message(ByteView message) {
   if (here != packet.path.rbegin()) return forward(packet, *std::prev(here));
   const Holder* next = packet.onward > 0 && packet.path.size() <= kMaxHops ? next_hop(packet) : nullptr;
   if (next == nullptr) return deliver(packet);
-  --packet.onward;
+  packet.onward -= std::min(packet.onward, holders_.distance(*next));
   packet.path.push_back(next->device);
   forward(packet, next->device);
 }
@@ -88,7 +88,7 @@ void Router::on_message(ByteView message) {
 void Router::deliver(const Packet& packet) {
   const std::vector<DeviceId> back(packet.path.rbegin(), packet.path.rend());
   if (!packet.is_reply) {
-    return handler_(packet.path[0], back.size() - 1, packet.body,
+    return handler_(packet.path[0], packet.onward, packet.body,
                     [this, back, id = packet.id](const Bytes& reply) {
                       forward({.is_reply = true, .id = id, .path = back, .body = reply}, back[1]);
                     });

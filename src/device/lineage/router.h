@@ -18,11 +18,12 @@ enum class Errand : std::uint8_t {
 /// A relay can drop or change anything, so the ends sign what matters.
 class Router {
  public:
+  static constexpr std::size_t kMaxOnward = 32;
   static constexpr std::size_t kMaxRelayed = 64;
   static constexpr std::size_t kMaxRelayedBytes = 128 * std::size_t{1024};
 
-  /// Where a request goes: along `route`, and then up to `onward` hops more, each as far from the earlier
-  /// ones as can be.
+  /// Where a request goes: along `route`, and then away from it by `onward` quarters of the range, or as far
+  /// as the way leads.
   struct Heading {
     Route route;
     std::size_t onward = 0;
@@ -30,7 +31,8 @@ class Router {
   };
   /// Gets the whole route that the request took, and the reply; or an empty route if none came in time.
   using Replied = std::function<void(const Route& route, ByteView reply)>;
-  using Handler = std::function<void(DeviceId origin, std::size_t hops, ByteView request,
+  /// `short_by` is how much of the onward distance could not be gone.
+  using Handler = std::function<void(DeviceId origin, std::size_t short_by, ByteView request,
                                      std::function<void(Bytes reply)> respond)>;
 
   Router(Context& context, HolderTable& holders, TransferSender& transfers, Handler handler)

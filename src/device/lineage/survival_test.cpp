@@ -135,7 +135,7 @@ TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
   Context context({0, liar.boot, test_key(0), mesh.roster}, liar, Counter{});
   const OpenedEntry open = LogWriter(context, Stream::stamps).seal({.stamps = {Stamp{}}}, {});
   const PackedEntry& rewrite = open.parcel;
-  Writer message = start_message(Topic::copy);
+  Writer message = start_message(TransferTopic::copy);
   write_entry(message, open, kWantsPacked, {}, *mesh.roster);
   const PieceItem piece{
       .from = 0, .serial = 1, .named = {1}, .total = message.view().size(), .bytes = message.view()};

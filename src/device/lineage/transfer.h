@@ -10,21 +10,21 @@
 namespace meshtime {
 
 /// The first byte of a transfer's message.
-enum class Topic : std::uint8_t {
+enum class TransferTopic : std::uint8_t {
   copy,    ///< An entry to hold and sign for.
   routed,  ///< Something for a device further away.
   letter,  ///< A fetch or a supply.
   uplink,  ///< On its way to or from a gateway.
 };
 
-inline Writer start_message(Topic topic) {
+inline Writer start_message(TransferTopic topic) {
   Writer out;
   out.byte(static_cast<std::uint8_t>(topic));
   return out;
 }
 
 inline Bytes letter_message(const SignedItem& letter) {
-  Writer out = start_message(Topic::letter);
+  Writer out = start_message(TransferTopic::letter);
   out.raw(encode_item(letter));
   return out.take();
 }

@@ -11,7 +11,7 @@ constexpr int kMostActive = 8;
 /// A background train is short, since a stamp may have to wait for it.
 constexpr std::size_t kUrgentTrainBytes = 4000;
 constexpr std::size_t kBackgroundTrainBytes = 1000;
-constexpr int kStallsBeforeGivingUp = 16;
+constexpr int kStallsBeforeGivingUp = 28;
 constexpr int kMostAsks = 400;
 constexpr Nanos kAskOwnerAgain = 250 * kMillisecond;
 constexpr Nanos kLongestPatience = kSecond;
