@@ -138,8 +138,8 @@ bool Contacts::unheard(Counter now) const {
 const Contact* Contacts::sleeper_to_call() const {
   const auto found = std::find_if(contacts_.begin(), contacts_.end(), [](const auto& each) {
     const std::uint32_t turns = each->unanswered();
-    return each->rhythm.sleeps() && std::has_single_bit(turns) &&
-           (turns >= kRunOfLosses || !each->ever_proven());
+    const std::uint32_t step = each->ever_proven() ? kRunOfLosses * 3 / 2 : 1;
+    return each->rhythm.sleeps() && turns % step == 0 && std::has_single_bit(turns / step);
   });
   return found == contacts_.end() ? nullptr : found->get();
 }

@@ -71,7 +71,8 @@ Neighbour* Links::receive(ByteView body, Arrival arrival, bool& roster_doubt) {
   if (opened == Opened::unproven && outline->entry && !contact->proven(pace_, now)) roster_doubt = true;
   if (contact->heard() == now && (opened == Opened::sound || !contact->deceived(now))) {
     const Counter began = now - rules_.ratings.floor(arrival.frame_bytes);
-    replan_ = contact->rhythm.observe(outline->timing, began, clock_, pace_) || replan_;
+    contact->rhythm.observe(outline->timing, began, clock_, pace_);
+    replan_ = true;  // It need not be waited for any longer.
     if (Neighbour* known = neighbourhood_.find(outline->device);
         known != nullptr && !known->vehicle && outline->timing.slot != kNoSlot) {
       known->slot = outline->timing.slot;
@@ -125,7 +126,7 @@ Counter Links::next_turn(Counter now) const {
 void Links::follow(const std::optional<Trend>& course, Counter now) {
   if (!course) return;
   const Nanos jump = centred(course->at(now.ns) - clock_.at(now.ns), pace_.period);
-  if (sleep_ && std::abs(jump) > pace_.lateness / 4) sleep_->unsettle(now);
+  if (sleep_ && std::abs(jump) > pace_.lateness / 8) sleep_->unsettle(now);
   clock_ = *course;
 }
 

@@ -7,17 +7,17 @@ namespace {
 
 constexpr std::int64_t kLongBeaconBytes = 270;  // At a junction, with room for long echoes.
 constexpr Nanos kWindowGap = 40 * kMillisecond;
-constexpr std::int64_t kBeaconPercent = 88;     // Of the budget. Certificates and votes have the rest.
-constexpr std::int64_t kFewestSlots = 64;       // Enough for every device within two hops, at a junction.
-constexpr Nanos kBackOff = 800 * kMicrosecond;  // Lets the sweep catch up after a beacon has waited.
-constexpr Nanos kLateness = 5 * kMillisecond;
+constexpr std::int64_t kBeaconPercent = 88;      // Of the budget. Certificates and votes have the rest.
+constexpr std::int64_t kFewestSlots = 64;        // Enough for every device within two hops, at a junction.
+constexpr Nanos kBackOff = 1500 * kMicrosecond;  // Lets the sweep catch up after a beacon has waited.
+constexpr Nanos kLateness = 10 * kMillisecond;
 
 }  // namespace
 
 Pace::Pace(const MineRules& rules) {
   const Ratings& ratings = rules.ratings;
   const auto bytes = static_cast<std::size_t>(std::min(kLongBeaconBytes, ratings.max_frame_bytes));
-  const Nanos room = ratings.floor(bytes) + kBackOff;
+  const Nanos room = ratings.floor(bytes) + std::min(kBackOff, kBackOff / 2 + ratings.floor(bytes) / 5);
   period = std::max(1000 * kSecond * 100 / (kBeaconPercent * rules.frames_per_ks), kFewestSlots * room);
   const std::int64_t windows = period / std::max(kWindowGap, 8 * room);
   window_gap = divide_up(period, std::max<std::int64_t>(windows, 1));
@@ -25,7 +25,7 @@ Pace::Pace(const MineRules& rules) {
   slots = std::min(period / room, kMaxSlots - 1);
   slot = period / slots;
   lateness = kLateness;
-  linger = ratings.floor(static_cast<std::size_t>(ratings.max_frame_bytes)) + lateness;
+  linger = ratings.floor(static_cast<std::size_t>(ratings.max_frame_bytes)) + lateness / 2;
   const Nanos bend = drift(period, ratings.shock_ppb);
   claim_lag = slow || bend > kMicrosecond ? 0 : bend > kMicrosecond / 8 ? 1 : 3;
   const Nanos parting = drift(static_cast<Nanos>(kEchoReach) * period, 2 * ratings.offset_ppb);

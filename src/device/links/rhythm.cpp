@@ -14,13 +14,12 @@ Counter next_phase(const RoundClock& clock, Nanos phase, Nanos step, Counter fro
   return std::max(from, Counter{clock.solve(time + remainder_of(phase - time, step))});
 }
 
-bool Rhythm::observe(const BeaconTiming& timing, Counter began, const RoundClock& own, const Pace& pace) {
+void Rhythm::observe(const BeaconTiming& timing, Counter began, const RoundClock& own, const Pace& pace) {
   const Sighting sighting{began.ns, timing.phase.value_or(timing.slot * pace.slot)};
   const auto later_than = [&](const Sighting& one, const Sighting& other) {
     return centred(RoundClock{other.x, other.y, own.ppb}.at(one.x) - one.y, pace.period);
   };
   const bool jumped = !known_ || std::abs(later_than(sighting, best_)) > 2 * pace.lateness + pace.slot;
-  const bool moved = timing.slot != timing_.slot;
   if (jumped) {
     if (known_) former_ = best_;
     seen_.fill(sighting);
@@ -32,7 +31,6 @@ bool Rhythm::observe(const BeaconTiming& timing, Counter began, const RoundClock
   }
   timing_ = timing;
   known_ = true;
-  return jumped || moved;
 }
 
 std::optional<RoundClock> Rhythm::former(const RoundClock& own, const Pace& pace, Counter now) const {

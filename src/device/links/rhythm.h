@@ -22,8 +22,8 @@ Counter next_phase(const RoundClock& clock, Nanos phase, Nanos step, Counter fro
 
 class Rhythm {
  public:
-  /// Takes a beacon that began at `began`. True if the device must now be listened for at another time.
-  bool observe(const BeaconTiming& timing, Counter began, const RoundClock& own, const Pace& pace);
+  /// Takes a beacon that began at `began`.
+  void observe(const BeaconTiming& timing, Counter began, const RoundClock& own, const Pace& pace);
 
   [[nodiscard]] bool sleeps() const { return timing_.sleeps; }
   [[nodiscard]] std::int64_t slot() const { return timing_.slot; }

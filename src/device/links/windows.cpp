@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::int64_t kExpectedRounds = 16;
 // A frame, and the answers to it, can drown beacons this many slots before and after a neighbour's.
-constexpr std::int64_t kHiddenSlots = 8;
+constexpr std::int64_t kHiddenSlots = 6;
 
 }  // namespace
 
@@ -19,7 +19,7 @@ bool Windows::is_expected(const Contact& contact) const {
 }
 
 bool Windows::in_step(const Contact& contact) const {
-  return std::abs(contact.rhythm.lag(clock_, pace_)) < pace_.lateness;
+  return std::abs(contact.rhythm.lag(clock_, pace_)) < pace_.lateness / 2;
 }
 
 RoundClock Windows::clock_of(const Contact& contact) const {

@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t kWord = sizeof(std::uint64_t);
 constexpr std::size_t kEchoWords = 3;
-constexpr std::size_t kMostWords = 3 + 3 * (1 + kMaxMembers) + kEchoWords + 1;
+constexpr std::size_t kMostWords = 3 + 3 * (1 + kMaxMembers) + kEchoWords + 3;
 
 template <class Number>
 void append_word(Bytes& bytes, Number number) {
@@ -35,6 +35,7 @@ std::int64_t expected_at(const Reference& earlier, std::uint64_t sequence, const
 Macs::Macs(ByteView covered, const Reference& rebuilt) {
   message_.reserve(covered.size() + kMostWords * kWord);
   message_.assign(covered.begin(), covered.end());
+  message_.insert(message_.end(), rebuilt.payload.begin(), rebuilt.payload.end());
   append_word(message_, rebuilt.boot);
   append_word(message_, rebuilt.sequence);
   append_word(message_, rebuilt.at);

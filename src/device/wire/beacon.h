@@ -97,6 +97,8 @@ struct Reference {
   BootId boot = 0;
   std::uint64_t sequence = 0;
   std::int64_t at = 0;
+  /// The start of the payload, padded with zeros. Most of it seldom changes.
+  std::array<std::uint8_t, 16> payload{};
   std::array<Part, 3> parts;  ///< Followed, former and true time.
 };
 

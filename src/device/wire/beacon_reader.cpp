@@ -101,7 +101,12 @@ bool read_content(Fields& in, const Outline& outline, const Reference* earlier, 
   for (Nanos* lean : {&beacon.leans.datum, &beacon.leans.truth})
     *lean = in.flag() ? in.around(in.integer(kLean), kMaxOffset) * kTimeUnit : 0;
   beacon.payload.resize(static_cast<std::size_t>(in.within(in.natural(kPayloadSize), 0, kMaxPayloadBytes)));
-  for (std::uint8_t& byte : beacon.payload) byte = static_cast<std::uint8_t>(in.bits(8));
+  for (std::size_t n = 0; n < beacon.payload.size(); ++n) {
+    const bool kept = n < held.payload.size();
+    beacon.payload[n] =
+        in_full || !kept || in.flag() ? static_cast<std::uint8_t>(in.bits(8)) : held.payload[n];
+    if (kept) reference.payload[n] = beacon.payload[n];
+  }
   return true;
 }
 

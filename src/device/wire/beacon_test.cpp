@@ -139,11 +139,11 @@ TEST(Beacon, NewsTakesThePlaceOfTheLastEchoesAndALongPayloadTakesSeveralFrames) 
     Beacon sent = usual(1, 0);
     writer.seal(sent, ed25519());
     sent = usual(2, 1);
-    sent.payload.resize(payload);
+    sent.payload.assign(payload, 2);
     const Bytes body = writer.seal(sent, ed25519());
     const bool in_fragments = body.size() > kSmallFrames.frame_bytes;
     EXPECT_EQ(in_fragments, payload == 300);
-    EXPECT_EQ(sent.echoes.size(), in_fragments ? 8U : 5U);
+    EXPECT_EQ(sent.echoes.size(), in_fragments ? 8U : 4U);
     EXPECT_EQ(outline_of(body, 0, {}).value_or(Outline{}).has_nonce, in_fragments);
   }
 }
@@ -155,7 +155,7 @@ TEST(Beacon, AWrongGuessOfAnythingLeftOutFailsTheMac) {
   ASSERT_EQ(knowing.open(writer.seal(sent, ed25519()), sent), Opened::sound);
   sent = usual(2, 1);
   const Bytes body = writer.seal(sent, ed25519());
-  std::vector<Receiver> wrong(9, knowing);
+  std::vector<Receiver> wrong(10, knowing);
   wrong[0].guess_error = kMillisecond;
   wrong[1].name += 1;
   wrong[2].key[15] = 1;
@@ -165,6 +165,7 @@ TEST(Beacon, AWrongGuessOfAnythingLeftOutFailsTheMac) {
   wrong[6].held->at += kSecond;
   wrong[7].held->parts[0].subject += 1;
   wrong[8].held->parts[0].middles[2] += kSecond;
+  wrong[9].held->payload[3] += 1;
   for (Receiver& receiver : wrong) EXPECT_EQ(receiver.open(body, sent), Opened::unproven);
   EXPECT_EQ(knowing.open(body, sent), Opened::sound);
 }

@@ -43,6 +43,8 @@ Rounded rounded(const Beacon& beacon) {
       if (const auto& ruler = datum->rulers[r]) round_ruler(*ruler, earlier_by, part, r, out);
     }
   }
+  std::copy_n(beacon.payload.begin(), std::min(beacon.payload.size(), out.reference.payload.size()),
+              out.reference.payload.begin());
   if (claim.truth) round_ruler(*claim.truth, earlier_by, kTruthPart, 0, out);
   return out;
 }
@@ -109,6 +111,16 @@ void write_datum(BitWriter& out, const Rounded& claim, std::size_t part, Held he
                naming == Naming::as_former ? 1 : 0);
 }
 
+void write_payload(BitWriter& out, ByteView payload, Held held) {
+  out.natural(std::ssize(payload), kPayloadSize);
+  for (std::size_t n = 0; n < payload.size(); ++n) {
+    const auto differs = [&](const Reference& each) { return each.payload[n] != payload[n]; };
+    if (held.empty() || n >= held[0].payload.size() ||
+        out.flag(std::any_of(held.begin(), held.end(), differs)))
+      out.bits(payload[n], 8);
+  }
+}
+
 // All that only the receiver of an echo reads.
 BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, const BeaconFormat& format) {
   const Reference& own = claim.reference;
@@ -135,8 +147,7 @@ BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, cons
     if (out.flag(lean / kTimeUnit != 0))
       out.integer(std::clamp(lean / kTimeUnit, -kMaxOffset, kMaxOffset), kLean);
   }
-  out.natural(std::ssize(beacon.payload), kPayloadSize);
-  for (const std::uint8_t byte : beacon.payload) out.bits(byte, 8);
+  write_payload(out, beacon.payload, held);
   return out;
 }
 
