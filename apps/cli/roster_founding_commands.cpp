@@ -61,8 +61,8 @@ Ratings preset_ratings(const Arguments& arguments) {
   }
   if (!arguments.has("--tick-ns"))
     warn(
-        "without --tick-ns the counters count as 32 kHz ones, which adds some 60 us to the bound at every "
-        "hop");
+        "without --tick-ns the counters count as 32 kHz ones, which are too coarse for 200 us in a deep "
+        "mine");
   return kRadio;
 }
 

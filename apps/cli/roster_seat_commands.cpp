@@ -82,7 +82,7 @@ class Seating {
 
   void tell(const std::string& progress) const {
     if (!arguments_.json()) print_line(progress);
-    std::fflush(stdout);
+    (void)std::fflush(stdout);
   }
 
   Mine mine;

@@ -40,6 +40,14 @@ class Commands(FolderTest):
         self.assertGreaterEqual(int(rules["tick_ns"]), 10**9 / 32_768)
         self.assertLessEqual(rules["max_frame_bytes"], 116)
 
+    def test_settings_that_cannot_work_are_refused(self) -> None:
+        radio = ("init", "--preset", "radio", "--tick-ns", 63, "--fixed-delay-us", 744, "--bit-rate")
+        refused = self.roster(*radio, 250_000, "--max-frame-bytes", 102, "--frames-per-s", 0.1, code=2)
+        self.assertIn("--frames-per-s", refused["error"])
+        self.assertIn("too slow", self.roster(*radio, 10_000, code=2)["error"])
+        self.assertFalse(self.home.exists())
+        self.roster(*radio, 250_000, "--frames-per-s", 0.5)
+
     def test_a_roster_is_sealed_only_at_a_believable_date(self) -> None:
         self.draft(1)
         self.assertIn("long past", self.roster("seal", "--date", "1970-01-02T00:00:00Z", code=2)["error"])

@@ -10,6 +10,7 @@
 #include "host/os/files.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
+#include "host/provision/workable.h"
 
 namespace meshtime {
 namespace {
@@ -31,6 +32,7 @@ bool reseat_due(const Roster& roster, const std::filesystem::path& folder) {
 }
 
 Mine Mine::create(const std::filesystem::path& folder, const MineRules& rules, TrueTime now) {
+  require_workable(rules);
   const KeyPair key = generate_key();
   const RosterPtr draft =
       open_roster(build_roster(key, rules, {}, ed25519(), now, roster_format::kDraftVersion));
