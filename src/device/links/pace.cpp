@@ -7,9 +7,12 @@ namespace {
 
 constexpr std::int64_t kLongBeaconBytes = 270;  // At a junction, with room for long echoes.
 constexpr Nanos kWindowGap = 40 * kMillisecond;
-constexpr std::int64_t kBeaconPercent = 88;      // Of the budget. Certificates and votes have the rest.
-constexpr std::int64_t kFewestSlots = 64;        // Enough for every device within two hops, at a junction.
-constexpr Nanos kBackOff = 1500 * kMicrosecond;  // Lets the sweep catch up after a beacon has waited.
+constexpr std::int64_t kBeaconPercent = 88;  // Of the budget. Votes and beacons out of turn have the rest.
+constexpr std::int64_t kFewestSlots = 64;    // Enough for every device within two hops, at a junction.
+constexpr Nanos kBackOff = 1500 * kMicrosecond;       // Lets the sweep catch up after a beacon has waited.
+constexpr Nanos kShortestSlot = 2500 * kMicrosecond;  // A host's timers can be a millisecond late.
+constexpr Nanos kLongestPeriod = 4 * kSecond;
+constexpr std::int64_t kSmallestFrame = 96;
 constexpr Nanos kLateness = 10 * kMillisecond;
 
 }  // namespace
@@ -17,7 +20,8 @@ constexpr Nanos kLateness = 10 * kMillisecond;
 Pace::Pace(const MineRules& rules) {
   const Ratings& ratings = rules.ratings;
   const auto bytes = static_cast<std::size_t>(std::min(kLongBeaconBytes, ratings.max_frame_bytes));
-  const Nanos room = ratings.floor(bytes) + std::min(kBackOff, kBackOff / 2 + ratings.floor(bytes) / 5);
+  const Nanos frame = ratings.floor(bytes);
+  const Nanos room = std::max(frame + std::min(kBackOff, kBackOff / 2 + frame / 5), kShortestSlot);
   period = std::max(1000 * kSecond * 100 / (kBeaconPercent * rules.frames_per_ks), kFewestSlots * room);
   const std::int64_t windows = period / std::max(kWindowGap, 8 * room);
   window_gap = divide_up(period, std::max<std::int64_t>(windows, 1));
@@ -33,6 +37,18 @@ Pace::Pace(const MineRules& rules) {
             static_cast<std::size_t>(ratings.max_frame_bytes) - 1};
   slow = period > kSecond;
   silence = std::max(5'500 * kMillisecond, 4 * period);
+}
+
+std::optional<std::string_view> why_unworkable(const MineRules& rules) {
+  if (rules.ratings.max_frame_bytes < kSmallestFrame)
+    return "a frame must hold 96 bytes, or a beacon cannot serve enough neighbours";
+  if (Pace(rules).period <= kLongestPeriod) return std::nullopt;
+  MineRules unhurried = rules;
+  unhurried.frames_per_ks = MineRules{}.frames_per_ks;
+  return Pace(unhurried).period <= kLongestPeriod
+             ? "the budget must be at least 0.3 frames a second, or news is stale before it has crossed the "
+               "mine"
+             : "a beacon must take at most 60 ms to arrive, or news is stale before it has crossed the mine";
 }
 
 }  // namespace meshtime

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string_view>
 
 #include "device/wire/beacon.h"
 
@@ -23,10 +25,11 @@ struct Pace {
   /// instant take out more jitter than the age adds.
   std::int64_t claim_lag = 0;
   BeaconFormat format;
-  /// With rounds this far apart, a device that speaks out of turn costs more than a slower sweep does, and a
-  /// claim's age costs more than the frames that waiting would put on both sides of it.
-  bool slow = false;
+  bool slow = false;  ///< Rounds are more than a second apart, so nothing should wait a round that need not.
   Nanos silence = 0;  ///< A neighbour, datum or feed that is quiet for this long is taken to be gone.
 };
+
+/// Why a mine with these rules would not stay synchronized, if that is known.
+std::optional<std::string_view> why_unworkable(const MineRules& rules);
 
 }  // namespace meshtime
