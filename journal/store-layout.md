@@ -34,7 +34,7 @@ With `psow=0` every layout logs 18 to 30 KB. No setting gets near 5 KB, since a 
 | **A small commit log in front of SQLite** | one 4 KB block a commit; old stores need no migration, as they are new ones with an empty log | each row is written about twice more when it is folded |
 
 A commit never shares a block with another, so a torn write can harm nothing that was acknowledged. That makes one block the floor.
-[performance.md](../docs/performance.md) has today's figures, from `bench/flash.py`.
+[formats-local.md](../docs/formats-local.md#the-store) has today's figures.
 
 ## Damage
 

@@ -46,6 +46,7 @@ void HealthWave::on_round(const Route& route) {
 
 void HealthWave::plan_report(const Route& route) {
   overdue_at_ = route.heard + Routes::kOverdueAfter;
+  seen_.clear();
   if (report_at_ != Counter::never()) return;
   report_to_ = route.advert.gateway;
   // By then the rest of the round's adverts are in, and its turn can be worked out.
@@ -60,7 +61,9 @@ bool HealthWave::take(Packet packet) {
   Writer unseen;
   read_reports(packet.body, [&](const Report& report) {
     const auto digest = Reader(context_.roster().scheme().digest(report.bytes)).word<std::uint64_t>();
-    if (seen_.size() >= kMaxSeen || seen_.insert(digest).second) unseen.raw(report.bytes);
+    const bool is_new = seen_.size() >= kMaxSeen || seen_.insert(digest).second;
+    // What comes sideways may be coming back from a dead end.
+    if (is_new || packet.lane.sideways) unseen.raw(report.bytes);
   });
   packet.body = unseen.take();
   if (packet.body.empty()) return true;
@@ -132,7 +135,6 @@ void HealthWave::run(const std::function<Health()>& own) {
     send(std::move(held->packet));
     held = held_.erase(held);
   }
-  if (held_.empty()) seen_.clear();
 }
 
 Counter HealthWave::next_timer() const {

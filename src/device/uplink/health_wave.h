@@ -25,7 +25,7 @@ Bytes covered_bytes(std::uint64_t round, ByteView said);
 class HealthWave {
  public:
   static constexpr std::size_t kMaxHeldBytes = 96'000;
-  static constexpr std::size_t kMaxSeen = 4096;
+  static constexpr std::size_t kMaxSeen = 8192;
 
   HealthWave(Context& context, Routes& routes, Relay& relay)
       : context_(context), routes_(routes), relay_(relay) {}
@@ -54,7 +54,7 @@ class HealthWave {
   Relay& relay_;
   std::vector<Held> held_;
   std::size_t held_bytes_ = 0;
-  std::set<std::uint64_t> seen_;  ///< Digests of the reports that are held.
+  std::set<std::uint64_t> seen_;  ///< Digests of the reports that have come this round.
   DeviceId report_to_ = 0;
   Counter report_at_ = Counter::never();
   Counter overdue_at_ = Counter::never();
