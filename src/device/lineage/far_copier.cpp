@@ -7,7 +7,8 @@ namespace {
 
 constexpr std::size_t kBatchBytes = 3000;
 constexpr std::size_t kWidestWindow = 4;
-/// Receipts would nearly double a small entry. Those of the last in a batch date the others too.
+/// Receipts would nearly double a small entry. Those of the last in a batch date the others too, and
+/// go with it on mains.
 constexpr std::size_t kStampsWorthReceipts = 6;
 /// Lets the rest of a burst join the first entry.
 constexpr Nanos kGather = 1500 * kMillisecond;
@@ -98,7 +99,8 @@ void FarCopier::fill() {
         [this, &batch, log = owed->first, place](Seq, const std::optional<StoredEntry>& stored) {
           if (stored) {
             batch.places.emplace_back(log, place.first);
-            const bool vouched = stored->entry.stamps.size() >= kStampsWorthReceipts || !next_owed();
+            const bool vouched = stored->entry.stamps.size() >= kStampsWorthReceipts ||
+                                 (!context_.on_battery() && !next_owed());
             batch.entries.add(*stored, vouched ? stored->receipts : std::vector<Receipt>(),
                               context_.roster());
           } else if (context_.disk.blockage().empty() && !store_.mark_damaged(log, place)) {
@@ -114,8 +116,7 @@ void FarCopier::seal(bool more_owed) {
   Batch& batch = batches_.back();
   filling_ = false;
   if (!more_owed)
-    rest_until_ =
-        context_.now + std::max(context_.on_battery() ? kRestOnBattery : kRestOnMains, 2 * round_trip_);
+    rest_until_ = context_.now + std::max(context_.on_battery() ? kRestOnBattery : kRestOnMains, round_trip_);
   due_ = more_owed ? context_.now : rest_until_;
   if (batch.places.empty()) return batches_.pop_back();
   Writer request;

@@ -32,7 +32,8 @@ Progress OutgoingMessage::progress(DeviceId device) const {
 }
 
 bool OutgoingMessage::any_answered() const {
-  return std::any_of(peers_.begin(), peers_.end(), [](const Peer& peer) { return peer.answered; });
+  return std::any_of(peers_.begin(), peers_.end(),
+                     [](const Peer& peer) { return peer.answered.has_value(); });
 }
 
 bool OutgoingMessage::any_lacking() const {
@@ -78,7 +79,7 @@ void OutgoingMessage::on_sent(const std::vector<PieceItem>& train) {
   unsent_from_ = size();
 }
 
-bool OutgoingMessage::on_answer(const AnswerItem& answer) {
+bool OutgoingMessage::on_answer(const AnswerItem& answer, Counter now) {
   Peer& peer = peer_of(answer.from);
   peer.wanted = {};
   for (const RangeSet::Range gap : answer.gaps) peer.wanted.add({gap.first, std::min(gap.end, size())});
@@ -90,7 +91,7 @@ bool OutgoingMessage::on_answer(const AnswerItem& answer) {
     ++peer.stalls;
     stalled_ = true;
   }
-  peer.answered = true;
+  peer.answered = now;
   peer.lacked = lacks;
   peer.lacking = lacks > 0;
   peer.share_had = stalled && lacks == 0 ? 0 : 1 - static_cast<double>(lacks) / static_cast<double>(size());

@@ -9,10 +9,10 @@ namespace meshtime {
 struct Progress {
   DeviceId device = 0;
   int asks = 0;
-  int stalls = 0;         ///< Rounds that brought it no nearer to having the message.
-  bool answered = false;  ///< At least once.
-  double share_had = 0;   ///< Of the message, when it last answered.
-  bool lacking = false;   ///< It has answered with its gaps, and waits for them.
+  int stalls = 0;                   ///< Rounds that brought it no nearer to having the message.
+  std::optional<Counter> answered;  ///< When it last did.
+  double share_had = 0;             ///< Of the message, when it last answered.
+  bool lacking = false;             ///< It has answered with its gaps, and waits for them.
 };
 
 class OutgoingMessage {
@@ -33,7 +33,7 @@ class OutgoingMessage {
                                            bool whole) const;
   void on_sent(const std::vector<PieceItem>& train);
   /// True if the neighbour has come nearer to a reply.
-  bool on_answer(const AnswerItem& answer);
+  bool on_answer(const AnswerItem& answer, Counter now);
   /// True if somebody was silent in the round, or made no progress.
   bool end_round();
 

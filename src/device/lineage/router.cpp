@@ -51,6 +51,13 @@ void Router::request(const Heading& heading, ByteView request, Nanos patience, R
   if (packet.path.size() > 1) forward(packet, packet.path[1]);
 }
 
+/// An empty reply from here, so that the origin need not wait out its patience.
+std::optional<Router::Packet> Router::failure_of(const Packet& packet) const {
+  if (packet.is_reply) return std::nullopt;
+  const auto here = std::find(packet.path.rbegin(), packet.path.rend(), context_.self());
+  return Packet{.is_reply = true, .id = packet.id, .path = {here, packet.path.rend()}};
+}
+
 void Router::forward(const Packet& packet, DeviceId to) {
   const std::size_t size = packet.body.size();
   if (relayed_ == kMaxRelayed || relayed_bytes_ + size > kMaxRelayedBytes) return;
@@ -62,9 +69,12 @@ void Router::forward(const Packet& packet, DeviceId to) {
   out.raw(packet.body);
   ++relayed_;
   relayed_bytes_ += size;
-  transfers_.send(to, out.take(), [this, size](std::optional<ByteView> /*reply*/) {
+  transfers_.send(to, out.take(), [this, size, failure = failure_of(packet)](std::optional<ByteView> reply) {
     --relayed_;
     relayed_bytes_ -= size;
+    if (reply || !failure) return;
+    if (failure->path.size() == 1) return deliver(*failure);
+    forward(*failure, failure->path[1]);
   });
 }
 

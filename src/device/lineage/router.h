@@ -29,7 +29,8 @@ class Router {
     std::size_t onward = 0;
     std::uint8_t detour = 0;  ///< Each value but 0 leads through some other relays than the best.
   };
-  /// Gets the whole route that the request took, and the reply; or an empty route if none came in time.
+  /// Gets the whole route that the request took, and the reply; or an empty route if none came in time. The
+  /// reply is empty if a relay could not pass the request on.
   using Replied = std::function<void(const Route& route, ByteView reply)>;
   /// `short_by` is how much of the onward distance could not be gone.
   using Handler = std::function<void(DeviceId origin, std::size_t short_by, ByteView request,
@@ -62,6 +63,7 @@ class Router {
   };
 
   [[nodiscard]] const HolderTable::Holder* next_hop(const Packet& packet) const;
+  [[nodiscard]] std::optional<Packet> failure_of(const Packet& packet) const;
   void forward(const Packet& packet, DeviceId to);
   void deliver(const Packet& packet);
 

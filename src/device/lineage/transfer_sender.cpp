@@ -94,9 +94,10 @@ std::pair<Serial, Counter> TransferSender::next_round() const {
 }
 
 bool TransferSender::any_listening(const Transfer& transfer, const std::vector<DeviceId>& named) const {
-  return context_.now < transfer.standby_until &&
-         std::any_of(named.begin(), named.end(),
-                     [&](DeviceId device) { return transfer.message.progress(device).answered; });
+  return std::any_of(named.begin(), named.end(), [&](DeviceId device) {
+    const auto answered = transfer.message.progress(device).answered;
+    return answered && context_.now < *answered + kStandBy * 2 / 3;
+  });
 }
 
 /// A silent neighbour has most likely missed the message, and asking it first would cost a round.
@@ -106,7 +107,8 @@ bool TransferSender::sends_whole(const Transfer& transfer, const std::vector<Dev
   const Nanos slot = answer_slot(context_.ratings());
   if (!transfer.urgent) return !message.any_answered() && air <= slot;
   if (!message.any_answered() && transfer.failures % 2 == 1) return true;
-  const bool cheap = air < 4 * slot && !context_.air_load.crowded(context_.now) && transfer.failures <= 4;
+  const bool cheap = message.size() < static_cast<std::size_t>(context_.ratings().max_frame_bytes) &&
+                     air < 4 * slot && !context_.air_load.crowded(context_.now) && transfer.failures <= 4;
   return cheap && std::any_of(named.begin(), named.end(),
                               [&](DeviceId device) { return !message.progress(device).answered; });
 }
@@ -140,9 +142,13 @@ Counter TransferSender::start_time(const Transfer& transfer, const std::vector<D
   // Now and then a window is used even in a blast, in case the neighbours are not awake after all.
   const bool awake =
       any_listening(transfer, named) || (context_.air_load.all_awake(now) && transfer.failures % 4 != 3);
-  const Counter start = context_.time.send_time(now, air, awake);
+  // The shared windows are few, so they are left to stamps.
+  if (!transfer.urgent && !awake && named.size() == 1) return context_.time.call_time(named[0], now, air);
+  Counter start = context_.time.send_time(now, air, awake);
+  if (transfer.failures > 0 && !awake) start = std::min(start, context_.time.call_time(named[0], now, air));
   // Those that the last round may have woken are tried again, if that does not cost the next window.
-  const bool spare_time = transfer.urgent && now < transfer.standby_until && now + air + patience() < start;
+  const bool spare_time = transfer.urgent && transfer.answered_last && now < transfer.standby_until &&
+                          now + air + patience() < start;
   return spare_time && context_.time.send_time(now, air, true) == now ? now : start;
 }
 
@@ -165,6 +171,7 @@ void TransferSender::start_round(Transfer& transfer) {
   transfer.message.on_sent(train);
   turns_.spend(air, transfer.urgent);
   transfer.named = std::move(named);
+  transfer.answered_last = false;
   transfer.train_end = now + sending;
   transfer.round_end = now + air + patience();
   transfer.round_air = std::max(air, patience());
@@ -176,9 +183,9 @@ void TransferSender::end_round(Transfer& transfer) {
   transfer.round_end = Counter::never();
   transfer.due = context_.now;
   if (transfer.failures == 0 || transfer.message.any_lacking()) return;
-  // Two senders that collided at a receiver must not do so again.
-  const Nanos quarters =
-      context_.air_load.rivals(context_.now) + 2 * (transfer.failures - kFailuresWithoutBackOff);
+  // Two senders that collided at a receiver must not do so again. Sleepers are often missed by chance.
+  const int free_failures = context_.on_battery() ? 4 * kFailuresWithoutBackOff : kFailuresWithoutBackOff;
+  const Nanos quarters = context_.air_load.rivals(context_.now) + 2 * (transfer.failures - free_failures);
   transfer.due =
       context_.now +
       context_.random.below(std::clamp<Nanos>(quarters * transfer.round_air / 4, 0, kLongestBackOff) + 1);
@@ -195,8 +202,9 @@ void TransferSender::on_answer(const AnswerItem& answer) {
   const Nanos late = std::clamp<Nanos>(context_.now - expected, 0, 2 * delay_ + 4 * spread_ + kMillisecond);
   spread_ += (std::abs(late - delay_) - spread_) / 8;
   delay_ += (late - delay_) / 8;
+  transfer->answered_last = true;
 
-  if (transfer->message.on_answer(answer) && !answer.gaps.empty()) {
+  if (transfer->message.on_answer(answer, context_.now) && !answer.gaps.empty()) {
     transfer->due = context_.now;
     transfer->cleared_until = context_.now + kClearedFor;
   }

@@ -54,8 +54,9 @@ class TransferSender {
     Counter train_end;                     ///< If the air was clear.
     Counter round_end = Counter::never();  ///< Never, unless the round is still out.
     Nanos round_air = 0;
-    Counter standby_until;  ///< Sleepers that heard it are listening until then.
-    Counter cleared_until;  ///< Those who heard a receiver ask for more keep quiet until then.
+    bool answered_last = false;  ///< Somebody answered, so the round was on time for sleepers.
+    Counter standby_until;       ///< Sleepers that heard it are listening until then.
+    Counter cleared_until;       ///< Those who heard a receiver ask for more keep quiet until then.
   };
 
   Transfer* find(Serial serial);

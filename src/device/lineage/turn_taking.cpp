@@ -28,7 +28,7 @@ void TurnTaking::defer(Nanos span) {
     others_until_ = context_.now + span + context_.random.below(spread + 1);
   // The fuller the air, the longer background transfers leave it alone.
   const double excess = std::max(0.0, context_.air_load.load(context_.now) / kEasyLoad - 1) + rivals;
-  const auto pause = static_cast<Nanos>(4 * excess * static_cast<double>(background_round()));
+  const auto pause = static_cast<Nanos>(2 * excess * static_cast<double>(background_round()));
   background_at_ = others_until_ + context_.random.below(pause + 1);
 }
 
@@ -49,7 +49,7 @@ void TurnTaking::overhear(const AnswerItem& answer) {
 }
 
 void TurnTaking::back_off(int failures) {
-  const Nanos longest = 4 * background_round() * std::min(failures, kMostFailuresCounted);
+  const Nanos longest = background_round() * std::min(failures, kMostFailuresCounted);
   backed_off_until_ = context_.now + context_.random.below(longest + 1);
 }
 

@@ -282,6 +282,15 @@ std::optional<ListeningPlan> Links::take_plan(Counter now) {
   return sleep_->plan(contacts_, windows(now), clock_, now);
 }
 
+std::optional<Counter> Links::call_time(DeviceId neighbour, Counter now, Nanos air) const {
+  const Windows around = windows(now);
+  const Contact* contact = contacts_.find(neighbour);
+  if (contact == nullptr || !around.is_expected(*contact)) return send_time(now, air, false);
+  if (!contact->rhythm.sleeps()) return send_time(now, air, true);
+  const auto own = around.next_own_window(*contact, now, air);
+  return own ? own : send_time(now, air, false);
+}
+
 std::optional<Counter> Links::send_time(Counter now, Nanos air, bool awake) const {
   const Windows around = windows(now);
   const auto sleepers = around.sleepers_clock();

@@ -65,6 +65,8 @@ class Links {
   /// The first moment at which other frames, taking `air` in all, will be heard and disturb no beacon. They
   /// need no window if their receivers are `awake`. Absent if they need never wait.
   [[nodiscard]] std::optional<Counter> send_time(Counter now, Nanos air, bool awake) const;
+  /// The same for frames to one sleeping neighbour, in a window of its own.
+  [[nodiscard]] std::optional<Counter> call_time(DeviceId neighbour, Counter now, Nanos air) const;
   [[nodiscard]] bool among_sleepers(Counter now) const { return windows(now).sleepers_clock().has_value(); }
   [[nodiscard]] const Pace& pace() const { return pace_; }
 

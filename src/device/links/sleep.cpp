@@ -131,6 +131,10 @@ ListeningPlan Sleep::plan(const Contacts& contacts, const Windows& windows, cons
   }
   const Nanos guard = kGuard + lags.without(1);
   every(clock, 0, pace_.window_gap, guard, Windows::kOpen + guard, now);
+  for (std::int64_t which = 0; which < Windows::kOwnWindows; ++which) {
+    every(clock, Windows::own_phase(contacts.self().device, which, pace_), pace_.period, guard,
+          Windows::kOpen + guard, now);
+  }
   tidy(plan, now);
   return plan;
 }

@@ -75,6 +75,21 @@ Counter Windows::next_clear(Counter from, Nanos air) const {
   return from;
 }
 
+Nanos Windows::own_phase(DeviceId device, std::int64_t which, const Pace& pace) {
+  const Nanos step = pace.period / kOwnWindows;
+  return which * step + static_cast<Nanos>(mix(device) % static_cast<std::uint64_t>(step));
+}
+
+std::optional<Counter> Windows::next_own_window(const Contact& contact, Counter from, Nanos air) const {
+  std::optional<Counter> first;
+  for (std::int64_t which = 0; which < kOwnWindows; ++which) {
+    const Counter window =
+        next_phase(clock_of(contact), own_phase(contact.device(), which, pace_), pace_.period, from - kOpen);
+    if (!clash(window, air)) first = std::min(first.value_or(Counter::never()), std::max(window, from));
+  }
+  return first;
+}
+
 Counter Windows::next_window(const RoundClock& clock, Counter from, Nanos air) const {
   const Counter first = next_phase(clock, 0, pace_.window_gap, from - kOpen);
   Counter window = first;

@@ -12,6 +12,9 @@ class Windows {
   static constexpr Nanos kOpen = 600 * kMicrosecond;
   /// Senders start at different moments of its first part, so that the later can sense the earlier.
   static constexpr Nanos kSpread = 200 * kMicrosecond;
+  /// Each sleeper also has this many windows of its own in a round, for frames that are meant for it alone.
+  static constexpr std::int64_t kOwnWindows = 4;
+  static Nanos own_phase(DeviceId device, std::int64_t which, const Pace& pace);
 
   Windows(const Contacts& contacts, const RoundClock& clock, std::int64_t slot, Counter now);
 
@@ -27,6 +30,8 @@ class Windows {
 
   /// The first moment from `from` on in one of that clock's windows, with `air` free before the sweep comes.
   [[nodiscard]] Counter next_window(const RoundClock& clock, Counter from, Nanos air) const;
+  /// The same in a neighbour's own windows. Absent if beacons are in the way of them all.
+  [[nodiscard]] std::optional<Counter> next_own_window(const Contact& contact, Counter from, Nanos air) const;
   /// The same, for receivers that are awake.
   [[nodiscard]] Counter next_clear(Counter from, Nanos air) const;
 

@@ -11,6 +11,10 @@ Counter KeeperTime::send_time(Counter now, Nanos air, bool awake) const {
   return keeper_.links().send_time(now, air, awake).value_or(now);
 }
 
+Counter KeeperTime::call_time(DeviceId neighbour, Counter now, Nanos air) const {
+  return keeper_.links().call_time(neighbour, now, air).value_or(now);
+}
+
 // It goes the verifier's way, so the result is exactly what a record with this evidence will be held to.
 std::optional<Answer> KeeperTime::rederive(const Answer& answer, const Evidence& evidence) const {
   try {

@@ -22,6 +22,7 @@ class KeeperTime final : public TimeSource {
   [[nodiscard]] std::optional<Answer> rederive(const Answer& answer, const Evidence& evidence) const override;
   [[nodiscard]] bool is_common(ByteView part) const override { return is_certificate(part); }
   [[nodiscard]] Counter send_time(Counter now, Nanos air, bool awake) const override;
+  [[nodiscard]] Counter call_time(DeviceId neighbour, Counter now, Nanos air) const override;
 
  private:
   const Timekeeper& keeper_;
