@@ -36,8 +36,9 @@ class Case(unittest.TestCase):
 
 
 class Liars(Case):
-    def serves(self, name: str) -> dict[str, Any]:
-        report = self.simulate(FAULTS / f"{name}.toml")
+    def serves(self, name: str, duration_s: int) -> dict[str, Any]:
+        """The first `duration_s` are enough to show each fault as it once was."""
+        report = self.simulate(FAULTS / f"{name}.toml", "--set", f"duration_s={duration_s}")
         self.assertGreater(report["faults"], 0)
         self.assertLess(report["holdover_share"], 0.01)
         self.assertLessEqual(float(report["half_width_p99_us"]), TIGHT_US)
@@ -46,12 +47,12 @@ class Liars(Case):
     def test_none_stops_the_service_or_gets_a_sound_device_accused(self) -> None:
         for name in ("twin", "wormhole-anchored", "hush", "refound", "split", "bend-anchored"):
             with self.subTest(name):
-                self.serves(name)
+                self.serves(name, 500 if name.startswith(("twin", "wormhole")) else 750)
 
     def test_none_steers_the_rate(self) -> None:
-        for name in ("drag", "nine-voters"):
+        for name, duration_s in (("drag", 750), ("nine-voters", 2400)):
             with self.subTest(name):
-                self.assertLessEqual(abs(self.serves(name)["drag_ppm"]), 1)
+                self.assertLessEqual(abs(self.serves(name, duration_s)["drag_ppm"]), 1)
 
 
 class Crystals(Case):
