@@ -15,7 +15,7 @@ from .wire import SECOND, Bounds, Refused, Start, require
 
 TWO_FAULT_WINDOW = 118 * SECOND
 FRESH = 48 * SECOND
-NOTICE = 63 * SECOND
+USUAL_NOTICE, LONG_NOTICE = 63 * SECOND, 103 * SECOND
 
 
 class Panel(NamedTuple):
@@ -30,10 +30,10 @@ class Lease(NamedTuple):
     nobody_anchored: bool
 
 
-def member_time(side: int, line: Line, counter: int) -> int | None:
+def member_time(side: int, line: Line, counter: int, notice: int) -> int | None:
     step = counter - line.counter
     elapsed = step + outward(side, step * (line.slope_before if step < 0 else line.slope), SECOND)
-    if not -line.before <= elapsed <= NOTICE:
+    if not -line.before <= elapsed <= notice:
         return None
     return line.knee + elapsed + side * (drift(max(elapsed - line.after, 0), line.notice + line.notice // 1000) + 2)
 
@@ -72,8 +72,9 @@ def is_alone(line: Line, time: Bounds) -> bool:
 class Footing:
     """A datum, and the issuer's bounds on its rulers at the reading, each with its age."""
 
-    def __init__(self, datum: Datum, rulers: dict[int, tuple[Bounds, int]], tolerated: int) -> None:
+    def __init__(self, datum: Datum, rulers: dict[int, tuple[Bounds, int]], tolerated: int, notice: int) -> None:
         self.datum = datum
+        self.notice = notice
         self.tolerated = tolerated
         self.spare = tolerated if len(datum.members) == 4 else 0
         self.time = self._time(rulers)
@@ -85,14 +86,16 @@ class Footing:
         return Panel(usable, 2) if len(usable) == 4 else None
 
     def _time(self, rulers: dict[int, tuple[Bounds, int]]) -> Bounds | None:
-        times, fresh = {}, []
+        times = {}
         for member in self.datum.lines.keys() & rulers.keys():
             line, (ruler, age) = self.datum.lines[member], rulers[member]
-            earliest, latest = member_time(LOWER, line, ruler.earliest), member_time(UPPER, line, ruler.latest)
+            earliest = member_time(LOWER, line, ruler.earliest, self.notice)
+            latest = member_time(UPPER, line, ruler.latest, self.notice)
             if earliest is not None and latest is not None and age <= TWO_FAULT_WINDOW:
                 times[member] = Bounds(earliest, latest)
-                if age <= ONE_FAULT_WINDOW and latest - line.knee <= FRESH:
-                    fresh.append(member)
+        second = min(sorted(time.latest for time in times.values())[-2:], default=0)
+        fresh = [member for member, time in times.items() if rulers[member][1] <= ONE_FAULT_WINDOW
+                 and max(time.latest, second) - self.datum.lines[member].knee <= FRESH]
         if not (panel := self._panel(fresh, list(times))):
             return None
         skipped = int(len(panel.members) == 4 and panel.liars == 1)
@@ -104,7 +107,7 @@ class Footing:
             return None
         ages = {member: time.latest - line.knee for member, line in self.datum.lines.items()}
         panel = self._panel([member for member in ages if ages[member] <= FRESH],
-                            [member for member in ages if ages[member] <= NOTICE])
+                            [member for member in ages if ages[member] <= self.notice])
         lines = [self.datum.lines[member] for member in panel.members] if panel else []
         if not panel or (margin := sorted(margin_by(line, time) for line in lines)[panel.liars]) == inf:
             return None
@@ -129,6 +132,7 @@ class Evidence:
         for bearing, datum in ((GROUP_BEARING, GROUP_DATUM), (OTHER_BEARING, OTHER_DATUM)):
             require(bearing not in self.parts or datum in self.parts, "a bearing has no datum")
         self.issuer, self.terms = issuer, roster.terms
+        self.notice = LONG_NOTICE if roster.frames_per_ks < 1000 else USUAL_NOTICE
         self.fixed = roster.device(issuer.device, version).fixed
 
     def _rulers(self, bearing: Bearing, of_true_time: bool, reading: int) -> dict[int, tuple[Bounds, int]]:
@@ -147,7 +151,7 @@ class Evidence:
         rulers = self._rulers(bearing, False, reading)
         if self.issuer in datum.members:
             rulers[datum.members.index(self.issuer)] = (Bounds(reading, reading + self.terms.tick_ns), 0)
-        return Footing(datum, rulers, self.terms.tolerated_faults)
+        return Footing(datum, rulers, self.terms.tolerated_faults, self.notice)
 
     def _truth(self, reading: int) -> Bounds | None:
         bearing = self.parts.get(TRUE_BEARING)

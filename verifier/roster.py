@@ -71,6 +71,7 @@ class Roster:
 
     authority: bytes
     terms: Terms
+    frames_per_ks: int
     version: int = 1
     eras: list[Change] = field(default_factory=list)
     """The version and the date at which each era began. Era 0 began when the roster was sealed."""
@@ -168,7 +169,7 @@ def _read_founding(reader: Reader) -> tuple[Roster, bytes]:
     limits = [(0, 200_000), (0, 400_000), (0, 100_000), (0, 100_000), (1, 10**7), (0, 10**9), (0, 10**12),
               (80, 65_000), (100, 20_000)]
     figures = [reader.i64() for _ in limits]
-    roster = Roster(authority, Terms(reader.u(8), *figures[:-1]), eras=[Change(1, sealed)])
+    roster = Roster(authority, Terms(reader.u(8), *figures[:-1]), figures[-1], eras=[Change(1, sealed)])
     require(all(least <= figure <= most for figure, (least, most) in zip(figures, limits))
             and not 0 < roster.terms.bit_rate < 1000 and roster.terms.tolerated_faults <= 1,
             "a term of the roster is out of range")

@@ -34,13 +34,20 @@ std::optional<Panel> panel_of(unsigned fresh, unsigned usable, std::size_t membe
 std::optional<Panel> panel_of(const Footing& footing, const RulerBounds& times, Counter reading) {
   unsigned fresh = 0;
   unsigned usable = 0;
+  // A liar could keep its line fresh by reading behind the others.
+  Highest<Nanos> latest(-kMaxTime);
+  for (std::size_t m = 0; m < kMaxMembers; ++m) {
+    if (const auto& time = times[m]; time && footing.bearing->age(m, reading) <= kTwoFaultWindow)
+      latest.add(time->latest);
+  }
   for (std::size_t m = 0; m < footing.datum->size(); ++m) {
     const auto& time = times[m];
     const auto& line = footing.datum->lines[m];
     const Nanos age = footing.bearing->age(m, reading);
     if (!time || !line || age > kTwoFaultWindow) continue;
     usable |= 1U << m;
-    if (age <= kOneFaultWindow && is_fresh(*line, {time->latest})) fresh |= 1U << m;
+    if (age <= kOneFaultWindow && is_fresh(*line, {std::max(time->latest, latest.without(1))}))
+      fresh |= 1U << m;
   }
   return panel_of(fresh, usable, footing.datum->size(), footing.bearing->rules.tolerated_faults);
 }
@@ -277,7 +284,7 @@ std::optional<Interval<MeshTime>> Footing::members_mine_wide(Counter reading) co
     latest.add(cone.latest);
   }
   // Besides a liar, one member may have gone by a wrong calendar.
-  const std::size_t wrong = std::min(2 * panel->liars, datum->size() - 1);
+  const std::size_t wrong = 2 * panel->liars;
   const Interval<MeshTime> bounds{earliest.without(wrong), latest.without(wrong)};
   if (bounds.latest == MeshTime::never() || bounds.earliest > bounds.latest || bounds.width() > kMaxCounter)
     return std::nullopt;

@@ -50,7 +50,7 @@ Allegiance::Allegiance(Member self, const MineRules& rules, Counter now)
 
 // News comes less evenly on a rough radio, and the further it has come.
 Nanos Allegiance::patience() const {
-  return std::max(std::min(6 * pace_.period, kLongestPatience),
+  return std::max(std::min(9 * pace_.period, kLongestPatience),
                   std::min(2 * longest_silence_ + pace_.period, kLongestPatience));
 }
 
@@ -80,7 +80,9 @@ bool Allegiance::take_lines(const Peers& peers, const Surveyor& surveyor, Counte
     Datum datum = **held;
     // Its own line is its own to know.
     const auto own = datum.charter.index_of(self_);
-    if (!peers.update(datum, time_of(datum, surveyor, now), now)) continue;
+    auto time = time_of(datum, surveyor, now);
+    if (!time && own && datum.lines[*own]) time = MeshTime{course_of(*datum.lines[*own], Trend{}, now.ns).y};
+    if (!time || !peers.update(datum, time, now)) continue;
     if (own && (*held)->lines[*own]) datum.lines[*own] = (*held)->lines[*own];
     *held = std::make_shared<const Datum>(std::move(datum));
     any = true;
@@ -99,6 +101,10 @@ void Allegiance::put_own(const Datum& datum, std::size_t member, const Line& lin
   if (held == &invitation_) invited_ = now;
 }
 
+bool Allegiance::holds(GroupId group) const {
+  return (former_ && former_->group == group) || (invitation_ && invitation_->group == group);
+}
+
 // The groups that outrank its own, best first.
 std::vector<Datum> Allegiance::candidates(const Peers& peers, const Roster& roster, Counter now) const {
   std::vector<Datum> groups = peers.groups_told();
@@ -109,7 +115,9 @@ std::vector<Datum> Allegiance::candidates(const Peers& peers, const Roster& rost
   }
   const auto rank = [&](const Datum& datum) { return full_rank(datum, summarize(datum, roster)); };
   std::erase_if(groups, [&](const Datum& datum) { return followed_ && datum.group == followed_->group; });
-  for (Datum& datum : groups) peers.update(datum, std::nullopt, now);
+  for (Datum& datum : groups) {
+    if (!holds(datum.group)) peers.update(datum, std::nullopt, now);
+  }
   std::erase_if(groups, [&](const Datum& datum) {
     const auto lines =
         std::count_if(datum.lines.begin(), datum.lines.end(), [](const auto& line) { return line; });
@@ -148,9 +156,8 @@ bool Allegiance::join_better(const Peers& peers, const Roster& roster, const His
         surveyor.try_out(*datum, earlier_samples(*datum, history, roster.rules().ratings), sightings, now);
     // Only now can its lines be held against its time.
     const auto time = time_of(*datum, surveyor, now);
-    for (auto& line : datum->lines) {
-      if (line && time && is_early(*line, *time)) line.reset();
-    }
+    if (!time) continue;
+    if (!holds(datum->group)) peers.retake(*datum, *time, now);
     const auto view = view_of(datum, roster, surveyor, now);
     joined = view && view->live && may_return(watch.survey);
     if (joined) join(datum, roster, surveyor, now);

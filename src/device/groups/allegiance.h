@@ -24,7 +24,8 @@ class Allegiance {
   bool join_better(const Peers& peers, const Roster& roster, const History& history, Surveyor& surveyor,
                    const std::function<Sightings()>& look, Counter now);
   /// Call each round, after the surveys. It is `led` if neighbours nearer the datum still follow the group.
-  void review(const Roster& roster, const Neighbourhood& neighbourhood, bool led, Surveyor& surveyor, Counter now);
+  void review(const Roster& roster, const Neighbourhood& neighbourhood, bool led, Surveyor& surveyor,
+              Counter now);
   /// Leaves every group, after a fault in this device's own clock.
   void leave(Counter now);
 
@@ -39,6 +40,8 @@ class Allegiance {
   [[nodiscard]] Counter joined() const { return joined_; }
 
  private:
+  /// Whether it already keeps the lines of a group that it does not follow.
+  [[nodiscard]] bool holds(GroupId group) const;
   using DatumPtr = std::shared_ptr<const Datum>;
   /// How recent its news of a group was when it left.
   struct Left {

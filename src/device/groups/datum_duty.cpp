@@ -49,7 +49,10 @@ bool DatumDuty::answer_invitations(const Situation& situation, Allegiance& alleg
       continue;
     situation.peers->update(datum, std::nullopt, situation.now);
     const auto answer = accept_invitation(datum, situation);
-    if (const auto* start = std::get_if<Start>(&answer)) return begin(datum, *start, situation, allegiance);
+    const auto* start = std::get_if<Start>(&answer);
+    if (start == nullptr) continue;
+    situation.peers->retake(datum, {start->course.at(situation.now.ns)}, situation.now);
+    return begin(datum, *start, situation, allegiance);
   }
   return false;
 }

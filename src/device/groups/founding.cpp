@@ -73,7 +73,8 @@ bool is_its_turn(Cause cause, const Situation& situation, const Pace& pace, Rand
 
 // Every member must be this device's neighbour: that is what leaves at most one of them faulty.
 bool all_in_reach(const Charter& charter, const RulerTrends& rulers) {
-  return std::count_if(rulers.begin(), rulers.end(), [](const auto& ruler) { return ruler; }) == std::ssize(charter.members);
+  return std::count_if(rulers.begin(), rulers.end(), [](const auto& ruler) { return ruler; }) ==
+         std::ssize(charter.members);
 }
 
 bool is_heir(Cause cause) { return cause >= Cause::ailing_member; }
@@ -95,7 +96,9 @@ Cause cause_for(const Charter& charter, const Situation& situation, bool founder
   if (charter.members.size() < present.members.size()) return Cause::none;
   if (situation.truth && view.summary.pedigree < Pedigree::kept) return Cause::none;
   if (situation.truth) return feed && !situation.at_feed(present) ? Cause::feed : Cause::none;
-  if (!situation.reach) return Cause::none;
+  // A lease that outlasts the notice cannot be handed over tight.
+  if (!situation.reach || (view.summary.asks && longest_lease(situation.rules()) > kTwoFaultWindow))
+    return Cause::none;
   if (worth_moving(*situation.reach - (founder ? 0 : kReachSlack / 2), view, situation)) return Cause::middle;
   // A move to the middle would mend the rate too, so that is given time.
   const bool off_rate =

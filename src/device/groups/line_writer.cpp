@@ -16,6 +16,7 @@ constexpr Nanos kAdmitWithin = 30 * kMicrosecond;
 constexpr Nanos kStayWithin = 300 * kMicrosecond;
 constexpr Nanos kFurthestSlew = 600 * kSecond;  // Any further would take weeks.
 constexpr Nanos kShortLease = 25 * kSecond;
+constexpr std::int64_t kRivalRounds = 6;
 constexpr double kSharpestTurnPpb = 2'000;
 // The datum wanders, and the votes are old. The devices around it show how far it has gone since, and it will
 // go about as far again before the next piece is half over.
@@ -115,7 +116,8 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
   const Charter& charter = datum.charter;
   const std::int64_t limit = steering_limit(situation.rules().ratings);
   const double doubt_ppb = rate_doubt_ppb(charter, situation);
-  const MeshTime knee = std::max(charter.born, MeshTime{(course.at(situation.now.ns) / kSecond - 1) * kSecond});
+  const MeshTime knee =
+      std::max(charter.born, MeshTime{(course.at(situation.now.ns) / kSecond - 1) * kSecond});
   const Nanos length = length_from(knee, Pace(situation.rules()));
   line_ = {
       .knee = knee,
@@ -134,7 +136,7 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
                            ? situation.history->instant_of(charter.parent, charter.born - kLookBack)
                            : std::nullopt;
   if (instant) line_.earlier_counter = {instant->earliest.ns, instant->latest.ns};
-  if (const auto& parent = situation.followed; parent && (charter.generation > 0 || parent->datum().group == group_)) {
+  if (const auto& parent = situation.followed; parent && !situation.orphan_for) {
     parent_seats_ = parent->summary.seats_heard;
     line_.turn_ppb = parent->summary.turn_ppb;
   }
@@ -280,7 +282,7 @@ void LineWriter::state_lease(Line& line, const GroupView& view, const Situation&
   }
 }
 
-void LineWriter::state_support(Line& line, const Charter& charter, const Situation& situation) const {
+void LineWriter::state_support(Line& line, const Charter& charter, const Situation& situation) {
   const Roster& roster = *situation.roster;
   const Nanos gap = vote_gap(roster.rules());
   const Counter since = situation.now - 9 * gap / 4;
@@ -302,9 +304,22 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
     const double mean = trimmed_mean(plain, std::min(roster.faulty_voters(), (plain.size() - 1) / 2));
     line.first_turn_ppb = std::clamp<std::int64_t>(std::llround(mean), -kMaxRatePpb, kMaxRatePpb);
   }
-  const Obstacle waiting = line.asks ? Obstacle::none : reason_to_wait(line, situation);
-  line.asks = answered && waiting == Obstacle::none;
-  line.obstacle = !answered ? Obstacle::too_few_voters : !line.asks ? waiting : tally_.refusal(since);
+  // A time that the voters will not have must not keep a better one from being tried.
+  if (line.asks && line.pedigree != Pedigree::kept && !line.exact_until && !line.grant &&
+      tally_.refusals(Obstacle::other_time, since) + roster.quorum() > roster.voters().size()) {
+    refused_until_ = situation.now + 3 * gap;
+    line.pedigree = std::min(line.pedigree, Pedigree::calendar);
+  }
+  const bool refused = situation.now < refused_until_;
+  const Obstacle waiting = refused     ? Obstacle::other_time
+                           : line.asks ? Obstacle::none
+                                       : reason_to_wait(line, situation);
+  // An heir must have its lease before its parent's ends, so it waits only for its rivals to be gone.
+  const bool backed =
+      answered || (line.quorate && situation.now - born_ > kRivalRounds * Pace(roster.rules()).period);
+  line.quorate = line.quorate && !refused;
+  line.asks = backed && waiting == Obstacle::none;
+  line.obstacle = !backed ? Obstacle::too_few_voters : !line.asks ? waiting : tally_.refusal(since);
 }
 
 bool LineWriter::review(const GroupView& view, const Situation& situation) {

@@ -43,7 +43,7 @@ class LineWriter {
   void give_notice(Line& line, double wanted_ppb, const Situation& situation);
   [[nodiscard]] std::optional<Grant> terms_as_heir(const GroupView& view, const Situation& situation);
   void state_lease(Line& line, const GroupView& view, const Situation& situation);
-  void state_support(Line& line, const Charter& charter, const Situation& situation) const;
+  void state_support(Line& line, const Charter& charter, const Situation& situation);
 
   GroupId group_;
   Counter born_;
@@ -51,6 +51,7 @@ class LineWriter {
   Counter stated_;
   std::vector<Notice> notices_;
   Tally tally_;
+  Counter refused_until_;           ///< While it makes way for a group with another time.
   std::uint32_t parent_seats_ = 0;  ///< Those that a live parent had heard.
   std::optional<Pledge> parent_;    ///< The parent's time, up to the end of the voters' pledges to it.
   std::optional<std::int64_t> regional_at_vote_;

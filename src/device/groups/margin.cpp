@@ -16,6 +16,22 @@ std::array<Nanos, 2> shortfall(const Band& earlier, const Band& later, Counter a
   return {held.latest + free - room - wanted.earliest, wanted.latest - (held.earliest + free + room)};
 }
 
+// When the group's time comes within reach, if it does by `span` after the lease. It then stays so, as it
+// keeps to the limit on its rate.
+MeshTime within_reach_from(const Band& earlier, const Footing& group, Interval<Counter> lease, Nanos span) {
+  const Ratings& ratings = group.bearing->rules.ratings;
+  const auto closing = group.band({lease.earliest, lease.latest + span});
+  if (!closing) return MeshTime::never();
+  const auto first = shortfall(earlier, *closing, lease.latest, ratings);
+  const auto last = shortfall(earlier, *closing, lease.latest + span, ratings);
+  Nanos wait = 0;
+  for (std::size_t side = 0; side < first.size(); ++side) {
+    if (first[side] > 0 && last[side] >= 0) return MeshTime::never();
+    if (first[side] > 0) wait = std::max(wait, divide_up(Wide{span} * first[side], first[side] - last[side]));
+  }
+  return {divide_up(closing->at(lease.latest + wait).latest.ns, kMillisecond) * kMillisecond};
+}
+
 }  // namespace
 
 Nanos vote_gap(const MineRules& rules) {
@@ -27,8 +43,7 @@ std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Co
   const Ratings& ratings = group.bearing->rules.ratings;
   const Counter ends = std::max(now, earlier.course.span.latest);
   const auto held = group.band({now, ends});
-  const auto closing = group.band({now, ends + kSegment});
-  if (!held || !closing) return std::nullopt;
+  if (!held) return std::nullopt;
 
   Nanos margin = 0;
   for (const Counter at : {now, ends}) {
@@ -41,16 +56,11 @@ std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Co
     grant.exact_from = MeshTime{};
     return grant;
   }
-  // Once within reach, a time that keeps to the limit on its rate stays so.
-  const auto first = shortfall(earlier.course, *closing, ends, ratings);
-  const auto last = shortfall(earlier.course, *closing, ends + kSegment, ratings);
-  Nanos wait = 0;
-  for (std::size_t side = 0; side < first.size(); ++side) {
-    if (first[side] > 0 && last[side] >= 0) return grant;
-    if (first[side] > 0)
-      wait = std::max(wait, divide_up(Wide{kSegment} * first[side], first[side] - last[side]));
+  // The further ahead the group's time is bounded, the more loosely, so the shortest wait is tried first.
+  for (const Nanos span : {kSecond, kSegment / 4, kSegment}) {
+    if (grant.exact_from == MeshTime::never())
+      grant.exact_from = within_reach_from(earlier.course, group, {now, ends}, span);
   }
-  grant.exact_from.ns = divide_up(closing->at(ends + wait).latest.ns, kMillisecond) * kMillisecond;
   return grant;
 }
 

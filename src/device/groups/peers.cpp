@@ -11,6 +11,9 @@ constexpr std::size_t kGroupsKept = 3;
 constexpr Nanos kFixedWindow = 20 * kSecond;
 constexpr Nanos kVehicleWindow = 2 * kSecond;
 
+// A liar must not leave a line behind for when it counts as sound again.
+bool is_early(const Line& line, MeshTime told_at) { return line.knee - told_at > kLongestLead; }
+
 bool is_newer(const Line& line, const std::optional<Line>& held) {
   if (!held || line.knee != held->knee) return !held || line.knee > held->knee;
   const int ahead = serials_ahead(line.serial, held->serial);
@@ -128,7 +131,9 @@ const Line* Peers::believed(const Datum& datum, std::size_t member, std::optiona
     for (const Peer::Told& told : peer.told) {
       const auto& line = told.datum.lines[member];
       if (told.datum.group != datum.group || !line || now - told.when[member] > window_) continue;
-      if (!is_newer(*line, datum.lines[member]) || (time && is_early(*line, *time))) continue;
+      if (!is_newer(*line, datum.lines[member]) ||
+          (time && is_early(*line, *time - (now - told.when[member]))))
+        continue;
       const bool direct = peer.member == datum.charter.members[member];
       if (peer.flagged && !direct) continue;
       const bool seconded = std::any_of(offered.begin(), offered.begin() + static_cast<std::ptrdiff_t>(count),
@@ -150,6 +155,15 @@ bool Peers::update(Datum& datum, std::optional<MeshTime> time, Counter now) cons
     }
   }
   return changed;
+}
+
+void Peers::retake(Datum& datum, MeshTime time, Counter now) const {
+  for (std::size_t m = 0; m < datum.size(); ++m) {
+    auto& line = datum.lines[m];
+    if (!line || !is_early(*line, time - window_)) continue;
+    line.reset();
+    if (const Line* sound = believed(datum, m, time, now)) line = *sound;
+  }
 }
 
 std::vector<Datum> Peers::groups_told() const {

@@ -43,6 +43,8 @@ class Peers {
   /// Takes into `datum` the newer lines that their own members have told, or more neighbours than can be
   /// lying. `time` is the group's, where that is known. True if there were any.
   bool update(Datum& datum, std::optional<MeshTime> time, Counter now) const;
+  /// Lines that were taken with no time may have been told too early. This takes them again.
+  void retake(Datum& datum, MeshTime time, Counter now) const;
   /// Every group that a neighbour has told of, with no lines.
   [[nodiscard]] std::vector<Datum> groups_told() const;
 
@@ -54,16 +56,14 @@ class Peers {
   [[nodiscard]] const Charter* charter_of(GroupId group, std::span<const Datum* const> known) const;
   [[nodiscard]] const Line* believed(const Datum& datum, std::size_t member, std::optional<MeshTime> time,
                                      Counter now) const;
-  void note(Peer& peer, const Telling& telling, GroupId group, const Charter& charter, const Datum* held, Counter now) const;
+  void note(Peer& peer, const Telling& telling, GroupId group, const Charter& charter, const Datum* held,
+            Counter now) const;
 
   MineRules rules_;
   Nanos silence_;
   Nanos window_;
   std::vector<Peer> peers_;
 };
-
-/// A liar must not leave a line behind for when it counts as sound again.
-inline bool is_early(const Line& line, MeshTime time) { return line.knee - time > kLongestLead; }
 
 /// How many serials `ours` is past `theirs`, from 0 to 14.
 constexpr int serials_ahead(std::uint8_t ours, std::uint8_t theirs) { return (ours + 15 - theirs) % 15; }

@@ -89,6 +89,12 @@ std::uint32_t Tally::heard(std::uint32_t seating, Counter since) const {
   return mask;
 }
 
+std::size_t Tally::refusals(Obstacle reason, Counter since) const {
+  return static_cast<std::size_t>(std::count_if(seats_.begin(), seats_.end(), [&](const Seat& seat) {
+    return seat.heard >= since && seat.latest.obstacle == reason;
+  }));
+}
+
 Obstacle Tally::refusal(Counter since) const {
   std::array<int, static_cast<std::size_t>(Obstacle::other_time) + 1> counts{};
   for (const Seat& seat : seats_) {

@@ -6,7 +6,6 @@
 namespace meshtime {
 namespace {
 
-constexpr int kPromptSends = 2;
 constexpr int kMaxSends = 10;
 constexpr std::size_t kLongestBatch = 1'000;
 
@@ -145,12 +144,8 @@ void VoteRelay::poll(const Datum& datum, const Peers& peers, std::vector<Message
     if (batch.votes.empty()) batch.carrier = choose_carrier(kept, peers, now);
     batch.votes.push_back(kept.vote);
     kept.last = now;
-    // Members do not pass votes on, so there is nothing to listen for beside the datum.
-    const Peer* carrier = peers.find(batch.carrier);
-    const bool awaited = !kept.carried && carrier != nullptr && carrier->position.distance > 0;
-    kept.due = ++kept.sends < kPromptSends && awaited
-                   ? now + pace_.period / 3 + random_.below(pace_.period / 4)
-                   : Counter::never();
+    ++kept.sends;
+    kept.due = Counter::never();
   }
   const std::size_t room =
       std::min(static_cast<std::size_t>(rules_.ratings.max_frame_bytes) - 1, kLongestBatch);

@@ -80,16 +80,16 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
                           ? group.band({now, now + left + drift(left, 2 * widening_rate(rules_.ratings))})
                           : std::nullopt;
   if (!time || !course) return {Obstacle::other_time};
-  if (forgotten_) {
-    const auto& saved = forgotten_->saved;
-    if (saved ? saved->group == group.group() && saved->settled : !history) forgotten_.reset();
-  }
+  if (forgotten_ && !forgotten_->saved && !history) forgotten_.reset();
   drop_overtaken(group, now);
+  // What it forgot still binds a vote for any other group, until it has pledged afresh.
+  const auto saved = forgotten_ ? forgotten_->saved : std::nullopt;
+  const bool forgot = forgotten_ && !(saved && saved->group == group.group() && saved->settled);
 
   Offer offer{.grant = {.until = until, .exact_from = {}},
               .pledge = {group.group(), until, *course, group.promises_no_anchor({time->earliest, until})}};
-  std::size_t binding = forgotten_ ? 1 : 0;
-  if (forgotten_) offer.obstacle = weigh_forgotten(offer.grant, group, grounds, now);
+  std::size_t binding = forgot ? 1 : 0;
+  if (forgot) offer.obstacle = weigh_forgotten(offer.grant, group, grounds, now);
   for (const Pledge& earlier : pledges_) {
     if (earlier.group == group.group()) continue;
     auto terms = terms_after(earlier, group, now);

@@ -44,6 +44,7 @@ Links::Links(Member self, RosterPtr roster, const KeyPair& key, Counter now, std
       vehicle_(is_vehicle(*roster, self.device)),
       rules_(roster->rules()),
       pace_(rules_),
+      budget_(rules_),
       random_(seed),
       nonce_key_(nonce_key(key, self.boot, roster->scheme())),
       contacts_({self.device, std::move(roster), key, pace_}, vehicle_, random_.next()),
@@ -183,6 +184,22 @@ Beacon Links::compose(const Speech& speech, Counter now) {
   return beacon;
 }
 
+Message Links::utter(const Speech& speech, bool in_turn, Counter now) {
+  const Scheme& scheme = contacts_.self().roster->scheme();
+  Beacon beacon = compose(speech, now);
+  if (editor_) editor_(beacon);
+  const std::size_t wanted_echoes = beacon.echoes.size();
+  Bytes body = writer_.seal(beacon, scheme);
+  if (in_turn)
+    catching_up_ = is_long(beacon.payload) && beacon.echoes.size() < wanted_echoes
+                       ? kTurnsToCatchUp
+                       : std::max(catching_up_ - 1, 0);
+  neighbourhood_.on_spoken(name_of(body, scheme), in_turn);
+  contacts_.on_spoken(beacon, in_turn, now);
+  budget_.spend(body.size(), now);
+  return {MessageKind::beacon, std::move(body), token_of(beacon.sequence)};
+}
+
 void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) {
   const bool in_turn = now >= turn_;
   follow(speech.course, now);
@@ -198,18 +215,7 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
     sleep_->review(contacts_, windows(now),
                    speech.sweep_group != 0 && (sweep_.depth() != kUnknownDepth || speech.claim.former), now);
 
-  const Scheme& scheme = contacts_.self().roster->scheme();
-  Beacon beacon = compose(speech, now);
-  if (editor_) editor_(beacon);
-  const std::size_t wanted_echoes = beacon.echoes.size();
-  Bytes body = writer_.seal(beacon, scheme);
-  if (in_turn)
-    catching_up_ = is_long(beacon.payload) && beacon.echoes.size() < wanted_echoes
-                       ? kTurnsToCatchUp
-                       : std::max(catching_up_ - 1, 0);
-  neighbourhood_.on_spoken(name_of(body, scheme), in_turn);
-  contacts_.on_spoken(beacon, in_turn, now);
-  out.push_back({MessageKind::beacon, std::move(body), token_of(beacon.sequence)});
+  if (!in_turn || !speech.calm || !budget_.skips_turn(now)) out.push_back(utter(speech, in_turn, now));
 
   last_round_ = now;
   if (in_turn) last_turn_ = now;

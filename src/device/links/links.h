@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "device/links/frame_budget.h"
 #include "device/links/room.h"
 #include "device/links/sleep.h"
 #include "device/links/sweep.h"
@@ -21,6 +22,7 @@ struct Speech {
   GroupId sweep_group = 0;      ///< Devices speak in order of their depth in this group, or at random for 0.
   bool member = false;          ///< Of that group's datum.
   std::optional<Trend> course;  ///< That group's time against the counter.
+  bool calm = false;            ///< Nothing is forming or being handed over, so a beacon can be spared.
 };
 
 class Links {
@@ -40,6 +42,8 @@ class Links {
   void speak(const Speech& speech, Counter now, std::vector<Message>& out);
   /// Adds a round soon, out of turn, so that news does not wait a round at each hop.
   void hurry(Counter now);
+  /// Counts a vote or a map against the budget of time frames.
+  void charge(const Message& message, Counter now) { budget_.spend(message.body.size(), now); }
   /// The same, but less soon, for a payload of several frames.
   void ask_for_room(Counter now);
   /// After the counter has jumped back, which leaves every timer far off.
@@ -77,6 +81,7 @@ class Links {
   [[nodiscard]] BeaconTiming timing(Counter now) const;
   void fill_timestamps(Beacon& beacon) const;
   Beacon compose(const Speech& speech, Counter now);
+  Message utter(const Speech& speech, bool in_turn, Counter now);
   void speak_out_of_turn(const std::optional<RoundClock>& sleepers, std::int64_t within_slots, Counter now);
   [[nodiscard]] std::optional<RoundClock> clock_for_news(Counter now) const;
 
@@ -84,6 +89,7 @@ class Links {
   bool vehicle_;
   MineRules rules_;
   Pace pace_;
+  FrameBudget budget_;
   Random random_;
   SharedKey nonce_key_;
   Contacts contacts_;

@@ -8,6 +8,7 @@ namespace {
 constexpr Nanos kUndertakingGap = 300 * kSecond;
 constexpr Nanos kRecallGap = 600 * kSecond;
 constexpr Nanos kRetryAfter = 5 * kSecond;
+constexpr std::size_t kMostInDoubt = 8;
 constexpr Nanos kOffCourse = 5 * kMillisecond;
 
 // Whether a restart would do noticeably better with the fresh one.
@@ -48,8 +49,9 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old, const Er
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.number);
   if (saved.era != era.number) {
-    saved = {.era = era.number, .ceiling = last_time_given(saved, era, now)};
-    dirty_ = saved.ceiling.has_value();
+    saved = {.era = era.number,
+             .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved, era, now)};
+    dirty_ = dirty_ || saved.ceiling;
   }
   // No calendar runs backward, so one that seems to have was reset.
   const auto ahead = [&](const auto& item) {
@@ -62,6 +64,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   const Nanos tick = rules_.calendar_tick + rules_.calendar_tick / 1000 + rules_.ratings.tick_ns;
   if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(tick);
   if (saved.undertaking) saved.undertaking->bounds = saved.undertaking->bounds.widened(tick);
+  misread_ = 2 * tick;
   saved.history = saved.history || wanted_.history;
   saved.ceiling = std::max(saved.ceiling, wanted_.ceiling);
   wanted_ = on_disk_ = saved;
@@ -73,6 +76,7 @@ void DurableState::on_clock_fault(Counter now) {
   forget_instants(wanted_);
   forget_instants(on_disk_);
   if (writing_) forget_instants(*writing_);
+  for (Saved& saved : perhaps_on_disk_) forget_instants(saved);
   if (failed_) failed_ = now;
 }
 
@@ -82,7 +86,8 @@ void DurableState::want_lead(std::int64_t lead_s) {
   dirty_ = std::exchange(wanted_.lead_s, lead_s) != lead_s || dirty_;
 }
 
-void DurableState::raise_ceiling(MeshTime ceiling) {
+void DurableState::raise_ceiling(MeshTime ceiling, bool latest) {
+  ceiling_is_latest_ = latest;
   wanted_.ceiling = std::max(ceiling, wanted_.ceiling.value_or(ceiling));
   dirty_ = true;
 }
@@ -90,6 +95,10 @@ void DurableState::raise_ceiling(MeshTime ceiling) {
 void DurableState::remember(const Recall& recall) {
   wanted_.recall = recall;
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
+  if (saved && !recall.at) {
+    dirty_ = dirty_ || saved->at || std::abs(recall.guess - saved->guess) > kRecallGap;
+    return;
+  }
   if (!saved || !saved->at || !recall.at || saved->at->ns < 0) {
     dirty_ = true;
     return;
@@ -108,17 +117,25 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
   fresh.group = offer.pledge.group;
   fresh.settled = offer.settled();
   fresh.unanchored = offer.pledge.unanchored && offer.grant.unanchored;
-  const auto covers = [&](const Saved& saved) {
+  const auto covers_within = [&](const Saved& saved, Nanos misread) {
     const auto& undertaking = saved.undertaking;
     return undertaking && undertaking->group == fresh.group && (fresh.settled || !undertaking->settled) &&
-           (fresh.unanchored || !undertaking->unanchored) && undertaking->covers(exposure, truth);
+           (fresh.unanchored || !undertaking->unanchored) &&
+           undertaking->covers(exposure.widened(misread), truth);
   };
-  if (!covers(wanted_) || is_outdated(wanted_.undertaking.value_or(fresh), fresh)) {
+  const auto covers = [&](const Saved& saved) { return covers_within(saved, 0); };
+  const bool held = covers_within(on_disk_, misread_);
+  if (!covers(wanted_) || (!failed_ && is_outdated(wanted_.undertaking.value_or(fresh), fresh))) {
     wanted_.undertaking = fresh;
+    undertaking_written_ = false;
     dirty_ = true;
   }
+  dirty_ = dirty_ || (!held && !writing_);
   // A write that is under way may or may not have replaced the last.
-  if (covers(on_disk_) && (!writing_ || covers(*writing_))) return Security::secured;
+  if (held && (!writing_ || covers(*writing_)) && perhaps_on_disk_.size() < kMostInDoubt &&
+      std::all_of(perhaps_on_disk_.begin(), perhaps_on_disk_.end(), covers)) {
+    return Security::secured;
+  }
   return failed_ ? Security::cannot_save : Security::saving;
 }
 
@@ -126,11 +143,17 @@ std::optional<Bytes> DurableState::poll(Counter now) {
   if (!restored_ || !dirty_ || writing_ || (failed_ && now - *failed_ < kRetryAfter)) return std::nullopt;
   dirty_ = false;
   writing_ = wanted_;
+  if (!std::exchange(undertaking_written_, true) && perhaps_on_disk_.size() < kMostInDoubt)
+    perhaps_on_disk_.push_back(wanted_);
   return encode_saved(wanted_, calendar_zero_);
 }
 
 void DurableState::on_saved(bool durable, Counter now) {
-  if (durable && writing_) on_disk_ = *writing_;
+  if (durable && writing_) {
+    on_disk_ = *writing_;
+    misread_ = 0;
+    perhaps_on_disk_.clear();
+  }
   writing_.reset();
   failed_ = durable ? std::nullopt : std::optional(now);
   dirty_ = dirty_ || !durable;

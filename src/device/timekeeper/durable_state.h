@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "device/groups/voter.h"
 #include "device/timekeeper/saved.h"
@@ -21,7 +22,8 @@ class DurableState {
 
   void note_history();
   void want_lead(std::int64_t lead_s);
-  void raise_ceiling(MeshTime ceiling);
+  /// `latest` if it is the last time that the device gave, so that the disk need not be asked.
+  void raise_ceiling(MeshTime ceiling, bool latest = false);
   /// Call each round with the latest. It is written only every few minutes, unless the course has changed.
   void remember(const Recall& recall);
   /// A vote may leave only on `secured`. Otherwise what it needs is being written.
@@ -47,6 +49,11 @@ class DurableState {
   Saved wanted_;
   std::optional<Saved> writing_;
   Saved on_disk_;
+  Nanos misread_ = 0;  ///< How much wider the undertaking in `on_disk_` is than the one that was written.
+  /// A write that failed may still have landed. One is kept for each undertaking since the last that did not.
+  std::vector<Saved> perhaps_on_disk_;
+  bool undertaking_written_ = true;  ///< That in `wanted_` is in one of the above.
+  bool ceiling_is_latest_ = false;
   bool dirty_ = false;
   std::optional<Counter> failed_;  ///< When the last write did.
 };

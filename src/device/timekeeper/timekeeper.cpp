@@ -5,6 +5,7 @@
 #include "device/groups/groups.h"
 #include "device/timekeeper/clock_trust.h"
 #include "device/timekeeper/explain_state.h"
+#include "device/timekeeper/forecasts.h"
 #include "device/timekeeper/make_outlook.h"
 #include "device/timekeeper/make_speech.h"
 #include "device/timekeeper/make_trail.h"
@@ -16,12 +17,6 @@ namespace meshtime {
 namespace {
 
 constexpr Nanos kOtherCourse = 500 * kMicrosecond;
-constexpr std::array<Nanos, 7> kForecastSeconds{1, 2, 5, 10, 20, 30, 60};
-
-// Later grounds may be a little wider than these would have become: see `renew_grounds`.
-std::optional<Nanos> assured(const std::optional<Interval<MeshTime>>& interval) {
-  return interval ? std::optional(interval->half_width() * 9 / 8 + 5 * kMicrosecond) : std::nullopt;
-}
 
 }  // namespace
 
@@ -42,6 +37,7 @@ class Timekeeper::Impl {
         steering(rules),
         durable(rules, roster().era().number, calendar - now.ns),
         history(pace.period / 2),
+        forecasts(rules.ratings),
         last_round_(now),
         trailed_(now.ns) {}
 
@@ -60,7 +56,9 @@ class Timekeeper::Impl {
   void on_timer(Counter now) {
     if (trust.went_back(now)) restart_timers(now);
     if (now >= links.next_round()) round(now);
+    const std::size_t beacons = output.messages.size();
     groups.poll(roster(), identity.key, output.messages, now);
+    for (const Message& message : std::span(output.messages).subspan(beacons)) links.charge(message, now);
     if (auto bytes = durable.poll(now)) output.save = std::move(bytes);
   }
 
@@ -124,6 +122,7 @@ class Timekeeper::Impl {
   Steering steering;
   DurableState durable;
   History history;
+  Forecasts forecasts;
   KeeperOutput output;
   std::optional<CalendarTime> carried_on;  ///< The last era's time when the counter read 0.
 
@@ -163,6 +162,7 @@ class Timekeeper::Impl {
   void drop_measurements(Counter now) {
     surveyor.clear();
     history.clear();
+    forecasts.clear();
     groups.leave(now);
     votes.forget(now, durable.on_disk().undertaking);
   }
@@ -211,7 +211,8 @@ class Timekeeper::Impl {
   // False if the clock has jumped, which voids the situation.
   bool keep_time(const Situation& situation) {
     const Counter now = situation.now;
-    const Grounds grounds = renew_grounds(history.latest(), situation, surveyor.truth().bearing);
+    const Grounds grounds = forecasts.keep(
+        renew_grounds(history.latest(), situation, surveyor.truth().bearing), {now, now + pace.period});
     history.add(grounds, now);
     const auto mine = mine_wide(grounds, now, rules.ratings);
     no_lease_ = why_no_lease(situation, mine.has_value());
@@ -239,17 +240,20 @@ class Timekeeper::Impl {
     const auto target = steering.steer(situation, mine, {durable.on_disk().lead_s, caps},
                                        {now - trust.since(), durable.known().ceiling});
     durable.want_lead(steering.floor().wanted_s());
-    if (mine && target && view)
-      remember(mine->time_line, {target->at(now.ns)}, steering.natural_ppb().value_or(view->natural_ppb),
-               now);
+    if (mine && target && view) remember(mine->time_line, {target->at(now.ns)}, *view, now);
     return true;
   }
 
-  void remember(Interval<MeshTime> time_line, MeshTime guess, double ppb, Counter now) {
-    if (trust.ever_broken() || !plausible_rate(ppb, rules.ratings)) return;
+  void remember(Interval<MeshTime> time_line, MeshTime guess, const GroupView& view, Counter now) {
+    const double ppb = steering.natural_ppb().value_or(view.natural_ppb);
+    if (!plausible_rate(ppb, rules.ratings)) return;
     const auto truth = true_bounds(surveyor.truth().bearing.get(), now);
-    const auto past_truth = truth ? std::optional(guess.ns - truth->middle().ns) : std::nullopt;
-    durable.remember({now, time_line, guess, std::llround(ppb), past_truth});
+    auto past_truth = truth ? std::optional(guess.ns - truth->middle().ns) : std::nullopt;
+    // A group that has had no lease is only a guess at mesh time, and must not displace a measure of it.
+    if (const auto& last = durable.known().recall; view.summary.pedigree < Pedigree::kept)
+      past_truth = last ? last->past_truth : std::nullopt;
+    durable.remember({trust.ever_broken() ? std::nullopt : std::optional(now), time_line, guess,
+                      std::llround(ppb), past_truth});
   }
 
   void speak(const Situation& situation, Nanos at) {
@@ -314,7 +318,7 @@ void Timekeeper::restore(ByteView saved, Counter now) {
 void Timekeeper::follow_on(const Timekeeper& last, Counter now) {
   const auto time = last.impl_->steering.clock().at(now);
   if (const auto ceiling = std::max(time, last.impl_->durable.known().ceiling))
-    impl_->durable.raise_ceiling(*ceiling);
+    impl_->durable.raise_ceiling(*ceiling, time.has_value());
   if (time) impl_->carried_on = CalendarTime{time->ns - now.ns};
   if (last.impl_->trust.ever_broken()) impl_->durable.on_clock_fault(now);
 }
@@ -386,12 +390,8 @@ KeeperReport Timekeeper::report(Counter now) const {
   if (links().depth() != kUnknownDepth) report.depth = static_cast<double>(links().depth()) / kDepthPerHop;
   if (report.answer.reason == Reason::own_clock_fault)
     report.reason_lasts = keeper.trust.since() + keeper.pace.probation() - now;
-  for (const Nanos seconds : kForecastSeconds) {
-    const Answer then = answer(now + seconds * kSecond);
-    const auto group = then.group == report.answer.group ? then.group_interval : std::nullopt;
-    report.forecast.push_back(
-        {seconds * kSecond, assured(report.answer.time ? then.interval : std::nullopt), assured(group)});
-  }
+  report.forecast = impl_->forecasts.give(
+      keeper.grounds_at(now), [this](Counter at) { return answer(at); }, now);
   return report;
 }
 

@@ -7,8 +7,9 @@
 namespace meshtime {
 namespace {
 
-// A whole line begins with its flags, which are below this.
-constexpr std::uint8_t kRevision = 0x40, kNextPiece = 0x41;
+// A whole line begins with its flags, which are below `kChange`. A change adds the serial of the line before.
+constexpr unsigned kChange = 0x40;
+constexpr unsigned kNextPiece = 0x10;
 constexpr std::size_t kMaxFields = 40;
 
 Bytes whole(const Line& line, MeshTime born) {
@@ -24,7 +25,8 @@ std::vector<std::uint64_t> fields_of(ByteView bytes) {
   return fields;
 }
 
-// Catches a change that was applied to the wrong line. A liar gains nothing by fooling it, as the line is its own.
+// Catches a change that was applied to another line with the same serial. A liar gains nothing by fooling it,
+// as the line is its own.
 std::uint16_t check_of(const std::vector<std::uint64_t>& fields) {
   std::uint64_t state = 1;
   for (const std::uint64_t field : fields) state = mix(state + field);
@@ -62,7 +64,7 @@ Bytes encode_line(const Line& line, const std::optional<Line>& last, MeshTime bo
   std::uint64_t changed = 0;
   for (std::size_t f = 0; f < fields.size(); ++f) changed |= std::uint64_t{fields[f] != guess[f]} << f;
   Writer out;
-  out.byte(line.knee != last->knee ? kNextPiece : kRevision);
+  out.byte(static_cast<std::uint8_t>(kChange | (line.knee != last->knee ? kNextPiece : 0) | last->serial));
   out.word(check_of(fields));
   out.varint(changed);
   for (std::size_t f = 0; f < fields.size(); ++f) {
@@ -73,10 +75,10 @@ Bytes encode_line(const Line& line, const std::optional<Line>& last, MeshTime bo
 
 std::optional<Line> decode_line(ByteView bytes, const std::optional<Line>& held, MeshTime born) {
   Reader in(bytes);
-  const std::uint8_t kind = in.byte();
-  if (kind != kRevision && kind != kNextPiece) return read_whole(bytes, born);
-  if (!held) return std::nullopt;
-  std::vector<std::uint64_t> fields = guess_after(*held, kind == kNextPiece, born);
+  const unsigned kind = in.byte();
+  if (kind < kChange) return read_whole(bytes, born);
+  if (!held || (kind & ~kNextPiece) != (kChange | held->serial)) return std::nullopt;
+  std::vector<std::uint64_t> fields = guess_after(*held, (kind & kNextPiece) != 0, born);
   const auto check = in.word<std::uint16_t>();
   const std::uint64_t changed = in.varint((std::uint64_t{1} << std::min(fields.size(), kMaxFields)) - 1);
   Writer out;

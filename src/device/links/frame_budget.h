@@ -1,0 +1,40 @@
+// Keeps a device to the roster's budget of time frames.
+#pragma once
+
+#include "device/roster/roster.h"
+
+namespace meshtime {
+
+/// Beacons leave a share of the budget for votes and maps. A device that carries more of those, as one near
+/// the datum of a small mine does, pays with a beacon now and then. To its neighbours that is a lost frame.
+class FrameBudget {
+ public:
+  explicit FrameBudget(const MineRules& rules)
+      : cost_(1000 * kSecond * 100 / (kUsedPercent * rules.frames_per_ks)),
+        frame_bytes_(rules.ratings.max_frame_bytes - 1) {}
+
+  void spend(std::size_t bytes, Counter now) {
+    const std::int64_t frames = divide_up(static_cast<std::int64_t>(bytes), frame_bytes_);
+    paid_at_ = std::min(std::max(paid_at_, now) + frames * cost_, now + kMostOwed * cost_);
+  }
+
+  /// Call at each turn. True if the beacon is to be left out.
+  bool skips_turn(Counter now) {
+    const bool skips = paid_at_ - now > kCredit * cost_ && ++turns_ >= kTurnsForOneSkip;
+    if (skips) turns_ = 0;
+    return skips;
+  }
+
+ private:
+  static constexpr std::int64_t kUsedPercent = 99;  // The rest covers the credit, and news of the roster.
+  static constexpr std::int64_t kCredit = 16;       // Frames: a round of votes.
+  static constexpr std::int64_t kMostOwed = 256;
+  static constexpr int kTurnsForOneSkip = 8;
+
+  Nanos cost_;
+  std::int64_t frame_bytes_;
+  Counter paid_at_;  ///< When the budget will have covered all that has been sent.
+  int turns_ = 0;
+};
+
+}  // namespace meshtime
