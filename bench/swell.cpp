@@ -34,6 +34,7 @@ class Sweller {
     Entry entry = real;
     entry.stamps.clear();
     entry.follows.clear();
+    first_ = tree_.size();
     for (std::size_t index = 0; index < real.stamps.size(); ++index) {
       const std::vector<PartPtr> parts = verifier_.open_parts(real, index);
       for (Nanos copy = 0; copy < factor_; ++copy) {
@@ -63,6 +64,10 @@ class Sweller {
   void take(Receipt receipt) {
     receipt.seq = tree_.size() - 1;
     receipt.hash = head_;
+    if (receipt.seq != first_) {  // Its bounds were about a stamp that is now in an earlier entry.
+      receipt.reading = {};
+      receipt.gain_ppm = 0;
+    }
     receipt.signature = sign(receipt.holder, signed_bytes(receipt));
     out_.put(receipt);
   }
@@ -75,6 +80,7 @@ class Sweller {
   std::map<DeviceId, KeyPair> keys_;
   MerkleTree tree_;
   Digest head_{};
+  Seq first_ = 0;  ///< The place of the first entry that the last real one became.
 };
 
 }  // namespace
