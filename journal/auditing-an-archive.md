@@ -26,8 +26,11 @@ narrowest first. That goes round a missing disk by itself, and no echo can enter
 The archive first kept one receipt for each holder and entry, as a device does. In `restarts.toml`, collecting took 353,198 receipts and the audit
 found 352,375: holders had signed twice for one entry, and one receipt had replaced the other. Now every one is kept.
 
-## Not done
+## Lone stamps
 
-An archive of lone stamps costs 453 us a record, which misses 100,000 a second on 32 cores. It has about three receipts and one trail for
-each record. Checking only each entry's earliest receipt, and only the last signature of a run of trails, would save signatures, but an
+With signed claims and certificates in every record, an archive of lone stamps cost 453 us a record: 32,500 a second for the 362,391 records of
+`collapse.toml` as 4,100 processes. Evidence with no signatures in it, and trails written many to an entry, brought a busier but smaller mine to 190 us. That mine
+also has far fewer trails for each stamp: just before the change of evidence it cost 220 us, 88% of it in libsodium, so much of the difference is the mine.
+
+Checking only each entry's earliest receipt, and only the last signature of a run of entries, would save most of what is left. It was not done: an
 audit would then pass rows that `trace` or a later reader refuses.
