@@ -2,70 +2,65 @@
 
 ## Problem
 
-The first version met the everyday target at once, and collapsed in a blast: on `reference.toml` the wait at p99 was
-32.5 ms outside the burst and 2,067 ms in it. Devices that cannot hear each other collide at the holder between them.
-Each collision brought an ask, some needs and a resend, and those collided too.
+A stamp needs receipts from two neighbours. Devices that cannot hear each other collide at the holder between them, and each
+collision brings more frames. The first design sent an entry as one fragmented message and repeated it whole. That suited 1,024-byte
+frames. At 116 bytes and 10% loss it took 770 ms, and 5.7 s in a blast. It also gave up after 8 s and issued the stamp with one copy:
+on busy air 193 of 200 such stamps were lost with their device.
 
-We first thought of bytes. But a frame of 8 ms is lost to any frame that overlaps it, however short, so the number of
-frames matters as much. We also measured crowding by the air time heard, which falls just when things are worst, as
-collided frames are not heard.
+Figures are the wait at p99, in ms, from one seed unless stated. They were taken while the time protocol was changing, so compare
+only within a row. A difference under a tenth is noise.
+
+## When to give up
+
+A device cannot tell a mute neighbour from failing air, but it can count. At most one neighbour is faulty. So if exactly one has not
+answered, it is given up after 8 s. If two have not, the stamp is in doubt. A device that has just started or been frozen hears nobody
+and would think itself alone, so it first listens for 4 s.
+
+## Pieces
+
+Pieces are named by byte offset, not by number. So each can carry the list of those who must answer, however long, and the sender can
+add a blob that a holder lacks to the same message. We considered an erasure code and did not build it. On the field radio a first round
+fails mostly because the first frame or the answer is lost, and parity cures neither.
+
+| change | before | after |
+| --- | --- | --- |
+| *1 Mbit/s* | | |
+| stop counting failed rounds as a crowd: with far holders a third fail anyway | 202 | 63 |
+| after total silence, resend rather than ask | 48 | 39 |
+| no back-off for the first four failures | 38 | 34 |
+| send the datum's lines whenever they fit in the frame (rejected), beside a busy device | 41 | 51 |
+| four holders asked at once (rejected: two more copies of everything) | 34.5 | 33.3 |
+| *Field radio* | | |
+| holders and the next-best stay awake; no failed rounds counted as a crowd | 2,490 | 1,240 |
+| resend three frames to a silent holder, rather than ask (rejected) | 527 | 569 |
+| retry in the holder's own window too | 666 | 566 |
+
+Our worst mistake was to retry at once "while they are still awake", on the strength of an answer heard several rounds earlier. Those rounds
+reached nobody, and made the sender miss the real windows: 838 against 644.
 
 ## A blast
 
-`experiments/copying/blast.toml`: all 161 devices of a tunnel ask for 10 stamps in a second, seven times. The figure is
-the wait at p99, in ms. Rows within a group share their other settings, and differ from other groups'.
+Gathering stamps into fewer entries is what counts: with none the first design took 2,123, and 244 with 25 ms for each neighbour
+heard. Air time heard is a poor sign of a crowd, as collided frames are not heard.
 
-| variant | wait |
-| --- | --- |
-| *One seed* | |
-| no gathering | 2,123 |
-| gather by air time heard | 2,027 |
-| the same, one entry out at a time | 993 |
-| gather 25 ms for each neighbour heard asking in the last 300 ms | 397 |
-| *Three seeds* | |
-| gather 8, 15 and 25 ms for each | 508, 333, 244 |
-| ask near holders again before far ones, or holders in turn by past success | 270, 361 |
-| *Four seeds* | |
-| two holders asked at first, or three | 249, 582 |
-| no silence round the beacon, or 30 and 20 ms, or 80 and 70 ms | 280, 259, 556 |
-| *Seven seeds* | |
-| own failed rounds count as crowding, or do not | 389, 694 |
-
-Nearness comes from a list that each device broadcasts of whom it hears. Past success could not stand in for it: most
-devices stamp too seldom to learn anything before the blast.
-
-Waiting for the second neighbour heard hurt everyday stamps, since two often stamp together by chance. At 50 stamps a
-second in the tunnel, a short wait for it and a longer one for the rest took p99 from 54 to 45 ms.
-
-Junctions are worst, as more devices share the air. In a mine of four crossings with a live anchor (five seeds),
-lengthening each round by a fifth instead of two fifths took the blast from 640 to 559 ms. Allowing only two entries
-out while crowded gained nothing over four (644), and was removed.
-
-## Quiet air
-
-A third holder asked at once made no difference that one seed could show (37.5 against 35.9 ms). It is kept as a fourth
-copy when the air is free. Resending at once after total silence, instead of asking first, was worse: 40.2 against
-35.0 ms. Nearly 1% of frames are lost at all the holders asked, and sending those twice puts p99 above 30 ms.
+On the field radio, a blast among junctions stayed between 4.0 and 5.0 s whatever we did to back-offs, to the number of holders named, or to
+how long they are tried. A device at a junction must hear a dozen neighbours send about 90 ms each, in the half of the time that the
+sweep leaves, so about 2 s is the floor. Only fewer bytes helped: the stamps of an entry move to the last one's evidence, which serves 97% of them
+as well, and that gave 4.06 against 4.67 s. Taking a device's own second stamp as a sign of a blast gained little there, and cost
+a busy device 10 ms or more on every other day.
 
 ## One very busy device
 
-`experiments/copying/hot.toml` has a device that stamps nearly 900 times a second. Its stamps were on time, but it
-filled half the air, and time itself failed around it: the median half-width of its stamps was 30 ms, as certificates
-could not get through.
-
-| variant, two seeds | wait p99, ms | median half-width, us |
-| --- | --- | --- |
-| gathering alone | 2,736 | 44,033 |
-| silence of 32 ms each side of the beacon | 240 | 25,183 |
-| silence of 48 ms | 242 | 45 |
-
-With five seeds the silence alone still let certificates lapse (p99 half-width 46 ms). It fell to 160 us once
-certificates that a neighbour lacks were sent right behind the beacon, inside the silence. In a blast the silence does
-harm, since everybody starts again together, so it is off when several neighbours are stamping.
+It used to take time down with it. Now its stamps get 40% of the air, and requests that could not be copied in about 7 s are refused.
+At 2,000 requests a second it gets about 800, and the others keep their usual bound.
 
 ## Lost holders
 
-At first only the issuer got its records back. But disks may be lost one after another within the assumptions, so
-copies could run out. An issuer now remembers the span that each holder has signed in, and compares it with what the
-holder found on its disk when it started. Comparing with what it holds now would miss the loss as soon as it had taken
-one new entry.
+An issuer remembers the span that each holder has signed in, and compares it with what the holder found on its disk when it started.
+Comparing with what it holds now would miss the loss as soon as it had taken one new entry.
+
+## Flash
+
+A commit costs 4 KB however small, so only their number matters. Trails, receipts, checkpoints and index rows wait for a write that
+is made anyway, or for about two minutes. Thirty idle daemons wrote 3.9 to 5.9 MB a day, against 64 to 88. The price is that a power cut
+loses the last two minutes of trails. Waiting twice as long would about reach 2 MB, and lose twice as many.

@@ -109,10 +109,11 @@ std::vector<DeviceId> CopySender::choose(Serial serial) {
   const Holder* signer = flight.receipts.empty() ? nullptr : holders_.find(flight.receipts[0].holder);
   HolderTable::Surroundings partner = signer == nullptr ? HolderTable::kAllRound : signer->shared;
   const auto stalled = [&](const Holder* one) { return transfers_.progress(serial, one->device).stalls > 0; };
-  // A spare for each saves a round, but costs air that a crowded neighbourhood lacks.
+  // Spares save a round, but cost air that a crowded neighbourhood lacks.
   const bool spares =
       !context_.air_load.crowded(context_.now) && std::any_of(left.begin(), left.end(), stalled);
-  const std::size_t count = (flight.receipts.empty() ? kWantedReceipts : 1) * (spares ? 2 : 1);
+  const std::size_t missing = flight.receipts.empty() ? kWantedReceipts : 1;
+  const std::size_t count = missing + (!spares ? 0 : context_.on_battery() ? missing : 2);
   std::vector<DeviceId> named;
   while (named.size() < count && !left.empty()) {
     const Holder* holder = take_best(serial, left, partner);

@@ -13,7 +13,7 @@ constexpr std::size_t kStampsWorthReceipts = 6;
 /// Lets the rest of a burst join the first entry.
 constexpr Nanos kGather = 1500 * kMillisecond;
 /// Between batches that are not full. Each costs a dozen transfers, whatever it holds.
-constexpr Nanos kRestOnMains = 4 * kSecond;
+constexpr Nanos kRestOnMains = 5 * kSecond;
 constexpr Nanos kRestOnBattery = 35 * kSecond;
 constexpr Nanos kLookAgain = 30 * kSecond;
 constexpr Nanos kLongestRest = 300 * kSecond;

@@ -37,7 +37,9 @@ inline constexpr Nanos kStandBy = 60 * kMillisecond;
 inline constexpr Nanos kUsualSync = 2 * kMillisecond;
 
 /// The air set aside for each answer, so that neighbours that cannot hear each other do not collide.
-inline Nanos answer_slot(const Ratings& ratings) { return turn_of(100, ratings); }
+inline Nanos answer_slot(const Ratings& ratings) {
+  return ratings.bit_rate == 0 ? 0 : ratings.floor(100) + 250 * kMicrosecond;
+}
 
 /// The air that this many bytes of a message take, in pieces.
 inline Nanos train_time(std::size_t bytes, const Ratings& ratings) {

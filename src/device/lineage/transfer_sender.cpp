@@ -16,8 +16,8 @@ constexpr int kMostAsks = 400;
 constexpr Nanos kAskOwnerAgain = 250 * kMillisecond;
 constexpr Nanos kLongestPatience = kSecond;
 constexpr Nanos kLongestBackOff = kSecond;
-/// A lost answer or two is no sign of a crowd.
-constexpr int kFailuresWithoutBackOff = 2;
+/// A few lost rounds are no sign of a crowd.
+constexpr int kFailuresWithoutBackOff = 4;
 constexpr Nanos kClearedFor = 10 * kMillisecond;
 /// Allows for a round that is held up on its way.
 constexpr Nanos kStandByMargin = 5 * kMillisecond;
@@ -108,7 +108,8 @@ bool TransferSender::sends_whole(const Transfer& transfer, const std::vector<Dev
   if (!transfer.urgent) return !message.any_answered() && air <= slot;
   if (!message.any_answered() && transfer.failures % 2 == 1) return true;
   const bool cheap = message.size() < static_cast<std::size_t>(context_.ratings().max_frame_bytes) &&
-                     air < 4 * slot && !context_.air_load.crowded(context_.now) && transfer.failures <= 4;
+                     air < 4 * slot && !context_.air_load.crowded(context_.now) &&
+                     transfer.failures <= kFailuresWithoutBackOff;
   return cheap && std::any_of(named.begin(), named.end(),
                               [&](DeviceId device) { return !message.progress(device).answered; });
 }
@@ -133,7 +134,7 @@ std::vector<PieceItem> TransferSender::next_train(const Transfer& transfer,
 }
 
 Nanos TransferSender::patience() const {
-  return std::min(kLongestPatience, std::max(delay_ + spread_ * 3 / 2, context_.disk.latency() * 3 / 2));
+  return std::min(kLongestPatience, std::max(delay_ + spread_, context_.disk.latency() * 3 / 2));
 }
 
 Counter TransferSender::start_time(const Transfer& transfer, const std::vector<DeviceId>& named,
@@ -184,7 +185,7 @@ void TransferSender::end_round(Transfer& transfer) {
   transfer.due = context_.now;
   if (transfer.failures == 0 || transfer.message.any_lacking()) return;
   // Two senders that collided at a receiver must not do so again. Sleepers are often missed by chance.
-  const int free_failures = context_.on_battery() ? 4 * kFailuresWithoutBackOff : kFailuresWithoutBackOff;
+  const int free_failures = context_.on_battery() ? 2 * kFailuresWithoutBackOff : kFailuresWithoutBackOff;
   const Nanos quarters = context_.air_load.rivals(context_.now) + 2 * (transfer.failures - free_failures);
   transfer.due =
       context_.now +

@@ -1,0 +1,48 @@
+# Moving records away from a fall
+
+## Problem
+
+Copies went to the nearest neighbours, because few devices can talk over the issuer there. In `rock-fall.toml` that lost 1,589 issued stamps.
+
+## The first two holders
+
+A device knows no position, but it can learn whom each neighbour hears. An accident that takes the issuer and both holders must take about
+all the neighbours that the three have in common, so the issuer makes that set small. We first thought of the largest union of their
+neighbours. By that measure a near neighbour at a junction beats a far one in a tunnel.
+
+Far holders cannot hear each other, so their answers can collide, and each has four neighbours that cannot hear the issuer.
+
+| `experiments/copying/junctions.toml`, wait at p99 in ms | everyday | blast |
+| --- | --- | --- |
+| nearest holders, no far copy | 23 | 290 |
+| furthest holders, no far copy | 35 | 365 |
+| furthest holders and a far copy | 39 | 369 |
+
+We pay that. Turning to a nearer holder after two failures was a little quicker in a blast on the field radio, but half of its rounds fail, so both
+copies often ended up on one side.
+
+## The far copy
+
+| way | for | against |
+| --- | --- | --- |
+| Each holder stores, and passes the entry two hops on (not built) | four transfers; goes on after the issuer dies | seven copies; nobody learns that a link of the chain was mute; too short at a dead end, where people work |
+| The issuer sends through relays that keep nothing, and the last device signs | four copies; the issuer knows what is safe, and can go round a bad relay | about eleven transfers |
+
+We built the second. By our count the first would take a little over half the air.
+
+What went wrong on the way:
+
+- **Timeouts fed on themselves.** Batches that were only queued were sent again, and 3,104 of 8,807 timed out. Patience now follows the
+  last round trip, and a relay that gives up says so.
+- **Hops are not distance.** Poor links and detours made hops short, and five of them could end inside the fall. Each relay now counts how many of its
+  neighbours the next cannot hear. That also gives a dead end its extra hop with no special case.
+- **We blamed air time, and it was the windows.** On the field radio far copies took about 6% of the air, yet doubled stamp waits. Sleepers share
+  about eight usable windows a second, and senders that cannot hear each other all start in the same ones. That carries three calls a second, and far
+  copies alone asked for two or three. Each sleeper now has four windows of its own in a round, for 0.03 mA. In a tunnel of 81 devices at 4 stamps a second,
+  far copies then took the wait at p99 from 521 to 566 ms, where before they took it from 507 to 869.
+- **Every entry carried new lines of the datum**, a third of its bytes. A stamp now keeps to older lines while they give nearly the same bound.
+
+## What is left
+
+`rock-fall.toml` on the field radio asks for more than the air carries. Batches take about half a minute, and some devices fall minutes behind.
+Pushing harder lost more: 292 stamps against 97 in a tunnel of half the length. The chain of holders is the next thing to try.
