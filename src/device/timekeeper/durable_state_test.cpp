@@ -1,0 +1,231 @@
+#include "device/timekeeper/durable_state.h"
+
+#include "device/groups/test_lease.h"
+
+namespace meshtime {
+namespace {
+
+using Security = DurableState::Security;
+
+constexpr Nanos kCalendarEpoch = 1'800'000'000 * kSecond;
+
+/// A voter with its disk, across restarts. Its calendar is kept by its oscillator.
+struct Machine {
+  Machine(std::uint64_t seed, const MineRules& mine)
+      : random(seed), rules(mine), own(some_clock(rules.ratings, random)), calendar(own) {
+    start(0);
+  }
+
+  /// `behind` is how far the calendar's reading is.
+  void start(Nanos behind, const Era& era = {}) {
+    own.at_pivot -= own.at(now);
+    durable = DurableState(rules, era.number, {kCalendarEpoch + calendar.reading(now) - behind});
+    durable.restore(disk, era, counter());
+    voter = Voter(rules);
+    voter.forget(counter(), durable.on_disk().undertaking);
+    writing.reset();
+  }
+
+  [[nodiscard]] Counter counter() const { return {own.reading(now)}; }
+
+  void begin_write() {
+    if (auto bytes = durable.poll(counter())) writing = std::move(bytes);
+  }
+  /// A write may reach the disk and still be reported as failed.
+  void end_write(bool reaches, bool confirmed) {
+    if (!writing) return;
+    if (reaches) disk = *writing;
+    writing.reset();
+    durable.on_saved(reaches && confirmed, counter());
+  }
+  void save() {
+    begin_write();
+    end_write(true, true);
+  }
+
+  /// Absent if the voter refuses. A grant is checked against all before.
+  std::optional<Security> vote(const TestGroup& group) {
+    const Offer offer = voter.consider(group.footing(own, now), lease_end(group, now), {},
+                                       durable.known().history, counter());
+    if (offer.obstacle != Obstacle::none) return std::nullopt;
+    const Security security = durable.secure(offer, nullptr, false);
+    if (security != Security::secured) return security;
+    voter.pledge(offer);
+    const TestLease lease{&group, static_cast<Exact>(now), offer.grant};
+    for (const TestLease& earlier : granted) EXPECT_TRUE(joined(earlier, lease));
+    granted.push_back(lease);
+    return security;
+  }
+  void save_and_vote(const TestGroup& group) {
+    vote(group);
+    save();
+    EXPECT_EQ(vote(group), Security::secured);
+  }
+
+  Random random;
+  MineRules rules;
+  Nanos now = 150 * kSecond;
+  TestClock own;
+  TestClock calendar;
+  Bytes disk;
+  std::optional<Bytes> writing;
+  DurableState durable{rules, 0, {}};
+  Voter voter{rules};
+  std::vector<TestLease> granted;
+};
+
+MineRules on_battery(Nanos tick) { return {.calendar = CalendarKind::battery, .calendar_tick = tick}; }
+
+TEST(DurableState, NoRestartFullDiskOrLostWriteMakesAVoterBreakAPledge) {
+  std::size_t grants = 0;
+  for (std::uint64_t seed = 0; seed < 600 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Machine machine(seed, seed % 4 == 0 ? MineRules{} : on_battery(kSecond >> seed % 16));
+    Random& random = machine.random;
+    const std::vector<TestGroup> groups = rival_groups(machine.rules, random);
+    const TestGroup* group = groups.data();
+    bool full = false;
+    for (; machine.now < 450 * kSecond; machine.now += random.below(8 * kSecond)) {
+      if (random.below(8) == 0) group = &groups[random.next() % groups.size()];
+      if (random.below(10) == 0) full = !full;
+      machine.vote(*group);
+      machine.begin_write();
+      if (random.below(4) != 0) machine.end_write(!full || random.below(8) == 0, !full);
+      if (random.below(12) != 0) continue;
+      machine.end_write(!full && random.below(2) == 0, false);
+      machine.start(random.below(2) * (machine.rules.calendar_tick - 1));
+    }
+    grants += machine.granted.size();
+  }
+  EXPECT_GT(grants, 10'000U);
+}
+
+TEST(DurableState, AFirstVoteWaitsForTheDiskAndLaterOnesSurviveItsFillingUp) {
+  Machine machine(1, {});
+  const TestGroup group(1, {}, {.notice_ppb = 5 * kPpm}, machine.random);
+  const TestGroup other(2, {}, {}, machine.random);
+  EXPECT_EQ(machine.vote(group), Security::saving);
+  machine.begin_write();
+  EXPECT_EQ(machine.vote(group), Security::saving);
+  machine.end_write(false, false);
+  EXPECT_EQ(machine.vote(group), Security::cannot_save);
+  machine.now += 10 * kSecond;
+  machine.save();
+  for (; machine.now < 280 * kSecond; machine.now += 20 * kSecond) {
+    EXPECT_EQ(machine.vote(group), Security::secured);
+    machine.durable.want_lead(3);
+    machine.begin_write();
+    machine.end_write(false, false);
+  }
+  EXPECT_EQ(machine.vote(other), Security::cannot_save);
+}
+
+TEST(DurableState, AnUndertakingSecuresNoOfferOnLooserTermsThanItStates) {
+  for (int change = 0; change < 4; ++change) {
+    Machine machine(1, {});
+    const TestGroup group(1, {}, {}, machine.random);
+    Offer offer = machine.voter.consider(group.footing(machine.own, machine.now),
+                                         lease_end(group, machine.now), {}, false, machine.counter());
+    offer.pledge.unanchored = true;
+    machine.durable.secure(offer, nullptr, false);
+    machine.save();
+    if (change == 1) offer.grant.exact_from = offer.grant.until;
+    if (change == 2) offer.pledge.unanchored = false;
+    if (change == 3) offer.grant.unanchored = false;
+    EXPECT_EQ(machine.durable.secure(offer, nullptr, false) == Security::secured, change == 0) << change;
+  }
+}
+
+TEST(DurableState, ACalendarsTickHidesNoGapBetweenTwoGroups) {
+  for (const Nanos ahead : {-kSecond, kSecond}) {
+    Machine machine(1, on_battery(kSecond));
+    const TestGroup first(1, machine.rules, {}, machine.random);
+    const TestGroup second(2, machine.rules, {.ahead = TestCourse{}.ahead + ahead}, machine.random);
+    machine.start(ahead > 0 ? kSecond - 1 : 0);
+    machine.save_and_vote(first);
+    machine.start(ahead > 0 ? 0 : kSecond - 1);
+    machine.save_and_vote(second);
+  }
+}
+
+// The doubt that a calendar adds to an undertaking is no part of what was undertaken.
+TEST(DurableState, AfterARestartAFullDiskSecuresNoVoteBeyondWhatItHolds) {
+  Machine machine(1, on_battery(kSecond));
+  TestGroup group(1, machine.rules, {.notice_ppb = 5 * kPpm}, machine.random);
+  machine.save_and_vote(group);
+  machine.granted.clear();
+  for (auto& lines : group.lines) {
+    for (Line& line : lines) line.counter -= 40 * kMillisecond;
+  }
+  machine.now += 200 * kSecond;
+  machine.start(0);
+  EXPECT_NE(machine.vote(group), Security::secured);
+}
+
+TEST(DurableState, AWriteThatFailedMayStillBeWhatARestartReads) {
+  Machine machine(1, on_battery(kMicrosecond));
+  const TestGroup first(1, machine.rules, {.notice_ppb = 5 * kPpm}, machine.random);
+  const TestGroup second(2, machine.rules, {.ahead = TestCourse{}.ahead + kMillisecond}, machine.random);
+  machine.save_and_vote(first);
+  machine.now += 100 * kSecond;
+  machine.vote(second);
+  machine.begin_write();
+  machine.end_write(true, false);
+  machine.vote(first);
+  machine.start(0);
+  machine.save_and_vote(second);
+}
+
+TEST(DurableState, AnInstantOutlivesARestartOnlyOnASoundCalendarWithABattery) {
+  for (const CalendarKind kind : {CalendarKind::none, CalendarKind::saved, CalendarKind::battery}) {
+    for (const Nanos behind : {Nanos{0}, 3'600 * kSecond}) {
+      Machine machine(1, {.calendar = kind});
+      machine.durable.remember({machine.counter()});
+      machine.save_and_vote(TestGroup(1, machine.rules, {}, machine.random));
+      machine.now += 10 * kSecond;
+      machine.start(behind);
+      const auto instants = [&] {
+        const Saved& saved = machine.durable.on_disk();
+        return std::pair(saved.recall && saved.recall->at, saved.undertaking && saved.undertaking->at);
+      };
+      const bool kept = kind == CalendarKind::battery && behind == 0;
+      EXPECT_EQ(instants(), std::pair(kept, kept));
+      machine.durable.on_clock_fault(machine.counter());
+      EXPECT_EQ(instants(), std::pair(false, false));
+    }
+  }
+}
+
+TEST(DurableState, ANewEraKeepsOnlyACeilingAboveEveryTimeGiven) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    Machine machine(seed, {.calendar = static_cast<CalendarKind>(seed % 3)});
+    machine.own = machine.calendar = {.ppb = -50e3L};
+    machine.now = 0;
+    machine.start(0);
+    const Nanos ahead = 86'400 * kSecond;
+    const auto time = [&] { return MeshTime{kCalendarEpoch + ahead + std::llround(machine.now * 1.0004L)}; };
+    for (Nanos left = 1 + machine.random.below(3'000); left > 0; --left) {
+      machine.now += kSecond;
+      const auto past_truth = time().ns - kCalendarEpoch - machine.now;
+      machine.durable.remember({machine.counter(),
+                                {time(), time()},
+                                time(),
+                                450 * kPpm,
+                                seed % 2 == 0 ? std::optional(past_truth) : std::nullopt});
+      machine.durable.note_history();
+      machine.save();
+    }
+    const MeshTime last_given = time() + kUsualLeadSeconds * kSecond;
+    for (const std::uint32_t era : {1U, 2U}) {
+      machine.now += kMillisecond;
+      machine.start(kSecond - 1, {era, {kCalendarEpoch + machine.now}});
+      const Saved& saved = machine.durable.known();
+      ASSERT_GE(saved.ceiling, last_given) << seed;
+      ASSERT_FALSE(saved.history || saved.recall || saved.undertaking);
+      if (seed % 5 != 0) machine.save();
+    }
+  }
+}
+
+}  // namespace
+}  // namespace meshtime
