@@ -141,6 +141,15 @@ TEST_F(ClientTest, SilenceLeavesAStampInDoubtAndARefusalDoesNot) {
   }
 }
 
+TEST_F(ClientTest, AStampThatTheDeviceLeavesInDoubtIsNotCalledRefused) {
+  const ScriptedDaemon daemon(folder, [](const auto&) {
+    return std::vector<ipc::ReplyBody>{ipc::Stamped{.error = "logged as 1-2-3-0", .in_doubt = true}};
+  });
+  const Outcome outcome = client.stamp({{}}, kLong)[0];
+  EXPECT_EQ(outcome.fate, Fate::unknown);
+  EXPECT_EQ(outcome.stamp.error, "logged as 1-2-3-0");
+}
+
 TEST_F(ClientTest, AConnectionToAnEarlierDaemonIsNotUsed) {
   for (int start = 0; start < 2; ++start) {
     const ScriptedDaemon daemon(folder, issue);
