@@ -29,7 +29,6 @@ bool has_signed(const std::vector<Receipt>& receipts, DeviceId holder) {
 }  // namespace
 
 void CopySender::start(OpenedEntry entry, std::vector<Receipt> receipts, bool urgent, Settled done) {
-  holders_.freshen();
   Writer message = start_message(TransferTopic::copy);
   const Wants sent = write_entry(message, entry, kWantsBrief, {}, context_.roster());
   const Serial serial =
@@ -95,6 +94,7 @@ bool CopySender::is_mute(Serial serial, const Holder& holder) {
 }
 
 std::vector<DeviceId> CopySender::choose(Serial serial) {
+  holders_.freshen();
   const Flight& flight = flights_.at(serial);
   Candidates left = candidates(flight);
   const bool everybody = flight.receipts.size() + 1 >= context_.roster().size();

@@ -36,7 +36,7 @@ void HolderTable::on_awake() {
 }
 
 void HolderTable::freshen() {
-  if (context_.now >= refresh_at_ - kRefreshEvery * 3 / 4) refresh();
+  if (context_.now >= refreshed_ + kRefreshEvery / 4) refresh();
 }
 
 bool HolderTable::knows_all() const {
@@ -70,6 +70,7 @@ HolderTable::Holder* HolderTable::admit(DeviceId device) {
 }
 
 void HolderTable::refresh() {
+  refreshed_ = context_.now;
   refresh_at_ = context_.now + (knows_all() ? kRefreshEvery : kRefreshEvery / 8);
   for (const NeighbourReport& report : context_.time.neighbours(context_.now)) {
     Holder* holder = admit(report.device);
@@ -128,7 +129,10 @@ bool HolderTable::is_far(DeviceId device) const {
 }
 
 double HolderTable::cost(const Holder& holder, Surroundings others) const {
-  const bool fading = context_.now - holder.heard > kRefreshEvery + 6 * context_.beacon_period();
+  // A vehicle is for ever leaving its furthest neighbours behind.
+  const Nanos patience =
+      context_.is_vehicle(context_.self()) ? 2 * context_.beacon_period() : 6 * context_.beacon_period();
+  const bool fading = refreshed_ - holder.heard > patience;
   const bool poor =
       holder.poor || fading || context_.now < holder.mute_until || holder.declined != Counter::never();
   // In units of one neighbour in eight, so that the rest weighs the same in a denser mesh.

@@ -79,6 +79,7 @@ class HolderTable {
   Context& context_;
   std::vector<Holder> known_;
   Surroundings landmarks_ = 0;  ///< The fixed neighbours in reach.
+  Counter refreshed_;
   Counter refresh_at_;
   Counter awake_at_ = context_.now;
   Counter listening_since_;

@@ -185,7 +185,8 @@ void TransferSender::end_round(Transfer& transfer) {
   transfer.due = context_.now;
   if (transfer.failures == 0 || transfer.message.any_lacking()) return;
   // Two senders that collided at a receiver must not do so again. Sleepers are often missed by chance.
-  const int free_failures = context_.on_battery() ? 2 * kFailuresWithoutBackOff : kFailuresWithoutBackOff;
+  const int by_chance = context_.on_battery() ? 2 * kFailuresWithoutBackOff : kFailuresWithoutBackOff;
+  const int free_failures = context_.air_load.crowded(context_.now) ? by_chance / 2 : by_chance;
   const Nanos quarters = context_.air_load.rivals(context_.now) + 2 * (transfer.failures - free_failures);
   transfer.due =
       context_.now +
