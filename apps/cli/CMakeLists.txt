@@ -4,7 +4,6 @@ meshtime_program(meshtime
   mt_base
   mt_client
   mt_inquiry
-  mt_links
   mt_monitor
   mt_provision
   mt_record

@@ -5,8 +5,6 @@
 #include <numeric>
 
 #include "common/base/error.h"
-#include "device/links/pace.h"
-#include "device/roster/rules.h"
 #include "host/os/files.h"
 #include "host/provision/device_list.h"
 #include "output.h"
@@ -81,9 +79,6 @@ MineRules rules_from(const Arguments& arguments) {
   rules.frames_per_ks = std::llround(arguments.number("--frames-per-s", 0.1, 20) * 1e3);
   rules.calendar = parse_calendar(arguments.text("--calendar"));
   rules.calendar_tick = calendar_tick_from(arguments, "--calendar-tick-ms");
-  validate(rules);
-  if (const auto why = why_unworkable(rules))
-    throw BadInput(fmt::format("these settings cannot work: {}", *why));
   return rules;
 }
 

@@ -32,8 +32,8 @@ bool worth_moving(int reach, const GroupView& view, const Situation& situation) 
   const int datum = view.summary.reach;
   // A move turns the sweep round. Where a round's age is costly, the mine is wide until that is done.
   const bool costly = view.leased() && Pace(situation.rules()).claim_lag == 0;
-  return situation.truth_silence > kLeaveFeedAfter && datum != kUnknownReach &&
-         reach + (costly ? reach * 3 / 4 : reach / 16) + 1 < datum;
+  return !costly && situation.truth_silence > kLeaveFeedAfter && datum != kUnknownReach &&
+         reach + reach / 16 + 1 < datum;
 }
 
 // Whether no neighbour is better placed to found a group.

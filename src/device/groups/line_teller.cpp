@@ -7,6 +7,7 @@ namespace meshtime {
 namespace {
 
 constexpr int kEagerTries = 6;
+constexpr int kTriesInTurn = 2;
 constexpr int kLongestWait = 8;  // Rounds. Two neighbours' tellings must fall within one window.
 constexpr std::size_t kTellingHead = 2;
 
@@ -65,12 +66,12 @@ bool LineTeller::is_due(Effort& effort, std::uint64_t subject, Counter heard, Co
 }
 
 bool LineTeller::lacks_line(const Datum& datum, std::size_t member, Effort& effort, const Peers& peers,
-                            bool ample, Counter now) const {
+                            bool eager, Counter now) const {
   const auto& line = datum.lines[member];
   return line && std::any_of(peers.all().begin(), peers.all().end(), [&](const Peer& peer) {
            return lacks(peer, datum, member) &&
                   (is_due(effort, mix(datum.group) + line->serial, peer.heard, now) ||
-                   (ample && effort.tries < kEagerTries));
+                   (eager && effort.tries < kEagerTries));
          });
 }
 
@@ -117,10 +118,15 @@ void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, 
   for (std::size_t d = invite ? 1 : 0; d < datums.size(); ++d) {
     for (std::size_t m = 0; datums[d] != nullptr && m < datums[d]->size(); ++m) {
       told_[d][m].note(*datums[d], m);
-      if (lacks_line(*datums[d], m, lines_[d][m], peers, room.ample, now))
+      if (lacks_line(*datums[d], m, lines_[d][m], peers, room.ample || room.out_of_turn, now))
         wanted.emplace_back(lines_[d][m].tries, d, m);
     }
   }
+  // One line every third round cannot catch up with a neighbour that has fallen behind, so all go at once.
+  held_back_ =
+      held_back_ || (room.more_to_spare && std::any_of(wanted.begin(), wanted.end(), [](const auto& each) {
+                       return std::get<0>(each) >= kTriesInTurn && std::get<0>(each) < 2 * kEagerTries;
+                     }));
   if (room.catching_up) std::erase_if(wanted, [](const auto& each) { return std::get<0>(each) > 0; });
   std::sort(wanted.begin(), wanted.end());
   std::array<Telling, 2> tellings{Telling{LinesOf::followed}, Telling{LinesOf::former}};

@@ -49,7 +49,7 @@ class LineTeller {
   /// Whether to try again for a neighbour that last spoke at `heard`.
   [[nodiscard]] bool is_due(Effort& effort, std::uint64_t subject, Counter heard, Counter now) const;
   [[nodiscard]] bool lacks_line(const Datum& datum, std::size_t member, Effort& effort, const Peers& peers,
-                                bool ample, Counter now) const;
+                                bool eager, Counter now) const;
   [[nodiscard]] bool should_invite(const Datum& datum, std::uint8_t rank, const Peers& peers, Counter now);
 
   Nanos period_;

@@ -6,6 +6,7 @@
 namespace meshtime {
 namespace {
 
+constexpr int kPromptSends = 4;
 constexpr int kMaxSends = 10;
 constexpr std::size_t kLongestBatch = 1'000;
 
@@ -42,7 +43,7 @@ std::int64_t VoteRelay::find_distance(const Peers& peers, Counter now) const {
 void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, const Peers& peers, Counter now) {
   const GroupId group = datum != nullptr ? datum->group : 0;
   if (std::exchange(group_, group) != group) kept_.clear();
-  round_ = round;
+  if (std::exchange(round_, round) != round) round_began_ = now;
   distance_ = group == 0 ? kUnknownDistance : member ? 0 : find_distance(peers, now);
   std::erase_if(kept_, [&](const Kept& kept) { return kept.vote.round / 2 < round / 2 - 1; });
   for (Kept& kept : kept_) {
@@ -144,8 +145,11 @@ void VoteRelay::poll(const Datum& datum, const Peers& peers, std::vector<Message
     if (batch.votes.empty()) batch.carrier = choose_carrier(kept, peers, now);
     batch.votes.push_back(kept.vote);
     kept.last = now;
-    ++kept.sends;
-    kept.due = Counter::never();
+    // A vote that is running late goes again unless its carrier is heard to pass it on. Members pass none on.
+    const Peer* carrier = peers.find(batch.carrier);
+    const bool awaited = !kept.carried && carrier != nullptr && carrier->position.distance > 0;
+    const bool again = ++kept.sends < kPromptSends && awaited && now - round_began_ > vote_gap(rules_) / 6;
+    kept.due = again ? now + pace_.period / 3 + random_.below(pace_.period / 4) : Counter::never();
   }
   const std::size_t room =
       std::min(static_cast<std::size_t>(rules_.ratings.max_frame_bytes) - 1, kLongestBatch);

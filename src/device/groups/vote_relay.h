@@ -51,6 +51,7 @@ class VoteRelay {
   Random random_;
   GroupId group_ = 0;
   std::int64_t round_ = 0;
+  Counter round_began_;
   std::int64_t distance_ = kUnknownDistance;
   std::vector<Kept> kept_;  ///< At most one for each seat of two seatings.
 };

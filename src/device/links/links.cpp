@@ -265,8 +265,11 @@ Room Links::room(const Claim& claim, Counter now) const {
       kBesidePayload + (claim.former ? kDatumBytes : 0) + (claim.truth ? kTruthBytes : 0);
   const std::size_t bytes = frame - std::min(frame, used);
   // With no beacon to spare, several frames in its turn are better than none.
-  if (now < turn_ || spare_ < kRoundsForSpare) return {kMaxPayloadBytes, bytes >= kAmpleBytes};
-  return {std::min(bytes, kMaxPayloadBytes), bytes >= kAmpleBytes, catching_up_ > 0};
+  const bool ample = bytes >= kAmpleBytes;
+  if (now < turn_ || spare_ < kRoundsForSpare)
+    return {.bytes = kMaxPayloadBytes, .ample = ample, .out_of_turn = now < turn_};
+  return {std::min(bytes, kMaxPayloadBytes), ample, catching_up_ > 0,
+          !ample && spare_ > kMostSpare / 4 * kRoundsForSpare};
 }
 
 // A vehicle meets a new neighbour every few seconds, and has an engine.
@@ -291,18 +294,20 @@ std::optional<ListeningPlan> Links::take_plan(Counter now) {
 std::optional<Counter> Links::call_time(DeviceId neighbour, Counter now, Nanos air) const {
   const Windows around = windows(now);
   const Contact* contact = contacts_.find(neighbour);
-  if (contact == nullptr || !around.is_expected(*contact)) return send_time(now, air, false);
-  if (!contact->rhythm.sleeps()) return send_time(now, air, true);
+  if (contact == nullptr || !around.is_expected(*contact)) return send_time(now, air, Way::late_in_window);
+  if (!contact->rhythm.sleeps()) return send_time(now, air, Way::to_those_awake);
   const auto own = around.next_own_window(*contact, now, air);
-  return own ? own : send_time(now, air, false);
+  return own ? own : send_time(now, air, Way::late_in_window);
 }
 
-std::optional<Counter> Links::send_time(Counter now, Nanos air, bool awake) const {
+std::optional<Counter> Links::send_time(Counter now, Nanos air, Way way) const {
   const Windows around = windows(now);
   const auto sleepers = around.sleepers_clock();
   // On a fast radio a beacon loses little by waiting, and a stamp would lose much.
   if (!sleepers && pace_.slot < kSlowSlot) return std::nullopt;
-  return awake || !sleepers ? around.next_clear(now, air) : around.next_window(*sleepers, now, air);
+  if (way == Way::to_those_awake || !sleepers) return around.next_clear(now, air);
+  const Counter window = around.next_window(*sleepers, now, air);
+  return window > now && way == Way::late_in_window ? window + Windows::kSpread : window;
 }
 
 }  // namespace meshtime

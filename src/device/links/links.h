@@ -25,6 +25,13 @@ struct Speech {
   bool calm = false;            ///< Nothing is forming or being handed over, so a beacon can be spared.
 };
 
+/// How frames other than beacons reach sleeping neighbours.
+enum class Way : std::uint8_t {
+  early_in_window,
+  late_in_window,  ///< It gives way to those that start early, such as votes.
+  to_those_awake,
+};
+
 class Links {
  public:
   Links(Member self, RosterPtr roster, const KeyPair& key, Counter now, std::uint64_t seed);
@@ -66,9 +73,9 @@ class Links {
   void listen_for_records(Counter until, Counter now);
   /// When the receiver must be on, if that has changed.
   std::optional<ListeningPlan> take_plan(Counter now);
-  /// The first moment at which other frames, taking `air` in all, will be heard and disturb no beacon. They
-  /// need no window if their receivers are `awake`. Absent if they need never wait.
-  [[nodiscard]] std::optional<Counter> send_time(Counter now, Nanos air, bool awake) const;
+  /// The first moment at which other frames, taking `air` in all, will be heard and disturb no beacon.
+  /// Absent if they need never wait.
+  [[nodiscard]] std::optional<Counter> send_time(Counter now, Nanos air, Way way) const;
   /// The same for frames to one sleeping neighbour, in a window of its own.
   [[nodiscard]] std::optional<Counter> call_time(DeviceId neighbour, Counter now, Nanos air) const;
   [[nodiscard]] bool among_sleepers(Counter now) const { return windows(now).sleepers_clock().has_value(); }

@@ -11,8 +11,6 @@ constexpr std::int64_t kBeaconPercent = 88;  // Of the budget. Votes and beacons
 constexpr std::int64_t kFewestSlots = 64;    // Enough for every device within two hops, at a junction.
 constexpr Nanos kBackOff = 1500 * kMicrosecond;       // Lets the sweep catch up after a beacon has waited.
 constexpr Nanos kShortestSlot = 2500 * kMicrosecond;  // A host's timers can be a millisecond late.
-constexpr Nanos kLongestPeriod = 4 * kSecond;
-constexpr std::int64_t kSmallestFrame = 96;
 constexpr Nanos kLateness = 10 * kMillisecond;
 
 }  // namespace
@@ -37,18 +35,6 @@ Pace::Pace(const MineRules& rules) {
             static_cast<std::size_t>(ratings.max_frame_bytes) - 1};
   slow = period > kSecond;
   silence = std::max(5'500 * kMillisecond, 4 * period);
-}
-
-std::optional<std::string_view> why_unworkable(const MineRules& rules) {
-  if (rules.ratings.max_frame_bytes < kSmallestFrame)
-    return "a frame must hold 96 bytes, or a beacon cannot serve enough neighbours";
-  if (Pace(rules).period <= kLongestPeriod) return std::nullopt;
-  MineRules unhurried = rules;
-  unhurried.frames_per_ks = MineRules{}.frames_per_ks;
-  return Pace(unhurried).period <= kLongestPeriod
-             ? "the budget must be at least 0.3 frames a second, or news is stale before it has crossed the "
-               "mine"
-             : "a beacon must take at most 60 ms to arrive, or news is stale before it has crossed the mine";
 }
 
 }  // namespace meshtime

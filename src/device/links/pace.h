@@ -2,8 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
-#include <string_view>
 
 #include "device/wire/beacon.h"
 
@@ -28,8 +26,5 @@ struct Pace {
   bool slow = false;  ///< Rounds are more than a second apart, so nothing should wait a round that need not.
   Nanos silence = 0;  ///< A neighbour, datum or feed that is quiet for this long is taken to be gone.
 };
-
-/// Why a mine with these rules would not stay synchronized, if that is known.
-std::optional<std::string_view> why_unworkable(const MineRules& rules);
 
 }  // namespace meshtime

@@ -57,9 +57,10 @@ TEST(Sleep, OtherFramesGoWhenEveryNeighbourListensAndNoBeaconIsDue) {
   tunnel.run(kSettling);
   for (int tries = 0; tries < 100; ++tries) {
     tunnel.run(tunnel.random.below(100 * kMillisecond));
-    const Nanos wait =
-        tunnel.nodes[4].links->send_time(tunnel.counter(4), 10 * kMillisecond, false).value_or(Counter{}) -
-        tunnel.counter(4);
+    const Nanos wait = tunnel.nodes[4]
+                           .links->send_time(tunnel.counter(4), 10 * kMillisecond, Way::late_in_window)
+                           .value_or(Counter{}) -
+                       tunnel.counter(4);
     ASSERT_TRUE(wait >= 0 && wait < 200 * kMillisecond);
     tunnel.run(wait);
     for (DeviceId device = 0; device < 9; ++device) {
@@ -76,9 +77,9 @@ TEST(Sleep, OnMainsThereIsNoPlanAndFramesWaitOnlyForTheSweep) {
   tunnel.run(10 * kSecond);
   const Links& links = *tunnel.nodes[0].links;
   tunnel.run(links.next_round() - tunnel.counter(0));
-  EXPECT_GT(links.send_time(tunnel.counter(0), kMillisecond, false), tunnel.counter(0));
+  EXPECT_GT(links.send_time(tunnel.counter(0), kMillisecond, Way::late_in_window), tunnel.counter(0));
   tunnel.run(links.pace().period / 2);
-  EXPECT_EQ(links.send_time(tunnel.counter(0), kMillisecond, false), tunnel.counter(0));
+  EXPECT_EQ(links.send_time(tunnel.counter(0), kMillisecond, Way::late_in_window), tunnel.counter(0));
   EXPECT_EQ(share_awake(tunnel, 0), 1);
 }
 

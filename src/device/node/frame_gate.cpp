@@ -35,7 +35,7 @@ void FrameGate::poll(const Links& links, Counter now, std::vector<OutgoingFrame>
   const std::size_t count = std::min(held_.size(), kLongestTrain);
   Nanos air = 0;
   for (std::size_t n = 0; n < count; ++n) air += ratings_.floor(held_[n].bytes.size()) + kMillisecond / 2;
-  const auto when = links.send_time(std::max(now, clear_at_), air, false);
+  const auto when = links.send_time(std::max(now, clear_at_), air, Way::early_in_window);
   if (!when) {
     for (Held& frame : held_) out.push_back({std::move(frame.bytes), frame.kind});
     held_.clear();

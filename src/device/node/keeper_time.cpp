@@ -8,7 +8,7 @@
 namespace meshtime {
 
 Counter KeeperTime::send_time(Counter now, Nanos air, bool awake) const {
-  return keeper_.links().send_time(now, air, awake).value_or(now);
+  return keeper_.links().send_time(now, air, awake ? Way::to_those_awake : Way::late_in_window).value_or(now);
 }
 
 Counter KeeperTime::call_time(DeviceId neighbour, Counter now, Nanos air) const {
