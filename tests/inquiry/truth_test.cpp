@@ -61,7 +61,13 @@ TEST_F(Inquest, TheBlastTracesThoughFourDevicesInARowAreBuried) {
   const Archive archive = accident.collect(folder.path / "archive", {20, 21, 22, 23});
   std::vector<lab::KnownStamp> blast = recover(archive).stamps;
   std::erase_if(blast, [&](const lab::KnownStamp& each) { return !each.burst; });
-  ASSERT_GE(blast.size(), 20U);
+  ASSERT_GE(blast.size(), 30U);
+  // Only device 22 was destroyed before its records could move away from the others.
+  for (const check::StampRow& row : accident.stamps) {
+    const auto is_it = [&](const lab::KnownStamp& each) { return to_string(each.event.id) == row.id; };
+    if (!row.burst || row.seen.device == 22) continue;
+    EXPECT_TRUE(std::any_of(blast.begin(), blast.end(), is_it)) << row.seen.device << " " << row.id;
+  }
   EXPECT_THAT(lab::trace_stamps(archive, blast, blast.size(), 2).failed, IsEmpty());
 }
 
@@ -178,6 +184,12 @@ TEST_F(Inquest, TheAuditNamesOnlyTheFaultyDevices) {
   for (const Finding& finding : findings_in(accident.archive(), counts)) {
     EXPECT_TRUE(!is_fault(finding.kind) || finding.kind == FindingKind::contradicted ||
                 finding.kind == FindingKind::postdated)
+        << finding.subject() << ": " << finding.detail;
+    const auto made_while_faulty = [&](const check::StampRow& row) {
+      return row.seen.faulty && row.id == finding.subject();
+    };
+    EXPECT_TRUE(!is_fault(finding.kind) ||
+                std::any_of(accident.stamps.begin(), accident.stamps.end(), made_while_faulty))
         << finding.subject() << ": " << finding.detail;
     if (casts_doubt(finding.kind)) flagged.insert(finding.log.device);
   }

@@ -38,9 +38,21 @@ class Samples(unittest.TestCase):
                     with self.subTest(record.name, samples=samples.name):
                         self.refuse(record, samples / "roster")
 
-    def refuse(self, record: Path, roster: Path) -> None:
+    def test_stored_forgeries_fail_for_the_reason_that_the_first_release_gave(self) -> None:
+        reasons = {"few-endorsements": "too few members endorse", "forged-claim": "the claim of device",
+                   "forged-vote": "the vote of device", "moved-links": "not the one that its evidence gives",
+                   "one-witness": "does not bound mesh time", "other-number": "the vote of device",
+                   "short-quorum": "no binding quorum", "witness-twice": "not distinct and in order"}
+        forgeries = list(HERE.glob("altered/*.record"))
+        self.assertEqual(len(forgeries), 50)
+        for record in forgeries:
+            with self.subTest(record.name):
+                self.assertIn(reasons[record.name.split(".")[1]], self.refuse(record, HERE / "roster"))
+
+    def refuse(self, record: Path, roster: Path) -> str:
         done = subprocess.run([BIN / "meshtime", "verify", record, "--roster", roster],
                               capture_output=True, text=True, check=False)
         self.assertIn(done.returncode, (1, 2), done.stdout)
         if not any(how in record.name for how in ("flipped", "cut-short", "trailing", "another-key")):
             self.assertNotIn("the signature is not", done.stdout)
+        return done.stdout

@@ -141,7 +141,9 @@ class Rosters(unittest.TestCase):
         voters = read_roster(ROSTER).seatings[0].voters
         devices = read_roster(ROSTER).devices
         others = [device for device in range(100) if device not in voters and devices[device].fixed]
-        cases = [(RESEAT, u32(others[0], *voters[1:]), "good"), (RESEAT, u32(*others[:31]), "refused"),
+        vehicle = next(number for number, device in enumerate(devices) if not device.fixed)
+        cases = [(RESEAT, u32(vehicle, *voters[1:]), "refused"), (6, u32(vehicle, *others[:30]), "refused"),
+                 (RESEAT, u32(others[0], *voters[1:]), "good"), (RESEAT, u32(*others[:31]), "refused"),
                  (RESEAT, u32(voters[1], *voters[1:]), "refused"), (RETIRE, u32(0), "refused"),
                  (REVOKE, u32(0, 0), "refused"), (REVOKE, u32(10**6), "refused"), (REVOKE, b"", "refused"),
                  (ROTATE, (u32(0) + bytes(self.new_key.verify_key)) * 2, "refused"), (10, u32(0), "refused"),

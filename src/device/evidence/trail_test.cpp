@@ -61,6 +61,41 @@ TEST(Trail, JoinedTrailsAreSmallAndOnlyALittleWider) {
   }
 }
 
+// Archives keep these bytes. Another result needs another version.
+TEST(Trail, ANoteIsWrittenAsItWasAndReadsBackToTheSameBytes) {
+  Random random(3);
+  std::vector<Trail> trails = some_trails(random, 3);
+  for (Trail& trail : trails) trail.links.resize(2);
+  trails[1].pulse = {trails[1].answer.counter.ns - 5, {trails[1].round * kTrailGap, trails[1].round * kTrailGap + 900}};
+  const Bytes note = joined(trails);
+  EXPECT_EQ(to_hex(note), "02000000000000000701037e000000000000000980aaea55c4c2f89492a527b301fe025eb301fe02b301"
+"fe020200b817ffffffffffffffff08356e01b917fffffffffffffffe80897a435cbe0102fee093829501"
+"0a0d5c0a0d0a0d090008020005080101800416153e00a672051a5b051a051a0200040907010b262b");
+  EXPECT_EQ(joined(decode_trails(note)), note);
+}
+
+TEST(Trail, WhateverCanBeReadLosesNothingByBeingWrittenAgain) {
+  Random random(4);
+  const Bytes body = joined(some_trails(random, 2));
+  int readable = 0;
+  for (int trial = 0; trial < 20'000; ++trial) {
+    Bytes altered = body;
+    for (std::int64_t bytes = 0; bytes <= trial % 3; ++bytes)
+      altered[1 + random.next() % (body.size() - 1)] = static_cast<std::uint8_t>(random.next());
+    const std::vector<Trail> read = decode_trails(altered);
+    const std::vector<Trail> again = decode_trails(joined(read));
+    readable += read.empty() ? 0 : 1;
+    ASSERT_EQ(again.size(), read.size()) << trial;
+    for (std::size_t each = 0; each < read.size(); ++each) {
+      ASSERT_EQ(again[each].answer, read[each].answer) << trial;
+      ASSERT_TRUE(std::ranges::equal(again[each].links, read[each].links, [](const auto& a, const auto& b) {
+        return std::tie(a.neighbour, a.theirs, a.when) == std::tie(b.neighbour, b.theirs, b.when);
+      })) << trial;
+    }
+  }
+  EXPECT_GT(readable, 2'000);
+}
+
 TEST(Trail, ACutNoteGivesNothing) {
   Random random(2);
   const Bytes body = joined(some_trails(random, 3));

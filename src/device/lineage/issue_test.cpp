@@ -205,12 +205,17 @@ TEST(Journal, KeepsTrailsAndARationOfAccusationsOffTheAir) {
   ASSERT_EQ(entries.size(), 3U + 16U) << "the last two trails are still in memory";
   mesh.nodes[0].log->flush(mesh.nodes[0].now());
   mesh.run(kSecond);
-  std::size_t notes = 0;
+  std::size_t accusations = 0;
+  std::vector<std::int64_t> rounds;
   for (const Entry& entry : entries_on(mesh.nodes[0].disk, entries[0].log)) {
-    for (const Note& note : entry.notes)
-      notes += note.kind == NoteKind::trail ? decode_trails(note.body).size() : 1;
+    for (const Note& note : entry.notes) {
+      accusations += note.kind == NoteKind::trail ? 0 : 1;
+      if (note.kind != NoteKind::trail) continue;
+      for (const Trail& trail : decode_trails(note.body)) rounds.push_back(trail.round);
+    }
   }
-  EXPECT_EQ(notes, 10U + 16U);
+  EXPECT_EQ(accusations, 16U);
+  EXPECT_EQ(rounds, (std::vector<std::int64_t>{0, 10, 20, 30, 40, 50, 60, 70, 80, 90}));
   EXPECT_EQ(decode_accusation(entries[1].notes.at(0).body).value_or(LoggedAccusation{}).accusation.statement,
             (Bytes{9, 9}));
   EXPECT_EQ(mesh.sent.size(), frames);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <set>
 
 #include "common/base/error.h"
 #include "device/evidence/part.h"
@@ -42,7 +43,17 @@ TEST_F(Golden, EvidenceGivesTheAnswerThatItOnceGave) {
   EXPECT_EQ(derive(kIssuer, answer.boot), answer);
 }
 
-TEST_F(Golden, ATrailHasItsLinks) { EXPECT_EQ(decode_trails(lines[0]).at(0).links.size(), 5U); }
+TEST_F(Golden, ATrailsLinksStillPlaceEachNeighbourAtItsInstant) {
+  const Trail trail = decode_trails(lines[0]).at(0);
+  ASSERT_EQ(trail.links.size(), 5U);
+  std::set<DeviceId> neighbours;
+  for (const TrailLink& link : trail.links) {
+    neighbours.insert(link.neighbour.device);
+    const auto when = link.crossing.value_or(Crossing{}).at(link.theirs, between_devices({}, false, false));
+    EXPECT_LT(when.hull({trail.answer.counter.ns, trail.answer.counter.ns}).width(), 10 * kMicrosecond);
+  }
+  EXPECT_EQ(neighbours.size(), 5U);
+}
 
 TEST_F(Golden, EvidenceProvesNothingForAnotherDeviceOrStartOrWithAPartTwice) {
   EXPECT_THROW((void)derive(kIssuer - 1, answer.boot), NotProven);
