@@ -13,7 +13,7 @@ sound voter that two quorums share, and nine others are faulty. So each owner of
 | A write that failed was assumed not to have landed | reading | `durable_state_test.cpp` |
 | A line stayed fresh by reading slow | reading | `footing_test.cpp` |
 | In a datum of two, a liar and a wrong calendar could set the mark | reading | `footing_test.cpp` |
-| An heir on its parent's very course was never granted an exact lease early | a test of width | `margin_test.cpp` |
+| An heir on its parent's very course got no date for an exact lease from its first votes | a test of width | `margin_test.cpp` |
 
 The random tests of the voter found the first again by themselves, at the 53rd seed. Neither they nor the models found a wrong answer that reading had missed.
 

@@ -66,11 +66,13 @@ TEST(Trail, ANoteIsWrittenAsItWasAndReadsBackToTheSameBytes) {
   Random random(3);
   std::vector<Trail> trails = some_trails(random, 3);
   for (Trail& trail : trails) trail.links.resize(2);
-  trails[1].pulse = {trails[1].answer.counter.ns - 5, {trails[1].round * kTrailGap, trails[1].round * kTrailGap + 900}};
+  trails[1].pulse = {trails[1].answer.counter.ns - 5,
+                     {trails[1].round * kTrailGap, trails[1].round * kTrailGap + 900}};
   const Bytes note = joined(trails);
-  EXPECT_EQ(to_hex(note), "02000000000000000701037e000000000000000980aaea55c4c2f89492a527b301fe025eb301fe02b301"
-"fe020200b817ffffffffffffffff08356e01b917fffffffffffffffe80897a435cbe0102fee093829501"
-"0a0d5c0a0d0a0d090008020005080101800416153e00a672051a5b051a051a0200040907010b262b");
+  EXPECT_EQ(to_hex(note),
+            "02000000000000000701037e000000000000000980aaea55c4c2f89492a527b301fe025eb301fe02b301"
+            "fe020200b817ffffffffffffffff08356e01b917fffffffffffffffe80897a435cbe0102fee093829501"
+            "0a0d5c0a0d0a0d090008020005080101800416153e00a672051a5b051a051a0200040907010b262b");
   EXPECT_EQ(joined(decode_trails(note)), note);
 }
 
