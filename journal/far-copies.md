@@ -19,7 +19,9 @@ Far holders cannot hear each other, so their answers can collide, and each has f
 | furthest holders and a far copy | 39 | 369 |
 
 We pay that. Turning to a nearer holder after two failures was a little quicker in a blast on the field radio, but half of its rounds fail, so both
-copies often ended up on one side.
+copies often ended up on one side. Even remembering who had failed lately did harm: after a blast's first entry the far neighbours all looked bad, and eight small
+falls lost 10 to 22 stamps in each of four seeds. A stamp now waits for a pair that spans six devices, until the better ones have failed 16 times each.
+That took a blast among junctions from about 4 s to 5 s.
 
 ## The far copy
 

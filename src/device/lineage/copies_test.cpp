@@ -107,8 +107,22 @@ TEST(Fall, TheFirstHoldersAreTheFurthestOnEachSide) {
   const auto mesh = tunnel(17);
   EXPECT_THAT(mesh->holders_of(mesh->await(mesh->stamp(8))), ElementsAre(4, 8, 12));
   EXPECT_THAT(mesh->holders_of(mesh->await(mesh->stamp(0))), ElementsAre(0, 3, 4));
-  mesh->loss = 0.1;
-  for (int i = 0; i < 100; ++i) EXPECT_GE(span_of(*mesh, mesh->await(mesh->stamp(8))), 6U);
+  mesh->loss = 0.25;
+  for (int i = 0; i < 200; ++i) EXPECT_GE(span_of(*mesh, mesh->await(mesh->stamp(8))), 6U);
+}
+
+TEST(Fall, NeighboursLearnOfANewcomerOnLossyAir) {
+  const auto mesh = tunnel(17);
+  for (const DeviceId device : {4U, 5U, 6U}) mesh->stop(device);
+  mesh->run(60 * kSecond);
+  mesh->loss = 0.5;
+  for (const DeviceId device : {4U, 5U, 6U}) mesh->start(device);
+  mesh->run(90 * kSecond);
+  mesh->loss = 0;
+  for (DeviceId issuer = 4; issuer <= 12; ++issuer) {
+    EXPECT_THAT(mesh->holders_of(mesh->await(mesh->stamp(issuer))),
+                ElementsAre(issuer - 4, issuer, issuer + 4));
+  }
 }
 
 TEST(Fall, ACopyLiesMoreThanTwentyDevicesAwayInTenSecondsEvenFromADeadEnd) {

@@ -13,8 +13,8 @@ constexpr Nanos kDeclineLasts = 5 * kSecond;
 constexpr int kStallsOfTheMute = 8;
 /// A neighbour that was mute for the last entry gets this many chances.
 constexpr int kStallsOfTheKnownMute = 3;
-/// A pair of holders will do if it is within this many neighbours of the best.
-constexpr int kGoodEnough = 2;
+/// A poor pair of holders will do once each better neighbour has failed this often.
+constexpr int kStallsOfTheFar = 16;
 // In the units of `HolderTable::cost`.
 constexpr double kAboutEqual = 1.1;
 constexpr double kCostOfStall = 0.3;
@@ -50,7 +50,7 @@ CopySender::Candidates CopySender::candidates(const Flight& flight) const {
   Candidates left = willing();
   std::erase_if(left, [&](const Holder* holder) {
     return has_signed(flight.receipts, holder->device) ||
-           std::count(flight.declined.begin(), flight.declined.end(), holder->device) > 0;
+           std::count(flight.answered.begin(), flight.answered.end(), holder->device) > 0;
   });
   return left;
 }
@@ -74,15 +74,40 @@ const Holder* CopySender::take_best(Serial serial, Candidates& candidates, Holde
 
 bool CopySender::wants_more(Serial serial, const Candidates& candidates) {
   const Flight& flight = flights_.at(serial);
-  if (flight.receipts.size() != kWantedReceipts) return flight.receipts.size() < kWantedReceipts;
-  const Holder* first = holders_.find(flight.receipts[0].holder);
-  const Holder* second = holders_.find(flight.receipts[1].holder);
-  if (first == nullptr || second == nullptr) return false;
-  return std::any_of(candidates.begin(), candidates.end(), [&](const Holder* other) {
-    const double stalls = transfers_.progress(serial, other->device).stalls;
-    return holders_.cost(*other, first->shared) + kGoodEnough + stalls / 4 <
-           holders_.overlap(*second, first->shared);
+  if (flight.receipts.size() < kWantedReceipts) return true;
+  Candidates possible;
+  for (const Receipt& receipt : flight.receipts) {
+    const Holder* signer = holders_.find(receipt.holder);
+    if (signer == nullptr) return false;
+    possible.push_back(signer);
+  }
+  const int reached = holders_.overlap(*possible[0], possible[1]->shared);
+  std::copy_if(candidates.begin(), candidates.end(), std::back_inserter(possible), [&](const Holder* other) {
+    return !holders_.is_poor(*other) && transfers_.progress(serial, other->device).stalls < kStallsOfTheFar;
   });
+  for (const Holder* one : possible) {
+    for (const Holder* other : possible) {
+      if (holders_.overlap(*one, other->shared) + holders_.tolerance() < reached) return true;
+    }
+  }
+  return false;
+}
+
+/// Keeps the two that lie furthest apart, and the further of them first.
+void CopySender::keep_best(std::vector<Receipt>& receipts) const {
+  const auto overlap = [&](const Receipt& one, const Receipt& other) {
+    const Holder* first = holders_.find(one.holder);
+    const Holder* second = holders_.find(other.holder);
+    return first == nullptr || second == nullptr ? int{HolderTable::kMaxKnown}
+                                                 : holders_.overlap(*first, second->shared);
+  };
+  if (receipts.size() > kWantedReceipts) {
+    const std::array without{overlap(receipts[1], receipts[2]), overlap(receipts[0], receipts[2]),
+                             overlap(receipts[0], receipts[1])};
+    receipts.erase(receipts.begin() + (std::min_element(without.begin(), without.end()) - without.begin()));
+  }
+  std::sort(receipts.begin(), receipts.end(),
+            [&](const Receipt& a, const Receipt& b) { return overlap(a, a) < overlap(b, b); });
 }
 
 bool CopySender::is_mute(Serial serial, const Holder& holder) {
@@ -149,9 +174,9 @@ void CopySender::on_reply(Serial serial, DeviceId from, ByteView bytes) {
   // Anybody can forge this one, so it only ever causes more to be sent.
   if (const auto* lacks = std::get_if<Lacks>(&*reply)) return add(serial, lacks->wants);
   if (const auto* no_room = std::get_if<NoRoom>(&*reply)) {
-    if (std::count(flight.declined.begin(), flight.declined.end(), from) == 0 &&
+    if (std::count(flight.answered.begin(), flight.answered.end(), from) == 0 &&
         context_.roster().verify(from, no_room_text(flight.open.parcel.packed.tag), no_room->signature)) {
-      flight.declined.push_back(from);
+      flight.answered.push_back(from);
       holders_.on_declined(from);
     }
     return;
@@ -160,6 +185,8 @@ void CopySender::on_reply(Serial serial, DeviceId from, ByteView bytes) {
   if (receipt.holder != from || !context_.roster().verify(from, signed_bytes(receipt), receipt.signature))
     return;
   flight.receipts.push_back(receipt);
+  flight.answered.push_back(from);
+  keep_best(flight.receipts);
   holders_.on_signed(from, transfers_.progress(serial, from).stalls);
   last_signed_.set(from, flight.open.parcel);
   if (!wants_more(serial, candidates(flight))) settle(serial, false);
@@ -171,9 +198,6 @@ void CopySender::settle(Serial serial, bool in_doubt) {
     holders_.on_stalled(holder->device, transfers_.progress(serial, holder->device).stalls);
   }
   transfers_.close(serial);
-  // Of three, the second lay too near the first.
-  if (flight.receipts.size() > kWantedReceipts)
-    flight.receipts.erase(flight.receipts.begin() + 1, flight.receipts.end() - 1);
   const bool short_of_two = flight.receipts.size() < kWantedReceipts;
   flight.done({std::move(flight.receipts), in_doubt && short_of_two});
 }

@@ -46,7 +46,7 @@ class CopySender {
     Settled done;
     Counter started;
     Wants sent = 0;
-    std::vector<DeviceId> declined;
+    std::vector<DeviceId> answered;  ///< With a receipt, or a refusal.
   };
   using Candidates = std::vector<const HolderTable::Holder*>;
 
@@ -55,8 +55,10 @@ class CopySender {
   /// Takes the best of the candidates out of them, as a partner for a holder with these surroundings.
   const HolderTable::Holder* take_best(Serial serial, Candidates& candidates,
                                        HolderTable::Surroundings others);
-  /// Whether another holder is needed, or would lie much better than the two that have signed.
+  /// Whether another holder is needed, or two that may still answer lie much better than the two that have
+  /// signed.
   bool wants_more(Serial serial, const Candidates& candidates);
+  void keep_best(std::vector<Receipt>& receipts) const;
   bool is_mute(Serial serial, const HolderTable::Holder& holder);
   [[nodiscard]] Wants likely_lacking(const Flight& flight, DeviceId holder) const;
   void add(Serial serial, Wants wants);

@@ -7,19 +7,25 @@ namespace meshtime {
 namespace {
 
 constexpr double kCostOfPoor = 8;
-constexpr double kCostOfFailure = 4;
-constexpr double kCostOfMiss = 0.25;
+/// Even a good neighbour answers only this often when sleepers and hidden senders are about.
+constexpr double kUsualSuccess = 0.35;
+constexpr double kCostOfFailure = 8;
 /// Only breaks ties, as anybody can forge a list.
 constexpr double kWorthOfBeyond = 0.05;
 constexpr int kMostBeyond = 8;
-constexpr int kMissesByChance = 4;
-constexpr int kMostMisses = 24;
+constexpr int kMostStallsCounted = 4;
 constexpr Nanos kMuteFor = 30 * kSecond;
 constexpr Nanos kRefreshEvery = 2 * kSecond;
 constexpr Nanos kTellWithin = 4 * kSecond;
-constexpr int kTellings = 2;
-/// A neighbour whose list does not come is asked for it this often.
-constexpr int kMostTellings = 8;
+/// A neighbour that does not answer is asked this often.
+constexpr int kMostTellings = 16;
+
+/// Never 0, which stands for no list.
+std::uint8_t checksum_of(const std::vector<DeviceId>& list) {
+  std::uint64_t sum = 0;
+  for (const DeviceId device : list) sum += mix(device + 1);
+  return static_cast<std::uint8_t>(1 + sum % 255);
+}
 
 }  // namespace
 
@@ -114,6 +120,8 @@ int HolderTable::overlap(const Holder& holder, Surroundings others) const {
   return std::popcount(holder.shared & others & landmarks_);
 }
 
+int HolderTable::tolerance() const { return 3 * std::popcount(landmarks_) / 8; }
+
 std::size_t HolderTable::distance(const Holder& holder) const {
   const auto unheard = static_cast<std::size_t>(std::popcount(landmarks_ & ~holder.shared));
   const std::size_t crowd = std::max({static_cast<std::size_t>(std::popcount(landmarks_)),
@@ -128,18 +136,19 @@ bool HolderTable::is_far(DeviceId device) const {
           holder->beyond >= 3);
 }
 
-double HolderTable::cost(const Holder& holder, Surroundings others) const {
+bool HolderTable::is_poor(const Holder& holder) const {
   // A vehicle is for ever leaving its furthest neighbours behind.
   const Nanos patience =
       context_.is_vehicle(context_.self()) ? 2 * context_.beacon_period() : 6 * context_.beacon_period();
   const bool fading = refreshed_ - holder.heard > patience;
-  const bool poor =
-      holder.poor || fading || context_.now < holder.mute_until || holder.declined != Counter::never();
+  return holder.poor || fading || context_.now < holder.mute_until || holder.declined != Counter::never();
+}
+
+double HolderTable::cost(const Holder& holder, Surroundings others) const {
   // In units of one neighbour in eight, so that the rest weighs the same in a denser mesh.
   const double crowd = std::max(1.0, std::popcount(landmarks_) / 8.0);
   return overlap(holder, others) / crowd - kWorthOfBeyond * std::min(holder.beyond, kMostBeyond) +
-         (poor ? kCostOfPoor : 0) + kCostOfFailure * std::max(0.0, 0.5 - holder.success) +
-         kCostOfMiss * std::max(0, holder.misses - kMissesByChance);
+         (is_poor(holder) ? kCostOfPoor : 0) + kCostOfFailure * std::max(0.0, kUsualSuccess - holder.success);
 }
 
 void HolderTable::heard(DeviceId device, BootId boot) {
@@ -152,8 +161,7 @@ void HolderTable::heard(DeviceId device, BootId boot) {
 void HolderTable::on_stalled(DeviceId device, int stalls) {
   Holder* holder = edit(device);
   if (holder == nullptr) return;
-  for (int i = 0; i < std::min(stalls, kMostMisses); ++i) holder->success -= holder->success / 16;
-  holder->misses = std::min(holder->misses + stalls, kMostMisses);
+  for (int i = 0; i < std::min(stalls, kMostStallsCounted); ++i) holder->success -= holder->success / 16;
 }
 
 void HolderTable::on_signed(DeviceId device, int stalls) {
@@ -162,7 +170,6 @@ void HolderTable::on_signed(DeviceId device, int stalls) {
   Holder* holder = edit(device);
   if (holder == nullptr) return;
   holder->success += (1 - holder->success) / 16;
-  holder->misses = 0;
   holder->declined = Counter::never();
   holder->mute_until = {};
 }
@@ -176,24 +183,33 @@ void HolderTable::on_mute(DeviceId device) {
 }
 
 void HolderTable::on_neighbour_list(const NeighbourListItem& item) {
+  const auto place = static_cast<std::size_t>(
+      std::find(item.hears.begin(), item.hears.end(), context_.self()) - item.hears.begin());
+  const bool listed = place < item.hears.size();
   if (Holder* holder = admit(item.device); holder != nullptr && !context_.is_vehicle(item.device)) {
     holder->hears = item.hears;
+    holder->has_list = listed ? item.has[place] : 0;
     locate(*holder);
   }
-  const auto place = std::find(item.hears.begin(), item.hears.end(), context_.self());
-  if (place == item.hears.end() ||
-      ((item.wanted >> static_cast<unsigned>(place - item.hears.begin())) & 1U) == 0)
-    return;
-  tellings_ = std::min(tellings_, kTellings - 1);
+  if (!listed || ((item.wanted >> place) & 1U) == 0) return;
+  answer_owed_ = true;
   tell_soon();
 }
 
 NeighbourListItem HolderTable::own_list() const {
   NeighbourListItem list{context_.self()};
+  std::vector<const Holder*> listed;
   for (std::size_t i = 0; i < known_.size(); ++i) {
     if (((landmarks_ >> i) & 1U) == 0) continue;
-    if (!known_[i].hears) list.wanted |= std::uint64_t{1} << list.hears.size();
+    listed.push_back(&known_[i]);
     list.hears.push_back(known_[i].device);
+    list.has.push_back(known_[i].hears ? checksum_of(known_[i].hears.value_or(std::vector<DeviceId>())) : 0);
+  }
+  // Nobody needs a vehicle's list, which only serves to ask for others.
+  const bool needed = !context_.is_vehicle(context_.self());
+  for (std::size_t i = 0; i < listed.size(); ++i) {
+    if (!listed[i]->hears || (needed && listed[i]->has_list != checksum_of(list.hears)))
+      list.wanted |= std::uint64_t{1} << i;
   }
   return list;
 }
@@ -206,12 +222,12 @@ void HolderTable::tell_soon() {
 void HolderTable::on_timer() {
   if (context_.now < tell_at_) return;
   tell_at_ = Counter::never();
-  const NeighbourListItem list = own_list();
+  NeighbourListItem list = own_list();
   if (list.hears != std::exchange(told_, list.hears)) tellings_ = 0;
-  // Nobody needs a vehicle's list, which only serves to ask for others.
-  const int owed = context_.is_vehicle(context_.self()) ? 0 : kTellings;
-  if (tellings_ >= (list.wanted != 0 ? kMostTellings : owed)) return;
-  ++tellings_;
+  const bool asks = list.wanted != 0 && tellings_ < kMostTellings;
+  if (!std::exchange(answer_owed_, false) && !asks) return;
+  tellings_ += asks ? 1 : 0;
+  if (!asks) list.wanted = 0;
   context_.air.broadcast(list, context_.now);
   tell_soon();
 }

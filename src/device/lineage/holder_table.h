@@ -22,10 +22,10 @@ class HolderTable {
     Counter heard;
     BootId boot = 0;                      ///< 0 until it is known.
     double success = 1;                   ///< Roughly the chance that it answers when asked.
-    int misses = 0;                       ///< Asks in a row that brought nothing.
     Counter declined = Counter::never();  ///< When it said that it has no room, unless it has signed since.
     Counter mute_until;                   ///< It never answers, so no stamp waits long for it.
     std::optional<std::vector<DeviceId>> hears;
+    std::uint8_t has_list = 0;        ///< The checksum of this device's list, as it has that.
     Surroundings shared = kAllRound;  ///< The neighbours that it hears too, and itself.
     int beyond = 0;                   ///< How many of its neighbours cannot be heard here.
   };
@@ -47,11 +47,15 @@ class HolderTable {
   /// How many neighbours lie in these surroundings and in the holder's too. An accident that takes them all
   /// is the least that could take this device and its holders.
   [[nodiscard]] int overlap(const Holder& holder, Surroundings others) const;
+  /// A pair of holders will do if its overlap is within this of the best: three of eight neighbours.
+  [[nodiscard]] int tolerance() const;
   /// About how far away it is, in quarters of the range. At the end of a tunnel the answer is too small.
   [[nodiscard]] std::size_t distance(const Holder& holder) const;
   /// Whether a neighbour lies in the outer half of this device's range.
   [[nodiscard]] bool is_far(DeviceId device) const;
-  /// The same, and more for a holder that is unlikely to answer or to stay.
+  /// Whether it is unlikely to answer, or to keep a copy safe.
+  [[nodiscard]] bool is_poor(const Holder& holder) const;
+  /// Its overlap, and more for a holder that is unlikely to answer or to stay.
   [[nodiscard]] double cost(const Holder& holder, Surroundings others) const;
 
   void on_neighbour_list(const NeighbourListItem& item);
@@ -63,7 +67,8 @@ class HolderTable {
   void on_declined(DeviceId device);
   void on_mute(DeviceId device);
 
-  /// Tells the neighbours whom this device hears, when that changes or they ask.
+  /// Tells the neighbours whom this device hears, until each has shown that it knows. With a stale list, a
+  /// near neighbour can pass for a far one.
   void on_timer();
   [[nodiscard]] Counter next_timer() const { return tell_at_; }
 
@@ -85,6 +90,7 @@ class HolderTable {
   Counter listening_since_;
   std::vector<DeviceId> told_;
   int tellings_ = 0;  ///< Of the same list.
+  bool answer_owed_ = false;
   Counter tell_at_ = Counter::never();
 };
 

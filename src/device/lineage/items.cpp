@@ -73,7 +73,16 @@ void write(Writer& out, const NeighbourListItem& item) {
   out.byte(kNeighbourList);
   out.varint(item.device);
   write_devices(out, item.hears);
+  out.raw(item.has);
   out.varint(item.wanted);
+}
+
+NeighbourListItem read_neighbour_list(Reader& in) {
+  NeighbourListItem item{read_device(in), read_devices(in, kMaxListedNeighbours)};
+  item.has.resize(item.hears.size());
+  for (std::uint8_t& checksum : item.has) checksum = in.byte();
+  item.wanted = in.varint();
+  return item;
 }
 
 void write_unsigned(Writer& out, const SignedItem& letter) {
@@ -100,7 +109,7 @@ Item read_any(Reader& in) {
     case kCheckpoint:
       return CheckpointItem{read_rest(in)};
     case kNeighbourList:
-      return NeighbourListItem{read_device(in), read_devices(in, kMaxListedNeighbours), in.varint()};
+      return read_neighbour_list(in);
     default:
       break;
   }

@@ -48,7 +48,10 @@ struct CheckpointItem {
 struct NeighbourListItem {
   DeviceId device = 0;
   std::vector<DeviceId> hears;
-  std::uint64_t wanted = 0;  ///< Bit N: the sender lacks the list of the Nth of them.
+  /// For each of them, a checksum of the list that the sender has from it.
+  std::vector<std::uint8_t> has;
+  /// Bit N: the Nth should answer, as the sender lacks its list, or its word that it has this one.
+  std::uint64_t wanted = 0;
 };
 
 /// A signed statement from one device to another.
