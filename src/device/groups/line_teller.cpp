@@ -20,6 +20,11 @@ bool lacks(const Peer& peer, const Datum& datum, std::size_t member) {
   return (*theirs)[member] == 0 || (ahead > 0 && ahead < 13);
 }
 
+bool fixed_peer_lacks(const Peers& peers, const Datum& datum, std::size_t member) {
+  return std::any_of(peers.all().begin(), peers.all().end(),
+                     [&](const Peer& peer) { return !peer.vehicle && lacks(peer, datum, member); });
+}
+
 Telling whole(const Datum& datum) {
   Telling telling{LinesOf::chartered, datum.charter};
   for (std::size_t m = 0; m < datum.size(); ++m) {
@@ -100,6 +105,7 @@ bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peer
 
 void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, Room room, Counter now) {
   audience_.clear();
+  const bool asked_for_room = held_back_;
   const auto efforts = outsiders_;
   if (holdings.invitation != nullptr) news.tellings.push_back(whole(*holdings.invitation));
   bool invite =
@@ -118,15 +124,18 @@ void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, 
   for (std::size_t d = invite ? 1 : 0; d < datums.size(); ++d) {
     for (std::size_t m = 0; datums[d] != nullptr && m < datums[d]->size(); ++m) {
       told_[d][m].note(*datums[d], m);
-      if (lacks_line(*datums[d], m, lines_[d][m], peers, room.ample || room.out_of_turn, now))
+      if (lacks_line(*datums[d], m, lines_[d][m], peers, room.ample || (room.out_of_turn && asked_for_room),
+                     now))
         wanted.emplace_back(lines_[d][m].tries, d, m);
     }
   }
   // One line every third round cannot catch up with a neighbour that has fallen behind, so all go at once.
   held_back_ =
-      held_back_ || (room.more_to_spare && std::any_of(wanted.begin(), wanted.end(), [](const auto& each) {
-                       return std::get<0>(each) >= kTriesInTurn && std::get<0>(each) < 2 * kEagerTries;
-                     }));
+      held_back_ ||
+      (room.more_to_spare && std::any_of(wanted.begin(), wanted.end(), [&](const auto& each) {
+         const auto& [tries, d, m] = each;
+         return tries >= kTriesInTurn && tries < 2 * kEagerTries && fixed_peer_lacks(peers, *datums[d], m);
+       }));
   if (room.catching_up) std::erase_if(wanted, [](const auto& each) { return std::get<0>(each) > 0; });
   std::sort(wanted.begin(), wanted.end());
   std::array<Telling, 2> tellings{Telling{LinesOf::followed}, Telling{LinesOf::former}};

@@ -31,6 +31,10 @@ bool Contact::proven(const Pace& pace, Counter now) const {
   return held_ && recent(opened_.arrived, pace, now);
 }
 
+bool Contact::in_touch(const Pace& pace, Counter now) const {
+  return held_ && now - opened_.arrived < 3 * kEchoedRounds * pace.period;
+}
+
 bool Contact::introduced(std::uint64_t sequence) const {
   return holds_ != 0 && sequence - holds_ <= BeaconWriter::kRemembered;
 }

@@ -22,7 +22,7 @@ struct Speaker {
 
 class Contact {
  public:
-  explicit Contact(DeviceId device) : device_(device) {}
+  Contact(DeviceId device, bool moves) : device_(device), moves_(moves) {}
 
   /// Tries the echo for this device. A beacon that is not `sound` may still be echoed: if it was forged, only
   /// that echo fails.
@@ -40,6 +40,8 @@ class Contact {
   [[nodiscard]] Counter heard() const { return heard_; }
   /// Whether a beacon of its was authenticated lately.
   [[nodiscard]] bool proven(const Pace& pace, Counter now) const;
+  /// The same, but through a longer run of losses.
+  [[nodiscard]] bool in_touch(const Pace& pace, Counter now) const;
   /// Whether it can read a beacon that leaves things out.
   [[nodiscard]] bool introduced(std::uint64_t sequence) const;
   /// Whether to spend bytes on introducing this device to it now. The gaps grow while it does not answer.
@@ -50,6 +52,8 @@ class Contact {
   [[nodiscard]] std::uint32_t served() const { return served_; }
   /// How many of this device's turns have passed since it echoed one.
   [[nodiscard]] std::uint32_t unanswered() const { return unanswered_; }
+  /// Whether it is a vehicle.
+  [[nodiscard]] bool moves() const { return moves_; }
   [[nodiscard]] bool ever_proven() const { return held_.has_value(); }
   /// Whether somebody has lately forged beacons in its name.
   [[nodiscard]] bool deceived(Counter now) const { return now < deceived_until_; }
@@ -80,6 +84,7 @@ class Contact {
   const std::optional<SharedKey>& shared_key(std::size_t index, const Speaker& self);
 
   DeviceId device_;
+  bool moves_;
   Counter heard_{-kMaxCounter};
   std::vector<PairKey> keys_;  ///< One for each of its live keys, the one that last worked first.
 

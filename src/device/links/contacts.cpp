@@ -6,7 +6,9 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kAdmissionsPerRound = 2;
-constexpr std::size_t kEstablished = 3;  // With this many who can read short beacons, long ones are rationed.
+constexpr std::size_t kVehicleSources = 4;
+constexpr std::ptrdiff_t kEstablished =
+    3;  // With this many who can read short beacons, long ones are rationed.
 constexpr std::uint32_t kRunOfLosses = 8;
 constexpr std::size_t kLongEchoBytes = 13;
 constexpr std::size_t kOtherBytes = 64;
@@ -23,14 +25,14 @@ std::int64_t urgency(const Contact& contact, const Neighbour* neighbour, const B
                            : std::clamp(neighbour->depth() - beacon.depth, -kDepthPerHop, 2 * kDepthPerHop);
   const bool has_news = is_long(beacon.payload);
   const bool fellow_member = neighbour != nullptr && beacon.depth == 0 && deeper == 0;
-  const bool vehicle = neighbour != nullptr && neighbour->vehicle;
   const auto ranked = [](std::int64_t rank, std::int64_t tie) { return rank * 4 * kDepthPerHop + tie; };
   if (waited(contact) >= (has_news ? 2 : 1) * kLongestWait || contact.awaits_answer() ||
       (fellow_member && (awaits_news || !has_news))) {
     return ranked(kLongestWait + 2, waited(contact));
   }
-  const bool downstream = deeper > 0 && beacon.timing.in_turn;
-  const std::int64_t order = vehicle ? 0 : deeper;
+  const bool downstream = deeper > 0 && !contact.moves() && beacon.timing.in_turn;
+  const std::int64_t order = contact.moves() ? 0 : deeper;
+  if (awaits_news && contact.moves()) return ranked(kLongestWait, order);
   if (awaits_news && (downstream || waited(contact) == 0 || !beacon.timing.in_turn))
     return ranked(kLongestWait + 1, order);
   return ranked(downstream ? kLongestWait : std::min(waited(contact), kLongestWait - 1), order);
@@ -71,7 +73,8 @@ Contact* Contacts::admit(DeviceId device, Counter now) {
   if (Contact* known = find(device)) return known;
   if (admissions_ == 0 || !in_good_standing(device) || !make_room(now)) return nullptr;
   --admissions_;
-  Contact& contact = *contacts_.emplace_back(std::make_unique<Contact>(device));
+  Contact& contact = *contacts_.emplace_back(
+      std::make_unique<Contact>(device, self_.roster->entry(device).value_or(RosterEntry{}).vehicle));
   contact.check_keys(self_, false);
   return &contact;
 }
@@ -83,23 +86,51 @@ bool Contacts::shares_tag(const Contact& contact, std::uint8_t low_sequence) con
   });
 }
 
+// A vehicle chooses a few neighbours, those met last, and the rest leave it alone. Else the vehicles on a
+// ramp would crowd out the echoes that the whole mine depends on.
+std::vector<const Contact*> Contacts::to_introduce(std::uint64_t sequence, Counter now) const {
+  std::vector<const Contact*> due;
+  std::vector<const Contact*> untried;
+  std::size_t engaged = 0;
+  for (const auto& each : contacts_) {
+    const bool proven = each->proven(self_.pace, now);
+    const bool chosen =
+        each->in_touch(self_.pace, now) ||
+        (waited(*each) < kLongestWait && std::popcount(each->served() & 0xFFU) <= kLongestWait);
+    engaged += chosen && now - each->heard() < 3 * self_.pace.period ? 1U : 0U;
+    if (each->introduced(sequence) || !each->introduction_due() || (each->moves() && !proven)) continue;
+    (vehicle_ && !chosen ? untried : due).push_back(each.get());
+  }
+  for (; engaged < kVehicleSources && !untried.empty(); ++engaged, untried.pop_back())
+    due.push_back(untried.back());
+  return due;
+}
+
+bool Contacts::established(std::uint64_t sequence, Counter now) const {
+  return std::count_if(contacts_.begin(), contacts_.end(), [&](const auto& each) {
+           return each->introduced(sequence) && each->proven(self_.pace, now) && !each->moves();
+         }) >= kEstablished;
+}
+
 void Contacts::choose_echoes(Beacon& beacon, std::span<const DeviceId> audience,
                              const Neighbourhood& neighbourhood, Counter now) {
-  const auto introduced =
-      static_cast<std::size_t>(std::count_if(contacts_.begin(), contacts_.end(), [&](const auto& each) {
-        return each->introduced(beacon.sequence) && each->proven(self_.pace, now);
-      }));
   // With room to spare, an echo that needs no guess is the safer.
   const bool roomy = kOtherBytes + beacon.payload.size() + contacts_.size() * kLongEchoBytes <=
                      self_.pace.format.frame_bytes;
-  const bool may_introduce = roomy || introduced < kEstablished || !beacon.timing.in_turn ||
-                             (beacon.sequence > last_introduction_ + 1 && !is_long(beacon.payload));
+  // An introduction takes the place of most other echoes, so it goes out of turn.
+  std::vector<const Contact*> newcomers = to_introduce(beacon.sequence, now);
+  owed_ = Owed::nothing;
+  if (!roomy && !vehicle_ && beacon.timing.in_turn && established(beacon.sequence, now)) {
+    for (const Contact* each : newcomers)
+      owed_ = std::max(owed_, each->rhythm.sleeps() ? Owed::to_a_sleeper : Owed::to_one_awake);
+    newcomers.clear();
+  }
 
   std::vector<std::pair<std::int64_t, Echo>> wanted;
   wanted.reserve(contacts_.size());
   for (const auto& contact : contacts_) {
-    const bool known = contact->introduced(beacon.sequence);
-    if (!known && !(may_introduce && contact->introduction_due())) continue;
+    const bool newcomer = std::find(newcomers.begin(), newcomers.end(), contact.get()) != newcomers.end();
+    if (!newcomer && !contact->introduced(beacon.sequence)) continue;
     auto echo = contact->echo(beacon.sequence, self_, now);
     if (!echo) continue;
     echo->is_short =
@@ -119,7 +150,6 @@ void Contacts::on_spoken(const Beacon& beacon, bool in_turn, Counter now) {
     const auto echo = std::find_if(beacon.echoes.begin(), beacon.echoes.end(),
                                    [&](const Echo& each) { return each.device == contact->device(); });
     contact->on_spoken(echo != beacon.echoes.end(), in_turn, beacon.sequence);
-    if (echo != beacon.echoes.end() && echo->holds == 0) last_introduction_ = beacon.sequence;
   }
   admissions_ = std::min(admissions_ + kAdmissionsPerRound, kMaxNeighbours);
   std::erase_if(contacts_, [&](const auto& each) { return now - each->heard() > 8 * self_.pace.silence; });

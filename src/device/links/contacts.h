@@ -15,6 +15,7 @@ constexpr bool is_long(ByteView payload) { return payload.size() > 24; }
 
 class Contacts {
  public:
+  enum class Owed : std::uint8_t { nothing, to_one_awake, to_a_sleeper };
   using List = std::vector<std::unique_ptr<Contact>>;
   /// Of those whose beacons have not opened lately. Anybody can make such a contact up.
   static constexpr std::size_t kMaxStrangers = 24;
@@ -40,6 +41,12 @@ class Contacts {
   [[nodiscard]] bool unheard(Counter now) const;
   /// A sleeping device that seems not to know when this one speaks, or null. Each comes up ever more seldom.
   [[nodiscard]] const Contact* sleeper_to_call() const;
+  /// Whether enough fixed devices can read its short beacons.
+  [[nodiscard]] bool established(std::uint64_t sequence, Counter now) const;
+  /// Those to whom it should introduce itself now.
+  [[nodiscard]] std::vector<const Contact*> to_introduce(std::uint64_t sequence, Counter now) const;
+  /// Whether the last beacon left an introduction for one out of turn.
+  [[nodiscard]] Owed owed_introduction() const { return owed_; }
   [[nodiscard]] const List& all() const { return contacts_; }
   [[nodiscard]] const Speaker& self() const { return self_; }
 
@@ -53,7 +60,7 @@ class Contacts {
   Random random_;
   List contacts_;
   std::size_t admissions_ = kMaxNeighbours;  ///< Each costs a key agreement, so they are rationed.
-  std::uint64_t last_introduction_ = 0;
+  Owed owed_ = Owed::nothing;
 };
 
 }  // namespace meshtime

@@ -10,7 +10,7 @@ namespace {
 
 // Beacons out of turn are rationed: this many at once, and one more after every so many rounds.
 constexpr std::int64_t kMostSpare = 64;
-constexpr std::int64_t kRoundsForSpare = 16;
+constexpr std::int64_t kRoundsForSpare = 5;
 constexpr std::uint64_t kRoundsBetweenBusy = 8;
 constexpr std::size_t kBesidePayload = 64;  // Bytes: one datum's claims, and four short echoes.
 constexpr std::size_t kDatumBytes = 17;
@@ -21,6 +21,7 @@ constexpr std::int64_t kHurrySlots = 16;
 constexpr std::size_t kSureEchoes = 7;
 constexpr int kTurnsToCatchUp = 2;
 constexpr Nanos kSlowSlot = 4 * kMillisecond;
+constexpr DeviceId kLargeMine = 1000;
 constexpr Nanos kOnTime = 500 * kMicrosecond;
 
 bool is_vehicle(const Roster& roster, DeviceId device) {
@@ -113,15 +114,16 @@ Windows Links::windows(Counter now) const {
 }
 
 Counter Links::next_turn(Counter now) const {
-  const Counter soonest = std::max(now + pace_.slot, last_turn_ + pace_.period / 2);
+  const Counter soonest = std::max(now + pace_.slot, last_turn_ + pace_.period / (vehicle_ ? 3 : 2));
   const Counter turn = next_phase(clock_, sweep_.slot() * pace_.slot, pace_.period, soonest);
   if (!vehicle_) return turn;
   const Windows around = windows(now);
   const auto sleepers = around.sleepers_clock();
-  return sleepers ? around.next_window(*sleepers,
-                                       turn - pace_.window_gap / 2 > now ? turn - pace_.window_gap / 2 : turn,
-                                       pace_.slot)
-                  : turn;
+  if (!sleepers) return turn;
+  // Vehicles must not all want the first windows after the sweep, and votes go first.
+  const Nanos scatter =
+      static_cast<Nanos>(mix(self_.boot + static_cast<std::uint64_t>(now.ns)) >> 1U) % (pace_.period / 2);
+  return around.next_window(*sleepers, turn + scatter, pace_.slot) + Windows::kSpread;
 }
 
 void Links::follow(const std::optional<Trend>& course, Counter now) {
@@ -200,14 +202,30 @@ Message Links::utter(const Speech& speech, bool in_turn, Counter now) {
   return {MessageKind::beacon, std::move(body), token_of(beacon.sequence)};
 }
 
+bool Links::skips_turn(const Speech& speech, Counter now) {
+  // Among sleepers a vehicle's beacon takes a shared window, so one that is in touch speaks every other
+  // round.
+  const std::uint64_t next = neighbourhood_.sent().latest() + 1;
+  if (vehicle_) {
+    return skipped_ = !skipped_ && among_sleepers(now) && contacts_.established(next, now) &&
+                      contacts_.to_introduce(next, now).empty();
+  }
+  // The budget is a mean. In a large mine few devices carry votes, and all the others depend on their
+  // beacons.
+  return speech.calm && contacts_.self().roster->size() < kLargeMine && budget_.skips_turn(now);
+}
+
 void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) {
   const bool in_turn = now >= turn_;
   follow(speech.course, now);
   const GroupId followed = speech.claim.followed ? speech.claim.followed->group : 0;
-  if (std::exchange(followed_, followed) != followed && sleep_) sleep_->unsettle(now);
+  const bool regrouped = std::exchange(followed_, followed) != followed;
+  if (regrouped && sleep_) sleep_->unsettle(now);
   const std::int64_t last_slot = sweep_.slot();
-  sweep_.update(neighbourhood_,
-                {speech.sweep_group, speech.member, contacts_.unheard(now), among_sleepers(now)}, now);
+  // A new slot must be announced when all are listening, unless the device has just changed its group.
+  if (in_turn || regrouped)
+    sweep_.update(neighbourhood_,
+                  {speech.sweep_group, speech.member, contacts_.unheard(now), among_sleepers(now)}, now);
   // Slots move in waves, and a neighbour whose word of it was lost would not be heard again.
   if (sleep_ && sweep_.slot() != last_slot && sweep_.depth() != kUnknownDepth)
     sleep_->stay_awake(now + 4 * pace_.period);
@@ -215,7 +233,7 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
     sleep_->review(contacts_, windows(now),
                    speech.sweep_group != 0 && (sweep_.depth() != kUnknownDepth || speech.claim.former), now);
 
-  if (!in_turn || !speech.calm || !budget_.skips_turn(now)) out.push_back(utter(speech, in_turn, now));
+  if (!in_turn || !skips_turn(speech, now)) out.push_back(utter(speech, in_turn, now));
 
   last_round_ = now;
   if (in_turn) last_turn_ = now;
@@ -226,6 +244,9 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   // A sleeper that does not know when this device speaks can only be reached in its windows.
   if (const Contact* missed = in_turn && !vehicle_ ? contacts_.sleeper_to_call() : nullptr)
     speak_out_of_turn(windows(now).clock_of(*missed), kHurrySlots, now);
+  if (const auto owed = contacts_.owed_introduction(); in_turn && owed != Contacts::Owed::nothing)
+    speak_out_of_turn(owed == Contacts::Owed::to_a_sleeper ? clock_for_news(now) : std::nullopt,
+                      3 * kHurrySlots, now);
 }
 
 void Links::speak_out_of_turn(const std::optional<RoundClock>& sleepers, std::int64_t within_slots,
@@ -264,10 +285,8 @@ Room Links::room(const Claim& claim, Counter now) const {
   const std::size_t used =
       kBesidePayload + (claim.former ? kDatumBytes : 0) + (claim.truth ? kTruthBytes : 0);
   const std::size_t bytes = frame - std::min(frame, used);
-  // With no beacon to spare, several frames in its turn are better than none.
   const bool ample = bytes >= kAmpleBytes;
-  if (now < turn_ || spare_ < kRoundsForSpare)
-    return {.bytes = kMaxPayloadBytes, .ample = ample, .out_of_turn = now < turn_};
+  if (now < turn_) return {.bytes = kMaxPayloadBytes, .ample = ample, .out_of_turn = true};
   return {std::min(bytes, kMaxPayloadBytes), ample, catching_up_ > 0,
           !ample && spare_ > kMostSpare / 4 * kRoundsForSpare};
 }

@@ -87,6 +87,7 @@ class Links {
   void follow(const std::optional<Trend>& course, Counter now);
   [[nodiscard]] BeaconTiming timing(Counter now) const;
   void fill_timestamps(Beacon& beacon) const;
+  bool skips_turn(const Speech& speech, Counter now);
   Beacon compose(const Speech& speech, Counter now);
   Message utter(const Speech& speech, bool in_turn, Counter now);
   void speak_out_of_turn(const std::optional<RoundClock>& sleepers, std::int64_t within_slots, Counter now);
@@ -117,6 +118,7 @@ class Links {
   GroupId followed_ = 0;
   int busy_repeats_ = 0;
   int catching_up_ = 0;  ///< Turns.
+  bool skipped_ = false;
   bool replan_ = false;
 };
 

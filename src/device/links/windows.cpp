@@ -59,7 +59,7 @@ std::optional<Counter> Windows::clash(Counter from, Nanos air) const {
   };
   if (slot_ != kNoSlot) check(clock_, slot_);
   for (const auto& contact : contacts_.all()) {
-    if (is_expected(*contact) && contact->proven(pace_, now_))
+    if (is_expected(*contact) && (contact->ever_proven() || slot_ == kNoSlot))
       check(clock_of(*contact), contact->rhythm.slot());
   }
   return over;

@@ -10,6 +10,7 @@ using Held = std::span<const Reference>;
 
 // With fewer, a liar could be the only one whose key makes the frame unpredictable.
 constexpr std::size_t kFewestEchoes = 3;
+constexpr std::size_t kShortPayload = 24;
 
 /// A claim in `kTimeUnit`.
 struct Rounded {
@@ -209,11 +210,13 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
   BitWriter content = content_of(beacon, claim, held, format_);
   BitWriter out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes, at, format_);
   while (bytes_with_macs(out.size() + content.size(), echoes) > format_.frame_bytes) {
-    const bool in_fragments = echoes.size() <= kFewestEchoes;
+    // An introduction is for the first few only, but news in several frames may as well serve everybody.
+    const bool in_fragments =
+        echoes.size() <= (held.empty() && beacon.payload.size() <= kShortPayload ? 1 : kFewestEchoes);
     echoes = in_fragments ? std::span(beacon.echoes) : echoes.first(echoes.size() - 1);
     if (const Held now_held = held_for(echoes); now_held.size() != held.size())
       content = content_of(beacon, claim, held = now_held, format_);
-    out = outline_of(beacon, echoes, in_fragments, at, format_);
+    out = outline_of(beacon, echoes, in_fragments || echoes.size() < kFewestEchoes, at, format_);
     if (in_fragments) break;
   }
   beacon.echoes.resize(echoes.size());
