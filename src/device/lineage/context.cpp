@@ -90,7 +90,7 @@ void Context::note_common_parts(Nanos unless_within) {
 
 Answer withheld(const Answer& answer) {
   const Reason reason = answer.status == Status::unsynchronized ? answer.reason : Reason::confirming_floor;
-  return {.reason = reason, .counter = answer.counter, .boot = answer.boot};
+  return {.reason = reason, .counter = answer.counter, .boot = answer.boot, .era = answer.era};
 }
 
 }  // namespace meshtime

@@ -7,6 +7,7 @@ namespace meshtime {
 namespace {
 
 constexpr double kCostOfPoor = 8;
+constexpr double kCostOfLeftBehind = 2;
 /// Even a good neighbour answers only this often when sleepers and hidden senders are about.
 constexpr double kUsualSuccess = 0.35;
 constexpr double kCostOfFailure = 8;
@@ -137,18 +138,19 @@ bool HolderTable::is_far(DeviceId device) const {
 }
 
 bool HolderTable::is_poor(const Holder& holder) const {
-  // A vehicle is for ever leaving its furthest neighbours behind.
-  const Nanos patience =
-      context_.is_vehicle(context_.self()) ? 2 * context_.beacon_period() : 6 * context_.beacon_period();
-  const bool fading = refreshed_ - holder.heard > patience;
+  const bool fading = refreshed_ - holder.heard > 6 * context_.beacon_period();
   return holder.poor || fading || context_.now < holder.mute_until || holder.declined != Counter::never();
 }
 
 double HolderTable::cost(const Holder& holder, Surroundings others) const {
+  // A vehicle is for ever leaving its furthest neighbours behind.
+  const bool left_behind =
+      context_.is_vehicle(context_.self()) && refreshed_ - holder.heard > 2 * context_.beacon_period();
   // In units of one neighbour in eight, so that the rest weighs the same in a denser mesh.
   const double crowd = std::max(1.0, std::popcount(landmarks_) / 8.0);
   return overlap(holder, others) / crowd - kWorthOfBeyond * std::min(holder.beyond, kMostBeyond) +
-         (is_poor(holder) ? kCostOfPoor : 0) + kCostOfFailure * std::max(0.0, kUsualSuccess - holder.success);
+         (is_poor(holder) ? kCostOfPoor : 0) + (left_behind ? kCostOfLeftBehind : 0) +
+         kCostOfFailure * std::max(0.0, kUsualSuccess - holder.success);
 }
 
 void HolderTable::heard(DeviceId device, BootId boot) {

@@ -134,9 +134,13 @@ TEST(Issue, JustAfterAStartAnEventIsRecordedWithNoIntervalAndStillCopied) {
 TEST(Issue, AFullDiskRefusesClearlyAndLeavesNoGap) {
   LogMesh mesh(4);
   mesh.nodes[0].full = true;
-  EXPECT_THAT(mesh.await(mesh.stamp(0, RetryKey{1})).error, HasSubstr("disk is full"));
+  const StampResult first = mesh.await(mesh.stamp(0, RetryKey{1}));
+  EXPECT_THAT(first.error, HasSubstr("disk is full"));
+  EXPECT_TRUE(first.in_doubt) << "it was signed before the disk refused it";
   mesh.run(5 * kSecond);
-  EXPECT_THAT(mesh.await(mesh.stamp(0)).error, HasSubstr("no space left"));
+  const StampResult second = mesh.await(mesh.stamp(0));
+  EXPECT_THAT(second.error, HasSubstr("no space left"));
+  EXPECT_FALSE(second.in_doubt);
   mesh.nodes[0].full = false;
   EXPECT_EQ(mesh.await(mesh.stamp(0)).copies, 3);
   EXPECT_EQ(mesh.await(mesh.stamp(0, RetryKey{1})).copies, 3);

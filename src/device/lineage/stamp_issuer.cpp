@@ -112,16 +112,18 @@ void StampIssuer::answer(const StampRequest& request, const OpenedEntry& open, s
     issued_short_ += copied.receipts.size() < kWantedReceipts ? 1U : 0U;
     return answer(request, result_of(open, index, copies, copied.receipts));
   }
+  leave_in_doubt(request, {open.entry.log, open.entry.seq, index},
+                 "the neighbours have not signed for their copies");
+}
+
+void StampIssuer::leave_in_doubt(const StampRequest& request, const StampId& id, const std::string& cause) {
   ++in_doubt_;
-  const std::string id = to_string({open.entry.log, open.entry.seq, index});
   const std::string how = request.retry_key ? "ask again with the same retry key"
                                             : "get it by that id, and see that it has 3 copies";
-  answer(request,
-         {.error = "the stamp is in doubt: it is logged as " + id +
-                   ", but the neighbours have not signed for their copies. The device keeps trying: " + how,
-          .id = id,
-          .copies = copies,
-          .in_doubt = true});
+  answer(request, {.error = "the stamp is in doubt: it is signed as " + to_string(id) + ", but " + cause +
+                            ". The device keeps trying: " + how,
+                   .id = to_string(id),
+                   .in_doubt = true});
 }
 
 void StampIssuer::admit(Pending pending) {
@@ -258,7 +260,12 @@ void StampIssuer::issue(const std::shared_ptr<Batch>& batch, std::vector<Row> re
     --unsynced_;
     batch->synced = result.error.empty();
     if (batch->synced) return release(*batch);
-    for (const StampRequest& request : batch->requests) fail(request, disk_error(result.error));
+    // The entry is signed and on its way to the neighbours, so it cannot be called refused.
+    for (std::size_t index = 0; index < batch->requests.size(); ++index) {
+      const PackedEntry& entry = batch->sealed.parcel;
+      leave_in_doubt(batch->requests[index], {entry.log, entry.seq, index},
+                     "the disk is full or failing: " + result.error);
+    }
   });
   tracker_.copy(batch->sealed, [this, batch](Copied copied) {
     --uncopied_;

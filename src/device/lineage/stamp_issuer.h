@@ -62,6 +62,7 @@ class StampIssuer {
 
   /// Answers with a stamp whose copies have just been sought.
   void answer(const StampRequest& request, const OpenedEntry& open, std::size_t index, const Copied& copied);
+  void leave_in_doubt(const StampRequest& request, const StampId& id, const std::string& cause);
   void load(const StampId& id, LogStore::Loaded done);
 
   [[nodiscard]] std::size_t most_waiting() const;

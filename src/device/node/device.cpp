@@ -276,7 +276,8 @@ Outlook Device::outlook(Counter now) const {
           .horizon = outlook.horizon,
           .refuse_after = outlook.refuse_after,
           .boot = outlook.boot,
-          .reason = answer(now).reason};
+          .reason = answer(now).reason,
+          .era = outlook.era};
 }
 
 KeeperReport Device::report(Counter now) const {

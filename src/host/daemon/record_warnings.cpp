@@ -39,7 +39,7 @@ void RecordWatch::note(const LogReport& report, const Roster& roster, Counter no
     quiet_until_ = now + 60 * kSecond;
   };
   tell(&LogReport::issued_short, "stamps issued with fewer than three copies");
-  tell(&LogReport::in_doubt, "stamps left in doubt, as neighbours did not sign for them in time");
+  tell(&LogReport::in_doubt, "stamps left in doubt, as they did not reach enough disks in time");
   tell(&LogReport::repaired, "damaged entries repaired from neighbours");
   logged_ = report;
 }

@@ -140,7 +140,7 @@ void add_records(MetricList& list, const LogReport& log) {
   list.sample("neighbours", log.short_of_copies);
   list.sample("far", log.short_of_far_copy);
   list.single("stamps_issued_short_total", log.issued_short, "Stamps issued with fewer than three copies.");
-  list.single("stamps_in_doubt_total", log.in_doubt, "Stamps that neighbours did not sign for in time.");
+  list.single("stamps_in_doubt_total", log.in_doubt, "Stamps that did not reach enough disks in time.");
   list.single("full_neighbours", log.full_neighbours.size(),
               "Neighbours with no room for this device's copies.");
   list.single("copies_declined_total", log.declined, "Others' entries turned away for lack of room.");
