@@ -112,8 +112,6 @@ class RunGoals {
     const bool fed = std::ranges::any_of(index_.setup().sites, &Site::anchor) &&
                      !any_event([](const Event& event) { return event.action == "anchor_down"; });
     if (standard_.everyday && fed) add("answers that are anchored", "%", "anchored_share", {.least = 100});
-    add("forecasts that did not hold", "", static_cast<double>(index_.outcome().broken_forecasts.size()),
-        {0});
     if (!std::isnan(figures_.at("drag_ppm")))
       add("faults move the mine's rate by", "ppm", "drag_ppm", {.most = 1, .least = -1});
   }

@@ -5,6 +5,7 @@ namespace meshtime::check {
 Violations check_promises(const Index& index) {
   Violations found;
   check_intervals(index, found);
+  check_forecasts(index, found);
   check_clocks(index, found);
   check_records(index, found);
   check_flags(index, found);

@@ -273,7 +273,7 @@ TEST(Promise5, BindsOldPagesAndForecasts) {
   EXPECT_THAT(broken(run), IsEmpty());
   place(run.outlooks.back().seen, 201 * kMicrosecond);
   run.broken_forecasts.push_back({at(48), at(50), 4, false, kMicrosecond, kSecond});
-  EXPECT_THAT(broken(run), ElementsAre("outlook"));
+  EXPECT_THAT(broken(run), ElementsAre("forecast", "outlook"));
 }
 
 TEST(Promise6, AFlagIsOwedForGarbageAndForALieFromTheStart) {

@@ -36,6 +36,8 @@ bool ForecastWatch::check_forecast(const Word& word, Nanos now, const Answer& an
     const std::optional<Nanos> stated = half_width_of(answer.*interval);
     const bool other_group = of_group && stated && answer.group != word.answer.group;
     if (!most || other_group || (stated && *stated <= *most + kRounding)) continue;
+    // A device that must doubt its own clock owes silence, whatever it forecast.
+    if (!stated && director_.hears_only_faulty(word.device, now)) return false;
     outcome_.broken_forecasts.push_back(
         {(kStart + word.made).ns, (kStart + now).ns, word.device, of_group, *most, stated});
     return false;

@@ -158,6 +158,16 @@ bool Director::within(const std::vector<Span>& spans, Nanos at) {
   return std::any_of(spans.begin(), spans.end(), [&](Span span) { return span.from <= at && at < span.to; });
 }
 
+bool Director::hears_only_faulty(DeviceNumber device, Nanos at) const {
+  bool any = false;
+  for (const Link& link : mine_->links_from(device, at)) {
+    if (!running(link.to, at)) continue;
+    if (!faulty(link.to, at)) return false;
+    any = true;
+  }
+  return any;
+}
+
 bool Director::faulty(DeviceNumber device, Nanos at) const { return within(histories_[device].faulty, at); }
 
 bool Director::running(DeviceNumber device, Nanos at) const { return !within(histories_[device].off, at); }

@@ -96,9 +96,7 @@ Cause cause_for(const Charter& charter, const Situation& situation, bool founder
   if (charter.members.size() < present.members.size()) return Cause::none;
   if (situation.truth && view.summary.pedigree < Pedigree::kept) return Cause::none;
   if (situation.truth) return feed && !situation.at_feed(present) ? Cause::feed : Cause::none;
-  // A lease that outlasts the notice cannot be handed over tight.
-  if (!situation.reach || (view.summary.asks && longest_lease(situation.rules()) > kTwoFaultWindow))
-    return Cause::none;
+  if (!situation.reach || (view.summary.asks && !can_move_tight(situation.rules()))) return Cause::none;
   if (worth_moving(*situation.reach - (founder ? 0 : kReachSlack / 2), view, situation)) return Cause::middle;
   // A move to the middle would mend the rate too, so that is given time.
   const bool off_rate =

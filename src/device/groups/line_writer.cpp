@@ -69,7 +69,8 @@ Obstacle reason_to_wait(const Line& line, const Situation& situation) {
   const Pace pace(situation.rules());
   const bool placed = situation.reach && situation.reach_known_for > 8 * pace.period &&
                       std::abs(line.first_turn_ppb.value_or(0)) <= kFirstTurnPpb;
-  return situation.era_has_time || placed || situation.uptime > kWaitForAnchors + 50 * pace.period
+  const std::int64_t rounds = can_move_tight(situation.rules()) ? 50 : 150;
+  return situation.era_has_time || placed || situation.uptime > kWaitForAnchors + rounds * pace.period
              ? Obstacle::none
              : Obstacle::placing_datum;
 }

@@ -22,5 +22,7 @@ Grant stricter(const Grant& a, const Grant& b);
 /// How often voters vote, and the longest that a vote can last.
 Nanos vote_gap(const MineRules& rules);
 inline Nanos longest_lease(const MineRules& rules) { return 3 * vote_gap(rules) + kLeaseOverhang + kSecond; }
+/// A lease that outlasts the notice cannot be handed over tight.
+inline bool can_move_tight(const MineRules& rules) { return longest_lease(rules) <= kTwoFaultWindow; }
 
 }  // namespace meshtime

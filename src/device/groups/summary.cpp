@@ -88,7 +88,9 @@ Summary summarize(const Datum& datum, const Roster& roster) {
                                    .second;
   summary.seats_heard = all_seats(seats) & ~silent;
   const auto support = summary.quorate ? 15U : static_cast<unsigned>(std::popcount(summary.seats_heard)) / 2;
-  summary.rank = static_cast<std::uint8_t>((summary.quorate ? 128U : 0U) |
+  // A quorum does not protect a group that is only waiting for a better origin.
+  const bool established = summary.quorate && summary.obstacle != Obstacle::awaiting_anchor;
+  summary.rank = static_cast<std::uint8_t>((established ? 128U : 0U) |
                                            static_cast<unsigned>(summary.pedigree) << 4U | support);
   return summary;
 }

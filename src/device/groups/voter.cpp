@@ -6,21 +6,30 @@ namespace {
 constexpr std::size_t kMaxPledges = 8;
 // A group founded on another device's memory of the time may be this much further off than its own.
 constexpr Nanos kMemoriesDiffer = 50 * kMillisecond;
+// Voters that remember different times must not hold the mine up for ever, so one that refuses relents.
+constexpr Nanos kRelentAfter = 100 * kSecond;
+constexpr Nanos kMostRelented = 3 * kSecond;
+
+}  // namespace
 
 // Granting any other time would only put a margin on every later lease.
-bool is_plausible(const Band& earlier, const Footing& group, Counter now) {
+bool Voter::is_plausible(const Band& earlier, const Footing& group, Counter now) {
   const auto time = group.time(now);
   const Interval<MeshTime> possible =
       now <= earlier.span.latest
           ? earlier.at(now)
           : Mark{earlier.span.latest, earlier.last}.cone(now, group.bearing->rules.ratings);
-  return time && time->overlaps(possible.widened(earlier.last.width() + kMemoriesDiffer));
+  const Nanos relented =
+      std::clamp<Nanos>((now - refusing_since_.value_or(now) - kRelentAfter) / 50, 0, kMostRelented);
+  const bool plausible =
+      time && time->overlaps(possible.widened(earlier.last.width() + kMemoriesDiffer + relented));
+  if (!plausible) refusing_since_ = refusing_since_.value_or(now);
+  return plausible;
 }
-
-}  // namespace
 
 void Voter::forget(Counter now, const std::optional<Undertaking>& saved) {
   pledges_.clear();
+  refusing_since_.reset();
   forgotten_ = {now + longest_lease(rules_) + kSecond, saved};
 }
 
@@ -39,6 +48,7 @@ void Voter::drop_overtaken(const Footing& group, Counter now) {
 std::vector<Band> Voter::bounds_on_forgotten(const Grounds& grounds, Counter now) const {
   std::vector<Band> bands;
   if (!forgotten_) return bands;
+  if (forgotten_->best) bands.push_back(*forgotten_->best);
   const Interval<Counter> span{std::min(now, forgotten_->ended), forgotten_->ended};
   if (const auto& saved = forgotten_->saved) {
     for (const auto& band : {saved->by_counter(span), saved->by_truth(span, grounds.truth.get())}) {
@@ -55,16 +65,17 @@ std::vector<Band> Voter::bounds_on_forgotten(const Grounds& grounds, Counter now
   return bands;
 }
 
-Obstacle Voter::weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds,
-                                Counter now) const {
+Obstacle Voter::weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds, Counter now) {
   const bool unanchored = forgotten_ && forgotten_->saved && forgotten_->saved->unanchored;
   std::optional<Grant> best;
   for (const Band& band : bounds_on_forgotten(grounds, now)) {
     if (!is_plausible(band, group, now)) return Obstacle::other_time;
     const auto terms = terms_after({.course = band, .unanchored = unanchored}, group, now);
     if (terms &&
-        (!best || std::pair(terms->exact_from, terms->margin) < std::pair(best->exact_from, best->margin)))
+        (!best || std::pair(terms->exact_from, terms->margin) < std::pair(best->exact_from, best->margin))) {
       best = terms;
+      if (forgotten_) forgotten_->best = band;
+    }
   }
   if (!best) return Obstacle::earlier_time_unknown;
   best->until = grant.until;
@@ -107,7 +118,10 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
 
 void Voter::pledge(const Offer& offer) {
   // Whatever can be reached from a time that needed no margin can be reached from all before it.
-  if (offer.settled()) forgotten_.reset();
+  if (offer.settled()) {
+    forgotten_.reset();
+    refusing_since_.reset();
+  }
   std::erase_if(pledges_,
                 [&](const Pledge& pledge) { return offer.settled() || pledge.group == offer.pledge.group; });
   pledges_.push_back(offer.pledge);

@@ -39,15 +39,18 @@ class Voter {
   struct Forgotten {
     Counter ended;  ///< No lease that it has forgotten lasts longer.
     std::optional<Undertaking> saved;
+    /// The best bounds on it so far. A lease's own margin would never close if they were always taken afresh.
+    std::optional<Band> best;
   };
 
+  bool is_plausible(const Band& earlier, const Footing& group, Counter now);
   void drop_overtaken(const Footing& group, Counter now);
   [[nodiscard]] std::vector<Band> bounds_on_forgotten(const Grounds& grounds, Counter now) const;
-  [[nodiscard]] Obstacle weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds,
-                                         Counter now) const;
+  Obstacle weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds, Counter now);
 
   MineRules rules_;
   std::optional<Forgotten> forgotten_;
+  std::optional<Counter> refusing_since_;
   std::vector<Pledge> pledges_;  ///< One for each group that still matters.
 };
 

@@ -260,6 +260,7 @@ void Links::speak_out_of_turn(const std::optional<RoundClock>& sleepers, std::in
   const Counter when = sleepers ? around.next_window(*sleepers, soon, air) : around.next_clear(soon, air);
   if (when >= turn_) return;
   out_of_turn_ = when;
+  replan_ = true;
   spare_ -= kRoundsForSpare;
 }
 
@@ -307,7 +308,7 @@ void Links::listen_for_records(Counter until, Counter now) {
 
 std::optional<ListeningPlan> Links::take_plan(Counter now) {
   if (!sleep_ || !std::exchange(replan_, false)) return std::nullopt;
-  return sleep_->plan(contacts_, windows(now), clock_, now);
+  return sleep_->plan(contacts_, windows(now), clock_, next_round(), now);
 }
 
 std::optional<Counter> Links::call_time(DeviceId neighbour, Counter now, Nanos air) const {

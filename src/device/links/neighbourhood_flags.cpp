@@ -81,7 +81,8 @@ bool Neighbourhood::disputed(Counter now) const {
     // Long enough for those that were last heard before the contradiction to fall silent.
     const bool against = contradicts(*neighbour, 2 * pace_.silence, now);
     if (!against && live(*neighbour, now)) return false;
-    broken += against && !neighbour->vehicle ? 1U : 0U;
+    // One that is flagged already is the neighbourhood's one fault.
+    broken += against && !neighbour->vehicle && !neighbour->flag ? 1U : 0U;
   }
   return broken > 0;
 }

@@ -29,7 +29,7 @@ Pace::Pace(const MineRules& rules) {
   lateness = kLateness;
   linger = ratings.floor(static_cast<std::size_t>(ratings.max_frame_bytes)) + lateness / 2;
   const Nanos bend = drift(period, ratings.shock_ppb);
-  claim_lag = slow || bend > kMicrosecond ? 0 : bend > kMicrosecond / 8 ? 1 : 3;
+  claim_lag = bend > kMicrosecond ? 0 : bend > kMicrosecond / 8 ? 1 : 3;
   const Nanos parting = drift(static_cast<Nanos>(kEchoReach) * period, 2 * ratings.offset_ppb);
   format = {period, bits_to_bridge(parting / kTimeUnit),
             static_cast<std::size_t>(ratings.max_frame_bytes) - 1};

@@ -97,13 +97,15 @@ void Sleep::review(const Contacts& contacts, const Windows& windows, bool placed
 }
 
 ListeningPlan Sleep::plan(const Contacts& contacts, const Windows& windows, const RoundClock& clock,
-                          Counter now) const {
+                          Counter speaks_at, Counter now) const {
   const Counter horizon = now + pace_.period * 8 / 5;
   if (awake_until_ >= horizon) return {{now, Counter::never()}};
   ListeningPlan plan;
   plan.reserve(2 * contacts.all().size() + static_cast<std::size_t>((horizon - now) / pace_.window_gap) + 4);
   plan.push_back({now, std::max(awake_until_, records_until_)});
   plan.push_back({horizon, Counter::never()});
+  // Where a frame is stamped as it is queued, the time taken to wake would count as delay.
+  plan.push_back({speaks_at, speaks_at + kGuard});
   const auto every = [&](const RoundClock& by, Nanos phase, Nanos step, Nanos before, Nanos after,
                          Counter from) {
     for (Counter at = next_phase(by, phase, step, from - after); at < horizon;

@@ -27,7 +27,7 @@ class Sleep {
 
   /// Ends with a window that never closes, in case no plan follows in time.
   [[nodiscard]] ListeningPlan plan(const Contacts& contacts, const Windows& windows, const RoundClock& clock,
-                                   Counter now) const;
+                                   Counter speaks_at, Counter now) const;
 
  private:
   void scan_within(std::int64_t rounds, Counter now);

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "device/evidence/grounds.h"
+#include "device/links/pace.h"
+#include "device/steering/mesh_clock.h"
 #include "device/timekeeper/report.h"
 
 namespace meshtime {
@@ -14,13 +16,14 @@ namespace meshtime {
 /// better. Where they are not, the device goes back to those from which it forecast.
 class Forecasts {
  public:
-  explicit Forecasts(const Ratings& ratings) : ratings_(ratings) {}
+  explicit Forecasts(const MineRules& rules)
+      : ratings_(rules.ratings), longest_round_(Pace(rules).period * 3 / 2) {}
 
   /// `answer` gives the device's answer at a later reading, on `grounds`.
-  std::vector<Forecast> give(const Grounds& grounds, const std::function<Answer(Counter)>& answer,
-                             Counter now);
-  /// The grounds to use through `span`: `renewed`, unless that would break a forecast.
-  Grounds keep(Grounds renewed, Interval<Counter> span);
+  std::vector<Forecast> give(const Grounds& grounds, const MeshClock& clock,
+                             const std::function<Answer(Counter)>& answer, Counter now);
+  /// The grounds to use for a round: `renewed`, unless that would break a forecast.
+  Grounds keep(const Grounds& renewed, const MeshClock& clock, Counter now);
   void clear() { given_.clear(); }
 
  private:
@@ -28,10 +31,16 @@ class Forecasts {
     Grounds grounds;
     Counter last;  ///< When it was last given. The figures are the first, which are the least.
     std::vector<Forecast> figures;
+
+    [[nodiscard]] const Forecast& figure(Counter now) const;
   };
-  [[nodiscard]] Forecast widest(const Grounds& grounds, Interval<Counter> span) const;
+  [[nodiscard]] Forecast widest(const Grounds& grounds, const MeshClock& clock, Counter now,
+                                Interval<Counter> span) const;
+  /// How many forecasts of the mine-wide interval those widths would break, and how many of the group's.
+  [[nodiscard]] std::pair<int, int> broken_by(const Forecast& widths, GroupId group, Counter now) const;
 
   Ratings ratings_;
+  Nanos longest_round_;
   std::deque<Given> given_;  ///< At most one for each round of the last minute.
   bool renewed_ = true;
 };

@@ -37,7 +37,11 @@ std::optional<Trend> Steering::steer(const Situation& situation, const std::opti
   const auto target = mine ? target_at(situation, *mine, meet_at) : std::nullopt;
   if (const auto time = clock_.at(now)) {
     const Trend coasting{now.ns, time->ns, natural_ppb_.value_or(0)};
-    clock_.steer(now, meet_at, {target.value_or(coasting).at(meet_at.ns)});
+    MeshTime aim{target.value_or(coasting).at(meet_at.ns)};
+    // A guess outside what is proven would only stretch the interval.
+    if (const auto ahead = mine_wide(situation.history->latest(), meet_at, rules_.ratings))
+      aim = std::clamp(aim, ahead->interval.earliest, ahead->interval.latest);
+    clock_.steer(now, meet_at, aim);
     if (mine) floor_.review(*time - mine->time_line.earliest, caps, now);
   } else if (!clock_.is_set() && mine && target && known_well_enough(situation, first.waited)) {
     const MeshTime start{target->at(now.ns)};

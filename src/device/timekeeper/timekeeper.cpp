@@ -18,6 +18,14 @@ namespace {
 
 constexpr Nanos kOtherCourse = 500 * kMicrosecond;
 
+// A voter that lost power before it had a time still knows the one to which it was pledged.
+std::optional<Recall> best_guess(const Saved& saved) {
+  const auto& pledged = saved.undertaking;
+  if (saved.recall || !pledged) return saved.recall;
+  return Recall{pledged->at, pledged->bounds, pledged->bounds.middle(), pledged->ppb,
+                pledged->truth ? std::optional(pledged->truth->offset.middle()) : std::nullopt};
+}
+
 }  // namespace
 
 /// Holds one owner for each kind of state, and passes what one knows to the next.
@@ -37,7 +45,7 @@ class Timekeeper::Impl {
         steering(rules),
         durable(rules, roster().era().number, calendar - now.ns),
         history(pace.period / 2),
-        forecasts(rules.ratings),
+        forecasts(rules),
         last_round_(now),
         trailed_(now.ns) {}
 
@@ -103,7 +111,7 @@ class Timekeeper::Impl {
         saved.history || std::count_if(peers.begin(), peers.end(), tells_of_time) > rules.tolerated_faults;
     if (const auto& recall = saved.recall; !situation.mine_wide && recall && recall->at)
       situation.mine_wide = {*recall->at, recall->bounds};
-    situation.origin = choose_origin(situation, {started, calendar_zero(), saved.recall, saved.ceiling,
+    situation.origin = choose_origin(situation, {started, calendar_zero(), best_guess(saved), saved.ceiling,
                                                  steering.natural_ppb(), now - groups.joined() < kSegment});
     return situation;
   }
@@ -212,7 +220,7 @@ class Timekeeper::Impl {
   bool keep_time(const Situation& situation) {
     const Counter now = situation.now;
     const Grounds grounds = forecasts.keep(
-        renew_grounds(history.latest(), situation, surveyor.truth().bearing), {now, now + pace.period});
+        renew_grounds(history.latest(), situation, surveyor.truth().bearing), steering.clock(), now);
     history.add(grounds, now);
     const auto mine = mine_wide(grounds, now, rules.ratings);
     no_lease_ = why_no_lease(situation, mine.has_value());
@@ -391,7 +399,7 @@ KeeperReport Timekeeper::report(Counter now) const {
   if (report.answer.reason == Reason::own_clock_fault)
     report.reason_lasts = keeper.trust.since() + keeper.pace.probation() - now;
   report.forecast = impl_->forecasts.give(
-      keeper.grounds_at(now), [this](Counter at) { return answer(at); }, now);
+      keeper.grounds_at(now), keeper.steering.clock(), [this](Counter at) { return answer(at); }, now);
   return report;
 }
 

@@ -5,6 +5,16 @@
 #include "device/groups/groups.h"
 
 namespace meshtime {
+namespace {
+
+// A pledge is as wide as the lines are apart, and every later group would have that as its margin.
+bool lines_agree(const GroupView& view, const Situation& situation) {
+  const auto time = view.footing.time(situation.now);
+  return !time ||
+         time->width() <= 8 * view.half_width + drift(kSegment, widening_rate(situation.rules().ratings));
+}
+
+}  // namespace
 
 std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_for, const KeyPair& key,
                                      DurableState& durable) {
@@ -28,6 +38,7 @@ std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_
     const MeshTime began{view->time().ns / gap * gap};
     // The newest lines give notice of all of the lease, so they are worth a short wait.
     if (view->summary.knee < began && view->time() - began < gap / 4) return std::nullopt;
+    if (!lines_agree(*view, situation)) return std::nullopt;
     const Grounds& grounds = situation.history->latest();
     const Offer offer = voter_.consider(view->footing, began + 3 * gap + kLeaseOverhang, grounds,
                                         situation.era_has_time, situation.now);
