@@ -1,52 +1,54 @@
-# Signatures or MACs on beacons
+# How a beacon is authenticated
 
-**Problem.** An idle device should use at most 0.15% of a core. It checks the signature of every beacon from about 8
-neighbours, 1.76 a second each, and a profile put about half of its time in libsodium.
+## Problem
+
+A signed beacon was about 270 bytes: three frames on 802.15.4, and 20 ms of checking for each of eight neighbours. On `field.toml`
+the mine was 25.8 ms wide at p99, 7% of answers were tight, and cryptography alone drew 0.33 mA.
+
+It was also unsafe. An echo named a beacon by a hash of its boot and sequence, which anybody could work out in advance. A liar sent
+its own beacon under that name, a little early. Neighbours echoed it, and the victim took the echo for its real beacon: wrong by 92 µs
+while it stated 12.
 
 ## Options
 
-| option | outcome |
-| --- | --- |
-| Check every signature | The product |
-| Keep the signature, and add MACs for the neighbours that seldom use the beacon as a witness | Built and measured: [experiments/beacon-auth](../experiments/beacon-auth) |
-| MACs alone, with a signed summary now and then | Not built. A fix needs its witnesses' latest claims signed, so bounds would age by the gap between summaries |
-| Skip most beacons from deeper neighbours | Not built. Echo tags would have to come from signatures, and the ensemble, flags and slots would all hear less |
-| Wake once for a burst of beacons | Not built. A driver cannot tell a beacon from an urgent record frame without waking, unless they have separate sockets |
+Seed 1 at commit `3687eb7`, in the simulator. The patch is in [experiments/radio](../experiments/radio).
 
-In the patch, each pair of neighbours gets a key by X25519 from their roster keys. An echo asks for a MAC unless its
-subject was a witness in both of the last two rounds. MACs are 48 bits of SipHash, and fill a beacon up to 280 bytes. A signature is
-checked when the MAC is missing or wrong, when the claim becomes a witness, and before a flag cites it. Evidence is unchanged.
+| on `field-tunnel.toml` | half-width, p99 | current, median | of that, cryptography | 99% tight after |
+| --- | --- | --- | --- | --- |
+| the signed beacon of 0.1.0, which never sleeps | 22,782 µs | 5.17 mA | 0.33 | never |
+| the compact beacon with one signature, in two frames | 163 µs | 1.51 mA | 0.45 | 188 s |
+| the compact beacon with a MAC for each neighbour (chosen) | 92 µs | 1.07 mA | 0.05 | 89 s |
 
-## Figures
+On the comb, a route of 53 hops with all its junctions, the signed variant never became tight, and half its answers' group intervals were over
+152 µs, against 89. Two frames halve the rounds that the budget allows, and lose twice as many beacons.
 
-Against commit `d234c30`, or a slightly later one where several seeds are given. CPU is the median process of an idle `one-tunnel.toml`
-from 30 s to 55 s, on a quiet 32-core AMD EPYC virtual machine, in three alternate runs with new seeds. It includes the emulated radio. The rest are from `sim`.
+Two more were not built:
 
-| figure | signatures | with MACs |
-| --- | --- | --- |
-| CPU, median and range | 0.300% (0.285 to 0.337) | 0.223% (0.215 to 0.237) |
-| `reference.toml`: half-width p99 | 128.4 us | 127.8 us |
-| `reference.toml`: time bytes a second | 476 | 522 |
-| `like-chrony.toml`: half-width p99 | 64.9 us | 65.4 us |
-| `lopsided.toml`: time bytes a second, seeds 2 to 9 | 511 to 517 | 549 to 554 |
-| `congestion.toml`: half-width p99, saturation included | 959 us | 2,053 us |
-| the same loads on all of one tunnel, median of 8 seeds | 554 us | 569 us |
-| 4,100 devices with no anchor: seeds of 6 with all tight by 80 s | 3 | 0 |
-| `sweep`, failures in 1,500 seeds; promises broken | 5; 0 | 4; 0 |
+- **A hash chain whose keys are shown later** needs one MAC for all receivers. But a claim cannot be passed on until its key comes, a round
+  later at every hop. At 9 µs a round and 53 hops, that is 480 µs. Showing the key in a second frame costs what the signature does.
+- **MACs beside the signature** were tried earlier, to save CPU ([experiments/beacon-auth](../experiments/beacon-auth)). They saved a quarter and made the beacon longer.
 
-With MACs a device still checks 6.6 beacon signatures a second, counted at libsodium's entry. Its profile is then 36% kernel, 33% libsodium and 22% its
-own code, with no function of its own above 1.5%. A round takes about ten wake-ups, of three or four system calls each.
+The price of MACs is that a beacon proves nothing to a stranger. Records therefore rest on neighbours' signed receipts. The median idle process
+fell from 0.30% of a core to 0.11% (`one-tunnel.toml`, 161 processes, beside other work, before the groups were rewritten).
 
-After the cold-start row, the patch was changed to send no MACs in a device's first 30 s in a group. No figure above has that change.
+## Fitting 116 bytes
 
-## Why the product checks every signature
+An echo with its MAC is 63 bits, so eight take more than half the frame. The rest is sent as low bits.
 
-- MACs save a quarter of the CPU, and still miss 0.15% on that machine. They cost a tenth more bytes on the air, which a battery pays for too.
-- A liar can put a good MAC on a bad signature. Its claim never reaches a fix, but the flag has no statement that a stranger could check.
-- With the final patch, the regression test of sweep seed 205 fails: a clock that steps during a long pause slews for half an hour, with wide
-  and right answers. The weakness is not the patch's. That mine, under 24 other seeds, ends wide 9 times without it and 8 times with it.
+- The first plan was for receivers to guess and, on failure, ask for more. It is simpler for each echo to say which beacon its sender last opened.
+  The writer then works out how many bits would do for any beacon since, and no guess fails.
+- The one true guess left is an echo's time, which the echoer cannot check. It failed on 1,000 of 1,280 links in the first ten seconds, because
+  the guess left out that a frame's delay depends on its length.
+- A hint of 4 bits would have been enough to find one's echo, but then MACs fail every second by chance, and a forger's tries cannot be counted. With a tag that the
+  sender keeps unique, any failure is suspect. Refusing all tries after a few would let a liar cut a link, so the link moves to long MACs instead.
+- Sending only the payload bytes that changed added half an echo.
 
-## Wrong guesses
+## What else a liar could try
 
-- That there was needless work for each frame to remove. The outlook is not republished for a frame, and timers are set only when they change.
-- That longer beacons would widen the everyday bound. The difference is under 1%.
+- **An early first fragment.** The start of a beacon is predictable, and the checksum that joins fragments can be steered by changing other
+  devices' MACs. So a beacon that arrives in fragments counts only if it starts with a nonce.
+- **Forgeries as jamming.** A device must sometimes echo a beacon that had no MAC for it. If it echoed a forgery, its own beacon would not open at the
+  victim. So after one conflict it echoes only what it has authenticated. Before the first handshake it picks among the rivals at random.
+- **Relaying.** Refusing links that are slower than two frames was considered, and is needless. A liar can relay only devices that it hears. Those are in its own
+  neighbourhood, so they are sound while it lies, and a delay only loosens a bound. Two members of a datum that met through a fixed liar still share a
+  neighbourhood, the liar's. A relayed device can be cut off at will, so it must not be counted on to hold copies.

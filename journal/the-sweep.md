@@ -75,3 +75,39 @@ at random just after the sweep ended it, and took the spread of all clocks, with
 ## Not tried
 
 Claiming two instants in each beacon, so that a lost beacon costs no age. It was estimated at 5 µs for 16 bytes.
+
+## On small frames
+
+All of the above used 270-byte beacons and slots in proportion to depth. With 5 ppm shocks and frames that take 4.5 ms, each second of sweep costs about 18 µs, so the slots had to be packed.
+Figures are the p99 half-width of the claims, in µs, on a 523-device branch, with frames large enough to serve every neighbour.
+
+| slots | µs | moves, per beacon |
+| --- | --- | --- |
+| six for each hop of depth | 188 | 0 |
+| the first free one after the sources | 155 to 174 | 0.02 to 0.03 |
+| the same, each keeping its distance when its sources move | 174 | 0.24 |
+| the first free one; a common neighbour names who must leave a shared slot; gaps are kept (chosen) | 133 to 136 | under 0.001 |
+
+Keeping distances was meant to stop clashes, but it passed every local move on to the whole mine behind it. The chosen rule settles slowly, in one to two minutes, because each push can
+start another. Slots in proportion to depth, widened at junctions, settled in 30 s and ended 10 to 15 µs wider. Keeping hidden devices out of adjacent slots gained
+nothing, and kept them moving. Leaving 1.5 ms between frames, not 0.8, gained a few µs, and settled sooner.
+
+**Serving fewer neighbours** costs about 28 µs on a route with 13 junctions. An extra beacon for those left out gained nothing. Serving the deepest first and the rest within four
+beacons did as well as anything tried; letting them wait twenty broke the mine apart, as they stopped counting as neighbours.
+
+**News.** A 35-byte line in six beacons running added 55 µs, and in every third beacon 5. Making all news wait for the third beacon was a mistake: a line then met a waiting device at half
+its hops, arrived 20 s late, and orphaned hundreds. Now only repeats wait, and members state their lines 2 s apart.
+
+**Beacons of several frames** were the worst fault, and were taken for a fault of the slots. Such a beacon overruns its slot, and meets the same hidden devices in every round, so a new group's charter
+stopped dead twenty devices from its datum. Sending them out of turn took a branch from never settling to 167 µs.
+
+**Which instant to claim** depends on the shocks. On `like-chrony.toml`, which has none, claiming 0, 1, 2, 3 and 5 turns further back gave 65.9, 62.5, 61.1, 60.8 and 65.0. At 1 ppm one
+turn gained 1.5 µs, and at 5 ppm it lost 12.
+
+**Moving the datum** turns the sweep round on the way between the two places, and until that is done each hop there costs a round. On `field.toml` a move that would have cut the limit from 61 to 50 µs left the mine
+milliseconds wide for over a minute. A leased datum now stays where it is on such radios.
+
+**The link filter in the average.** Using each link's Kalman filter in place of the middle of its bounds widened the spread of the clocks a little: 4.0 to 4.3 µs on `one-tunnel.toml`, and 7.4 to 8.3 on `field-tunnel.toml`.
+
+**Not solved.** On `slow-radio.toml` a device needs two of three neighbours, and losses come four at a time. News takes about 20 s to cross, half the age of a baseline, and there
+the doubt about rates feeds on itself: claims are 6 ms wide at p99 even in a steady group. Claiming the instant at which the news left, so that age is paid only at the end, might halve that.
