@@ -21,7 +21,7 @@ bool VoteRelay::is_nearer(const Peer& peer, Counter now) const {
          (peer.position.distance < distance_ || peer.position.distance == 0);
 }
 
-bool VoteRelay::keeps(const Peer& peer, const Vote& vote) const {
+bool VoteRelay::keeps(const Peer& peer, const Vote& vote) {
   return peer.position.vote_round == static_cast<std::uint8_t>(vote.round) &&
          (peer.position.votes >> vote.seat & 1U) != 0;
 }

@@ -39,7 +39,7 @@ class VoteRelay {
   };
 
   [[nodiscard]] bool is_nearer(const Peer& peer, Counter now) const;
-  [[nodiscard]] bool keeps(const Peer& peer, const Vote& vote) const;
+  [[nodiscard]] static bool keeps(const Peer& peer, const Vote& vote);
   [[nodiscard]] std::int64_t find_distance(const Peers& peers, Counter now) const;
   [[nodiscard]] DeviceId choose_carrier(const Kept& kept, const Peers& peers, Counter now);
   Kept* find(const Vote& vote);
