@@ -1,4 +1,4 @@
-// The parts of evidence, and their encodings. See docs/formats-time.md.
+// The parts of evidence, and their encodings. See docs/formats-evidence.md.
 #pragma once
 
 #include <memory>
