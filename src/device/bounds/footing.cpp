@@ -108,11 +108,19 @@ std::optional<Interval<MeshTime>> hull_of(const RulerBounds& times, Panel lower,
   return Interval<MeshTime>{*earliest, *latest};
 }
 
-// Absent unless the lines bound all of the span, with at most `liars` among them.
-std::optional<Band> band_within(const Footing& footing, Interval<Counter> span, std::size_t liars) {
+/// The weakest panel that will do. Each step lets a liar widen the band more, but lasts longer.
+enum class Weakest : std::uint8_t { all_fresh, enough_fresh, any };
+
+bool will_do(const Panel& panel, Weakest weakest, std::size_t members) {
+  return weakest == Weakest::any ||
+         (panel.liars <= 1 && (weakest == Weakest::enough_fresh || panel.size() == members));
+}
+
+// Absent unless the lines bound all of the span.
+std::optional<Band> band_within(const Footing& footing, Interval<Counter> span, Weakest weakest) {
   const RulerBounds at_end = footing.member_times(span.latest);
   const auto panel = panel_of(footing, at_end, span.latest);
-  if (!panel || panel->liars > liars) return std::nullopt;
+  if (!panel || !will_do(*panel, weakest, footing.datum->size())) return std::nullopt;
   const Panel lower = without_outermost(Side::lower, at_end, *panel);
   const Panel upper = without_outermost(Side::upper, at_end, *panel);
   const auto first = hull_of(footing.member_times(span.earliest), lower, upper);
@@ -129,11 +137,12 @@ std::optional<Band> band_within(const Footing& footing, Interval<Counter> span, 
   return Band{span, *first, *last}.widened(drift(span.width() / 4 + 1, bend_ppb) + kRounding);
 }
 
-std::optional<Band> band_then_cone(const Footing& footing, Interval<Counter> span, std::size_t liars) {
-  std::optional<Band> band = band_within(footing, {span.earliest, span.earliest}, liars);
+std::optional<Band> band_then_cone(const Footing& footing, Interval<Counter> span, Weakest weakest) {
+  if (auto whole = band_within(footing, span, weakest)) return whole;
+  std::optional<Band> band = band_within(footing, {span.earliest, span.earliest}, weakest);
   for (Counter beyond = span.latest; band && beyond - band->span.latest > kSecond / 4;) {
     const Counter middle = Interval<Counter>{band->span.latest, beyond}.middle();
-    if (const auto longer = band_within(footing, {span.earliest, middle}, liars)) {
+    if (const auto longer = band_within(footing, {span.earliest, middle}, weakest)) {
       band = longer;
     } else {
       beyond = middle;
@@ -233,11 +242,13 @@ std::optional<Interval<MeshTime>> Footing::time(Counter reading) const {
 }
 
 std::optional<Band> Footing::band(Interval<Counter> span) const {
-  if (auto whole = band_within(*this, span, 1)) return whole;
-  const auto trimmed = band_then_cone(*this, span, 1);
-  auto untrimmed = band_within(*this, span, 2);
-  if (!untrimmed) untrimmed = band_then_cone(*this, span, 2);
-  return trimmed && (!untrimmed || trimmed->last.width() < untrimmed->last.width()) ? trimmed : untrimmed;
+  std::optional<Band> best = band_within(*this, span, Weakest::all_fresh);
+  if (best) return best;
+  for (const Weakest weakest : {Weakest::all_fresh, Weakest::enough_fresh, Weakest::any}) {
+    const auto band = band_then_cone(*this, span, weakest);
+    if (band && (!best || band->last.width() < best->last.width())) best = band;
+  }
+  return best;
 }
 
 LeaseState Footing::lease(Interval<MeshTime> time) const {

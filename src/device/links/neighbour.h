@@ -68,6 +68,7 @@ struct Neighbour {
   std::optional<Counter> contradicted;  ///< When its timestamps last broke the ratings.
   std::optional<Accusation> suspicion;  ///< Waits to see whether this device's own clock is to blame.
   std::optional<Verdict> flag;
+  Counter flagged_at;
   Counter flagged_until;
 
   Backoff repair;

@@ -39,6 +39,7 @@ Neighbour* Neighbourhood::admit(const Claim& claim, const Roster& roster, Counte
     if (known->claim().boot == claim.boot) return known;
     Neighbour restarted(rules_.ratings, vehicle_, known->vehicle);
     restarted.flag = known->flag;
+    restarted.flagged_at = known->flagged_at;
     restarted.flagged_until = known->flagged_until;
     restarted.suspicion = std::move(known->suspicion);
     *known = std::move(restarted);

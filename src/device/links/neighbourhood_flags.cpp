@@ -36,6 +36,7 @@ void Neighbourhood::judge(Neighbour& neighbour, Nanos patience, Counter now) {
   if (suspicion && now - suspicion->at > patience + pace_.period + kSecond) suspicion.reset();
   if (suspicion && now - suspicion->at >= patience) {
     neighbour.flag = suspicion->verdict;
+    neighbour.flagged_at = now;
     neighbour.flagged_until = now + kFlagHold;
     accusations_.push_back(std::move(*suspicion));
     accusations_.back().at = now;
@@ -76,15 +77,18 @@ bool Neighbourhood::review(Counter now) {
 }
 
 bool Neighbourhood::disputed(Counter now) const {
-  std::size_t broken = 0;
+  // Long enough for those that were last heard before the contradiction to fall silent.
+  const auto against = [&](const Neighbour& each) { return contradicts(each, 2 * pace_.silence, now); };
+  std::optional<Counter> borne_out;
   for (const auto& neighbour : neighbours_) {
-    // Long enough for those that were last heard before the contradiction to fall silent.
-    const bool against = contradicts(*neighbour, 2 * pace_.silence, now);
-    if (!against && live(*neighbour, now)) return false;
-    // One that is flagged already is the neighbourhood's one fault.
-    broken += against && !neighbour->vehicle && !neighbour->flag ? 1U : 0U;
+    if (against(*neighbour) || neighbour->vehicle || !neighbour->confirmed) continue;
+    if (live(*neighbour, now)) return false;
+    borne_out = std::max(borne_out, std::optional(neighbour->heard.counter));
   }
-  return broken > 0;
+  // One that was flagged while another still agreed with this clock is the neighbourhood's one fault.
+  return std::any_of(neighbours_.begin(), neighbours_.end(), [&](const auto& each) {
+    return against(*each) && !each->vehicle && !(each->flag && borne_out > each->flagged_at);
+  });
 }
 
 }  // namespace meshtime
