@@ -85,7 +85,7 @@ class WrongFeedTest(FeedTest):
         mine.settle()
         bridge.wrong_ns = 100 * SECOND
         wait = ["--device", mine.devices[2], "wait", "--group", "--within-us", LOOSE_US, "--timeout-s", PATIENCE_S]
-        until(lambda: ask(*wait)["line_slew_ppm"] > 0, "the slew")
+        until(lambda: ask(*wait)["line_slew_ppm"] > 60, "the slew")
         self.assertTrue(ask(*wait)["slewing"])
         self.assertRegex(text(*wait), r"RUNNING, the whole mine at \+")
         self.assertIn("new-era", status(mine.devices[2])["advice"])

@@ -42,7 +42,8 @@ Nanos length_from(MeshTime knee, const Pace& pace) {
 
 // The fastest slew that every device's clock can follow.
 double slew_limit(const Ratings& ratings) {
-  return static_cast<double>(std::max(20 * kPpm, 500 * kPpm - 4 * ratings.offset_ppb));
+  return static_cast<double>(
+      std::clamp(steering_limit(ratings) - ratings.offset_ppb - 5 * kPpm, 20 * kPpm, 300 * kPpm));
 }
 
 double per_span(Nanos offset, Nanos span) {
