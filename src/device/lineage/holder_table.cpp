@@ -91,21 +91,29 @@ void HolderTable::refresh() {
     if (!is_silent(known_[i]) && !context_.is_vehicle(known_[i].device)) landmarks_ |= Surroundings{1} << i;
   }
   if (landmarks_ == before) return;
-  for (Holder& holder : known_) locate(holder);
+  locate_all();
   tell_soon();
 }
 
-void HolderTable::locate(Holder& holder) {
-  if (!holder.hears) return;
-  const auto bit_of = [&](const Holder* one) {
-    return Surroundings{1} << static_cast<unsigned>(one - known_.data());
+void HolderTable::locate_all() {
+  const auto hears = [](const Holder& one, const Holder& other) {
+    return one.hears && std::count(one.hears->begin(), one.hears->end(), other.device) > 0;
   };
-  holder.shared = bit_of(&holder);
-  holder.beyond = 0;
-  for (const DeviceId device : *holder.hears) {
-    const Holder* known = find(device);
-    if (known != nullptr) holder.shared |= bit_of(known);
-    if (device != context_.self() && (known == nullptr || is_silent(*known))) ++holder.beyond;
+  for (Holder& holder : known_) {
+    if (context_.is_vehicle(holder.device)) continue;
+    holder.shared = 0;
+    for (std::size_t i = 0; i < known_.size(); ++i) {
+      // Until its own list comes, the others' lists say who hears it.
+      const Holder& other = known_[i];
+      const bool near = &other == &holder || (holder.hears ? hears(holder, other) : !other.hears || hears(other, holder));
+      if (near) holder.shared |= Surroundings{1} << i;
+    }
+    holder.beyond = 0;
+    if (!holder.hears) continue;
+    for (const DeviceId device : *holder.hears) {
+      const Holder* known = find(device);
+      if (device != context_.self() && (known == nullptr || is_silent(*known))) ++holder.beyond;
+    }
   }
 }
 
@@ -121,7 +129,8 @@ int HolderTable::overlap(const Holder& holder, Surroundings others) const {
   return std::popcount(holder.shared & others & landmarks_);
 }
 
-int HolderTable::tolerance() const { return 3 * std::popcount(landmarks_) / 8; }
+/// A vehicle knows less of where its neighbours lie, so it must make more of what it knows.
+int HolderTable::tolerance() const { return (context_.is_vehicle(context_.self()) ? 2 : 3) * std::popcount(landmarks_) / 8; }
 
 std::size_t HolderTable::distance(const Holder& holder) const {
   const auto unheard = static_cast<std::size_t>(std::popcount(landmarks_ & ~holder.shared));
@@ -189,9 +198,9 @@ void HolderTable::on_neighbour_list(const NeighbourListItem& item) {
       std::find(item.hears.begin(), item.hears.end(), context_.self()) - item.hears.begin());
   const bool listed = place < item.hears.size();
   if (Holder* holder = admit(item.device); holder != nullptr && !context_.is_vehicle(item.device)) {
-    holder->hears = item.hears;
+    const bool news = std::exchange(holder->hears, item.hears) != item.hears;
     holder->has_list = listed ? item.has[place] : 0;
-    locate(*holder);
+    if (news) locate_all();
   }
   if (!listed || ((item.wanted >> place) & 1U) == 0) return;
   answer_owed_ = true;

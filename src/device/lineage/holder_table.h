@@ -74,7 +74,7 @@ class HolderTable {
 
  private:
   void refresh();
-  void locate(Holder& holder);
+  void locate_all();
   [[nodiscard]] NeighbourListItem own_list() const;
   void tell_soon();
   Holder* edit(DeviceId device);
