@@ -86,6 +86,12 @@ void HolderTable::refresh() {
     holder->heard = std::max(holder->heard, context_.now - report.silent_for);
     holder->poor = is_flag(report.verdict) || context_.is_vehicle(report.device);
   }
+  // A vehicle keeps time with only a few of its neighbours, which may all lie on one side.
+  if (context_.is_vehicle(context_.self())) {
+    for (const auto& [device, when] : context_.time.overheard()) {
+      if (Holder* holder = admit(device)) holder->heard = std::max(holder->heard, when);
+    }
+  }
   const Surroundings before = std::exchange(landmarks_, 0);
   for (std::size_t i = 0; i < known_.size(); ++i) {
     if (!is_silent(known_[i]) && !context_.is_vehicle(known_[i].device)) landmarks_ |= Surroundings{1} << i;
@@ -105,7 +111,8 @@ void HolderTable::locate_all() {
     for (std::size_t i = 0; i < known_.size(); ++i) {
       // Until its own list comes, the others' lists say who hears it.
       const Holder& other = known_[i];
-      const bool near = &other == &holder || (holder.hears ? hears(holder, other) : !other.hears || hears(other, holder));
+      const bool near =
+          &other == &holder || (holder.hears ? hears(holder, other) : !other.hears || hears(other, holder));
       if (near) holder.shared |= Surroundings{1} << i;
     }
     holder.beyond = 0;
@@ -130,7 +137,9 @@ int HolderTable::overlap(const Holder& holder, Surroundings others) const {
 }
 
 /// A vehicle knows less of where its neighbours lie, so it must make more of what it knows.
-int HolderTable::tolerance() const { return (context_.is_vehicle(context_.self()) ? 2 : 3) * std::popcount(landmarks_) / 8; }
+int HolderTable::tolerance() const {
+  return (context_.is_vehicle(context_.self()) ? 2 : 3) * std::popcount(landmarks_) / 8;
+}
 
 std::size_t HolderTable::distance(const Holder& holder) const {
   const auto unheard = static_cast<std::size_t>(std::popcount(landmarks_ & ~holder.shared));

@@ -15,6 +15,8 @@ class TimeSource {
   [[nodiscard]] virtual std::optional<Answer> answer_for(Member neighbour, Counter their_reading) const = 0;
   [[nodiscard]] virtual Evidence evidence(Counter at) const = 0;
   [[nodiscard]] virtual std::vector<NeighbourReport> neighbours(Counter now) const = 0;
+  /// Everybody whose beacons it has heard, proven or not, and when it last did.
+  [[nodiscard]] virtual std::vector<std::pair<DeviceId, Counter>> overheard() const { return {}; }
   /// What earlier evidence of this device's gives for the same reading and mesh clock, if anything.
   [[nodiscard]] virtual std::optional<Answer> rederive(const Answer& answer,
                                                        const Evidence& evidence) const = 0;

@@ -311,6 +311,13 @@ std::optional<ListeningPlan> Links::take_plan(Counter now) {
   return sleep_->plan(contacts_, windows(now), clock_, next_round(), now);
 }
 
+std::vector<std::pair<DeviceId, Counter>> Links::overheard() const {
+  std::vector<std::pair<DeviceId, Counter>> heard;
+  heard.reserve(contacts_.all().size());
+  for (const auto& contact : contacts_.all()) heard.emplace_back(contact->device(), contact->heard());
+  return heard;
+}
+
 std::optional<Counter> Links::call_time(DeviceId neighbour, Counter now, Nanos air) const {
   const Windows around = windows(now);
   const Contact* contact = contacts_.find(neighbour);

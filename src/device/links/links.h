@@ -78,6 +78,8 @@ class Links {
   [[nodiscard]] std::optional<Counter> send_time(Counter now, Nanos air, Way way) const;
   /// The same for frames to one sleeping neighbour, in a window of its own.
   [[nodiscard]] std::optional<Counter> call_time(DeviceId neighbour, Counter now, Nanos air) const;
+  /// Everybody whose beacons it has heard, proven or not, and when it last did.
+  [[nodiscard]] std::vector<std::pair<DeviceId, Counter>> overheard() const;
   [[nodiscard]] bool among_sleepers(Counter now) const { return windows(now).sleepers_clock().has_value(); }
   [[nodiscard]] const Pace& pace() const { return pace_; }
 

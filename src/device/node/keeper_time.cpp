@@ -7,6 +7,10 @@
 
 namespace meshtime {
 
+std::vector<std::pair<DeviceId, Counter>> KeeperTime::overheard() const {
+  return keeper_.links().overheard();
+}
+
 Counter KeeperTime::send_time(Counter now, Nanos air, bool awake) const {
   return keeper_.links().send_time(now, air, awake ? Way::to_those_awake : Way::late_in_window).value_or(now);
 }
