@@ -1,5 +1,7 @@
 # Groups, certificates and votes
 
+This is the design of version 0.1. [Lines and leases](lines-and-leases.md) replaced its certificates, and kept its groups, polls and landmarks.
+
 ## Problem
 
 All intervals in the mine must overlap at the instant of a heal, with no master, while any one device near the datum lies.

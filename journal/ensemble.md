@@ -46,3 +46,8 @@ Both long splits of the full mine kept every promise, and both showed a fault in
   device's *first* measure, taken from a young filter whose error is shared along a branch. The mine's mean input was zero, but each half's was not. A young prediction is now a running mean, and the halves ended 0.13 ms apart.
 - `six-hours.toml`: the east half jumped by 43 ppm and ended 82 ms away, not 40. A successor lost one vote, so its abandoned parent outranked it for a moment. Devices went back, began their surveys again,
   and founded the next successor on rates that they had not yet learnt. A device that has only just joined a group now founds on the rate that it last measured.
+
+## Liars that push for ever
+
+Predictions that fade let a steady push become the new normal, so nine lying voters could steer the rate without limit. Now a prediction is fixed after its first minute, and no vote counts for more than 1.8 ppm from the
+median. The push is then an offset and not a ramp: a simulated day of `drag` moved the rate by 0.71 ppm.
