@@ -89,7 +89,8 @@ Figures are the p99 half-width of the claims, in µs, on a 523-device branch, wi
 | the first free one; a common neighbour names who must leave a shared slot; gaps are kept (chosen) | 133 to 136 | under 0.001 |
 
 Keeping distances was meant to stop clashes, but it passed every local move on to the whole mine behind it. The chosen rule settles slowly, in one to two minutes, because each push can
-start another. Slots in proportion to depth, widened at junctions, settled in 30 s and ended 10 to 15 µs wider. Keeping hidden devices out of adjacent slots gained
+start another. Leaving three slots free at every other hop, when a sweep is first laid out, cut the later moves to a quarter and the time until 99% were tight from 112 s or more to 73 to 110 s (four seeds).
+Slots in proportion to depth, widened at junctions, settled in 30 s and ended 10 to 15 µs wider. Keeping hidden devices out of adjacent slots gained
 nothing, and kept them moving. Leaving 1.5 ms between frames, not 0.8, gained a few µs, and settled sooner.
 
 **Serving fewer neighbours** costs about 28 µs on a route with 13 junctions. An extra beacon for those left out gained nothing. Serving the deepest first and the rest within four
