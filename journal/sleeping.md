@@ -36,6 +36,7 @@ scans about every 9 s. Those that have lost neighbours scan five times as often.
   the comb at the same current.
 - **Records in the sweep.** Keeping them 3 slots from a neighbour's beacon was not enough, as the answers to a record come from a hop further on. On mains they
   were not held back at all, and 25 stamps a second doubled the width of a 523-device branch. They now keep 6 slots clear, which adds up to 130 ms to a stamp.
+- **Landmark maps** took 0.2 to 0.4 frames a second through the same windows, and up to 0.2 mA to check. They are no longer made where the datum will not move.
 - **Vehicles gather on the ramps,** about three in reach of each device. Their echoes displaced the ones that the whole mine depends on, and their beacons filled
   the windows that votes need. No small mine showed it. A vehicle now chooses four neighbours, and speaks every other round. With 100 vehicles on the comb's 259
   devices the mine still does not settle; with 40 it gives 201 µs.

@@ -59,10 +59,11 @@ void Groups::review(const Means& means, Counter now) {
   const Watch* watch = followed != nullptr ? means.surveyor.find(followed->group) : nullptr;
   if (watch != nullptr && watch->survey.silence(now) < pace_.period) distance_at_news_ = relay_.distance();
   const auto leaders = std::count_if(peers_.all().begin(), peers_.all().end(), [&](const Peer& peer) {
-    return followed != nullptr && peer.followed == followed->group && !peer.position.orphan && !peer.vehicle &&
-           peer.position.distance < distance_at_news_ && now - peer.heard < 4 * pace_.period;
+    return followed != nullptr && peer.followed == followed->group && !peer.position.orphan &&
+           !peer.vehicle && peer.position.distance < distance_at_news_ && now - peer.heard < 4 * pace_.period;
   });
-  allegiance_.review(means.roster, means.neighbourhood, leaders > means.roster.rules().tolerated_faults, means.surveyor, now);
+  allegiance_.review(means.roster, means.neighbourhood, leaders > means.roster.rules().tolerated_faults,
+                     means.surveyor, now);
   join_better(means, now);
 }
 
@@ -79,7 +80,9 @@ bool Groups::serve(const Situation& situation, const std::optional<Vote>& own_vo
     duty_.count(datum->group, *own_vote, now);
   }
   const bool unplaced = view && view->summary.pedigree < Pedigree::recalled && !situation.era_has_time;
-  landmarks_.follow(view ? datum->charter.map : 0, unplaced, *situation.roster, now);
+  // Where the datum will not move, a map would only take the air from votes.
+  const bool stays = view && pace_.claim_lag == 0 && (view->leased() || situation.truth);
+  landmarks_.follow(view && !stays ? datum->charter.map : 0, unplaced, *situation.roster, now);
   return duty_.review(situation, allegiance_);
 }
 

@@ -30,9 +30,11 @@ struct Summary {
 
 Summary summarize(const Datum& datum, const Roster& roster);
 
-/// The whole order of groups, of which `Summary::rank` is the first part.
+/// The whole order of groups, of which `Summary::rank` is the first part. A few orphans inherit the quorum of
+/// a group that is alive after all, so only its lease keeps them from taking over the mine.
 inline auto full_rank(const Datum& datum, const Summary& summary) {
-  return std::tuple(summary.rank, datum.charter.generation, -datum.charter.reach, datum.group);
+  return std::tuple(summary.rank, datum.charter.generation, summary.leased_until.has_value(),
+                    -datum.charter.reach, datum.group);
 }
 
 /// One bit for each seat of a seating.
