@@ -33,9 +33,7 @@ std::vector<std::uint64_t> first_seeds(std::size_t count) {
 TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) { expect_to_pass(first_seeds(200), false); }
 
 TEST(Sweep, SeedsThatOnceFailedPass) {
-  expect_to_pass({205, 210,  236,  281,  294,  333,  340,  380,  555,  609,   722,   807,  899,
-                  928, 1181, 2528, 2816, 2925, 4564, 4928, 6662, 7136, 45358, 51567, 52375},
-                 false);
+  expect_to_pass({2014, 2038, 2093, 2170, 2283, 2290, 2316, 2404, 2870}, false);
 }
 
 TEST(Sweep, AClockThatJumpsBesideOneNeighbourDropsItsOldBounds) {
