@@ -43,8 +43,14 @@ What went wrong on the way:
   copies alone asked for two or three. Each sleeper now has four windows of its own in a round, for 0.03 mA. In a tunnel of 81 devices at 4 stamps a second,
   far copies then took the wait at p99 from 521 to 566 ms, where before they took it from 507 to 869.
 - **Every entry carried new lines of the datum**, a third of its bytes. A stamp now keeps to older lines while they give nearly the same bound.
+- **Vehicles lost whole blasts.** A vehicle keeps time with the four neighbours that it met last, and those were all that it knew to ask. It now asks
+  any that it overhears. Asking for fewer of their lists saved no time.
 
 ## What is left
 
-`rock-fall.toml` on the field radio asks for more than the air carries. Batches take about half a minute, and some devices fall minutes behind.
-Pushing harder lost more: 292 stamps against 97 in a tunnel of half the length. The chain of holders is the next thing to try.
+The field radio misses its waits of 0.5 s, and 3 s in a blast, by a factor of two. A first round reaches a far holder only about half the time: one frame
+in ten is lost each way, one in twelve is held past the window, and votes and hidden senders take the rest. With nearer holders allowed after eight failures the whole
+mine's p99 was 0.7 s, but falls then took all three copies, and we chose the records.
+
+`rock-fall.toml` on the field radio is close to all that the air carries. Batches take about half a minute, and pushing harder lost more:
+292 stamps against 97 in a tunnel of half the length. The chain of holders is the next thing to try.
