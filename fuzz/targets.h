@@ -8,7 +8,7 @@
 
 namespace meshtime::fuzz {
 
-/// Frames, and the bodies of beacons, certificates, ballots, maps and record messages.
+/// Frames, and the bodies of beacons, news, votes, lines, maps and record messages.
 void messages(ByteView input);
 /// Evidence parts, trails and the timekeeper's saved state.
 void evidence(ByteView input);
@@ -18,7 +18,7 @@ void records(ByteView input);
 void rosters(ByteView input);
 /// The client protocol, typed instants, feed lines and NTP packets.
 void local(ByteView input);
-/// A mine with one liar, whose messages the input bends and who signs them again. Every promise must hold.
+/// A mine with one liar, whose messages the input bends. Every promise must hold.
 void liar(ByteView input);
 /// The same with a liar that can sign for everybody, so that nothing is owed but not to crash.
 void forger(ByteView input);

@@ -1,8 +1,8 @@
 // What `status` shows of a device's records.
 #pragma once
 
-#include "json.h"
 #include "device/lineage/log_report.h"
+#include "json.h"
 
 namespace meshtime::cli {
 

@@ -1,4 +1,4 @@
-// A mine and its rounds as the JSON that lab/draw turns into pictures. lab/draw/common.js describes the
+// A mine and its rounds as the JSON that lab/draw turns into pictures. lab/draw/frames.js describes the
 // fields.
 #pragma once
 

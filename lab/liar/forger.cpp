@@ -18,7 +18,7 @@ Bytes encoded(const Line& line, MeshTime born) {
 }
 
 std::optional<VoteBatch> batch_in(Reassembler& parts, ByteView frame, Counter now, const Datum* datum) {
-  if (datum == nullptr || frame_kind(frame) != MessageKind::certificate) return std::nullopt;
+  if (datum == nullptr || frame_kind(frame) != MessageKind::votes) return std::nullopt;
   const auto message = parts.add(frame, now);
   return message ? decode_votes(message->body, *datum) : std::nullopt;
 }
@@ -85,7 +85,7 @@ void Forger::edit_lines(Telling& telling, const Claim& claim) {
 
 void Forger::on_outgoing(OutgoingFrame frame, Counter now) {
   now_ = now;
-  if (frame.kind != MessageKind::certificate) return Liar::on_outgoing(std::move(frame), now);
+  if (frame.kind != MessageKind::votes) return Liar::on_outgoing(std::move(frame), now);
   std::optional<VoteBatch> batch = batch_in(votes_said_, frame.bytes, now, datum());
   if (!batch) return;
   const std::span<const DeviceId> voters = roster().voters();
@@ -154,7 +154,7 @@ void Forger::send(VoteBatch batch) {
     Writer body;
     const auto written = static_cast<std::ptrdiff_t>(write(body, batch, datum()->charter.born, room));
     batch.votes.erase(batch.votes.begin(), batch.votes.begin() + written);
-    send(MessageKind::certificate, body.view());
+    send(MessageKind::votes, body.view());
   }
 }
 

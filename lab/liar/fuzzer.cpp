@@ -13,7 +13,7 @@ class Fuzzer final : public Forger {
   explicit Fuzzer(const LiarSetup& setup) : Forger(setup), absurd_(setup.lie.how == Lie::garbage) {}
 
   void on_outgoing(OutgoingFrame frame, Counter now) override {
-    const bool structured = frame.kind == MessageKind::beacon || frame.kind == MessageKind::certificate;
+    const bool structured = frame.kind == MessageKind::beacon || frame.kind == MessageKind::votes;
     const bool damaged =
         absurd_ ? random().below(4) == 0 : !structured && begin(Part::other_frame, 1) && turn();
     if (!damaged || frame.bytes.size() < 2) return Forger::on_outgoing(std::move(frame), now);

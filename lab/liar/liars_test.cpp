@@ -71,7 +71,7 @@ class Liars : public testing::Test {
         .regional_ppb = 0};
     Writer out;
     write(out, VoteBatch{.group = short_name(datum.group), .distance = 8, .votes = {vote}}, kBorn, 1'000);
-    return split_message(MessageKind::certificate, out.view(), 1'024).at(0);
+    return split_message(MessageKind::votes, out.view(), 1'024).at(0);
   }
   VoteBatch votes_sent() {
     Reassembler parts;
@@ -119,7 +119,7 @@ TEST_F(Liars, MuteExchangesButPassesNothingOnAndKeepsOnlyItsOwnLog) {
   const Beacon told = speak();
   EXPECT_EQ(told.echoes.size(), neighbours.size());
   EXPECT_TRUE(told.claim.find(datum.group, 0) == nullptr && news_in(told).tellings.empty());
-  liar->on_outgoing({own_vote(), MessageKind::certificate}, kNow);
+  liar->on_outgoing({own_vote(), MessageKind::votes}, kNow);
   EXPECT_TRUE(liar->frames().empty());
   DiskRequest request{.puts = {{place_key({0}, 3), {}}, {place_key({kLiar.device}, 3), {}}}};
   liar->on_disk_request(request);
@@ -131,7 +131,7 @@ TEST_F(Liars, ReplayResendsOthersFramesAndItsOwn) {
   become(Lie::replay);
   const Bytes others = split_message(MessageKind::beacon, Bytes{1, 2, 3}, 100).at(0);
   liar->on_frame(others, {}, {});
-  liar->on_outgoing({own_vote(), MessageKind::certificate}, kNow);
+  liar->on_outgoing({own_vote(), MessageKind::votes}, kNow);
   liar->frames().clear();
   for (int n = 0; n < 50; ++n) liar->on_timer(liar->next_timer());
   std::set<std::string> resent;
@@ -142,7 +142,7 @@ TEST_F(Liars, ReplayResendsOthersFramesAndItsOwn) {
 TEST_F(Liars, UsurpAndDragSignVotesThatVerify) {
   for (const Lie how : {Lie::usurp, Lie::drag}) {
     become(how);
-    liar->on_outgoing({own_vote(), MessageKind::certificate}, kNow);
+    liar->on_outgoing({own_vote(), MessageKind::votes}, kNow);
     const Vote vote = votes_sent().votes.at(0);
     EXPECT_TRUE(mine.roster->verify(kLiar.device, signed_bytes(vote, datum), vote.signature));
     EXPECT_GT(vote.regional_ppb, 0);
@@ -153,7 +153,7 @@ TEST_F(Liars, UsurpAndDragSignVotesThatVerify) {
 TEST_F(Liars, HushSaysItKeepsVotesAndRepeatsThemFromTheDatum) {
   become(Lie::hush);
   EXPECT_EQ(news_in(speak()).position.votes, UINT32_MAX >> 1U);
-  liar->on_outgoing({own_vote(), MessageKind::certificate}, kNow);
+  liar->on_outgoing({own_vote(), MessageKind::votes}, kNow);
   EXPECT_TRUE(liar->frames().empty());
   liar->on_frame(own_vote(), kNow, kNow);
   EXPECT_EQ(votes_sent().votes.size(), 1U);

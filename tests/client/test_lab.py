@@ -55,7 +55,7 @@ class LabTest(FolderTest):
         devices = self.up('[[event]]\nat_s = 100\ndo = "cut"\nwhere = "drift@440"\n')
         near, far = Client(devices[0]), Client(devices[-1])
         self.assertIsNotNone(far.wait(1e6, PATIENCE_S))
-        until(lambda: far.now().moment.counter_ns > 200e9, "the certificate to expire")
+        until(lambda: far.now().moment.counter_ns > 200e9, "the lease to run out")
         self.assertIn("NO GO: holdover", text("wait", "--device", devices[-1], "--timeout-s", 0, code=1))
         self.assertRegex(text("wait", "--group", "--device", devices[-1], "--timeout-s", PATIENCE_S), "^GO.* group")
         groups = [answer.group_interval for answer in (near.wait(group=True), far.wait(group=True)) if answer]

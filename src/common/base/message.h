@@ -10,12 +10,12 @@
 namespace meshtime {
 
 enum class MessageKind : std::uint8_t {
-  beacon = 0,       ///< A time exchange with every neighbour.
-  certificate = 1,  ///< A certificate and signatures on it.
-  map = 2,          ///< Hop counts to landmarks.
-  roster = 3,       ///< Roster updates.
-  record = 4,       ///< Records, their copies and their acknowledgements.
-  uplink = 5,       ///< Gateways' adverts.
+  beacon = 0,  ///< A time exchange with every neighbour.
+  votes = 1,   ///< Signed votes for a lease, on their way to the datum.
+  map = 2,     ///< Hop counts to landmarks.
+  roster = 3,  ///< Roster updates.
+  record = 4,  ///< Records, their copies and their acknowledgements.
+  uplink = 5,  ///< Gateways' adverts.
 };
 
 /// The rest serve records.

@@ -19,7 +19,7 @@ enum class Verdict : std::uint8_t {
   bad_clock,    ///< Flagged: its timestamps break the ratings.
   bad_claim,    ///< Flagged: its claim about the datum cannot be true.
   bad_feed,     ///< Flagged: its claim about true time cannot be true.
-  bad_frame,    ///< Flagged: it signed something absurd.
+  bad_frame,    ///< Flagged: it sent something absurd.
 };
 
 constexpr bool is_flag(Verdict verdict) { return verdict >= Verdict::bad_clock; }
@@ -32,7 +32,7 @@ struct Accusation {
   bool cleared = false;
   Counter at;
   Nanos excess = 0;  ///< By how much the statement missed what is possible.
-  Bytes statement;   ///< The accused's signed beacon.
+  Bytes statement;   ///< The accused's beacon, as the accuser heard it.
 };
 
 }  // namespace meshtime

@@ -12,13 +12,12 @@
 
 namespace meshtime {
 
-/// Up to five self-describing parts: certificates, and fixes of a datum or of true time. An unchanged part is
-/// the same pointer from call to call. Fixes change with each beacon; certificates are the same on many
-/// devices.
+/// Self-describing parts: datums, bearings on them or on true time, and a mark. An unchanged part is the same
+/// pointer from call to call. Bearings change with each beacon; a datum is the same on many devices.
 using Evidence = std::vector<SharedBytes>;
 
-/// Whether a part is a certificate, which neighbours are likely to hold already.
-bool is_certificate(ByteView part);
+/// Whether a part is a datum, or a version 1 certificate, which neighbours are likely to hold already.
+bool is_common_part(ByteView part);
 
 /// A decoded part whose signatures have been checked. Defined in device/evidence/part.h.
 struct Part;

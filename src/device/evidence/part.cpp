@@ -157,7 +157,7 @@ Bytes encode_part(const Mark& mark) {
   return out.take();
 }
 
-bool is_certificate(ByteView part) {
+bool is_common_part(ByteView part) {
   return v1::is_certificate(part) || (!part.empty() && part[0] >= kDatum && part[0] < kBearing);
 }
 

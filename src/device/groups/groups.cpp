@@ -45,7 +45,7 @@ bool Groups::on_beacon(const Neighbour& neighbour, const Means& means, Counter n
 void Groups::on_message(MessageKind kind, ByteView body, const Means& means, Counter now) {
   const Datum* followed = allegiance_.followed();
   if (vehicle_ || followed == nullptr) return;
-  if (kind == MessageKind::certificate) {
+  if (kind == MessageKind::votes) {
     for (const Vote& vote : relay_.receive(body, *followed, means.roster, now))
       duty_.count(followed->group, vote, now);
   } else if (const auto map = open_hop_map(body, means.roster)) {

@@ -22,7 +22,7 @@ class Groups {
 
   /// Takes a neighbour's latest beacon. True if it now has news that should not wait for its turn.
   bool on_beacon(const Neighbour& neighbour, const Means& means, Counter now);
-  /// For the kinds `certificate` and `map`. The body is untrusted.
+  /// For the kinds `votes` and `map`. The body is untrusted.
   void on_message(MessageKind kind, ByteView body, const Means& means, Counter now);
   /// Call each round, after the surveys.
   void review(const Means& means, Counter now);
@@ -57,7 +57,7 @@ class Groups {
   VoteRelay relay_;
   Landmarks landmarks_;
   std::int64_t distance_at_news_ = kUnknownDistance;  ///< When news last came from the datum.
-  bool forming_ = true;  ///< Its group is young, and has no lease yet.
+  bool forming_ = true;                               ///< Its group is young, and has no lease yet.
 };
 
 /// See `Vote::round`.

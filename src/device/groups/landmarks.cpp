@@ -100,8 +100,9 @@ void Landmarks::receive(const HopMap& map, const Neighbourhood& neighbourhood, C
 void Landmarks::repair(Counter now) {
   ++repairs_;
   for (std::size_t landmark = 0; landmark < kMaxLandmarks; ++landmark) {
-    const auto lacking = std::count_if(neighbours_.begin(), neighbours_.end(),
-                                       [&](const auto& each) { return each.second[landmark] == kUnknownReach; });
+    const auto lacking = std::count_if(neighbours_.begin(), neighbours_.end(), [&](const auto& each) {
+      return each.second[landmark] == kUnknownReach;
+    });
     if (static_cast<std::size_t>(lacking) > liars_) tell(landmark, 1, now);
   }
 }
@@ -124,8 +125,8 @@ std::optional<HopMap> Landmarks::poll(Counter now) {
     --owed_[landmark];
   }
   if (map.counts.empty() && fresh_sends_ == 0 && repairs_ < kRepairs) repair(now);
-  const bool more = !map.counts.empty() ||
-      fresh_sends_ > 0 || std::any_of(owed_.begin(), owed_.end(), [](std::uint8_t owed) { return owed > 0; });
+  const bool more = !map.counts.empty() || fresh_sends_ > 0 ||
+                    std::any_of(owed_.begin(), owed_.end(), [](std::uint8_t owed) { return owed > 0; });
   due_ = more ? now + gap() / 2 + random_.below(gap()) : Counter::never();
   return map.counts.empty() && !map.fresh ? std::nullopt : std::optional(map);
 }

@@ -11,7 +11,7 @@ constexpr int kMostTries = 3;
 }  // namespace
 
 void FrameGate::add(MessageKind kind, std::vector<Bytes> frames) {
-  const bool urgent = kind == MessageKind::certificate;
+  const bool urgent = kind == MessageKind::votes;
   if (held_.size() + frames.size() > kMaxHeld + (urgent ? kLongestTrain : 0)) return;
   auto place =
       std::find_if(held_.begin(), held_.end(), [&](const Held& each) { return urgent && each.kind != kind; });

@@ -33,10 +33,10 @@ class Gate : public testing::Test {
 
 TEST_F(Gate, VotesLeadATrainThatStartsWhileNeighboursListen) {
   add(MessageKind::roster, 1000);
-  add(MessageKind::certificate, 80);
+  add(MessageKind::votes, 80);
   const std::vector<OutgoingFrame> train = next_train();
   ASSERT_EQ(train.size(), FrameGate::kLongestTrain);
-  EXPECT_EQ(train.front().kind, MessageKind::certificate);
+  EXPECT_EQ(train.front().kind, MessageKind::votes);
   for (const OutgoingFrame& frame : train) EXPECT_EQ(more_follow(frame.bytes), &frame != &train.back());
   const ListeningPlan& plan = tunnel.nodes[0].plan;
   EXPECT_TRUE(std::any_of(plan.begin(), plan.end(),
@@ -46,7 +46,7 @@ TEST_F(Gate, VotesLeadATrainThatStartsWhileNeighboursListen) {
 }
 
 TEST_F(Gate, AFrameThatMissesItsWindowGoesAgainButNotForEver) {
-  add(MessageKind::certificate, 80);
+  add(MessageKind::votes, 80);
   int sent = 0;
   for (auto train = next_train(); !train.empty() && sent < 10; train = next_train(), ++sent)
     gate.on_sent(train.front().stamp_token, now() + 2 * kMillisecond);

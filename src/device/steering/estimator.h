@@ -1,4 +1,4 @@
-// Best guesses of one clock against another. They steer clocks and draft certificates; no bound uses them.
+// Best guesses of one clock against another. They steer clocks and draft lines; no bound uses them.
 #pragma once
 
 #include <cmath>

@@ -1,4 +1,4 @@
-// The timekeeping half of a device: links, survey, certificates and the mesh clock. No I/O.
+// The timekeeping half of a device: links, survey, lines, leases and the mesh clock. No I/O.
 #pragma once
 
 #include <memory>
@@ -55,7 +55,7 @@ class Timekeeper {
   /// time.
   void restore(ByteView saved, Counter now);
   void on_saved(bool durable, Counter now);
-  /// For the kinds `beacon`, `certificate` and `map`. The body is untrusted.
+  /// For the kinds `beacon`, `votes` and `map`. The body is untrusted.
   void on_message(MessageKind kind, ByteView body, Arrival arrival, Counter now);
   /// The transmit timestamp and length of the first frame of the message with this token.
   void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes);

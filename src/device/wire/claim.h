@@ -50,7 +50,7 @@ struct Claim {
   BootId boot = 0;
   Nanos at = 0;
   std::optional<DatumClaim> followed;  ///< The group that the device follows.
-  std::optional<DatumClaim> former;    ///< Another, whose certificate is still the mine's latest.
+  std::optional<DatumClaim> former;    ///< Another, which it is joining or leaving.
   std::optional<RulerClaim> truth;
 
   [[nodiscard]] const RulerClaim* find(Subject subject, std::size_t ruler) const;
