@@ -7,6 +7,7 @@ namespace {
 
 constexpr Nanos kUndertakingGap = 300 * kSecond;
 constexpr Nanos kRecallGap = 600 * kSecond;
+constexpr Nanos kTimelessGap = 30 * kSecond;  // With no instant, a recall does not show how old it is.
 constexpr Nanos kRetryAfter = 5 * kSecond;
 constexpr std::size_t kMostInDoubt = 8;
 constexpr Nanos kOffCourse = 5 * kMillisecond;
@@ -35,10 +36,10 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old, const Er
   const auto& recall = old.recall;
   if (!recall) return old.ceiling;
   const Nanos lead = old.lead_s * kSecond + rules_.calendar_tick;
-  MeshTime last = recall->bounds.latest + 2 * kRecallGap + lead;
+  MeshTime last = recall->bounds.latest + 2 * (recall->at ? kRecallGap : kTimelessGap) + lead;
   if (rules_.calendar != CalendarKind::none && recall->at && *recall->at <= now) {
     last = std::min(last, Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).latest + lead);
-  } else if (recall->past_truth) {
+  } else if (recall->past_truth && old.era != era.number) {
     const Nanos elapsed =
         std::clamp<Nanos>(era.date.ns - (recall->guess.ns - *recall->past_truth), 0, kMaxCounter);
     last = std::min(last, recall->bounds.latest + elapsed + drift(elapsed, kTimelinePpb) + lead);
@@ -58,8 +59,12 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
     return item && item->at > now + rules_.calendar_tick + 2 * longest_lease(rules_);
   };
   if (rules_.calendar != CalendarKind::battery || !calendar_zero_ || ahead(saved.recall) ||
-      ahead(saved.undertaking))
+      ahead(saved.undertaking)) {
+    // A recall with no instant must be as late as any time that was given.
+    if (const auto last = last_time_given(saved, era, now); last && saved.recall && saved.recall->at)
+      saved.recall->bounds.latest = *last;
     forget_instants(saved);
+  }
   // The calendar was read to a tick at each of the two starts.
   const Nanos tick = rules_.calendar_tick + rules_.calendar_tick / 1000 + rules_.ratings.tick_ns;
   if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(tick);
@@ -74,6 +79,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
 void DurableState::on_clock_fault(Counter now) {
   calendar_zero_.reset();
   forget_instants(wanted_);
+  dirty_ = dirty_ || wanted_.recall;
   forget_instants(on_disk_);
   if (writing_) forget_instants(*writing_);
   for (Saved& saved : perhaps_on_disk_) forget_instants(saved);
@@ -96,7 +102,7 @@ void DurableState::remember(const Recall& recall) {
   wanted_.recall = recall;
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
   if (saved && !recall.at) {
-    dirty_ = dirty_ || saved->at || std::abs(recall.guess - saved->guess) > kRecallGap;
+    dirty_ = dirty_ || saved->at || std::abs(recall.guess - saved->guess) > kTimelessGap;
     return;
   }
   if (!saved || !saved->at || !recall.at || saved->at->ns < 0) {
