@@ -50,10 +50,11 @@ Evidence History::evidence(const Grounds& grounds, Counter reading, bool has_tim
 }
 
 std::optional<Interval<Counter>> History::instant_of(GroupId group, MeshTime time) const {
-  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
-    for (const Footing* footing : {&entry->second.group, &entry->second.other}) {
-      const auto then = *footing && footing->group() == group ? footing->time(entry->first) : std::nullopt;
-      if (then && then->latest <= time) return footing->instant_of(time, entry->first);
+  for (std::size_t left = entries_.size(); left > 0; --left) {
+    const auto& [since, grounds] = entries_[left - 1];
+    for (const Footing* footing : {&grounds.group, &grounds.other}) {
+      const auto then = *footing && footing->group() == group ? footing->time(since) : std::nullopt;
+      if (then && then->latest <= time) return footing->instant_of(time, since);
     }
   }
   return std::nullopt;

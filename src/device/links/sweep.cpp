@@ -109,7 +109,8 @@ void Sweep::choose_slot(const Peers& peers, bool unheard, Counter now) {
   const std::int64_t first = first_after_sources(peers);
   // When a sweep is laid out afresh, every other hop leaves a gap.
   const bool afresh = std::abs(centred(slot_ - first, pace_.slots)) > 2 * kSpareSlots;
-  const std::int64_t best = first_free(others, first + (afresh && depth_ / kDepthPerHop % 2 == 0 ? kSpareSlots / 2 : 0));
+  const std::int64_t best =
+      first_free(others, first + (afresh && depth_ / kDepthPerHop % 2 == 0 ? kSpareSlots / 2 : 0));
   // Gaps are left to take up small moves, which would otherwise push every device behind this one.
   const std::int64_t gap = centred(slot_ - best, pace_.slots);
   gap_for_ = gap > kSpareSlots ? gap_for_ + 1 : 0;

@@ -67,7 +67,7 @@ Undertaking read_undertaking(Reader& in, CalendarTime zero) {
   undertaking.ppb = in.zigzag(kMaxRatePpb);
   undertaking.spread_ppb = in.natural(100 * kMaxRatePpb);
   if ((flags & kHasTruth) == 0) return undertaking;
-  auto& truth = undertaking.truth.emplace();
+  auto& truth = undertaking.truth.emplace(Undertaking::AgainstTruth{});
   truth.offset.earliest = in.zigzag(kMaxTime / 2);
   truth.offset.latest = truth.offset.earliest + in.natural(kMaxCounter);
   truth.at.ns = in.zigzag(kMaxTime);
@@ -77,7 +77,8 @@ Undertaking read_undertaking(Reader& in, CalendarTime zero) {
 
 // The first release kept a guess of mesh time, and the end of a voter's last pledge.
 Saved read_version_1(Reader& in, CalendarTime zero) {
-  constexpr unsigned kHasPledge = 4, kHasEnds = 8;
+  constexpr unsigned kHasPledge = 4;
+  constexpr unsigned kHasEnds = 8;
   const std::uint64_t flags = in.varint(2 * kHasEnds - 1);
   Saved saved{.history = (flags & kHasHistory) != 0, .lead_s = in.natural(kMaxLeadSeconds)};
   if ((flags & kHasRecall) != 0) {
