@@ -5,10 +5,15 @@ import json
 import stat
 from pathlib import Path
 
-from mine import BUILD, SOURCE, FolderTest, MineTest, ask, run, text, until
+from mine import BUILD, SOURCE, FolderTest, MineTest, ask, must, run, text, until
 
 SAMPLES = SOURCE / "tests/records"
 ROSTER = ("--roster", SAMPLES / "roster")
+
+
+def timeline(*words: object) -> list[dict[str, str]]:
+    """The rows alone. A young mine has no journal yet, and the caution about that goes to standard error."""
+    return list(csv.DictReader(must(BUILD / "bin/meshtime", "timeline", *words).splitlines()))
 
 
 class Offline(FolderTest):
@@ -81,10 +86,10 @@ class Live(MineTest):
         self.assertEqual((self.folder / "exported").read_bytes(), record.read_bytes())
         self.assertEqual(ask("audit", archive)["records"], 301)
         self.assertEqual(ask("compare", first, last, "--archive", archive)["order"], "before")
-        rows = list(csv.DictReader(text("timeline", archive).splitlines()))
+        rows = timeline(archive)
         self.assertEqual([rows[0]["id"], rows[-1]["id"]], [first, last])
-        self.assertEqual([row["id"] for row in csv.DictReader(text("timeline", archive, "--label", "gas").splitlines())
-                          if row["label"] == "gas alarm"], [first])
+        self.assertEqual([(row["id"], row["label"]) for row in timeline(archive, "--label", "gas")],
+                         [(first, "gas alarm")])
         self.assertEqual([(each["id"], each["label"]) for each in ask("find", archive, event)["stamps"]],
                          [(first, "gas alarm")])
         self.assertEqual(ask("find", archive, self.write("never stamped"), code=1)["stamps"], [])
