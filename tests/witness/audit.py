@@ -1,16 +1,18 @@
-"""After the faults: fetches issued records again, and has `meshtime verify` recompute each one."""
+"""After the faults: fetches issued records again, has `meshtime verify` recompute each one, and lists archives."""
+import csv
 import os
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
-from typing import Any
+from typing import Any, Optional
 
-from host import Host
+from host import Host, edges_in
 from protocol import STAMPED, Line, Reply, digest_of, fingerprint, get_request
-from rows import Edges, Fetched, Issued
+from rows import STATUSES, SURFACE, Edges, Fetched, Issued, Listed, Row, Vouched
 
+SURFACE_ARCHIVE = "surface-archive"
 VERIFIED = "verified"
-STATUSES = ("unsynchronized", "holdover", "synchronized")
 
 
 def as_printed(stamp: Issued) -> dict[str, Any]:
@@ -22,41 +24,86 @@ def as_printed(stamp: Issued) -> dict[str, Any]:
     return {"verified": True, "id": stamp.id, "digest": digest_of(stamp.key).hex(), "status": STATUSES[answer.status],
             "time_ns": answer.time and str(answer.time), "anchored": answer.anchored, "boot": f"{answer.boot:016x}",
             "counter_ns": str(answer.counter), "group": f"{answer.group:016x}" if answer.group_interval else None,
+            "era": answer.era, "label": stamp.key,
             **edges("", answer.interval), **edges("group_", answer.group_interval),
             **edges("true_", answer.true_interval)}
 
 
-def verdict(host: Host, stamp: Issued, record: bytes) -> str:
-    with tempfile.NamedTemporaryFile() as file:
-        Path(file.name).write_bytes(record)
-        printed = host.meshtime("verify", file.name, "--roster", host.mine / "roster")
+def verify(host: Host, stamp: Issued, record: bytes) -> tuple[str, Vouched]:
+    """Checks the record beside the receipts that the client was given."""
+    with tempfile.TemporaryDirectory() as folder:
+        file = Path(folder, "record")
+        file.write_bytes(record)
+        if stamp.receipts:
+            file.with_suffix(".receipts").write_bytes(bytes.fromhex(stamp.receipts))
+        printed = host.meshtime("verify", file, "--roster", host.mine / "roster")
     differing = [name for name, value in as_printed(stamp).items() if printed.get(name) != value]
-    return str(printed.get("error", f"differs in {', '.join(differing)}")) if differing else VERIFIED
+    neighbours = printed.get("neighbours") or {}
+    true = edges_in(neighbours, "true_")
+    return (str(printed.get("error", f"differs in {', '.join(differing)}")) if differing else VERIFIED,
+            Vouched(stamp.id, neighbours.get("holders", []), neighbours.get("contradicting", []),
+                    list(true) if true else None))
+
+
+def get(host: Host, device: int, stamp: Issued) -> Optional[bytes]:
+    """The record; no bytes if the device says that it has none; None if it gives no reply."""
+    if device == SURFACE:
+        with tempfile.TemporaryDirectory() as folder:
+            file = Path(folder, "record")
+            host.meshtime("export", host.mine / SURFACE_ARCHIVE, stamp.id, "--out", file)
+            return file.read_bytes() if file.exists() else b""
+    with closing(Line(host.folder(device), 30)) as line:
+        try:
+            return Reply(line.call(get_request(stamp.id)), STAMPED).stamped().record
+        except OSError:
+            return None
 
 
 def audit(host: Host, stamps: list[Issued], everywhere: bool) -> None:
-    """Asks each stamp's issuer if it is on this host; with `everywhere`, asks every device here until one has it."""
+    """Asks each stamp's issuer, then the holders that signed for it. If the issuer lacks it, asks all others first.
+
+    Stamps of other hosts are left out, unless `everywhere` is set.
+    """
     out = host.writer("audit")
-    lines = {device: Line(host.folder(device), 30) for device in host.devices}
+    device_of = {host.meshtime("--device", host.folder(device), "status").get("device"): device
+                 for device in host.devices}
+    others = [*host.devices, *([SURFACE] if (host.mine / SURFACE_ARCHIVE).exists() else [])]
 
-    def verify(device: int, stamp: Issued, record: bytes) -> None:
-        out.add(Fetched(device, stamp.id, host.true(), fingerprint(record), verdict(host, stamp, record)))
+    def fetch(stamp: Issued) -> list[Row]:
+        seen: list[Row] = []
+        for device in sorted(others, key=lambda other: other != stamp.device):
+            record = get(host, device, stamp)
+            if record:
+                verdict, vouched = verify(host, stamp, record)
+                seen += [Fetched(device, stamp.id, host.true(), fingerprint(record), verdict), vouched]
+                for holder in {device_of[number] for number in vouched.holders if number in device_of}:
+                    if (copy := get(host, holder, stamp)) is not None:
+                        seen.append(Fetched(holder, stamp.id, host.true(), fingerprint(copy) if copy else "", ""))
+                break
+            if record is not None and device == stamp.device:
+                seen.append(Fetched(device, stamp.id, host.true(), "", ""))
+        return seen
 
+    first = {stamp.id: stamp for stamp in reversed(stamps) if everywhere or stamp.device in host.devices}
     with ThreadPoolExecutor(min(4, os.cpu_count() or 1)) as pool:
-        jobs = []
-        for stamp in {stamp.id: stamp for stamp in stamps}.values():
-            for device in (device for device in host.devices if everywhere or device == stamp.device):
-                try:
-                    reply = Reply(lines[device].call(get_request(stamp.id)), STAMPED).stamped()
-                except OSError:
-                    continue
-                if not reply.error:
-                    jobs.append(pool.submit(verify, device, stamp, reply.record))
-                    break
-                if device == stamp.device:
-                    out.add(Fetched(device, stamp.id, host.true(), "", ""))
-        for job in jobs:
-            job.result()
-    for line in lines.values():
-        line.close()
+        for seen in pool.map(fetch, first.values()):
+            for row in seen:
+                out.add(row)
+    out.close()
+
+
+def list_events(host: Host) -> None:
+    """Lists the gateways' archive, and an archive collected from the stopped devices' disks."""
+    out = host.writer("events")
+    with tempfile.TemporaryDirectory() as folder:
+        collected, table = Path(folder, "archive"), Path(folder, "timeline.csv")
+        host.meshtime("collect", collected, host.mine / "devices")
+        for archive in [collected, *host.mine.glob(SURFACE_ARCHIVE)]:
+            table.unlink(missing_ok=True)
+            printed = host.meshtime("timeline", archive, "--csv", table)
+            if not table.exists():
+                raise ValueError(f"no timeline of {archive}: {printed.get('error')}")
+            with open(table, newline="") as lines:
+                for event in csv.DictReader(lines):
+                    out.add(Listed(archive != collected, event["id"], event["label"], event["in_doubt"] == "1"))
     out.close()

@@ -1,16 +1,20 @@
 """A whole record, sorted by kind, beside the faults that were injected."""
 import json
-import tomllib
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
-from rows import SECOND, Asked, Failed, Fetched, Issued, Row, Silent, Start, Told, Watched
+from rows import (SECOND, Asked, Assured, Doubted, Failed, Fetched, Issued, Listed, Row, Silent, Start, Surveyed, Told,
+                  Vouched, Watched)
 
-LIES = ("lie", "clock_fault", "anchor_lie")
-OUTAGES = ("power", "pause", "slow", "full", "empty")  # These excuse a device from stamping; a cut does not.
-KINDS = (*OUTAGES, "cut", "cut_one_way")
+LIES = ("lie", "quiet_lie")  # The second need not be flagged.
+LOST_DISKS = ("empty", "old")
+STOPS = ("power", "blackout", "pause", *LOST_DISKS)
+OUTAGES = (*STOPS, "slow", "full")  # These excuse a device from stamping; a cut does not.
+CUTS = ("cut", "cut_one_way")  # Their devices are those on one side.
+KINDS = (*OUTAGES, *CUTS, "era")
 EXEMPT_AFTER = 60 * SECOND
 BACK_WITHIN = 10 * SECOND
 NEVER = 2**63
@@ -38,6 +42,13 @@ class History:
         self.asks = {row.key: row for row in rows if isinstance(row, Asked)}
         self.failures = [row for row in rows if isinstance(row, Failed)]
         self.watches = [row for row in rows if isinstance(row, Watched)]
+        self.doubts = [row for row in rows if isinstance(row, Doubted)]
+        self.vouched = {row.id: row for row in rows if isinstance(row, Vouched)}
+        self.listed = [row for row in rows if isinstance(row, Listed)]
+        self.assurances = [row for row in rows if isinstance(row, Assured)]
+        self.surveys = [row for row in rows if isinstance(row, Surveyed)]
+        self.era_of_boot = {row.answer.boot: row.answer.era for row in self.answers}
+        self.device_of = {row.number: row.device for row in self.watches}
         self.replies: dict[str, list[Issued]] = defaultdict(list)
         self.fetches: dict[str, list[Fetched]] = defaultdict(list)
         for issued in sorted((row for row in rows if isinstance(row, Issued)), key=lambda row: row.at):
@@ -46,6 +57,8 @@ class History:
             self.fetches[fetched.id].append(fetched)
         self.stamps = list({(row.key, row.id): row for same in self.replies.values() for row in same[::-1]}.values())
         self.faults: list[Fault] = []
+        self.exact: list[Told] = []  # The lab's own answers, whose instants are known to a tick.
+        self.tight_us = 200.0
 
     def add_faults(self, path: Path) -> None:
         """Reads lines of {"kind", "hosts" or "devices", "from_s", "to_s"}, with times on the wall clock."""
@@ -60,26 +73,35 @@ class History:
                             for end in ("from_s", "to_s"))
             self.faults.append(Fault(fault["kind"], frozenset(devices), since, until))
 
-    def add_lies(self, scenario: Path) -> None:
-        """Reads the scenario's lies and broken clocks. Each must list its devices, and be large enough to prove."""
-        for event in tomllib.loads(scenario.read_text()).get("event", []):
-            if event["do"] in LIES:
-                since = self.starts[0].zero + int(event["at_s"] * SECOND)
-                until = since + int(event["for_s"] * SECOND) if "for_s" in event else NEVER
-                self.faults += [Fault(event["do"], frozenset([device]), since, until) for device in event["devices"]]
+    @cached_property
+    def _faults_of(self) -> dict[int, list[Fault]]:
+        """Add every fault before asking about any."""
+        found = defaultdict(list)
+        for fault in self.faults:
+            for device in fault.devices:
+                found[device].append(fault)
+        return found
 
     def struck(self, kinds: Iterable[str], device: int, since: int, until: int, grace: int = 0) -> bool:
         """Whether such a fault, lengthened by `grace`, lay on the device at some time in the span."""
-        return any(device in fault.devices and fault.kind in kinds and fault.since <= until
-                   and since <= fault.until + grace for fault in self.faults)
+        return any(fault.kind in kinds and fault.since <= until and since <= fault.until + grace
+                   for fault in self._faults_of[device])
+
+    def lied(self, device: int, since: int, until: int) -> bool:
+        return self.struck(LIES, device, since, until, EXEMPT_AFTER)
+
+    def eras_by(self, at: int) -> int:
+        """How many new eras the authority had begun."""
+        return sum(fault.kind == "era" and fault.since < at for fault in self.faults)
+
+    def bracket(self, stamp: Issued) -> tuple[int, int]:
+        """The span in which the stamp's counter was read."""
+        ask = self.asks[stamp.key]
+        return (ask.captured[2], ask.captured[3]) if ask.captured else (ask.at, stamp.at)
 
     def readings(self) -> list[Told]:
         """Every answer and stamp that the promises cover, with the bracket of its instant."""
-        told = list(self.answers)
-        for stamp in self.stamps:
-            ask = self.asks[stamp.key]
-            since, until = ask.captured[2:] if ask.captured else (ask.at, stamp.at)
-            told.append(Told(stamp.device, since, until, stamp.answer))
+        told = [*self.answers, *self.exact,
+                *(Told(stamp.device, *self.bracket(stamp), stamp.answer) for stamp in self.stamps)]
         liars = {device for fault in self.faults if fault.kind in LIES for device in fault.devices}
-        return [row for row in told
-                if row.device not in liars or not self.struck(LIES, row.device, row.since, row.until, EXEMPT_AFTER)]
+        return [row for row in told if row.device not in liars or not self.lied(row.device, row.since, row.until)]

@@ -5,7 +5,13 @@ import time
 from pathlib import Path
 from typing import Any
 
-from rows import VERSION, Start, Writer
+from rows import UNANSWERED, VERSION, Edges, Start, Writer
+
+
+def edges_in(printed: dict[str, Any], prefix: str) -> Edges:
+    """One of the intervals in a command's JSON."""
+    earliest, latest = printed.get(f"{prefix}earliest_ns"), printed.get(f"{prefix}latest_ns")
+    return (int(earliest), int(latest)) if earliest and latest else None
 
 
 class Host:
@@ -39,6 +45,6 @@ class Host:
             done = subprocess.run([str(self._command), "--json", *map(str, words)], capture_output=True,
                                   timeout=timeout_s)
         except subprocess.TimeoutExpired:
-            return {"error": "no reply"}
+            return {"error": UNANSWERED}
         result: dict[str, Any] = json.loads(done.stdout or '{"error": "no output"}')
         return result

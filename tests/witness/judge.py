@@ -2,20 +2,25 @@
 from collections import Counter
 from typing import Any
 
+import copy_promises
+import forecast_promises
+import gateway_promises
 import record_promises
 import service_promises
 import time_promises
-from audit import STATUSES, VERIFIED
-from history import BACK_WITHIN, KINDS, LIES, OUTAGES, Breach, History
-from rows import SECOND, Asked, Told
-from service_promises import half_width_us, in_calm, percentile, time_to_flag
+from audit import VERIFIED
+from history import BACK_WITHIN, KINDS, LOST_DISKS, OUTAGES, Breach, History
+from rows import SECOND, STATUSES, Asked, Told
+from service_promises import (half_width_us, in_calm, in_lasting_cuts, mended, owed_mine_wide, percentile,
+                              time_to_flag)
 
 SHOWN = 5
 
 
 def breaches(history: History, readings: list[Told]) -> list[Breach]:
     return [*time_promises.breaches(readings), *record_promises.breaches(history),
-            *service_promises.breaches(history, readings)]
+            *copy_promises.breaches(history), *gateway_promises.breaches(history),
+            *forecast_promises.breaches(history, readings), *service_promises.breaches(history, readings)]
 
 
 def spread(values: list[float]) -> dict[str, Any]:
@@ -53,13 +58,15 @@ def report(history: History) -> dict[str, Any]:
     kinds = Counter(f"{breach.promise} {breach.kind}" for breach in found)
     calm = in_calm(history, readings)
     return {
-        "version": 1,
+        "version": 2,
         "broken": dict(kinds),
         "hosts": len({start.host for start in history.starts}),
         "devices": len({row.device for row in history.answers}),
         "seconds": (max(row.until for row in readings) - history.starts[0].zero) // SECOND,
         "faults": dict(Counter(fault.kind for fault in history.faults)),
         "answers": dict(Counter(STATUSES[row.answer.status] for row in history.answers)),
+        "exact_answers": len(history.exact),
+        "calm_readings": dict(Counter(STATUSES[row.answer.status] for row in mended(history, readings))),
         "anchored": sum(row.answer.anchored for row in history.answers),
         "silences": len(history.silences),
         "boots": len({(row.device, row.answer.boot) for row in readings}),
@@ -69,12 +76,22 @@ def report(history: History) -> dict[str, Any]:
         "stamps_repeated": sum(len(replies) - 1 for replies in history.replies.values()),
         "records_verified": sum(any(row.verdict == VERIFIED for row in history.fetches[stamp.id])
                                 for stamp in history.stamps),
-        "records_of_emptied_disks": sum(history.struck(["empty"], stamp.device, stamp.at, 2 * stamp.at)
-                                        for stamp in history.stamps),
+        "stamps_in_doubt": len({doubt.key for doubt in history.doubts}),
+        "copies_fetched": sum(bool(row.sha) and row.device != stamp.device
+                              for stamp in history.stamps for row in history.fetches[stamp.id]),
+        "events_collected": sum(not row.at_surface for row in history.listed),
+        "events_at_surface": sum(row.at_surface for row in history.listed),
+        "assurances": sum(row.lasts > 0 for row in history.assurances),
+        "views_with_silent_devices": sum(bool(row.silent) for row in history.surveys),
+        "eras": len({row.answer.era for row in readings}),
+        "records_of_lost_disks": sum(history.struck(LOST_DISKS, stamp.device, stamp.at, 2 * stamp.at)
+                                     for stamp in history.stamps),
         "records_lost": len(record_promises.unrecovered(history)),
         "refusals": dict(Counter(failure.error[:70] for failure in history.failures).most_common(SHOWN)),
-        "flagged_after_ns": [time_to_flag(history, lie) for lie in history.faults if lie.kind in LIES],
-        "calm_half_width_us": spread([half_width_us(row.answer.interval) for row in calm]),
+        "flagged_after_ns": [time_to_flag(history, lie) for lie in history.faults if lie.kind == "lie"],
+        "calm_half_width_us": spread([half_width_us(row.answer.interval) for row in owed_mine_wide(history, readings)]),
+        "split_group_half_width_us": spread([half_width_us(row.answer.group_interval)
+                                             for row in in_lasting_cuts(history, readings)]),
         "calm_group_half_width_us": spread([half_width_us(row.answer.group_interval) for row in calm]),
         "wait_ms": waits(history),
         "evidence": {kind: [breach.evidence for breach in found if f"{breach.promise} {breach.kind}" == kind][:SHOWN]

@@ -10,7 +10,7 @@ import protocol
 import rows
 from host import Host
 from protocol import CAPTURE, CAPTURED, STAMPED, Refused, Reply, fingerprint
-from rows import SECOND, Asked, Failed, Fetched, Issued
+from rows import SECOND, UNANSWERED, Asked, Doubted, Failed, Fetched, Issued
 
 TIMEOUT_S = 30  # Of host time: the default of `meshtime stamp`.
 DISTRICTS = 7  # A burst hits every seventh run of devices.
@@ -120,21 +120,25 @@ class Load:
             await self._issue(ask)
 
     async def _issue(self, ask: Asked) -> str:
-        """Sends the stamp until there is a reply or the timeout passes. Returns its id, or nothing."""
+        """Sends the stamp until it is issued or refused, or the timeout passes. Returns its id, or nothing."""
         deadline = time.monotonic() + TIMEOUT_S
         error = ""
         while not error:
             try:
                 reply = (await self._call(ask.device, protocol.stamp_request(ask.key, ask.captured), STAMPED)).stamped()
                 error = reply.error
-                if not error:
+                if reply.in_doubt:
+                    self._out.add(Doubted(ask.device, ask.key, self._host.true(), reply.id))
+                    error = UNANSWERED if time.monotonic() > deadline else ""
+                    await asyncio.sleep(0.1)
+                elif not error:
                     self._out.add(Issued(ask.device, ask.key, self._host.true(), reply.id, reply.copies,
-                                         fingerprint(reply.record), reply.answer))
+                                         fingerprint(reply.record), reply.receipts.hex(), reply.answer))
                     return reply.id
             except Refused as refusal:
                 error = str(refusal)
             except NO_REPLY:
-                error = "no reply" if time.monotonic() > deadline else ""
+                error = UNANSWERED if time.monotonic() > deadline else ""
                 await asyncio.sleep(0.1)
         self._out.add(Failed(ask.device, ask.key, self._host.true(), error))
         return ""

@@ -6,6 +6,7 @@ from typing import NamedTuple, Optional
 
 from rows import Answer, Edges
 
+VERSION = 2
 NOW, CAPTURE, STAMP, GET = range(4)
 REFUSAL, ANSWER, CAPTURED, STAMPED = range(4)
 
@@ -16,6 +17,8 @@ class Stamped(NamedTuple):
     answer: Answer
     copies: int
     record: bytes
+    receipts: bytes
+    in_doubt: bool
 
 
 class Refused(Exception):
@@ -30,12 +33,16 @@ def unsigned(value: int) -> bytes:
     return bytes(out) + bytes([value])
 
 
+def text(words: str) -> bytes:
+    return unsigned(len(words.encode())) + words.encode()
+
+
 def request(kind: int, body: bytes = b"") -> bytes:
-    return (len(body) + 3).to_bytes(4, "big") + bytes([1, 1, kind]) + body
+    return (len(body) + 3).to_bytes(4, "big") + bytes([VERSION, 1, kind]) + body
 
 
 def digest_of(key: str) -> bytes:
-    """An event's content is its key, so the record needs to hold nothing more."""
+    """An event's content and its label are its key, so the record needs to hold nothing more."""
     return hashlib.sha256(key.encode()).digest()
 
 
@@ -45,11 +52,11 @@ def fingerprint(record: bytes) -> str:
 
 def stamp_request(key: str, captured: Optional[list[int]]) -> bytes:
     at = b"\1" + unsigned(captured[0] << 1) + unsigned(captured[1]) if captured else b"\0"
-    return request(STAMP, b"\1" + digest_of(key) + at + b"\1" + digest_of("retry " + key)[:16] + b"\1")
+    return request(STAMP, b"\1" + digest_of(key) + at + b"\1" + digest_of("retry " + key)[:16] + text(key) + b"\1")
 
 
 def get_request(stamp_id: str) -> bytes:
-    return request(GET, unsigned(len(stamp_id)) + stamp_id.encode())
+    return request(GET, text(stamp_id))
 
 
 class Reply:
@@ -61,7 +68,7 @@ class Reply:
         version, _, kind = self.unsigned(), self.unsigned(), self.unsigned()
         if kind == REFUSAL:
             raise Refused(self.sized().decode())
-        if (version, kind) != (1, expected):
+        if (version, kind) != (VERSION, expected):
             raise ValueError(f"a reply of version {version} and kind {kind}, not of kind {expected}")
 
     def unsigned(self) -> int:
@@ -89,11 +96,12 @@ class Reply:
     def answer(self) -> Answer:
         return Answer(self.unsigned(), self.unsigned(), self.signed(), self.unsigned(),
                       self.signed() if self.unsigned() else None, self.edges(), bool(self.unsigned()),
-                      self.unsigned(), self.edges(), self.edges())
+                      self.unsigned(), self.edges(), self.edges(), self.unsigned())
 
     def stamped(self) -> Stamped:
         self.unsigned()
-        return Stamped(self.sized().decode(), self.sized().decode(), self.answer(), self.signed(), self.sized())
+        return Stamped(self.sized().decode(), self.sized().decode(), self.answer(), self.signed(), self.sized(),
+                       self.sized(), bool(self.unsigned()))
 
 
 class Line:

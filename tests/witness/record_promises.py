@@ -2,15 +2,19 @@
 from collections.abc import Iterator
 
 from audit import VERIFIED
-from history import BACK_WITHIN, EXEMPT_AFTER, LIES, NEVER, OUTAGES, Breach, History
-from rows import Asked, Issued
+from history import BACK_WITHIN, LOST_DISKS, NEVER, OUTAGES, Breach, History
+from rows import UNANSWERED, Asked, Issued
 
 FULL_COPIES = 3
 
 
 def covered(history: History) -> list[Issued]:
-    return [stamp for stamp in history.stamps
-            if not history.struck(LIES, stamp.device, history.asks[stamp.key].at, stamp.at, EXEMPT_AFTER)]
+    return [stamp for stamp in history.stamps if not history.lied(stamp.device, history.bracket(stamp)[0], stamp.at)]
+
+
+def may_lack(history: History, device: int, stamp: Issued, at: int) -> bool:
+    """A device may have lost the record with its disk. A full disk may erase it, as long as it survives elsewhere."""
+    return history.struck([*LOST_DISKS, "full"], device, history.asks[stamp.key].at, at)
 
 
 def unrecovered(history: History) -> list[Issued]:
@@ -20,7 +24,7 @@ def unrecovered(history: History) -> list[Issued]:
 
 def kept(history: History) -> Iterator[Breach]:
     for stamp in unrecovered(history):
-        if stamp.copies >= FULL_COPIES or not history.struck(["empty"], stamp.device, stamp.at, NEVER):
+        if stamp.copies >= FULL_COPIES or not history.struck(LOST_DISKS, stamp.device, stamp.at, NEVER):
             yield Breach(4, "lost", str(stamp))
     for stamp in covered(history):
         for row in history.fetches[stamp.id]:
@@ -28,13 +32,12 @@ def kept(history: History) -> Iterator[Breach]:
                 yield Breach(4, "changed", f"{stamp} then {row}")
             if row.verdict not in ("", VERIFIED):
                 yield Breach(4, "not_verified", f"{stamp} then {row}")
-            if (not row.sha and row.device == stamp.device
-                    and not history.struck(["empty"], stamp.device, stamp.at, row.at)):
+            if not row.sha and row.device == stamp.device and not may_lack(history, row.device, stamp, row.at):
                 yield Breach(4, "forgotten", f"{stamp} then {row}")
 
 
 def one_stamp_for_each_key(history: History) -> Iterator[Breach]:
-    """A retry key lives on its device's disk, so an emptied disk may give it a second stamp."""
+    """A retry key lives on its device's disk, so an emptied or old disk may give it a second stamp."""
     keys: dict[str, str] = {}
     for stamp in history.stamps:
         if keys.setdefault(stamp.id, stamp.key) != stamp.key:
@@ -46,14 +49,29 @@ def one_stamp_for_each_key(history: History) -> Iterator[Breach]:
         for first, again in zip(replies, replies[1:]):
             if again.id == first.id and (again.sha, again.answer) != (first.sha, first.answer):
                 yield Breach(4, "changed", f"{first} then {again}")
-            if again.id != first.id and not history.struck(["empty"], first.device, first.at, again.at):
+            if again.id != first.id and not history.struck(LOST_DISKS, first.device, first.at, again.at):
                 yield Breach(4, "stamped_twice", f"{first} then {again}")
 
 
+def doubts_are_settled(history: History) -> Iterator[Breach]:
+    """The id of a stamp in doubt is the one that its key gets, and a key that has a stamp is never refused."""
+    for doubt in history.doubts:
+        for reply in history.replies.get(doubt.key, [])[:1]:
+            if doubt.id not in ("", reply.id) and not history.struck(LOST_DISKS, doubt.device, doubt.at, reply.at):
+                yield Breach(4, "stamped_twice", f"{doubt} then {reply}")
+    for failure in history.failures:
+        for reply in history.replies.get(failure.key, [])[:1]:
+            if (reply.at < failure.at and failure.error != UNANSWERED
+                    and not may_lack(history, failure.device, reply, failure.at)):
+                yield Breach(4, "retry_refused", f"{reply} then {failure}")
+
+
 def excused(history: History, ask: Asked, until: int) -> bool:
+    """A new era is a restart, so it ends the captures of earlier eras."""
     since = ask.captured[2] if ask.captured else ask.at
     return (history.struck(OUTAGES, ask.device, since, until, BACK_WITHIN)
-            or history.struck(LIES, ask.device, since, until, EXEMPT_AFTER))
+            or history.lied(ask.device, since, until)
+            or (ask.captured is not None and history.era_of_boot.get(ask.captured[1], 0) < history.eras_by(until)))
 
 
 def stamping_goes_on(history: History) -> Iterator[Breach]:
@@ -67,5 +85,5 @@ def stamping_goes_on(history: History) -> Iterator[Breach]:
 
 
 def breaches(history: History) -> Iterator[Breach]:
-    for check in (kept, one_stamp_for_each_key, stamping_goes_on):
+    for check in (kept, one_stamp_for_each_key, doubts_are_settled, stamping_goes_on):
         yield from check(history)

@@ -5,11 +5,15 @@ import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, NamedTuple, Optional, Union
+from typing import Any, NamedTuple, Optional, Union, get_args
 
-VERSION = 1
+VERSION = 2
 SECOND = 10**9
 UNSYNCHRONIZED, HOLDOVER, SYNCHRONIZED = range(3)
+STATUSES = ("unsynchronized", "holdover", "synchronized")
+TICK = 63
+UNANSWERED = "no reply"
+SURFACE = -1  # Stands for the gateways' archive where a row names a device.
 Edges = Optional[tuple[int, int]]
 
 
@@ -24,6 +28,7 @@ class Answer(NamedTuple):
     group: int
     group_interval: Edges
     true_interval: Edges
+    era: int
 
 
 class Start(NamedTuple):
@@ -60,14 +65,23 @@ class Asked(NamedTuple):
 
 
 class Issued(NamedTuple):
-    """One for every reply, so a key that was sent again has several."""
+    """One for every reply, so a key that was sent again has several. `receipts` is in hexadecimal."""
     device: int
     key: str
     at: int
     id: str
     copies: int
     sha: str
+    receipts: str
     answer: Answer
+
+
+class Doubted(NamedTuple):
+    """The daemon said that the stamp may have been issued. `id` is empty if it named none."""
+    device: int
+    key: str
+    at: int
+    id: str
 
 
 class Failed(NamedTuple):
@@ -78,7 +92,10 @@ class Failed(NamedTuple):
 
 
 class Fetched(NamedTuple):
-    """A `get`. `sha` is empty if the device had no such record; `verdict` is empty unless `verify` was run."""
+    """A `get`, or an `export` if the device is SURFACE. `sha` is empty if there was no such record.
+
+    `verdict` is empty unless `verify` was run.
+    """
     device: int
     id: str
     at: int
@@ -86,17 +103,54 @@ class Fetched(NamedTuple):
     verdict: str
 
 
+class Vouched(NamedTuple):
+    """What `verify` made of the receipts that came with a stamp. Devices have their numbers in the roster."""
+    id: str
+    holders: list[int]
+    contradicting: list[int]
+    true_interval: Optional[list[int]]
+
+
+class Listed(NamedTuple):
+    """An event in a timeline: that of the gateways' archive, or else that of all disks collected together."""
+    at_surface: bool
+    id: str
+    label: str
+    in_doubt: bool
+
+
+class Assured(NamedTuple):
+    """A GO from `wait`. `group` is 0 unless it judged the group interval, and `width` is the whole width then."""
+    device: int
+    at: int
+    boot: int
+    counter: int
+    group: int
+    width: Optional[int]
+    limit: int
+    lasts: int
+
+
+class Surveyed(NamedTuple):
+    """Whom a gateway's `mine` showed as silent, by their numbers in the roster."""
+    device: int
+    since: int
+    until: int
+    silent: list[int]
+
+
 class Watched(NamedTuple):
-    """A device's number in the roster, whom it flags now, and whom it has flagged lately, by the same numbers."""
+    """A device's number in the roster, and by the same numbers whom it flags now, has flagged lately, and hears."""
     device: int
     at: int
     number: int
     flagged: list[int]
     lately: list[int]
+    heard: list[int]
 
 
-Row = Union[Start, Told, Silent, Asked, Issued, Failed, Fetched, Watched]
-KINDS: dict[str, Any] = {kind.__name__: kind for kind in (Start, Told, Silent, Asked, Issued, Failed, Fetched, Watched)}
+Row = Union[Start, Told, Silent, Asked, Issued, Doubted, Failed, Fetched, Vouched, Listed, Assured, Surveyed, Watched]
+KINDS: dict[str, Any] = {kind.__name__: kind for kind in get_args(Row)}
 
 
 class Writer:

@@ -5,11 +5,10 @@ from collections.abc import Iterator
 from typing import Optional
 
 from history import Breach
-from rows import SECOND, UNSYNCHRONIZED, Edges, Told
+from rows import SECOND, TICK, UNSYNCHRONIZED, Edges, Told
 
 PER_SLEW = 2000  # 500 ppm is one part in this many.
 ROUNDING = 2
-TICK = 63
 ANCHORED_GAP = SECOND
 
 
@@ -44,6 +43,9 @@ def conflicts(intervals: list[tuple[Told, tuple[int, int]]]) -> Iterator[str]:
 def one_time_line(readings: list[Told]) -> Iterator[Breach]:
     for evidence in conflicts([(row, row.answer.interval) for row in readings if row.answer.interval]):
         yield Breach(1, "time_line", evidence)
+
+
+def group_time_lines(readings: list[Told]) -> Iterator[Breach]:
     groups = defaultdict(list)
     for row in readings:
         if row.answer.group_interval:
@@ -121,6 +123,18 @@ def well_formed(readings: list[Told]) -> Iterator[Breach]:
             yield Breach(3, "time_outside", str(row))
 
 
+def one_era_in_a_boot(readings: list[Told]) -> Iterator[Breach]:
+    first: dict[tuple[int, int], Told] = {}
+    for row in sorted(readings, key=lambda row: row.answer.counter):
+        earlier = first.setdefault((row.device, row.answer.boot), row)
+        if earlier.answer.era != row.answer.era:
+            first[row.device, row.answer.boot] = row
+            yield Breach(3, "era_changed", f"{earlier} and {row}")
+
+
 def breaches(readings: list[Told]) -> Iterator[Breach]:
-    for check in (one_time_line, true_time_inside, clocks, well_formed):
+    for check in (group_time_lines, clocks, well_formed, one_era_in_a_boot):
         yield from check(readings)
+    for era in sorted({row.answer.era for row in readings}):
+        for check in (one_time_line, true_time_inside):
+            yield from check([row for row in readings if row.answer.era == era])

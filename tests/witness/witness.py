@@ -10,13 +10,15 @@ from types import FrameType
 from typing import Optional
 
 import judge
+import lab_rows
 import rows
-from audit import audit
+from audit import audit, list_events
 from history import History
 from host import Host
 from load import Shape, stamp_events
-from probe import ask_the_time, watch_flags
+from probe import ask_for_a_go, ask_the_time, watch_flags, watch_health
 from record_promises import unrecovered
+from timeline import write_timeline
 
 
 def record(host: Host, options: argparse.Namespace) -> int:
@@ -36,7 +38,8 @@ def record(host: Host, options: argparse.Namespace) -> int:
     fork = multiprocessing.get_context("fork")
     shape = Shape(options.stamps_per_s, options.burst_every_s, options.district, options.longest_delay_s)
     jobs = [fork.Process(target=ask_the_time, args=(host, options.answers_per_s, stopped)),
-            fork.Process(target=watch_flags, args=(host, options.watch_every_s, stopped)),
+            *(fork.Process(target=job, args=(host, options.watch_every_s, stopped))
+              for job in (watch_flags, watch_health, ask_for_a_go)),
             fork.Process(target=stamp_events, args=(host, shape, stopped))]
     for job in jobs:
         job.start()
@@ -51,14 +54,23 @@ def fetch_again(host: Host, options: argparse.Namespace) -> int:
     return 0
 
 
+def collect(host: Host, _: argparse.Namespace) -> int:
+    list_events(host)
+    return 0
+
+
 def check(options: argparse.Namespace) -> int:
     history = History(rows.read(options.records))
     if not history.answers or not history.stamps:
         raise ValueError("the record holds no answers or no stamps")
     if options.faults:
         history.add_faults(options.faults)
-    if options.scenario:
-        history.add_lies(options.scenario)
+    if options.lab:
+        history.faults += lab_rows.lies(options.lab)
+        history.exact = list(lab_rows.exact_answers(options.lab))
+    history.tight_us = options.tight_us
+    if options.timeline:
+        write_timeline(history, options.timeline)
     if options.missing:
         out = rows.Writer(options.missing, "missing", history.starts[0])
         for stamp in unrecovered(history):
@@ -83,14 +95,17 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("--burst-every-s", type=float, default=30)
     load.add_argument("--district", type=int, default=100, help="how many consecutive devices burst together")
     load.add_argument("--longest-delay-s", type=float, default=60, help="from a capture or a stamp to its next use")
-    load.add_argument("--watch-every-s", type=float, default=15, help="how often each device's flags are read")
+    load.add_argument("--watch-every-s", type=float, default=15, help="how often flags, health and `wait` are read")
     again = commands.add_parser("audit", parents=[on_host], help="fetch and verify the records issued here")
     again.add_argument("--also", type=Path, nargs="*", default=[], help="other folders, such as a replaced machine's")
     again.add_argument("--missing", action="store_true", help="ask every device for what `check --missing` listed")
+    commands.add_parser("collect", parents=[on_host], help="list the events on the disks, once the mine has stopped")
     verdict = commands.add_parser("check", help="check the records of all machines; exits 1 if a promise is broken")
     verdict.add_argument("records", type=Path, nargs="+")
     verdict.add_argument("--faults", type=Path, help="the faults that were injected")
-    verdict.add_argument("--scenario", type=Path, help="the scenario, for its liars")
+    verdict.add_argument("--lab", type=Path, help="the folder of `meshtime-lab merge`, for liars and exact instants")
+    verdict.add_argument("--tight-us", type=float, default=200, help="the half-width that is owed in calm")
+    verdict.add_argument("--timeline", type=Path, help="a CSV file for the statuses and widths in each 5 s")
     verdict.add_argument("--missing", type=Path, help="a folder in which to list the records not yet found")
     return top
 
@@ -101,7 +116,7 @@ def main() -> int:
         if options.command == "check":
             return check(options)
         host = Host(options.host, options.mine, options.meshtime, options.record)
-        return record(host, options) if options.command == "record" else fetch_again(host, options)
+        return {"record": record, "audit": fetch_again, "collect": collect}[options.command](host, options)
     except (OSError, ValueError) as error:
         print(f"witness: {error}", file=sys.stderr)
         return 2
