@@ -1,23 +1,39 @@
-"""python3 -m verifier RECORD... --roster ROSTER: one line of JSON for each record, with `meshtime verify`'s names.
+"""python3 -m verifier FILE... --roster ROSTER: one line of JSON for each record, with `meshtime verify`'s names.
 
-Each record is held against RECORD.receipts, if there is such a file.
+A FILE is a record, which is held against FILE.receipts if there is one. It may also be an archive, an excerpt, or a
+stopped device's folder, whose every stamp is held against the receipts in it.
+
 Exits 0 if every record verifies, 1 if one does not, and 2 if a file cannot be read or the roster is bad.
 """
 
 import argparse
 import json
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 
 from . import Refused, read_receipts, read_roster, verify
 from .entry import MAX_RECORD
+from .receipts import Receipt
 from .report import report
+from .store import Store, stores_in
 from .wire import require
+
+
+def records_in(path: Path) -> Iterator[tuple[bytes, list[Receipt]]]:
+    stores = stores_in(path)
+    for store in stores:
+        yield from Store(store).stamps()
+    if not stores:
+        with path.open("rb") as file:
+            record = file.read(MAX_RECORD + 1)
+        beside = Path(f"{path.resolve()}.receipts")
+        yield record, read_receipts(beside.read_bytes()) if beside.exists() else []
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m verifier", description=__doc__)
-    parser.add_argument("records", nargs="+", type=Path, metavar="RECORD")
+    parser.add_argument("records", nargs="+", type=Path, metavar="FILE")
     parser.add_argument("--roster", required=True, type=Path)
     parser.add_argument("--authority", type=bytes.fromhex, help="the public key that must have signed the roster")
     parser.add_argument("--event", type=Path, help="the file that was stamped")
@@ -28,15 +44,12 @@ def main() -> int:
         require(arguments.authority in (None, roster.authority), "the roster is signed by another authority")
         event = arguments.event.read_bytes() if arguments.event else None
         for path in arguments.records:
-            with path.open("rb") as file:
-                record = file.read(MAX_RECORD + 1)
-            beside = Path(f"{path.resolve()}.receipts")
-            receipts = read_receipts(beside.read_bytes()) if beside.exists() else []
-            try:
-                print(json.dumps(report(verify(record, roster, event, receipts))))
-            except Refused as why:
-                print(json.dumps({"verified": False, "file": str(path), "error": str(why)}))
-                status = 1
+            for record, receipts in records_in(path):
+                try:
+                    print(json.dumps(report(verify(record, roster, event, receipts))))
+                except Refused as why:
+                    print(json.dumps({"verified": False, "file": str(path), "error": str(why)}))
+                    status = 1
     except (OSError, Refused) as error:
         print(f"verifier: {error}", file=sys.stderr)
         return 2

@@ -9,7 +9,8 @@ from pathlib import Path
 
 from .events import Evidence
 from .excerpt import Excerpt
-from .timeline import check_csv, check_page
+from .pages import Page
+from .timeline import check_csv
 from .wire import Refused, require
 
 
@@ -26,18 +27,28 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
     require(root in (None, excerpt.root), "the excerpt was cut from another root")
     print(f"Authority: {excerpt.roster.authority.hex()}{'' if authority else ' (not compared: give --authority)'}")
     print(f"Root: {excerpt.root.hex()}{'' if root else ' (not compared: give --root)'}")
+    reply = folder / "manifest.tsr"
+    require(excerpt.countersignature == (reply.read_bytes() if reply.exists() else b""),
+            "the countersignature is not the excerpt's")
     excerpt.check_complete()
+    page = Page(text("timeline.html"))
+    page.check_heading(excerpt)
+    print(f"Span: {page.facts['Span']}; devices: {page.facts['Devices']}")
+    print(f"Excerpt: {len(excerpt.store.records)} entries, and nothing in its span was left out of it")
+
     evidence = Evidence(excerpt)
-    print(f"Excerpt: {len(excerpt.records)} entries, and nothing in its span was left out of it")
-    rows = check_csv(text("timeline.csv"), evidence.events, excerpt.roster)
-    verdict = check_page(text("timeline.html"), rows, excerpt.roster).get("Audit", "")
+    rows, unfounded = check_csv(text("timeline.csv"), evidence.events, excerpt.roster, page.zone)
+    page.check_rows(rows, excerpt.roster)
     doubted = sum(row["in_doubt"] == "1" for row in rows)
+    page.check_cover(text("README.html"), f"{len(rows)}, with {doubted} in doubt")
     print(f"Timeline: {len(rows)} events, {doubted} of them in doubt; every time and order in it is proven")
-    require(verdict in text("audit.txt").splitlines() and f": {verdict}\n" in text("README.txt"),
-            "the pages do not give the audit's verdict")
+
+    verdict = page.facts["Audit"]
+    require(verdict in text("audit.txt").splitlines(), "the pages do not give the audit's verdict")
+    require(not doubted or "IN DOUBT" in verdict, "the audit's verdict hides that some times are in doubt")
     sound = verdict.startswith("SOUND")
     require(not (sound and evidence.faults), f"the audit hides a fault: {min(evidence.faults, default='')}")
-    return evidence.faults or ([] if sound else ["see audit.txt"])
+    return (evidence.faults or ([] if sound else ["see audit.txt"])) + unfounded
 
 
 def main() -> int:

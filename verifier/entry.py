@@ -139,6 +139,14 @@ def to_be_signed(protected: bytes, payload: bytes) -> bytes:
     return encode(["Signature1", protected, b"", payload])
 
 
+def write_record(payload: bytes, signature: bytes, index: int) -> bytes:
+    """The record of one of an entry's stamps."""
+    fields = decode(payload)
+    device, boot, _ = fields["log"]
+    choice = {CHOICE: [index, f"{device}-{boot:016x}-{fields['seq']}-{index}"]} if len(fields["stamps"]) > 1 else {}
+    return SIGN1_TAG + encode([protected_header(device), choice, payload, signature])
+
+
 def choose_stamp(entry: Entry, unprotected: Any) -> tuple[str, Stamp]:
     require(type(unprotected) is dict, "the unprotected header is not a map")
     several = len(entry.stamps) > 1

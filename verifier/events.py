@@ -4,15 +4,14 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from .entry import Entry, Stamp, read_entry, read_envelope
-from .excerpt import Excerpt
+from .excerpt import LOSSES, Excerpt
+from .neighbours import Neighbours
 from .receipts import Place, Receipt, read_receipt
-from .record import check_entry, check_stamp
+from .record import check_entry, check_stamp, require_unrefuted
 from .wire import SECOND, Bounds, Reader, Refused, Start
 
 ACCUSATION = 1
 FLAG_DELAY = 60 * SECOND
-DISORDER = 120 * SECOND
-LOSSES = {"damaged", "gap", "lost tail", "unread", "left out"}
 DOUBTS = {"fork", "rewritten", "backdated", "postdated", "contradicted", "overlap", "flagged", "disputed"}
 
 
@@ -20,6 +19,10 @@ class Event(NamedTuple):
     issuer: Start
     stamp: Stamp
     doubt: bool
+    cautioned: bool
+    """It needs a caution, even if it is not in doubt."""
+    place: str
+    neighbours: Neighbours
 
     @property
     def rough(self) -> Bounds | None:
@@ -38,17 +41,17 @@ class Evidence:
         self._receipts: dict[Place, list[Receipt]] = defaultdict(list)
         self._accusations: dict[int, list[tuple[int, Bounds]]] = defaultdict(list)
         self._accused: set[int] = set()
-        self._doubts = defaultdict(list)
-        for receipt in map(read_receipt, excerpt.receipts):
+        self._findings = defaultdict(list)
+        self._key_cautions: set[bytes] = set()
+        for receipt in (read_receipt(data) for _, data in excerpt.store.receipts):
             self._receipts[receipt.place].append(receipt)
-        for record in excerpt.records:
+        for _, record in excerpt.store.records:
             self._take_record(record)
+        self.faults += [f"{excerpt.roster.describe(each.device)}: {each.kind}: {each.detail}"
+                        for each in excerpt.missing() if each.kind in LOSSES]
         for finding in excerpt.findings:
-            near = Bounds(finding.when.earliest - DISORDER, finding.when.latest + DISORDER)
-            if finding.kind in LOSSES and (finding.journal or excerpt.chosen(finding.device)) and excerpt.in_span(near):
-                self.faults.append(f"device {finding.device}: {finding.kind}: {finding.detail}")
-            if finding.kind in DOUBTS and not finding.journal:
-                self._doubts[finding.device, finding.boot].append(finding)
+            if not finding.journal:
+                self._findings[finding.device, finding.boot].append(finding)
         self._read_accusations()
         for place, entries in self._entries.items():
             for entry in entries:
@@ -58,7 +61,8 @@ class Evidence:
         _, _, payload, signature = read_envelope(record)
         entry = read_entry(payload)
         try:
-            check_entry(entry, payload, signature, self._excerpt.roster)
+            if check_entry(entry, payload, signature, self._excerpt.roster):
+                self._key_cautions.add(entry.hash)
             self._entries[Place(*entry.issuer, entry.stream, entry.seq)].append(entry)
         except Refused as why:
             self.faults.append(f"entry {entry.seq} of device {entry.issuer.device}: {why}")
@@ -93,20 +97,24 @@ class Evidence:
         for index, stamp in enumerate(entry.stamps):
             name = f"{place.device}-{place.boot:016x}-{place.seq}-{index}"
             try:
-                check_stamp(entry, stamp, roster, [])
+                require_unrefuted(check_stamp(entry, stamp, roster, [])[0])
             except Refused as why:
                 self.faults.append(f"{name}: {why}")
                 continue
+            neighbours, _ = check_stamp(entry, stamp, roster, self._receipts[place])
+            against = neighbours.contradicting
+            denied = any(each.said.holder in against - self._accused for each in self._receipts[place])
             try:
-                against = check_stamp(entry, stamp, roster, self._receipts[place])[0].contradicting
-                denied = any(each.said.holder in against - self._accused for each in self._receipts[place])
+                require_unrefuted(neighbours)
             except Refused as why:
                 denied = True
                 self.faults.append(f"{name}: {why}")
-            named = any(finding.first <= place.seq <= finding.last and finding.stamp in (None, index)
-                        for finding in self._doubts[place.device, place.boot])
-            event = Event(entry.issuer, stamp,
-                          forked or denied or named or self._convicted(place.device, stamp.answer.interval))
+            named = {finding.kind for finding in self._findings[place.device, place.boot]
+                     if finding.first <= place.seq <= finding.last and finding.stamp in (None, index)}
+            doubt = forked or denied or bool(named & DOUBTS) or self._convicted(place.device, stamp.answer.interval)
+            event = Event(entry.issuer, stamp, doubt,
+                          doubt or "unwitnessed" in named or entry.hash in self._key_cautions,
+                          roster.devices[place.device].place(entry.roster_version), neighbours)
             if self._excerpt.chosen(place.device) and any(
                     map(self._excerpt.in_span, (event.rough, stamp.answer.true_interval))):
                 self.events[name if name not in self.events else f"{name} {stamp.digest.hex()}"] = event

@@ -1,20 +1,18 @@
 """Reads an excerpt, and checks that nothing in its span was left out: docs/formats-archive.md."""
 
-import contextlib
-import sqlite3
 from collections import defaultdict
 from hashlib import sha256
 from pathlib import Path
 from typing import NamedTuple
 
-from .packed import unpack
 from .roster import read_roster
-from .wire import Bounds, Reader, Refused, require
+from .store import Store
+from .wire import SECOND, Bounds, Reader, require
 
-LOG_KEY_BYTES = 14
-PLACE_KEY_BYTES = LOG_KEY_BYTES + 5
-RECEIPT_ROW = 2
 DEEPEST = 48
+DISORDER = 120 * SECOND
+LOSSES = {"damaged", "gap", "lost tail", "unread", "left out"}
+BLIND_SPOTS = {"missing disk", "uncovered"}
 
 
 class Summary(NamedTuple):
@@ -57,19 +55,10 @@ def _read_branch(reader: Reader, ends: list[Summary], depth: int = 0) -> Summary
                    max(left.latest, right.latest), left.stamps | right.stamps, left.accusation | right.accusation)
 
 
-def _read_rows(path: Path) -> dict[bytes, bytes]:
-    try:
-        with contextlib.closing(sqlite3.connect(f"{path.resolve().as_uri()}?immutable=1", uri=True)) as database:
-            rows = dict(database.execute("SELECT key, value FROM item"))
-    except sqlite3.Error as error:
-        raise Refused(f"the excerpt cannot be read: {error}") from error
-    require(all(type(part) is bytes for row in rows.items() for part in row), "the excerpt's rows are damaged")
-    return rows
-
-
 class Excerpt:
     def __init__(self, path: Path) -> None:
-        self._rows = _read_rows(path)
+        self.store = Store(path)
+        self._rows = self.store.rows
         header = self._rows.get(b"A", b"")
         require(header[:1] == b"\2", "this is not an excerpt of version 2")
         self.roster_file = header[1:]
@@ -81,13 +70,17 @@ class Excerpt:
         self.root = sha256(self.manifest).digest()
         self.findings: list[Finding] = []
         self.unread: list[str] = []
+        self.timeless = 0
+        """How many stamps of the chosen devices no span can select."""
         self._shares: dict[int, Summary] = {}
         self._read_manifest()
-        self.records: list[bytes] = []
-        self.receipts: list[bytes] = []
         self._held: dict[int, set[bytes]] = defaultdict(set)
-        for key in sorted(self._rows):
-            self._take_row(key, self._rows[key])
+        for kind, items in ((b"E", self.store.records), (b"R", self.store.receipts)):
+            for place, item in items:
+                self._hold(place.device, kind + item)
+        for key, value in self._rows.items():
+            if key[:1] == b"C":
+                self._hold(int.from_bytes(key[1:5], "big"), b"K" + bytes([len(key)]) + key + value)
 
     def _read_manifest(self) -> None:
         first, roster, *lines = (line.split("\t") for line in self.manifest.decode(errors="replace").split("\n"))
@@ -98,7 +91,8 @@ class Excerpt:
             match line:
                 case ["source", _, kind, digest, name, problem]:
                     problems[name, digest if kind == "disk" else ""] = problem
-                case ["device", device, summary, _]:
+                case ["device", device, summary, timeless]:
+                    self.timeless += int(timeless) * self.chosen(int(device))
                     self._shares[int(device)] = Summary.read(Reader(bytes.fromhex(summary)))
                 case ["finding", device, boot, stream, first_seq, last, stamp, earliest, latest, kind, detail]:
                     self.findings.append(Finding(int(device), int(boot, 16), stream == "journal", int(first_seq),
@@ -108,19 +102,8 @@ class Excerpt:
                     require(line == [""], "the manifest has a malformed line")
         self.unread = [f"{name}: {problem}" for (name, _), problem in problems.items() if problem]
 
-    def _take_row(self, key: bytes, value: bytes) -> None:
-        def blob(tag: bytes) -> bytes:
-            return self._rows.get(b"B" + key[1:PLACE_KEY_BYTES - 1] + tag, b"")
-
-        held = self._held[int.from_bytes(key[1:5], "big")]
-        if key[:1] == b"E" and key[PLACE_KEY_BYTES:][:1] == bytes([RECEIPT_ROW]):
-            self.receipts.append(value)
-            held.add(sha256(b"R" + value).digest())
-        elif key[:1] == b"E":
-            self.records.append(unpack(value, blob))
-            held.add(sha256(b"E" + self.records[-1]).digest())
-        elif key[:1] == b"C":
-            held.add(sha256(b"K" + bytes([len(key)]) + key + value).digest())
+    def _hold(self, device: int, item: bytes) -> None:
+        self._held[device].add(sha256(item).digest())
 
     def chosen(self, device: int) -> bool:
         return not self.devices or device in self.devices
@@ -128,6 +111,12 @@ class Excerpt:
     def in_span(self, edges: Bounds | None) -> bool:
         during = self.during
         return not during or bool(edges and max(edges.earliest, during.earliest) <= min(edges.latest, during.latest))
+
+    def missing(self) -> list[Finding]:
+        """The losses and blind spots that may hide a selected stamp, or a flag against one."""
+        return [each for each in self.findings
+                if each.kind in LOSSES | BLIND_SPOTS and (each.journal or self.chosen(each.device))
+                and self.in_span(Bounds(each.when.earliest - DISORDER, each.when.latest + DISORDER))]
 
     def check_complete(self) -> None:
         """Raises Refused unless it holds all that the root covers in its span, and nothing that the root does not."""

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from .entry import CHOICE, ENTRY_KEYS, SIGN1_TAG, encode, protected_header
+from .entry import ENTRY_KEYS, encode, write_record
 from .wire import Reader, require
 
 TIME, INTERVAL, GROUP_INTERVAL, TRUE_INTERVAL, ANCHORED, STATE, GROUP, PARTS, ERA, LABEL = (1 << n for n in range(10))
@@ -61,5 +61,4 @@ def unpack(packed: bytes, blob: Callable[[bytes], bytes]) -> bytes:
     stamps = _stamps(reader, version)
     require(not reader.left(), "a packed entry has bytes left over")
     payload = encode(dict(zip(ENTRY_KEYS, [version, log, seq, prev, notes, parts, _terms(terms), stamps, follows])))
-    choice = {CHOICE: [0, f"{log[0]}-{log[1]:016x}-{seq}-0"]} if len(stamps) > 1 else {}
-    return SIGN1_TAG + encode([protected_header(log[0]), choice, payload, signature])
+    return write_record(payload, signature, 0)

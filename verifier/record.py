@@ -9,7 +9,7 @@ from .entry import Binding, Entry, Stamp, choose_stamp, protected_header, read_e
 from .evidence import open_evidence
 from .neighbours import USUAL_AGE, Neighbours, at_stamp
 from .receipts import KEY_DATE_SLACK, Place, Receipt, receipt_problem
-from .roster import Roster
+from .roster import Device, Roster
 from .wire import Refused, Start, counter, require, signed_by
 
 
@@ -20,6 +20,7 @@ class Verified(NamedTuple):
     stamp: Stamp
     caution: str | None
     neighbours: Neighbours
+    device: Device
 
 
 def _check_terms(entry: Entry, roster: Roster) -> None:
@@ -52,7 +53,7 @@ def check_entry(entry: Entry, payload: bytes, signature: bytes, roster: Roster) 
 
 def check_stamp(entry: Entry, stamp: Stamp, roster: Roster,
                 receipts: Iterable[Receipt]) -> tuple[Neighbours, list[str]]:
-    """Checks the stamp's answer against its evidence and its receipts. Returns what they say, and any cautions."""
+    """Checks the stamp's answer against its evidence. Returns what its witnesses say, and any cautions."""
     evidence = open_evidence(stamp.parts, entry.issuer, roster, entry.roster_version)
     derived = evidence.answer(counter(stamp.counter), stamp.answer.time)
     for field, stated, proven in zip(Answer._fields, stamp.answer, derived):
@@ -70,12 +71,16 @@ def check_stamp(entry: Entry, stamp: Stamp, roster: Roster,
             neighbours.hear(at_stamp(receipt.said, entry.stamps, stamp))
         else:
             neighbours.contradicting.add(receipt.said.holder)
-    against = sorted(neighbours.contradicting)
-    require(len(against) < 2, f"its time is contradicted by what devices {against} signed")
-    cautions += [f"device {witness} contradicts it, so either it or the issuer was faulty" for witness in against]
+    cautions += [f"{roster.describe(witness)} contradicts it, so either it or the issuer was faulty"
+                 for witness in sorted(neighbours.contradicting)]
     if (neighbours.most_backdated() or 0) > USUAL_AGE:
         cautions.append("neighbours first saw it long after its stated time")
     return neighbours, cautions
+
+
+def require_unrefuted(neighbours: Neighbours) -> None:
+    against = sorted(neighbours.contradicting)
+    require(len(against) < 2, f"its time is contradicted by what devices {against} signed")
 
 
 def verify(record: bytes, roster: Roster, event: bytes | None = None, receipts: Iterable[Receipt] = ()) -> Verified:
@@ -86,6 +91,8 @@ def verify(record: bytes, roster: Roster, event: bytes | None = None, receipts: 
     name, stamp = choose_stamp(entry, unprotected)
     about_key = check_entry(entry, payload, signature, roster)
     neighbours, cautions = check_stamp(entry, stamp, roster, receipts)
+    require_unrefuted(neighbours)
     require(event is None or sha256(event).digest() == stamp.digest, "the event is not the one that was stamped")
     caution = "; ".join(filter(None, [about_key, *cautions]))
-    return Verified(name, entry.issuer, entry.roster_version, stamp, caution or None, neighbours)
+    return Verified(name, entry.issuer, entry.roster_version, stamp, caution or None, neighbours,
+                    roster.devices[entry.issuer.device])

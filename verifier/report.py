@@ -32,6 +32,8 @@ def report(verified: Verified) -> dict[str, object]:
         **_times(said.stated, time_ns=answer.time, counter_ns=stamp.counter),
         "era": stamp.era,
         "label": stamp.label,
+        "device_name": verified.device.name,
+        "place": verified.device.place(verified.roster_version),
         "roster_version": verified.roster_version,
         "caution": verified.caution,
         "issuers_word": len(said.vouching()) < 2,

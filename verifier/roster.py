@@ -1,5 +1,6 @@
 """The roster file and its history: docs/formats-roster.md."""
 
+import re
 from dataclasses import dataclass, field
 from hashlib import sha256
 from typing import NamedTuple
@@ -49,8 +50,14 @@ class Device:
     keys: list[Key]
     revoked: Change | None = None
     name: str = ""
-    place: str = ""
-    """As in the newest version."""
+    places: dict[int, str] = field(default_factory=lambda: {0: ""})
+    """By the version that set each."""
+
+    def place(self, version: int) -> str:
+        """Where it was by that version, or else where it was later said to be."""
+        then = self.places[max(since for since in self.places if since <= version)]
+        newest = self.places[max(self.places)]
+        return then or newest and f"{newest} (entered later)"
 
     @property
     def fixed(self) -> bool:
@@ -93,6 +100,10 @@ class Roster:
                 f"device {number} is not in the roster")
         return self.devices[number]
 
+    def describe(self, number: int) -> str:
+        name = re.sub(r"[\0-\x1f\x7f]", "?", self.device(number, self.version).name)
+        return f"device {number} ({name})" if name else f"device {number}"
+
     def seating(self, number: int, version: int) -> Seating:
         require(number < len(self.seatings) and self.seatings[number].since <= version,
                 f"seating {number} is not in the roster")
@@ -115,7 +126,7 @@ def _rate_calendar(roster: Roster, reader: Reader) -> None:
 
 def _place(roster: Roster, reader: Reader) -> int:
     number = reader.u(32)
-    roster.device(number, roster.version).place = _text(reader.take(60))
+    roster.device(number, roster.version).places[roster.version] = _text(reader.take(60))
     return number
 
 
@@ -156,8 +167,9 @@ def _change_keys(roster: Roster, kind: int, change: Change, items: Reader) -> No
     else:
         require(device.revoked is None, "a device is revoked twice")
         device.revoked = change
-        for key in live:
-            key.ended = change
+        for key in device.keys:
+            ended = key.ended or change
+            key.ended = Change(ended.version, min(ended.effective, change.effective))
 
 
 def _read_founding(reader: Reader) -> tuple[Roster, bytes]:

@@ -3,58 +3,50 @@
 import bisect
 import csv
 import io
-import json
 import re
-from datetime import datetime, timedelta
-from typing import Any
 
+from .civil import show_time
 from .events import Event
 from .order import gap, surely_before
 from .roster import Roster
-from .wire import SECOND, Bounds, require
+from .wire import Bounds, require
 
-TAI_AHEAD = 37  # Seconds, since 2017.
-LONGEST_OFFSET = 24 * 3600 * SECOND
 Row = dict[str, str]
 
 
-def _text(cell: str) -> str:
-    """A cell that a spreadsheet would take for a formula has a quote before it."""
-    return cell[1:] if re.match(r"'[=+\-@\t\r]", cell) else cell
+def as_cell(text: str) -> str:
+    """Text that a spreadsheet would take for a formula has a quote before it."""
+    return f"'{text}" if re.match(r"[=+\-@\t\r]", text) else text
 
 
-def _edges(row: Row, earliest: str, latest: str) -> Bounds | None:
+def edges_in(row: Row, earliest: str, latest: str) -> Bounds | None:
     return Bounds(int(row[earliest]), int(row[latest])) if row[earliest] else None
 
 
-def _check_time(text: str, shown: Bounds | None, proven: bool) -> None:
-    """Only a proven time may carry an offset. Any other is in a zone that it does not name."""
-    if not text or not shown:
-        return require(not text and not shown, "its time is not its record's")
-    moment = datetime.fromisoformat(text[:19] + text[29:])
-    require(bool(moment.tzinfo) == proven, "it is wrong about whether its time is proven UTC")
-    seconds = moment.replace(tzinfo=None) - datetime(1970, 1, 1) - (moment.utcoffset() or timedelta())
-    error = (seconds // timedelta(seconds=1) + TAI_AHEAD) * SECOND + int(text[20:29]) - sum(shown) // 2
-    if not proven and abs(error) < LONGEST_OFFSET:
-        error = (error + 1) % (900 * SECOND) - 1
-    require(abs(error) <= 1, "its time is not its record's")
+def _check_time(text: str, shown: Bounds | None, zone: str, proven: bool) -> None:
+    """Only a proven time may carry an offset."""
+    middles = [] if not shown else [show_time((sum(shown) + up) // 2, zone) for up in (0, 1)]
+    require(text in [middle if proven else middle[:29] for middle in middles] if shown else not text,
+            "its time is not its record's, or it is wrong about whether that is proven UTC")
 
 
-def _check_fields(row: Row, event: Event, roster: Roster) -> None:
+def _check_fields(row: Row, event: Event, roster: Roster, zone: str) -> None:
     answer, device = event.stamp.answer, roster.devices[event.issuer.device]
     for prefix, edges in (("", answer.interval), ("group_", answer.group_interval), ("true_", answer.true_interval)):
-        require(_edges(row, f"{prefix}earliest_ns", f"{prefix}latest_ns") == edges, "its bounds are not its record's")
-    stated = {"device": str(event.issuer.device), "name": device.name, "place": device.place,
+        require(edges_in(row, f"{prefix}earliest_ns", f"{prefix}latest_ns") == edges, "its bounds are not its record's")
+    stated = {"device": str(event.issuer.device), "name": device.name, "place": event.place,
               "label": event.stamp.label, "digest": event.stamp.digest.hex(), "era": str(event.stamp.era),
               "group": f"{answer.group:016x}" if answer.group_interval else "", "reconciled": "0",
-              "status": ("unsynchronized", "holdover", "synchronized")[answer.status]}
+              "status": ("unsynchronized", "holdover", "synchronized")[answer.status],
+              "witnesses": str(len(event.neighbours.vouching())),
+              "witnessed_within_ns": "" if (within := event.neighbours.most_backdated()) is None else str(within)}
     for column, value in stated.items():
-        require(value in (row[column], _text(row[column])), f"its {column} is not its record's")
-    require(not event.doubt or (row["in_doubt"] == "1" and row["caution"]), "it is in doubt, and does not say so")
+        require(row[column] == as_cell(value), f"its {column} is not its record's")
+    require(row["caution"] or not (event.doubt or event.cautioned), "it leaves out its caution")
     shown = event.rough if answer.anchored else answer.true_interval or event.rough
     proven = bool(answer.anchored or answer.true_interval) and not event.doubt
-    _check_time(row["time"], shown, proven)
-    _check_time(row["utc"], shown if proven else None, proven)
+    _check_time(row["time"], shown, zone, proven)
+    _check_time(row["utc"], shown if proven else None, "UTC", proven)
     require(not shown or 2 * int(row["half_width_ns"]) >= shown.latest - shown.earliest, "its range is too narrow")
 
 
@@ -72,7 +64,7 @@ class _Order:
         return 0 < number <= len(self.events) and surely_before(self.events[number - 1], event, self.terms)
 
     def _check_previous(self, row: Row, event: Event) -> None:
-        stated = _edges(row, "gap_least_ns", "gap_most_ns")
+        stated = edges_in(row, "gap_least_ns", "gap_most_ns")
         if not stated:
             return require(row["against_previous"] in ("", "cannot tell"), "it claims an order with no gap")
         above = self.events[-1] if self.events else None
@@ -102,41 +94,23 @@ class _Order:
         self.after_all.append(after_all)
 
 
-def check_csv(text: str, events: dict[str, Event], roster: Roster) -> list[Row]:
-    """Raises Refused, naming the first row that is wrong."""
+def check_csv(text: str, events: dict[str, Event], roster: Roster, zone: str) -> tuple[list[Row], list[str]]:
+    """Raises Refused, naming the first row that is wrong. Returns the rows, and those that it cannot bear out."""
     rows = list(csv.DictReader(io.StringIO(text, newline="")))
     unlisted, order = dict(events), _Order(roster)
+    unfounded = []
     for number, row in enumerate(rows, 1):
         try:
             event = unlisted.pop(f"{row['id']} {row['digest']}", None) or unlisted.pop(row["id"])
             require(row["row"] == str(number), "it is misnumbered")
-            event = event._replace(doubt=event.doubt or (row["in_doubt"] == "1" and bool(row["caution"])))
+            if row["in_doubt"] == "1" and not event.doubt:
+                unfounded.append(f"row {number} is called in doubt, but the evidence here does not show why")
+                event = event._replace(doubt=True)
             require(event.doubt == (row["in_doubt"] == "1"), "it is wrong about being in doubt")
-            _check_fields(row, event, roster)
+            _check_fields(row, event, roster, zone)
             order.add(row, event)
         except Exception as why:  # Any malformed cell.
             cause = "it is no sound stamp of the span, or lacks a column" if isinstance(why, KeyError) else why
             require(False, f"row {number} of timeline.csv: {cause}")
     require(not unlisted, f"timeline.csv leaves out {len(unlisted)} stamps, such as {min(unlisted, default='')}")
-    return rows
-
-
-def check_page(page: str, rows: list[Row], roster: Roster) -> dict[str, str]:
-    """Checks that the page's data says what the CSV does. Returns the facts at its top."""
-    found = re.findall(r'<script id="data" type="application/json">([^<]*)</script>', page)
-    require(len(found) == 1, "timeline.html has no data")
-    data: dict[str, Any] = json.loads(found[0])
-    require(len(data["rows"]) == len(rows), "timeline.html has other rows than timeline.csv")
-    for row, (name, label, time, half_width, utc, tight, outer, _, era, *order, _, doubt, caution) in zip(
-            rows, data["rows"]):
-        device, stated = roster.devices[int(row["device"])], _edges(row, "gap_least_ns", "gap_most_ns")
-        ranges = [_edges(row, f"{scale}earliest_ns", f"{scale}latest_ns") for scale in ("", "group_", "true_")]
-        drawn = [Bounds(int(each[0]), int(each[0]) + each[1]) for each in (tight, outer) if each]
-        require([name, time, half_width, utc, str(era), doubt, bool(caution), *order] ==
-                [row["id"], row["time"], int(row["half_width_ns"] or 0), bool(row["utc"]), row["era"],
-                 row["in_doubt"] == "1", bool(row["caution"]), int(row["after_all_to_row"] or 0),
-                 int(row["surely_after_row"] or 0), stated and list(stated)] and
-                label in (row["label"], _text(row["label"])) and all(each in ranges for each in drawn) and
-                data["devices"][row["device"]] == [device.name, device.place],
-                f"row {row['row']} of timeline.html is not that of timeline.csv")
-    return dict(data["facts"])
+    return rows, unfounded

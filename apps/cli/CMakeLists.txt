@@ -12,7 +12,7 @@ meshtime_program(meshtime
 target_compile_definitions(meshtime PRIVATE MESHTIME_VERSION="${PROJECT_VERSION}")
 
 # `meshtime bundle` writes these out.
-meshtime_embed(meshtime kBundleCover ${CMAKE_CURRENT_SOURCE_DIR}/bundle_cover.txt)
+meshtime_embed(meshtime kBundleCover ${CMAKE_CURRENT_SOURCE_DIR}/bundle_cover.html)
 file(GLOB verifier CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/verifier/*.py)
 string(ASCII 12 form_feed)
 foreach(path IN LISTS verifier)

@@ -39,15 +39,16 @@ std::string in_plain_words(const Finding& finding, const Roster& roster) {
   const bool absent = finding.kind == FindingKind::gap || finding.kind == FindingKind::lost_tail;
   const char* lost = finding.log.stream == Stream::journal ? "part of its diary of its neighbours is missing"
                                                            : "some of its records are missing";
-  const std::string what =
-      absent ? lost
-      : is_blind_spot(finding.kind)
-          ? "its own disk is missing, or was read too early, so it may have recorded more"
-          : finding.detail;
+  std::string what = absent ? lost : finding.detail;
+  if (finding.kind == FindingKind::damaged) what = "something is damaged: " + what;
+  if (finding.kind == FindingKind::missing_disk)
+    what = "its own disk is missing, so it may have recorded more";
+  if (finding.kind == FindingKind::uncovered) what = "it may have recorded more since its disk was last read";
   return fmt::format(
       "{}: {}{}.{}",
       finding.log == kWholeArchive ? "The archive" : describe_device(roster, finding.log.device), what,
-      describe_when(finding), finding.log.boot == 0 ? "" : " Entries " + finding.subject());
+      describe_when(finding),
+      finding.log.boot == 0 ? "" : fmt::format(" In the audit, this is \"{}\".", finding.subject()));
 }
 
 std::string describe_unseen(std::size_t devices) {
@@ -55,6 +56,10 @@ std::string describe_unseen(std::size_t devices) {
       "The own disks of {} of the devices are not here, so they may have recorded more. The audit names "
       "them.",
       devices);
+}
+
+std::string counted(std::uint64_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
 /// With no more digits than it needs.
@@ -113,12 +118,25 @@ int warn_of_missing(const std::vector<Finding>& missing, const Roster& roster, b
 
 std::string describe_event(const Event& event, const Roster& roster) {
   const auto shown = shown_time(event.timing);
-  const std::string place = roster.entry(event.id.log.device).value_or(RosterEntry{}).place;
   return fmt::format(
       "{}{}, by {}{}, {}", to_string(event.id), event.label.empty() ? "" : " \"" + event.label + '"',
-      describe_device(roster, event.id.log.device), place.empty() ? "" : " at " + printable(place),
+      describe_device(roster, event.id.log.device),
+      event.place.empty() ? "" : " at " + printable(event.place),
       !shown ? "with no time"
              : format_bounds(shown->bounds, shown->utc) + (shown->utc ? "" : " (not proven UTC)"));
+}
+
+std::string describe_witnessing(const Witnessing& witnessing) {
+  const auto& [vouching, within] = witnessing;
+  const std::string who = vouching > 1    ? fmt::format("{} neighbours vouch for its time", vouching)
+                          : vouching == 1 ? "only one neighbour vouches for its time"
+                                          : "its time is the issuer's word";
+  return within ? fmt::format("{}; neighbours had it within {}", who, format_span(*within)) : who;
+}
+
+Json with_witnessing(Json json, const Witnessing& witnessing) {
+  return json.set("witnesses", witnessing.vouching)
+      .set("witnessed_within_ns", Json::nanos(witnessing.within));
 }
 
 Facts selection_facts(const Selection& selection, const Roster& roster) {
@@ -133,13 +151,21 @@ Facts selection_facts(const Selection& selection, const Roster& roster) {
           {"Devices", devices.empty() ? "all" : fmt::format("only {}", fmt::join(devices, ", "))}};
 }
 
+std::string describe_origin(const Excerpted& excerpt) {
+  return to_hex(root_of(excerpt.cut.manifest)) +
+         (excerpt.sealed ? "" : ", which is not sealed: run `meshtime seal` before more is collected");
+}
+
 Facts custody_facts(const Archive& archive) {
   Facts facts{{"Authority", fmt::format("{}, roster version {}", to_hex(archive.roster()->authority()),
                                         archive.roster()->version())}};
   if (const Cut* cut = archive.cut())
     facts.emplace_back("Cut from root", describe_root(to_hex(root_of(cut->manifest)), cut->countersignature));
-  for (const Seal& seal : seals_of(archive))
-    facts.emplace_back("Sealed as root", describe_root(seal.folder.filename(), seal.countersignature));
+  for (const Seal& seal : seals_of(archive)) {
+    const bool grown = seal.manifest && seal.manifest->sources != archive.sources();
+    facts.emplace_back("Sealed as root", describe_root(seal.folder.filename(), seal.countersignature) +
+                                             (grown ? "; it does not cover what was collected later" : ""));
+  }
   return facts;
 }
 
@@ -150,10 +176,9 @@ void AuditVerdict::count(const Finding& finding) {
 
 std::string AuditVerdict::sentence() const {
   const std::string verdict =
-      faults == 0
-          ? fmt::format("SOUND: no fault, {} cautions", cautions)
-          : fmt::format("NOT SOUND: {} faults, {} cautions; records that no finding names still verify",
-                        faults, cautions);
+      faults == 0 ? fmt::format("SOUND: no fault, {}", counted(cautions, "caution"))
+                  : fmt::format("NOT SOUND: {}, {}; records that no finding names still verify",
+                                counted(faults, "fault"), counted(cautions, "caution"));
   return verdict + (doubts ? ". The times of some stamps are IN DOUBT" : "");
 }
 
@@ -161,15 +186,17 @@ std::vector<std::string> reservations(const Archive& archive, const EventQuery& 
   std::vector<std::string> lines;
   if (events.timeless > 0) {
     lines.push_back(fmt::format(
-        "{} stamps were made by devices that had no time, so a span may leave them out.", events.timeless));
+        "Events that have no time, and so may belong in this span though they are not listed: {}.",
+        events.timeless));
   }
   for (const DeviceId device : query.selection.during ? events.doubted : std::set<DeviceId>()) {
     lines.push_back(
-        fmt::format("Some times of {} are in doubt, so a span may leave out stamps of it that belong.",
+        fmt::format("Some times of {} are in doubt, so more of its events may belong in this span.",
                     describe_device(*archive.roster(), device)));
   }
   if (!events.flags_checked)
-    lines.emplace_back("The stamps were not checked for flags, as the archive holds no device's journal.");
+    lines.emplace_back(
+        "The events were not checked for flags against their devices, as the archive holds no journal.");
   if (archive.excerpt() && archive.cut() == nullptr)
     lines.emplace_back("This excerpt is of version 1, so it does not prove that nothing was left out.");
   if (archive.cut() != nullptr && !archive.cut()->selection.covers(query.selection)) {

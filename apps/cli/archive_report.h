@@ -2,6 +2,7 @@
 #pragma once
 
 #include "inquiry/audit.h"
+#include "inquiry/excerpt.h"
 #include "inquiry/timeline.h"
 #include "json.h"
 
@@ -16,10 +17,15 @@ Json to_json(const inquiry::Finding& finding, const Roster& roster);
 int warn_of_missing(const std::vector<inquiry::Finding>& missing, const Roster& roster, bool json);
 Json to_json(const std::vector<inquiry::Finding>& findings, const Roster& roster);
 
-/// Its id, label, device and time.
+/// Its id, label, device, place and time.
 std::string describe_event(const inquiry::Event& event, const Roster& roster);
+std::string describe_witnessing(const inquiry::Witnessing& witnessing);
+/// Sets `witnesses` and `witnessed_within_ns`.
+Json with_witnessing(Json json, const inquiry::Witnessing& witnessing);
 /// Its span and its devices.
 Facts selection_facts(const inquiry::Selection& selection, const Roster& roster);
+/// The root that it was cut from, and whether anybody can have recorded that.
+std::string describe_origin(const inquiry::Excerpted& excerpt);
 /// Its authority, and its root or seals with their countersignatures.
 Facts custody_facts(const inquiry::Archive& archive);
 

@@ -33,24 +33,33 @@ void put_verifier(const fs::path& folder) {
   }
 }
 
+std::string escaped(std::string_view text) {
+  std::string safe;
+  for (const char next : text) safe += next == '&' ? "&amp;" : next == '<' ? "&lt;" : std::string(1, next);
+  return safe;
+}
+
+/// verifier/pages.py checks it, character for character.
 std::string cover_page(const Heading& heading, const std::vector<TimelineRow>& rows) {
-  std::vector<std::string> facts;
-  for (const auto& [label, value] : heading.facts) facts.push_back(format_row(label, value));
-  std::vector<std::string> missing = heading.missing;
   const auto doubted =
       std::ranges::count_if(rows, [](const TimelineRow& row) { return row.event.timing.in_doubt; });
-  if (doubted > 0) missing.push_back(fmt::format("The times of {} events are in doubt.", doubted));
-  if (missing.empty()) missing.emplace_back("Nothing that the archive knows of.");
-  return fmt::format(fmt::runtime(kBundleCover), fmt::arg("events", rows.size()),
-                     fmt::arg("facts", fmt::format("{}", fmt::join(facts, "\n"))),
-                     fmt::arg("missing", fmt::format("- {}", fmt::join(missing, "\n- "))));
+  Facts facts{{"Events", fmt::format("{}, with {} in doubt", rows.size(), doubted)}};
+  facts.insert(facts.end(), heading.facts.begin(), heading.facts.end());
+  std::string text = "<dl>\n";
+  for (const auto& [label, value] : facts)
+    text += fmt::format("<dt>{}</dt><dd>{}</dd>\n", label, escaped(value));
+  text += "</dl>\n<h2>What is missing, damaged or without a time</h2>\n<ul>\n";
+  for (const std::string& line : heading.missing) text += fmt::format("<li>{}</li>\n", escaped(line));
+  if (heading.missing.empty()) text += "<li>Nothing that the archive knows of.</li>\n";
+  constexpr std::string_view kSlot = "<!-- heading -->";
+  std::string page = kBundleCover;
+  return page.replace(page.find(kSlot), kSlot.size(), text + "</ul>");
 }
 
 struct Bundled {
   std::size_t events = 0;
   AuditVerdict verdict;
   std::vector<Finding> missing;
-  std::string root;
 };
 
 /// Everything else is made from the excerpt alone, so that it can be checked from the excerpt alone.
@@ -74,9 +83,9 @@ Bundled describe_excerpt(const fs::path& folder, const std::string& origin, std:
   const Heading heading = heading_of(excerpt, "an excerpt of " + origin, query, events, verdict);
   put(folder / "timeline.csv", bytes_of(timeline_csv(rows, roster, zone())));
   put(folder / "timeline.html", bytes_of(timeline_page(rows, roster, zone(), heading)));
-  put(folder / "README.txt", bytes_of(cover_page(heading, rows)));
+  put(folder / "README.html", bytes_of(cover_page(heading, rows)));
   put_verifier(folder / "verifier");
-  return {rows.size(), verdict, std::move(events.missing), to_hex(root_of(cut.manifest))};
+  return {rows.size(), verdict, std::move(events.missing)};
 }
 
 int run_bundle(const Arguments& arguments) {
@@ -88,8 +97,8 @@ int run_bundle(const Arguments& arguments) {
   const Selection selection = selection_of(arguments, archive);
   const Draft draft(out);
   make_folder(draft.path());
-  if (write_excerpt(archive, selection, draft.path() / "excerpt", jobs_of(arguments)).records == 0)
-    throw NotProven("the archive holds no record in that span");
+  const Excerpted excerpt = write_excerpt(archive, selection, draft.path() / "excerpt", jobs_of(arguments));
+  if (excerpt.records == 0) throw NotProven("the archive holds no record in that span");
   const Bundled made =
       describe_excerpt(draft.path(), fs::canonical(archive.path()).filename(), jobs_of(arguments));
   rename_durably(draft.path(), out);
@@ -98,12 +107,14 @@ int run_bundle(const Arguments& arguments) {
               .set("folder", out.string())
               .set("events", made.events)
               .set("sound", made.verdict.faults == 0)
-              .set("root", made.root)
+              .set("root", to_hex(root_of(excerpt.cut.manifest)))
+              .set("sealed", excerpt.sealed)
               .set("missing", to_json(made.missing, *archive.roster())));
   } else {
-    print_row("Bundle", fmt::format("{}, with {} events", arguments.text("--out"), made.events));
+    print_row("Bundle", fmt::format("{}, with {} events; start at its README.html", arguments.text("--out"),
+                                    made.events));
     print_row("Audit", made.verdict.sentence());
-    print_row("Root", made.root);
+    print_row("Root", describe_origin(excerpt));
   }
   return std::max(warn_of_missing(made.missing, *archive.roster(), arguments.json()),
                   made.verdict.faults == 0 ? kYes : kNo);

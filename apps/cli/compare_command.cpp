@@ -5,6 +5,7 @@
 #include "common/base/error.h"
 #include "exhibits.h"
 #include "host/os/files.h"
+#include "inquiry/names.h"
 #include "inquiry/reconcile.h"
 #include "output.h"
 
@@ -43,17 +44,23 @@ Party party_of(const Exhibits& exhibits, const Arguments& arguments, const std::
 Json to_json(const Party& party, const Exhibits& exhibits) {
   Json signers = Json::array();
   for (const std::string& signer : party.signers) signers.push(signer);
-  return exhibits.with_judgement(cli::to_json(party.timing.answer), party.judgement)
+  const Json json = exhibits.with_judgement(cli::to_json(party.timing.answer), party.judgement);
+  return with_witnessing(json, witnessing_of(party.record.corroboration))
       .set("id", to_string(party.record.id()))
       .set("device", party.timing.device)
       .set("name", exhibits.roster()->entry(party.timing.device).value_or(RosterEntry{}).name)
       .set("label", party.record.stamp().label)
+      .set("place", place_of(party.record.entry, *exhibits.roster()))
       .set("note_signers", signers);
 }
 
 void print_party(std::string_view label, const Party& party, const Exhibits& exhibits) {
-  const Event event{.id = party.record.id(), .timing = party.timing, .label = party.record.stamp().label};
+  const Event event{.id = party.record.id(),
+                    .timing = party.timing,
+                    .label = party.record.stamp().label,
+                    .place = place_of(party.record.entry, *exhibits.roster())};
   print_row(label, describe_event(event, *exhibits.roster()));
+  print_row("", describe_witnessing(witnessing_of(party.record.corroboration)));
   for (const std::string& signer : party.signers) print_row("", "with notes signed by " + signer);
   exhibits.print_judgement(party.judgement);
 }

@@ -8,13 +8,6 @@
 namespace meshtime::cli {
 namespace {
 
-std::string list_devices(const std::set<DeviceId>& devices, const Roster& roster) {
-  std::vector<std::string> names;
-  names.reserve(devices.size());
-  for (const DeviceId device : devices) names.push_back(describe_device(roster, device));
-  return fmt::format("{}", fmt::join(names, ", "));
-}
-
 Json to_json(const std::set<DeviceId>& devices) {
   Json list = Json::array();
   for (const DeviceId device : devices) list.push(device);
@@ -42,7 +35,7 @@ void print_neighbours(const VerifiedRecord& record, const Roster& roster) {
   if (said.holders.empty()) {
     return print_row("Receipts", "none came with the record, so its time is the issuer's word");
   }
-  print_row("Receipts", list_devices(said.holders, roster));
+  print_row("Receipts", describe_devices(roster, said.holders));
   if (!is_vouched_for(record))
     print_row("Witnesses",
               "fewer than two vouch for all of it, so any line below may be one neighbour's word");
@@ -61,6 +54,12 @@ void print_neighbours(const VerifiedRecord& record, const Roster& roster) {
 }  // namespace
 
 bool is_vouched_for(const VerifiedRecord& record) { return record.corroboration.vouching.size() > 1; }
+
+void print_label_and_place(const VerifiedRecord& record, const Roster& roster) {
+  if (!record.stamp().label.empty()) print_row("Label", record.stamp().label);
+  if (const std::string place = inquiry::place_of(record.entry, roster); !place.empty())
+    print_row("Place", printable(place));
+}
 
 void print_both_bounds(const VerifiedRecord& record, const Roster& roster) {
   print_line("\nIf the issuer was sound");
@@ -82,6 +81,7 @@ Json with_neighbours(Json json, const VerifiedRecord& record, const Roster& rost
       .set("most_backdated_ns", Json::nanos(said.most_backdated));
   return json.set("label", record.stamp().label)
       .set("device_name", roster.entry(record.entry.log.device).value_or(RosterEntry{}).name)
+      .set("place", inquiry::place_of(record.entry, roster))
       .set("issuers_word", !is_vouched_for(record))
       .set("neighbours", neighbours);
 }

@@ -70,7 +70,7 @@ int explain(const Arguments& arguments) {
     return kYes;
   }
   print_row("Stamp", fmt::format("{}, by {}; it verifies", id, exhibits.describe(record.entry.log.device)));
-  if (!record.stamp().label.empty()) print_row("Label", record.stamp().label);
+  print_label_and_place(record, *exhibits.roster());
   exhibits.print_judgement(judgement);
   print_both_bounds(record, *exhibits.roster());
   for (const std::string& line : account.lines) print_line(line);

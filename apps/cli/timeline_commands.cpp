@@ -77,17 +77,17 @@ int run_find(const Arguments& arguments) {
   Json stamps = Json::array();
   for (const TimelineRow& row : rows) {
     const Event& event = row.event;
-    const RosterEntry device = roster.entry(event.id.log.device).value_or(RosterEntry{});
-    stamps.push(to_json(event.timing.answer)
+    stamps.push(with_witnessing(to_json(event.timing.answer), event.witnessing)
                     .set("id", to_string(event.id))
                     .set("device", event.id.log.device)
-                    .set("name", device.name)
-                    .set("place", device.place)
+                    .set("name", roster.entry(event.id.log.device).value_or(RosterEntry{}).name)
+                    .set("place", event.place)
                     .set("label", event.label)
                     .set("caution", event.caution.empty() ? Json() : Json(event.caution))
                     .set("in_doubt", event.timing.in_doubt));
     if (arguments.json()) continue;
     print_row("Stamp", describe_event(event, roster));
+    print_row("", describe_witnessing(event.witnessing));
     if (!event.caution.empty()) print_row(event.timing.in_doubt ? "IN DOUBT" : "Caution", event.caution);
   }
   if (arguments.json()) {

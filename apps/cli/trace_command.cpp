@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
+#include "corroboration_text.h"
 #include "exhibits.h"
 #include "inquiry/trace.h"
 #include "output.h"
@@ -60,11 +61,11 @@ void print_strand(const Strand& strand, const Exhibits& exhibits) {
                                      strand.trails));
   for (std::size_t each = 0; each < strand.hops.size(); ++each) {
     const Hop& hop = strand.hops[each];
-    const std::string how = hop.feed ? "its own feed"
-                            : each == 0
-                                ? "a member of the datum"
-                                : fmt::format("link +- {}{}", format_span(hop.link),
-                                              hop.second ? fmt::format(", seconded by {}", *hop.second) : "");
+    const std::string how =
+        hop.feed    ? "its own feed"
+        : each == 0 ? "a member of the datum"
+                    : fmt::format("link +- {}{}", format_span(hop.link),
+                                  hop.second ? ", seconded by " + exhibits.describe(*hop.second) : "");
     print_line(fmt::format("  {:>3}  {:<24} +- {:<9} {}{}", each, exhibits.describe(hop.device.device),
                            format_span(hop.half_width), how,
                            hop.rebuilt ? "; from its neighbours' trails" : ""));
@@ -100,7 +101,7 @@ int run_trace(const Arguments& arguments) {
   } else {
     print_line(fmt::format(fmt::runtime(headline(verdict, !strands.empty())), id));
     print_row("Issuer", exhibits.describe(record.entry.log.device));
-    if (!record.stamp().label.empty()) print_row("Label", record.stamp().label);
+    print_label_and_place(record, *exhibits.roster());
     exhibits.print_judgement(judgement);
     for (const Strand& strand : strands) print_strand(strand, exhibits);
   }

@@ -10,11 +10,15 @@
 namespace meshtime::cli {
 namespace {
 
-std::string_view headline(const VerifiedRecord& record, const inquiry::Judgement& judgement) {
+std::string headline(const VerifiedRecord& record, const inquiry::Judgement& judgement) {
   const Answer& answer = record.stamp().answer;
   if (judgement.in_doubt) return "VERIFIED, BUT IN DOUBT: the signatures hold, yet the time may be false";
+  if (!judgement.caution.empty())
+    return "VERIFIED, WITH A CAUTION: the signatures hold and the evidence gives exactly this bound";
   if (!answer.interval && !answer.group_interval && !answer.true_interval)
     return "VERIFIED: the signature holds, but the device had no mesh time to give";
+  if (const std::string late = record.corroboration.lateness(); !late.empty())
+    return "VERIFIED: the signatures hold and the evidence gives exactly this bound, but " + late;
   if (is_vouched_for(record))
     return "VERIFIED: the signatures hold, the evidence gives exactly this bound, and neighbours vouch for "
            "it";
@@ -46,11 +50,11 @@ void show(const VerifiedRecord& record, const Exhibits& exhibits, const Argument
                           .set("roster_digest", terms.binding ? Json(to_hex(terms.binding->digest)) : Json());
     return print(with_neighbours(exhibits.with_judgement(json, judgement), record, *exhibits.roster()));
   }
-  print_line(std::string(headline(record, judgement)));
+  print_line(headline(record, judgement));
   exhibits.print_judgement(judgement);
   print_row("Stamp",
             fmt::format("{}, by {}", to_string(record.id()), exhibits.describe(record.entry.log.device)));
-  if (!stamp.label.empty()) print_row("Label", stamp.label);
+  print_label_and_place(record, *exhibits.roster());
   print_row("Event", fmt::format("SHA-256 {} ({})", to_hex(stamp.digest),
                                  arguments.has("--event") ? "matches the file" : "no file was checked"));
   print_row("Authority",

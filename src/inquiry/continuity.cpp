@@ -5,6 +5,7 @@
 #include <set>
 
 #include "device/record/verify.h"
+#include "device/roster/signed_roster.h"
 #include "inquiry/dating.h"
 #include "inquiry/order.h"
 #include "inquiry/starts.h"
@@ -111,7 +112,7 @@ class LogCheck {
       if (!held.entries.empty()) take_place(seq, held);
       for (const Receipt& receipt : held.receipts) {
         if (held.entries.empty() && verify_receipt(receipt, roster_))
-          ending_.attest(seq + 1, fmt::format("device {}'s receipt", receipt.holder));
+          ending_.attest(seq + 1, "the receipt of " + describe_device(roster_, receipt.holder));
       }
     }
   }
@@ -186,10 +187,9 @@ class LogCheck {
     }
     if (!others.empty()) {
       const bool proven = others.size() > static_cast<std::size_t>(roster_.rules().tolerated_faults);
-      shared_.find(
-          log_, entry.seq, entry.seq, proven ? FindingKind::rewritten : FindingKind::disputed,
-          fmt::format("{} of its neighbours, first device {}, signed for another entry in this place",
-                      others.size(), *others.begin()));
+      shared_.find(log_, entry.seq, entry.seq, proven ? FindingKind::rewritten : FindingKind::disputed,
+                   fmt::format("{} of its neighbours, first {}, signed for another entry in this place",
+                               others.size(), describe_device(roster_, *others.begin())));
     }
     std::erase_if(held.receipts, [&](const Receipt& receipt) { return receipt.hash != hashes[0]; });
     dating_.take(held.receipts);

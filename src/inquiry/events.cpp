@@ -4,10 +4,17 @@
 
 #include "common/base/error.h"
 #include "host/os/workers.h"
+#include "inquiry/names.h"
 #include "inquiry/reconcile.h"
 
 namespace meshtime::inquiry {
 namespace {
+
+bool mentions(std::string_view label, std::string_view words) {
+  const auto alike = [](unsigned char a, unsigned char b) { return std::tolower(a) == std::tolower(b); };
+  return words.empty() ||
+         std::search(label.begin(), label.end(), words.begin(), words.end(), alike) != label.end();
+}
 
 /// Gathers one device's events.
 class DeviceEvents {
@@ -37,19 +44,28 @@ class DeviceEvents {
       found_.missing.push_back({.log = {device_}, .detail = std::move(problem)});
     for (const LogSpan& span : volume_.logs(device_)) {
       if (span.log.stream == Stream::stamps)
-        volume_.walk(span.log, {.on_entry = [&](const Entry& entry) { take(entry, notes); }});
+        volume_.blocks(span.log, [&](const LogSpan& block) { take(block, notes); });
     }
     return std::move(found_);
   }
 
  private:
-  void take(const Entry& entry, const NoteBook& notes) {
+  void take(const LogSpan& block, const NoteBook& notes) {
+    std::vector<Entry> entries;
+    std::map<Seq, std::vector<Receipt>> receipts;
+    volume_.walk(block, {.on_entry = [&](const Entry& entry) { entries.push_back(entry); },
+                         .on_receipt = [&](const Receipt& each) { receipts[each.seq].push_back(each); }});
+    for (const Entry& entry : entries) take(entry, receipts[entry.seq], notes);
+  }
+
+  /// Checks signatures only once a stamp is selected, and then drops the receipts that do not count.
+  void take(const Entry& entry, std::vector<Receipt>& receipts, const NoteBook& notes) {
+    const Roster& roster = *archive_.roster();
     std::optional<SignatureCheck> signature;
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       const Stamp& stamp = entry.stamps[index];
       Event event{.id = {entry.log, entry.seq, index}, .digest = stamp.digest, .label = stamp.label};
-      if (query_.digest.value_or(stamp.digest) != stamp.digest ||
-          event.label.find(query_.label) == std::string::npos)
+      if (query_.digest.value_or(stamp.digest) != stamp.digest || !mentions(stamp.label, query_.label))
         continue;
       event.timing = timing_of(entry, index);
       event.reconciled = !notes.apply(event.timing).empty();
@@ -58,8 +74,13 @@ class DeviceEvents {
         continue;
       }
       try {
-        if (!signature) signature = verifier_.check_signature(entry);
+        if (!signature) {
+          signature = verifier_.check_signature(entry);
+          std::erase_if(receipts, [&](const Receipt& each) { return judge_receipt(each, roster) != ""; });
+        }
         verifier_.check_stamp(entry, index);
+        event.witnessing = witnessing_of(corroborate(entry, index, signature->hash, receipts));
+        event.place = place_of(entry, roster);
         add(std::move(event), signature->caution);
       } catch (const NotProven& failure) {
         found_.missing.push_back(
@@ -90,6 +111,8 @@ class DeviceEvents {
 };
 
 }  // namespace
+
+Witnessing witnessing_of(const Corroboration& heard) { return {heard.vouching.size(), heard.most_backdated}; }
 
 Events select_events(const Archive& archive, const EventQuery& query) {
   const Judge judge(archive, query.threads);

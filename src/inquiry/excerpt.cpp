@@ -89,6 +89,21 @@ class Cutter {
   std::vector<LogSpan> spans_;
 };
 
+/// Another version of this program may word its findings differently, which alone would change the root. So
+/// an archive that is as it was sealed is cut under that seal's manifest, a countersigned one if there is
+/// any.
+bool adopt_seal(const Archive& archive, Cut& cut) {
+  bool sealed = false;
+  for (const Seal& seal : seals_of(archive)) {
+    if (!seal.manifest || !seal.manifest->covers_the_same_as(cut.manifest) || !cut.countersignature.empty())
+      continue;
+    cut.manifest = *seal.manifest;
+    cut.countersignature = seal.countersignature;
+    sealed = true;
+  }
+  return sealed;
+}
+
 }  // namespace
 
 Excerpted write_excerpt(const Archive& archive, const Selection& selection, const std::filesystem::path& file,
@@ -109,16 +124,13 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
           const std::lock_guard lock(mutex);
           made.records += cutter.copy(inventory, excerpt);
         });
-    const std::string root = to_hex(root_of(made.cut.manifest));
-    for (const Seal& seal : seals_of(archive)) {
-      if (seal.folder.filename() == root) made.cut.countersignature = seal.countersignature;
+    for (const auto& [device, share] : made.cut.manifest.shares) {
+      std::copy_if(share.findings.begin(), share.findings.end(), std::back_inserter(made.missing),
+                   [&](const Finding& finding) { return selection.may_miss(finding); });
     }
+    made.sealed = adopt_seal(archive, made.cut);
     for (const Row& row : excerpt_header(*archive.roster(), made.cut)) excerpt.put(row);
     excerpt.commit();
-  }
-  for (const auto& [device, share] : made.cut.manifest.shares) {
-    std::copy_if(share.findings.begin(), share.findings.end(), std::back_inserter(made.missing),
-                 [&](const Finding& finding) { return selection.may_miss(finding); });
   }
   if (made.records > 0) rename_durably(draft.path(), file);
   return made;

@@ -9,6 +9,7 @@ struct Excerpted {
   std::uint64_t records = 0;
   Cut cut;
   std::vector<Finding> missing;  ///< The losses and blind spots that may hide a selected stamp.
+  bool sealed = false;           ///< Its root is that of one of the archive's seals.
 };
 
 /// It holds the stretch of each log that has the selection, with its receipts and notes, every accusation,

@@ -15,6 +15,12 @@ namespace {
 
 using Spells = std::vector<std::pair<DeviceId, FlagSpell>>;
 
+std::string_view charge(Verdict verdict) {
+  if (verdict == Verdict::bad_clock) return "a faulty clock";
+  if (verdict == Verdict::bad_feed) return "a faulty feed of true time";
+  return verdict == Verdict::bad_claim ? "false claims about the time" : "malformed messages";
+}
+
 /// Turns one journal's accusations into spells.
 class JournalFlags {
  public:
@@ -125,11 +131,11 @@ std::string FlagBook::case_against(DeviceId accused, Interval<MeshTime> when) co
   std::set<std::string_view> verdicts;
   for (const FlagSpell& spell : spells) {
     accusers.push_back(describe_device(*roster_, spell.accuser));
-    verdicts.insert(name(spell.verdict));
+    verdicts.insert(charge(spell.verdict));
   }
   accusers.erase(std::unique(accusers.begin(), accusers.end()), accusers.end());
-  return fmt::format("its issuer was accused ({}), then or within a minute, on the signed word of {}{}",
-                     fmt::join(verdicts, ", "), fmt::join(accusers, ", "),
+  return fmt::format("its device was accused of {}, then or within a minute, on the signed word of {}{}",
+                     fmt::join(verdicts, " and "), fmt::join(accusers, ", "),
                      accusers.size() == 1 ? " alone" : "");
 }
 

@@ -74,6 +74,15 @@ std::uint64_t Manifest::timeless(const Selection& selection) const {
   return count;
 }
 
+bool Manifest::covers_the_same_as(const Manifest& other) const {
+  const auto contents = [](const Manifest& manifest) {
+    Manifest bare = manifest;
+    for (auto& each : bare.shares) each.second.findings.clear();
+    return to_text(bare);
+  };
+  return contents(*this) == contents(other);
+}
+
 bool Manifest::names(const Roster& newest) const {
   const RosterPtr then = newest.at_version(roster_version);
   return then && sha256(roster_bytes(*then)) == roster;

@@ -35,4 +35,14 @@ std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster)
   return devices;
 }
 
+std::string place_of(const Entry& entry, const Roster& newest) {
+  const auto place_in = [&](const Roster& roster) {
+    return roster.entry(entry.log.device).value_or(RosterEntry{}).place;
+  };
+  const RosterPtr then = newest.at_version(entry.terms.roster_version);
+  if (std::string place = then ? place_in(*then) : ""; !place.empty()) return place;
+  const std::string later = place_in(newest);
+  return later.empty() ? later : later + " (entered later)";
+}
+
 }  // namespace meshtime::inquiry

@@ -3,11 +3,15 @@
 
 #include <string>
 
+#include "device/record/entry.h"
 #include "device/roster/signed_roster.h"
 
 namespace meshtime::inquiry {
 
 /// From numbers and names with commas between them. Throws BadInput for one that the roster lacks.
 std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster);
+/// Where the issuer was, by the version of the roster that it signed under, since it may have been moved. A
+/// place that was given only later is marked so.
+std::string place_of(const Entry& entry, const Roster& newest);
 
 }  // namespace meshtime::inquiry

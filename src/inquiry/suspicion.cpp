@@ -26,7 +26,7 @@ void Suspicion::take(const Entry& entry, const std::vector<Receipt>& receipts) {
   while (Wide{now.ns} - recent_.front().second.ns > kFlagDelay) recent_.pop_front();
   if (!admits) return;
   admitted_.add({entry.log, recent_.front().first, entry.seq, std::nullopt, FindingKind::flagged,
-                 "its issuer found its own clock at fault, then or within a minute"});
+                 "its device found its own clock at fault, then or within a minute"});
   recent_.clear();
 }
 

@@ -31,7 +31,8 @@ std::string timeline_csv(const std::vector<TimelineRow>& rows, const Roster& ros
   std::string text =
       "row,id,device,name,utc,half_width_ns,against_previous,gap_least_ns,gap_most_ns,basis,surely_after_row,"
       "status,reconciled,earliest_ns,latest_ns,group,group_earliest_ns,group_latest_ns,true_earliest_ns,"
-      "true_latest_ns,digest,time,era,label,place,after_all_to_row,could_be_first,in_doubt,caution\n";
+      "true_latest_ns,digest,time,era,label,place,after_all_to_row,could_be_first,in_doubt,caution,"
+      "witnesses,witnessed_within_ns\n";
   for (std::size_t index = 0; index < rows.size(); ++index) {
     const TimelineRow& row = rows[index];
     const Event& event = row.event;
@@ -48,10 +49,12 @@ std::string timeline_csv(const std::vector<TimelineRow>& rows, const Roster& ros
         fmt::format("{},{:d},{},{},{},{},{},", name(answer.status), event.reconciled,
                     csv_edges(answer.interval), answer.group_interval ? to_hex(answer.group) : "",
                     csv_edges(answer.group_interval), csv_edges(answer.true_interval), to_hex(event.digest));
-    text += fmt::format("{},{},{},{},{},{:d},{:d},{}\n", shown ? shown->middle(zone) : "", answer.era,
-                        csv_text(event.label), csv_text(device.place),
+    text += fmt::format("{},{},{},{},{},{:d},{:d},{},", shown ? shown->middle(zone) : "", answer.era,
+                        csv_text(event.label), csv_text(event.place),
                         row.after_all > 0 ? std::to_string(row.after_all) : "", row.could_be_first(),
                         event.timing.in_doubt, csv_text(event.caution));
+    const auto& [vouching, within] = event.witnessing;
+    text += fmt::format("{},{}\n", vouching, within ? std::to_string(*within) : "");
   }
   return text;
 }

@@ -26,6 +26,7 @@ json to_json(const TimelineRow& row, const Zone& zone) {
   const auto tight = tightest_interval(answer);
   const auto outer = rough_interval(answer);
   const auto& gap = row.previous.gap;
+  const auto& within = event.witnessing.within;
   return json::array(
       {to_string(event.id), event.label, shown ? shown->middle(zone) : "",
        shown ? shown->bounds.half_width() : 0, shown && shown->utc, edges(tight),
@@ -33,7 +34,7 @@ json to_json(const TimelineRow& row, const Zone& zone) {
        tight && tight == answer.group_interval && tight != answer.interval ? to_hex(answer.group) : "",
        answer.era, row.after_all, row.surely_after ? *row.surely_after + 1 : 0,
        gap ? json::array({gap->earliest, gap->latest}) : json(), event.reconciled, event.timing.in_doubt,
-       event.caution});
+       event.caution, event.place, event.witnessing.vouching, within ? json(*within) : json()});
 }
 
 /// Safe inside a script element, whatever the texts hold.
@@ -61,8 +62,7 @@ std::string timeline_page(const std::vector<TimelineRow>& rows, const Roster& ro
   for (const auto& [name, value] : heading.facts) data["facts"].push_back(json::array({name, value}));
   for (const TimelineRow& row : rows) {
     const DeviceId device = row.event.id.log.device;
-    const RosterEntry entry = roster.entry(device).value_or(RosterEntry{});
-    data["devices"][std::to_string(device)] = json::array({entry.name, entry.place});
+    data["devices"][std::to_string(device)] = roster.entry(device).value_or(RosterEntry{}).name;
     data["rows"].push_back(to_json(row, zone));
   }
   return std::string(kTimelineFrame) + R"(<script id="data" type="application/json">)" + embedded(data) +

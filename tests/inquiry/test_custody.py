@@ -2,6 +2,7 @@
 
 import csv
 import hashlib
+import re
 import shutil
 from pathlib import Path
 
@@ -71,7 +72,7 @@ class Custody(Case):
         root = ask("seal", archive)["root"]
         sealed = next((archive / "logs").iterdir())
         text("collect", archive, self.disks)
-        text("audit", archive, "--root", root)
+        self.assertIn("does not cover what was collected later", text("audit", archive, "--root", root))
         shutil.rmtree(sealed)
         self.assertIn(f"left out: device {sealed.name}", text("audit", archive, code=1))
 
@@ -103,7 +104,9 @@ class Custody(Case):
         lies = [(doubted, {"in_doubt": "0", "caution": ""}), (close, {"surely_after_row": str(close)}),
                 (close, {"after_all_to_row": str(close)}), (close, {"gap_least_ns": "1", "against_previous": "after"}),
                 (0, {"could_be_first": "0"}), (0, {"label": "gas alarm"}), (0, {"name": "another"}),
-                (0, {"time": rows[0]["time"] + "+10:00"}), (0, {"time": rows[-1]["time"]})]
+                (0, {"time": rows[0]["time"] + "+10:00"}), (0, {"time": rows[-1]["time"]}),
+                (0, {"time": rows[0]["time"].replace("T18", "T17")}), (0, {"place": "elsewhere"}),
+                (0, {"witnesses": "9"}), (0, {"witnessed_within_ns": "1"})]
         for false in [rows[:-1], *([*rows[:index], {**rows[index], **lie}, *rows[index + 1:]] for index, lie in lies)]:
             with (bundle / "timeline.csv").open("w", newline="") as file:
                 writer = csv.DictWriter(file, list(rows[0]))
@@ -114,6 +117,31 @@ class Custody(Case):
     def test_the_bundles_verifier_refuses_a_false_page(self) -> None:
         bundle = self.place("bundle")
         text("bundle", self.archive, *BLAST, "--out", bundle)
-        page, time = bundle / "timeline.html", rows_of(bundle / "timeline.csv")[0]["time"]
-        page.write_text(page.read_text().replace(time, time.replace("T08", "T07")))
-        self.assertEqual(check_bundle(bundle), (1, "NOT VERIFIED: row 1 of timeline.html is not that of timeline.csv"))
+        time, both = rows_of(bundle / "timeline.csv")[0]["time"], ("timeline.html", "README.html")
+        blind_spot = re.findall(r"<li>(device [^<]*disk is missing)", (bundle / "README.html").read_text())[0]
+        lies = [(both[:1], time, time.replace("T08", "T07"), "row 1 of timeline.html is not that of timeline.csv"),
+                (both[:1], "'Could have been the first.'", "'Was the first.'", "timeline.html was altered"),
+                (both[1:], "You need not trust", "You can trust", "README.html was altered"),
+                (both[1:], " in doubt</dd>", "0 in doubt</dd>", "README.html does not say what timeline.html does"),
+                (both, "from 2027-01-15T08:02:20Z", "from 2027-01-15T08:00:20Z", "another span"),
+                (both, "roster version 1", "roster version 2", "another authority or root"),
+                (both, blind_spot, "All is well", "do not say what is missing")]
+        for number, (pages, true, false, cause) in enumerate(lies):
+            with self.subTest(cause):
+                spoilt = self.copy(bundle, str(number))
+                for page in (spoilt / name for name in pages):
+                    page.write_text(page.read_text().replace(true, false))
+                self.assertRegex(check_bundle(spoilt)[1], f"^NOT VERIFIED: .*{cause}")
+
+    def test_an_excerpt_names_the_sealed_root_however_the_findings_were_worded_then(self) -> None:
+        archive = self.copy(self.archive)
+        self.assertIn("not sealed", text("export", archive, *BLAST, "--out", self.place("excerpt")))
+        manifest = Path(ask("seal", archive)["manifest"])
+        reworded = manifest.read_text().replace("was accused", "was blamed")
+        root = hashlib.sha256(reworded.encode()).hexdigest()
+        self.assertNotEqual(root, manifest.parent.name)
+        manifest.write_text(reworded)
+        manifest.parent.rename(manifest.parent.with_name(root))
+        made = ask("bundle", archive, *BLAST, "--out", self.place("bundle"))
+        self.assertEqual((made["root"], made["sealed"]), (root, True))
+        self.assertEqual(check_bundle(self.place("bundle"), "--root", root), (0, "VERIFIED"))

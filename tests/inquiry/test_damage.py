@@ -23,7 +23,7 @@ class Damage(Case):
         self.assertIn(entry, text("export", archive, *BLAST, "--out", excerpt, code=1))
         self.assertIn(entry, text("audit", excerpt, code=1))
         self.assertIn(entry, text("bundle", archive, *BLAST, "--out", self.place("bundle"), code=1))
-        self.assertIn(entry, (self.place("bundle") / "README.txt").read_text())
+        self.assertIn(entry, (self.place("bundle") / "README.html").read_text())
         text("timeline", archive, "--devices", int(stamp.split("-")[0]) ^ 1, "--csv", self.place("csv"))
 
     def test_a_disk_that_was_cut_short_is_not_forgotten(self) -> None:

@@ -42,7 +42,7 @@ class Page(Case):
         for row, shown in zip(rows, self.browser.run(ROWS), strict=True):
             for wanted in (row["time"][11:26], row["name"], "as claimed" if row["in_doubt"] == "1" else "not UTC"):
                 self.assertIn(wanted, shown)
-        self.assertIn("In doubt. flagged", self.browser.text("tr.caution"))
+        self.assertIn("In doubt (flagged): its device was accused of a faulty clock", self.browser.text("tr.caution"))
         self.assertRegex(self.browser.text("tr.axis .plot"), r"^.*0 \+[\d.]+ .?s")
 
     def test_a_hundred_thousand_events_are_filtered_and_searched_a_screenful_at_a_time(self) -> None:
@@ -59,7 +59,7 @@ class Page(Case):
         self.assertRegex(self.browser.text(".found"), "^60,051 09:10:00.500000")
         self.browser.type("#label", "GAS")
         self.assertEqual(len(self.browser.run(ROWS)), 100)
-        self.assertIn("the first was row 8 (<b>gas</b> alarm", self.browser.text("#first"))
+        self.assertIn("the first was row 8 (\"<b>gas</b> alarm", self.browser.text("#first"))
 
     def test_it_filters_by_device_fits_a_phone_and_prints_on_a4(self) -> None:
         rows = self.show()
@@ -72,3 +72,8 @@ class Page(Case):
         phone = {"width": 390, "height": 800, "deviceScaleFactor": 1, "mobile": True}
         self.browser.call("/goog/cdp/execute", {"cmd": "Emulation.setDeviceMetricsOverride", "params": phone})
         self.assertEqual(self.browser.run("return document.documentElement.scrollWidth"), 390)
+
+        text("bundle", self.archive, *BLAST, "--out", self.place("bundle"))
+        self.browser.open((self.place("bundle") / "README.html").as_uri())
+        self.assertEqual(self.browser.run("return document.documentElement.scrollWidth"), 390)
+        self.assertRegex(self.browser.text("body"), "Span from 2027-01-15T08:02:20Z .*its own disk is missing")

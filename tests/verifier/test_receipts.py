@@ -10,7 +10,7 @@ from both import SAMPLES, agreed_verdict, samples
 from mint import COUNTER, GROUP_INTERVAL, INTERVAL, TRUE_INTERVAL, Draft, Mint, key_of, varint
 from verifier import read_roster
 from verifier.entry import encode
-from verifier.roster import REVOKE, ROTATE
+from verifier.roster import RETIRE, REVOKE, ROTATE
 
 FORGED = SAMPLES / "forged"
 
@@ -59,6 +59,19 @@ class Receipts(unittest.TestCase):
         self.assertEqual(len(outcomes), 4)
         self.assertGreater(min(outcomes.values()), 3, outcomes)
 
+    def test_a_revocation_also_ends_a_key_that_was_retired_from_a_later_date(self) -> None:
+        record, roster = samples()["v2/anchored"]
+        receipts = (SAMPLES / "v2/anchored.record.receipts").read_bytes()
+        holder = agreed_verdict(record, roster, receipts)["neighbours"]["holders"][0]
+        number = struct.pack(">I", holder)
+        mint = Mint(roster).update(ROTATE, number + bytes(key_of(holder, 1).verify_key)).update(RETIRE, number, 2**62)
+        draft = Draft(record, read_roster(Mint(roster).file))
+        signed = receipt(draft, holder, Random(0))
+        file = b"meshtime receipts\n\1" + varint(len(signed)) + signed
+        self.assertEqual(agreed_verdict(draft.signed(), mint.file, file)["neighbours"]["holders"], [holder])
+        mint.update(REVOKE, number)
+        self.assertEqual(agreed_verdict(draft.signed(), mint.file, file)["neighbours"]["holders"], [])
+
     def test_receipts_of_version_1_date_a_record_but_do_not_vouch_for_it(self) -> None:
         verdict = agreed_verdict(*samples()["stored"], (SAMPLES / "stored.record.receipts").read_bytes())
         self.assertGreaterEqual(len(verdict["neighbours"]["holders"]), 2)
@@ -68,6 +81,6 @@ class Receipts(unittest.TestCase):
     def test_records_that_their_issuers_forged(self) -> None:
         for name in ("ten-seconds-early", "year-2020"):
             verdict = agreed_verdict((FORGED / f"{name}.record").read_bytes(), (FORGED / "roster").read_bytes())
-            self.assertIn("contradicted by what devices 1, 39, 105 signed", verdict["error"])
+            self.assertIn("contradicted by what device 1, device 39, device 105 signed", verdict["error"])
         verdict = agreed_verdict((FORGED / "key-from-july.record").read_bytes(), (FORGED / "roster-july").read_bytes())
         self.assertIn("dated before 2027-07-14", verdict["caution"])

@@ -28,7 +28,7 @@ constexpr Nanos kLeastNanos = 100'000'000 * kSecond;
 int number(const std::ssub_match& digits) { return parse_number<int>(digits.str()).value_or(0); }
 
 cctz::time_zone load(const std::string& name) {
-  static const std::regex offset(R"(([+-])([01]?\d|2[0-3])(?::?([0-5]\d))?)");
+  static const std::regex offset(R"((?:UTC|GMT)?([+-])([01]?\d|2[0-3])(?::?([0-5]\d))?)");
   static const std::regex named(R"([A-Za-z][\w+-]*(/[\w+-]+)*)");
   if (name == "UTC" || name == "utc" || name == "Z" || name == "z") return cctz::utc_time_zone();
   std::smatch parts;
@@ -61,7 +61,8 @@ Nanos fraction_of(const std::ssub_match& digits) {
 /// The groups of `kCivil`.
 enum Field : std::uint8_t { year = 1, month, day, hour, minute, second, fraction, zone_name };
 constexpr const char* kCivil =
-    R"((?:(\d{4})-?(\d\d)-?(\d\d))?(?:(?:^|[Tt ])(\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d+))?)?)? ?([A-Za-z+-]\S*)?)";
+    R"( *(?:(\d{4})[-/]?(\d\d)[-/]?(\d\d))?)"
+    R"((?:(?:[Tt]|(?:^| +)(?=\d\d?:))(\d\d|\d(?=:)):?(\d\d)(?::?(\d\d)(?:[.,](\d+))?)?)? *([A-Za-z+-]\S*)? *)";
 
 cctz::civil_day day_in(const std::string& text, const std::smatch& parts, const cctz::time_zone& zone,
                        const DefaultDay& default_day) {

@@ -24,10 +24,12 @@ std::string refusal(const std::string& text) {
 }
 
 TEST(Civil, EveryWayToWriteOneInstantGivesIt) {
-  for (const char* text : {"2027-01-15T08:04:00Z", "2027-01-15 08:04", "2027-01-15t08:04z",
-                           "2027-01-15T08:04+00:00", "2027-01-15T18:04:00+10:00", "2027-01-15 18:04 +1000",
-                           "2027-01-14T22:34-09:30", "2027-01-15 18:04 Australia/Brisbane",
-                           "2027-01-15 08:04 UTC", "08:04Z", "8:04", "@1800000240", "1800000277000000000"})
+  for (const char* text :
+       {"2027-01-15T08:04:00Z", "2027-01-15 08:04", "2027-01-15t08:04z", "2027-01-15T08:04+00:00",
+        "2027-01-15T18:04:00+10:00", "2027-01-15 18:04 +1000", "2027-01-14T22:34-09:30",
+        "2027-01-15 18:04 Australia/Brisbane", "2027-01-15 08:04 UTC", "08:04Z", "8:04", "20270115T080400Z",
+        "2027/01/15 08:04", " 2027-01-15  08:04 ", "2027-01-15 18:04 UTC+10", "@1800000240",
+        "1800000277000000000"})
     EXPECT_EQ(at(text), kMinute) << text;
   EXPECT_EQ(at("2027-01-15 19:04", "Australia/Sydney"), kMinute);
   EXPECT_EQ(at("2027-01-15 08:04Z", "Australia/Sydney"), kMinute);
@@ -56,6 +58,7 @@ TEST(Civil, WhatCouldBeMisreadIsRefusedWithItsCause) {
   EXPECT_THAT(refusal("1969-12-31"), HasSubstr("1970"));
   for (const char* text : {"", "Z", "15/01/2027", "2027-01-15T08", "-5"})
     EXPECT_NE(refusal(text), "accepted") << text;
+  for (const char* text : {"0804", "2027-01", "1800.5", "080400Z"}) EXPECT_THROW(at(text), BadInput) << text;
 }
 
 TEST(Civil, WhatIsShownReadsBackInAnyZone) {

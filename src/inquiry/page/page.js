@@ -5,6 +5,17 @@ const ROWS_ON_SCREEN = 200;
 const ROWS_IN_PRINT = 2000;
 const MOST_MISSING = 12;
 
+const ROOT_GLOSS =
+    'A fingerprint of all that the archive held. Compare it with the one recorded at the time.';
+const GLOSSES = new Map([
+  ['Audit', 'A fault is proven loss, damage or contradiction. A caution is a reason for care.'],
+  [
+    'Authority',
+    'The key that signs the mine\'s list of devices. Compare it with one from an independent source.'
+  ],
+  ['Sealed as root', ROOT_GLOSS], ['Cut from root', ROOT_GLOSS]
+]);
+
 const view = {
   rows: allRows,
   start: 0
@@ -15,9 +26,10 @@ function field(id) {
   return /** @type {HTMLInputElement} */ (byId(id));
 }
 
-function filterWords() {
+function eventsWords() {
   const [device, label] = [field('device').value, field('label').value];
-  return (device ? ` from ${deviceName(device)}` : '') + (label ? ` with "${label}" in the label` : '');
+  return `${count(view.rows.length)} ${view.rows.length === 1 ? 'event' : 'events'}` +
+      (device ? ` from ${deviceName(device)}` : '') + (label ? ` with "${label}" in the label` : '');
 }
 
 /**
@@ -27,7 +39,7 @@ function filterWords() {
 function draw(start, most) {
   const rows = view.rows.slice(start, start + most);
   drawRows(rows);
-  const all = `${count(view.rows.length)} events${filterWords()}`;
+  const all = eventsWords();
   return rows.length === view.rows.length ?
       `all ${all}` :
       `${count(start + 1)} to ${count(start + rows.length)} of the ${all}`;
@@ -48,7 +60,7 @@ function filter() {
   const unseen =
       data.missing.length ? ' Anything that is listed above as missing may also have been earlier.' : '';
   byId('first').textContent =
-      `Events${filterWords()}: ${count(view.rows.length)}. ${firstWords(view.rows)}${unseen}`;
+      `This page lists ${eventsWords()}. ${firstWords(view.rows)}${view.rows.length ? unseen : ''}`;
   show(0);
 }
 
@@ -73,12 +85,16 @@ function jump() {
 }
 
 function drawHeading() {
-  for (const [name, value] of data.facts)
-    byId('facts').append(element('dt', '', name), element('dd', '', value));
+  for (const [name, value] of data.facts) {
+    const gloss = element('small', '', GLOSSES.get(name) ?? '');
+    byId('facts').append(element('dt', '', name), element('dd', '', value, gloss));
+  }
   const doubted = allRows.filter((row) => row.doubt).length;
   const timeless = allRows.filter((row) => !row.time).length;
+  const weak = allRows.filter((row) => row.time && !row.doubt && isWeaklyWitnessed(row)).length;
   const items = [
     doubted ? `Events whose time is in doubt: ${count(doubted)}. Each row says why.` : '',
+    weak ? `Events that two neighbours did not witness within five seconds: ${count(weak)}.` : '',
     timeless ? `Events with no time: ${count(timeless)}. They are listed last.` : '', ...data.missing
   ].filter(Boolean).map((text) => element('li', '', text));
   const rest = items.splice(MOST_MISSING);

@@ -4,7 +4,7 @@
 /** @typedef {[string, number]|null} Edges The earliest instant in nanoseconds, and the width. */
 /**
  * @typedef {[string, string, string, number, boolean, Edges, Edges, string, number, number, number,
- *     [number, number]|null, boolean, boolean, string]} Fields
+ *     [number, number]|null, boolean, boolean, string, string, number, number|null]} Fields
  * @typedef {ReturnType<typeof toRow>} Row
  */
 
@@ -33,8 +33,8 @@ function element(tag, className, ...children) {
  * @param {number} index
  */
 function toRow(fields, index) {
-  const [id, label, time, halfWidth, utc, tight, outer, group, era, afterAll, after, gap, noted, doubt, caution] =
-      fields;
+  const [id, label, time, halfWidth, utc, tight, outer, group, era, afterAll, after, gap, ...rest] = fields;
+  const [noted, doubt, caution, place, witnesses, within] = rest;
   const device = id.slice(0, id.indexOf('-'));
   const order = {afterAll, after, gap};
   return {
@@ -52,16 +52,20 @@ function toRow(fields, index) {
     order,
     noted,
     doubt,
-    caution
+    caution,
+    place,
+    witnesses,
+    within
   };
 }
 
 /**
  * @type {{zone: string, facts: [string, string][], missing: string[],
- *     devices: Record<string, [string, string]>, rows: Fields[]}}
+ *     devices: Record<string, string>, rows: Fields[]}}
  */
 const data = JSON.parse(byId('data').textContent ?? '');
 const allRows = data.rows.map(toRow);
+const USUAL_DELAY_NS = 5e9;
 const firstInDoubt = allRows.find((row) => row.doubt)?.number ?? Infinity;
 
 /** @param {number} number */
@@ -71,7 +75,7 @@ function count(number) {
 
 /** @param {string} device */
 function deviceName(device) {
-  return data.devices[device][0] || `device ${device}`;
+  return data.devices[device] || `device ${device}`;
 }
 
 /**
@@ -100,8 +104,20 @@ function orderWords(row) {
   if (!after) return row.time ? 'Could have been the first.' : 'None against other devices: it has no time.';
   if (!afterAll) return `After row ${count(after)}. It may have come before other rows above.`;
   const all = afterAll === 1 ? 'row 1' : `all of rows 1 to ${count(afterAll)}`;
-  const but = firstInDoubt < afterAll ? ' not in doubt' : '';
+  const but = firstInDoubt < afterAll ? ', except any in doubt' : '';
   return `After ${all}${but}${after > afterAll ? `, and after row ${count(after)}` : ''}.`;
+}
+
+/** @param {Row} row */
+function witnessWords(row) {
+  const who = row.witnesses ? `${row.witnesses} ${row.witnesses > 1 ? 'witnesses' : 'witness only'}` :
+                              'Its own device\'s word';
+  return row.within === null ? who : `${who}; seen within ${duration(row.within, Math.ceil)}`;
+}
+
+/** @param {Row} row */
+function isWeaklyWitnessed(row) {
+  return row.witnesses < 2 || row.within === null || row.within > USUAL_DELAY_NS;
 }
 
 /**
@@ -112,18 +128,21 @@ function firstWords(rows) {
   const sound = rows.filter((row) => !row.doubt && row.time);
   const numbers = new Set(sound.map((row) => row.number));
   const firsts = sound.filter(({order}) => order.afterAll < sound[0].number && !numbers.has(order.after));
+  if (!sound.length) return rows.length ? 'None of them has a time that can be relied on.' : '';
   const name = (/** @type {Row} */ row) =>
-      `row ${count(row.number)} (${[row.label, deviceName(row.device)].filter(Boolean).join(', ')})`;
+      `row ${count(row.number)} (${row.label ? `"${row.label}", ` : ''}${deviceName(row.device)})`;
   const unplaced = rows.length - sound.length;
-  if (!sound.length)
-    return rows.length ? 'None of them has a time that can be relied on.' : 'There are none.';
-  const among = unplaced ? `Of the ${count(sound.length)} with a time that can be relied on, ` : '';
   const named = firsts.slice(0, 12).map(name).join(', ') + (firsts.length > 12 ? ', and others' : '');
-  const answer = firsts.length === 1 ?
-      `the first was ${named}.` :
-      `the first cannot be told. It was one of these ${count(firsts.length)}: ${named}.`;
-  const rest = unplaced ?
-      ` The other ${count(unplaced)} are in doubt or have no time, so any may have been earlier.` :
-      '';
-  return (among || 'Of these, ') + answer + rest;
+  return [
+    unplaced ? `Of the ${count(sound.length)} with a time that can be relied on,` : 'Of these,',
+    firsts.length === 1 ?
+        `the first was ${named}.` :
+        `the first was one of these ${count(firsts.length)}, and the records cannot tell which: ${named}.`,
+    firsts.some(isWeaklyWitnessed) ?
+        'That rests partly on one device\'s word: see the witnesses on those rows.' :
+        '',
+    unplaced ? `Any event that is in doubt or has no time may have been earlier (${count(unplaced)} here).` :
+               ''
+  ].filter(Boolean)
+      .join(' ');
 }

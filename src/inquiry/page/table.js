@@ -18,7 +18,8 @@ function timeCell(row) {
       /(?!^) /g, '\u00a0');
   return element(
       'td', 'time', element('b', '', row.time.slice(11, 26)), within,
-      element('small', '', date + (row.noted ? ', narrowed later' : '')));
+      element('small', '', date + (row.noted ? ', narrowed later' : '')),
+      element('small', isWeaklyWitnessed(row) ? 'weak' : '', witnessWords(row)));
 }
 
 /**
@@ -31,13 +32,18 @@ function drawRow(row, axis) {
       [];
   const line = element(
       'tr', row.doubt ? 'row doubt' : 'row', element('td', '', count(row.number)), timeCell(row),
-      element('td', 'event', row.label || 'No label', element('small', '', row.id)),
-      element('td', '', deviceName(row.device), element('small', '', data.devices[row.device][1]), ...group),
+      element(
+          'td', 'event', row.label ? element('bdi', '', row.label) : 'No label',
+          element('small', '', row.id)),
+      element('td', '', deviceName(row.device), element('small', '', row.place), ...group),
       element('td', 'order', orderWords(row), element('small', '', gapWords(row))),
       element('td', 'chart', axis?.draw(row) ?? ''));
   line.id = `row${row.number}`;
   if (!row.caution) return [line];
-  const caution = element('td', '', element('b', '', row.doubt ? 'In doubt. ' : 'Caution. '), row.caution);
+  // A caution starts with the audit's name for the finding.
+  const [, kind, why] = /^(?:([a-z ]+): )?(.*)$/s.exec(row.caution) ?? [];
+  const title = `${row.doubt ? 'In doubt' : 'Caution'}${kind ? ` (${kind})` : ''}: `;
+  const caution = element('td', '', element('b', '', title), `${why}.`);
   caution.setAttribute('colspan', '6');
   return [line, element('tr', 'caution', caution)];
 }
@@ -50,7 +56,9 @@ function drawRows(rows) {
     const first = cluster.rows[0];
     const axis = first.tight ? new Axis(cluster) : null;
     const title = element(
-        'th', '', axis ? `New scale: 0 is the middle of row ${count(first.number)}` : 'No time is known');
+        'th', '',
+        axis ? `The picture's scale for the rows below: 0 is the time of row ${count(first.number)}` :
+               'No time is known');
     title.setAttribute('colspan', '5');
     const body = table.appendChild(element('tbody', ''));
     body.append(element('tr', 'axis', title, element('th', '', axis?.plot(true) ?? '')));

@@ -1,0 +1,78 @@
+"""What people type into running devices, followed to every page and command."""
+
+import time
+from pathlib import Path
+
+from browser import Browser
+from case import check_bundle, rows_of
+from mine import MineTest, ask, text
+
+LABELS = ["</script><img src=x onerror=alert(1)>", "=1+1", '"Gas", <b>&amp; {x} %s', "Überhau 坑道", "<!-- heading -->"]
+PLACE = '@north "3", <i>bay</i>'
+
+
+class Live(MineTest):
+    def change_roster(self, *words: object) -> None:
+        text("roster", *words, "--mine", self.mine.roster.parent)
+        for device in self.mine.devices:
+            text("roster", "install", self.mine.roster, "--device", device)
+
+    def stamp(self, name: str, *words: object, device: int = 0) -> Path:
+        record = self.folder / f"{name}.record"
+        text("--device", self.mine.devices[device], "stamp", self.write(name), "--out", record, *words)
+        return record
+
+    def collect(self, name: str) -> Path:
+        collector, archive = self.folder / f"{name}-collector", self.folder / f"{name}-archive"
+        self.change_roster("enrol", ask("roster", "keygen", "--device", collector)["key"], "--role", "collector")
+        text("collect", archive, *self.mine.devices, "--key", collector, "--roster", self.mine.roster)
+        return archive
+
+    def test_an_event_stays_where_its_device_was_when_it_happened(self) -> None:
+        records = [self.stamp("unplaced", device=1)]
+        for place in ("north bay", "workshop"):
+            self.change_roster("place", "post-1", place)
+            records.append(self.stamp(place, device=1))
+        archive, places = self.collect("moved"), ["workshop (entered later)", "north bay", "workshop"]
+        self.assertEqual([ask("verify", record, "--archive", archive)["place"] for record in records], places)
+        text("timeline", archive, "--devices", "post-1", "--csv", self.folder / "moved.csv")
+        self.assertEqual([row["place"] for row in rows_of(self.folder / "moved.csv")], places)
+        self.assertIn("at north bay,", text("find", archive, self.folder / "north bay"))
+        text("bundle", archive, "--out", self.folder / "moved")
+        self.assertEqual(check_bundle(self.folder / "moved"), (0, "VERIFIED"))
+
+    def test_every_command_shows_how_far_a_stamp_can_have_been_backdated(self) -> None:
+        capture = text("--device", self.device, "capture").strip()
+        prompt = self.stamp("prompt")
+        time.sleep(6)
+        late = self.stamp("late", "--at", capture, "--label", "Backdated")
+        archive, page = self.collect("late"), self.folder / "late.html"
+        for source in (("--archive", archive), ("--roster", self.mine.roster)):
+            self.assertIn("neighbours first saw it up to", text("verify", late, *source))
+            self.assertGreater(int(ask("compare", late, prompt, *source)["first"]["witnessed_within_ns"]), 6e9)
+        text("timeline", archive, "--label", "backDATED", "--csv", self.folder / "late.csv", "--html", page)
+        [row] = rows_of(self.folder / "late.csv")
+        self.assertGreater(int(row["witnessed_within_ns"]), 6e9)
+        self.assertGreaterEqual(int(row["witnesses"]), 2)
+        browser = Browser()
+        self.addCleanup(browser.close)
+        browser.open(page.as_uri())
+        self.assertRegex(browser.text(".weak"), r"witnesses; seen within [\d.]+ s")
+        self.assertIn("rests partly on one device's word", browser.text("#first"))
+
+    def test_labels_and_places_stay_text(self) -> None:
+        self.change_roster("place", "post-2", PLACE)
+        for number, label in enumerate(LABELS):
+            self.stamp(f"label{number}", "--label", label, device=2)
+        archive, bundle = self.collect("<u>&"), self.folder / "bundle"
+        text("bundle", archive, "--devices", "post-2", "--out", bundle)
+        self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
+        self.assertEqual([(row["label"], row["place"]) for row in rows_of(bundle / "timeline.csv")],
+                         [("'" * label.startswith("=") + label, "'" + PLACE) for label in LABELS])
+        browser = Browser()
+        self.addCleanup(browser.close)
+        for page, shown in (("timeline.html", [*LABELS, PLACE]), ("README.html", [archive.name])):
+            browser.open((bundle / page).as_uri())
+            self.assertEqual([each for each in shown if each not in browser.text("body")], [])
+            self.assertEqual(browser.run("return document.querySelectorAll('img, u, small i').length"), 0)
+        self.assertEqual(browser.errors(), [])

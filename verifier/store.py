@@ -1,0 +1,71 @@
+"""Reads the logs in a store: a device's, an archive's or an excerpt. See "On a device's disk" in formats-records.md."""
+
+import contextlib
+import shutil
+import sqlite3
+import tempfile
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+from .entry import read_entry, read_envelope, write_record
+from .packed import unpack
+from .receipts import Place, Receipt, read_receipt
+from .wire import Reader, Refused, require
+
+BLOCK_KEY_BYTES = 18
+RECEIPT_ROW = 2
+
+
+def stores_in(path: Path) -> list[Path]:
+    """Empty for a file that is no store."""
+    if not path.is_dir():
+        with path.open("rb") as file:
+            return [path] if file.read(15) == b"SQLite format 3" else []
+    stores = sorted([*path.glob("store.db"), *path.glob("logs/*/store.db")])
+    require(stores, f"{path} is neither an archive nor a device's folder")
+    return stores
+
+
+def _read_rows(path: Path) -> dict[bytes, bytes]:
+    """From a copy, since SQLite writes to a file to replay its write-ahead log."""
+    with tempfile.TemporaryDirectory() as folder:
+        copy = shutil.copyfile(path, f"{folder}/store")
+        with contextlib.suppress(FileNotFoundError):
+            shutil.copyfile(f"{path}-wal", f"{copy}-wal")
+        try:
+            with contextlib.closing(sqlite3.connect(copy)) as database:
+                require(database.execute("PRAGMA user_version").fetchone() == (1,),
+                        f"{path} was not closed cleanly: read it with `meshtime collect`, and check the archive")
+                rows = dict(database.execute("SELECT key, value FROM item"))
+        except sqlite3.Error as error:
+            raise Refused(f"{path} cannot be read: {error}") from error
+    require(all(type(part) is bytes for row in rows.items() for part in row), f"the rows of {path} are damaged")
+    return rows
+
+
+class Store:
+    """`records` has each entry, as the record of its first stamp. Nothing is verified yet."""
+
+    def __init__(self, path: Path) -> None:
+        self.rows = _read_rows(path)
+        self.records: list[tuple[Place, bytes]] = []
+        self.receipts: list[tuple[Place, bytes]] = []
+        for key in sorted(key for key in self.rows if key[:1] == b"E"):
+            reader = Reader(key[1:])
+            place = Place(reader.u(32), reader.u(64), reader.u(8), reader.u(40))
+            if reader.u(8) == RECEIPT_ROW:
+                self.receipts.append((place, self.rows[key]))
+            else:
+                block = b"B" + key[1:BLOCK_KEY_BYTES]
+                self.records.append((place, unpack(self.rows[key], lambda tag: self.rows.get(block + tag, b""))))
+
+    def stamps(self) -> Iterator[tuple[bytes, list[Receipt]]]:
+        """The record of each stamp, with its receipts."""
+        receipts = defaultdict(list)
+        for place, receipt in self.receipts:
+            receipts[place].append(read_receipt(receipt))
+        for place, record in self.records:
+            _, _, payload, signature = read_envelope(record)
+            for index in range(len(read_entry(payload).stamps)):
+                yield write_record(payload, signature, index), receipts[place]
