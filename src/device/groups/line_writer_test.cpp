@@ -32,9 +32,9 @@ class Members {
     }
   }
 
-  void vote(std::size_t seat, const Grant& grant) {
+  void vote(std::size_t seat, const Grant& grant, std::optional<MeshTime> parent_until = {}) {
     for (std::size_t m = 0; m < kMaxMembers; ++m)
-      writers[m].count({.seat = seat, .grant = grant}, counter(m));
+      writers[m].count({.seat = seat, .grant = grant, .parent_until = parent_until}, counter(m));
   }
 
   /// How far a member's line is ahead of the course that it began on.
@@ -52,6 +52,8 @@ class Members {
   std::array<std::vector<Line>, kMaxMembers> stated;
   std::optional<Nanos> feed;  ///< How far it is ahead of the first course.
   bool liar = false;          ///< Member 0 is.
+  GroupId former = 0;         ///< A group that they still survey, whose time is `kFormerAhead` of theirs.
+  static constexpr Nanos kFormerAhead = 2 * kMillisecond;
 
  private:
   [[nodiscard]] Counter counter(std::size_t m) const { return {group_.clocks[m].reading(now)}; }
@@ -73,6 +75,12 @@ class Members {
                         .era_has_time = true};
     if (const auto ahead = feed)
       situation.truth = {trend(m, [&](Exact when) { return kAhead + *ahead + when; }), 20 * kMicrosecond};
+    if (former != 0) {
+      Datum left = group_.datum(now);
+      left.group = former;
+      for (auto& line : left.lines) line->knee = line->knee + kFormerAhead;
+      situation.former = {TestGroup::footing_on(left, group_.bearing(group_.clocks[m], now))};
+    }
     return situation;
   }
 
@@ -178,6 +186,31 @@ TEST(LineWriter, StatesALeaseOnlyOnAQuorumOfVotesThatItHasCountedItself) {
   EXPECT_EQ(members.writers[1].line().exact_until, grant.until);
   members.run(100 * kSecond);
   for (const Line& line : members.stated[1]) EXPECT_LE(line.exact_until, grant.until);
+}
+
+TEST(LineWriter, AnHeirPutsItsOwnMeasureOfItsParentInPlaceOfTheVotersMargin) {
+  constexpr GroupId kParent = 7;
+  for (const GroupId surveyed : {kParent, kParent + 1, GroupId{0}}) {
+    Members members(1, {});
+    members.datum.charter.parent = kParent;
+    members.former = surveyed;
+    members.run(30 * kSecond);
+    const Grant voted{members.time() + 62 * kSecond, 50 * kMillisecond};
+    const MeshTime parent_until = members.time() + 22 * kSecond;
+    for (std::size_t seat = 0; seat < members.roster().quorum(); ++seat)
+      members.vote(seat, voted, parent_until);
+    members.run(3 * kSecond);
+    const Grant stated = members.writers[1].line().grant.value();
+    if (surveyed != kParent) {
+      EXPECT_EQ(stated, voted);
+      continue;
+    }
+    EXPECT_EQ(stated.until, voted.until);
+    EXPECT_GE(stated.margin, Members::kFormerAhead);
+    EXPECT_LT(stated.margin, 2 * Members::kFormerAhead);
+    EXPECT_GE(stated.exact_from, parent_until + Members::kFormerAhead * kSecond / kTimelinePpb);
+    EXPECT_LT(stated.exact_from, parent_until + 15 * kSecond);
+  }
 }
 
 }  // namespace

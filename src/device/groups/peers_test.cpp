@@ -126,6 +126,20 @@ TEST(Peers, ALineToldTooLongBeforeItsKneeIsNeverBelieved) {
   }
 }
 
+TEST(Peers, ALineTakenBeforeTheGroupsTimeWasKnownIsJudgedAgain) {
+  for (const Nanos lead : {kLongestLead, kLongestLead + kSecond}) {
+    Listener listener;
+    listener.hear(Listener::neighbour(0), line_at(lead));
+    listener.hear(Listener::neighbour(8), line_at(0));
+    listener.hear(Listener::neighbour(9), line_at(0));
+    listener.now = {5 * kSecond};
+    listener.peers.update(listener.datum, std::nullopt, listener.now);
+    ASSERT_EQ(listener.datum.lines[0], line_at(lead));
+    listener.peers.retake(listener.datum, kBorn + listener.now.ns, listener.now);
+    EXPECT_EQ(listener.datum.lines[0], line_at(lead == kLongestLead ? lead : 0));
+  }
+}
+
 TEST(Peers, NoLineIsTakenThatIsTooSteepOrWhoseDatumTheRosterForbids) {
   Line steep = line_at(0);
   steep.slope_ppb = steering_limit({}) + 1;

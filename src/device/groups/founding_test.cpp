@@ -1,0 +1,174 @@
+#include "device/groups/founding.h"
+
+#include <gtest/gtest.h>
+
+#include "device/groups/margin.h"
+#include "device/groups/test_scene.h"
+
+namespace meshtime {
+namespace {
+
+/// Device 5 hears 4, 6 and 7, and all are orphans until it is told otherwise.
+class Founding : public testing::Test, protected TestScene {
+ protected:
+  Founding() {
+    for (const DeviceId device : {4U, 6U, 7U}) speakers[device] = {};
+    // This ends a third of the way from one round of votes to the next.
+    run(27 * kSecond);
+    situation = {.roster = &roster(),
+                 .neighbourhood = &neighbourhood,
+                 .peers = &peers,
+                 .self = kSelf,
+                 .now = now,
+                 .uptime = now.ns,
+                 .orphan_for = kSecond,
+                 .origin = {{now.ns, time().ns}, Pedigree::calendar, 10 * kMillisecond},
+                 .last_reach = 20};
+    offer = {.members = group(4).charter.members, .born = {time().ns / kSecond * kSecond}, .map = 1};
+  }
+
+  /// It follows a healthy group elsewhere, and `offer` is that group's heir.
+  void join_parent() {
+    situation.followed = {.footing = {std::make_shared<const Datum>(parent)},
+                          .summary = summarize(parent, roster()),
+                          .course = situation.origin.course,
+                          .live = true};
+    situation.orphan_for.reset();
+    situation.origin.shared = true;
+    offer.parent = parent.group;
+    offer.generation = 1;
+  }
+
+  /// Founders take turns by chance.
+  std::optional<Charter> drafted() {
+    std::optional<Charter> charter;
+    for (int turn = 0; turn < 100 && !charter; ++turn) charter = draft_charter(situation, random);
+    return charter;
+  }
+  std::optional<Declined> declined(const Charter& charter) {
+    const auto reply = accept_invitation(group(charter), situation);
+    return std::holds_alternative<Declined>(reply) ? std::optional(std::get<Declined>(reply)) : std::nullopt;
+  }
+
+  Random random{1};
+  Situation situation;
+  Datum parent = group(20, leased());
+  Charter offer;
+};
+
+TEST_F(Founding, AnOrphanChartersAFullDatumOnItsOwnTime) {
+  const Charter charter = drafted().value();
+  EXPECT_EQ(charter.members, offer.members);
+  EXPECT_TRUE(charter.born < time() && charter.born > time() - 3 * kSecond);
+  EXPECT_EQ(charter.parent, 0U);
+  EXPECT_EQ(charter.generation, 0);
+  EXPECT_EQ(declined(charter), std::nullopt);
+}
+
+TEST_F(Founding, ItLeavesFoundingToABetterPlacedOrphanButNotForLong) {
+  speakers[6].position.reach = 10;
+  round();
+  EXPECT_FALSE(drafted());
+  situation.orphan_for = 5 * kSecond;
+  EXPECT_TRUE(drafted());
+}
+
+TEST_F(Founding, AFlaggedNeighbourIsLeftOutAndAThinDatumIsALastResort) {
+  neighbourhood.find(7)->flag = Verdict::bad_clock;
+  EXPECT_FALSE(drafted());
+  situation.orphan_for = 30 * kSecond;
+  EXPECT_EQ(drafted().value().members, (std::vector<Member>{{4, 1}, kSelf, {6, 1}}));
+  neighbourhood.find(4)->flag = neighbourhood.find(6)->flag = Verdict::bad_clock;
+  EXPECT_FALSE(drafted()) << "nobody could expose a lone member";
+}
+
+// Otherwise one liar could found group after group, and keep the mine from ever holding a lease.
+TEST_F(Founding, NobodyFoundsOrJoinsARivalToAHealthyGroup) {
+  join_parent();
+  EXPECT_FALSE(drafted());
+  EXPECT_EQ(declined(offer), Declined::no_cause);
+  offer.generation = 0;
+  EXPECT_EQ(declined(offer), Declined::no_cause);
+}
+
+TEST_F(Founding, AMemberReplacesAnAilingOneWithAnHeirThatLeavesItOut) {
+  parent = group({.members = {{3, 1}, {4, 1}, kSelf, {6, 1}}, .born = {kAhead}, .map = 77, .generation = 2},
+                 leased());
+  join_parent();
+  situation.shunned = {3};
+  situation.ailing_for = 9 * kSecond;
+  EXPECT_FALSE(drafted());
+  situation.ailing_for = 13 * kSecond;
+  const Charter heir = drafted().value();
+  EXPECT_EQ(heir.members, offer.members);
+  EXPECT_EQ(std::tuple(heir.parent, heir.map, heir.generation), std::tuple(parent.group, 77U, 3));
+  situation.ailing_for = 9 * kSecond;
+  EXPECT_EQ(declined(heir), std::nullopt) << "those invited need less cause than the founder";
+  situation.shunned = {7};
+  EXPECT_EQ(declined(heir), Declined::no_cause);
+}
+
+TEST_F(Founding, AnHeirCannotChooseItsParentRankOrMap) {
+  join_parent();
+  situation.ailing_for = 20 * kSecond;
+  ASSERT_EQ(declined(offer), std::nullopt);
+  std::array<Charter, 4> forged{offer, offer, offer, offer};
+  ++forged[0].parent;
+  ++forged[1].generation;
+  ++forged[2].map;
+  forged[3].generation = 0;
+  for (std::size_t f = 0; f < forged.size(); ++f)
+    EXPECT_EQ(declined(forged[f]), f < 3 ? Declined::wrong_parent : Declined::no_cause) << f;
+}
+
+TEST_F(Founding, NoHandOverBeginsWhileAnotherRunsOrVotesAreOnTheirWay) {
+  join_parent();
+  situation.ailing_for = 20 * kSecond;
+  situation.former = situation.followed;
+  EXPECT_EQ(declined(offer), Declined::no_cause);
+  situation.former.reset();
+  situation.followed->course.y = kAhead + 6 * vote_gap({}) + kSecond;
+  EXPECT_EQ(declined(offer), Declined::no_cause);
+}
+
+TEST_F(Founding, ACharterThatFlattersItsPlaceIsDeclined) {
+  situation.reach = 20;
+  for (const int reach : {0, 10, 19}) {
+    offer.reach = static_cast<std::uint8_t>(reach);
+    EXPECT_EQ(declined(offer), reach < 19 ? std::optional(Declined::false_reach) : std::nullopt) << reach;
+  }
+}
+
+TEST_F(Founding, TheMembersMustBeAsManyAsCanBeHadAndAllItsNeighbours) {
+  offer.members.back().boot = 2;
+  EXPECT_EQ(declined(offer), Declined::stranger);
+  offer.members.back() = {8, 1};
+  EXPECT_EQ(declined(offer), Declined::stranger);
+  offer.members.pop_back();
+  EXPECT_EQ(declined(offer), Declined::too_thin);
+}
+
+TEST_F(Founding, AnOldInvitationIsDeclined) {
+  offer.born = offer.born - 10 * kSecond;
+  EXPECT_EQ(declined(offer), Declined::stale);
+}
+
+TEST_F(Founding, AnotherTimeIsTakenOnlyInTheLastResortAndThenClaimsNoPedigree) {
+  situation.origin.course.y += kSecond;
+  EXPECT_EQ(declined(offer), Declined::other_time);
+  situation.orphan_for = 60 * kSecond;
+  const auto start = std::get<Start>(accept_invitation(group(offer), situation));
+  EXPECT_LT(std::abs(start.course.at(now.ns) - time().ns), 100 * kMicrosecond);
+  EXPECT_EQ(start.pedigree, Pedigree::roster_date);
+}
+
+TEST_F(Founding, AMemberOfAnHeirStartsFromItsOwnMeasureOfTheParentAndNotTheFounders) {
+  join_parent();
+  situation.ailing_for = 20 * kSecond;
+  situation.origin.course.y += kMillisecond;
+  EXPECT_EQ(std::get<Start>(accept_invitation(group(offer), situation)).course.at(now.ns),
+            time().ns + kMillisecond);
+}
+
+}  // namespace
+}  // namespace meshtime

@@ -1,0 +1,91 @@
+#include "device/timekeeper/forecasts.h"
+
+#include <gtest/gtest.h>
+
+#include "device/bounds/test_group.h"
+
+namespace meshtime {
+namespace {
+
+class Forecasting : public testing::Test {
+ protected:
+  Forecasting() { clock.set(counter(), {std::llround(group.time(now))}, 0); }
+
+  [[nodiscard]] Counter counter() const { return {own.reading(now)}; }
+  /// A survey made now with edges that are `slack` out, under a lease with so long to run.
+  [[nodiscard]] Grounds surveyed(Nanos slack, Nanos lease = 200 * kSecond) const {
+    Datum datum = group.datum(now);
+    for (auto& line : datum.lines) line->exact_until = {std::llround(group.time(now)) + lease};
+    Grounds grounds{TestGroup::footing_on(datum, group.bearing(own, now, slack))};
+    grounds.mark = {counter(), grounds.group.time(counter()).value()};
+    return grounds;
+  }
+  /// The clock keeps to the middle of the interval.
+  static Answer answer(const Grounds& grounds, Counter at) {
+    const auto mine = mine_wide(grounds, at, {});
+    return conclude(grounds, {9, 1, at, mine ? std::optional(mine->interval.middle()) : std::nullopt}, {});
+  }
+  std::vector<Forecast> give(const Grounds& grounds) {
+    return forecasts.give(
+        grounds, clock, [&](Counter at) { return answer(grounds, at); }, counter());
+  }
+  /// Whether it would use these grounds as they are.
+  bool takes(const Grounds& grounds) {
+    return forecasts.keep(grounds, clock, counter()).group.bearing == grounds.group.bearing;
+  }
+
+  Random random{1};
+  TestGroup group{1, {}, {}, random};
+  TestClock own = some_clock({}, random);
+  Nanos now = 200 * kSecond;
+  MeshClock clock{Ratings{}};
+  Forecasts forecasts{MineRules{}};
+};
+
+TEST_F(Forecasting, EachFigureHoldsIfNothingMoreIsHeardThoughTheLeaseEnds) {
+  for (const Nanos lease : {3 * kSecond, 25 * kSecond, 200 * kSecond}) {
+    const Grounds grounds = surveyed(50 * kMicrosecond, lease);
+    const std::vector<Forecast> figures = give(grounds);
+    ASSERT_EQ(figures.back().after, 60 * kSecond);
+    for (const Forecast& figure : figures) {
+      for (Nanos later = 0; later <= figure.after; later += kSecond / 4) {
+        const Answer then = answer(grounds, counter() + later);
+        ASSERT_LE(then.interval.value().half_width(), figure.half_width.value()) << lease << " " << later;
+        if (!figure.group_half_width) continue;
+        ASSERT_LE(then.group_interval.value().half_width(), *figure.group_half_width) << later;
+      }
+    }
+    EXPECT_LT(figures.front().half_width.value(), 200 * kMicrosecond);
+    EXPECT_LT(figures.front().group_half_width.value(), 200 * kMicrosecond);
+  }
+}
+
+TEST_F(Forecasting, NothingIsForecastWithoutGrounds) {
+  for (const Forecast& figure : give({})) EXPECT_FALSE(figure.half_width || figure.group_half_width);
+}
+
+TEST_F(Forecasting, ItGoesBackToItsOldGroundsOnlyWhereNewOnesWouldBreakAForecast) {
+  ASSERT_TRUE(takes(surveyed(100 * kMillisecond)));
+  const Forecast promised = give(surveyed(50 * kMicrosecond)).front();
+  now += kSecond / 2;
+  EXPECT_TRUE(takes(surveyed(40 * kMicrosecond)));
+  for (const Grounds& worse : {surveyed(100 * kMillisecond), Grounds{}}) {
+    const Answer kept = answer(forecasts.keep(worse, clock, counter()), counter());
+    EXPECT_LE(kept.interval.value().half_width(), promised.half_width);
+    EXPECT_LE(kept.group_interval.value().half_width(), promised.group_half_width);
+  }
+}
+
+TEST_F(Forecasting, AForecastBindsForAMinuteAndNotAfterAFaultInTheClock) {
+  give(surveyed(50 * kMicrosecond));
+  now += 25 * kSecond;
+  EXPECT_FALSE(takes(surveyed(100 * kMillisecond)));
+  now += 37 * kSecond;
+  EXPECT_TRUE(takes(surveyed(100 * kMillisecond)));
+  give(surveyed(50 * kMicrosecond));
+  forecasts.clear();
+  EXPECT_TRUE(takes(surveyed(100 * kMillisecond)));
+}
+
+}  // namespace
+}  // namespace meshtime
