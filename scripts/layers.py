@@ -36,6 +36,8 @@ def refusal(folder: str, header: str, quoted: bool, test: bool) -> str:
         return "name headers from the root of src/ or of the checkout"
     if used.startswith("lab/") and re.match(r"src/|include/|examples/|apps/(cli|daemon|http)", folder):
         return "the product must not see the lab"
+    if core and header == "common/base/wide.h":
+        return "the device must do without 128-bit numbers"
     if core and host:
         return "the device must not depend on its host"
     plain = used in ("src/common/base", "lab/check", "lab/draw") or header == "host/web/html.h"

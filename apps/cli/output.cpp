@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "common/base/bytes.h"
+#include "common/base/wide.h"
 
 namespace meshtime::cli {
 namespace {

@@ -4,6 +4,8 @@
 
 #include "lab/check/promises.h"
 
+#include "common/base/wide.h"
+
 namespace meshtime::check {
 namespace {
 

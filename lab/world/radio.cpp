@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/base/wide.h"
 #include "lab/world/chance.h"
 
 namespace meshtime::lab {

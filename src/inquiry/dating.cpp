@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "common/base/wide.h"
 #include "common/utc/utc.h"
 #include "inquiry/order.h"
 

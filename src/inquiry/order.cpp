@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 
+#include "common/base/wide.h"
 #include "device/bounds/windows.h"
 #include "inquiry/volume.h"
 

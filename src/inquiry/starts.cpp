@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "common/base/wide.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {

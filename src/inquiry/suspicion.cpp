@@ -1,5 +1,6 @@
 #include "inquiry/suspicion.h"
 
+#include "common/base/wide.h"
 #include "inquiry/order.h"
 
 namespace meshtime::inquiry {

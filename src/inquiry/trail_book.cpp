@@ -1,5 +1,7 @@
 #include "inquiry/trail_book.h"
 
+#include "common/base/wide.h"
+
 #include <set>
 
 namespace meshtime::inquiry {

@@ -2,6 +2,7 @@
 #include "client/cpp/sleep.h"
 
 #include "client/capi/bridge.h"
+#include "common/base/wide.h"
 
 using meshtime::Answer;
 using meshtime::MeshTime;

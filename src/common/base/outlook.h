@@ -9,14 +9,14 @@
 
 namespace meshtime {
 
+inline constexpr std::int64_t kGainUnit = std::int64_t{1} << 32U;
+
 /// A straight line over the counter: `ns` at the outlook's base, gaining `gain` / 2^32 on each nanosecond.
 struct Ray {
   Nanos ns = 0;
   std::int64_t gain = 0;
 
-  [[nodiscard]] Nanos at(Nanos elapsed) const {
-    return ns + elapsed + static_cast<Nanos>((Wide{elapsed} * gain) >> 32U);
-  }
+  [[nodiscard]] Nanos at(Nanos elapsed) const { return ns + elapsed + scale_down(elapsed, gain, kGainUnit); }
 };
 
 /// Two rays that bound a time up to the horizon, each rounded outward.

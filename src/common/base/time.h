@@ -1,10 +1,12 @@
-// Instants on each time scale, and arithmetic that rounds outward.
+// Instants on each time scale, and intervals of them.
 #pragma once
 
 #include <algorithm>
 #include <compare>
 #include <cstdint>
 #include <limits>
+
+#include "common/base/rounding.h"
 
 namespace meshtime {
 
@@ -56,22 +58,9 @@ struct Interval {
   friend constexpr bool operator==(const Interval&, const Interval&) = default;
 };
 
-__extension__ using Wide = __int128;
-
-/// floor(n / d) for d > 0.
-constexpr Nanos divide_down(Wide n, std::int64_t d) {
-  if (const auto narrow = static_cast<std::int64_t>(n); narrow == n) {
-    return narrow / d - (narrow % d < 0 ? 1 : 0);
-  }
-  return static_cast<Nanos>(n / d - (n % d < 0 ? 1 : 0));
-}
-
-/// ceil(n / d) for d > 0.
-constexpr Nanos divide_up(Wide n, std::int64_t d) { return -divide_down(-n, d); }
-
 /// How far a rate error of `ppb` can carry a clock in `span`, which may be negative. Rounded up.
 constexpr Nanos drift(Nanos span, std::int64_t ppb) {
-  return divide_up(Wide{span < 0 ? -span : span} * ppb, kSecond);
+  return scale_up(span < 0 ? -span : span, ppb, kSecond);
 }
 
 }  // namespace meshtime

@@ -4,6 +4,7 @@
 
 #include "common/base/outlook.h"
 #include "common/base/random.h"
+#include "common/base/wide.h"
 
 namespace meshtime {
 namespace {
@@ -25,6 +26,29 @@ TEST(Rounding, DivisionRoundsTheNamedWayForBothSignsAndPast64Bits) {
     const Wide number = Wide{quotient} * divisor + rest;
     ASSERT_EQ(divide_down(number, divisor), quotient);
     ASSERT_EQ(divide_up(number, divisor), quotient + (rest > 0 ? 1 : 0));
+  }
+}
+
+TEST(Rounding, ScalingAgreesWithWideArithmetic) {
+  Random random(3);
+  // Digits that are nearly empty or nearly full make long division correct its guesses.
+  const auto any_number = [&] {
+    const auto digit = [&] {
+      const std::array<std::uint64_t, 4> kinds{0, 1ULL << 31U, 1ULL << 30U, random.next()};
+      return (kinds[random.next() % kinds.size()] + random.next() % 5 - 2) & 0xFFFF'FFFFU;
+    };
+    return static_cast<std::int64_t>(digit() << 32U | digit()) >> (random.below(2) * random.below(63));
+  };
+  for (int round = 0; round < 2'000'000; ++round) {
+    const std::int64_t a = any_number();
+    const std::int64_t b = any_number();
+    const std::int64_t d = std::max<std::int64_t>(any_number() & std::numeric_limits<std::int64_t>::max(), 1);
+    const Wide product = Wide{a} * b;
+    const Wide rest = product % d;
+    ASSERT_EQ(scale_down(a, b, d), static_cast<std::int64_t>(product / d - (rest < 0)))
+        << a << " " << b << " " << d;
+    ASSERT_EQ(scale_up(a, b, d), static_cast<std::int64_t>(product / d + (rest > 0)))
+        << a << " " << b << " " << d;
   }
 }
 

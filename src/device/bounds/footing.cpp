@@ -200,8 +200,8 @@ bool refuses_anchor(const Footing& footing, Panel panel, Interval<MeshTime> time
 Interval<MeshTime> Band::at(Counter reading) const {
   if (span.width() == 0) return first;
   const Nanos into = std::clamp<Nanos>(reading - span.earliest, 0, span.width());
-  return {first.earliest + divide_down(Wide{last.earliest - first.earliest} * into, span.width()),
-          first.latest + divide_up(Wide{last.latest - first.latest} * into, span.width())};
+  return {first.earliest + scale_down(last.earliest - first.earliest, into, span.width()),
+          first.latest + scale_up(last.latest - first.latest, into, span.width())};
 }
 
 Band Band::widened(Nanos by) const { return {span, first.widened(by), last.widened(by)}; }

@@ -14,7 +14,7 @@ std::size_t index_of(Side side) { return static_cast<std::size_t>(side); }
 
 Nanos Link::least_delay(const Passage& frame) const {
   const Nanos floor = ratings_.floor(frame.bytes);
-  return floor + divide_down(Wide{floor} * (frame.headroom_ppb - ratings_.offset_ppb), kSecond);
+  return floor + scale_down(floor, frame.headroom_ppb - ratings_.offset_ppb, kSecond);
 }
 
 Nanos Link::add_inbound(const Passage& frame) {
@@ -77,8 +77,7 @@ std::optional<Crossing> Link::crossing(Nanos theirs) const {
 std::int64_t Link::least_gain_ppb(Nanos span) const {
   if (!settled_ || !baseline_) return -freedom_.slope_ppb;
   const Nanos base = settled_->x - baseline_->x;
-  const std::int64_t mean =
-      divide_down(Wide{settled_->y.earliest - baseline_->y.latest - base} * kSecond, base);
+  const std::int64_t mean = scale_down(settled_->y.earliest - baseline_->y.latest - base, kSecond, base);
   // Both spans together are shorter than the gap between two shocks.
   return mean - freedom_.shock_ppb - drift(base + span, freedom_.wander_ppb_s);
 }

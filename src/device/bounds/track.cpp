@@ -20,7 +20,7 @@ std::int64_t wander_of(const Ratings& ratings, bool vehicle) {
 // The effect of every shock that fits in the two spans on either side of a point, as one shock at that point.
 std::int64_t shocks_across(Nanos one, Nanos other, std::int64_t shock_ppb) {
   const Nanos room = (one > kShockGap ? one : 0) + (other > kShockGap ? other : 0);
-  return room == 0 ? shock_ppb : shock_ppb + divide_up(Wide{shock_ppb} * room, 2 * kShockGap);
+  return room == 0 ? shock_ppb : shock_ppb + scale_up(shock_ppb, room, 2 * kShockGap);
 }
 
 }  // namespace
@@ -60,13 +60,13 @@ Nanos project(Side side, const Edge& edge, Nanos x, const Freedom& freedom) {
 
   // How far the curve can leave the straight line through the two points, as a rate over `reach`.
   const Nanos rest = between ? base - reach : base + reach;
-  const std::int64_t shock_ppb =
-      between ? divide_up(Wide{shocks_across(reach, rest, freedom.shock_ppb)} * rest, base)
-              : shocks_across(reach, base, freedom.shock_ppb);
-  const std::int64_t bend_ppb = shock_ppb + divide_up(Wide{freedom.wander_ppb_s} * rest, 2 * kSecond);
+  const std::int64_t shock_ppb = between ? scale_up(shocks_across(reach, rest, freedom.shock_ppb), rest, base)
+                                         : shocks_across(reach, base, freedom.shock_ppb);
+  const std::int64_t bend_ppb = shock_ppb + scale_up(freedom.wander_ppb_s, rest, 2 * kSecond);
 
-  const Wide along = Wide{rise} * (between ? reach : -reach);
-  const Nanos line = level + (side == Side::lower ? divide_down(along, base) : divide_up(along, base));
+  const Nanos along = between ? reach : -reach;
+  const Nanos line =
+      level + (side == Side::lower ? scale_down(rise, along, base) : scale_up(rise, along, base));
   const Nanos refined = line + outward * drift(reach, bend_ppb);
   return tighter(side, refined, crude) ? refined : crude;
 }

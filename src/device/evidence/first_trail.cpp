@@ -10,11 +10,10 @@ constexpr unsigned kAnchored = 1, kHasTime = 2, kHasGroup = 4, kHasTruth = 8, kH
 
 template <class T>
 Interval<T> read_interval(Reader& in, Nanos near) {
-  const Wide earliest = Wide{near} + in.zigzag(kMaxTime);
+  Nanos earliest = 0;
+  const bool overflows = __builtin_add_overflow(near, in.zigzag(kMaxTime), &earliest);
   const Nanos width = in.natural(kMaxCounter);
-  if (earliest >= -kMaxCounter && earliest <= kMaxTime) {
-    return {{static_cast<Nanos>(earliest)}, {static_cast<Nanos>(earliest) + width}};
-  }
+  if (!overflows && earliest >= -kMaxCounter && earliest <= kMaxTime) return {{earliest}, {earliest + width}};
   in.fail();
   return {};
 }

@@ -27,7 +27,7 @@ MeshTime within_reach_from(const Band& earlier, const Footing& group, Interval<C
   Nanos wait = 0;
   for (std::size_t side = 0; side < first.size(); ++side) {
     if (first[side] > 0 && last[side] >= 0) return MeshTime::never();
-    if (first[side] > 0) wait = std::max(wait, divide_up(Wide{span} * first[side], first[side] - last[side]));
+    if (first[side] > 0) wait = std::max(wait, scale_up(span, first[side], first[side] - last[side]));
   }
   return {divide_up(closing->at(lease.latest + wait).latest.ns, kMillisecond) * kMillisecond};
 }

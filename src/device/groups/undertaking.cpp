@@ -29,7 +29,7 @@ Undertaking Undertaking::around(const Band& course, const Bearing* truth, bool t
       .at = course.span.earliest,
       .bounds = course.first.widened(std::max<Nanos>(course.last.width() - course.first.width(), 0) * 2 / 3 +
                                      kSlack),
-      .ppb = std::clamp(divide_down(Wide{gained} * kSecond, span), -limit, limit),
+      .ppb = std::clamp(scale_down(gained, kSecond, span), -limit, limit),
       .spread_ppb = 2 * ratings.shock_ppb + drift(300 * kSecond, ratings.wander_ppb_s) + kPpm};
   const auto first = offset_at(course.first, truth, course.span.earliest);
   const auto last = offset_at(course.last, truth, course.span.latest);
@@ -46,7 +46,7 @@ std::optional<Band> Undertaking::by_counter(Interval<Counter> span) const {
   if (!at) return std::nullopt;
   const auto bounds_at = [&](Counter reading) {
     const Nanos elapsed = reading - *at;
-    const Nanos gain = elapsed + divide_down(Wide{elapsed} * ppb, kSecond);
+    const Nanos gain = elapsed + scale_down(elapsed, ppb, kSecond);
     return Interval<MeshTime>{bounds.earliest + gain, bounds.latest + gain}.widened(
         drift(elapsed, spread_ppb));
   };

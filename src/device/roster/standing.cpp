@@ -22,7 +22,8 @@ std::optional<TrueTime> latest_instant(const Answer& answer) {
 
 std::string judge_key_dates(const KeyTerm& term, DeviceId device, std::optional<TrueTime> made,
                             std::optional<TrueTime> made_by) {
-  if (term.began && made_by && Wide{made_by->ns} + kKeyDateSlack < term.began->ns) {
+  if (term.began && made_by &&
+      std::min(*made_by, TrueTime::never() - kKeyDateSlack) + kKeyDateSlack < *term.began) {
     return fmt::format(
         "it is dated before {}, when the key of device {} that signed it came in, so one of those dates is "
         "false",

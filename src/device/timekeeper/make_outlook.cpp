@@ -6,14 +6,13 @@ namespace meshtime {
 namespace {
 
 constexpr Nanos kRefuseAfterHorizon = 2'400 * kMillisecond;
-constexpr std::int64_t kGainUnit = std::int64_t{1} << 32U;
 
 Corridor corridor_of(const std::optional<Band>& band) {
   if (!band) return {};
-  const Nanos horizon = band->span.width();
-  const auto gained = [&](Nanos advance) { return Wide{advance - horizon} * kGainUnit; };
-  return {{band->first.earliest.ns, divide_down(gained(band->last.earliest - band->first.earliest), horizon)},
-          {band->first.latest.ns + 1, divide_up(gained(band->last.latest - band->first.latest), horizon)},
+  const auto& [span, first, last] = *band;
+  const Nanos horizon = span.width();
+  return {{first.earliest.ns, scale_down(last.earliest - first.earliest - horizon, kGainUnit, horizon)},
+          {first.latest.ns + 1, scale_up(last.latest - first.latest - horizon, kGainUnit, horizon)},
           true};
 }
 
@@ -50,7 +49,7 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
                      const MineRules& rules) {
   Outlook outlook{.base = answer.counter,
                   .horizon = Pace(rules).period * 3 / 2 + kSecond / 4,
-                  .widening_gain = divide_up(Wide{widening_rate(rules.ratings)} * kGainUnit, kSecond),
+                  .widening_gain = scale_up(widening_rate(rules.ratings), kGainUnit, kSecond),
                   .boot = answer.boot,
                   .reason = answer.reason};
   outlook.era = answer.era;

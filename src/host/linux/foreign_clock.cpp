@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <limits>
 
+#include "common/base/wide.h"
 #include "host/os/host_clock.h"
 
 namespace meshtime {

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/base/random.h"
+#include "common/base/wide.h"
 #include "host/linux/stamped_socket.h"
 
 namespace meshtime {

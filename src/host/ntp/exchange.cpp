@@ -1,6 +1,7 @@
 #include "host/ntp/exchange.h"
 
 #include "common/base/codec.h"
+#include "common/base/wide.h"
 #include "common/utc/utc.h"
 
 namespace meshtime::ntp {

@@ -15,15 +15,15 @@ Nanos member_time(Side side, const Certificate& certificate, const Line& line, N
            (side == Side::lower ? -spread : spread);
   }
   const Nanos length = line.until - line.from;
-  const Wide gained = Wide{certificate.span() - length} * (counter - line.from);
-  return certificate.from.ns + (counter - line.from) +
-         (side == Side::lower ? divide_down(gained, length) : divide_up(gained, length));
+  const Nanos gain = certificate.span() - length;
+  const Nanos into = counter - line.from;
+  return certificate.from.ns + into +
+         (side == Side::lower ? scale_down(gain, into, length) : scale_up(gain, into, length));
 }
 
 bool reachable(Nanos counter, Nanos mesh, const Ratings& ratings) {
   return counter >= 0 && mesh >= 0 &&
-         Wide{std::abs(mesh - counter)} * kSecond <=
-             Wide{counter} * (kTimelinePpb - ratings.offset_ppb - kPpm);
+         std::abs(mesh - counter) <= scale_down(counter, kTimelinePpb - ratings.offset_ppb - kPpm, kSecond);
 }
 
 std::optional<std::size_t> member_left_out(Side side, const RulerBounds& times, std::size_t members,
