@@ -84,7 +84,7 @@ TEST_F(TellingLines, InASmallFrameTheLinesTakeTurns) {
 
 TEST_F(TellingLines, ANeighbourThatNeverCatchesUpCostsLittleButIsNeverGivenUp) {
   draw_next_line(2);
-  for (int beacon = 0; beacon < 100; ++beacon) told();
+  for (int beacon = 0; beacon < 400; ++beacon) told();
   std::size_t tellings = 0;
   for (int beacon = 0; beacon < 80; ++beacon) tellings += told().size();
   // It must hear two neighbours within 20 s to believe a line.
