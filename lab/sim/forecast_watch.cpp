@@ -37,7 +37,8 @@ bool ForecastWatch::check_forecast(const Word& word, Nanos now, const Answer& an
     const bool other_group = of_group && stated && answer.group != word.answer.group;
     if (!most || other_group || (stated && *stated <= *most + kRounding)) continue;
     // A device that must doubt its own clock owes silence, whatever it forecast.
-    if (!stated && director_.hears_only_faulty(word.device, now)) return false;
+    const bool silent = !answer.interval && !answer.group_interval && !answer.true_interval;
+    if (silent && director_.hears_only_faulty(word.device, now)) return false;
     outcome_.broken_forecasts.push_back(
         {(kStart + word.made).ns, (kStart + now).ns, word.device, of_group, *most, stated});
     return false;

@@ -76,6 +76,7 @@ class UpgradeTest(FolderTest):
         until(lambda: all("new-era" in (status(device)["advice"] or "") for device in mine.devices), "the advice")
         text("roster", "new-era", "--mine", mine.roster.parent, "--device", mine.devices[0])
         mine.settle()
+        self.assertEqual({status(device)["era"] for device in mine.devices}, {1})
 
         for stamp_id, (device, record) in records.items():
             self.assertEqual(Client(device).get(stamp_id).record, record)

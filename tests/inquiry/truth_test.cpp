@@ -181,6 +181,7 @@ TEST_F(Inquest, AnExcerptStandsAlone) {
 TEST_F(Inquest, TheAuditNamesOnlyTheFaultyDevices) {
   AuditCounts counts{};
   std::set<DeviceId> flagged;
+  std::set<DeviceId> doubted;
   for (const Finding& finding : findings_in(accident.archive(), counts)) {
     EXPECT_TRUE(!is_fault(finding.kind) || finding.kind == FindingKind::contradicted ||
                 finding.kind == FindingKind::postdated)
@@ -191,10 +192,13 @@ TEST_F(Inquest, TheAuditNamesOnlyTheFaultyDevices) {
     EXPECT_TRUE(!is_fault(finding.kind) ||
                 std::any_of(accident.stamps.begin(), accident.stamps.end(), made_while_faulty))
         << finding.subject() << ": " << finding.detail;
-    if (casts_doubt(finding.kind)) flagged.insert(finding.log.device);
+    if (finding.kind == FindingKind::flagged) flagged.insert(finding.log.device);
+    if (casts_doubt(finding.kind)) doubted.insert(finding.log.device);
   }
-  flagged.erase(accident.cast.id_of(kBrokenClock));  // It gives no time once it notices.
-  EXPECT_EQ(flagged, std::set{accident.cast.id_of(kLiar)});
+  for (std::set<DeviceId>* named : {&flagged, &doubted}) {
+    named->erase(accident.cast.id_of(kBrokenClock));  // It gives no time once it notices.
+    EXPECT_EQ(*named, std::set{accident.cast.id_of(kLiar)});
+  }
   EXPECT_GE(counts.records, recover(accident.archive()).issued);
 }
 

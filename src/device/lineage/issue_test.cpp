@@ -60,7 +60,7 @@ TEST(Issue, AnyHolderReturnsTheSameBytesAndItsReceiptVerifies) {
 TEST(Issue, ABatchSharesSignaturesInALinkedLogWithACheckpointOnNeighbours) {
   LogMesh mesh(4);
   for (int i = 0; i < 200; ++i) mesh.stamp(0);
-  mesh.run(300 * kSecond);
+  mesh.run(LogMesh::kUntilAllIsWritten);
   std::set<std::string> ids;
   for (const auto& [ticket, result] : mesh.results) ids.insert(result.id);
   EXPECT_EQ(ids.size(), 200U);
@@ -91,6 +91,7 @@ TEST(Issue, StampsShareEvidenceToSaveSpaceButNotAtTheCostOfTheirBound) {
       mesh.stamp(0);
       mesh.run(100 * kMillisecond);
     }
+    EXPECT_LT(mesh.nodes[0].disk.bytes() / 300, ageing == kMicrosecond ? 620U : 750U);
     std::erase_if(mesh.nodes[0].disk.rows, [](const auto& row) {
       return parse_place(bytes_of(row.first)).value_or(RowPlace{}).kind == RowPlace::Kind::receipt;
     });

@@ -101,7 +101,7 @@ TEST(Survival, NoIssuedRecordIsLostToRandomPowerCutsAndFullDisks) {
 TEST(Flood, ReplayedAndDamagedFramesCostNoSpaceAndStopNothing) {
   LogMesh mesh(3);
   mesh.stamp_many(0, 40);
-  mesh.run(300 * kSecond);
+  mesh.run(LogMesh::kUntilAllIsWritten);
   const TestDisk before = mesh.nodes[1].disk;
   const std::vector<Bytes> frames = mesh.sent;
   for (int round = 0; round < 20; ++round) {
@@ -161,7 +161,7 @@ TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
   EXPECT_THROW(mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 300, 1), mesh.nodes[0].now()),
                NotProven);
   tell_all(255);
-  EXPECT_EQ(mesh.disks_with(issued[255]), 3);
+  for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 255 ? 0 : 3) << i;
   tell_all(280);
   for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 280 ? 0 : 3) << i;
   EXPECT_EQ(mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 1000)).size(), 300U - 280U);

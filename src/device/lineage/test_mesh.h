@@ -15,6 +15,9 @@ namespace meshtime {
 
 class LogMesh {
  public:
+  /// A checkpoint follows the last stamp by 60 s, and waits up to 150 s to share a write.
+  static constexpr Nanos kUntilAllIsWritten = 215 * kSecond;
+
   static constexpr Nanos kSync = 2 * kMillisecond;
 
   /// Evidence has the real sizes: a fix of 800 bytes every 0.55 s, and a certificate of 1,550 every 30 s.
@@ -78,7 +81,7 @@ class LogMesh {
     bool flagged = false;
     bool keeps_no_copies = false;
     bool odd_certificate = false;
-    Nanos busy_until = 0;
+    Nanos busy_until = 0;  ///< The air around it.
     std::size_t syncs = 0;
     std::size_t frames = 0;
     mutable SharedBytes fix, certificate;
@@ -223,7 +226,8 @@ class LogMesh {
     ++node.frames;
     sent.push_back(frame);
     node.busy_until = std::max(node.busy_until, now) + ratings.air_time(frame.size());
-    for (const Node& other : nodes) {
+    for (Node& other : nodes) {
+      if (linked(node, other)) other.busy_until = std::max(other.busy_until, node.busy_until);
       if (!linked(node, other) || random.unit() < loss) continue;
       in_air.emplace(node.busy_until + ratings.fixed_delay_ns, std::pair(other.device, frame));
     }

@@ -46,7 +46,8 @@ class Room {
     last_ = {.error = "no answer"};
     devices.at(device)->stamp({.digest = sha256(bytes_of(std::to_string(now_))), .at = now(device) - ago},
                               now(device));
-    for (int step = 0; step < 10 && last_.error == "no answer"; ++step) run(200 * kMillisecond);
+    // Just after a start, it has yet to meet the neighbours that hold its copies.
+    run((now(device).ns < kSecond ? 400 : 200) * kMillisecond);
     return last_;
   }
 

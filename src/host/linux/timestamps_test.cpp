@@ -31,6 +31,7 @@ TEST(ClockHistory, BoundsHoldHoweverTheClockIsSlewedWithinItsLimit) {
       ASSERT_TRUE(history.add(pair_at(raw, foreign), false));
       ASSERT_TRUE(history.locate(stamp, before).contains(true_raw));
       ASSERT_TRUE(history.locate(stamp, history.last()).contains(true_raw));
+      ASSERT_TRUE(history.locate(stamp).contains(true_raw));
     }
     EXPECT_TRUE(history.steady_since({0}));
   }

@@ -205,10 +205,16 @@ TEST_F(StoreTest, ABrokenPageIsSetAsideAndTheRestCarriedOver) {
   fill(500);
   store.reset();
   std::string bytes = folder.read(kStoreFile);
-  bytes.replace(bytes.find("value 250;") / kPageBytes * kPageBytes, kPageBytes, kPageBytes, '\0');
+  const std::size_t broken = bytes.find("value 250;") / kPageBytes * kPageBytes;
+  const std::string page = bytes.substr(broken, kPageBytes);
+  std::vector<Row> elsewhere;
+  for (std::uint32_t i = 0; i < 500; ++i) {
+    if (page.find("value " + std::to_string(i) + ";") == std::string::npos) elsewhere.push_back(row(i));
+  }
+  bytes.replace(broken, kPageBytes, kPageBytes, '\0');
   folder.write(kStoreFile, bytes);
   open(folder.path);
-  EXPECT_THAT(stored().size(), testing::AllOf(testing::Ge(487), testing::Lt(500)));
+  EXPECT_EQ(stored(), contents(elsewhere));
   EXPECT_THAT(damage, ElementsAre(HasSubstr("damaged-1")));
   EXPECT_EQ(folder.read(std::string("damaged-1/") + kStoreFile), bytes);
   EXPECT_EQ(apply({.puts = {row(600)}}).error, "");
