@@ -1,7 +1,7 @@
 #include "device/uplink/gateway.h"
 
 #include "common/base/text.h"
-#include "device/uplink/health_wave.h"
+#include "device/uplink/reports.h"
 
 namespace meshtime::uplink {
 namespace {

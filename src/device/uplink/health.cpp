@@ -42,14 +42,14 @@ void write_health(Writer& out, const Health& health) {
       (health.too_thin ? kTooThin : 0) | (health.disk_failing ? kDiskFailing : 0) |
       (health.short_of_copies ? kShortOfCopies : 0) | (health.reason != Reason::none ? kHasReason : 0) |
       (health.accuses.empty() ? 0 : kAccuses)));
-  if (health.reason != Reason::none) out.byte(static_cast<std::uint8_t>(health.reason));
   out.byte(squeeze(health.half_width));
   out.byte(squeeze(health.group_half_width));
-  if (health.group_half_width) out.word(health.group);
+  out.word(health.group_half_width ? health.group : std::uint16_t{0});
   out.byte(squeeze(health.backlog));
   out.byte(squeeze((health.disk_bytes + kKiB - 1) / kKiB));
   out.varint(health.software);
   out.varint(health.roster_version);
+  if (health.reason != Reason::none) out.byte(static_cast<std::uint8_t>(health.reason));
   if (health.accuses.empty()) return;
   const std::size_t count = std::min(health.accuses.size(), kMaxAccusedInHealth);
   out.varint(count);
@@ -60,19 +60,19 @@ Health read_health(Reader& in) {
   const unsigned flags = in.byte();
   if ((flags & 3U) > static_cast<unsigned>(Status::synchronized)) in.fail();
   Health health{.status = static_cast<Status>(flags & 3U),
-                .reason = (flags & kHasReason) != 0 ? static_cast<Reason>(in.byte()) : Reason::none,
                 .anchored = (flags & kAnchored) != 0,
                 .too_thin = (flags & kTooThin) != 0,
                 .disk_failing = (flags & kDiskFailing) != 0,
                 .short_of_copies = (flags & kShortOfCopies) != 0,
                 .half_width = read_span(in),
                 .group_half_width = read_span(in)};
-  if (describe(health.reason).empty()) health.reason = Reason::none;  // A later version may know more.
-  if (health.group_half_width) health.group = in.word<std::uint16_t>();
+  health.group = in.word<std::uint16_t>();
   health.backlog = expand(in.byte());
   health.disk_bytes = expand(in.byte()) * kKiB;
   health.software = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   health.roster_version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
+  health.reason = (flags & kHasReason) != 0 ? static_cast<Reason>(in.byte()) : Reason::none;
+  if (describe(health.reason).empty()) health.reason = Reason::none;  // A later version may know more.
   if ((flags & kAccuses) != 0) health.accuses.resize(in.varint(kMaxAccusedInHealth));
   for (DeviceId& accused : health.accuses) accused = static_cast<DeviceId>(in.varint(kMaxDevices));
   return health;

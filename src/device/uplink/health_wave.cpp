@@ -10,25 +10,6 @@ Lane lane_of(const Route& route) { return {static_cast<std::uint8_t>(1 + route.a
 
 }  // namespace
 
-Bytes covered_bytes(std::uint64_t round, ByteView said) {
-  Writer out;
-  out.byte('H');
-  out.varint(round);
-  out.raw(said);
-  return out.take();
-}
-
-void read_reports(ByteView body, const std::function<void(const Report&)>& visit) {
-  for (Reader in(body); !in.rest().empty();) {
-    const ByteView start = in.rest();
-    Report report{read_device(in), read_health(in)};
-    report.said = start.first(start.size() - in.rest().size());
-    report.mac = in.word<std::uint32_t>();
-    report.bytes = start.first(start.size() - in.rest().size());
-    if (in.ok()) visit(report);
-  }
-}
-
 Counter HealthWave::turn_in(const Route& route) const {
   // One that must step sideways goes half a turn early, to catch its neighbour's packet.
   const std::optional<Step> step = routes_.step(route.advert.gateway, lane_of(route), {});

@@ -6,21 +6,9 @@
 #include <set>
 
 #include "device/uplink/relay.h"
+#include "device/uplink/reports.h"
 
 namespace meshtime::uplink {
-
-struct Report {
-  DeviceId device = 0;
-  Health health;
-  ByteView said;  ///< The bytes of those two.
-  std::uint32_t mac = 0;
-  ByteView bytes;
-};
-
-/// Visits each report in a packet's untrusted body.
-void read_reports(ByteView body, const std::function<void(const Report&)>& visit);
-/// What a report's MAC covers.
-Bytes covered_bytes(std::uint64_t round, ByteView said);
 
 class HealthWave {
  public:

@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "device/uplink/reports.h"
+
 namespace meshtime::uplink {
 
 bool merge_reports(Packet& packet, const Packet& more, std::size_t limit) {
@@ -24,11 +26,12 @@ Bytes encode_packet(const Packet& packet) {
   if (packet.kind == Packet::Kind::health) {
     out.byte(packet.round);
     out.byte(packet.depth);
+    write_shortened(out, packet.body);
   } else {
     out.varint(packet.path.size());
     for (const DeviceId device : packet.path) out.varint(device);
+    out.raw(packet.body);
   }
-  out.raw(packet.body);
   return out.take();
 }
 
@@ -41,11 +44,12 @@ std::optional<Packet> decode_packet(ByteView bytes) {
   if (packet.kind == Packet::Kind::health) {
     packet.round = in.byte();
     packet.depth = in.byte();
+    packet.body = read_shortened(in);
   } else {
     packet.path.resize(in.varint(std::size_t{2} * kMaxHops));
     for (DeviceId& device : packet.path) device = read_device(in);
+    packet.body.assign(in.rest().begin(), in.rest().end());
   }
-  packet.body.assign(in.rest().begin(), in.rest().end());
   return in.ok() && packet.lane.number < Lane::kCount ? std::optional(std::move(packet)) : std::nullopt;
 }
 
