@@ -1,4 +1,5 @@
-// `meshtime roster reseat`, `new-era` and `revoke`: the commands that must know which voters are alive.
+// `meshtime roster reseat`, `new-era`, `revoke` and `retire`: the commands that must know which voters are
+// alive.
 #include <fmt/core.h>
 
 #include <thread>
@@ -16,6 +17,8 @@ namespace meshtime::cli {
 namespace {
 
 constexpr Nanos kCensusLasts = 300 * kSecond;
+/// With nobody to ask, a device whose old key was retired this lately may have been silenced by it.
+constexpr Nanos kRetirementInDoubt = 86'400 * kSecond;
 
 /// True if the record rests on the votes of a quorum of the present voters, who will never again vote in an
 /// earlier seating.
@@ -40,18 +43,20 @@ class Seating {
 
   [[nodiscard]] bool can_count() const { return device_ || arguments_.has("--alive"); }
 
-  /// By the operator's word, or by a census that is still fresh.
-  const std::vector<DeviceId>& alive() {
-    if (counted_ && host_now() - *counted_ < kCensusLasts) return alive_;
-    if (arguments_.has("--alive")) {
-      alive_ = named_devices(arguments_, "--alive", mine.roster());
-    } else {
+  /// The devices that run with a key that is live in `roster`: by the operator's word, or by a fresh census.
+  std::vector<DeviceId> alive(const Roster& roster) {
+    if (arguments_.has("--alive")) return named_devices(arguments_, "--alive", mine.roster());
+    if (!counted_ || host_now() - *counted_ >= kCensusLasts) {
       RunningDevice& asked = device();
       tell("Asking the mine which devices are alive. On a slow radio this takes a minute or two.");
-      alive_ = asked.census(mine, calendar_now());
+      census_ = asked.census(mine, calendar_now());
+      counted_ = host_now();
     }
-    counted_ = host_now();
-    return alive_;
+    std::vector<DeviceId> devices;
+    for (const Bytes& answer : census_.answers) {
+      if (const auto device = census_answerer(answer, census_.number, roster)) devices.push_back(*device);
+    }
+    return devices;
   }
 
   /// Gives the roster to the running device. False if there is none.
@@ -75,7 +80,7 @@ class Seating {
   RosterPtr with_new_era(const Roster& roster) {
     const TrueTime checked = era_date(roster);
     const HostTime then = host_now();
-    const std::vector<DeviceId> voters = draw_voters(roster, alive());
+    const std::vector<DeviceId> voters = draw_voters(roster, alive(roster));
     if (voters.empty()) throw NotProven("no fixed device in good standing is alive, so nobody could vote");
     return mine.authority(checked + (host_now() - then)).new_era(roster, voters);
   }
@@ -114,7 +119,7 @@ class Seating {
 
   const Arguments& arguments_;
   std::unique_ptr<RunningDevice> device_;
-  std::vector<DeviceId> alive_;
+  CensusReport census_;
   std::optional<HostTime> counted_;
 };
 
@@ -126,8 +131,8 @@ std::string describe_era(const Roster& roster) {
 /// The next step towards a fair draw among the living. Throws if too few voters are left to take one.
 std::optional<std::vector<DeviceId>> next_step(Seating& seating) {
   const Roster& roster = seating.mine.roster();
-  const std::size_t live = live_voters(roster, seating.alive());
-  if (live >= roster.quorum()) return next_voters(roster, seating.alive());
+  const std::size_t live = live_voters(roster, seating.alive(roster));
+  if (live >= roster.quorum()) return next_voters(roster, seating.alive(roster));
   throw NotProven(
       fmt::format("only {} of the {} voters can be counted on, and seats change only by a quorum of {}. "
                   "If the others are gone for good, run `meshtime roster new-era`",
@@ -177,26 +182,52 @@ TrueTime revocation_date(const Arguments& arguments) {
   return date;
 }
 
-/// Refuses to take away a quorum that the mine has, and warns of one that it lacks or may lack.
-void guard_quorum(Seating& seating, const Roster& next) {
+/// The voters that can be counted on when nobody can be asked.
+std::vector<DeviceId> presumed_alive(const Roster& roster) {
+  std::vector<DeviceId> voters(roster.voters().begin(), roster.voters().end());
+  std::erase_if(voters, [&](DeviceId voter) {
+    return std::ranges::any_of(roster.keys(voter), [](const KeyTerm& term) {
+      return term.ended && calendar_now() - *term.ended < kRetirementInDoubt;
+    });
+  });
+  return voters;
+}
+
+/// Refuses a change to `devices` that takes away a quorum that the mine has, with the `remedy`. Warns of one
+/// that it lacks or may lack.
+void guard_quorum(Seating& seating, const Roster& next, std::span<const DeviceId> devices,
+                  std::string_view remedy) {
   const Roster& roster = seating.mine.roster();
-  const std::vector<DeviceId> all = all_devices(roster);
-  if (live_voters(next, all) == live_voters(roster, all)) return;
-  const std::vector<DeviceId>& alive = seating.can_count() ? seating.alive() : all;
-  const std::size_t left = live_voters(next, alive);
-  if (left >= next.quorum() && !seating.can_count()) {
-    warn(fmt::format(
-        "that leaves {} voters, and a quorum is {}. No running device could say how many are alive: "
-        "check `meshtime status` before you install it",
-        left, next.quorum()));
+  if (live_voters(roster, devices) == 0) return;
+  const bool counted = seating.can_count();
+  const std::size_t left = live_voters(next, counted ? seating.alive(next) : presumed_alive(next));
+  if (left >= next.quorum() && !counted) {
+    warn(
+        fmt::format("that leaves {} voters to count on, and a quorum is {}. No running device could say how "
+                    "many are alive: "
+                    "check `meshtime status` before you install it",
+                    left, next.quorum()));
   }
   if (left >= next.quorum()) return;
-  if (live_voters(roster, alive) < roster.quorum())
+  if (live_voters(roster, counted ? seating.alive(roster) : all_devices(roster)) < roster.quorum())
     return warn("the mine has no quorum already: run `meshtime roster new-era`");
-  throw BadInput(
-      fmt::format("that would leave {} live voters, and a quorum is {}. Revoke fewer and reseat in "
-                  "between, or add --new-era",
-                  left, next.quorum()));
+  throw BadInput(fmt::format(
+      "that would leave {} voters to count on, and a quorum is {}. {}{}", left, next.quorum(), remedy,
+      counted ? "" : ". To have the live ones counted, give a running --device, or name them with --alive"));
+}
+
+int run_retire(const Arguments& arguments) {
+  Seating seating(arguments);
+  Mine& mine = seating.mine;
+  const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
+  RosterPtr next = mine.authority(calendar_now()).retire(mine.roster(), devices);
+  guard_quorum(seating, *next, devices,
+               "A voter counts once it is heard to use its new key, five minutes after the rotation reaches "
+               "it: wait, or retire fewer");
+  mine.commit(std::move(next));
+  return report_change(arguments, mine,
+                       fmt::format("Retired the old key of {}.", describe_devices(mine.roster(), devices)),
+                       devices);
 }
 
 int run_revoke(const Arguments& arguments) {
@@ -212,7 +243,7 @@ int run_revoke(const Arguments& arguments) {
     next = seating.with_new_era(*next);
     what = fmt::format("{}\n{}", what, describe_era(*next));
   } else {
-    guard_quorum(seating, *next);
+    guard_quorum(seating, *next, devices, "Revoke fewer and reseat in between, or add --new-era");
   }
   mine.commit(std::move(next));
   if (new_era) mine.note_seats_fair();
@@ -222,6 +253,12 @@ int run_revoke(const Arguments& arguments) {
 }  // namespace
 
 void add_roster_seat_commands(Commands& commands) {
+  commands.push_back({"roster retire",
+                      "End a rotation: stop accepting the old key",
+                      {mine_parameter(),
+                       {"DEVICE", Parameter::one_or_more, "A device's name, number or public key"},
+                       alive_parameter()},
+                      run_retire});
   commands.push_back(
       {"roster revoke",
        "Shut a lost or stolen device out for good",

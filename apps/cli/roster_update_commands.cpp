@@ -1,4 +1,4 @@
-// `meshtime roster rotate`, `retire`, `place`, `gateway` and `calendar`.
+// `meshtime roster rotate`, `place`, `gateway` and `calendar`.
 #include <fmt/format.h>
 
 #include "host/provision/device_list.h"
@@ -19,15 +19,6 @@ int run_rotate(const Arguments& arguments) {
                   "once this update has spread.",
                   describe_device(mine.roster(), next.device)),
       {&next.device, 1});
-}
-
-int run_retire(const Arguments& arguments) {
-  Mine mine(arguments.text("--mine"));
-  const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
-  mine.commit(mine.authority(calendar_now()).retire(mine.roster(), devices));
-  return report_change(arguments, mine,
-                       fmt::format("Retired the old key of {}.", describe_devices(mine.roster(), devices)),
-                       devices);
 }
 
 int run_place(const Arguments& arguments) {
@@ -77,10 +68,6 @@ void add_roster_update_commands(Commands& commands) {
                        {"DEVICE", Parameter::required, which},
                        {"KEY", Parameter::required, "The public key that `roster keygen --next` printed"}},
                       run_rotate});
-  commands.push_back({"roster retire",
-                      "End a rotation: stop accepting the old key",
-                      {mine_parameter(), {"DEVICE", Parameter::one_or_more, which}},
-                      run_retire});
   commands.push_back({"roster place",
                       "Say where a device is",
                       {mine_parameter(),

@@ -61,7 +61,7 @@ void RunningDevice::require_follower_of(const Roster& roster) {
   call<ipc::RosterTaken>(ipc::OfferRoster{{last.begin(), last.end()}});
 }
 
-std::vector<DeviceId> RunningDevice::census(const Mine& mine, TrueTime now) {
+CensusReport RunningDevice::census(const Mine& mine, TrueTime now) {
   const Roster& roster = mine.roster();
   const std::uint64_t number =
       std::max(static_cast<std::uint64_t>(now.ns), call<CensusReport>(ipc::AskCensus{}).number + 1);
@@ -71,11 +71,7 @@ std::vector<DeviceId> RunningDevice::census(const Mine& mine, TrueTime now) {
     report = call<CensusReport>(ipc::AskCensus{});
   }
   if (report.number != number) throw NotProven("somebody else called a census meanwhile: try again");
-  std::vector<DeviceId> alive;
-  for (const Bytes& answer : report.answers) {
-    if (const auto device = census_answerer(answer, number, roster)) alive.push_back(*device);
-  }
-  return alive;
+  return report;
 }
 
 Answer RunningDevice::now() { return call<Answer>(ipc::Now{}); }

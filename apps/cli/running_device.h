@@ -20,8 +20,9 @@ class RunningDevice {
   std::uint32_t offer(const Roster& roster);
   /// Throws unless its roster is `roster`, or an earlier version of it.
   void require_follower_of(const Roster& roster);
-  /// The voters that it can reach, and the devices that a fresh draw among all that it can reach would seat.
-  std::vector<DeviceId> census(const Mine& mine, TrueTime now);
+  /// Answers from the voters that it can reach, and from those whom a fresh draw among all in reach would
+  /// seat.
+  CensusReport census(const Mine& mine, TrueTime now);
   [[nodiscard]] Answer now();
   /// A fresh record, or nothing if it cannot stamp just now.
   Bytes stamp(const Digest& digest);

@@ -155,6 +155,16 @@ def rotate(mine: Tunnel, device: int) -> None:
         assert "retired" not in mine.verify(record)
 
 
+def retire_keys_that_nobody_has(mine: Tunnel) -> None:
+    """Three of six voters are given keys that they lack, as by pasting the wrong column."""
+    for device in (1, 3, 4):
+        mine.authority("rotate", device, mine.on(200 + device, "roster", "keygen")["key"])
+    mine.publish()
+    version = mine.authority("show")["version"]
+    assert "leave 3 voters" in mine.authority("retire", 1, 3, 4, "--device", "device-0", codes=(2,))["error"]
+    assert mine.authority("show")["version"] == version
+
+
 def revoke(mine: Tunnel, device: int) -> None:
     before = mine.stamp(device)
     time.sleep(1)
@@ -219,6 +229,7 @@ def main() -> None:
             found(mine)
             enrol(mine)
             rotate(mine, 5)
+            retire_keys_that_nobody_has(mine)
             revoke(mine, 2)
             reseat(mine)
             lose_the_quorum(mine)

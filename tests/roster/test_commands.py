@@ -68,6 +68,17 @@ class Commands(FolderTest):
         shown = self.roster("show")
         self.assertEqual((shown["era"], shown["voters"], shown["reseat_due"]), (1, [5], False))
 
+    def test_retiring_old_keys_one_by_one_cannot_lose_the_quorum(self) -> None:
+        self.draft(4)
+        self.roster("seal")
+        for number in range(4):
+            self.roster("rotate", number, self.key(10 + number))
+        self.assertIn("leave 2 voters", self.roster("retire", 0, 1, code=2)["error"])
+        self.assertIn("leaves 3 voters", text("roster", "retire", 0, *self.mine))
+        for command in ("retire", "revoke"):
+            self.assertIn("--alive", self.roster(command, 1, code=2)["error"])
+        self.roster("retire", 1, 2, 3, "--alive", 0, "--alive", 1, "--alive", 2)
+
     def test_places_and_gateways_before_and_after_sealing(self) -> None:
         self.draft(4)
         self.roster("place", "gas-0", "portal")
