@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 
+#include "device/bounds/windows.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -23,7 +24,7 @@ std::string describe_slew(const KeeperReport& report) {
   if (std::abs(report.line_slew_ppm) > kNoticeableSlewPpm)
     text += fmt::format("the whole mine at {:+.1f} ppm towards true time, ", report.line_slew_ppm);
   if (std::abs(report.slew_left) > kNoticeableSlew) {
-    text += fmt::format("{} still to {}, ", format_span(std::abs(report.slew_left)),
+    text += fmt::format("this clock with {} still to {}, ", format_span(std::abs(report.slew_left)),
                         report.slew_left > 0 ? "gain" : "lose");
   }
   return text + "so time no delays on this clock";
@@ -46,7 +47,13 @@ std::string advice_on(const KeeperReport& report) {
   if (report.too_thin) return kThinAdvice;
   if (report.votes_to_spare == 0 && report.support > 3)
     return "the loss of one more voter would stop mine-wide time: run `meshtime roster reseat`";
-  return "";
+  if (std::abs(behind) <= kNoticeableSlew) return "";
+  return fmt::format(
+      "mesh time is {} {} true time, so it is not yet UTC. While a feed is up that is slewed away, which "
+      "takes {} s or more; "
+      "meanwhile use the bounds on true time",
+      format_span(std::abs(behind)), behind > 0 ? "behind" : "ahead of",
+      divide_up(std::abs(behind), kTimelinePpb));
 }
 
 }  // namespace meshtime::cli

@@ -21,12 +21,12 @@ std::vector<DeviceId> neighbours_that(bool (*matches)(Verdict), const KeeperRepo
   return devices;
 }
 
-/// As in `3 (east-3), 4`.
+/// Each by its name, or by its number if it has none.
 std::string named(const ipc::Report& report, const std::vector<DeviceId>& devices) {
   std::vector<std::string> each;
   for (const DeviceId device : devices) {
     const std::string name = report.name_of(device);
-    each.push_back(name.empty() ? std::to_string(device) : fmt::format("{} ({})", device, name));
+    each.push_back(name.empty() ? std::to_string(device) : name);
   }
   return each.empty() ? "none" : fmt::to_string(fmt::join(each, ", "));
 }
@@ -202,20 +202,23 @@ char mark(Verdict verdict) {
 }
 
 void print_neighbours(const ipc::Report& report) {
-  constexpr const char* kColumns = "{} {:>7}  {:<12} {:>5} {:>6} {:>10} {:>10} {:>10} {:>10}  {}";
+  constexpr const char* kColumns = "{} {}  {:<12} {:>5} {:>6} {:>10} {:>10} {:>10} {:>10}";
+  std::size_t width = 6;
+  for (const NeighbourReport& neighbour : report.keeper.neighbours)
+    width = std::max(width, named(report, {neighbour.device}).size());
+  const auto padded = [&](const std::string& text) { return fmt::format("{:<{}}", text, width); };
   const auto span = [](std::optional<Nanos> value) { return value ? format_span(*value) : "-"; };
   const auto percent = [](double share) { return fmt::format("{:.0f}%", 100 * share); };
-  const std::string head = fmt::format(kColumns, ' ', "Device", "Verdict", "Heard", "Echoed", "Last heard",
-                                       "Offset", "Link +-", "Drift ppm", "Name");
+  const std::string head = fmt::format(kColumns, ' ', padded("Device"), "Verdict", "Heard", "Echoed",
+                                       "Last heard", "Offset", "Link +-", "Drift ppm");
   print_line(head);
   print_line(std::string(head.size(), '='));
   for (const NeighbourReport& neighbour : report.keeper.neighbours) {
-    print_line(fmt::format(kColumns, mark(neighbour.verdict), neighbour.device, name(neighbour.verdict),
-                           percent(neighbour.heard_share), percent(neighbour.echoed_share),
-                           span(neighbour.silent_for), span(neighbour.offset),
-                           span(neighbour.link_half_width),
-                           neighbour.drift_ppm ? fmt::format("{:+.3f}", *neighbour.drift_ppm) : "-",
-                           report.name_of(neighbour.device)));
+    print_line(fmt::format(kColumns, mark(neighbour.verdict), padded(named(report, {neighbour.device})),
+                           name(neighbour.verdict), percent(neighbour.heard_share),
+                           percent(neighbour.echoed_share), span(neighbour.silent_for),
+                           span(neighbour.offset), span(neighbour.link_half_width),
+                           neighbour.drift_ppm ? fmt::format("{:+.3f}", *neighbour.drift_ppm) : "-"));
   }
   print_line(report.keeper.neighbours.empty()
                  ? "No neighbour has been heard."

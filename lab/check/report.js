@@ -19,14 +19,18 @@
 /** @param {ReportData} data */
 function judge({report, frames}) {
   const judged = report.goals.filter((goal) => goal.judged);
-  const [missed, open] =
-      [judged.filter((goal) => goal.missed).length, judged.filter((goal) => goal.open).length];
+  const missed = judged.filter((goal) => goal.missed);
+  const open = judged.filter((goal) => goal.open).length;
+  const named = missed.slice(0, 3)
+                    .map((goal) => `${goal.about}: ${goal.figure}`)
+                    .concat(missed.length > 3 ? ['…'] : []);
   const atEnd =
       frames.length > 0 ? census(frames[frames.length - 1]) : {whole: false, text: 'no device answers'};
-  showVerdict(!report.violations && missed === 0 && atEnd.whole, [
+  showVerdict(!report.violations && missed.length === 0 && atEnd.whole, [
     report.violations ? `Promises were broken ${show(report.violations)} times.` : 'No promise was broken.',
-    `${missed} of ${judged.length} goals were missed${
-        open > 0 ? `, and ${open} could not be measured` : ''}.`,
+    `${missed.length} of ${judged.length} goals were missed${
+        missed.length > 0 ? ` (${named.join('; ')})` :
+                            ''}${open > 0 ? `, and ${open} could not be measured` : ''}.`,
     `At the end, ${atEnd.text}.`, `200 µs is ${report.tightness}.`
   ].join(' '));
 }

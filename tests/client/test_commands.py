@@ -121,7 +121,7 @@ class CommandsTest(MineTest):
         self.assertIn("Bound: link", text("status", "--device", self.device))
         listed = ask("neighbours", "--device", self.device)["neighbours"]
         self.assertEqual([neighbour["device"] for neighbour in listed], [1, 2, 3, 4])
-        self.assertRegex(text("neighbours", "--device", self.device), r"\n[*+] +3 ")
+        self.assertRegex(text("neighbours", "--device", self.device), r"\n[*+] post-3 ")
 
     def test_metrics(self) -> None:
         metrics = text("metrics", "--device", self.device)

@@ -78,6 +78,15 @@ class WrongFeedTest(FeedTest):
             bridge.wrong_ns = 0
         until(lambda: status(mine.devices[4])["true_latest_ns"], "true time")
 
+    def test_a_mine_that_is_a_little_behind_says_how_long_it_will_be(self) -> None:
+        mine = self.own_mine(3, anchors=1, tolerated=0)
+        bridge = Bridge(mine.devices[0], None)
+        self.attach(mine, [bridge])
+        mine.settle()
+        bridge.wrong_ns = int(status(mine.devices[0])["time_ns"]) - meshtime.from_posix(true_posix_ns()) + 5 * SECOND
+        until(lambda: status(mine.devices[2])["advice"], "advice")
+        self.assertRegex(status(mine.devices[2])["advice"], r"s behind true time.* not yet UTC.* takes \d{4,5} s")
+
     def test_a_go_says_that_the_whole_mine_is_being_slewed(self) -> None:
         mine = self.own_mine(3, anchors=1, tolerated=0)
         bridge = Bridge(mine.devices[0], None)

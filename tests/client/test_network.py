@@ -99,7 +99,7 @@ class ChangeTest(Switched):
         until(lambda: warned(self.odd, "hears nobody"), "the warning")
         until(lambda: "device 0 (post-0) has gone silent" in self.mine.log(self.mine.devices[1]), "the log")
         self.assertEqual(status(self.mine.devices[1])["silent"], [0])
-        self.assertRegex(text("--device", self.mine.devices[1], "neighbours"), "0  silent .* post-0")
+        self.assertRegex(text("--device", self.mine.devices[1], "neighbours"), "post-0  silent ")
         plug(0)
         self.await_links()
         until(lambda: not status(self.odd)["warnings"], "the warnings to clear")

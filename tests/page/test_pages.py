@@ -63,7 +63,8 @@ class Pages(unittest.TestCase):
 
     def test_a_missed_goal_is_not_healthy(self) -> None:
         self.open_report("disk.sync_ms = 300\nload.stamps_per_s = 1\n")
-        self.assertRegex(self.browser.text("#verdict"), r"^Not healthy. No promise was broken. [1-9] of \d+ goals were")
+        self.assertRegex(self.browser.text("#verdict"),
+                         r"^Not healthy. No promise was broken. [1-9] of \d+ goals were missed \(.*stamp wait")
 
     def test_report_of_an_accident_by_touch_and_keyboard(self) -> None:
         self.open_report(ACCIDENT)

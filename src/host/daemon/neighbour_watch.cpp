@@ -6,6 +6,8 @@
 
 namespace meshtime {
 
+constexpr Nanos kLeastSilence = 5 * kSecond;
+
 void NeighbourWatch::complete(std::vector<NeighbourReport>& listed, const Roster& roster, Counter now) {
   for (const NeighbourReport& neighbour : listed) {
     const bool two_way = neighbour.verdict == Verdict::vouches || neighbour.verdict == Verdict::agrees;
@@ -26,6 +28,8 @@ void NeighbourWatch::complete(std::vector<NeighbourReport>& listed, const Roster
                         .boot = known.boot,
                         .verdict = Verdict::silent,
                         .silent_for = now - known.heard});
+    // A new era restarts the device, which then lists nobody for a moment.
+    if (silent && now - known.heard < kLeastSilence) continue;
     if (std::exchange(known.silent, silent) == silent) continue;
     spdlog::log(silent ? spdlog::level::warn : spdlog::level::info, "{} {}", describe_device(roster, device),
                 silent ? "has gone silent" : "is heard again");
