@@ -31,6 +31,9 @@ class DeviceCore final : public Core {
   [[nodiscard]] Answer answer(Counter at) const override { return device_.answer(at); }
   [[nodiscard]] Outlook outlook(Counter now) const override { return device_.outlook(now); }
   [[nodiscard]] KeeperReport report(Counter now) const override { return device_.report(now); }
+  [[nodiscard]] std::optional<MineReport> mine_report(Counter now) const override {
+    return device_.mine_report(now);
+  }
 
  private:
   Device device_;

@@ -38,6 +38,7 @@ class Core {
   /// Without one, the clock's rate is not checked and a paused device answers unsynchronized.
   [[nodiscard]] virtual Outlook outlook(Counter /*now*/) const { return {}; }
   [[nodiscard]] virtual KeeperReport report(Counter /*now*/) const { return {}; }
+  [[nodiscard]] virtual std::optional<MineReport> mine_report(Counter /*now*/) const { return {}; }
 };
 
 /// Called at every start of a device, from any thread.

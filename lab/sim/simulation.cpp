@@ -190,6 +190,9 @@ class Simulation {
       if (const std::optional<KeeperReport> report = stations_.at(device)->report(now))
         options_.probe(now, device, *report);
     }
+    if (!options_.see_mine) return;
+    if (const auto mine = stations_.at(scenario_.gateways.at(0))->mine_report(now))
+      options_.see_mine(now, *mine);
   }
 
   void order_stamps(Nanos until) {

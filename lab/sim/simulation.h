@@ -25,6 +25,8 @@ struct SimOptions {
   /// In each round, `probe` gets the report of each of the `watched` devices that is running.
   std::vector<DeviceNumber> watched;
   std::function<void(Nanos, DeviceNumber, const KeeperReport&)> probe;
+  /// In each round, gets what the first gateway knows of the mine.
+  std::function<void(Nanos, const MineReport&)> see_mine;
   /// After the run, gets each device's disk. It is called from several threads.
   std::function<void(const Roster&, DeviceNumber, const DiskView&)> keep_disk;
 };

@@ -352,4 +352,8 @@ std::optional<KeeperReport> Station::report(Nanos now) const {
   return core_->report(counter(now));
 }
 
+std::optional<MineReport> Station::mine_report(Nanos now) const {
+  return core_ ? core_->mine_report(counter(now)) : std::nullopt;
+}
+
 }  // namespace meshtime::lab

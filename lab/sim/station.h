@@ -66,6 +66,7 @@ class Station {
   /// Absent while the device is off.
   [[nodiscard]] std::optional<Answer> answer(Nanos now) const;
   [[nodiscard]] std::optional<KeeperReport> report(Nanos now) const;
+  [[nodiscard]] std::optional<MineReport> mine_report(Nanos now) const;
   /// Only while it runs.
   [[nodiscard]] Outlook outlook(Nanos now) const { return core_->outlook(counter(now)); }
   [[nodiscard]] bool paused() const { return paused_; }

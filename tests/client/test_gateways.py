@@ -127,12 +127,16 @@ class Tunnel(FolderTest):
         until(lambda: all(self.view(gateway)["healthy"] for gateway in GATEWAYS), "a healthy mine")
         self.assertIn(f"All {SIZE} devices", text("--device", self.mine.devices[0], "mine", "--within-us", LOOSE_US))
         self.assertIn("not a gateway", text("--device", self.mine.devices[1], "mine", code=2))
+        stamp, record = self.stamp(VICTIM, "last words")
         self.mine.stop(self.mine.devices[VICTIM], signal.SIGKILL)
+        self.assertIsNone(self.exported(self.archive(0), stamp))
         for gateway in GATEWAYS:
             until(lambda: self.view(gateway)["devices"][0]["status"] == "silent", "the dead device to show")
             silent = [each["name"] for each in self.view(gateway)["devices"] if each["status"] == "silent"]
             self.assertEqual(silent, [f"post-{VICTIM}"])
         self.assertIn(ODD_PLACE, text("--device", self.mine.devices[0], "mine", "--attention", code=1))
+        for gateway in GATEWAYS:
+            until(lambda: self.exported(self.archive(gateway), stamp) == record, "its last record, from a holder")
 
         page = must("chromium", "--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking",
                     f"--user-data-dir={self.folder / 'browser'}", "--dump-dom", "http://10.0.1.1:7625/")

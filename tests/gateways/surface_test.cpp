@@ -2,10 +2,13 @@
 #include <gtest/gtest.h>
 
 #include <cstdlib>
+#include <map>
 #include <mutex>
 
+#include "host/monitor/mine_view.h"
 #include "lab/liar/liars.h"
 #include "lab/sim/simulation.h"
+#include "lab/world/cast.h"
 #include "lab/world/test_mines.h"
 
 namespace meshtime::lab {
@@ -31,6 +34,71 @@ TEST(Surface, RecordsGetPastLiars) {
                {at_s = 60, do = "lie", how = "garbage", devices = [16]}])",
                                            kStraight);
   expect_archived(simulate(scenario, {.cores = make_device, .liars = make_liar}), 300 * kSecond);
+}
+
+TEST(Surface, HoldersSendUpWhatAFallLeftWithThem) {
+  // The cables are down, so nothing has gone up when 12 devices are buried. Those in the middle have only far
+  // copies.
+  const Scenario scenario = parse_scenario(R"(
+      duration_s = 600
+      gateways = {where = ["portal", "main@1800"]}
+      load = {stamps_per_s = 2, zipf = 0}
+      event = [{at_s = 0, do = "gateway_down", for_s = 220},
+               {at_s = 200, do = "kill", where = "main@915", radius_m = 180}])",
+                                           "tunnel,from,to,length_m\nmain,portal,,1800\n");
+  const SimResult result = simulate(scenario, {.cores = make_device});
+  int buried = 0;
+  for (const check::StampRow& stamp : result.outcome.stamps) {
+    if (stamp.seen.device < 25 || stamp.seen.device > 36 || !stamp.recovered) continue;
+    ++buried;
+    EXPECT_TRUE(stamp.archived_ns) << "device " << stamp.seen.device << ", " << stamp.id;
+  }
+  EXPECT_GT(buried, 50);
+}
+
+/// Set MESHTIME_WHOLE_MINE=1 for 4,100 devices.
+TEST(Surface, DeadLyingAndCutOffDevicesShowWithin120SecondsForUnder20BytesASecond) {
+  const bool whole =
+      std::getenv("MESHTIME_WHOLE_MINE") != nullptr;  // NOLINT(concurrency-mt-unsafe): nothing sets it
+  const Scenario scenario = load_scenario(std::string(MESHTIME_SOURCE_DIR) + "/tests/gateways/" +
+                                          (whole ? "trouble.toml" : "trouble-small.toml"));
+  const Cast cast(scenario);
+  const RosterPtr roster = cast.roster(ed25519());
+  std::map<DeviceNumber, Nanos> shown;  // When it first needed attention.
+  const auto see = [&](Nanos now, const MineReport& report) {
+    for (const monitor::DeviceView& view :
+         monitor::judge_mine(report, *roster, cast.id_of(0), monitor::kDefaultWithin).devices) {
+      if (view.silent || !view.flagged_by.empty())
+        shown.try_emplace(cast.number_of(view.device), (kStart + now).ns);
+    }
+  };
+  const SimResult result = simulate(
+      scenario, {.cores = make_device, .liars = make_liar, .threads = whole ? 4U : 1U, .see_mine = see});
+
+  std::map<DeviceNumber, Nanos> troubled;
+  for (const check::Event& event : result.outcome.events) {
+    if (event.action != "lie" && event.action != "kill") continue;
+    for (const check::Device device : event.devices) troubled.try_emplace(device, event.from_ns);
+  }
+  const Nanos cut = (kStart + scenario.events.back().from).ns;
+  for (const check::AnswerRow& answer : result.outcome.answers) {
+    const bool fixed = !scenario.is_vehicle(answer.seen.device);
+    if (answer.seen.true_ns > cut && answer.seen.component != 0)
+      troubled.try_emplace(answer.seen.device, fixed ? cut : answer.seen.true_ns);
+  }
+  Nanos slowest = 0;
+  for (const auto& [device, since] : troubled) {
+    ASSERT_TRUE(shown.contains(device)) << device;
+    slowest = std::max(slowest, shown.extract(device).mapped() - since);
+  }
+  const check::RadioTotals& radio = result.outcome.radio;
+  const double bytes = static_cast<double>(radio.all_bytes - radio.time_bytes) / radio.device_seconds;
+  fmt::print("{} devices shown within {} s, and {} wrongly, for {:.1f} bytes a second\n", troubled.size(),
+             slowest / kSecond, shown.size(), bytes);
+  EXPECT_GT(troubled.size(), 20);
+  EXPECT_LE(slowest, 120 * kSecond);
+  EXPECT_EQ(shown.size(), 0);
+  EXPECT_LE(bytes, 20);
 }
 
 /// Set MESHTIME_HOURS=168 for a week.

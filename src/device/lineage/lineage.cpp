@@ -164,6 +164,17 @@ void Lineage::spare_far_copy(const LogId& log, Seq first, Seq end, Counter now) 
 
 void Lineage::delay_far_copies(Counter until) { parts_->far.delay_until(until); }
 
+std::vector<LogSpan> Lineage::copies_of(DeviceId issuer) const {
+  std::vector<LogSpan> spans;
+  for (const Stream stream : {Stream::stamps, Stream::journal}) {
+    for (const auto& [log, state] : parts_->store.logs_of(issuer, stream)) {
+      if (const auto first = state->have.first_without(state->archived, 0))
+        spans.push_back({log, *first, state->end});
+    }
+  }
+  return spans;
+}
+
 void Lineage::read(std::vector<KeyRange> ranges, std::function<void(DiskResult& result)> done, Counter now) {
   parts_->begin(now);
   parts_->context.disk.read(std::move(ranges), std::move(done));

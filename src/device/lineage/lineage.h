@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "device/lineage/context.h"
+#include "device/record/disk_reader.h"
 
 namespace meshtime {
 
@@ -36,6 +37,8 @@ class Lineage {
   /// Own entries that are as safe from a fall as a far copy would make them.
   void spare_far_copy(const LogId& log, Seq first, Seq end, Counter now);
   void delay_far_copies(Counter until);
+  /// Of each of the issuer's logs that is held here, the newest first, what is not known to be archived.
+  [[nodiscard]] std::vector<LogSpan> copies_of(DeviceId issuer) const;
   void set_credentials(RosterPtr roster, const KeyPair& key);
 
   /// These three start at the next `on_timer`, so they may be called from within any callback of the log's.

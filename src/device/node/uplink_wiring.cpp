@@ -22,9 +22,13 @@ std::vector<Bytes> UplinkWiring::drain(DeviceOutput& output, Counter now) {
   }
   for (DiskRequest& request : asked.reads)
     lineage_.read(
-        std::move(request.reads), [this](DiskResult& result) { uplink.on_read(result, now_); }, now);
-  for (const UplinkOutput::Span& span : asked.far_enough)
-    lineage_.spare_far_copy(span.log, span.first, span.end, now);
+        std::move(request.reads),
+        [this, token = request.token](DiskResult& result) {
+          result.token = token;
+          uplink.on_read(result, now_);
+        },
+        now);
+  for (const LogSpan& span : asked.far_enough) lineage_.spare_far_copy(span.log, span.first, span.end, now);
   if (asked.far_copies_at) lineage_.delay_far_copies(*asked.far_copies_at);
   for (Row& note : asked.notes) lineage_.write_lazily(std::move(note), now);
   std::move(asked.archive.begin(), asked.archive.end(), std::back_inserter(output.archive));

@@ -29,6 +29,9 @@ class UplinkWiring final : private DeviceState {
   [[nodiscard]] std::vector<NeighbourReport> neighbours(Counter now) const override {
     return keeper_.neighbours(now);
   }
+  [[nodiscard]] std::vector<LogSpan> copies_of(DeviceId issuer) const override {
+    return lineage_.copies_of(issuer);
+  }
 
   const Timekeeper& keeper_;
   Lineage& lineage_;

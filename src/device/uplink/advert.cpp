@@ -4,6 +4,18 @@
 
 namespace meshtime::uplink {
 
+namespace {
+
+constexpr std::int64_t kMostMissing = 48;
+constexpr std::int64_t kBareAdvertBytes = 90;
+
+}  // namespace
+
+std::size_t room_for_missing(const Ratings& ratings) {
+  return static_cast<std::size_t>(
+      std::clamp<std::int64_t>((ratings.max_frame_bytes - kBareAdvertBytes) / 2, 8, kMostMissing));
+}
+
 ChainLink advance(ChainLink link, int hops, const Scheme& scheme) {
   for (; hops > 0; --hops) std::copy_n(scheme.digest(link).begin(), link.size(), link.begin());
   return link;
@@ -17,6 +29,7 @@ Bytes signed_bytes(const Advert& advert, const Scheme& scheme) {
   out.byte(advert.archiving ? 1 : 0);
   out.byte(advert.depth);
   out.raw(advance(advert.link, kMaxHops - advert.hops, scheme));
+  for (const DeviceId device : advert.missing) out.varint(device);
   return out.take();
 }
 
@@ -30,6 +43,7 @@ Bytes encode_advert(const Advert& advert) {
   out.byte(advert.depth);
   out.raw(advert.link);
   out.raw(advert.signature);
+  for (const DeviceId device : advert.missing) out.varint(device);
   return out.take();
 }
 
@@ -43,7 +57,9 @@ std::optional<Advert> decode_advert(ByteView bytes) {
   advert.depth = static_cast<std::uint8_t>(in.varint(kUsualDepth));
   advert.link = in.array<8>();
   advert.signature = in.array<64>();
-  return in.done() ? std::optional(advert) : std::nullopt;
+  while (!in.rest().empty() && std::ssize(advert.missing) < kMostMissing)
+    advert.missing.push_back(read_device(in));
+  return in.done() ? std::optional(std::move(advert)) : std::nullopt;
 }
 
 }  // namespace meshtime::uplink

@@ -21,6 +21,7 @@ struct Advert {
   std::uint64_t round = 0;           ///< About the gateway's time in half seconds. It grows, by an odd step.
   bool archiving = false;            ///< The gateway can take records.
   std::uint8_t depth = kUsualDepth;  ///< The most hops that reports have lately come, and a few more.
+  std::vector<DeviceId> missing;     ///< Silent devices, whose holders should send up their copies.
   Signature signature{};
   // The rest are the sender's.
   DeviceId sender = 0;
@@ -32,6 +33,9 @@ struct Advert {
   /// way out.
   [[nodiscard]] Nanos turn() const { return 17'600 * kMillisecond / std::max<int>(depth, 11); }
 };
+
+/// How many missing devices an advert may name. Most radios then still carry it in one frame.
+std::size_t room_for_missing(const Ratings& ratings);
 
 ChainLink advance(ChainLink link, int hops, const Scheme& scheme);
 /// What the gateway's signature covers.

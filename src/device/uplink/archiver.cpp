@@ -2,17 +2,16 @@
 
 #include <algorithm>
 
+#include "device/uplink/batch_packet.h"
+
 namespace meshtime::uplink {
 
 void Archiver::on_packet(const Packet& packet) {
-  Reader in(packet.body);
-  const auto mac = in.word<std::uint64_t>();
-  const ByteView bytes = in.rest();
-  if (!peers_.archiving || packet.path.empty() ||
-      !context_.check_mac(packet.path[0], covered_bytes(bytes), mac))
-    return;
-  std::optional<OpenedBatch> batch = open_batch(bytes, context_.roster());
-  if (!batch || batch->head.log.device != packet.path[0]) return;
+  const std::optional<SentBatch> sent =
+      peers_.archiving ? check_batch_packet(context_, packet) : std::nullopt;
+  std::optional<OpenedBatch> batch = sent ? open_batch(sent->bytes, context_.roster()) : std::nullopt;
+  if (!sent || !batch) return;
+  if (batch->head.log.device != packet.path[0]) return on_copies(std::move(*batch), packet, sent->sender);
   Pending* pending = admit(std::move(*batch));
   if (pending == nullptr) return;
   pending->path = packet.path;
@@ -23,8 +22,47 @@ void Archiver::on_packet(const Packet& packet) {
   Writer out;
   out.varint(last_token_);
   write_acknowledgements(out, known(pending->log).proof);
-  out.raw(bytes);
+  out.raw(sent->bytes);
   peers_.send(*partner, Peers::Topic::batch, out.view());
+}
+
+void Archiver::on_copies(OpenedBatch batch, const Packet& packet, const PublicKey& holder) {
+  const Pending offer{batch.head.log, {batch.head.first, batch.end}, packet.path};
+  const bool is_offer = batch.end == batch.head.first;
+  if (Pending* pending = admit(std::move(batch))) {
+    pending->path = packet.path;
+    pending->holder = holder;
+  }
+  if (is_offer) answer_holder(offer, holder);
+}
+
+void Archiver::answer_holder(const Pending& pending, const PublicKey& holder) {
+  // An issuer that is heard again sends its own, with all their receipts.
+  Wanted wanted{pending.log, pending.span.end,
+                table_.is_missing(pending.log.device) ? pending.span.end : kMaxSeq};
+  if (const auto state = known_.find(pending.log); state != known_.end()) {
+    while (state->second.safe.contains(wanted.next) || state->second.copies.contains(wanted.next))
+      wanted.next = state->second.copies.gap_from(state->second.safe.gap_from(wanted.next).first).first;
+  }
+  reply_({.kind = Packet::Kind::reply,
+          .gateway = context_.self(),
+          .path = pending.path,
+          .body = seal_wanted(context_, holder, wanted)});
+}
+
+void Archiver::share_proofs(DeviceId device) {
+  for (auto log = known_.lower_bound({device}); log != known_.end() && log->first.device == device; ++log) {
+    if (log->second.proof.empty()) continue;
+    Writer out;
+    write_acknowledgements(out, log->second.proof);
+    peers_.send_all(Peers::Topic::proof, out.view());
+  }
+}
+
+void Archiver::on_proof(ByteView body) {
+  Reader in(body);
+  const std::vector<Acknowledgement> proof = read_acknowledgements(in);
+  if (!proof.empty()) learn(proof.back().log, proof.back().end, proof);
 }
 
 void Archiver::on_partner_batch(DeviceId from, ByteView body) {
@@ -84,6 +122,10 @@ void Archiver::on_archived(std::uint64_t token, bool durable) {
     return;
   }
   Pending& pending = found->second;
+  if (const std::optional<PublicKey> holder = pending.holder) {
+    known(pending.log).copies.add(pending.span);
+    return answer_holder(pending_.extract(found).mapped(), *holder);
+  }
   RangeSet& safe = known(pending.log).safe;
   safe.add(pending.span);
   const Seq unbroken = safe.gap_from(0).first;

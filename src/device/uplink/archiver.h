@@ -6,6 +6,7 @@
 
 #include "device/lineage/range_set.h"
 #include "device/uplink/batch.h"
+#include "device/uplink/mine_table.h"
 #include "device/uplink/packet.h"
 #include "device/uplink/peers.h"
 
@@ -18,8 +19,8 @@ class Archiver {
   static constexpr Nanos kPartnerPatience = 4 * kSecond;
 
   /// `reply` sends a packet back into the mine.
-  Archiver(Context& context, Peers& peers, std::function<void(Packet)> reply)
-      : context_(context), peers_(peers), reply_(std::move(reply)) {}
+  Archiver(Context& context, Peers& peers, const MineTable& table, std::function<void(Packet)> reply)
+      : context_(context), peers_(peers), table_(table), reply_(std::move(reply)) {}
 
   /// With the key of a collector in the roster, this gateway's word is enough by itself.
   void set_collector(DeviceId collector, const KeyPair& key) { collector_.emplace(collector, key); }
@@ -27,6 +28,9 @@ class Archiver {
   void on_packet(const Packet& packet);
   void on_partner_batch(DeviceId from, ByteView body);
   void on_partner_acknowledgement(DeviceId from, ByteView body);
+  void on_proof(ByteView body);
+  /// Tells the other gateways how much of a missing device's logs is safe, as its holders may turn to them.
+  void share_proofs(DeviceId device);
   void on_archived(std::uint64_t token, bool durable);
   void run();
   [[nodiscard]] Counter next_timer() const;
@@ -40,14 +44,18 @@ class Archiver {
     std::uint64_t peer_token = 0;
     bool archived = false;
     std::vector<Acknowledgement> signed_for;
+    std::optional<PublicKey> holder;  ///< Its sender, if that is not the issuer.
   };
   struct Known {
-    RangeSet safe;  ///< In this gateway's archive, or proven to be in others.
+    RangeSet safe;    ///< In this gateway's archive, or proven to be in others.
+    RangeSet copies;  ///< In the archive from holders. These are never signed for.
     std::vector<Acknowledgement> proof;
   };
 
   /// Has the batch archived. Null if there is nothing to answer.
   Pending* admit(OpenedBatch batch);
+  void on_copies(OpenedBatch batch, const Packet& packet, const PublicKey& holder);
+  void answer_holder(const Pending& pending, const PublicKey& holder);
   Known& known(const LogId& log);
   void learn(const LogId& log, Seq needed, std::vector<Acknowledgement> shown);
   [[nodiscard]] bool is_collector() const;
@@ -55,6 +63,7 @@ class Archiver {
 
   Context& context_;
   Peers& peers_;
+  const MineTable& table_;
   std::function<void(Packet)> reply_;
   std::optional<std::pair<DeviceId, KeyPair>> collector_;
   std::map<std::uint64_t, Pending> pending_;

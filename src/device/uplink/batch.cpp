@@ -139,11 +139,4 @@ std::optional<OpenedBatch> open_batch(ByteView bytes, const Roster& roster) {
   return BatchReader(bytes, roster).read();
 }
 
-Bytes covered_bytes(ByteView batch) {
-  Writer out;
-  out.byte('B');
-  out.raw(batch);
-  return out.take();
-}
-
 }  // namespace meshtime::uplink

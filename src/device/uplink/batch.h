@@ -45,7 +45,4 @@ struct OpenedBatch {
 /// do not verify are left out.
 std::optional<OpenedBatch> open_batch(ByteView bytes, const Roster& roster);
 
-/// What an issuer's MAC on a batch covers.
-Bytes covered_bytes(ByteView batch);
-
 }  // namespace meshtime::uplink

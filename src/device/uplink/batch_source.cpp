@@ -45,10 +45,11 @@ std::vector<Blob> blobs_of(ByteView packed, std::span<const std::vector<Row>> bl
 
 void BatchSource::read(std::vector<KeyRange> ranges, Then then) {
   then_ = std::move(then);
-  context_.output.reads.push_back({.reads = std::move(ranges)});
+  context_.output.reads.push_back({.token = token_, .reads = std::move(ranges)});
 }
 
 void BatchSource::on_read(DiskResult& result) {
+  if (result.token != token_) return;
   if (const Then then = std::exchange(then_, {})) then(result);
 }
 
@@ -89,6 +90,12 @@ void BatchSource::read_batch(BatchHead head, Seq end, std::function<void(std::op
     read(std::move(blobs), [this, head, rows = std::move(rows), done](DiskResult& found) {
       done(found.error.empty() ? std::optional(pack(head, rows, found.rows)) : std::nullopt);
     });
+  });
+}
+
+void BatchSource::read_checkpoint(const LogId& log, std::function<void(Bytes)> done) {
+  read({keys_under(log_key(Table::checkpoints, log), 1)}, [done = std::move(done)](DiskResult& found) {
+    done(found.error.empty() ? value_of(found.rows.at(0)) : Bytes());
   });
 }
 

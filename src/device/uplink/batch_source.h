@@ -1,4 +1,4 @@
-// Reads this device's own logs from its disk: which there are, and their entries as batches.
+// Reads logs from this device's disk: which are its own, and the entries of any as batches.
 #pragma once
 
 #include <functional>
@@ -22,13 +22,16 @@ class BatchSource {
     Seq end = 0;  ///< The place to go on from.
   };
 
-  explicit BatchSource(Context& context) : context_(context) {}
+  /// Its reads carry `token`, and it ignores the results of others.
+  BatchSource(Context& context, std::uint64_t token) : context_(context), token_(token) {}
 
   [[nodiscard]] bool busy() const { return static_cast<bool>(then_); }
-  /// Calls `visit` for each log on the disk, and then `done` with whether the disk could be read.
+  /// Calls `visit` for each own log on the disk, and then `done` with whether the disk could be read.
   void list_logs(std::function<void(FoundLog)> visit, std::function<void(bool)> done);
   /// As many entries from `head.first` on, and before `end`, as suit one transfer.
   void read_batch(BatchHead head, Seq end, std::function<void(std::optional<Batch>)> done);
+  /// `done` gets no bytes if the log has none here.
+  void read_checkpoint(const LogId& log, std::function<void(Bytes)> done);
   void on_read(DiskResult& result);
 
  private:
@@ -40,6 +43,7 @@ class BatchSource {
                            std::span<const std::vector<Row>> blob_rows) const;
 
   Context& context_;
+  std::uint64_t token_;
   Then then_;
   std::function<void(FoundLog)> visit_;
   std::function<void(bool)> listed_;

@@ -6,6 +6,7 @@
 
 #include "common/base/random.h"
 #include "device/record/archive_proof.h"
+#include "device/record/disk_reader.h"
 #include "device/timekeeper/timekeeper.h"
 #include "device/uplink/cable.h"
 #include "device/uplink/health.h"
@@ -20,6 +21,8 @@ class DeviceState {
   [[nodiscard]] virtual Health health(Counter now) const = 0;
   [[nodiscard]] virtual std::optional<MeshTime> time(Counter now) const = 0;
   [[nodiscard]] virtual std::vector<NeighbourReport> neighbours(Counter now) const = 0;
+  /// See `Lineage::copies_of`.
+  [[nodiscard]] virtual std::vector<LogSpan> copies_of(DeviceId issuer) const = 0;
 };
 
 /// What the uplink asks of its owner, who takes these after each call.
@@ -35,18 +38,13 @@ struct UplinkOutput {
     Archived span;
     Bytes proof;
   };
-  struct Span {
-    LogId log;
-    Seq first = 0;
-    Seq end = 0;
-  };
 
   std::vector<Bytes> adverts;  ///< For every neighbour's `on_advert`.
   std::vector<Transfer> transfers;
-  std::vector<DiskRequest> reads;  ///< Answer each with one `on_read`.
+  std::vector<DiskRequest> reads;  ///< Answer each with one `on_read`, under its token.
   std::vector<Row> notes;          ///< To be written when convenient. Losing one only costs air time.
   std::vector<Release> releases;   ///< Own entries that may be erased, here and by their holders.
-  std::vector<Span>
+  std::vector<LogSpan>
       far_enough;  ///< Own entries that two at the surface have signed for, so need no far copy.
   /// New entries are expected to be so by then, and far copies can wait.
   std::optional<Counter> far_copies_at;

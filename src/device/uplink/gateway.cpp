@@ -15,10 +15,9 @@ constexpr Nanos kLeastRoundGap = kHealthPeriod / 2;
 Gateway::Gateway(Context& context, CalendarTime calendar, std::function<void(Packet)> reply)
     : context_(context),
       calendar_(calendar),
-      started_(context.now),
       peers_(context),
       table_(context),
-      archiver_(context, peers_, std::move(reply)),
+      archiver_(context, peers_, table_, std::move(reply)),
       round_at_(context.now + kFirstRoundAfter + context.random.below(kFirstRoundAfter)),
       share_at_(context.now) {
   peers_.refresh();
@@ -54,6 +53,9 @@ std::optional<DeviceId> Gateway::on_cable(ByteView bytes) {
     case Peers::Topic::acknowledgement:
       archiver_.on_partner_acknowledgement(heard->from, heard->body);
       break;
+    case Peers::Topic::proof:
+      archiver_.on_proof(heard->body);
+      break;
   }
   return heard->from;
 }
@@ -86,6 +88,8 @@ Advert Gateway::begin_round() {
                 .depth = deepest == 0 ? kUsualDepth
                                       : static_cast<std::uint8_t>(std::min<int>(deepest + 4, kUsualDepth)),
                 .sender = context_.self()};
+  if (peers_.archiving) advert.missing = missing_.next_round();
+  for (const DeviceId device : advert.missing) archiver_.share_proofs(device);
   // The chain's start comes from a signature that is never shown, so nobody else can work it out.
   Writer secret;
   secret.raw(bytes_of("meshtime hop chain"));
@@ -99,7 +103,7 @@ Advert Gateway::begin_round() {
 Counter Gateway::next_timer() const { return std::min({round_at_, share_at_, archiver_.next_timer()}); }
 
 MineReport Gateway::report(Counter now) const {
-  return {now - started_, peers_.archiving, peers_.in_touch(), table_.list(now)};
+  return {table_.listening_for(now), peers_.archiving, peers_.in_touch(), table_.list(now)};
 }
 
 }  // namespace meshtime::uplink

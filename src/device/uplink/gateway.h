@@ -4,7 +4,7 @@
 #include <list>
 
 #include "device/uplink/archiver.h"
-#include "device/uplink/mine_table.h"
+#include "device/uplink/missing_list.h"
 
 namespace meshtime::uplink {
 
@@ -37,9 +37,9 @@ class Gateway {
 
   Context& context_;
   CalendarTime calendar_;
-  Counter started_;
   Peers peers_;
   MineTable table_;
+  MissingList missing_{context_, table_};
   Archiver archiver_;
   std::list<Round> rounds_;  ///< Those whose reports are still fresh, newest last.
   Counter round_at_;

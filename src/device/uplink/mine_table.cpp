@@ -41,6 +41,19 @@ std::vector<Bytes> MineTable::take_news() {
   return pieces;
 }
 
+bool MineTable::is_missing(DeviceId device) const {
+  if (const auto known = known_.find(device); known != known_.end())
+    return context_.now - known->second.heard > kSilentAfter;
+  const auto entry =
+      listening_for(context_.now) > kSilentAfter ? context_.roster().entry(device) : std::nullopt;
+  return entry && !entry->collector && !entry->revoked;
+}
+
+bool MineTable::reported_here(DeviceId device) const {
+  const auto known = known_.find(device);
+  return known != known_.end() && known->second.gateway == context_.self();
+}
+
 std::vector<HeardDevice> MineTable::list(Counter now) const {
   std::vector<HeardDevice> devices;
   devices.reserve(known_.size());

@@ -7,7 +7,7 @@ namespace meshtime::uplink {
 
 class MineTable {
  public:
-  explicit MineTable(const Context& context) : context_(context) {}
+  explicit MineTable(const Context& context) : context_(context), started_(context.now) {}
 
   /// A report that this gateway has checked itself.
   void add(DeviceId device, const Health& health);
@@ -16,6 +16,10 @@ class MineTable {
   /// The reports added since the last call, in pieces that fit a message. There is always one piece.
   std::vector<Bytes> take_news();
   [[nodiscard]] std::vector<HeardDevice> list(Counter now) const;
+  [[nodiscard]] Nanos listening_for(Counter now) const { return now - started_; }
+  /// It is silent, and may have left records behind. A revoked one counts only if it has been heard.
+  [[nodiscard]] bool is_missing(DeviceId device) const;
+  [[nodiscard]] bool reported_here(DeviceId device) const;
 
  private:
   struct Known {
@@ -26,6 +30,7 @@ class MineTable {
   };
 
   const Context& context_;
+  Counter started_;
   std::map<DeviceId, Known> known_;  ///< No more than the roster's devices.
   std::vector<DeviceId> news_;
 };

@@ -58,7 +58,7 @@ std::optional<Peers::Heard> Peers::hear(ByteView bytes) {
   const auto echoed_boot = in.word<BootId>();
   const Counter echoed{in.natural(INT64_MAX / kSecond) * kSecond};
   const bool says_archiving = in.byte() != 0;
-  const auto topic = static_cast<Topic>(in.varint(static_cast<std::uint8_t>(Topic::acknowledgement)));
+  const auto topic = static_cast<Topic>(in.varint(static_cast<std::uint8_t>(Topic::proof)));
   if (!key || !in.ok()) return std::nullopt;
   Peer& peer = found->second;
   const bool fresh = echoed_boot == context_.boot() && context_.now - echoed <= kFreshFor;

@@ -8,7 +8,7 @@ namespace meshtime::uplink {
 
 class Peers {
  public:
-  enum class Topic : std::uint8_t { health, batch, acknowledgement };
+  enum class Topic : std::uint8_t { health, batch, acknowledgement, proof };
   struct Heard {
     DeviceId from = 0;
     Topic topic = Topic::health;

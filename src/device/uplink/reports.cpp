@@ -5,7 +5,8 @@
 namespace meshtime::uplink {
 namespace {
 
-/// A bit of the mask stands for each of the first bytes of health, and the last bit for all that follows them.
+/// A bit of the mask stands for each of the first bytes of health, and the last bit for all that follows
+/// them.
 constexpr std::size_t kHeadBytes = 7;
 constexpr std::size_t kMaxTailBytes = 32;
 constexpr unsigned kTailDiffers = 1U << kHeadBytes;

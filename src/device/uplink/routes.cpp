@@ -145,9 +145,9 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
   };
   std::sort(able.begin(), able.end(), [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
   // Where the lane would avoid them all, it at least avoids the one that the other lane takes. After a step
-  // sideways, that is not the best of these but the last sender's.
-  const bool second = avoided(able[0]) && !lane.sideways && able.size() > 1 && !able[1].failed;
-  const Route::Neighbour& best = able[second ? 1 : 0];
+  // sideways, that is not the best of these but the last sender's. Each later pair of lanes tries the next.
+  const std::size_t turn = avoided(able[0]) ? (lane.number - 1U) / 2 + (lane.sideways ? 0 : 1) : 0;
+  const Route::Neighbour& best = able[turn % able.size()].failed ? able[0] : able[turn % able.size()];
   return Step{best.device, best.hops == route->advert.hops, avoided(best)};
 }
 

@@ -22,6 +22,9 @@ class TestTunnel {
     [[nodiscard]] Health health(Counter /*now*/) const override { return says; }
     [[nodiscard]] std::optional<MeshTime> time(Counter /*now*/) const override { return std::nullopt; }
     [[nodiscard]] std::vector<NeighbourReport> neighbours(Counter /*now*/) const override { return in_reach; }
+    [[nodiscard]] std::vector<LogSpan> copies_of(DeviceId issuer) const override {
+      return copies.contains(issuer) ? std::vector{copies.at(issuer)} : std::vector<LogSpan>();
+    }
 
     std::unique_ptr<Uplink> uplink;  ///< Null while it is dead.
     std::vector<NeighbourReport> in_reach;
@@ -32,6 +35,7 @@ class TestTunnel {
     Health says{.status = Status::synchronized, .reason = Reason::none};
     MemoryRows disk;
     MemoryRows archive;
+    std::map<DeviceId, LogSpan> copies;
     std::map<LogId, Seq> released;
     std::size_t sent_bytes = 0;
     bool cabled = true;     ///< To the other gateways.
@@ -86,6 +90,12 @@ class TestTunnel {
     }
   }
 
+  /// Gives the holder a copy of all that the issuer has logged.
+  void copy(DeviceId issuer, DeviceId holder) {
+    nodes[holder].disk.insert(nodes[issuer].disk.begin(), nodes[issuer].disk.end());
+    nodes[holder].copies[issuer] = {nodes[issuer].log, 0, nodes[issuer].size};
+  }
+
   void write(DeviceId id, std::vector<Row> rows) {
     const DiskRequest request{.puts = std::move(rows)};
     apply_request(nodes[id].disk, request);
@@ -96,6 +106,8 @@ class TestTunnel {
     for (const Nanos end = time_ + seconds * kSecond; time_ < end; time_ += kStep) {
       for (DeviceId id = 0; id < nodes.size(); ++id) {
         if (!nodes[id].uplink) continue;
+        for (NeighbourReport& each : nodes[id].in_reach)
+          each.silent_for = nodes[each.device].uplink ? 0 : each.silent_for + kStep;
         nodes[id].uplink->on_timer(now(id));
         if (!nodes[id].uplink->output().empty()) serve(id);
       }
@@ -125,6 +137,7 @@ class TestTunnel {
   std::vector<Node> nodes;
   double loss = 0;  ///< Of packets that a relay has taken.
   std::list<CableMessage> cable_log;
+  std::size_t archived_entries = 0;  ///< Repeats included.
 
  private:
   void serve(DeviceId id) {
@@ -155,6 +168,10 @@ class TestTunnel {
       node.released[proven.log] = proven.end;
     }
     for (const ArchiveBatch& batch : asked.archive) {
+      for (const Row& row : batch.rows) {
+        const auto place = parse_place(row.key);
+        if (place && place->kind == RowPlace::Kind::entry) ++archived_entries;
+      }
       if (!node.discards) apply_request(node.archive, {.puts = batch.rows});
       node.uplink->on_archived(batch.token, true, now(id));
     }

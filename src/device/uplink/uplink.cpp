@@ -1,5 +1,6 @@
 #include "device/uplink/uplink.h"
 
+#include "device/uplink/copy_uploader.h"
 #include "device/uplink/gateway.h"
 #include "device/uplink/health_wave.h"
 #include "device/uplink/uploader.h"
@@ -31,14 +32,24 @@ struct Uplink::Parts {
   }
 
   void send_back(Packet reply) {
-    if (reply.path.back() == context.self()) return uploader.on_reply(reply.body);
+    if (reply.path.back() == context.self()) return on_reply(reply.body);
     relay.send(std::move(reply));
+  }
+
+  void on_reply(ByteView body) {
+    uploader.on_reply(body);
+    copies.on_reply(body);
+  }
+
+  void on_round(const uplink::Advert& advert) {
+    uploader.on_round();
+    copies.on_round(advert);
   }
 
   bool take(Packet packet) {
     if (packet.kind == Packet::Kind::reply) {
       if (!packet.path.empty()) return relay.send(std::move(packet));
-      uploader.on_reply(packet.body);
+      on_reply(packet.body);
       return true;
     }
     if (packet.gateway == context.self()) {
@@ -62,6 +73,7 @@ struct Uplink::Parts {
   uplink::Relay relay{context, routes};
   uplink::HealthWave wave{context, routes, relay};
   uplink::Uploader uploader{context, routes, relay, [this](Packet packet) { send_up(std::move(packet)); }};
+  uplink::CopyUploader copies{context, routes, [this](Packet packet) { send_up(std::move(packet)); }};
   std::optional<uplink::Gateway> gateway;
   bool cable_up = false;
   std::optional<std::pair<DeviceId, KeyPair>> collector;
@@ -80,15 +92,16 @@ void Uplink::finish() {
   const auto health = [&] { return parts.health(); };
   if (const auto advert = parts.gateway ? parts.gateway->run(health) : std::nullopt) {
     parts.routes.originate(*advert);
-    parts.uploader.on_round();
+    parts.on_round(*advert);
   }
   parts.routes.run();
   parts.relay.run();
   parts.wave.run(health);
   parts.uploader.run();
-  next_timer_ =
-      std::min({parts.routes.next_timer(), parts.relay.next_timer(), parts.wave.next_timer(),
-                parts.uploader.next_timer(), parts.gateway ? parts.gateway->next_timer() : Counter::never()});
+  parts.copies.run();
+  next_timer_ = std::min({parts.routes.next_timer(), parts.relay.next_timer(), parts.wave.next_timer(),
+                          parts.uploader.next_timer(), parts.copies.next_timer(),
+                          parts.gateway ? parts.gateway->next_timer() : Counter::never()});
 }
 
 void Uplink::set_credentials(RosterPtr roster, const KeyPair& key, Counter now) {
@@ -104,7 +117,7 @@ void Uplink::on_advert(ByteView bytes, Counter now) {
   const uplink::Route* begun = advert ? parts_->routes.hear(*advert) : nullptr;
   if (begun == nullptr) return;
   parts_->wave.on_round(*begun);
-  parts_->uploader.on_round();
+  parts_->on_round(*advert);
   finish();
 }
 
@@ -125,6 +138,7 @@ void Uplink::on_transferred(std::uint64_t token, ByteView reply, Counter now) {
 void Uplink::on_read(DiskResult& result, Counter now) {
   parts_->context.now = now;
   parts_->uploader.on_read(result);
+  parts_->copies.on_read(result);
   finish();
 }
 

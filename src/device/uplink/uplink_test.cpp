@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "device/uplink/advert.h"
+#include "device/uplink/packet.h"
 #include "device/uplink/test_tunnel.h"
 
 namespace meshtime::uplink {
@@ -149,6 +150,104 @@ TEST(Uplink, ADeadDeviceShowsAtEveryGatewayAndADeadGatewayHidesNobody) {
   }
   EXPECT_EQ(tunnel.reporting(0).size(), 38);
   EXPECT_EQ(tunnel.reporting(39), tunnel.reporting(0));
+}
+
+TEST(Uplink, HoldersSendWhatADeadIssuerHadNotAndNothingElse) {
+  TestTunnel tunnel(40, {0, 39});
+  tunnel.stamp(12, 500);
+  tunnel.run(60);
+  tunnel.stamp(12, 100);
+  for (const DeviceId holder : {4U, 25U, 30U}) tunnel.copy(12, holder);
+  tunnel.nodes[12].uplink.reset();
+  const std::size_t before = tunnel.archived_entries;
+  tunnel.run(200);
+  EXPECT_EQ(tunnel.archived(0, 12), 1200);
+  EXPECT_EQ(tunnel.archived(39, 12), 1200);
+  // Each gateway needs 100. Two holders that start together may both send some.
+  EXPECT_LT(tunnel.archived_entries - before, 300);
+  for (const TestTunnel::Node& node : tunnel.nodes)
+    EXPECT_LE(node.released.size(), &node == &tunnel.nodes[12]);
+}
+
+TEST(Uplink, AGatewayThatNeverTookALogLearnsOverTheCableWhatIsSafe) {
+  TestTunnel tunnel(60, {0, 1, 58, 59});
+  tunnel.stamp(5, 500);
+  tunnel.run(60);
+  tunnel.stamp(5, 3);
+  tunnel.copy(5, 50);
+  tunnel.nodes[5].uplink.reset();
+  tunnel.run(200);
+  EXPECT_EQ(tunnel.archived(58, 5), 6);
+}
+
+TEST(Uplink, CopiesOfALiveIssuerStayWhereTheyAre) {
+  TestTunnel tunnel(20, {0});
+  tunnel.stamp(15, 50);
+  tunnel.copy(15, 3);
+  tunnel.run(400);
+  EXPECT_EQ(tunnel.archived_entries, 50);
+}
+
+TEST(Uplink, AHoldersCopiesGetPastALyingRelayOrGatewayAndAGatewayThatRestarts) {
+  for (DeviceId liar = 0; liar < 10; ++liar) {
+    SCOPED_TRACE(liar);
+    TestTunnel tunnel(30, {0, 29});
+    tunnel.nodes[liar].on_packet = [](Bytes& packet) { return packet[0] % 4 == 2; };
+    tunnel.stamp(20, 5);
+    tunnel.copy(20, 10);
+    tunnel.nodes[20].uplink.reset();
+    tunnel.run(50);
+    tunnel.start(29);
+    tunnel.run(500);
+    EXPECT_EQ(tunnel.archived(0, 20), liar == 0 ? 0 : 10);
+    EXPECT_EQ(tunnel.archived(29, 20), 10);
+  }
+}
+
+TEST(Uplink, ReceiptsThatAHolderLeftOutStillComeFromTheIssuer) {
+  TestTunnel tunnel(20, {0, 19});
+  tunnel.stamp(12, 30);
+  tunnel.copy(12, 3);
+  std::erase_if(tunnel.nodes[3].disk, [](const auto& row) {
+    const auto place = parse_place(Bytes(row.first.begin(), row.first.end()));
+    return place && place->kind == RowPlace::Kind::receipt;
+  });
+  tunnel.nodes[12].uplink.reset();
+  tunnel.run(200);
+  EXPECT_EQ(tunnel.archived(0, 12), 30);
+  tunnel.start(12);
+  tunnel.run(100);
+  EXPECT_EQ(tunnel.archived(0, 12), 60);
+}
+
+TEST(Uplink, MoreMissingDevicesThanAnAdvertHoldsAreNamedInTurn) {
+  TestTunnel tunnel(140, {0});
+  tunnel.stamp(139, 2);
+  tunnel.copy(139, 5);
+  for (DeviceId id = 10; id < 140; ++id) tunnel.nodes[id].uplink.reset();
+  tunnel.run(260);
+  EXPECT_EQ(tunnel.archived(0, 139), 4);
+}
+
+TEST(Uplink, ReportsComeBackWholeFromTheirShortForm) {
+  Writer whole;
+  for (DeviceId device = 0; device < 200; ++device) {
+    Health health{.status = Status::synchronized,
+                  .reason = Reason::none,
+                  .half_width = device * kMicrosecond,
+                  .group_half_width = 90 * kMicrosecond,
+                  .group = 7,
+                  .software = 64,
+                  .roster_version = 3};
+    if (device % 50 == 9) health = {.accuses = {device + 1, 70'000}};
+    whole.varint(device);
+    write_health(whole, health);
+    whole.word(static_cast<std::uint32_t>(mix(device)));
+  }
+  const Bytes sent =
+      encode_packet({.kind = Packet::Kind::health, .body = Bytes(whole.view().begin(), whole.view().end())});
+  EXPECT_LT(sent.size(), whole.view().size() * 6 / 10);
+  EXPECT_EQ(decode_packet(sent).value().body, whole.take());
 }
 
 TEST(Uplink, ReplayedCableMessagesKeepNobodyAlive) {

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
+#include "device/uplink/batch_packet.h"
+
 namespace meshtime::uplink {
 namespace {
 
 /// After an outage, devices begin over this long.
 constexpr Nanos kStartSpread = 10 * kSecond;
-/// What a batch may spend in queues, and at a gateway that waits for its partner.
-constexpr Nanos kGatewayPatience = 16 * kSecond;
 /// The checkpoint of a log with this many entries waiting goes ahead of them.
 constexpr Seq kLongWait = 64;
 /// Beyond this, relays have long queues, and fewer batches are kept on their way.
@@ -18,13 +18,22 @@ constexpr Nanos kFarCopiesWait = 15 * kSecond;
 
 }  // namespace
 
+Uploader::Outlet Uploader::find_outlet() const {
+  const Route* usable = usable_route(0);
+  if (usable == nullptr) return Outlet::none;
+  const bool nearest = std::ranges::none_of(
+      routes_.ranked(), [&](const Route* other) { return other->advert.hops < usable->advert.hops; });
+  return nearest ? Outlet::nearest : Outlet::further;
+}
+
 void Uploader::on_round() {
-  const bool has_gateway = usable_route(0) != nullptr;
-  if (has_gateway && !had_gateway_) {
-    start_at_ = context_.now + context_.random.below(kStartSpread);
+  if (const Outlet outlet = find_outlet(); std::exchange(outlet_, outlet) != outlet) {
+    // Cables often fail and return together. The last to fail, or the first back, must not draw the whole
+    // mine.
+    start_at_ = context_.now + context_.random.below(kStartSpread) +
+                (outlet == Outlet::further ? Routes::kOverdueAfter : 0);
     hold_journals();
   }
-  had_gateway_ = has_gateway;
   stirred_ = true;
   if (stage_ == Stage::dormant) list_logs();
 }
@@ -72,8 +81,8 @@ void Uploader::on_written(const Row& row) {
     job_.reset();
     restart_flow();
   }
-  if (doubly_signed_ && had_gateway_ && place->log.stream == Stream::stamps &&
-      log.progress.delivered() >= log.end)
+  if (doubly_signed_ && outlet_ != Outlet::none && context_.now >= start_at_ &&
+      place->log.stream == Stream::stamps && log.progress.delivered() >= log.end)
     context_.output.far_copies_at = context_.now + kFarCopiesWait;
   log.end = std::max(log.end, place->seq + 1);
   gather_at_ = std::min(gather_at_, context_.now + kGather);
@@ -91,7 +100,10 @@ void Uploader::gather() {
 
 const Route* Uploader::usable_route(std::size_t rank) const {
   std::vector<const Route*> ranked = routes_.ranked();
-  std::erase_if(ranked, [](const Route* route) { return !route->advert.archiving; });
+  std::erase_if(ranked, [&](const Route* route) {
+    return !route->advert.archiving ||
+           (outlet_ != Outlet::nearest && context_.now - route->heard >= Routes::kOverdueAfter);
+  });
   // A missed round is no reason to go the long way: timeouts show whether a gateway is gone.
   std::stable_sort(ranked.begin(), ranked.end(),
                    [](const Route* a, const Route* b) { return a->advert.hops < b->advert.hops; });
@@ -143,6 +155,7 @@ void Uploader::run() {
     if (log.not_before > context_.now) review_at_ = std::min(review_at_, log.not_before);
   }
   pump();
+  if (journals_at_ > context_.now) review_at_ = std::min(review_at_, journals_at_);
 }
 
 void Uploader::pump() {
@@ -196,7 +209,7 @@ bool Uploader::pump_newest(const Job& job, const Log& log) {
     if (batch->bytes.empty()) return;
     newest_in_flight_.push_back(batch->end);
     newest_given_up_at_ = context_.now + 2 * kGatewayPatience;
-    send(Packet::Kind::records, *route, std::move(batch->bytes));
+    send(Packet::Kind::records, *route, batch->bytes);
   });
   return true;
 }
@@ -221,7 +234,7 @@ void Uploader::on_batch(const Job& job, Seq first, std::optional<BatchSource::Ba
     next_ = batch->end;
     in_flight_.emplace_back(next_, context_.now);
     if (in_flight_.size() == 1) set_deadline();
-    send(Packet::Kind::records, *route, std::move(batch->bytes));
+    send(Packet::Kind::records, *route, batch->bytes);
   } else if (in_flight_.empty()) {
     // The disk lacks these, so gateways sign for what follows as a run of its own.
     confirmed_ = next_ = batch->end;
@@ -234,19 +247,14 @@ void Uploader::on_batch(const Job& job, Seq first, std::optional<BatchSource::Ba
   }
 }
 
-void Uploader::send(Packet::Kind kind, const Route& route, Bytes batch) {
-  Writer body;
-  body.word(context_.mac(route.key, covered_bytes(batch)));
-  body.raw(batch);
-  const auto lane = static_cast<std::uint8_t>(attempt_ == 0 ? 0 : 1 + (attempt_ - 1) % (Lane::kCount - 1));
-  send_({.kind = kind, .gateway = route.advert.gateway, .lane = {lane}, .body = body.take()});
+void Uploader::send(Packet::Kind kind, const Route& route, ByteView batch) {
+  send_(batch_packet(context_, kind, route, attempt_, batch));
 }
 
 void Uploader::set_deadline() {
   const Route* route = routes_.find(job_->gateway);
-  const Nanos hop = 200 * kMillisecond + 16 * context_.ratings().air_time(context_.transfer_bytes());
   const Nanos usual =
-      std::max(kGatewayPatience + (route != nullptr ? route->advert.hops : 0) * hop, 2 * round_trip_);
+      std::max(answer_patience(context_, route != nullptr ? route->advert.hops : 0), 2 * round_trip_);
   const Nanos patience = usual << std::min(timeouts_ / 2, 3U);
   deadline_ =
       in_flight_.empty() ? Counter::never() : context_.now + patience + context_.random.below(patience / 2);

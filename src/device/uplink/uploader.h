@@ -22,7 +22,7 @@ class Uploader {
 
   /// `send` takes a packet for a gateway, which may be this device.
   Uploader(Context& context, const Routes& routes, const Relay& relay, std::function<void(Packet)> send)
-      : context_(context), routes_(routes), relay_(relay), send_(std::move(send)), source_(context) {}
+      : context_(context), routes_(routes), relay_(relay), send_(std::move(send)), source_(context, 0) {}
 
   /// A gateway has been heard. If none could take records until now, devices start at different times.
   void on_round();
@@ -57,10 +57,14 @@ class Uploader {
     DeviceId gateway = 0;
     friend bool operator==(const Job&, const Job&) = default;
   };
+  /// Which gateway can take records.
+  enum class Outlet : std::uint8_t { none, nearest, further };
+
   enum class Stage : std::uint8_t { dormant, listing, running };
 
   /// Journals wait while stamps may need the air.
   void hold_journals();
+  [[nodiscard]] Outlet find_outlet() const;
   void list_logs();
   void gather();
   [[nodiscard]] const Route* usable_route(std::size_t rank) const;
@@ -69,7 +73,7 @@ class Uploader {
   bool pump_newest(const Job& job, const Log& log);
   void note_safe(const LogId& id, const Log& log, const std::vector<Acknowledgement>& verified);
   void on_batch(const Job& job, Seq first, std::optional<BatchSource::Batch> batch);
-  void send(Packet::Kind kind, const Route& route, Bytes batch);
+  void send(Packet::Kind kind, const Route& route, ByteView batch);
   void set_deadline();
   void restart_flow();
   void time_out();
@@ -88,7 +92,7 @@ class Uploader {
   Counter start_at_;
   Counter journals_at_;
   Counter journal_hurried_until_;
-  bool had_gateway_ = false;
+  Outlet outlet_ = Outlet::none;
   bool stirred_ = false;  ///< Something has happened since it last looked for work.
 
   // One log is sent at a time.
