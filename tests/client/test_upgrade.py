@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import time
 import unittest
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from meshtime import Client, Event, verify
 from mine import BUILD, SOURCE, FolderTest, HostMine, must, run, status, text, until, warned
 
 RELEASED = Path(os.environ.get("MESHTIME_RELEASED", BUILD / "released"))
+TAI_AHEAD_S = 37
 # It stays running, with the old library loaded, until it is told that the upgrade is over.
 OLD_PROGRAM = """import meshtime, select, sys
 devices = [meshtime.Client(folder) for folder in sys.argv[1:]]
@@ -45,10 +47,10 @@ class UpgradeTest(FolderTest):
         mine = self.own_mine(5, anchors=3, build=RELEASED / "build")
         for device in mine.devices[:3]:
             mine.add_config(device, self.enterContext(Bridge(device)).config)
-        self.upgrade(mine)
+        self.upgrade(mine, anchored=True)
 
-    def upgrade(self, mine: HostMine) -> None:
-        """Follows the changelog, and checks that no record is lost and no time runs backward."""
+    def upgrade(self, mine: HostMine, anchored: bool = False) -> None:
+        """Follows the changelog, and checks that no record is lost, and that time neither runs backward nor leaps."""
         mine.settle()
         old = {"PYTHONPATH": str(RELEASED / "python"), "MESHTIME_LIBRARY": str(RELEASED / "build/lib/libmeshtime.so")}
         old_program = self.enterContext(subprocess.Popen([sys.executable, "-c", OLD_PROGRAM, *mine.devices], env=old,
@@ -74,9 +76,16 @@ class UpgradeTest(FolderTest):
             if device == mine.devices[0]:
                 until(lambda: warned(device, "another version"), "the old neighbours to be reported")
         until(lambda: all("new-era" in (status(device)["advice"] or "") for device in mine.devices), "the advice")
+        self.assertNotIn("feed", status(mine.devices[0])["advice"])
         text("roster", "new-era", "--mine", mine.roster.parent, "--device", mine.devices[0])
         mine.settle()
         self.assertEqual({status(device)["era"] for device in mine.devices}, {1})
+        before, given, after = time.time(), int(status(mine.devices[0])["time_ns"]) / 1e9 - TAI_AHEAD_S, time.time()
+        self.assertTrue(before - 1 < given < after + 1, f"mesh time is {given - after:.0f} s ahead of the host's")
+        if anchored:
+            until(lambda: all(status(device)["anchored"] for device in mine.devices), "the anchors to be admitted")
+        text("roster", "calendar", "battery", "--mine", mine.roster.parent)
+        text("roster", "install", mine.roster, "--device", mine.devices[0])
 
         for stamp_id, (device, record) in records.items():
             self.assertEqual(Client(device).get(stamp_id).record, record)

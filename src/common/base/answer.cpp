@@ -61,6 +61,8 @@ std::string_view describe(Reason reason) {
       return "too many voters cannot write to their disks";
     case Reason::earlier_time_unknown:
       return "after a blackout, neither calendars nor feeds show how far the mine's time had got";
+    case Reason::earlier_time_lost:
+      return "after a blackout or an upgrade, the disks do not show how far the mine's time had got";
     case Reason::other_time:
       return "the voters remember another time than this group keeps";
     case Reason::awaiting_lease:
@@ -92,6 +94,8 @@ std::string_view advice(Reason reason) {
     case Reason::earlier_time_unknown:
     case Reason::other_time:
       return "bring up the feeds of true time, or run `meshtime roster new-era`";
+    case Reason::earlier_time_lost:
+      return "once the devices are all on and of one version, run `meshtime roster new-era`";
     case Reason::revoked:
       return "enrol it again with a new key";
     default:

@@ -32,6 +32,7 @@ enum class Reason : std::uint8_t {
   other_time,
   awaiting_lease,
   revoked,
+  earlier_time_lost,
 };
 
 struct Answer {

@@ -36,8 +36,9 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old, const Er
   const auto& recall = old.recall;
   if (!recall) return old.ceiling;
   const Nanos lead = old.lead_s * kSecond + rules_.calendar_tick;
-  MeshTime last = recall->bounds.latest + 2 * (recall->at ? kRecallGap : kTimelessGap) + lead;
-  if (rules_.calendar != CalendarKind::none && recall->at && *recall->at <= now) {
+  MeshTime last = recall->bounds.latest + 2 * (old.recall_dated ? kRecallGap : kTimelessGap) + lead;
+  // An upgrade is a restart with the power on. Without its calendar, time would leap 20 minutes for good.
+  if ((rules_.calendar != CalendarKind::none || old.of_version_1) && recall->at && *recall->at <= now) {
     last = std::min(last, Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).latest + lead);
   } else if (recall->past_truth && old.era != era.number) {
     const Nanos elapsed =
@@ -54,14 +55,20 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
              .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved, era, now)};
     dirty_ = dirty_ || saved.ceiling;
   }
+  if (saved.of_version_1 && saved.recall && rules_.calendar == CalendarKind::none) {
+    saved.ceiling = last_time_given(saved, era, now);
+    saved.recall.reset();
+    dirty_ = true;
+  }
   // No calendar runs backward, so one that seems to have was reset.
   const auto ahead = [&](const auto& item) {
     return item && item->at > now + rules_.calendar_tick + 2 * longest_lease(rules_);
   };
-  if (rules_.calendar != CalendarKind::battery || !calendar_zero_ || ahead(saved.recall) ||
+  const bool unreadable = saved.recall && saved.recall_dated && !saved.recall->at;
+  if (rules_.calendar != CalendarKind::battery || !calendar_zero_ || unreadable || ahead(saved.recall) ||
       ahead(saved.undertaking)) {
     // A recall with no instant must be as late as any time that was given.
-    if (const auto last = last_time_given(saved, era, now); last && saved.recall && saved.recall->at)
+    if (const auto last = last_time_given(saved, era, now); last && saved.recall && saved.recall_dated)
       saved.recall->bounds.latest = *last;
     forget_instants(saved);
   }

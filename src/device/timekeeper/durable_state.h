@@ -33,6 +33,10 @@ class DurableState {
   std::optional<Bytes> poll(Counter now);
   void on_saved(bool durable, Counter now);
 
+  /// It has had a time, but never knew how that stood to true time, so no feed can lead back to it.
+  [[nodiscard]] bool beyond_feeds() const {
+    return wanted_.recall ? !wanted_.recall->past_truth : wanted_.ceiling.has_value();
+  }
   [[nodiscard]] bool restored() const { return restored_; }
   /// What it knows, whether or not that is on disk yet.
   [[nodiscard]] const Saved& known() const { return wanted_; }

@@ -227,5 +227,40 @@ TEST(DurableState, ANewEraKeepsOnlyACeilingAboveEveryTimeGiven) {
   }
 }
 
+TEST(DurableState, AnUpgradeBoundsTheLastTimeGivenByTheCalendarUnlessThatWasReset) {
+  constexpr MeshTime kRecalled{kCalendarEpoch + 5 * kSecond};
+  Writer old;
+  old.byte(1);
+  old.varint(3);  // It has a history and a recall.
+  old.natural(kUsualLeadSeconds);
+  old.zigzag(kCalendarEpoch);
+  old.zigzag(kRecalled.ns);
+  old.zigzag(0);
+  MineRules rules;
+  rules.calendar = CalendarKind::none;
+  const auto leap = [&](Nanos calendar_zero) {
+    DurableState upgraded(rules, 0, {calendar_zero});
+    upgraded.restore(old.view(), {}, {});
+    EXPECT_TRUE(upgraded.beyond_feeds());
+    DurableState next(rules, 1, {calendar_zero + 900 * kSecond});
+    next.restore(upgraded.poll({}).value_or(Bytes{}), {.number = 1}, {});
+    return next.known().ceiling.value_or(MeshTime{}) - kRecalled;
+  };
+  EXPECT_GT(leap(kCalendarEpoch + 100 * kSecond), 100 * kSecond);
+  EXPECT_LT(leap(kCalendarEpoch + 100 * kSecond), 110 * kSecond);
+  EXPECT_GT(leap(0), 1200 * kSecond);
+}
+
+TEST(DurableState, ACalendarThatIsResetByDecadesDoesNotLowerTheCeilingOfANewEra) {
+  constexpr MeshTime kRecalled{kCalendarEpoch};
+  const Bytes disk =
+      encode_saved({.history = true, .recall = Recall{Counter{}, {kRecalled, kRecalled}, kRecalled}},
+                   CalendarTime{kCalendarEpoch});
+  DurableState durable({}, 1, {0});
+  durable.restore(disk, {.number = 1}, {});
+  EXPECT_GT(durable.known().ceiling, kRecalled + 600 * kSecond)
+      << "a recall with an instant is kept that long";
+}
+
 }  // namespace
 }  // namespace meshtime

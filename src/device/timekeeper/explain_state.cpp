@@ -22,7 +22,7 @@ std::optional<Nanos> offset_of(const Watch& watch, const Neighbour& neighbour) {
 
 }  // namespace
 
-Reason why_no_lease(const Situation& situation, bool has_interval) {
+Reason why_no_lease(const Situation& situation, bool has_interval, bool beyond_feeds) {
   if (situation.roster->entry(situation.self.device).value_or(RosterEntry{}).revoked) return Reason::revoked;
   if (!situation.followed || situation.orphan_for) {
     if (situation.uptime < 8 * Pace(situation.rules()).period) return Reason::starting;
@@ -40,7 +40,7 @@ Reason why_no_lease(const Situation& situation, bool has_interval) {
     case Obstacle::cannot_save:
       return Reason::voters_cannot_save;
     case Obstacle::earlier_time_unknown:
-      return Reason::earlier_time_unknown;
+      return beyond_feeds ? Reason::earlier_time_lost : Reason::earlier_time_unknown;
     case Obstacle::other_time:
       return Reason::other_time;
     case Obstacle::none:

@@ -8,7 +8,7 @@
 namespace meshtime {
 
 /// Why the device's group has no lease, or the device no group.
-Reason why_no_lease(const Situation& situation, bool has_interval);
+Reason why_no_lease(const Situation& situation, bool has_interval, bool beyond_feeds);
 /// `vouchers` are those of the followed group's bearing.
 Verdict verdict_on(const Neighbour& neighbour, std::span<const Voucher> vouchers, Nanos silence, Counter now);
 /// The neighbours that have no say in a survey now.

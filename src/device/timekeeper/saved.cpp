@@ -29,15 +29,15 @@ void write_recall(Writer& out, const Recall& recall, std::optional<CalendarTime>
   if (recall.past_truth) out.zigzag(*recall.past_truth);
 }
 
-Recall read_recall(Reader& in, CalendarTime zero) {
+void read_recall(Reader& in, CalendarTime zero, Saved& saved) {
   const std::uint64_t flags = in.varint(kHasInstant | kHasTruth);
-  Recall recall;
-  if ((flags & kHasInstant) != 0) recall.at = read_instant(in, zero);
+  Recall& recall = saved.recall.emplace();
+  saved.recall_dated = (flags & kHasInstant) != 0;
+  if (saved.recall_dated) recall.at = read_instant(in, zero);
   recall.guess = read_time(in);
   recall.bounds = read_interval(in, recall.guess);
   recall.ppb = in.zigzag(kMaxRatePpb);
   if ((flags & kHasTruth) != 0) recall.past_truth = in.zigzag(kMaxTime / 2);
-  return recall;
 }
 
 void write_undertaking(Writer& out, const Undertaking& undertaking, std::optional<CalendarTime> zero) {
@@ -80,7 +80,10 @@ Saved read_version_1(Reader& in, CalendarTime zero) {
   constexpr unsigned kHasPledge = 4;
   constexpr unsigned kHasEnds = 8;
   const std::uint64_t flags = in.varint(2 * kHasEnds - 1);
-  Saved saved{.history = (flags & kHasHistory) != 0, .lead_s = in.natural(kMaxLeadSeconds)};
+  Saved saved{.history = (flags & kHasHistory) != 0,
+              .lead_s = in.natural(kMaxLeadSeconds),
+              .recall_dated = true,
+              .of_version_1 = true};
   if ((flags & kHasRecall) != 0) {
     Recall& recall = saved.recall.emplace(Recall{.at = read_instant(in, zero), .guess = read_time(in)});
     recall.ppb = in.zigzag(kMaxRatePpb);
@@ -128,7 +131,7 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era
     const std::uint64_t flags = in.varint(2 * kHasCeiling - 1);
     saved = {static_cast<std::uint32_t>(in.varint(UINT32_MAX)), (flags & kHasHistory) != 0,
              in.natural(kMaxLeadSeconds)};
-    if ((flags & kHasRecall) != 0) saved.recall = read_recall(in, calendar_zero);
+    if ((flags & kHasRecall) != 0) read_recall(in, calendar_zero, saved);
     if ((flags & kHasUndertaking) != 0) saved.undertaking = read_undertaking(in, calendar_zero);
     if ((flags & kHasCeiling) != 0) saved.ceiling = read_time(in);
   }

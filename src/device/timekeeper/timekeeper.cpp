@@ -223,7 +223,7 @@ class Timekeeper::Impl {
         renew_grounds(history.latest(), situation, surveyor.truth().bearing), steering.clock(), now);
     history.add(grounds, now);
     const auto mine = mine_wide(grounds, now, rules.ratings);
-    no_lease_ = why_no_lease(situation, mine.has_value());
+    no_lease_ = why_no_lease(situation, mine.has_value(), durable.beyond_feeds());
     const auto& view = situation.followed;
     // An old fix jumps with the counter, so it shows nothing.
     if (mine && view && view->live && trust.has_jumped(steering.clock().at(now), mine->time_line, now))
