@@ -4,8 +4,8 @@
  * those units in each tick. Every count of ticks is relative to now, so the search covers runs of any length.
  * Faulty voters grant everything to everybody, and so only lower the number of sound votes that a lease needs.
  *
- * Each name that begins with NO_ removes one rule, and FIND_HAND_OVER shows that leases do change
- * hands. See docs/testing.md. */
+ * Each name that begins with NO_ removes one rule, and FORGETS_PLEDGE ignores the disk at a restart.
+ * FIND_HAND_OVER shows that leases do change hands. See docs/testing.md. */
 
 #define LEASE 2 /* The ticks that a vote lasts, this one included. */
 #define DOUBT 1 /* How much further apart two times look to a voter than to an heir's members. */
@@ -164,7 +164,10 @@ inline restart(v) {
   for (i : 0 .. GROUPS - 1) { voters[v].left[i] = FREE }
   voters[v].forgotten_left = (voters[v].saved -> LEASE : FREE);
   voters[v].forgotten.group = voters[v].disk.group; voters[v].forgotten.settled = voters[v].disk.settled;
-  voters[v].forgotten.low = voters[v].disk.low; voters[v].forgotten.high = voters[v].disk.high
+  voters[v].forgotten.low = voters[v].disk.low; voters[v].forgotten.high = voters[v].disk.high;
+#ifdef FORGETS_PLEDGE
+  clear_forgotten(v)
+#endif
 }
 
 /* Voter::drop_overtaken, on seeing that g has an exact lease. */
