@@ -68,7 +68,7 @@ TEST_F(Golden, AWitnessCannotBeMadeToSayMore) {
     const auto* stated = std::get_if<v1::StatedFix>(&parts[p]->content);
     if (stated == nullptr || stated->fix.witnesses.empty()) continue;
     Writer claim;
-    write(claim, stated->fix.witnesses[0].statement.claim);
+    v1::write(claim, stated->fix.witnesses[0].statement.claim);
     Bytes bytes = encoded_parts()[p];
     const auto found = std::search(bytes.begin(), bytes.end(), claim.view().begin(), claim.view().end());
     ASSERT_NE(found, bytes.end());

@@ -46,18 +46,6 @@ void read_datum(Reader& in, Nanos at, DatumClaim& datum) {
 
 }  // namespace
 
-const RulerClaim* Claim::find(Subject subject, std::size_t ruler) const {
-  const std::optional<RulerClaim>* found = nullptr;
-  if (subject == kTrueTime) {
-    found = &truth;
-  } else if (followed && followed->group == subject) {
-    found = &followed->rulers[ruler];
-  } else if (former && former->group == subject) {
-    found = &former->rulers[ruler];
-  }
-  return found != nullptr && *found ? &**found : nullptr;
-}
-
 void write(Writer& out, const Claim& claim) {
   out.byte(static_cast<std::uint8_t>(unsigned{kClaimVersion} << 4U | (claim.followed ? kHasFollowed : 0U) |
                                      (claim.former ? kHasFormer : 0U) | (claim.truth ? kHasTruth : 0U)));

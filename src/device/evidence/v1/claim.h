@@ -9,25 +9,6 @@
 
 namespace meshtime::v1 {
 
-using RulerClaims = std::array<std::optional<RulerClaim>, kMaxMembers>;
-
-struct DatumClaim {
-  GroupId group = 0;
-  RulerClaims rulers;
-};
-
-/// "When my counter was exactly `at`, each ruler lay within these bounds."
-struct Claim {
-  DeviceId device = 0;
-  BootId boot = 0;
-  Nanos at = 0;
-  std::optional<DatumClaim> followed;  ///< The group that the device follows.
-  std::optional<DatumClaim> former;    ///< Another, whose certificate is still the mine's latest.
-  std::optional<RulerClaim> truth;
-
-  [[nodiscard]] const RulerClaim* find(Subject subject, std::size_t ruler) const;
-};
-
 void write(Writer& out, const Claim& claim);
 Claim read_claim(Reader& in);
 

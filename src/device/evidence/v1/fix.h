@@ -28,8 +28,6 @@ struct Fix {
   }
 };
 
-/// What a claim says of a ruler, or nothing. A member's claim always gives its own counter.
-std::optional<RulerClaim> claimed(const Viewpoint& view, const Claim& claim, std::size_t ruler);
 /// Applies the second-best rule to a fix's witnesses.
 RulerBounds evaluate(const Fix& fix);
 
