@@ -66,7 +66,7 @@ Json status_json(const ipc::Report& report) {
       .set("votes_to_spare", keeper.votes_to_spare)
       .set("voters_unheard", to_json(report.voters_unheard))
       .set("voter", keeper.voter)
-      .set("certificate_left_ns", Json::nanos(keeper.certificate_left))
+      .set("certificate_left_ns", Json::nanos(keeper.lease_left))
       .set("rate_ppm", keeper.rate_ppm)
       .set("slewing", is_slewing(keeper))
       .set("line_slew_ppm", keeper.line_slew_ppm)
@@ -90,10 +90,9 @@ Json status_json(const ipc::Report& report) {
 }
 
 std::string describe_lease(const KeeperReport& report) {
-  if (!report.certificate_left) return "none";
-  if (*report.certificate_left < 0)
-    return fmt::format("expired {} ago", format_span(-*report.certificate_left));
-  return fmt::format("in force for {} more", format_span(*report.certificate_left));
+  if (!report.lease_left) return "none";
+  if (*report.lease_left < 0) return fmt::format("expired {} ago", format_span(-*report.lease_left));
+  return fmt::format("in force for {} more", format_span(*report.lease_left));
 }
 
 std::string describe_voters(const ipc::Report& report) {

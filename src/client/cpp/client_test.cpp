@@ -95,7 +95,7 @@ TEST_F(ClientTest, ThePageGivesAGroupIntervalAndAnEraUnderAnyStatus) {
                               .refuse_after = kLong,
                               .group_interval = {{100}, {300}, true},
                               .group = 7,
-                              .reason = Reason::no_certificate,
+                              .reason = Reason::no_quorum,
                               .era = 2});
   const Answer answer = Client(folder).wait({.within = 100, .group = true}, 0);
   EXPECT_EQ(answer.status, Status::unsynchronized);

@@ -37,13 +37,13 @@ std::string_view describe(Reason reason) {
       return "the device has just started";
     case Reason::too_few_neighbours:
       return "too few neighbours are in reach to outvote a liar";
-    case Reason::no_certificate:
+    case Reason::no_quorum:
       return "too few voters are in reach to grant the mine a time";
     case Reason::no_survey:
       return "no news comes from a datum, and a new group is being sought";
     case Reason::confirming_floor:
       return "waiting until mesh time has passed any time given before the restart";
-    case Reason::certificate_expired:
+    case Reason::lease_expired:
       return "the lease on mine-wide time has run out, and too few voters are in reach to renew it";
     case Reason::own_clock_fault:
       return "this device's own oscillator is outside its ratings";
@@ -80,8 +80,8 @@ std::string_view advice(Reason reason) {
     case Reason::too_few_neighbours:
     case Reason::alone_too_long:
       return "check the radio, or place devices so that three or more are in reach";
-    case Reason::no_certificate:
-    case Reason::certificate_expired:
+    case Reason::no_quorum:
+    case Reason::lease_expired:
       return "use the group interval, and restore the links or switch on the other devices; if they are gone "
              "for "
              "good, run `meshtime roster new-era`";

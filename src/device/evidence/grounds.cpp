@@ -68,14 +68,14 @@ std::optional<MineWide> mine_wide(const Grounds& grounds, Counter reading, const
 }
 
 Answer conclude(const Grounds& grounds, const Reading& reading, const Ratings& ratings) {
-  Answer answer{.reason = Reason::no_certificate, .counter = reading.counter, .boot = reading.boot};
+  Answer answer{.reason = Reason::no_quorum, .counter = reading.counter, .boot = reading.boot};
   answer.true_interval = true_bounds(grounds.truth.get(), reading.counter);
   if (grounds.group) answer.group_interval = grounds.group.time(reading.counter);
   if (answer.group_interval) answer.group = grounds.group.group();
   const auto mine = reading.time ? mine_wide(grounds, reading.counter, ratings) : std::nullopt;
   if (!reading.time || !mine) return answer;
   answer.status = mine->leased ? Status::synchronized : Status::holdover;
-  answer.reason = mine->leased ? Reason::none : Reason::certificate_expired;
+  answer.reason = mine->leased ? Reason::none : Reason::lease_expired;
   answer.time = reading.time;
   answer.interval = mine->interval.hull({*reading.time, *reading.time});
   answer.anchored = mine->anchored;

@@ -32,7 +32,7 @@ Reason why_no_lease(const Situation& situation, bool has_interval, bool beyond_f
   }
   switch (situation.followed->summary.obstacle) {
     case Obstacle::too_few_voters:
-      return has_interval ? Reason::certificate_expired : Reason::no_certificate;
+      return has_interval ? Reason::lease_expired : Reason::no_quorum;
     case Obstacle::awaiting_anchor:
       return Reason::awaiting_anchor;
     case Obstacle::placing_datum:
@@ -109,7 +109,7 @@ void report_group(KeeperReport& report, const Situation& situation) {
   for (const auto* each : {&situation.followed, &situation.former}) {
     const auto until = *each ? (*each)->summary.leased_until : std::nullopt;
     if (until && *until > view->time())
-      report.certificate_left = std::max(report.certificate_left, {*until - view->time()});
+      report.lease_left = std::max(report.lease_left, {*until - view->time()});
   }
   // Corrections within the usual notice only keep the lines together.
   const std::int64_t slew_ppb = view->summary.correction_ppb;

@@ -80,7 +80,7 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
   }
   if (!answer.time || !line) return outlook;
   outlook.status = leased ? answer.status : Status::holdover;
-  if (outlook.status != answer.status) outlook.reason = Reason::certificate_expired;
+  if (outlook.status != answer.status) outlook.reason = Reason::lease_expired;
   outlook.interval = corridor_of(nobody_anchored ? *line : covering(*line, truth));
   const auto last = mine_wide(grounds, span.latest, rules.ratings);
   outlook.anchored = answer.anchored && last && last->anchored && !nobody_anchored;

@@ -39,11 +39,11 @@ struct KeeperReport {
   std::uint32_t seating = 0;
   std::uint32_t seats_heard = 0;               ///< Those voters, one bit for each seat.
   std::optional<std::int64_t> votes_to_spare;  ///< How many more can be lost. Negative without a quorum.
-  std::optional<Nanos> certificate_left;       ///< Of the lease.
-  std::optional<Nanos> reason_lasts;           ///< About how long the answer's reason will, if that is known.
-  double line_slew_ppm = 0;                    ///< How fast the whole group is being slewed to true time.
-  double rate_ppm = 0;                         ///< The mesh clock's rate against the counter.
-  Nanos slew_left = 0;                         ///< The correction that the mesh clock still owes.
+  std::optional<Nanos> lease_left;
+  std::optional<Nanos> reason_lasts;  ///< About how long the answer's reason will, if that is known.
+  double line_slew_ppm = 0;           ///< How fast the whole group is being slewed to true time.
+  double rate_ppm = 0;                ///< The mesh clock's rate against the counter.
+  Nanos slew_left = 0;                ///< The correction that the mesh clock still owes.
   bool voter = false;
   bool too_thin = false;  ///< Too few fixed neighbours to keep a tight bound beside one silent liar.
   Nanos beacon_period = 0;

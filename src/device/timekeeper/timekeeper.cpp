@@ -162,7 +162,7 @@ class Timekeeper::Impl {
     const auto mine = mine_wide(grounds, at, rules.ratings);
     if (!mine) return no_lease_;
     if (!time || state == Trust::unchecked)
-      return mine->leased || no_lease_ == Reason::certificate_expired ? Reason::confirming_floor : no_lease_;
+      return mine->leased || no_lease_ == Reason::lease_expired ? Reason::confirming_floor : no_lease_;
     if (!steering.floor().allows(*time - mine->time_line.earliest)) return Reason::alone_too_long;
     return std::nullopt;
   }

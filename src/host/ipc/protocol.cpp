@@ -38,7 +38,7 @@ struct Fields<Forecast> {
 template <>
 struct Fields<KeeperReport> {
   static void list(auto& io, auto& v) {
-    io(v.answer, v.terms, v.datum, v.depth, v.support, v.certificate_left, v.rate_ppm, v.slew_left, v.voter,
+    io(v.answer, v.terms, v.datum, v.depth, v.support, v.lease_left, v.rate_ppm, v.slew_left, v.voter,
        v.too_thin, v.beacon_period, v.neighbours, v.forecast, v.seating, v.seats_heard, v.votes_to_spare,
        v.reason_lasts, v.line_slew_ppm);
   }
@@ -206,7 +206,7 @@ Message decode_message(ByteView bytes) {
 Reply for_version_1(Reply reply) {
   auto* answer = std::get_if<Answer>(&reply.body);
   if (auto* stamped = std::get_if<Stamped>(&reply.body)) answer = &stamped->answer;
-  if (answer != nullptr && answer->reason > Reason::daemon_silent) answer->reason = Reason::no_certificate;
+  if (answer != nullptr && answer->reason > Reason::daemon_silent) answer->reason = Reason::no_quorum;
   if (std::holds_alternative<Report>(reply.body))
     reply.body = Refusal{"this daemon's report needs a newer meshtime command"};
   return reply;

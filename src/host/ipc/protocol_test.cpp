@@ -14,7 +14,7 @@ namespace {
 
 Answer some_answer() {
   return {.status = Status::holdover,
-          .reason = Reason::certificate_expired,
+          .reason = Reason::lease_expired,
           .counter = {12},
           .boot = ~0ULL,
           .era = 3,

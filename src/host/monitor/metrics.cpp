@@ -75,7 +75,7 @@ void add_time(MetricList& list, const KeeperReport& keeper) {
   list.family("group_info", "group", "The group that the device follows.");
   if (answer.group_interval) list.sample(to_hex(answer.group), 1);
   list.single("anchored", answer.anchored, "1 if true time is in the interval.");
-  list.single("certificate_left_seconds", seconds(keeper.certificate_left.value_or(0)),
+  list.single("certificate_left_seconds", seconds(keeper.lease_left.value_or(0)),
               "Until the lease in force runs out.");
   list.single("supporting_voters", keeper.support, "Voters known to back the group.");
   if (keeper.votes_to_spare)

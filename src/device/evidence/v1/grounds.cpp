@@ -60,14 +60,14 @@ std::optional<Interval<TrueTime>> true_bounds(const Fix* truth, Counter reading)
 }
 
 Answer conclude(const Grounds& grounds, const Reading& reading) {
-  Answer answer{.reason = Reason::no_certificate, .counter = reading.counter, .boot = reading.boot};
+  Answer answer{.reason = Reason::no_quorum, .counter = reading.counter, .boot = reading.boot};
   answer.true_interval = true_bounds(grounds.truth, reading.counter);
   const auto time_line = grounds.mine.at(reading.counter);
   if (!reading.time || !time_line) return answer;
 
   const MineWide mine = judge(*grounds.mine.certificate, *time_line, answer.true_interval);
   answer.status = mine.in_force ? Status::synchronized : Status::holdover;
-  answer.reason = mine.in_force ? Reason::none : Reason::certificate_expired;
+  answer.reason = mine.in_force ? Reason::none : Reason::lease_expired;
   answer.time = reading.time;
   answer.interval = mine.interval.hull({*reading.time, *reading.time});
   answer.anchored = mine.anchored;
