@@ -17,6 +17,7 @@ class DeviceCore final : public Core {
   void on_feed(const FeedPulse& pulse) override { device_.on_feed(pulse); }
   void on_disk(DiskResult&& result, Counter now) override { device_.on_disk(std::move(result), now); }
   void set_editor(const BeaconEditor& editor) override { device_.set_editor(editor); }
+  void on_calendar(CalendarTime calendar, Counter now) override { device_.on_calendar(calendar, now); }
   void on_timer(Counter now) override { device_.on_timer(now); }
   void stamp(const StampRequest& request, Counter now) override { device_.stamp(request, now); }
   void flush(Counter now) override { device_.flush(now); }

@@ -19,6 +19,7 @@ class Core {
   virtual void on_sent(std::uint32_t /*stamp_token*/, Counter /*sent*/, std::size_t /*frame_bytes*/) {}
   virtual void on_feed(const FeedPulse& /*pulse*/) {}
   virtual void on_disk(DiskResult&& /*result*/, Counter /*now*/) {}
+  virtual void on_calendar(CalendarTime /*calendar*/, Counter /*now*/) {}
   virtual void on_timer(Counter now) = 0;
   /// By default the stamp is never issued.
   virtual void stamp(const StampRequest& /*request*/, Counter /*now*/) {}

@@ -24,13 +24,21 @@ void RateWatch::see(const Outlook& outlook, Counter now, double oscillator_ppm, 
     note(static_cast<double>(outlook.time_before.gain) * kGainUnit, oscillator_ppm, when);
   note(static_cast<double>(outlook.time_after.gain) * kGainUnit, oscillator_ppm, when);
   if (last_) {
-    const Nanos elapsed = now - last_->first;
-    const Nanos gained = (*time - last_->second) - elapsed;
+    Nanos elapsed = now - last_->counter;
+    const Nanos advance = *time - last_->time;
+    // Across a jump in the counter, a clock can keep to that or to true time, but not to both.
+    const Nanos truly = when.true_ns - last_->true_ns;
+    const bool jumped = std::abs(elapsed - truly) > kMillisecond + truly / 1000;
+    if (jumped && std::abs(advance - truly) < std::abs(advance - elapsed)) {
+      elapsed = truly;
+      oscillator_ppm = 0;
+    }
+    const Nanos gained = advance - elapsed;
     const Nanos beyond_rounding = gained - std::clamp(gained, -kRounding, kRounding);
     note(static_cast<double>(beyond_rounding) / static_cast<double>(std::max<Nanos>(elapsed, 1)),
          oscillator_ppm, when);
   }
-  last_.emplace(now, *time);
+  last_ = {now, *time, when.true_ns};
 }
 
 }  // namespace meshtime::lab

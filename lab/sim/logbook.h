@@ -41,7 +41,12 @@ class RateWatch {
  private:
   void note(double against_counter, double oscillator_ppm, check::RateChange when);
 
-  std::optional<std::pair<Counter, MeshTime>> last_;
+  struct Seen {
+    Counter counter;
+    MeshTime time;
+    Nanos true_ns = 0;
+  };
+  std::optional<Seen> last_;
   std::uint64_t count_ = 0;
   double furthest_ppb_ = -1;
   check::RateChange furthest_;

@@ -233,6 +233,7 @@ void Station::ring() {
   alarm = {};
   if (task_ == Task::timer) {
     const MeteredCall call(bill());
+    core_->on_calendar(oscillator_.calendar(now_), now);
     core_->on_timer(now);
     watch_rate();
   } else {

@@ -134,6 +134,7 @@ std::vector<DeviceNumber> Director::choose(const Event& event, std::span<const D
   for (const DeviceNumber device : chosen) {
     History& history = histories_[device];
     if (event.action == Action::kill) history.off.push_back({event.from, event.to});
+    if (event.action == Action::pause) history.paused.push_back({event.from, event.to});
     if (event.action == Action::link && event.loss == 1.0) history.unheard.push_back({event.from, event.to});
     if (event.action == Action::lie || event.action == Action::clock_fault ||
         event.action == Action::anchor_lie) {
@@ -158,14 +159,15 @@ bool Director::within(const std::vector<Span>& spans, Nanos at) {
   return std::any_of(spans.begin(), spans.end(), [&](Span span) { return span.from <= at && at < span.to; });
 }
 
-bool Director::hears_only_faulty(DeviceNumber device, Nanos at) const {
-  bool any = false;
+bool Director::alone_with_a_fault(DeviceNumber device, Nanos at) const {
+  int sound = 0;
+  bool fault = false;
   for (const Link& link : mine_->links_from(device, at)) {
-    if (!running(link.to, at)) continue;
-    if (!faulty(link.to, at)) return false;
-    any = true;
+    if (mine_->scenario().is_vehicle(link.to) || !linked(link.to, at)) continue;
+    fault = fault || faulty(link.to, at);
+    sound += faulty(link.to, at) || within(histories_[link.to].paused, at) ? 0 : 1;
   }
-  return any;
+  return fault && sound < 2;
 }
 
 bool Director::faulty(DeviceNumber device, Nanos at) const { return within(histories_[device].faulty, at); }

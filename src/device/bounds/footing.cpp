@@ -21,7 +21,7 @@ struct Panel {
   [[nodiscard]] std::size_t size() const { return static_cast<std::size_t>(std::popcount(members)); }
 };
 
-bool is_fresh(const Line& line, MeshTime time) { return time - line.knee <= kOneFaultWindow - kLongestLead; }
+bool is_fresh(const Line& line, MeshTime time) { return time - line.knee <= kFreshFor; }
 
 // The fresh members if there are enough, and otherwise a whole datum, which can spare two.
 std::optional<Panel> panel_of(unsigned fresh, unsigned usable, std::size_t members, int tolerated_faults) {

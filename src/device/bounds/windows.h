@@ -14,6 +14,8 @@ inline constexpr Nanos kTwoFaultWindow = 118 * kSecond;
 inline constexpr Nanos kSegment = 20 * kSecond;
 /// A line is stated at most this long before its knee.
 inline constexpr Nanos kLongestLead = 10 * kSecond;
+/// For this long after its knee, at most one member can have been faulty since it stated its line.
+inline constexpr Nanos kFreshFor = kOneFaultWindow - kLongestLead;
 /// For this long after its knee, a line says how far later ones may turn from it.
 inline constexpr Nanos kUsualNotice = 63 * kSecond;
 /// The same on a radio so slow that a line may take a minute to cross the mine.

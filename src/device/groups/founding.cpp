@@ -182,11 +182,12 @@ std::variant<Start, Declined> accept_invitation(const Datum& datum, const Situat
       theirs->y - charter.born.ns > kOldestInvitation + 2 * pace.period)
     return Declined::stale;
   const Origin& origin = situation.origin;
-  const bool agrees = std::abs(theirs->y - origin.course.at(situation.now.ns)) <= origin.doubt;
+  const bool behind = !origin.shared && situation.ceiling > MeshTime{theirs->y + kWorthWaiting + kSecond};
+  const bool agrees = !behind && std::abs(theirs->y - origin.course.at(situation.now.ns)) <= origin.doubt;
   if (agrees && origin.shared) return founders_start(charter, situation);
   // Memories that disagree must not keep neighbours without a group for ever.
   const bool desperate = situation.orphan_for > 4 * pace.silence;
-  const bool better = cause == Cause::orphan &&
+  const bool better = !behind && cause == Cause::orphan &&
                       summarize(datum, *situation.roster).pedigree > origin.pedigree &&
                       origin.pedigree < Pedigree::recalled;
   if (!plausible_rate(theirs->ppb, situation.rules().ratings) || !(agrees || better || desperate) ||

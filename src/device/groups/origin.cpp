@@ -11,8 +11,6 @@ constexpr Nanos kSurveyedDoubt = 2 * kMillisecond;
 constexpr Nanos kRecalledDoubt = 10 * kMillisecond;
 constexpr Nanos kWaitForRate = 20 * kSecond;
 constexpr Nanos kCalendarDoubt = 3'600 * kSecond;
-// Devices would rather wait this long for a new era's time to pass their last than put it ahead of true time.
-constexpr Nanos kWorthWaiting = 30 * kSecond;
 
 Origin from_group(const GroupView& view, const Situation& situation, const Memory& memory) {
   const Ratings& ratings = situation.rules().ratings;
@@ -34,7 +32,8 @@ Origin from_group(const GroupView& view, const Situation& situation, const Memor
 
 std::optional<Origin> from_feed(const Situation& situation, const Memory& memory) {
   const auto& truth = situation.truth;
-  if (!truth || (memory.ceiling && truth->course.at(situation.now.ns) < memory.ceiling->ns - kWorthWaiting))
+  if (!truth ||
+      (situation.ceiling && truth->course.at(situation.now.ns) < situation.ceiling->ns - kWorthWaiting))
     return std::nullopt;
   if (truth->rate_doubt_ppb > kKnownRatePpb && situation.uptime < kWaitForRate) return std::nullopt;
   Origin origin{truth->course, Pedigree::true_time, kSurveyedDoubt + 4 * truth->half_width};
@@ -63,7 +62,7 @@ Origin from_calendar(const Situation& situation, const Memory& memory) {
   const bool believed = memory.calendar_zero && memory.calendar_zero->ns + now >= date - kWorthWaiting &&
                         memory.calendar_zero->ns + now >= situation.roster->sealed().ns;
   Nanos time = believed ? memory.calendar_zero->ns + now : date + (situation.now - memory.started);
-  if (memory.ceiling && time < memory.ceiling->ns - kWorthWaiting) time = memory.ceiling->ns;
+  if (situation.ceiling && time < situation.ceiling->ns - kWorthWaiting) time = situation.ceiling->ns;
   return {{now, time, situation.orphan_for ? local_rate_ppb(*situation.neighbourhood, situation.now) : 0},
           believed ? Pedigree::calendar : Pedigree::roster_date,
           kCalendarDoubt};

@@ -22,7 +22,6 @@ struct Memory {
   std::optional<CalendarTime>
       calendar_zero;                  ///< The calendar when the counter read 0, unless that has broken.
   std::optional<Recall> recall;       ///< In this era.
-  std::optional<MeshTime> ceiling;    ///< No time that it gave in an earlier era was later.
   std::optional<double> natural_ppb;  ///< The last good measure of mesh time's rate.
   bool young = false;                 ///< It has only just joined its group, and knows no rates yet.
 };

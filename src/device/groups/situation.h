@@ -29,6 +29,10 @@ struct GroupView {
 /// How long after its start a device holds a first lease back for a feed that the roster lists.
 inline constexpr Nanos kWaitForAnchors = 60 * kSecond;
 
+/// A new era's time may be this far behind the last one's. Devices would rather wait than put it ahead of
+/// true time.
+inline constexpr Nanos kWorthWaiting = 30 * kSecond;
+
 /// The time and natural rate that a new group would start from.
 struct Origin {
   Trend course;
@@ -43,6 +47,7 @@ struct Situation {
   const Neighbourhood* neighbourhood = nullptr;
   const Peers* peers = nullptr;
   const History* history = nullptr;
+  const Grounds* grounds = nullptr;  ///< The newest.
   Member self;
   Counter now;
   Nanos uptime = 0;
@@ -55,7 +60,8 @@ struct Situation {
 
   bool era_has_time = false;
   Origin origin;
-  std::optional<Mark> mine_wide;  ///< Its own bounds on mesh time, or else what its disk and calendar give.
+  std::optional<MeshTime> ceiling;  ///< No time that it gave in an earlier era was later.
+  std::optional<Mark> mine_wide;    ///< Its own bounds on mesh time, or else what its disk and calendar give.
   std::optional<LiveTruth> truth;
   Nanos truth_silence = 0;
   bool own_feed = false;
@@ -67,7 +73,7 @@ struct Situation {
   [[nodiscard]] const MineRules& rules() const { return roster->rules(); }
   /// The group that gives the group interval, which is the better known. Null for none.
   [[nodiscard]] const GroupView* leading() const {
-    if (former && former->datum().group == history->latest().group.group()) return &*former;
+    if (former && former->datum().group == grounds->group.group()) return &*former;
     return followed ? &*followed : nullptr;
   }
   [[nodiscard]] bool shuns(DeviceId device) const {

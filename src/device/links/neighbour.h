@@ -62,6 +62,7 @@ struct Neighbour {
   int delayed_run = 0;  ///< How many of those in a row seem to have waited for the air.
 
   Link link;
+  Counter linked_since;             ///< A jump in either counter after this would have shown.
   Estimator estimator;              ///< Its counter against this device's.
   std::optional<Nanos> link_width;  ///< At its latest claim.
 

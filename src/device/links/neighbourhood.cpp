@@ -85,6 +85,8 @@ Neighbour* Neighbourhood::receive(Beacon& beacon, const std::bitset<256>& tags, 
     neighbour->link.clear();
     neighbour->awaiting = {};
   }
+  if (!neighbour->confirmed || arrival.counter - neighbour->heard.counter > kLinkMemory)
+    neighbour->linked_since = arrival.counter;
   neighbour->heard = arrival;
   exchange(*neighbour, arrival);
   return neighbour;
@@ -117,7 +119,7 @@ void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival) const {
   }
   if (excess == 0) return;
   neighbour.estimator.clear();
-  neighbour.contradicted = arrival.counter;
+  neighbour.contradicted = neighbour.linked_since = arrival.counter;
   suspect(neighbour, {.verdict = Verdict::bad_clock, .at = arrival.counter, .excess = excess},
           neighbour.body);
 }
@@ -158,7 +160,7 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
                        .crossing = *crossing,
                        .when = when,
                        .trusted = !neighbour.flag,
-                       .fresh = now - neighbour.heard.counter < 2 * pace_.period});
+                       .fresh = is_fresh(neighbour, now)});
   }
   // No sound neighbour is slower than its rating, so a counter that gains on one is that much above its own.
   const std::int64_t gain = std::min(gains.without(static_cast<std::size_t>(rules_.tolerated_faults)),
@@ -166,6 +168,19 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
   headroom_ppb_ = gain - divide_up(gain, 1000);
   headroom_found_ = now;
   return sources;
+}
+
+std::optional<Counter> Neighbourhood::watched_since(Counter now) const {
+  std::optional<Counter> oldest;
+  for (const auto& each : neighbours_) {
+    if (each->link_width && is_fresh(*each, now))
+      oldest = std::min(each->linked_since, oldest.value_or(each->linked_since));
+  }
+  return oldest;
+}
+
+bool Neighbourhood::is_fresh(const Neighbour& neighbour, Counter now) const {
+  return now - neighbour.heard.counter < 2 * pace_.period;
 }
 
 std::int64_t Neighbourhood::headroom_at(Counter when) const {
@@ -187,6 +202,7 @@ void Neighbourhood::forget_links(Counter trust_from) {
   std::erase_if(neighbours_, [](const auto& each) { return !each->flag; });
   for (const auto& neighbour : neighbours_) {
     neighbour->link.clear();
+    neighbour->linked_since = trust_from;
     neighbour->awaiting = {};
     neighbour->contradicted.reset();
     neighbour->suspicion.reset();

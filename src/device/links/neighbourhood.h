@@ -34,6 +34,8 @@ class Neighbourhood {
 
   /// The neighbours whose claims may be combined now, in order of device. Valid until the next `receive`.
   std::vector<Source> sources(Counter now);
+  /// When the oldest link began, of those that the last `sources` found fresh.
+  [[nodiscard]] std::optional<Counter> watched_since(Counter now) const;
   /// Flags the sources that a survey found impossible.
   void heed(std::span<const Source> sources, const Roster& roster, Counter now) const;
   /// Raises and clears flags, and forgets neighbours that are long gone. True if it is this
@@ -59,6 +61,7 @@ class Neighbourhood {
   [[nodiscard]] std::size_t count_sound(Counter now) const;
 
  private:
+  [[nodiscard]] bool is_fresh(const Neighbour& neighbour, Counter now) const;
   Neighbour* admit(const Claim& claim, const Roster& roster, Counter now);
   void exchange(Neighbour& neighbour, Arrival arrival) const;
   [[nodiscard]] std::int64_t headroom_at(Counter when) const;

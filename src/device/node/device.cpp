@@ -120,6 +120,11 @@ void Device::follow_era(Counter now) {
   if (editor_) set_editor(editor_);
 }
 
+void Device::on_calendar(CalendarTime calendar, Counter now) {
+  impl_->restarts.on_calendar(calendar, now);
+  impl_->keeper.on_calendar(calendar, now);
+}
+
 void Device::set_editor(BeaconEditor editor) {
   editor_ = std::move(editor);
   impl_->keeper.links().set_editor([this](Beacon& beacon) { editor_(beacon, impl_->keeper.datum()); });

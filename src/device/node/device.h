@@ -50,6 +50,9 @@ class Device {
   void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes);
   void on_feed(const FeedPulse& pulse);
   void on_disk(DiskResult result, Counter now);
+  /// Call before each `on_timer`. Without it, a fault in the counter costs the device its calendar until it
+  /// restarts.
+  void on_calendar(CalendarTime calendar, Counter now);
   void on_timer(Counter now);
   /// Requests made before the next `on_timer`, which may then be due at once, share a signature.
   void stamp(const StampRequest& request, Counter now);

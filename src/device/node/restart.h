@@ -15,6 +15,7 @@ class Restarts {
       : identity_(std::move(identity)), started_(now), calendar_(calendar), limits_(limits) {}
 
   [[nodiscard]] const Identity& identity() const { return identity_; }
+  void on_calendar(CalendarTime calendar, Counter now) { calendar_ = calendar - (now - started_); }
   [[nodiscard]] CalendarTime calendar(Counter now) const { return calendar_ + (now - started_); }
   [[nodiscard]] const CopyLimits& limits() const { return limits_; }
 

@@ -8,6 +8,7 @@ namespace {
 // Calls may come slightly out of order with the readings that they carry.
 constexpr Nanos kOutOfOrder = 100 * kMillisecond;
 constexpr Nanos kLongestUnwitnessed = kOneFaultWindow - 4 * kSecond;
+constexpr Nanos kLongestCheck = 30 * kSecond;
 constexpr Nanos kJump = 5 * kMillisecond;  // Anything less is slewed away as soon.
 
 }  // namespace
@@ -35,12 +36,24 @@ bool ClockTrust::lapsed(Counter now) {
   if (at(now) != Trust::unwitnessed) return false;
   witnessed_ = now;
   unchecked_ = true;
+  checking_since_.reset();
+  measuring_ = false;
   return true;
+}
+
+bool ClockTrust::finds_gap(Counter watched_since, Counter now) {
+  const bool gap = needs_witness_ && measuring_ && watched_since > witnessed_;
+  // An older link may only have lost a few frames.
+  if (gap && now - witnessed_ < pace_.silence) return false;
+  witnessed_ = std::max(witnessed_, now);
+  measuring_ = true;
+  return gap;
 }
 
 Counter ClockTrust::on_fault(Counter now) {
   since_ = now;
   error_.reset();
+  measuring_ = false;
   probation_ends_ = witnessed_ = now + pace_.probation();
   return witnessed_;
 }
@@ -57,6 +70,11 @@ bool ClockTrust::has_jumped(std::optional<MeshTime> time, Interval<MeshTime> tim
     // Any later, the device is held to its promises again, and may only slew, unless it has given no time
     // since.
     if (jumped && (withheld || since + pace_.silence < kOneFaultWindow)) return true;
+    // The first bounds can be so wide that they hide a jump, which could afterwards only be slewed away.
+    if (withheld && most > possible + kJump) {
+      checking_since_ = checking_since_.value_or(now);
+      unchecked_ = now - *checking_since_ < kLongestCheck;
+    }
     if (!jumped && possible < most) return false;
   }
   error_ = {most, now};

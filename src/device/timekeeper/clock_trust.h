@@ -26,13 +26,14 @@ class ClockTrust {
   [[nodiscard]] Trust at(Counter reading) const;
   /// When the counter began to run as it does now: at the start, or at its last fault.
   [[nodiscard]] Counter since() const { return since_; }
-  [[nodiscard]] bool ever_broken() const { return probation_ends_.has_value(); }
 
   /// Call with the reading of every call. True if the counter has gone back.
   bool went_back(Counter now);
   /// Call each round. True if it is unwitnessed, so that all measurements must be dropped.
   bool lapsed(Counter now);
-  void on_witnessed(Counter now) { witnessed_ = std::max(witnessed_, now); }
+  /// Call each round in which some link is fresh, with the start of the oldest. True if the counter could
+  /// have jumped unseen before that, so that all measurements must be dropped.
+  bool finds_gap(Counter watched_since, Counter now);
   /// Returns when the probation ends.
   Counter on_fault(Counter now);
   /// Call each round in which fresh news bounds mesh time. True if the clock is further from it than any slew
@@ -47,6 +48,8 @@ class ClockTrust {
   Counter witnessed_;
   std::optional<Counter> probation_ends_;
   bool unchecked_ = false;
+  std::optional<Counter> checking_since_;  ///< When mesh time was first bounded again after a lapse.
+  bool measuring_ = false;                 ///< It has been witnessed since it last dropped its measurements.
   /// The furthest that the clock can have been from mesh time, and when.
   std::optional<std::pair<Nanos, Counter>> error_;
 };

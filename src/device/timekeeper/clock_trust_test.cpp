@@ -32,9 +32,8 @@ TEST(ClockTrust, NoReadingIsTrustedAMinuteAfterItWasLastSeenOrSoonAfterAFault) {
       }
       if (random.below(30) == 0) trust.on_fault(fault.emplace(now));
       if (random.below(2) == 0) continue;
-      trust.on_witnessed(measured = now);
+      trust.finds_gap({}, measured = now);
       ASSERT_FALSE(trust.has_jumped(MeshTime{now.ns}, near(now.ns), now));
-      ASSERT_EQ(trust.ever_broken(), fault.has_value());
       ASSERT_EQ(trust.since(), fault.value_or(Counter{}));
     }
   }
@@ -46,10 +45,37 @@ TEST(ClockTrust, AfterALapseNeighboursAloneDoNotRestoreIt) {
   const Counter now{kOneFaultWindow};
   EXPECT_EQ(trust.at(now), Trust::unwitnessed);
   EXPECT_TRUE(trust.lapsed(now));
-  trust.on_witnessed(now + kSecond);
+  trust.finds_gap({}, now + kSecond);
   EXPECT_EQ(trust.at(now + kSecond), Trust::unchecked);
   EXPECT_FALSE(trust.has_jumped({}, near(0), now + kSecond));
   EXPECT_EQ(trust.at(now + kSecond), Trust::trusted);
+}
+
+TEST(ClockTrust, OnlyALinkThatSpansASilenceShowsThatTheCounterDidNotJumpInIt) {
+  for (const bool restarted : {false, true}) {
+    ClockTrust trust({}, {});
+    ASSERT_FALSE(trust.finds_gap({kSecond}, {2 * kSecond}));
+    const Counter link_began{restarted ? 20 * kSecond : kSecond};
+    EXPECT_EQ(trust.finds_gap(link_began, {22 * kSecond}), restarted);
+    EXPECT_FALSE(trust.finds_gap(link_began, {23 * kSecond}));
+  }
+}
+
+TEST(ClockTrust, ANewLinkIsNoWitnessWhileAnOlderMayYetBeHeard) {
+  ClockTrust trust({}, {});
+  trust.finds_gap({kSecond}, {2 * kSecond});
+  EXPECT_FALSE(trust.finds_gap({3 * kSecond}, {5 * kSecond}));
+  EXPECT_TRUE(trust.finds_gap({3 * kSecond}, {9 * kSecond}));
+}
+
+TEST(ClockTrust, BoundsTooWideToShowAJumpDoNotClearTheClock) {
+  ClockTrust trust({}, {});
+  trust.has_jumped(MeshTime{}, near(0), {});
+  const Counter now{100 * kSecond};
+  trust.lapsed(now);
+  EXPECT_FALSE(trust.has_jumped(MeshTime{now.ns - kSecond}, near(now.ns).widened(kSecond), now));
+  EXPECT_EQ(trust.at(now), Trust::unchecked);
+  EXPECT_TRUE(trust.has_jumped(MeshTime{now.ns - kSecond}, near(now.ns), now));
 }
 
 TEST(ClockTrust, WhereNoFaultIsToleratedNoWitnessIsNeeded) {
@@ -72,7 +98,7 @@ TEST(ClockTrust, NoSlewWithinTheLimitsIsTakenForAJump) {
     const Nanos way = seed % 2 == 0 ? 1 : -1;
     for (Counter now; now.ns < 3'600 * kSecond; now.ns += random.below(200 * kSecond) >> random.below(8)) {
       trust.lapsed(now);
-      trust.on_witnessed(now);
+      trust.finds_gap({}, now);
       const Nanos time = now.ns + way * drift(now.ns, kTimelinePpb);
       const auto slack = [&] { return random.below(kSecond) >> random.below(30); };
       const MeshTime clock{now.ns - way * drift(now.ns, 500 * kPpm)};
@@ -88,7 +114,7 @@ TEST(ClockTrust, AJumpResetsTheClockOnlyWhileItIsFaultyOrHasGivenNoTime) {
         ClockTrust trust({}, {});
         trust.has_jumped(MeshTime{}, near(0), {});
         if (withheld) trust.lapsed({later});
-        trust.on_witnessed({later});
+        trust.finds_gap({}, {later});
         EXPECT_EQ(trust.has_jumped(MeshTime{later + jump}, near(later), {later}),
                   withheld || later == kSecond);
       }

@@ -7,7 +7,8 @@ namespace {
 
 constexpr Nanos kUndertakingGap = 300 * kSecond;
 constexpr Nanos kRecallGap = 600 * kSecond;
-constexpr Nanos kTimelessGap = 30 * kSecond;  // With no instant, a recall does not show how old it is.
+constexpr Nanos kLongestWrite = 30 * kSecond;  // A disk that is full for longer is an old one.
+constexpr int kReadingsToDoubt = 3;  // A host can be held up between reading its counter and its calendar.
 constexpr Nanos kRetryAfter = 5 * kSecond;
 constexpr std::size_t kMostInDoubt = 8;
 constexpr Nanos kOffCourse = 5 * kMillisecond;
@@ -31,16 +32,18 @@ void DurableState::forget_instants(Saved& saved) {
   if (saved.undertaking) saved.undertaking->at.reset();
 }
 
-// A calendar that stands still while the power is off still counts all the time in which answers were given.
+// Every device saves at the same multiples of mesh time, so that after a blackout all have the same ceiling.
 std::optional<MeshTime> DurableState::last_time_given(const Saved& old, const Era& era, Counter now) const {
   const auto& recall = old.recall;
   if (!recall) return old.ceiling;
   const Nanos lead = old.lead_s * kSecond + rules_.calendar_tick;
-  MeshTime last = recall->bounds.latest + 2 * (old.recall_dated ? kRecallGap : kTimelessGap) + lead;
+  MeshTime last{(recall->guess.ns / kRecallGap + 1) * kRecallGap + kLongestWrite + recall->bounds.width() +
+                lead};
+  if (old.of_version_1) last = recall->bounds.latest + 2 * kRecallGap + lead;
   // An upgrade is a restart with the power on. Without its calendar, time would leap 20 minutes for good.
-  if ((rules_.calendar != CalendarKind::none || old.of_version_1) && recall->at && *recall->at <= now) {
+  if ((rules_.calendar == CalendarKind::battery || old.of_version_1) && recall->at && *recall->at <= now) {
     last = std::min(last, Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).latest + lead);
-  } else if (recall->past_truth && old.era != era.number) {
+  } else if (recall->past_truth) {
     const Nanos elapsed =
         std::clamp<Nanos>(era.date.ns - (recall->guess.ns - *recall->past_truth), 0, kMaxCounter);
     last = std::min(last, recall->bounds.latest + elapsed + drift(elapsed, kTimelinePpb) + lead);
@@ -64,14 +67,9 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   const auto ahead = [&](const auto& item) {
     return item && item->at > now + rules_.calendar_tick + 2 * longest_lease(rules_);
   };
-  const bool unreadable = saved.recall && saved.recall_dated && !saved.recall->at;
-  if (rules_.calendar != CalendarKind::battery || !calendar_zero_ || unreadable || ahead(saved.recall) ||
-      ahead(saved.undertaking)) {
-    // A recall with no instant must be as late as any time that was given.
-    if (const auto last = last_time_given(saved, era, now); last && saved.recall && saved.recall_dated)
-      saved.recall->bounds.latest = *last;
+  if (rules_.calendar != CalendarKind::battery || !calendar_zero_ || ahead(saved.recall) ||
+      ahead(saved.undertaking))
     forget_instants(saved);
-  }
   // The calendar was read to a tick at each of the two starts.
   const Nanos tick = rules_.calendar_tick + rules_.calendar_tick / 1000 + rules_.ratings.tick_ns;
   if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(tick);
@@ -93,6 +91,16 @@ void DurableState::on_clock_fault(Counter now) {
   if (failed_) failed_ = now;
 }
 
+bool DurableState::on_calendar(CalendarTime zero, Counter now) {
+  const bool astray =
+      calendar_zero_ && std::abs(zero - *calendar_zero_) > rules_.calendar_tick + kMillisecond;
+  readings_astray_ = astray && rules_.calendar == CalendarKind::battery ? readings_astray_ + 1 : 0;
+  const bool parted = readings_astray_ >= kReadingsToDoubt;
+  if (parted) on_clock_fault(now);
+  if (!calendar_zero_) calendar_zero_ = zero;
+  return parted;
+}
+
 void DurableState::note_history() { dirty_ = !std::exchange(wanted_.history, true) || dirty_; }
 
 void DurableState::want_lead(std::int64_t lead_s) {
@@ -107,11 +115,8 @@ void DurableState::raise_ceiling(MeshTime ceiling, bool latest) {
 
 void DurableState::remember(const Recall& recall) {
   wanted_.recall = recall;
+  wanted_.ceiling.reset();
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
-  if (saved && !recall.at) {
-    dirty_ = dirty_ || saved->at || std::abs(recall.guess - saved->guess) > kTimelessGap;
-    return;
-  }
   if (!saved || !saved->at || !recall.at || saved->at->ns < 0) {
     dirty_ = true;
     return;
@@ -121,7 +126,8 @@ void DurableState::remember(const Recall& recall) {
       Trend{saved->at->ns, saved->guess.ns, static_cast<double>(saved->ppb)}.at(recall.at->ns)};
   const bool changed = std::abs(recall.guess - expected) > kOffCourse + recall.bounds.width() ||
                        (recall.past_truth && !saved->past_truth);
-  dirty_ = dirty_ || age > kRecallGap || (changed && age > kSegment);
+  dirty_ =
+      dirty_ || recall.guess.ns / kRecallGap != saved->guess.ns / kRecallGap || (changed && age > kSegment);
 }
 
 DurableState::Security DurableState::secure(const Offer& offer, const Bearing* truth, bool tracking) {

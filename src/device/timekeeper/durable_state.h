@@ -19,12 +19,16 @@ class DurableState {
   void restore(ByteView bytes, const Era& era, Counter now);
   /// The counter no longer keeps step with the calendar.
   void on_clock_fault(Counter now);
+  /// Call each round with the calendar's reading less the counter's. True if the two have parted, which voids
+  /// every saved instant.
+  bool on_calendar(CalendarTime zero, Counter now);
 
   void note_history();
   void want_lead(std::int64_t lead_s);
   /// `latest` if it is the last time that the device gave, so that the disk need not be asked.
   void raise_ceiling(MeshTime ceiling, bool latest = false);
-  /// Call each round with the latest. It is written only every few minutes, unless the course has changed.
+  /// Call each round in which it gives a time. It is written only every few minutes, unless the course has
+  /// changed.
   void remember(const Recall& recall);
   /// A vote may leave only on `secured`. Otherwise what it needs is being written.
   Security secure(const Offer& offer, const Bearing* truth, bool tracking);
@@ -49,6 +53,7 @@ class DurableState {
 
   MineRules rules_;
   std::optional<CalendarTime> calendar_zero_;
+  int readings_astray_ = 0;
   bool restored_ = false;
   Saved wanted_;
   std::optional<Saved> writing_;

@@ -1,14 +1,27 @@
 #include "device/timekeeper/forecasts.h"
 
+#include <cstdlib>
+
+#include "common/base/extremes.h"
+
 namespace meshtime {
 namespace {
 
 constexpr std::array<Nanos, 7> kForecastSeconds{1, 2, 5, 10, 20, 30, 60};
-constexpr std::size_t kMixtures = 17;
 
 // The slack spares most rounds the return to older grounds.
-std::optional<Nanos> with_slack(std::optional<Nanos> width) {
-  return width ? std::optional(*width * 9 / 8 + 5 * kMicrosecond) : std::nullopt;
+std::optional<Nanos> with_slack(std::optional<Nanos> width, Nanos more) {
+  return width ? std::optional(*width * 9 / 8 + 5 * kMicrosecond + more) : std::nullopt;
+}
+
+// The clock is steered along chords, so it cuts the corner where lines bend.
+std::int64_t sharpest_bend_ppb(const Footing& footing) {
+  if (!footing) return 0;
+  Highest<std::int64_t> bends(0);
+  for (const auto& line : footing.datum->lines) {
+    if (line) bends.add(std::max(std::abs(line->slope_ppb - line->slope_before_ppb), line->notice_ppb));
+  }
+  return bends.without(members_trimmed(footing.datum->size(), footing.bearing->rules.tolerated_faults));
 }
 
 std::optional<Nanos> half_width_of(const std::optional<Interval<MeshTime>>& interval) {
@@ -19,25 +32,63 @@ std::optional<Nanos> wider(std::optional<Nanos> a, std::optional<Nanos> b) {
   return a && b ? std::max(a, b) : std::nullopt;
 }
 
-// A width may jump when a lease ends, and then fall until the next is exact.
-std::vector<Counter> lease_changes(const Footing& footing, Interval<Counter> span) {
-  std::vector<Counter> ends;
+std::optional<Nanos> half_width_of(const Footing& footing, Counter reading) {
+  return half_width_of(footing ? footing.time(reading) : std::nullopt);
+}
+
+// Which line is trimmed can change, so a group's interval may be widest in the middle of a span. A band is
+// not.
+std::optional<Nanos> half_width_of(const Footing& footing, Interval<Counter> span) {
+  const auto ends = wider(half_width_of(footing, span.earliest), half_width_of(footing, span.latest));
+  const auto band = ends ? footing.band(span) : std::nullopt;
+  return band ? wider(ends, std::max(band->first.half_width(), band->last.half_width())) : std::nullopt;
+}
+
+bool is_leased(const Footing& footing, Counter reading) {
+  const auto time = footing ? footing.time(reading) : std::nullopt;
+  return time && footing.lease(*time).margin;
+}
+
+// By how much a leased group's interval can be wider than at both ends of a span.
+Nanos bulge_of(const Footing& footing, Interval<Counter> span) {
+  const auto most = is_leased(footing, span.latest) ? half_width_of(footing, span) : std::nullopt;
+  const auto ends = wider(half_width_of(footing, span.earliest), half_width_of(footing, span.latest));
+  return most && ends ? *most - *ends : 0;
+}
+
+// The last reading at which lines that give out within the span still have a lease.
+std::optional<Counter> last_leased(const Footing& footing, Interval<Counter> span) {
+  if (!is_leased(footing, span.earliest) || is_leased(footing, span.latest)) return std::nullopt;
+  while (span.width() > kMillisecond)
+    (is_leased(footing, span.middle()) ? span.earliest : span.latest) = span.middle();
+  return span.earliest;
+}
+
+// A width can fall only there, where a member ceases to be fresh, or where its lease or its word on anchors
+// changes.
+std::vector<Counter> corners_of(const Footing& footing, Interval<Counter> span) {
+  std::vector<Counter> corners;
+  if (const auto last = last_leased(footing, span)) corners.push_back(*last);
   const auto time = footing ? footing.time(span.earliest) : std::nullopt;
   for (std::size_t m = 0; time && m < kMaxMembers; ++m) {
     const auto& line = footing.datum->lines[m];
     if (!line) continue;
+    const Counter stale = span.earliest + (kOneFaultWindow - footing.bearing->age(m, span.earliest));
+    for (const Counter corner : {stale, stale + kMicrosecond}) {
+      if (span.contains(corner)) corners.push_back(corner);
+    }
     const Grant grant = line->grant.value_or(Grant{});
-    for (const MeshTime end : {line->exact_until.value_or(MeshTime{}), grant.until, grant.exact_from}) {
-      const bool near = end > time->earliest && end < time->latest + span.width() + kSecond;
-      const auto instant = near ? footing.instant_of(end, span.earliest) : std::nullopt;
-      if (instant && span.contains(instant->latest)) ends.push_back(instant->latest);
+    for (const MeshTime change : {line->exact_until.value_or(MeshTime{}), grant.until, grant.exact_from,
+                                  line->knee, line->knee + kFreshFor}) {
+      const bool near = change > time->earliest && change < time->latest + span.width() + kSecond;
+      const auto instant = near ? footing.instant_of(change, span.earliest) : std::nullopt;
+      if (!instant) continue;
+      for (const Counter corner : {instant->earliest, instant->middle(), instant->latest}) {
+        if (span.contains(corner)) corners.push_back(corner);
+      }
     }
   }
-  return ends;
-}
-
-bool is_wider(std::optional<Nanos> width, std::optional<Nanos> than) {
-  return than && (!width || *width > *than);
+  return corners;
 }
 
 bool margin_closes(const Footing& footing) {
@@ -56,43 +107,48 @@ Counter peak_of(Width width, Interval<Counter> span) {
   return span.middle();
 }
 
-// Ways to go back to `older`, in whole or in part.
-std::vector<Grounds> mixtures(const Grounds& renewed, const Grounds& older) {
-  std::vector<Grounds> found{older};
-  found.reserve(kMixtures);
-  for (const Footing* footing : {&older.group, &older.other}) {
-    if (!*footing) continue;
-    for (const Grounds* rest : {&renewed, &older}) {
-      for (const Footing* newer : {&renewed.group, &renewed.other}) {
-        Grounds& mixed = found.emplace_back(*rest);
-        mixed.group = *footing;
-        mixed.other = *newer;
-        Grounds& swapped = found.emplace_back(Grounds(mixed));
-        std::swap(swapped.group, swapped.other);
-      }
-    }
-  }
-  return found;
-}
-
 }  // namespace
 
 std::vector<Forecast> Forecasts::give(const Grounds& grounds, const MeshClock& clock,
                                       const std::function<Answer(Counter)>& answer, Counter now) {
-  std::vector<Forecast> figures;
+  const auto end_of = [&](Nanos seconds) { return now + seconds * kSecond + longest_round_; };
+  const bool keeps_all = keeps_promises(grounds, clock, {now, end_of(kForecastSeconds.back())});
+  const Nanos corner =
+      drift(longest_round_ / 2, std::max(sharpest_bend_ppb(grounds.group), sharpest_bend_ppb(grounds.other)));
   const Answer present = answer(now);
   Forecast most{0, half_width_of(present.interval), half_width_of(present.group_interval)};
+  std::vector<Forecast> figures;
   for (const Nanos seconds : kForecastSeconds) {
-    const Counter end = now + seconds * kSecond + longest_round_;
+    const Counter end = end_of(seconds);
+    if (fallen_back_ || !(keeps_all || keeps_promises(grounds, clock, {now, end}))) most = {};
     const Forecast proven = widest(grounds, clock, now, {now + most.after, end});
     const Answer then = answer(end);
     most = {seconds * kSecond, then.interval ? wider(most.half_width, proven.half_width) : std::nullopt,
             then.group_interval ? wider(most.group_half_width, proven.group_half_width) : std::nullopt};
-    figures.push_back({most.after, with_slack(most.half_width), with_slack(most.group_half_width)});
+    figures.push_back(
+        {most.after, with_slack(most.half_width, corner), with_slack(most.group_half_width, 0)});
   }
-  if (std::exchange(renewed_, false) || given_.empty()) given_.push_back({grounds, now, figures});
-  given_.back().last = now;
+  std::optional<Counter> last;
+  for (const Forecast& figure : figures) {
+    const Counter until = now + figure.after;
+    if (figure.half_width) promise({until, 0, *figure.half_width});
+    if (figure.group_half_width) promise({until, grounds.group.group(), *figure.group_half_width});
+    if (figure.half_width || figure.group_half_width) last = until;
+  }
+  if (last) {
+    std::erase_if(fallbacks_, [&](const Fallback& each) { return each.until <= *last; });
+    fallbacks_.push_back({*last, grounds});
+  }
   return figures;
+}
+
+void Forecasts::promise(const Promise& made) {
+  const auto implies = [](const Promise& one, const Promise& other) {
+    return one.group == other.group && one.until >= other.until && one.half_width <= other.half_width;
+  };
+  if (std::ranges::any_of(promises_, [&](const Promise& each) { return implies(each, made); })) return;
+  std::erase_if(promises_, [&](const Promise& each) { return implies(made, each); });
+  promises_.insert(std::ranges::upper_bound(promises_, made.until, {}, &Promise::until), made);
 }
 
 Forecast Forecasts::widest(const Grounds& grounds, const MeshClock& clock, Counter now,
@@ -108,15 +164,12 @@ Forecast Forecasts::widest(const Grounds& grounds, const MeshClock& clock, Count
     const auto mine = mine_wide(grounds, reading, ratings_);
     return mine ? std::optional(mine->interval.half_width() + stretched) : std::nullopt;
   };
-  const auto in_group = [&](Counter reading) {
-    return half_width_of(grounds.group ? grounds.group.time(reading) : std::nullopt);
-  };
-  Forecast found{span.width(), wider(at(span.earliest), at(span.latest)),
-                 wider(in_group(span.earliest), in_group(span.latest))};
-  std::vector<Counter> corners = lease_changes(grounds.group, span);
-  std::ranges::copy(lease_changes(grounds.other, span), std::back_inserter(corners));
+  Forecast found{span.width(), at(span.earliest), half_width_of(grounds.group, span)};
+  std::vector<Counter> corners = corners_of(grounds.group, span);
+  std::ranges::copy(corners_of(grounds.other, span), std::back_inserter(corners));
   corners.push_back(span.latest);
   std::ranges::sort(corners);
+  corners.erase(std::unique(corners.begin(), corners.end()), corners.end());
   const bool closes = margin_closes(grounds.group) || margin_closes(grounds.other);
   Counter from = span.earliest;
   for (const Counter corner : corners) {
@@ -124,42 +177,58 @@ Forecast Forecasts::widest(const Grounds& grounds, const MeshClock& clock, Count
     if (closes) found.half_width = wider(found.half_width, at(peak_of(at, {from, corner})));
     from = corner;
   }
+  if (found.half_width)
+    *found.half_width += std::max(bulge_of(grounds.group, span), bulge_of(grounds.other, span));
   return found;
 }
 
-const Forecast& Forecasts::Given::figure(Counter now) const {
-  return *std::find_if(figures.begin(), figures.end() - 1,
-                       [&](const Forecast& each) { return now - last <= each.after; });
-}
-
-std::pair<int, int> Forecasts::broken_by(const Forecast& widths, GroupId group, Counter now) const {
-  std::pair<int, int> broken;
-  for (const Given& given : given_) {
-    const Forecast& figure = given.figure(now);
-    const bool in_group = !widths.group_half_width || given.grounds.group.group() == group;
-    broken.first += is_wider(widths.half_width, figure.half_width) ? 1 : 0;
-    broken.second += in_group && is_wider(widths.group_half_width, figure.group_half_width) ? 1 : 0;
+// A promise of the group interval binds only within that group.
+bool Forecasts::keeps_promises(const Grounds& grounds, const MeshClock& clock, Interval<Counter> span) const {
+  Forecast most{0, 0, 0};
+  std::optional<Counter> reached;
+  for (const Promise& promised : promises_) {
+    const Counter until = std::min(promised.until, span.latest);
+    if (until < span.earliest) continue;
+    if (until != reached) {
+      const Forecast next = widest(grounds, clock, span.earliest, {reached.value_or(span.earliest), until});
+      most = {0, wider(most.half_width, next.half_width),
+              wider(most.group_half_width, next.group_half_width)};
+      reached = until;
+    }
+    const auto& width = promised.group == 0 ? most.half_width : most.group_half_width;
+    const bool binds = promised.group == 0 || promised.group == grounds.group.group();
+    if (!width || (binds && *width > promised.half_width)) return false;
   }
-  return broken;
+  return true;
 }
 
 Grounds Forecasts::keep(const Grounds& renewed, const MeshClock& clock, Counter now) {
-  renewed_ = true;
-  while (!given_.empty() && now - given_.front().last > kForecastSeconds.back() * kSecond) given_.pop_front();
-  if (given_.empty()) return renewed;
-  const auto flaws_of = [&](const Grounds& grounds) {
-    const auto broken =
-        broken_by(widest(grounds, clock, now, {now, now + longest_round_}), grounds.group.group(), now);
-    return std::tuple(broken.first, broken.second, grounds.group.group() != renewed.group.group());
-  };
-  Grounds best = renewed;
-  auto least = flaws_of(best);
-  for (auto given = given_.rbegin(); given != given_.rend() && least > std::tuple(0, 0, true); ++given) {
-    for (const Grounds& mixed : mixtures(best, given->grounds)) {
-      if (const auto flaws = flaws_of(mixed); flaws < least) std::tie(best, least) = std::pair(mixed, flaws);
-    }
+  std::erase_if(promises_, [&](const Promise& each) { return each.until < now; });
+  std::erase_if(fallbacks_, [&](const Fallback& each) { return each.until < now; });
+  const Interval<Counter> round{now, now + longest_round_};
+  fallen_back_ = !fallbacks_.empty() && !keeps_promises(renewed, clock, round);
+  if (!fallen_back_) return renewed;
+  // A new group's interval is worth having, even while the mine-wide one rests on the old.
+  const Grounds& older = fallbacks_.back().grounds;
+  for (const Footing* other : {&older.group, &older.other}) {
+    Grounds mixed{renewed.group, *other, older.mark, older.truth};
+    if (keeps_promises(mixed, clock, round)) return mixed;
   }
-  return best;
+  return older;
+}
+
+MeshTime Forecasts::confine(MeshTime aim, Counter at) const {
+  for (const Fallback& fallback : fallbacks_) {
+    if (const auto mine = mine_wide(fallback.grounds, at, ratings_))
+      aim = std::clamp(aim, mine->interval.earliest, mine->interval.latest);
+  }
+  return aim;
+}
+
+void Forecasts::clear() {
+  promises_.clear();
+  fallbacks_.clear();
+  fallen_back_ = false;
 }
 
 }  // namespace meshtime

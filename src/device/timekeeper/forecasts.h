@@ -1,7 +1,6 @@
 // The forecasts that a device has given, and how it keeps them.
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <vector>
 
@@ -12,37 +11,46 @@
 
 namespace meshtime {
 
-/// A forecast is what today's grounds will come to if nothing more is heard. Later grounds are nearly always
-/// better. Where they are not, the device goes back to those from which it forecast.
+/// A forecast is what today's grounds will come to if nothing more is heard. It is given only as far as those
+/// grounds also keep every earlier one, so the device can always fall back on the newest that it forecast
+/// from.
 class Forecasts {
  public:
   explicit Forecasts(const MineRules& rules)
       : ratings_(rules.ratings), longest_round_(Pace(rules).period * 3 / 2) {}
 
-  /// `answer` gives the device's answer at a later reading, on `grounds`.
+  /// `answer` gives the device's answer at a later reading, on `grounds`. While the device has fallen back,
+  /// it forecasts nothing.
   std::vector<Forecast> give(const Grounds& grounds, const MeshClock& clock,
                              const std::function<Answer(Counter)>& answer, Counter now);
   /// The grounds to use for a round: `renewed`, unless that would break a forecast.
   Grounds keep(const Grounds& renewed, const MeshClock& clock, Counter now);
-  void clear() { given_.clear(); }
+  /// The nearest time to `aim` that would stretch no interval that it may fall back on.
+  [[nodiscard]] MeshTime confine(MeshTime aim, Counter at) const;
+  void clear();
 
  private:
-  struct Given {
-    Grounds grounds;
-    Counter last;  ///< When it was last given. The figures are the first, which are the least.
-    std::vector<Forecast> figures;
-
-    [[nodiscard]] const Forecast& figure(Counter now) const;
+  struct Promise {
+    Counter until;
+    GroupId group = 0;  ///< 0 for the mine-wide interval.
+    Nanos half_width = 0;
   };
+  struct Fallback {
+    Counter until;
+    Grounds grounds;
+  };
+
   [[nodiscard]] Forecast widest(const Grounds& grounds, const MeshClock& clock, Counter now,
                                 Interval<Counter> span) const;
-  /// How many forecasts of the mine-wide interval those widths would break, and how many of the group's.
-  [[nodiscard]] std::pair<int, int> broken_by(const Forecast& widths, GroupId group, Counter now) const;
+  [[nodiscard]] bool keeps_promises(const Grounds& grounds, const MeshClock& clock,
+                                    Interval<Counter> span) const;
+  void promise(const Promise& made);
 
   Ratings ratings_;
   Nanos longest_round_;
-  std::deque<Given> given_;  ///< At most one for each round of the last minute.
-  bool renewed_ = true;
+  std::vector<Promise> promises_;    ///< Soonest first. None follows from another.
+  std::vector<Fallback> fallbacks_;  ///< Newest last. Each outlasts the next.
+  bool fallen_back_ = false;
 };
 
 }  // namespace meshtime

@@ -32,8 +32,7 @@ void write_recall(Writer& out, const Recall& recall, std::optional<CalendarTime>
 void read_recall(Reader& in, CalendarTime zero, Saved& saved) {
   const std::uint64_t flags = in.varint(kHasInstant | kHasTruth);
   Recall& recall = saved.recall.emplace();
-  saved.recall_dated = (flags & kHasInstant) != 0;
-  if (saved.recall_dated) recall.at = read_instant(in, zero);
+  if ((flags & kHasInstant) != 0) recall.at = read_instant(in, zero);
   recall.guess = read_time(in);
   recall.bounds = read_interval(in, recall.guess);
   recall.ppb = in.zigzag(kMaxRatePpb);
@@ -80,10 +79,8 @@ Saved read_version_1(Reader& in, CalendarTime zero) {
   constexpr unsigned kHasPledge = 4;
   constexpr unsigned kHasEnds = 8;
   const std::uint64_t flags = in.varint(2 * kHasEnds - 1);
-  Saved saved{.history = (flags & kHasHistory) != 0,
-              .lead_s = in.natural(kMaxLeadSeconds),
-              .recall_dated = true,
-              .of_version_1 = true};
+  Saved saved{
+      .history = (flags & kHasHistory) != 0, .lead_s = in.natural(kMaxLeadSeconds), .of_version_1 = true};
   if ((flags & kHasRecall) != 0) {
     Recall& recall = saved.recall.emplace(Recall{.at = read_instant(in, zero), .guess = read_time(in)});
     recall.ppb = in.zigzag(kMaxRatePpb);

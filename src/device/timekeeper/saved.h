@@ -16,7 +16,6 @@ struct Saved {
   std::optional<Recall> recall;
   std::optional<Undertaking> undertaking;
   std::optional<MeshTime> ceiling;  ///< No time that the device gave in an earlier era was later.
-  bool recall_dated = false;        ///< It was written with an instant, even if that can no longer be read.
   bool of_version_1 = false;        ///< Written for a roster that could not rate its calendars.
 };
 

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Nanos kStray = kMillisecond;
 constexpr Nanos kFirstWidth = 20 * kMillisecond;
+constexpr Nanos kWorthSlewing = 200 * kMillisecond;
 // After a blackout, a group on a feed may be about to replace one on calendars.
 constexpr Nanos kWaitForLease = 90 * kSecond;
 
@@ -21,29 +22,33 @@ std::optional<Trend> target_at(const Situation& situation, const MineWide& mine,
 
 // An error in the first setting can only be slewed away, so it is worth waiting about as long as that would
 // take.
-bool known_well_enough(const Situation& situation, Nanos waited) {
+bool known_well_enough(const Situation& situation, const MineWide& mine, Nanos waited, Nanos bounded_for) {
   const GroupView* view = situation.leading();
   const auto bounds = view != nullptr ? view->footing.time(situation.now) : std::nullopt;
   return bounds && bounds->width() <= kFirstWidth + drift(waited, 1000 * kPpm) &&
-         (view->summary.pedigree >= Pedigree::kept || waited > kWaitForLease);
+         (view->leased() || bounded_for > kWaitForLease ||
+          (view->summary.pedigree >= Pedigree::kept && mine.time_line.width() < kWorthSlewing));
 }
 
 }  // namespace
 
 std::optional<Trend> Steering::steer(const Situation& situation, const std::optional<MineWide>& mine,
-                                     const LeadCaps& caps, const FirstTime& first) {
+                                     const Forecasts& forecasts, const LeadCaps& caps,
+                                     const FirstTime& first) {
   const Counter now = situation.now;
   const Counter meet_at = now + 2 * Pace(rules_).period;
   const auto target = mine ? target_at(situation, *mine, meet_at) : std::nullopt;
+  if (mine && !bounded_since_) bounded_since_ = now;
   if (const auto time = clock_.at(now)) {
     const Trend coasting{now.ns, time->ns, natural_ppb_.value_or(0)};
     MeshTime aim{target.value_or(coasting).at(meet_at.ns)};
     // A guess outside what is proven would only stretch the interval.
-    if (const auto ahead = mine_wide(situation.history->latest(), meet_at, rules_.ratings))
+    if (const auto ahead = mine_wide(*situation.grounds, meet_at, rules_.ratings))
       aim = std::clamp(aim, ahead->interval.earliest, ahead->interval.latest);
-    clock_.steer(now, meet_at, aim);
+    clock_.steer(now, meet_at, forecasts.confine(aim, meet_at));
     if (mine) floor_.review(*time - mine->time_line.earliest, caps, now);
-  } else if (!clock_.is_set() && mine && target && known_well_enough(situation, first.waited)) {
+  } else if (!clock_.is_set() && mine && target &&
+             known_well_enough(situation, *mine, first.waited, now - bounded_since_.value_or(now))) {
     const MeshTime start{target->at(now.ns)};
     if (start >= floor_.last_possible(mine->time_line, first.waited, caps) && start > first.ceiling)
       clock_.set(now, start, target->ppb);
@@ -77,6 +82,7 @@ void Steering::on_clock_fault() {
   clock_.unset();
   ensemble_.enrol_afresh();
   natural_ppb_.reset();
+  bounded_since_.reset();
 }
 
 }  // namespace meshtime

@@ -7,6 +7,7 @@
 #include "device/steering/floor.h"
 #include "device/steering/mesh_clock.h"
 #include "device/steering/rate_ensemble.h"
+#include "device/timekeeper/forecasts.h"
 
 namespace meshtime {
 
@@ -23,7 +24,7 @@ class Steering {
   void restore(std::int64_t lead_s) { floor_.restore(lead_s); }
   /// Call each round. Sets the clock if it may, and otherwise steers it. Returns what it steered by.
   std::optional<Trend> steer(const Situation& situation, const std::optional<MineWide>& mine,
-                             const LeadCaps& caps, const FirstTime& first);
+                             const Forecasts& forecasts, const LeadCaps& caps, const FirstTime& first);
   /// Call each round. `steady` says that the survey knows its rates.
   void take_part(const Situation& situation, bool steady, Nanos elapsed);
   /// Coming from another course, it enters the ensemble as a newcomer, and leaves the mean where it is.
@@ -42,6 +43,7 @@ class Steering {
   Floor floor_;
   RateEnsemble ensemble_;
   std::optional<double> natural_ppb_;
+  std::optional<Counter> bounded_since_;  ///< When it first had bounds on mesh time.
 };
 
 }  // namespace meshtime

@@ -6,6 +6,7 @@
 #include "device/timekeeper/clock_trust.h"
 #include "device/timekeeper/explain_state.h"
 #include "device/timekeeper/forecasts.h"
+#include "device/timekeeper/last_era.h"
 #include "device/timekeeper/make_outlook.h"
 #include "device/timekeeper/make_speech.h"
 #include "device/timekeeper/make_trail.h"
@@ -91,10 +92,11 @@ class Timekeeper::Impl {
     Situation situation{.roster = &roster(),
                         .neighbourhood = &links.neighbourhood(),
                         .history = &history,
+                        .grounds = &newest,
                         .self = self(),
                         .now = now,
                         .uptime = now - started,
-                        .mine_wide = history.latest().mark,
+                        .mine_wide = newest.mark,
                         .truth_silence = surveyor.truth().survey.silence(now),
                         .own_feed = surveyor.pulse(now).has_value()};
     groups.describe(situation, surveyor);
@@ -111,7 +113,10 @@ class Timekeeper::Impl {
         saved.history || std::count_if(peers.begin(), peers.end(), tells_of_time) > rules.tolerated_faults;
     if (const auto& recall = saved.recall; !situation.mine_wide && recall && recall->at)
       situation.mine_wide = {*recall->at, recall->bounds};
-    situation.origin = choose_origin(situation, {started, calendar_zero(), best_guess(saved), saved.ceiling,
+    situation.ceiling = last_era.reached(situation, saved);
+    // In a new era, the last one's time is a better guess than any calendar.
+    const auto calendar_zero = std::max(last_era.calendar_zero(), durable.calendar_zero());
+    situation.origin = choose_origin(situation, {started, calendar_zero, best_guess(saved),
                                                  steering.natural_ppb(), now - groups.joined() < kSegment});
     return situation;
   }
@@ -129,18 +134,13 @@ class Timekeeper::Impl {
   VoteDuty votes;
   Steering steering;
   DurableState durable;
+  Grounds newest;  ///< Answers rest on older ones where a forecast needs that.
   History history;
   Forecasts forecasts;
   KeeperOutput output;
-  std::optional<CalendarTime> carried_on;  ///< The last era's time when the counter read 0.
+  LastEra last_era;
 
  private:
-  // In a new era, the last one's time is a better guess than any calendar.
-  [[nodiscard]] std::optional<CalendarTime> calendar_zero() const {
-    return carried_on && !trust.ever_broken() ? std::max(carried_on, durable.calendar_zero())
-                                              : durable.calendar_zero();
-  }
-
   Sightings look(Nanos at, Counter now) {
     return {links.neighbourhood().sources(now), left_out(links.neighbourhood(), pace.silence, now), at};
   }
@@ -169,8 +169,8 @@ class Timekeeper::Impl {
 
   void drop_measurements(Counter now) {
     surveyor.clear();
+    newest = {};
     history.clear();
-    forecasts.clear();
     groups.leave(now);
     votes.forget(now, durable.on_disk().undertaking);
   }
@@ -179,6 +179,8 @@ class Timekeeper::Impl {
     links.neighbourhood().forget_links(trust.on_fault(now));
     steering.on_clock_fault();
     durable.on_clock_fault(now);
+    last_era.on_clock_fault();
+    forecasts.clear();
     drop_measurements(now);
   }
 
@@ -202,13 +204,14 @@ class Timekeeper::Impl {
     // Old fixes and links hold only if this counter kept to its ratings since.
     if (neighbourhood.disputed(now)) {
       neighbourhood.forget_silent(now);
+      forecasts.clear();
       drop_measurements(now);
     }
     // A survey that began with no earlier bounds keeps to the present until it knows its rates.
     Sightings sightings = look(links.survey_instant(now, now - groups.joined() < 4 * pace.period), now);
-    if (std::any_of(sightings.sources.begin(), sightings.sources.end(),
-                    [](const Source& each) { return each.fresh; }))
-      trust.on_witnessed(now);
+    // Forecasts outlive this, as none runs past the time when the counter would be unwitnessed.
+    if (const auto since = neighbourhood.watched_since(now); since && trust.finds_gap(*since, now))
+      drop_measurements(now);
     if (trust.at(now) == Trust::probation) return sightings.at;
     surveyor.update(sightings, roster().has_anchors(), now);
     neighbourhood.heed(sightings.sources, roster(), now);
@@ -219,10 +222,9 @@ class Timekeeper::Impl {
   // False if the clock has jumped, which voids the situation.
   bool keep_time(const Situation& situation) {
     const Counter now = situation.now;
-    const Grounds grounds = forecasts.keep(
-        renew_grounds(history.latest(), situation, surveyor.truth().bearing), steering.clock(), now);
-    history.add(grounds, now);
-    const auto mine = mine_wide(grounds, now, rules.ratings);
+    newest = renew_grounds(newest, situation, surveyor.truth().bearing);
+    history.add(forecasts.keep(newest, steering.clock(), now), now);
+    const auto mine = mine_wide(newest, now, rules.ratings);
     no_lease_ = why_no_lease(situation, mine.has_value(), durable.beyond_feeds());
     const auto& view = situation.followed;
     // An old fix jumps with the counter, so it shows nothing.
@@ -245,10 +247,14 @@ class Timekeeper::Impl {
     for (const Peer& peer : situation.peers->all()) {
       if (!peer.vehicle && now - peer.heard < pace.silence) caps.push_back(peer.position.lead_s);
     }
-    const auto target = steering.steer(situation, mine, {durable.on_disk().lead_s, caps},
-                                       {now - trust.since(), durable.known().ceiling});
+    const Nanos waited = now - trust.since();
+    const auto ceiling =
+        mine ? last_era.ceiling(situation, durable.known(), mine->time_line.latest - waited) : std::nullopt;
+    const auto target =
+        steering.steer(situation, mine, forecasts, {durable.on_disk().lead_s, caps}, {waited, ceiling});
     durable.want_lead(steering.floor().wanted_s());
-    if (mine && target && view) remember(mine->time_line, {target->at(now.ns)}, *view, now);
+    if (mine && target && view && steering.clock().is_set())
+      remember(mine->time_line, {target->at(now.ns)}, *view, now);
     return true;
   }
 
@@ -260,14 +266,14 @@ class Timekeeper::Impl {
     // A group that has had no lease is only a guess at mesh time, and must not displace a measure of it.
     if (const auto& last = durable.known().recall; view.summary.pedigree < Pedigree::kept)
       past_truth = last ? last->past_truth : std::nullopt;
-    durable.remember({trust.ever_broken() ? std::nullopt : std::optional(now), time_line, guess,
-                      std::llround(ppb), past_truth});
+    durable.remember({now, time_line, guess, std::llround(ppb), past_truth});
   }
 
   void speak(const Situation& situation, Nanos at) {
     const Counter now = situation.now;
     Position position{.history = durable.known().history,
                       .odd_era = durable.known().era % 2 != 0,
+                      .carries_on = last_era.carries_on(situation),
                       .lead_s = durable.on_disk().lead_s};
     if (const auto& view = situation.followed; view && situation.regional_ppb && !vehicle)
       position.regional_ppb =
@@ -299,7 +305,7 @@ class Timekeeper::Impl {
       known = situation(now);
     }
     if (durable.restored() && trust.at(now) != Trust::probation) {
-      if (history.latest().mark) known.mine_wide = history.latest().mark;
+      if (newest.mark) known.mine_wide = newest.mark;
       groups.serve(known, votes.review(known, now - groups.joined(), identity.key, durable));
     }
     speak(known, at);
@@ -327,8 +333,12 @@ void Timekeeper::follow_on(const Timekeeper& last, Counter now) {
   const auto time = last.impl_->steering.clock().at(now);
   if (const auto ceiling = std::max(time, last.impl_->durable.known().ceiling))
     impl_->durable.raise_ceiling(*ceiling, time.has_value());
-  if (time) impl_->carried_on = CalendarTime{time->ns - now.ns};
-  if (last.impl_->trust.ever_broken()) impl_->durable.on_clock_fault(now);
+  if (time) impl_->last_era.carry_on(*time, now);
+}
+
+void Timekeeper::on_calendar(CalendarTime calendar, Counter now) {
+  if (impl_->trust.at(now) != Trust::probation && impl_->durable.on_calendar(calendar - now.ns, now))
+    impl_->votes.forget(now, impl_->durable.on_disk().undertaking);
 }
 
 void Timekeeper::on_saved(bool durable, Counter now) { impl_->durable.on_saved(durable, now); }

@@ -60,6 +60,8 @@ class Timekeeper {
   /// The transmit timestamp and length of the first frame of the message with this token.
   void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes);
   void on_feed(const FeedPulse& pulse);
+  /// A later reading of the calendar, from which it sees whether the counter has kept step.
+  void on_calendar(CalendarTime calendar, Counter now);
   void on_timer(Counter now);
   /// Takes a newer roster, and the key to sign with from now on.
   void on_roster(RosterPtr roster, const KeyPair& key);

@@ -39,7 +39,7 @@ std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_
     // The newest lines give notice of all of the lease, so they are worth a short wait.
     if (view->summary.knee < began && view->time() - began < gap / 4) return std::nullopt;
     if (!lines_agree(*view, situation)) return std::nullopt;
-    const Grounds& grounds = situation.history->latest();
+    const Grounds& grounds = *situation.grounds;
     const Offer offer = voter_.consider(view->footing, began + 3 * gap + kLeaseOverhang, grounds,
                                         situation.era_has_time, situation.now);
     vote.obstacle = offer.obstacle;

@@ -13,6 +13,7 @@ enum Flag : unsigned {
   kOddEra = 16,
   kFormer = 32,
   kLead = 64,
+  kCarriesOn = 128,
 };
 constexpr std::size_t kMaxTellings = 3;
 constexpr unsigned kLinesOfUnit = 1U << kMaxMembers;
@@ -36,7 +37,7 @@ void write_position(Writer& out, const Position& position) {
   out.varint(flag_if(position.history, kHistory) | flag_if(position.votes != 0, kVotes) |
              flag_if(position.regional_ppb.has_value(), kRegional) | flag_if(position.orphan, kOrphan) |
              flag_if(position.odd_era, kOddEra) | flag_if(position.former.has_value(), kFormer) |
-             flag_if(position.lead_s != kUsualLeadSeconds, kLead));
+             flag_if(position.lead_s != kUsualLeadSeconds, kLead) | flag_if(position.carries_on, kCarriesOn));
   out.byte(position.rank);
   write_serials(out, position.followed);
   if (position.former) write_serials(out, *position.former);
@@ -51,10 +52,11 @@ void write_position(Writer& out, const Position& position) {
 }
 
 Position read_position(Reader& in) {
-  const std::uint64_t flags = in.varint(2 * kLead - 1);
+  const std::uint64_t flags = in.varint(2 * kCarriesOn - 1);
   Position position{.orphan = (flags & kOrphan) != 0,
                     .history = (flags & kHistory) != 0,
                     .odd_era = (flags & kOddEra) != 0,
+                    .carries_on = (flags & kCarriesOn) != 0,
                     .rank = in.byte(),
                     .followed = read_serials(in)};
   if ((flags & kFormer) != 0) position.former = read_serials(in);

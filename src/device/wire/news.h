@@ -22,6 +22,8 @@ struct Position {
   bool orphan = true;    ///< It follows no live group.
   bool history = false;  ///< It knows that this era has had a time.
   bool odd_era = false;
+  /// It lately went from one era's time to the next, and has found the new one not far behind.
+  bool carries_on = false;
   std::uint8_t rank = 0;  ///< The leading part of its group's.
   Serials followed{};
   std::optional<Serials> former;  ///< Of a group whose lease is still running.

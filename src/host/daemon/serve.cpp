@@ -89,6 +89,7 @@ class Daemon final : public Port {
     const Counter now = platform_.now();
     if (device_.next_timer() > now) return;
     platform_.on_call();
+    device_.on_calendar(platform_.calendar(), now);
     device_.on_timer(now);
     outlook_changed_ = true;
     if (now - last_disk_error_ > kDiskErrorMemory) status_.disk_error.clear();

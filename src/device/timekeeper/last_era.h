@@ -1,0 +1,32 @@
+// What a new era's time must pass before a device may give it. See docs/bound.md.
+#pragma once
+
+#include <optional>
+
+#include "device/groups/situation.h"
+#include "device/timekeeper/saved.h"
+
+namespace meshtime {
+
+class LastEra {
+ public:
+  /// The device has gone from one era to the next while it ran, so it knows the last time that it gave.
+  void carry_on(MeshTime last, Counter now) { left_ = {now, last}; }
+  void on_clock_fault() { left_.reset(); }
+
+  /// The last era's time, as a calendar that read this when the counter read 0.
+  [[nodiscard]] std::optional<CalendarTime> calendar_zero() const;
+  /// Whether to tell neighbours that this era's time is no more than `kWorthWaiting` behind the last one's.
+  [[nodiscard]] bool carries_on(const Situation& situation) const;
+  /// What a group should be founded no more than that behind. Needs only the situation's peers.
+  [[nodiscard]] std::optional<MeshTime> reached(const Situation& situation, const Saved& saved) const;
+  /// No time that the device gave in an earlier era was later. `at_start` bounds this era's time at its
+  /// start.
+  [[nodiscard]] std::optional<MeshTime> ceiling(const Situation& situation, const Saved& saved,
+                                                MeshTime at_start) const;
+
+ private:
+  std::optional<std::pair<Counter, MeshTime>> left_;
+};
+
+}  // namespace meshtime
