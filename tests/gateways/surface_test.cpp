@@ -1,5 +1,5 @@
 #include <fmt/core.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <cstdlib>
 #include <map>
@@ -54,6 +54,22 @@ TEST(Surface, HoldersSendUpWhatAFallLeftWithThem) {
     EXPECT_TRUE(stamp.archived_ns) << "device " << stamp.seen.device << ", " << stamp.id;
   }
   EXPECT_GT(buried, 50);
+}
+
+TEST(Surface, ASleepingRadioThatIsFullStillCarriesRecordsFromEverywhere) {
+  const Scenario scenario = parse_scenario(R"(
+      duration_s = 900
+      radio = {bit_rate = 250_000, max_frame_bytes = 116, overhead_bytes = 17, timestamps = "mac", loss = 0.1}
+      power = {}
+      gateways = {where = ["main@1200"]}
+      load = {stamps_per_s = 2, zipf = 0})",
+                                           "tunnel,from,to,length_m\nmain,portal,,2400\n");
+  const SimResult result = simulate(scenario, {.cores = make_device});
+  std::map<check::Device, int> waiting;
+  for (const check::StampRow& stamp : result.outcome.stamps) {
+    if (stamp.seen.true_ns < (kStart + 400 * kSecond).ns && !stamp.archived_ns) ++waiting[stamp.seen.device];
+  }
+  EXPECT_THAT(waiting, testing::IsEmpty());
 }
 
 /// Set MESHTIME_WHOLE_MINE=1 for 4,100 devices.

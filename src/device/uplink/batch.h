@@ -10,6 +10,9 @@ namespace meshtime::uplink {
 /// An entry longer than this cannot be sent. Only a visit with `collect` fetches it.
 inline constexpr std::size_t kMaxBatchBytes = 56'000;
 
+/// Otherwise no batch is longer than this. Each costs an answer over every hop, whatever it holds.
+inline constexpr std::size_t kUsualBatchBytes = 4000;
+
 struct BatchHead {
   LogId log;
   Seq first = 0;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "device/uplink/batch.h"
+
 namespace meshtime::uplink {
 namespace {
 
@@ -50,8 +52,7 @@ std::optional<Wanted> open_wanted(Context& context, const PublicKey& gateway, By
 }
 
 Nanos answer_patience(const Context& context, int hops) {
-  return kGatewayPatience +
-         hops * (200 * kMillisecond + 16 * context.ratings().air_time(context.transfer_bytes()));
+  return kGatewayPatience + hops * (200 * kMillisecond + 16 * context.ratings().air_time(kUsualBatchBytes));
 }
 
 }  // namespace meshtime::uplink

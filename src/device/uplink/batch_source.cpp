@@ -112,7 +112,7 @@ BatchSource::Batch BatchSource::pack(const BatchHead& head, const std::vector<Ro
       if (receipt) receipts.push_back(*receipt);
     }
     const std::vector<Blob> blobs = blobs_of(entry.value, blob_rows);
-    const std::size_t limit = next == head.first ? kMaxBatchBytes : context_.transfer_bytes();
+    const std::size_t limit = next == head.first ? kMaxBatchBytes : kUsualBatchBytes;
     if (place_of(entry).kind != RowPlace::Kind::entry || blobs.empty() ||
         !writer.add(entry.value, blobs, receipts, limit))
       break;

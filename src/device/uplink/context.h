@@ -79,7 +79,7 @@ class Context {
     return roster().scheme().sign(identity_.key, message);
   }
   [[nodiscard]] std::vector<PublicKey> live_keys(DeviceId device) const;
-  /// The most that one transfer should carry, so that it never holds the air for long.
+  /// The most reports that one transfer should carry, so that it fits in its turn of the wave.
   [[nodiscard]] std::size_t transfer_bytes() const;
 
   /// A MAC that only this device and the holder of `theirs` can make.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "device/uplink/batch.h"
+
 namespace meshtime::uplink {
 namespace {
 
@@ -23,9 +25,9 @@ std::size_t size_of(const Packet& packet) {
 bool Relay::send(Packet packet) {
   const std::size_t index = packet.kind == Packet::Kind::records ? 0 : 1;
   Queue& queue = queues_[index];
-  const bool fits = queue.packets.empty() ||
-                    queue.bytes + size_of(packet) <=
-                        (index == 0 ? kMaxQueuedRecords * context_.transfer_bytes() : kMaxQueuedOtherBytes);
+  const bool fits =
+      queue.packets.empty() || queue.bytes + size_of(packet) <=
+                                   (index == 0 ? kMaxQueuedRecords * kUsualBatchBytes : kMaxQueuedOtherBytes);
   if (!fits || !next_step(packet, {})) return false;
   for (auto other = std::next(queue.packets.begin(), queue.busy ? 1 : 0); other != queue.packets.end();
        ++other) {

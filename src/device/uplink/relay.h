@@ -11,7 +11,7 @@ namespace meshtime::uplink {
 
 class Relay {
  public:
-  /// In full transfers. The last relay before a lone gateway carries the whole mine's health.
+  /// In full batches. The last relay before a lone gateway carries the whole mine's health.
   static constexpr std::size_t kMaxQueuedRecords = 12;
   static constexpr std::size_t kMaxQueuedOtherBytes = 96'000;
   /// A packet is dropped once this many neighbours have not taken it. Its issuer sends it again.

@@ -32,6 +32,7 @@ void Uploader::on_round() {
     // mine.
     start_at_ = context_.now + context_.random.below(kStartSpread) +
                 (outlet == Outlet::further ? Routes::kOverdueAfter : 0);
+    first_try_ = Counter::never();
     hold_journals();
   }
   stirred_ = true;
@@ -253,9 +254,10 @@ void Uploader::send(Packet::Kind kind, const Route& route, ByteView batch) {
 
 void Uploader::set_deadline() {
   const Route* route = routes_.find(job_->gateway);
-  const Nanos usual =
-      std::max(answer_patience(context_, route != nullptr ? route->advert.hops : 0), 2 * round_trip_);
-  const Nanos patience = usual << std::min(timeouts_ / 2, 3U);
+  const Nanos usual = answer_patience(context_, route != nullptr ? route->advert.hops : 0);
+  // Where receivers sleep, a way is far more often crowded than broken.
+  const unsigned doublings = std::min(context_.on_battery() ? timeouts_ : timeouts_ / 2, 3U);
+  const Nanos patience = std::max(usual << doublings, 2 * round_trip_);
   deadline_ =
       in_flight_.empty() ? Counter::never() : context_.now + patience + context_.random.below(patience / 2);
 }
@@ -272,7 +274,9 @@ void Uploader::time_out() {
   // Other logs get a turn. The surface learns meanwhile how long this one is.
   log.not_before = context_.now + context_.random.below(kGather);
   if (!log.checkpoint.empty()) log.checkpoint_at = context_.now + (timeouts_ % 4 == 1 ? 0 : kNoHurry);
+  if (!in_flight_.empty()) first_try_ = std::min(first_try_, in_flight_.front().second);
   restart_flow();
+  if (job_->log.stream == Stream::stamps) hold_journals();
   window_ = 1;
   ++timeouts_;
   ++attempt_;
@@ -326,6 +330,8 @@ void Uploader::note_progress(const LogId& id, Log& log) {
   const bool was_full = in_flight_.size() >= window_;
   for (; !in_flight_.empty() && in_flight_.front().first <= confirmed_; in_flight_.pop_front())
     round_trip_ = context_.now - in_flight_.front().second;
+  if (timeouts_ > 0)
+    round_trip_ = std::min(context_.now - std::exchange(first_try_, Counter::never()), kNoHurry / 2);
   if (round_trip_ > kSlowRoundTrip) {
     window_ = std::max<std::size_t>(window_ - 1, 1);
     if (job_->log.stream == Stream::stamps) hold_journals();

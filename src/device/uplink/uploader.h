@@ -100,6 +100,8 @@ class Uploader {
   Seq confirmed_ = 0;
   Seq next_ = 0;
   std::list<std::pair<Seq, Counter>> in_flight_;  ///< The end of each batch, and when it left.
+  /// When the first batch that timed out left. The next answer may be to that, and not to its repeat.
+  Counter first_try_ = Counter::never();
   Nanos round_trip_ = 0;
   std::size_t window_ = 1;
   bool introduced_ = false;  ///< The gateway has been shown the log's acknowledgements.
