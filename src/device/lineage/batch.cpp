@@ -119,8 +119,12 @@ Wants write_entry(Writer& out, const OpenedEntry& open, Wants wants, const std::
 
 void BatchWriter::add(const OpenedEntry& open, const std::vector<Receipt>& receipts, const Roster& roster) {
   const PackedEntry& entry = open.parcel;
-  const Wants written = write_entry(out_, open, news_in(entry, last_) | (plain_ ? kWantsPacked : kWantsBrief),
-                                    receipts, roster);
+  Wants news = news_in(entry, last_);
+  for (std::size_t i = 1; known_ && i < entry.blobs.size(); ++i) {
+    if (known_(entry.blobs[i])) news &= ~(Wants{1} << i);
+  }
+  const Wants written =
+      write_entry(out_, open, news | (plain_ ? kWantsPacked : kWantsBrief), receipts, roster);
   std::vector<Blob> blobs = last_ ? std::move(last_->blobs) : std::vector<Blob>();
   for (std::size_t i = 0; i < entry.blobs.size(); ++i) {
     if (((written >> i) & 1U) != 0) blobs.push_back(entry.blobs[i]);

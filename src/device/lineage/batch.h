@@ -35,14 +35,17 @@ Wants write_entry(Writer& out, const OpenedEntry& open, Wants wants, const std::
 /// Builds a batch, in which nothing is said twice.
 class BatchWriter {
  public:
-  /// A `plain` batch can be read by a device with another roster.
-  explicit BatchWriter(bool plain) : plain_(plain) {}
+  using IsKnown = std::function<bool(const Blob& blob)>;
+
+  /// A `plain` batch can be read by a device with another roster. Blobs that are `known` are left out.
+  explicit BatchWriter(bool plain, IsKnown known = {}) : plain_(plain), known_(std::move(known)) {}
 
   void add(const OpenedEntry& open, const std::vector<Receipt>& receipts, const Roster& roster);
   [[nodiscard]] ByteView bytes() const { return out_.view(); }
 
  private:
   bool plain_;
+  IsKnown known_;
   Writer out_;
   std::optional<LastEntry> last_;  ///< With every blob so far.
 };

@@ -77,6 +77,14 @@ SharedBytes Context::settled_common_part() const {
   return settled == common_.rend() ? nullptr : settled->blob.bytes;
 }
 
+// Lines that soon gave way to newer ones may never have been in another device's evidence.
+bool Context::is_widely_known(const Blob& blob) const {
+  const auto place = std::ranges::find(common_, blob.tag, [](const Common& one) { return one.blob.tag; });
+  if (place == common_.end() || common_.end() - place > std::ptrdiff_t{kMaxCommon} / 2) return false;
+  const Counter replaced = place + 1 == common_.end() ? now : (place + 1)->first_seen;
+  return replaced - place->first_seen >= 8 * beacon_period();
+}
+
 void Context::note_common_parts(Nanos unless_within) {
   if (now - common_noted_ < unless_within) return;
   common_noted_ = now;

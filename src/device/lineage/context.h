@@ -44,6 +44,8 @@ class Context {
   std::optional<Blob> find_common(const Tag& tag);
   /// The newest common part that has had time to reach the neighbours; null if there is none.
   [[nodiscard]] SharedBytes settled_common_part() const;
+  /// Whether devices some hops away are likely to find it too.
+  [[nodiscard]] bool is_widely_known(const Blob& blob) const;
   /// Remembers the common parts of its present evidence, unless it has looked within this span.
   void note_common_parts(Nanos unless_within);
 

@@ -15,10 +15,15 @@ constexpr int kStallsOfTheMute = 8;
 constexpr int kStallsOfTheKnownMute = 3;
 /// A poor pair of holders will do once each better neighbour has failed this often.
 constexpr int kStallsOfTheFar = 16;
+/// The same for one that a vehicle seems to have left behind.
+constexpr int kStallsOfTheGone = 2;
 // In the units of `HolderTable::cost`.
 constexpr double kAboutEqual = 1.1;
 constexpr double kCostOfStall = 0.3;
-constexpr double kCostOfAsk = 1.0 / 64;
+constexpr double kWorthOfMessage = 3 * kCostOfStall;
+/// For each so many rounds, so that one that answers for ever and never signs gives way in the end.
+constexpr double kCostOfAsks = 0.25;
+constexpr int kAsksCounted = 16;
 constexpr double kWorthOfWaiting = 0.5;
 
 bool has_signed(const std::vector<Receipt>& receipts, DeviceId holder) {
@@ -62,8 +67,10 @@ const Holder* CopySender::take_best(Serial serial, Candidates& candidates, Holde
   const auto cost = [&](const Holder* holder) {
     const Progress so_far = transfers_.progress(serial, holder->device);
     const double place = holders_.cost(*holder, others) - least;
-    return std::max(place - kAboutEqual, place / 10) + kCostOfStall * (so_far.stalls - so_far.share_had) +
-           kCostOfAsk * so_far.asks - (so_far.lacking ? kWorthOfWaiting : 0);
+    const int many_asks = so_far.asks / kAsksCounted;
+    return std::max(place - kAboutEqual, place / 10) + kCostOfStall * so_far.stalls -
+           kWorthOfMessage * so_far.share_had + kCostOfAsks * many_asks -
+           (so_far.lacking ? kWorthOfWaiting : 0);
   };
   const auto best = std::min_element(candidates.begin(), candidates.end(),
                                      [&](const Holder* a, const Holder* b) { return cost(a) < cost(b); });
@@ -83,7 +90,10 @@ bool CopySender::wants_more(Serial serial, const Candidates& candidates) {
   }
   const int reached = holders_.overlap(*possible[0], possible[1]->shared);
   std::copy_if(candidates.begin(), candidates.end(), std::back_inserter(possible), [&](const Holder* other) {
-    return !holders_.is_poor(*other) && transfers_.progress(serial, other->device).stalls < kStallsOfTheFar;
+    const Progress so_far = transfers_.progress(serial, other->device);
+    const bool gone =
+        holders_.may_be_left_behind(*other) && !so_far.answered && so_far.stalls >= kStallsOfTheGone;
+    return !holders_.is_poor(*other) && !gone && so_far.stalls < kStallsOfTheFar;
   });
   for (const Holder* one : possible) {
     for (const Holder* other : possible) {
@@ -134,11 +144,11 @@ std::vector<DeviceId> CopySender::choose(Serial serial) {
   const Holder* signer = flight.receipts.empty() ? nullptr : holders_.find(flight.receipts[0].holder);
   HolderTable::Surroundings partner = signer == nullptr ? HolderTable::kAllRound : signer->shared;
   const auto stalled = [&](const Holder* one) { return transfers_.progress(serial, one->device).stalls > 0; };
-  // Spares save a round, but cost air that a crowded neighbourhood lacks.
-  const bool spares =
-      !context_.air_load.crowded(context_.now) && std::any_of(left.begin(), left.end(), stalled);
+  // Spares save a round, but cost air that a crowded neighbourhood lacks, and sleepers must each be called.
+  const bool spares = !context_.on_battery() && !context_.air_load.crowded(context_.now) &&
+                      std::any_of(left.begin(), left.end(), stalled);
   const std::size_t missing = flight.receipts.empty() ? kWantedReceipts : 1;
-  const std::size_t count = missing + (!spares ? 0 : context_.on_battery() ? missing : 2);
+  const std::size_t count = missing + (spares ? 2 : 0);
   std::vector<DeviceId> named;
   while (named.size() < count && !left.empty()) {
     const Holder* holder = take_best(serial, left, partner);

@@ -83,7 +83,9 @@ void FarCopier::on_timer() {
     return;
   }
   filling_ = true;
-  batches_.push_back({BatchWriter(failures_ > 1)});
+  // After a failure, less and less is taken for granted.
+  const auto known = [this](const Blob& blob) { return failures_ == 0 && context_.is_widely_known(blob); };
+  batches_.push_back({BatchWriter(failures_ > 1, known)});
   fill();
 }
 

@@ -12,9 +12,9 @@ namespace meshtime {
 /// If the way ends short of `kDistance`, the batch also goes the other way.
 class FarCopier {
  public:
-  /// In quarters of the range: five full hops. A first holder lies one more the other way, and where the
-  /// tunnel ends sooner than that, the first hop counts for as much less.
-  static constexpr std::size_t kDistance = 20;
+  /// In quarters of the range: five hops, of which two may be short. A first holder lies one more the other
+  /// way, and where the tunnel ends sooner than that, the first hop counts for as much less.
+  static constexpr std::size_t kDistance = 18;
 
   FarCopier(Context& context, LogStore& store, CopyTracker& tracker, Router& router, HolderTable& holders,
             std::function<Checkpoint()> sign_checkpoint)

@@ -43,7 +43,7 @@ void HolderTable::on_awake() {
 }
 
 void HolderTable::freshen() {
-  if (context_.now >= refreshed_ + kRefreshEvery / 4) refresh();
+  if (context_.now >= refreshed_ + kRefreshEvery / (context_.is_vehicle(context_.self()) ? 16 : 4)) refresh();
 }
 
 bool HolderTable::knows_all() const {
@@ -148,11 +148,8 @@ std::size_t HolderTable::distance(const Holder& holder) const {
   return std::min<std::size_t>(4, (8 * unheard + crowd / 2) / crowd);
 }
 
-bool HolderTable::is_far(DeviceId device) const {
-  const Holder* holder = find(device);
-  return holder != nullptr &&
-         (!holder->hears || 3 * overlap(*holder, kAllRound) <= 2 * std::popcount(landmarks_) ||
-          holder->beyond >= 3);
+bool HolderTable::may_be_left_behind(const Holder& holder) const {
+  return context_.is_vehicle(context_.self()) && refreshed_ - holder.heard > context_.beacon_period() * 5 / 4;
 }
 
 bool HolderTable::is_poor(const Holder& holder) const {
@@ -161,13 +158,10 @@ bool HolderTable::is_poor(const Holder& holder) const {
 }
 
 double HolderTable::cost(const Holder& holder, Surroundings others) const {
-  // A vehicle is for ever leaving its furthest neighbours behind.
-  const bool left_behind =
-      context_.is_vehicle(context_.self()) && refreshed_ - holder.heard > 2 * context_.beacon_period();
   // In units of one neighbour in eight, so that the rest weighs the same in a denser mesh.
   const double crowd = std::max(1.0, std::popcount(landmarks_) / 8.0);
   return overlap(holder, others) / crowd - kWorthOfBeyond * std::min(holder.beyond, kMostBeyond) +
-         (is_poor(holder) ? kCostOfPoor : 0) + (left_behind ? kCostOfLeftBehind : 0) +
+         (is_poor(holder) ? kCostOfPoor : 0) + (may_be_left_behind(holder) ? kCostOfLeftBehind : 0) +
          kCostOfFailure * std::max(0.0, kUsualSuccess - holder.success);
 }
 

@@ -51,8 +51,8 @@ class HolderTable {
   [[nodiscard]] int tolerance() const;
   /// About how far away it is, in quarters of the range. At the end of a tunnel the answer is too small.
   [[nodiscard]] std::size_t distance(const Holder& holder) const;
-  /// Whether a neighbour lies in the outer half of this device's range.
-  [[nodiscard]] bool is_far(DeviceId device) const;
+  /// This device is a vehicle, and has missed that one's last beacon.
+  [[nodiscard]] bool may_be_left_behind(const Holder& holder) const;
   /// Whether it is unlikely to answer, or to keep a copy safe.
   [[nodiscard]] bool is_poor(const Holder& holder) const;
   /// Its overlap, and more for a holder that is unlikely to answer or to stay.

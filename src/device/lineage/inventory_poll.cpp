@@ -19,6 +19,7 @@ constexpr Nanos kLongestGap = 60 * kSecond;
 void InventoryPoll::start() { due_ = context_.now + context_.random.below(kShortestGap); }
 
 void InventoryPoll::on_newcomer() {
+  if (context_.is_vehicle(context_.self()) && queries_ > kMaxAsks) return;
   gap_ = std::min(gap_, kGapAfterNewcomer);
   due_ = std::min(due_, context_.now + kGapAfterNewcomer + context_.random.below(kGapAfterNewcomer));
 }
@@ -67,7 +68,11 @@ void InventoryPoll::on_timer() {
   }
   confirm_if_ready(!reach.empty(), !ask);
   if (!restore_client_.busy()) tracker_.wake();
-  gap_ = context_.head_confirmed && !ask ? std::min(2 * gap_, kLongestGap) : kShortestGap;
+  // A vehicle is always meeting somebody new, so it asks in haste only if its disk has proved to lack
+  // entries.
+  const bool idle = !ask || (context_.is_vehicle(context_.self()) && queries_ > kMaxAsks &&
+                             restore_client_.restored() == 0);
+  gap_ = context_.head_confirmed && idle ? std::min(2 * gap_, kLongestGap) : kShortestGap;
   due_ = context_.now + gap_ + context_.random.below(gap_ / 2);
 }
 

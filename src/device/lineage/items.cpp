@@ -12,6 +12,8 @@ enum Type : std::uint8_t {
   kReply,
   kCheckpoint,
   kNeighbourList,
+  kUrgentGaps,
+  kUrgentReply,
   kFirstLetter
 };
 
@@ -43,7 +45,7 @@ PieceItem read_piece(Reader& in, bool urgent) {
 }
 
 void write(Writer& out, const AnswerItem& item) {
-  out.byte(item.gaps.empty() ? kReply : kGaps);
+  out.byte(item.gaps.empty() ? (item.urgent ? kUrgentReply : kReply) : (item.urgent ? kUrgentGaps : kGaps));
   out.varint(item.from);
   out.varint(item.to);
   out.word(item.serial);
@@ -54,8 +56,9 @@ void write(Writer& out, const AnswerItem& item) {
   out.raw(item.reply);
 }
 
-AnswerItem read_answer(Reader& in, bool gaps) {
+AnswerItem read_answer(Reader& in, bool gaps, bool urgent) {
   AnswerItem item{read_device(in), read_device(in), in.word<Serial>()};
+  item.urgent = urgent;
   if (!gaps) item.reply = read_rest(in);
   while (gaps && item.gaps.size() < kMaxGaps && (item.gaps.empty() || !in.rest().empty())) {
     const std::size_t first = in.varint(kMaxTransferBytes);
@@ -105,7 +108,10 @@ Item read_any(Reader& in) {
       return read_piece(in, type == kUrgentPiece);
     case kGaps:
     case kReply:
-      return read_answer(in, type == kGaps);
+      return read_answer(in, type == kGaps, false);
+    case kUrgentGaps:
+    case kUrgentReply:
+      return read_answer(in, type == kUrgentGaps, true);
     case kCheckpoint:
       return CheckpointItem{read_rest(in)};
     case kNeighbourList:

@@ -38,6 +38,7 @@ struct AnswerItem {
   Serial serial = 0;
   std::vector<RangeSet::Range> gaps;
   ByteView reply;
+  bool urgent = false;  ///< As the pieces were.
 };
 
 struct CheckpointItem {

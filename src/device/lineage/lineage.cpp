@@ -25,7 +25,7 @@ struct Lineage::Parts {
     if (piece.urgent && !piece.named.empty() && piece.from != context.self())
       context.air_load.on_rival(piece.from, context.now);
     outgoing.on_piece(piece);
-    incoming.on_piece(piece, piece.urgent && holders.is_far(piece.from));
+    incoming.on_piece(piece);
   }
   void take(const AnswerItem& answer) { outgoing.on_answer(answer); }
   void take(const NeighbourListItem& item) { holders.on_neighbour_list(item); }

@@ -32,16 +32,19 @@ Progress OutgoingMessage::progress(DeviceId device) const {
 }
 
 bool OutgoingMessage::any_answered() const {
-  return std::any_of(peers_.begin(), peers_.end(),
-                     [](const Peer& peer) { return peer.answered.has_value(); });
+  return std::any_of(peers_.begin(), peers_.end(), [](const Peer& peer) { return peer.answered; });
 }
 
 bool OutgoingMessage::any_lacking() const {
   return std::any_of(peers_.begin(), peers_.end(), [](const Peer& peer) { return peer.lacking; });
 }
 
-bool OutgoingMessage::any_awaited() const {
-  return std::any_of(peers_.begin(), peers_.end(), [](const Peer& peer) { return peer.awaited; });
+std::vector<DeviceId> OutgoingMessage::awaited() const {
+  std::vector<DeviceId> devices;
+  for (const Peer& peer : peers_) {
+    if (peer.awaited) devices.push_back(peer.device);
+  }
+  return devices;
 }
 
 std::vector<PieceItem> OutgoingMessage::cut(const PieceItem& bare, std::size_t room, std::size_t most,
@@ -66,8 +69,9 @@ std::vector<PieceItem> OutgoingMessage::cut(const PieceItem& bare, std::size_t r
 }
 
 void OutgoingMessage::on_sent(const std::vector<PieceItem>& train) {
+  const bool bare = train.front().bytes.empty();
   for (Peer& peer : peers_) {
-    peer.lacking = false;
+    if (!bare && std::exchange(peer.lacking, false)) peer.share_had = 1;
     for (const PieceItem& piece : train)
       peer.wanted.remove({piece.offset, piece.offset + piece.bytes.size()});
   }
@@ -76,10 +80,10 @@ void OutgoingMessage::on_sent(const std::vector<PieceItem>& train) {
     ++peer.asks;
     peer.awaited = true;
   }
-  unsent_from_ = size();
+  if (!bare) unsent_from_ = size();
 }
 
-bool OutgoingMessage::on_answer(const AnswerItem& answer, Counter now) {
+bool OutgoingMessage::on_answer(const AnswerItem& answer) {
   Peer& peer = peer_of(answer.from);
   peer.wanted = {};
   for (const RangeSet::Range gap : answer.gaps) peer.wanted.add({gap.first, std::min(gap.end, size())});
@@ -91,7 +95,7 @@ bool OutgoingMessage::on_answer(const AnswerItem& answer, Counter now) {
     ++peer.stalls;
     stalled_ = true;
   }
-  peer.answered = now;
+  peer.answered = true;
   peer.lacked = lacks;
   peer.lacking = lacks > 0;
   peer.share_had = stalled && lacks == 0 ? 0 : 1 - static_cast<double>(lacks) / static_cast<double>(size());

@@ -9,10 +9,10 @@ namespace meshtime {
 struct Progress {
   DeviceId device = 0;
   int asks = 0;
-  int stalls = 0;                   ///< Rounds that brought it no nearer to having the message.
-  std::optional<Counter> answered;  ///< When it last did.
-  double share_had = 0;             ///< Of the message, when it last answered.
-  bool lacking = false;             ///< It has answered with its gaps, and waits for them.
+  int stalls = 0;  ///< Rounds that brought it no nearer to having the message.
+  bool answered = false;
+  double share_had = 0;  ///< Of the message, if all has arrived that it was sent in answer to its gaps.
+  bool lacking = false;  ///< It has answered with its gaps, and waits for them.
 };
 
 class OutgoingMessage {
@@ -25,7 +25,8 @@ class OutgoingMessage {
   [[nodiscard]] Progress progress(DeviceId device) const;
   [[nodiscard]] bool any_answered() const;
   [[nodiscard]] bool any_lacking() const;
-  [[nodiscard]] bool any_awaited() const;
+  /// Those named in this round that have not yet answered.
+  [[nodiscard]] std::vector<DeviceId> awaited() const;
 
   /// Up to `most` pieces like `bare`, of `room` bytes each: what is new, and what those named have asked for,
   /// or else the `whole` message. With nothing to send, `bare` alone. They point into this message.
@@ -33,7 +34,7 @@ class OutgoingMessage {
                                            bool whole) const;
   void on_sent(const std::vector<PieceItem>& train);
   /// True if the neighbour has come nearer to a reply.
-  bool on_answer(const AnswerItem& answer, Counter now);
+  bool on_answer(const AnswerItem& answer);
   /// True if somebody was silent in the round, or made no progress.
   bool end_round();
 

@@ -190,15 +190,14 @@ Counter StampIssuer::seal_at() const {
   if (unsealed_.size() >= kMaxStamps) return Counter{};
   const double gather = gather_share_ * static_cast<double>(context_.air_load.gather_time(context_.now));
   // An entry would only queue behind those that are still out.
-  const Nanos turn = std::max(2 * kMillisecond, 3 * train_time(500, context_.ratings()));
+  const Nanos turn = std::max(2 * kMillisecond, 10 * train_time(500, context_.ratings()));
   const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_, 100));
   const Counter ready =
       gather_from_ + std::min(kLongestGather, static_cast<Nanos>(gather) + behind * behind * turn);
   if (ready > context_.now) return ready;
-  // More stamps may come while the neighbours are not listening.
+  // More stamps may come while the sweep passes.
   const Nanos air = train_time(kUsualEntryBytes, context_.ratings()) + 2 * answer_slot(context_.ratings());
-  return std::min(gather_from_ + kLongestGather,
-                  context_.time.send_time(context_.now, air, context_.air_load.all_awake(context_.now)));
+  return std::min(gather_from_ + kLongestGather, context_.time.send_time(context_.now, air, true));
 }
 
 void StampIssuer::on_timer() {

@@ -25,9 +25,10 @@ class TimeSource {
   /// The first reading from `now` on at which frames that take `air` may start: clear of beacons, and while
   /// neighbours listen. With `awake`, those that are meant are known to be listening.
   [[nodiscard]] virtual Counter send_time(Counter now, Nanos /*air*/, bool /*awake*/) const { return now; }
-  /// The same for one neighbour, at a time when no other is being called.
-  [[nodiscard]] virtual Counter call_time(DeviceId /*neighbour*/, Counter now, Nanos /*air*/) const {
-    return now;
+  /// The same for a call, which wakes a neighbour. Absent if that one never sleeps.
+  [[nodiscard]] virtual std::optional<Counter> call_time(DeviceId /*neighbour*/, Counter /*now*/,
+                                                         Nanos /*air*/) const {
+    return std::nullopt;
   }
 };
 

@@ -29,9 +29,12 @@ inline Bytes letter_message(const SignedItem& letter) {
   return out.take();
 }
 
-/// A sleeper that is named, or may be next, listens this long after each piece, or until one names nobody. So
-/// a round that fails is repeated at once, and not in a window that others use too.
-inline constexpr Nanos kStandBy = 60 * kMillisecond;
+/// How long a sleeper listens on after a piece or its own answer. Once it has replied, only an urgent
+/// transfer is worth that, as its reply may be lost or ask for more.
+inline Nanos stand_by(bool urgent, bool replied) {
+  if (urgent) return (replied ? 15 : 45) * kMillisecond;
+  return replied ? 0 : 20 * kMillisecond;
+}
 
 /// A holder syncs its disk before it replies.
 inline constexpr Nanos kUsualSync = 2 * kMillisecond;

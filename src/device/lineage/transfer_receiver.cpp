@@ -33,7 +33,7 @@ TransferReceiver::Incoming* TransferReceiver::find_or_add(const PieceItem& piece
   return &incoming_.emplace_back(Incoming{piece.from, piece.serial, context_.now, piece.urgent});
 }
 
-void TransferReceiver::on_piece(const PieceItem& piece, bool reserve) {
+void TransferReceiver::on_piece(const PieceItem& piece) {
   const auto place = std::find(piece.named.begin(), piece.named.end(), context_.self());
   const bool named = place != piece.named.end();
   // An urgent transfer may name this device next, in place of one that missed it.
@@ -51,9 +51,8 @@ void TransferReceiver::on_piece(const PieceItem& piece, bool reserve) {
 
   const Ratings& ratings = context_.ratings();
   const Nanos rest = rest_of_train(piece, ratings);
-  if (named || reserve) {
-    incoming->listen_until = piece.named.empty() ? Counter{} : context_.now + rest + kStandBy;
-  }
+  if (named || (incoming->stage == Stage::gathering && context_.now < incoming->listen_until))
+    incoming->listen_until = context_.now + rest + stand_by(piece.urgent, false);
   if (!named) return;
   // Every answer allows for a sync, or a quick one would fall into an earlier neighbour's slot.
   const Nanos sync = piece.named.size() > 1 && ratings.bit_rate != 0 ? kUsualSync : 0;
@@ -84,9 +83,10 @@ void TransferReceiver::answer(Incoming& incoming) {
   incoming.answer_at = Counter::never();
   if (incoming.stage == Stage::working) return;
   AnswerItem item{context_.self(), incoming.from, incoming.serial};
+  item.urgent = incoming.urgent;
   if (incoming.stage == Stage::replied) {
     item.reply = incoming.reply;
-    if (!incoming.urgent) incoming.listen_until = {};
+    incoming.listen_until = context_.now + stand_by(incoming.urgent, true);
   } else {
     const std::size_t total = incoming.message.size();
     for (auto gap = incoming.have.gap_from(0); gap.first < total && item.gaps.size() < kMaxGaps;

@@ -25,8 +25,7 @@ class TransferReceiver {
 
   TransferReceiver(Context& context, Handler handler) : context_(context), handler_(std::move(handler)) {}
 
-  /// A `reserve` lies where the sender would turn next, so it stays awake for the whole round.
-  void on_piece(const PieceItem& piece, bool reserve);
+  void on_piece(const PieceItem& piece);
   void on_timer();
   [[nodiscard]] Counter next_timer() const;
   /// More pieces for this device are expected until then.

@@ -18,6 +18,8 @@ constexpr Nanos kLongestPatience = kSecond;
 constexpr Nanos kLongestBackOff = kSecond;
 /// A few lost rounds are no sign of a crowd.
 constexpr int kFailuresWithoutBackOff = 4;
+constexpr int kFailuresOfTheStuck = 8;
+constexpr Nanos kCallPatience = 2 * kMillisecond;
 constexpr Nanos kClearedFor = 10 * kMillisecond;
 /// Allows for a round that is held up on its way.
 constexpr Nanos kStandByMargin = 5 * kMillisecond;
@@ -42,14 +44,7 @@ void TransferSender::extend(Serial serial, ByteView more) {
 }
 
 void TransferSender::close(Serial serial) {
-  Transfer* transfer = find(serial);
-  if (transfer == nullptr) return;
-  transfer->closed = true;
-  // Lets those that stand by go back to sleep.
-  if (transfer->urgent && context_.on_battery() && context_.now < transfer->standby_until &&
-      !context_.air_load.all_awake(context_.now)) {
-    context_.air.send_at(PieceItem{context_.self(), serial, true, 0, {}, 1}, context_.now);
-  }
+  if (Transfer* transfer = find(serial)) transfer->closed = true;
 }
 
 Progress TransferSender::progress(Serial serial, DeviceId device) {
@@ -87,17 +82,23 @@ std::pair<Serial, Counter> TransferSender::next_round() const {
           std::max({transfer.due, context_.now < transfer.cleared_until ? Counter{} : turns_.free_at(urgent),
                     context_.now});
       if (!out && at < next.second) next = {transfer.serial, at};
+      // An entry is little use to a holder without the one before, so the oldest goes first unless it is
+      // stuck.
+      const bool stuck = at - context_.now >= kAskOwnerAgain / 2 || transfer.failures >= kFailuresOfTheStuck;
+      if (urgent && one_at_a_time && !stuck) break;
     }
     if (active > 0 && one_at_a_time && next.second - context_.now < kAskOwnerAgain / 2) break;
   }
   return next;
 }
 
-bool TransferSender::any_listening(const Transfer& transfer, const std::vector<DeviceId>& named) const {
-  return std::any_of(named.begin(), named.end(), [&](DeviceId device) {
-    const auto answered = transfer.message.progress(device).answered;
-    return answered && context_.now < *answered + kStandBy * 2 / 3;
-  });
+bool TransferSender::is_asleep(const Transfer& transfer, DeviceId device) const {
+  const Counter now = context_.now;
+  if (const auto known = listening_.find(device); known != listening_.end() && now < known->second)
+    return false;
+  // Now and then a call is made even in a blast, in case the neighbours are not awake after all.
+  if (context_.air_load.all_awake(now) && transfer.failures % 4 != 3) return false;
+  return context_.time.call_time(device, now, 0).has_value();
 }
 
 /// A silent neighbour has most likely missed the message, and asking it first would cost a round.
@@ -114,10 +115,14 @@ bool TransferSender::sends_whole(const Transfer& transfer, const std::vector<Dev
                               [&](DeviceId device) { return !message.progress(device).answered; });
 }
 
+PieceItem TransferSender::bare_piece(const Transfer& transfer, std::vector<DeviceId> named) const {
+  const std::size_t total = transfer.message.size();
+  return {context_.self(), transfer.serial, transfer.urgent, 0, std::move(named), total, total};
+}
+
 std::vector<PieceItem> TransferSender::next_train(const Transfer& transfer,
                                                   const std::vector<DeviceId>& named) const {
-  const std::size_t total = transfer.message.size();
-  const PieceItem bare{context_.self(), transfer.serial, transfer.urgent, 0, named, total, total};
+  const PieceItem bare = bare_piece(transfer, named);
   std::size_t room =
       static_cast<std::size_t>(context_.ratings().max_frame_bytes) - 1 - encode_item(bare).size();
   std::size_t frames = kMaxTrain;
@@ -126,10 +131,9 @@ std::vector<PieceItem> TransferSender::next_train(const Transfer& transfer,
     room = std::min(room, bytes);
     frames = std::min(frames, bytes / room);
   }
-  // One piece goes first in a blast, where the gaps that come back clear the air round each receiver, and in
-  // the background to a sleeper, which would miss the whole train with its first frame.
-  const bool probe = transfer.urgent ? transfer.message.is_new() && context_.air_load.rivals(context_.now) > 2
-                                     : context_.on_battery() && !any_listening(transfer, named);
+  // One piece goes first in a blast, where the gaps that come back clear the air round each receiver.
+  const bool probe = transfer.urgent && transfer.message.is_new() && !transfer.message.any_answered() &&
+                     context_.air_load.rivals(context_.now) > 2;
   return transfer.message.cut(bare, room, probe ? 1 : frames, sends_whole(transfer, named));
 }
 
@@ -137,49 +141,71 @@ Nanos TransferSender::patience() const {
   return std::min(kLongestPatience, std::max(delay_ + spread_, context_.disk.latency() * 3 / 2));
 }
 
-Counter TransferSender::start_time(const Transfer& transfer, const std::vector<DeviceId>& named,
-                                   Nanos air) const {
+Nanos TransferSender::sending_time(const std::vector<PieceItem>& train) const {
+  const std::size_t header = 1 + encode_item(train[0]).size() - train[0].bytes.size();
+  Nanos sending = 0;
+  for (const PieceItem& piece : train) sending += turn_of(header + piece.bytes.size(), context_.ratings());
+  return sending;
+}
+
+/// Sleepers are called one at a time, so that one train serves them all. But one that has answered waits for
+/// only one call to another.
+TransferSender::Round TransferSender::plan_round(const Transfer& transfer,
+                                                 std::vector<DeviceId> named) const {
   const Counter now = context_.now;
-  // Now and then a window is used even in a blast, in case the neighbours are not awake after all.
-  const bool awake =
-      any_listening(transfer, named) || (context_.air_load.all_awake(now) && transfer.failures % 4 != 3);
-  // The shared windows are few, so they are left to stamps.
-  if (!transfer.urgent && !awake && named.size() == 1) return context_.time.call_time(named[0], now, air);
-  Counter start = context_.time.send_time(now, air, awake);
-  if (transfer.failures > 0 && !awake) start = std::min(start, context_.time.call_time(named[0], now, air));
-  // Those that the last round may have woken are tried again, if that does not cost the next window.
-  const bool spare_time = transfer.urgent && transfer.answered_last && now < transfer.standby_until &&
-                          now + air + patience() < start;
-  return spare_time && context_.time.send_time(now, air, true) == now ? now : start;
+  const auto air_of = [&](const std::vector<PieceItem>& train) {
+    return sending_time(train) + std::ssize(train[0].named) * answer_slot(context_.ratings());
+  };
+  std::vector<PieceItem> train = next_train(transfer, named);
+  const auto asleep =
+      std::ranges::stable_partition(named, [&](DeviceId device) { return !is_asleep(transfer, device); });
+  if (asleep.size() == named.size() || (!asleep.empty() && !transfer.kept_waiting)) {
+    // A call is no use unless the train fits in before the sweep too.
+    const auto window = [&, air = air_of(train)](DeviceId device) {
+      return context_.time.call_time(device, now, air).value_or(now);
+    };
+    const DeviceId first = std::ranges::min(asleep, {}, window);
+    // In the background, a message of one frame is its own call.
+    if (transfer.urgent || train.size() > 1) train = {bare_piece(transfer, {first})};
+    train[0].named = {first};
+    return {std::move(train), true, window(first)};
+  }
+  if (!asleep.empty()) train = next_train(transfer, {named.begin(), asleep.begin()});
+  const Counter start = context_.time.send_time(now, air_of(train), true);
+  return {std::move(train), false, start};
 }
 
 void TransferSender::start_round(Transfer& transfer) {
   const Counter now = context_.now;
-  const Ratings& ratings = context_.ratings();
-  std::vector<DeviceId> named = transfer.owner.choose(transfer.serial);
+  const std::vector<DeviceId> chosen = transfer.owner.choose(transfer.serial);
   transfer.due = now + kAskOwnerAgain;
-  if (named.empty() || transfer.closed) return;
-
-  const std::vector<PieceItem> train = next_train(transfer, named);
-  const std::size_t header = 1 + encode_item(train[0]).size() - train[0].bytes.size();
-  Nanos sending = 0;
-  for (const PieceItem& piece : train) sending += turn_of(header + piece.bytes.size(), ratings);
-  const Nanos air = sending + static_cast<Nanos>(named.size()) * answer_slot(ratings);
-  transfer.due = start_time(transfer, named, air);
+  if (chosen.empty() || transfer.closed) return;
+  const Round round = plan_round(transfer, chosen);
+  transfer.due = round.start;
   if (transfer.due > now) return;
 
-  for (const PieceItem& piece : train) context_.air.send_at(piece, now);
-  transfer.message.on_sent(train);
+  for (const PieceItem& piece : round.train) context_.air.send_at(piece, now);
+  transfer.message.on_sent(round.train);
+  transfer.named = round.train[0].named;
+  transfer.had_bytes = !round.is_call && !round.train[0].bytes.empty();
+  transfer.kept_waiting =
+      round.is_call && !std::ranges::all_of(chosen, [&](DeviceId one) { return is_asleep(transfer, one); });
+  const Nanos sending = sending_time(round.train);
+  const Nanos air = sending + std::ssize(transfer.named) * answer_slot(context_.ratings());
   turns_.spend(air, transfer.urgent);
-  transfer.named = std::move(named);
-  transfer.answered_last = false;
   transfer.train_end = now + sending;
-  transfer.round_end = now + air + patience();
   transfer.round_air = std::max(air, patience());
-  transfer.standby_until = transfer.train_end + kStandBy - kStandByMargin;
+  // One that lacks the message answers a call in as few bytes, and waiting longer would miss the next window.
+  const bool brief = round.is_call && transfer.urgent && !context_.air_load.crowded(now) &&
+                     transfer.message.progress(transfer.named[0]).share_had < 1;
+  transfer.round_end = now + (brief ? 2 * sending + kCallPatience : air + patience());
 }
 
 void TransferSender::end_round(Transfer& transfer) {
+  std::erase_if(listening_, [&](const auto& known) { return known.second <= context_.now; });
+  // One that is silent after a train is most likely still awake, and is asked once before it is called again.
+  for (const DeviceId silent : transfer.message.awaited())
+    listening_[silent] = context_.now + (transfer.had_bytes ? kStandByMargin : 0);
   transfer.failures = transfer.message.end_round() ? transfer.failures + 1 : 0;
   transfer.round_end = Counter::never();
   transfer.due = context_.now;
@@ -191,7 +217,7 @@ void TransferSender::end_round(Transfer& transfer) {
   transfer.due =
       context_.now +
       context_.random.below(std::clamp<Nanos>(quarters * transfer.round_air / 4, 0, kLongestBackOff) + 1);
-  if (!transfer.urgent && !any_listening(transfer, transfer.named)) turns_.back_off(transfer.failures);
+  if (!transfer.urgent) turns_.back_off(transfer.failures);
 }
 
 void TransferSender::on_answer(const AnswerItem& answer) {
@@ -204,14 +230,14 @@ void TransferSender::on_answer(const AnswerItem& answer) {
   const Nanos late = std::clamp<Nanos>(context_.now - expected, 0, 2 * delay_ + 4 * spread_ + kMillisecond);
   spread_ += (std::abs(late - delay_) - spread_) / 8;
   delay_ += (late - delay_) / 8;
-  transfer->answered_last = true;
+  listening_[answer.from] = context_.now + stand_by(transfer->urgent, answer.gaps.empty()) - kStandByMargin;
 
-  if (transfer->message.on_answer(answer, context_.now) && !answer.gaps.empty()) {
+  if (transfer->message.on_answer(answer) && !answer.gaps.empty()) {
     transfer->due = context_.now;
     transfer->cleared_until = context_.now + kClearedFor;
   }
   if (answer.gaps.empty()) transfer->owner.on_reply(answer.serial, answer.from, answer.reply);
-  if (transfer->round_end != Counter::never() && !transfer->message.any_awaited()) end_round(*transfer);
+  if (transfer->round_end != Counter::never() && transfer->message.awaited().empty()) end_round(*transfer);
 }
 
 void TransferSender::on_timer() {

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 
 #include "device/lineage/outgoing_message.h"
 #include "device/lineage/turn_taking.h"
@@ -54,29 +55,39 @@ class TransferSender {
     Counter train_end;                     ///< If the air was clear.
     Counter round_end = Counter::never();  ///< Never, unless the round is still out.
     Nanos round_air = 0;
-    bool answered_last = false;  ///< Somebody answered, so the round was on time for sleepers.
-    Counter standby_until;       ///< Sleepers that heard it are listening until then.
-    Counter cleared_until;       ///< Those who heard a receiver ask for more keep quiet until then.
+    bool had_bytes = false;
+    bool kept_waiting = false;  ///< It was a call, while another neighbour waited for its pieces.
+    Counter cleared_until;      ///< Those who heard a receiver ask for more keep quiet until then.
+  };
+
+  /// The frames of one round. A call wakes one sleeper, and is sent in that one's window.
+  struct Round {
+    std::vector<PieceItem> train;
+    bool is_call = false;
+    Counter start;
   };
 
   Transfer* find(Serial serial);
   /// The transfer whose round comes next, and when it may start.
   [[nodiscard]] std::pair<Serial, Counter> next_round() const;
-  [[nodiscard]] bool any_listening(const Transfer& transfer, const std::vector<DeviceId>& named) const;
+  /// Whether a neighbour must be called before it will hear anything.
+  [[nodiscard]] bool is_asleep(const Transfer& transfer, DeviceId device) const;
   [[nodiscard]] bool sends_whole(const Transfer& transfer, const std::vector<DeviceId>& named) const;
   [[nodiscard]] std::vector<PieceItem> next_train(const Transfer& transfer,
                                                   const std::vector<DeviceId>& named) const;
-  /// When the neighbours can be reached with a round that lasts this long.
-  [[nodiscard]] Counter start_time(const Transfer& transfer, const std::vector<DeviceId>& named,
-                                   Nanos air) const;
+  /// The air that a train takes, without the answers.
+  [[nodiscard]] Nanos sending_time(const std::vector<PieceItem>& train) const;
+  [[nodiscard]] PieceItem bare_piece(const Transfer& transfer, std::vector<DeviceId> named) const;
   /// How long answers are waited for beyond their slots.
   [[nodiscard]] Nanos patience() const;
+  [[nodiscard]] Round plan_round(const Transfer& transfer, std::vector<DeviceId> named) const;
   void start_round(Transfer& transfer);
   void end_round(Transfer& transfer);
 
   Context& context_;
   TurnTaking turns_{context_};
   std::list<Transfer> transfers_;
+  std::map<DeviceId, Counter> listening_;  ///< Until when, as their answers show.
   Serial last_serial_;
   Nanos delay_ = 3 * kMillisecond;  ///< The usual lateness of an answer,
   Nanos spread_ = kMillisecond;     ///< and how much that varies.

@@ -32,7 +32,13 @@ void TurnTaking::defer(Nanos span) {
   background_at_ = others_until_ + context_.random.below(pause + 1);
 }
 
+void TurnTaking::give_way() {
+  if (context_.ratings().bit_rate == 0) return;
+  backed_off_until_ = std::max(backed_off_until_, context_.now + background_round() * 5 / 2);
+}
+
 void TurnTaking::overhear(const PieceItem& piece) {
+  if (piece.urgent) give_way();
   if (piece.named.empty()) return;
   const Ratings& ratings = context_.ratings();
   defer(rest_of_train(piece, ratings) + kUsualSync +
@@ -42,6 +48,7 @@ void TurnTaking::overhear(const PieceItem& piece) {
 /// A neighbour that has gaps is about to be sent them, perhaps by a device that cannot be heard here.
 void TurnTaking::overhear(const AnswerItem& answer) {
   if (answer.gaps.empty()) return;
+  if (answer.urgent) give_way();
   const Ratings& ratings = context_.ratings();
   std::size_t bytes = 0;
   for (const RangeSet::Range gap : answer.gaps) bytes += gap.end - gap.first;
@@ -50,7 +57,7 @@ void TurnTaking::overhear(const AnswerItem& answer) {
 
 void TurnTaking::back_off(int failures) {
   const Nanos longest = background_round() * std::min(failures, kMostFailuresCounted);
-  backed_off_until_ = context_.now + context_.random.below(longest + 1);
+  backed_off_until_ = std::max(backed_off_until_, context_.now + context_.random.below(longest + 1));
 }
 
 void TurnTaking::spend(Nanos air, bool urgent) {

@@ -25,6 +25,8 @@ class TurnTaking {
 
  private:
   void defer(Nanos span);
+  /// A client is waiting for somebody nearby.
+  void give_way();
   /// The unit of the background's pauses: about one of its rounds.
   [[nodiscard]] Nanos background_round() const;
 

@@ -321,10 +321,13 @@ std::vector<std::pair<DeviceId, Counter>> Links::overheard() const {
 std::optional<Counter> Links::call_time(DeviceId neighbour, Counter now, Nanos air) const {
   const Windows around = windows(now);
   const Contact* contact = contacts_.find(neighbour);
-  if (contact == nullptr || !around.is_expected(*contact)) return send_time(now, air, Way::late_in_window);
-  if (!contact->rhythm.sleeps()) return send_time(now, air, Way::to_those_awake);
-  const auto own = around.next_own_window(*contact, now, air);
-  return own ? own : send_time(now, air, Way::late_in_window);
+  std::optional<RoundClock> clock;
+  if (contact == nullptr || !around.is_expected(*contact)) {
+    clock = around.sleepers_clock();
+  } else if (contact->rhythm.sleeps()) {
+    clock = around.clock_of(*contact);
+  }
+  return clock ? std::optional(around.next_call(neighbour, *clock, now, air)) : std::nullopt;
 }
 
 std::optional<Counter> Links::send_time(Counter now, Nanos air, Way way) const {

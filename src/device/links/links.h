@@ -76,7 +76,7 @@ class Links {
   /// The first moment at which other frames, taking `air` in all, will be heard and disturb no beacon.
   /// Absent if they need never wait.
   [[nodiscard]] std::optional<Counter> send_time(Counter now, Nanos air, Way way) const;
-  /// The same for frames to one sleeping neighbour, in a window of its own.
+  /// The same for a call, which wakes a neighbour to take records. Absent if that one never sleeps.
   [[nodiscard]] std::optional<Counter> call_time(DeviceId neighbour, Counter now, Nanos air) const;
   /// Everybody whose beacons it has heard, proven or not, and when it last did.
   [[nodiscard]] std::vector<std::pair<DeviceId, Counter>> overheard() const;

@@ -101,7 +101,8 @@ ListeningPlan Sleep::plan(const Contacts& contacts, const Windows& windows, cons
   const Counter horizon = now + pace_.period * 8 / 5;
   if (awake_until_ >= horizon) return {{now, Counter::never()}};
   ListeningPlan plan;
-  plan.reserve(2 * contacts.all().size() + static_cast<std::size_t>((horizon - now) / pace_.window_gap) + 4);
+  plan.reserve(2 * contacts.all().size() +
+               static_cast<std::size_t>((horizon - now) / Windows::call_gap(pace_)) * 2 + 4);
   plan.push_back({now, std::max(awake_until_, records_until_)});
   plan.push_back({horizon, Counter::never()});
   // Where a frame is stamped as it is queued, the time taken to wake would count as delay.
@@ -133,10 +134,12 @@ ListeningPlan Sleep::plan(const Contacts& contacts, const Windows& windows, cons
   }
   const Nanos guard = kGuard + lags.without(1);
   every(clock, 0, pace_.window_gap, guard, Windows::kOpen + guard, now);
-  for (std::int64_t which = 0; which < Windows::kOwnWindows; ++which) {
-    every(clock, Windows::own_phase(contacts.self().device, which, pace_), pace_.period, guard,
-          Windows::kOpen + guard, now);
-  }
+  const auto calls = std::ssize(plan);
+  every(clock, Windows::call_phase(contacts.self().device, pace_), Windows::call_gap(pace_), guard,
+        Windows::kOpenForCalls + guard, now);
+  plan.erase(std::remove_if(plan.begin() + calls, plan.end(),
+                            [&](const auto& window) { return windows.is_near_own_beacon(window.earliest); }),
+             plan.end());
   tidy(plan, now);
   return plan;
 }

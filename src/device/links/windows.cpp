@@ -75,30 +75,37 @@ Counter Windows::next_clear(Counter from, Nanos air) const {
   return from;
 }
 
-Nanos Windows::own_phase(DeviceId device, std::int64_t which, const Pace& pace) {
-  const Nanos step = pace.period / kOwnWindows;
-  return which * step + static_cast<Nanos>(mix(device) % static_cast<std::uint64_t>(step));
-}
-
-std::optional<Counter> Windows::next_own_window(const Contact& contact, Counter from, Nanos air) const {
-  std::optional<Counter> first;
-  for (std::int64_t which = 0; which < kOwnWindows; ++which) {
-    const Counter window =
-        next_phase(clock_of(contact), own_phase(contact.device(), which, pace_), pace_.period, from - kOpen);
-    if (!clash(window, air)) first = std::min(first.value_or(Counter::never()), std::max(window, from));
+Counter Windows::next_free(const RoundClock& clock, Nanos phase, Nanos gap, Counter from, Nanos air) const {
+  const Counter first = next_phase(clock, phase, gap, from);
+  for (Counter window = first; window < first + pace_.period;) {
+    const auto over = clash(window, air);
+    if (!over) return window;
+    window = next_phase(clock, phase, gap, std::max(window + gap / 2, *over - kOpen));
   }
   return first;
 }
 
 Counter Windows::next_window(const RoundClock& clock, Counter from, Nanos air) const {
-  const Counter first = next_phase(clock, 0, pace_.window_gap, from - kOpen);
-  Counter window = first;
-  while (window < first + pace_.period && clash(window, air))
-    window = next_phase(clock, 0, pace_.window_gap, window + pace_.window_gap / 2);
-  if (window >= first + pace_.period) window = first;
+  const Counter window = next_free(clock, 0, pace_.window_gap, from - kOpen, air);
   const auto number = static_cast<std::uint64_t>(divide_down(clock.at(window.ns) + kOpen, pace_.window_gap));
   const auto delay = static_cast<Nanos>(mix(number << 20U ^ contacts_.self().device) % kSpread);
   return window <= from ? from : window + delay;
+}
+
+Nanos Windows::call_gap(const Pace& pace) { return pace.window_gap / 3; }
+
+Nanos Windows::call_phase(DeviceId device, const Pace& pace) {
+  return static_cast<Nanos>(mix(device) % static_cast<std::uint64_t>(call_gap(pace)));
+}
+
+bool Windows::is_near_own_beacon(Counter at) const {
+  return slot_ != kNoSlot &&
+         std::abs(centred(clock_.at(at.ns) - slot_ * pace_.slot, pace_.period)) < kHiddenSlots * pace_.slot;
+}
+
+Counter Windows::next_call(DeviceId device, const RoundClock& clock, Counter from, Nanos air) const {
+  return std::max(from,
+                  next_free(clock, call_phase(device, pace_), call_gap(pace_), from - kOpenForCalls, air));
 }
 
 }  // namespace meshtime

@@ -12,9 +12,10 @@ class Windows {
   static constexpr Nanos kOpen = 600 * kMicrosecond;
   /// Senders start at different moments of its first part, so that the later can sense the earlier.
   static constexpr Nanos kSpread = 200 * kMicrosecond;
-  /// Each sleeper also has this many windows of its own in a round, for frames that are meant for it alone.
-  static constexpr std::int64_t kOwnWindows = 4;
-  static Nanos own_phase(DeviceId device, std::int64_t which, const Pace& pace);
+  /// Each sleeper also has shorter windows of its own, in which it can be called to take records.
+  static constexpr Nanos kOpenForCalls = 250 * kMicrosecond;
+  static Nanos call_gap(const Pace& pace);
+  static Nanos call_phase(DeviceId device, const Pace& pace);
 
   Windows(const Contacts& contacts, const RoundClock& clock, std::int64_t slot, Counter now);
 
@@ -30,12 +31,17 @@ class Windows {
 
   /// The first moment from `from` on in one of that clock's windows, with `air` free before the sweep comes.
   [[nodiscard]] Counter next_window(const RoundClock& clock, Counter from, Nanos air) const;
-  /// The same in a neighbour's own windows. Absent if beacons are in the way of them all.
-  [[nodiscard]] std::optional<Counter> next_own_window(const Contact& contact, Counter from, Nanos air) const;
-  /// The same, for receivers that are awake.
+  /// The same in a neighbour's own windows.
+  [[nodiscard]] Counter next_call(DeviceId device, const RoundClock& clock, Counter from, Nanos air) const;
+  /// Whether this device's own beacon is so near that no neighbour will call it.
+  [[nodiscard]] bool is_near_own_beacon(Counter at) const;
+  /// The first moment with that air free, for receivers that are awake.
   [[nodiscard]] Counter next_clear(Counter from, Nanos air) const;
 
  private:
+  /// The first of a series of windows from `from` on that no beacon is in the way of, or else the very first.
+  [[nodiscard]] Counter next_free(const RoundClock& clock, Nanos phase, Nanos gap, Counter from,
+                                  Nanos air) const;
   /// When the last of the beacons that would clash with this air is over. Absent if there is none.
   [[nodiscard]] std::optional<Counter> clash(Counter from, Nanos air) const;
 

@@ -15,8 +15,8 @@ Counter KeeperTime::send_time(Counter now, Nanos air, bool awake) const {
   return keeper_.links().send_time(now, air, awake ? Way::to_those_awake : Way::late_in_window).value_or(now);
 }
 
-Counter KeeperTime::call_time(DeviceId neighbour, Counter now, Nanos air) const {
-  return keeper_.links().call_time(neighbour, now, air).value_or(now);
+std::optional<Counter> KeeperTime::call_time(DeviceId neighbour, Counter now, Nanos air) const {
+  return keeper_.links().call_time(neighbour, now, air);
 }
 
 // It goes the verifier's way, so the result is exactly what a record with this evidence will be held to.

@@ -23,7 +23,7 @@ class KeeperTime final : public TimeSource {
   [[nodiscard]] bool is_common(ByteView part) const override { return is_common_part(part); }
   [[nodiscard]] std::vector<std::pair<DeviceId, Counter>> overheard() const override;
   [[nodiscard]] Counter send_time(Counter now, Nanos air, bool awake) const override;
-  [[nodiscard]] Counter call_time(DeviceId neighbour, Counter now, Nanos air) const override;
+  [[nodiscard]] std::optional<Counter> call_time(DeviceId neighbour, Counter now, Nanos air) const override;
 
  private:
   const Timekeeper& keeper_;
