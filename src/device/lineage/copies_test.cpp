@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "device/lineage/copy_tracker.h"
+#include "device/lineage/far_checker.h"
 #include "device/lineage/test_mesh.h"
 #include "device/record/archive_proof.h"
 #include "device/record/record.h"
@@ -144,6 +145,40 @@ TEST(Fall, AFarCopyGoesRoundAMuteRelayAndIsStillOwedAfterARestart) {
   mesh->start(0);
   mesh->run(200 * kSecond);
   EXPECT_GT(span_of(*mesh, issued), 18U);
+}
+
+TEST(Fall, AStampFromTheFirstSecondGetsAFarCopyToo) {
+  LogMesh mesh(40, 1, {}, 4);
+  for (DeviceId device = 0; device < 40; ++device) mesh.start(device);
+  const StampResult issued = mesh.await(mesh.stamp(20));
+  mesh.run(60 * kSecond);
+  EXPECT_GT(span_of(mesh, issued), 21U);
+}
+
+TEST(Fall, AFarCopyThatIsDamagedOrLostIsMadeAgain) {
+  const auto mesh = tunnel(26);
+  const std::vector<StampResult> issued = mesh->stamp_many(0, 3);
+  mesh->run(20 * kSecond);
+  const DeviceId far = mesh->holders_of(issued[1]).back();
+  ASSERT_GT(far, 20U);
+  const auto all_are_far = [&] {
+    return std::ranges::all_of(issued, [&](const StampResult& one) { return span_of(*mesh, one) > 21; });
+  };
+
+  mesh->nodes[far].disk.rows.at(memory_key(entry_key({0, mesh->nodes[0].boot}, 1))).at(60) ^= 1U;
+  ASSERT_FALSE(all_are_far());
+  mesh->run(FarChecker::kCheckEvery + 60 * kSecond);
+  EXPECT_TRUE(all_are_far()) << "after a flipped bit";
+
+  mesh->nodes[far].disk = {};
+  mesh->start(far);
+  mesh->run(FarChecker::kCheckEvery + 60 * kSecond);
+  EXPECT_TRUE(all_are_far()) << "after an empty disk";
+
+  mesh->stop(far);
+  mesh->nodes[far].disk = {};
+  mesh->run(FarChecker::kCheckEvery + FarChecker::kMostSilences * FarChecker::kCheckAgainAfter);
+  EXPECT_TRUE(all_are_far()) << "after the holder has gone";
 }
 
 TEST(Space, AtTheLendingLimitBothSidesSaySo) {

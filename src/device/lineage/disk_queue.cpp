@@ -75,6 +75,11 @@ std::vector<Row> DiskQueue::lazy_rows(const KeyRange& range) const {
   return rows;
 }
 
+const Row* DiskQueue::blocked_row(const Bytes& key) const {
+  const auto found = std::ranges::find(kept_, key, &Row::key);
+  return found == kept_.end() ? nullptr : &*found;
+}
+
 void DiskQueue::pump(Counter now, std::vector<DiskRequest>& out) {
   if (now >= next_timer()) open_write();
   while (!waiting_.empty() && !(writing_ && waiting_.front().kind == Kind::write)) {

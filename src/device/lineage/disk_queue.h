@@ -50,6 +50,8 @@ class DiskQueue {
   /// Why rows that must be kept are not yet on the disk; empty if none are waiting. Any write tries them
   /// again.
   [[nodiscard]] std::string_view blockage() const { return kept_.empty() ? std::string_view() : error_; }
+  /// One of the rows that are held up, which no read can see. Null if none has this key.
+  [[nodiscard]] const Row* blocked_row(const Bytes& key) const;
   /// About how long a write has lately taken.
   [[nodiscard]] Nanos latency() const { return latency_; }
 

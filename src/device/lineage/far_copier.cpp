@@ -18,24 +18,26 @@ constexpr Nanos kRestOnBattery = 35 * kSecond;
 constexpr Nanos kLookAgain = 30 * kSecond;
 constexpr Nanos kLongestRest = 300 * kSecond;
 
-Bytes kept_text(ByteView request, std::size_t short_by, const Scheme& scheme) {
+Bytes kept_text(ByteView request, const Route& route, std::size_t short_by, const Scheme& scheme) {
   Writer out;
   out.raw(bytes_of("meshtime kept far"));
   out.raw(scheme.digest(request));
+  write_devices(out, route);
   out.varint(short_by);
   return out.take();
 }
 
 }  // namespace
 
-void keep_far_copies(Context& context, CopyReceiver& receiver, DeviceId issuer, std::size_t short_by,
-                     ByteView request, std::function<void(Bytes reply)> respond) {
+void keep_far_copies(Context& context, CopyReceiver& receiver, const std::vector<DeviceId>& path,
+                     std::size_t short_by, ByteView request, std::function<void(Bytes reply)> respond) {
   Reader in(request.subspan(1));
   const ByteView checkpoint = in.sized();
   receiver.on_far_copies(
-      issuer, in.rest(),
+      path[0], in.rest(),
       [&context, &receiver, short_by, checkpoint = Bytes(checkpoint.begin(), checkpoint.end()),
-       text = kept_text(request, short_by, context.scheme()), respond = std::move(respond)](bool kept) {
+       text = kept_text(request, {path.begin() + 1, path.end()}, short_by, context.scheme()),
+       respond = std::move(respond)](bool kept) {
         receiver.on_checkpoint(checkpoint);
         Writer reply;
         if (kept) reply.raw(context.sign(text));
@@ -148,14 +150,21 @@ void FarCopier::turn_round() {
   avoided_ = last == nullptr ? HolderTable::kAllRound : last->shared;
 }
 
-void FarCopier::on_reply(Batches::iterator batch, const Route& route, ByteView reply) {
-  round_trip_ = std::min(context_.now - batch->sent, kLongestRest / 4);
+std::optional<std::size_t> FarCopier::shortfall(const Batch& batch, const Route& route,
+                                                ByteView reply) const {
   Reader in(reply);
   const auto signature = in.array<sizeof(Signature)>();
-  const std::size_t short_by = in.varint();
-  if (route.empty() || !in.done() ||
-      !context_.roster().verify(route.back(), kept_text(batch->request, short_by, context_.scheme()),
-                                signature)) {
+  const std::size_t short_by = in.varint(Router::kMaxOnward);
+  const bool reached = 4 * route.size() + short_by >= kDistance;
+  if (route.empty() || !in.done() || !reached) return std::nullopt;
+  const Bytes text = kept_text(batch.request, route, short_by, context_.scheme());
+  return context_.roster().verify(route.back(), text, signature) ? std::optional(short_by) : std::nullopt;
+}
+
+void FarCopier::on_reply(Batches::iterator batch, const Route& route, ByteView reply) {
+  round_trip_ = std::min(context_.now - batch->sent, kLongestRest / 4);
+  const auto short_by = shortfall(*batch, route, reply);
+  if (!short_by) {
     batches_.erase(batch);
     turn_round();
     window_ = 1;
@@ -169,7 +178,7 @@ void FarCopier::on_reply(Batches::iterator batch, const Route& route, ByteView r
   if (context_.random.below(4) == 0) detour_ = 0;
   const bool quick = round_trip_ < 2 * kSecond + 100 * train_time(1000, context_.ratings());
   window_ = quick ? std::min(window_ + 1, kWidestWindow) : 1;
-  const bool far_enough = short_by == 0;
+  const bool far_enough = *short_by == 0;
   for (const auto& [log, seq] : batch->places) {
     store_.update(log, [&, place = seq](LogState& state) {
       if (far_enough || batch->went_one_way) state.far.add({place, place + 1});

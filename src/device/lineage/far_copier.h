@@ -51,6 +51,9 @@ class FarCopier {
   void seal(bool more_owed);
   void send(Batches::iterator batch);
   void on_reply(Batches::iterator batch, const Route& route, ByteView reply);
+  /// How far short of `kDistance` the batch was kept. Absent unless the reply proves that it was.
+  [[nodiscard]] std::optional<std::size_t> shortfall(const Batch& batch, const Route& route,
+                                                     ByteView reply) const;
   void turn_round();
 
   Context& context_;
@@ -72,8 +75,8 @@ class FarCopier {
   int failures_ = 0;        ///< In a row.
 };
 
-/// The far holder's side: keeps the batch in a request, and signs for it.
-void keep_far_copies(Context& context, CopyReceiver& receiver, DeviceId issuer, std::size_t short_by,
-                     ByteView request, std::function<void(Bytes reply)> respond);
+/// The far holder's side: keeps the batch in a request, and signs for it and for the way that it came.
+void keep_far_copies(Context& context, CopyReceiver& receiver, const std::vector<DeviceId>& path,
+                     std::size_t short_by, ByteView request, std::function<void(Bytes reply)> respond);
 
 }  // namespace meshtime

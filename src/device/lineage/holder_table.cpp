@@ -50,6 +50,13 @@ bool HolderTable::knows_all() const {
   return context_.now - listening_since_ >= std::max(4 * kSecond, 6 * context_.beacon_period());
 }
 
+bool HolderTable::knows_surroundings() const {
+  return knows_all() && (context_.now - listening_since_ >= kMostTellings * kTellWithin ||
+                         std::ranges::all_of(in_reach(), [&](const Holder* holder) {
+                           return holder->hears || context_.is_vehicle(holder->device);
+                         }));
+}
+
 Nanos HolderTable::silence(DeviceId device) const {
   const Holder* holder = find(device);
   return context_.now - std::max(listening_since_, holder == nullptr ? Counter{} : holder->heard);

@@ -40,6 +40,8 @@ class HolderTable {
   [[nodiscard]] std::vector<const Holder*> in_reach() const;
   /// False after a start or a freeze, until any neighbour would have been heard.
   [[nodiscard]] bool knows_all() const;
+  /// False after a start or a freeze, until it has also had time to learn where they lie.
+  [[nodiscard]] bool knows_surroundings() const;
   /// How long a neighbour has not been heard, counting only the time since the last start or freeze.
   [[nodiscard]] Nanos silence(DeviceId device) const;
   [[nodiscard]] const Holder* find(DeviceId device) const;

@@ -148,6 +148,19 @@ TEST(Issue, AFullDiskRefusesClearlyAndLeavesNoGap) {
   EXPECT_EQ(entries_on(mesh.nodes[0].disk, {0, mesh.nodes[0].boot}).size(), 2U);
 }
 
+TEST(Issue, AStampInDoubtStaysSoWhileTheDiskIsFull) {
+  LogMesh mesh(4);
+  mesh.nodes[0].full = true;
+  const StampResult first = mesh.await(mesh.stamp(0, RetryKey{1}));
+  const StampResult again = mesh.await(mesh.stamp(0, RetryKey{1}));
+  EXPECT_TRUE(again.in_doubt) << again.error;
+  EXPECT_EQ(again.id, first.id);
+  mesh.nodes[0].full = false;
+  const StampResult issued = mesh.await(mesh.stamp(0, RetryKey{1}));
+  EXPECT_EQ(issued.id, first.id);
+  EXPECT_EQ(issued.copies, 3);
+}
+
 TEST(Issue, FullAndFlaggedNeighboursArePassedOver) {
   LogMesh mesh(7);
   mesh.nodes[1].full = mesh.nodes[2].full = mesh.nodes[3].full = true;

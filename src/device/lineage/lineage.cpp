@@ -2,6 +2,7 @@
 
 #include "common/base/error.h"
 #include "device/lineage/archive_news.h"
+#include "device/lineage/far_checker.h"
 #include "device/lineage/far_copier.h"
 #include "device/lineage/inventory_poll.h"
 #include "device/lineage/journal.h"
@@ -49,12 +50,14 @@ struct Lineage::Parts {
     respond(Bytes());
   }
 
-  void on_errand(DeviceId origin, std::size_t short_by, ByteView request,
+  void on_errand(const std::vector<DeviceId>& path, std::size_t short_by, ByteView request,
                  std::function<void(Bytes)> respond) {
     if (request.empty()) return;
     if (static_cast<Errand>(request[0]) == Errand::keep) {
-      return keep_far_copies(context, receiver, origin, short_by, request, std::move(respond));
+      return keep_far_copies(context, receiver, path, short_by, request, std::move(respond));
     }
+    if (static_cast<Errand>(request[0]) == Errand::check)
+      return respond(answer_far_check(context, store, request));
     respond(news.on_news(request) ? Bytes{1} : Bytes());
   }
 
@@ -68,6 +71,7 @@ struct Lineage::Parts {
   CopyReceiver receiver{context, store};
   CopyTracker tracker{context, store, holders, sender};
   FarCopier far{context, store, tracker, router, holders, [this] { return issuer.sign_checkpoint(); }};
+  FarChecker far_checker{context, store, router, [this] { far.wake(); }};
   RestoreServer restore_server{context, store, outgoing};
   RestoreClient restore_client{context, store, holders, outgoing};
   InventoryPoll poll{context, holders, restore_client, tracker};
@@ -110,8 +114,8 @@ void Lineage::finish() {
       std::min({parts.issuer.next_timer(), parts.sender.next_timer(), parts.tracker.next_timer(),
                 parts.restore_client.next_timer(), parts.poll.next_timer(), parts.holders.next_timer(),
                 parts.incoming.next_timer(), parts.outgoing.next_timer(), parts.router.next_timer(),
-                parts.far.next_timer(), parts.scrubber.next_timer(), parts.news.next_timer(),
-                context.disk.next_timer(), context.air.next_timer()});
+                parts.far.next_timer(), parts.far_checker.next_timer(), parts.scrubber.next_timer(),
+                parts.news.next_timer(), context.disk.next_timer(), context.air.next_timer()});
   next_timer_ = std::max(due, context.now);
 }
 
@@ -260,6 +264,7 @@ void Lineage::on_timer(Counter now) {
   parts.poll.on_timer();
   parts.holders.on_timer();
   parts.router.on_timer();
+  parts.far_checker.on_timer();
   parts.far.on_timer();
   parts.scrubber.on_timer();
   parts.news.on_timer();

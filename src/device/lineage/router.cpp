@@ -42,6 +42,21 @@ const Holder* Router::next_hop(const Packet& packet) const {
                   is_new_ground);
 }
 
+/// A relay could make a short way look long by adding names to it. But then some sound device on the path
+/// finds a neighbour of its own several places off. Two places are allowed, as links at the edge of range
+/// come and go.
+bool Router::is_padded(const Packet& packet, std::size_t here) const {
+  if (context_.is_vehicle(context_.self())) return false;
+  const std::vector<const Holder*> reach = holders_.in_reach();
+  for (std::size_t place = 0; place < packet.path.size(); ++place) {
+    const DeviceId device = packet.path[place];
+    const bool near = device == context_.self() || std::ranges::count(reach, device, &Holder::device) > 0;
+    if (near && !context_.is_vehicle(device) && std::max(place, here) - std::min(place, here) > 2)
+      return true;
+  }
+  return false;
+}
+
 void Router::request(const Heading& heading, ByteView request, Nanos patience, Replied done) {
   while (waiting_.contains(++last_id_)) {
   }
@@ -87,9 +102,16 @@ void Router::on_message(ByteView message) {
   // The last place that names this device, so that no path can send a packet round in a circle.
   const auto here = std::find(packet.path.rbegin(), packet.path.rend(), context_.self());
   if (!in.ok() || here == packet.path.rend() || !context_.is_peer(packet.path[0])) return;
+  if (is_padded(packet, static_cast<std::size_t>(packet.path.rend() - here) - 1)) return;
   if (here != packet.path.rbegin()) return forward(packet, *std::prev(here));
+  if (packet.path.size() < 2) return;
   const Holder* next = packet.onward > 0 && packet.path.size() <= kMaxHops ? next_hop(packet) : nullptr;
-  if (next == nullptr) return deliver(packet);
+  if (next == nullptr) {
+    // It would be taken for the end of the tunnel.
+    const auto failure =
+        packet.onward > 0 && !holders_.knows_surroundings() ? failure_of(packet) : std::nullopt;
+    return failure ? forward(*failure, failure->path[1]) : deliver(packet);
+  }
   packet.onward -= std::min(packet.onward, holders_.distance(*next));
   packet.path.push_back(next->device);
   forward(packet, next->device);
@@ -98,7 +120,7 @@ void Router::on_message(ByteView message) {
 void Router::deliver(const Packet& packet) {
   const std::vector<DeviceId> back(packet.path.rbegin(), packet.path.rend());
   if (!packet.is_reply) {
-    return handler_(packet.path[0], packet.onward, packet.body,
+    return handler_(packet.path, packet.onward, packet.body,
                     [this, back, id = packet.id](const Bytes& reply) {
                       forward({.is_reply = true, .id = id, .path = back, .body = reply}, back[1]);
                     });

@@ -11,8 +11,9 @@ namespace meshtime {
 
 /// The first byte of a routed request.
 enum class Errand : std::uint8_t {
-  keep,  ///< Far copies.
-  free,  ///< Word that entries are archived.
+  keep,   ///< Far copies.
+  free,   ///< Word that entries are archived.
+  check,  ///< Which far copies are still held.
 };
 
 /// A relay can drop or change anything, so the ends sign what matters.
@@ -32,9 +33,10 @@ class Router {
   /// Gets the whole route that the request took, and the reply; or an empty route if none came in time. The
   /// reply is empty if a relay could not pass the request on.
   using Replied = std::function<void(const Route& route, ByteView reply)>;
-  /// `short_by` is how much of the onward distance could not be gone.
-  using Handler = std::function<void(DeviceId origin, std::size_t short_by, ByteView request,
-                                     std::function<void(Bytes reply)> respond)>;
+  /// `path` starts at the origin and ends here. `short_by` is how much of the onward distance could not be
+  /// gone.
+  using Handler = std::function<void(const std::vector<DeviceId>& path, std::size_t short_by,
+                                     ByteView request, std::function<void(Bytes reply)> respond)>;
 
   Router(Context& context, HolderTable& holders, TransferSender& transfers, Handler handler)
       : context_(context), holders_(holders), transfers_(transfers), handler_(std::move(handler)) {}
@@ -63,6 +65,7 @@ class Router {
   };
 
   [[nodiscard]] const HolderTable::Holder* next_hop(const Packet& packet) const;
+  [[nodiscard]] bool is_padded(const Packet& packet, std::size_t here) const;
   [[nodiscard]] std::optional<Packet> failure_of(const Packet& packet) const;
   void forward(const Packet& packet, DeviceId to);
   void deliver(const Packet& packet);

@@ -26,8 +26,12 @@ StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, st
           .receipts = std::move(receipts)};
 }
 
+std::string disk_doubt(std::string_view cause) {
+  return "the disk is full or failing: " + std::string(cause);
+}
+
 std::string disk_error(std::string_view cause) {
-  return "the stamp was not issued, because the disk is full or failing: " + std::string(cause);
+  return "the stamp was not issued, because " + disk_doubt(cause);
 }
 
 }  // namespace
@@ -66,8 +70,11 @@ void StampIssuer::take_up(Pending pending) {
 }
 
 void StampIssuer::look_up(Pending pending) {
-  const KeyRange row = keys_under(retry_row_key(pending.request.retry_key.value_or(RetryKey{})), 1);
-  context_.disk.read({row}, [this, pending = std::move(pending)](DiskResult& result) {
+  const Bytes key = retry_row_key(pending.request.retry_key.value_or(RetryKey{}));
+  context_.disk.read({keys_under(key, 1)}, [this, key, pending = std::move(pending)](DiskResult& result) {
+    const Row* blocked = context_.disk.blocked_row(key);
+    if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
+      return leave_in_doubt(pending.request, *id, disk_doubt(context_.disk.blockage()));
     if (result.error.empty() && !result.rows.empty() && result.rows[0].empty()) return admit(pending);
     const auto id =
         result.error.empty() && !result.rows.empty() ? decode_retry(result.rows[0][0].value) : std::nullopt;
@@ -262,8 +269,7 @@ void StampIssuer::issue(const std::shared_ptr<Batch>& batch, std::vector<Row> re
     // The entry is signed and on its way to the neighbours, so it cannot be called refused.
     for (std::size_t index = 0; index < batch->requests.size(); ++index) {
       const PackedEntry& entry = batch->sealed.parcel;
-      leave_in_doubt(batch->requests[index], {entry.log, entry.seq, index},
-                     "the disk is full or failing: " + result.error);
+      leave_in_doubt(batch->requests[index], {entry.log, entry.seq, index}, disk_doubt(result.error));
     }
   });
   tracker_.copy(batch->sealed, [this, batch](Copied copied) {

@@ -157,20 +157,21 @@ TransferSender::Round TransferSender::plan_round(const Transfer& transfer,
     return sending_time(train) + std::ssize(train[0].named) * answer_slot(context_.ratings());
   };
   std::vector<PieceItem> train = next_train(transfer, named);
-  const auto asleep =
-      std::ranges::stable_partition(named, [&](DeviceId device) { return !is_asleep(transfer, device); });
-  if (asleep.size() == named.size() || (!asleep.empty() && !transfer.kept_waiting)) {
+  const auto asleep = std::stable_partition(named.begin(), named.end(),
+                                            [&](DeviceId device) { return !is_asleep(transfer, device); });
+  if (asleep == named.begin() || (asleep != named.end() && !transfer.kept_waiting)) {
     // A call is no use unless the train fits in before the sweep too.
     const auto window = [&, air = air_of(train)](DeviceId device) {
       return context_.time.call_time(device, now, air).value_or(now);
     };
-    const DeviceId first = std::ranges::min(asleep, {}, window);
+    const DeviceId first =
+        *std::min_element(asleep, named.end(), [&](DeviceId a, DeviceId b) { return window(a) < window(b); });
     // In the background, a message of one frame is its own call.
     if (transfer.urgent || train.size() > 1) train = {bare_piece(transfer, {first})};
     train[0].named = {first};
     return {std::move(train), true, window(first)};
   }
-  if (!asleep.empty()) train = next_train(transfer, {named.begin(), asleep.begin()});
+  if (asleep != named.end()) train = next_train(transfer, {named.begin(), asleep});
   const Counter start = context_.time.send_time(now, air_of(train), true);
   return {std::move(train), false, start};
 }

@@ -22,6 +22,10 @@ constexpr std::int64_t kLonelyScan = 16;
 constexpr std::int64_t kLostScan = 4;
 constexpr Nanos kDay = 86'400 * kSecond;
 
+// Where no records have moved for this many rounds, it keeps only some of its own windows. A caller that
+// tries them all soon finds one.
+constexpr std::int64_t kQuietRounds = 256;
+
 constexpr Nanos kGuard = 100 * kMicrosecond;
 constexpr std::int64_t kInStepPpb = 50 * kPpm;
 constexpr std::int64_t kOutOfStepPpb = 1000 * kPpm;  // Two groups may slew opposite ways.
@@ -61,6 +65,7 @@ bool Sleep::stay_awake(Counter until) {
 }
 
 bool Sleep::listen_for_records(Counter until, Counter now) {
+  if (until > now) calls_likely_until_ = now + kQuietRounds * pace_.period;
   return std::max(std::exchange(records_until_, until), now) != std::max(until, now);
 }
 
@@ -135,7 +140,8 @@ ListeningPlan Sleep::plan(const Contacts& contacts, const Windows& windows, cons
   const Nanos guard = kGuard + lags.without(1);
   every(clock, 0, pace_.window_gap, guard, Windows::kOpen + guard, now);
   const auto calls = std::ssize(plan);
-  every(clock, Windows::call_phase(contacts.self().device, pace_), Windows::call_gap(pace_), guard,
+  const Nanos call_gap = Windows::call_gap(pace_) * (now < calls_likely_until_ ? 1 : Windows::kCallsPerGap);
+  every(clock, Windows::call_phase(contacts.self().device, pace_), call_gap, guard,
         Windows::kOpenForCalls + guard, now);
   plan.erase(std::remove_if(plan.begin() + calls, plan.end(),
                             [&](const auto& window) { return windows.is_near_own_beacon(window.earliest); }),

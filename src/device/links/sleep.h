@@ -39,6 +39,7 @@ class Sleep {
   Counter unsettled_;
   Counter calm_at_;
   Counter records_until_;
+  Counter calls_likely_until_;
   Counter scanned_;
   double scan_share_ = 1;            ///< Scatters the gaps between scans, so that neighbours take turns.
   std::size_t most_neighbours_ = 0;  ///< Falls by one a day.

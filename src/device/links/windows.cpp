@@ -92,7 +92,7 @@ Counter Windows::next_window(const RoundClock& clock, Counter from, Nanos air) c
   return window <= from ? from : window + delay;
 }
 
-Nanos Windows::call_gap(const Pace& pace) { return pace.window_gap / 3; }
+Nanos Windows::call_gap(const Pace& pace) { return pace.window_gap / kCallsPerGap; }
 
 Nanos Windows::call_phase(DeviceId device, const Pace& pace) {
   return static_cast<Nanos>(mix(device) % static_cast<std::uint64_t>(call_gap(pace)));

@@ -14,6 +14,7 @@ class Windows {
   static constexpr Nanos kSpread = 200 * kMicrosecond;
   /// Each sleeper also has shorter windows of its own, in which it can be called to take records.
   static constexpr Nanos kOpenForCalls = 250 * kMicrosecond;
+  static constexpr std::int64_t kCallsPerGap = 3;
   static Nanos call_gap(const Pace& pace);
   static Nanos call_phase(DeviceId device, const Pace& pace);
 
