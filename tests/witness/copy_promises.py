@@ -1,10 +1,20 @@
 """Promise 4's copies: a stamp has as many as it can, each has a receipt, and each receipt tells the truth."""
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from history import BACK_WITHIN, CUTS, LIES, LOST_DISKS, NEVER, OUTAGES, Breach, History
 from record_promises import FULL_COPIES, covered, may_lack
-from rows import UNANSWERED, Issued
+from rows import SECOND, UNANSWERED, Issued
+
+
+def heard_by(history: History, share: float) -> dict[int, set[int]]:
+    """Whom each device listed in more than that share of its lists of neighbours."""
+    lists = Counter(row.device for row in history.watches)
+    found: dict[int, set[int]] = defaultdict(set)
+    for (device, number), times in Counter((row.device, n) for row in history.watches for n in row.heard).items():
+        if times > share * lists[device] and number in history.device_of:
+            found[device].add(history.device_of[number])
+    return found
 
 
 def sound_in_reach(history: History, stamp: Issued, neighbours: set[int]) -> int:
@@ -18,9 +28,7 @@ def sound_in_reach(history: History, stamp: Issued, neighbours: set[int]) -> int
 
 
 def enough_copies(history: History) -> Iterator[Breach]:
-    neighbours: dict[int, set[int]] = defaultdict(set)
-    for row in history.watches:
-        neighbours[row.device] |= {history.device_of[number] for number in row.heard if number in history.device_of}
+    neighbours = heard_by(history, share=0.5)  # A vehicle's neighbours change, and so does whom it passes.
     for stamp in covered(history):
         if stamp.copies < FULL_COPIES and sound_in_reach(history, stamp, neighbours[stamp.device]) >= FULL_COPIES - 1:
             yield Breach(4, "few_copies", str(stamp))
@@ -57,12 +65,19 @@ def the_disks_agree(history: History) -> Iterator[Breach]:
         if (ids[failure.key] and failure.key not in history.replies and failure.error != UNANSWERED
                 and not history.struck(LOST_DISKS, failure.device, history.asks[failure.key].at, failure.at)):
             yield Breach(4, "refused_but_logged", f"{failure} is listed as {sorted(ids[failure.key])}")
+
+
+def doubts_have_a_cause(history: History) -> Iterator[Breach]:
+    """A faulty neighbour's accusation puts in doubt the stamps within a minute of it."""
     doubted = {row.id for row in history.listed if row.in_doubt}
+    neighbours = heard_by(history, share=0)
     for stamp in covered(history):
-        if stamp.id in doubted and not history.struck(LIES, stamp.device, 0, NEVER):
+        if stamp.id in doubted and not history.struck(LIES, stamp.device, 0, NEVER) and not any(
+                history.lied(other, history.bracket(stamp)[0], stamp.at + 60 * SECOND)
+                for other in neighbours[stamp.device]):
             yield Breach(6, "wrongly_doubted", str(stamp))
 
 
 def breaches(history: History) -> Iterator[Breach]:
-    for check in (enough_copies, receipts_hold, the_disks_agree):
+    for check in (enough_copies, receipts_hold, the_disks_agree, doubts_have_a_cause):
         yield from check(history)

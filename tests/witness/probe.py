@@ -74,7 +74,7 @@ def watch_flags(host: Host, every_s: float, stopped: Callable[[], bool]) -> None
             if "error" not in seen:
                 flagged = [other["device"] for other in seen["neighbours"] if other["flagged"]]
                 lately = sorted({flag["device"] for flag in seen["flags"]})
-                heard = [other["device"] for other in seen["neighbours"]]
+                heard = [other["device"] for other in seen["neighbours"] if other["verdict"] != "silent"]
                 out.add(Watched(device, host.true(), seen["device"], flagged, lately, heard))
         out.sync()
     out.close()

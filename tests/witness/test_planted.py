@@ -255,6 +255,7 @@ class Planted(unittest.TestCase):
         record = [*NEIGHBOURS, *stamp(copies=2), found()]
         self.gives("few_copies", *record)
         self.gives("few_copies", *record, faults=(fault("cut", 5, 0),))
+        self.gives("", *record, Watched(0, AT, 10, [], [], [11]))
         for kind in ("cut", "power", "full"):
             self.gives("", *record, faults=(fault(kind, 1, 0),))
 
@@ -279,6 +280,11 @@ class Planted(unittest.TestCase):
         self.gives("", *record, Listed(True, "a", "k", False))
         self.gives("stamped_twice", *record, Listed(False, "b", "k", False), faults=(fault("power"),))
         self.gives("wrongly_doubted", *record, Listed(True, "a", "k", True))
+
+    def test_a_faulty_neighbour_can_put_a_stamp_in_doubt_for_a_minute(self) -> None:
+        record = [*NEIGHBOURS, *stamp(), found(), Listed(False, "a", "k", True)]
+        for second, expected in ((70, ""), (71, "wrongly_doubted")):
+            self.gives(expected, *record, faults=(fault("quiet_lie", 1, second * SECOND, 99 * SECOND),))
 
     def test_a_refused_stamp_is_in_no_log(self) -> None:
         ask, listed, full = stamp()[0], Listed(False, "a", "k", False), (fault("full", since=0),)
