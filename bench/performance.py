@@ -1,8 +1,8 @@
-"""Runs the simulations behind docs/performance.md, prints their figures, and draws its plots.
+"""Runs the simulations behind docs/performance.md, prints their figures and misses, and draws its plots.
 
     /usr/bin/python3 bench/performance.py OUT [--list]
 
-A run whose folder is already in OUT is not repeated. It needs python3-matplotlib, and about 4 CPU-hours in all.
+A run whose folder is already in OUT is not repeated. It needs python3-matplotlib, and about 15 CPU-hours in all.
 """
 
 import argparse
@@ -16,11 +16,17 @@ from pathlib import Path
 from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
-SEEDS = (101, 102, 103)
-BIASES_US = (0.5, 1, 2, 5, 10, 20, 50)
+LAB = ROOT / "build/bin/meshtime-lab"
+SEEDS = (401, 402, 403)
+ON_EACH_SEED = ("field", "reference", "field-accident", "field-tunnel", "one-tunnel", "like-chrony", "wide-links",
+                "slow-radio", "upkeep", "restarts", "blackouts", "no-calendars", "lost-half", "rock-fall",
+                "faults/refound", "faults/hush", "faults/split", "faults/bend-anchored")
+ON_ONE_SEED = ("collapse", "liars", "no-master", "congestion", "gateways", "anchor-returns", "six-hours-small")
+BIASES_US = (0.5, 2, 5, 20)
 FIGURES = ("violations", "half_width_p99_us", "group_half_width_p99_us", "limit_p99_us", "worst_device_us",
            "spread_p99_us", "anchored_error_p99_us", "most_tight_s", "time_frames_per_s", "time_bytes_per_s",
-           "stamp_wait_p99_ms", "burst_wait_p99_ms", "three_copies_share")
+           "stamp_wait_p99_ms", "burst_wait_p99_ms", "three_copies_share", "holdover_share",
+           "current_p50_ma", "current_p99_ma")
 # Each step keeps those before it, so the differences add up to the whole.
 CAUSES = {
     "queueing": ["radio.background_load=0", "load.stamps_per_s=0"],
@@ -38,16 +44,11 @@ def command(scenario: str, seed: int, *settings: str) -> list[str]:
 
 
 def runs() -> dict[str, list[str]]:
-    planned: dict[str, list[str]] = {}
-    for seed in SEEDS:
-        planned[f"reference-{seed}"] = command("reference", seed)
-        planned[f"shock5-{seed}"] = command("reference", seed, "oscillator.shock_ppm=5")
-        planned[f"battery-{seed}"] = command("reference", seed, "roster.frames_per_s=0.6")
-        planned[f"like-chrony-{seed}"] = command("like-chrony", seed)
-        planned[f"one-tunnel-{seed}"] = command("one-tunnel", seed)
-    planned["staggered"] = command("reference", SEEDS[0], "mine.start_within_s=60")
+    planned = {f"{Path(name).name}-{seed}": command(name, seed) for name in ON_EACH_SEED for seed in SEEDS}
+    planned |= {f"{name}-{SEEDS[0]}": command(name, SEEDS[0]) for name in ON_ONE_SEED}
     for bias in BIASES_US:
         planned[f"bias-{bias}"] = command("reference", SEEDS[0], *SHORT, f"radio.bias_us={bias}")
+    planned["with-all"] = command("reference", SEEDS[0], *SHORT)
     removed: list[str] = []
     for cause, settings in CAUSES.items():
         removed += settings
@@ -97,10 +98,13 @@ def main() -> None:
             continue
         folder = arguments.out / name
         if not (folder / "report.json").exists():
-            subprocess.run([ROOT / "build/bin/meshtime-lab", "sim", ROOT / f"scenarios/{scenario}.toml", "--out",
-                            folder, "--quiet", *options], stdout=subprocess.DEVNULL, check=False)
+            subprocess.run([LAB, "sim", ROOT / f"scenarios/{scenario}.toml", "--out", folder, "--quiet", *options],
+                           stdout=subprocess.DEVNULL, check=False)
+            with (folder / "goals.txt").open("w") as goals:
+                subprocess.run([LAB, "accept", folder], stdout=goals, check=False)
         figures = report(folder)
         print(name, *(f"{key}={figures[key]:.4g}" for key in FIGURES if isinstance(figures.get(key), (int, float))))
+        print(*(line for line in (folder / "goals.txt").read_text().splitlines(True) if "MISS" in line), end="")
     if not arguments.list:
         draw(arguments.out)
 
