@@ -39,7 +39,9 @@ bool Groups::on_beacon(const Neighbour& neighbour, const Means& means, Counter n
   const Datum* followed = allegiance_.followed();
   const bool stranger = followed == nullptr || neighbour.group() != followed->group;
   const bool joined = (stranger || (lines && allegiance_.invitation() != nullptr)) && join_better(means, now);
-  return !vehicle_ && (joined || (lines && forming_) || (told && duty_.is_invited(peers_, self_)));
+  if (vehicle_) return false;
+  return joined || (lines && (forming_ || teller_.has_long_news({followed, allegiance_.former()}, peers_))) ||
+         (told && duty_.is_invited(peers_, self_));
 }
 
 void Groups::on_message(MessageKind kind, ByteView body, const Means& means, Counter now) {

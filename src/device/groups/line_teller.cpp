@@ -7,6 +7,9 @@ namespace meshtime {
 namespace {
 
 constexpr int kEagerTries = 6;
+// A beacon of several frames is lost a third of the time, and waiting a round to learn so costs more than
+// repeating it.
+constexpr int kPromptTries = 3;
 constexpr int kTriesInTurn = 2;
 constexpr int kLongestWait = 8;  // Rounds. Two neighbours' tellings must fall within one window.
 constexpr std::size_t kTellingHead = 2;
@@ -44,9 +47,18 @@ Serials serials_of(const Datum& datum) {
   return serials;
 }
 
-void LineTeller::Succession::note(const Datum& datum, std::size_t member) {
-  if (std::exchange(group, datum.group) != datum.group) newest.reset();
-  if (newest != datum.lines[member]) last = std::exchange(newest, datum.lines[member]);
+LineTeller::Datums LineTeller::note(const Holdings& holdings) {
+  const Datums datums{holdings.followed, holdings.former};
+  if (holdings.former != nullptr && told_[0].group == holdings.former->group) std::swap(told_[0], told_[1]);
+  for (std::size_t d = 0; d < datums.size(); ++d) {
+    if (datums[d] == nullptr) continue;
+    if (told_[d].group != datums[d]->group) told_[d] = {datums[d]->group};
+    for (std::size_t m = 0; m < datums[d]->size(); ++m) {
+      Succession& lines = told_[d].members[m];
+      if (lines.newest != datums[d]->lines[m]) lines = {lines.newest, datums[d]->lines[m]};
+    }
+  }
+  return datums;
 }
 
 // A change will do if all that lack the line hold the one before.
@@ -62,25 +74,48 @@ Bytes LineTeller::shortest_form(const Datum& datum, std::size_t member, const Su
                       : Bytes{};
 }
 
-bool LineTeller::is_due(Effort& effort, std::uint64_t subject, Counter heard, Counter now) const {
-  if (effort.subject != subject) effort = {subject};
-  if (effort.tries == 0) return true;
+bool LineTeller::is_too_long(const Bytes& line) const { return line.size() + kTellingHead > room_in_turn_; }
+
+bool LineTeller::has_long_news(const Holdings& holdings, const Peers& peers) {
+  const Datums datums = note(holdings);
+  for (std::size_t d = 0; d < datums.size(); ++d) {
+    for (std::size_t m = 0; datums[d] != nullptr && m < datums[d]->size(); ++m) {
+      const Succession& lines = told_[d].members[m];
+      if (lines.effort.tries == 0 && fixed_peer_lacks(peers, *datums[d], m) &&
+          is_too_long(shortest_form(*datums[d], m, lines, peers)))
+        return true;
+    }
+  }
+  return false;
+}
+
+bool LineTeller::is_due(const Effort& effort, int at_once, Counter heard, Counter now) const {
+  if (effort.tries < at_once) return true;
   const int rounds = std::clamp(effort.tries - kEagerTries, 0, kLongestWait);
   return (heard > effort.last || now - effort.last > 5 * period_ / 2) &&
          now - effort.last >= rounds * period_;
 }
 
-bool LineTeller::lacks_line(const Datum& datum, std::size_t member, Effort& effort, const Peers& peers,
-                            bool eager, Counter now) const {
-  const auto& line = datum.lines[member];
-  return line && std::any_of(peers.all().begin(), peers.all().end(), [&](const Peer& peer) {
-           return lacks(peer, datum, member) &&
-                  (is_due(effort, mix(datum.group) + line->serial, peer.heard, now) ||
-                   (eager && effort.tries < kEagerTries));
-         });
+// Every device tells the lines in the same order, so that the next hears each from two of them at once.
+std::vector<LineTeller::Wanted> LineTeller::wanted_lines(const Datums& datums, const Peers& peers, Room room,
+                                                         bool eager, Counter now) const {
+  std::vector<Wanted> wanted;
+  for (std::size_t d = 0; d < datums.size(); ++d) {
+    for (std::size_t m = 0; datums[d] != nullptr && m < datums[d]->size(); ++m) {
+      const Effort& effort = told_[d].members[m].effort;
+      const int at_once = eager ? kEagerTries : room.out_of_turn || effort.out_of_turn ? kPromptTries : 1;
+      if (std::any_of(peers.all().begin(), peers.all().end(), [&](const Peer& peer) {
+            return lacks(peer, *datums[d], m) && is_due(effort, at_once, peer.heard, now);
+          }))
+        wanted.push_back({effort.tries, d, m});
+    }
+  }
+  std::sort(wanted.begin(), wanted.end());
+  return wanted;
 }
 
-bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peers& peers, Counter now) {
+bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peers& peers, Room room,
+                               Counter now) {
   std::erase_if(outsiders_, [&](const auto& each) { return peers.find(each.first) == nullptr; });
   const auto outside = [&](const Peer& peer) {
     return peer.followed != datum.group && (peer.position.orphan || peer.position.rank <= rank) &&
@@ -95,7 +130,12 @@ bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peer
     }
     auto found = std::find_if(outsiders_.begin(), outsiders_.end(), is_its);
     if (found == outsiders_.end()) found = outsiders_.insert(found, {peer.member.device, {}});
-    due = is_due(found->second, mix(datum.group) ^ peer.followed, peer.heard, now) || due;
+    Effort& effort = found->second;
+    if (const std::uint64_t subject = mix(datum.group) ^ peer.followed; effort.subject != subject)
+      effort = {subject};
+    if (!is_due(effort, room.ample || peer.vehicle ? 1 : kPromptTries, peer.heard, now)) continue;
+    due = true;
+    audience_.push_back(peer.member.device);
   }
   for (auto& [device, effort] : outsiders_) {
     if (due) effort = {effort.subject, effort.tries + 1, now};
@@ -103,58 +143,60 @@ bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peer
   return due;
 }
 
-void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, Room room, Counter now) {
-  audience_.clear();
-  const bool asked_for_room = held_back_;
+bool LineTeller::add_invitations(News& news, const Holdings& holdings, const Peers& peers, Room room,
+                                 Counter now) {
   const auto efforts = outsiders_;
   if (holdings.invitation != nullptr) news.tellings.push_back(whole(*holdings.invitation));
-  bool invite =
-      holdings.followed != nullptr && should_invite(*holdings.followed, news.position.rank, peers, now);
-  if (invite) news.tellings.push_back(whole(*holdings.followed));
-  held_back_ = !news.tellings.empty() && encode(news).size() > room.bytes;
-  if (held_back_) {
+  const bool invites =
+      holdings.followed != nullptr && should_invite(*holdings.followed, news.position.rank, peers, room, now);
+  if (invites) news.tellings.push_back(whole(*holdings.followed));
+  if (!news.tellings.empty() && encode(news).size() > room.bytes) {
     news.tellings.clear();
     outsiders_ = efforts;
-    invite = false;
+    audience_.clear();
+    held_back_ = true;
+    return false;
   }
+  held_back_ = invites && !room.ample &&
+               std::any_of(outsiders_.begin(), outsiders_.end(),
+                           [](const auto& each) { return each.second.tries < kPromptTries; });
+  return invites;
+}
 
-  // Every device tells the lines in the same order, so that the next hears each from two of them at once.
-  std::vector<std::tuple<int, std::size_t, std::size_t>> wanted;
-  const std::array<const Datum*, 2> datums{holdings.followed, holdings.former};
-  for (std::size_t d = invite ? 1 : 0; d < datums.size(); ++d) {
-    for (std::size_t m = 0; datums[d] != nullptr && m < datums[d]->size(); ++m) {
-      told_[d][m].note(*datums[d], m);
-      if (lacks_line(*datums[d], m, lines_[d][m], peers, room.ample || (room.out_of_turn && asked_for_room),
-                     now))
-        wanted.emplace_back(lines_[d][m].tries, d, m);
-    }
-  }
+void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, Room room, Counter now) {
+  audience_.clear();
+  if (!room.out_of_turn) room_in_turn_ = room.bytes - std::min(room.bytes, encode(news).size());
+  const bool eager = room.ample || (room.out_of_turn && held_back_);
+  Datums datums = note(holdings);
+  if (add_invitations(news, holdings, peers, room, now)) datums[0] = nullptr;
+
+  std::vector<Wanted> wanted = wanted_lines(datums, peers, room, eager, now);
   // One line every third round cannot catch up with a neighbour that has fallen behind, so all go at once.
   held_back_ =
-      held_back_ ||
-      (room.more_to_spare && std::any_of(wanted.begin(), wanted.end(), [&](const auto& each) {
-         const auto& [tries, d, m] = each;
-         return tries >= kTriesInTurn && tries < 2 * kEagerTries && fixed_peer_lacks(peers, *datums[d], m);
-       }));
-  if (room.catching_up) std::erase_if(wanted, [](const auto& each) { return std::get<0>(each) > 0; });
-  std::sort(wanted.begin(), wanted.end());
+      held_back_ || (room.more_to_spare && std::any_of(wanted.begin(), wanted.end(), [&](const Wanted& each) {
+                       return each.tries >= kTriesInTurn && each.tries < 2 * kEagerTries &&
+                              fixed_peer_lacks(peers, *datums[each.datum], each.member);
+                     }));
+  if (room.catching_up) std::erase_if(wanted, [](const Wanted& each) { return each.tries > 0; });
   std::array<Telling, 2> tellings{Telling{LinesOf::followed}, Telling{LinesOf::former}};
   std::array<bool, 2> used{};
   std::size_t size = wanted.empty() ? 0 : encode(news).size();
   for (const auto& [tries, d, m] : wanted) {
-    Bytes line = shortest_form(*datums[d], m, told_[d][m], peers);
+    Succession& lines = told_[d].members[m];
+    Bytes line = shortest_form(*datums[d], m, lines, peers);
     size += line.size() + kTellingHead;
     if (size > room.bytes) {
       held_back_ = held_back_ || holdings.urgent || !(used[0] || used[1]);
       break;
     }
+    lines.effort = {.tries = tries + 1, .last = now, .out_of_turn = room.out_of_turn && !room.ample};
+    held_back_ = held_back_ || (lines.effort.out_of_turn && lines.effort.tries < kPromptTries &&
+                                is_too_long(line) && fixed_peer_lacks(peers, *datums[d], m));
     tellings[d].lines[m] = std::move(line);
     used[d] = true;
     for (const Peer& peer : peers.all()) {
       if (lacks(peer, *datums[d], m)) audience_.push_back(peer.member.device);
     }
-    lines_[d][m].tries = tries + 1;
-    lines_[d][m].last = now;
   }
   for (std::size_t d = 0; d < tellings.size(); ++d) {
     if (used[d]) news.tellings.push_back(std::move(tellings[d]));

@@ -22,9 +22,12 @@ class LineTeller {
 
   /// Adds tellings to `news` while they fit.
   void fill(News& news, const Holdings& holdings, const Peers& peers, Room room, Counter now);
-  /// Whether the last `fill` left out something that should not wait for the next turn.
+  /// Whether a line that it has not yet told is too long for a beacon in its turn.
+  [[nodiscard]] bool has_long_news(const Holdings& holdings, const Peers& peers);
+  /// Whether the last `fill` left out something that should not wait for the next turn, or should be repeated
+  /// before it.
   [[nodiscard]] bool held_back() const { return held_back_; }
-  /// The neighbours that lack a line of the last `fill`.
+  /// The neighbours that lack a line or the charter of the last `fill`.
   [[nodiscard]] const std::vector<DeviceId>& audience() const { return audience_; }
 
  private:
@@ -33,28 +36,45 @@ class LineTeller {
     std::uint64_t subject = 0;
     int tries = 0;
     Counter last;
+    bool out_of_turn = false;  ///< The last try, on a radio whose frames are small.
   };
 
-  /// One member's newest line, and the one that this device held before it.
+  /// One member's newest line, the one that this device held before it, and how it has told the newest.
   struct Succession {
-    GroupId group = 0;
     std::optional<Line> last;
     std::optional<Line> newest;
-
-    void note(const Datum& datum, std::size_t member);
+    Effort effort;
+  };
+  struct Told {
+    GroupId group = 0;
+    std::array<Succession, kMaxMembers> members;
+  };
+  /// The group followed, and the former.
+  using Datums = std::array<const Datum*, 2>;
+  struct Wanted {
+    int tries = 0;
+    std::size_t datum = 0;
+    std::size_t member = 0;
+    friend auto operator<=>(const Wanted&, const Wanted&) = default;
   };
 
+  Datums note(const Holdings& holdings);
   static Bytes shortest_form(const Datum& datum, std::size_t member, const Succession& lines,
                              const Peers& peers);
-  /// Whether to try again for a neighbour that last spoke at `heard`.
-  [[nodiscard]] bool is_due(Effort& effort, std::uint64_t subject, Counter heard, Counter now) const;
-  [[nodiscard]] bool lacks_line(const Datum& datum, std::size_t member, Effort& effort, const Peers& peers,
-                                bool eager, Counter now) const;
-  [[nodiscard]] bool should_invite(const Datum& datum, std::uint8_t rank, const Peers& peers, Counter now);
+  [[nodiscard]] bool is_too_long(const Bytes& line) const;
+  /// Whether to try again for a neighbour that last spoke at `heard`. The first `at_once` tries wait for
+  /// nothing.
+  [[nodiscard]] bool is_due(const Effort& effort, int at_once, Counter heard, Counter now) const;
+  [[nodiscard]] std::vector<Wanted> wanted_lines(const Datums& datums, const Peers& peers, Room room,
+                                                 bool eager, Counter now) const;
+  [[nodiscard]] bool should_invite(const Datum& datum, std::uint8_t rank, const Peers& peers, Room room,
+                                   Counter now);
+  /// True if the lines of the group followed are among what it added.
+  bool add_invitations(News& news, const Holdings& holdings, const Peers& peers, Room room, Counter now);
 
   Nanos period_;
-  std::array<std::array<Effort, kMaxMembers>, 2> lines_;  ///< Of the followed group, and of the former.
-  std::array<std::array<Succession, kMaxMembers>, 2> told_;
+  std::array<Told, 2> told_;      ///< As in `Datums`.
+  std::size_t room_in_turn_ = 0;  ///< Beside the position, in the last such beacon.
   std::vector<std::pair<DeviceId, Effort>> outsiders_;
   std::vector<DeviceId> audience_;
   bool held_back_ = false;

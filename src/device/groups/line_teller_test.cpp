@@ -20,9 +20,12 @@ class TellingLines : public testing::Test, protected TestScene {
 
   std::vector<Telling> next_beacon(std::size_t bytes = 1'000) {
     round();
+    return beacon({bytes});
+  }
+  std::vector<Telling> beacon(Room room) {
     News news{{.orphan = false, .rank = summarize(datum, roster()).rank}};
-    teller.fill(news, {.followed = &datum}, peers, {bytes}, now);
-    EXPECT_LE(encode(news).size(), bytes);
+    teller.fill(news, {.followed = &datum}, peers, room, now);
+    EXPECT_LE(encode(news).size(), room.bytes);
     return news.tellings;
   }
   /// The members whose lines the next beacon tells.
@@ -80,6 +83,30 @@ TEST_F(TellingLines, InASmallFrameTheLinesTakeTurns) {
   EXPECT_FALSE(teller.held_back());
   EXPECT_THAT(told(one_line - 10), IsEmpty());
   EXPECT_TRUE(teller.held_back());
+}
+
+TEST_F(TellingLines, ALineTooLongForItsTurnGoesAtOnceAndIsRepeatedTwice) {
+  EXPECT_THAT(told(encode(News{}).size() + 4), IsEmpty());
+  EXPECT_FALSE(teller.has_long_news({&datum}, peers));
+  draw_next_line(2);
+  EXPECT_TRUE(teller.has_long_news({&datum}, peers));
+  for (const bool again : {true, true, false}) {
+    EXPECT_FALSE(beacon({.bytes = 1'000, .out_of_turn = true}).at(0).lines[2].empty());
+    EXPECT_EQ(teller.held_back(), again);
+  }
+  EXPECT_THAT(beacon({.bytes = 1'000, .out_of_turn = true}), IsEmpty());
+}
+
+TEST_F(TellingLines, AGroupThatWasJustLeftIsStillToldInChanges) {
+  told();
+  const std::optional<Line> last = datum.lines[0];
+  draw_next_line(0);
+  const Datum heir = group(30);
+  News news{{.orphan = false}};
+  teller.fill(news, {.followed = &heir, .former = &datum}, peers, {1'000}, now);
+  const Telling& telling = news.tellings.at(news.tellings.size() - 1);
+  ASSERT_EQ(telling.topic, LinesOf::former);
+  EXPECT_EQ(telling.lines[0], encode_line(datum.lines[0].value(), last, datum.charter.born));
 }
 
 TEST_F(TellingLines, ANeighbourThatNeverCatchesUpCostsLittleButIsNeverGivenUp) {

@@ -320,7 +320,10 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   const bool backed =
       answered || (line.quorate && situation.now - born_ > kRivalRounds * Pace(roster.rules()).period);
   line.quorate = line.quorate && !refused;
-  line.asks = backed && waiting == Obstacle::none;
+  // A member that has left counts no more votes, and pledges that make no lease would only put a margin on
+  // the heir.
+  const bool left = situation.former && situation.former->datum().group == group_;
+  line.asks = backed && waiting == Obstacle::none && !left;
   line.obstacle = !backed ? Obstacle::too_few_voters : !line.asks ? waiting : tally_.refusal(since);
 }
 

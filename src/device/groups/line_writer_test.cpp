@@ -188,6 +188,18 @@ TEST(LineWriter, StatesALeaseOnlyOnAQuorumOfVotesThatItHasCountedItself) {
   for (const Line& line : members.stated[1]) EXPECT_LE(line.exact_until, grant.until);
 }
 
+TEST(LineWriter, AMemberThatHasLeftItsGroupAsksForNoMorePledges) {
+  Members members(1, {});
+  for (std::size_t seat = 0; seat < members.roster().quorum(); ++seat)
+    members.vote(seat, {members.time() + 62 * kSecond, 0, MeshTime{}});
+  members.run(3 * kSecond);
+  EXPECT_TRUE(members.writers[1].line().asks);
+  members.former = members.datum.group;
+  members.run(3 * kSecond);
+  EXPECT_FALSE(members.writers[1].line().asks);
+  EXPECT_TRUE(members.writers[1].line().exact_until);
+}
+
 TEST(LineWriter, AnHeirPutsItsOwnMeasureOfItsParentInPlaceOfTheVotersMargin) {
   constexpr GroupId kParent = 7;
   for (const GroupId surveyed : {kParent, kParent + 1, GroupId{0}}) {

@@ -83,6 +83,8 @@ Neighbour* Links::receive(ByteView body, Arrival arrival, bool& roster_doubt) {
   }
   if (opened == Opened::absurd) neighbourhood_.receive_absurd(outline->device, body, now);
   if (opened != Opened::sound) return nullptr;
+  // News must be heard from two, and the second may have to wait for the air until the window has closed.
+  if (arrival.in_fragments && !outline->timing.in_turn) stay_awake(now + pace_.period / 2, now);
   return neighbourhood_.receive(scratch_, outline->tags, body, arrival, roster);
 }
 
@@ -233,7 +235,10 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
     sleep_->review(contacts_, windows(now),
                    speech.sweep_group != 0 && (sweep_.depth() != kUnknownDepth || speech.claim.former), now);
 
-  if (!in_turn || !skips_turn(speech, now)) out.push_back(utter(speech, in_turn, now));
+  // Others may have told the news meanwhile.
+  const bool needless = !in_turn && only_for_room_ && speech.audience.empty() && !is_long(speech.payload);
+  if (needless) spare_ += kRoundsForSpare;
+  if (in_turn ? !skips_turn(speech, now) : !needless) out.push_back(utter(speech, in_turn, now));
 
   last_round_ = now;
   if (in_turn) last_turn_ = now;
@@ -251,6 +256,7 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
 
 void Links::speak_out_of_turn(const std::optional<RoundClock>& sleepers, std::int64_t within_slots,
                               Counter now) {
+  only_for_room_ = false;
   if (spare_ < kRoundsForSpare || out_of_turn_ != Counter::never()) return;
   const Windows around = windows(now);
   const Nanos air = kLongestBeaconFrames * pace_.slot;
@@ -272,7 +278,11 @@ std::optional<RoundClock> Links::clock_for_news(Counter now) const {
 
 void Links::hurry(Counter now) { speak_out_of_turn(clock_for_news(now), kHurrySlots, now); }
 
-void Links::ask_for_room(Counter now) { speak_out_of_turn(clock_for_news(now), 3 * kHurrySlots, now); }
+void Links::ask_for_room(Counter now) {
+  if (out_of_turn_ != Counter::never()) return;
+  speak_out_of_turn(clock_for_news(now), 3 * kHurrySlots, now);
+  only_for_room_ = true;
+}
 
 void Links::restart_timers(Counter now) {
   last_round_ = last_turn_ = turn_ = now;

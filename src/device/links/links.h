@@ -115,7 +115,8 @@ class Links {
   Counter last_turn_;
   Counter turn_;
   Counter out_of_turn_ = Counter::never();
-  std::int64_t spare_;  ///< What it has saved up for beacons out of turn, in rounds.
+  bool only_for_room_ = false;  ///< That beacon is left out if it has no news.
+  std::int64_t spare_;          ///< What it has saved up for beacons out of turn, in rounds.
   std::pair<std::int64_t, std::uint32_t> told_busy_;
   GroupId followed_ = 0;
   int busy_repeats_ = 0;

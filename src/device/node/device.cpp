@@ -6,6 +6,7 @@
 #include "device/node/frame_gate.h"
 #include "device/node/keeper_time.h"
 #include "device/node/restart.h"
+#include "device/node/train_pause.h"
 #include "device/node/uplink_wiring.h"
 #include "device/roster/membership.h"
 #include "device/transport/transport.h"
@@ -30,6 +31,7 @@ class Device::Impl {
         time(keeper, membership.roster(), restarts.identity().device),
         lineage(restarts.identity(), time, now, restarts.limits()),
         gate(membership.roster()->rules().ratings),
+        pause(membership.roster()->rules().ratings),
         last_call(now),
         surface(restarts.identity(), keeper, lineage, last_call, restarts.calendar(now)),
         output(out) {
@@ -60,7 +62,10 @@ class Device::Impl {
     move_all(logged.disk, output.disk);
     for (const StampResult& result : logged.stamps) restarts.answered(result.ticket);
     move_all(logged.stamps, output.stamps);
+    pause.poll(now, output.frames);
+    const std::size_t train = output.frames.size();
     gate.poll(keeper.links(), now, output.frames);
+    pause_train(train);
     keeper.links().listen_for_records(lineage.awake_until(), now);
     if (auto plan = keeper.links().take_plan(now)) output.listen = std::move(plan);
   }
@@ -86,9 +91,16 @@ class Device::Impl {
       gate.add(message.kind, std::move(frames));
       return;
     }
+    const std::size_t train = output.frames.size();
     std::uint32_t token = message.stamp_token;
     for (Bytes& frame : frames)
       output.frames.push_back({std::move(frame), message.kind, std::exchange(token, 0)});
+    pause_train(train);
+  }
+
+  void pause_train(std::size_t first) {
+    if (output.frames.size() > first + 1 && keeper.links().among_sleepers(last_call))
+      pause.hold(output.frames, first, last_call);
   }
 
   Restarts restarts;
@@ -97,6 +109,7 @@ class Device::Impl {
   KeeperTime time;
   Lineage lineage;
   FrameGate gate;
+  TrainPause pause;
   Counter last_call;
   UplinkWiring surface;
   Reassembler reassembler;
@@ -264,7 +277,7 @@ BootId Device::boot() const { return impl_->restarts.identity().boot; }
 
 Counter Device::next_timer() const {
   return std::min({impl_->keeper.next_timer(), impl_->membership.next_timer(), impl_->lineage.next_timer(),
-                   impl_->surface.uplink.next_timer(), impl_->gate.next_timer()});
+                   impl_->surface.uplink.next_timer(), impl_->gate.next_timer(), impl_->pause.next_timer()});
 }
 
 DeviceOutput& Device::output() { return impl_->output; }

@@ -210,9 +210,11 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
   BitWriter content = content_of(beacon, claim, held, format_);
   BitWriter out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes, at, format_);
   while (bytes_with_macs(out.size() + content.size(), echoes) > format_.frame_bytes) {
-    // An introduction is for the first few only, but news in several frames may as well serve everybody.
+    // An introduction is for the first few only. News out of turn has no slot to keep to, and serves
+    // everybody.
+    const bool news = beacon.payload.size() > kShortPayload;
     const bool in_fragments =
-        echoes.size() <= (held.empty() && beacon.payload.size() <= kShortPayload ? 1 : kFewestEchoes);
+        (news && !beacon.timing.in_turn) || echoes.size() <= (held.empty() && !news ? 1 : kFewestEchoes);
     echoes = in_fragments ? std::span(beacon.echoes) : echoes.first(echoes.size() - 1);
     if (const Held now_held = held_for(echoes); now_held.size() != held.size())
       content = content_of(beacon, claim, held = now_held, format_);

@@ -54,6 +54,30 @@ TEST(Line, ComesBackWholeAndNotAtAllIfCutShort) {
   }
 }
 
+TEST(Line, AChangeCanAddOrDropAnyField) {
+  const auto shaped = [](unsigned dropped) {
+    Line line = some_line();
+    if ((dropped & 1U) != 0) line.exact_until.reset();
+    if ((dropped & 2U) != 0) line.grant->exact_from = MeshTime::never();
+    if ((dropped & 4U) != 0) line.grant.reset();
+    if ((dropped & 8U) != 0) line.mine_wide.reset();
+    if ((dropped & 16U) != 0) line.earlier_counter.reset();
+    if ((dropped & 32U) != 0) line.first_turn_ppb.reset();
+    line.anchored = (dropped & 64U) != 0;
+    if (line.anchored) line.unanchored_until = line.knee;
+    return line;
+  };
+  for (unsigned before = 0; before < 128; ++before) {
+    for (unsigned after = 0; after < 128; ++after) {
+      Line next = shaped(after);
+      next.serial = 1;
+      const Bytes change = encode_line(next, shaped(before), kBorn);
+      ASSERT_LT(change.size(), encode_line(next, std::nullopt, kBorn).size()) << before << " " << after;
+      ASSERT_EQ(decode_line(change, shaped(before), kBorn), next) << before << " " << after;
+    }
+  }
+}
+
 TEST(Line, AUsualChangeIsShortAndFitsOnlyTheLineThatItIsFrom) {
   const Line last = some_line();
   Line next = last;
