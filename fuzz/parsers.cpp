@@ -13,6 +13,7 @@
 #include "device/roster/builder.h"
 #include "device/transport/transport.h"
 #include "device/wire/beacon_reader.h"
+#include "device/wire/envelope.h"
 #include "device/wire/hop_map.h"
 #include "device/wire/news.h"
 #include "device/wire/votes.h"
@@ -78,7 +79,8 @@ void read_beacon(ByteView input, const Roster& roster) {
 void messages(ByteView input) {
   const Roster& roster = *sample_roster();
   read_frames(input);
-  read_beacon(input, roster);
+  read_beacon(open_envelope(input).own, roster);
+  read_beacon(open_envelope(input).enclosed, roster);
   (void)decode_news(input);
   (void)decode_votes(input, {});
   Reader line(input);

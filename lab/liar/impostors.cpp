@@ -5,6 +5,7 @@
 
 #include "device/wire/beacon_reader.h"
 #include "device/wire/beacon_writer.h"
+#include "device/wire/envelope.h"
 #include "lab/liar/forger.h"
 
 namespace meshtime::lab {
@@ -64,7 +65,8 @@ class Twin final : public Forger {
     if (frame_kind(frame) != MessageKind::beacon) return true;
     if (setup().lie.how == Lie::wormhole) relay(frame, now);
     const auto message = heard_.add(frame, arrived);
-    const auto outline = message ? outline_of(message->body, self().device, pace_.format) : std::nullopt;
+    const auto outline =
+        message ? outline_of(open_envelope(message->body).own, self().device, pace_.format) : std::nullopt;
     if (!outline || std::ranges::count(victims_, outline->device) == 0 || !outline->timing.in_turn)
       return true;
     if (std::exchange(last_imitated_[outline->device], now) + pace_.period / 2 > now) return true;

@@ -91,7 +91,7 @@ struct Fix {
   Samples baselines;
   std::vector<Witness> witnesses;
   std::optional<Pulse> pulse;
-  RulerBounds bounds;  ///< At `at`: what `evaluate` gives.
+  RulerBounds bounds;  ///< At `at`: what `evaluate` gives, or tighter by tips and the last fix.
 
   /// Bounds on the rulers at exactly that counter value.
   [[nodiscard]] RulerBounds exactly_at(Nanos counter) const { return across(counter, counter); }

@@ -5,10 +5,10 @@
 namespace meshtime {
 namespace {
 
-constexpr std::size_t kLookBack = 3;  // How many points to try on each side of the wanted reading.
-constexpr std::size_t kLookAhead = 3;
-
-std::size_t index_of(Side side) { return static_cast<std::size_t>(side); }
+// How many points to try on each side of the wanted reading. Far ones help only where shocks are small.
+constexpr std::size_t kLook = 3;
+constexpr std::size_t kLookWithoutShocks = 7;
+constexpr std::int64_t kSmallShockPpb = 500;
 
 }  // namespace
 
@@ -55,10 +55,11 @@ std::optional<Link::Found> Link::find(Side side, Nanos x) const {
   const bool recent = baseline_ && x - baseline_->x <= kLinkMemory;
   const std::optional<Sample> baseline = recent ? baseline_ : std::nullopt;
 
+  const std::size_t look = freedom_.shock_ppb < kSmallShockPpb ? kLookWithoutShocks : kLook;
   std::size_t split = points.count;
   while (split > 0 && points.at[split - 1].x > x) --split;
-  const std::size_t end = std::min(points.count, split + kLookAhead);
-  for (std::size_t before = split - std::min(split, kLookBack); before < split; ++before) {
+  const std::size_t end = std::min(points.count, split + look);
+  for (std::size_t before = split - std::min(split, look); before < split; ++before) {
     if (x - points.at[before].x > kLinkMemory) continue;
     consider(edge_towards(side, points.at[before], baseline, x));
     for (std::size_t after = split; after < end; ++after) consider({points.at[before], points.at[after]});

@@ -53,7 +53,7 @@ class Link {
   [[nodiscard]] const Freedom& freedom() const { return freedom_; }
 
  private:
-  static constexpr std::size_t kKept = 8;
+  static constexpr std::size_t kKept = 12;
   /// The latest points that said something new, oldest first.
   struct Points {
     std::array<Point, kKept> at;

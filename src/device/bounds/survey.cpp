@@ -33,11 +33,23 @@ Nanos gap_between(Interval<Nanos> a, Interval<Nanos> b) {
 
 }  // namespace
 
+struct Survey::Heard {
+  Reckoning reckoning;
+  RulerClaim said;
+  std::size_t source;  ///< The pulse, if any, takes the place after the sources.
+};
+
 struct Survey::Work {
+  struct Best {
+    std::size_t source = kMaxSources;
+    Nanos edge = 0;
+  };
+  std::array<std::array<Best, 2>, kMaxMembers> best;  ///< The tightest word on each side of each ruler.
   Fix fix;
   RulerBounds carried;  ///< The kept fix, at the new instant.
   std::optional<Pulse> pulse;
   Origins origins{};
+  std::array<Origins, 2> edge_origins{};
   bool contradicted = false;
   std::array<unsigned, kMaxSources> counts_for{};
   std::array<std::uint8_t, kMaxSources> misses{};
@@ -62,6 +74,61 @@ std::size_t Survey::rulers_needed() const {
   return view_.rulers() - members_trimmed(view_.rulers(), view_.rules.tolerated_faults);
 }
 
+// The best source's edge holds as far as another's tip bears it out. That neighbour, the one behind its tip
+// and the best source are all in that neighbour's own neighbourhood, so at most one of them is faulty.
+Ruling Survey::with_tips(Side side, Ruling ruling, std::span<const Heard> heard,
+                         std::span<const Source> sources, const std::optional<Sample>& baseline,
+                         Nanos at) const {
+  const Heard& best = heard[ruling.sources[0]];
+  if (ruling.sources[0] == ruling.sources[1] || best.source == sources.size()) return ruling;
+  const DeviceId best_device = sources[best.source].claim->device;
+  const Nanos best_edge = edge_of(best.reckoning.bounds, side);
+  for (std::size_t h = 0; h < heard.size() && ruling.value != best_edge; ++h) {
+    const Tip tip = heard[h].said.tips[index_of(side)];
+    if (h == ruling.sources[0] || tip.tighter_by == 0) continue;
+    const Source& source = sources[heard[h].source];
+    if (!source.recent || tip.source == source_tag(source.claim->device, best_device) ||
+        std::ranges::find(source.neighbours, best_device) == source.neighbours.end())
+      continue;
+    const Interval<Nanos> said = heard[h].said.bounds;
+    const Point near = side == Side::lower ? Point{source.when.latest, said.earliest + tip.tighter_by}
+                                           : Point{source.when.earliest, said.latest - tip.tighter_by};
+    const Nanos edge = project(side, edge_towards(side, near, baseline, at), at, view_.freedom());
+    if (tighter(side, edge, ruling.value))
+      ruling = {tighter(side, edge, best_edge) ? best_edge : edge, {ruling.sources[0], h}};
+  }
+  return ruling;
+}
+
+// One tip serves all the rulers, which come by the same way once they are a few hops off.
+Tip Survey::tip(Side side, const Work& work, const RulerBounds& claimed,
+                std::span<const Source> sources) const {
+  std::optional<std::size_t> source;
+  Nanos by = kLargestTip;
+  for (std::size_t r = 0; r < view_.rulers(); ++r) {
+    const auto& bounds = claimed[r];
+    if (!bounds) continue;
+    const Work::Best& best = work.best[r][index_of(side)];
+    if (best.source >= sources.size() || source.value_or(best.source) != best.source) return {};
+    source = best.source;
+    by = std::min({by, side == Side::lower ? best.edge - bounds->earliest : bounds->latest - best.edge,
+                   bounds->width()});
+  }
+  if (!source || by <= 0 || !sources[*source].recent || view_.vouches_needed() == 1) return {};
+  return {static_cast<std::uint32_t>(by), source_tag(view_.self.device, sources[*source].claim->device)};
+}
+
+// Where frames were lost on one side only, the kept fix may still be the tighter there.
+Nanos Survey::fresh_or_kept(Side side, std::size_t ruler, Nanos fresh, std::int64_t origin,
+                            Work& work) const {
+  const auto& carried = work.carried[ruler];
+  const Nanos kept = carried ? edge_of(*carried, side) : fresh;
+  const std::int64_t kept_origin = edge_origins_[index_of(side)][ruler];
+  const bool keeps = origin - kept_origin <= stale_origins_ && tighter(side, kept, fresh);
+  work.edge_origins[index_of(side)][ruler] = keeps ? kept_origin : origin;
+  return keeps ? kept : fresh;
+}
+
 void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& work, Counter now) {
   Fix& fix = work.fix;
   const Freedom freedom = view_.freedom();
@@ -69,12 +136,6 @@ void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& wo
   const std::optional<Sample> baseline =
       baselines_[ruler].best(fix.at, carried ? carried->width() : 0, freedom);
 
-  // The pulse, if any, takes the place after the sources.
-  struct Heard {
-    Reckoning reckoning;
-    std::int64_t origin;
-    std::size_t source;
-  };
   std::vector<Heard> heard;
   heard.reserve(sources.size() + 1);
   NewestOrigin newest;
@@ -83,26 +144,32 @@ void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& wo
     const auto said = claimed(view_, claim, ruler);
     if (!said) continue;
     const bool direct = view_.is_ruler(ruler, {claim.device, claim.boot});
-    heard.push_back(
-        {{carry(said->bounds, sources[s].when, baseline, fix.at, freedom), direct}, said->origin, s});
+    heard.push_back({{carry(said->bounds, sources[s].when, baseline, fix.at, freedom), direct}, *said, s});
     if (sources[s].trusted) newest.add(said->origin, direct);
   }
   if (work.pulse) {
     const std::int64_t origin = work.pulse->time.earliest >> kOriginShift;
-    heard.push_back({{carry(*work.pulse, baseline, fix.at, view_)}, origin, sources.size()});
+    heard.push_back({{carry(*work.pulse, baseline, fix.at, view_)}, {.origin = origin}, sources.size()});
     newest.add(origin, false);
   }
   const std::int64_t origin = newest.value(view_.vouches_needed());
 
   const auto unused = std::partition(heard.begin(), heard.end(), [&](const Heard& each) {
     return (each.source == sources.size() || sources[each.source].trusted) &&
-           each.origin >= origin - stale_origins_;
+           each.said.origin >= origin - stale_origins_;
   });
   std::vector<Reckoning> used;
   used.reserve(heard.size());
   std::for_each(heard.begin(), unused, [&](const Heard& each) { used.push_back(each.reckoning); });
-  const auto lower = second_best(Side::lower, used, view_.vouches_needed());
-  const auto upper = second_best(Side::upper, used, view_.vouches_needed());
+  const auto rule = [&](Side side) -> std::optional<Ruling> {
+    const auto ruling = second_best(side, used, view_.vouches_needed());
+    if (!ruling) return ruling;
+    const Heard& best = heard[ruling->sources[0]];
+    work.best[ruler][index_of(side)] = {best.source, edge_of(best.reckoning.bounds, side)};
+    return with_tips(side, *ruling, {heard.begin(), unused}, sources, baseline, fix.at);
+  };
+  const auto lower = rule(Side::lower);
+  const auto upper = rule(Side::upper);
   if (!lower || !upper) return;
 
   const Interval<Nanos> bounds{lower->value, upper->value};
@@ -113,7 +180,8 @@ void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& wo
     jumped_ += RulerClaim::fits(bounds) ? 1U : 0U;
     return;
   }
-  fix.bounds[ruler] = bounds;
+  fix.bounds[ruler] = {fresh_or_kept(Side::lower, ruler, bounds.earliest, origin, work),
+                       fresh_or_kept(Side::upper, ruler, bounds.latest, origin, work)};
   fix.baselines[ruler] = baseline;
   work.origins[ruler] = origin;
   if (origin > origins_[ruler]) heard_[ruler] = now;
@@ -175,7 +243,11 @@ bool Survey::update(std::span<Source> sources, const std::optional<Pulse>& pulse
     sources[s].impossible_truth = !view_.charter;
   }
 
-  if (!improves(work)) {
+  const bool improved = improves(work);
+  const RulerBounds& claimed = improved ? work.fix.bounds : work.carried;
+  tips_ = {tip(Side::lower, work, claimed, sources), tip(Side::upper, work, claimed, sources)};
+  tips_at_ = at;
+  if (!improved) {
     // A kept fix that fresh claims contradict cannot be trusted either.
     if (work.contradicted) fix_.reset();
     return false;
@@ -191,6 +263,7 @@ bool Survey::update(std::span<Source> sources, const std::optional<Pulse>& pulse
   work.fix.view = view_;
   fix_ = std::move(work.fix);
   fix_origins_ = work.origins;
+  edge_origins_ = work.edge_origins;
   return true;
 }
 
@@ -199,7 +272,8 @@ RulerClaims Survey::claims(Nanos at) const {
   const RulerBounds bounds = fix_ ? fix_->exactly_at(at) : RulerBounds{};
   for (std::size_t r = 0; r < view_.rulers(); ++r) {
     const auto& ruler = bounds[r];
-    if (ruler && RulerClaim::fits(*ruler)) claims[r] = RulerClaim{*ruler, origins_[r]};
+    if (ruler && RulerClaim::fits(*ruler))
+      claims[r] = RulerClaim{*ruler, origins_[r], at == tips_at_ ? tips_ : Tips{}};
   }
   return claims;
 }

@@ -6,17 +6,24 @@
 #include <span>
 
 #include "device/bounds/fix.h"
+#include "device/bounds/windows.h"
 
 namespace meshtime {
+
+/// A tip is given only on a claim heard this lately, and used only from one. So the devices that it brings
+/// together were heard as close in time as the sources of a fix are.
+inline constexpr Nanos kTipWindow = kSourceWindow / 2;
 
 /// A fixed neighbour's latest beacon, with its link. The survey writes its findings back here.
 struct Source {
   const Claim* claim = nullptr;
   Leans leans;
   Crossing crossing;
-  Interval<Nanos> when;  ///< This device's counter at the claim's instant.
-  bool trusted = true;   ///< A flagged neighbour is checked, but has no say.
-  bool fresh = false;    ///< Heard in the last round or two.
+  Interval<Nanos> when;                  ///< This device's counter at the claim's instant.
+  bool trusted = true;                   ///< A flagged neighbour is checked, but has no say.
+  bool fresh = false;                    ///< Heard in the last round or two.
+  bool recent = false;                   ///< Heard within `kTipWindow`.
+  std::span<const DeviceId> neighbours;  ///< Those that it has named within `kSourceWindow`.
 
   Nanos impossible_by = 0;  ///< By how much its claim misses, if no sound device could have made it.
   bool impossible_truth = false;
@@ -52,6 +59,13 @@ class Survey {
 
  private:
   struct Work;
+  struct Heard;
+  [[nodiscard]] Ruling with_tips(Side side, Ruling ruling, std::span<const Heard> heard,
+                                 std::span<const Source> sources, const std::optional<Sample>& baseline,
+                                 Nanos at) const;
+  [[nodiscard]] Tip tip(Side side, const Work& work, const RulerBounds& claimed,
+                        std::span<const Source> sources) const;
+  Nanos fresh_or_kept(Side side, std::size_t ruler, Nanos fresh, std::int64_t origin, Work& work) const;
   void survey_ruler(std::size_t ruler, std::span<Source> sources, Work& work, Counter now);
   [[nodiscard]] bool improves(const Work& work) const;
   [[nodiscard]] std::size_t rulers_needed() const;
@@ -60,7 +74,10 @@ class Survey {
   std::int64_t stale_origins_;
   std::optional<Fix> fix_;
   std::size_t jumped_ = 0;
+  Tips tips_;
+  Nanos tips_at_ = 0;
   Origins fix_origins_{};
+  std::array<Origins, 2> edge_origins_{};  ///< Of each side of the fix, which may be an earlier fix's.
   Origins origins_{};
   std::array<Counter, kMaxMembers> heard_{};
   std::array<Baselines, kMaxMembers> baselines_;

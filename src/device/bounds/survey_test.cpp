@@ -77,19 +77,36 @@ struct Outpost {
   std::array<Source, 4> sources;
 };
 
+/// Each edge is what the witnesses give, or the last fix's where that is tighter.
+bool follows_from_witnesses_or_last(const Fix& fix, const std::optional<Fix>& last) {
+  const RulerBounds fresh = evaluate(fix);
+  const RulerBounds kept = last ? last->exactly_at(fix.at) : fresh;
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    for (const Side side : {Side::lower, Side::upper}) {
+      const auto edge = [&](const RulerBounds& of) {
+        return edge_of(of[r].value_or(Interval<Nanos>{}), side);
+      };
+      const bool is_kept = edge(fix.bounds) == edge(kept) && tighter(side, edge(kept), edge(fresh));
+      if (edge(fix.bounds) != edge(fresh) && !is_kept) return false;
+    }
+  }
+  return true;
+}
+
 TEST(Survey, OneLiarNeverMakesABoundWrongOrASoundNeighbourSuspect) {
   for (int round = 0; round < 60; ++round) {
     Outpost post(some_ratings(round), static_cast<std::uint64_t>(round));
     const auto liar = static_cast<std::size_t>(round % 5);  // The fifth is nobody.
     bool caught = false;
     for (Nanos time = 430 * kSecond; time < 570 * kSecond; time += kSecond / 2) {
+      const std::optional<Fix> last = post.survey.fix() ? std::optional(*post.survey.fix()) : std::nullopt;
       post.hear(post.own.reading(time), liar);
       for (std::size_t n = 0; n < post.sources.size(); ++n)
         ASSERT_TRUE(n == liar || post.sources[n].impossible_by == 0) << round;
       caught = caught || liar == 4 || post.sources[liar].impossible_by > 0;
       const Fix* fix = post.survey.fix();
       ASSERT_NE(fix, nullptr) << round;
-      ASSERT_EQ(evaluate(*fix), fix->bounds) << round;
+      ASSERT_TRUE(follows_from_witnesses_or_last(*fix, last)) << round;
       const Nanos asked =
           time + post.random.below(100 * kSecond) / (1 + post.random.below(100)) - 2 * kSecond;
       const RulerBounds bounds = fix->at_reading(Counter{post.own.reading(asked)});

@@ -24,6 +24,7 @@ Freedom against_true_time(const Ratings& ratings, bool vehicle);
 enum class Side : std::uint8_t { lower, upper };
 
 constexpr Side opposite(Side side) { return side == Side::lower ? Side::upper : Side::lower; }
+constexpr std::size_t index_of(Side side) { return static_cast<std::size_t>(side); }
 /// Whether `a` says more than `b`, as a bound on that side.
 constexpr bool tighter(Side side, Nanos a, Nanos b) { return side == Side::lower ? a > b : a < b; }
 constexpr Nanos edge_of(Interval<Nanos> bounds, Side side) {

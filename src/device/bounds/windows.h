@@ -10,6 +10,9 @@ namespace meshtime {
 inline constexpr Nanos kOneFaultWindow = 58 * kSecond;
 inline constexpr Nanos kTwoFaultWindow = 118 * kSecond;
 
+/// Claims that a fixed device combines were heard within this of each other, so at most one is a lie.
+inline constexpr Nanos kSourceWindow = 20 * kSecond;
+
 /// Members bend their lines at multiples of this, in group time, or sooner while the group is young.
 inline constexpr Nanos kSegment = 20 * kSecond;
 /// A line is stated at most this long before its knee.

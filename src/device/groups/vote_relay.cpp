@@ -140,8 +140,11 @@ DeviceId VoteRelay::choose_carrier(const Kept& kept, const Peers& peers, Counter
 
 void VoteRelay::poll(const Datum& datum, const Peers& peers, std::vector<Message>& out, Counter now) {
   VoteBatch batch{.group = short_name(group_), .distance = distance_};
+  const bool passing = next_timer() <= now;
   for (Kept& kept : kept_) {
-    if (kept.due > now) continue;
+    // A vote that is waiting to go for the first time shares a frame with any that passes.
+    const bool rides = passing && kept.sends == 0 && kept.due != Counter::never();
+    if (kept.due > now && !rides) continue;
     if (batch.votes.empty()) batch.carrier = choose_carrier(kept, peers, now);
     batch.votes.push_back(kept.vote);
     kept.last = now;

@@ -3,6 +3,7 @@
 #include <bit>
 #include <cstdlib>
 
+#include "device/bounds/windows.h"
 #include "device/wire/beacon_writer.h"
 
 namespace meshtime {
@@ -179,6 +180,20 @@ Opened Contact::receive(ByteView body, const Outline& outline, Arrival arrival, 
   heard_ = now;
   heard_since_served_ = true;
   return opened;
+}
+
+bool Contact::receive_enclosed(ByteView body, const Outline& outline, const SentLog& sent,
+                               const Speaker& self, Counter now, Beacon& beacon) {
+  if (!held_ || !outline.entry || now - opened_.arrived >= kSourceWindow) return false;
+  const auto newer = static_cast<std::uint8_t>(outline.low_sequence - held_->sequence);
+  if (newer == 0 || newer > kFurthestAhead) return false;
+  const SentBeacon& echoed = sent.named(outline.entry->echoed);
+  Reference reference;
+  if (open(body, outline, echoed, self, now, beacon, reference) != Opened::sound ||
+      reference.boot != held_->boot || !is_news(reference, echoed))
+    return false;
+  accept(beacon, reference, echoed, self, now);
+  return true;
 }
 
 // A beacon in turn is the nearest to the instants that both ends claim, so it is worth more than a later one.

@@ -28,6 +28,10 @@ class Contact {
   /// that echo fails.
   Opened receive(ByteView body, const Outline& outline, Arrival arrival, const SentLog& sent,
                  const Speaker& self, Random& random, Beacon& beacon);
+  /// The same for a beacon that another has passed on. Only a device heard directly is opened that way, and
+  /// the frame is never echoed.
+  bool receive_enclosed(ByteView body, const Outline& outline, const SentLog& sent, const Speaker& self,
+                        Counter now, Beacon& beacon);
   /// The echo for the next beacon, if there is a frame to echo. `sequence` is that beacon's.
   std::optional<Echo> echo(std::uint64_t sequence, const Speaker& self, Counter now);
   /// Call for each beacon sent.
@@ -88,8 +92,8 @@ class Contact {
   Counter heard_{-kMaxCounter};
   std::vector<PairKey> keys_;  ///< One for each of its live keys, the one that last worked first.
 
-  std::optional<Reference> held_;  ///< Of the last beacon opened,
-  Frame opened_;                   ///< which was this.
+  std::optional<Reference> held_;  ///< Of the last beacon opened.
+  Frame opened_;                   ///< The last of those that came directly.
   std::optional<Frame> hearsay_;   ///< A later one, that nothing proves.
   std::optional<Frame> turn_;  ///< The last that came in its turn, and is not yet echoed in this device's.
   std::int64_t rivals_ = 0;    ///< How many others have lately claimed to be that one.

@@ -114,9 +114,10 @@ bool Contacts::established(std::uint64_t sequence, Counter now) const {
 
 void Contacts::choose_echoes(Beacon& beacon, std::span<const DeviceId> audience,
                              const Neighbourhood& neighbourhood, Counter now) {
-  // With room to spare, an echo that needs no guess is the safer.
   const bool roomy = kOtherBytes + beacon.payload.size() + contacts_.size() * kLongEchoBytes <=
                      self_.pace.format.frame_bytes;
+  // With room to spare, an echo that needs no guess is the safer.
+  const bool long_echoes = roomy && self_.pace.envelope_bytes == 0;
   // An introduction takes the place of most other echoes, so it goes out of turn.
   std::vector<const Contact*> newcomers = to_introduce(beacon.sequence, now);
   owed_ = Owed::nothing;
@@ -134,7 +135,7 @@ void Contacts::choose_echoes(Beacon& beacon, std::span<const DeviceId> audience,
     auto echo = contact->echo(beacon.sequence, self_, now);
     if (!echo) continue;
     echo->is_short =
-        echo->is_short && !roomy && !shares_tag(*contact, static_cast<std::uint8_t>(beacon.sequence));
+        echo->is_short && !long_echoes && !shares_tag(*contact, static_cast<std::uint8_t>(beacon.sequence));
     const bool awaits_news = std::find(audience.begin(), audience.end(), contact->device()) != audience.end();
     wanted.emplace_back(urgency(*contact, neighbourhood.find(contact->device()), beacon, awaits_news), *echo);
   }

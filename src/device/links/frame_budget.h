@@ -6,7 +6,8 @@
 namespace meshtime {
 
 /// Beacons leave a share of the budget for votes and maps. A device that carries more of those, as one near
-/// the datum of a small mine does, pays with a beacon now and then. To its neighbours that is a lost frame.
+/// the datum of a small mine does, pays with a beacon now and then. All who must pay do so in the same round:
+/// one sweep that stops costs a round's age, but gaps scattered along every sweep would add up.
 class FrameBudget {
  public:
   explicit FrameBudget(const MineRules& rules)
@@ -18,11 +19,9 @@ class FrameBudget {
     paid_at_ = std::min(std::max(paid_at_, now) + frames * cost_, now + kMostOwed * cost_);
   }
 
-  /// Call at each turn. True if the beacon is to be left out.
-  bool skips_turn(Counter now) {
-    const bool skips = paid_at_ - now > kCredit * cost_ && ++turns_ >= kTurnsForOneSkip;
-    if (skips) turns_ = 0;
-    return skips;
+  /// True if the beacon of that round is to be left out.
+  [[nodiscard]] bool skips_turn(std::int64_t round, Counter now) const {
+    return round % kTurnsForOneSkip == 0 && paid_at_ - now > kCredit * cost_;
   }
 
  private:
@@ -34,7 +33,6 @@ class FrameBudget {
   Nanos cost_;
   std::int64_t frame_bytes_;
   Counter paid_at_;  ///< When the budget will have covered all that has been sent.
-  int turns_ = 0;
 };
 
 }  // namespace meshtime

@@ -15,7 +15,7 @@ struct Spender {
   int run(int turns, std::size_t more_bytes = 0, int gap = 1) {
     int skipped = 0;
     for (int turn = 0; turn < turns; ++turn, now = now + Pace(kRules).period) {
-      const bool skips = budget.skips_turn(now);
+      const bool skips = budget.skips_turn(turn, now);
       skipped += skips ? 1 : 0;
       const std::size_t bytes = (skips ? 0 : kFrame) + (turn % gap == 0 ? more_bytes : 0);
       budget.spend(bytes, now);
@@ -39,6 +39,12 @@ TEST(FrameBudget, ADeviceThatCarriesMorePaysWithBeaconsAndKeepsToTheBudget) {
   const double per_ks = static_cast<double>(spender.frames) * 1e12 / static_cast<double>(spender.now.ns);
   EXPECT_LE(per_ks, kRules.frames_per_ks);
   EXPECT_GT(per_ks, kRules.frames_per_ks * 97 / 100);
+}
+
+TEST(FrameBudget, DevicesInDebtSkipTheSameRounds) {
+  FrameBudget budget(kRules);
+  budget.spend(100 * kFrame, {});
+  for (std::int64_t round = 3; round < 40; ++round) EXPECT_EQ(budget.skips_turn(round, {}), round % 8 == 0);
 }
 
 TEST(FrameBudget, AFloodCostsAtMostOneTurnInEightAndIsNotOwedForEver) {

@@ -4,6 +4,8 @@
 #include <cstdlib>
 
 #include "common/base/codec.h"
+#include "device/links/enclosure.h"
+#include "device/wire/envelope.h"
 
 namespace meshtime {
 namespace {
@@ -58,7 +60,8 @@ Links::Links(Member self, RosterPtr roster, const KeyPair& key, Counter now, std
       turn_(next_turn(now)),
       spare_(kMostSpare * kRoundsForSpare) {}
 
-Neighbour* Links::receive(ByteView body, Arrival arrival, bool& roster_doubt) {
+Neighbour* Links::receive(ByteView message, Arrival arrival, bool& roster_doubt) {
+  const ByteView body = open_envelope(message).own;
   const Roster& roster = *contacts_.self().roster;
   const auto outline = outline_of(body, self_.device, pace_.format);
   // Without a nonce, the first fragment could have been guessed and sent early.
@@ -88,6 +91,17 @@ Neighbour* Links::receive(ByteView body, Arrival arrival, bool& roster_doubt) {
   return neighbourhood_.receive(scratch_, outline->tags, body, arrival, roster);
 }
 
+Neighbour* Links::receive_enclosed(ByteView message, const Neighbour& carrier, Counter now) {
+  const ByteView body = open_envelope(message).enclosed;
+  if (body.empty() || vehicle_ || carrier.vehicle) return nullptr;
+  const auto outline = outline_of(body, self_.device, pace_.format);
+  Contact* contact = outline ? contacts_.find(outline->device) : nullptr;
+  if (!outline || contact == nullptr || contact->moves() ||
+      !contact->receive_enclosed(body, *outline, neighbourhood_.sent(), contacts_.self(), now, scratch_))
+    return nullptr;
+  return neighbourhood_.receive_enclosed(scratch_, outline->tags, body, now);
+}
+
 void Links::on_sent(std::uint32_t token, Counter sent, std::size_t frame_bytes) {
   neighbourhood_.sent().on_sent(token, sent, frame_bytes);
 }
@@ -100,15 +114,15 @@ void Links::set_credentials(RosterPtr roster, const KeyPair& key) {
 // Until rates are known, every moment between two claims is costly, so a young survey keeps to the present.
 // An older one surveys the instant of an earlier turn, as the echoes of that beacon are now in.
 Nanos Links::survey_instant(Counter now, bool young) const {
-  Counter instant = now;
-  std::int64_t skip = pace_.claim_lag + (now < turn_ ? 1 : 0);
+  const Counter turn = now < turn_ ? last_turn_ : now;
+  const Counter oldest = turn - pace_.claim_lag * pace_.period - pace_.period * 3 / 2;
+  std::optional<Counter> instant;
   for (std::size_t back = 0; back < kEchoReach && !young; ++back) {
     const SentBeacon& beacon = neighbourhood_.sent().back(back);
-    if (!beacon.in_turn || skip-- > 0) continue;
-    if (beacon.at && now - *beacon.at < pace_.silence) instant = *beacon.at;
-    break;
+    if (!beacon.in_turn || !beacon.at || *beacon.at >= turn || now - *beacon.at >= pace_.silence) continue;
+    if (!instant || *beacon.at > oldest) instant = beacon.at;
   }
-  return divide_down(instant.ns, kTimeUnit) * kTimeUnit;
+  return divide_down(instant.value_or(now).ns, kTimeUnit) * kTimeUnit;
 }
 
 Windows Links::windows(Counter now) const {
@@ -183,6 +197,8 @@ Beacon Links::compose(const Speech& speech, Counter now) {
     beacon.busy = busy.second;
   if (!vehicle_) beacon.ousted = sweep_.ousted(neighbourhood_, now);
   busy_repeats_ = std::max(busy_repeats_, 0);
+  if (beacon.timing.in_turn && !is_long(beacon.payload))
+    beacon.named = neighbourhood_.name_next(pace_.slow ? kNamedPerBeacon : 1, now);
   contacts_.choose_echoes(beacon, speech.audience, neighbourhood_, now);
   fill_timestamps(beacon);
   return beacon;
@@ -200,6 +216,11 @@ Message Links::utter(const Speech& speech, bool in_turn, Counter now) {
                        : std::max(catching_up_ - 1, 0);
   neighbourhood_.on_spoken(name_of(body, scheme), in_turn);
   contacts_.on_spoken(beacon, in_turn, now);
+  if (in_turn && !vehicle_ && body.size() + kEnvelopeBytes < pace_.envelope_bytes) {
+    const std::size_t room = std::min(pace_.envelope_bytes - body.size() - kEnvelopeBytes, kLongestEnclosed);
+    const ByteView enclosed = choose_enclosure(neighbourhood_, sweep_.depth(), room, pace_, now);
+    if (!enclosed.empty()) body = encode_envelope({enclosed, body});
+  }
   budget_.spend(body.size(), now);
   return {MessageKind::beacon, std::move(body), token_of(beacon.sequence)};
 }
@@ -212,9 +233,11 @@ bool Links::skips_turn(const Speech& speech, Counter now) {
     return skipped_ = !skipped_ && among_sleepers(now) && contacts_.established(next, now) &&
                       contacts_.to_introduce(next, now).empty();
   }
+  const std::int64_t round =
+      divide_down(clock_.at(now.ns) - sweep_.slot() * pace_.slot + pace_.period / 2, pace_.period);
   // The budget is a mean. In a large mine few devices carry votes, and all the others depend on their
   // beacons.
-  return speech.calm && contacts_.self().roster->size() < kLargeMine && budget_.skips_turn(now);
+  return speech.calm && contacts_.self().roster->size() < kLargeMine && budget_.skips_turn(round, now);
 }
 
 void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) {

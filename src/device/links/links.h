@@ -38,7 +38,10 @@ class Links {
 
   /// Takes an untrusted beacon. Returns its sender if it was new and authentic. Sets `roster_doubt` if a
   /// newer roster might explain it.
-  Neighbour* receive(ByteView body, Arrival arrival, bool& roster_doubt);
+  Neighbour* receive(ByteView message, Arrival arrival, bool& roster_doubt);
+  /// After `receive` has accepted a message: takes the beacon that it encloses, and returns its sender if
+  /// that was new and authentic.
+  Neighbour* receive_enclosed(ByteView message, const Neighbour& carrier, Counter now);
   void on_sent(std::uint32_t token, Counter sent, std::size_t frame_bytes);
   void set_credentials(RosterPtr roster, const KeyPair& key);
 

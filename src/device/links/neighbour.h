@@ -9,6 +9,7 @@
 #include "common/base/message.h"
 #include "common/base/verdict.h"
 #include "device/bounds/link.h"
+#include "device/links/named_neighbours.h"
 #include "device/steering/estimator.h"
 #include "device/wire/beacon.h"
 #include "device/wire/datum.h"
@@ -54,6 +55,8 @@ struct Neighbour {
   std::uint32_t busy = 0;        ///< Its latest `Beacon::busy`,
   std::int64_t busy_around = 0;  ///< and its slot at the time.
   Arrival heard;
+  Counter renewed;  ///< When its latest beacon came, directly or enclosed in another's.
+  NamedNeighbours named;
   /// The arrivals of its last beacons, which wait for their transmit timestamps. Indexed by sequence.
   std::array<std::optional<std::pair<std::uint64_t, Arrival>>, 8> awaiting;
   std::uint32_t heard_bits = 0;   ///< Which of its beacons were opened; the latest is bit 0.

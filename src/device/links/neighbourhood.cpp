@@ -8,10 +8,9 @@
 namespace meshtime {
 namespace {
 
-// Claims that are combined must come from one neighbourhood, which has one faulty device at a time.
-constexpr Nanos kFixedWindow = 20 * kSecond;
 constexpr Nanos kHeadroomLife = 3 * kSecond;
-constexpr Nanos kVehicleWindow = 2 * kSecond;
+constexpr Nanos kVehicleWindow =
+    2 * kSecond;  // In place of `kSourceWindow`, as it leaves a neighbourhood soon.
 
 DeviceId device_of(const std::unique_ptr<Neighbour>& neighbour) { return neighbour->claim().device; }
 
@@ -64,22 +63,31 @@ void Neighbourhood::receive_absurd(DeviceId sender, ByteView body, Counter now) 
   if (Neighbour* known = find(sender)) suspect(*known, {.verdict = Verdict::bad_frame, .at = now}, body);
 }
 
+void Neighbourhood::replace_beacon(Neighbour& neighbour, Beacon& beacon, const std::bitset<256>& tags,
+                                   ByteView body, Counter now) {
+  neighbour.heard_bits = shifted(neighbour.heard_bits, beacon.sequence - neighbour.beacon.sequence);
+  std::shift_right(neighbour.echoed_tags.begin(), neighbour.echoed_tags.end(), 1);
+  neighbour.echoed_tags[0] = {tags, static_cast<std::uint8_t>(beacon.sequence)};
+  neighbour.slot = beacon.timing.slot;
+  if (beacon.busy) {
+    neighbour.busy = *beacon.busy;
+    neighbour.busy_around = beacon.timing.slot;
+  }
+  for (const DeviceId device : beacon.named) neighbour.named.add(device, now);
+  std::swap(neighbour.beacon, beacon);
+  neighbour.renewed = now;
+  neighbour.body.assign(body.begin(), body.end());
+}
+
 Neighbour* Neighbourhood::receive(Beacon& beacon, const std::bitset<256>& tags, ByteView body,
                                   Arrival arrival, const Roster& roster) {
   Neighbour* neighbour = admit(beacon.claim, roster, arrival.counter);
   if (neighbour == nullptr || beacon.sequence <= neighbour->beacon.sequence) return nullptr;
 
-  neighbour->heard_bits = shifted(neighbour->heard_bits, beacon.sequence - neighbour->beacon.sequence) | 1U;
-  std::shift_right(neighbour->echoed_tags.begin(), neighbour->echoed_tags.end(), 1);
-  neighbour->echoed_tags[0] = {tags, static_cast<std::uint8_t>(beacon.sequence)};
-  neighbour->slot = beacon.timing.slot;
+  const std::uint64_t sequence = beacon.sequence;
+  replace_beacon(*neighbour, beacon, tags, body, arrival.counter);
+  neighbour->heard_bits |= 1U;
   neighbour->slot_heard = arrival.counter;
-  if (beacon.busy) {
-    neighbour->busy = *beacon.busy;
-    neighbour->busy_around = beacon.timing.slot;
-  }
-  std::swap(neighbour->beacon, beacon);
-  neighbour->body.assign(body.begin(), body.end());
   // A contradiction across so long a silence could be one that its author has long since mended.
   if (arrival.counter - neighbour->heard.counter > 2 * kLinkMemory) {
     neighbour->link.clear();
@@ -88,24 +96,32 @@ Neighbour* Neighbourhood::receive(Beacon& beacon, const std::bitset<256>& tags, 
   if (!neighbour->confirmed || arrival.counter - neighbour->heard.counter > kLinkMemory)
     neighbour->linked_since = arrival.counter;
   neighbour->heard = arrival;
-  exchange(*neighbour, arrival);
+  neighbour->awaiting[sequence % neighbour->awaiting.size()] = {sequence, arrival};
+  exchange(*neighbour, arrival.counter);
   return neighbour;
 }
 
-void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival) const {
+Neighbour* Neighbourhood::receive_enclosed(Beacon& beacon, const std::bitset<256>& tags, ByteView body,
+                                           Counter now) {
+  Neighbour* neighbour = find(beacon.claim.device);
+  if (neighbour == nullptr || neighbour->claim().boot != beacon.claim.boot ||
+      beacon.sequence <= neighbour->beacon.sequence || now - neighbour->heard.counter >= kSourceWindow)
+    return nullptr;
+  replace_beacon(*neighbour, beacon, tags, body, now);
+  exchange(*neighbour, now);
+  return neighbour;
+}
+
+void Neighbourhood::exchange(Neighbour& neighbour, Counter now) const {
   const Beacon& beacon = neighbour.beacon;
   const Echo& echo = beacon.echoes.front();
   const SentBeacon& echoed = sent_.named(echo.sequence);
   neighbour.confirmed = true;
   neighbour.echoed_bits |= shifted(1, sent_.latest() - echoed.sequence);
-  const auto slot_of = [&](std::uint64_t sequence) -> auto& {
-    return neighbour.awaiting[sequence % neighbour.awaiting.size()];
-  };
-  slot_of(beacon.sequence) = {beacon.sequence, arrival};
 
   Nanos excess = 0;
   for (std::uint64_t back = beacon.sent.size(); back > 0; --back) {
-    auto& waiting = slot_of(beacon.sequence - back);
+    auto& waiting = neighbour.awaiting[(beacon.sequence - back) % neighbour.awaiting.size()];
     const auto& sent = beacon.sent[back - 1];
     if (!sent || !waiting || waiting->first != beacon.sequence - back) continue;
     excess += neighbour.link.add_inbound({*sent, waiting->second.counter.ns, waiting->second.frame_bytes,
@@ -119,9 +135,8 @@ void Neighbourhood::exchange(Neighbour& neighbour, Arrival arrival) const {
   }
   if (excess == 0) return;
   neighbour.estimator.clear();
-  neighbour.contradicted = neighbour.linked_since = arrival.counter;
-  suspect(neighbour, {.verdict = Verdict::bad_clock, .at = arrival.counter, .excess = excess},
-          neighbour.body);
+  neighbour.contradicted = neighbour.linked_since = now;
+  suspect(neighbour, {.verdict = Verdict::bad_clock, .at = now, .excess = excess}, neighbour.body);
 }
 
 void Neighbourhood::on_spoken(std::uint64_t name, bool in_turn) {
@@ -130,7 +145,7 @@ void Neighbourhood::on_spoken(std::uint64_t name, bool in_turn) {
 }
 
 std::vector<Source> Neighbourhood::sources(Counter now) {
-  const Nanos window = vehicle_ ? kVehicleWindow : kFixedWindow;
+  const Nanos window = vehicle_ ? kVehicleWindow : kSourceWindow;
   Counter newest = now - kMemory / 2;
   for (const auto& neighbour : neighbours_) {
     if (!neighbour->vehicle) newest = std::max(newest, neighbour->heard.counter);
@@ -160,7 +175,9 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
                        .crossing = *crossing,
                        .when = when,
                        .trusted = !neighbour.flag,
-                       .fresh = is_fresh(neighbour, now)});
+                       .fresh = is_fresh(neighbour, now),
+                       .recent = now - neighbour.renewed < kTipWindow,
+                       .neighbours = neighbour.named.at(now)});
   }
   // No sound neighbour is slower than its rating, so a counter that gains on one is that much above its own.
   const std::int64_t gain = std::min(gains.without(static_cast<std::size_t>(rules_.tolerated_faults)),
@@ -181,6 +198,15 @@ std::optional<Counter> Neighbourhood::watched_since(Counter now) const {
 
 bool Neighbourhood::is_fresh(const Neighbour& neighbour, Counter now) const {
   return now - neighbour.heard.counter < 2 * pace_.period;
+}
+
+std::vector<DeviceId> Neighbourhood::name_next(std::size_t count, Counter now) {
+  std::vector<DeviceId> named;
+  for (std::size_t tried = 0; tried < neighbours_.size() && named.size() < count && !vehicle_; ++tried) {
+    const auto& next = neighbours_[++last_named_ % neighbours_.size()];
+    if (live(*next, now)) named.push_back(device_of(next));
+  }
+  return named;
 }
 
 std::int64_t Neighbourhood::headroom_at(Counter when) const {

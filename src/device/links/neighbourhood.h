@@ -26,9 +26,13 @@ class Neighbourhood {
   /// there is no room.
   Neighbour* receive(Beacon& beacon, const std::bitset<256>& tags, ByteView body, Arrival arrival,
                      const Roster& roster);
+  /// The same, for one that came enclosed in another's. It does not count as having heard its sender.
+  Neighbour* receive_enclosed(Beacon& beacon, const std::bitset<256>& tags, ByteView body, Counter now);
   /// The same, for one that no sound device would have made.
   void receive_absurd(DeviceId sender, ByteView body, Counter now) const;
   void on_spoken(std::uint64_t name, bool in_turn);
+  /// For `Beacon::named`.
+  std::vector<DeviceId> name_next(std::size_t count, Counter now);
   [[nodiscard]] SentLog& sent() { return sent_; }
   [[nodiscard]] const SentLog& sent() const { return sent_; }
 
@@ -63,7 +67,9 @@ class Neighbourhood {
  private:
   [[nodiscard]] bool is_fresh(const Neighbour& neighbour, Counter now) const;
   Neighbour* admit(const Claim& claim, const Roster& roster, Counter now);
-  void exchange(Neighbour& neighbour, Arrival arrival) const;
+  static void replace_beacon(Neighbour& neighbour, Beacon& beacon, const std::bitset<256>& tags,
+                             ByteView body, Counter now);
+  void exchange(Neighbour& neighbour, Counter now) const;
   [[nodiscard]] std::int64_t headroom_at(Counter when) const;
   /// Prolongs a flag, or notes the evidence for one.
   static void suspect(Neighbour& neighbour, Accusation accusation, ByteView statement);
@@ -75,6 +81,7 @@ class Neighbourhood {
   Pace pace_;
   List neighbours_;  ///< In order of device.
   SentLog sent_;
+  std::size_t last_named_ = 0;
   std::int64_t headroom_ppb_ = 0;  ///< See `Passage`.
   Counter headroom_found_;
   Counter trust_from_{-kMaxCounter};

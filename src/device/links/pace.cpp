@@ -6,6 +6,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::int64_t kLongBeaconBytes = 270;  // At a junction, with room for long echoes.
+constexpr std::size_t kTwoBeaconsBytes = 200;
 constexpr Nanos kWindowGap = 40 * kMillisecond;
 constexpr std::int64_t kBeaconPercent = 88;  // Of the budget. Votes and beacons out of turn have the rest.
 constexpr std::int64_t kFewestSlots = 64;    // Enough for every device within two hops, at a junction.
@@ -34,6 +35,7 @@ Pace::Pace(const MineRules& rules) {
   format = {period, bits_to_bridge(parting / kTimeUnit),
             static_cast<std::size_t>(ratings.max_frame_bytes) - 1};
   slow = period > kSecond;
+  if (slow && bytes >= kTwoBeaconsBytes) envelope_bytes = bytes - 1;
   silence = std::max(5'500 * kMillisecond, 4 * period);
 }
 

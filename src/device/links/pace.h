@@ -24,6 +24,8 @@ struct Pace {
   std::int64_t claim_lag = 0;
   BeaconFormat format;
   bool slow = false;  ///< Rounds are more than a second apart, so nothing should wait a round that need not.
+  /// A slot has room for a second beacon, which is passed on if both fit in this many bytes. Else 0.
+  std::size_t envelope_bytes = 0;
   Nanos silence = 0;  ///< A neighbour, datum or feed that is quiet for this long is taken to be gone.
 };
 

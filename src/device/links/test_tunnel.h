@@ -30,8 +30,8 @@ class TestTunnel {
   };
 
   /// The first two devices, and the last two, are the members of whichever group they follow.
-  explicit TestTunnel(DeviceId devices, bool on_battery = false)
-      : mine(devices + 200, kRules), on_battery_(on_battery) {
+  explicit TestTunnel(DeviceId devices, bool on_battery = false, const MineRules& rules = kRules)
+      : mine(devices + 200, rules), on_battery_(on_battery) {
     nodes.resize(devices);
     for (DeviceId device = 0; device < devices; ++device) start(device);
   }
@@ -98,9 +98,12 @@ class TestTunnel {
     const auto hears = [&](const auto& window) { return window.contains(began); };
     if (!node.on || std::none_of(node.plan.begin(), node.plan.end(), hears)) return;
     const std::size_t bytes = frame.body.size() + 1;
-    const Arrival arrival{began + kRules.ratings.floor(bytes) + kBias, bytes, frame.in_fragments};
-    if (const Neighbour* sender = node.links->receive(frame.body, arrival, node.roster_doubt))
+    const Arrival arrival{began + mine.roster->rules().ratings.floor(bytes) + kBias, bytes,
+                          frame.in_fragments};
+    if (const Neighbour* sender = node.links->receive(frame.body, arrival, node.roster_doubt)) {
       ++node.opened[sender->claim().device];
+      node.links->receive_enclosed(frame.body, *sender, arrival.counter);
+    }
   }
 
   void serve(DeviceId device) {

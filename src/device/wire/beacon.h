@@ -12,6 +12,7 @@
 namespace meshtime {
 
 inline constexpr std::size_t kMaxEchoes = 24;
+inline constexpr std::size_t kNamedPerBeacon = 3;
 inline constexpr std::int64_t kNoSlot = -1;
 inline constexpr std::int64_t kMaxSlots = 4096;
 inline constexpr std::int64_t kDepthPerHop = 16;
@@ -77,6 +78,8 @@ struct Beacon {
   /// One bit for each slot in which it has a neighbour, so that devices two hops apart avoid each other.
   std::optional<std::uint32_t> busy;
   std::optional<DeviceId> ousted;  ///< The deeper of two neighbours that share a slot.
+  /// Some fixed neighbours whose beacons it has lately authenticated. All get their turn.
+  std::vector<DeviceId> named;
   Leans leans;
   Bytes payload;  ///< For the layers above.
 };

@@ -13,12 +13,15 @@ inline constexpr unsigned kStateBits =
 inline constexpr unsigned kTagBits = 8;
 inline constexpr unsigned kCountBits = 6;  ///< Of a count of low bits, less one.
 inline constexpr unsigned kNamingBits = 2;
+inline constexpr unsigned kNamedBits = 2;
+inline constexpr Nanos kTipUnit = 64;
 inline constexpr std::size_t kShortMacBytes = 4;
 inline constexpr std::size_t kLongMacBytes = 6;
 inline constexpr Nanos kPhaseUnit = 64 * kMicrosecond;
 inline constexpr std::int64_t kMaxOffset = std::int64_t{1} << 46U;  ///< Of a reading from `at`, or a lean.
 inline constexpr std::int64_t kMaxLag = std::int64_t{1} << 40U;     ///< Of an origin, and of a sequence.
 inline constexpr std::size_t kTruthPart = 2;
+static_assert(kNamedPerBeacon + 1 == 1U << kNamedBits);
 static_assert(kEchoReach == 1U << kEchoedBits);
 
 /// The orders of the Exp-Golomb fields.
@@ -36,6 +39,7 @@ enum Order : unsigned {
   kWidthStep = 8,
   kLag = 4,
   kLagStep = 1,
+  kTip = 4,
   kLean = 8,
   kPayloadSize = 4,
 };

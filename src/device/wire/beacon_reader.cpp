@@ -30,6 +30,12 @@ class Fields : public BitReader {
   std::int64_t period_;
 };
 
+Tip read_tip(Fields& in) {
+  if (!in.flag()) return {};
+  const Nanos by = (in.within(in.natural(kTip), 0, kLargestTip / kTipUnit - 1) + 1) * kTipUnit;
+  return {static_cast<std::uint32_t>(by), static_cast<std::uint8_t>(in.bits(kSourceTagBits))};
+}
+
 RulerClaims read_rulers(Fields& in, std::size_t rulers, const Reference::Part& guess, std::int64_t at,
                         Reference::Part& part) {
   constexpr std::int64_t kWidest = kMaxCounter / kTimeUnit;
@@ -48,6 +54,10 @@ RulerClaims read_rulers(Fields& in, std::size_t rulers, const Reference::Part& g
     const std::int64_t low = at + in.around(part.middles[r], kMaxTime / 2) - width / 2;
     const Nanos earliest = in.within(low, -kWidest, kMaxTime / kTimeUnit - width) * kTimeUnit;
     claims[r] = RulerClaim{{earliest, earliest + width * kTimeUnit}, (earliest >> kOriginShift) - lag};
+  }
+  const Tips tips = present != 0 ? Tips{read_tip(in), read_tip(in)} : Tips{};
+  for (auto& claim : claims) {
+    if (claim) claim->tips = tips;
   }
   return claims;
 }
@@ -92,6 +102,9 @@ bool read_content(Fields& in, const Outline& outline, const Reference* earlier, 
   if (in.flag()) beacon.busy = static_cast<std::uint32_t>(in.bits(kBusySlots));
   beacon.ousted.reset();
   if (in.flag()) beacon.ousted = static_cast<DeviceId>(in.within(in.natural(kDevice), 0, kMaxDevices));
+  beacon.named.resize(in.bits(kNamedBits));
+  for (DeviceId& device : beacon.named)
+    device = static_cast<DeviceId>(in.within(in.natural(kDevice), 0, kMaxDevices));
   beacon.claim = {.device = outline.device,
                   .boot = reference.boot,
                   .at = at * kTimeUnit,

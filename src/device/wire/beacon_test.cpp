@@ -96,6 +96,21 @@ TEST(Beacon, ComesBackWhole) {
   EXPECT_EQ(sealed(got), body);
 }
 
+TEST(Beacon, ATipGoesOnlyAsFarAsItHoldsForEveryRuler) {
+  Beacon sent = test_beacon(2, 777, 9 * kSecond);
+  sent.named = {5, 3999};
+  RulerClaims& rulers = sent.claim.followed->rulers;
+  rulers[0]->tips = {Tip{700, 9}, Tip{700, 9}};
+  rulers[2]->tips = {Tip{650, 9}, Tip{700, 10}};
+  Receiver receiver;
+  ASSERT_EQ(receiver.open(sealed(sent), sent), Opened::sound);
+  EXPECT_EQ(receiver.beacon.named, sent.named);
+  const Tips tips = receiver.beacon.claim.find(7, 0)->tips;
+  EXPECT_EQ(tips[0].tighter_by, 640U);
+  EXPECT_EQ(tips[0].source, 9);
+  EXPECT_EQ(tips[1].tighter_by, 0U);
+}
+
 TEST(Beacon, RoundingNeverTightensABound) {
   for (Nanos odd = 0; odd < 3 * kTimeUnit; ++odd) {
     Beacon sent = test_beacon(2, 5, kSecond + odd / 2);

@@ -20,7 +20,12 @@ struct Rounded {
   };
   Reference reference;
   std::array<std::array<std::optional<Ruler>, kMaxMembers>, 3> rulers;
+  std::array<std::optional<Tips>, 3> tips;  ///< What holds for every ruler of a part.
 };
+
+Tip in_common(Tip one, Tip other) {
+  return {one.source == other.source ? std::min(one.tighter_by, other.tighter_by) : 0, one.source};
+}
 
 void round_ruler(const RulerClaim& claim, Nanos earlier_by, std::size_t part, std::size_t ruler,
                  Rounded& out) {
@@ -30,6 +35,8 @@ void round_ruler(const RulerClaim& claim, Nanos earlier_by, std::size_t part, st
   const std::int64_t lag = (low * kTimeUnit >> kOriginShift) - claim.origin;
   out.rulers[part][ruler] = {high - low, std::clamp(lag, -kMaxLag, kMaxLag)};
   out.reference.parts[part].middles[ruler] = low + (high - low) / 2 - out.reference.at;
+  const Tips tips = out.tips[part].value_or(claim.tips);
+  out.tips[part] = {in_common(tips[0], claim.tips[0]), in_common(tips[1], claim.tips[1])};
 }
 
 Rounded rounded(const Beacon& beacon) {
@@ -92,6 +99,11 @@ void write_rulers(BitWriter& out, const Rounded& claim, std::size_t part, Held h
       out.integer(ruler->lag - first->lag, kLagStep);
     }
   }
+  for (const Tip& tip : claim.tips[part].value_or(Tips{})) {
+    if (!out.flag(tip.tighter_by >= kTipUnit)) continue;
+    out.natural(std::min<Nanos>(tip.tighter_by, kLargestTip) / kTipUnit - 1, kTip);
+    out.bits(tip.source, kSourceTagBits);
+  }
 }
 
 void write_datum(BitWriter& out, const Rounded& claim, std::size_t part, Held held) {
@@ -141,6 +153,9 @@ BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, cons
   out.flag(beacon.depth_in_former);
   if (out.flag(beacon.busy.has_value())) out.bits(beacon.busy.value_or(0), kBusySlots);
   if (out.flag(beacon.ousted.has_value())) out.natural(beacon.ousted.value_or(0), kDevice);
+  const std::size_t named = std::min(beacon.named.size(), kNamedPerBeacon);
+  out.bits(named, kNamedBits);
+  for (const DeviceId device : std::span(beacon.named).first(named)) out.natural(device, kDevice);
   write_datum(out, claim, 0, held);
   write_datum(out, claim, 1, held);
   write_rulers(out, claim, kTruthPart, held, kTruthPart);

@@ -25,10 +25,24 @@ inline constexpr Subject kTrueTime = 0;
 /// Origins count in units of 2^27 ns, about an eighth of a second.
 inline constexpr unsigned kOriginShift = 27;
 
+/// "This edge is tighter by so much, unless the neighbour with this tag is faulty."
+struct Tip {
+  std::uint32_t tighter_by = 0;  ///< In nanoseconds. 0 says nothing.
+  std::uint8_t source = 0;       ///< See `source_tag`.
+};
+/// For the lower edge and the upper.
+using Tips = std::array<Tip, 2>;
+
+inline constexpr unsigned kSourceTagBits = 5;
+inline constexpr Nanos kLargestTip = kSecond;
+/// Tags that differ prove that two devices do. Where they clash, a tip goes unused.
+std::uint8_t source_tag(DeviceId claimant, DeviceId source);
+
 struct RulerClaim {
   Interval<Nanos> bounds;
   /// The ruler's own reading when the news behind the bounds left it. It plays no part in any bound.
   std::int64_t origin = 0;
+  Tips tips;
 
   /// Whether a claim can carry these bounds.
   [[nodiscard]] static constexpr bool fits(Interval<Nanos> bounds) {
