@@ -3,6 +3,7 @@
 import argparse
 import hashlib
 import json
+import re
 import shlex
 import subprocess
 import sys
@@ -21,6 +22,12 @@ def inputs_of(entry: dict[str, str]) -> list[Path]:
     return [Path(entry["directory"], name).resolve() for name in shlex.split(rule.stdout.replace("\\\n", ""))[1:]]
 
 
+def own_headers() -> str:
+    """A pattern for all of this checkout's headers but the one in C, wherever the checkout lies."""
+    root = re.findall(r"^CMAKE_HOME_DIRECTORY:\w+=(.*)$", (BUILD / "CMakeCache.txt").read_text(), re.MULTILINE)[0]
+    return rf"^{re.escape(root)}/((src|lab|apps|tests|fuzz|bench|examples|experiments)/.*\.h|include/.*\.hpp)$"
+
+
 def tidy(entry: dict[str, str], inputs: list[Path], settings: bytes) -> bool:
     digest = hashlib.sha256(settings + entry["command"].encode())
     for path in inputs:
@@ -29,6 +36,7 @@ def tidy(entry: dict[str, str], inputs: list[Path], settings: bytes) -> bool:
     if inputs and mark.exists():
         return True
     command = ["clang-tidy", "-p", str(BUILD), "--quiet", "--extra-arg=-Wno-unknown-warning-option", entry["file"]]
+    command.append(f"--header-filter={own_headers()}")
     if entry["file"].endswith("_test.cpp"):
         command.append("--checks=-clang-analyzer-*")  # It spends minutes inside GoogleTest's macros.
     result = subprocess.run(command, capture_output=True, text=True)
