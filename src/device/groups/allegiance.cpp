@@ -178,7 +178,8 @@ void Allegiance::join(DatumPtr datum, const Roster& roster, const Surveyor& surv
       const Summary summary = summarize(held, roster);
       return std::pair(summary.exact_until, summary.leased_until);
     };
-    if (lease_of(*followed_).second && (!former_ || lease_of(*followed_) > lease_of(*former_)))
+    if (change_over(datum->charter, followed_->group, summarize(*followed_, roster), roster.rules()) ||
+        (lease_of(*followed_).second && (!former_ || lease_of(*followed_) > lease_of(*former_))))
       former_ = followed_;
   }
   followed_ = std::move(datum);
@@ -244,8 +245,11 @@ void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood
   if (view) last_silence_ = surveyor.find(followed_->group)->survey.silence(now);
   // Voters may have granted a round more than its members had counted.
   const auto former = view_of(former_, roster, surveyor, now);
-  if (!former || !(former->summary.leased_until > former->time() - vote_gap(roster.rules()) - kSecond))
-    former_.reset();
+  const bool needed =
+      former &&
+      (former->summary.leased_until > former->time() - vote_gap(roster.rules()) - kSecond ||
+       change_over(followed_->charter, former_->group, former->summary, roster.rules()) > former->time());
+  if (!needed) former_.reset();
   if (now - invited_ > 3 * pace_.period) invitation_.reset();
   keep_surveys(surveyor);
 }
@@ -262,6 +266,7 @@ void Allegiance::describe(Situation& situation, const Surveyor& surveyor) const 
   const Counter now = situation.now;
   situation.followed = view_of(followed_, *situation.roster, surveyor, now);
   situation.former = view_of(former_, *situation.roster, surveyor, now);
+  situation.followed_for = now - joined_;
   if (orphaned_ || !situation.followed) situation.orphan_for = now - orphaned_.value_or(now);
   situation.ailing_for = now - ailing_since_.value_or(now);
   for (const auto& each : shunned_) situation.shunned.push_back(each.first);

@@ -113,7 +113,7 @@ Bytes Groups::payload(Position position, const Situation& situation, Room room) 
     if (!position.orphan) holdings.followed = allegiance_.followed();
   }
   if (const auto& view = situation.former;
-      view && view->live && view->leased() && allegiance_.former() != nullptr) {
+      situation.needs_former() && view->live && allegiance_.former() != nullptr) {
     position.former = serials_of(*allegiance_.former());
     holdings.former = allegiance_.former();
   }

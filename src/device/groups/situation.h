@@ -54,6 +54,7 @@ struct Situation {
 
   std::optional<GroupView> followed;
   std::optional<GroupView> former;
+  Nanos followed_for = 0;
   std::optional<Nanos> orphan_for;
   Nanos ailing_for = 0;  ///< How long some member has been silent, flagged or far off the others' time.
   std::vector<DeviceId> shunned;  ///< Members that have lately been so.
@@ -76,6 +77,14 @@ struct Situation {
     if (former && former->datum().group == grounds->group.group()) return &*former;
     return followed ? &*followed : nullptr;
   }
+  /// In a planned hand-over, the reading at which the followed group takes over from the former.
+  [[nodiscard]] std::optional<Counter> changes_at() const {
+    if (!followed || !former || !former->live) return std::nullopt;
+    const auto time = change_over(followed->datum().charter, former->datum().group, former->summary, rules());
+    return time ? std::optional(Counter{former->course.solve(time->ns)}) : std::nullopt;
+  }
+  /// Whether answers may still rest on the former group.
+  [[nodiscard]] bool needs_former() const { return former && (former->leased() || changes_at() > now); }
   [[nodiscard]] bool shuns(DeviceId device) const {
     return std::find(shunned.begin(), shunned.end(), device) != shunned.end();
   }

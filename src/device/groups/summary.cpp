@@ -4,9 +4,13 @@
 #include <functional>
 
 #include "device/bounds/footing.h"
+#include "device/links/pace.h"
 
 namespace meshtime {
 namespace {
+
+// For an heir to outlast its rivals, cross the mine and be surveyed tight.
+constexpr std::int64_t kSpreadRounds = 24;
 
 /// The lines that are not far behind the others.
 class Lines {
@@ -59,6 +63,14 @@ std::optional<MeshTime> leased_until(const Line& line) {
 }  // namespace
 
 std::uint32_t all_seats(const Seats& seats) { return (1U << seats.voters.size()) - 1; }
+
+std::optional<MeshTime> change_over(const Charter& heir, GroupId parent, const Summary& of_parent,
+                                    const MineRules& rules) {
+  if (heir.generation == 0 || heir.parent != parent || of_parent.pedigree < Pedigree::recalled)
+    return std::nullopt;
+  return std::max(of_parent.exact_until.value_or(MeshTime{}) - kSecond,
+                  heir.born + kSpreadRounds * Pace(rules).period);
+}
 
 Summary summarize(const Datum& datum, const Roster& roster) {
   const int tolerated = roster.rules().tolerated_faults;

@@ -37,6 +37,12 @@ inline auto full_rank(const Datum& datum, const Summary& summary) {
                     -datum.charter.reach, datum.group);
 }
 
+/// When every device changes from a live parent to its heir: as the parent's lease ends, and not before the
+/// heir has had time to spread. Absent if `heir` is no heir of it, or the parent's time is only a first
+/// guess.
+std::optional<MeshTime> change_over(const Charter& heir, GroupId parent, const Summary& of_parent,
+                                    const MineRules& rules);
+
 /// One bit for each seat of a seating.
 std::uint32_t all_seats(const Seats& seats);
 

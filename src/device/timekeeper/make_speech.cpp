@@ -3,7 +3,7 @@
 namespace meshtime {
 namespace {
 
-// The sweep turns to an heir this many rounds before its parent's lease ends.
+// The sweep turns to an heir this many rounds before it takes over.
 constexpr std::int64_t kTurnEarly = 6;
 
 // Bounds that no news renews only age. Everybody has them already, but for a device that has just started.
@@ -25,8 +25,7 @@ Speech make_speech(const Situation& situation, const Surveyor& surveyor, bool ve
   if (const auto& followed = situation.followed) {
     const GroupId group = followed->datum().group;
     const bool handing_over =
-        former && former->live && situation.leading() == &*former &&
-        former->summary.exact_until > former->time() + kTurnEarly * Pace(situation.rules()).period;
+        situation.changes_at() > situation.now + kTurnEarly * Pace(situation.rules()).period;
     speech.sweep_group = handing_over ? former->datum().group : group;
     speech.member = (handing_over ? former : followed)->datum().charter.index_of(situation.self).has_value();
     speech.course = followed->course;
@@ -38,7 +37,7 @@ Speech make_speech(const Situation& situation, const Surveyor& surveyor, bool ve
       speech.leans.datum = watch->consensus.lean(claim.followed->rulers, at);
     }
   }
-  if (former && former->live && former->leased()) {
+  if (situation.needs_former() && former->live) {
     const Watch* watch = surveyor.find(former->datum().group);
     claim.former = {former->datum().group,
                     watch != nullptr && !vehicle ? watch->survey.claims(at) : RulerClaims{}};

@@ -40,16 +40,16 @@ Footing renewed(const Grounds& last, const GroupView& view, const Situation& sit
   return old_time && (!new_time || new_time->width() > old_time->width()) ? kept : footing;
 }
 
-// Through a planned hand-over everybody keeps to the parent, and all change group at once when its lease
-// ends.
+// Through a planned hand-over everybody keeps to the parent, and all change group at one instant.
 bool former_leads(const Grounds& grounds, const Situation& situation) {
   const auto time = grounds.other ? grounds.other.time(situation.now) : std::nullopt;
   if (!time || !situation.former || !grounds.group) return time.has_value();
+  if (const auto change = situation.changes_at()) return situation.now < *change;
   const Charter& charter = grounds.group.datum->charter;
   if (charter.parent != grounds.other.group() || !grounds.other.lease(time->widened(kSecond)).exact)
     return false;
   const auto followed = grounds.group.time(situation.now);
-  return (charter.generation > 0 && situation.former->live) || !followed || followed->width() > time->width();
+  return !followed || followed->width() > time->width();
 }
 
 }  // namespace

@@ -67,6 +67,7 @@ class Timekeeper::Impl {
   void on_timer(Counter now) {
     if (trust.went_back(now)) restart_timers(now);
     if (now >= links.next_round()) round(now);
+    if (now >= changes_at) renew_answer(situation(now));
     const std::size_t beacons = output.messages.size();
     groups.poll(roster(), identity.key, output.messages, now);
     for (const Message& message : std::span(output.messages).subspan(beacons)) links.charge(message, now);
@@ -139,6 +140,7 @@ class Timekeeper::Impl {
   Grounds newest;  ///< Answers rest on older ones where a forecast needs that.
   History history;
   Forecasts forecasts;
+  Counter changes_at = Counter::never();  ///< Devices change group together, so this waits for no round.
   KeeperOutput output;
   LastEra last_era;
 
@@ -221,11 +223,18 @@ class Timekeeper::Impl {
     return sightings.at;
   }
 
-  // False if the clock has jumped, which voids the situation.
-  bool keep_time(const Situation& situation) {
+  void renew_answer(const Situation& situation) {
     const Counter now = situation.now;
     newest = renew_grounds(newest, situation, surveyor.truth().bearing);
     history.add(forecasts.keep(newest, steering.clock(), now), now);
+    const auto change = situation.changes_at();
+    changes_at = change > now ? *change : Counter::never();
+  }
+
+  // False if the clock has jumped, which voids the situation.
+  bool keep_time(const Situation& situation) {
+    const Counter now = situation.now;
+    renew_answer(situation);
     const auto mine = mine_wide(newest, now, rules.ratings);
     no_lease_ = why_no_lease(situation, mine.has_value(), durable.beyond_feeds());
     const auto& view = situation.followed;
@@ -373,7 +382,7 @@ Links& Timekeeper::links() { return impl_->links; }
 const Links& Timekeeper::links() const { return impl_->links; }
 const Datum* Timekeeper::datum() const { return impl_->groups.followed(); }
 Counter Timekeeper::next_timer() const {
-  return std::min(impl_->links.next_round(), impl_->groups.next_timer());
+  return std::min({impl_->links.next_round(), impl_->groups.next_timer(), impl_->changes_at});
 }
 KeeperOutput& Timekeeper::output() { return impl_->output; }
 Answer Timekeeper::answer(Counter at) const { return impl_->answer(at); }
