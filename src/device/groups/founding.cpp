@@ -13,6 +13,8 @@ constexpr Nanos kReplaceAfter = 12 * kSecond;
 constexpr Nanos kLeaveFeedAfter = 120 * kSecond;
 constexpr std::int64_t kStillPpb = 5 * kPpm;  // A datum does not move while it slews faster than this.
 constexpr int kReachSlack = 3;                // Between members of one datum.
+constexpr std::int64_t kRoundsForRate = 5;
+constexpr std::int64_t kSpreadingRounds = 80;
 constexpr Nanos kOldestInvitation = 5 * kSecond;
 
 std::uint8_t own_reach(const Situation& situation) {
@@ -21,7 +23,10 @@ std::uint8_t own_reach(const Situation& situation) {
 
 // One hand-over at a time, and only once this round's votes are in, so that all pledges end together.
 bool good_moment(const GroupView& view, const Situation& situation, bool founder) {
-  if (situation.former && situation.former->leased()) return false;
+  if (situation.needs_former()) return false;
+  // Each member starts an heir on its own measure of the parent's rate.
+  if (situation.followed_for < (founder ? 2 : 1) * kRoundsForRate * Pace(situation.rules()).period)
+    return false;
   if (!view.leased()) return !view.summary.asks || view.summary.obstacle != Obstacle::none;
   const Nanos gap = vote_gap(situation.rules());
   const Nanos phase = view.time().ns % gap;
@@ -29,11 +34,19 @@ bool good_moment(const GroupView& view, const Situation& situation, bool founder
 }
 
 bool worth_moving(int reach, const GroupView& view, const Situation& situation) {
+  const Pace pace(situation.rules());
   const int datum = view.summary.reach;
   // A move turns the sweep round. Where a round's age is costly, the mine is wide until that is done.
-  const bool costly = view.leased() && Pace(situation.rules()).claim_lag == 0;
-  return !costly && situation.truth_silence > kLeaveFeedAfter && datum != kUnknownReach &&
-         reach + reach / 16 + 1 < datum;
+  const bool costly = view.leased() && pace.claim_lag == 0;
+  // A pledge to young lines is wide, and the heir would have that as its margin.
+  const bool young = view.summary.asks && situation.followed_for < 2 * kSegment;
+  // A first group that is still spreading has only a part of the mine on its map.
+  const bool spreading = view.summary.pedigree < Pedigree::kept && !view.summary.quorate &&
+                         situation.followed_for < kSpreadingRounds * pace.period;
+  // No device is less than half as far from everything as another, so such a count is not finished.
+  const bool credible = 2 * (reach + kReachSlack) >= datum;
+  return !costly && !young && !spreading && credible && situation.truth_silence > kLeaveFeedAfter &&
+         datum != kUnknownReach && reach + reach / 32 + 1 < datum;
 }
 
 // Whether no neighbour is better placed to found a group.

@@ -33,6 +33,7 @@ class Founding : public testing::Test, protected TestScene {
                           .summary = summarize(parent, roster()),
                           .course = situation.origin.course,
                           .live = true};
+    situation.followed_for = 100 * kSecond;
     situation.orphan_for.reset();
     situation.origin.shared = true;
     offer.parent = parent.group;
@@ -129,6 +130,41 @@ TEST_F(Founding, NoHandOverBeginsWhileAnotherRunsOrVotesAreOnTheirWay) {
   situation.former.reset();
   situation.followed->course.y = kAhead + 6 * vote_gap({}) + kSecond;
   EXPECT_EQ(declined(offer), Declined::no_cause);
+}
+
+TEST_F(Founding, NobodyStartsAnHeirOnARateThatItHasNotYetMeasured) {
+  join_parent();
+  situation.ailing_for = 20 * kSecond;
+  situation.followed_for = 2 * pace.period;
+  EXPECT_EQ(declined(offer), Declined::no_cause);
+}
+
+TEST_F(Founding, TheDatumMovesToTheMiddleOnlyForACountThatIsBetterAndCredible) {
+  Line terms = leased();
+  terms.reach = 57;
+  parent = group(20, terms);
+  join_parent();
+  situation.truth_silence = 3'600 * kSecond;
+  for (const int reach : {14, 53, 56}) {
+    situation.reach = static_cast<std::uint8_t>(reach);
+    EXPECT_EQ(cause_for(offer, situation, true), reach == 53 ? Cause::middle : Cause::none) << reach;
+  }
+  situation.reach = 53;
+  situation.followed_for = 10 * kSecond;
+  EXPECT_EQ(cause_for(offer, situation, true), Cause::none) << "pledges to young lines are wide";
+}
+
+TEST_F(Founding, AnHeirTakesOverAsTheLeaseEndsOrElseOnceItHasSpread) {
+  join_parent();
+  const auto after = [&](const Line& terms) {
+    const auto time = change_over(offer, parent.group, summarize(group(20, terms), roster()), {});
+    return time ? (*time - offer.born) / kSecond : -1;
+  };
+  EXPECT_EQ(after(leased(50 * kSecond)), 49);
+  EXPECT_EQ(after({.pedigree = Pedigree::kept}), 13);
+  EXPECT_EQ(after({.pedigree = Pedigree::calendar}), -1) << "a first guess is left at once";
+  offer.generation = 0;
+  EXPECT_EQ(after(leased()), -1);
 }
 
 TEST_F(Founding, ACharterThatFlattersItsPlaceIsDeclined) {

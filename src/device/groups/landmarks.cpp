@@ -85,9 +85,9 @@ void Landmarks::receive(const HopMap& map, const Neighbourhood& neighbourhood, C
     Lowest<int> lowest(kUnknownReach);
     for (const auto& neighbour : neighbours_) lowest.add(neighbour.second[landmark]);
     const int hops = map.device == landmark * stride_ ? 1 : lowest.without(liars_) + 1;
-    // Once the landmark is known, a hop less is not worth telling the whole mine of.
-    if (hops >= hops_[landmark] -
-                    (hops_[landmark] == kUnknownReach || owed_[landmark] > 0 ? 0 : hops_[landmark] / 16))
+    // Where frames are small, a hop less is not worth telling the whole mine of a second time.
+    const bool told = hops_[landmark] != kUnknownReach && owed_[landmark] == 0;
+    if (hops >= hops_[landmark] - (told && counts_per_frame_ < kMaxLandmarks ? hops_[landmark] / 16 : 0))
       continue;
     hops_[landmark] = static_cast<std::uint8_t>(hops);
     changed_ = now;
@@ -132,7 +132,7 @@ std::optional<HopMap> Landmarks::poll(Counter now) {
 }
 
 Nanos Landmarks::settled_for(Counter now) const {
-  return now - std::max(changed_, begins()) - std::max(16 * gap(), 4 * pace_.period);
+  return now - std::max(changed_, begins()) - std::max(16 * gap(), (pace_.slow ? 12 : 4) * pace_.period);
 }
 
 std::optional<std::uint8_t> Landmarks::reach(Counter now) const {

@@ -18,9 +18,7 @@ constexpr Nanos kFurthestSlew = 600 * kSecond;  // Any further would take weeks.
 constexpr Nanos kShortLease = 25 * kSecond;
 constexpr std::int64_t kRivalRounds = 6;
 constexpr double kSharpestTurnPpb = 2'000;
-// The datum wanders, and the votes are old. The devices around it show how far it has gone since, and it will
-// go about as far again before the next piece is half over.
-constexpr double kCarryOn = 1.8;
+constexpr Nanos kRegionalLag = 20 * kSecond;  // Of a regional mean, behind the oscillators.
 
 // A small frame holds one line, so members take turns. Otherwise lines would crowd out echoes for rounds on
 // end.
@@ -63,15 +61,29 @@ double rate_doubt_ppb(const Charter& charter, const Situation& situation) {
          per_span(4 * width, std::max(situation.uptime - 2 * Pace(situation.rules()).period, kSecond));
 }
 
+// A line that states its reach invites a move to the middle. Where no lease can be handed over tight, the
+// invitation is withdrawn, and an heir has time to arrive, before the first lease is asked for.
+constexpr std::int64_t kInvitingRounds = 16;
+
+bool invites_move(const Line& line, const Situation& situation) {
+  return can_move_tight(situation.rules()) ||
+         (!line.asks && situation.reach_known_for < kInvitingRounds * Pace(situation.rules()).period);
+}
+
+bool is_placed(const Line& line, const Situation& situation) {
+  if (!situation.reach || std::abs(line.first_turn_ppb.value_or(0)) > kFirstTurnPpb) return false;
+  const std::int64_t rounds = can_move_tight(situation.rules()) ? 8 : kInvitingRounds + *situation.reach;
+  return situation.reach_known_for > rounds * Pace(situation.rules()).period;
+}
+
 // A first time is worth a short wait, as what is wrong with it could afterwards only be slewed away.
 Obstacle reason_to_wait(const Line& line, const Situation& situation) {
   if (line.pedigree >= Pedigree::kept || line.grant) return Obstacle::none;
   if (situation.roster->has_anchors() && situation.uptime < kWaitForAnchors) return Obstacle::awaiting_anchor;
   const Pace pace(situation.rules());
-  const bool placed = situation.reach && situation.reach_known_for > 8 * pace.period &&
-                      std::abs(line.first_turn_ppb.value_or(0)) <= kFirstTurnPpb;
   const std::int64_t rounds = can_move_tight(situation.rules()) ? 50 : 150;
-  return situation.era_has_time || placed || situation.uptime > kWaitForAnchors + rounds * pace.period
+  return situation.era_has_time || is_placed(line, situation) ||
+                 situation.uptime > kWaitForAnchors + rounds * pace.period
              ? Obstacle::none
              : Obstacle::placing_datum;
 }
@@ -94,7 +106,7 @@ bool is_news(const Line& stated, const Line& line, MeshTime now) {
       !line.quorate && std::popcount(line.seats_silent) + 4 <= std::popcount(stated.seats_silent);
   return longer || sooner || grown || line.asks != stated.asks || line.quorate != stated.quorate ||
          turns(line) != turns(stated) || (line.mine_wide && !stated.mine_wide && !stated.exact_until) ||
-         (line.reach != stated.reach && stated.reach == kUnknownReach);
+         (line.reach == kUnknownReach) != (stated.reach == kUnknownReach);
 }
 
 }  // namespace
@@ -164,6 +176,16 @@ void LineWriter::give_notice(Line& line, double wanted_ppb, const Situation& sit
   line.leeway_ppb = std::max<std::int64_t>(leeway, 0) / kPpm * kPpm;
 }
 
+// The datum wanders, and the votes are old. The devices around it show how fast it has gone since.
+double LineWriter::wander_ppb(const Situation& situation, Counter until) const {
+  if (!situation.regional_ppb || !at_vote_ || situation.now <= at_vote_->when) return 0;
+  const Nanos ahead = until - at_vote_->when + kRegionalLag;
+  const double gone = static_cast<double>(*situation.regional_ppb - at_vote_->regional_ppb) *
+                      static_cast<double>(ahead) / static_cast<double>(situation.now - at_vote_->when);
+  const auto most = static_cast<double>(drift(ahead, situation.rules().ratings.wander_ppb_s));
+  return std::clamp(gone, -most, most);
+}
+
 // Members go by the leeway that most of them have, so that they begin a fast slew together.
 LineWriter::Aim LineWriter::aim_of(const GroupView& view, const Situation& situation, const Trend& at_knee,
                                    Nanos span) const {
@@ -186,10 +208,8 @@ LineWriter::Aim LineWriter::aim_of(const GroupView& view, const Situation& situa
   const auto regions = tally_.regions(false, situation.now - 3 * vote_gap(situation.rules()) / 2);
   // Liars must be too few among them to be the median.
   if (regions.size() > 2 * situation.roster->faulty_voters() && line_.pedigree == Pedigree::kept) {
-    const auto& regional = situation.regional_ppb;
-    const double since =
-        regional && regional_at_vote_ ? static_cast<double>(*regional - *regional_at_vote_) : 0;
-    const double turn = mean_of_regions(regions) + kCarryOn * since - static_cast<double>(aim.turn_ppb);
+    const double turn = mean_of_regions(regions) + wander_ppb(situation, Counter{at_knee.x + span / 2}) -
+                        static_cast<double>(aim.turn_ppb);
     const double sharpest = std::min(kSharpestTurnPpb, leeway);
     aim.turn_ppb += std::llround(std::clamp(turn, -sharpest, sharpest));
     aim.turn_ppb = std::clamp(aim.turn_ppb, -kMaxTurnPpb, kMaxTurnPpb);
@@ -298,7 +318,8 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   const std::uint32_t inherited = born_ > since ? parent_seats_ : 0;
   line.quorate = answered || is_quorum(seating, heard | inherited);
   line.seats_silent = all_seats(*roster.seats(seating)) & ~(heard | inherited);
-  line.reach = situation.at_feed(charter) ? 0 : situation.reach.value_or(kUnknownReach);
+  line.reach = invites_move(line, situation) ? situation.reach.value_or(kUnknownReach) : kUnknownReach;
+  if (situation.at_feed(charter)) line.reach = 0;
 
   std::vector<double> plain = tally_.regions(true, since);
   line.first_turn_ppb.reset();
@@ -317,8 +338,9 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
                            : line.asks ? Obstacle::none
                                        : reason_to_wait(line, situation);
   // An heir must have its lease before its parent's ends, so it waits only for its rivals to be gone.
-  const bool backed =
-      answered || (line.quorate && situation.now - born_ > kRivalRounds * Pace(roster.rules()).period);
+  const bool hurried = line.pedigree >= Pedigree::kept || can_move_tight(roster.rules());
+  const bool backed = answered || (hurried && line.quorate &&
+                                   situation.now - born_ > kRivalRounds * Pace(roster.rules()).period);
   line.quorate = line.quorate && !refused;
   // A member that has left counts no more votes, and pledges that make no lease would only put a margin on
   // the heir.
@@ -330,7 +352,8 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
 bool LineWriter::review(const GroupView& view, const Situation& situation) {
   const Pace pace(situation.rules());
   const MeshTime own_time{course_of(line_, Trend{}, situation.now.ns).y};
-  if (own_time.ns % vote_gap(situation.rules()) < 2 * pace.period) regional_at_vote_ = situation.regional_ppb;
+  if (own_time.ns % vote_gap(situation.rules()) < 2 * pace.period && situation.regional_ppb)
+    at_vote_ = {situation.now, *situation.regional_ppb};
   const std::size_t member = view.datum().charter.index_of(situation.self).value_or(0);
   const bool due = own_time >= line_.until() - lead_of(member, pace) && own_time >= line_.knee;
   if (!due && situation.now - stated_ < 2 * pace.period) return false;

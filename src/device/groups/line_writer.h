@@ -37,6 +37,13 @@ class LineWriter {
     std::optional<Nanos> from_truth;
   };
 
+  /// The mean of the ensemble's inputs around this device.
+  struct Regional {
+    Counter when;
+    std::int64_t regional_ppb = 0;
+  };
+
+  [[nodiscard]] double wander_ppb(const Situation& situation, Counter until) const;
   [[nodiscard]] Aim aim_of(const GroupView& view, const Situation& situation, const Trend& at_knee,
                            Nanos span) const;
   [[nodiscard]] Line next_piece(const GroupView& view, const Situation& situation);
@@ -54,7 +61,7 @@ class LineWriter {
   Counter refused_until_;           ///< While it makes way for a group with another time.
   std::uint32_t parent_seats_ = 0;  ///< Those that a live parent had heard.
   std::optional<Pledge> parent_;    ///< The parent's time, up to the end of the voters' pledges to it.
-  std::optional<std::int64_t> regional_at_vote_;
+  std::optional<Regional> at_vote_;
 };
 
 /// Each member's counter against this device's, by the link between them, if that is live.
