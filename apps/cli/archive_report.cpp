@@ -144,11 +144,9 @@ Facts selection_facts(const Selection& selection, const Roster& roster) {
   const std::string span =
       fmt::format("from {} to {}", during.earliest.ns > 0 ? brief_time(during.earliest) : "the start",
                   during.latest.ns < kMaxTime ? brief_time(during.latest) : "the end");
-  std::vector<std::string> devices;
-  devices.reserve(selection.devices.size());
-  for (const DeviceId device : selection.devices) devices.push_back(describe_device(roster, device));
-  return {{"Span", span},
-          {"Devices", devices.empty() ? "all" : fmt::format("only {}", fmt::join(devices, ", "))}};
+  return {
+      {"Span", span},
+      {"Devices", selection.devices.empty() ? "all" : "only " + describe_devices(roster, selection.devices)}};
 }
 
 std::string describe_origin(const Excerpted& excerpt) {

@@ -48,12 +48,6 @@ std::vector<DeviceId> named_devices(const Arguments& arguments, const std::strin
   return devices;
 }
 
-std::string describe_devices(const Roster& roster, std::span<const DeviceId> devices) {
-  std::string text;
-  for (const DeviceId device : devices) text += (text.empty() ? "" : ", ") + describe_device(roster, device);
-  return text;
-}
-
 CalendarKind parse_calendar(const std::string& word) {
   const auto* found = std::find(kCalendarKinds.begin(), kCalendarKinds.end(), word);
   if (found == kCalendarKinds.end())

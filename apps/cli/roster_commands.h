@@ -26,8 +26,6 @@ Parameter alive_parameter();
 /// The devices that a parameter names.
 std::vector<DeviceId> named_devices(const Arguments& arguments, const std::string& parameter,
                                     const Roster& roster);
-/// Their names and numbers, for people.
-std::string describe_devices(const Roster& roster, std::span<const DeviceId> devices);
 CalendarKind parse_calendar(const std::string& word);
 Nanos calendar_tick_from(const Arguments& arguments, const std::string& parameter);
 

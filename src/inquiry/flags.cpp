@@ -72,7 +72,8 @@ class JournalFlags {
 
 }  // namespace
 
-FlagBook::FlagBook(const Archive& archive, std::size_t threads) : roster_(archive.roster()) {
+FlagBook::FlagBook(const Archive& archive, std::size_t threads)
+    : roster_(archive.roster()), excerpted_(archive.cut() != nullptr) {
   const std::vector<DeviceId> devices = archive.devices();
   std::vector<Spells> found(devices.size());
   std::vector<MeshTime> ends(devices.size());
@@ -115,8 +116,10 @@ bool FlagBook::convicted(DeviceId device, Interval<MeshTime> when) const {
 }
 
 bool FlagBook::dismisses(const Corroboration& heard, const Entry& entry) const {
-  return heard.contradicting.size() == 1 &&
-         convicted(*heard.contradicting.begin(), stated_span(entry).value_or(kTimeless));
+  if (heard.contradicting.size() != 1) return false;
+  const DeviceId witness = *heard.contradicting.begin();
+  return convicted(witness, stated_span(entry).value_or(kTimeless)) ||
+         (excerpted_ && spells_.contains(witness));
 }
 
 std::string FlagBook::case_against(DeviceId accused, Interval<MeshTime> when) const {
@@ -127,15 +130,14 @@ std::string FlagBook::case_against(DeviceId accused, Interval<MeshTime> when) co
     });
   }
   if (spells.empty()) return {};
-  std::vector<std::string> accusers;
+  std::set<DeviceId> accusers;
   std::set<std::string_view> verdicts;
   for (const FlagSpell& spell : spells) {
-    accusers.push_back(describe_device(*roster_, spell.accuser));
+    accusers.insert(spell.accuser);
     verdicts.insert(charge(spell.verdict));
   }
-  accusers.erase(std::unique(accusers.begin(), accusers.end()), accusers.end());
   return fmt::format("its device was accused of {}, then or within a minute, on the signed word of {}{}",
-                     fmt::join(verdicts, " and "), fmt::join(accusers, ", "),
+                     fmt::join(verdicts, " and "), describe_devices(*roster_, accusers),
                      accusers.size() == 1 ? " alone" : "");
 }
 

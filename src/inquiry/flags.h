@@ -32,6 +32,9 @@ class FlagBook {
   [[nodiscard]] bool convicted(DeviceId device, Interval<MeshTime> when) const;
   /// Whether the only witness against a stamp of the entry was convicted.
   [[nodiscard]] bool dismisses(const Corroboration& heard, const Entry& entry) const;
+  /// An excerpt's journals are too short to show whether a lone witness was itself at fault. Its manifest has
+  /// the whole archive's finding on that.
+  [[nodiscard]] bool leaves_lone_witnesses_to_manifest() const { return excerpted_; }
   /// Half of the devices' journals go on to this time.
   [[nodiscard]] MeshTime horizon() const { return horizon_; }
   [[nodiscard]] std::size_t journals() const { return journals_; }
@@ -40,6 +43,7 @@ class FlagBook {
   [[nodiscard]] bool convicting(const std::vector<FlagSpell>& spells) const;
 
   RosterPtr roster_;
+  bool excerpted_;
   std::map<DeviceId, std::vector<FlagSpell>> spells_;
   std::size_t journals_ = 0;
   MeshTime horizon_;

@@ -3,18 +3,17 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
-#include "common/base/text.h"
 #include "inquiry/sources.h"
 
 namespace meshtime::inquiry {
 namespace {
 
-/// A device that was replaced may have passed its name on.
+/// A device that was replaced may have passed its name on, and one's name may be another's number.
 std::vector<DeviceId> named(std::string_view name, const Roster& roster) {
-  if (const auto number = parse_number<DeviceId>(name); number && roster.entry(*number)) return {*number};
   std::vector<DeviceId> devices;
   for (DeviceId device = 0; device < roster.size() && !name.empty(); ++device) {
-    if (roster.entry(device).value_or(RosterEntry{}).name == name) devices.push_back(device);
+    if (name == std::to_string(device) || name == roster.entry(device).value_or(RosterEntry{}).name)
+      devices.push_back(device);
   }
   return devices;
 }

@@ -14,8 +14,10 @@ void Suspicion::take(const Entry& entry, const std::vector<Receipt>& receipts) {
       held = receipt.interval;
   }
   const Interval<MeshTime> stated = stated_span(entry).value_or(held.value_or(kTimeless));
-  std::string accusation = flags_.case_against(entry.log.device, stated.hull(held.value_or(stated)));
-  if (!accusation.empty())
+  const Interval<MeshTime> when = stated.hull(held.value_or(stated));
+  std::string accusation = flags_.case_against(entry.log.device, when);
+  if (!accusation.empty() &&
+      (!flags_.leaves_lone_witnesses_to_manifest() || flags_.convicted(entry.log.device, when)))
     accused_.add(
         {entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::flagged, std::move(accusation)});
 

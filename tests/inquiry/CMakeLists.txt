@@ -7,3 +7,6 @@ foreach(test judgement damage custody old_version page live guide)
   set_tests_properties(inquiry_${test} PROPERTIES ENVIRONMENT
     "MESHTIME_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/client:${PROJECT_SOURCE_DIR}/tests/page")
 endforeach()
+add_test(NAME inquiry_full_disk COMMAND ${PROJECT_SOURCE_DIR}/tests/client/in-namespaces python3 -B -m unittest -v test_full_disk WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(inquiry_full_disk PROPERTIES SKIP_RETURN_CODE 77 ENVIRONMENT
+  "MESHTIME_BUILD=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/client")

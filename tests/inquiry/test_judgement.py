@@ -1,7 +1,7 @@
 """What the commands say of stamps, against the true times that only the lab knows."""
 
-from case import BLAST, Case
-from mine import ask, text
+from case import BLAST, HERE, Case, rows_of
+from mine import BUILD, ask, run, text
 
 
 class Judgement(Case):
@@ -57,3 +57,19 @@ class Judgement(Case):
                          {name})
         self.assertIn("'nobody'", text("timeline", self.archive, "--devices", f"{name}, nobody", code=2))
         self.assertIn("Unix seconds", text("timeline", self.archive, "--from", 1800000000, code=2))
+
+    def test_an_excerpt_doubts_just_what_its_archive_does_though_a_faulty_device_accuses_sound_ones(self) -> None:
+        scenario, mine, archive, excerpt = map(self.place, ("toml", "mine", "archive", "excerpt"))
+        scenario.write_text(f'duration_s = 300\nsettle_s = 290\nlayout = "{HERE / "drive.csv"}"\n'
+                            'load = {stamps_per_s = 4, zipf = 0}\nradio.loss = 0.3\n'
+                            'event = [{at_s = 47, do = "clock_fault", where = "drive@300", radius_m = 10, '
+                            'step_us = -58000, rate_ppm = 78, for_s = 85}]')
+        run(BUILD / "bin/meshtime-lab", "sim", scenario, "--keep-disks", "--threads", 2, "--out", mine)
+        text("collect", archive, mine / "devices", "--roster", mine / "roster")
+        rows = self.timeline(archive)
+        self.assertGreater(len({row["accuser"] for row in rows_of(mine / "flags.csv")}), 2)
+        doubts = {row["id"]: row["in_doubt"] for row in rows}
+        timed = [row for row in rows if row["earliest_ns"]]
+        for first, last in zip(timed[100::60], timed[130::60]):
+            text("export", archive, "--from", first["earliest_ns"], "--to", last["latest_ns"], "--out", excerpt)
+            self.assertLessEqual({row["id"]: row["in_doubt"] for row in self.timeline(excerpt)}.items(), doubts.items())

@@ -60,6 +60,14 @@ class Live(MineTest):
         self.assertRegex(browser.text(".weak"), r"witnesses; seen within [\d.]+ s")
         self.assertIn("rests partly on one device's word", browser.text("#first"))
 
+    def test_a_name_that_is_another_devices_number_selects_both(self) -> None:
+        key = ask("roster", "keygen", "--device", self.folder / "tagged")["key"]
+        self.change_roster("enrol", key, "--name", "3", "--role", "vehicle")
+        self.stamp("third", device=3)
+        page = self.folder / "tagged.html"
+        text("timeline", self.collect("tagged"), "--devices", "3", "--html", page)
+        self.assertRegex(page.read_text(), r"only device 3 \(post-3\), device \d+ \(3\)")
+
     def test_labels_and_places_stay_text(self) -> None:
         self.change_roster("place", "post-2", PLACE)
         for number, label in enumerate(LABELS):

@@ -144,13 +144,6 @@ class Hearing {
 
 }  // namespace
 
-std::string describe_devices(const Roster& roster, const std::set<DeviceId>& devices) {
-  std::string names;
-  for (const DeviceId device : devices)
-    names += (names.empty() ? "" : ", ") + describe_device(roster, device);
-  return names;
-}
-
 std::string Corroboration::dispute(const Roster& roster) const {
   if (contradicting.empty()) return {};
   const std::string first = describe_device(roster, first_objection.first) + " " + first_objection.second;

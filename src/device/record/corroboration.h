@@ -35,8 +35,6 @@ struct Corroboration {
   [[nodiscard]] std::string lateness() const;
 };
 
-std::string describe_devices(const Roster& roster, const std::set<DeviceId>& devices);
-
 /// Checks no signature. `hash` is the entry's, and the receipts are for its place in its log.
 Corroboration corroborate(const Entry& entry, std::size_t index, const Digest& hash,
                           std::span<const Receipt> receipts, std::span<const v1::WitnessClaim> claims = {});

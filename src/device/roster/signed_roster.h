@@ -21,6 +21,12 @@ void require_authority(const Roster& roster, const PublicKey& authority);
 
 /// `device 17`, with its name if it has one.
 std::string describe_device(const Roster& roster, DeviceId device);
+template <class Devices>
+std::string describe_devices(const Roster& roster, const Devices& devices) {
+  std::string text;
+  for (const DeviceId device : devices) text += (text.empty() ? "" : ", ") + describe_device(roster, device);
+  return text;
+}
 /// A name or a place, safe to show on a terminal.
 std::string printable(std::string text);
 

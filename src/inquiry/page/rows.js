@@ -103,7 +103,9 @@ function orderWords(row) {
   if (row.doubt) return 'None: its time is in doubt.';
   if (!after) return row.time ? 'Could have been the first.' : 'None against other devices: it has no time.';
   if (!afterAll) return `After row ${count(after)}. It may have come before other rows above.`;
-  const all = afterAll === 1 ? 'row 1' : `all of rows 1 to ${count(afterAll)}`;
+  const all = afterAll === 1 ? 'row 1' :
+      afterAll === 2         ? 'rows 1 and 2' :
+                               `all of rows 1 to ${count(afterAll)}`;
   const but = firstInDoubt < afterAll ? ', except any in doubt' : '';
   return `After ${all}${but}${after > afterAll ? `, and after row ${count(after)}` : ''}.`;
 }

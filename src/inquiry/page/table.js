@@ -18,8 +18,7 @@ function timeCell(row) {
       /(?!^) /g, '\u00a0');
   return element(
       'td', 'time', element('b', '', row.time.slice(11, 26)), within,
-      element('small', '', date + (row.noted ? ', narrowed later' : '')),
-      element('small', isWeaklyWitnessed(row) ? 'weak' : '', witnessWords(row)));
+      element('small', '', date + (row.noted ? ', narrowed later' : '')));
 }
 
 /**
@@ -33,9 +32,9 @@ function drawRow(row, axis) {
   const line = element(
       'tr', row.doubt ? 'row doubt' : 'row', element('td', '', count(row.number)), timeCell(row),
       element(
-          'td', 'event', row.label ? element('bdi', '', row.label) : 'No label',
-          element('small', '', row.id)),
-      element('td', '', deviceName(row.device), element('small', '', row.place), ...group),
+          'td', 'event', row.label ? element('bdi', '', row.label) : 'No label', element('small', '', row.id),
+          element('small', isWeaklyWitnessed(row) ? 'weak' : '', witnessWords(row))),
+      element('td', 'device', deviceName(row.device), element('small', '', row.place), ...group),
       element('td', 'order', orderWords(row), element('small', '', gapWords(row))),
       element('td', 'chart', axis?.draw(row) ?? ''));
   line.id = `row${row.number}`;
