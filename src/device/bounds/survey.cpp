@@ -173,7 +173,7 @@ void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& wo
   if (!lower || !upper) return;
 
   const Interval<Nanos> bounds{lower->value, upper->value};
-  if (!RulerClaim::fits(bounds) || (carried && !carried->overlaps(bounds))) {
+  if (!RulerClaim::fits(bounds) || (carried && (carried->width() < 0 || !carried->overlaps(bounds)))) {
     // The ruler itself is faulty, so what was learnt of its rate is worthless.
     baselines_[ruler].clear();
     work.contradicted = true;

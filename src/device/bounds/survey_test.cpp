@@ -54,7 +54,7 @@ struct Outpost {
     const Nanos lie = (low ? -1 : 1) * (random.below(kSecond * 1000) >> random.below(40));
     const Interval<Nanos> bounds =
         lying ? around(truth + lie) : around(truth, low ? doubt : 0, low ? 0 : doubt);
-    return {bounds, bounds.earliest >> kOriginShift};
+    return {bounds.widened(slack), bounds.earliest >> kOriginShift};
   }
 
   void hear(Nanos now, std::size_t liar) {
@@ -75,6 +75,7 @@ struct Outpost {
   Survey survey;
   std::array<Claim, 4> claims;
   std::array<Source, 4> sources;
+  Nanos slack = 0;  ///< Added to each side of every claim.
 };
 
 /// Each edge is what the witnesses give, or the last fix's where that is tighter.
@@ -114,6 +115,21 @@ TEST(Survey, OneLiarNeverMakesABoundWrongOrASoundNeighbourSuspect) {
         ASSERT_GE(room(bounds[r].value_or(Interval<Nanos>{}), post.rulers[r].at(asked)), 0) << round;
     }
     EXPECT_TRUE(caught) << round;
+  }
+}
+
+// No record can hold such bounds, so a sound device's stamp would not verify.
+TEST(Survey, NeverKeepsReversedBoundsOnARulerThatRunsFast) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    Outpost post({}, seed);
+    const auto gain = static_cast<Exact>(post.random.below(100 * kMicrosecond));
+    for (Nanos now = 400 * kSecond; now < 500 * kSecond; now += kSecond / 2) {
+      post.rulers[1].at_pivot += gain;
+      post.slack = post.random.below(2) * 300 * kMicrosecond;
+      post.hear(now, post.sources.size());
+      const auto bounds = post.survey.fix() ? post.survey.fix()->bounds[1] : std::nullopt;
+      ASSERT_GE(bounds.value_or(Interval<Nanos>{}).width(), 0) << seed;
+    }
   }
 }
 
