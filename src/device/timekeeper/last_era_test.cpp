@@ -1,0 +1,66 @@
+#include "device/timekeeper/last_era.h"
+
+#include <gtest/gtest.h>
+
+#include "device/groups/test_scene.h"
+
+namespace meshtime {
+namespace {
+
+class NewEra : public testing::Test, protected TestScene {
+ protected:
+  NewEra() {
+    mine.roster =
+        RosterAuthority(mine.authority, TrueTime{kAhead}).new_era(roster(), std::array{0U, 1U, 2U, 3U});
+  }
+
+  Situation situation() {
+    round();
+    return {.roster = &roster(), .peers = &peers, .now = now};
+  }
+  void says_it_carries_on(DeviceId device, bool odd_era = true) {
+    speakers[device].position.carries_on = true;
+    speakers[device].position.odd_era = odd_era;
+  }
+
+  LastEra last;
+  const MeshTime on_disk = time() + 600 * kSecond;
+  Saved saved{.era = 1, .ceiling = on_disk};
+};
+
+TEST_F(NewEra, ADeviceThatWasOffKeepsToItsDiskUnlessTwoNeighboursOfThisEraKnowBetter) {
+  says_it_carries_on(1);
+  says_it_carries_on(2, false);
+  EXPECT_EQ(last.reached(situation(), saved), on_disk);
+  EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk);
+  says_it_carries_on(2);
+  EXPECT_FALSE(last.reached(situation(), saved));
+  const MeshTime ceiling = last.ceiling(situation(), saved, time()).value();
+  EXPECT_GT(ceiling, time() + kWorthWaiting + kUsualLeadSeconds * kSecond);
+  EXPECT_LT(ceiling, time() + 2 * kWorthWaiting);
+}
+
+TEST_F(NewEra, AnEmptyDiskWaitsAsLongAsTheNewTimeCanBeBehind) {
+  saved.ceiling.reset();
+  EXPECT_GT(last.ceiling(situation(), saved, time()), time() + kWorthWaiting);
+  saved.recall.emplace();
+  EXPECT_FALSE(last.ceiling(situation(), saved, time())) << "it has already given this era's time";
+}
+
+TEST_F(NewEra, ADeviceThatRanThroughVouchesOnlyForATimeThatIsNotFarBehindItsLast) {
+  EXPECT_FALSE(last.carries_on(situation()));
+  last.carry_on(time(), now);
+  Situation known = situation();
+  EXPECT_EQ(last.reached(known, saved), time());
+  for (const Nanos behind : {kWorthWaiting, kWorthWaiting + 2 * kSecond}) {
+    known.followed = {.course = {now.ns, time().ns - behind}};
+    EXPECT_EQ(last.carries_on(known), behind == kWorthWaiting);
+  }
+  ASSERT_TRUE(last.carries_on(situation()));
+  last.on_clock_fault();
+  EXPECT_FALSE(last.carries_on(situation()));
+  EXPECT_FALSE(last.calendar_zero());
+}
+
+}  // namespace
+}  // namespace meshtime
