@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Records what the clients of a running mine see, and checks it against every promise: see docs/reliability.md."""
 import argparse
+import gc
 import json
 import multiprocessing
 import signal
@@ -60,6 +61,7 @@ def collect(host: Host, _: argparse.Namespace) -> int:
 
 
 def check(options: argparse.Namespace) -> int:
+    gc.disable()  # Millions of rows are made, and none is dropped.
     history = History(rows.read(options.records))
     if not history.answers or not history.stamps:
         raise ValueError("the record holds no answers or no stamps")
