@@ -51,3 +51,9 @@ Both long splits of the full mine kept every promise, and both showed a fault in
 
 Predictions that fade let a steady push become the new normal, so nine lying voters could steer the rate without limit. Now a prediction is fixed after its first minute, and no vote counts for more than 1.8 ppm from the
 median. The push is then an offset and not a ramp: a simulated day of `drag` moved the rate by 0.71 ppm.
+
+## A shock that hid in the noise
+
+On the field radio the clocks were 209 µs apart at p99, for over two minutes after a 5 ppm shock, though every interval was right. The filter took a miss of four sigmas for a shock. But 5 ppm is 3 µs a round, the noise is 10, and the
+filter learnt the growing misses as more noise. It now keeps the mean of its misses with their sign, and doubts its rate when that passes 1.2 sigmas. On one tunnel with eight vehicles the spread fell from 209 to 39 µs on the
+field radio, and from 63 to 9 on the default one, where a vehicle's wander had done the same.

@@ -11,6 +11,7 @@ constexpr double kRateNoise = 15.0 * 15.0;  // ppb squared for each second
 constexpr double kLeastNoiseNs = 300;
 constexpr double kNoiseShare = 0.02;   // Of the usual half-width, most of which is a steady bias.
 constexpr double kSurpriseSigmas = 4;  // A miss beyond this is taken for a shock.
+constexpr double kDriftSigmas = 1.2;
 constexpr double kShockSeconds = 2;
 constexpr double kWidening = 0.03;
 constexpr double kFastestWidening = 0.04;  // Each second.
@@ -34,6 +35,7 @@ void Estimator::observe(Nanos x, Interval<Nanos> y) {
     rate_variance_ = square(kFirstRateDoubtPpb);
     usual_half_width_ = half_width;
     usual_miss_ = 0;
+    mean_miss_ = 0;
     return;
   }
 
@@ -58,16 +60,25 @@ void Estimator::observe(Nanos x, Interval<Nanos> y) {
   const double noise = square(sigma + std::min(excess, 2 * sigma));
   const double excused = std::max(0.0, excess - 2 * sigma);
   const auto apart = static_cast<double>(y.middle() - expected);
-  usual_miss_ += kLearning * (std::min({std::abs(apart), 3 * sigma, usual_half_width_}) - usual_miss_);
+  usual_miss_ +=
+      kLearning * (std::min({std::abs(apart - mean_miss_), 3 * sigma, usual_half_width_}) - usual_miss_);
   if (std::abs(apart) < excused) {
     trend_ = Trend{x, expected, trend_->ppb};
     return;
   }
   const double miss = apart - std::copysign(excused, apart);
+  const auto allow_for = [&](double error, double seconds) {
+    variance_ += square(error);
+    covariance_ += square(error) / seconds / 2;
+    rate_variance_ += square(error / seconds);
+    mean_miss_ = 0;
+  };
+  mean_miss_ += kLearning * (miss - mean_miss_);
   if (square(miss) > square(kSurpriseSigmas) * (variance_ + noise)) {
-    variance_ += square(miss);
-    covariance_ += square(miss) / shock_seconds / 2;
-    rate_variance_ += square(miss / shock_seconds);
+    allow_for(miss, shock_seconds);
+  } else if (square(mean_miss_) > square(kDriftSigmas) * (variance_ + noise)) {
+    // A shock that is small beside the noise shows only as misses that keep to one side.
+    allow_for(mean_miss_, dt / kLearning);
   }
 
   const double gain = variance_ / (variance_ + noise);

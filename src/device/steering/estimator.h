@@ -46,6 +46,7 @@ class Estimator {
   double rate_variance_ = 0;
   double usual_half_width_ = 0;
   double usual_miss_ = 0;
+  double mean_miss_ = 0;  ///< With its sign.
 };
 
 }  // namespace meshtime
