@@ -48,6 +48,11 @@ groups:
         expr: sum by (instance) (meshtime_neighbours{verdict=~"bad_.*"}) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has flagged a neighbour"}
+      - alert: MeshtimeFewVoters
+        expr: max(meshtime_votes_to_spare) < 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The mine cannot lose another voter. See `meshtime status`, then `meshtime roster reseat`"}
       - alert: MeshtimeDiskFailing
         expr: meshtime_disk_failing == 1
         labels: {severity: critical}

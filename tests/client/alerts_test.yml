@@ -16,6 +16,7 @@ tests:
       - {series: 'meshtime_up{instance="textfile"}', values: 1 0x9}
       - {series: 'meshtime_half_width_seconds{instance="a", interval="mine"}', values: 0.0001 Inf Inf Inf Inf Inf Inf}
       - {series: 'meshtime_neighbours{instance="a", verdict="bad_clock"}', values: 0 1x9}
+      - {series: 'meshtime_votes_to_spare{instance="a"}', values: 3 0x9}
       - {series: 'meshtime_disk_failing{instance="a"}', values: 0 1x9}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 0m, exp_samples: []}
@@ -32,3 +33,4 @@ tests:
           - {labels: '{alertname="MeshtimeBoundWide"}', value: 1}
           - {labels: '{alertname="MeshtimeNeighbourFlagged"}', value: 1}
           - {labels: '{alertname="MeshtimeDiskFailing"}', value: 1}
+          - {labels: '{alertname="MeshtimeFewVoters"}', value: 1}

@@ -137,6 +137,8 @@ class Tunnel(FolderTest):
         self.assertIn(ODD_PLACE, text("--device", self.mine.devices[0], "mine", "--attention", code=1))
         for gateway in GATEWAYS:
             until(lambda: self.exported(self.archive(gateway), stamp) == record, "its last record, from a holder")
+        until(lambda: len(ask("verify", stamp, "--archive", self.archive(0))["neighbours"]["holders"]) >= 2,
+              "the receipts of two holders")
 
         page = must("chromium", "--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking",
                     f"--user-data-dir={self.folder / 'browser'}", "--dump-dom", "http://10.0.1.1:7625/")

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "device/record/layout.h"
 #include "device/uplink/batch_packet.h"
 
 namespace meshtime::uplink {
@@ -29,9 +30,14 @@ void Archiver::on_packet(const Packet& packet) {
 void Archiver::on_copies(OpenedBatch batch, const Packet& packet, const PublicKey& holder) {
   const Pending offer{batch.head.log, {batch.head.first, batch.end}, packet.path};
   const bool is_offer = batch.end == batch.head.first;
+  const bool with_receipts = std::ranges::any_of(batch.rows, [](const Row& row) {
+    const auto place = parse_place(row.key);
+    return place && place->kind == RowPlace::Kind::receipt;
+  });
   if (Pending* pending = admit(std::move(batch))) {
     pending->path = packet.path;
     pending->holder = holder;
+    pending->with_receipts = with_receipts;
   }
   if (is_offer) answer_holder(offer, holder);
 }
@@ -40,10 +46,8 @@ void Archiver::answer_holder(const Pending& pending, const PublicKey& holder) {
   // An issuer that is heard again sends its own, with all their receipts.
   Wanted wanted{pending.log, pending.span.end,
                 table_.is_missing(pending.log.device) ? pending.span.end : kMaxSeq};
-  if (const auto state = known_.find(pending.log); state != known_.end()) {
-    while (state->second.safe.contains(wanted.next) || state->second.copies.contains(wanted.next))
-      wanted.next = state->second.copies.gap_from(state->second.safe.gap_from(wanted.next).first).first;
-  }
+  if (const auto state = known_.find(pending.log); state != known_.end())
+    wanted.next = state->second.copies.next_wanted(pending.path[0], wanted.next, state->second.safe);
   reply_({.kind = Packet::Kind::reply,
           .gateway = context_.self(),
           .path = pending.path,
@@ -123,7 +127,7 @@ void Archiver::on_archived(std::uint64_t token, bool durable) {
   }
   Pending& pending = found->second;
   if (const std::optional<PublicKey> holder = pending.holder) {
-    known(pending.log).copies.add(pending.span);
+    known(pending.log).copies.add(pending.path[0], pending.span, pending.with_receipts);
     return answer_holder(pending_.extract(found).mapped(), *holder);
   }
   RangeSet& safe = known(pending.log).safe;

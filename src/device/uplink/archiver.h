@@ -6,6 +6,7 @@
 
 #include "device/lineage/range_set.h"
 #include "device/uplink/batch.h"
+#include "device/uplink/copy_tally.h"
 #include "device/uplink/mine_table.h"
 #include "device/uplink/packet.h"
 #include "device/uplink/peers.h"
@@ -45,10 +46,11 @@ class Archiver {
     bool archived = false;
     std::vector<Acknowledgement> signed_for;
     std::optional<PublicKey> holder;  ///< Its sender, if that is not the issuer.
+    bool with_receipts = false;
   };
   struct Known {
     RangeSet safe;    ///< In this gateway's archive, or proven to be in others.
-    RangeSet copies;  ///< In the archive from holders. These are never signed for.
+    CopyTally copies;  ///< In the archive from holders. These are never signed for.
     std::vector<Acknowledgement> proof;
   };
 

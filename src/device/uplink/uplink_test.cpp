@@ -157,14 +157,14 @@ TEST(Uplink, HoldersSendWhatADeadIssuerHadNotAndNothingElse) {
   tunnel.stamp(12, 500);
   tunnel.run(60);
   tunnel.stamp(12, 100);
-  for (const DeviceId holder : {4U, 25U, 30U}) tunnel.copy(12, holder);
+  for (const DeviceId holder : {4U, 8U, 16U, 25U, 30U}) tunnel.copy(12, holder);
   tunnel.nodes[12].uplink.reset();
   const std::size_t before = tunnel.archived_entries;
   tunnel.run(200);
   EXPECT_EQ(tunnel.archived(0, 12), 1200);
   EXPECT_EQ(tunnel.archived(39, 12), 1200);
-  // Each gateway needs 100. Two holders that start together may both send some.
-  EXPECT_LT(tunnel.archived_entries - before, 300);
+  // Each gateway takes the 100 from two holders. A third that starts with them may send some too.
+  EXPECT_THAT(tunnel.archived_entries - before, testing::AllOf(testing::Ge(400), testing::Lt(500)));
   for (const TestTunnel::Node& node : tunnel.nodes)
     EXPECT_LE(node.released.size(), &node == &tunnel.nodes[12]);
 }

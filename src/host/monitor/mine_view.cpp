@@ -107,7 +107,7 @@ class Judge {
            fmt::format("unsynchronized: {}", describe(health.reason)));
       note(health.disk_failing, Problem::disk_failing, "its disk is full or failing, so it refuses stamps");
       note(health.status == Status::holdover, Problem::holdover,
-           "in holdover: out of touch with most of the mine");
+           fmt::format("in holdover: {}", describe(health.reason)));
       // The half-width was rounded up on its way, so only one that is past the limit without that counts.
       note(health.status == Status::synchronized && health.half_width > within_ + within_ / 8, Problem::wide,
            fmt::format("its half-width is beyond {} us", within_ / kMicrosecond));
