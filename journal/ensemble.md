@@ -57,3 +57,9 @@ median. The push is then an offset and not a ramp: a simulated day of `drag` mov
 On the field radio the clocks were 209 µs apart at p99, for over two minutes after a 5 ppm shock, though every interval was right. The filter took a miss of four sigmas for a shock. But 5 ppm is 3 µs a round, the noise is 10, and the
 filter learnt the growing misses as more noise. It now keeps the mean of its misses with their sign, and doubts its rate when that passes 1.2 sigmas. On one tunnel with eight vehicles the spread fell from 209 to 39 µs on the
 field radio, and from 63 to 9 on the default one, where a vehicle's wander had done the same.
+
+## The first rate on wide links (open)
+
+Where a link is a millisecond wide, the first polls are answered on rates that are 100 ppm in doubt, and six seeds of `wide-links.toml` started between 48 and 156 ppm from the oscillators' mean. Past about 100 ppm the
+slowest crystals that the rating allows cannot follow, and their intervals stretch by 13 to 30 µs a second without end. Having voters measure for up to 25 s, and holding heirs back until then, brought eight seeds within 46 ppm.
+But the start took 49 to 84 s, not 38, and the lease then came before the datum was in the middle, which cost up to 85% of the half-width. It was not kept. The rate should be mended by steering after the lease, not before it.

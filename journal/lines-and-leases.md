@@ -61,3 +61,8 @@ A second reader, who had only the code, found eleven more. [checking-the-leases.
 
 With three usable lines, a band that reaches more than about 25 s ahead falls back on the holdover cone, as two faults could fit in it. So rolling restarts, which take a member every 25 s, keep a margin of tens of
 milliseconds on the mine-wide interval while they last. The same weakness shows for about 20 s when a lying member is replaced on the field radio. A datum of five or seven would spare a member, at 8 bytes or more in every beacon.
+
+## A shorter lease while a member is missing
+
+With three members, lines bound only 48 s, so the last 14 s of a pledge are a cone of 11 ms, which becomes the next group's margin. Granting only 46 s in that case, unless the lease was already exact, should have cut a chain of
+such margins short. On the rolling restart of `upkeep.toml` it did nothing: the share of tight answers from 200 to 600 s went from 43, 65, 50 and 61% to 32, 61, 60 and 61%. The first margin, from the exact lease, is the one that matters.
