@@ -49,7 +49,7 @@ class Archiver {
     bool with_receipts = false;
   };
   struct Known {
-    RangeSet safe;    ///< In this gateway's archive, or proven to be in others.
+    RangeSet safe;     ///< In this gateway's archive, or proven to be in others.
     CopyTally copies;  ///< In the archive from holders. These are never signed for.
     std::vector<Acknowledgement> proof;
   };

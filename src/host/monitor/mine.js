@@ -43,7 +43,8 @@ function showDevices() {
   const cells = (each) =>
       [each.name, each.place, each.status, show(halfWidthUs(each), 'µs'), each.group ?? '–',
        show(each.last_heard_s, 's ago'), each.flagged_by.join(', '), show(each.backlog),
-       show(each.disk_bytes && Math.ceil(each.disk_bytes / 1e5) / 10, 'MB'), each.software ?? '–', show(each.roster_version)];
+       show(each.disk_bytes && Math.ceil(each.disk_bytes / 1e5) / 10, 'MB'), each.software ?? '–',
+       show(each.roster_version)];
   replaceTable('devices', header, found.slice(0, MOST_ROWS).map(cells));
 }
 
