@@ -18,7 +18,9 @@ constexpr int kShortTries = 4;
 constexpr unsigned kEagerIntroductions = 4;
 
 bool recent(Counter when, const Pace& pace, Counter now) {
-  return now - when < std::min(kEchoedRounds * pace.period, std::max(kOldestEcho, 2 * pace.period));
+  // A slow radio sends few beacons out of turn, so its logs reach further.
+  const std::int64_t rounds = kEchoedRounds + (pace.slow ? 1 : 0);
+  return now - when < std::min(rounds * pace.period, std::max(kOldestEcho, 2 * pace.period));
 }
 
 std::optional<Nanos> soonest_arrival(const SentBeacon& sent, const Speaker& self) {

@@ -1,7 +1,7 @@
 // Keeps a device to the roster's budget of time frames.
 #pragma once
 
-#include "device/roster/roster.h"
+#include "device/links/pace.h"
 
 namespace meshtime {
 
@@ -11,7 +11,7 @@ namespace meshtime {
 class FrameBudget {
  public:
   explicit FrameBudget(const MineRules& rules)
-      : cost_(1000 * kSecond * 100 / (kUsedPercent * rules.frames_per_ks)),
+      : cost_(1000 * kSecond * 100 / (used_percent(rules) * rules.frames_per_ks)),
         frame_bytes_(rules.ratings.max_frame_bytes - 1) {}
 
   void spend(std::size_t bytes, Counter now) {
@@ -29,6 +29,11 @@ class FrameBudget {
   static constexpr std::int64_t kCredit = 16;       // Frames: a round of votes.
   static constexpr std::int64_t kMostOwed = 256;
   static constexpr int kTurnsForOneSkip = 8;
+
+  // Where beacons are enclosed, a skip loses two, and votes share frames, so the mean allows some to run over.
+  static std::int64_t used_percent(const MineRules& rules) {
+    return Pace(rules).envelope_bytes != 0 ? 125 : kUsedPercent;
+  }
 
   Nanos cost_;
   std::int64_t frame_bytes_;

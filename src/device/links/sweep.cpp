@@ -107,8 +107,8 @@ void Sweep::choose_slot(const Peers& peers, bool unheard, Counter now) {
   Slots others = taken(peers);
   if (ousted || give_up) others[static_cast<std::size_t>(slot_)] = true;
   const std::int64_t first = first_after_sources(peers);
-  // When a sweep is laid out afresh, every other hop leaves a gap.
-  const bool afresh = std::abs(centred(slot_ - first, pace_.slots)) > 2 * kSpareSlots;
+  // When a sweep is laid out afresh, every other hop leaves a gap. On a slow radio that costs too much age.
+  const bool afresh = !pace_.slow && std::abs(centred(slot_ - first, pace_.slots)) > 2 * kSpareSlots;
   const std::int64_t best =
       first_free(others, first + (afresh && depth_ / kDepthPerHop % 2 == 0 ? kSpareSlots / 2 : 0));
   // Gaps are left to take up small moves, which would otherwise push every device behind this one.
