@@ -30,7 +30,8 @@ class FrameBudget {
   static constexpr std::int64_t kMostOwed = 256;
   static constexpr int kTurnsForOneSkip = 8;
 
-  // Where beacons are enclosed, a skip loses two, and votes share frames, so the mean allows some to run over.
+  // Where beacons are enclosed, a skip loses two, and votes share frames, so the mean allows some to run
+  // over.
   static std::int64_t used_percent(const MineRules& rules) {
     return Pace(rules).envelope_bytes != 0 ? 125 : kUsedPercent;
   }

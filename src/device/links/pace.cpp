@@ -11,8 +11,8 @@ constexpr Nanos kWindowGap = 40 * kMillisecond;
 constexpr std::int64_t kBeaconPercent = 88;  // Of the budget. Votes and beacons out of turn have the rest.
 constexpr std::int64_t kEnclosingBeaconPercent = 86;  // There, few beacons are left out to pay for votes.
 constexpr std::int64_t kEnclosingFramesPerKs = 1000;
-constexpr std::int64_t kFewestSlots = 64;    // Enough for every device within two hops, at a junction.
-constexpr Nanos kBackOff = 1500 * kMicrosecond;       // Lets the sweep catch up after a beacon has waited.
+constexpr std::int64_t kFewestSlots = 64;        // Enough for every device within two hops, at a junction.
+constexpr Nanos kBackOff = 1500 * kMicrosecond;  // Lets the sweep catch up after a beacon has waited.
 constexpr Nanos kShortestSlot = 2500 * kMicrosecond;  // A host's timers can be a millisecond late.
 constexpr Nanos kLateness = 10 * kMillisecond;
 
