@@ -34,6 +34,7 @@ TransferReceiver::Incoming* TransferReceiver::find_or_add(const PieceItem& piece
 }
 
 void TransferReceiver::on_piece(const PieceItem& piece) {
+  deadlines_.reset();
   const auto place = std::find(piece.named.begin(), piece.named.end(), context_.self());
   const bool named = place != piece.named.end();
   // An urgent transfer may name this device next, in place of one that missed it.
@@ -67,6 +68,7 @@ void TransferReceiver::on_piece(const PieceItem& piece) {
 void TransferReceiver::hand_over(Incoming& incoming) {
   incoming.stage = Stage::working;
   handler_(incoming.from, incoming.message, [this, &incoming](std::optional<Bytes> reply) {
+    deadlines_.reset();
     incoming.stage = reply ? Stage::replied : Stage::gathering;
     incoming.answer_at = std::max(context_.now, incoming.first_slot) + incoming.turn;
     if (reply) {
@@ -98,21 +100,21 @@ void TransferReceiver::answer(Incoming& incoming) {
 }
 
 void TransferReceiver::on_timer() {
+  if (next_timer() > context_.now) return;
   for (Incoming& incoming : incoming_) {
     if (incoming.answer_at <= context_.now) answer(incoming);
   }
+  deadlines_.reset();
 }
 
-Counter TransferReceiver::awake_until() const {
-  Counter until;
-  for (const Incoming& incoming : incoming_) until = std::max(until, incoming.listen_until);
-  return until;
-}
-
-Counter TransferReceiver::next_timer() const {
-  Counter next = Counter::never();
-  for (const Incoming& incoming : incoming_) next = std::min(next, incoming.answer_at);
-  return next;
+const TransferReceiver::Deadlines& TransferReceiver::deadlines() const {
+  if (deadlines_) return *deadlines_;
+  Deadlines& found = deadlines_.emplace(Deadlines{});
+  for (const Incoming& incoming : incoming_) {
+    found.answer = std::min(found.answer, incoming.answer_at);
+    found.awake = std::max(found.awake, incoming.listen_until);
+  }
+  return found;
 }
 
 }  // namespace meshtime

@@ -27,9 +27,9 @@ class TransferReceiver {
 
   void on_piece(const PieceItem& piece);
   void on_timer();
-  [[nodiscard]] Counter next_timer() const;
+  [[nodiscard]] Counter next_timer() const { return deadlines().answer; }
   /// More pieces for this device are expected until then.
-  [[nodiscard]] Counter awake_until() const;
+  [[nodiscard]] Counter awake_until() const { return deadlines().awake; }
 
  private:
   enum class Stage : std::uint8_t { gathering, working, replied };
@@ -48,6 +48,12 @@ class TransferReceiver {
     Counter answer_at = Counter::never();
   };
 
+  struct Deadlines {
+    Counter answer = Counter::never();
+    Counter awake;
+  };
+
+  [[nodiscard]] const Deadlines& deadlines() const;
   Incoming* find_or_add(const PieceItem& piece);
   void hand_over(Incoming& incoming);
   void answer(Incoming& incoming);
@@ -55,6 +61,7 @@ class TransferReceiver {
   Context& context_;
   Handler handler_;
   std::list<Incoming> incoming_;  ///< Oldest first. One that is being worked on is never dropped.
+  mutable std::optional<Deadlines> deadlines_;  ///< Asked for after every frame, and costly to find afresh.
 };
 
 }  // namespace meshtime
