@@ -37,3 +37,20 @@ proven predecessor was after, and from a running maximum of the mine-wide interv
 Stopping early claims less. 119,616 events take 2 s, nearly all of it signatures.
 
 The page first held a table row for each event. It now holds the rows as data, and draws 200: 21 MB that load in 0.4 s.
+
+## How late is too late
+
+A stamp made with `--at` ten seconds after its reading had a caution from `verify`, and none once an archive was given: the audit allows 60 s. In a
+timeline it looked like any other.
+
+| rule | result |
+| --- | --- |
+| a caution from 5 s everywhere | 53 of 55 sound stamps get one in `one-copy.toml`, and 91 of 222,763 in `field-accident.toml` |
+| a caution from 60 s, and nothing below it | an issuer moves a stamp by 59 s unseen |
+| the figure itself on every row, marked from 5 s, with the caution at 60 s (chosen) | no sound stamp in those two has a caution. A timeline must check the receipts' signatures too |
+
+## The same in an excerpt
+
+We assumed that an excerpt with every accusation in it would judge as its archive did. Holding bundles of 96 random mines against their archives
+found one that did not: an accuser with no time of its own is placed by its last trail, which the excerpt had cut. An excerpt now leaves lone
+accusers to the manifest.

@@ -33,3 +33,11 @@ Recomputing the root does not check an old seal, since receipts arrive late for 
 looks for every one.
 
 One lock on the whole archive would stop a gateway for as long as an audit runs. Each device's volume has its own, held while it is open.
+
+## The pages are evidence too
+
+The first verifier checked the timeline's data. A forger could still edit the script that draws it, or widen the stated span, and get VERIFIED.
+Drawing the page again in Python would have meant two copies of it, so the verifier knows the digest of each page without its data.
+
+With findings in the manifest, rewording one message changed the root of an untouched archive, and so lost its countersignature. An excerpt
+now takes the sealed manifest whenever the items are the same.

@@ -14,7 +14,7 @@ from .wire import Bounds, require
 # SHA-256 of each page without its data. Whoever changes a page adds its digest, and keeps those of releases.
 KNOWN_PAGES = {
     "timeline.html": {"cd8ce18bc22aa3fb3db4219dc7899f955430a5a5f5be3c8972761e2b323fcb1c"},
-    "README.html": {"b010c01136adcb0f06d3a1753b75c8a75d2b1834574c18e91519292263b35947"},
+    "README.html": {"81215af717d381523567cf641123a1277b91a4629d064db9caea14e0ec0759ec"},
 }
 FACTS = ["Archive", "Audit", "Span", "Devices", "Authority", "Cut from root"]
 END_OF_TIME = 2**62
