@@ -110,5 +110,4 @@ milliseconds wide for over a minute. A leased datum now stays where it is on suc
 
 **The link filter in the average.** Using each link's Kalman filter in place of the middle of its bounds widened the spread of the clocks a little: 4.0 to 4.3 µs on `one-tunnel.toml`, and 7.4 to 8.3 on `field-tunnel.toml`.
 
-**Not solved.** On `slow-radio.toml` a device needs two of three neighbours, and losses come four at a time. News takes about 20 s to cross, half the age of a baseline, and there
-the doubt about rates feeds on itself: claims are 6 ms wide at p99 even in a steady group. Claiming the instant at which the news left, so that age is paid only at the end, might halve that.
+Later work is in [tips.md](tips.md) and [slow-radios.md](slow-radios.md).
