@@ -27,9 +27,9 @@ byte ailing_for, shunned_for, loss_barred_for, blame_lasts;
 
 /* good_moment, for a founder and for those whom it invites. */
 #ifdef NO_TURNS
-#define good_moment(last) true
+#define good_moment(first) true
 #else
-#define good_moment(last) (former_lease == 0 && lease > 0 && phase >= 1 && phase <= (last))
+#define good_moment(first) (former_lease == 0 && lease > 0 && phase >= (first) && phase <= 2)
 #endif
 
 /* Allegiance::join. Votes for the parent go no further. */
@@ -93,9 +93,9 @@ active proctype mine() {
 #ifdef REFOUND
        :: hand_over(true)
 #endif
-       :: good_moment(2) && (honest_cause || ailing_for >= ACCEPT_AFTER) && shunned_for == 0 -> hand_over(true)
-       :: good_moment(1) && (honest_cause || ailing_for >= REPLACE_AFTER) -> hand_over(false)
-       :: !(good_moment(1) && ailing_for >= REPLACE_AFTER)
+       :: good_moment(1) && (honest_cause || ailing_for >= ACCEPT_AFTER) && shunned_for == 0 -> hand_over(true)
+       :: good_moment(2) && (honest_cause || ailing_for >= REPLACE_AFTER) -> hand_over(false)
+       :: !(good_moment(2) && ailing_for >= REPLACE_AFTER)
        fi
      }
   od

@@ -48,9 +48,10 @@ Allegiance::Allegiance(Member self, const MineRules& rules, Counter now)
       longest_silence_(pace_.silence / 2),
       reviewed_(now) {}
 
-// News comes less evenly on a rough radio, and the further it has come.
+// News comes less evenly on a rough radio, the further it has come, and while a hand-over crowds out echoes.
 Nanos Allegiance::patience() const {
-  return std::max(std::min(9 * pace_.period, kLongestPatience),
+  const std::int64_t rounds = former_ && pace_.cramped ? 18 : 9;
+  return std::max(std::min(rounds * pace_.period, kLongestPatience),
                   std::min(2 * longest_silence_ + pace_.period, kLongestPatience));
 }
 

@@ -30,7 +30,8 @@ bool good_moment(const GroupView& view, const Situation& situation, bool founder
   if (!view.leased()) return !view.summary.asks || view.summary.obstacle != Obstacle::none;
   const Nanos gap = vote_gap(situation.rules());
   const Nanos phase = view.time().ns % gap;
-  return founder ? phase > gap / 4 && phase < gap / 2 : phase > gap / 5 && phase < gap * 3 / 4;
+  // Among sleepers, votes take up to half of the gap to come 40 hops.
+  return founder ? phase > gap / 2 && phase < gap * 2 / 3 : phase > gap / 5 && phase < gap * 3 / 4;
 }
 
 bool worth_moving(int reach, const GroupView& view, const Situation& situation) {

@@ -13,8 +13,8 @@ class Founding : public testing::Test, protected TestScene {
  protected:
   Founding() {
     for (const DeviceId device : {4U, 6U, 7U}) speakers[device] = {};
-    // This ends a third of the way from one round of votes to the next.
-    run(27 * kSecond);
+    // This ends just over half of the way from one round of votes to the next.
+    run(31 * kSecond);
     situation = {.roster = &roster(),
                  .neighbourhood = &neighbourhood,
                  .peers = &peers,

@@ -92,13 +92,23 @@ MeshTime leased_until(const Line& line) {
   return std::max(line.exact_until.value_or(MeshTime{}), line.grant ? line.grant->until : MeshTime{});
 }
 
-// Whether the mine should hear of the difference before the next piece is due.
-bool is_news(const Line& stated, const Line& line, MeshTime now) {
+bool has_left(GroupId group, const Situation& situation) {
+  return situation.former && situation.former->datum().group == group;
+}
+
+// Whether the mine should hear of the difference before the next piece is due. During a hand-over, two
+// groups' claims leave so little room that each line delays the others.
+bool is_news(GroupId group, const Line& stated, const Line& line, MeshTime now, const Situation& situation) {
+  if (has_left(group, situation))
+    return line.asks != stated.asks || leased_until(line) > leased_until(stated);
   const auto exact_from = [&](const Line& each) {
     return each.exact_until > now ? MeshTime{} : each.grant ? each.grant->exact_from : MeshTime::never();
   };
   const bool longer = leased_until(line) > leased_until(stated) && leased_until(stated) - now < kShortLease;
-  const bool sooner = exact_from(line) < now + kShortLease && exact_from(line) + kSecond < exact_from(stated);
+  const bool parent_serves = situation.former && situation.former->summary.exact_until > line.until();
+  const bool too_late = Pace(situation.rules()).cramped && exact_from(stated) < now + kSegment / 4;
+  const bool sooner = !parent_serves && !too_late && exact_from(line) < now + kShortLease &&
+                      exact_from(line) + kSecond < exact_from(stated);
   const auto turns = [](const Line& each) {
     return std::abs(each.first_turn_ppb.value_or(0)) > kFirstTurnPpb;
   };
@@ -344,8 +354,7 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   line.quorate = line.quorate && !refused;
   // A member that has left counts no more votes, and pledges that make no lease would only put a margin on
   // the heir.
-  const bool left = situation.former && situation.former->datum().group == group_;
-  line.asks = backed && waiting == Obstacle::none && !left;
+  line.asks = backed && waiting == Obstacle::none && !has_left(group_, situation);
   line.obstacle = !backed ? Obstacle::too_few_voters : !line.asks ? waiting : tally_.refusal(since);
 }
 
@@ -360,7 +369,7 @@ bool LineWriter::review(const GroupView& view, const Situation& situation) {
   Line line = due ? next_piece(view, situation) : line_;
   state_lease(line, view, situation);
   state_support(line, view.datum().charter, situation);
-  if (!due && !is_news(line_, line, own_time)) return false;
+  if (!due && !is_news(group_, line_, line, own_time, situation)) return false;
   line.serial = static_cast<std::uint8_t>(line_.serial % 15 + 1);
   line_ = line;
   stated_ = situation.now;

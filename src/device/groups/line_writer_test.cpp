@@ -198,6 +198,13 @@ TEST(LineWriter, AMemberThatHasLeftItsGroupAsksForNoMorePledges) {
   members.run(3 * kSecond);
   EXPECT_FALSE(members.writers[1].line().asks);
   EXPECT_TRUE(members.writers[1].line().exact_until);
+  members.run(100 * kSecond);
+  const auto& lines = members.stated[1];
+  EXPECT_FALSE(lines.back().quorate);
+  for (std::size_t n = 1; n < lines.size(); ++n) {
+    const bool lost_quorum = lines[n - 1].quorate && !lines[n].quorate;
+    EXPECT_TRUE(!lost_quorum || lines[n].knee > lines[n - 1].knee) << "that can wait for the next piece";
+  }
 }
 
 TEST(LineWriter, AnHeirPutsItsOwnMeasureOfItsParentInPlaceOfTheVotersMargin) {

@@ -19,7 +19,11 @@ constexpr std::size_t kDatumBytes = 17;
 constexpr std::size_t kTruthBytes = 6;
 constexpr std::size_t kAmpleBytes = 150;
 constexpr std::int64_t kLongestBeaconFrames = 4;
-constexpr std::int64_t kHurrySlots = 16;
+// Each is sent at random within so many slots.
+constexpr std::int64_t kHurrySlots = 4;
+constexpr std::int64_t kCallSlots = 16;
+constexpr std::int64_t kRoomSlots = 24;
+constexpr std::int64_t kIntroductionSlots = 48;
 constexpr std::size_t kSureEchoes = 7;
 constexpr int kTurnsToCatchUp = 2;
 constexpr Nanos kSlowSlot = 4 * kMillisecond;
@@ -259,7 +263,8 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
                    speech.sweep_group != 0 && (sweep_.depth() != kUnknownDepth || speech.claim.former), now);
 
   // Others may have told the news meanwhile.
-  const bool needless = !in_turn && only_for_room_ && speech.audience.empty() && !is_long(speech.payload);
+  const bool needless =
+      !in_turn && only_for_news_ && !regrouped && speech.audience.empty() && !is_long(speech.payload);
   if (needless) spare_ += kRoundsForSpare;
   if (in_turn ? !skips_turn(speech, now) : !needless) out.push_back(utter(speech, in_turn, now));
 
@@ -271,15 +276,15 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   replan_ = true;
   // A sleeper that does not know when this device speaks can only be reached in its windows.
   if (const Contact* missed = in_turn && !vehicle_ ? contacts_.sleeper_to_call() : nullptr)
-    speak_out_of_turn(windows(now).clock_of(*missed), kHurrySlots, now);
+    speak_out_of_turn(windows(now).clock_of(*missed), kCallSlots, now);
   if (const auto owed = contacts_.owed_introduction(); in_turn && owed != Contacts::Owed::nothing)
     speak_out_of_turn(owed == Contacts::Owed::to_a_sleeper ? clock_for_news(now) : std::nullopt,
-                      3 * kHurrySlots, now);
+                      kIntroductionSlots, now);
 }
 
 void Links::speak_out_of_turn(const std::optional<RoundClock>& sleepers, std::int64_t within_slots,
                               Counter now) {
-  only_for_room_ = false;
+  only_for_news_ = false;
   if (spare_ < kRoundsForSpare || out_of_turn_ != Counter::never()) return;
   const Windows around = windows(now);
   const Nanos air = kLongestBeaconFrames * pace_.slot;
@@ -299,13 +304,15 @@ std::optional<RoundClock> Links::clock_for_news(Counter now) const {
   return left_behind != nullptr ? around.clock_of(*left_behind) : around.sleepers_clock();
 }
 
-void Links::hurry(Counter now) { speak_out_of_turn(clock_for_news(now), kHurrySlots, now); }
-
-void Links::ask_for_room(Counter now) {
+void Links::tell_within(std::int64_t slots, Counter now) {
   if (out_of_turn_ != Counter::never()) return;
-  speak_out_of_turn(clock_for_news(now), 3 * kHurrySlots, now);
-  only_for_room_ = true;
+  speak_out_of_turn(clock_for_news(now), slots, now);
+  only_for_news_ = true;
 }
+
+void Links::hurry(Counter now) { tell_within(kHurrySlots, now); }
+
+void Links::ask_for_room(Counter now) { tell_within(kRoomSlots, now); }
 
 void Links::restart_timers(Counter now) {
   last_round_ = last_turn_ = turn_ = now;

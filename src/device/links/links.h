@@ -52,10 +52,10 @@ class Links {
   void speak(const Speech& speech, Counter now, std::vector<Message>& out);
   /// Adds a round soon, out of turn, so that news does not wait a round at each hop.
   void hurry(Counter now);
-  /// Counts a vote or a map against the budget of time frames.
-  void charge(const Message& message, Counter now) { budget_.spend(message.body.size(), now); }
   /// The same, but less soon, for a payload of several frames.
   void ask_for_room(Counter now);
+  /// Counts a vote or a map against the budget of time frames.
+  void charge(const Message& message, Counter now) { budget_.spend(message.body.size(), now); }
   /// After the counter has jumped back, which leaves every timer far off.
   void restart_timers(Counter now);
 
@@ -96,6 +96,7 @@ class Links {
   Beacon compose(const Speech& speech, Counter now);
   Message utter(const Speech& speech, bool in_turn, Counter now);
   void speak_out_of_turn(const std::optional<RoundClock>& sleepers, std::int64_t within_slots, Counter now);
+  void tell_within(std::int64_t slots, Counter now);
   [[nodiscard]] std::optional<RoundClock> clock_for_news(Counter now) const;
 
   Member self_;
@@ -118,7 +119,7 @@ class Links {
   Counter last_turn_;
   Counter turn_;
   Counter out_of_turn_ = Counter::never();
-  bool only_for_room_ = false;  ///< That beacon is left out if it has no news.
+  bool only_for_news_ = false;  ///< That beacon is left out if it has no news.
   std::int64_t spare_;          ///< What it has saved up for beacons out of turn, in rounds.
   std::pair<std::int64_t, std::uint32_t> told_busy_;
   GroupId followed_ = 0;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::int64_t kLongBeaconBytes = 270;  // At a junction, with room for long echoes.
 constexpr std::size_t kTwoBeaconsBytes = 200;
+constexpr std::int64_t kHandOverBytes = 160;
 constexpr Nanos kWindowGap = 40 * kMillisecond;
 constexpr std::int64_t kBeaconPercent = 88;  // Of the budget. Votes and beacons out of turn have the rest.
 constexpr std::int64_t kEnclosingBeaconPercent = 86;  // There, few beacons are left out to pay for votes.
@@ -38,6 +39,7 @@ Pace::Pace(const MineRules& rules) {
   const Nanos parting = drift(static_cast<Nanos>(kEchoReach) * period, 2 * ratings.offset_ppb);
   format = {period, bits_to_bridge(parting / kTimeUnit),
             static_cast<std::size_t>(ratings.max_frame_bytes) - 1};
+  cramped = ratings.max_frame_bytes < kHandOverBytes;
   slow = period > kSecond;
   if (encloses) envelope_bytes = bytes - 1;
   silence = std::max(5'500 * kMillisecond, 4 * period);

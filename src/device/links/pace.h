@@ -23,6 +23,7 @@ struct Pace {
   /// instant take out more jitter than the age adds.
   std::int64_t claim_lag = 0;
   BeaconFormat format;
+  bool cramped = false;  ///< A frame has no room for lines beside two groups' claims.
   bool slow = false;  ///< Rounds are more than a second apart, so nothing should wait a round that need not.
   /// A slot has room for a second beacon, which is passed on if both fit in this many bytes. Else 0.
   std::size_t envelope_bytes = 0;
