@@ -34,6 +34,13 @@ bool good_moment(const GroupView& view, const Situation& situation, bool founder
   return founder ? phase > gap / 2 && phase < gap * 2 / 3 : phase > gap / 5 && phase < gap * 3 / 4;
 }
 
+// Until a quorum has answered a first group, its map holds only a part of the mine, and its rate is a guess
+// that an heir would keep.
+bool is_spreading(const GroupView& view, const Situation& situation) {
+  return view.summary.pedigree < Pedigree::recalled && !view.summary.quorate &&
+         situation.followed_for < kSpreadingRounds * Pace(situation.rules()).period;
+}
+
 bool worth_moving(int reach, const GroupView& view, const Situation& situation) {
   const Pace pace(situation.rules());
   const int datum = view.summary.reach;
@@ -41,12 +48,9 @@ bool worth_moving(int reach, const GroupView& view, const Situation& situation) 
   const bool costly = view.leased() && pace.claim_lag == 0;
   // A pledge to young lines is wide, and the heir would have that as its margin.
   const bool young = view.summary.asks && situation.followed_for < 2 * kSegment;
-  // A first group that is still spreading has only a part of the mine on its map.
-  const bool spreading = view.summary.pedigree < Pedigree::kept && !view.summary.quorate &&
-                         situation.followed_for < kSpreadingRounds * pace.period;
   // No device is less than half as far from everything as another, so such a count is not finished.
   const bool credible = 2 * (reach + kReachSlack) >= datum;
-  return !costly && !young && !spreading && credible && situation.truth_silence > kLeaveFeedAfter &&
+  return !costly && !young && credible && situation.truth_silence > kLeaveFeedAfter &&
          datum != kUnknownReach && reach + reach / 32 + 1 < datum;
 }
 
@@ -105,6 +109,7 @@ Cause cause_for(const Charter& charter, const Situation& situation, bool founder
   if (std::any_of(charter.members.begin(), charter.members.end(), shunned)) return Cause::none;
   if (situation.ailing_for > (founder ? kReplaceAfter : kReplaceAfter / 2)) return Cause::ailing_member;
   if (std::abs(view.summary.correction_ppb) > kStillPpb && view.leased()) return Cause::none;
+  if (is_spreading(view, situation)) return Cause::none;
   const bool feed = situation.at_feed(charter);
   if (charter.members.size() > present.members.size() && (feed || !situation.truth)) return Cause::thin_datum;
   if (charter.members.size() < present.members.size()) return Cause::none;
