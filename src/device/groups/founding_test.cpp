@@ -161,7 +161,7 @@ TEST_F(Founding, AnHeirTakesOverAsTheLeaseEndsOrElseOnceItHasSpread) {
     return time ? (*time - offer.born) / kSecond : -1;
   };
   EXPECT_EQ(after(leased(50 * kSecond)), 49);
-  EXPECT_EQ(after({.pedigree = Pedigree::kept}), 13);
+  EXPECT_EQ(after({.pedigree = Pedigree::kept}), 22);
   EXPECT_EQ(after({.pedigree = Pedigree::calendar}), -1) << "a first guess is left at once";
   offer.generation = 0;
   EXPECT_EQ(after(leased()), -1);

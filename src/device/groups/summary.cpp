@@ -10,7 +10,7 @@ namespace meshtime {
 namespace {
 
 // For an heir to outlast its rivals, cross the mine and be surveyed tight.
-constexpr std::int64_t kSpreadRounds = 24;
+constexpr std::int64_t kSpreadRounds = 40;
 
 /// The lines that are not far behind the others.
 class Lines {

@@ -3,8 +3,17 @@
 namespace meshtime {
 namespace {
 
-// The sweep turns to an heir this many rounds before it takes over.
-constexpr std::int64_t kTurnEarly = 6;
+// The sweep turns to an heir some rounds before that takes over. It turns by a hop in each round, and a far
+// heir's bounds and lines are old until it has.
+bool keeps_to_former(const Situation& situation) {
+  const auto change = situation.changes_at();
+  if (!change || !situation.followed || !situation.former) return false;
+  const Charter& parent = situation.former->datum().charter;
+  const bool beside =
+      std::ranges::any_of(situation.followed->datum().charter.members,
+                          [&](const Member& member) { return parent.index_of(member).has_value(); });
+  return *change > situation.now + (beside ? 6 : 28) * Pace(situation.rules()).period;
+}
 
 // Bounds that no news renews only age. Everybody has them already, but for a device that has just started.
 bool truth_is_worth_saying(const Situation& situation) {
@@ -24,8 +33,7 @@ Speech make_speech(const Situation& situation, const Surveyor& surveyor, bool ve
   const auto& former = situation.former;
   if (const auto& followed = situation.followed) {
     const GroupId group = followed->datum().group;
-    const bool handing_over =
-        situation.changes_at() > situation.now + kTurnEarly * Pace(situation.rules()).period;
+    const bool handing_over = former && keeps_to_former(situation);
     speech.sweep_group = handing_over ? former->datum().group : group;
     speech.member = (handing_over ? former : followed)->datum().charter.index_of(situation.self).has_value();
     speech.course = followed->course;
