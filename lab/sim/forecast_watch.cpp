@@ -9,8 +9,8 @@ constexpr std::size_t kAskedPerRound = 8;
 constexpr Nanos kWatchedFor = 120 * kSecond;
 /// Forecasts and answers round differently.
 constexpr Nanos kRounding = kMicrosecond;
-/// Sound neighbours that return need this long to bear a clock out again.
-constexpr Nanos kDoubtLasts = 10 * kSecond;
+/// A contradiction that no neighbour answers puts a clock in doubt for about this long.
+constexpr Nanos kDoubtLasts = 12 * kSecond;
 
 /// What a forecast assures until `elapsed`: the widest of its figures up to the first that is as late.
 std::optional<Nanos> assured(std::span<const Forecast> forecast, std::optional<Nanos> Forecast::*figure,
@@ -40,9 +40,8 @@ bool ForecastWatch::check_forecast(const Word& word, Nanos now, const Answer& an
     if (!most || other_group || (stated && *stated <= *most + kRounding)) continue;
     // A device that must doubt its own clock owes silence, whatever it forecast.
     const bool silent = !answer.interval && !answer.group_interval && !answer.true_interval;
-    for (Nanos then = now; silent && then > now - kDoubtLasts; then -= kDoubtLasts / 40) {
-      if (director_.alone_with_a_fault(word.device, std::max(then, word.made))) return false;
-    }
+    if (silent && director_.alone_with_a_fault(word.device, {std::max<Nanos>(now - kDoubtLasts, 0), now}))
+      return false;
     outcome_.broken_forecasts.push_back(
         {(kStart + word.made).ns, (kStart + now).ns, word.device, of_group, *most, stated});
     return false;
