@@ -31,6 +31,11 @@ struct Spell {
 /// The mine must outlive it, and be planned up to each instant asked about.
 class Director {
  public:
+  struct Span {
+    Nanos from = 0;
+    Nanos to = 0;
+  };
+
   explicit Director(const Mine& mine);
 
   /// The devices that an event hits, by number; none for a cut. Call it once for each event, in order; it may
@@ -62,10 +67,6 @@ class Director {
   void find_fixed_neighbours(Nanos at);
   [[nodiscard]] bool linked(DeviceNumber device, Nanos at) const;
 
-  struct Span {
-    Nanos from = 0;
-    Nanos to = 0;
-  };
   /// For one device, the spans in which it is off, faulty, or loses all that it sends.
   struct History {
     std::vector<Span> off;
