@@ -9,9 +9,10 @@ constexpr std::size_t kMaxRivals = 9;
 constexpr double kSlowest = 8;
 constexpr double kSpan = 275 * kMillisecond;
 constexpr std::ptrdiff_t kIssuersInABlast = 4;
+constexpr double kBusyRate = 4;  ///< Stamps a second.
 /// A few neighbours often stamp together by chance, which calls for only a short wait.
 constexpr double kGatherByChance = 3 * kMillisecond;
-constexpr double kGatherPerRival = 36 * kMillisecond;
+constexpr double kGatherPerRival = 46 * kMillisecond;
 
 /// Above so many stamps a second of its own, each one more adds to the wait, up to a limit.
 struct OwnGather {
@@ -24,7 +25,7 @@ struct OwnGather {
   }
 };
 constexpr OwnGather kToSaveAir{30, 2 * kMillisecond, 100 * kMillisecond};
-constexpr OwnGather kToSaveCharge{3, 20 * kMillisecond, 120 * kMillisecond};
+constexpr OwnGather kToSaveCharge{3, 20 * kMillisecond, 60 * kMillisecond};
 
 }  // namespace
 
@@ -64,6 +65,8 @@ Counter AirLoad::awake_until() const {
   return std::ssize(issuers_) < kIssuersInABlast ? Counter{}
                                                  : (issuers_.end() - kIssuersInABlast)->second + span_;
 }
+
+bool AirLoad::is_busy(Counter now) const { return stamps_.at(now) > kBusyRate; }
 
 Nanos AirLoad::gather_time(Counter now) const {
   const double rate = stamps_.at(now);

@@ -43,6 +43,8 @@ class AirLoad {
   [[nodiscard]] Counter awake_until() const;
   /// Whether the neighbours can be taken to be doing so.
   [[nodiscard]] bool all_awake(Counter now) const { return now + span_ / 2 < awake_until(); }
+  /// This device is asked for so many stamps that its holders had better stay awake.
+  [[nodiscard]] bool is_busy(Counter now) const;
   /// The longest that a stamp should wait for others. It is 0 on quiet air.
   [[nodiscard]] Nanos gather_time(Counter now) const;
 

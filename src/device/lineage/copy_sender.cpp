@@ -20,7 +20,6 @@ constexpr int kStallsOfTheGone = 2;
 // In the units of `HolderTable::cost`.
 constexpr double kAboutEqual = 1.1;
 constexpr double kCostOfStall = 0.3;
-constexpr double kWorthOfMessage = 3 * kCostOfStall;
 /// For each so many rounds, so that one that answers for ever and never signs gives way in the end.
 constexpr double kCostOfAsks = 0.25;
 constexpr int kAsksCounted = 16;
@@ -68,9 +67,8 @@ const Holder* CopySender::take_best(Serial serial, Candidates& candidates, Holde
     const Progress so_far = transfers_.progress(serial, holder->device);
     const double place = holders_.cost(*holder, others) - least;
     const int many_asks = so_far.asks / kAsksCounted;
-    return std::max(place - kAboutEqual, place / 10) + kCostOfStall * so_far.stalls -
-           kWorthOfMessage * so_far.share_had + kCostOfAsks * many_asks -
-           (so_far.lacking ? kWorthOfWaiting : 0);
+    return std::max(place - kAboutEqual, place / 10) + kCostOfStall * (so_far.stalls - so_far.share_had) +
+           kCostOfAsks * many_asks - (so_far.lacking ? kWorthOfWaiting : 0);
   };
   const auto best = std::min_element(candidates.begin(), candidates.end(),
                                      [&](const Holder* a, const Holder* b) { return cost(a) < cost(b); });
@@ -145,8 +143,12 @@ std::vector<DeviceId> CopySender::choose(Serial serial) {
   HolderTable::Surroundings partner = signer == nullptr ? HolderTable::kAllRound : signer->shared;
   const auto stalled = [&](const Holder* one) { return transfers_.progress(serial, one->device).stalls > 0; };
   // Spares save a round, but cost air that a crowded neighbourhood lacks, and sleepers must each be called.
-  const bool spares = !context_.on_battery() && !context_.air_load.crowded(context_.now) &&
-                      std::any_of(left.begin(), left.end(), stalled);
+  const auto sleeps = [&](const Holder* one) {
+    return context_.time.call_time(one->device, context_.now, 0).has_value();
+  };
+  const bool spares = !context_.air_load.crowded(context_.now) &&
+                      std::any_of(left.begin(), left.end(), stalled) &&
+                      std::none_of(left.begin(), left.end(), sleeps);
   const std::size_t missing = flight.receipts.empty() ? kWantedReceipts : 1;
   const std::size_t count = missing + (spares ? 2 : 0);
   std::vector<DeviceId> named;

@@ -14,7 +14,7 @@ constexpr std::size_t kStampsWorthReceipts = 6;
 constexpr Nanos kGather = 1500 * kMillisecond;
 /// Between batches that are not full. Each costs a dozen transfers, whatever it holds.
 constexpr Nanos kRestOnMains = 5 * kSecond;
-constexpr Nanos kRestOnBattery = 35 * kSecond;
+constexpr Nanos kRestOnBattery = 40 * kSecond;
 constexpr Nanos kLookAgain = 30 * kSecond;
 constexpr Nanos kLongestRest = 300 * kSecond;
 

@@ -12,6 +12,7 @@ enum Type : std::uint8_t {
   kReply,
   kCheckpoint,
   kNeighbourList,
+  kPieceWithMoreSoon,
   kUrgentGaps,
   kUrgentReply,
   kFirstLetter
@@ -21,7 +22,7 @@ DeviceId read_device(Reader& in) { return static_cast<DeviceId>(in.varint(kMaxDe
 ByteView read_rest(Reader& in) { return in.raw(in.rest().size()); }
 
 void write(Writer& out, const PieceItem& item) {
-  out.byte(item.urgent ? kUrgentPiece : kPiece);
+  out.byte(!item.urgent ? kPiece : item.more_soon ? kPieceWithMoreSoon : kUrgentPiece);
   out.varint(item.from);
   out.word(item.serial);
   out.varint(item.named.size() * kMaxTrain + item.following);
@@ -31,8 +32,9 @@ void write(Writer& out, const PieceItem& item) {
   out.raw(item.bytes);
 }
 
-PieceItem read_piece(Reader& in, bool urgent) {
-  PieceItem item{read_device(in), in.word<Serial>(), urgent};
+PieceItem read_piece(Reader& in, std::uint8_t type) {
+  PieceItem item{read_device(in), in.word<Serial>(), type != kPiece};
+  item.more_soon = type == kPieceWithMoreSoon;
   const std::size_t counts = in.varint((kMaxNamed + 1) * kMaxTrain - 1);
   item.following = counts % kMaxTrain;
   item.named.resize(counts / kMaxTrain);
@@ -105,7 +107,8 @@ Item read_any(Reader& in) {
   switch (type) {
     case kUrgentPiece:
     case kPiece:
-      return read_piece(in, type == kUrgentPiece);
+    case kPieceWithMoreSoon:
+      return read_piece(in, type);
     case kGaps:
     case kReply:
       return read_answer(in, type == kGaps, false);

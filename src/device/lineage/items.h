@@ -29,6 +29,7 @@ struct PieceItem {
   std::size_t total = 0;
   std::size_t offset = 0;
   ByteView bytes;
+  bool more_soon = false;  ///< It is urgent, and so many stamps are being asked for that another will follow.
 };
 
 /// A named neighbour's answer to a train: the bytes that it still lacks, or else its reply.

@@ -30,8 +30,10 @@ inline Bytes letter_message(const SignedItem& letter) {
 }
 
 /// How long a sleeper listens on after a piece or its own answer. Once it has replied, only an urgent
-/// transfer is worth that, as its reply may be lost or ask for more.
-inline Nanos stand_by(bool urgent, bool replied) {
+/// transfer is worth that, as its reply may be lost or ask for more. With `more_soon`, the next needs no
+/// call.
+inline Nanos stand_by(bool urgent, bool more_soon, bool replied) {
+  if (more_soon) return 100 * kMillisecond;
   if (urgent) return (replied ? 15 : 45) * kMillisecond;
   return replied ? 0 : 20 * kMillisecond;
 }

@@ -30,7 +30,8 @@ TransferReceiver::Incoming* TransferReceiver::find_or_add(const PieceItem& piece
     bytes -= oldest->message.size();
     incoming_.erase(oldest);
   }
-  return &incoming_.emplace_back(Incoming{piece.from, piece.serial, context_.now, piece.urgent});
+  return &incoming_.emplace_back(
+      Incoming{piece.from, piece.serial, context_.now, piece.urgent, piece.more_soon});
 }
 
 void TransferReceiver::on_piece(const PieceItem& piece) {
@@ -53,7 +54,7 @@ void TransferReceiver::on_piece(const PieceItem& piece) {
   const Ratings& ratings = context_.ratings();
   const Nanos rest = rest_of_train(piece, ratings);
   if (named || (incoming->stage == Stage::gathering && context_.now < incoming->listen_until))
-    incoming->listen_until = context_.now + rest + stand_by(piece.urgent, false);
+    incoming->listen_until = context_.now + rest + stand_by(piece.urgent, piece.more_soon, false);
   if (!named) return;
   // Every answer allows for a sync, or a quick one would fall into an earlier neighbour's slot.
   const Nanos sync = piece.named.size() > 1 && ratings.bit_rate != 0 ? kUsualSync : 0;
@@ -88,7 +89,7 @@ void TransferReceiver::answer(Incoming& incoming) {
   item.urgent = incoming.urgent;
   if (incoming.stage == Stage::replied) {
     item.reply = incoming.reply;
-    incoming.listen_until = context_.now + stand_by(incoming.urgent, true);
+    incoming.listen_until = context_.now + stand_by(incoming.urgent, incoming.more_soon, true);
   } else {
     const std::size_t total = incoming.message.size();
     for (auto gap = incoming.have.gap_from(0); gap.first < total && item.gaps.size() < kMaxGaps;

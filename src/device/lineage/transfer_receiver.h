@@ -38,6 +38,7 @@ class TransferReceiver {
     Serial serial = 0;
     Counter started;
     bool urgent = false;
+    bool more_soon = false;
     Stage stage = Stage::gathering;
     Bytes message;
     RangeSet have;

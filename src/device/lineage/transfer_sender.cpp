@@ -29,7 +29,8 @@ constexpr Nanos kStandByMargin = 5 * kMillisecond;
 Serial TransferSender::open(Bytes message, bool urgent, Owner owner) {
   do ++last_serial_;
   while (find(last_serial_) != nullptr);
-  transfers_.push_back({last_serial_, urgent, OutgoingMessage(std::move(message)), std::move(owner)});
+  transfers_.push_back({last_serial_, urgent, urgent && context_.air_load.is_busy(context_.now),
+                        OutgoingMessage(std::move(message)), std::move(owner)});
   return last_serial_;
 }
 
@@ -117,7 +118,8 @@ bool TransferSender::sends_whole(const Transfer& transfer, const std::vector<Dev
 
 PieceItem TransferSender::bare_piece(const Transfer& transfer, std::vector<DeviceId> named) const {
   const std::size_t total = transfer.message.size();
-  return {context_.self(), transfer.serial, transfer.urgent, 0, std::move(named), total, total};
+  return {context_.self(),   transfer.serial, transfer.urgent, 0, std::move(named), total, total, {},
+          transfer.more_soon};
 }
 
 std::vector<PieceItem> TransferSender::next_train(const Transfer& transfer,
@@ -178,6 +180,8 @@ TransferSender::Round TransferSender::plan_round(const Transfer& transfer,
 
 void TransferSender::start_round(Transfer& transfer) {
   const Counter now = context_.now;
+  transfer.due = transfer.urgent ? now : turns_.after_head_start();
+  if (transfer.due > now) return;
   const std::vector<DeviceId> chosen = transfer.owner.choose(transfer.serial);
   transfer.due = now + kAskOwnerAgain;
   if (chosen.empty() || transfer.closed) return;
@@ -193,7 +197,7 @@ void TransferSender::start_round(Transfer& transfer) {
       round.is_call && !std::ranges::all_of(chosen, [&](DeviceId one) { return is_asleep(transfer, one); });
   const Nanos sending = sending_time(round.train);
   const Nanos air = sending + std::ssize(transfer.named) * answer_slot(context_.ratings());
-  turns_.spend(air, transfer.urgent);
+  turns_.spend(round.is_call ? std::min(air, 2 * sending) : air, transfer.urgent);
   transfer.train_end = now + sending;
   transfer.round_air = std::max(air, patience());
   // One that lacks the message answers a call in as few bytes, and waiting longer would miss the next window.
@@ -231,7 +235,8 @@ void TransferSender::on_answer(const AnswerItem& answer) {
   const Nanos late = std::clamp<Nanos>(context_.now - expected, 0, 2 * delay_ + 4 * spread_ + kMillisecond);
   spread_ += (std::abs(late - delay_) - spread_) / 8;
   delay_ += (late - delay_) / 8;
-  listening_[answer.from] = context_.now + stand_by(transfer->urgent, answer.gaps.empty()) - kStandByMargin;
+  listening_[answer.from] =
+      context_.now + stand_by(transfer->urgent, transfer->more_soon, answer.gaps.empty()) - kStandByMargin;
 
   if (transfer->message.on_answer(answer) && !answer.gaps.empty()) {
     transfer->due = context_.now;

@@ -44,6 +44,7 @@ class TransferSender {
   struct Transfer {
     Serial serial = 0;
     bool urgent = false;
+    bool more_soon = false;
     OutgoingMessage message;
     Owner owner;
     Counter due;

@@ -66,6 +66,13 @@ void TurnTaking::spend(Nanos air, bool urgent) {
   paid_at = std::max(paid_at, context_.now) + cost;
 }
 
+Counter TurnTaking::after_head_start() const {
+  const Nanos head_start = background_round() * 7 / 2;
+  const Counter start = context_.time.send_time(context_.now - head_start, head_start, true) + head_start;
+  // Where beacons leave too short a gap for both, the background would never have a turn.
+  return context_.time.send_time(start, 2 * background_round(), true) == start ? start : context_.now;
+}
+
 Counter TurnTaking::free_at(bool urgent) const {
   if (urgent) return std::max(others_until_, urgent_paid_at_ - kUrgentCredit);
   const Nanos credit = 8 * background_round();

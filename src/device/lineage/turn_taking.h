@@ -22,6 +22,8 @@ class TurnTaking {
   /// A background transfer has failed this many rounds in a row. All of them wait, as the cause is shared.
   void back_off(int failures);
   [[nodiscard]] Counter free_at(bool urgent) const;
+  /// Stamps that have waited for the sweep to pass have the air first. Background transfers wait until then.
+  [[nodiscard]] Counter after_head_start() const;
 
  private:
   void defer(Nanos span);
