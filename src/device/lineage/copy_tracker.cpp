@@ -36,6 +36,8 @@ void CopyTracker::copy(const OpenedEntry& open, CopySender::Settled done) {
 void CopyTracker::account(const PackedEntry& parcel, const std::vector<Receipt>& receipts) {
   some_bare_ = some_bare_ || receipts.empty();
   std::vector<Row> rows = receipt_rows(receipts);
+  // A failing disk would drop the receipts. The entry stays owed, and its holders will give them again.
+  if (!context_.disk.failure(context_.now).empty()) return wake();
   store_.update(parcel.log, [&](LogState& state) {
     for (const Row& row : rows) state.bytes += stored_size(row.key.size(), row.value.size());
     if (receipts.size() >= kWantedReceipts) state.copied.add({parcel.seq, parcel.seq + 1});
@@ -162,7 +164,8 @@ void CopyTracker::catch_up_with(StoredEntry stored) {
     const std::vector<Receipt>& got = copied.receipts;
     catching_up_ = false;
     account(parcel, got);
-    if (got.size() < std::min(kWantedReceipts, sender_.willing().size())) return rest();
+    const bool unsaved = !context_.disk.failure(context_.now).empty();
+    if (unsaved || got.size() < std::min(kWantedReceipts, sender_.willing().size())) return rest();
     if (got.size() >= kWantedReceipts) rest_ = 0;
     catch_up_at_ = context_.now + kMillisecond;
   };

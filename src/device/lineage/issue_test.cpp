@@ -155,8 +155,12 @@ TEST(Issue, AStampInDoubtStaysSoWhileTheDiskIsFull) {
   const StampResult again = mesh.await(mesh.stamp(0, RetryKey{1}));
   EXPECT_TRUE(again.in_doubt) << again.error;
   EXPECT_EQ(again.id, first.id);
+  mesh.run(8 * kSecond);
   mesh.nodes[0].full = false;
+  mesh.run(8 * kSecond);
+  EXPECT_EQ(mesh.get(0, first.id).receipts.size(), 2U) << "they came while the disk was full";
   const StampResult issued = mesh.await(mesh.stamp(0, RetryKey{1}));
+  EXPECT_EQ(issued.receipts.size(), 2U);
   EXPECT_EQ(issued.id, first.id);
   EXPECT_EQ(issued.copies, 3);
 }

@@ -102,7 +102,8 @@ void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
     if (stored->entry.stamps[id.index].digest != request.digest) {
       return fail(request, "this retry key was used for another event, stamped as " + to_string(id));
     }
-    if (const int copies = tracker_.copies_of(*stored); copies > static_cast<int>(kWantedReceipts)) {
+    const int copies = tracker_.copies_of(*stored);
+    if (copies > static_cast<int>(kWantedReceipts) && stored->receipts.size() >= kWantedReceipts) {
       return answer(request, result_of(*stored, id.index, copies, stored->receipts));
     }
     // The first try may have been cut off before its copies were made.
