@@ -41,6 +41,8 @@ An echo with its MAC is 63 bits, so eight take more than half the frame. The res
   the guess left out that a frame's delay depends on its length.
 - A hint of 4 bits would have been enough to find one's echo, but then MACs fail every second by chance, and a forger's tries cannot be counted. With a tag that the
   sender keeps unique, any failure is suspect. Refusing all tries after a few would let a liar cut a link, so the link moves to long MACs instead.
+- At a junction with 15 neighbours, links lapse and must be introduced again. Both ends backed off to one try in 16 beacons, while an answer counts only for 6 rounds, so a pair could miss each other for good.
+  Now an introduction that opens is answered at once. On the looped junction of sweep seed 301143, the share of links in use rose from 73% to 83%, and 5 seeds of 12 mended, not 3. That mine is still too dense for the frames.
 - Sending only the payload bytes that changed added half an echo.
 
 ## What else a liar could try

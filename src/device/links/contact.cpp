@@ -112,10 +112,14 @@ void Contact::accept(const Beacon& beacon, const Reference& reference, const Sen
                      const Speaker& self, Counter now) {
   const Pace& pace = self.pace;
   const Echo& echo = beacon.echoes.front();
-  if (!held_ || held_->boot != reference.boot) {
+  const bool started = !held_ || held_->boot != reference.boot;
+  if (started) {
     holds_ = 0;
     echo_offset_.reset();
     turn_.reset();
+  }
+  // One that is heard again must be answered before it lapses, however long the gaps have grown.
+  if (started || (!moves_ && !proven(pace, now) && echo.holding == Holding::unknown)) {
     awaits_answer_ = true;
     introductions_ = 0;
   }
