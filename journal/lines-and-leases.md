@@ -66,3 +66,8 @@ milliseconds on the mine-wide interval while they last. The same weakness shows 
 
 With three members, lines bound only 48 s, so the last 14 s of a pledge are a cone of 11 ms, which becomes the next group's margin. Granting only 46 s in that case, unless the lease was already exact, should have cut a chain of
 such margins short. On the rolling restart of `upkeep.toml` it did nothing: the share of tight answers from 200 to 600 s went from 43, 65, 50 and 61% to 32, 61, 60 and 61%. The first margin, from the exact lease, is the one that matters.
+
+## Lines that swung wider each time
+
+Three of 7,000 random mines ended with a group interval of 2 to 7 ms and growing. Each had a thin datum whose lines had once been far apart. A line closed the gap with a steep piece, but gave notice only of the turn that it had
+*not* been able to make, which was none. So the next piece had to stay as steep, overshot, and the swing grew. A notice now also covers undoing the correction.

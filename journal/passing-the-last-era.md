@@ -17,7 +17,7 @@ A device must not give a time in a new era that is earlier than its last in the 
 | Neighbours tell their ceilings | Needs 56 s of slack on top, as a device answers for that long alone. Does not shorten a device's own ceiling |
 | Make the new time provably no more than 30 s behind the old, and have anybody in doubt wait that out | Chosen |
 
-Members refuse a group that is founded further behind. Those who changed era while running know the old time exactly, and say with one bit that it carried on; two of them let a neighbour ignore its disk. After a
+Members refuse a group that is founded further behind. Those who changed era while running know the old time exactly, and say with one bit that it carried on; two of them let a neighbour ignore its disk, and pass that on. After a
 blackout nobody knows, so all devices now write at the same multiples of mesh time. They then have the same ceiling, and the founder's leap clears it for everybody.
 
 The cost is 34 s before the first time of a device that starts in any era but the first with no time on its disk. All 7 sweep seeds in 8,000 that stayed waiting now mend.

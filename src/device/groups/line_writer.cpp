@@ -262,8 +262,9 @@ Line LineWriter::next_piece(const GroupView& view, const Situation& situation) {
   next.correction_ppb = next.slope_ppb - natural;
   next.turn_ppb = aim.turn_ppb;
   const double unmet = aim.unmet_ppb + std::abs(wanted - static_cast<double>(next.slope_ppb));
-  give_notice(next, unmet + std::abs(aim.slew_ppb) + rate_doubt_ppb(view.datum().charter, situation),
-              situation);
+  // A correction must be free to end, or the line would overshoot by more each time.
+  const double to_undo = std::max(std::abs(aim.slew_ppb), std::abs(static_cast<double>(next.correction_ppb)));
+  give_notice(next, unmet + to_undo + rate_doubt_ppb(view.datum().charter, situation), situation);
 
   const Nanos close =
       (situation.truth ? situation.truth->half_width : 0) + (line_.anchored ? kStayWithin : kAdmitWithin);

@@ -35,10 +35,14 @@ bool ClockTrust::went_back(Counter now) {
 bool ClockTrust::lapsed(Counter now) {
   if (at(now) != Trust::unwitnessed) return false;
   witnessed_ = now;
+  on_doubt();
+  return true;
+}
+
+void ClockTrust::on_doubt() {
   unchecked_ = true;
   checking_since_.reset();
   measuring_ = false;
-  return true;
 }
 
 bool ClockTrust::finds_gap(Counter watched_since, Counter now) {

@@ -34,6 +34,8 @@ class ClockTrust {
   /// Call each round in which some link is fresh, with the start of the oldest. True if the counter could
   /// have jumped unseen before that, so that all measurements must be dropped.
   bool finds_gap(Counter watched_since, Counter now);
+  /// It has dropped its measurements, and gives no time until its clock has been held against new ones.
+  void on_doubt();
   /// Returns when the probation ends.
   Counter on_fault(Counter now);
   /// Call each round in which fresh news bounds mesh time. True if the clock is further from it than any slew

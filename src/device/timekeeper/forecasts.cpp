@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "common/base/extremes.h"
+#include "device/wire/news.h"
 
 namespace meshtime {
 namespace {
@@ -125,6 +126,8 @@ std::vector<Forecast> Forecasts::give(const Grounds& grounds, const MeshClock& c
     const Answer then = answer(end);
     most = {seconds * kSecond, then.interval ? wider(most.half_width, proven.half_width) : std::nullopt,
             then.group_interval ? wider(most.group_half_width, proven.group_half_width) : std::nullopt};
+    // Any wider, and the cap on the clock's lead could silence the device first.
+    if (most.half_width > kUsualLeadSeconds * kSecond / 2) most.half_width.reset();
     figures.push_back(
         {most.after, with_slack(most.half_width, corner), with_slack(most.group_half_width, 0)});
   }

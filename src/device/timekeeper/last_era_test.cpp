@@ -35,7 +35,15 @@ TEST_F(NewEra, ADeviceThatWasOffKeepsToItsDiskUnlessTwoNeighboursOfThisEraKnowBe
   EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk);
   says_it_carries_on(2);
   EXPECT_FALSE(last.reached(situation(), saved));
-  const MeshTime ceiling = last.ceiling(situation(), saved, time()).value();
+  EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk) << "they have not seen the new time yet";
+  const Datum datum = group(1, leased());
+  for (const DeviceId device : {1U, 2U}) speakers[device].datum = datum;
+  Situation known = situation();
+  known.followed = {.footing = {std::make_shared<const Datum>(datum)},
+                    .summary = summarize(datum, roster()),
+                    .course = {now.ns, time().ns}};
+  EXPECT_TRUE(last.carries_on(known)) << "it passes their word on";
+  const MeshTime ceiling = last.ceiling(known, saved, time()).value();
   EXPECT_GT(ceiling, time() + kWorthWaiting + kUsualLeadSeconds * kSecond);
   EXPECT_LT(ceiling, time() + 2 * kWorthWaiting);
 }

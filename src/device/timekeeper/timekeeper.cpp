@@ -208,6 +208,7 @@ class Timekeeper::Impl {
     // Old fixes and links hold only if this counter kept to its ratings since.
     if (neighbourhood.disputed(now)) {
       neighbourhood.forget_silent(now);
+      trust.on_doubt();
       forecasts.clear();
       drop_measurements(now);
     }

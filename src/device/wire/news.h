@@ -22,7 +22,7 @@ struct Position {
   bool orphan = true;    ///< It follows no live group.
   bool history = false;  ///< It knows that this era has had a time.
   bool odd_era = false;
-  /// It lately went from one era's time to the next, and has found the new one not far behind.
+  /// It has lately seen, or heard from two, that this era's time is not far behind the last one's.
   bool carries_on = false;
   std::uint8_t rank = 0;  ///< The leading part of its group's.
   Serials followed{};
