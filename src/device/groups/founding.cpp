@@ -13,7 +13,6 @@ constexpr Nanos kReplaceAfter = 12 * kSecond;
 constexpr Nanos kLeaveFeedAfter = 120 * kSecond;
 constexpr std::int64_t kStillPpb = 5 * kPpm;  // A datum does not move while it slews faster than this.
 constexpr int kReachSlack = 3;                // Between members of one datum.
-constexpr std::int64_t kRoundsForRate = 5;
 constexpr std::int64_t kSpreadingRounds = 80;
 constexpr Nanos kOldestInvitation = 5 * kSecond;
 
@@ -25,7 +24,7 @@ std::uint8_t own_reach(const Situation& situation) {
 bool good_moment(const GroupView& view, const Situation& situation, bool founder) {
   if (situation.needs_former()) return false;
   // Each member starts an heir on its own measure of the parent's rate.
-  if (situation.followed_for < (founder ? 2 : 1) * kRoundsForRate * Pace(situation.rules()).period)
+  if (situation.followed_for < view.rate_known_after(Pace(situation.rules())) / (founder ? 1 : 2))
     return false;
   if (!view.leased()) return !view.summary.asks || view.summary.obstacle != Obstacle::none;
   const Nanos gap = vote_gap(situation.rules());

@@ -137,6 +137,10 @@ TEST_F(Founding, NobodyStartsAnHeirOnARateThatItHasNotYetMeasured) {
   situation.ailing_for = 20 * kSecond;
   situation.followed_for = 2 * pace.period;
   EXPECT_EQ(declined(offer), Declined::no_cause);
+  situation.followed_for = 8 * pace.period;
+  EXPECT_EQ(declined(offer), std::nullopt);
+  situation.followed->half_width = 15 * kMillisecond;
+  EXPECT_EQ(declined(offer), Declined::no_cause) << "wide bounds take longer to show a rate";
 }
 
 TEST_F(Founding, TheDatumMovesToTheMiddleOnlyForACountThatIsBetterAndCredible) {

@@ -51,6 +51,7 @@ class Members {
   std::vector<LineWriter> writers;
   std::array<std::vector<Line>, kMaxMembers> stated;
   std::optional<Nanos> feed;  ///< How far it is ahead of the first course.
+  double wander_ppb_s = 0;    ///< Of the regional mean around them.
   bool liar = false;          ///< Member 0 is.
   GroupId former = 0;         ///< A group that they still survey, whose time is `kFormerAhead` of theirs.
   static constexpr Nanos kFormerAhead = 2 * kMillisecond;
@@ -67,12 +68,14 @@ class Members {
   }
 
   [[nodiscard]] Situation situation(std::size_t m) const {
-    Situation situation{.roster = &roster(),
-                        .neighbourhood = &neighbourhood_,
-                        .self = datum.charter.members[m],
-                        .now = counter(m),
-                        .uptime = now,
-                        .era_has_time = true};
+    Situation situation{
+        .roster = &roster(),
+        .neighbourhood = &neighbourhood_,
+        .self = datum.charter.members[m],
+        .now = counter(m),
+        .uptime = now,
+        .era_has_time = true,
+        .regional_ppb = std::llround(wander_ppb_s * static_cast<double>(now - kTestStart) * 1e-9)};
     if (const auto ahead = feed)
       situation.truth = {trend(m, [&](Exact when) { return kAhead + *ahead + when; }), 20 * kMicrosecond};
     if (former != 0) {
@@ -186,6 +189,25 @@ TEST(LineWriter, StatesALeaseOnlyOnAQuorumOfVotesThatItHasCountedItself) {
   EXPECT_EQ(members.writers[1].line().exact_until, grant.until);
   members.run(100 * kSecond);
   for (const Line& line : members.stated[1]) EXPECT_LE(line.exact_until, grant.until);
+}
+
+// The votes say that no turn is needed, but they are about 50 s old by the middle of the next piece.
+TEST(LineWriter, TurnsAheadOfItsOwnWanderButByNoMoreThanTheRatingAllows) {
+  const auto turn_with = [](double wander_ppb_s) {
+    Members members(1, {});
+    members.wander_ppb_s = wander_ppb_s;
+    for (int round = 0; round < 4; ++round) {
+      for (std::size_t seat = 0; seat < members.roster().voters().size(); ++seat) {
+        for (LineWriter& writer : members.writers)
+          writer.count({.seat = seat, .regional_ppb = 0}, Counter::never());
+      }
+      members.run(kSegment);
+    }
+    return static_cast<double>(members.writers[0].line().turn_ppb);
+  };
+  EXPECT_EQ(turn_with(0), 0);
+  EXPECT_NEAR(turn_with(2), 100, 10);
+  EXPECT_NEAR(turn_with(-200), -500, 30);
 }
 
 TEST(LineWriter, AMemberThatHasLeftItsGroupAsksForNoMorePledges) {

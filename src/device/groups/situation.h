@@ -24,6 +24,10 @@ struct GroupView {
   [[nodiscard]] const Datum& datum() const { return *footing.datum; }
   [[nodiscard]] MeshTime time() const { return {course.y}; }
   [[nodiscard]] bool leased() const { return summary.leased_until > time(); }
+  /// How long a device must follow it to know its rate. That takes longer where bounds are wide.
+  [[nodiscard]] Nanos rate_known_after(const Pace& pace) const {
+    return std::max(10 * pace.period, 2'000 * std::min(half_width, 10 * kMillisecond));
+  }
 };
 
 /// How long after its start a device holds a first lease back for a feed that the roster lists.

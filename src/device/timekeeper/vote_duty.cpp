@@ -29,7 +29,7 @@ std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_
     return std::nullopt;
   // The first rate is taken from the first group's polls, so they wait until the survey knows it.
   const bool first = view->summary.pedigree < Pedigree::recalled && view->datum().charter.generation == 0;
-  if (first && in_group_for < 10 * Pace(roster.rules()).period) return std::nullopt;
+  if (first && in_group_for < view->rate_known_after(Pace(roster.rules()))) return std::nullopt;
   Vote vote{.seating = roster.seating(), .seat = seat, .round = vote_round(*view, roster.rules())};
   if (group_ == view->datum().group && vote.round <= round_) return std::nullopt;
 
