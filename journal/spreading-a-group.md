@@ -13,7 +13,7 @@ Figures are for `scenarios/faults/refound-field.toml` with seeds 1 to 8: medians
 | Sleepers missed the second frames of trains. The receiver goes off as the first ends, and is on again 0.35 ms later. A third of second frames start sooner | The sender pauses after the first: `TrainPause` |
 | The second neighbour to tell a line waited for the air, and by then the window had closed | Whoever hears long news stays awake for half a round |
 | A line out of turn was cut to one frame, and so served three neighbours | It serves them all |
-| A lost telling was repeated only after two rounds | The first three wait for nothing |
+| A lost telling was repeated only after two rounds | The first three wait for nothing, while the ration of beacons out of turn lasts. Without that condition, frames of 90 bytes had 6% of holdover on one seed of two |
 | A line that gained a grant had to go whole, which does not fit the sweep. It then crawled at two devices a second, so voters disagreed for 100 s on whether pledges were asked for | A change can add and drop fields. A long line is passed on as soon as it is believed |
 | Voters beyond the front pledged to the parent, which no longer counted them. That put a margin on the heir for 20 s | A member that has left stops asking |
 | An heir was founded 5 s into the gap, and votes take 8.4 s to make a quorum. The same margin | It is founded after 10 s |

@@ -7,8 +7,8 @@ namespace meshtime {
 namespace {
 
 constexpr int kEagerTries = 6;
-// A beacon of several frames is lost a third of the time, and waiting a round to learn so costs more than
-// repeating it.
+// While there are beacons to spare: one of several frames is lost a third of the time, and waiting a round to
+// learn so costs more than repeating it.
 constexpr int kPromptTries = 3;
 constexpr int kTriesInTurn = 2;
 constexpr int kLongestWait = 8;  // Rounds. Two neighbours' tellings must fall within one window.
@@ -133,7 +133,7 @@ bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peer
     Effort& effort = found->second;
     if (const std::uint64_t subject = mix(datum.group) ^ peer.followed; effort.subject != subject)
       effort = {subject};
-    if (!is_due(effort, room.ample || peer.vehicle ? 1 : kPromptTries, peer.heard, now)) continue;
+    if (!is_due(effort, room.more_to_spare && !peer.vehicle ? kPromptTries : 1, peer.heard, now)) continue;
     due = true;
     audience_.push_back(peer.member.device);
   }
@@ -157,7 +157,7 @@ bool LineTeller::add_invitations(News& news, const Holdings& holdings, const Pee
     held_back_ = true;
     return false;
   }
-  held_back_ = invites && !room.ample &&
+  held_back_ = invites && room.more_to_spare &&
                std::any_of(outsiders_.begin(), outsiders_.end(),
                            [](const auto& each) { return each.second.tries < kPromptTries; });
   return invites;
@@ -172,11 +172,11 @@ void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, 
 
   std::vector<Wanted> wanted = wanted_lines(datums, peers, room, eager, now);
   // One line every third round cannot catch up with a neighbour that has fallen behind, so all go at once.
-  held_back_ =
-      held_back_ || (room.more_to_spare && std::any_of(wanted.begin(), wanted.end(), [&](const Wanted& each) {
-                       return each.tries >= kTriesInTurn && each.tries < 2 * kEagerTries &&
-                              fixed_peer_lacks(peers, *datums[each.datum], each.member);
-                     }));
+  held_back_ = held_back_ || (room.more_to_spare && !room.out_of_turn &&
+                              std::any_of(wanted.begin(), wanted.end(), [&](const Wanted& each) {
+                                return each.tries >= kTriesInTurn && each.tries < 2 * kEagerTries &&
+                                       fixed_peer_lacks(peers, *datums[each.datum], each.member);
+                              }));
   if (room.catching_up) std::erase_if(wanted, [](const Wanted& each) { return each.tries > 0; });
   std::array<Telling, 2> tellings{Telling{LinesOf::followed}, Telling{LinesOf::former}};
   std::array<bool, 2> used{};
@@ -189,7 +189,7 @@ void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, 
       held_back_ = held_back_ || holdings.urgent || !(used[0] || used[1]);
       break;
     }
-    lines.effort = {.tries = tries + 1, .last = now, .out_of_turn = room.out_of_turn && !room.ample};
+    lines.effort = {.tries = tries + 1, .last = now, .out_of_turn = room.out_of_turn && room.more_to_spare};
     held_back_ = held_back_ || (lines.effort.out_of_turn && lines.effort.tries < kPromptTries &&
                                 is_too_long(line) && fixed_peer_lacks(peers, *datums[d], m));
     tellings[d].lines[m] = std::move(line);

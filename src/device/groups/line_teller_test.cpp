@@ -91,10 +91,18 @@ TEST_F(TellingLines, ALineTooLongForItsTurnGoesAtOnceAndIsRepeatedTwice) {
   draw_next_line(2);
   EXPECT_TRUE(teller.has_long_news({&datum}, peers));
   for (const bool again : {true, true, false}) {
-    EXPECT_FALSE(beacon({.bytes = 1'000, .out_of_turn = true}).at(0).lines[2].empty());
+    EXPECT_FALSE(beacon({.bytes = 1'000, .more_to_spare = true, .out_of_turn = true}).at(0).lines[2].empty());
     EXPECT_EQ(teller.held_back(), again);
   }
   EXPECT_THAT(beacon({.bytes = 1'000, .out_of_turn = true}), IsEmpty());
+}
+
+TEST_F(TellingLines, WithFewBeaconsToSpareNothingIsRepeatedBlindly) {
+  told(encode(News{}).size() + 4);
+  draw_next_line(2);
+  follow({3}, group(10));
+  EXPECT_THAT(beacon({.bytes = 1'000, .out_of_turn = true}), testing::SizeIs(1));
+  EXPECT_FALSE(teller.held_back());
 }
 
 TEST_F(TellingLines, AGroupThatWasJustLeftIsStillToldInChanges) {

@@ -327,9 +327,10 @@ Room Links::room(const Claim& claim, Counter now) const {
       kBesidePayload + (claim.former ? kDatumBytes : 0) + (claim.truth ? kTruthBytes : 0);
   const std::size_t bytes = frame - std::min(frame, used);
   const bool ample = bytes >= kAmpleBytes;
-  if (now < turn_) return {.bytes = kMaxPayloadBytes, .ample = ample, .out_of_turn = true};
-  return {std::min(bytes, kMaxPayloadBytes), ample, catching_up_ > 0,
-          !ample && spare_ > kMostSpare / 4 * kRoundsForSpare};
+  const bool more_to_spare = !ample && spare_ > kMostSpare / 4 * kRoundsForSpare;
+  if (now < turn_)
+    return {.bytes = kMaxPayloadBytes, .ample = ample, .more_to_spare = more_to_spare, .out_of_turn = true};
+  return {std::min(bytes, kMaxPayloadBytes), ample, catching_up_ > 0, more_to_spare};
 }
 
 // A vehicle meets a new neighbour every few seconds, and has an engine.

@@ -11,7 +11,7 @@ struct Room {
   bool ample = false;  ///< Frames are so large that news takes the place of no echo.
   /// News has just taken the place of echoes, so what has been told once should not be told again yet.
   bool catching_up = false;
-  bool more_to_spare = false;  ///< It is in turn, and there are plenty of beacons out of turn to ask for.
+  bool more_to_spare = false;  ///< Frames are small, and there are plenty of beacons out of turn to ask for.
   bool out_of_turn = false;
 };
 
