@@ -34,3 +34,6 @@ also has far fewer trails for each stamp: just before the change of evidence it 
 
 Checking only each entry's earliest receipt, and only the last signature of a run of entries, would save most of what is left. It was not done: an
 audit would then pass rows that `trace` or a later reader refuses.
+
+A profile of a later archive, with 4.3 signatures to a record, has 84% of the time in libsodium and 40 ms on one thread. OpenSSL 3.0 verifies no faster (88 us). Tables for
+each key, or batches, would need curve arithmetic of our own, which is the wrong thing to rest evidence on.
