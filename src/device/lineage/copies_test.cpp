@@ -150,9 +150,10 @@ TEST(Fall, AFarCopyGoesRoundAMuteRelayAndIsStillOwedAfterARestart) {
 TEST(Fall, AStampFromTheFirstSecondGetsAFarCopyToo) {
   LogMesh mesh(40, 1, {}, 4);
   for (DeviceId device = 0; device < 40; ++device) mesh.start(device);
-  const StampResult issued = mesh.await(mesh.stamp(20));
+  std::vector<StampResult> issued;
+  for (DeviceId device = 0; device < 40; ++device) issued.push_back(mesh.await(mesh.stamp(device)));
   mesh.run(60 * kSecond);
-  EXPECT_GT(span_of(mesh, issued), 21U);
+  for (const StampResult& result : issued) EXPECT_GT(span_of(mesh, result), 20U) << result.id;
 }
 
 TEST(Fall, AFarCopyThatIsDamagedOrLostIsMadeAgain) {

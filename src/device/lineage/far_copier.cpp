@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kBatchBytes = 3000;
 constexpr std::size_t kWidestWindow = 4;
+constexpr std::size_t kFurtherIfLopsided = 2;
 /// Receipts would nearly double a small entry. Those of the last in a batch date the others too, and
 /// go with it on mains.
 constexpr std::size_t kStampsWorthReceipts = 6;
@@ -80,7 +81,8 @@ void FarCopier::on_timer() {
   if (context_.now < next_timer()) return;
   due_ = Counter::never();
   if (!next_owed()) return;
-  if (router_.first_hop(avoided_, detour_) == nullptr || !context_.disk.blockage().empty()) {
+  if (!holders_.knows_surroundings() || router_.first_hop(avoided_, detour_) == nullptr ||
+      !context_.disk.blockage().empty()) {
     due_ = context_.now + (context_.now < Counter{kLookAgain} ? kGather : kLookAgain);
     return;
   }
@@ -89,6 +91,13 @@ void FarCopier::on_timer() {
   const auto known = [this](const Blob& blob) { return failures_ == 0 && context_.is_widely_known(blob); };
   batches_.push_back({BatchWriter(failures_ > 1, known)});
   fill();
+}
+
+bool FarCopier::is_lopsided(const std::vector<Receipt>& receipts) const {
+  if (receipts.size() < kWantedReceipts) return true;
+  const HolderTable::Holder* one = holders_.find(receipts[0].holder);
+  const HolderTable::Holder* other = holders_.find(receipts[1].holder);
+  return one == nullptr || other == nullptr || holders_.overlap(*one, other->shared) >= holders_.tolerance();
 }
 
 void FarCopier::fill() {
@@ -103,6 +112,7 @@ void FarCopier::fill() {
         [this, &batch, log = owed->first, place](Seq, const std::optional<StoredEntry>& stored) {
           if (stored) {
             batch.places.emplace_back(log, place.first);
+            batch.lopsided = batch.lopsided || is_lopsided(stored->receipts);
             const bool vouched = stored->entry.stamps.size() >= kStampsWorthReceipts ||
                                  (!context_.on_battery() && !next_owed());
             batch.entries.add(*stored, vouched ? stored->receipts : std::vector<Receipt>(),
@@ -141,7 +151,8 @@ void FarCopier::send(Batches::iterator batch) {
   batch->sent = context_.now;
   // A batch that is only slow must not be sent again: that would slow the rest.
   const Nanos patience = std::max(15 * kSecond + 300 * train_time(1000, context_.ratings()), 4 * round_trip_);
-  router_.request({{first->device}, kDistance - holders_.distance(*first), detour_}, batch->request, patience,
+  const std::size_t distance = kDistance + (batch->lopsided ? kFurtherIfLopsided : 0);
+  router_.request({{first->device}, distance - holders_.distance(*first), detour_}, batch->request, patience,
                   [this, batch](const Route& route, ByteView reply) { on_reply(batch, route, reply); });
 }
 

@@ -43,10 +43,12 @@ class FarCopier {
     Bytes request;
     Counter sent;
     bool went_one_way = false;
+    bool lopsided = false;  ///< Some entry may have no first holder well behind, so it must go further.
   };
   using Batches = std::list<Batch>;
 
   [[nodiscard]] std::optional<std::pair<LogId, Seq>> next_owed() const;
+  [[nodiscard]] bool is_lopsided(const std::vector<Receipt>& receipts) const;
   void fill();
   void seal(bool more_owed);
   void send(Batches::iterator batch);

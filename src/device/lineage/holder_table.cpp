@@ -51,10 +51,13 @@ bool HolderTable::knows_all() const {
 }
 
 bool HolderTable::knows_surroundings() const {
-  return knows_all() && (context_.now - listening_since_ >= kMostTellings * kTellWithin ||
-                         std::ranges::all_of(in_reach(), [&](const Holder* holder) {
-                           return holder->hears || context_.is_vehicle(holder->device);
-                         }));
+  // The first lists are told before their senders have heard everybody.
+  const Nanos listened = context_.now - listening_since_;
+  return knows_all() && listened >= 3 * kTellWithin &&
+         (listened >= kMostTellings * kTellWithin ||
+          std::ranges::all_of(in_reach(), [&](const Holder* holder) {
+            return holder->hears || context_.is_vehicle(holder->device);
+          }));
 }
 
 Nanos HolderTable::silence(DeviceId device) const {
