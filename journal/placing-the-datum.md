@@ -24,6 +24,9 @@ heir arrived, which took 1 to 5 s. With one, it changed at its next round, so up
 
 The last three were sampled every 0.3 s afterwards, so that a short disagreement could not slip between two rounds.
 
+On the field radio a cut-off level still takes about 30 s, as some twenty rivals merge. We let the orphans nearest the lost datum found first. Over six seeds of such a level that took 20 to 52 s,
+against 26 to 39, so it was dropped: others still found six rounds later, and a rival with more votes outranks it.
+
 ## When the sweep turns
 
 The sweep turns round by one hop a round, and until it has, the heir's bounds and lines are old at the far end. This is the highest p99 in a move of 27 hops
