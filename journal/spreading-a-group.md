@@ -59,4 +59,5 @@ Sending the charter down the parent's sweep in pieces helps only an heir that is
 
 Two groups' claims leave room for five echoes in place of eight, and none for lines. So for the 50 s of a hand-over, every line goes out of turn, and a device sends about 130 frames more.
 On the whole mine, where junctions and vehicles need more echoes, the same lie gave a spread of 15 s and 0.01% of holdover, but 1.1 ms at p99 and 0.6 ms on the group interval (one seed, figures from 85 to 200 s).
-Those are misses. A second claim that need not be in every beacon would cure them, and needs guesses that outlast a beacon without it.
+With gateways, 40 stamps a second and 47 faults at once (`tests/witness/machines.toml` on batteries, 620 s), holdover is 2.2% and the widest answer 16 ms, where it was 55 ms. Up to 29 groups still form after the hand-over, and we have not traced why.
+Those are misses. A second claim that need not be in every beacon might cure them, and needs guesses that outlast a beacon without it.
