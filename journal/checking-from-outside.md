@@ -61,6 +61,8 @@ sleepers are checked in districts and in the drill.
 | finding | found by |
 | --- | --- |
 | A stamp that a full disk left in doubt was flatly refused when its retry key was sent again, and was then logged and archived after all | the drill |
+| Such a stamp, once issued, claimed three copies and came with no receipts | the drill, with `--storm` |
+| If its device restarted first, its retry key could get a second stamp. This stays, as a stated limit: the cure costs every stamp a sync before it is sent | the same |
 | One member that lies by `refound` put a whole mine on the field radio in holdover for up to half the time | simulating `machines.toml` before using machines |
 | Restarting a chain at one daemon a second gave 20 s of holdover, and intervals up to seven times as wide for minutes | real daemons |
 | After a blackout and a new era, 30 of 100 daemons had no time 170 s later, and mesh time was 726 s ahead of the calendar | real daemons |
