@@ -38,7 +38,7 @@ The tags of short echoes were first meant to show who is a neighbour. One in thi
 | slots for 160 bytes, not 270 | the same, no change | no |
 | claiming 2 or 4 turns back, not 3 | the same, 62.5 to 62.7 and 63.4 | no |
 
-The `like-chrony.toml` figures are for seed 1, whose limit of 36 µs is high. That mine tolerates no liar, so tips do nothing for it, and the seed stays over 60.
+The `like-chrony.toml` figures are for seed 1, whose limit of 36 µs is high. That mine tolerates no liar, so tips do nothing for it, and the seed stays over 60. Five new seeds gave 57.1 to 61.3. A sweep with no gaps gained 0.4 µs, and rounds 4% shorter 0.2.
 
 Keeping edges had a fault at first: a kept bound on a faulty ruler could be crossed, and a record that held it did not open.
 
