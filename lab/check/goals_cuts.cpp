@@ -132,9 +132,15 @@ void add_cut_goals(EventGoals& goals) {
   if (!flaps(goals.event)) {
     const std::set<Device> flapping = flapping_devices(goals.index);
     const DeviceFilter steady = [&](Device device) { return !flapping.contains(device); };
-    goals.add_recovery("each side has its own group after", start, goals.end, {30}, [&](const Round& round) {
-      return one_group_each(round, steady) && groups_apart(round, steady);
-    });
+    // Devices that restart later have no group at first, and have a goal of their own.
+    Nanos watched_until = goals.end;
+    for (const Event& other : goals.index.outcome().events) {
+      if (other.action == "kill" && other.to_ns && other.from_ns > start + kSettling)
+        watched_until = std::min(watched_until, other.from_ns);
+    }
+    goals.add_recovery(
+        "each side has its own group after", start, watched_until, {30},
+        [&](const Round& round) { return one_group_each(round, steady) && groups_apart(round, steady); });
     goals.add_half_width("group half-width from 120 s on, p99", start + kSettling, goals.end,
                          &Answer::group_interval, steady);
     if (const auto later = goals.index.rounds(start + 60 * kSecond, goals.end); !later.empty()) {

@@ -25,9 +25,11 @@ std::optional<Trend> target_at(const Situation& situation, const MineWide& mine,
 bool known_well_enough(const Situation& situation, const MineWide& mine, Nanos waited, Nanos bounded_for) {
   const GroupView* view = situation.leading();
   const auto bounds = view != nullptr ? view->footing.time(situation.now) : std::nullopt;
-  return bounds && bounds->width() <= kFirstWidth + drift(waited, 1000 * kPpm) &&
-         (view->leased() || bounded_for > kWaitForLease ||
-          (view->summary.pedigree >= Pedigree::kept && mine.time_line.width() < kWorthSlewing));
+  if (!bounds || bounds->width() > kFirstWidth + drift(waited, 1000 * kPpm)) return false;
+  // A time from calendars alone may be far from the mine's, and its group interval serves meanwhile.
+  const bool kept = view->summary.pedigree >= Pedigree::kept;
+  const bool near = mine.time_line.width() < kWorthSlewing;
+  return view->leased() || (kept && near) || ((kept || near) && bounded_for > kWaitForLease);
 }
 
 }  // namespace
