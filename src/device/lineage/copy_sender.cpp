@@ -15,8 +15,8 @@ constexpr int kStallsOfTheMute = 8;
 constexpr int kStallsOfTheKnownMute = 3;
 /// A poor pair of holders will do once each better neighbour has failed this often.
 constexpr int kStallsOfTheFar = 16;
-/// The same for one that a vehicle seems to have left behind.
-constexpr int kStallsOfTheGone = 2;
+/// The same for one that a vehicle seems to have left behind, on calm air.
+constexpr int kStallsOfTheGone = 5;
 // In the units of `HolderTable::cost`.
 constexpr double kAboutEqual = 1.1;
 constexpr double kCostOfStall = 0.3;
@@ -87,10 +87,11 @@ bool CopySender::wants_more(Serial serial, const Candidates& candidates) {
     possible.push_back(signer);
   }
   const int reached = holders_.overlap(*possible[0], possible[1]->shared);
+  const bool calm = flight.open.entry.stamps.size() == 1 && context_.air_load.rivals(context_.now) == 0;
   std::copy_if(candidates.begin(), candidates.end(), std::back_inserter(possible), [&](const Holder* other) {
     const Progress so_far = transfers_.progress(serial, other->device);
     const bool gone =
-        holders_.may_be_left_behind(*other) && !so_far.answered && so_far.stalls >= kStallsOfTheGone;
+        calm && holders_.may_be_left_behind(*other) && !so_far.answered && so_far.stalls >= kStallsOfTheGone;
     return !holders_.is_poor(*other) && !gone && so_far.stalls < kStallsOfTheFar;
   });
   for (const Holder* one : possible) {

@@ -163,7 +163,9 @@ bool HolderTable::may_be_left_behind(const Holder& holder) const {
 }
 
 bool HolderTable::is_poor(const Holder& holder) const {
-  const bool fading = refreshed_ - holder.heard > 6 * context_.beacon_period();
+  // In a blast, the beacons of the furthest neighbours are the first to be drowned.
+  const bool fading =
+      refreshed_ - holder.heard > 6 * context_.beacon_period() && context_.air_load.rivals(context_.now) == 0;
   return holder.poor || fading || context_.now < holder.mute_until || holder.declined != Counter::never();
 }
 
