@@ -46,11 +46,17 @@ What went wrong on the way:
 - **Vehicles lost whole blasts.** A vehicle keeps time with the four neighbours that it met last, and those were all that it knew to ask. It now asks
   any that it overhears. Asking for fewer of their lists saved no time.
 
+## Trusting and checking the far holder
+
+Any relay could sign as the far holder. Signatures from every relay would cost 64 bytes a hop. Instead the holder signs the way, the issuer counts its hops, and each
+relay drops a way in which a neighbour of its own stands more than two places off.
+
+The issuer keeps no list of which far holder has what, as it can ask. Once an hour each signs the set of entries that it has whole, and whatever no set covers is owed again.
+
+Stamps from a mine's first second were lost 700 s later. Their holders were chosen blind and lay on one side, and relays that had only half their neighbours' lists made short hops, or
+passed for the end of the tunnel. Far copies now wait until the lists are in, and go two devices further if the first holders are lopsided.
+
 ## What is left
 
-The field radio misses its waits of 0.5 s, and 3 s in a blast, by a factor of two. A first round reaches a far holder only about half the time: one frame
-in ten is lost each way, one in twelve is held past the window, and votes and hidden senders take the rest. With nearer holders allowed after eight failures the whole
-mine's p99 was 0.7 s, but falls then took all three copies, and we chose the records.
-
-`rock-fall.toml` on the field radio is close to all that the air carries. Batches take about half a minute, and pushing harder lost more:
-292 stamps against 97 in a tunnel of half the length. The chain of holders is the next thing to try.
+[calling-sleepers.md](calling-sleepers.md) has the waits on the field radio. Under the load of `rock-fall.toml` the median device there still draws just over 1.5 mA. The first hop of a batch
+carries entries that its receiver mostly holds already, and sparing that would save a fifth of the far copies' air.
