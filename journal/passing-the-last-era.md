@@ -31,3 +31,10 @@ If two parts of a mine lose power at different times, the founder's ceiling is n
 The same sweep showed that "a neighbour is heard" was taken for "the counter has not jumped". A link that began after the jump shows nothing. Now a link must reach back to the last one. Saved instants had the same
 hole, as the calendar was read once, at the start. Reading it in every round closed that, and also gives a device its calendar back after a fault in its counter. Finding the edge of a whole-second tick by
 those readings was tempting, as it would cut 40 minutes from a blackout with no feed. But a Linux host's calendar is the system clock, which was set from the chip once, and would show an edge that means nothing.
+
+## What a fresh review found
+
+The bit spoke of one era and the next, but waived a ceiling from any older era. Two cut-off sides that each had two new eras then sent eight devices with good disks back by 503 s. A ceiling is now waived only if it was made from the era just before.
+
+A counter that ran 2.6 ppm out of its ratings just as the feeds died left a wrong rate in the bounds on true time, which nothing renewed. They now widen by the ratings alone after 54 s: 24 ms in ten minutes, not 5.
+A step that is smaller than a link's round trip is still not seen. Counting a link as a witness only while both its sides say something new cured 3 of 13 such cases, and was not taken.

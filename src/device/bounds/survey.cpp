@@ -267,6 +267,13 @@ bool Survey::update(std::span<Source> sources, const std::optional<Pulse>& pulse
   return true;
 }
 
+bool Survey::forget_old_rates(Counter now) {
+  const auto known = [](const auto& baseline) { return baseline.has_value(); };
+  if (!fix_ || silence(now) < kMemory || std::ranges::none_of(fix_->baselines, known)) return false;
+  fix_->baselines = {};
+  return true;
+}
+
 RulerClaims Survey::claims(Nanos at) const {
   RulerClaims claims;
   const RulerBounds bounds = fix_ ? fix_->exactly_at(at) : RulerBounds{};

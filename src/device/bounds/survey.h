@@ -56,6 +56,9 @@ class Survey {
   [[nodiscard]] Nanos silence(std::size_t ruler, Counter now) const { return now - heard_[ruler]; }
   /// How long since news came from enough rulers to bound the subject.
   [[nodiscard]] Nanos silence(Counter now) const;
+  /// A rate may have been measured on a counter that was slightly out of its ratings, so a fix that nothing
+  /// renews goes on by the ratings alone. True if that changed it.
+  bool forget_old_rates(Counter now);
 
  private:
   struct Work;

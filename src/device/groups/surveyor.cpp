@@ -48,6 +48,8 @@ void Surveyor::update(Sightings& sightings, bool mine_has_anchors, Counter now) 
     // True time cannot jump, so bounds that fresh ones contradict came of a fault nearer home.
     if (truth_.survey.fix() == nullptr) truth_.bearing.reset();
   }
+  if (truth_.survey.forget_old_rates(now))
+    truth_.bearing = std::make_shared<const Bearing>(bearing_of(*truth_.survey.fix()));
   for (const auto& datum : datums_) update_watch(*datum, sightings, {}, now);
 }
 

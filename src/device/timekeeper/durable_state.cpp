@@ -53,6 +53,7 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old, const Er
 
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.number);
+  const bool of_last_era = saved.recall && saved.era + 1 == era.number;
   if (saved.era != era.number) {
     saved = {.era = era.number,
              .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved, era, now)};
@@ -75,6 +76,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(tick);
   if (saved.undertaking) saved.undertaking->bounds = saved.undertaking->bounds.widened(tick);
   misread_ = 2 * tick;
+  saved.ceiling_is_older = !of_last_era;
   saved.history = saved.history || wanted_.history;
   saved.ceiling = std::max(saved.ceiling, wanted_.ceiling);
   wanted_ = on_disk_ = saved;

@@ -28,7 +28,7 @@ std::optional<CalendarTime> LastEra::calendar_zero() const {
 
 bool LastEra::carries_on(const Situation& situation) const {
   const auto& view = situation.followed;
-  if (situation.uptime > kTellFor) return false;
+  if (situation.uptime > kTellFor || skipped_an_era_) return false;
   // An era has one leased time, so what two neighbours say of that can be passed on.
   if (!left_) return view && view->leased() && neighbours_carry_on(situation, Word::of_this_group);
   return !view || view->time() + kWorthWaiting + kSecond >= left_->second + (situation.now - left_->first);
@@ -45,7 +45,9 @@ std::optional<MeshTime> LastEra::reached(const Situation& situation, const Saved
 std::optional<MeshTime> LastEra::ceiling(const Situation& situation, const Saved& saved,
                                          MeshTime at_start) const {
   if (left_ || saved.recall || situation.roster->era().number == 0) return saved.ceiling;
-  const auto on_disk = neighbours_carry_on(situation, Word::of_this_group) ? std::nullopt : saved.ceiling;
+  // Neighbours speak only of the last era, which may itself have been far behind an older one.
+  const bool waived = !saved.ceiling_is_older && neighbours_carry_on(situation, Word::of_this_group);
+  const auto on_disk = waived ? std::nullopt : saved.ceiling;
   return std::max(on_disk, std::optional(at_start + kFurthestBehind));
 }
 

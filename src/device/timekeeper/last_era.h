@@ -11,7 +11,10 @@ namespace meshtime {
 class LastEra {
  public:
   /// The device has gone from one era to the next while it ran, so it knows the last time that it gave.
-  void carry_on(MeshTime last, Counter now) { left_ = {now, last}; }
+  void carry_on(MeshTime last, Counter now, bool skipped_an_era = false) {
+    left_ = {now, last};
+    skipped_an_era_ = skipped_an_era;
+  }
   void on_clock_fault() { left_.reset(); }
 
   /// The last era's time, as a calendar that read this when the counter read 0.
@@ -27,6 +30,7 @@ class LastEra {
 
  private:
   std::optional<std::pair<Counter, MeshTime>> left_;
+  bool skipped_an_era_ = false;
 };
 
 }  // namespace meshtime

@@ -17,6 +17,7 @@ struct Saved {
   std::optional<Undertaking> undertaking;
   std::optional<MeshTime> ceiling;  ///< No time that the device gave in an earlier era was later.
   bool of_version_1 = false;        ///< Written for a roster that could not rate its calendars.
+  bool ceiling_is_older = false;    ///< It may be from before the last era. Not stored.
 };
 
 /// `calendar_zero` is the calendar's reading when this start's counter read 0, if the two still keep step.

@@ -276,7 +276,9 @@ class Timekeeper::Impl {
     const auto truth = true_bounds(surveyor.truth().bearing.get(), now);
     auto past_truth = truth ? std::optional(guess.ns - truth->middle().ns) : std::nullopt;
     // A group that has had no lease is only a guess at mesh time, and must not displace a measure of it.
-    if (const auto& last = durable.known().recall; view.summary.pedigree < Pedigree::kept)
+    // Nor must bounds that have only aged, as their middle drifts with this counter.
+    const auto& last = durable.known().recall;
+    if (view.summary.pedigree < Pedigree::kept || (last && last->past_truth && !surveyor.live_truth(now)))
       past_truth = last ? last->past_truth : std::nullopt;
     durable.remember({now, time_line, guess, std::llround(ppb), past_truth});
   }
@@ -345,7 +347,8 @@ void Timekeeper::follow_on(const Timekeeper& last, Counter now) {
   const auto time = last.impl_->steering.clock().at(now);
   if (const auto ceiling = std::max(time, last.impl_->durable.known().ceiling))
     impl_->durable.raise_ceiling(*ceiling, time.has_value());
-  if (time) impl_->last_era.carry_on(*time, now);
+  const bool skipped = last.impl_->roster().era().number + 1 != impl_->roster().era().number;
+  if (time) impl_->last_era.carry_on(*time, now, skipped);
 }
 
 void Timekeeper::on_calendar(CalendarTime calendar, Counter now) {
