@@ -4,7 +4,7 @@
 
 Copies stayed beside their issuer, somebody had to walk to 4,000 devices to collect or free them, and nobody above could
 see a dead one. Any relay or gateway may lie, the beacon has no spare byte, and a mine with no gateways must pay nothing.
-Today's figures are in [docs/gateways.md](../docs/gateways.md#figures). The scenarios below are in `experiments/uplink`.
+Today's figures are in [docs/gateways.md](../docs/gateways.md#figures). The scenarios below are in `experiments/uplink`, and the lone gateway is `tests/gateways/trouble.toml`.
 
 ## Decisions
 
@@ -27,6 +27,18 @@ Letting the issuer vouch to its holders would have been cheaper, and would have 
 
 **Health has a MAC, not a signature.** 64 bytes over the 28 hops to a lone gateway is 45 bytes a second by itself. The price is that gateways take each other's word on health.
 
+**Gateways name the missing, and holders answer.** An issuer that is buried cannot send its last records, and its far holder cannot hear that it is gone.
+
+| design | cost while all is well | why not |
+| --- | --- | --- |
+| holders send whatever they have not been told is archived | every record three more times, as they are told only once in 256 entries | |
+| a holder asks about each log that has gone quiet | a round trip for each holder of each lone stamp | its gateway may not be the issuer's, and would want everything |
+| a Bloom filter of the silent in each advert | 32 bytes an advert | a collapse that silences 1,000 fills it |
+| **a list of the silent in the advert, named ever more rarely** | nothing | |
+
+These were reckoned, and only the last was built. The gateway's answer to a holder is no acknowledgement: a lying holder could otherwise send entries without their
+receipts, and so have the issuer skip them. We first took each entry from one holder, and real daemons showed the fault: the record arrived with one receipt, and no proof against backdating.
+
 ## What the measurements changed
 
 | we saw | because | change | result |
@@ -37,6 +49,17 @@ Letting the issuer vouch to its holders would have been cheaper, and would have 
 | `field.toml`: 12,800 packets of health where 3,600 were planned | a hop's turn was 0.4 s, and so was a transfer | the gateway states the depth, and the turn is 17.6 s over it | 6,700 |
 | a lone gateway for 4,100 devices: 42 bytes a second | reports sent two ways were merged only if they met within one turn, so they multiplied | remember them for the round | 21 |
 | `field.toml` at 2 stamps a second: 100 to 200 false silences in 900 s | health queued behind records in the same few windows | on batteries, health is as urgent as a stamp, and records rest while its wave passes. Either alone left 30 to 145 | about 20 |
+
+On a later protocol:
+
+| we saw | because | change | result |
+| --- | --- | --- | --- |
+| that lone gateway: 25.6 bytes a second | a report was 15 bytes, most of them the same as its neighbour's | relays leave out the bytes that repeat; the MAC is still over the whole | 15.2 |
+| half-width 156 us for a minute as the cables failed | the last gateway to fail drew the whole mine | wait a round before turning to a further one | 132 |
+| `field.toml`, even load of 4 stamps a second: 44% archived, fewer than at 2 a second | a round trip was timed from the repeat, so patience never grew, and 44% of arrivals were duplicates | time it from the first try | 75% |
+| the same | a batch of 1,160 bytes held one entry, and its answer took as long | batches of 2,600, or of 4,000 | 96%, 98% |
+| stamps still waited 1.0 s, against 0.56 s with no gateways | we guessed: records crowd them | four rests after each transfer in place of one; not kept | 0.97 s, and 85% archived |
+| after an outage, 1,015 new stamps took over 20 s | we guessed: they wait behind short backlogs, and for their turn to start | the newest go ahead of 24 entries, not 128, and all start within 7 s, not 10; not kept | 1,188 |
 
 Giving background transfers twice the air was the obvious cure for the backlog. It took p99 only from 326 s to 189 s, and cost 13 us of half-width.
 

@@ -56,7 +56,7 @@ TEST(Surface, HoldersSendUpWhatAFallLeftWithThem) {
   EXPECT_GT(buried, 50);
 }
 
-TEST(Surface, ASleepingRadioThatIsFullStillCarriesRecordsFromEverywhere) {
+TEST(Surface, ABusySleepingRadioCarriesRecordsFromEverywhere) {
   const Scenario scenario = parse_scenario(R"(
       duration_s = 900
       radio = {bit_rate = 250_000, max_frame_bytes = 116, overhead_bytes = 17, timestamps = "mac", loss = 0.1}
