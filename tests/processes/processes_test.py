@@ -117,9 +117,10 @@ class LabTest(unittest.TestCase):
         self.assertEqual(report.figures["violations"], 0)
         self.assertTrue(any(row["anchored"] == "1" for row in report.rows("answers")))
         self.assertEqual(report.rows("answers", 3, 80, 85), [])
-        self.assertEqual(len({row["boot"] for row in report.rows("answers", 3) if row["time_ns"]}), 2)
-        self.assertEqual(len({row["boot"] for row in report.rows("answers", 5) if row["time_ns"]}), 1)
-        self.assertTrue(any(row["time_ns"] for row in report.rows("answers", 5, 110)))
+        # The device that is killed at 125 s may be either of these.
+        self.assertEqual(len({row["boot"] for row in report.rows("answers", 3, 0, 125) if row["time_ns"]}), 2)
+        self.assertEqual(len({row["boot"] for row in report.rows("answers", 5, 0, 125) if row["time_ns"]}), 1)
+        self.assertTrue(any(row["time_ns"] for row in report.rows("answers", 5, 110, 125)))
         self.assertEqual({row["component"] for row in report.rows("answers", None, 160, 170)}, {"0", "1"})
         self.assertEqual({row["kind"] for row in report.rows("faults")}, {"anchor_lie", "clock_fault"})
         self.assertIn("10", {row["accused"] for row in report.rows("flags")})
@@ -141,7 +142,8 @@ gateways.where = ["portal", "main@240"]
 power = {}
 event = [{at_s = 60, do = "new_era", devices = [3]}, {at_s = 100, do = "gateway_down", for_s = 20}]
 """
-        self.expect(0, "run", self.scenario(260, more), "--out", out, "--speed", 10)
+        # A sleeper listens for a few milliseconds at a time. Any faster, a busy host's own delays exceed that.
+        self.expect(0, "run", self.scenario(260, more), "--out", out, "--speed", 3)
         report = Report(out)
         self.assertEqual({int(row["device"]) for row in report.rows("power")}, set(range(13)) - {0, 8})
         self.assertGreater(report.figures["current_p50_ma"], 0.1)
