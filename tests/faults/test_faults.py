@@ -86,6 +86,22 @@ class Crystals(Case):
             self.assertEqual(self.simulate(scenario)["components_max"], 2)
             self.one_group_at_the_end()
 
+    def test_a_slight_fault_leaves_no_wrong_rate_in_the_bounds_on_true_time(self) -> None:
+        self.assertEqual(self.simulate(FAULTS / "slight-fault-as-feeds-die.toml")["faults"], 1)
+        last = [row for row in rows(self.out / "answers.csv") if row["device"] == "12"][-1]
+        self.assertEqual(last["faulty"], "0")
+        self.assertTrue(last["true_earliest_ns"])
+
+
+class Eras(Case):
+    def test_a_device_waits_for_the_time_of_an_older_era_that_was_further_ahead(self) -> None:
+        self.simulate(FAULTS / "eras-on-both-sides.toml")
+        answers = rows(self.out / "answers.csv")
+        last_given = {row["device"]: row for row in answers if row["time_ns"]}
+        last = {row["device"]: row for row in answers}
+        self.assertEqual((last_given["13"]["era"], last["13"]["era"], last_given["12"]["era"]), ("2", "4", "4"))
+        self.assertGreater(int(last_given["13"]["time_ns"]), int(last_given["12"]["time_ns"]))
+
 
 class Records(Case):
     def test_no_stamp_is_issued_without_its_copies(self) -> None:
