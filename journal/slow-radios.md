@@ -35,3 +35,5 @@ A beacon that was left out to pay for votes looked like one more lost frame. It 
 ## What is left
 
 A third of beacons carry lines, and then have no room to enclose. With 400-byte frames the third row's variant, with no skips, gave 3.8 to 4.2, against 4.4 to 5.6. A claim with a MAC of its own could be enclosed without the rest of its beacon.
+
+Of nine new seeds at commit `7b2778c`, eight gave 3.7 to 4.4. In the ninth, 311, groups kept replacing each other for ten minutes, and the first lease began with a margin of 150 ms that closed only at 930 s.
