@@ -49,4 +49,4 @@ The search over mixtures of old and new could not be argued to be right, only tr
 The wrong guess was again that a width is greatest at one end of a span. The second-highest of four lines is not convex: it peaks where two of them cross.
 
 The other third of the 82 were devices that fell silent. Each had a faulty neighbour and at most one sound one, which was paused, just back, or unheard for ten seconds on a rough radio. Keeping the forecast through that was
-considered again, and refused again: a scrape of the metrics makes a forecast, so a device that had really jumped would usually go on giving wrong answers. The lab now excuses silence exactly where the brief owes no tight answer.
+considered again, and refused again: a scrape of the metrics makes a forecast, so a device that had really jumped would usually go on giving wrong answers. The lab excuses silence only where no sound neighbour was left, so one that is merely unheard still counts against the device.

@@ -46,9 +46,9 @@ receipts, and so have the issuer skip them. We first took each entry from one ho
 | 27% of stamps archived in a busy tunnel | a lost advert sent devices to a gateway 36 hops away instead of 6, and each checkpoint was a packet of its own | adverts repeat until heard to go on; only timeouts change gateway; checkpoints ride in batches | 99%, helped by smaller evidence |
 | `hot.toml`: new stamps waited up to 240 s after the outage, and 107 s even 400 s later | first in, first out, at little more than the rate of issue | the newest entries go ahead, once each, and the backlog's batches fill any gap | 16 s |
 | the same with no far copies: the backlog was gone 400 s after the outage | far copies took half of the air for entries that two gateways had within seconds | two signatures excuse a far copy | |
-| `field.toml`: 12,800 packets of health where 3,600 were planned | a hop's turn was 0.4 s, and so was a transfer | the gateway states the depth, and the turn is 17.6 s over it | 6,700 |
+| `sleepers.toml`: 12,800 packets of health where 3,600 were planned | a hop's turn was 0.4 s, and so was a transfer | the gateway states the depth, and the turn is 17.6 s over it | 6,700 |
 | a lone gateway for 4,100 devices: 42 bytes a second | reports sent two ways were merged only if they met within one turn, so they multiplied | remember them for the round | 21 |
-| `field.toml` at 2 stamps a second: 100 to 200 false silences in 900 s | health queued behind records in the same few windows | on batteries, health is as urgent as a stamp, and records rest while its wave passes. Either alone left 30 to 145 | about 20 |
+| `sleepers.toml` at 2 stamps a second: 100 to 200 false silences in 900 s | health queued behind records in the same few windows | on batteries, health is as urgent as a stamp, and records rest while its wave passes. Either alone left 30 to 145 | about 20 |
 
 On a later protocol:
 
@@ -56,7 +56,7 @@ On a later protocol:
 | --- | --- | --- | --- |
 | that lone gateway: 25.6 bytes a second | a report was 15 bytes, most of them the same as its neighbour's | relays leave out the bytes that repeat; the MAC is still over the whole | 15.2 |
 | half-width 156 us for a minute as the cables failed | the last gateway to fail drew the whole mine | wait a round before turning to a further one | 132 |
-| `field.toml`, even load of 4 stamps a second: 44% archived, fewer than at 2 a second | a round trip was timed from the repeat, so patience never grew, and 44% of arrivals were duplicates | time it from the first try | 75% |
+| `sleepers.toml`, even load of 4 stamps a second: 44% archived, fewer than at 2 a second | a round trip was timed from the repeat, so patience never grew, and 44% of arrivals were duplicates | time it from the first try | 75% |
 | the same | a batch of 1,160 bytes held one entry, and its answer took as long | batches of 2,600, or of 4,000 | 96%, 98% |
 | stamps still waited 1.0 s, against 0.56 s with no gateways | we guessed: records crowd them | four rests after each transfer in place of one; not kept | 0.97 s, and 85% archived |
 | after an outage, 1,015 new stamps took over 20 s | we guessed: they wait behind short backlogs, and for their turn to start | the newest go ahead of 24 entries, not 128, and all start within 7 s, not 10; not kept | 1,188 |

@@ -56,6 +56,15 @@ std::set<Device> flapping_devices(const Index& index) {
 }
 
 /// Every device has a group, and the devices of each part have the same one.
+// Such a device has no group at first, and has a goal of its own.
+bool is_restarting(const Index& index, Device device, const Round& round, Nanos killed_after) {
+  const Nanos now = round.sound.empty() ? 0 : round.sound.front()->true_ns;
+  return std::ranges::any_of(index.outcome().events, [&](const Event& event) {
+    return event.action == "kill" && event.to_ns && event.from_ns > killed_after && now >= event.from_ns &&
+           now <= *event.to_ns + 60 * kSecond && std::ranges::count(event.devices, device) > 0;
+  });
+}
+
 bool one_group_each(const Round& round, const DeviceFilter& counted) {
   std::map<std::uint32_t, Observations> parts;
   for (const Observation* seen : round.sound) {
@@ -132,15 +141,12 @@ void add_cut_goals(EventGoals& goals) {
   if (!flaps(goals.event)) {
     const std::set<Device> flapping = flapping_devices(goals.index);
     const DeviceFilter steady = [&](Device device) { return !flapping.contains(device); };
-    // Devices that restart later have no group at first, and have a goal of their own.
-    Nanos watched_until = goals.end;
-    for (const Event& other : goals.index.outcome().events) {
-      if (other.action == "kill" && other.to_ns && other.from_ns > start + kSettling)
-        watched_until = std::min(watched_until, other.from_ns);
-    }
-    goals.add_recovery(
-        "each side has its own group after", start, watched_until, {30},
-        [&](const Round& round) { return one_group_each(round, steady) && groups_apart(round, steady); });
+    goals.add_recovery("each side has its own group after", start, goals.end, {30}, [&](const Round& round) {
+      const DeviceFilter counted = [&](Device device) {
+        return steady(device) && !is_restarting(goals.index, device, round, start + kSettling);
+      };
+      return one_group_each(round, counted) && groups_apart(round, counted);
+    });
     goals.add_half_width("group half-width from 120 s on, p99", start + kSettling, goals.end,
                          &Answer::group_interval, steady);
     if (const auto later = goals.index.rounds(start + 60 * kSecond, goals.end); !later.empty()) {

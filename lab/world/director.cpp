@@ -170,7 +170,7 @@ bool Director::alone_with_a_fault(DeviceNumber device, Span span) const {
       fault = fault || faulty(link.to, then);
       sound += faulty(link.to, then) || within(histories_[link.to].paused, then) ? 0 : 1;
     }
-    if (fault && sound < 2) return true;
+    if (fault && sound == 0) return true;
   }
   return false;
 }

@@ -48,7 +48,7 @@ class Director {
   std::vector<DeviceNumber> reachable(DeviceNumber device, Nanos at);
 
   [[nodiscard]] bool faulty(DeviceNumber device, Nanos at) const;
-  /// Whether, in that span, it had a faulty fixed neighbour and then under two sound ones, so that it may not
+  /// Whether, in that span, it had a faulty fixed neighbour and then no sound one, so that it may not
   /// know whose clock is wrong.
   [[nodiscard]] bool alone_with_a_fault(DeviceNumber device, Span span) const;
   [[nodiscard]] const std::vector<Spell>& spells() const { return spells_; }

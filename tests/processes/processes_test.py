@@ -142,7 +142,7 @@ gateways.where = ["portal", "main@240"]
 power = {}
 event = [{at_s = 60, do = "new_era", devices = [3]}, {at_s = 100, do = "gateway_down", for_s = 20}]
 """
-        # A sleeper listens for a few milliseconds at a time. Any faster, a busy host's own delays exceed that.
+        # A sleeper listens for calls for 250 us at a time. Any faster, a busy host's own delays exceed that.
         self.expect(0, "run", self.scenario(260, more), "--out", out, "--speed", 3)
         report = Report(out)
         self.assertEqual({int(row["device"]) for row in report.rows("power")}, set(range(13)) - {0, 8})

@@ -3,7 +3,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from history import BACK_WITHIN, CUTS, LIES, LOST_DISKS, NEVER, OUTAGES, Breach, History
-from record_promises import FULL_COPIES, covered, key_forgotten, may_lack
+from record_promises import FULL_COPIES, covered, may_lack
 from rows import SECOND, UNANSWERED, Issued
 
 
@@ -63,8 +63,7 @@ def the_disks_agree(history: History) -> Iterator[Breach]:
             yield Breach(4, "stamped_twice", f"{ask} is listed as {sorted(ids[key])}")
     for failure in history.failures:
         if (ids[failure.key] and failure.key not in history.replies and failure.error != UNANSWERED
-                and not history.struck(LOST_DISKS, failure.device, history.asks[failure.key].at, failure.at)
-                and not key_forgotten(history, failure.key, failure.at)):
+                and not history.struck(LOST_DISKS, failure.device, history.asks[failure.key].at, failure.at)):
             yield Breach(4, "refused_but_logged", f"{failure} is listed as {sorted(ids[failure.key])}")
 
 

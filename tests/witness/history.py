@@ -90,15 +90,6 @@ class History:
     def lied(self, device: int, since: int, until: int) -> bool:
         return self.struck(LIES, device, since, until, EXEMPT_AFTER)
 
-    def restarted(self, device: int, since: int, until: int) -> bool:
-        """Whether the device first answered under some boot in that span."""
-        return any(since < at <= until for (other, _), at in self._first_answers.items() if other == device)
-
-    @cached_property
-    def _first_answers(self) -> dict[tuple[int, int], int]:
-        latest_first = sorted(self.answers, key=lambda row: -row.until)
-        return {(row.device, row.answer.boot): row.until for row in latest_first}
-
     def eras_by(self, at: int) -> int:
         """How many new eras the authority had begun."""
         return sum(fault.kind == "era" and fault.since < at for fault in self.faults)

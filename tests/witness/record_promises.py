@@ -17,12 +17,6 @@ def may_lack(history: History, device: int, stamp: Issued, at: int) -> bool:
     return history.struck([*LOST_DISKS, "full"], device, history.asks[stamp.key].at, at)
 
 
-def key_forgotten(history: History, key: str, by: int) -> bool:
-    """The manual's limit: a full disk left the stamp in doubt, and its device then restarted without the entry."""
-    return any(doubt.key == key and doubt.id and history.struck(["full"], doubt.device, doubt.at, doubt.at)
-               and history.restarted(doubt.device, doubt.at, by + BACK_WITHIN) for doubt in history.doubts)
-
-
 def unrecovered(history: History) -> list[Issued]:
     """Stamps that no audit has found, with any verdict."""
     return [stamp for stamp in covered(history) if not any(row.verdict for row in history.fetches[stamp.id])]
@@ -63,8 +57,7 @@ def doubts_are_settled(history: History) -> Iterator[Breach]:
     """The id of a stamp in doubt is the one that its key gets, and a key that has a stamp is never refused."""
     for doubt in history.doubts:
         for reply in history.replies.get(doubt.key, [])[:1]:
-            if (doubt.id not in ("", reply.id) and not history.struck(LOST_DISKS, doubt.device, doubt.at, reply.at)
-                    and not key_forgotten(history, doubt.key, reply.at)):
+            if doubt.id not in ("", reply.id) and not history.struck(LOST_DISKS, doubt.device, doubt.at, reply.at):
                 yield Breach(4, "stamped_twice", f"{doubt} then {reply}")
     for failure in history.failures:
         for reply in history.replies.get(failure.key, [])[:1]:

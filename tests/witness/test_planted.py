@@ -292,15 +292,6 @@ class Planted(unittest.TestCase):
         self.gives("", ask, Failed(0, "k", AT, rows.UNANSWERED), listed, faults=full)
         self.gives("refused_but_logged", ask, Failed(0, "k", AT, "the disk is full"), listed, faults=full)
 
-    def test_a_restart_on_a_full_disk_may_forget_a_key_in_doubt(self) -> None:
-        later, full = AT + 5 * SECOND, (fault("full", since=0),)
-        doubt = [told(0, 0), stamp()[0], Doubted(0, "k", AT, "b")]
-        refused: list[Row] = [Failed(0, "k", later, "full"), Listed(False, "b", "k", False)]
-        for kind, outcome in (("refused_but_logged", refused), ("stamped_twice", [stamp(at=later)[1], found()])):
-            self.gives("", *doubt, told(0, later, boot=2), *outcome, faults=full)
-            self.gives(kind, *doubt, told(0, later), *outcome, faults=full)
-            self.gives(kind, *doubt, told(0, later, boot=2), *outcome, faults=(fault("power", since=0),))
-
     def test_records_reach_the_surface(self) -> None:
         record = [*stamp(), found(), Listed(False, "a", "k", False)]
         self.gives("", *record, Surveyed(2, 0, 129 * SECOND, []))

@@ -43,6 +43,9 @@ TEST_F(NewEra, ADeviceThatWasOffKeepsToItsDiskUnlessTwoNeighboursOfThisEraKnowBe
                     .summary = summarize(datum, roster()),
                     .course = {now.ns, time().ns}};
   EXPECT_TRUE(last.carries_on(known)) << "it passes their word on";
+  Situation unleased = known;
+  unleased.followed->summary.leased_until.reset();
+  EXPECT_FALSE(last.carries_on(unleased));
   const MeshTime ceiling = last.ceiling(known, saved, time()).value();
   EXPECT_GT(ceiling, time() + kWorthWaiting + kUsualLeadSeconds * kSecond);
   EXPECT_LT(ceiling, time() + 2 * kWorthWaiting);
