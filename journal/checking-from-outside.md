@@ -68,6 +68,13 @@ sleepers are checked in districts and in the drill.
 | After a blackout and a new era, 30 of 100 daemons had no time 170 s later, and mesh time was 726 s ahead of the calendar | real daemons |
 | The field radio took under half of 100 stamps a second to 19 gateways | 200 machines |
 
+## A wrong guess: the hosts' clocks
+
+The first run on 200 machines, at `1ac509c`, had no wrong answer in 1.9 million and lost none of 101,706 records. But its mine took 110 s to mend after a partition, and had not
+mended 280 s after a blackout. The simulator mended in about 50 s with no stamps, and within 100 s with 100 a second. The hosts' clocks had drifted up to 11 ms apart, so they
+were blamed. For the second run, at `48a7cdc`, they were held within 0.2 ms of one machine's. Recovery was no better, and 24% of frames collided where 16% had. Both the code and the
+clocks changed between the runs, so the cause is open. What remains is the load, which includes 200 retry keys sent again by each restarted host, and the network's delay in carrier sense.
+
 ## Past runs
 
 The protocol of certificates, on the 1 Mbit/s radio. No run broke a promise or lost a record.
