@@ -1,6 +1,6 @@
 """Measures the figures of docs/evidence.md and docs/inquiry.md.
 
-Usage: bench/inquiry.py FOLDER THREADS [backdating|tracing|order|speed]...
+Usage: python3 bench/inquiry.py FOLDER THREADS [backdating|tracing|order|speed]...
 It simulates mines in FOLDER, which must be new, and needs `ninja -C build bench_inquest` first.
 """
 
