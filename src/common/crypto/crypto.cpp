@@ -54,7 +54,12 @@ class Ed25519 final : public Scheme {
     const bool valid = crypto_sign_ed25519_pk_to_curve25519(point.data(), theirs.data()) == 0 &&
                        crypto_sign_ed25519_sk_to_curve25519(secret.data(), signing.data()) == 0 &&
                        crypto_scalarmult(shared.data(), secret.data(), point.data()) == 0;
-    const Digest digest = sha256(shared);
+    // A key and its negative give the same point, so the digest covers both devices' keys, the lower first.
+    const auto& [lower, higher] = std::minmax(own.public_key, theirs);
+    std::array<std::uint8_t, sizeof(shared) + 2 * sizeof(PublicKey)> material{};
+    std::ranges::copy(higher, std::ranges::copy(lower, std::ranges::copy(shared, material.begin()).out).out);
+    const Digest digest = sha256(material);
+    sodium_memzero(material.data(), material.size());
     sodium_memzero(signing.data(), signing.size());
     sodium_memzero(secret.data(), secret.size());
     sodium_memzero(shared.data(), shared.size());

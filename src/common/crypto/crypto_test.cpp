@@ -33,5 +33,16 @@ TEST(Crypto, AnotherMessageKeyOrSignatureFails) {
   EXPECT_FALSE(ed25519().verify(key.public_key, bytes_of("one"), signature));
 }
 
+TEST(Crypto, APairsKeyBelongsToBothPublicKeys) {
+  const KeyPair one = ed25519().key_from_seed({1});
+  const KeyPair other = ed25519().key_from_seed({2});
+  const auto shared = ed25519().agree(one, other.public_key);
+  ASSERT_TRUE(shared);
+  EXPECT_EQ(shared, ed25519().agree(other, one.public_key));
+  PublicKey negated = other.public_key;
+  negated.back() ^= 0x80U;
+  EXPECT_NE(shared, ed25519().agree(one, negated));
+}
+
 }  // namespace
 }  // namespace meshtime

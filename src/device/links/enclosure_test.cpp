@@ -58,6 +58,24 @@ TEST(Enclosure, OneThatItsCarrierHasChangedIsIgnored) {
   EXPECT_GE(latest_from(tunnel, 9, 7), carried + 3);
 }
 
+// Padding can be sent before the beacon behind it exists, so its arrival says nothing of that beacon.
+TEST(Envelope, OneInFragmentsIsNotTimed) {
+  TestTunnel tunnel(2, false, kSlow);
+  tunnel.tap = [&](DeviceId /*from*/, DeviceId to, const Bytes& body) {
+    tunnel.inject(to, encode_envelope({Bytes(64), open_envelope(body).own}), tunnel.now, true);
+    return false;
+  };
+  tunnel.run(60 * kSecond);
+  EXPECT_TRUE(tunnel.nodes[0].opened.empty());
+
+  tunnel.tap = [&](DeviceId /*from*/, DeviceId to, const Bytes& body) {
+    tunnel.inject(to, body, tunnel.now, true);
+    return false;
+  };
+  tunnel.run(60 * kSecond);
+  EXPECT_TRUE(tunnel.in_touch(0, 1));
+}
+
 TEST(Envelope, ALengthPastTheEndEnclosesNothing) {
   EXPECT_TRUE(open_envelope(Bytes{0, 0, 3, 1, 2}).enclosed.empty());
   const Bytes whole = encode_envelope({Bytes{1, 2}, Bytes{3}});

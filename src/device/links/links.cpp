@@ -65,10 +65,11 @@ Links::Links(Member self, RosterPtr roster, const KeyPair& key, Counter now, std
       spare_(kMostSpare * kRoundsForSpare) {}
 
 Neighbour* Links::receive(ByteView message, Arrival arrival, bool& roster_doubt) {
-  const ByteView body = open_envelope(message).own;
+  // The frame that was timed must hold bytes of this beacon that nobody could know beforehand. Of several
+  // frames that is the first, so the message must begin with the nonce, and is never an envelope.
+  const ByteView body = arrival.in_fragments ? message : open_envelope(message).own;
   const Roster& roster = *contacts_.self().roster;
   const auto outline = outline_of(body, self_.device, pace_.format);
-  // Without a nonce, the first fragment could have been guessed and sent early.
   if (!outline || (arrival.in_fragments && !outline->has_nonce)) return nullptr;
   const Counter now = arrival.counter;
   Contact* contact = contacts_.admit(outline->device, now);
