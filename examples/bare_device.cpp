@@ -49,7 +49,7 @@ class Board {
 
   /// The receive interrupt. The radio's capture unit gives the counter at the frame's arrival.
   void receive(const Transmission& heard, Nanos now) {
-    if (heard.sender != number_) device_.on_frame(heard.frame, counter(heard.arrives), counter(now));
+    if (heard.sender != number_) device_.on_frame(heard.frame, counter(heard.arrives), counter(now), 0);
   }
 
   /// The main loop: run the timer, then do what the device asks. Real firmware sleeps until `next_timer`.

@@ -9,7 +9,7 @@ from .wire import Reader, require, signed_by
 
 VEHICLE, ANCHOR, COLLECTOR, GATEWAY = 1, 2, 4, 8
 ENROL, ROTATE, RETIRE, REVOKE, RESEAT, NEW_ERA, CALENDAR, PLACE, SET_GATEWAY = range(1, 10)
-FORMATS = (1, 2)
+FORMATS = (1, 2, 3)
 MAX_DEVICES = 1_000_000
 
 
@@ -172,9 +172,18 @@ def _change_keys(roster: Roster, kind: int, change: Change, items: Reader) -> No
             key.ended = Change(ended.version, min(ended.effective, change.effective))
 
 
+def _skip_further_ratings(reader: Reader) -> None:
+    """Channels, switching, detection and timed frames. No bound rests on them."""
+    limits = [(1, 256), (0, 10**8), (0, 10**8), (0, 1)]
+    count = reader.u(8)
+    require(count <= len(limits), "the roster has ratings that only a newer program knows")
+    for least, most in limits[:count]:
+        require(least <= reader.i64() <= most, "a term of the roster is out of range")
+
+
 def _read_founding(reader: Reader) -> tuple[Roster, bytes]:
     magic, form = reader.take(4), reader.u(8)
-    require(magic == b"MTRF" and form in FORMATS, "this is not a roster of format 1 or 2")
+    require(magic == b"MTRF" and form in FORMATS, "this is not a roster of format 1, 2 or 3")
     require(reader.u(32) == 1, "the roster is a draft")
     authority = reader.take(32)
     sealed = reader.i64()
@@ -189,6 +198,8 @@ def _read_founding(reader: Reader) -> tuple[Roster, bytes]:
     if form > 1:
         _rate_calendar(roster, reader)
         places = reader.u(32)
+    if form > 2:
+        _skip_further_ratings(reader)
     count = reader.u(32)
     voters = [reader.u(32) for _ in range(reader.u(8))]
     for _ in range(count):

@@ -40,7 +40,7 @@ struct RatingFlag {
   const char* help;
 };
 
-constexpr std::array<RatingFlag, 8> kRatingFlags{{
+constexpr std::array<RatingFlag, 11> kRatingFlags{{
     {"--offset-ppm", &Ratings::offset_ppb, 1e3, false, "The most that any oscillator's rate is off"},
     {"--shock-ppm", &Ratings::shock_ppb, 1e3, false, "The largest sudden step of a rate"},
     {"--wander-ppb-s", &Ratings::wander_ppb_s, 1, false, "How fast a fixed device's rate may change"},
@@ -49,6 +49,10 @@ constexpr std::array<RatingFlag, 8> kRatingFlags{{
     {"--fixed-delay-us", &Ratings::fixed_delay_ns, 1e3, true, "The least delay of an empty frame"},
     {"--bit-rate", &Ratings::bit_rate, 1, false, "The fastest that bits travel, or 0 if that is not known"},
     {"--max-frame-bytes", &Ratings::max_frame_bytes, 1, true, "The longest frame"},
+    {"--channels", &Ratings::channels, 1, true, "How many channels every radio can use"},
+    {"--switch-us", &Ratings::switch_ns, 1e3, false,
+     "The time to change channel, or from hearing to sending"},
+    {"--detect-us", &Ratings::detect_ns, 1e3, false, "The time to detect a frame's start"},
 }};
 
 Ratings preset_ratings(const Arguments& arguments) {
@@ -75,6 +79,7 @@ MineRules rules_from(const Arguments& arguments) {
     rules.ratings.*flag.rating = static_cast<std::int64_t>(
         flag.is_least ? std::floor(value + kRepresentation) : std::ceil(value - kRepresentation));
   }
+  rules.ratings.timed_frames = arguments.has("--timed-frames");
   rules.tolerated_faults = static_cast<int>(arguments.integer("--tolerated-faults", 0, 1));
   rules.frames_per_ks = std::llround(arguments.number("--frames-per-s", 0.1, 20) * 1e3);
   rules.calendar = parse_calendar(arguments.text("--calendar"));
@@ -180,6 +185,8 @@ void add_roster_founding_commands(Commands& commands) {
        "In a power cut the worst calendar runs on (battery), stands still (saved) or is lost (none)", "none"},
       {"--calendar-tick-ms", Parameter::optional, "The coarsest calendar's resolution", "1000"}};
   for (const RatingFlag& flag : kRatingFlags) init.push_back({flag.name, Parameter::optional, flag.help});
+  init.push_back(
+      {"--timed-frames", Parameter::flag, "Every radio can send at a stated reading of its counter"});
   commands.push_back({"roster init", "Create a mine's authority, and fix its ratings", init, run_init});
   commands.push_back({"roster enrol",
                       "Add one device, or a spreadsheet of them",

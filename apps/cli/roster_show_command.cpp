@@ -57,6 +57,10 @@ Json to_json(const MineRules& rules) {
       .set("fixed_delay_ns", Json::nanos(rated.fixed_delay_ns))
       .set("bit_rate", rated.bit_rate)
       .set("max_frame_bytes", rated.max_frame_bytes)
+      .set("channels", rated.channels)
+      .set("switch_ns", Json::nanos(rated.switch_ns))
+      .set("detect_ns", Json::nanos(rated.detect_ns))
+      .set("timed_frames", rated.timed_frames)
       .set("tolerated_faults", rules.tolerated_faults)
       .set("frames_per_ks", rules.frames_per_ks)
       .set("calendar", kCalendarKinds.at(static_cast<std::size_t>(rules.calendar)))
@@ -133,6 +137,9 @@ void print_summary(const Roster& roster, bool due) {
   print_row("frames", fmt::format("fixed delay {} us, bit rate {}, up to {} bytes, {} a second",
                                   thousandths(rated.fixed_delay_ns), rated.bit_rate, rated.max_frame_bytes,
                                   thousandths(rules.frames_per_ks)));
+  print_row("channels", fmt::format("{}, switch {} us, detect {} us, {} frames", rated.channels,
+                                    thousandths(rated.switch_ns), thousandths(rated.detect_ns),
+                                    rated.timed_frames ? "timed" : "no timed"));
   print_row("liars", fmt::format("{} tolerated in each neighbourhood", rules.tolerated_faults));
 }
 

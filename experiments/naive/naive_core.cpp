@@ -40,7 +40,7 @@ class NaiveCore final : public lab::Core {
         own_{.sent = now, .time = {calendar.ns}, .root = id_},
         timer_(now + random_.below(kSecond)) {}
 
-  void on_frame(ByteView frame, Counter arrived, Counter /*now*/) override {
+  void on_frame(ByteView frame, Counter arrived, Counter /*now*/, std::uint8_t /*channel*/) override {
     Reader reader(frame);
     Peer& peer = peers_[static_cast<DeviceId>(reader.varint())];
     peer.heard = arrived - ratings_.floor(frame.size());

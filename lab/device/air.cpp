@@ -50,7 +50,7 @@ void Air::send(AirFrame frame, Nanos now) {
   transmit(now);
 }
 
-void Air::listen(std::vector<Interval<Counter>> windows, Nanos now) {
+void Air::listen(std::vector<Listening> windows, Nanos now) {
   transmit(now);
   sense();
   radio_.listen(std::move(windows), now);
@@ -103,7 +103,7 @@ void Air::transmit(Nanos now) {
     mine_->plan(now);
     std::vector<Link> links = mine_->links_from(device_, radio_.next_attempt());
     sense();
-    std::optional<Departure> departure = radio_.attempt();
+    std::optional<Sending> departure = radio_.attempt();
     if (!departure) continue;
 
     std::vector<Link> remote_links;
@@ -126,7 +126,7 @@ void Air::transmit(Nanos now) {
   }
 }
 
-void Air::post(const Departure& departure, const std::vector<Link>& links) {
+void Air::post(const Sending& departure, const std::vector<Link>& links) {
   struct Letter {
     Envelope envelope;
     sockaddr_in to;

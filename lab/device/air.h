@@ -35,7 +35,7 @@ class Air {
   /// Sends a gateway a message that bypasses the radio, on the same socket.
   void send_cable(DeviceNumber gateway, ByteView bytes);
   /// As `Radio::listen` and `Radio::take_work`.
-  void listen(std::vector<Interval<Counter>> windows, Nanos now);
+  void listen(std::vector<Listening> windows, Nanos now);
   Work take_work(Nanos now) { return radio_.take_work(std::min(now, radio_.next_attempt())); }
   /// Does all that is due by `now`. Call it at `next_due`, and with `readable` when `fd` has input.
   void advance(Nanos now, bool readable, Listener& listener);
@@ -62,7 +62,7 @@ class Air {
     Bytes bytes;
   };
   struct Leaving {
-    Departure departure;
+    Sending departure;
     std::vector<Link> local_links;
   };
   struct Pause {
@@ -72,7 +72,7 @@ class Air {
   };
 
   void transmit(Nanos now);
-  void post(const Departure& departure, const std::vector<Link>& links);
+  void post(const Sending& departure, const std::vector<Link>& links);
   void sense();
   void take_datagram(ByteView datagram);
   std::optional<Arrivals> hear(const Signal& signal);

@@ -164,7 +164,7 @@ void Hardware::send(const OutgoingFrame& frame) {
   }
 }
 
-void Hardware::listen(std::vector<Interval<Counter>>&& windows) {
+void Hardware::listen(std::vector<Listening>&& windows) {
   // A liar does not spare its battery.
   const Nanos now = true_now();
   if (liar(now) == nullptr) air_.listen(std::move(windows), now);
@@ -195,7 +195,7 @@ void Hardware::on_arrival(ByteView frame, Nanos at) {
     if (!passed) return;
   }
   on_call();
-  port_->on_frame(frame, arrived);
+  port_->on_frame(frame, arrived, 0);
 }
 
 void Hardware::on_departure(std::uint32_t stamp_token, Nanos stamped, std::size_t frame_bytes) {
@@ -245,7 +245,7 @@ Liar* Hardware::liar(Nanos now) {
   mine_->plan(now);
   for (const Link& link : mine_->links_from(device_, now)) setup.neighbours.push_back(cast.id_of(link.to));
   liar_ = make_liar_(setup);
-  air_.listen({{counter(now), Counter::never()}}, now);
+  air_.listen({{{counter(now), Counter::never()}}}, now);
   return liar_.get();
 }
 

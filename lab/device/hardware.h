@@ -31,7 +31,7 @@ class Hardware final : public Platform, private Air::Listener {
   [[nodiscard]] HostTime next_wake() const override;
   void on_wake() override { advance(false); }
   [[nodiscard]] bool on_battery() const override { return on_battery_; }
-  void listen(std::vector<Interval<Counter>>&& windows) override;
+  void listen(std::vector<Listening>&& windows) override;
   [[nodiscard]] const Scheme& scheme() const override { return scheme_; }
   void on_call() override { spend({.calls = 1}); }
   void on_restart(BootId boot) override;

@@ -30,7 +30,7 @@ Counter Clone::skewed(Counter reading) const {
 }
 
 bool Clone::on_frame(ByteView frame, Counter arrived, Counter now) {
-  second_.on_frame(frame, skewed(arrived), skewed(now));
+  second_.on_frame(frame, skewed(arrived), skewed(now), 0);
   drain(now);
   return true;
 }

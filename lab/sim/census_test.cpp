@@ -18,8 +18,8 @@ class Caller final : public Core {
          std::vector<DeviceId>& alive)
       : device_(std::move(identity), now, calendar), cast_(cast), alive_(alive) {}
 
-  void on_frame(ByteView frame, Counter arrived, Counter now) override {
-    device_.on_frame(frame, arrived, now);
+  void on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t channel) override {
+    device_.on_frame(frame, arrived, now, channel);
   }
   void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) override {
     device_.on_sent(stamp_token, sent, frame_bytes);

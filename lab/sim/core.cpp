@@ -8,12 +8,13 @@ class DeviceCore final : public Core {
   DeviceCore(Identity identity, Counter now, CalendarTime calendar, CopyLimits limits)
       : device_(std::move(identity), now, calendar, limits) {}
 
-  void on_frame(ByteView frame, Counter arrived, Counter now) override {
-    device_.on_frame(frame, arrived, now);
+  void on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t channel) override {
+    device_.on_frame(frame, arrived, now, channel);
   }
   void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) override {
     device_.on_sent(stamp_token, sent, frame_bytes);
   }
+  void on_dropped(std::uint32_t stamp_token, Counter now) override { device_.on_dropped(stamp_token, now); }
   void on_feed(const FeedPulse& pulse) override { device_.on_feed(pulse); }
   void on_disk(DiskResult&& result, Counter now) override { device_.on_disk(std::move(result), now); }
   void set_editor(const BeaconEditor& editor) override { device_.set_editor(editor); }

@@ -15,8 +15,9 @@ class Core {
  public:
   virtual ~Core() = default;
 
-  virtual void on_frame(ByteView frame, Counter arrived, Counter now) = 0;
+  virtual void on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t channel) = 0;
   virtual void on_sent(std::uint32_t /*stamp_token*/, Counter /*sent*/, std::size_t /*frame_bytes*/) {}
+  virtual void on_dropped(std::uint32_t /*stamp_token*/, Counter /*now*/) {}
   virtual void on_feed(const FeedPulse& /*pulse*/) {}
   virtual void on_disk(DiskResult&& /*result*/, Counter /*now*/) {}
   virtual void on_calendar(CalendarTime /*calendar*/, Counter /*now*/) {}

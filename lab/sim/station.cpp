@@ -146,7 +146,7 @@ void Station::receive() {
   const Counter now = reception.arrived == now_ ? arrived : counter(now_);
   if (!liar_ || liar_->on_frame(bytes, arrived, now)) {
     const MeteredCall call(bill());
-    core_->on_frame(bytes, arrived, now);
+    core_->on_frame(bytes, arrived, now, 0);
   }
   drain();
 }
@@ -324,7 +324,7 @@ void Station::enqueue(AirFrame frame) {
 
 std::shared_ptr<const Broadcast> Station::transmit() {
   forget_old_frames(now_);
-  std::optional<Departure> departure = radio_.attempt();
+  std::optional<Sending> departure = radio_.attempt();
   if (!departure) return nullptr;
   const AirFrame& frame = departure->frame;
   const Scenario& scenario = world_.scenario;

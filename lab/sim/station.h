@@ -35,7 +35,7 @@ struct Surroundings {
 
 /// A frame on the air, shared by its receivers.
 struct Broadcast {
-  Departure departure;
+  Sending departure;
   Nanos first_effect = 0;  ///< No receiver is handed it before this.
   bool cut_short = false;  ///< Its sender lost power. Set between epochs.
 };

@@ -125,7 +125,7 @@ void Station::follow_lie() {
     if (liar_) liar_->on_beacon(beacon, followed, counter(now_));
   });
   lie_from_ = lie->from;
-  radio_.listen({{counter(now_), Counter::never()}}, now_);
+  radio_.listen({{{counter(now_), Counter::never()}}}, now_);
 }
 
 }  // namespace meshtime::lab

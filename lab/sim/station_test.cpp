@@ -32,7 +32,7 @@ class Diarist final : public Core {
   Diarist(Life& life, Nanos phase, std::int64_t gain) : life_(life), timer_{phase}, gain_(gain) {
     output_.disk.push_back({.reads = {{{}, {0xFF}, 1000}}});
   }
-  void on_frame(ByteView frame, Counter arrived, Counter now) override {
+  void on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t /*channel*/) override {
     life_.frames.push_back({arrived.ns, now.ns, frame[0]});
   }
   void on_disk(DiskResult&& result, Counter /*now*/) override {

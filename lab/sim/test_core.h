@@ -27,7 +27,7 @@ class ChattyCore : public Core {
     };
   }
 
-  void on_frame(ByteView frame, Counter arrived, Counter now) override {
+  void on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t /*channel*/) override {
     absorb(arrived.ns);
     absorb(now.ns + frame[0]);
     if (history_ % 16 == 0) send(1 + history_ / 16 % 40);
@@ -46,7 +46,7 @@ class ChattyCore : public Core {
   void on_timer(Counter now) override {
     timer_ = now + period_ / 2 + random_.below(period_);
     send(300);
-    if (on_battery_) output_.listen = {{now, now + period_ / 3}, {now + period_ / 2, now + period_}};
+    if (on_battery_) output_.listen = {{{now, now + period_ / 3}}, {{now + period_ / 2, now + period_}}};
     output_.cable.push_back(
         {static_cast<DeviceId>(history_ % devices_), {static_cast<std::uint8_t>(history_)}});
   }

@@ -49,17 +49,17 @@ void DutyCycle::power_off(Nanos now) {
   held_ = false;
 }
 
-void DutyCycle::plan(std::vector<Interval<Counter>> windows, Nanos now) {
+void DutyCycle::plan(std::vector<Listening> windows, Nanos now) {
   follow_plan(now);
   window_until_ = std::min(window_until_, now);
   windows_ = std::move(windows);
   const Counter reading = oscillator_->counter(started_, now);
   next_window_ = 0;
-  while (next_window_ < windows_.size() && windows_[next_window_].latest < reading) ++next_window_;
+  while (next_window_ < windows_.size() && windows_[next_window_].span.latest < reading) ++next_window_;
   next_opens_ =
       next_window_ == windows_.size()
           ? kForever
-          : std::max(now, oscillator_->when(started_, windows_[next_window_].earliest, now) - wake_);
+          : std::max(now, oscillator_->when(started_, windows_[next_window_].span.earliest, now) - wake_);
 }
 
 void DutyCycle::follow_plan(Nanos now) {
@@ -67,11 +67,11 @@ void DutyCycle::follow_plan(Nanos now) {
     const Nanos opens = next_opens_;
     switch_on(opens);
     window_until_ =
-        std::max(window_until_, oscillator_->when(started_, windows_[next_window_].latest, opens));
+        std::max(window_until_, oscillator_->when(started_, windows_[next_window_].span.latest, opens));
     next_opens_ = kForever;
     if (++next_window_ == windows_.size()) break;
     next_opens_ =
-        std::max(opens, oscillator_->when(started_, windows_[next_window_].earliest, opens) - wake_);
+        std::max(opens, oscillator_->when(started_, windows_[next_window_].span.earliest, opens) - wake_);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "device/node/outgoing_frame.h"
 #include "lab/world/oscillator.h"
 #include "lab/world/power.h"
 
@@ -21,7 +22,7 @@ class DutyCycle {
   void power_on(Nanos now);
   void power_off(Nanos now);
   /// As `DeviceOutput::listen`.
-  void plan(std::vector<Interval<Counter>> windows, Nanos now);
+  void plan(std::vector<Listening> windows, Nanos now);
 
   /// True if the radio can hear a frame begin at `from`. It then stays on until `to`.
   bool catches(Nanos from, Nanos to);
@@ -50,7 +51,7 @@ class DutyCycle {
   Span counted_span_;
   Nanos started_ = 0;
 
-  std::vector<Interval<Counter>> windows_;
+  std::vector<Listening> windows_;
   std::size_t next_window_ = 0;
   Nanos next_opens_ = kForever;  ///< When the radio is switched on for that window.
 

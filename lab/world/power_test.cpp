@@ -21,7 +21,7 @@ class Battery : public testing::Test {
     radio.listen({}, 0);
   }
 
-  void listen(Nanos from, Nanos to, Nanos now) { radio.listen({{Counter{from}, Counter{to}}}, now); }
+  void listen(Nanos from, Nanos to, Nanos now) { radio.listen({{{Counter{from}, Counter{to}}}}, now); }
   bool hears(Nanos from, Nanos to, DeviceNumber sender = 0) {
     const Transmission frame{.sender = sender, .start = from - 1, .end = to - 1};
     radio.hear(frame, {.to = 1, .flight = 1});
@@ -38,7 +38,7 @@ class Battery : public testing::Test {
 };
 
 TEST_F(Battery, HearsOnlyWhatBeginsInAWindowAndStaysOnToItsEnd) {
-  radio.listen({{Counter{10 * kMs}, Counter{11 * kMs}}, {Counter{20 * kMs}, Counter{21 * kMs}}}, kMs);
+  radio.listen({{{Counter{10 * kMs}, Counter{11 * kMs}}}, {{Counter{20 * kMs}, Counter{21 * kMs}}}}, kMs);
   EXPECT_FALSE(hears(10 * kMs - 1, 10 * kMs + 500));
   EXPECT_TRUE(hears(11 * kMs, 14 * kMs));
   EXPECT_TRUE(hears(13 * kMs, 15 * kMs, 2));
@@ -71,7 +71,7 @@ TEST_F(Battery, WakesToSendAndListensWhileTheFrameWaits) {
   EXPECT_EQ(radio.next_attempt(), 10 * kMs + kWake);
   EXPECT_FALSE(radio.attempt());
   EXPECT_TRUE(hears(11 * kMs, 11 * kMs + 1, 2));
-  const Transmission sent = radio.attempt().value_or(Departure{}).transmission;
+  const Transmission sent = radio.attempt().value_or(Sending{}).transmission;
   EXPECT_EQ(sent.end - sent.start, 4 * kMs);
   EXPECT_EQ(ratings_of(scenario).floor(108), 4 * kMs + 200 * kMicrosecond);
   const Work work = radio.take_work(kSecond);

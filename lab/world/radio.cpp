@@ -35,7 +35,8 @@ Ratings ratings_of(const Scenario& scenario) {
           .tick_ns = tick_rating(oscillator.tick_ns),
           .fixed_delay_ns = fixed_delay(scenario.radio) + overhead,
           .bit_rate = scenario.radio.bit_rate,
-          .max_frame_bytes = static_cast<std::int64_t>(scenario.radio.max_frame_bytes)};
+          .max_frame_bytes = static_cast<std::int64_t>(scenario.radio.max_frame_bytes),
+          .timed_frames = scenario.radio.mac_timestamps};
 }
 
 const Bytes& AirFrame::bytes_for(DeviceId receiver) const {
@@ -101,7 +102,7 @@ Transmission Radio::transmit(Nanos start, Nanos end) const {
   return transmission;
 }
 
-std::optional<Departure> Radio::attempt() {
+std::optional<Sending> Radio::attempt() {
   if (queue_.empty()) return std::nullopt;
   const Nanos now = next_attempt_;
   Nanos busy_until = now;
@@ -124,7 +125,7 @@ std::optional<Departure> Radio::attempt() {
   if (duty_) duty_->send(now, end, !queue_.empty());
   next_attempt_ = kForever;
   if (!queue_.empty()) ready_head(sending_until_, true);
-  return Departure{transmission, std::move(head.frame), settings_.mac_timestamps ? now : head.entered};
+  return Sending{transmission, std::move(head.frame), settings_.mac_timestamps ? now : head.entered};
 }
 
 void Radio::catch_frames(Nanos now) {
@@ -140,7 +141,7 @@ void Radio::catch_frames(Nanos now) {
   }
 }
 
-void Radio::listen(std::vector<Interval<Counter>> windows, Nanos now) {
+void Radio::listen(std::vector<Listening> windows, Nanos now) {
   catch_frames(now);
   if (duty_) duty_->plan(std::move(windows), now);
 }

@@ -47,7 +47,7 @@ struct Transmission {
   double reorder = 0;
 };
 
-struct Departure {
+struct Sending {
   Transmission transmission;
   AirFrame frame;
   Nanos stamped = 0;  ///< The instant of the transmit timestamp, for `on_sent`.
@@ -78,14 +78,14 @@ class Radio {
   [[nodiscard]] Nanos next_attempt() const { return next_attempt_; }
   /// Senses the air at `next_attempt()`, and sends the oldest frame or backs off. Every frame that started
   /// before then must have been given to `hear`.
-  std::optional<Departure> attempt();
+  std::optional<Sending> attempt();
   /// The device starts, and its counter with it.
   void power_on(Nanos now);
   /// Forgets the queue, as at a loss of power.
   void power_off(Nanos now);
   /// Takes `DeviceOutput::listen`; on mains it changes nothing. Like `enqueue`, it needs every frame that
   /// started before `now` to have been given to `hear`.
-  void listen(std::vector<Interval<Counter>> windows, Nanos now);
+  void listen(std::vector<Listening> windows, Nanos now);
   /// As `DutyCycle::take_work`. Nothing on mains.
   Work take_work(Nanos now);
 

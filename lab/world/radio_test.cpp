@@ -8,9 +8,9 @@ namespace {
 constexpr Link kLink{.to = 1, .flight = 100, .bias = 1500};
 constexpr int kFrames = 100'000;
 
-Departure depart(Radio& radio) {
+Sending depart(Radio& radio) {
   for (;;) {
-    if (std::optional<Departure> departure = radio.attempt()) return std::move(*departure);
+    if (std::optional<Sending> departure = radio.attempt()) return std::move(*departure);
   }
 }
 
@@ -85,7 +85,7 @@ TEST(Radio, DropsWhatDoesNotFitAndStampsAsConfigured) {
     EXPECT_FALSE(radio.enqueue({Bytes(1025)}, 7));
     for (int i = 0; i < 40; ++i) EXPECT_EQ(radio.enqueue({Bytes(1024)}, 7), i < 32);
     (void)depart(radio);
-    const Departure second = depart(radio);
+    const Sending second = depart(radio);
     EXPECT_GT(second.transmission.start, 8 * kMillisecond);
     EXPECT_EQ(second.stamped, mac ? second.transmission.start : 7);
   }

@@ -90,11 +90,23 @@ class Commands(FolderTest):
         self.assertEqual([(device["place"], device["role"]) for device in self.roster("show")["devices"]],
                          [("portal", "fixed"), ("", "gateway"), ("east, 600 m", "gateway"), ("", "fixed")])
 
+    def test_the_radios_channels_and_timing_are_kept(self) -> None:
+        self.assertIn("channels", self.roster("init", "--channels", 0, code=2)["error"])
+        self.roster("init", "--channels", 16, "--switch-us", 192, "--detect-us", 128, "--timed-frames",
+                    "--tolerated-faults", 0)
+        self.roster("enrol", self.key(0))
+        self.roster("seal")
+        rules = self.roster("show")["rules"]
+        self.assertEqual([rules[key] for key in ("channels", "switch_ns", "detect_ns", "timed_frames")],
+                         [16, "192000", "128000", True])
+
     def test_a_released_roster_says_the_same_and_takes_the_new_ratings(self) -> None:
         shutil.copytree(SAMPLES, self.home / "mine")
         (self.home / "mine/authority.key").chmod(0o600)
         said, shown = json.loads((SAMPLES / "shown.json").read_text()), self.roster("show")
-        self.assertEqual(shown["rules"], said["rules"] | {"calendar": "none", "calendar_tick_ns": "1000000000"})
+        self.assertEqual(shown["rules"], said["rules"] | {
+            "calendar": "none", "calendar_tick_ns": "1000000000",
+            "channels": 1, "switch_ns": "0", "detect_ns": "0", "timed_frames": False})
         self.assertEqual(shown["devices"], [device | {"place": ""} for device in said["devices"]])
         for field in said.keys() - {"rules", "devices"}:
             self.assertEqual(shown[field], said[field], field)

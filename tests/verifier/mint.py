@@ -35,6 +35,8 @@ class Mint:
 
     def __init__(self, original: bytes, edits: dict[int, bytes] | None = None) -> None:
         places, start = (0, 122) if original[4] == 1 else (struct.unpack_from(">I", original, 131)[0], 135)
+        if original[4] > 2:
+            start += 1 + 8 * original[start]
         count, voters = struct.unpack_from(">IB", original, start)
         self.entries = start + 5 + 4 * voters
         body = bytearray(original[:self.entries + 64 * (count + places)])

@@ -18,6 +18,18 @@ struct Ratings {
   std::int64_t bit_rate = 1'000'000;       ///< Bits a second, or 0 where length adds no certain delay.
   std::int64_t max_frame_bytes = 1024;     ///< At least 80.
 
+  // The schedule rests on these, and no bound does.
+  std::int64_t channels = 1;  ///< Numbered from 0; at most 256. A radio uses one at a time.
+  Nanos switch_ns = 0;  ///< It is deaf this long after changing channel, and between hearing and sending.
+  Nanos detect_ns = 0;  ///< It must be on for this much of a frame's start. Sensing takes as long.
+  bool timed_frames = false;  ///< It takes its own timestamps, and can send timed frames and answers.
+
+  /// Those that a record states.
+  [[nodiscard]] constexpr Ratings of_bounds() const {
+    return {offset_ppb, shock_ppb,      wander_ppb_s, vehicle_wander_ppb_s,
+            tick_ns,    fixed_delay_ns, bit_rate,     max_frame_bytes};
+  }
+
   [[nodiscard]] constexpr Nanos air_time(std::size_t bytes) const {
     return bit_rate == 0 ? 0 : static_cast<Nanos>(bytes) * 8 * kSecond / bit_rate;
   }

@@ -5,6 +5,7 @@
 #include "device/lineage/lineage.h"
 #include "device/node/frame_gate.h"
 #include "device/node/keeper_time.h"
+#include "device/node/pending_work.h"
 #include "device/node/restart.h"
 #include "device/node/train_pause.h"
 #include "device/node/uplink_wiring.h"
@@ -18,6 +19,11 @@ template <class T>
 void move_all(std::vector<T>& from, std::vector<T>& to) {
   for (T& item : from) to.push_back(std::move(item));
   from.clear();
+}
+
+DevicePart part_of(MessageKind kind) {
+  if (kind == MessageKind::roster) return DevicePart::membership;
+  return is_for_time(kind) ? DevicePart::timekeeper : DevicePart::log;
 }
 
 }  // namespace
@@ -34,15 +40,18 @@ class Device::Impl {
         pause(membership.roster()->rules().ratings),
         last_call(now),
         surface(restarts.identity(), keeper, lineage, last_call, restarts.calendar(now)),
+        work(restarts.identity().work_done_at),
         output(out) {
     if (restarts.identity().on_battery) keeper.links().allow_sleep(now);
     drain_membership();
-    drain(now);
+    drain(DevicePart::membership, now);
   }
 
-  /// Passes on what the timekeeper and the log have asked for.
-  void drain(Counter now) {
+  /// Passes on what the timekeeper and the log have asked for, after a call into `called`.
+  void drain(DevicePart called, Counter now) {
     last_call = now;
+    work.note(called);
+    const std::size_t first = output.frames.size();
     KeeperOutput& asked = keeper.output();
     if (std::exchange(asked.roster_doubt, false)) membership.on_doubt(now);
     for (const Message& message : asked.messages) {
@@ -56,6 +65,7 @@ class Device::Impl {
       move_all(asked.accusations, output.accusations);
     }
     for (Bytes& advert : surface.drain(output, now)) send({MessageKind::uplink, std::move(advert)});
+    work.note(DevicePart::log);
     LineageOutput& logged = lineage.output();
     for (Bytes& frame : logged.frames) output.frames.push_back({std::move(frame), MessageKind::record});
     logged.frames.clear();
@@ -67,21 +77,36 @@ class Device::Impl {
     gate.poll(keeper.links(), now, output.frames);
     pause_train(train);
     keeper.links().listen_for_records(lineage.awake_until(), now);
-    if (auto plan = keeper.links().take_plan(now)) output.listen = std::move(plan);
+    if (const auto plan = keeper.links().take_plan(now)) {
+      output.listen.emplace().reserve(plan->size());
+      for (const Interval<Counter>& span : *plan) output.listen->push_back({span});
+    }
+    work.expire(now);
+    for (OutgoingFrame& frame : std::span(output.frames).subspan(first))
+      frame.not_before = work.done_at(part_of(frame.kind));
   }
 
   void drain_membership() {
+    work.note(DevicePart::membership);
     MembershipOutput asked = std::exchange(membership.output(), {});
     for (const Message& message : asked.messages) send(message);
     move_all(asked.disk, output.disk);
     if (asked.credentials && restarts.same_era(*asked.credentials)) {
       keeper.on_roster(asked.credentials->roster, asked.credentials->key);
+      work.note(DevicePart::timekeeper);
       lineage.set_credentials(asked.credentials->roster, asked.credentials->key);
       surface.uplink.set_credentials(asked.credentials->roster, asked.credentials->key, last_call);
+      work.note(DevicePart::log);
     }
     // Saved roster updates are read first, so that the timekeeper never votes under an older roster.
     if (membership.loaded() && !restarts.due() && !std::exchange(state_asked, true))
-      lineage.load_state([this](ByteView state) { keeper.restore(state, last_call); }, last_call);
+      lineage.load_state([this](ByteView state) { restore(state); }, last_call);
+  }
+
+  void restore(ByteView state) {
+    work.note(DevicePart::log);
+    keeper.restore(state, last_call);
+    work.note(DevicePart::timekeeper);
   }
 
   void send(const Message& message) {
@@ -113,6 +138,7 @@ class Device::Impl {
   Counter last_call;
   UplinkWiring surface;
   Reassembler reassembler;
+  PendingWork work;
   DeviceOutput& output;
   bool state_asked = false;
 };
@@ -145,13 +171,13 @@ void Device::set_editor(BeaconEditor editor) {
 
 Device::~Device() = default;
 
-void Device::on_frame(ByteView frame, Counter arrived, Counter now) {
+void Device::on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t /*channel*/) {
   const auto message = impl_->reassembler.add(frame, arrived);
   impl_->last_call = now;
   Links& links = impl_->keeper.links();
   if (more_follow(frame)) links.stay_awake(arrived + links.pace().linger, now);
   if (!message) {
-    impl_->drain(now);
+    impl_->drain(DevicePart::timekeeper, now);
     return;
   }
   if (message->kind == MessageKind::record) {
@@ -164,18 +190,22 @@ void Device::on_frame(ByteView frame, Counter arrived, Counter now) {
   } else {
     impl_->keeper.on_message(message->kind, message->body, message->arrival, now);
   }
-  impl_->drain(now);
+  impl_->drain(part_of(message->kind), now);
   follow_era(now);
 }
 
 void Device::on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) {
   if (!impl_->gate.on_sent(stamp_token, sent)) impl_->keeper.on_sent(stamp_token, sent, frame_bytes);
-  impl_->drain(impl_->last_call);
+  impl_->drain(DevicePart::timekeeper, impl_->last_call);
+}
+
+void Device::on_dropped(std::uint32_t /*stamp_token*/, Counter now) {
+  impl_->drain(DevicePart::timekeeper, now);
 }
 
 void Device::on_feed(const FeedPulse& pulse) {
   impl_->keeper.on_feed(pulse);
-  impl_->drain(impl_->last_call);
+  impl_->drain(DevicePart::timekeeper, impl_->last_call);
 }
 
 void Device::on_disk(DiskResult result, Counter now) {
@@ -187,18 +217,19 @@ void Device::on_disk(DiskResult result, Counter now) {
   } else {
     impl_->lineage.on_disk(std::move(result), now);
   }
-  impl_->drain(now);
+  impl_->drain(DevicePart::log, now);
   follow_era(now);
 }
 
 void Device::on_timer(Counter now) {
   impl_->last_call = now;
   if (now >= impl_->keeper.next_timer()) impl_->keeper.on_timer(now);
+  impl_->work.note(DevicePart::timekeeper);
   impl_->membership.on_timer(now);
   impl_->drain_membership();
   impl_->lineage.on_timer(now);
   impl_->surface.uplink.on_timer(now);
-  impl_->drain(now);
+  impl_->drain(DevicePart::log, now);
   follow_era(now);
 }
 
@@ -209,45 +240,49 @@ void Device::stamp(const StampRequest& request, Counter now) {
   } else {
     impl_->output.stamps.push_back({request.ticket, "this device has been revoked, or its key retired"});
   }
-  impl_->drain(now);
+  impl_->drain(DevicePart::log, now);
 }
 
 void Device::get(std::uint64_t ticket, const std::string& id, Counter now) {
   impl_->restarts.asked(ticket);
   impl_->lineage.get(ticket, id, now);
-  impl_->drain(now);
+  impl_->drain(DevicePart::log, now);
 }
 
 void Device::acknowledge(const Acknowledgement& acknowledgement, Counter now) {
   impl_->lineage.acknowledge(acknowledgement, now);
   impl_->surface.uplink.on_collected(acknowledgement, now);
-  impl_->drain(now);
+  impl_->drain(DevicePart::log, now);
 }
 
 void Device::flush(Counter now) {
   impl_->lineage.flush(now);
-  impl_->drain(now);
+  impl_->drain(DevicePart::log, now);
 }
 
 void Device::offer_roster(ByteView updates, Counter now) {
   impl_->membership.offer(updates, now);
   impl_->drain_membership();
-  impl_->drain(now);
+  impl_->drain(DevicePart::membership, now);
   follow_era(now);
 }
 
-CensusReport Device::census(ByteView call, Counter now) { return impl_->membership.census(call, now); }
+CensusReport Device::census(ByteView call, Counter now) {
+  CensusReport report = impl_->membership.census(call, now);
+  impl_->work.note(DevicePart::membership);
+  return report;
+}
 
 void Device::add_key(const KeyPair& key, Counter now) {
   impl_->membership.add_key(key, now);
   impl_->drain_membership();
-  impl_->drain(now);
+  impl_->drain(DevicePart::membership, now);
   follow_era(now);
 }
 
 void Device::set_cable(bool up, Counter now) {
   impl_->surface.set_cable(up, now);
-  impl_->drain(now);
+  impl_->drain(DevicePart::log, now);
 }
 
 void Device::set_collector(DeviceId collector, const KeyPair& key, Counter now) {
@@ -256,12 +291,12 @@ void Device::set_collector(DeviceId collector, const KeyPair& key, Counter now) 
 
 void Device::on_archived(std::uint64_t token, bool durable, Counter now) {
   impl_->surface.uplink.on_archived(token, durable, now);
-  impl_->drain(now);
+  impl_->drain(DevicePart::log, now);
 }
 
 std::optional<DeviceId> Device::on_cable(ByteView bytes, Counter now) {
   const std::optional<DeviceId> sender = impl_->surface.uplink.on_cable(bytes, now);
-  impl_->drain(now);
+  impl_->drain(DevicePart::log, now);
   return sender;
 }
 

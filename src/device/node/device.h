@@ -27,8 +27,9 @@ struct DeviceOutput {
   std::vector<ArchiveBatch> archive;  ///< A gateway's. Answer each with one `on_archived`.
   std::vector<CableMessage> cable;    ///< A gateway's, for other gateways' `on_cable`.
   /// When the receiver must be able to hear a frame begin, in order and without overlap. It replaces the last
-  /// plan from now on. Until the first plan the receiver is always on, and a device on mains makes none.
-  std::optional<std::vector<Interval<Counter>>> listen;
+  /// plan from now on. Until the first plan the receiver is always on, on channel 0. A device on mains
+  /// may make plans too: its receiver follows them, and costs nothing.
+  std::optional<std::vector<Listening>> listen;
   /// The device has restarted for a new era, under this boot. Its counter runs on, and its flags are gone.
   std::optional<BootId> restarted;
 };
@@ -46,8 +47,10 @@ class Device {
   Device(const Device&) = delete;
   Device& operator=(const Device&) = delete;
 
-  void on_frame(ByteView frame, Counter arrived, Counter now);
+  void on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t channel);
   void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes);
+  /// A timed frame with a token did not leave.
+  void on_dropped(std::uint32_t stamp_token, Counter now);
   void on_feed(const FeedPulse& pulse);
   void on_disk(DiskResult result, Counter now);
   /// Call before each `on_timer`. Without it, a fault in the counter costs the device its calendar until it

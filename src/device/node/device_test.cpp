@@ -35,7 +35,8 @@ class Room {
       for (; !in_air_.empty() && in_air_.begin()->first <= now_; in_air_.erase(in_air_.begin())) {
         const auto& [arrives, frame] = *in_air_.begin();
         for (DeviceId to = 0; to < kDevices; ++to) {
-          if (to != frame.first) devices.at(to)->on_frame(frame.second, now(to) - (now_ - arrives), now(to));
+          if (to != frame.first)
+            devices.at(to)->on_frame(frame.second, now(to) - (now_ - arrives), now(to), 0);
         }
       }
       for (DeviceId device = 0; device < kDevices; ++device) serve(device);

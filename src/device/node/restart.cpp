@@ -38,7 +38,7 @@ void Restarts::restart(DeviceOutput& output, Counter now) {
   }
   output.disk.push_back({.token = kFenceToken});
   ++fences_;
-  if (identity_.on_battery) output.listen = {{now, Counter::never()}};
+  if (identity_.on_battery) output.listen = {{{now, Counter::never()}}};
 }
 
 bool Restarts::is_stale(const DiskResult& result) {

@@ -112,7 +112,7 @@ ByteView read_capped(CborReader& in, std::size_t most) {
 
 Terms terms_of(const Roster& roster) {
   const MineRules& rules = roster.rules();
-  return {roster.authority(), roster.version(), rules.ratings, rules.tolerated_faults,
+  return {roster.authority(), roster.version(), rules.ratings.of_bounds(), rules.tolerated_faults,
           RosterBinding{roster.head(), rules.calendar, rules.calendar_tick}};
 }
 

@@ -24,6 +24,28 @@ constexpr std::array kRatings{
     &Ratings::offset_ppb, &Ratings::shock_ppb,      &Ratings::wander_ppb_s, &Ratings::vehicle_wander_ppb_s,
     &Ratings::tick_ns,    &Ratings::fixed_delay_ns, &Ratings::bit_rate,     &Ratings::max_frame_bytes};
 
+/// What needs no further ratings keeps the format that every release reads.
+constexpr std::uint8_t kPlainFormat = 2;
+
+/// A later rating goes at the end, and a list that stops short leaves the rest at their defaults.
+using FurtherRatings = std::array<std::int64_t, 4>;
+
+FurtherRatings further_of(const Ratings& rated) {
+  return {rated.channels, rated.switch_ns, rated.detect_ns, rated.timed_frames ? 1 : 0};
+}
+
+void read_further(Reader& in, Ratings& rated) {
+  FurtherRatings further = further_of({});
+  const std::size_t count = in.byte();
+  if (count > further.size()) throw BadInput("the roster has ratings that only a newer program knows");
+  for (std::int64_t& rating : std::span(further).first(count)) rating = read_signed(in);
+  rated.channels = further[0];
+  rated.switch_ns = further[1];
+  rated.detect_ns = further[2];
+  rated.timed_frames = further[3] != 0;
+  if (further != further_of(rated)) throw BadInput("the roster's header is damaged");
+}
+
 template <std::size_t Size>
 void write_text(Writer& out, const char* what, const std::string& text) {
   if (text.size() > Size)
@@ -72,8 +94,10 @@ std::size_t item_bytes(Change change) {
 }
 
 void write_header(Writer& out, const Header& header) {
+  const FurtherRatings further = further_of(header.rules.ratings);
+  const bool plain = further == further_of({});
   out.raw(kFoundingMagic);
-  out.byte(kFormat);
+  out.byte(plain ? kPlainFormat : kFormat);
   out.word(header.version);
   out.raw(header.authority);
   write_signed(out, header.effective.ns);
@@ -82,6 +106,10 @@ void write_header(Writer& out, const Header& header) {
   out.byte(static_cast<std::uint8_t>(header.rules.tolerated_faults));
   write_calendar(out, header.rules);
   out.word(header.places);
+  if (!plain) {
+    out.byte(static_cast<std::uint8_t>(further.size()));
+    for (const std::int64_t rating : further) write_signed(out, rating);
+  }
   out.word(header.devices);
   out.byte(static_cast<std::uint8_t>(header.voters.size()));
   for (const DeviceId voter : header.voters) out.word(voter);
@@ -100,6 +128,7 @@ Header read_header(Reader& in) {
     read_calendar(in, header.rules);
     header.places = in.word<std::uint32_t>();
   }
+  if (format > kPlainFormat) read_further(in, header.rules.ratings);
   header.devices = in.word<std::uint32_t>();
   header.voters.resize(in.byte());
   for (DeviceId& voter : header.voters) voter = in.word<DeviceId>();
@@ -165,7 +194,7 @@ std::string read_place(ByteView item) { return read_text(item.subspan(sizeof(Dev
 
 void write_update(Writer& out, const Update& update) {
   out.raw(kUpdateMagic);
-  out.byte(kFormat);
+  out.byte(kPlainFormat);
   out.word(update.version);
   out.raw(update.previous);
   write_signed(out, update.effective.ns);

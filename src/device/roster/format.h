@@ -6,7 +6,8 @@
 
 namespace meshtime::roster_format {
 
-inline constexpr std::uint8_t kFormat = 2;  ///< Format 1 has no calendar and no places in its founding list.
+/// A founding list of format 1 has no calendar and no places, and one of format 2 no further ratings.
+inline constexpr std::uint8_t kFormat = 3;
 inline constexpr std::size_t kEntryBytes = 64;
 inline constexpr std::size_t kPlaceItemBytes = sizeof(DeviceId) + kMaxPlaceBytes;
 inline constexpr std::size_t kMaxPayloadBytes = 768;  ///< Keeps an update within a frame of 1,024 bytes.

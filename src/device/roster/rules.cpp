@@ -30,6 +30,9 @@ void validate(const MineRules& rules) {
   within("the fixed delay", rated.fixed_delay_ns, 0, kSecond, "ns");
   if (rated.bit_rate != 0) within("a bit rate other than 0", rated.bit_rate, 1'000, 1'000 * kSecond, "bit/s");
   within("the largest frame", rated.max_frame_bytes, 80, 65'000, "bytes");
+  within("the number of channels", rated.channels, 1, 256, "in all");
+  within("the time to switch", rated.switch_ns, 0, 100 * kMillisecond, "ns");
+  within("the time to detect a frame", rated.detect_ns, 0, 100 * kMillisecond, "ns");
   within("the number of tolerated faults", rules.tolerated_faults, 0, 1, "in a neighbourhood");
   within("the frame budget", rules.frames_per_ks, 100, 20'000, "frames per 1,000 s");
   within("the calendar's tick", rules.calendar_tick, 1, 60 * kSecond, "ns");

@@ -1,6 +1,7 @@
 // The timekeeping half of a device: links, survey, lines, leases and the mesh clock. No I/O.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -22,6 +23,9 @@ struct Identity {
   KeyPair key;
   RosterPtr roster;
   bool on_battery = false;  ///< Its receiver sleeps when it can. On mains it is always on.
+  /// When the signatures, checks and key agreements asked so far will be done. It changes only with new work.
+  /// Null where they finish within the call.
+  std::function<Counter()> work_done_at;
 };
 
 /// One pulse of an anchor feed: at `counter`, true time was within `error` of `time`.

@@ -17,9 +17,11 @@ class Port {
   virtual ~Port() = default;
 
   /// `arrived` is the receive timestamp. It may err late, never early, and is not after `Platform::now`.
-  virtual void on_frame(ByteView frame, Counter arrived) = 0;
+  virtual void on_frame(ByteView frame, Counter arrived, std::uint8_t channel) = 0;
   /// The transmit timestamp of a frame that had a `stamp_token`. It may err early, never late.
   virtual void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) = 0;
+  /// A timed frame with a `stamp_token` did not leave.
+  virtual void on_dropped(std::uint32_t stamp_token) = 0;
   virtual void on_feed(const FeedPulse& pulse) = 0;
 
   /// Calls `ready` whenever `fd` has input or a queued error. The platform keeps `fd` open until `unwatch`,
@@ -61,7 +63,7 @@ class Platform {
 
   /// A radio that can sleep: the device then says when it must `listen`, as in `DeviceOutput`.
   [[nodiscard]] virtual bool on_battery() const { return false; }
-  virtual void listen(std::vector<Interval<Counter>>&& /*windows*/) {}
+  virtual void listen(std::vector<Listening>&& /*plan*/) {}
   /// For a platform that meters the device's work: its cryptography, and each timer or request given to it.
   [[nodiscard]] virtual const Scheme& scheme() const { return ed25519(); }
   virtual void on_call() {}

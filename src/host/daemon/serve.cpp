@@ -53,14 +53,16 @@ class Daemon final : public Port {
     settle();
   }
 
-  void on_frame(ByteView frame, Counter arrived) override {
+  void on_frame(ByteView frame, Counter arrived, std::uint8_t channel) override {
     count(status_.counters.received, frame);
-    device_.on_frame(frame, arrived, platform_.now());
+    device_.on_frame(frame, arrived, platform_.now(), channel);
   }
 
   void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) override {
     device_.on_sent(stamp_token, sent, frame_bytes);
   }
+
+  void on_dropped(std::uint32_t stamp_token) override { device_.on_dropped(stamp_token, platform_.now()); }
 
   void on_feed(const FeedPulse& pulse) override {
     ++status_.counters.feed_pulses;

@@ -69,7 +69,7 @@ class FastDevice final : public TestDevice, public Platform {
       const ssize_t size = recv(antenna_.get(), packet.data(), packet.size(), 0);
       Reader in(ByteView(packet).first(static_cast<std::size_t>(std::max<ssize_t>(size, 0))));
       const HostTime sent{static_cast<Nanos>(in.varint())};
-      if (sent > origin_) port_->on_frame(in.rest(), counter_at(sent));
+      if (sent > origin_) port_->on_frame(in.rest(), counter_at(sent), 0);
     });
   }
 

@@ -22,7 +22,7 @@ struct Datagram {
 };
 
 /// Bounds on when a datagram left, which may be early but are never late.
-struct Departure {
+struct TransmitStamp {
   RawTime
       any_copy;  ///< Before the link layer had it, so before any bridge, bond, tunnel or queue could copy it.
   RawTime one_driver;  ///< After any queue. It holds only for the copy that left by the driver that took it.
@@ -44,7 +44,7 @@ class StampedSocket {
   /// The same, and this datagram becomes the one that `departure` is about.
   bool send_stamped(ByteView bytes, const Address& to, bool ask_driver = false);
   /// `one_driver` can get later, for as long as `awaiting_driver` is true.
-  [[nodiscard]] const Departure& departure() const { return departure_; }
+  [[nodiscard]] const TransmitStamp& departure() const { return departure_; }
   [[nodiscard]] bool awaiting_driver() const { return awaiting_driver_; }
 
   /// True if the clock has run steadily since before any datagram now being read was queued.
@@ -64,7 +64,7 @@ class StampedSocket {
   RawTime drained_;  ///< When the socket was last seen to be empty.
   Bytes sent_;
   RawTime before_send_;
-  Departure departure_;
+  TransmitStamp departure_;
   bool awaiting_driver_ = false;
 };
 

@@ -134,7 +134,7 @@ void UdpLink::send(ByteView frame, bool stamped) {
 }
 
 RawTime UdpLink::departure(bool interfaces_changed) const {
-  const Departure& left = socket_.value().departure();
+  const TransmitStamp& left = socket_.value().departure();
   return plain_ && !interfaces_changed ? left.one_driver : left.any_copy;
 }
 

@@ -43,7 +43,7 @@ void UdpRadio::start(Port& port) {
 
 void UdpRadio::take(const Datagram& datagram, const UdpLink& link) {
   if (!is_other_version(datagram.bytes))
-    return port_->on_frame(datagram.bytes, oscillator_.at(datagram.arrived));
+    return port_->on_frame(datagram.bytes, oscillator_.at(datagram.arrived), 0);
   ++other_version_frames_;
   if (host_now() < other_version_until_ - kOtherVersionMemory / 2) return;
   other_version_until_ = host_now() + kOtherVersionMemory;
