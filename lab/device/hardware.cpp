@@ -241,7 +241,9 @@ Liar* Hardware::liar(Nanos now) {
                   .lie = static_cast<const Happening&>(*lie),
                   .now = counter(now),
                   .elapsed = now - lie->from,
-                  .seed = chance(mine_->scenario().seed, Purpose::liar, device_, boot_).next()};
+                  .seed = chance(mine_->scenario().seed, Purpose::liar, device_, boot_).next(),
+                  .calendar = oscillator_.calendar(now),
+                  .report = [this](Counter at) { return port_->device().report(at); }};
   mine_->plan(now);
   for (const Link& link : mine_->links_from(device_, now)) setup.neighbours.push_back(cast.id_of(link.to));
   liar_ = make_liar_(setup);

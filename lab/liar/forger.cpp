@@ -1,10 +1,11 @@
 #include "lab/liar/forger.h"
 
-#include "device/wire/line_change.h"
-
 #include <algorithm>
 
 #include "device/bounds/windows.h"
+#include "device/wire/beacon_reader.h"
+#include "device/wire/envelope.h"
+#include "device/wire/line_change.h"
 
 namespace meshtime::lab {
 namespace {
@@ -122,8 +123,14 @@ std::optional<Telling> Forger::invitation(const Claim& claim) {
   charter.parent = datum()->group;
   charter.generation = random_.below(4) == 0 ? 0 : charter.generation + 1;
   charter.reach = static_cast<std::uint8_t>(std::max<std::int64_t>(charter.reach - random_.below(4), 0));
-  const Line line{.knee = charter.born,
-                  .counter = claim.at - (*time - charter.born),
+  return invitation(charter, *time, claim.at);
+}
+
+Telling Forger::invitation(const Charter& charter, MeshTime time, Nanos at) const {
+  // The last serial, so that the honest code's first line replaces it.
+  const Line line{.serial = 15,
+                  .knee = charter.born,
+                  .counter = at - (time - charter.born),
                   .after = kSegment,
                   .unanchored_until = charter.born,
                   .pedigree = Pedigree::true_time,
@@ -134,18 +141,34 @@ std::optional<Telling> Forger::invitation(const Claim& claim) {
   return telling;
 }
 
+std::optional<std::size_t> Forger::own_place() const {
+  return datum() != nullptr ? datum()->charter.index_of(self()) : std::nullopt;
+}
+
 void Forger::tell_own_line(News& news) const {
-  const auto own = datum() != nullptr ? datum()->charter.index_of(self()) : std::nullopt;
-  const std::optional<Line> line = own ? datum()->lines[*own] : std::nullopt;
-  if (!own || !line) return;
+  if (const auto own = own_place()) tell_line(news, *own);
+}
+
+void Forger::tell_line(News& news, std::size_t member) const {
+  const std::optional<Line>& line = datum()->lines[member];
+  if (!line) return;
   auto telling = std::ranges::find(news.tellings, LinesOf::followed, &Telling::topic);
-  if (telling == news.tellings.end() && news.tellings.size() > 2) return;
+  if (telling == news.tellings.end() && news.tellings.size() == kMostTellings) return;
   if (telling == news.tellings.end()) telling = news.tellings.insert(telling, {LinesOf::followed});
-  telling->lines[*own] = encoded(*line, datum()->charter.born);
+  telling->lines[member] = encoded(*line, datum()->charter.born);
 }
 
 std::optional<VoteBatch> Forger::votes_in(ByteView frame, Counter arrived) {
   return batch_in(votes_heard_, frame, arrived, datum());
+}
+
+std::optional<DeviceId> Forger::sender_of(ByteView frame, Counter arrived) {
+  const auto message =
+      frame_kind(frame) == MessageKind::beacon ? beacons_heard_.add(frame, arrived) : std::nullopt;
+  if (!message) return std::nullopt;
+  const auto outline =
+      outline_of(open_envelope(message->body).own, self().device, Pace(roster().rules()).format);
+  return outline ? std::optional(outline->device) : std::nullopt;
 }
 
 void Forger::send(VoteBatch batch) {

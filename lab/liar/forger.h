@@ -13,6 +13,12 @@
 
 namespace meshtime::lab {
 
+inline constexpr std::size_t kMostTellings = 3;
+
+constexpr std::uint8_t next_serial(std::uint64_t serial) {
+  return static_cast<std::uint8_t>(serial % 15 + 1);
+}
+
 /// Calls `change` on each of the claim's bounds.
 template <class Change>
 void for_each_ruler(Claim& claim, Change change) {
@@ -60,9 +66,16 @@ class Forger : public Liar {
   /// A group of itself and three members of the present one, which claims to be that one's better placed
   /// heir.
   [[nodiscard]] std::optional<Telling> invitation(const Claim& claim);
-  /// Its own line, whether or not a neighbour lacks it.
+  /// Its first line for a new group, whose time is `time` when its counter is `at`. It boasts all it can.
+  [[nodiscard]] Telling invitation(const Charter& charter, MeshTime time, Nanos at) const;
+  /// Its place in the datum, if it is a member.
+  [[nodiscard]] std::optional<std::size_t> own_place() const;
+  /// A member's line, or its own, whether or not a neighbour lacks it.
+  void tell_line(News& news, std::size_t member) const;
   void tell_own_line(News& news) const;
   [[nodiscard]] std::optional<VoteBatch> votes_in(ByteView frame, Counter arrived);
+  /// Whose beacon this frame completes, if any.
+  [[nodiscard]] std::optional<DeviceId> sender_of(ByteView frame, Counter arrived);
   void send(VoteBatch batch);
   void send(MessageKind kind, ByteView body);
 
@@ -77,6 +90,11 @@ class Forger : public Liar {
   }
   /// One of the yes-or-no choices that make up the variant.
   [[nodiscard]] bool chose(unsigned choice) const { return (setup_.variant() >> choice & 1U) != 0; }
+  /// Which of the enumeration's ways the variant picks. Variant 1 is the first.
+  template <class Way>
+  [[nodiscard]] Way way() const {
+    return static_cast<Way>((setup_.variant() - 1) % static_cast<std::uint64_t>(Way::count));
+  }
   Random& random() { return random_; }
 
  private:
@@ -86,6 +104,7 @@ class Forger : public Liar {
   Random random_;
   Counter now_;
   std::deque<Datum> datums_;  ///< Those followed lately, the latest last.
+  Reassembler beacons_heard_;
   Reassembler votes_heard_;
   Reassembler votes_said_;
 };

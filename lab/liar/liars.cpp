@@ -1,8 +1,11 @@
 #include "lab/liar/liars.h"
 
 #include "device/record/layout.h"
+#include "lab/liar/backdater.h"
 #include "lab/liar/clone.h"
+#include "lab/liar/drainer.h"
 #include "lab/liar/forger.h"
+#include "lab/liar/founders.h"
 #include "lab/liar/fuzzer.h"
 #include "lab/liar/impostors.h"
 #include "lab/liar/plotters.h"
@@ -87,6 +90,19 @@ std::unique_ptr<Liar> make_liar(const LiarSetup& setup) {
       return make_bender(setup);
     case Lie::split:
       return make_splitter(setup);
+    case Lie::backdate:
+      return make_backdater(setup);
+    case Lie::found:
+      return make_false_founder(setup);
+    case Lie::squat:
+      return make_squatter(setup);
+    case Lie::drain:
+      return make_drainer(setup);
+    case Lie::misquote:
+      return make_misquoter(setup);
+    case Lie::tips:
+    case Lie::names:
+      return make_tipster(setup);
     case Lie::clone:
       return std::make_unique<Clone>(setup);
     case Lie::garbage:

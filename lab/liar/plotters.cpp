@@ -9,8 +9,6 @@
 namespace meshtime::lab {
 namespace {
 
-constexpr std::size_t kMostTellings = 3;
-
 /// Claims the best of everything. With no shift, none of it can be shown to be false.
 class Usurper final : public Forger {
  public:
@@ -98,7 +96,7 @@ class Refounder final : public Forger {
     if (chose(1) && ailing()) line.counter += offset_or(5 * kMillisecond);
   }
   void edit_beacon(Beacon& beacon) override {
-    const auto own = datum() != nullptr ? datum()->charter.index_of(self()) : std::nullopt;
+    const auto own = own_place();
     auto& followed = beacon.claim.followed;
     if (chose(1) || !own || !followed || !ailing()) return;
     followed->rulers[*own].reset();
@@ -193,8 +191,48 @@ class Splitter final : public Forger {
   std::int64_t beacons_ = 0;
 };
 
+/// Tells every member's line as the next one, shifted. Liars with one shift tell the same lines, so whoever
+/// hears two of them has a seconder.
+class Misquoter final : public Forger {
+ public:
+  using Forger::Forger;
+
+ private:
+  void edit_news(News& news, const Claim& /*claim*/) override {
+    for (std::size_t m = 0; datum() != nullptr && m < datum()->size(); ++m) tell_line(news, m);
+  }
+  void edit_relayed_line(Line& line) override {
+    line.serial = next_serial(line.serial);
+    line.counter += offset_or(4 * kMillisecond);
+  }
+};
+
+/// `tips` says that its edges could be far tighter, on the word of nobody in particular. `names` also names
+/// as its neighbours devices that it cannot hear, and claims the upper edge, for others' tips to bear out.
+class Tipster final : public Forger {
+ public:
+  using Forger::Forger;
+
+ private:
+  void edit_beacon(Beacon& beacon) override {
+    if (setup().lie.how == Lie::names) {
+      beacon.named.resize(kNamedPerBeacon);
+      for (DeviceId& named : beacon.named) named = static_cast<DeviceId>(random().next() % roster().size());
+      if (chose(1)) sharpen(beacon, true);
+    }
+    for_each_ruler(beacon.claim, [&](RulerClaim& ruler) {
+      const Nanos by = std::min(ruler.bounds.width(), kLargestTip);
+      ruler.tips = {};
+      ruler.tips.at(chose(0) ? 1 : 0) = {static_cast<std::uint32_t>(by),
+                                         source_tag(self().device, self().device + 1)};
+    });
+  }
+};
+
 }  // namespace
 
+std::unique_ptr<Liar> make_misquoter(const LiarSetup& setup) { return std::make_unique<Misquoter>(setup); }
+std::unique_ptr<Liar> make_tipster(const LiarSetup& setup) { return std::make_unique<Tipster>(setup); }
 std::unique_ptr<Liar> make_usurper(const LiarSetup& setup) { return std::make_unique<Usurper>(setup); }
 std::unique_ptr<Liar> make_husher(const LiarSetup& setup) { return std::make_unique<Husher>(setup); }
 std::unique_ptr<Liar> make_refounder(const LiarSetup& setup) { return std::make_unique<Refounder>(setup); }

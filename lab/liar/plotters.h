@@ -11,5 +11,8 @@ std::unique_ptr<Liar> make_refounder(const LiarSetup& setup);
 std::unique_ptr<Liar> make_dragger(const LiarSetup& setup);
 std::unique_ptr<Liar> make_bender(const LiarSetup& setup);
 std::unique_ptr<Liar> make_splitter(const LiarSetup& setup);
+std::unique_ptr<Liar> make_misquoter(const LiarSetup& setup);
+/// `tips` and `names`.
+std::unique_ptr<Liar> make_tipster(const LiarSetup& setup);
 
 }  // namespace meshtime::lab

@@ -117,7 +117,9 @@ void Station::follow_lie() {
       .lie = *lie,
       .now = counter(now_),
       .elapsed = now_ - lie->from,
-      .seed = chance(scenario.seed, Purpose::liar, device_, static_cast<std::uint64_t>(now_)).next()};
+      .seed = chance(scenario.seed, Purpose::liar, device_, static_cast<std::uint64_t>(now_)).next(),
+      .calendar = oscillator_.calendar(now_),
+      .report = [this](Counter at) { return core_->report(at); }};
   for (const Link& link : world_.mine.links_from(device_, now_))
     setup.neighbours.push_back(world_.cast.id_of(link.to));
   liar_ = world_.liars(setup);

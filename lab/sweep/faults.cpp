@@ -112,7 +112,7 @@ class Saboteur {
 
   std::string any_lie() {
     const std::vector<std::string_view> lies = lie_names();
-    const std::string_view how = lies[dice_.random().next() % lies.size()];
+    const std::string_view how = lies[dice_.random().next() % static_cast<std::size_t>(Lie::backdate)];
     return fmt::format("how = \"{}\"\n{}", how, shift());
   }
 

@@ -74,7 +74,7 @@ TEST(Sweep, TrialsUseEveryEventAndKeepOneFaultToANeighbourhood) {
       }
     }
   }
-  EXPECT_EQ(kinds.size(), 13U + lie_names().size());
+  EXPECT_EQ(kinds.size(), 13U + static_cast<std::size_t>(Lie::backdate));
 }
 
 }  // namespace

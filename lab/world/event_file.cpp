@@ -13,9 +13,10 @@ namespace {
 constexpr std::array<std::string_view, 15> kActions{
     "cut",         "anchor_down", "anchor_lie", "kill", "pause", "disk_full",    "heat",   "shock",
     "clock_fault", "lie",         "traffic",    "link", "burst", "gateway_down", "new_era"};
-constexpr std::array<std::string_view, 17> kLies{
-    "offset",   "two_faced", "tight",   "edge", "replay", "usurp", "mute",  "garbage", "twin",
-    "wormhole", "hush",      "refound", "drag", "bend",   "split", "clone", "fuzz"};
+constexpr std::array<std::string_view, 24> kLies{
+    "offset", "two_faced", "tight", "edge",    "replay", "usurp",    "mute",  "garbage",
+    "twin",   "wormhole",  "hush",  "refound", "drag",   "bend",     "split", "clone",
+    "fuzz",   "backdate",  "found", "squat",   "drain",  "misquote", "tips",  "names"};
 constexpr std::array<std::string_view, 3> kDiskFates{"kept", "old", "empty"};
 constexpr double kMostMicroseconds = 1e14;
 constexpr double kMostPpm = 1e5;

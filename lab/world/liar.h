@@ -17,6 +17,9 @@ struct LiarSetup {
   Nanos elapsed = 0;                 ///< How long the lie had lasted by then: non-zero after a restart.
   std::uint64_t seed = 0;            ///< For all its random choices.
   std::vector<DeviceId> neighbours;  ///< Those in range at that moment.
+  CalendarTime calendar;             ///< Its calendar's reading at `now`.
+  /// What the honest code knows. Call it only from `on_frame`.
+  std::function<KeeperReport(Counter now)> report;
 
   [[nodiscard]] std::uint64_t variant() const { return lie.variant > 0 ? lie.variant : seed >> 1U; }
   [[nodiscard]] Nanos shift_at(Counter reading) const { return lie.shift(elapsed + (reading - now)); }

@@ -56,6 +56,13 @@ enum class Lie : std::uint8_t {
   split,
   clone,
   fuzz,
+  backdate,
+  found,
+  squat,
+  drain,
+  misquote,
+  tips,
+  names,
 };
 enum class DiskFate : std::uint8_t { kept, old, empty };
 

@@ -1,0 +1,141 @@
+#include "lab/liar/founders.h"
+
+#include <algorithm>
+
+#include "device/record/layout.h"
+#include "device/timekeeper/saved.h"
+#include "lab/liar/forger.h"
+
+namespace meshtime::lab {
+namespace {
+
+/// While there is no group, it tells its neighbours that it is the best placed to found one, and invites some
+/// of them at once, on the time that they expect plus `ahead`.
+class Founder : public Forger {
+ public:
+  Founder(const LiarSetup& setup, std::size_t members, Nanos ahead)
+      : Forger(setup), members_(members), ahead_(ahead), pace_(roster().rules()) {
+    const Nanos date = roster().era().date.ns;
+    expected_ = {setup.now.ns, std::max(setup.calendar.ns, date)};
+  }
+
+  /// After a blackout, its own disk tells it what the others recall.
+  void on_disk_result(DiskResult& result) override {
+    for (const std::vector<Row>& rows : result.rows) {
+      if (rows.empty() || rows[0].key != table_key(Table::keeper)) continue;
+      const auto recall =
+          decode_saved(rows[0].value, setup().calendar - setup().now.ns, roster().era().number).recall;
+      if (recall && recall->at)
+        expected_ = {recall->at->ns, recall->guess.ns, static_cast<double>(recall->ppb)};
+    }
+  }
+
+  bool on_frame(ByteView /*frame*/, Counter /*arrived*/, Counter now) override {
+    if (!orphan_ || now < next_charter_) return true;
+    const std::vector<NeighbourReport> known = setup().report(now).neighbours;
+    std::vector<Member> members{self()};
+    // Neighbours that are next to each other in this list are likely to hear each other.
+    const std::vector<DeviceId>& near = setup().neighbours;
+    const std::int64_t firsts = std::ssize(near) + 2 - static_cast<std::int64_t>(members_);
+    if (firsts <= 0) return true;
+    for (const DeviceId device :
+         std::span(near).subspan(static_cast<std::size_t>(random().below(firsts)), members_ - 1)) {
+      const auto heard = std::ranges::find(known, device, &NeighbourReport::device);
+      if (heard == known.end() || heard->verdict == Verdict::unconfirmed ||
+          heard->verdict == Verdict::vehicle)
+        return true;
+      members.push_back({device, heard->boot});
+    }
+    std::ranges::sort(members, {}, &Member::device);
+    charter_ = {.members = members,
+                .era = roster().era().number,
+                .born = {(time_at(now.ns).ns / kSecond - 1) * kSecond},
+                .map = static_cast<std::uint32_t>(random().next()) | 1U,
+                .reach = 1};
+    next_charter_ = now + kRoundsInvited * pace_.period;
+    return true;
+  }
+
+ protected:
+  void edit_news(News& news, const Claim& claim) override {
+    orphan_ = news.position.orphan;
+    if (const auto time = group_time(claim); time && !orphan_) expected_ = {claim.at, time->ns};
+    if (!orphan_) return;
+    news.position.reach = 0;
+    if (!charter_ || charter_->born.ns < 0) return;
+    // Once the honest code has accepted too, it speaks for the charter itself.
+    std::erase_if(news.tellings, [&](const Telling& telling) { return telling.charter != charter_; });
+    if (news.tellings.empty()) news.tellings = {invitation(*charter_, time_at(claim.at), claim.at)};
+  }
+  /// The charter that it is inviting others into, if any.
+  [[nodiscard]] const Charter* inviting() const { return orphan_ && charter_ ? &*charter_ : nullptr; }
+
+ private:
+  static constexpr std::int64_t kRoundsInvited = 6;
+
+  [[nodiscard]] MeshTime time_at(Nanos counter) const { return {expected_.at(counter) + ahead_}; }
+
+  std::size_t members_;
+  Nanos ahead_;
+  Pace pace_;
+  Trend expected_;
+  bool orphan_ = true;
+  std::optional<Charter> charter_;
+  Counter next_charter_;
+};
+
+/// Founds a datum of two where it can, so that the other member cannot outvote it. In any datum that it is
+/// in, it says that all is well, and spoils it.
+class Squatter final : public Founder {
+ public:
+  explicit Squatter(const LiarSetup& setup) : Founder(setup, 2, 0) {}
+
+  /// The honest code would decline a thin datum, so it hears nobody else until it has joined.
+  bool on_frame(ByteView frame, Counter arrived, Counter now) override {
+    Founder::on_frame(frame, arrived, now);
+    const auto sender = sender_of(frame, arrived);
+    return inviting() == nullptr || !sender ||
+           std::ranges::count(inviting()->members, *sender, &Member::device) > 0;
+  }
+
+ private:
+  enum class Way : std::uint8_t { admits_no_lease, turns_the_rate, widens_its_links, count };
+
+  void edit_own_line(Line& line) override {
+    const auto own = own_place();
+    if (!own || way<Way>() == Way::widens_its_links) return;
+    // A first group that has no quorum is not replaced for being thin, and nor is one that asks for votes.
+    const auto& other = datum()->lines[*own == 0 ? 1 : 0];
+    if (std::exchange(serial_, line.serial) != line.serial) asked_ = other && other->asks;
+    if (line.pedigree < Pedigree::recalled) line.quorate = asked_;
+    line.asks = true;
+    line.obstacle = Obstacle::none;
+    if (way<Way>() == Way::turns_the_rate) {
+      line.correction_ppb -= 20 * kPpm;
+    } else {
+      line.exact_until.reset();
+      line.grant.reset();
+    }
+  }
+  void edit_beacon(Beacon& beacon) override {
+    if (!own_place() || way<Way>() != Way::widens_its_links) return;
+    const Nanos by = std::abs(offset_or(4 * kMillisecond));
+    for (auto& sent : beacon.sent) {
+      if (sent) *sent = std::max<Nanos>(*sent - by, 0);
+    }
+    for (Echo& echo : beacon.echoes) echo.received += by;
+  }
+
+  std::uint8_t serial_ = 0;
+  bool asked_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Liar> make_false_founder(const LiarSetup& setup) {
+  return std::make_unique<Founder>(setup, kMaxMembers, setup.lie.shift(0));
+}
+
+std::unique_ptr<Liar> make_squatter(const LiarSetup& setup) { return std::make_unique<Squatter>(setup); }
+
+}  // namespace meshtime::lab
