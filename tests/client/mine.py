@@ -137,6 +137,7 @@ class HostMine:
     def stop(self, device: Path, how: signal.Signals = signal.SIGTERM) -> None:
         daemon = self._running.pop(device)
         daemon.send_signal(how)
+        daemon.send_signal(signal.SIGINT)  # A second signal cuts a hand-over short.
         daemon.wait()
 
     @contextlib.contextmanager

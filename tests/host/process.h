@@ -33,6 +33,7 @@ class Process {
   ~Process() {
     signal(SIGCONT);
     signal(SIGTERM);
+    signal(SIGINT);  // A second signal cuts a hand-over short.
     wait();
   }
   Process(const Process&) = delete;

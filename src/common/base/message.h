@@ -3,8 +3,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "common/base/bytes.h"
+#include "common/base/ids.h"
 #include "common/base/time.h"
 
 namespace meshtime {
@@ -26,6 +28,8 @@ struct Message {
   Bytes body;
   /// Non-zero if the sender needs the transmit timestamp of the first frame.
   std::uint32_t stamp_token = 0;
+  /// The one neighbour that needs it. Others may overhear it, or may not.
+  std::optional<DeviceId> to;
 };
 
 /// When the first frame of a message arrived, and how long that frame was on the air.

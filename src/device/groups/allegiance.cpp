@@ -206,7 +206,7 @@ void Allegiance::watch_members(const GroupView& view, const Watch& watch, const 
     const auto& ruler = view.rulers[m];
     const auto& bounds = watch.bearing->bounds[m];
     Nanos off = kMaxCounter;
-    if (line && ruler && bounds && watch.survey.silence(m, now) < patience() &&
+    if (line && !line->leaving && ruler && bounds && watch.survey.silence(m, now) < patience() &&
         (neighbour == nullptr || !neighbour->flag) && view.time() < line->until() + patience()) {
       off = std::abs(course_of(*line, *ruler, now.ns).y - view.course.y) - kOffItsLine - bounds->width() -
             drift(2 * kSegment, watch.bearing->rules.ratings.shock_ppb);

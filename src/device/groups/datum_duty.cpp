@@ -73,6 +73,7 @@ bool DatumDuty::review(const Situation& situation, Allegiance& allegiance) {
     }
   }
   if (situation.now - allegiance.joined() < pace_.period) failed_foundings_ = 0;
+  if (situation.stopping) return drew;
   if (answer_invitations(situation, allegiance)) return true;
   const auto charter = situation.now >= next_founding_ ? draft_charter(situation, random_) : std::nullopt;
   if (!charter) return drew;

@@ -124,6 +124,15 @@ Cause cause_for(const Charter& charter, const Situation& situation, bool founder
              : Cause::none;
 }
 
+bool is_relied_on(const Situation& situation) {
+  const auto serves = [&](const std::optional<GroupView>& view) {
+    return view && view->live && view->datum().charter.index_of(situation.self);
+  };
+  if (serves(situation.former) && situation.needs_former()) return true;
+  return serves(situation.followed) && (situation.followed->leased() || situation.needs_former()) &&
+         situation.neighbourhood->count_sound(situation.now) >= situation.followed->datum().size();
+}
+
 std::optional<Charter> draft_charter(const Situation& situation, Random& random) {
   const MineRules& rules = situation.rules();
   const Pace pace(rules);

@@ -42,6 +42,9 @@ struct Start {
 /// more cause than those it invites, whose view is slightly different.
 Cause cause_for(const Charter& charter, const Situation& situation, bool founder);
 
+/// Whether this device is a member of a datum that has a lease to hand over, and somebody to hand it to.
+bool is_relied_on(const Situation& situation);
+
 /// A charter, if this device has cause to found a group now.
 std::optional<Charter> draft_charter(const Situation& situation, Random& random);
 Start founders_start(const Charter& charter, const Situation& situation);

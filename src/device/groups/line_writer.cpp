@@ -114,8 +114,9 @@ bool is_news(GroupId group, const Line& stated, const Line& line, MeshTime now, 
   };
   const bool grown =
       !line.quorate && std::popcount(line.seats_silent) + 4 <= std::popcount(stated.seats_silent);
-  return longer || sooner || grown || line.asks != stated.asks || line.quorate != stated.quorate ||
-         turns(line) != turns(stated) || (line.mine_wide && !stated.mine_wide && !stated.exact_until) ||
+  return longer || sooner || grown || line.leaving != stated.leaving || line.asks != stated.asks ||
+         line.quorate != stated.quorate || turns(line) != turns(stated) ||
+         (line.mine_wide && !stated.mine_wide && !stated.exact_until) ||
          (line.reach == kUnknownReach) != (stated.reach == kUnknownReach);
 }
 
@@ -353,6 +354,7 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   const bool backed = answered || (hurried && line.quorate &&
                                    situation.now - born_ > kRivalRounds * Pace(roster.rules()).period);
   line.quorate = line.quorate && !refused;
+  line.leaving = situation.stopping;
   // A member that has left counts no more votes, and pledges that make no lease would only put a margin on
   // the heir.
   line.asks = backed && waiting == Obstacle::none && !has_left(group_, situation);

@@ -55,6 +55,7 @@ struct Situation {
   Member self;
   Counter now;
   Nanos uptime = 0;
+  bool stopping = false;
 
   std::optional<GroupView> followed;
   std::optional<GroupView> former;

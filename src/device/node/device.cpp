@@ -255,6 +255,10 @@ void Device::acknowledge(const Acknowledgement& acknowledgement, Counter now) {
   impl_->drain(DevicePart::log, now);
 }
 
+void Device::begin_stop(Counter now) { impl_->keeper.begin_stop(now); }
+
+bool Device::may_stop(Counter now) const { return impl_->keeper.may_stop(now); }
+
 void Device::flush(Counter now) {
   impl_->lineage.flush(now);
   impl_->drain(DevicePart::log, now);

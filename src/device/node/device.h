@@ -64,6 +64,10 @@ class Device {
   /// Frees the space of records that an archive holds. Throws NotProven unless a collector in the roster
   /// signed it, and BadInput if the device is too busy.
   void acknowledge(const Acknowledgement& acknowledgement, Counter now);
+  /// Prepares for a clean stop: a member of the datum has itself replaced. It goes on serving meanwhile.
+  void begin_stop(Counter now);
+  /// After `begin_stop`, whether nobody relies on it any more. It is true within `kLongestStop` in any case.
+  [[nodiscard]] bool may_stop(Counter now) const;
   /// Writes the trails and receipts that wait in memory to share a sync. Call it before a clean stop.
   void flush(Counter now);
   /// Takes signed roster updates, laid end to end, and spreads them. Throws BadInput, and changes nothing.

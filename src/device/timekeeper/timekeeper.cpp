@@ -99,6 +99,7 @@ class Timekeeper::Impl {
                         .self = self(),
                         .now = now,
                         .uptime = now - started,
+                        .stopping = told_to_stop.has_value(),
                         .mine_wide = newest.mark,
                         .truth_silence = surveyor.truth().survey.silence(now),
                         .own_feed = surveyor.pulse(now).has_value()};
@@ -143,6 +144,7 @@ class Timekeeper::Impl {
   Counter changes_at = Counter::never();  ///< Devices change group together, so this waits for no round.
   KeeperOutput output;
   LastEra last_era;
+  std::optional<Counter> told_to_stop;
 
  private:
   Sightings look(Nanos at, Counter now) {
@@ -343,7 +345,15 @@ void Timekeeper::restore(ByteView saved, Counter now) {
   impl_->votes.forget(impl_->trust.since(), impl_->durable.on_disk().undertaking);
 }
 
+void Timekeeper::begin_stop(Counter now) { impl_->told_to_stop = impl_->told_to_stop.value_or(now); }
+
+bool Timekeeper::may_stop(Counter now) const {
+  const auto& told = impl_->told_to_stop;
+  return told && (now < *told || now - *told >= kLongestStop || !is_relied_on(impl_->situation(now)));
+}
+
 void Timekeeper::follow_on(const Timekeeper& last, Counter now) {
+  impl_->told_to_stop = last.impl_->told_to_stop;
   const auto time = last.impl_->steering.clock().at(now);
   if (const auto ceiling = std::max(time, last.impl_->durable.known().ceiling))
     impl_->durable.raise_ceiling(*ceiling, time.has_value());

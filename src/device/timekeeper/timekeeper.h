@@ -28,6 +28,9 @@ struct Identity {
   std::function<Counter()> work_done_at;
 };
 
+/// A device that has been told to stop hands over for no longer than this.
+inline constexpr Nanos kLongestStop = 85 * kSecond;
+
 /// One pulse of an anchor feed: at `counter`, true time was within `error` of `time`.
 struct FeedPulse {
   Counter counter;
@@ -69,6 +72,10 @@ class Timekeeper {
   void on_timer(Counter now);
   /// Takes a newer roster, and the key to sign with from now on.
   void on_roster(RosterPtr roster, const KeyPair& key);
+
+  /// As `Device::begin_stop` and `Device::may_stop`.
+  void begin_stop(Counter now);
+  [[nodiscard]] bool may_stop(Counter now) const;
 
   /// At the start of a new era: takes over from the last era's, so that its time only moves forward.
   void follow_on(const Timekeeper& last, Counter now);

@@ -16,8 +16,9 @@ enum OtherFlag : unsigned {
   kQuorate = 4,
   kAsks = 8,
   kFirstTurn = 16,
-  kPedigreeUnit = 32,
-  kObstacleUnit = 256
+  kLeaving = 32,
+  kPedigreeUnit = 64,
+  kObstacleUnit = 512
 };
 enum GrantFlag : unsigned { kEnds = 1, kUnanchored = 2, kEnded = 4 };
 
@@ -133,7 +134,7 @@ void write(Writer& out, const Line& line, MeshTime born) {
   out.varint(flag_if(line.mine_wide.has_value(), kMineWide) |
              flag_if(line.earlier_counter.has_value(), kEarlier) | flag_if(line.quorate, kQuorate) |
              flag_if(line.asks, kAsks) | flag_if(line.first_turn_ppb.has_value(), kFirstTurn) |
-             static_cast<unsigned>(line.pedigree) * kPedigreeUnit |
+             flag_if(line.leaving, kLeaving) | static_cast<unsigned>(line.pedigree) * kPedigreeUnit |
              static_cast<unsigned>(line.obstacle) * kObstacleUnit);
   if (line.first_turn_ppb) out.zigzag(*line.first_turn_ppb);
   if (line.mine_wide) write_interval(out, *line.mine_wide, line.knee);
@@ -159,6 +160,7 @@ Line read_line(Reader& in, MeshTime born) {
   line.obstacle = static_cast<Obstacle>(flags / kObstacleUnit);
   line.quorate = (flags & kQuorate) != 0;
   line.asks = (flags & kAsks) != 0;
+  line.leaving = (flags & kLeaving) != 0;
   line.seats_silent = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   line.correction_ppb = in.zigzag(2 * kMaxRatePpb);
   line.turn_ppb = in.zigzag(kMaxTurnPpb);

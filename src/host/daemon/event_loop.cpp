@@ -17,13 +17,21 @@ class EventLoop::Impl {
   asio::signal_set signals{context, SIGINT, SIGTERM};
   HostTime deadline = HostTime::never();
   Callback on_timer;
+  Callback on_signal;
+
+  void await_signal() {
+    signals.async_wait([this](const asio::error_code& error, int /*signal*/) {
+      if (error) return;
+      await_signal();
+      on_signal();
+    });
+  }
 };
 
 EventLoop::EventLoop(Callback on_timer, Callback on_signal) : impl_(std::make_unique<Impl>()) {
   impl_->on_timer = std::move(on_timer);
-  impl_->signals.async_wait([call = std::move(on_signal)](const asio::error_code& error, int /*signal*/) {
-    if (!error) call();
-  });
+  impl_->on_signal = std::move(on_signal);
+  impl_->await_signal();
 }
 
 EventLoop::~EventLoop() = default;

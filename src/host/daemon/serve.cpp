@@ -27,7 +27,7 @@ class Daemon final : public Port {
          const std::optional<KeyPair>& next_key, Platform& platform)
       : platform_(platform),
         status_{.device = identity.device},
-        loop_([this] { on_timer(); }, [this] { stop(); }),
+        loop_([this] { on_timer(); }, [this] { on_signal(); }),
         device_(identity, platform.now(), platform.calendar()),
         disk_(folder,
               [this](std::vector<DiskResult> results) {
@@ -48,7 +48,7 @@ class Daemon final : public Port {
 
   void run() {
     platform_.start(*this);
-    for (settle(); !stopping_; settle()) loop_.run_one();
+    for (settle(); !stopping_ && !device_.may_stop(platform_.now()); settle()) loop_.run_one();
     device_.flush(platform_.now());
     settle();
   }
@@ -83,6 +83,13 @@ class Daemon final : public Port {
   static void count(ipc::Traffic& traffic, ByteView frame) {
     ++traffic.frames;
     traffic.bytes += frame.size();
+  }
+
+  void on_signal() {
+    if (std::exchange(signalled_, true)) stop();
+    device_.begin_stop(platform_.now());
+    if (!stopping_ && !device_.may_stop(platform_.now()))
+      spdlog::info("handing over its place in the datum before it stops; a second signal stops it at once");
   }
 
   void on_timer() {
@@ -188,6 +195,7 @@ class Daemon final : public Port {
   Counter next_status_note_;
   Reason noted_reason_ = Reason::starting;
   bool outlook_changed_ = false;
+  bool signalled_ = false;
   bool stopping_ = false;
 };
 
