@@ -49,6 +49,7 @@ std::map<std::string, double> values_of(const Event& event) {
                                        {"rate_ppm", event.rate_ppm},
                                        {"background_load", event.background_load},
                                        {"loss", event.loss.value_or(0)},
+                                       {"channels", static_cast<double>(event.channels.count())},
                                        {"extra_delay_us", event.extra_delay_us},
                                        {"duplicate", event.duplicate},
                                        {"reorder", event.reorder},

@@ -46,7 +46,9 @@ void Air::apply(const Event& event) {
 
 void Air::send(AirFrame frame, Nanos now) {
   transmit(now);
-  radio_.enqueue(std::move(frame), now);
+  sense();
+  if (question_) question_->earliest = now - kJudgedWithin;
+  radio_.enqueue(std::move(frame), now, question_ ? &*question_ : nullptr);
   transmit(now);
 }
 
@@ -70,30 +72,34 @@ void Air::send_cable(DeviceNumber gateway, ByteView bytes) {
 
 Nanos Air::arrival_of(const Leaving& leaving) const {
   const RadioSettings& radio = mine_->scenario().radio;
-  return leaving.departure.transmission.end + static_cast<Nanos>(radio.fixed_delay_us * 1e3);
+  return leaving.sending.transmission.end + radio.fixed_delay();
 }
 
 Nanos Air::next_due() const {
-  Nanos due = cabled_.empty() ? radio_.next_attempt() : 0;
+  Nanos due = cabled_.empty() && !radio_.has_reports() ? radio_.next_attempt() : 0;
   if (!leaving_.empty()) due = std::min(due, arrival_of(leaving_.front()));
   return held_.empty() ? due : std::min(due, held_.begin()->first);
 }
 
 void Air::advance(Nanos now, bool readable, Listener& listener) {
-  transmit(now);
-  while (!leaving_.empty() && arrival_of(leaving_.front()) <= now) {
-    const Leaving left = std::move(leaving_.front());
-    leaving_.pop_front();
-    post(left.departure, left.local_links);
-    const AirFrame& frame = left.departure.frame;
-    if (frame.stamp_token != 0) {
-      listener.on_departure(frame.stamp_token, left.departure.stamped, frame.air_bytes());
+  if (readable || (!held_.empty() && held_.begin()->first <= now)) sense();
+  for (;;) {
+    const Nanos attempt = radio_.next_attempt();
+    const Nanos due = held_.empty() ? attempt : std::min(attempt, held_.begin()->first);
+    if (radio_.has_reports()) {
+      for (const FrameReport& report : std::exchange(radio_.reports(), {})) listener.on_report(report);
+    } else if (due > now) {
+      break;
+    } else if (due == attempt) {
+      listener.on_time(due);
+      transmit(due);
+    } else {
+      hand_over_first(now, listener);
     }
   }
+  for (; !leaving_.empty() && arrival_of(leaving_.front()) <= now; leaving_.pop_front())
+    post(leaving_.front());
   for (const Bytes& message : std::exchange(cabled_, {})) listener.on_cable(message);
-  if (!readable && (held_.empty() || held_.begin()->first > now)) return;
-  sense();
-  hand_over(now, listener);
   forget(now);
 }
 
@@ -101,38 +107,45 @@ void Air::transmit(Nanos now) {
   while (radio_.next_attempt() <= now) {
     // The links come first, so that as little as possible lies between sensing the air and taking it.
     mine_->plan(now);
-    std::vector<Link> links = mine_->links_from(device_, radio_.next_attempt());
+    const std::vector<Link> links = mine_->signals_from(device_, radio_.next_attempt());
     sense();
-    std::optional<Sending> departure = radio_.attempt();
-    if (!departure) continue;
+    std::optional<Sending> sending = radio_.attempt();
+    if (!sending) continue;
 
-    std::vector<Link> remote_links;
-    std::erase_if(links, [&](const Link& link) {
-      const bool local = board_->route(link.to).local;
-      if (local) board_->slot(link.to).antenna.post({departure->transmission, link});
-      if (!local) remote_links.push_back(link);
-      return !local;
-    });
-    post(*departure, remote_links);
-
-    const Nanos start = departure->transmission.start;
-    count(Count::all_frames, start);
-    count(Count::all_bytes, start, departure->frame.air_bytes());
-    if (is_for_time(departure->frame.kind)) {
-      count(Count::time_frames, start);
-      count(Count::time_bytes, start, departure->frame.air_bytes());
+    const Nanos start = sending->transmission.start;
+    serial_ = std::max(serial_ + 1, start);
+    Leaving leaving{std::move(*sending), serial_};
+    std::vector<Link> local_links;
+    for (const Link& link : links) {
+      if (!board_->route(link.to).local) {
+        leaving.links.push_back(link);
+        continue;
+      }
+      board_->slot(link.to).antenna.post({leaving.sending.transmission, link, serial_});
+      if (!link.far) local_links.push_back(link);
     }
-    leaving_.push_back({std::move(*departure), std::move(links)});
+    post(leaving);
+
+    const AirFrame& frame = leaving.sending.frame;
+    count(Count::all_frames, start);
+    count(Count::all_bytes, start, frame.air_bytes());
+    if (is_for_time(frame.kind)) {
+      count(Count::time_frames, start);
+      count(Count::time_bytes, start, frame.air_bytes());
+    }
+    leaving.links = std::move(local_links);
+    leaving_.push_back(std::move(leaving));
   }
 }
 
-void Air::post(const Sending& departure, const std::vector<Link>& links) {
+void Air::post(const Leaving& leaving) {
   struct Letter {
     Envelope envelope;
     sockaddr_in to;
     std::array<iovec, 2> parts;
   };
-  const AirFrame& frame = departure.frame;
+  const AirFrame& frame = leaving.sending.frame;
+  const std::vector<Link>& links = leaving.links;
   if (!frame.faces.empty() && !cast_) cast_.emplace(mine_->scenario());
   std::vector<Letter> letters;
   letters.reserve(links.size());
@@ -145,10 +158,10 @@ void Air::post(const Sending& departure, const std::vector<Link>& links) {
     const Bytes& bytes = cast_ ? frame.bytes_for(cast_->id_of(link.to)) : frame.bytes;
     Letter& letter = letters.emplace_back();
     letter.envelope.run = board_->run();
-    letter.envelope.signal = {departure.transmission, link};
+    letter.envelope.signal = {leaving.sending.transmission, link, leaving.serial};
     letter.to = endpoint(route.address, port);
     letter.parts = {iovec{&letter.envelope, sizeof(Envelope)},
-                    iovec{const_cast<std::uint8_t*>(bytes.data()), bytes.size()}};
+                    iovec{const_cast<std::uint8_t*>(bytes.data()), link.far ? 0 : bytes.size()}};
     messages.push_back({.msg_hdr = {.msg_name = &letter.to,
                                     .msg_namelen = sizeof letter.to,
                                     .msg_iov = letter.parts.data(),
@@ -175,7 +188,8 @@ void Air::sense() {
     for (std::size_t i = 0; i < got; ++i) take_datagram({&buffer_[i * room], messages[i].msg_len});
   }
   while (const std::optional<Signal> signal = board_->slot(device_).antenna.read(cursor_)) {
-    if (const auto arrivals = hear(*signal)) expected_.push_back({signal->transmission, *arrivals});
+    if (const auto arrivals = hear(*signal); arrivals && !signal->link.far)
+      expected_.push_back({signal->transmission, *arrivals});
   }
 }
 
@@ -185,7 +199,8 @@ void Air::take_datagram(ByteView datagram) {
   std::memcpy(&envelope, datagram.data(), sizeof envelope);
   const Transmission& sent = envelope.signal.transmission;
   if (envelope.version != Envelope{}.version || envelope.run != board_->run() ||
-      envelope.signal.link.to != device_ || sent.sender >= mine_->scenario().devices()) {
+      envelope.signal.link.to != device_ || sent.sender >= mine_->scenario().devices() ||
+      sent.channel >= mine_->scenario().radio.channels) {
     return;
   }
   if (envelope.by_cable != 0) {
@@ -212,30 +227,35 @@ void Air::take_datagram(ByteView datagram) {
 
 std::optional<Arrivals> Air::hear(const Signal& signal) {
   const Transmission& sent = signal.transmission;
-  Nanos& last = last_start_.try_emplace(sent.sender, started_ - 1).first->second;
-  if (sent.start <= last) return std::nullopt;
-  last = sent.start;
-  if (sent.start < last_handed_.end && last_handed_.start < sent.end) count(Count::misjudged, sent.start);
+  Nanos& last = last_serial_.try_emplace(sent.sender, -1).first->second;
+  if (sent.start < started_ || signal.serial <= last) return std::nullopt;
+  last = signal.serial;
+  if (sent.channel == last_handed_.channel && sent.start < last_handed_.end && last_handed_.start < sent.end)
+    count(Count::misjudged, sent.start);
   return radio_.hear(sent, signal.link);
 }
 
-void Air::hand_over(Nanos now, Listener& listener) {
-  while (!held_.empty() && held_.begin()->first <= now) {
-    auto node = held_.extract(held_.begin());
-    Held& frame = node.mapped();
-    if (!frame.judged && !survives(frame)) continue;
-    if (frame.at > now) {
-      node.key() = frame.at;
-      held_.insert(std::move(node));
-      continue;
-    }
-    const auto pause = std::find_if(pauses_.begin(), pauses_.end(), [&](const Pause& each) {
-      return each.from <= frame.at && frame.at < each.to;
-    });
-    if (pause != pauses_.end() && ++pause->waiting > kPausedFrames) continue;
-    if (pause == pauses_.end()) count(Count::late_ns, frame.at, static_cast<std::uint64_t>(now - frame.at));
-    listener.on_arrival(frame.bytes, frame.at);
+void Air::hand_over_first(Nanos now, Listener& listener) {
+  auto node = held_.extract(held_.begin());
+  Held& frame = node.mapped();
+  if (!frame.judged) {
+    listener.on_time(std::min(node.key(), frame.at));
+    if (!survives(frame)) return;
   }
+  if (frame.at > node.key()) {
+    node.key() = frame.at;
+    held_.insert(std::move(node));
+    return;
+  }
+  const auto pause = std::find_if(pauses_.begin(), pauses_.end(), [&](const Pause& each) {
+    return each.from <= frame.at && frame.at < each.to;
+  });
+  if (pause != pauses_.end() && ++pause->waiting > kPausedFrames) return;
+  if (pause == pauses_.end()) count(Count::late_ns, frame.at, static_cast<std::uint64_t>(now - frame.at));
+  listener.on_time(frame.at);
+  question_ = {frame.transmission, frame.at};
+  listener.on_arrival(frame.bytes, frame.at, frame.transmission.channel);
+  question_.reset();
 }
 
 bool Air::survives(Held& frame) {
@@ -255,8 +275,11 @@ void Air::forget(Nanos now) {
   next_forget_ = now + kSecond;
   const Nanos before = now - kJudgedWithin - board_->true_span(kHostPatience);
   radio_.forget_before(before);
+  const AirCounts counted = std::exchange(radio_.counts(), {});
+  for (std::size_t index = 0; index < AirCounts::kSize; ++index)
+    board_->slot(device_).air.at(index).fetch_add(counted.all.at(index), std::memory_order_relaxed);
   std::erase_if(expected_, [&](const Expected& each) { return each.transmission.end < before; });
-  std::erase_if(last_start_, [&](const auto& each) { return each.second < before - kRemoteMemory; });
+  std::erase_if(last_serial_, [&](const auto& each) { return each.second < before - kRemoteMemory; });
 }
 
 void Air::count(Count what, Nanos at, std::uint64_t amount) {

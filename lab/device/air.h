@@ -13,14 +13,18 @@ namespace meshtime::lab::processes {
 
 /// A receiver on this host senses a frame on the board as it starts, and gets the datagram as it arrives, so
 /// that it wakes once. A receiver on another host gets the datagram as the frame starts, and holds it.
-/// It reads no clock: every instant comes from its caller or from the model. Not thread-safe.
+/// It reads no clock: every instant comes from its caller or from the model. So after the host has kept it
+/// waiting, it does each thing as of its own instant. Not thread-safe.
 class Air {
  public:
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual void on_arrival(ByteView frame, Nanos at) = 0;
-    virtual void on_departure(std::uint32_t stamp_token, Nanos stamped, std::size_t frame_bytes) = 0;
+    /// The device's time has come as far as `now`, and the next call is for then.
+    virtual void on_time(Nanos /*now*/) {}
+    /// An answer must be given to `send` before this returns.
+    virtual void on_arrival(ByteView frame, Nanos at, std::uint8_t channel) = 0;
+    virtual void on_report(const FrameReport& report) = 0;
     virtual void on_cable(ByteView /*bytes*/) {}
   };
 
@@ -37,7 +41,7 @@ class Air {
   /// As `Radio::listen` and `Radio::take_work`.
   void listen(std::vector<Listening> windows, Nanos now);
   Work take_work(Nanos now) { return radio_.take_work(std::min(now, radio_.next_attempt())); }
-  /// Does all that is due by `now`. Call it at `next_due`, and with `readable` when `fd` has input.
+  /// Does all that is due by `now`, in order. Call it at `next_due`, and with `readable` when `fd` has input.
   void advance(Nanos now, bool readable, Listener& listener);
 
   [[nodiscard]] Nanos next_due() const;
@@ -45,7 +49,7 @@ class Air {
 
  private:
   struct Envelope {
-    std::uint64_t version = 1;
+    std::uint64_t version = 2;
     std::uint64_t run = 0;
     Signal signal;
     std::uint64_t by_cable = 0;
@@ -62,8 +66,9 @@ class Air {
     Bytes bytes;
   };
   struct Leaving {
-    Sending departure;
-    std::vector<Link> local_links;
+    Sending sending;
+    Nanos serial = 0;
+    std::vector<Link> links;
   };
   struct Pause {
     Nanos from = 0;
@@ -72,11 +77,11 @@ class Air {
   };
 
   void transmit(Nanos now);
-  void post(const Sending& departure, const std::vector<Link>& links);
+  void post(const Leaving& leaving);
   void sense();
   void take_datagram(ByteView datagram);
   std::optional<Arrivals> hear(const Signal& signal);
-  void hand_over(Nanos now, Listener& listener);
+  void hand_over_first(Nanos now, Listener& listener);
   bool survives(Held& frame);
   void forget(Nanos now);
   void count(Count what, Nanos at, std::uint64_t amount = 1);
@@ -91,12 +96,14 @@ class Air {
   std::optional<Cast> cast_;  ///< Only for a liar with two faces.
   Bytes buffer_;
   std::uint64_t cursor_ = 0;
-  std::map<DeviceNumber, Nanos> last_start_;
+  std::map<DeviceNumber, Nanos> last_serial_;
   std::vector<Expected> expected_;
   std::multimap<Nanos, Held> held_;  ///< By when each next needs attention.
   std::deque<Leaving> leaving_;
   std::vector<Bytes> cabled_;
   std::vector<Pause> pauses_;
+  Nanos serial_ = 0;
+  std::optional<Question> question_;
   Transmission last_handed_;
   Nanos remote_until_ = 0;  ///< Until then, a neighbour on another host may be sending.
   Nanos next_forget_ = 0;

@@ -15,12 +15,10 @@ struct Heard {
 };
 
 struct Ear final : Air::Listener {
-  void on_arrival(ByteView frame, Nanos at) override {
+  void on_arrival(ByteView frame, Nanos at, std::uint8_t /*channel*/) override {
     heard.push_back({{frame.begin(), frame.end()}, at, now});
   }
-  void on_departure(std::uint32_t /*stamp_token*/, Nanos stamped, std::size_t /*frame_bytes*/) override {
-    stamps.push_back(stamped);
-  }
+  void on_report(const FrameReport& report) override { stamps.push_back(report.stamped.value_or(-1)); }
 
   Nanos now = 0;
   std::vector<Heard> heard;
@@ -51,7 +49,7 @@ class AirTest : public testing::TestWithParam<bool> {
 
   void send(DeviceNumber device, std::uint8_t mark, Nanos at) {
     run_until(at);
-    airs[device]->send({Bytes(kBytes, mark), MessageKind::beacon, 1, {}}, at);
+    airs[device]->send({{Bytes(kBytes, mark), MessageKind::beacon, 1}}, at);
   }
 
   /// Gives every radio but a frozen one its turn at each instant that any of them is due.

@@ -46,6 +46,8 @@ struct Route {
 struct Signal {
   Transmission transmission;
   Link link;
+  Nanos serial =
+      0;  ///< Rises with each frame of one sender. It is `start`, but for an answer that came late.
 };
 
 /// The latest signals that reach one device. Many write and one reads. Nobody waits, so a process may be
@@ -65,7 +67,7 @@ class Antenna {
   };
 
   std::atomic<std::uint64_t> posted_;
-  std::array<Cell, 32> cells_;
+  std::array<Cell, 64> cells_;
 };
 
 /// What a radio counts from `settle_s` to the end.
@@ -84,6 +86,7 @@ inline constexpr std::size_t kCounts = 8;
 struct Slot {
   std::array<std::atomic<std::uint64_t>, kCounts> counts;
   std::array<std::atomic<std::uint64_t>, kWorkParts.size()> work;  ///< Over the same time.
+  std::array<std::atomic<std::uint64_t>, AirCounts::kSize> air;    ///< The same.
   Antenna antenna;
 };
 

@@ -160,14 +160,13 @@ void Hardware::send(const OutgoingFrame& frame) {
     lying->on_outgoing(frame, counter(now));
     send_lies();
   } else {
-    air_.send({frame.bytes, frame.kind, frame.stamp_token, {}}, now);
+    air_.send({frame}, now);
   }
 }
 
 void Hardware::listen(std::vector<Listening>&& windows) {
-  // A liar does not spare its battery.
   const Nanos now = true_now();
-  if (liar(now) == nullptr) air_.listen(std::move(windows), now);
+  air_.listen(liar(now) == nullptr ? std::move(windows) : sleepless(windows), now);
 }
 
 void Hardware::spend(Work work) {
@@ -186,7 +185,7 @@ void Hardware::on_restart(BootId boot) {
   tell({.kind = News::Kind::restarted, .device = device_, .at = true_now(), .boot = boot});
 }
 
-void Hardware::on_arrival(ByteView frame, Nanos at) {
+void Hardware::on_arrival(ByteView frame, Nanos at, std::uint8_t channel) {
   const Counter current = counter(latest_);
   const Counter arrived = std::min(counter(at), current);  // A faulty counter can jump back.
   if (Liar* lying = liar(latest_)) {
@@ -195,17 +194,22 @@ void Hardware::on_arrival(ByteView frame, Nanos at) {
     if (!passed) return;
   }
   on_call();
-  port_->on_frame(frame, arrived, 0);
+  port_->on_frame(frame, arrived, channel);
 }
 
-void Hardware::on_departure(std::uint32_t stamp_token, Nanos stamped, std::size_t frame_bytes) {
+void Hardware::on_report(const FrameReport& report) {
+  if (!report.stamped) {
+    on_call();
+    return port_->on_dropped(report.token);
+  }
+  const Counter sent = counter(*report.stamped);
   if (Liar* lying = liar(latest_)) {
-    const bool passed = lying->on_sent(stamp_token, counter(stamped), frame_bytes);
+    const bool passed = lying->on_sent(report.token, sent, report.bytes);
     send_lies();
     if (!passed) return;
   }
   on_call();
-  port_->on_sent(stamp_token, counter(stamped), frame_bytes);
+  port_->on_sent(report.token, sent, report.bytes);
 }
 
 void Hardware::on_disk_request(DiskRequest& request) {

@@ -43,8 +43,8 @@ class Hardware final : public Platform, private Air::Listener {
   void on_disk_result(DiskResult& result) override;
 
  private:
-  void on_arrival(ByteView frame, Nanos at) override;
-  void on_departure(std::uint32_t stamp_token, Nanos stamped, std::size_t frame_bytes) override;
+  void on_arrival(ByteView frame, Nanos at, std::uint8_t channel) override;
+  void on_report(const FrameReport& report) override;
   void on_cable(ByteView bytes) override;
 
   Nanos true_now();

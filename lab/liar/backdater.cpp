@@ -62,12 +62,12 @@ class Backdater final : public Forger {
   }
   void on_timer(Counter now) override {
     for (; !due_.empty() && due_.begin()->first <= now; due_.erase(due_.begin()))
-      frames().push_back({std::move(due_.begin()->second), MessageKind::beacon, 0, {}});
+      frames().push_back({{std::move(due_.begin()->second), MessageKind::beacon}});
     if (now < next_head_) return;
     next_head_ = now + kHeadGap + random().below(kHeadGap);
     heads_.push_back({now, static_cast<std::uint32_t>(random().next())});
     if (heads_.size() > kHeadsKept) heads_.pop_front();
-    frames().push_back({fragment(heads_.back().tag, 0, head()), MessageKind::beacon, 0, {}});
+    frames().push_back({{fragment(heads_.back().tag, 0, head()), MessageKind::beacon}});
   }
 
  private:

@@ -52,7 +52,8 @@ void Clone::on_timer(Counter now) {
 }
 
 void Clone::send(OutgoingFrame frame, std::uint32_t stamp_token, const std::vector<DeviceId>& deaf) {
-  AirFrame& air = frames().emplace_back(AirFrame{std::move(frame.bytes), frame.kind, stamp_token, {}});
+  frame.stamp_token = stamp_token;
+  AirFrame& air = frames().emplace_back(AirFrame{std::move(frame)});
   if (!deaf.empty()) air.faces.push_back({deaf, Bytes{0}});
 }
 

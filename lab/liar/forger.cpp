@@ -183,7 +183,7 @@ void Forger::send(VoteBatch batch) {
 
 void Forger::send(MessageKind kind, ByteView body) {
   const auto most = static_cast<std::size_t>(roster().rules().ratings.max_frame_bytes);
-  for (Bytes& frame : split_message(kind, body, most)) frames().push_back({std::move(frame), kind, 0, {}});
+  for (Bytes& frame : split_message(kind, body, most)) frames().push_back({{std::move(frame), kind}});
 }
 
 }  // namespace meshtime::lab

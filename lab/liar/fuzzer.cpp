@@ -20,7 +20,7 @@ class Fuzzer final : public Forger {
     std::uint8_t& byte = frame.bytes[1 + random().next() % (frame.bytes.size() - 1)];
     byte = static_cast<std::uint8_t>(byte + (absurd_ ? random().next() : 1));
     if (absurd_ && random().below(4) == 0) frame.bytes.resize(1 + random().next() % frame.bytes.size());
-    frames().push_back({std::move(frame.bytes), frame.kind, frame.stamp_token, {}});
+    frames().push_back({std::move(frame)});
   }
 
  private:

@@ -31,7 +31,7 @@ class Replayer final : public Liar {
     const std::deque<Bytes>& from = old_.empty() || random_.below(2) == 0 ? recent_ : old_;
     if (from.empty()) return;
     const Bytes& frame = from[static_cast<std::size_t>(random_.below(std::ssize(from)))];
-    frames().push_back({frame, frame_kind(frame).value_or(MessageKind::beacon), 0, {}});
+    frames().push_back({{frame, frame_kind(frame).value_or(MessageKind::beacon)}});
   }
 
  private:
@@ -85,7 +85,7 @@ class Twin final : public Forger {
   }
   void on_timer(Counter now) override {
     for (; next_timer() <= now; due_.erase(due_.begin()))
-      frames().push_back({std::move(due_.begin()->second), MessageKind::beacon, 0, {}});
+      frames().push_back({{std::move(due_.begin()->second), MessageKind::beacon}});
   }
 
  private:

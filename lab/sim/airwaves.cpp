@@ -13,7 +13,7 @@ bool Airwaves::prepare(Nanos from, Nanos until) {
   if (recut) {
     fixed_until_ = mine_.next_cut_change(from);
     for (DeviceNumber device = 0; device < scenario.layout.fixed_devices(); ++device) {
-      fixed_links_[device] = mine_.links_from(device, from, {});
+      fixed_links_[device] = mine_.signals_from(device, from, {});
       contacts_[device].clear();
       for (const Link& link : fixed_links_[device]) contacts_[device].push_back(link.to);
     }
@@ -31,7 +31,7 @@ void Airwaves::meet_vehicles(Nanos from, Nanos until) {
   const DeviceNumber first = scenario.layout.fixed_devices();
   for (DeviceNumber vehicle = first; vehicle < scenario.devices(); ++vehicle) {
     const Reach reach = scenario.layout.reach(places.emplace_back(mine_.place_of(vehicle, from)),
-                                              scenario.mine.range_m + closing_m);
+                                              scenario.radio.interference_m + closing_m);
     const auto meet = [&](DeviceNumber other) {
       contacts_[vehicle].push_back(other);
       contacts_[other].push_back(vehicle);
@@ -49,7 +49,7 @@ std::span<const Link> Airwaves::links_from(DeviceNumber device, Nanos at, std::v
   const auto vehicles = std::partition_point(contacts.begin(), contacts.end(), [&](DeviceNumber other) {
     return !mine_.scenario().is_vehicle(other);
   });
-  scratch = mine_.links_from(device, at, {vehicles, contacts.end()});
+  scratch = mine_.signals_from(device, at, {vehicles, contacts.end()});
   return scratch;
 }
 

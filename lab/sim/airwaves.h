@@ -16,10 +16,10 @@ class Airwaves {
   /// Gets ready for an epoch in which no cut starts or ends. True if `contacts` may have changed.
   bool prepare(Nanos from, Nanos until);
 
-  /// As `Mine::links_from`. The result may live in `scratch`.
+  /// As `Mine::signals_from`. The result may live in `scratch`.
   [[nodiscard]] std::span<const Link> links_from(DeviceNumber device, Nanos at,
                                                  std::vector<Link>& scratch) const;
-  /// For each device, all that may be in its range at some instant of the epoch.
+  /// For each device, all that its frames may reach at some instant of the epoch.
   [[nodiscard]] const std::vector<std::vector<DeviceNumber>>& contacts() const { return contacts_; }
 
  private:

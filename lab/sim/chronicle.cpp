@@ -92,6 +92,7 @@ void Chronicle::add_totals() {
     outcome.extra["frames_received"] += static_cast<double>(logbook.receptions);
     outcome.extra["frames_collided"] += static_cast<double>(logbook.collisions);
     outcome.extra["frames_dropped_by_queue"] += static_cast<double>(logbook.dropped);
+    station->air_counts().add_to(outcome.extra);
     outcome.extra["disk_bytes"] += static_cast<double>(station->disk().stored_bytes());
     if (logbook.rates.count() > 0) recorder_.add(logbook.rates.furthest());
     rates_seen += logbook.rates.count();

@@ -22,13 +22,19 @@ constexpr std::size_t kDevicesPerThread = 200;
 constexpr std::size_t kRegionsPerThread = 8;
 constexpr std::size_t kSmallestRegion = 24;
 
-/// A short frame keeps its timestamp, but is handed over up to 1 ms late, as if it had 128 bytes. This is
-/// what lets regions run ahead of each other.
-Nanos least_hop(const Scenario& scenario) {
+/// A short queued frame keeps its timestamp, but is handed over up to 1 ms late, as if it had 128 bytes. This
+/// is what lets regions run ahead of each other.
+Nanos least_queued_hop(const Scenario& scenario) {
   const Ratings ratings = ratings_of(scenario);
   const Nanos overhead = ratings.air_time(scenario.radio.overhead_bytes);
   const Nanos least_air = std::clamp<Nanos>(ratings.air_time(128), 1, kMillisecond);
   return ratings.fixed_delay_ns + std::max<Nanos>(least_air - overhead, 0);
+}
+
+/// Timed frames and their answers are handed over as they arrive.
+Nanos least_hop(const Scenario& scenario) {
+  if (!scenario.radio.mac_timestamps) return least_queued_hop(scenario);
+  return std::max<Nanos>(ratings_of(scenario).fixed_delay_ns, 1);
 }
 
 std::size_t thread_count(const Scenario& scenario, const SimOptions& options) {
@@ -61,8 +67,16 @@ class Simulation {
         director_(mine_),
         cast_(scenario),
         scheme_(options.real_signatures ? remembering_ed25519() : cheap_scheme()),
-        world_{scenario,      mine_,         director_,          cast_, cast_.roster(scheme_), nullptr,
-               options.cores, options.liars, least_hop(scenario)},
+        world_{scenario,
+               mine_,
+               director_,
+               cast_,
+               cast_.roster(scheme_),
+               nullptr,
+               options.cores,
+               options.liars,
+               least_hop(scenario),
+               least_queued_hop(scenario)},
         stations_(make_stations(world_)),
         crew_(thread_count(scenario, options)),
         pacer_(crew_.size()),

@@ -30,6 +30,20 @@ Work& Station::bill() {
 
 Work Station::spent() { return spent_ += radio_.take_work(std::max(now_, world_.scenario.duration)); }
 
+const AirCounts& Station::air_counts() {
+  radio_.forget_before(now_);
+  return radio_.counts();
+}
+
+void Station::begin_work() {
+  if (processor_) processor_->begin(now_);
+}
+
+MeteredCall Station::call() {
+  begin_work();
+  return MeteredCall(bill());
+}
+
 void Station::plan() {
   next_ = next_change_;
   task_ = Task::change;
@@ -41,7 +55,8 @@ void Station::plan() {
     task_ = task;
   };
   const bool awake = core_ && !paused_;
-  if (awake && !sent_.empty()) consider(now_, Task::sent);
+  if (awake && !radio_.reports().empty()) consider(now_, Task::sent);
+  if (awake && processor_) consider(processor_->next_release(), Task::worked);
   consider(disk_.next_done(), Task::written);
   if (awake && !results_.empty()) consider(now_, Task::result);
   if (receptions_.size() > held_frames_)
@@ -65,6 +80,10 @@ std::shared_ptr<const Broadcast> Station::step() {
       break;
     case Task::sent:
       report_sent();
+      break;
+    case Task::worked:
+      begin_work();
+      drain();
       break;
     case Task::written:
       results_.push_back(disk_.finish(active(Action::disk_full) != nullptr));
@@ -145,18 +164,26 @@ void Station::receive() {
   const Counter arrived = counter(reception.arrived);
   const Counter now = reception.arrived == now_ ? arrived : counter(now_);
   if (!liar_ || liar_->on_frame(bytes, arrived, now)) {
-    const MeteredCall call(bill());
-    core_->on_frame(bytes, arrived, now, 0);
+    const MeteredCall metered = call();
+    core_->on_frame(bytes, arrived, now, transmission.channel);
+  } else {
+    begin_work();
   }
-  drain();
+  const Question question{transmission, reception.arrived, now_};
+  drain(&question);
 }
 
 void Station::report_sent() {
-  const Sent sent = sent_.front();
-  sent_.erase(sent_.begin());
-  if (!liar_ || liar_->on_sent(sent.token, sent.at, sent.bytes)) {
-    const MeteredCall call(bill());
-    core_->on_sent(sent.token, sent.at, sent.bytes);
+  const FrameReport report = radio_.reports().front();
+  radio_.reports().erase(radio_.reports().begin());
+  if (!report.stamped) {
+    const MeteredCall metered = call();
+    core_->on_dropped(report.token, counter(now_));
+  } else if (!liar_ || liar_->on_sent(report.token, counter(*report.stamped), report.bytes)) {
+    const MeteredCall metered = call();
+    core_->on_sent(report.token, counter(*report.stamped), report.bytes);
+  } else {
+    begin_work();
   }
   drain();
 }
@@ -165,7 +192,7 @@ void Station::take_result() {
   DiskResult result = std::move(results_.front());
   results_.erase(results_.begin());
   if (liar_) liar_->on_disk_result(result);
-  const MeteredCall call(bill());
+  const MeteredCall metered = call();
   core_->on_disk(std::move(result), counter(now_));
   drain();
 }
@@ -173,7 +200,7 @@ void Station::take_result() {
 void Station::take_pulse() {
   next_pulse_ = Feed::next_pulse(now_);
   if (const std::optional<FeedReading> reading = feed_->pulse(now_)) {
-    const MeteredCall call(bill());
+    const MeteredCall metered = call();
     core_->on_feed({counter(now_), reading->time, reading->error});
     drain();
   }
@@ -186,6 +213,7 @@ void Station::hear_cable(Nanos at, Bytes bytes) {
 }
 
 void Station::take_cable() {
+  begin_work();
   Cable& cable = *cable_;
   if (!cable.archiving.empty() && cable.archiving.front().at == cable.next_due()) {
     const std::uint64_t token = cable.archiving.front().what.token;
@@ -201,6 +229,10 @@ void Station::take_cable() {
 
 void Station::shut_down() {
   if (!core_ || paused_) return;
+  if (processor_) {
+    begin_work();
+    processor_->pace(*output_, kForever);
+  }
   core_->flush(counter(now_));
   for (;;) {
     for (DiskRequest& request : std::exchange(core_->output().disk, {}))
@@ -221,7 +253,7 @@ void Station::take_order() {
   orders_.pop_front();
   next_order_ = orders_.empty() ? kForever : orders_.front().at;
   const StampRequest request{.ticket = order.ticket, .digest = order.digest(), .at = counter(order.at)};
-  const MeteredCall call(bill());
+  const MeteredCall metered = call();
   core_->stamp(request, counter(now_));
   drain();
 }
@@ -232,12 +264,13 @@ void Station::ring() {
   const Counter now = counter(now_);
   alarm = {};
   if (task_ == Task::timer) {
-    const MeteredCall call(bill());
+    const MeteredCall metered = call();
     core_->on_calendar(oscillator_.calendar(now_), now);
     core_->on_timer(now);
     watch_rate();
   } else {
     liar_->on_timer(now);
+    begin_work();
   }
   drain();
   stuck_rings_ = alarm.reading <= now ? stuck_rings_ + 1 : 0;
@@ -258,22 +291,22 @@ void Station::set(Alarm& alarm, Counter reading) {
   if (reading != alarm.reading) alarm = {reading, oscillator_.when(started_, reading, now_)};
 }
 
-void Station::drain() {
+void Station::drain(const Question* question) {
   DeviceOutput& asked = *output_;
+  if (processor_) processor_->pace(asked, now_);
   if (const auto boot = std::exchange(asked.restarted, std::nullopt)) {
     end_boot();
     identity_.boot = *boot;
     identity_.roster = world_.newest;
     follow_lie();
   }
-  // A liar does not spare its battery.
-  if (asked.listen && !liar_) radio_.listen(std::move(*asked.listen), now_);
+  if (asked.listen) radio_.listen(liar_ ? sleepless(*asked.listen) : std::move(*asked.listen), now_);
   asked.listen.reset();
   for (OutgoingFrame& frame : asked.frames) {
     if (liar_) {
       liar_->on_outgoing(std::move(frame), counter(now_));
     } else {
-      enqueue({std::move(frame.bytes), frame.kind, frame.stamp_token, {}});
+      enqueue({std::move(frame)}, question);
     }
   }
   for (DiskRequest& request : asked.disk) {
@@ -306,20 +339,14 @@ void Station::drain() {
   asked.accusations.clear();
   set(timer_, core_->next_timer());
   if (!liar_) return;
-  for (AirFrame& frame : liar_->frames()) enqueue(std::move(frame));
+  for (AirFrame& frame : liar_->frames()) enqueue(std::move(frame), question);
   liar_->frames().clear();
   set(lie_timer_, liar_->next_timer());
 }
 
-void Station::enqueue(AirFrame frame) {
-  const std::uint32_t token = frame.stamp_token;
-  const std::size_t bytes = frame.bytes.size();
-  if (!radio_.enqueue(std::move(frame), now_)) {
-    ++logbook_.dropped;
-  } else if (token != 0 && !world_.scenario.radio.mac_timestamps) {
-    // Reported at once, so that the device learns nothing of the wait.
-    sent_.push_back({token, counter(now_), bytes});
-  }
+void Station::enqueue(AirFrame frame, const Question* question) {
+  const bool queued = frame.departure == Departure::queued;
+  if (!radio_.enqueue(std::move(frame), now_, question) && queued) ++logbook_.dropped;
 }
 
 std::shared_ptr<const Broadcast> Station::transmit() {
@@ -328,8 +355,6 @@ std::shared_ptr<const Broadcast> Station::transmit() {
   if (!departure) return nullptr;
   const AirFrame& frame = departure->frame;
   const Scenario& scenario = world_.scenario;
-  if (frame.stamp_token != 0 && scenario.radio.mac_timestamps)
-    sent_.push_back({frame.stamp_token, counter(now_), frame.bytes.size()});
   if (now_ >= scenario.settle && now_ < scenario.duration) {
     const bool for_time = is_for_time(frame.kind);
     logbook_.sent.all_frames += 1;
@@ -338,8 +363,8 @@ std::shared_ptr<const Broadcast> Station::transmit() {
     logbook_.sent.time_bytes += for_time ? frame.air_bytes() : 0;
   }
   const Nanos floor = world_.roster->rules().ratings.floor(frame.air_bytes());
-  sending_ =
-      std::make_shared<Broadcast>(Broadcast{std::move(*departure), now_ + std::max(floor, world_.least_hop)});
+  const Nanos least = frame.departure == Departure::queued ? world_.least_queued_hop : world_.least_hop;
+  sending_ = std::make_shared<Broadcast>(Broadcast{std::move(*departure), now_ + std::max(floor, least)});
   return sending_;
 }
 

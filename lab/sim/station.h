@@ -15,6 +15,7 @@
 #include "lab/world/feed.h"
 #include "lab/world/liar.h"
 #include "lab/world/oscillator.h"
+#include "lab/world/processor.h"
 #include "lab/world/schedule.h"
 
 namespace meshtime::lab {
@@ -31,6 +32,8 @@ struct Surroundings {
   LiarFactory liars;
   /// No frame is handed over sooner than this after it started, so no news crosses a link faster.
   Nanos least_hop = 0;
+  /// The same for queued frames. It is no less.
+  Nanos least_queued_hop = 0;
 };
 
 /// A frame on the air, shared by its receivers.
@@ -74,6 +77,8 @@ class Station {
   [[nodiscard]] const SimulatedDisk& disk() const { return disk_; }
   /// What it has spent from `settle_s` on. Ask once, after the run.
   [[nodiscard]] Work spent();
+  /// Ask once, after the run.
+  [[nodiscard]] const AirCounts& air_counts();
   /// For a gateway only.
   Cable& cable() { return *cable_; }
   Logbook& logbook() { return logbook_; }
@@ -83,6 +88,7 @@ class Station {
   enum class Task : std::uint8_t {
     change,
     sent,
+    worked,
     written,
     result,
     frame,
@@ -98,11 +104,6 @@ class Station {
     Nanos arrived = 0;
     bool held = false;  ///< It came through intact, and waits for the end of a pause.
     std::shared_ptr<const Broadcast> broadcast;
-  };
-  struct Sent {
-    std::uint32_t token = 0;
-    Counter at;
-    std::size_t bytes = 0;
   };
   /// A timer's reading, and the instant at which the counter gets there.
   struct Alarm {
@@ -124,8 +125,12 @@ class Station {
   void take_order();
   void ring();
   void watch_rate();
-  void drain();
-  void enqueue(AirFrame frame);
+  /// Starts a call of the device code, which lasts as long as the result.
+  MeteredCall call();
+  void begin_work();
+  /// Does what the device asks, in a call that brought `question` or in another.
+  void drain(const Question* question = nullptr);
+  void enqueue(AirFrame frame, const Question* question);
   std::shared_ptr<const Broadcast> transmit();
 
   // station_faults.cpp: power, pauses and lies.
@@ -154,10 +159,10 @@ class Station {
   DeviceOutput* output_ = nullptr;
   std::unique_ptr<Liar> liar_;
   std::vector<Reception> receptions_;  ///< The latest first.
-  std::vector<Sent> sent_;
   std::vector<DiskResult> results_;
   Oscillator oscillator_;
   Radio radio_;
+  std::unique_ptr<Processor> processor_;  ///< Only while it runs, and with `work_takes_time`.
   SimulatedDisk disk_;
   Logbook logbook_;
   Work spent_;

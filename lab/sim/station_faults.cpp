@@ -40,6 +40,7 @@ void Station::change() {
   for (const Happening& event : events_) {
     if (event.to > now_) next_change_ = std::min(next_change_, event.to);
   }
+  begin_work();
   if (!core_ && world_.director.running(device_, now_)) power_on();
   if (!core_) return;
 
@@ -62,8 +63,13 @@ void Station::power_on() {
   radio_.power_on(now_);
   identity_ = world_.cast.identity(device_, now_, world_.roster);
   bill() += opening_of(*world_.roster);
-  const MeteredCall call(bill());
-  core_ = world_.cores(identity_, counter(now_), oscillator_.calendar(now_));
+  Identity identity = identity_;
+  if (const auto& power = world_.scenario.power; power && power->work_takes_time) {
+    processor_ = std::make_unique<Processor>(*power, oscillator_, now_);
+    identity.work_done_at = [this] { return processor_->done_at(); };
+  }
+  const MeteredCall metered = call();
+  core_ = world_.cores(std::move(identity), counter(now_), oscillator_.calendar(now_));
   output_ = &core_->output();
 }
 
@@ -81,7 +87,7 @@ void Station::power_off() {
     cable_->arriving.clear();
   }
   receptions_.clear();
-  sent_.clear();
+  processor_.reset();
   results_.clear();
   orders_.clear();
   next_order_ = kForever;

@@ -113,7 +113,8 @@ class TwoFaced final : public Liar {
  public:
   explicit TwoFaced(DeviceId fooled) : fooled_(fooled) {}
   void on_outgoing(OutgoingFrame frame, Counter /*now*/) override {
-    frames().push_back({.bytes = frame.bytes, .faces = {{{fooled_}, Bytes(150, 2)}}});
+    frames().push_back({std::move(frame)});
+    frames().back().faces.push_back({{fooled_}, Bytes(150, 2)});
   }
 
  private:

@@ -33,6 +33,8 @@ enum class Purpose : std::uint8_t {
   burst,
   liar,
   sweep,
+  fade,
+  channel_bias,
 };
 
 inline Random chance(std::uint64_t seed, Purpose purpose, std::uint64_t about = 0, std::uint64_t detail = 0) {

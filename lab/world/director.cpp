@@ -135,7 +135,9 @@ std::vector<DeviceNumber> Director::choose(const Event& event, std::span<const D
     History& history = histories_[device];
     if (event.action == Action::kill) history.off.push_back({event.from, event.to});
     if (event.action == Action::pause) history.paused.push_back({event.from, event.to});
-    if (event.action == Action::link && event.loss == 1.0) history.unheard.push_back({event.from, event.to});
+    const bool everywhere =
+        event.action == Action::link || event.channels.count() == mine_->scenario().radio.channels;
+    if (everywhere && event.loss == 1.0) history.unheard.push_back({event.from, event.to});
     if (event.action == Action::lie || event.action == Action::clock_fault ||
         event.action == Action::anchor_lie) {
       history.faulty.push_back({event.from, event.to + kFaultAftermath});

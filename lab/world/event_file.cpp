@@ -10,9 +10,9 @@
 namespace meshtime::lab {
 namespace {
 
-constexpr std::array<std::string_view, 15> kActions{
-    "cut",         "anchor_down", "anchor_lie", "kill", "pause", "disk_full",    "heat",   "shock",
-    "clock_fault", "lie",         "traffic",    "link", "burst", "gateway_down", "new_era"};
+constexpr std::array<std::string_view, 16> kActions{
+    "cut",         "anchor_down", "anchor_lie", "kill", "pause", "disk_full",    "heat",    "shock",
+    "clock_fault", "lie",         "traffic",    "link", "burst", "gateway_down", "new_era", "jam"};
 constexpr std::array<std::string_view, 24> kLies{
     "offset", "two_faced", "tight", "edge",    "replay", "usurp",    "mute",  "garbage",
     "twin",   "wormhole",  "hush",  "refound", "drag",   "bend",     "split", "clone",
@@ -23,7 +23,7 @@ constexpr double kMostPpm = 1e5;
 
 Choice read_choice(Keys& keys, const Scenario& scenario) {
   Choice choice;
-  choice.devices = keys.devices("devices", scenario.devices());
+  choice.devices = keys.numbers("devices", "device", scenario.devices());
   choice.where = keys.places("where", scenario.layout);
   if (keys.number("radius_m", choice.radius_m, 0, 1e9) && choice.where.empty()) {
     keys.fail("radius_m", "radius_m needs a place to measure from: add where");
@@ -57,7 +57,7 @@ void read_shift(Keys& keys, Event& event) {
 }
 
 /// Reads the keys of the event's kind, and returns one that it cannot do without, if there is one.
-std::string_view read_particulars(Keys& keys, Event& event) {
+std::string_view read_particulars(Keys& keys, Event& event, const Scenario& scenario) {
   switch (event.action) {
     case Action::cut:
       return "where";
@@ -94,6 +94,12 @@ std::string_view read_particulars(Keys& keys, Event& event) {
       keys.number("duplicate", event.duplicate, 0, 1);
       keys.number("reorder", event.reorder, 0, 1);
       break;
+    case Action::jam:
+      keys.number("loss", event.loss.emplace(1), 0, 1);
+      if (const auto channels = keys.numbers("channels", "channel", scenario.radio.channels)) {
+        for (const std::uint32_t channel : *channels) event.channels.set(channel);
+      }
+      return "channels";
     case Action::burst:
       event.within = kSecond;
       keys.whole("stamps_each", event.stamps_each, 0, 10'000);
@@ -129,7 +135,7 @@ std::vector<Event> read_events(Keys keys, const Scenario& scenario) {
   } else {
     event.choice = read_choice(keys, scenario);
   }
-  const std::string_view needed = read_particulars(keys, event);
+  const std::string_view needed = read_particulars(keys, event, scenario);
   keys.refuse_others(fmt::format("in a {} event", name(event.action)));
 
   for (const std::string_view key : {std::string_view("at_s"), needed}) {

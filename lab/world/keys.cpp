@@ -133,14 +133,17 @@ std::vector<Place> Keys::places(std::string_view key, const Layout& layout) {
   return places;
 }
 
-std::optional<std::vector<DeviceNumber>> Keys::devices(std::string_view key, DeviceNumber count) {
+std::optional<std::vector<std::uint32_t>> Keys::numbers(std::string_view key, std::string_view what,
+                                                        std::size_t count) {
   const toml::node* node = find(key);
   if (node == nullptr) return std::nullopt;
-  if (!node->is_array()) fail(key, fmt::format("{} must be a list of device numbers, such as [3, 17]", key));
-  std::vector<DeviceNumber> devices;
+  if (!node->is_array())
+    fail(key, fmt::format("{} must be a list of {} numbers, such as [3, 17]", key, what));
+  std::vector<std::uint32_t> numbers;
   for (const toml::node* item : listed(*node))
-    devices.push_back(static_cast<DeviceNumber>(whole_of(*item, key, 0, count - 1)));
-  return devices;
+    numbers.push_back(
+        static_cast<std::uint32_t>(whole_of(*item, key, 0, static_cast<std::int64_t>(count) - 1)));
+  return numbers;
 }
 
 void Keys::refuse_others(std::string_view context) const {

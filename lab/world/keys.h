@@ -38,7 +38,9 @@ class Keys {
   std::optional<std::size_t> one_of(std::string_view key, const std::vector<std::string_view>& words);
   /// One place, or a list.
   std::vector<Place> places(std::string_view key, const Layout& layout);
-  std::optional<std::vector<DeviceNumber>> devices(std::string_view key, DeviceNumber count);
+  /// A list of numbers below `count`. `what` is what they number, such as "device".
+  std::optional<std::vector<std::uint32_t>> numbers(std::string_view key, std::string_view what,
+                                                    std::size_t count);
 
   /// Refuses any key that was never asked for. `context` says where, as in "in [radio]".
   void refuse_others(std::string_view context) const;

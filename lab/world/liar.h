@@ -36,9 +36,7 @@ class Liar {
   /// May change each beacon before it is sealed. `followed` is what the honest code holds of its group.
   virtual void on_beacon(Beacon& /*beacon*/, const Datum* /*followed*/, Counter /*now*/) {}
   /// Takes each frame that the honest code wants to send, and appends to `frames()` what goes out instead.
-  virtual void on_outgoing(OutgoingFrame frame, Counter /*now*/) {
-    frames_.push_back({std::move(frame.bytes), frame.kind, frame.stamp_token, {}});
-  }
+  virtual void on_outgoing(OutgoingFrame frame, Counter /*now*/) { frames_.push_back({std::move(frame)}); }
   /// Sees the transmit timestamp of each frame with a token. False keeps it from the honest code.
   virtual bool on_sent(std::uint32_t /*stamp_token*/, Counter /*sent*/, std::size_t /*frame_bytes*/) {
     return true;

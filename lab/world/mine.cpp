@@ -158,7 +158,7 @@ Link Mine::link(DeviceNumber from, const Nearby& to, bool outward) const {
   }
   if (outward) bias_us += radio.outward_bias_us;
   return {to.device, std::max<Nanos>(1, std::llround(to.distance_m / kLightMetresPerNano)),
-          std::llround(bias_us * 1e3)};
+          std::llround(bias_us * 1e3), to.distance_m};
 }
 
 std::vector<Link> Mine::links_from(DeviceNumber device, Nanos at) const {
@@ -167,8 +167,25 @@ std::vector<Link> Mine::links_from(DeviceNumber device, Nanos at) const {
 
 std::vector<Link> Mine::links_from(DeviceNumber device, Nanos at,
                                    std::span<const DeviceNumber> vehicles) const {
+  return links_within(scenario_->mine.range_m, device, at, vehicles);
+}
+
+std::vector<Link> Mine::signals_from(DeviceNumber device, Nanos at) const {
+  return signals_from(device, at, vehicles_);
+}
+
+std::vector<Link> Mine::signals_from(DeviceNumber device, Nanos at,
+                                     std::span<const DeviceNumber> vehicles) const {
+  constexpr double kRounding = 1e-6;
+  std::vector<Link> links = links_within(scenario_->radio.interference_m, device, at, vehicles);
+  for (Link& link : links) link.far = link.distance_m > scenario_->mine.range_m + kRounding;
+  return links;
+}
+
+std::vector<Link> Mine::links_within(double radius_m, DeviceNumber device, Nanos at,
+                                     std::span<const DeviceNumber> vehicles) const {
   const Place here = place_of(device, at);
-  const Reach reach = scenario_->layout.reach(here, scenario_->mine.range_m, blockages(at));
+  const Reach reach = scenario_->layout.reach(here, radius_m, blockages(at));
   std::vector<Nearby> in_range = scenario_->layout.devices_in(reach);
   for (const DeviceNumber vehicle : vehicles) {
     if (const auto distance = distance_to(reach, place_of(vehicle, at)))

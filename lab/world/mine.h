@@ -13,6 +13,8 @@ struct Link {
   DeviceNumber to = 0;
   Nanos flight = 0;  ///< At least 1.
   Nanos bias = 0;    ///< Every fixed extra delay: tolerance, outward bias and a bad link's.
+  double distance_m = 0;
+  bool far = false;  ///< Out of range: its frames only spoil others.
 };
 
 /// A vehicle's even movement along one tunnel.
@@ -46,6 +48,10 @@ class Mine {
   /// The same, of the fixed devices and the vehicles listed.
   [[nodiscard]] std::vector<Link> links_from(DeviceNumber device, Nanos at,
                                              std::span<const DeviceNumber> vehicles) const;
+  /// As `links_from`, with the far links too.
+  [[nodiscard]] std::vector<Link> signals_from(DeviceNumber device, Nanos at) const;
+  [[nodiscard]] std::vector<Link> signals_from(DeviceNumber device, Nanos at,
+                                               std::span<const DeviceNumber> vehicles) const;
   /// The link to a device that is in range. `outward` if it is the further from the portal.
   [[nodiscard]] Link link(DeviceNumber from, const Nearby& to, bool outward) const;
   /// The vehicles in reach at `at`.
@@ -57,6 +63,8 @@ class Mine {
 
  private:
   void plan_trip(DeviceNumber vehicle);
+  [[nodiscard]] std::vector<Link> links_within(double radius_m, DeviceNumber device, Nanos at,
+                                               std::span<const DeviceNumber> vehicles) const;
 
   const Scenario* scenario_;
   std::vector<Event> cuts_;

@@ -67,7 +67,7 @@ TEST_F(Battery, JudgesAFrameThatItLearnsOfLate) {
 
 TEST_F(Battery, WakesToSendAndListensWhileTheFrameWaits) {
   EXPECT_FALSE(hears(9 * kMs, 12 * kMs));
-  radio.enqueue({Bytes(108)}, 10 * kMs);
+  radio.enqueue({{Bytes(108)}}, 10 * kMs);
   EXPECT_EQ(radio.next_attempt(), 10 * kMs + kWake);
   EXPECT_FALSE(radio.attempt());
   EXPECT_TRUE(hears(11 * kMs, 11 * kMs + 1, 2));

@@ -3,17 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
-#include "common/base/wide.h"
 #include "lab/world/chance.h"
 
 namespace meshtime::lab {
 namespace {
-
-constexpr Nanos kLongestBackOff = kMillisecond;
-constexpr Nanos kLongestStraggle = 2 * kSecond;
-constexpr double kOtherTrafficNanos = 2e6;
-
-Nanos fixed_delay(const RadioSettings& settings) { return static_cast<Nanos>(settings.fixed_delay_us * 1e3); }
 
 /// The furthest that a reading, rounded down to a tick and then to a nanosecond, can be behind.
 Nanos tick_rating(double tick_ns) {
@@ -27,200 +20,187 @@ std::int64_t rounded_up(double value) { return static_cast<std::int64_t>(std::ce
 
 Ratings ratings_of(const Scenario& scenario) {
   const OscillatorSettings& oscillator = scenario.oscillator;
-  const Nanos overhead = Ratings{.bit_rate = scenario.radio.bit_rate}.air_time(scenario.radio.overhead_bytes);
+  const RadioSettings& radio = scenario.radio;
+  const Nanos overhead = Ratings{.bit_rate = radio.bit_rate}.air_time(radio.overhead_bytes);
   return {.offset_ppb = rounded_up(oscillator.offset_ppm * kPpm),
           .shock_ppb = rounded_up(oscillator.shock_ppm * kPpm),
           .wander_ppb_s = rounded_up(oscillator.wander_ppb_s),
           .vehicle_wander_ppb_s = rounded_up(oscillator.vehicle_wander_ppb_s),
           .tick_ns = tick_rating(oscillator.tick_ns),
-          .fixed_delay_ns = fixed_delay(scenario.radio) + overhead,
-          .bit_rate = scenario.radio.bit_rate,
-          .max_frame_bytes = static_cast<std::int64_t>(scenario.radio.max_frame_bytes),
-          .timed_frames = scenario.radio.mac_timestamps};
-}
-
-const Bytes& AirFrame::bytes_for(DeviceId receiver) const {
-  for (const Face& face : faces) {
-    if (std::find(face.receivers.begin(), face.receivers.end(), receiver) != face.receivers.end())
-      return face.bytes;
-  }
-  return bytes;
-}
-
-std::size_t AirFrame::air_bytes() const {
-  std::size_t longest = bytes.size();
-  for (const Face& face : faces) longest = std::max(longest, face.bytes.size());
-  return longest;
+          .fixed_delay_ns = radio.fixed_delay() + overhead,
+          .bit_rate = radio.bit_rate,
+          .max_frame_bytes = static_cast<std::int64_t>(radio.max_frame_bytes),
+          .channels = static_cast<std::int64_t>(radio.channels),
+          .switch_ns = radio.switch_ns,
+          .detect_ns = radio.detect_ns,
+          .timed_frames = radio.mac_timestamps};
 }
 
 Radio::Radio(const RadioSettings& settings, std::uint64_t seed, DeviceNumber device)
-    : settings_(settings),
-      device_(device),
-      reception_seed_(chance(seed, Purpose::reception, device).next()),
+    : device_(device),
+      tuner_(settings),
+      propagation_(settings, seed, device),
+      settings_(settings),
       random_(chance(seed, Purpose::queue, device)) {}
 
 Radio::Radio(const Scenario& scenario, DeviceNumber device, const Oscillator& oscillator)
     : Radio(scenario.radio, scenario.seed, device) {
-  if (on_battery(scenario, device)) duty_.emplace(scenario, oscillator);
+  tuner_ = Tuner(scenario, device, oscillator);
+  counted_from_ = scenario.settle;
+  counted_to_ = scenario.duration;
 }
 
 void Radio::apply(const Happening& event) {
-  if (event.action == Action::traffic || event.action == Action::link) events_.push_back(event);
+  if (event.action == Action::traffic || event.action == Action::link || event.action == Action::jam)
+    events_.push_back(event);
+  retime(event.from);
 }
 
-bool Radio::enqueue(AirFrame frame, Nanos now) {
-  if (frame.air_bytes() > settings_.max_frame_bytes || queue_.size() >= kQueueFrames) return false;
-  queue_.push_back({std::move(frame), now});
-  if (queue_.size() > 1) return true;
-  catch_frames(now);
-  ready_head(std::max(duty_ ? duty_->hold(now) : now, sending_until_), now < sending_until_);
-  return true;
-}
-
-void Radio::ready_head(Nanos now, bool waited) {
+double Radio::background_load(Nanos now) const {
   double load = settings_.background_load;
   for (const Happening& event : events_) {
     if (event.action == Action::traffic && event.active(now)) load = event.background_load;
   }
-  next_attempt_ = now + (waited ? random_.below(kLongestBackOff) : 0);
-  if (random_.unit() < load) next_attempt_ += exponential(random_, kOtherTrafficNanos / (1 - load));
+  return load;
 }
 
-Nanos Radio::air_time(std::size_t bytes) const {
-  return divide_up(Wide{bytes + settings_.overhead_bytes} * 8 * kSecond, settings_.bit_rate);
-}
-
-Transmission Radio::transmit(Nanos start, Nanos end) const {
-  Transmission transmission{.sender = device_, .start = start, .end = end, .loss = settings_.loss};
+const Happening* Radio::jam(std::uint8_t channel, Nanos now) const {
+  const Happening* worst = nullptr;
   for (const Happening& event : events_) {
-    if (event.action != Action::link || !event.active(start)) continue;
-    transmission.loss = event.loss.value_or(transmission.loss);
-    transmission.extra_delay += std::llround(event.extra_delay_us * 1e3);
-    transmission.duplicate = std::max(transmission.duplicate, event.duplicate);
-    transmission.reorder = std::max(transmission.reorder, event.reorder);
+    if (event.action != Action::jam || !event.active(now) || !event.channels[channel]) continue;
+    if (worst == nullptr || event.loss > worst->loss) worst = &event;
   }
-  return transmission;
-}
-
-std::optional<Sending> Radio::attempt() {
-  if (queue_.empty()) return std::nullopt;
-  const Nanos now = next_attempt_;
-  Nanos busy_until = now;
-  const Nanos end = now + air_time(queue_.front().frame.air_bytes());
-  for (const OnAir& frame : air_) {
-    // A process that wakes late may already know of a later frame. It gives way to that one too.
-    if (frame.from <= now || (frame.start > now && frame.from < end))
-      busy_until = std::max(busy_until, frame.to);
-  }
-  if (busy_until > now) {
-    next_attempt_ = busy_until + random_.below(kLongestBackOff);
-    return std::nullopt;
-  }
-  Queued head = std::move(queue_.front());
-  queue_.erase(queue_.begin());
-  const Transmission transmission = transmit(now, end);
-  sending_until_ = std::max(transmission.end, now + 1);
-  catch_frames(now);
-  occupy({now, transmission.end, now, device_, false, false});
-  if (duty_) duty_->send(now, end, !queue_.empty());
-  next_attempt_ = kForever;
-  if (!queue_.empty()) ready_head(sending_until_, true);
-  return Sending{transmission, std::move(head.frame), settings_.mac_timestamps ? now : head.entered};
+  return worst;
 }
 
 void Radio::catch_frames(Nanos now) {
-  // In order of beginning, as one frame may keep the receiver on for the next.
-  while (duty_) {
-    OnAir* first = nullptr;
+  // In order of time, as one frame may keep the receiver on for the next.
+  while (next_detection_ <= now) {
+    const Nanos detected = std::exchange(next_detection_, kForever);
     for (OnAir& frame : air_) {
-      if (!frame.caught && frame.from <= now && (first == nullptr || frame.from < first->from))
-        first = &frame;
+      if (frame.detected == detected) {
+        frame.caught = tuner_.catches(frame.channel, frame.from, detected, frame.to);
+        frame.detected = kForever;
+      }
+      next_detection_ = std::min(next_detection_, frame.detected);
     }
-    if (first == nullptr) return;
-    first->caught = duty_->catches(first->from, first->to);
   }
 }
 
-void Radio::listen(std::vector<Listening> windows, Nanos now) {
+void Radio::listen(std::vector<Listening> plan, Nanos now) {
   catch_frames(now);
-  if (duty_) duty_->plan(std::move(windows), now);
+  tuner_.plan(std::move(plan), now);
+}
+
+Nanos Radio::hold(std::uint8_t channel, Nanos now) {
+  for (OnAir& frame : air_) {
+    if (frame.caught == Fate::heard && frame.channel != channel && frame.to > now)
+      frame.caught = Fate::other_channel;
+  }
+  return tuner_.hold(channel, now);
 }
 
 Work Radio::take_work(Nanos now) {
   catch_frames(now);
-  return duty_ ? duty_->take_work(now) : Work{};
+  return tuner_.take_work(now);
 }
 
 void Radio::power_on(Nanos now) {
   catch_frames(now);
-  if (duty_) duty_->power_on(now);
+  tuner_.power_on(now);
 }
 
 void Radio::power_off(Nanos now) {
   catch_frames(now);
-  if (duty_) duty_->power_off(now);
+  tuner_.power_off(now);
+  held_.clear();
   queue_.clear();
-  next_attempt_ = kForever;
+  timed_.clear();
+  leaving_.reset();
+  reports_.clear();
+  next_attempt_ = head_due_ = leaves_at_ = kForever;
+}
+
+bool Radio::spoils(const OnAir& other, const OnAir& wanted) const {
+  if (other.source == Source::own || other.channel == wanted.channel) return true;
+  return settings_.leak_ratio > 0 && std::abs(other.channel - wanted.channel) == 1 &&
+         other.distance_m * settings_.leak_ratio <= wanted.distance_m;
 }
 
 void Radio::occupy(OnAir frame) {
+  const auto meet = [this](const OnAir& other, OnAir& wanted) {
+    if (wanted.spoilt != Fate::deaf && spoils(other, wanted))
+      wanted.spoilt = other.source == Source::own ? Fate::deaf : Fate::collision;
+  };
   for (OnAir& other : air_) {
-    if (other.from < frame.to && frame.from < other.to && other.sender != frame.sender) {
-      other.collided = frame.collided = true;
-    }
+    if (other.from >= frame.to || frame.from >= other.to || other.sender == frame.sender) continue;
+    meet(other, frame);
+    meet(frame, other);
   }
+  next_detection_ = std::min(next_detection_, frame.detected);
   air_.push_back(frame);
 }
 
-// Gilbert's model: every frame is lost in the bad state, whose mean length is `loss_burst` frames.
-bool Radio::lose(const Transmission& transmission, Random& random) {
-  const double loss = transmission.loss;
-  const double draw = random.unit();
-  const auto known =
-      std::find_if(fading_.begin(), fading_.end(), [&](Fading f) { return f.sender == transmission.sender; });
-  if (known == fading_.end()) return fading_.emplace_back(Fading{transmission.sender, draw < loss}).lost;
-  if (loss <= 0 || loss >= 1) return known->lost = loss >= 1;
-  // Above a loss of burst / (burst + 1), bursts must be longer to make up the share.
-  const double recover = std::min(1 / settings_.loss_burst, (1 - loss) / loss);
-  return known->lost = known->lost ? draw >= recover : draw * (1 - loss) < recover * loss;
+std::optional<Nanos> Radio::busy_until(std::uint8_t channel, Nanos now, Nanos end) const {
+  std::optional<Nanos> until;
+  for (const OnAir& frame : air_) {
+    if (frame.source == Source::far || (frame.source != Source::own && frame.channel != channel)) continue;
+    // A process that wakes late may already know of a frame that would have sensed this one. It gives way.
+    const bool later = frame.start > now + 2 * settings_.switch_ns && frame.from < end;
+    if (later || (frame.from <= now && frame.to > now - settings_.detect_ns))
+      until = std::max(until.value_or(frame.to), frame.to);
+  }
+  return until;
 }
 
 Arrivals Radio::hear(const Transmission& transmission, const Link& link) {
-  occupy({transmission.start + link.flight, transmission.end + link.flight, transmission.start,
-          transmission.sender});
-  Random random(mix(reception_seed_ + transmission.sender) + static_cast<std::uint64_t>(transmission.start));
-  if (lose(transmission, random)) return {};
-  const Nanos on_time = transmission.end + fixed_delay(settings_) + link.flight + link.bias +
-                        transmission.extra_delay +
-                        static_cast<Nanos>(random.unit() * settings_.jitter_us * 1e3);
-  Arrivals arrivals{{on_time}, 1};
-  if (transmission.reorder > 0 && random.unit() < transmission.reorder)
-    arrivals.at[0] += random.below(kLongestStraggle);
-  if (transmission.duplicate > 0 && random.unit() < transmission.duplicate) {
-    arrivals.at[arrivals.count++] = on_time + 1 + random.below(kLongestStraggle);
+  OnAir frame{.from = transmission.start + link.flight,
+              .to = transmission.end + link.flight,
+              .start = transmission.start,
+              .distance_m = link.distance_m,
+              .sender = transmission.sender,
+              .channel = transmission.channel,
+              .source = link.far ? Source::far : Source::in_range};
+  Passage passage;
+  if (!link.far) {
+    const Happening* jammed = jam(transmission.channel, transmission.start);
+    passage = propagation_.pass(transmission, link, jammed == nullptr ? 0 : jammed->loss.value_or(1));
+    frame.passage = passage.fate;
+    frame.detected = std::min(frame.from + settings_.detect_ns, frame.to);
   }
-  return arrivals;
+  occupy(frame);
+  return passage.arrivals;
+}
+
+const Radio::OnAir* Radio::find(const Transmission& transmission) const {
+  const auto found = std::ranges::find_if(air_, [&](const OnAir& frame) {
+    return frame.sender == transmission.sender && frame.start == transmission.start;
+  });
+  return found == air_.end() ? nullptr : &*found;
 }
 
 bool Radio::clear(const Transmission& transmission) const {
-  return std::any_of(air_.begin(), air_.end(), [&](const OnAir& frame) {
-    return frame.sender == transmission.sender && frame.start == transmission.start && !frame.collided;
-  });
+  const OnAir* frame = find(transmission);
+  return frame != nullptr && frame->spoilt == Fate::heard;
 }
 
 bool Radio::awake_for(const Transmission& transmission) {
-  if (!duty_) return true;
-  const auto frame = std::find_if(air_.begin(), air_.end(), [&](const OnAir& each) {
-    return each.sender == transmission.sender && each.start == transmission.start;
-  });
-  if (frame == air_.end()) return false;
-  catch_frames(frame->from);
-  return frame->caught.value_or(false);
+  const OnAir* frame = find(transmission);
+  if (frame == nullptr) return false;
+  if (frame->detected != kForever) catch_frames(frame->detected);
+  return frame->caught == Fate::heard;
 }
 
 void Radio::forget_before(Nanos instant) {
   catch_frames(instant - 1);
-  std::erase_if(air_, [&](const OnAir& frame) { return frame.to < instant; });
+  std::erase_if(air_, [&](const OnAir& frame) {
+    if (frame.to >= instant - settings_.detect_ns) return false;
+    if (frame.source == Source::in_range && counting(frame.start)) {
+      const Fate taken = frame.spoilt == Fate::heard ? frame.passage : frame.spoilt;
+      ++counts_[frame.caught == Fate::heard ? taken : frame.caught];
+    }
+    return true;
+  });
 }
 
 }  // namespace meshtime::lab

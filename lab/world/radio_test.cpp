@@ -15,7 +15,7 @@ Sending depart(Radio& radio) {
 }
 
 Transmission send(Radio& radio, Nanos now, std::size_t bytes = 125) {
-  EXPECT_TRUE(radio.enqueue({Bytes(bytes)}, now));
+  EXPECT_TRUE(radio.enqueue({{Bytes(bytes)}}, now));
   return depart(radio).transmission;
 }
 
@@ -82,12 +82,12 @@ TEST(Radio, LosesFramesThatOverlapAnotherOrItsOwn) {
 TEST(Radio, DropsWhatDoesNotFitAndStampsAsConfigured) {
   for (const bool mac : {false, true}) {
     Radio radio({.mac_timestamps = mac}, 1, 0);
-    EXPECT_FALSE(radio.enqueue({Bytes(1025)}, 7));
-    for (int i = 0; i < 40; ++i) EXPECT_EQ(radio.enqueue({Bytes(1024)}, 7), i < 32);
+    EXPECT_FALSE(radio.enqueue({{Bytes(1025)}}, 7));
+    for (int i = 0; i < 40; ++i) EXPECT_EQ(radio.enqueue({{Bytes(1024), MessageKind::beacon, 1}}, 7), i < 32);
     (void)depart(radio);
     const Sending second = depart(radio);
     EXPECT_GT(second.transmission.start, 8 * kMillisecond);
-    EXPECT_EQ(second.stamped, mac ? second.transmission.start : 7);
+    EXPECT_EQ(radio.reports().at(1).stamped, mac ? second.transmission.start : 7);
   }
 }
 

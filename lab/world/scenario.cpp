@@ -76,7 +76,25 @@ void read_oscillator(Keys keys, OscillatorSettings& oscillator) {
   keys.refuse_others("in [oscillator]");
 }
 
-void read_radio(Keys keys, RadioSettings& radio) {
+void read_channels(Keys& keys, RadioSettings& radio) {
+  keys.whole("channels", radio.channels, 1, kMaxChannels);
+  if (double us = 0; keys.number("switch_us", us, 0, 1e5)) radio.switch_ns = std::llround(us * 1e3);
+  if (double us = 0; keys.number("detect_us", us, 0, 1e5)) radio.detect_ns = std::llround(us * 1e3);
+  keys.number("leak_ratio", radio.leak_ratio, 0, 1e6);
+  keys.number("faded_share", radio.faded_share, 0, 1);
+  keys.number("faded_loss", radio.faded_loss, 0, 1);
+  keys.seconds("fade_s", radio.fade, 1e-3, kLongestSeconds);
+  keys.number("channel_bias_us", radio.channel_bias_us, 0, 1e6);
+}
+
+void read_radio(Keys keys, RadioSettings& radio, double range_m, double spacing_m) {
+  read_channels(keys, radio);
+  radio.interference_m = range_m;
+  keys.number("interference_m", radio.interference_m, 0, 4 * kMaxRangeInSpacings * spacing_m);
+  if (radio.interference_m < range_m) {
+    keys.fail("interference_m",
+              fmt::format("interference_m = {} is less than range_m = {}", radio.interference_m, range_m));
+  }
   keys.whole("bit_rate", radio.bit_rate, 1'000, 100'000'000'000);
   keys.whole("max_frame_bytes", radio.max_frame_bytes, 80, 60'000);
   keys.whole("overhead_bytes", radio.overhead_bytes, 0, 1'000);
@@ -130,6 +148,7 @@ std::optional<PowerSettings> read_power(Keys keys) {
   keys.number("hash_us_per_byte", power.hash_us_per_byte, 0, 1e4);
   keys.number("flash_uc_per_byte", power.flash_uc_per_byte, 0, 1e4);
   keys.number("battery_mah", power.battery_mah, 1e-3, 1e9);
+  keys.flag("work_takes_time", power.work_takes_time);
   keys.refuse_others("in [power]");
   return power;
 }
@@ -198,7 +217,7 @@ Scenario read_scenario(std::string_view text, const std::string& source_name,
   scenario.source = {std::string(text), layout_csv, overrides};
   scenario.layout = parse_layout(layout_csv, layout_name, read_mine(top.table("mine"), scenario.mine));
   read_oscillator(top.table("oscillator"), scenario.oscillator);
-  read_radio(top.table("radio"), scenario.radio);
+  read_radio(top.table("radio"), scenario.radio, scenario.mine.range_m, scenario.layout.spacing_m());
   scenario.anchor = read_anchor(top.table("anchor"), scenario.layout);
   scenario.power = read_power(top.table("power"));
   scenario.gateways = read_gateways(top.table("gateways"), scenario.layout);

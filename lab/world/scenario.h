@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -21,6 +22,8 @@ inline constexpr TrueTime kStart{1'800'000'000 * kSecond};  ///< True time at 0 
 /// The end of what never ends. Durations can be added to it without overflow.
 inline constexpr Nanos kForever = std::numeric_limits<Nanos>::max() / 4;
 
+inline constexpr std::size_t kMaxChannels = 256;
+
 enum class Action : std::uint8_t {
   cut,
   anchor_down,
@@ -37,6 +40,7 @@ enum class Action : std::uint8_t {
   burst,
   gateway_down,
   new_era,
+  jam,
 };
 enum class Lie : std::uint8_t {
   offset,
@@ -106,6 +110,7 @@ struct Happening {
   double rate_ppm = 0;
   double background_load = 0;
   std::optional<double> loss;
+  std::bitset<kMaxChannels> channels;
   double extra_delay_us = 0;
   double duplicate = 0;
   double reorder = 0;
@@ -157,6 +162,17 @@ struct RadioSettings {
   double loss = 0.05;
   double loss_burst = 2;
   double background_load = 0.10;
+  std::size_t channels = 1;
+  Nanos switch_ns = 0;
+  Nanos detect_ns = 0;
+  double interference_m = 125;  ///< At least `range_m`.
+  double leak_ratio = 0;
+  double faded_share = 0;
+  double faded_loss = 0.9;
+  Nanos fade = 600 * kSecond;
+  double channel_bias_us = 0;
+
+  [[nodiscard]] Nanos fixed_delay() const { return static_cast<Nanos>(fixed_delay_us * 1e3); }
 };
 
 struct AnchorSettings {
@@ -176,6 +192,7 @@ struct PowerSettings {
   double hash_us_per_byte = 1;
   double flash_uc_per_byte = 0.05;
   double battery_mah = 19'000;
+  bool work_takes_time = false;
 };
 
 /// The texts from which `parse_scenario` makes the same scenario again, in another process.
