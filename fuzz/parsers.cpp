@@ -5,7 +5,7 @@
 #include "device/lineage/copy_reply.h"
 #include "device/lineage/log_state.h"
 #include "device/lineage/restore_messages.h"
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 #include "device/record/accusation.h"
 #include "device/record/brief.h"
 #include "device/record/checkpoint.h"

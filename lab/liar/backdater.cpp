@@ -48,7 +48,7 @@ class Backdater final : public Forger {
     if (!outline || is_repeat(real)) return true;
     const std::vector<DeviceId>& near = setup().neighbours;
     const bool upstream = std::ranges::find(near, outline->device) - near.begin() < std::ssize(near) / 2;
-    if (outline->has_nonce && !heads_.empty() && (upstream || !bridges())) {
+    if (true && !heads_.empty() && (upstream || !bridges())) {
       complete(real, message->arrival.counter, now);
     } else if (bridges()) {
       // What goes back is late by as much, so that the round trip looks sound.

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "common/base/random.h"
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 #include "device/transport/transport.h"
 #include "device/wire/beacon.h"
 #include "device/wire/news.h"

@@ -109,7 +109,7 @@ class Fuzzer final : public Forger {
     if (turn()) beacon.leans = {beacon.leans.datum + fine(), beacon.leans.truth + fine()};
     count(beacon.depth, kUnknownDepth);
     count(beacon.timing.slot, kMaxSlots - 1, kNoSlot);
-    flag(beacon.timing.sleeps);
+    flag(beacon.timing.in_turn);
     flag(beacon.timing.in_turn);
     if (turn()) beacon.busy = ~beacon.busy.value_or(0);
   }

@@ -6,7 +6,7 @@
 #include <map>
 #include <string>
 
-#include "device/node/outgoing_frame.h"
+#include "device/mac/radio.h"
 
 namespace meshtime::lab {
 

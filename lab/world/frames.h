@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
-#include "device/node/outgoing_frame.h"
+#include "device/mac/radio.h"
 #include "lab/world/layout.h"
 
 namespace meshtime::lab {

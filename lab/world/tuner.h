@@ -4,7 +4,7 @@
 #include <deque>
 #include <vector>
 
-#include "device/node/outgoing_frame.h"
+#include "device/mac/radio.h"
 #include "lab/world/air_counts.h"
 #include "lab/world/oscillator.h"
 #include "lab/world/power.h"

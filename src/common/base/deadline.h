@@ -45,6 +45,7 @@ class UptimeClock {
   }
   /// As of the last `read`.
   [[nodiscard]] constexpr Uptime now() const { return {last_.ns + lead_}; }
+  [[nodiscard]] constexpr Uptime uptime_at(Counter reading) const { return {reading.ns + lead_}; }
   [[nodiscard]] constexpr Counter counter_at(Deadline deadline) const {
     const std::optional<Uptime> at = deadline.when();
     return at ? Counter{at->ns - lead_} : Counter::never();

@@ -18,25 +18,25 @@ enum class MessageKind : std::uint8_t {
   roster = 3,  ///< Roster updates.
   record = 4,  ///< Records, their copies and their acknowledgements.
   uplink = 5,  ///< Gateways' adverts.
+  greeting = 6,  ///< When a device speaks and listens.
 };
 
 /// The rest serve records.
-constexpr bool is_for_time(MessageKind kind) { return kind < MessageKind::record; }
+constexpr bool is_for_time(MessageKind kind) { return kind < MessageKind::record || kind == MessageKind::greeting; }
 
 struct Message {
   MessageKind kind = MessageKind::beacon;
   Bytes body;
-  /// Non-zero if the sender needs the transmit timestamp of the first frame.
+  /// Non-zero if the sender needs the transmit timestamp.
   std::uint32_t stamp_token = 0;
   /// The one neighbour that needs it. Others may overhear it, or may not.
   std::optional<DeviceId> to;
 };
 
-/// When the first frame of a message arrived, and how long that frame was on the air.
+/// When the last byte of a message arrived. If it came in one frame that its sender timed, how long that was.
 struct Arrival {
   Counter counter;
   std::size_t frame_bytes = 0;
-  bool in_fragments = false;
 };
 
 }  // namespace meshtime

@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "device/bounds/footing.h"
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 
 namespace meshtime {
 namespace {

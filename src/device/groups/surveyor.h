@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "device/bounds/bearing.h"
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 #include "device/steering/consensus.h"
 
 namespace meshtime {

@@ -160,7 +160,7 @@ void VoteRelay::poll(const Datum& datum, const Peers& peers, std::vector<Message
     Writer body;
     const std::size_t written = write(body, batch, datum.charter.born, room);
     batch.votes.erase(batch.votes.begin(), batch.votes.begin() + static_cast<std::ptrdiff_t>(written));
-    out.push_back({MessageKind::votes, body.take()});
+    out.push_back({.kind = MessageKind::votes, .body = body.take(), .to = batch.carrier});
   }
 }
 

@@ -1,1 +1,1 @@
-meshtime_library(links mt_steering)
+meshtime_library(links mt_mac)

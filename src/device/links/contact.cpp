@@ -67,6 +67,10 @@ void Contact::check_keys(const Speaker& self, bool own_key_changed) {
   }
 }
 
+void Contact::prepare_key(const Speaker& self) {
+  if (!keys_.empty()) shared_key(0, self);
+}
+
 const std::optional<SharedKey>& Contact::shared_key(std::size_t index, const Speaker& self) {
   PairKey& key = keys_[index];
   if (!key.shared) key.shared = self.roster->scheme().agree(self.key, key.theirs);

@@ -6,7 +6,7 @@
 
 #include "common/base/message.h"
 #include "common/base/random.h"
-#include "device/links/rhythm.h"
+#include "device/mac/pace.h"
 #include "device/links/sent_log.h"
 #include "device/wire/beacon_reader.h"
 
@@ -36,6 +36,8 @@ class Contact {
   std::optional<Echo> echo(std::uint64_t sequence, const Speaker& self, Counter now);
   /// Call for each beacon sent.
   void on_spoken(bool served, bool in_turn, std::uint64_t sequence);
+  /// Agrees the key now, so that no beacon has to wait for that.
+  void prepare_key(const Speaker& self);
   /// After a change of the roster, or of this device's key.
   void check_keys(const Speaker& self, bool own_key_changed);
 
@@ -61,8 +63,6 @@ class Contact {
   [[nodiscard]] bool ever_proven() const { return held_.has_value(); }
   /// Whether somebody has lately forged beacons in its name.
   [[nodiscard]] bool deceived(Counter now) const { return now < deceived_until_; }
-
-  Rhythm rhythm;
 
  private:
   struct Frame {

@@ -76,6 +76,7 @@ Contact* Contacts::admit(DeviceId device, Counter now) {
   Contact& contact = *contacts_.emplace_back(
       std::make_unique<Contact>(device, self_.roster->entry(device).value_or(RosterEntry{}).vehicle));
   contact.check_keys(self_, false);
+  contact.prepare_key(self_);
   return &contact;
 }
 
@@ -112,31 +113,27 @@ bool Contacts::established(std::uint64_t sequence, Counter now) const {
          }) >= kEstablished;
 }
 
-void Contacts::choose_echoes(Beacon& beacon, std::span<const DeviceId> audience,
-                             const Neighbourhood& neighbourhood, Counter now) {
+void Contacts::choose_echoes(Beacon& beacon, const Readers& readers, const Neighbourhood& neighbourhood, Counter now) {
   const bool roomy = kOtherBytes + beacon.payload.size() + contacts_.size() * kLongEchoBytes <=
                      self_.pace.format.frame_bytes;
   // With room to spare, an echo that needs no guess is the safer.
   const bool long_echoes = roomy && self_.pace.envelope_bytes == 0;
   // An introduction takes the place of most other echoes, so it goes out of turn.
   std::vector<const Contact*> newcomers = to_introduce(beacon.sequence, now);
-  owed_ = Owed::nothing;
-  if (!roomy && !vehicle_ && beacon.timing.in_turn && established(beacon.sequence, now)) {
-    for (const Contact* each : newcomers)
-      owed_ = std::max(owed_, each->rhythm.sleeps() ? Owed::to_a_sleeper : Owed::to_one_awake);
-    newcomers.clear();
-  }
+  const bool later = vehicle_ ? readers.scheduled : !roomy && established(beacon.sequence, now);
+  owed_ = later && beacon.timing.in_turn && !newcomers.empty();
+  if (owed_) newcomers.clear();
 
   std::vector<std::pair<std::int64_t, Echo>> wanted;
   wanted.reserve(contacts_.size());
   for (const auto& contact : contacts_) {
     const bool newcomer = std::find(newcomers.begin(), newcomers.end(), contact.get()) != newcomers.end();
-    if (!newcomer && !contact->introduced(beacon.sequence)) continue;
+    const bool awaits_news = std::ranges::find(readers.audience, contact->device()) != readers.audience.end();
+    if (!newcomer && !(contact->introduced(beacon.sequence) && (readers.all || awaits_news))) continue;
     auto echo = contact->echo(beacon.sequence, self_, now);
     if (!echo) continue;
     echo->is_short =
         echo->is_short && !long_echoes && !shares_tag(*contact, static_cast<std::uint8_t>(beacon.sequence));
-    const bool awaits_news = std::find(audience.begin(), audience.end(), contact->device()) != audience.end();
     wanted.emplace_back(urgency(*contact, neighbourhood.find(contact->device()), beacon, awaits_news), *echo);
   }
   std::sort(wanted.begin(), wanted.end(), [](const auto& one, const auto& other) {
@@ -160,19 +157,10 @@ void Contacts::on_spoken(const Beacon& beacon, bool in_turn, Counter now) {
 bool Contacts::unheard(Counter now) const {
   std::uint32_t signs = 0;
   for (const auto& contact : contacts_) {
-    if (contact->rhythm.slot() != kNoSlot && now - contact->heard() < 2 * self_.pace.period)
+    if (!contact->moves() && now - contact->heard() < 2 * self_.pace.period)
       signs += contact->unanswered() / (2 * kRunOfLosses);
   }
   return signs >= 2;
-}
-
-const Contact* Contacts::sleeper_to_call() const {
-  const auto found = std::find_if(contacts_.begin(), contacts_.end(), [](const auto& each) {
-    const std::uint32_t turns = each->unanswered();
-    const std::uint32_t step = each->ever_proven() ? kRunOfLosses * 3 / 2 : 1;
-    return each->rhythm.sleeps() && turns % step == 0 && std::has_single_bit(turns / step);
-  });
-  return found == contacts_.end() ? nullptr : found->get();
 }
 
 void Contacts::set_credentials(RosterPtr roster, const KeyPair& key) {

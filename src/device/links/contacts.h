@@ -15,7 +15,11 @@ constexpr bool is_long(ByteView payload) { return payload.size() > 24; }
 
 class Contacts {
  public:
-  enum class Owed : std::uint8_t { nothing, to_one_awake, to_a_sleeper };
+  struct Readers {
+    std::span<const DeviceId> audience;  ///< Those that need the payload.
+    bool all = true;                     ///< Otherwise it is only for them, and for newcomers.
+    bool scheduled = false;              ///< Strangers do not hear a beacon in its turn.
+  };
   using List = std::vector<std::unique_ptr<Contact>>;
   /// Of those whose beacons have not opened lately. Anybody can make such a contact up.
   static constexpr std::size_t kMaxStrangers = 24;
@@ -30,8 +34,7 @@ class Contacts {
     return contact.receive(body, outline, arrival, sent, self_, random_, beacon);
   }
   /// Fills in the echoes, the most needed first. The beacon must have its sequence and depth.
-  void choose_echoes(Beacon& beacon, std::span<const DeviceId> audience, const Neighbourhood& neighbourhood,
-                     Counter now);
+  void choose_echoes(Beacon& beacon, const Readers& readers, const Neighbourhood& neighbourhood, Counter now);
   /// Takes the beacon as it was sealed.
   void on_spoken(const Beacon& beacon, bool in_turn, Counter now);
   void set_credentials(RosterPtr roster, const KeyPair& key);
@@ -39,14 +42,12 @@ class Contacts {
 
   /// Whether fixed devices that this one hears have long failed to echo it.
   [[nodiscard]] bool unheard(Counter now) const;
-  /// A sleeping device that seems not to know when this one speaks, or null. Each comes up ever more seldom.
-  [[nodiscard]] const Contact* sleeper_to_call() const;
   /// Whether enough fixed devices can read its short beacons.
   [[nodiscard]] bool established(std::uint64_t sequence, Counter now) const;
   /// Those to whom it should introduce itself now.
   [[nodiscard]] std::vector<const Contact*> to_introduce(std::uint64_t sequence, Counter now) const;
   /// Whether the last beacon left an introduction for one out of turn.
-  [[nodiscard]] Owed owed_introduction() const { return owed_; }
+  [[nodiscard]] bool owes_introduction() const { return owed_; }
   [[nodiscard]] const List& all() const { return contacts_; }
   [[nodiscard]] const Speaker& self() const { return self_; }
 
@@ -60,7 +61,7 @@ class Contacts {
   Random random_;
   List contacts_;
   std::size_t admissions_ = kMaxNeighbours;  ///< Each costs a key agreement, so they are rationed.
-  Owed owed_ = Owed::nothing;
+  bool owed_ = false;
 };
 
 }  // namespace meshtime

@@ -1,7 +1,7 @@
 // Keeps a device to the roster's budget of time frames.
 #pragma once
 
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 
 namespace meshtime {
 

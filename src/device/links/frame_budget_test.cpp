@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 
 namespace meshtime {
 namespace {

@@ -5,10 +5,11 @@
 #include <optional>
 #include <vector>
 
+#include "device/links/contacts.h"
 #include "device/links/frame_budget.h"
 #include "device/links/room.h"
-#include "device/links/sleep.h"
 #include "device/links/sweep.h"
+#include "device/mac/turns.h"
 #include "device/wire/beacon_writer.h"
 
 namespace meshtime {
@@ -25,13 +26,6 @@ struct Speech {
   bool calm = false;            ///< Nothing is forming or being handed over, so a beacon can be spared.
 };
 
-/// How frames other than beacons reach sleeping neighbours.
-enum class Way : std::uint8_t {
-  early_in_window,
-  late_in_window,  ///< It gives way to those that start early, such as votes.
-  to_those_awake,
-};
-
 class Links {
  public:
   Links(Member self, RosterPtr roster, const KeyPair& key, Counter now, std::uint64_t seed);
@@ -46,7 +40,7 @@ class Links {
   void set_credentials(RosterPtr roster, const KeyPair& key);
 
   /// When `speak` is next due. It can change with any call.
-  [[nodiscard]] Counter next_round() const { return std::min(turn_, out_of_turn_); }
+  [[nodiscard]] Counter next_round() const { return air_.telling ? turn_ : std::min(turn_, out_of_turn_); }
   /// The instant that this round should survey and claim. A survey is `young` until it knows its rates.
   [[nodiscard]] Nanos survey_instant(Counter now, bool young) const;
   void speak(const Speech& speech, Counter now, std::vector<Message>& out);
@@ -69,35 +63,26 @@ class Links {
   /// Sees each beacon before it is sealed, and may change it. For tests, and the lab's liars.
   void set_editor(std::function<void(Beacon&)> editor) { editor_ = std::move(editor); }
 
-  /// For a device on a battery. Without it there is never a plan, and the receiver stays on.
-  void allow_sleep(Counter now);
-  void stay_awake(Counter until, Counter now);
-  /// The same for the log, whose latest word replaces its last.
-  void listen_for_records(Counter until, Counter now);
-  /// When the receiver must be on, if that has changed.
-  std::optional<ListeningPlan> take_plan(Counter now);
-  /// The first moment at which other frames, taking `air` in all, will be heard and disturb no beacon.
-  /// Absent if they need never wait.
-  [[nodiscard]] std::optional<Counter> send_time(Counter now, Nanos air, Way way) const;
-  /// The same for a call, which wakes a neighbour to take records. Absent if that one never sleeps.
-  [[nodiscard]] std::optional<Counter> call_time(DeviceId neighbour, Counter now, Nanos air) const;
-  /// Everybody whose beacons it has heard, proven or not, and when it last did.
-  [[nodiscard]] std::vector<std::pair<DeviceId, Counter>> overheard() const;
-  [[nodiscard]] bool among_sleepers(Counter now) const { return windows(now).sleepers_clock().has_value(); }
+  // For the owner of the radio.
+
+  void set_air(AirState air) { air_ = air; }
+  /// When the device now speaks, if it has had a round since the last call.
+  std::optional<Turns> take_turns() { return std::exchange(changed_, std::nullopt); }
+  /// Who sent the beacon last received, if that can be believed as far as to listen for its next.
+  std::optional<HeardBeacon> take_heard() { return std::exchange(heard_, std::nullopt); }
+  /// Those whom the last beacon serves.
+  [[nodiscard]] const std::vector<DeviceId>& readers() const { return readers_; }
   [[nodiscard]] const Pace& pace() const { return pace_; }
 
  private:
-  [[nodiscard]] Windows windows(Counter now) const;
   [[nodiscard]] Counter next_turn(Counter now) const;
-  void follow(const std::optional<Trend>& course, Counter now);
   [[nodiscard]] BeaconTiming timing(Counter now) const;
   void fill_timestamps(Beacon& beacon) const;
-  bool skips_turn(const Speech& speech, Counter now);
-  Beacon compose(const Speech& speech, Counter now);
-  Message utter(const Speech& speech, bool in_turn, Counter now);
-  void speak_out_of_turn(const std::optional<RoundClock>& sleepers, std::int64_t within_slots, Counter now);
+  [[nodiscard]] bool skips_turn(const Speech& speech, Counter now) const;
+  Beacon compose(const Speech& speech, bool for_all, Counter now);
+  void utter(const Speech& speech, bool for_all, Counter now, std::vector<Message>& out);
+  void speak_out_of_turn(std::int64_t within_slots, Counter now);
   void tell_within(std::int64_t slots, Counter now);
-  [[nodiscard]] std::optional<RoundClock> clock_for_news(Counter now) const;
 
   Member self_;
   bool vehicle_;
@@ -109,12 +94,16 @@ class Links {
   Contacts contacts_;
   Neighbourhood neighbourhood_;
   Sweep sweep_;
-  std::optional<Sleep> sleep_;
   BeaconWriter writer_;
   Beacon scratch_;
   std::function<void(Beacon&)> editor_;
 
-  RoundClock clock_;
+  AirState air_;
+  std::optional<Turns> changed_;
+  std::optional<HeardBeacon> heard_;
+  std::vector<DeviceId> readers_;
+
+  Trend clock_;  ///< By which it counts its rounds. In a group it is group time, so neighbours keep in step.
   Counter last_round_;
   Counter last_turn_;
   Counter turn_;
@@ -125,8 +114,6 @@ class Links {
   GroupId followed_ = 0;
   int busy_repeats_ = 0;
   int catching_up_ = 0;  ///< Turns.
-  bool skipped_ = false;
-  bool replan_ = false;
 };
 
 }  // namespace meshtime

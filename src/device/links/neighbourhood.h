@@ -9,7 +9,7 @@
 
 #include "device/bounds/survey.h"
 #include "device/links/neighbour.h"
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 #include "device/links/sent_log.h"
 
 namespace meshtime {

@@ -4,7 +4,7 @@
 #include <cstdlib>
 
 #include "common/base/extremes.h"
-#include "device/links/rhythm.h"
+#include "device/mac/hopping.h"
 
 namespace meshtime {
 namespace {
@@ -136,11 +136,14 @@ void Sweep::update(const Neighbourhood& neighbourhood, const Place& place, Count
   const bool same_datum = std::exchange(group_, place.group) == place.group;
   depth_ = place.group == 0 ? kUnknownDepth : place.member ? 0 : find_depth(peers);
   if (depth_ == kUnknownDepth) {
-    if ((place.group == 0 && !place.among_sleepers) || (place.unheard && random_.below(kPatience) == 0))
+    if ((place.group == 0 && !place.scheduled) || (place.unheard && random_.below(kPatience) == 0))
       slot_ = random_.below(pace_.slots);
   } else if (vehicle_) {
     // Nobody waits for a vehicle, and no slot would stay free for it, so it speaks once the sweep is past.
-    slot_ = (first_after_sources(peers) + kSweepPassed + random_.below(kSweepPassed)) % pace_.slots;
+    const std::int64_t first = first_after_sources(peers) + kSweepPassed;
+    const std::int64_t room = std::max(pace_.slots - 2 * kSweepPassed, kSweepPassed);
+    if (remainder_of(slot_ - first, pace_.slots) > room || (place.unheard && random_.below(kPatience) == 0))
+      slot_ = (first + room / 8 + random_.below(room * 3 / 4)) % pace_.slots;
   } else if (!same_datum || depth_ <= last_depth + kDepthPerHop / 2) {
     // Where the way to the datum is lost, depths only climb, and there is no order to keep.
     choose_slot(peers, place.unheard, now);

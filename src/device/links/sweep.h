@@ -16,7 +16,7 @@ class Sweep {
     GroupId group = 0;
     bool member = false;
     bool unheard = false;         ///< Devices that it hears do not hear it, as when two share a slot.
-    bool among_sleepers = false;  ///< A needless move could lose them.
+    bool scheduled = false;  ///< Neighbours listen only where they expect it, so a move is dear.
   };
 
   Sweep(DeviceId self, const MineRules& rules, bool vehicle, std::uint64_t seed);

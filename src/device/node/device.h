@@ -9,7 +9,8 @@
 
 #include "common/base/disk.h"
 #include "device/lineage/requests.h"
-#include "device/node/outgoing_frame.h"
+#include "device/mac/air.h"
+#include "device/mac/radio.h"
 #include "device/record/receipt.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/timekeeper.h"
@@ -38,6 +39,16 @@ struct Beacon;
 struct Datum;
 /// Gets each beacon before it is sealed, with the group that the device follows, if any.
 using BeaconEditor = std::function<void(Beacon&, const Datum*)>;
+
+/// For tests of lying devices. Any of these may be null.
+struct Taps {
+  /// A beacon cannot be changed once sealed, as its echoes name its bytes.
+  BeaconEditor beacon;
+  /// Gets each other message that the device sends, and may change it. False loses it.
+  std::function<bool(Parcel&)> outgoing;
+  /// Gets each whole message that arrives, beacons too, before the device does. False loses it.
+  std::function<bool(DeviceId from, MessageKind, ByteView)> incoming;
+};
 
 /// Not thread-safe. `now` is the counter at the call. Frames are untrusted.
 class Device {
@@ -76,8 +87,10 @@ class Device {
   CensusReport census(ByteView call, Counter now);
   /// A private key that a rotation has named, or will. The device moves to it by itself.
   void add_key(const KeyPair& key, Counter now);
-  /// For tests of lying devices. A beacon cannot be changed once sealed, as its echoes name its bytes.
+  void set_taps(Taps taps);
   void set_editor(BeaconEditor editor);
+  /// For tests of lying devices: sends a message as if it were the device's own, past the taps.
+  void inject(Parcel parcel, Counter now);
   /// The newest roster heard of.
   [[nodiscard]] const RosterPtr& roster() const;
 
@@ -113,7 +126,7 @@ class Device {
 
   DeviceOutput output_;
   std::unique_ptr<Impl> impl_;
-  BeaconEditor editor_;
+  Taps taps_;
 };
 
 }  // namespace meshtime

@@ -7,19 +7,6 @@
 
 namespace meshtime {
 
-std::vector<std::pair<DeviceId, Counter>> KeeperTime::overheard() const {
-  return keeper_.links().overheard();
-}
-
-Counter KeeperTime::send_time(Counter now, Nanos air, bool awake) const {
-  return keeper_.links().send_time(now, air, awake ? Way::to_those_awake : Way::late_in_window).value_or(now);
-}
-
-std::optional<Counter> KeeperTime::call_time(DeviceId neighbour, Counter now, Nanos air) const {
-  return keeper_.links().call_time(neighbour, now, air);
-}
-
-// It goes the verifier's way, so the result is exactly what a record with this evidence will be held to.
 std::optional<Answer> KeeperTime::rederive(const Answer& answer, const Evidence& evidence) const {
   try {
     std::vector<PartPtr> parts;

@@ -21,9 +21,6 @@ class KeeperTime final : public TimeSource {
   }
   [[nodiscard]] std::optional<Answer> rederive(const Answer& answer, const Evidence& evidence) const override;
   [[nodiscard]] bool is_common(ByteView part) const override { return is_common_part(part); }
-  [[nodiscard]] std::vector<std::pair<DeviceId, Counter>> overheard() const override;
-  [[nodiscard]] Counter send_time(Counter now, Nanos air, bool awake) const override;
-  [[nodiscard]] std::optional<Counter> call_time(DeviceId neighbour, Counter now, Nanos air) const override;
 
  private:
   const Timekeeper& keeper_;

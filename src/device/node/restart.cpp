@@ -18,7 +18,7 @@ bool Restarts::same_era(const Credentials& credentials) {
   return false;
 }
 
-void Restarts::restart(DeviceOutput& output, Counter now) {
+void Restarts::restart(DeviceOutput& output) {
   if (!next_) return;
   identity_.roster = std::move(next_->roster);
   identity_.key = next_->key;
@@ -38,7 +38,6 @@ void Restarts::restart(DeviceOutput& output, Counter now) {
   }
   output.disk.push_back({.token = kFenceToken});
   ++fences_;
-  if (identity_.on_battery) output.listen = {{{now, Counter::never()}}};
 }
 
 bool Restarts::is_stale(const DiskResult& result) {

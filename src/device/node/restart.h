@@ -23,7 +23,7 @@ class Restarts {
   bool same_era(const Credentials& credentials);
   [[nodiscard]] bool due() const { return next_.has_value(); }
   /// Takes the next identity, and closes the last one's business in `output`.
-  void restart(DeviceOutput& output, Counter now);
+  void restart(DeviceOutput& output);
 
   void asked(std::uint64_t ticket) { open_tickets_.insert(ticket); }
   void answered(std::uint64_t ticket) { open_tickets_.erase(ticket); }

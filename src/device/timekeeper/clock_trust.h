@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "device/bounds/windows.h"
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 
 namespace meshtime {
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "device/evidence/grounds.h"
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 #include "device/steering/mesh_clock.h"
 #include "device/timekeeper/report.h"
 

@@ -1,6 +1,6 @@
 #include "device/timekeeper/make_outlook.h"
 
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 
 namespace meshtime {
 namespace {

@@ -15,7 +15,7 @@ constexpr std::uint8_t kFragment = 0x10;
 constexpr std::uint8_t kMoreFollow = 0x08;
 constexpr std::uint8_t kKindMask = 0x07;
 constexpr std::size_t kLeastFirstPiece = 64;
-constexpr std::size_t kMaxFragments = kMaxMessageBytes / (kMinFrameBytes - kFragmentOverhead) + 1;
+constexpr std::size_t kMaxFragments = kOldMaxMessageBytes / (kOldMinFrameBytes - kFragmentOverhead) + 1;
 constexpr std::size_t kPieceUpkeep = 64;
 
 /// Names a message by its content. It catches mixed-up fragments; signatures catch forged ones.
@@ -34,7 +34,7 @@ std::uint32_t tag_of(ByteView body) {
 
 }  // namespace
 
-bool is_other_version(ByteView frame) { return !frame.empty() && (frame[0] & kVersionMask) != kVersion; }
+bool is_old_other_version(ByteView frame) { return !frame.empty() && (frame[0] & kVersionMask) != kVersion; }
 
 std::optional<MessageKind> frame_kind(ByteView frame) {
   if (frame.empty() || (frame[0] & kVersionMask) != kVersion) return std::nullopt;
@@ -50,7 +50,7 @@ void set_more_follow(Bytes& frame, bool more) {
 }
 
 std::vector<Bytes> split_message(MessageKind kind, ByteView body, std::size_t max_frame_bytes) {
-  ensure(body.size() <= kMaxMessageBytes && max_frame_bytes >= kMinFrameBytes, "a message fits its frames");
+  ensure(body.size() <= kOldMaxMessageBytes && max_frame_bytes >= kOldMinFrameBytes, "a message fits its frames");
   const auto head = static_cast<std::uint8_t>(kVersion | static_cast<std::uint8_t>(kind));
   const bool whole = body.size() < max_frame_bytes;
   const std::size_t room = whole ? max_frame_bytes : max_frame_bytes - kFragmentOverhead;
@@ -79,7 +79,7 @@ std::optional<Received> Reassembler::add(ByteView frame, Counter arrived) {
   const auto kind = frame_kind(frame);
   if (!kind) return std::nullopt;
   if ((frame[0] & kFragment) != 0) return add_fragment(*kind, frame, arrived);
-  if (frame.size() > kMaxMessageBytes + 1) return std::nullopt;
+  if (frame.size() > kOldMaxMessageBytes + 1) return std::nullopt;
   return Received{*kind, frame.subspan(1), {arrived, frame.size()}};
 }
 
@@ -89,7 +89,7 @@ std::optional<Received> Reassembler::add_fragment(MessageKind kind, ByteView fra
   const std::size_t count = in.varint(kMaxFragments);
   const std::size_t index = in.varint(kMaxFragments);
   const ByteView bytes = in.rest();
-  if (!in.ok() || count < 2 || index >= count || bytes.size() > kMaxMessageBytes) return std::nullopt;
+  if (!in.ok() || count < 2 || index >= count || bytes.size() > kOldMaxMessageBytes) return std::nullopt;
   if (bytes.size() < (index == 0 ? kLeastFirstPiece : 1)) return std::nullopt;
 
   make_room(arrived);
@@ -106,7 +106,7 @@ std::optional<Received> Reassembler::add_fragment(MessageKind kind, ByteView fra
                                           [&](const Piece& piece) { return piece.index < index; });
   if (place != pieces.end() && place->index == index) return std::nullopt;
   pieces.insert(place, {index, Bytes(bytes.begin(), bytes.end())});
-  if (index == 0) partial->first = {arrived, frame.size(), true};
+  if (index == 0) partial->first = {arrived, frame.size()};
   partial->held += bytes.size() + kPieceUpkeep;
   held_ += bytes.size() + kPieceUpkeep;
   if (pieces.size() < count) return std::nullopt;
@@ -115,7 +115,7 @@ std::optional<Received> Reassembler::add_fragment(MessageKind kind, ByteView fra
   for (const Piece& piece : pieces) whole_.insert(whole_.end(), piece.bytes.begin(), piece.bytes.end());
   const Arrival arrival = partial->first;
   drop(partial);
-  if (whole_.size() > kMaxMessageBytes || tag_of(whole_) != tag) return std::nullopt;
+  if (whole_.size() > kOldMaxMessageBytes || tag_of(whole_) != tag) return std::nullopt;
   return Received{kind, whole_, arrival};
 }
 

@@ -10,22 +10,22 @@
 
 namespace meshtime {
 
-inline constexpr std::size_t kMinFrameBytes = 80;
-inline constexpr std::size_t kMaxMessageBytes = 65'536;
+inline constexpr std::size_t kOldMinFrameBytes = 80;
+inline constexpr std::size_t kOldMaxMessageBytes = 65'536;
 /// The most that a fragment adds to the bytes that it carries.
 inline constexpr std::size_t kFragmentOverhead = 9;
 
 /// The kind of message that a frame belongs to. Absent for an empty frame, or another version or kind.
 std::optional<MessageKind> frame_kind(ByteView frame);
 /// True if it starts with the number of another version of the radio protocol.
-bool is_other_version(ByteView frame);
+bool is_old_other_version(ByteView frame);
 
 /// Whether the sender has another frame right behind this one, for which a sleeping receiver should stay on.
 bool more_follow(ByteView frame);
 void set_more_follow(Bytes& frame, bool more);
 
 /// The frames of one message, in order. The same message always gives the same frames, so a repeat fills the
-/// gaps that the first try left. Needs `body.size() <= kMaxMessageBytes` and frames of `kMinFrameBytes` or
+/// gaps that the first try left. Needs `body.size() <= kOldMaxMessageBytes` and frames of `kOldMinFrameBytes` or
 /// more.
 std::vector<Bytes> split_message(MessageKind kind, ByteView body, std::size_t max_frame_bytes);
 

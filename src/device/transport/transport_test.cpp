@@ -27,7 +27,7 @@ TEST(Transport, SurvivesReorderingDuplicatesAndGarbage) {
   Random random(1);
   Reassembler reassembler;
   for (std::int64_t round = 0; round < 300; ++round) {
-    const Bytes body = noise(random, round == 0 ? std::int64_t{kMaxMessageBytes} : random.below(4000));
+    const Bytes body = noise(random, round == 0 ? std::int64_t{kOldMaxMessageBytes} : random.below(4000));
     const auto limit = static_cast<std::size_t>(80 + random.below(1 + round * 3));
     auto frames = split_message(MessageKind::record, body, limit);
     const Bytes first = frames[0];
@@ -73,7 +73,7 @@ TEST(Transport, AFloodOfUnfinishedMessagesIsBounded) {
   Reassembler reassembler;
   for (int i = 0; i < 200; ++i) {
     reassembler.add(split_message(MessageKind::record, noise(random, 40'000), 30'000)[0], Counter{0});
-    ASSERT_LE(reassembler.held_bytes(), Reassembler::kMaxHeldBytes + kMaxMessageBytes);
+    ASSERT_LE(reassembler.held_bytes(), Reassembler::kMaxHeldBytes + kOldMaxMessageBytes);
   }
 }
 

@@ -56,19 +56,18 @@ struct Echo {
   std::uint64_t holds = 0;
 };
 
-/// When a device speaks and listens.
+/// When a device speaks.
 struct BeaconTiming {
   std::int64_t slot = kNoSlot;  ///< Of its next beacons.
-  /// How far into its round it sent this one, if not in that slot. Always given when it is not `in_turn`.
+  /// How far into its round its turn came, if not in that slot.
   std::optional<Nanos> phase;
   bool in_turn = true;
-  bool sleeps = false;
 };
 
 struct Beacon {
   Claim claim;
   std::uint64_t sequence = 0;  ///< From 1.
-  std::uint64_t nonce = 0;     ///< Sent only where the MACs do not make the first frame unpredictable.
+  std::uint64_t nonce = 0;     ///< Sent only where the MACs do not make the beacon unpredictable.
   /// Transmit timestamps of earlier beacons, the latest first.
   std::array<std::optional<Nanos>, 4> sent;
   std::vector<Echo> echoes;  ///< The most needed first. A receiver gets only its own.

@@ -17,7 +17,7 @@ inline constexpr unsigned kNamedBits = 2;
 inline constexpr Nanos kTipUnit = 64;
 inline constexpr std::size_t kShortMacBytes = 4;
 inline constexpr std::size_t kLongMacBytes = 6;
-inline constexpr Nanos kPhaseUnit = 64 * kMicrosecond;
+inline constexpr Nanos kPhaseUnit = 16 * kMicrosecond;
 inline constexpr std::int64_t kMaxOffset = std::int64_t{1} << 46U;  ///< Of a reading from `at`, or a lean.
 inline constexpr std::int64_t kMaxLag = std::int64_t{1} << 40U;     ///< Of an origin, and of a sequence.
 inline constexpr std::size_t kTruthPart = 2;
@@ -29,7 +29,7 @@ enum Order : unsigned {
   kDevice = 10,
   kHighSequence = 4,
   kSlot = 6,
-  kPhase = 11,
+  kPhase = 14,
   kEchoCount = 3,
   kRounds = 0,
   kEchoTime = 21,

@@ -127,16 +127,13 @@ bool read_content(Fields& in, const Outline& outline, const Reference* earlier, 
 
 std::optional<Outline> outline_of(ByteView body, DeviceId reader, const BeaconFormat& format) {
   Fields in(body, 0, format);
-  Outline outline{.has_nonce = in.flag()};
-  if (outline.has_nonce) in.bits(64);
+  Outline outline;
+  if (in.flag()) in.bits(64);
   outline.device = static_cast<DeviceId>(in.within(in.natural(kDevice), 0, kMaxDevices));
   outline.low_sequence = static_cast<std::uint8_t>(in.bits(kSequenceBits));
-  outline.timing.sleeps = in.flag();
+  outline.timing.in_turn = in.flag();
   outline.timing.slot = in.within(in.natural(kSlot), 0, kMaxSlots) - 1;
-  if (in.flag()) {
-    outline.timing.phase = in.within(in.natural(kPhase), 0, format.period / kPhaseUnit) * kPhaseUnit;
-    outline.timing.in_turn = in.flag();
-  }
+  if (in.flag()) outline.timing.phase = in.within(in.natural(kPhase), 0, format.period / kPhaseUnit) * kPhaseUnit;
 
   const std::uint8_t own_tag = tag_of(reader, outline.low_sequence);
   std::size_t macs = 0;

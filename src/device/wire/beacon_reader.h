@@ -21,7 +21,6 @@ struct Outline {
 
   DeviceId device = 0;
   std::uint8_t low_sequence = 0;
-  bool has_nonce = false;
   BeaconTiming timing;
   std::bitset<256> tags;       ///< Of the devices that it echoes.
   std::optional<Entry> entry;  ///< The echo that seems to be for the reader.

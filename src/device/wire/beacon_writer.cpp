@@ -10,7 +10,6 @@ using Held = std::span<const Reference>;
 
 // With fewer, a liar could be the only one whose key makes the frame unpredictable.
 constexpr std::size_t kFewestEchoes = 3;
-constexpr std::size_t kShortPayload = 24;
 
 /// A claim in `kTimeUnit`.
 struct Rounded {
@@ -176,12 +175,9 @@ BitWriter outline_of(const Beacon& beacon, std::span<const Echo> echoes, bool wi
   if (out.flag(with_nonce)) out.bits(beacon.nonce, 64);
   out.natural(beacon.claim.device, kDevice);
   out.bits(low_sequence, kSequenceBits);
-  out.flag(beacon.timing.sleeps);
+  out.flag(beacon.timing.in_turn);
   out.natural(beacon.timing.slot + 1, kSlot);
-  if (out.flag(beacon.timing.phase.has_value())) {
-    out.natural(beacon.timing.phase.value_or(0) / kPhaseUnit, kPhase);
-    out.flag(beacon.timing.in_turn);
-  }
+  if (out.flag(beacon.timing.phase.has_value())) out.natural(beacon.timing.phase.value_or(0) / kPhaseUnit, kPhase);
   out.natural(std::ssize(echoes), kEchoCount);
   for (const Echo& echo : echoes) {
     const std::int64_t received = divide_up(echo.received, kTimeUnit);
@@ -224,17 +220,14 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
   Held held = held_for(echoes);
   BitWriter content = content_of(beacon, claim, held, format_);
   BitWriter out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes, at, format_);
-  while (bytes_with_macs(out.size() + content.size(), echoes) > format_.frame_bytes) {
-    // An introduction is for the first few only. News out of turn has no slot to keep to, and serves
-    // everybody.
-    const bool news = beacon.payload.size() > kShortPayload;
-    const bool in_fragments =
-        (news && !beacon.timing.in_turn) || echoes.size() <= (held.empty() && !news ? 1 : kFewestEchoes);
-    echoes = in_fragments ? std::span(beacon.echoes) : echoes.first(echoes.size() - 1);
+  // One in its turn must fit a frame, if it can at all. One out of turn has no slot to keep to.
+  while (beacon.timing.in_turn && bytes_with_macs(out.size() + content.size(), echoes) > format_.frame_bytes) {
+    const bool hopeless = echoes.size() <= 1;
+    echoes = hopeless ? std::span(beacon.echoes) : echoes.first(echoes.size() - 1);
     if (const Held now_held = held_for(echoes); now_held.size() != held.size())
       content = content_of(beacon, claim, held = now_held, format_);
-    out = outline_of(beacon, echoes, in_fragments || echoes.size() < kFewestEchoes, at, format_);
-    if (in_fragments) break;
+    out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes, at, format_);
+    if (hopeless) break;
   }
   beacon.echoes.resize(echoes.size());
   out.append(content);

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "device/transport/transport.h"
+#include "device/mac/frames.h"
 
 namespace meshtime {
 namespace {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "common/base/error.h"
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 #include "device/roster/rules.h"
 
 namespace meshtime {

@@ -16,9 +16,14 @@ struct Pace {
   Nanos slot = 0;  ///< Room for one beacon.
   std::int64_t slots = 0;
   Nanos period = 0;      ///< Between a device's beacons.
-  Nanos window_gap = 0;  ///< Between the windows in which sleeping devices listen. It divides the period.
-  Nanos lateness = 0;    ///< How long a beacon is waited for.
-  Nanos linger = 0;      ///< How long the next frame of a train is waited for. One may be lost.
+  Nanos cell_gap = 0;  ///< Between the instants at which a device listens for messages. It divides the period.
+  Nanos notice = 0;  ///< From handing a frame to the radio until it leaves, at the least.
+  /// A timed frame that is dropped goes again, up to this many times in all and this far apart.
+  std::int64_t attempts = 1;
+  Nanos attempt_gap = 0;
+  Nanos lateness = 0;     ///< How long a frame that was queued is waited for.
+  Nanos retuning = 0;     ///< Between listening for a frame to begin on one channel, and on another.
+  Nanos answer_time = 0;  ///< From the arrival of a piece until its answer has arrived too.
   /// By how many turns a claim is older than it need be. Where shocks are small, frames on both sides of the
   /// instant take out more jitter than the age adds.
   std::int64_t claim_lag = 0;

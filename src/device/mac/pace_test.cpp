@@ -1,4 +1,4 @@
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 
 #include <gtest/gtest.h>
 

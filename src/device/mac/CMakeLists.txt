@@ -1,0 +1,1 @@
+meshtime_library(mac mt_steering)

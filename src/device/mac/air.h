@@ -1,0 +1,81 @@
+// What the layers above may ask of the owner of the radio.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "common/base/deadline.h"
+#include "common/base/ids.h"
+#include "common/base/message.h"
+
+namespace meshtime {
+
+/// Strict classes, the highest first, below the beacons. Each lower one has a small floor.
+enum class Priority : std::uint8_t { groups, stamps, health, bulk };
+inline constexpr std::size_t kPriorities = 4;
+
+/// The most that one message holds, on any radio.
+inline constexpr std::size_t kMaxMessageBytes = 16'384;
+
+struct Parcel {
+  MessageKind kind = MessageKind::record;
+  Priority priority = Priority::bulk;
+  /// A neighbour, which acknowledges it. If absent, it goes once to all that hear it, within about a round.
+  std::optional<DeviceId> to;
+  Bytes body;
+  /// If not 0, exactly one `Delivery` reports on it, unless it is cancelled.
+  std::uint64_t token = 0;
+  /// Hints for a short question and its reply, such as an entry and its receipt. The asker then fetches the
+  /// reply, so that several repliers do not collide.
+  bool expects_reply = false;
+  bool is_reply = false;
+};
+
+struct Delivery {
+  std::uint64_t token = 0;
+  bool delivered = false;  ///< The neighbour's radio took all of it. It is only that radio's word.
+};
+
+/// A neighbour whose beacons have lately been authenticated.
+struct RadioPeer {
+  DeviceId device = 0;
+  Uptime heard;
+  bool vehicle = false;
+  bool flagged = false;
+  int success_percent = 100;  ///< Of recent frames sent to it, those that it acknowledged.
+};
+
+/// Messages arrive whole, and seldom twice or out of order. Their sender's number is only its claim.
+class Air {
+ public:
+  virtual ~Air() = default;
+
+  /// False if the class has no room, or `to` is no peer. Pieces, retries and back-off are the radio's
+  /// business: it gives up only on a neighbour that has stopped answering for seconds.
+  [[nodiscard]] virtual bool send(Parcel parcel) = 0;
+  /// Takes back a parcel that still waits.
+  virtual void cancel(std::uint64_t token) = 0;
+  /// The bytes that the class would take now. An empty class takes any one message, and
+  /// otherwise a few kilobytes wait in all, so make messages late.
+  [[nodiscard]] virtual std::size_t room(Priority priority) const = 0;
+  /// While a class is refused, neighbours keep their parcels of it, and so their own queues push back.
+  virtual void set_accepting(Priority priority, bool accepting) = 0;
+
+  /// The one table of neighbours. Valid until the device's next call.
+  [[nodiscard]] virtual std::span<const RadioPeer> peers() const = 0;
+  /// The bytes of a message that fit one frame.
+  [[nodiscard]] virtual std::size_t frame_payload() const = 0;
+  /// About how long a message of this size takes to reach a neighbour on calm air. Derive waits from it.
+  [[nodiscard]] virtual Nanos hop_time(std::size_t bytes) const = 0;
+  /// The time between two beacons of a device.
+  [[nodiscard]] virtual Nanos beacon_period() const = 0;
+};
+
+// The device calls each user of the air with:
+//   on_message(DeviceId from, MessageKind, ByteView body, Uptime now)
+//   on_delivery(Delivery, Uptime now)
+//   on_timer(Uptime now), and asks it for Deadline next_timer()
+// Room comes free only with a delivery or as parcels leave, after which the device calls `on_room(now)`.
+
+}  // namespace meshtime

@@ -1,0 +1,293 @@
+#include "device/mac/courier.h"
+
+#include "device/mac/greeting.h"
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kWakesEarly = 100 * kMicrosecond;
+constexpr Nanos kQueuedWait = 2 * kMillisecond;  // What two queued frames usually add to an exchange.
+constexpr Nanos kMostPatience = 250 * kMillisecond;
+constexpr Nanos kSlowSlot = 4 * kMillisecond;
+constexpr std::size_t kWorthAsking = 32;  // Bytes.
+constexpr int kLongestBurst = 24;         // Frames,
+constexpr int kLongestLowBurst = 6;       // and for health and bulk.
+constexpr int kFailuresToGiveUp = 12;
+constexpr int kRefusalsToGiveUp = 64;
+constexpr std::int64_t kFloorRounds = 1;  // A class that has waited this long sends one frame before any other.
+constexpr int kCalmPermille = 400;
+
+bool is_low(Priority priority) { return priority > Priority::stamps; }
+
+}  // namespace
+
+Courier::Courier(const MacContext& context, NeighbourTable& table, Outbox& outbox, const Schedule& schedule,
+                 const Sleep& sleep, std::uint64_t seed)
+    : context_(context),
+      table_(table),
+      outbox_(outbox),
+      schedule_(schedule),
+      sleep_(sleep),
+      random_(seed),
+      serial_for_all_(static_cast<std::uint8_t>(random_.below(kSerials))) {}
+
+std::size_t Courier::stride(const Outbound& message) const {
+  return static_cast<std::size_t>(context_.ratings.max_frame_bytes) -
+         piece_header_bytes(context_.device, message.to, message.body ? message.body->size() : 0);
+}
+
+std::size_t Courier::pieces(const Outbound& message) const {
+  return message.body && !message.body->empty() ? (message.body->size() - 1) / stride(message) + 1 : 1;
+}
+
+Nanos Courier::exchange_time(const Outbound& message) const {
+  const std::size_t left =
+      message.body ? message.body->size() - message.next_piece * stride(message) : Greeting::kLongestBytes;
+  return context_.exchange_time(piece_header_bytes(context_.device, message.to) + std::min(left, stride(message)));
+}
+
+bool Courier::continues_burst(const Outbound& message, Uptime at) const {
+  return burst_.to == message.to && at < burst_.open_until;
+}
+
+Courier::Chance Courier::next_cell(const Outbound& message, const Station& station, Uptime from) const {
+  const Trend clock = station.rhythm.uptime();
+  const Nanos gap = context_.pace.cell_gap;
+  const Nanos length = exchange_time(message);
+  const Uptime first{next_phase(clock, 0, gap, from.ns)};
+  Uptime cell = first;
+  while (cell < first + context_.pace.period &&
+         (schedule_.next_free(cell, length, true) != cell || !schedule_.is_free_at(station, cell, length)))
+    cell = {next_phase(clock, 0, gap, cell.ns + gap / 2)};
+  if (cell >= first + context_.pace.period) cell = first;
+  return {cell, context_.hopping.cell_channel(station.device, clock.at(cell.ns)),
+          cell == first ? Waiting::cell : Waiting::beacons};
+}
+
+Courier::Chance Courier::next_chance(const Outbound& message, Uptime now) const {
+  const Pace& pace = context_.pace;
+  const Station* station = message.to ? table_.find(*message.to) : nullptr;
+  const bool in_cells = station != nullptr ? context_.needs_cell(*station) : table_.needs_cells(now);
+  const Nanos length = exchange_time(message);
+  Uptime from = std::max({now + (in_cells ? pace.notice : 0), message.ready, busy_until_});
+  if (in_cells && continues_burst(message, from) && schedule_.next_free(from, length, true) == from)
+    return {from, burst_.channel};
+  if (is_low(message.priority)) from = std::max(from, rests_until_);
+  if (message.priority >= gives_way_to_) from = std::max(from, gives_way_until_);
+
+  Chance chance;
+  if (!in_cells) {
+    // On a fast radio a beacon loses little by waiting, and a stamp would lose much.
+    const bool hurries = pace.slot < kSlowSlot && !is_low(message.priority);
+    const bool takes_no_air = context_.ratings.bit_rate == 0;
+    chance = {hurries || takes_no_air ? from : schedule_.next_free(from, length, true), 0, Waiting::beacons};
+  } else if (station != nullptr) {
+    chance = next_cell(message, *station, from);
+  } else if (const auto at = announced_.when(); at && *at >= std::max(now + pace.notice, message.ready)) {
+    return {*at, context_.hopping.cell_channel(context_.device, at->ns), Waiting::announcement};
+  } else {
+    return {.waits_for = Waiting::announcement};
+  }
+  if (message.ready > now + pace.notice) chance.waits_for = Waiting::work_or_back_off;
+  return chance;
+}
+
+bool Courier::more_follows(const Outbound& message) const {
+  if (message.to && burst_.frames >= (is_low(message.priority) ? kLongestLowBurst : kLongestBurst)) return false;
+  if (message.asks_first || message.next_piece + 1 < pieces(message)) return true;
+  return std::ranges::any_of(outbox_.all(), [&](const Outbound& other) {
+    return &other != &message && other.to == message.to && other.ready <= burst_.over &&
+           (!is_low(other.priority) || other.priority <= message.priority);
+  });
+}
+
+Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) {
+  Station* station = message.to ? table_.find(*message.to) : nullptr;
+  const bool in_cells = station != nullptr ? context_.needs_cell(*station) : table_.needs_cells(now);
+  const bool timed = in_cells && context_.ratings.timed_frames;
+  if (!message.serial) {
+    std::uint8_t& next =
+        station != nullptr ? station->next_serial.at(static_cast<std::size_t>(message.priority)) : serial_for_all_;
+    message.serial = std::exchange(next, static_cast<std::uint8_t>((next + 1) % kSerials));
+  }
+  const Bytes greeting =
+      message.body ? Bytes{} : encode_greeting(context_, sleep_.sleeps(), chance.at - context_.pace.notice);
+  ByteView bytes = ByteView(message.body ? *message.body : greeting).subspan(message.next_piece * stride(message));
+  bytes = bytes.first(std::min(bytes.size(), stride(message)));
+  // In a crowd the receiver is often away, and a long frame would be wasted.
+  const bool starts = !continues_burst(message, chance.at);
+  message.asks_first = station != nullptr && in_cells && bytes.size() > kWorthAsking &&
+                       (message.asks_first || (starts && crowding_permille_ > kCalmPermille));
+
+  if (starts) burst_ = {.to = message.to, .channel = chance.channel};
+  if (message.asks_first) bytes = {};
+  const std::size_t frame_bytes = piece_header_bytes(context_.device, message.to) + bytes.size();
+  burst_.priority = message.priority;
+  burst_.arrives = chance.at + context_.ratings.floor(frame_bytes);
+  burst_.over = burst_.arrives + (message.to ? context_.pace.answer_time : 0) +
+                (timed || !in_cells ? 0 : kQueuedWait + 2 * context_.pace.retuning);
+  burst_.in_flight = true;
+  burst_.dropped = false;
+  burst_.only_asked = message.asks_first;
+  ++burst_.frames;
+  const bool more = in_cells && more_follows(message);
+  burst_.was_open_until = std::exchange(burst_.open_until, more ? burst_.over + context_.linger() : Uptime{});
+  message.served = now;
+  if (is_low(message.priority)) {
+    const Nanos rest = (burst_.over - chance.at) * (context_.hopping.shared() ? 2 : 1);
+    rests_until_ = std::max(rests_until_, chance.at) + (burst_.over - chance.at) + rest;
+  }
+  if (!in_cells && station != nullptr)
+    message.ready = burst_.over + kQueuedWait + station->patience;  // Unless it is answered before.
+  if (!message.to) announced_.clear();
+  const PieceFrame frame{.from = context_.device,
+                         .to = message.to,
+                         .priority = message.priority,
+                         .kind = message.kind,
+                         .serial = *message.serial,
+                         .index = message.next_piece,
+                         .last = !message.asks_first && message.next_piece + 1 == pieces(message),
+                         .more = more,
+                         .bytes = bytes};
+  return {encode(frame), message.kind, chance.at, chance.channel, timed};
+}
+
+std::optional<Dispatch> Courier::poll(Uptime now) {
+  if (burst_.in_flight && now < burst_.over) {
+    due_ = burst_.over;
+    waiting_ = Waiting::answer;
+    return std::nullopt;
+  }
+  if (burst_.in_flight) on_silence(now);
+  outbox_.fail_all([&](const Outbound& each) {
+    const Station* station = each.to ? table_.find(*each.to) : nullptr;
+    return each.to && (station == nullptr || (context_.needs_cell(*station) && !station->rhythm.known()));
+  });
+
+  // A lower class goes first only if it will be over before the higher one's chance comes.
+  Outbound* chosen = nullptr;
+  Chance best;
+  int best_rank = 0;
+  waiting_ = Waiting::nothing;
+  for (Outbound& message : outbox_.all()) {
+    if (outbox_.head(message.to, message.priority) != &message) continue;
+    const Chance chance = next_chance(message, now);
+    if (chosen == nullptr) waiting_ = chance.waits_for;
+    if (chance.at == Uptime::never()) continue;
+    const bool starved = now - message.served > kFloorRounds * context_.pace.period;
+    const int rank = !message.to || starved ? 0 : static_cast<int>(message.priority);
+    const bool better = chosen == nullptr ||
+                        (rank == best_rank  ? chance.at < best.at
+                         : rank < best_rank ? chance.at < best.at + exchange_time(*chosen) + context_.pace.notice
+                                            : chance.at + exchange_time(message) + context_.pace.notice <= best.at);
+    if (!better) continue;
+    chosen = &message;
+    best = chance;
+    best_rank = rank;
+    waiting_ = chance.waits_for;
+  }
+  due_.clear();
+  if (chosen == nullptr) return std::nullopt;
+  const Uptime hand_over = best.at - context_.pace.notice - kWakesEarly;
+  if (now >= hand_over) return dispatch(*chosen, best, now);
+  due_ = hand_over;
+  return std::nullopt;
+}
+
+void Courier::note_outcome(Station& station, bool answered) {
+  station.success_permille += ((answered ? 1000 : 0) - station.success_permille) / 16;
+  if (burst_.frames == 1) crowding_permille_ += ((answered ? 0 : 1000) - crowding_permille_) / 8;
+}
+
+void Courier::on_answer(const AnswerFrame& answer, Uptime now) {
+  Station* station = table_.find(answer.from);
+  if (station == nullptr) return;
+  Outbound* message = outbox_.head(answer.from, answer.priority);
+  const bool current = message != nullptr && message->serial == answer.serial;
+  if (!current || (answer.held == message->next_piece && !message->asks_first && !answer.refused)) {
+    // It has answered one piece twice, so that was sent again too soon.
+    station->patience = std::min(2 * station->patience + kMillisecond, kMostPatience);
+    return;
+  }
+  if (station->failures == 0) station->patience -= station->patience / 32;
+  station->failures = 0;
+  note_outcome(*station, true);
+  if (burst_.to == answer.from && burst_.priority == answer.priority) {
+    burst_.in_flight = false;
+    burst_.failures = 0;
+    if (answer.refused) burst_.open_until = {};
+  }
+  message->ready = now;
+  message->asks_first = answer.refused;
+  message->next_piece = answer.held;
+  if (answer.held >= pieces(*message) || (answer.refused && ++message->refusals > kRefusalsToGiveUp)) {
+    outbox_.finish(*message, !answer.refused);
+  } else if (answer.refused) {
+    const Nanos wait = std::min(context_.pace.cell_gap << std::min(message->refusals, 8), 2 * context_.pace.period);
+    message->served = message->ready = now + wait / 2 + random_.below(wait);
+  }
+}
+
+void Courier::on_dropped(Uptime now) {
+  if (!burst_.in_flight) return;
+  burst_.dropped = true;
+  // Those who wait for a message for all allow for every attempt.
+  const Nanos attempts = context_.pace.attempts * context_.pace.attempt_gap;
+  burst_.open_until = !burst_.to && burst_.frames == 1 ? now + attempts : burst_.was_open_until;
+  on_silence(now);
+}
+
+void Courier::on_silence(Uptime now) {
+  burst_.in_flight = false;
+  Outbound* message = outbox_.head(burst_.to, burst_.priority);
+  if (message == nullptr || !message->serial) return;
+  Station* station = burst_.to ? table_.find(*burst_.to) : nullptr;
+  if (station == nullptr) {
+    if (!burst_.dropped && ++message->next_piece == pieces(*message)) outbox_.finish(*message, true);
+    if (burst_.dropped && !continues_burst(*message, now + context_.pace.notice)) outbox_.finish(*message, false);
+    return;
+  }
+  if (station->failures++ == 0) station->failing_since = now;
+  if (station->failures > kFailuresToGiveUp && now - station->failing_since > context_.pace.silence / 2) {
+    station->failures = 0;
+    outbox_.fail_all([&](const Outbound& each) { return each.to == burst_.to; });
+    return;
+  }
+  if (!context_.needs_cell(*station)) {
+    const int doublings = std::clamp(station->failures - 3, 0, 8);
+    message->ready = message->ready + random_.below(kQueuedWait << doublings) - kQueuedWait / 2;
+    return;
+  }
+  note_outcome(*station, false);
+  message->asks_first = message->asks_first || !burst_.dropped;
+  burst_.open_until = std::max(burst_.open_until, burst_.was_open_until);
+  burst_.failures += burst_.dropped ? 0 : 1;
+  const bool crowded = burst_.frames == 1 && (burst_.only_asked || crowding_permille_ > kCalmPermille);
+  if (burst_.failures >= 2 || crowded) burst_.open_until = {};
+  if (!continues_burst(*message, now + context_.pace.notice)) back_off(*station, now);
+}
+
+// It tries again at once on calm air. Failures in a row, a crowd and a low class each make it leave out cells.
+void Courier::back_off(Station& station, Uptime now) {
+  const int crowd = std::max(crowding_permille_ - kCalmPermille, 0) / 200;
+  const std::int64_t cells = std::min(station.failures / 2, 6) + crowd + 1;
+  const std::int64_t skipped = random_.below(cells);
+  for (Outbound& each : outbox_.all()) {
+    const std::int64_t more = is_low(each.priority) ? random_.below(2 * cells * (crowd + 1)) : 0;
+    if (each.to == station.device) each.ready = std::max(each.ready, now + (skipped + more) * context_.pace.cell_gap);
+  }
+}
+
+void Courier::give_way(Uptime busy_until, Uptime until, Priority priority) {
+  busy_until_ = busy_until;
+  gives_way_until_ = until;
+  gives_way_to_ = priority;
+}
+
+std::optional<Appointment> Courier::awaited() const {
+  if (!burst_.in_flight || !burst_.to) return std::nullopt;
+  return Appointment{{burst_.arrives, burst_.over - context_.ratings.floor(kAnswerBytes) + kWakesEarly},
+                     burst_.channel};
+}
+
+}  // namespace meshtime

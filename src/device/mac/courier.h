@@ -1,0 +1,96 @@
+// Sends the outbox's messages, one frame and its answer at a time. The first frame goes in a cell of its
+// receiver, and the rest follow in a burst on the same channel.
+#pragma once
+
+#include "device/mac/frames.h"
+#include "device/mac/outbox.h"
+#include "device/mac/schedule.h"
+
+namespace meshtime {
+
+/// Why the next frame has not left.
+enum class Waiting : std::uint8_t { nothing, work_or_back_off, beacons, cell, answer, announcement };
+
+/// A frame for the radio.
+struct Dispatch {
+  Bytes bytes;
+  MessageKind kind = MessageKind::record;
+  Uptime at;
+  std::uint8_t channel = 0;
+  bool timed = false;
+};
+
+class Courier {
+ public:
+  Courier(const MacContext& context, NeighbourTable& table, Outbox& outbox, const Schedule& schedule,
+          const Sleep& sleep, std::uint64_t seed);
+
+  /// The next frame, if one is due. Call it after anything has changed, until there is none.
+  std::optional<Dispatch> poll(Uptime now);
+  void on_answer(const AnswerFrame& answer, Uptime now);
+  /// The last frame found the air busy.
+  void on_dropped(Uptime now);
+  /// The radio is taken up with a neighbour's frames. Only a higher class than theirs breaks in before `until`.
+  void give_way(Uptime busy_until, Uptime until, Priority priority);
+  /// This round's turn has announced a message for all, at this time.
+  void on_announced(Uptime at) { announced_ = at; }
+
+  [[nodiscard]] Deadline next_timer() const { return due_; }
+  /// Where the answer to the last frame will come.
+  [[nodiscard]] std::optional<Appointment> awaited() const;
+  [[nodiscard]] Waiting waiting() const { return waiting_; }
+
+ private:
+  struct Chance {
+    Uptime at = Uptime::never();
+    std::uint8_t channel = 0;
+    Waiting waits_for = Waiting::nothing;
+  };
+  /// The last frame, and the burst that it is part of.
+  struct Burst {
+    std::optional<DeviceId> to;
+    Priority priority = Priority::bulk;
+    std::uint8_t channel = 0;
+    Uptime arrives;
+    Uptime over;        ///< When its answer is overdue.
+    Uptime open_until;  ///< The receiver is taken to be listening until then.
+    Uptime was_open_until;
+    bool in_flight = false;
+    bool only_asked = false;
+    bool dropped = false;
+    int frames = 0;
+    int failures = 0;  ///< In a row.
+  };
+
+  [[nodiscard]] std::size_t stride(const Outbound& message) const;
+  [[nodiscard]] std::size_t pieces(const Outbound& message) const;
+  [[nodiscard]] Nanos exchange_time(const Outbound& message) const;
+  [[nodiscard]] bool continues_burst(const Outbound& message, Uptime at) const;
+  [[nodiscard]] Chance next_chance(const Outbound& message, Uptime now) const;
+  [[nodiscard]] Chance next_cell(const Outbound& message, const Station& station, Uptime from) const;
+  [[nodiscard]] bool more_follows(const Outbound& message) const;
+  Dispatch dispatch(Outbound& message, const Chance& chance, Uptime now);
+  void on_silence(Uptime now);
+  void back_off(Station& station, Uptime now);
+  void note_outcome(Station& station, bool answered);
+
+  const MacContext& context_;
+  NeighbourTable& table_;
+  Outbox& outbox_;
+  const Schedule& schedule_;
+  const Sleep& sleep_;
+  Random random_;
+
+  Burst burst_;
+  Uptime busy_until_;
+  Uptime gives_way_until_;
+  Priority gives_way_to_ = Priority::bulk;
+  Uptime rests_until_;  ///< For health and bulk.
+  Deadline announced_;
+  std::uint8_t serial_for_all_;
+  int crowding_permille_ = 0;  ///< Of recent first frames, those that failed.
+  Deadline due_;
+  Waiting waiting_ = Waiting::nothing;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,112 @@
+#include "device/mac/frames.h"
+
+#include <bit>
+
+#include "common/base/codec.h"
+#include "device/roster/roster.h"
+
+namespace meshtime {
+namespace {
+
+// The first byte has the version, then a marker bit whose place gives the kind, then that kind's flags.
+constexpr unsigned kVersion = 0x60;
+constexpr unsigned kVersionMask = 0xE0;
+constexpr unsigned kTurn = 0x10;
+constexpr unsigned kPiece = 0x08;
+constexpr unsigned kAnswer = 0x04;
+constexpr unsigned kTwoBits = 0x03;
+constexpr unsigned kAnnounces = 0x04;
+constexpr unsigned kSleeps = 0x08;
+constexpr unsigned kMore = 0x04;
+constexpr unsigned kKindShift = 5;
+constexpr std::size_t kFewPiecesBytes = 63 * (kMinFrameBytes - 9);  // Their indexes take one byte.
+
+void put(Writer& out, unsigned bits) { out.byte(static_cast<std::uint8_t>(bits)); }
+std::uint8_t take(unsigned byte, unsigned mask) { return static_cast<std::uint8_t>(byte & mask); }
+unsigned bit(bool set, unsigned which) { return set ? which : 0; }
+DeviceId read_device(Reader& in) { return static_cast<DeviceId>(in.varint(kMaxDevices)); }
+std::size_t varint_bytes(DeviceId number) { return (std::bit_width(number | 1U) + 6U) / 7U; }
+
+PieceFrame read_piece(unsigned head, Reader& in) {
+  PieceFrame frame{.from = read_device(in),
+                   .priority = static_cast<Priority>(head & kTwoBits),
+                   .more = (head & kMore) != 0};
+  if (const DeviceId to = read_device(in); to != 0) frame.to = to - 1;
+  const unsigned name = in.byte();
+  const std::size_t place = in.varint(kMaxMessageBytes);
+  frame.kind = static_cast<MessageKind>(name >> kKindShift);
+  frame.serial = take(name, kSerials - 1U);
+  frame.index = place / 2;
+  frame.last = place % 2 != 0;
+  frame.bytes = in.rest();
+  return frame;
+}
+
+AnswerFrame read_answer(unsigned head, Reader& in) {
+  AnswerFrame frame{.from = read_device(in),
+                    .to = read_device(in),
+                    .priority = static_cast<Priority>(head & kTwoBits),
+                    .serial = take(in.byte(), kSerials - 1U)};
+  const std::size_t state = in.varint(kMaxMessageBytes);
+  frame.held = state / 2;
+  frame.refused = state % 2 != 0;
+  return frame;
+}
+
+}  // namespace
+
+bool is_other_version(ByteView frame) { return !frame.empty() && (frame[0] & kVersionMask) != kVersion; }
+
+Frame decode_frame(ByteView frame) {
+  if (is_other_version(frame)) return {};
+  Reader in(frame);
+  const unsigned head = in.byte();
+  Frame decoded;
+  if ((head & kTurn) != 0) {
+    decoded = TurnFrame{take(head, kTwoBits), (head & kAnnounces) != 0, (head & kSleeps) != 0,
+                        in.word<std::uint16_t>(), in.rest()};
+  } else if ((head & kPiece) != 0) {
+    decoded = read_piece(head, in);
+  } else if ((head & kAnswer) != 0) {
+    decoded = read_answer(head, in);
+  }
+  return in.ok() ? decoded : Frame{};
+}
+
+Bytes encode(const TurnFrame& frame) {
+  Writer out;
+  out.reserve(kTurnHeaderBytes + frame.beacon.size());
+  put(out, kVersion | kTurn | frame.attempt | bit(frame.announces, kAnnounces) | bit(frame.sleeps, kSleeps));
+  out.word(frame.phase);
+  out.raw(frame.beacon);
+  return out.take();
+}
+
+Bytes encode(const PieceFrame& frame) {
+  Writer out;
+  out.reserve(piece_header_bytes(frame.from, frame.to) + frame.bytes.size());
+  put(out, kVersion | kPiece | static_cast<unsigned>(frame.priority) | bit(frame.more, kMore));
+  out.varint(frame.from);
+  out.varint(frame.to ? *frame.to + 1 : 0);
+  put(out, static_cast<unsigned>(frame.kind) << kKindShift | frame.serial);
+  out.varint(2 * frame.index + bit(frame.last, 1));
+  out.raw(frame.bytes);
+  return out.take();
+}
+
+Bytes encode(const AnswerFrame& frame) {
+  Writer out;
+  out.reserve(kAnswerBytes);
+  put(out, kVersion | kAnswer | static_cast<unsigned>(frame.priority));
+  out.varint(frame.from);
+  out.varint(frame.to);
+  out.byte(frame.serial);
+  out.varint(2 * frame.held + bit(frame.refused, 1));
+  return out.take();
+}
+
+std::size_t piece_header_bytes(DeviceId from, std::optional<DeviceId> to, std::size_t message_bytes) {
+  return (message_bytes > kFewPiecesBytes ? 4 : 3) + varint_bytes(from) + varint_bytes(to ? *to + 1 : 0);
+}
+
+}  // namespace meshtime

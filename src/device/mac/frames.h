@@ -1,0 +1,61 @@
+// The three kinds of frame. Their bytes are in docs/radio.md.
+#pragma once
+
+#include <variant>
+
+#include "device/mac/air.h"
+
+namespace meshtime {
+
+inline constexpr std::size_t kMinFrameBytes = 80;
+inline constexpr std::size_t kTurnHeaderBytes = 3;
+inline constexpr std::size_t kAnswerBytes = 8;  ///< As a rule. It is 7 among the first 16,000 devices.
+inline constexpr std::uint8_t kSerials = 32;
+/// In place of an attempt, for a beacon that was queued and may have waited.
+inline constexpr std::uint8_t kQueuedAttempt = 3;
+
+/// A beacon in its sender's turn.
+struct TurnFrame {
+  std::uint8_t attempt = 0;
+  bool announces = false;  ///< A message for all follows later in this round.
+  bool sleeps = false;
+  std::uint16_t phase = 0;  ///< Of its sender's uptime at the turn: see `Hopping`.
+  ByteView beacon;
+};
+
+/// Part of a message. One with no bytes that is not the last only asks for an answer.
+struct PieceFrame {
+  DeviceId from = 0;
+  std::optional<DeviceId> to;
+  Priority priority = Priority::bulk;
+  MessageKind kind = MessageKind::record;
+  std::uint8_t serial = 0;  ///< Counts the messages of one class to one receiver.
+  std::size_t index = 0;
+  bool last = false;
+  bool more = false;  ///< Another frame follows at once, for which the receiver should stay on.
+  ByteView bytes;
+};
+
+struct AnswerFrame {
+  DeviceId from = 0;
+  DeviceId to = 0;
+  Priority priority = Priority::bulk;
+  std::uint8_t serial = 0;
+  std::size_t held = 0;  ///< How many pieces of that message it has, from the first.
+  bool refused = false;
+};
+
+/// Views point into the frame. It is empty for what is malformed, or of a version or kind that is unknown.
+using Frame = std::variant<std::monostate, TurnFrame, PieceFrame, AnswerFrame>;
+
+Frame decode_frame(ByteView frame);
+Bytes encode(const TurnFrame& frame);
+Bytes encode(const PieceFrame& frame);
+Bytes encode(const AnswerFrame& frame);
+
+/// The most that a frame adds to a piece of a message of this size.
+std::size_t piece_header_bytes(DeviceId from, std::optional<DeviceId> to, std::size_t message_bytes = 0);
+/// True if it starts with the number of another version of the radio protocol.
+bool is_other_version(ByteView frame);
+
+}  // namespace meshtime

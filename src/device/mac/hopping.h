@@ -1,0 +1,47 @@
+// Which channel a device uses when. It all follows from the device's number and its own uptime, so it needs no
+// common time, and does not change with the device's group.
+#pragma once
+
+#include "common/base/deadline.h"
+#include "device/mac/pace.h"
+
+namespace meshtime {
+
+constexpr Nanos remainder_of(Nanos time, Nanos step) { return (time % step + step) % step; }
+/// The same, but between -step / 2 and step / 2.
+constexpr Nanos centred(Nanos time, Nanos step) { return remainder_of(time + step / 2, step) - step / 2; }
+
+/// Beacons have channels at both ends of the band, and messages have those between. A `time` is the uptime of
+/// the device in question, up to whole cycles.
+class Hopping {
+ public:
+  Hopping(const Pace& pace, std::int64_t channels);
+
+  /// Each turn takes the next channel, and so does each further attempt at one turn.
+  [[nodiscard]] std::uint8_t beacon_channel(DeviceId device, Nanos time, std::int64_t attempt) const;
+  [[nodiscard]] std::uint8_t nth_beacon_channel(std::int64_t n) const;
+  /// For the cell nearest to `time`. Cells are at whole multiples of `Pace::cell_gap`.
+  [[nodiscard]] std::uint8_t cell_channel(DeviceId device, Nanos time) const;
+  /// The time of the cell in which a device sends the message for all that it announced in a turn.
+  [[nodiscard]] Nanos announced_cell(DeviceId device, std::uint16_t phase) const;
+
+  [[nodiscard]] std::int64_t beacon_channels() const { return beacon_channels_; }
+  /// Whether beacons and messages have but one channel.
+  [[nodiscard]] bool shared() const { return channels_ == 1; }
+  [[nodiscard]] Nanos cycle() const { return beacon_channels_ * period_; }
+  [[nodiscard]] Nanos phase_unit() const { return divide_up(cycle(), 1 << 16); }
+  [[nodiscard]] std::uint16_t phase_of(Uptime time) const {
+    return static_cast<std::uint16_t>(remainder_of(time.ns, cycle()) / phase_unit());
+  }
+  [[nodiscard]] Nanos time_of(std::uint16_t phase) const { return phase * phase_unit() + phase_unit() / 2; }
+
+ private:
+  Nanos period_;
+  Nanos cell_gap_;
+  std::int64_t channels_;
+  std::int64_t beacon_channels_;
+  std::int64_t first_cell_channel_;
+  std::int64_t cell_channels_;
+};
+
+}  // namespace meshtime

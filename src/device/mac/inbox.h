@@ -1,0 +1,37 @@
+// Puts untrusted pieces together into messages, and rations what each neighbour can make this device spend.
+#pragma once
+
+#include "device/mac/frames.h"
+#include "device/mac/neighbour_table.h"
+
+namespace meshtime {
+
+class Inbox {
+ public:
+  /// For messages that are not yet whole. New ones are refused long before, and lower classes first.
+  static constexpr std::size_t kMaxHeldBytes = kMaxMessageBytes + 8192;
+
+  struct Taken {
+    std::optional<AnswerFrame> answer;
+    bool stays_on = false;  ///< For the next frame of the burst.
+    std::optional<Bytes> message;
+  };
+
+  Inbox(const MacContext& context, bool on_battery) : context_(context), on_battery_(on_battery) {}
+
+  Taken take(const PieceFrame& piece, Station& sender, NeighbourTable& table, Uptime now);
+  void set_accepting(Priority priority, bool accepting) {
+    refusing_.at(static_cast<std::size_t>(priority)) = !accepting;
+  }
+
+ private:
+  /// Charges the piece to its sender's ration, and returns how far ahead of that it is.
+  Nanos charge(const PieceFrame& piece, Station& sender, Uptime now);
+
+  const MacContext& context_;
+  bool on_battery_;
+  std::array<bool, kPriorities> refusing_{};
+  Uptime strangers_paid_at_;  ///< Anybody can make strangers up, so they share one ration.
+};
+
+}  // namespace meshtime

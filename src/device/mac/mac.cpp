@@ -1,0 +1,291 @@
+#include "device/mac/mac.h"
+
+#include <bit>
+
+#include "device/mac/greeting.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::uint32_t kPieceToken = 1U << 31U;  // Beacons have those below.
+constexpr std::uint32_t kRunOfLosses = 6;
+constexpr int kFailuresOfTheAbsent = 3;
+
+}  // namespace
+
+Mac::Mac(Setup setup, const UptimeClock& clock)
+    : clock_(clock),
+      context_(setup.device, setup.rules),
+      vehicle_(setup.vehicle),
+      work_done_at_(std::move(setup.work_done_at)),
+      table_(context_),
+      // A vehicle meets a new neighbour every few seconds, and has an engine.
+      sleep_(context_, setup.on_battery && !setup.vehicle, clock.now(), setup.seed),
+      schedule_(context_),
+      inbox_(context_, sleep_.on_battery()),
+      courier_(context_, table_, outbox_, schedule_, sleep_, setup.seed + 1) {}
+
+Uptime Mac::ready() const {
+  return work_done_at_ ? std::max(clock_.now(), clock_.uptime_at(work_done_at_())) : clock_.now();
+}
+
+bool Mac::send(Parcel parcel) {
+  if (filter_ && !filter_(parcel)) {
+    outbox_.report(parcel.token, true);
+    return true;
+  }
+  if (parcel.to && table_.find(*parcel.to) == nullptr) return false;
+  return outbox_.add({parcel.kind, parcel.priority, parcel.to,
+                      std::make_shared<const Bytes>(std::move(parcel.body)), parcel.token, ready(), clock_.now()},
+                     parcel.is_reply);
+}
+
+std::span<const RadioPeer> Mac::peers() const {
+  peers_.clear();
+  for (const Station& each : table_.all()) {
+    if (each.proven_at)
+      peers_.push_back({each.device, *each.proven_at, each.vehicle, each.flagged, each.success_permille / 10});
+  }
+  return peers_;
+}
+
+std::size_t Mac::frame_payload() const {
+  const DeviceId longest = std::max<DeviceId>(context_.device, 128);
+  return static_cast<std::size_t>(context_.ratings.max_frame_bytes) - piece_header_bytes(longest, longest);
+}
+
+Nanos Mac::hop_time(std::size_t bytes) const {
+  const auto frames = static_cast<std::int64_t>(bytes / frame_payload() + 1);
+  return (table_.needs_cells(clock_.now()) ? context_.pace.cell_gap : 2 * kMillisecond) +
+         context_.ratings.air_time(bytes) + frames * (context_.exchange_time(0) + context_.pace.notice);
+}
+
+void Mac::greet(const Station& station) {
+  const auto is_greeting = [&](const Outbound& each) { return each.to == station.device && !each.body; };
+  if (!context_.needs_cell(station) || std::ranges::any_of(outbox_.all(), is_greeting)) return;
+  outbox_.add({MessageKind::greeting, Priority::groups, station.device, nullptr, 0, clock_.now(), clock_.now()}, true);
+}
+
+void Mac::send_beacon(OutgoingBeacon beacon, Uptime ready) {
+  const Uptime now = clock_.now();
+  const Uptime done = std::max(now, ready);
+  // Nobody would open an earlier one after this.
+  outbox_.fail_all([](const Outbound& each) { return each.kind == MessageKind::beacon; });
+  if (beacon.token != 0) {
+    const bool for_all = std::ranges::any_of(outbox_.all(), [](const Outbound& each) { return !each.to; });
+    const bool on_time = now - context_.next_turn < context_.pace.attempt_gap;
+    turn_ = {std::move(beacon.body), beacon.token, on_time ? std::min(context_.next_turn, now) : now, done, 0,
+             for_all && table_.needs_cells(now)};
+    return attempt_turn();
+  }
+  Outbound message{MessageKind::beacon, Priority::groups, {}, std::make_shared<const Bytes>(std::move(beacon.body)),
+                   0, done, now};
+  if (!table_.needs_cells(now)) {
+    outbox_.add(std::move(message), true);
+    return;
+  }
+  for (const DeviceId reader : beacon.readers) {
+    const Station* station = table_.find(reader);
+    if (station != nullptr && !station->proven(context_.pace.silence, now)) greet(*station);
+  }
+  for (const DeviceId reader : beacon.readers) {
+    message.to = reader;
+    outbox_.add(message, true);
+  }
+}
+
+// A timed beacon that finds the air busy is tried again, on the next channel.
+void Mac::attempt_turn() {
+  const Pace& pace = context_.pace;
+  const Uptime now = clock_.now();
+  const bool timed = context_.ratings.timed_frames && (table_.needs_cells(now) || sleep_.sleeps());
+  const auto start = [&] { return turn_.at + pace.notice + turn_.attempt * pace.attempt_gap; };
+  const Uptime soonest = std::max(now + kTimedNotice + pace.retuning, turn_.ready);
+  while (timed && turn_.attempt < pace.attempts && start() < soonest) ++turn_.attempt;
+  if (turn_.attempt >= pace.attempts) return;
+
+  const std::uint16_t phase = context_.hopping.phase_of(turn_.at);
+  const TurnFrame frame{timed ? static_cast<std::uint8_t>(turn_.attempt) : kQueuedAttempt, turn_.announces,
+                        sleep_.sleeps(), phase, turn_.beacon};
+  frames_.push_back({.bytes = encode(frame),
+                     .kind = MessageKind::beacon,
+                     .stamp_token = turn_.token,
+                     .channel = context_.hopping.beacon_channel(context_.device, turn_.at.ns, turn_.attempt),
+                     .departure = timed ? Departure::timed : Departure::queued,
+                     .at = clock_.counter_at(start()),
+                     .not_before = clock_.counter_at(timed ? turn_.ready : std::max(turn_.ready, start()))});
+  ++turn_.attempt;
+  if (turn_.announces) {
+    const Nanos cycle_began = turn_.at.ns - remainder_of(turn_.at.ns, context_.hopping.cycle());
+    courier_.on_announced({cycle_began + context_.hopping.announced_cell(context_.device, phase)});
+  }
+}
+
+void Mac::set_turns(const Turns& turns) {
+  const Uptime now = clock_.now();
+  context_.rounds = {clock_.uptime_at({turns.clock.x}).ns, turns.clock.y, turns.clock.ppb};
+  context_.slot = turns.slot;
+  context_.next_turn = clock_.uptime_at(turns.next);
+  redraw_ = true;
+  if (turns.regrouped) sleep_.unsettle(now);
+  if (turns.new_round) {
+    table_.forget_silent(now);
+    sleep_.review(table_, turns.placed, now);
+  }
+  for (Station& station : table_.all()) {
+    if (!table_.is_expected(station, now)) continue;
+    const bool proven = station.proven(context_.pace.silence, now);
+    // One whose beacons do not open may not know when this device speaks. It is told ever more seldom.
+    station.unproven_turns += turns.new_round ? 1 : 0;
+    const std::uint32_t step = station.proven_at ? kRunOfLosses : 2;
+    const bool unheard = turns.new_round && !vehicle_ && !station.vehicle && station.unproven_turns % step == 0 &&
+                         std::has_single_bit(station.unproven_turns / step);
+    if (unheard || (turns.moved && (proven || !(vehicle_ || station.vehicle)))) greet(station);
+  }
+}
+
+void Mac::on_heard(const HeardBeacon& beacon) {
+  const Uptime now = clock_.now();
+  const bool stranger = table_.find(beacon.device) == nullptr;
+  Station* station = table_.admit(beacon.device, now);
+  if (station == nullptr) return;
+  station->vehicle = beacon.vehicle;
+  if (stranger && beacon.vehicle) station->greeted_us = {-kMaxCounter};
+  if (beacon.authentic) {
+    station->heard = now;
+    station->proven_at = now;
+    station->unproven_turns = 0;
+    station->flagged = beacon.flagged;
+  }
+  if (!heard_turn_ || beacon.timing.slot >= context_.pace.slots) return;
+  const auto& [frame, at] = *heard_turn_;
+  const Hopping& hopping = context_.hopping;
+  const bool exact = frame.attempt != kQueuedAttempt;
+  const Nanos round = beacon.timing.phase.value_or(beacon.timing.slot * context_.pace.slot);
+  const bool was_expected = table_.is_expected(*station, now);
+  const bool moved = table_.observe(*station, {at, beacon.timing.slot, round, hopping.time_of(frame.phase), exact});
+  // A beacon that may be late is waited for until it has come.
+  redraw_ = redraw_ || moved || !was_expected || !exact || frame.announces;
+  station->sleeps = frame.sleeps;
+  if (frame.announces) {
+    const Nanos cell = hopping.announced_cell(beacon.device, frame.phase);
+    station->announced = Uptime{station->rhythm.uptime().solve(cell)};
+    station->announced_channel = hopping.cell_channel(beacon.device, cell);
+  }
+  if (stranger && !vehicle_ && !beacon.vehicle) greet(*station);
+}
+
+AirState Mac::state() const {
+  return {table_.needs_cells(clock_.now()), std::ranges::any_of(outbox_.all(), [&](const Outbound& each) {
+            const Station* station = each.to ? table_.find(*each.to) : nullptr;
+            return each.kind == MessageKind::beacon &&
+                   (station == nullptr || station->failures < kFailuresOfTheAbsent);
+          })};
+}
+
+std::optional<Incoming> Mac::on_frame(ByteView frame, Counter arrived, std::uint8_t channel) {
+  heard_turn_.reset();
+  const Frame decoded = decode_frame(frame);
+  if (const auto* turn = std::get_if<TurnFrame>(&decoded)) {
+    const std::int64_t attempt = turn->attempt == kQueuedAttempt ? 0 : turn->attempt;
+    heard_turn_ = {*turn, clock_.uptime_at(arrived) - context_.ratings.floor(frame.size()) - context_.pace.notice -
+                              attempt * context_.pace.attempt_gap};
+    return Incoming{.body = turn->beacon, .arrival = {arrived, frame.size()}};
+  }
+  if (const auto* answer = std::get_if<AnswerFrame>(&decoded); answer != nullptr && answer->to == context_.device) {
+    courier_.on_answer(*answer, clock_.now());
+    replan_ = true;
+  }
+  const auto* piece = std::get_if<PieceFrame>(&decoded);
+  if (piece == nullptr || piece->to.value_or(context_.device) != context_.device) return std::nullopt;
+  return on_piece(*piece, arrived, frame.size(), channel);
+}
+
+std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
+                                      std::uint8_t channel) {
+  const Uptime now = clock_.now();
+  const Uptime came = clock_.uptime_at(arrived);
+  Station* station = table_.admit(piece.from, now);
+  if (station == nullptr) return std::nullopt;
+  Inbox::Taken taken = inbox_.take(piece, *station, table_, now);
+  const Uptime answered = came + (taken.answer ? context_.pace.answer_time : 0);
+  if (taken.answer) {
+    frames_.push_back({.bytes = encode(*taken.answer),
+                       .kind = piece.kind,
+                       .channel = channel,
+                       .departure = context_.ratings.timed_frames ? Departure::answer : Departure::queued});
+  }
+  const Uptime until = std::min(answered + context_.linger(), schedule_.next_beacon(came) - context_.pace.slot / 2);
+  replan_ = replan_ || lingering_ || taken.stays_on;
+  lingering_ = taken.stays_on ? std::optional(Appointment{{came, until}, channel}) : std::nullopt;
+  courier_.give_way(answered + context_.pace.retuning, taken.stays_on ? until : now, piece.priority);
+  if (!taken.message) return std::nullopt;
+  message_ = std::move(*taken.message);
+  if (piece.kind != MessageKind::greeting) return Incoming{piece.kind, piece.from, message_, {arrived, 0}};
+
+  const Uptime at = came - context_.ratings.floor(frame_bytes) - context_.pace.notice;
+  if (const auto greeting = decode_greeting(message_, context_, at)) {
+    table_.observe(*station, greeting->sighting);
+    station->sleeps = greeting->sleeps;
+    station->greeted_us = now;
+    redraw_ = true;
+  }
+  return std::nullopt;
+}
+
+void Mac::on_dropped(std::uint32_t token) {
+  if (token == turn_.token) attempt_turn();
+  if (token == kPieceToken) courier_.on_dropped(clock_.now());
+  replan_ = replan_ || token == kPieceToken;
+}
+
+// The exchange in hand takes the place of whatever the schedule has until it is over.
+std::vector<Listening> Mac::plan() const {
+  const Uptime now = clock_.now();
+  std::vector<Listening> plan;
+  plan.reserve(schedule_.appointments().size() + 1);
+  Uptime from = now;
+  const auto add = [&](const Appointment& each) {
+    if (each.span.latest <= from) return;
+    plan.push_back({{clock_.counter_at(std::max(each.span.earliest, from)), clock_.counter_at(each.span.latest)},
+                    each.channel});
+  };
+  if (const auto exchange = courier_.awaited() ? courier_.awaited() : lingering_; exchange && exchange->span.latest > now) {
+    add(*exchange);
+    from = exchange->span.latest + context_.pace.retuning;
+  }
+  for (const Appointment& each : schedule_.appointments()) add(each);
+  return plan;
+}
+
+void Mac::poll(std::vector<OutgoingFrame>& frames, std::optional<std::vector<Listening>>& listen) {
+  const Uptime now = clock_.now();
+  const bool always_on = context_.hopping.shared() && !sleep_.on_battery();
+  if (redraw_ && (!always_on || !outbox_.all().empty())) {
+    schedule_.draw_up(table_, sleep_, now);
+    redraw_ = false;
+    replan_ = true;
+  }
+  while (auto next = courier_.poll(now)) {
+    frames_.push_back({.bytes = std::move(next->bytes),
+                       .kind = next->kind,
+                       .stamp_token = next->timed ? kPieceToken : 0,
+                       .channel = next->channel,
+                       .departure = next->timed ? Departure::timed : Departure::queued,
+                       .at = clock_.counter_at(next->at),
+                       .not_before = clock_.counter_at(next->timed ? now : next->at)});
+    lingering_.reset();
+    replan_ = true;
+  }
+  std::ranges::move(frames_, std::back_inserter(frames));
+  frames_.clear();
+  if (std::exchange(replan_, false) && !always_on) listen = plan();
+}
+
+AirReport Mac::report() const {
+  AirReport report{.waits_for = courier_.waiting()};
+  for (const Outbound& each : outbox_.all()) ++report.waiting.at(static_cast<std::size_t>(each.priority));
+  return report;
+}
+
+}  // namespace meshtime

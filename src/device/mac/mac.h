@@ -1,0 +1,111 @@
+// The one owner of the radio: every frame that a device sends or hears passes through it.
+#pragma once
+
+#include <functional>
+
+#include "device/mac/courier.h"
+#include "device/mac/inbox.h"
+#include "device/mac/radio.h"
+#include "device/mac/turns.h"
+
+namespace meshtime {
+
+struct Incoming {
+  MessageKind kind = MessageKind::beacon;
+  DeviceId from = 0;  ///< Not known for a beacon in its turn.
+  ByteView body;      ///< Valid until the next frame.
+  Arrival arrival;
+};
+
+/// For `status`.
+struct AirReport {
+  std::array<std::size_t, kPriorities> waiting{};  ///< Messages, by class.
+  Waiting waits_for = Waiting::nothing;
+};
+
+class Mac final : public Air {
+ public:
+  struct Setup {
+    DeviceId device = 0;
+    MineRules rules;
+    bool vehicle = false;
+    bool on_battery = false;
+    std::uint64_t seed = 0;
+    /// As `Identity::work_done_at`. A parcel waits for all the work that was asked before it.
+    std::function<Counter()> work_done_at;
+  };
+
+  /// The clock must have been read before each call, and must outlive it.
+  Mac(Setup setup, const UptimeClock& clock);
+
+  [[nodiscard]] bool send(Parcel parcel) override;
+  void cancel(std::uint64_t token) override { outbox_.cancel(token); }
+  [[nodiscard]] std::size_t room(Priority priority) const override { return outbox_.room(priority); }
+  void set_accepting(Priority priority, bool accepting) override { inbox_.set_accepting(priority, accepting); }
+  [[nodiscard]] std::span<const RadioPeer> peers() const override;
+  [[nodiscard]] std::size_t frame_payload() const override;
+  [[nodiscard]] Nanos hop_time(std::size_t bytes) const override;
+  [[nodiscard]] Nanos beacon_period() const override { return context_.pace.period; }
+
+  /// Takes each beacon, and then the device's turns as they now stand.
+  void send_beacon(OutgoingBeacon beacon, Uptime ready);
+  void set_turns(const Turns& turns);
+  /// Who sent the beacon that the last frame brought.
+  void on_heard(const HeardBeacon& beacon);
+  [[nodiscard]] AirState state() const;
+
+  /// The frame is untrusted. Returns the message that it completes.
+  std::optional<Incoming> on_frame(ByteView frame, Counter arrived, std::uint8_t channel);
+  void on_dropped(std::uint32_t token);
+  /// Call last in each call of the device. `listen` is set only if the plan has changed.
+  void poll(std::vector<OutgoingFrame>& frames, std::optional<std::vector<Listening>>& listen);
+  [[nodiscard]] Deadline next_timer() const { return courier_.next_timer(); }
+
+  std::vector<Delivery> take_deliveries() { return outbox_.take_deliveries(); }
+  /// Whether a class has gained room since the last call.
+  bool take_freed() { return outbox_.take_freed(); }
+  [[nodiscard]] AirReport report() const;
+  /// Sees each parcel, and may change it. One for which it returns false is lost, and reported as delivered.
+  void set_filter(std::function<bool(Parcel&)> filter) { filter_ = std::move(filter); }
+
+ private:
+  /// A beacon in its turn, while it has attempts left.
+  struct Turn {
+    Bytes beacon;
+    std::uint32_t token = 0;
+    Uptime at;
+    Uptime ready;
+    std::int64_t attempt = 0;
+    bool announces = false;
+  };
+
+  void attempt_turn();
+  std::optional<Incoming> on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
+                                   std::uint8_t channel);
+  void greet(const Station& station);
+  [[nodiscard]] Uptime ready() const;
+  [[nodiscard]] std::vector<Listening> plan() const;
+
+  const UptimeClock& clock_;
+  MacContext context_;
+  bool vehicle_;
+  std::function<Counter()> work_done_at_;
+  std::function<bool(Parcel&)> filter_;
+  NeighbourTable table_;
+  Sleep sleep_;
+  Schedule schedule_;
+  Outbox outbox_;
+  Inbox inbox_;
+  Courier courier_;
+
+  Turn turn_;
+  std::optional<std::pair<TurnFrame, Uptime>> heard_turn_;  ///< The last frame, if it was one, and its turn.
+  Bytes message_;
+  std::optional<Appointment> lingering_;
+  std::vector<OutgoingFrame> frames_;
+  mutable std::vector<RadioPeer> peers_;
+  bool redraw_ = true;
+  bool replan_ = false;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,81 @@
+#include "device/mac/neighbour_table.h"
+
+#include <cstdlib>
+
+#include "common/base/random.h"
+#include "device/mac/frames.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::int64_t kExpectedRounds = 16;
+constexpr std::int64_t kVehicleRounds = 8;
+constexpr std::int64_t kRoundsInDoubt = 8;
+constexpr std::int64_t kRememberedSilences = 8;
+constexpr Nanos kNoticeable = 40 * kMicrosecond;
+
+}  // namespace
+
+const Station* NeighbourTable::find(DeviceId device) const {
+  const auto found = std::ranges::find(stations_, device, &Station::device);
+  return found == stations_.end() ? nullptr : &*found;
+}
+
+// Anybody can make strangers up, so only they give way, and the one heard longest ago.
+Station* NeighbourTable::admit(DeviceId device, Uptime now) {
+  if (Station* known = find(device)) return known;
+  if (device == context_.device) return nullptr;
+  if (stations_.size() == kMaxStations) {
+    const auto worth = [&](const Station& each) {
+      return std::pair(each.proven(context_.pace.silence, now), each.heard);
+    };
+    const auto least = std::ranges::min_element(stations_, {}, worth);
+    if (worth(*least).first || now - least->heard < 3 * context_.pace.period) return nullptr;
+    stations_.erase(least);
+  }
+  Station& station = stations_.emplace_back(Station{.device = device, .heard = now, .greeted_us = now});
+  // Its last start's messages may still be remembered there.
+  station.next_serial.fill(static_cast<std::uint8_t>(mix(static_cast<std::uint64_t>(now.ns)) % kSerials));
+  return &station;
+}
+
+bool NeighbourTable::observe(Station& station, const Sighting& sighting) {
+  const Pace& pace = context_.pace;
+  const Rhythm before = station.rhythm;
+  station.rhythm.observe(sighting, pace, context_.hopping);
+  station.heard = sighting.at;
+  if (!before.known()) return true;
+  const Nanos moved = station.rhythm.distance(before, context_.rounds, pace, context_.hopping);
+  if (moved > pace.slot / 2 && !station.former.known() && station.proven(pace.silence, sighting.at))
+    station.former = before;
+  return moved > kNoticeable + context_.hopping.phase_unit();
+}
+
+void NeighbourTable::forget_silent(Uptime now) {
+  const Pace& pace = context_.pace;
+  std::erase_if(stations_,
+                [&](const Station& each) { return now - each.heard > kRememberedSilences * pace.silence; });
+  for (Station& station : stations_) {
+    if (station.former.known() && now - station.former.observed() > kRoundsInDoubt * pace.period)
+      station.former = {};
+  }
+}
+
+// A vehicle chooses a few neighbours, and the rest leave it alone.
+bool NeighbourTable::is_expected(const Station& station, Uptime now) const {
+  const Nanos period = context_.pace.period;
+  if (!station.rhythm.known() || now - station.rhythm.observed() > kExpectedRounds * period) return false;
+  return !station.vehicle || station.proven(kVehicleRounds * period, now) ||
+         now - station.greeted_us < kVehicleRounds * period;
+}
+
+bool NeighbourTable::in_step(const Station& station) const {
+  return std::abs(station.rhythm.lag(context_.rounds, context_.pace)) < context_.pace.lateness / 2;
+}
+
+bool NeighbourTable::needs_cells(Uptime now) const {
+  return !context_.hopping.shared() ||
+         std::ranges::any_of(stations_, [&](const Station& each) { return each.sleeps && is_expected(each, now); });
+}
+
+}  // namespace meshtime

@@ -1,0 +1,111 @@
+// Everybody that the radio hears or talks to.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "device/mac/air.h"
+#include "device/mac/rhythm.h"
+
+namespace meshtime {
+
+/// A message on its way in. It stays after it is whole, so that a repeat is known.
+struct Inbound {
+  std::uint8_t serial = 0;
+  std::size_t held = 0;
+  bool whole = false;
+  Deadline expires;
+  Bytes bytes;
+};
+
+/// One other device's radio.
+struct Station {
+  /// Whether a beacon of its was authenticated within `span`.
+  [[nodiscard]] bool proven(Nanos span, Uptime now) const { return proven_at && now - *proven_at < span; }
+
+  DeviceId device = 0;
+  bool vehicle = false;
+  bool flagged = false;
+  bool sleeps = false;
+  Uptime heard;
+  std::optional<Uptime> proven_at;
+  Uptime greeted_us;
+  std::uint32_t unproven_turns = 0;  ///< This device's, since the last beacon of its that opened.
+
+  Rhythm rhythm;
+  /// For a few rounds after a jump, the rhythm from before: the frame that showed it may have been forged.
+  Rhythm former;
+  Deadline announced;  ///< When its message for all is due,
+  std::uint8_t announced_channel = 0;
+
+  std::array<std::uint8_t, kPriorities> next_serial{};
+  int failures = 0;  ///< Frames in a row that it has not answered,
+  Uptime failing_since;
+  int success_permille = 1000;
+  Nanos patience = 0;  ///< How much longer than a radio's its answers can take, as over a network.
+
+  std::array<Inbound, kPriorities + 1> inbound;  ///< By class, and then that for all.
+  Uptime paid_at;  ///< When its ration will have covered all that it has sent here.
+};
+
+/// What the parts of the MAC all go by.
+struct MacContext {
+  MacContext(DeviceId self, const MineRules& rules)
+      : device(self), ratings(rules.ratings), pace(rules), hopping(pace, ratings.channels) {}
+
+  /// Whether frames for it must wait for its cells.
+  [[nodiscard]] bool needs_cell(const Station& station) const { return station.sleeps || !hopping.shared(); }
+  /// From the start of a piece of this many bytes until its answer is in.
+  [[nodiscard]] Nanos exchange_time(std::size_t frame_bytes) const {
+    return ratings.floor(frame_bytes) + pace.answer_time;
+  }
+  [[nodiscard]] Nanos longest_exchange() const {
+    return exchange_time(static_cast<std::size_t>(ratings.max_frame_bytes));
+  }
+  /// How long a receiver stays on for the next frame of a burst. One may be lost.
+  [[nodiscard]] Nanos linger() const {
+    return longest_exchange() + 2 * pace.notice + (pace.attempts - 1) * pace.attempt_gap +
+           (ratings.timed_frames ? 0 : pace.lateness);
+  }
+
+  DeviceId device;
+  Ratings ratings;
+  Pace pace;
+  Hopping hopping;
+  Trend rounds;  ///< The clock by which this device counts its rounds, against its uptime.
+  std::int64_t slot = 0;
+  Uptime next_turn;
+};
+
+class NeighbourTable {
+ public:
+  static constexpr std::size_t kMaxStations = 48;
+
+  explicit NeighbourTable(const MacContext& context) : context_(context) {}
+
+  [[nodiscard]] const Station* find(DeviceId device) const;
+  [[nodiscard]] Station* find(DeviceId device) {
+    return const_cast<Station*>(std::as_const(*this).find(device));
+  }
+  /// Its entry, begun if need be. Null if there is no room. Other entries may move.
+  Station* admit(DeviceId device, Uptime now);
+  /// Takes a sighting. True if the station's turns or cells are not where they were thought to be.
+  bool observe(Station& station, const Sighting& sighting);
+  /// Call once a round.
+  void forget_silent(Uptime now);
+
+  /// Whether its beacons are worth waking for, and making way for.
+  [[nodiscard]] bool is_expected(const Station& station, Uptime now) const;
+  [[nodiscard]] bool in_step(const Station& station) const;
+  /// Whether a plain broadcast would miss somebody.
+  [[nodiscard]] bool needs_cells(Uptime now) const;
+
+  [[nodiscard]] std::span<Station> all() { return stations_; }
+  [[nodiscard]] std::span<const Station> all() const { return stations_; }
+
+ private:
+  const MacContext& context_;
+  std::vector<Station> stations_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,58 @@
+#include "device/mac/outbox.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kUpkeep = 64;  // Charged for each message, so that their number is limited too.
+constexpr std::size_t kForReplies = 2048;
+constexpr std::array<std::size_t, kPriorities> kClassBytes{6144, 6144, 3072, 4096};
+
+}  // namespace
+
+// The copies of one body lie side by side.
+std::size_t Outbox::used(Priority priority) const {
+  std::size_t bytes = 0;
+  const Bytes* last = nullptr;
+  for (const Outbound& each : waiting_) {
+    if (each.priority != priority) continue;
+    bytes += kUpkeep + (each.body && each.body.get() != last ? each.body->size() : 0);
+    last = each.body.get();
+  }
+  return bytes;
+}
+
+std::size_t Outbox::room(Priority priority) const {
+  const std::size_t most = kClassBytes.at(static_cast<std::size_t>(priority));
+  const std::size_t taken = used(priority);
+  return taken == 0 ? kMaxMessageBytes : most - std::min(most, taken + kUpkeep);
+}
+
+bool Outbox::add(Outbound message, bool is_reply) {
+  const bool copy = !waiting_.empty() && waiting_.back().body == message.body;
+  const std::size_t size = message.body && !copy ? message.body->size() : 0;
+  const std::size_t most = kClassBytes.at(static_cast<std::size_t>(message.priority)) + (is_reply ? kForReplies : 0);
+  const std::size_t taken = used(message.priority);
+  if (size > kMaxMessageBytes || (taken > 0 && taken + size + kUpkeep > most)) return false;
+  waiting_.push_back(std::move(message));
+  return true;
+}
+
+void Outbox::finish(const Outbound& message, bool delivered) {
+  report(message.token, delivered);
+  waiting_.erase(waiting_.begin() + (&message - waiting_.data()));
+  freed_ = true;
+}
+
+void Outbox::cancel(std::uint64_t token) {
+  if (token != 0 && std::erase_if(waiting_, [&](const Outbound& each) { return each.token == token; }) > 0)
+    freed_ = true;
+  std::erase_if(deliveries_, [&](const Delivery& each) { return each.token == token; });
+}
+
+Outbound* Outbox::head(std::optional<DeviceId> to, Priority priority) {
+  const auto found = std::ranges::find_if(
+      waiting_, [&](const Outbound& each) { return each.to == to && each.priority == priority; });
+  return found == waiting_.end() ? nullptr : &*found;
+}
+
+}  // namespace meshtime

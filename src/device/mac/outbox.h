@@ -1,0 +1,61 @@
+// The one queue of messages that wait to be sent, by class.
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "device/mac/neighbour_table.h"
+
+namespace meshtime {
+
+struct Outbound {
+  MessageKind kind = MessageKind::record;
+  Priority priority = Priority::bulk;
+  std::optional<DeviceId> to;
+  std::shared_ptr<const Bytes> body;  ///< Null for a greeting, which is written as it leaves.
+  std::uint64_t token = 0;
+  Uptime ready;   ///< When the work that it depends on is done, and any back-off over.
+  Uptime served;  ///< When it was queued, or a frame of it last left.
+
+  std::optional<std::uint8_t> serial;  ///< From its first frame on.
+  std::size_t next_piece = 0;
+  bool asks_first = false;  ///< What the receiver holds is in doubt, so a short question goes first.
+  int refusals = 0;
+};
+
+class Outbox {
+ public:
+  /// False if its class has no room. A reply has a little more, so that questions cannot shut replies out.
+  bool add(Outbound message, bool is_reply);
+  [[nodiscard]] std::size_t room(Priority priority) const;
+  /// Reports on it, if it has a token, and removes it.
+  void finish(const Outbound& message, bool delivered);
+  template <class Which>
+  void fail_all(Which which) {
+    for (std::size_t n = waiting_.size(); n-- > 0;) {
+      if (which(waiting_[n])) finish(waiting_[n], false);
+    }
+  }
+  void report(std::uint64_t token, bool delivered) {
+    if (token != 0) deliveries_.push_back({token, delivered});
+  }
+  void cancel(std::uint64_t token);
+
+  /// The oldest of that class for that receiver, which is the one that may be sent. Null if there is none.
+  [[nodiscard]] Outbound* head(std::optional<DeviceId> to, Priority priority);
+  [[nodiscard]] std::span<Outbound> all() { return waiting_; }
+  [[nodiscard]] std::span<const Outbound> all() const { return waiting_; }
+
+  std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }
+  /// Whether a message has left the queue since the last call.
+  bool take_freed() { return std::exchange(freed_, false); }
+
+ private:
+  [[nodiscard]] std::size_t used(Priority priority) const;
+
+  std::vector<Outbound> waiting_;  ///< Oldest first.
+  std::vector<Delivery> deliveries_;
+  bool freed_ = false;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,51 @@
+#include "device/mac/rhythm.h"
+
+#include <cstdlib>
+
+namespace meshtime {
+namespace {
+
+constexpr std::int64_t kRoundsBetweenMarks = 16;
+constexpr double kMostPpb = 400 * kPpm;
+
+}  // namespace
+
+Nanos next_phase(const Trend& clock, Nanos phase, Nanos step, Nanos from) {
+  const Nanos time = clock.at(from);
+  return std::max(from, clock.solve(time + remainder_of(phase - time, step)));
+}
+
+void Rhythm::observe(const Sighting& sighting, const Pace& pace, const Hopping& hopping) {
+  const auto waited_more = [&](const Sighting& one, const Sighting& other) {
+    return centred(Trend{other.at.ns, other.uptime, uptime_ppb_}.at(one.at.ns) - one.uptime, hopping.cycle());
+  };
+  const Nanos tolerance = sighting.exact && exact() ? pace.slot / 4 : 2 * pace.lateness + pace.slot;
+  const bool restarted = !known_ || std::abs(waited_more(sighting, best_)) > tolerance;
+  if (restarted || sighting.exact) seen_.fill(sighting);
+  std::shift_right(seen_.begin(), seen_.end(), 1);
+  seen_[0] = sighting;
+  Nanos waited = 0;
+  for (const Sighting& each : seen_) waited = std::max(waited, waited_more(sighting, each));
+  const bool was_exact = best_.exact;
+  best_ = sighting;
+  best_.at = sighting.at - waited;
+
+  if (restarted) uptime_ppb_ = 0;
+  if (restarted || (sighting.exact && !was_exact)) marks_.fill(best_);
+  if (best_.at - marks_[1].at > kRoundsBetweenMarks * pace.period) marks_ = {marks_[1], best_};
+  const Nanos span = best_.at - marks_[0].at;
+  if (span > (sighting.exact ? 1 : kRoundsBetweenMarks / 2) * pace.period) {
+    const Nanos gained = centred(best_.uptime - marks_[0].uptime - span, hopping.cycle());
+    uptime_ppb_ = std::clamp(1e9 * static_cast<double>(gained) / static_cast<double>(span), -kMostPpb, kMostPpb);
+  }
+  known_ = true;
+}
+
+Nanos Rhythm::distance(const Rhythm& other, const Trend& own, const Pace& pace, const Hopping& hopping) const {
+  const Nanos x = best_.at.ns;
+  const Nanos turns = best_.round - other.rounds(own).at(x) - (slot() - other.slot()) * pace.slot;
+  return std::max(std::abs(centred(turns, pace.period)),
+                  std::abs(centred(best_.uptime - other.uptime().at(x), hopping.cycle())));
+}
+
+}  // namespace meshtime

@@ -1,0 +1,166 @@
+#include "device/mac/schedule.h"
+
+#include <cstdlib>
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kBeaconGuard = 70 * kMicrosecond;
+constexpr Nanos kCellGuard = 20 * kMicrosecond;
+constexpr Nanos kQueuedStart = 600 * kMicrosecond;  // A queued frame's sender may have to wake first.
+constexpr std::int64_t kInStepPpb = 20 * kPpm;
+constexpr std::int64_t kOutOfStepPpb = 200 * kPpm;
+constexpr std::int64_t kSlewingPpb = 1000 * kPpm;  // Two groups may slew opposite ways.
+constexpr std::int64_t kRoundsToSearch = 4;
+// On a shared channel, a frame and its answer can drown beacons this many slots before and after a
+// neighbour's.
+constexpr std::int64_t kHiddenSlots = 6;
+constexpr std::int64_t kNeighboursEachWay = 4;
+
+void merge(std::vector<Interval<Uptime>>& spans) {
+  std::ranges::sort(spans, {}, &Interval<Uptime>::earliest);
+  std::size_t kept = 0;
+  for (const Interval<Uptime>& span : spans) {
+    if (kept > 0 && span.earliest <= spans[kept - 1].latest) {
+      spans[kept - 1] = spans[kept - 1].hull(span);
+    } else {
+      spans[kept++] = span;
+    }
+  }
+  spans.resize(kept);
+}
+
+Uptime first_gap(std::span<const Interval<Uptime>> spans, Uptime from, Nanos length) {
+  for (const Interval<Uptime>& span : spans) {
+    if (span.earliest >= from + length) break;
+    from = std::max(from, span.latest);
+  }
+  return from;
+}
+
+}  // namespace
+
+void Schedule::book(Interval<Uptime> span, std::uint8_t channel) {
+  const Nanos retuning = context_.pace.retuning;
+  auto next = std::ranges::partition_point(
+      appointments_, [&](const Appointment& each) { return each.span.latest + retuning < span.earliest; });
+  for (; span.earliest < span.latest; ++next) {
+    const bool beyond = next == appointments_.end();
+    const Nanos gap = beyond || next->channel == channel ? 0 : retuning;
+    const Uptime until = beyond ? span.latest : std::min(span.latest, next->span.earliest - gap);
+    const Uptime resume = beyond ? span.latest : next->span.latest + gap;
+    if (until > span.earliest) next = appointments_.insert(next, {{span.earliest, until}, channel}) + 1;
+    if (beyond) break;
+    span.earliest = std::max(span.earliest, resume);
+  }
+}
+
+void Schedule::keep_clear(Interval<Uptime> span, bool in_sweep) {
+  beacons_.push_back(span);
+  sweep_.push_back(span.widened(in_sweep && context_.hopping.shared() ? kHiddenSlots * context_.pace.slot : 0));
+}
+
+void Schedule::await_turns(const Station& station, const Rhythm& rhythm, bool in_step, Uptime now) {
+  const Pace& pace = context_.pace;
+  const Trend clock = rhythm.rounds(context_.rounds);
+  const Nanos phase = rhythm.slot() * pace.slot;
+  const Nanos lateness = rhythm.exact() ? 0 : pace.lateness;
+  const Nanos from = std::max(now.ns - pace.slot - lateness, rhythm.observed().ns + pace.period / 3);
+  for (Uptime turn{next_phase(clock, phase, pace.period, from)}; turn < horizon_;
+       turn = {next_phase(clock, phase, pace.period, turn.ns + pace.period / 2)}) {
+    const Nanos age = turn - rhythm.observed();
+    const Nanos doubt = kBeaconGuard + drift(age, in_step ? kInStepPpb : kOutOfStepPpb);
+    const Uptime start = turn + pace.notice;
+    const auto channel = [&](std::int64_t attempt) {
+      return context_.hopping.beacon_channel(station.device, rhythm.uptime().at(turn.ns), attempt);
+    };
+    const Nanos before_next = std::max(pace.attempt_gap - pace.retuning - kBeaconGuard, kBeaconGuard);
+    const Nanos after = pace.attempts > 1 ? std::min(doubt, before_next) : doubt;
+    const Interval<Uptime> search = Interval<Uptime>{start, start}.widened(drift(age, kSlewingPpb));
+    if (age > kRoundsToSearch * pace.period) book(search, channel(0));
+    for (std::int64_t attempt = 0; attempt < pace.attempts; ++attempt) {
+      const Uptime at = start + attempt * pace.attempt_gap;
+      book({at - doubt, at + after + lateness}, channel(attempt));
+    }
+    searches_.push_back({search.widened(pace.slot / 2), channel(0)});
+    keep_clear({start - doubt - pace.retuning, start + pace.slot}, !station.vehicle);
+  }
+}
+
+// A frame that is caught in a cell must be over, with its answer, before the next beacon.
+void Schedule::add_cells(Uptime now) {
+  const Pace& pace = context_.pace;
+  const Nanos guard = kCellGuard + context_.hopping.phase_unit();
+  const Nanos late = context_.ratings.timed_frames ? 0 : kQueuedStart + pace.retuning;
+  for (Uptime cell{divide_down(now.ns, pace.cell_gap) * pace.cell_gap}; cell < horizon_; cell = cell + pace.cell_gap) {
+    if (next_free(cell, context_.longest_exchange(), false) == cell)
+      book({cell - guard, cell + guard + late}, context_.hopping.cell_channel(context_.device, cell.ns));
+  }
+}
+
+void Schedule::draw_up(const NeighbourTable& table, const Sleep& sleep, Uptime now) {
+  const Pace& pace = context_.pace;
+  horizon_ = std::max(context_.next_turn, now) + pace.period / 4;
+  appointments_.clear();
+  searches_.clear();
+  beacons_.clear();
+  sweep_.clear();
+
+  const Uptime turn = context_.next_turn;
+  const Uptime last_turn = turn - pace.period;
+  for (const Uptime each : {last_turn, turn}) keep_clear({each, each + pace.notice + pace.slot}, true);
+  // Where a frame is stamped as it is queued, the time taken to wake would count as delay.
+  if (!context_.ratings.timed_frames)
+    book({turn, turn + kBeaconGuard}, context_.hopping.beacon_channel(context_.device, turn.ns, 0));
+  // Those that it relies on come first. Among equals, each round has another order.
+  const std::span<const Station> stations = table.all();
+  const auto first = static_cast<std::size_t>(turn.ns / pace.period);
+  for (const bool relied_on : {true, false}) {
+    for (std::size_t n = 0; n < stations.size(); ++n) {
+      const Station& station = stations[(first + n) % stations.size()];
+      if (relied_on == (!station.vehicle && station.proven(pace.silence, now)) && table.is_expected(station, now))
+        await_turns(station, station.rhythm, table.in_step(station), now);
+    }
+  }
+  for (const Station& station : stations) {
+    if (station.former.known()) await_turns(station, station.former, true, now);
+    if (const auto at = station.announced.when(); at && *at + pace.lateness > now) {
+      const Nanos guard = kBeaconGuard + context_.hopping.phase_unit();
+      const Nanos late = context_.ratings.timed_frames ? (pace.attempts - 1) * pace.attempt_gap : pace.lateness;
+      book({*at - guard, *at + guard + late}, station.announced_channel);
+      keep_clear({*at - guard - pace.retuning, *at + pace.slot}, false);
+    }
+  }
+  merge(beacons_);
+  merge(sweep_);
+  add_cells(now);
+  if (const Uptime until = std::min(sleep.awake_until(), horizon_); until > now) {
+    for (const Appointment& search : searches_) book(search.span, search.channel);
+    book({now, until}, sleep.channel());
+  }
+  const Uptime end = appointments_.empty() ? horizon_ : appointments_.back().span.latest + pace.retuning;
+  appointments_.push_back({{std::max(end, horizon_), Uptime::never()}, sleep.channel()});
+}
+
+// Where beacons leave no gap long enough, waiting would not help.
+Uptime Schedule::next_free(Uptime from, Nanos length, bool polite) const {
+  const Uptime limit = from + context_.pace.period * 2 / 3;
+  if (const Uptime gap = polite ? first_gap(sweep_, from, length) : limit; gap < limit) return gap;
+  const Uptime gap = first_gap(beacons_, from, length);
+  return gap < limit ? gap : from;
+}
+
+bool Schedule::is_free_at(const Station& station, Uptime from, Nanos length) const {
+  const Pace& pace = context_.pace;
+  const Nanos round = station.rhythm.rounds(context_.rounds).at(from.ns - pace.notice);
+  const Nanos since_turn = centred(round - station.rhythm.slot() * pace.slot, pace.period);
+  const Nanos around = station.vehicle ? 0 : kNeighboursEachWay * pace.slot;
+  return since_turn + length < -around || since_turn > around + pace.slot;
+}
+
+Uptime Schedule::next_beacon(Uptime from) const {
+  const auto next = std::ranges::find_if(beacons_, [&](const auto& span) { return span.earliest > from; });
+  return next == beacons_.end() ? horizon_ : next->earliest;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,47 @@
+// Where the radio must be until just after the next turn: at neighbours' beacons above all, then at its own
+// cells, and then searching. Exchanges are fitted into the gaps between beacons.
+#pragma once
+
+#include "device/mac/sleep.h"
+
+namespace meshtime {
+
+struct Appointment {
+  Interval<Uptime> span;  ///< In which a frame may begin.
+  std::uint8_t channel = 0;
+};
+
+class Schedule {
+ public:
+  explicit Schedule(const MacContext& context) : context_(context) {}
+
+  void draw_up(const NeighbourTable& table, const Sleep& sleep, Uptime now);
+
+  /// In order. The last never ends, in case no schedule follows in time.
+  [[nodiscard]] std::span<const Appointment> appointments() const { return appointments_; }
+  /// The first moment from `from` on with `length` free of beacons. A `polite` sender also keeps off those
+  /// that it can only guess at.
+  [[nodiscard]] Uptime next_free(Uptime from, Nanos length, bool polite) const;
+  /// The same at a neighbour, whose own neighbours are taken to speak just before and after it.
+  [[nodiscard]] bool is_free_at(const Station& station, Uptime from, Nanos length) const;
+  /// When the next beacon that the radio must hear or send is due.
+  [[nodiscard]] Uptime next_beacon(Uptime from) const;
+
+ private:
+  using Spans = std::vector<Interval<Uptime>>;
+
+  void await_turns(const Station& station, const Rhythm& rhythm, bool in_step, Uptime now);
+  void add_cells(Uptime now);
+  void keep_clear(Interval<Uptime> span, bool in_sweep);
+  /// Adds those parts of it that no earlier appointment is in the way of.
+  void book(Interval<Uptime> span, std::uint8_t channel);
+
+  const MacContext& context_;
+  Uptime horizon_;
+  std::vector<Appointment> appointments_;
+  std::vector<Appointment> searches_;  ///< Wide spans round the turns that are in doubt.
+  Spans beacons_;
+  Spans sweep_;  ///< The same, and those that a frame from here could drown further off.
+};
+
+}  // namespace meshtime

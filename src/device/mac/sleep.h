@@ -1,0 +1,45 @@
+// When a device listens between its appointments, to find devices that keep another time. One on mains always
+// does. One on a battery does while groups form, and later for a round now and then.
+#pragma once
+
+#include "common/base/random.h"
+#include "device/mac/neighbour_table.h"
+
+namespace meshtime {
+
+class Sleep {
+ public:
+  Sleep(const MacContext& context, bool on_battery, Uptime now, std::uint64_t seed);
+
+  /// Call once a round. A device is `placed` once it has a depth in a group.
+  void review(const NeighbourTable& table, bool placed, Uptime now);
+  /// Its own time has jumped, so its neighbours' may too.
+  void unsettle(Uptime now) { unsettled_ = now; }
+
+  /// What it tells its neighbours. It stays awake for a few rounds after it first says so.
+  [[nodiscard]] bool sleeps() const { return sleeps_; }
+  [[nodiscard]] bool on_battery() const { return on_battery_; }
+  [[nodiscard]] Uptime awake_until() const { return on_battery_ ? awake_until_ : Uptime::never(); }
+  /// The channel on which it searches until its next turn.
+  [[nodiscard]] std::uint8_t channel() const { return channel_; }
+
+ private:
+  void scan_within(std::int64_t rounds, Uptime now);
+  void choose_channel(const NeighbourTable& table, Uptime now);
+
+  const MacContext& context_;
+  bool on_battery_;
+  Random random_;
+  bool sleeps_ = false;
+  Uptime awake_until_;
+  Uptime unsettled_;
+  Uptime calm_at_;
+  Uptime scanned_;
+  double scan_share_;                ///< Scatters the gaps between scans, so that neighbours take turns.
+  std::size_t most_neighbours_ = 0;  ///< Falls by one a day.
+  Uptime most_seen_;
+  std::int64_t searches_;
+  std::uint8_t channel_;
+};
+
+}  // namespace meshtime

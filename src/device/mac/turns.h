@@ -1,0 +1,42 @@
+// What the exchange of beacons and the owner of the radio tell each other.
+#pragma once
+
+#include "device/steering/estimator.h"
+#include "device/wire/beacon.h"
+
+namespace meshtime {
+
+struct OutgoingBeacon {
+  Bytes body;
+  /// Set for one frame in the device's turn, whose transmit timestamp comes back under this token. Any other
+  /// beacon travels as a message, and proves only that it arrived after it was written.
+  std::uint32_t token = 0;
+  std::vector<DeviceId> readers;  ///< Those that it serves.
+};
+
+/// When this device speaks.
+struct Turns {
+  Trend clock;  ///< Against the counter. Rounds start at its multiples of the period.
+  std::int64_t slot = 0;
+  Counter next;
+  bool new_round = false;
+  bool moved = false;      ///< Neighbours that miss the beacon which says so would not hear it again.
+  bool regrouped = false;  ///< Its time has jumped, so its neighbours' may too.
+  bool placed = false;     ///< It has a depth in a group.
+};
+
+struct HeardBeacon {
+  DeviceId device = 0;
+  BeaconTiming timing;
+  bool authentic = false;
+  bool vehicle = false;
+  bool flagged = false;
+};
+
+struct AirState {
+  /// Neighbours listen only where they expect this device, and each needs its own copy of a beacon out of turn.
+  bool scheduled = false;
+  bool telling = false;  ///< The last beacon out of turn is still on its way.
+};
+
+}  // namespace meshtime
