@@ -12,6 +12,7 @@ constexpr Nanos kSlowSlot = 4 * kMillisecond;
 constexpr std::size_t kWorthAsking = 32;  // Bytes.
 constexpr int kLongestBurst = 24;         // Frames,
 constexpr int kLongestLowBurst = 6;       // and for health and bulk.
+constexpr int kFailuresToDoubt = 5;
 constexpr int kFailuresToGiveUp = 12;
 constexpr int kRefusalsToGiveUp = 64;
 constexpr std::int64_t kFloorRounds = 1;  // A class that has waited this long sends one frame before any other.
@@ -50,8 +51,24 @@ bool Courier::continues_burst(const Outbound& message, Uptime at) const {
   return burst_.to == message.to && at < burst_.open_until;
 }
 
+// What worked last time; else what its beacons suggest; else each likely value in turn.
+Nanos Courier::guess_delay(const Station& station) const {
+  if (station.delay && station.failures < kFailuresToDoubt) return *station.delay;
+  const Nanos lag = station.rhythm.lag(context_.rounds, context_.pace);
+  const bool lags = table_.in_step(station) && lag > kUsualDelay / 4;
+  switch (station.failures % 4) {
+    case 1:
+      return lags ? lag : 0;
+    case 3:
+      return (station.failures / 4 % 3 + 1) * kUsualDelay / 3;
+    default:
+      return station.delay.value_or(0);
+  }
+}
+
 Courier::Chance Courier::next_cell(const Outbound& message, const Station& station, Uptime from) const {
-  const Trend clock = station.rhythm.uptime();
+  Trend clock = station.rhythm.uptime();
+  clock.x -= guess_delay(station);
   const Nanos gap = context_.pace.cell_gap;
   const Nanos length = exchange_time(message);
   const Uptime first{next_phase(clock, 0, gap, from.ns)};
@@ -119,13 +136,17 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   message.asks_first = station != nullptr && in_cells && bytes.size() > kWorthAsking &&
                        (message.asks_first || (starts && crowding_permille_ > kCalmPermille));
 
-  if (starts) burst_ = {.to = message.to, .channel = chance.channel};
+  if (starts) burst_ = {.to = message.to, .channel = chance.channel, .delay = station != nullptr ? guess_delay(*station) : 0};
   if (message.asks_first) bytes = {};
   const std::size_t frame_bytes = piece_header_bytes(context_.device, message.to) + bytes.size();
   burst_.priority = message.priority;
   burst_.arrives = chance.at + context_.ratings.floor(frame_bytes);
-  burst_.over = burst_.arrives + (message.to ? context_.pace.answer_time : 0) +
-                (timed || !in_cells ? 0 : kQueuedWait + 2 * context_.pace.retuning);
+  burst_.over = burst_.arrives + (message.to ? context_.pace.answer_time : 0);
+  if (in_cells && !timed) burst_.over = burst_.over + kQueuedWait + 2 * context_.pace.retuning;
+  if (in_cells && station != nullptr) {
+    const bool in_doubt = station->failures > kFailuresToDoubt && station->failures % 4 == 1;
+    burst_.over = burst_.over + kUsualDelay + (in_doubt ? context_.pace.lateness : station->patience);
+  }
   burst_.in_flight = true;
   burst_.dropped = false;
   burst_.only_asked = message.asks_first;
@@ -199,20 +220,25 @@ void Courier::note_outcome(Station& station, bool answered) {
   if (burst_.frames == 1) crowding_permille_ += ((answered ? 0 : 1000) - crowding_permille_) / 8;
 }
 
-void Courier::on_answer(const AnswerFrame& answer, Uptime now) {
+void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
   Station* station = table_.find(answer.from);
   if (station == nullptr) return;
   Outbound* message = outbox_.head(answer.from, answer.priority);
   const bool current = message != nullptr && message->serial == answer.serial;
   if (!current || (answer.held == message->next_piece && !message->asks_first && !answer.refused)) {
     // It has answered one piece twice, so that was sent again too soon.
-    station->patience = std::min(2 * station->patience + kMillisecond, kMostPatience);
+    if (!context_.needs_cell(*station)) station->patience = std::min(2 * station->patience + kMillisecond, kMostPatience);
     return;
   }
   if (station->failures == 0) station->patience -= station->patience / 32;
   station->failures = 0;
   note_outcome(*station, true);
   if (burst_.to == answer.from && burst_.priority == answer.priority) {
+    if (context_.needs_cell(*station)) {
+      station->delay = burst_.delay;
+      const Nanos late = arrived - burst_.arrives - context_.pace.answer_time - kUsualDelay;
+      station->patience = std::clamp<Nanos>(late + late / 4, 0, context_.pace.lateness);
+    }
     burst_.in_flight = false;
     burst_.failures = 0;
     if (answer.refused) burst_.open_until = {};
@@ -286,7 +312,7 @@ void Courier::give_way(Uptime busy_until, Uptime until, Priority priority) {
 
 std::optional<Appointment> Courier::awaited() const {
   if (!burst_.in_flight || !burst_.to) return std::nullopt;
-  return Appointment{{burst_.arrives, burst_.over - context_.ratings.floor(kAnswerBytes) + kWakesEarly},
+  return Appointment{{burst_.arrives, burst_.over - context_.ratings.floor(kAnswerBytes)},
                      burst_.channel};
 }
 

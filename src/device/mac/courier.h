@@ -27,7 +27,7 @@ class Courier {
 
   /// The next frame, if one is due. Call it after anything has changed, until there is none.
   std::optional<Dispatch> poll(Uptime now);
-  void on_answer(const AnswerFrame& answer, Uptime now);
+  void on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now);
   /// The last frame found the air busy.
   void on_dropped(Uptime now);
   /// The radio is taken up with a neighbour's frames. Only a higher class than theirs breaks in before `until`.
@@ -51,6 +51,7 @@ class Courier {
     std::optional<DeviceId> to;
     Priority priority = Priority::bulk;
     std::uint8_t channel = 0;
+    Nanos delay = 0;  ///< That was allowed for in aiming at the cell.
     Uptime arrives;
     Uptime over;        ///< When its answer is overdue.
     Uptime open_until;  ///< The receiver is taken to be listening until then.
@@ -67,6 +68,7 @@ class Courier {
   [[nodiscard]] Nanos exchange_time(const Outbound& message) const;
   [[nodiscard]] bool continues_burst(const Outbound& message, Uptime at) const;
   [[nodiscard]] Chance next_chance(const Outbound& message, Uptime now) const;
+  [[nodiscard]] Nanos guess_delay(const Station& station) const;
   [[nodiscard]] Chance next_cell(const Outbound& message, const Station& station, Uptime from) const;
   [[nodiscard]] bool more_follows(const Outbound& message) const;
   Dispatch dispatch(Outbound& message, const Chance& chance, Uptime now);

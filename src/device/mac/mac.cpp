@@ -193,7 +193,7 @@ std::optional<Incoming> Mac::on_frame(ByteView frame, Counter arrived, std::uint
     return Incoming{.body = turn->beacon, .arrival = {arrived, frame.size()}};
   }
   if (const auto* answer = std::get_if<AnswerFrame>(&decoded); answer != nullptr && answer->to == context_.device) {
-    courier_.on_answer(*answer, clock_.now());
+    courier_.on_answer(*answer, clock_.uptime_at(arrived), clock_.now());
     replan_ = true;
   }
   const auto* piece = std::get_if<PieceFrame>(&decoded);
@@ -213,7 +213,7 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
     frames_.push_back({.bytes = encode(*taken.answer),
                        .kind = piece.kind,
                        .channel = channel,
-                       .departure = context_.ratings.timed_frames ? Departure::answer : Departure::queued});
+                       .departure = Departure::answer});
   }
   const Uptime until = std::min(answered + context_.linger(), schedule_.next_beacon(came) - context_.pace.slot / 2);
   replan_ = replan_ || lingering_ || taken.stays_on;

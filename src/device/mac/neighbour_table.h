@@ -9,6 +9,9 @@
 
 namespace meshtime {
 
+/// Links that take longer than this past their floor are served too, but less promptly.
+inline constexpr Nanos kUsualDelay = 300 * kMicrosecond;
+
 /// A message on its way in. It stays after it is whole, so that a repeat is known.
 struct Inbound {
   std::uint8_t serial = 0;
@@ -42,6 +45,8 @@ struct Station {
   int failures = 0;  ///< Frames in a row that it has not answered,
   Uptime failing_since;
   int success_permille = 1000;
+  /// By how much its cells come sooner than its frames suggest, as those are delayed. Absent until it answers.
+  std::optional<Nanos> delay;
   Nanos patience = 0;  ///< How much longer than a radio's its answers can take, as over a network.
 
   std::array<Inbound, kPriorities + 1> inbound;  ///< By class, and then that for all.

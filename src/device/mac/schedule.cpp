@@ -65,6 +65,8 @@ void Schedule::await_turns(const Station& station, const Rhythm& rhythm, bool in
   const Trend clock = rhythm.rounds(context_.rounds);
   const Nanos phase = rhythm.slot() * pace.slot;
   const Nanos lateness = rhythm.exact() ? 0 : pace.lateness;
+  // One that seems to lag may only be heard late, or its last beacons may have waited for the air.
+  const Nanos delay = in_step ? std::max<Nanos>(rhythm.lag(context_.rounds, pace), 0) : kUsualDelay;
   const Nanos from = std::max(now.ns - pace.slot - lateness, rhythm.observed().ns + pace.period / 3);
   for (Uptime turn{next_phase(clock, phase, pace.period, from)}; turn < horizon_;
        turn = {next_phase(clock, phase, pace.period, turn.ns + pace.period / 2)}) {
@@ -80,10 +82,10 @@ void Schedule::await_turns(const Station& station, const Rhythm& rhythm, bool in
     if (age > kRoundsToSearch * pace.period) book(search, channel(0));
     for (std::int64_t attempt = 0; attempt < pace.attempts; ++attempt) {
       const Uptime at = start + attempt * pace.attempt_gap;
-      book({at - doubt, at + after + lateness}, channel(attempt));
+      book({at - doubt - delay, at + after + lateness}, channel(attempt));
     }
     searches_.push_back({search.widened(pace.slot / 2), channel(0)});
-    keep_clear({start - doubt - pace.retuning, start + pace.slot}, !station.vehicle);
+    keep_clear({start - doubt - delay - pace.retuning, start + pace.slot}, !station.vehicle);
   }
 }
 
