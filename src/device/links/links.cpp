@@ -229,7 +229,7 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   const Nanos jump = std::abs(centred(clock_.at(now.ns) - last_clock.at(now.ns), pace_.period));
   const GroupId followed = speech.claim.followed ? speech.claim.followed->group : 0;
   const bool regrouped = std::exchange(followed_, followed) != followed;
-  const std::int64_t last_slot = sweep_.slot();
+  const Counter last_due = turn_;
   // A new slot must be announced when all are listening, unless the device has just changed its group.
   if (in_turn || regrouped)
     sweep_.update(neighbourhood_, {speech.sweep_group, speech.member, contacts_.unheard(now), air_.scheduled}, now);
@@ -244,13 +244,15 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   last_round_ = now;
   if (in_turn) last_turn_ = now;
   spare_ = std::min(spare_ + (in_turn ? 1 : 0), kMostSpare * kRoundsForSpare);
-  turn_ = next_turn(now);
+  // Where neighbours listen only when they expect it, a move waits for a turn in which to announce it.
+  if (in_turn || !air_.scheduled) turn_ = next_turn(now);
+  const Nanos shift = in_turn ? std::abs(centred(turn_ - last_due, pace_.period)) : 0;
   out_of_turn_ = Counter::never();
   changed_ = {.clock = clock_,
               .slot = sweep_.slot(),
               .next = turn_,
               .new_round = in_turn,
-              .moved = sweep_.slot() != last_slot || jump > kUnnoticedJump,
+              .moved = shift > kUnnoticedJump,
               .regrouped = regrouped || jump > pace_.lateness / 8,
               .placed = speech.sweep_group != 0 && (sweep_.depth() != kUnknownDepth || speech.claim.former)};
   if (in_turn && contacts_.owes_introduction()) speak_out_of_turn(kIntroductionSlots, now);

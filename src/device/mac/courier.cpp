@@ -100,8 +100,12 @@ Courier::Chance Courier::next_chance(const Outbound& message, Uptime now) const 
     chance = {hurries || takes_no_air ? from : schedule_.next_free(from, length, true), 0, Waiting::beacons};
   } else if (station != nullptr) {
     chance = next_cell(message, *station, from);
-  } else if (const auto at = announced_.when(); at && *at >= std::max(now + pace.notice, message.ready)) {
-    return {*at, context_.hopping.cell_channel(context_.device, at->ns), Waiting::announcement};
+  } else if (announced_ || !message.body) {
+    const Hopping& hopping = context_.hopping;
+    Uptime at{hopping.next_cell_for_all(context_.device, std::max({now + pace.notice, message.ready, busy_until_}).ns)};
+    for (int skipped = 0; skipped < 3 && schedule_.next_free(at, length, message.body != nullptr) != at; ++skipped)
+      at = {hopping.next_cell_for_all(context_.device, at.ns + 1)};
+    return {at, hopping.cell_channel(context_.device, at.ns), Waiting::announcement};
   } else {
     return {.waits_for = Waiting::announcement};
   }
@@ -160,7 +164,6 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   }
   if (!in_cells && station != nullptr)
     message.ready = burst_.over + kQueuedWait + station->patience;  // Unless it is answered before.
-  if (!message.to) announced_.clear();
   const PieceFrame frame{.from = context_.device,
                          .to = message.to,
                          .priority = message.priority,
@@ -274,6 +277,7 @@ void Courier::on_silence(Uptime now) {
     return;
   }
   if (station->failures++ == 0) station->failing_since = now;
+  if (!message->body && station->failures > kFailuresToDoubt + 2) return outbox_.finish(*message, false);
   if (station->failures > kFailuresToGiveUp && now - station->failing_since > context_.pace.silence / 2) {
     station->failures = 0;
     outbox_.fail_all([&](const Outbound& each) { return each.to == burst_.to; });

@@ -32,8 +32,8 @@ class Courier {
   void on_dropped(Uptime now);
   /// The radio is taken up with a neighbour's frames. Only a higher class than theirs breaks in before `until`.
   void give_way(Uptime busy_until, Uptime until, Priority priority);
-  /// This round's turn has announced a message for all, at this time.
-  void on_announced(Uptime at) { announced_ = at; }
+  /// Whether the last turn has announced a message for all.
+  void set_announced(bool announced) { announced_ = announced; }
 
   [[nodiscard]] Deadline next_timer() const { return due_; }
   /// Where the answer to the last frame will come.
@@ -88,7 +88,7 @@ class Courier {
   Uptime gives_way_until_;
   Priority gives_way_to_ = Priority::bulk;
   Uptime rests_until_;  ///< For health and bulk.
-  Deadline announced_;
+  bool announced_ = false;
   std::uint8_t serial_for_all_;
   int crowding_permille_ = 0;  ///< Of recent first frames, those that failed.
   Deadline due_;

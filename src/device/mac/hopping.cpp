@@ -7,7 +7,7 @@ namespace {
 
 // With three at each end, any four jammed channels leave two, and so does a fade.
 constexpr std::int64_t kMostAtEachEnd = 3;
-constexpr std::int64_t kChannelsForOneAtEachEnd = 4;
+constexpr std::int64_t kChannelsForThree = 12;
 
 std::int64_t draw(DeviceId device, std::int64_t number, std::int64_t below) {
   return static_cast<std::int64_t>(mix(std::uint64_t{device} << 32U | static_cast<std::uint64_t>(number)) %
@@ -21,7 +21,7 @@ Hopping::Hopping(const Pace& pace, std::int64_t channels)
       cell_gap_(pace.cell_gap),
       channels_(channels),
       beacon_channels_(
-          std::max<std::int64_t>(2 * std::min(channels / kChannelsForOneAtEachEnd, kMostAtEachEnd), 1)),
+          channels >= kChannelsForThree ? 2 * kMostAtEachEnd : channels >= 4 ? 2 : 1),
       first_cell_channel_(shared() ? 0 : (beacon_channels_ + 1) / 2),
       cell_channels_(shared() ? 1 : channels - beacon_channels_) {}
 
@@ -42,10 +42,11 @@ std::uint8_t Hopping::cell_channel(DeviceId device, Nanos time) const {
   return static_cast<std::uint8_t>(first_cell_channel_ + draw(device, cell, cell_channels_));
 }
 
-// In the middle half of the round, and so clear of the sweep.
-Nanos Hopping::announced_cell(DeviceId device, std::uint16_t phase) const {
-  const std::int64_t cells = period_ / cell_gap_;
-  return (time_of(phase) / cell_gap_ + cells / 4 + 1 + draw(device, phase, cells / 2)) * cell_gap_;
+Nanos Hopping::next_cell_for_all(DeviceId device, Nanos time) const {
+  for (std::int64_t round = divide_down(time, period_);; ++round) {
+    const std::int64_t cell = draw(~device, remainder_of(round, kRoundsInCycle), period_ / cell_gap_);
+    if (const Nanos at = round * period_ + cell * cell_gap_; at >= time) return at;
+  }
 }
 
 }  // namespace meshtime

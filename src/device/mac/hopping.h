@@ -15,6 +15,9 @@ constexpr Nanos centred(Nanos time, Nanos step) { return remainder_of(time + ste
 /// the device in question, up to whole cycles.
 class Hopping {
  public:
+  /// After this many, the pattern repeats. The number of channels for beacons divides it.
+  static constexpr std::int64_t kRoundsInCycle = 6;
+
   Hopping(const Pace& pace, std::int64_t channels);
 
   /// Each turn takes the next channel, and so does each further attempt at one turn.
@@ -22,13 +25,13 @@ class Hopping {
   [[nodiscard]] std::uint8_t nth_beacon_channel(std::int64_t n) const;
   /// For the cell nearest to `time`. Cells are at whole multiples of `Pace::cell_gap`.
   [[nodiscard]] std::uint8_t cell_channel(DeviceId device, Nanos time) const;
-  /// The time of the cell in which a device sends the message for all that it announced in a turn.
-  [[nodiscard]] Nanos announced_cell(DeviceId device, std::uint16_t phase) const;
+  /// A device has one cell in each round for sending to all. This is the time of the first from `time` on.
+  [[nodiscard]] Nanos next_cell_for_all(DeviceId device, Nanos time) const;
 
   [[nodiscard]] std::int64_t beacon_channels() const { return beacon_channels_; }
   /// Whether beacons and messages have but one channel.
   [[nodiscard]] bool shared() const { return channels_ == 1; }
-  [[nodiscard]] Nanos cycle() const { return beacon_channels_ * period_; }
+  [[nodiscard]] Nanos cycle() const { return kRoundsInCycle * period_; }
   [[nodiscard]] Nanos phase_unit() const { return divide_up(cycle(), 1 << 16); }
   [[nodiscard]] std::uint16_t phase_of(Uptime time) const {
     return static_cast<std::uint16_t>(remainder_of(time.ns, cycle()) / phase_unit());

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint32_t kPieceToken = 1U << 31U;  // Beacons have those below.
 constexpr std::uint32_t kRunOfLosses = 6;
+constexpr int kRoundsOfNotice = 5;
 constexpr int kFailuresOfTheAbsent = 3;
 
 }  // namespace
@@ -60,10 +61,13 @@ Nanos Mac::hop_time(std::size_t bytes) const {
          context_.ratings.air_time(bytes) + frames * (context_.exchange_time(0) + context_.pace.notice);
 }
 
-void Mac::greet(const Station& station) {
-  const auto is_greeting = [&](const Outbound& each) { return each.to == station.device && !each.body; };
-  if (!context_.needs_cell(station) || std::ranges::any_of(outbox_.all(), is_greeting)) return;
-  outbox_.add({MessageKind::greeting, Priority::groups, station.device, nullptr, 0, clock_.now(), clock_.now()}, true);
+void Mac::greet(std::optional<DeviceId> to) {
+  const Uptime now = clock_.now();
+  const Station* station = to ? table_.find(*to) : nullptr;
+  const auto is_greeting = [&](const Outbound& each) { return each.to == to && !each.body; };
+  if ((station != nullptr ? context_.needs_cell(*station) : table_.needs_cells(now)) &&
+      std::ranges::none_of(outbox_.all(), is_greeting))
+    outbox_.add({MessageKind::greeting, Priority::groups, to, nullptr, 0, now, now}, true);
 }
 
 void Mac::send_beacon(OutgoingBeacon beacon, Uptime ready) {
@@ -72,7 +76,7 @@ void Mac::send_beacon(OutgoingBeacon beacon, Uptime ready) {
   // Nobody would open an earlier one after this.
   outbox_.fail_all([](const Outbound& each) { return each.kind == MessageKind::beacon; });
   if (beacon.token != 0) {
-    const bool for_all = std::ranges::any_of(outbox_.all(), [](const Outbound& each) { return !each.to; });
+    const bool for_all = std::ranges::any_of(outbox_.all(), [](const Outbound& each) { return !each.to && each.body; });
     const bool on_time = now - context_.next_turn < context_.pace.attempt_gap;
     turn_ = {std::move(beacon.body), beacon.token, on_time ? std::min(context_.next_turn, now) : now, done, 0,
              for_all && table_.needs_cells(now)};
@@ -86,7 +90,7 @@ void Mac::send_beacon(OutgoingBeacon beacon, Uptime ready) {
   }
   for (const DeviceId reader : beacon.readers) {
     const Station* station = table_.find(reader);
-    if (station != nullptr && !station->proven(context_.pace.silence, now)) greet(*station);
+    if (station != nullptr && !station->proven(context_.pace.silence, now)) greet(station->device);
   }
   for (const DeviceId reader : beacon.readers) {
     message.to = reader;
@@ -115,10 +119,7 @@ void Mac::attempt_turn() {
                      .at = clock_.counter_at(start()),
                      .not_before = clock_.counter_at(timed ? turn_.ready : std::max(turn_.ready, start()))});
   ++turn_.attempt;
-  if (turn_.announces) {
-    const Nanos cycle_began = turn_.at.ns - remainder_of(turn_.at.ns, context_.hopping.cycle());
-    courier_.on_announced({cycle_began + context_.hopping.announced_cell(context_.device, phase)});
-  }
+  courier_.set_announced(turn_.announces);
 }
 
 void Mac::set_turns(const Turns& turns) {
@@ -134,14 +135,15 @@ void Mac::set_turns(const Turns& turns) {
   }
   for (Station& station : table_.all()) {
     if (!table_.is_expected(station, now)) continue;
-    const bool proven = station.proven(context_.pace.silence, now);
     // One whose beacons do not open may not know when this device speaks. It is told ever more seldom.
     station.unproven_turns += turns.new_round ? 1 : 0;
     const std::uint32_t step = station.proven_at ? kRunOfLosses : 2;
     const bool unheard = turns.new_round && !vehicle_ && !station.vehicle && station.unproven_turns % step == 0 &&
                          std::has_single_bit(station.unproven_turns / step);
-    if (unheard || (turns.moved && (proven || !(vehicle_ || station.vehicle)))) greet(station);
+    if (unheard) greet(station.device);
   }
+  if (turns.moved) rounds_since_move_ = 0;
+  if (turns.new_round && rounds_since_move_ < kRoundsOfNotice && ++rounds_since_move_ > 1) greet(std::nullopt);
 }
 
 void Mac::on_heard(const HeardBeacon& beacon) {
@@ -167,12 +169,8 @@ void Mac::on_heard(const HeardBeacon& beacon) {
   // A beacon that may be late is waited for until it has come.
   redraw_ = redraw_ || moved || !was_expected || !exact || frame.announces;
   station->sleeps = frame.sleeps;
-  if (frame.announces) {
-    const Nanos cell = hopping.announced_cell(beacon.device, frame.phase);
-    station->announced = Uptime{station->rhythm.uptime().solve(cell)};
-    station->announced_channel = hopping.cell_channel(beacon.device, cell);
-  }
-  if (stranger && !vehicle_ && !beacon.vehicle) greet(*station);
+  station->announces = frame.announces;
+  if (stranger && !vehicle_ && !beacon.vehicle) greet(station->device);
 }
 
 AirState Mac::state() const {
@@ -227,7 +225,7 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
   if (const auto greeting = decode_greeting(message_, context_, at)) {
     table_.observe(*station, greeting->sighting);
     station->sleeps = greeting->sleeps;
-    station->greeted_us = now;
+    if (piece.to) station->greeted_us = now;
     redraw_ = true;
   }
   return std::nullopt;

@@ -82,7 +82,7 @@ class Mac final : public Air {
   void attempt_turn();
   std::optional<Incoming> on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
                                    std::uint8_t channel);
-  void greet(const Station& station);
+  void greet(std::optional<DeviceId> to);
   [[nodiscard]] Uptime ready() const;
   [[nodiscard]] std::vector<Listening> plan() const;
 
@@ -104,6 +104,7 @@ class Mac final : public Air {
   std::optional<Appointment> lingering_;
   std::vector<OutgoingFrame> frames_;
   mutable std::vector<RadioPeer> peers_;
+  int rounds_since_move_ = 0;
   bool redraw_ = true;
   bool replan_ = false;
 };

@@ -10,7 +10,6 @@ namespace {
 
 constexpr std::int64_t kExpectedRounds = 16;
 constexpr std::int64_t kVehicleRounds = 8;
-constexpr std::int64_t kRoundsInDoubt = 8;
 constexpr std::int64_t kRememberedSilences = 8;
 constexpr Nanos kNoticeable = 40 * kMicrosecond;
 
@@ -46,8 +45,6 @@ bool NeighbourTable::observe(Station& station, const Sighting& sighting) {
   station.heard = sighting.at;
   if (!before.known()) return true;
   const Nanos moved = station.rhythm.distance(before, context_.rounds, pace, context_.hopping);
-  if (moved > pace.slot / 2 && !station.former.known() && station.proven(pace.silence, sighting.at))
-    station.former = before;
   return moved > kNoticeable + context_.hopping.phase_unit();
 }
 
@@ -55,10 +52,6 @@ void NeighbourTable::forget_silent(Uptime now) {
   const Pace& pace = context_.pace;
   std::erase_if(stations_,
                 [&](const Station& each) { return now - each.heard > kRememberedSilences * pace.silence; });
-  for (Station& station : stations_) {
-    if (station.former.known() && now - station.former.observed() > kRoundsInDoubt * pace.period)
-      station.former = {};
-  }
 }
 
 // A vehicle chooses a few neighbours, and the rest leave it alone.

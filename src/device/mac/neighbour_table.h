@@ -36,10 +36,7 @@ struct Station {
   std::uint32_t unproven_turns = 0;  ///< This device's, since the last beacon of its that opened.
 
   Rhythm rhythm;
-  /// For a few rounds after a jump, the rhythm from before: the frame that showed it may have been forged.
-  Rhythm former;
-  Deadline announced;  ///< When its message for all is due,
-  std::uint8_t announced_channel = 0;
+  bool announces = false;  ///< Its last beacon said that it has a message for all.
 
   std::array<std::uint8_t, kPriorities> next_serial{};
   int failures = 0;  ///< Frames in a row that it has not answered,

@@ -60,7 +60,8 @@ void Schedule::keep_clear(Interval<Uptime> span, bool in_sweep) {
   sweep_.push_back(span.widened(in_sweep && context_.hopping.shared() ? kHiddenSlots * context_.pace.slot : 0));
 }
 
-void Schedule::await_turns(const Station& station, const Rhythm& rhythm, bool in_step, Uptime now) {
+void Schedule::await_turns(const Station& station, bool in_step, Uptime now) {
+  const Rhythm& rhythm = station.rhythm;
   const Pace& pace = context_.pace;
   const Trend clock = rhythm.rounds(context_.rounds);
   const Nanos phase = rhythm.slot() * pace.slot;
@@ -89,6 +90,21 @@ void Schedule::await_turns(const Station& station, const Rhythm& rhythm, bool in
   }
 }
 
+void Schedule::await_messages_for_all(const Station& station, Uptime now) {
+  const Pace& pace = context_.pace;
+  const Hopping& hopping = context_.hopping;
+  const Trend clock = station.rhythm.uptime();
+  const Nanos guard = kBeaconGuard + hopping.phase_unit();
+  const Nanos late = context_.ratings.timed_frames ? (pace.attempts - 1) * pace.attempt_gap : pace.lateness;
+  for (Nanos cell = hopping.next_cell_for_all(station.device, clock.at(now.ns - late));
+       clock.solve(cell) < horizon_.ns; cell = hopping.next_cell_for_all(station.device, cell + 1)) {
+    const Uptime at{clock.solve(cell)};
+    if (next_free(at, pace.slot, false) != at) continue;
+    book({at - guard - station.delay.value_or(0), at + guard + late}, hopping.cell_channel(station.device, cell));
+    if (station.announces) announced_.push_back({at - guard - pace.retuning, at + pace.slot});
+  }
+}
+
 // A frame that is caught in a cell must be over, with its answer, before the next beacon.
 void Schedule::add_cells(Uptime now) {
   const Pace& pace = context_.pace;
@@ -107,6 +123,7 @@ void Schedule::draw_up(const NeighbourTable& table, const Sleep& sleep, Uptime n
   searches_.clear();
   beacons_.clear();
   sweep_.clear();
+  announced_.clear();
 
   const Uptime turn = context_.next_turn;
   const Uptime last_turn = turn - pace.period;
@@ -121,18 +138,16 @@ void Schedule::draw_up(const NeighbourTable& table, const Sleep& sleep, Uptime n
     for (std::size_t n = 0; n < stations.size(); ++n) {
       const Station& station = stations[(first + n) % stations.size()];
       if (relied_on == (!station.vehicle && station.proven(pace.silence, now)) && table.is_expected(station, now))
-        await_turns(station, station.rhythm, table.in_step(station), now);
+        await_turns(station, table.in_step(station), now);
     }
   }
+  merge(beacons_);
+  // One whose last beacon did not come may have moved, and then says so to all.
   for (const Station& station : stations) {
-    if (station.former.known()) await_turns(station, station.former, true, now);
-    if (const auto at = station.announced.when(); at && *at + pace.lateness > now) {
-      const Nanos guard = kBeaconGuard + context_.hopping.phase_unit();
-      const Nanos late = context_.ratings.timed_frames ? (pace.attempts - 1) * pace.attempt_gap : pace.lateness;
-      book({*at - guard, *at + guard + late}, station.announced_channel);
-      keep_clear({*at - guard - pace.retuning, *at + pace.slot}, false);
-    }
+    const bool missed = now - station.rhythm.observed() > pace.period + pace.slot;
+    if ((station.announces || missed) && table.is_expected(station, now)) await_messages_for_all(station, now);
   }
+  for (const Interval<Uptime>& span : announced_) keep_clear(span, false);
   merge(beacons_);
   merge(sweep_);
   add_cells(now);

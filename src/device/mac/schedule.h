@@ -30,7 +30,8 @@ class Schedule {
  private:
   using Spans = std::vector<Interval<Uptime>>;
 
-  void await_turns(const Station& station, const Rhythm& rhythm, bool in_step, Uptime now);
+  void await_turns(const Station& station, bool in_step, Uptime now);
+  void await_messages_for_all(const Station& station, Uptime now);
   void add_cells(Uptime now);
   void keep_clear(Interval<Uptime> span, bool in_sweep);
   /// Adds those parts of it that no earlier appointment is in the way of.
@@ -40,6 +41,7 @@ class Schedule {
   Uptime horizon_;
   std::vector<Appointment> appointments_;
   std::vector<Appointment> searches_;  ///< Wide spans round the turns that are in doubt.
+  Spans announced_;
   Spans beacons_;
   Spans sweep_;  ///< The same, and those that a frame from here could drown further off.
 };
