@@ -192,7 +192,7 @@ Opened Contact::receive(ByteView body, const Outline& outline, Arrival arrival, 
   return opened;
 }
 
-bool Contact::receive_enclosed(ByteView body, const Outline& outline, const SentLog& sent,
+bool Contact::receive_untimed(ByteView body, const Outline& outline, const SentLog& sent,
                                const Speaker& self, Counter now, Beacon& beacon) {
   if (!held_ || !outline.entry || now - opened_.arrived >= kSourceWindow) return false;
   const auto newer = static_cast<std::uint8_t>(outline.low_sequence - held_->sequence);
@@ -202,7 +202,7 @@ bool Contact::receive_enclosed(ByteView body, const Outline& outline, const Sent
   if (open(body, outline, echoed, self, now, beacon, reference) != Opened::sound ||
       reference.boot != held_->boot || !is_news(reference, echoed))
     return false;
-  accept(beacon, reference, echoed, self, now);
+  if (!outline.timing.aside) accept(beacon, reference, echoed, self, now);
   return true;
 }
 

@@ -28,9 +28,9 @@ class Contact {
   /// that echo fails.
   Opened receive(ByteView body, const Outline& outline, Arrival arrival, const SentLog& sent,
                  const Speaker& self, Random& random, Beacon& beacon);
-  /// The same for a beacon that another has passed on. Only a device heard directly is opened that way, and
-  /// the frame is never echoed.
-  bool receive_enclosed(ByteView body, const Outline& outline, const SentLog& sent, const Speaker& self,
+  /// The same for an aside, or a beacon that another has passed on. Only a device heard directly is opened that
+  /// way, and the frame is never echoed.
+  bool receive_untimed(ByteView body, const Outline& outline, const SentLog& sent, const Speaker& self,
                         Counter now, Beacon& beacon);
   /// The echo for the next beacon, if there is a frame to echo. `sequence` is that beacon's.
   std::optional<Echo> echo(std::uint64_t sequence, const Speaker& self, Counter now);

@@ -119,8 +119,9 @@ void Contacts::choose_echoes(Beacon& beacon, const Readers& readers, const Neigh
   // With room to spare, an echo that needs no guess is the safer.
   const bool long_echoes = roomy && self_.pace.envelope_bytes == 0;
   // An introduction takes the place of most other echoes, so it goes out of turn.
-  std::vector<const Contact*> newcomers = to_introduce(beacon.sequence, now);
-  const bool later = vehicle_ ? readers.scheduled : !roomy && established(beacon.sequence, now);
+  std::vector<const Contact*> newcomers;
+  if (!beacon.timing.aside) newcomers = to_introduce(beacon.sequence, now);
+  const bool later = readers.scheduled || (!vehicle_ && !roomy && established(beacon.sequence, now));
   owed_ = later && beacon.timing.in_turn && !newcomers.empty();
   if (owed_) newcomers.clear();
 

@@ -1,6 +1,7 @@
 #include "device/links/links.h"
 
 #include <bit>
+#include <cstdio>//DBG
 #include <cstdlib>
 
 #include "common/base/codec.h"
@@ -73,6 +74,7 @@ Neighbour* Links::receive(ByteView message, Arrival arrival, bool& roster_doubt)
   const auto outline = outline_of(body, self_.device, pace_.format);
   if (!outline) return nullptr;
   const Counter now = arrival.counter;
+  if (outline->timing.aside) return receive_untimed(body, *outline, now);
   Contact* contact = contacts_.admit(outline->device, now);
   if (contact == nullptr) {
     roster_doubt = roster_doubt || outline->device >= roster.size();
@@ -99,10 +101,15 @@ Neighbour* Links::receive_enclosed(ByteView message, const Neighbour& carrier, C
   if (body.empty() || vehicle_ || carrier.vehicle) return nullptr;
   const auto outline = outline_of(body, self_.device, pace_.format);
   Contact* contact = outline ? contacts_.find(outline->device) : nullptr;
-  if (!outline || contact == nullptr || contact->moves() ||
-      !contact->receive_enclosed(body, *outline, neighbourhood_.sent(), contacts_.self(), now, scratch_))
+  return contact == nullptr || contact->moves() ? nullptr : receive_untimed(body, *outline, now);
+}
+
+Neighbour* Links::receive_untimed(ByteView body, const Outline& outline, Counter now) {
+  Contact* contact = contacts_.find(outline.device);
+  if (contact == nullptr ||
+      !contact->receive_untimed(body, outline, neighbourhood_.sent(), contacts_.self(), now, scratch_))
     return nullptr;
-  return neighbourhood_.receive_enclosed(scratch_, outline->tags, body, now);
+  return neighbourhood_.receive_untimed(scratch_, outline.tags, body, now);
 }
 
 void Links::on_sent(std::uint32_t token, Counter sent, std::size_t frame_bytes) {
@@ -134,7 +141,7 @@ Counter Links::next_turn(Counter now) const {
 }
 
 BeaconTiming Links::timing(Counter now) const {
-  if (now < turn_) return {.slot = sweep_.slot(), .in_turn = false};
+  if (now < turn_) return {.slot = sweep_.slot(), .in_turn = false, .aside = !contacts_.owes_introduction()};
   // A timed frame leaves by the turn, unless the call comes too late for that.
   const bool timed = rules_.ratings.timed_frames;
   const Nanos phase = remainder_of(clock_.at((now - turn_ < pace_.attempt_gap ? turn_ : now).ns), pace_.period);
@@ -152,7 +159,7 @@ void Links::fill_timestamps(Beacon& beacon) const {
     const std::uint32_t served = contacts_.find(echo.device)->served();
     wanted |= served & (~served + 1);
   }
-  for (std::size_t back = 0; back < beacon.sent.size(); ++back) {
+  for (std::size_t back = 0; back < beacon.sent.size() && !beacon.timing.aside; ++back) {
     const auto& at = neighbourhood_.sent().back(back).at;
     if (!at) continue;
     const bool free = divide_down(at->ns, kTimeUnit) * kTimeUnit == beacon.claim.at;
@@ -199,19 +206,22 @@ void Links::utter(const Speech& speech, bool for_all, Counter now, std::vector<M
     catching_up_ = is_long(beacon.payload) && beacon.echoes.size() < wanted_echoes
                        ? kTurnsToCatchUp
                        : std::max(catching_up_ - 1, 0);
-  neighbourhood_.on_spoken(name_of(body, scheme), in_turn);
-  contacts_.on_spoken(beacon, in_turn, now);
+  if (!beacon.timing.aside) {
+    neighbourhood_.on_spoken(name_of(body, scheme), in_turn);
+    contacts_.on_spoken(beacon, in_turn, now);
+  }
   if (in_turn && !vehicle_ && body.size() + kEnvelopeBytes < pace_.envelope_bytes) {
     const std::size_t room = std::min(pace_.envelope_bytes - body.size() - kEnvelopeBytes, kLongestEnclosed);
     const ByteView enclosed = choose_enclosure(neighbourhood_, sweep_.depth(), room, pace_, now);
     if (!enclosed.empty()) body = encode_envelope({enclosed, body});
   }
   budget_.spend(body.size(), now);
+  if (getenv("DBG")) fprintf(stderr, "B %.3f %u turn %d all %d size %zu pay %zu echoes %zu aud %zu slot %ld depth %ld grp %u news %d\n", double(now.ns)/1e9, self_.device, in_turn, for_all, body.size(), beacon.payload.size(), beacon.echoes.size(), speech.audience.size(), sweep_.slot(), sweep_.depth(), beacon.claim.followed ? 1 : 0, only_for_news_);//DBG
   readers_.clear();
   for (const Echo& echo : beacon.echoes) readers_.push_back(echo.device);
   // One that travels as a message may wait, and go to each reader by itself. It leaves no sooner than now.
   const bool timed = in_turn && body.size() <= pace_.format.frame_bytes;
-  if (!timed) on_sent(token_of(beacon.sequence), now, 0);
+  if (!timed && !beacon.timing.aside) on_sent(token_of(beacon.sequence), now, 0);
   out.push_back({.kind = MessageKind::beacon, .body = std::move(body), .stamp_token = timed ? token_of(beacon.sequence) : 0});
 }
 

@@ -75,6 +75,7 @@ class Links {
   [[nodiscard]] const Pace& pace() const { return pace_; }
 
  private:
+  Neighbour* receive_untimed(ByteView body, const Outline& outline, Counter now);
   [[nodiscard]] Counter next_turn(Counter now) const;
   [[nodiscard]] BeaconTiming timing(Counter now) const;
   void fill_timestamps(Beacon& beacon) const;

@@ -101,12 +101,20 @@ Neighbour* Neighbourhood::receive(Beacon& beacon, const std::bitset<256>& tags, 
   return neighbour;
 }
 
-Neighbour* Neighbourhood::receive_enclosed(Beacon& beacon, const std::bitset<256>& tags, ByteView body,
+Neighbour* Neighbourhood::receive_untimed(Beacon& beacon, const std::bitset<256>& tags, ByteView body,
                                            Counter now) {
   Neighbour* neighbour = find(beacon.claim.device);
   if (neighbour == nullptr || neighbour->claim().boot != beacon.claim.boot ||
       beacon.sequence <= neighbour->beacon.sequence || now - neighbour->heard.counter >= kSourceWindow)
     return nullptr;
+  if (beacon.timing.aside) {
+    // Its echo and timestamps will come again in the next turn.
+    beacon.sequence = neighbour->beacon.sequence;
+    std::swap(neighbour->beacon, beacon);
+    neighbour->body.assign(body.begin(), body.end());
+    neighbour->renewed = now;
+    return neighbour;
+  }
   replace_beacon(*neighbour, beacon, tags, body, now);
   exchange(*neighbour, now);
   return neighbour;

@@ -26,8 +26,8 @@ class Neighbourhood {
   /// there is no room.
   Neighbour* receive(Beacon& beacon, const std::bitset<256>& tags, ByteView body, Arrival arrival,
                      const Roster& roster);
-  /// The same, for one that came enclosed in another's. It does not count as having heard its sender.
-  Neighbour* receive_enclosed(Beacon& beacon, const std::bitset<256>& tags, ByteView body, Counter now);
+  /// The same, for an aside or one that came enclosed in another's. It does not count as having heard its sender.
+  Neighbour* receive_untimed(Beacon& beacon, const std::bitset<256>& tags, ByteView body, Counter now);
   /// The same, for one that no sound device would have made.
   void receive_absurd(DeviceId sender, ByteView body, Counter now) const;
   void on_spoken(std::uint64_t name, bool in_turn);

@@ -132,6 +132,7 @@ std::optional<Outline> outline_of(ByteView body, DeviceId reader, const BeaconFo
   outline.device = static_cast<DeviceId>(in.within(in.natural(kDevice), 0, kMaxDevices));
   outline.low_sequence = static_cast<std::uint8_t>(in.bits(kSequenceBits));
   outline.timing.in_turn = in.flag();
+  outline.timing.aside = !outline.timing.in_turn && in.flag();
   outline.timing.slot = in.within(in.natural(kSlot), 0, kMaxSlots) - 1;
   if (in.flag()) outline.timing.phase = in.within(in.natural(kPhase), 0, format.period / kPhaseUnit) * kPhaseUnit;
 

@@ -175,7 +175,7 @@ BitWriter outline_of(const Beacon& beacon, std::span<const Echo> echoes, bool wi
   if (out.flag(with_nonce)) out.bits(beacon.nonce, 64);
   out.natural(beacon.claim.device, kDevice);
   out.bits(low_sequence, kSequenceBits);
-  out.flag(beacon.timing.in_turn);
+  if (!out.flag(beacon.timing.in_turn)) out.flag(beacon.timing.aside);
   out.natural(beacon.timing.slot + 1, kSlot);
   if (out.flag(beacon.timing.phase.has_value())) out.natural(beacon.timing.phase.value_or(0) / kPhaseUnit, kPhase);
   out.natural(std::ssize(echoes), kEchoCount);
@@ -219,9 +219,9 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
   std::span<const Echo> echoes = beacon.echoes;
   Held held = held_for(echoes);
   BitWriter content = content_of(beacon, claim, held, format_);
-  BitWriter out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes, at, format_);
+  BitWriter out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes && !beacon.timing.aside, at, format_);
   // One in its turn must fit a frame, if it can at all. One out of turn has no slot to keep to.
-  while (beacon.timing.in_turn && bytes_with_macs(out.size() + content.size(), echoes) > format_.frame_bytes) {
+  while (beacon.timing.in_turn && !echoes.empty() && bytes_with_macs(out.size() + content.size(), echoes) > format_.frame_bytes) {
     const bool hopeless = echoes.size() <= 1;
     echoes = hopeless ? std::span(beacon.echoes) : echoes.first(echoes.size() - 1);
     if (const Held now_held = held_for(echoes); now_held.size() != held.size())
@@ -230,7 +230,7 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
     if (hopeless) break;
   }
   beacon.echoes.resize(echoes.size());
-  out.append(content);
+  if (!echoes.empty()) out.append(content);
 
   Bytes body = out.take();
   Macs macs(body, claim.reference);
@@ -239,6 +239,7 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
     for (std::size_t n = mac_bytes(echo.is_short); n-- > 0;)
       body.push_back(static_cast<std::uint8_t>(mac >> (8 * n)));
   }
+  if (beacon.timing.aside) return body;
   if (written_.size() == kRemembered) written_.erase(written_.begin());
   written_.push_back(claim.reference);
   return body;
