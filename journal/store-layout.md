@@ -3,51 +3,74 @@
 ## Problem
 
 The device sees its disk as an ordered map. Most commits hold one or two rows, the disk is often flash, and after an
-accident the files are evidence. Plain SQLite failed at all three:
+accident the files are evidence. Version 0.1 was plain SQLite, where one bit in the write-ahead log's header lost every record.
 
-- A commit wrote 20 to 40 KB, and an idle daemon 64 to 88 MB a day.
-- One bit in the write-ahead log's header, or in the schema, lost every record, sometimes silently. So did 1,024 bytes cut from the file.
-- On a full disk an erase needs log space too, so the disk could not be freed. A loan of 256 MiB was a file of 500 MB.
+Version 0.2 put a hand-written commit log in front of SQLite, to save flash, and a hand-written reader of pages behind it. They lost records:
 
-## What SQLite alone can do
-
-`experiments/store-layout/layouts.py` commits 1,000 rows one at a time, each with a small index row. Cells are bytes
-kept for each row / bytes logged for each commit, by the value's mean size, with SQLite's default of `psow=1`.
-
-| layout | page | 200 B | 1200 B | 2500 B | 5000 B |
-| --- | --- | --- | --- | --- | --- |
-| row ids | 1024 | 414 / 5389 | 1439 / 7094 | 2868 / 8666 | 5370 / 11216 |
-| row ids | 2048 | 378 / 8288 | 2129 / 11657 | 2809 / 12390 | 5539 / 15187 |
-| row ids | 4096 | 380 / 14284 | 1523 / 16595 | 4182 / 21745 | 5468 / 23088 |
-| no row ids | 1024 | 784 / 6648 | 1726 / 7725 | 3038 / 9012 | 5544 / 11504 |
-| no row ids | 2048 | 346 / 9276 | 2412 / 13215 | 3504 / 14439 | 5976 / 16660 |
-| no row ids | 4096 | 339 / 14106 | 4653 / 24831 | 4755 / 24670 | 6832 / 27220 |
-
-Those figures trust a cut write to spare the rest of its sector, which [spec-review.md](spec-review.md) would not assume.
-With `psow=0` every layout logs 18 to 30 KB. No setting gets near 5 KB, since a commit changes whole pages of a table and its index.
+- With the log's first blocks wiped, an old lap was replayed over newer rows.
+- A read error was taken for damage, and the log then deleted: one passing error lost 100 rows of 100.
+- Salvage tried every offset of a page, and took bytes inside a value for a row.
+- Stamps were issued into files that had been deleted.
+- One bit in an index page hid all the records of a lone device.
 
 ## Options
 
-| option | for | against |
-| --- | --- | --- |
-| Our own log of segments, with an index in memory | one write for each row, ever | 2 GiB of copies is millions of rows: hundreds of MB of index, a full read at each start, and a migration that needs twice the disk. Not built |
-| **A small commit log in front of SQLite** | one 4 KB block a commit; old stores need no migration, as they are new ones with an empty log | each row is written about twice more when it is folded |
+`experiments/store-layout/compare.cpp` makes six commits with a restart, once for each read, write or sync, with a fault at that
+call. Cells are trials that lost a row / trials, with the silent ones in brackets. "At rest" is 300 trials (seed 1) on a killed store of 200 rows,
+and gives the mean rows lost. Times are medians on a busy virtual machine's ext4.
 
-A commit never shares a block with another, so a torn write can harm nothing that was acknowledged. That makes one block the floor.
-[formats-local.md](../docs/formats-local.md#the-store) has today's figures.
+| | commit log + SQLite (0.2) | bare SQLite, WAL | append-only file | **SQLite, journal, page sums** |
+| --- | --- | --- | --- | --- |
+| power cut | 0/122 | 0/116 | 0/15 | 0/179 |
+| reads fail for a while | 19/301 | 0/33 | 0/4 | 0/43 |
+| a read flips a bit | 6/301 | 23/33 (20) | 0/4 | 0/43 |
+| a write fails | 0/81 | 2/96 (2) | 0/7 | 0/136 |
+| a write flips a bit | 7/81 | 80/96 (80) | 0/7 | 0/136 |
+| a sync fails | 0/41 | 7/20 (7) | 0/8 | 0/43 |
+| a write is lost | 11/81 (2) | 79/96 (79) | 7/7 (2) | 6/136 (2) |
+| a write is garbled | 10/81 | 81/96 (80) | 7/7 (2) | 6/136 |
+| at rest, a bit flips | 0.12 | 48 (282) | 0 | 0 |
+| at rest, a block is wiped | 1.4 (3) | 52 (285) | 1.0 (4) | 4.2 |
+| flash for a commit of 750 B | 6.2 KB | 20 KB | 4.1 KB | 45 KB |
+| syncs, and time | 1.06, 0.16 ms | 1.04, 0.32 ms | 1, 0.27 ms | 4, 1.25 ms |
+| read at a start, with 400,000 rows | 0.6 MB | its log | 256 MB | under 0.1 MB |
+
+A write-ahead log ends at its first bad byte, without a word, and for a long time it is the only copy of the newest rows. That rules out bare SQLite.
+
+The append-only file is the best on flash and time, and as safe. It lost on what the prototype leaves out. A device lends up to 2 GiB, which is
+some three million rows: all read before the device can tell the time, and an index of a few hundred MB (estimated, at 130 B a key). Freeing
+space needs compaction, on a full disk too. All that would be ours to get right, and SQLite would stay for archives and old stores.
+
+So SQLite does the ordering, the atomic commit, the recovery and the freeing. With a rollback journal, an acknowledged row is in
+the one file, and no log is ever its only copy. What SQLite lacks is a check on its own pages, so a file layer adds one, as its `cksumvfs` does.
+Trying all 32,768 flips against a 64-bit sum mends one bit.
+
+**The price is seven times the flash, where twice was the hope.** A commit changes about three pages. Each goes to the journal and to the file, and
+the journal's header is written three times. `psow=1` or `synchronous=NORMAL` would save some of that by trusting the disk more, and were not taken.
+`layouts.py` shows that no page size helps: with `psow=0` every layout logs 18 to 30 KB even in WAL mode.
+If flash or sync time ever limits a real device, the append-only file is the design to finish.
+
+The code shrank less than expected, from 1,808 lines to about 1,650. Only some 870 run on a sound store. The rest salvage damaged files and read old ones.
+
+## What the trials found in the new design
+
+- SQLite took one bad read of a 0.1 write-ahead log for its end, and the upgrade then dropped the rest: 58 trials. The layer now reads twice whatever has no sum of ours.
+- Upgrading in place wrote to a file without sums, where a flipped bit cost a row. The old files now stay as they are until a copy is complete.
+- One lost write left a copy whose header knew of no table. It passed `integrity_check` as an empty store, and replaced the old one.
+
+Thought through, not found by trial: after a failed sync or a kill, the journal's header may be wiped only in memory. So each opening wipes and syncs it again.
 
 ## Damage
 
-- Each block has its own 64-bit sum, not a chained one. A bad block hides no later commit, and trying all 32,768 single flips mends one bit.
-- The first block of a lap is an empty commit. Without it, a torn first write could leave the last lap with a hole in it, and replaying that would bring back old values.
-- The old salvage asked SQLite for rows by id, so it needed a sound header and schema: exactly what had been lost. It now reads
-  cells straight from the pages. Each row's checksum makes that safe. Pages on the free list are skipped, or erased records would return.
-- A flipped count in an index page hides rows and gives no error. Only `integrity_check` sees it, so `collect` runs that first. The daemon does not: it would read the whole file at each start.
+- What looks like damage is first tried again from a fresh cache. A sector counts as bad only if it fails four times while another part of the file reads.
+- Salvage still reads cells by hand, as Debian's SQLite has no recovery extension, and SQL needs a sound header and schema. It takes only the
+  cells that a page lists. A ghost row now needs a damaged pointer that lands on planted bytes.
 - A bad row reads as absent. An error would fail the same read at every start, whereas absence is an old disk, which devices mend from their neighbours.
-- A flip in `user_version` once passed for a newer format, and the store refused to open for good. The version is written twice.
+- A lost write leaves an old page with a good sum. Only `integrity_check` sees that, so the daemon runs it at the start on stores of up to 32 MiB.
+- A flip in `user_version` once passed for a newer format. The version is written twice.
+- Archives keep WAL mode and no page sums. They are written in large commits, each copied into the file at once, and other tools may write to them.
 
 ## A full disk
 
-A reserve file that is deleted when needed can be taken by another program in that moment. So the reserve is the write-ahead log itself,
-kept as 256 KiB of zeros, which SQLite reads as empty. That is not enough: a commit log full of new rows could not be folded, and the
-erase could not get in behind them. So a write is accepted only after the database's file has had room set aside for it.
+A reserve file that is deleted when needed can be taken by another program in that moment. So the reserve is the journal itself. An erase may touch
+every page, so it is kept as long as the file, up to 8 MiB. New rows are refused while it cannot be.

@@ -28,14 +28,15 @@ def stores_in(path: Path) -> list[Path]:
 
 
 def _read_rows(path: Path) -> dict[bytes, bytes]:
-    """From a copy, since SQLite writes to a file to replay its write-ahead log."""
+    """From a copy, since SQLite writes to a file to replay its write-ahead log or its journal."""
     with tempfile.TemporaryDirectory() as folder:
         copy = shutil.copyfile(path, f"{folder}/store")
-        with contextlib.suppress(FileNotFoundError):
-            shutil.copyfile(f"{path}-wal", f"{copy}-wal")
+        for ending in ("-wal", "-journal"):
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copyfile(f"{path}{ending}", f"{copy}{ending}")
         try:
             with contextlib.closing(sqlite3.connect(copy)) as database:
-                require(database.execute("PRAGMA user_version").fetchone() == (1,),
+                require(database.execute("PRAGMA user_version").fetchone() in ((1,), (3,)),
                         f"{path} was not closed cleanly: read it with `meshtime collect`, and check the archive")
                 rows = dict(database.execute("SELECT key, value FROM item"))
         except sqlite3.Error as error:

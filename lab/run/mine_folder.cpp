@@ -12,7 +12,6 @@
 #include "host/os/folder.h"
 #include "host/provision/folder.h"
 #include "host/provision/keys.h"
-#include "host/store/commit_log.h"
 #include "host/store/store.h"
 #include "lab/device/cable.h"
 #include "lab/run/logbook.h"
@@ -27,10 +26,6 @@ constexpr const char* kOldDisks = "old-disks";
 constexpr const char* kAuthorityFile = "authority.key";
 constexpr const char* kClockFile = "clock";
 constexpr Nanos kStartPatience = 10 * kSecond;
-
-std::array<std::string, 3> store_files() {
-  return {commit_log_of(kStoreFile), kStoreFile, log_of(kStoreFile)};
-}
 
 bool locked(const fs::path& folder) {
   try {
@@ -127,7 +122,7 @@ void MineFolder::publish_clock(HostTime origin, double speed) const {
 void MineFolder::keep_old_disk(DeviceNumber device, std::uint32_t kill) const {
   const fs::path copy = old_disk(device, kill);
   if (!fs::create_directories(copy)) return;
-  for (const std::string& name : store_files()) {
+  for (const fs::path& name : files_of_store(kStoreFile)) {
     if (fs::exists(of(device) / name)) fs::copy_file(of(device) / name, copy / name);
   }
 }
@@ -137,7 +132,7 @@ void MineFolder::strike(DeviceNumber device, std::uint32_t kill, const Happening
   if (event.to == kForever) {
     fs::remove_all(of(device));
   } else if (event.disk == DiskFate::empty || (event.disk == DiskFate::old && fs::exists(copy))) {
-    for (const std::string& name : store_files()) {
+    for (const fs::path& name : files_of_store(kStoreFile)) {
       fs::remove(of(device) / name);
       if (fs::exists(copy / name) && fs::exists(of(device))) fs::rename(copy / name, of(device) / name);
     }

@@ -97,15 +97,14 @@ class FastDevice final : public TestDevice, public Platform {
 class Stall {
  public:
   explicit Stall(const std::filesystem::path& folder)
-      : disk_({}, [folder, released = release_.get_future().share()](int fd) {
-          if (std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd)).parent_path() == folder)
-            released.wait();
-          return 0;
+      : disk_([folder, released = release_.get_future().share()](const DiskCall& call) {
+          if (call.kind == DiskCall::Kind::sync && call.file().parent_path() == folder) released.wait();
+          return call.run();
         }) {}
 
  private:
   std::promise<void> release_;
-  DiskHooks disk_;
+  DiskHook disk_;
 };
 
 class ServeTest : public testing::Test {

@@ -11,12 +11,11 @@
 #include "common/base/text.h"
 #include "common/crypto/crypto.h"
 #include "host/os/descriptor.h"
+#include "host/store/page_sums.h"
 
 namespace meshtime {
 namespace {
 
-/// A file says 2 while it needs its commit log, and 1 when it is whole without one.
-constexpr std::int64_t kVersion = 2;
 /// The application id repeats the version, so that a flipped bit cannot pass for a newer format.
 constexpr std::int64_t kApplication = 0x4D540000;
 
@@ -24,26 +23,27 @@ constexpr std::int64_t kApplication = 0x4D540000;
 constexpr const char* kSettings =
     "PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=64; PRAGMA trusted_schema=OFF;"
     "PRAGMA cell_size_check=ON";
-constexpr const char* kWriterSettings =
-    "PRAGMA synchronous=FULL; PRAGMA secure_delete=FAST; PRAGMA journal_mode=WAL;"
-    "PRAGMA wal_autocheckpoint=0";
-constexpr const char* kNewFileSettings = "PRAGMA page_size=4096; PRAGMA auto_vacuum=INCREMENTAL";
+constexpr const char* kWriterSettings = "PRAGMA synchronous=FULL; PRAGMA secure_delete=FAST";
 // With row ids, since a table without them gives all but small values an overflow page of their own.
 constexpr std::string_view kTable = "CREATE TABLE item(key BLOB NOT NULL UNIQUE, value BLOB, sum INTEGER)";
-
-std::string set_version(std::int64_t version) {
-  return fmt::format("PRAGMA user_version={}; PRAGMA application_id={}", version, kApplication + version);
-}
 
 std::string uri_of(const std::filesystem::path& file, bool writes) {
   std::string uri = "file:";
   for (const char next : file.string()) uri += fmt::format("%{:02x}", static_cast<std::uint8_t>(next));
   // By default SQLite trusts that a write cut short spares the rest of its sector, where earlier commits are.
-  if (writes) return uri + "?psow=0";
-  // A reader takes no locks, and makes no log where there is none.
-  std::error_code error;
-  const bool logged = std::filesystem::exists(log_of(file), error) && !std::filesystem::is_empty(file, error);
-  return uri + (logged ? "?vfs=unix-none" : "?immutable=1");
+  return uri + (writes ? "?psow=0" : "?immutable=1");
+}
+
+/// A connection does not know why a commit failed, but its files do.
+int system_error_of(sqlite3* connection) {
+  int cause = sqlite3_system_errno(connection);
+  for (const int which : {SQLITE_FCNTL_FILE_POINTER, SQLITE_FCNTL_JOURNAL_POINTER}) {
+    sqlite3_file* file = nullptr;
+    if (cause == 0) sqlite3_file_control(connection, "main", which, &file);
+    if (file != nullptr && file->pMethods != nullptr)
+      file->pMethods->xFileControl(file, SQLITE_FCNTL_LAST_ERRNO, &cause);
+  }
+  return cause;
 }
 
 }  // namespace
@@ -119,11 +119,12 @@ void configure_sqlite() {
 }
 
 std::filesystem::path log_of(std::filesystem::path file) { return file += "-wal"; }
+std::filesystem::path journal_of(std::filesystem::path file) { return file += "-journal"; }
 
 Database::Database(const std::filesystem::path& file, Access access)
     : file_(std::filesystem::absolute(file)) {
   configure_sqlite();
-  const bool writes = access == Access::write;
+  const bool writes = access != Access::read;
   // SQLite would let everyone read a new file. Its log takes the mode of the file.
   if (writes && !Descriptor(open(file_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600))) {
     throw DatabaseError(fmt::format("cannot open {}: {}", file_.string(), errno_text()), false);
@@ -131,28 +132,43 @@ Database::Database(const std::filesystem::path& file, Access access)
   sqlite3* opened = nullptr;
   const int flags =
       SQLITE_OPEN_NOMUTEX | SQLITE_OPEN_URI | (writes ? SQLITE_OPEN_READWRITE : SQLITE_OPEN_READONLY);
-  const int code = sqlite3_open_v2(uri_of(file_, writes).c_str(), &opened, flags, nullptr);
+  const int code = sqlite3_open_v2(uri_of(file_, writes).c_str(), &opened, flags, page_sum_layer());
   connection_.reset(opened);
   check(code);
   check(sqlite3_db_config(opened, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr));
   run(kSettings);
   check_format();
-  if (writes && Query(*this, "PRAGMA page_count").only() == 0) run(kNewFileSettings);
   if (writes) run(kWriterSettings);
+  if (writes && Query(*this, "PRAGMA page_count").only() == 0) {
+    run("PRAGMA page_size=4096");
+    int reserved = access == Access::device ? kPageSumBytes : 0;
+    check(sqlite3_file_control(opened, "main", SQLITE_FCNTL_RESERVE_BYTES, &reserved));
+    run("PRAGMA auto_vacuum=FULL");
+  }
+  if (writes) run(access == Access::device ? "PRAGMA journal_mode=PERSIST" : "PRAGMA journal_mode=WAL");
+  if (access != Access::write) check_length();
+  if (access == Access::device && !has_table_) create_table(kSummedVersion);
+}
+
+void Database::check_length() {
+  // SQLite reads the missing end of a page as zeros.
+  const std::int64_t bytes =
+      Query(*this, "PRAGMA page_count").only() * Query(*this, "PRAGMA page_size").only();
+  const auto size = static_cast<std::int64_t>(std::filesystem::file_size(file_));
+  if (size < bytes) fail("it ends in the middle of a page");
+  if (size > bytes && !has_table_) fail("its header does not know of its rows");
 }
 
 void Database::check_format() {
-  const std::int64_t version = Query(*this, "PRAGMA user_version").only();
-  const bool stated_twice = Query(*this, "PRAGMA application_id").only() == kApplication + version;
-  if (version > kVersion && stated_twice) {
+  version_ = Query(*this, "PRAGMA user_version").only();
+  if (version_ > kSummedVersion && Query(*this, "PRAGMA application_id").only() == kApplication + version_) {
     throw DatabaseError(
         fmt::format("{} is in version {} of the store's format, and this program knows version {}",
-                    file_.string(), version, kVersion),
+                    file_.string(), version_, kSummedVersion),
         false);
   }
-  needs_commit_log_ = version == kVersion && stated_twice;
   has_table_ = Query(*this, "PRAGMA page_count").only() > 1;
-  if (!has_table_ && version == 0) return;
+  if (!has_table_ && version_ == 0) return;
   // The table and its index are the first pages, after one that maps pages in a file that can shrink.
   const std::int64_t root = Query(*this, "PRAGMA auto_vacuum").only() == 0 ? 2 : 3;
   const Bytes table(kTable.begin(), kTable.end());
@@ -179,11 +195,12 @@ void Database::check(int code) const {
   if (code == SQLITE_OK) return;
   // The statements are fixed, so a plain error means that the schema is not the one that was written. The
   // file has been opened for writing, so only its header can make it read-only.
-  const bool damage =
-      code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR || code == SQLITE_READONLY;
+  const bool damage = sqlite3_extended_errcode(connection_.get()) == SQLITE_IOERR_CORRUPTFS ||
+                      code == SQLITE_CORRUPT || code == SQLITE_NOTADB || code == SQLITE_ERROR ||
+                      code == SQLITE_READONLY;
   std::string message =
       fmt::format("{}{}: {}", file_.string(), damage ? " is damaged" : "", sqlite3_errmsg(connection_.get()));
-  if (const int cause = sqlite3_system_errno(connection_.get());
+  if (const int cause = system_error_of(connection_.get());
       cause != 0 && (code == SQLITE_IOERR || code == SQLITE_CANTOPEN)) {
     message += fmt::format(" ({})", std::generic_category().message(cause));
   }
@@ -194,9 +211,21 @@ void Database::run(const char* script) {
   check(sqlite3_exec(connection_.get(), script, nullptr, nullptr, nullptr));
 }
 
-void Database::begin() {
-  if (!has_table_) run(fmt::format("BEGIN; {}; {}; COMMIT", kTable, set_version(1)).c_str());
+void Database::create_table(std::int64_t version) {
+  run(fmt::format("BEGIN; {}", kTable).c_str());
+  set_version(version);
+  commit();
   has_table_ = true;
+}
+
+void Database::set_version(std::int64_t version) {
+  run(fmt::format("PRAGMA user_version={}; PRAGMA application_id={}", version, kApplication + version)
+          .c_str());
+  version_ = version;
+}
+
+void Database::begin() {
+  if (!has_table_) create_table(1);
   Query(*this, "BEGIN").step();
 }
 
@@ -221,8 +250,7 @@ bool Database::put_if_absent(const Row& row) {
 
 void Database::erase(const Bytes& key) { Query(*this, "DELETE FROM item WHERE key = ?").bind(key).step(); }
 
-std::vector<Row> Database::read(const KeyRange& range, std::vector<Bytes>& damaged,
-                                const std::function<bool(ByteView key)>& skip) {
+std::vector<Row> Database::read(const KeyRange& range, std::vector<Bytes>& damaged) {
   std::vector<Row> rows;
   if (!has_table_) return rows;
   Query query(*this, range.descending
@@ -230,7 +258,6 @@ std::vector<Row> Database::read(const KeyRange& range, std::vector<Bytes>& damag
                          : "SELECT key, value, sum FROM item WHERE key >= ? AND key < ? ORDER BY key");
   query.bind(range.from).bind(range.to);
   while (rows.size() < range.limit && query.step()) {
-    if (skip && skip(query.bytes(0))) continue;
     if (auto row = query.row()) {
       rows.push_back(std::move(*row));
     } else {
@@ -240,25 +267,27 @@ std::vector<Row> Database::read(const KeyRange& range, std::vector<Bytes>& damag
   return rows;
 }
 
-void Database::set_needs_commit_log(bool needs) {
-  if (needs == needs_commit_log_) return;
-  begin();
-  run(set_version(needs ? kVersion : 1).c_str());
-  commit();
-  needs_commit_log_ = needs;
+void Database::copy_to(Database& other) {
+  // The count comes from the index, and the rows from the table.
+  std::int64_t left = Query(*this, "SELECT count(*) FROM item").only();
+  for (Query query(*this, "SELECT key, value, sum FROM item"); query.step(); --left) {
+    const std::optional<Row> row = query.row();
+    if (!row) fail("a row fails its checksum");
+    other.put(*row);
+  }
+  if (left != 0) fail("its pages do not agree with each other");
 }
 
-std::uint64_t Database::free_bytes() {
-  return static_cast<std::uint64_t>(Query(*this, "PRAGMA freelist_count").only() *
-                                    Query(*this, "PRAGMA page_size").only());
+bool Database::has_flipped_bit() const {
+  bool mended = false;
+  check(sqlite3_file_control(connection_.get(), "main", kAskIfMended, &mended));
+  return mended;
 }
 
-void Database::shrink(std::uint64_t bytes) {
-  run(fmt::format("PRAGMA incremental_vacuum({})", bytes / kPageBytes).c_str());
-}
-
-void Database::checkpoint() {
-  check(sqlite3_wal_checkpoint_v2(connection_.get(), nullptr, SQLITE_CHECKPOINT_RESTART, nullptr, nullptr));
+bool Database::has_moved() const {
+  int moved = 0;
+  check(sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &moved));
+  return moved != 0;
 }
 
 void Database::empty_log() {

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <map>
 #include <memory>
 #include <stdexcept>
@@ -18,16 +17,19 @@ namespace meshtime {
 struct DatabaseError : std::runtime_error {
   DatabaseError(const std::string& message, bool is_damage)
       : std::runtime_error(message), damage(is_damage) {}
-  bool damage;  ///< The file's structure is broken, so trying again will not help.
+  bool damage;  ///< Part of the file is not as it was written, or cannot be read.
 };
 
 /// Every call may throw DatabaseError. Closing rolls back an open transaction.
 class Database {
  public:
-  enum class Access { read, write };
-  static constexpr std::size_t kPageBytes = 4096;
+  enum class Access {
+    read,    ///< Changes nothing, and looks at no file but the one.
+    write,   ///< For archives and excerpts: commits go to a write-ahead log. See `empty_log`.
+    device,  ///< Commits go into the file, behind a rollback journal. A new file has page sums.
+  };
 
-  /// With `write`, makes the file if there is none. With `read`, changes nothing.
+  /// Makes the file if there is none, unless it is only to be read.
   Database(const std::filesystem::path& file, Access access);
 
   void begin();
@@ -36,25 +38,22 @@ class Database {
   void put(const Row& row);
   bool put_if_absent(const Row& row);
   void erase(const Bytes& key);
-  /// Leaves out rows for whose key `skip` holds, and damaged rows, whose keys it adds to `damaged`.
-  std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged,
-                        const std::function<bool(ByteView key)>& skip = {});
+  /// Leaves out damaged rows, and adds their keys to `damaged`.
+  std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged);
+  /// Puts every row into `other`. Throws if any is damaged or out of reach.
+  void copy_to(Database& other);
   /// Reads the whole file, and throws if its structure is broken anywhere.
   void check_structure();
-
-  /// Whether the file says that its latest commits may be in a commit log.
-  [[nodiscard]] bool needs_commit_log() const { return needs_commit_log_; }
-  void set_needs_commit_log(bool needs);
-
-  /// The space inside the file that erased rows have left.
-  std::uint64_t free_bytes();
-  /// Gives that much of it back to the file system.
-  void shrink(std::uint64_t bytes);
-
-  /// Copies the write-ahead log into the file. The next commit writes over the log from its start.
-  void checkpoint();
-  /// The same, and leaves the log empty.
+  /// Copies the write-ahead log into the file, and leaves the log empty.
   void empty_log();
+
+  /// Of the format: see docs/formats-local.md.
+  [[nodiscard]] std::int64_t version() const { return version_; }
+  void set_version(std::int64_t version);
+  /// Whether a flipped bit has been found. It is read correctly, but is still in the file.
+  [[nodiscard]] bool has_flipped_bit() const;
+  /// Whether the file has been deleted or replaced since it was opened.
+  [[nodiscard]] bool has_moved() const;
 
  private:
   struct Close {
@@ -66,13 +65,15 @@ class Database {
   void check(int code) const;
   void run(const char* script);
   void check_format();
+  void check_length();
+  void create_table(std::int64_t version);
   [[noreturn]] void fail(const std::string& how) const;
 
   std::filesystem::path file_;
   std::unique_ptr<sqlite3, Close> connection_;
   std::map<const char*, std::unique_ptr<sqlite3_stmt, Close>> prepared_;
   bool has_table_ = false;
-  bool needs_commit_log_ = false;
+  std::int64_t version_ = 0;
 };
 
 /// The checksum that is stored with a row.
@@ -83,5 +84,7 @@ void configure_sqlite();
 
 /// The write-ahead log that belongs to a database file.
 std::filesystem::path log_of(std::filesystem::path file);
+/// Its rollback journal.
+std::filesystem::path journal_of(std::filesystem::path file);
 
 }  // namespace meshtime

@@ -20,7 +20,7 @@ Row row(std::uint32_t number, std::size_t bytes = 600) {
 TEST(FullDisk, StillTakesErasesAndThenNewRows) {
   const TestFolder folder;
   if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
-      mount("none", folder.path.c_str(), "tmpfs", 0, "size=3m") != 0) {
+      mount("none", folder.path.c_str(), "tmpfs", 0, "size=5m") != 0) {
     GTEST_SKIP() << "this user may not mount a file system";
   }
   std::optional<Store> store;
@@ -37,7 +37,7 @@ TEST(FullDisk, StillTakesErasesAndThenNewRows) {
   std::uint32_t held = 0;
   while (apply({.puts = {row(held)}}).error.empty()) ++held;
   EXPECT_GT(held, 2500);
-  folder.write("the rest", std::string(1'000'000, 'x'));
+  folder.write("the rest", std::string(4'000'000, 'x'));
   restart();
   EXPECT_THAT(apply({.puts = {row(held)}}).error, testing::HasSubstr("the disk is full"));
   for (std::size_t i = 0; i < 300; ++i) ASSERT_EQ(apply({.puts = {row(0, 600 + i % 50)}}).error, "");

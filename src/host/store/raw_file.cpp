@@ -2,43 +2,56 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
+#include <utility>
 
 namespace meshtime {
 
 RawFile::RawFile(const std::filesystem::path& path)
-    : file_(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)) {
+    : path_(path), file_(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK)) {
   if (!file_ && errno == ENOENT) return;
   struct stat status {};
   if (!file_ || fstat(file_.get(), &status) != 0) throw_errno("cannot read " + path.string());
   size_ = static_cast<std::uint64_t>(status.st_size);
 }
 
+std::optional<Bytes> RawFile::read_twice(std::uint64_t offset, std::size_t count) const {
+  std::array<Bytes, 2> both{Bytes(count), Bytes(count)};
+  const auto held = std::min<std::uint64_t>(count, size_ - std::min(size_, offset));
+  errno = EIO;
+  for (Bytes& bytes : both) {
+    if (held > 0 &&
+        std::cmp_not_equal(pread(file_.get(), bytes.data(), held, static_cast<off_t>(offset)), held))
+      return std::nullopt;
+  }
+  return both[0] == both[1] ? std::optional(std::move(both[0])) : std::nullopt;
+}
+
+Bytes RawFile::read_sector(std::uint64_t offset, std::size_t count) const {
+  // A bad sector fails again and again while the rest of the file, fetched afresh, does not.
+  constexpr int kTries = 4;
+  bool alone = true;
+  for (int tries = 0; tries < kTries; ++tries) {
+    if (auto bytes = read_twice(offset, count)) return std::move(*bytes);
+    posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);
+    alone = alone && read_twice(offset < size_ / 2 ? size_ - 1 : 0, 1);
+  }
+  if (!alone) throw_errno("cannot read " + path_.string());
+  return Bytes(count);
+}
+
 Bytes RawFile::read(std::uint64_t offset, std::size_t count) const {
-  if (offset >= size_) return {};
-  Bytes bytes(count);
-  const ssize_t got = pread(file_.get(), bytes.data(), count, static_cast<off_t>(offset));
-  bytes.resize(static_cast<std::size_t>(std::max<ssize_t>(got, 0)));
+  constexpr std::size_t kSectorBytes = 4096;
+  Bytes bytes = read_twice(offset, count).value_or(Bytes());
+  while (bytes.size() < count) {
+    const Bytes next = read_sector(offset + bytes.size(), std::min(kSectorBytes, count - bytes.size()));
+    bytes.insert(bytes.end(), next.begin(), next.end());
+  }
   return bytes;
-}
-
-void allocate_file(const std::filesystem::path& path, std::uint64_t bytes) {
-  const Descriptor file(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  if (file) errno = posix_fallocate(file.get(), 0, static_cast<off_t>(bytes));
-  if (errno != 0) throw_errno("cannot make " + path.string());
-}
-
-bool allocate_ahead(const Descriptor& file, std::uint64_t bytes) {
-  const off_t end = lseek(file.get(), 0, SEEK_END);
-  if (fallocate(file.get(), FALLOC_FL_KEEP_SIZE, end, static_cast<off_t>(bytes)) == 0) return true;
-  // File systems for raw flash cannot set space aside. There, seeing it free must do.
-  struct statvfs disk {};
-  return errno == EOPNOTSUPP && fstatvfs(file.get(), &disk) == 0 &&
-         disk.f_bavail * disk.f_frsize >= 2 * bytes;
 }
 
 }  // namespace meshtime

@@ -1,7 +1,8 @@
-// The bytes of a store's files, without SQLite, and space set aside for them.
+// The bytes of a store's files, without SQLite.
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
 #include "common/base/bytes.h"
 #include "host/os/descriptor.h"
@@ -15,17 +16,17 @@ class RawFile {
   explicit RawFile(const std::filesystem::path& path);
 
   [[nodiscard]] std::uint64_t size() const { return size_; }
-  /// Gives fewer bytes at the end of the file, and where the medium cannot be read.
+  /// Reads until the same bytes come twice. Zeros stand for what is past the end, or in a bad sector. Throws
+  /// std::system_error if it is the whole disk that fails.
   [[nodiscard]] Bytes read(std::uint64_t offset, std::size_t count) const;
 
  private:
+  [[nodiscard]] std::optional<Bytes> read_twice(std::uint64_t offset, std::size_t count) const;
+  [[nodiscard]] Bytes read_sector(std::uint64_t offset, std::size_t count) const;
+
+  std::filesystem::path path_;
   Descriptor file_;
   std::uint64_t size_ = 0;
 };
-
-/// Makes a private file, if there is none, and fills it out to `bytes` with zeros. Throws std::system_error.
-void allocate_file(const std::filesystem::path& path, std::uint64_t bytes);
-/// Sets space aside for the file to grow by `bytes`, and leaves its length. False if the disk lacks it.
-bool allocate_ahead(const Descriptor& file, std::uint64_t bytes);
 
 }  // namespace meshtime

@@ -2,59 +2,91 @@
 
 #include <fmt/core.h>
 
+#include <fstream>
+
 #include "common/base/error.h"
-#include "host/store/commit_log.h"
-#include "host/store/damage.h"
+#include "common/base/text.h"
+#include "host/store/old_formats.h"
+#include "host/store/raw_file.h"
+#include "host/store/recovery.h"
 #include "host/store/salvage.h"
 
 namespace meshtime {
 
-StoreReader::StoreReader(std::filesystem::path file, Check check) : file_(std::move(file)) {
+namespace fs = std::filesystem;
+
+StoreReader::StoreReader(fs::path file, Check check) : file_(std::move(file)) {
   try {
     try {
       open(check);
     } catch (const DatabaseError& error) {
       salvage_after(error);
     }
-    LoggedCommits logged = logged_commits(file_, database_.get());
-    changes_ = std::move(logged.changes);
-    damage_.insert(damage_.end(), logged.damage.begin(), logged.damage.end());
   } catch (const std::runtime_error& error) {
-    std::error_code ignored;
-    if (!scratch_.empty()) std::filesystem::remove_all(scratch_, ignored);
+    remove_copy();
     throw BadInput(error.what());
   }
 }
 
-StoreReader::~StoreReader() {
+StoreReader::~StoreReader() { remove_copy(); }
+
+void StoreReader::remove_copy() {
   database_.reset();
   std::error_code ignored;
-  if (!scratch_.empty()) std::filesystem::remove_all(scratch_, ignored);
+  if (!copy_.empty()) fs::remove_all(copy_.parent_path(), ignored);
 }
 
 void StoreReader::open(Check check) {
-  check_files(file_);
-  if (!std::filesystem::exists(file_)) return;
-  database_ = std::make_unique<Database>(file_, Database::Access::read);
+  const bool whole = is_whole_by_itself(file_);
+  if (whole && !fs::exists(file_)) return;
+  if (whole) database_ = std::make_unique<Database>(file_, Database::Access::read);
+  if (!whole || database_->version() == kLoggedVersion) {
+    copy_files();
+    database_ = open_store(copy_, [this](const std::string& damage) { note(damage); });
+  }
   if (check == Check::whole) database_->check_structure();
 }
 
 std::vector<Row> StoreReader::read(const KeyRange& range, std::vector<Bytes>& damaged) {
+  if (!database_ && !salvaged_) return {};
   try {
-    return changes_.read(database_.get(), range, damaged);
+    if (database_) return database_->read(range, damaged);
   } catch (const DatabaseError& error) {
     salvage_after(error);
   }
-  return changes_.read(database_.get(), range, damaged);
+  if (!database_) throw BadInput(fmt::format("{} is damaged, and could not be salvaged", file_.string()));
+  return database_->read(range, damaged);
+}
+
+void StoreReader::copy_files() {
+  constexpr std::size_t kStepBytes = 256 << 10;
+  if (!copy_.empty()) return;
+  std::string folder = fs::temp_directory_path() / "meshtime-store-XXXXXX";
+  if (mkdtemp(folder.data()) == nullptr) throw_errno("cannot make " + folder);
+  copy_ = folder / file_.filename();
+  for (const fs::path& each : files_of_store(file_)) {
+    if (!fs::exists(each)) continue;
+    const RawFile from(each);
+    std::ofstream to(folder / each.filename(), std::ios::binary);
+    for (std::uint64_t at = 0; at < from.size(); at += kStepBytes)
+      to << as_text(from.read(at, std::min<std::uint64_t>(kStepBytes, from.size() - at)));
+    if (!to.flush()) throw_errno(fmt::format("cannot copy {} to {}", each.string(), folder));
+  }
 }
 
 void StoreReader::salvage_after(const DatabaseError& error) {
-  if (!error.damage || !scratch_.empty()) throw error;
-  std::string folder = std::filesystem::temp_directory_path() / "meshtime-salvage-XXXXXX";
-  if (mkdtemp(folder.data()) == nullptr) throw_errno("cannot make " + folder);
-  scratch_ = folder;
-  damage_.push_back(fmt::format("{}; {}", error.what(), salvage(file_, scratch_ / "rows")));
-  database_ = std::make_unique<Database>(scratch_ / "rows", Database::Access::read);
+  if (!error.damage || std::exchange(salvaged_, true)) throw error;
+  database_.reset();
+  copy_files();
+  replace_store(copy_, false,
+                [&](Database& to) { note(fmt::format("{}; {}", error.what(), salvage(copy_, to))); });
+  database_ = open_store(copy_, [this](const std::string& damage) { note(damage); });
+}
+
+/// The words name the evidence, not the copy.
+void StoreReader::note(std::string damage) {
+  if (damage.starts_with(copy_.string())) damage.replace(0, copy_.string().size(), file_.string());
+  damage_.push_back(std::move(damage));
 }
 
 }  // namespace meshtime

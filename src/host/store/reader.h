@@ -7,11 +7,11 @@
 #include <string>
 #include <vector>
 
-#include "host/store/changes.h"
+#include "host/store/database.h"
 
 namespace meshtime {
 
-/// Takes no lock. If the files are damaged, it reads from a private copy of every sound row. Not thread-safe.
+/// Takes no lock. Files that need recovery are recovered in a private copy. Not thread-safe.
 class StoreReader {
  public:
   enum class Check : std::uint8_t {
@@ -33,12 +33,15 @@ class StoreReader {
 
  private:
   void open(Check check);
+  void copy_files();
+  void remove_copy();
   void salvage_after(const DatabaseError& error);
+  void note(std::string damage);
 
   std::filesystem::path file_;
   std::unique_ptr<Database> database_;
-  Changes changes_;
-  std::filesystem::path scratch_;
+  std::filesystem::path copy_;
+  bool salvaged_ = false;
   std::vector<std::string> damage_;
 };
 

@@ -3,19 +3,20 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bit>
 #include <optional>
 #include <set>
 
 #include "common/base/codec.h"
-#include "host/store/database.h"
-#include "host/store/sqlite_pages.h"
+#include "host/store/old_formats.h"
+#include "host/store/page_sums.h"
+#include "host/store/raw_file.h"
 
 namespace meshtime {
 namespace {
 
 constexpr std::uint8_t kPageOfRows = 0x0D;
 constexpr std::size_t kMaxRowBytes = std::size_t{64} << 20U;  ///< An excerpt holds a roster in one row.
-constexpr std::size_t kRowsPerCommit = 4096;
 
 /// SQLite's varint, which is big-endian.
 std::uint64_t number(Reader& in) {
@@ -52,39 +53,61 @@ std::optional<Columns> columns_of(Reader in, std::uint64_t total) {
                                                                              : std::nullopt;
 }
 
+/// Asks the header, and failing that sees where pages of rows and of the index begin.
+std::size_t page_bytes_of(const RawFile& file) {
+  const std::size_t stated = Reader(file.read(16, 2)).word<std::uint16_t>();
+  if (stated == kOldPageBytes || stated == kPageBytes) return stated;
+  int lead = 0;
+  for (std::uint64_t at = 0; at < std::min<std::uint64_t>(file.size(), 1U << 20U); at += kOldPageBytes) {
+    const auto start = Reader(file.read(at, 2)).word<std::uint16_t>();
+    if (start == 0x0D00 || start == 0x0A00) lead += at % kPageBytes == 0 ? 1 : -1;
+  }
+  return lead > 0 ? kPageBytes : kOldPageBytes;
+}
+
 class Salvager {
  public:
-  Salvager(const std::filesystem::path& from, const std::filesystem::path& to)
-      : pages_(from), fresh_(to, Database::Access::write) {}
+  Salvager(const std::filesystem::path& from, Database& to)
+      : file_(from), logged_(read_old_wal(log_of(from)).pages), page_bytes_(page_bytes_of(file_)), to_(to) {
+    if (page_bytes_ != kOldPageBytes) logged_.clear();
+    count_ = static_cast<std::uint32_t>((file_.size() + page_bytes_ - 1) / page_bytes_);
+    if (!logged_.empty()) count_ = std::max(count_, logged_.rbegin()->first);
+    for (std::uint32_t page = 1; page_bytes_ == kPageBytes && page <= count_ && !summed_; ++page)
+      summed_ = has_its_sum(read_page(page), page);
+  }
 
   std::string run() {
     const std::set<std::uint32_t> unused = free_pages();
     std::vector<std::uint32_t> doubtful;
-    fresh_.begin();
-    for (std::uint32_t page = 2; page <= pages_.count(); ++page) {
-      if (!unused.contains(page) && !take_listed(pages_.page(page))) doubtful.push_back(page);
+    for (std::uint32_t page = 2; page <= count_; ++page) {
+      if (unused.contains(page)) continue;
+      const Bytes bytes = read_page(page);
+      summed_ && !has_its_sum(bytes, page) ? doubtful.push_back(page) : take_rows(bytes);
     }
-    // What follows may be out of date, so it never replaces what has been found.
-    for (const std::uint32_t page : doubtful) {
-      for (std::size_t age = 0; age < pages_.versions(page); ++age) take_any(pages_.page(page, age));
-    }
-    fresh_.commit();
-    fresh_.empty_log();
+    // These may be old pages in the wrong place, so they come last, and replace nothing.
+    for (const std::uint32_t page : doubtful) take_rows(read_page(page));
     return fmt::format(
         "{} sound rows were recovered and {} damaged ones seen; rows in missing pages are lost", rows_,
         damaged_);
   }
 
  private:
+  [[nodiscard]] Bytes read_page(std::uint32_t page) const {
+    if (const auto newer = logged_.find(page); newer != logged_.end()) return newer->second;
+    Bytes bytes = file_.read(std::uint64_t{page - 1} * page_bytes_, page_bytes_);
+    if (summed_) mend_one_bit(bytes, [&] { return has_its_sum(bytes, page); });
+    return bytes;
+  }
+
   /// The pages of the free list, which still hold rows that were erased. Empty unless it adds up.
   [[nodiscard]] std::set<std::uint32_t> free_pages() const {
-    const Bytes first = pages_.page(1);
+    const Bytes first = read_page(1);
     Reader header(ByteView(first).subspan(32));
     auto trunk = header.word<std::uint32_t>();
     const auto stated = header.word<std::uint32_t>();
     std::set<std::uint32_t> unused;
-    while (trunk != 0 && trunk <= pages_.count() && unused.insert(trunk).second) {
-      const Bytes list = pages_.page(trunk);
+    while (trunk != 0 && trunk <= count_ && unused.insert(trunk).second) {
+      const Bytes list = read_page(trunk);
       Reader in(list);
       trunk = in.word<std::uint32_t>();
       for (auto left = in.word<std::uint32_t>(); left > 0 && in.ok(); --left)
@@ -93,27 +116,22 @@ class Salvager {
     return unused.size() == stated ? unused : std::set<std::uint32_t>();
   }
 
-  /// Takes the rows that a page lists. False unless it is plainly a sound page of rows.
-  bool take_listed(ByteView page) {
-    if (page[0] != kPageOfRows) return false;
+  /// Takes only the cells that a page of rows lists, since a value may hold bytes that look like a cell. No
+  /// page that holds the rest of a value starts within one bit of a page of rows.
+  void take_rows(ByteView page) {
+    if (std::popcount(static_cast<unsigned>(page[0] ^ kPageOfRows)) > 1) return;
     Reader in(page.subspan(3));
     const auto cells = in.word<std::uint16_t>();
     const auto content = in.word<std::uint16_t>();
     in.byte();
-    bool sound = true;
+    // The count is too low if the cells do not yet reach down to where they are said to start.
     std::size_t lowest = page.size();
-    for (std::size_t i = 0; i < cells && in.ok(); ++i) {
+    for (std::size_t i = 0; (i < cells || lowest > content) && in.ok(); ++i) {
       const std::size_t at = std::min<std::size_t>(in.word<std::uint16_t>(), page.size());
+      if (at < page.size() - in.rest().size() && i >= cells) break;
       lowest = std::min(lowest, at);
-      if (take(page.subspan(at))) continue;
-      if (columns_at(page.subspan(at))) ++damaged_;
-      sound = false;
+      if (!take(page.subspan(at)) && columns_at(page.subspan(at))) ++damaged_;
     }
-    return sound && lowest == content;
-  }
-
-  void take_any(ByteView page) {
-    for (std::size_t at = 0; at < page.size(); ++at) take(page.subspan(at));
   }
 
   static std::optional<Columns> columns_at(ByteView cell) {
@@ -137,11 +155,7 @@ class Salvager {
     for (const std::uint8_t next : in.rest()) sum = sum * 256 + next;
     const Row row{{key.begin(), key.end()}, {value.begin(), value.end()}};
     if (row_checksum(row) != sum) return false;
-    if (fresh_.put_if_absent(row) && ++rows_ % kRowsPerCommit == 0) {
-      fresh_.commit();
-      fresh_.empty_log();
-      fresh_.begin();
-    }
+    if (to_.put_if_absent(row)) ++rows_;
     return true;
   }
 
@@ -150,16 +164,15 @@ class Salvager {
     Reader in(cell);
     const std::size_t total = number(in);
     number(in);
-    const std::size_t size = pages_.page_bytes();
+    const std::size_t size = page_bytes_ - (summed_ ? kPageSumBytes : 0);
     const std::size_t least = (size - 12) * 32 / 255 - 23;
     std::size_t local = total;
     if (total > size - 35) local = least + (total - least) % (size - 4);
     if (local > size - 35) local = least;
     const ByteView start = in.raw(local);
     Bytes payload(start.begin(), start.end());
-    for (auto next = in.word<std::uint32_t>();
-         payload.size() < total && next != 0 && next <= pages_.count();) {
-      const Bytes spill = pages_.page(next);
+    for (auto next = in.word<std::uint32_t>(); payload.size() < total && next != 0 && next <= count_;) {
+      const Bytes spill = read_page(next);
       Reader more(spill);
       next = more.word<std::uint32_t>();
       const ByteView piece = more.raw(std::min(total - payload.size(), size - 4));
@@ -168,16 +181,18 @@ class Salvager {
     return payload;
   }
 
-  SqlitePages pages_;
-  Database fresh_;
+  RawFile file_;
+  std::map<std::uint32_t, Bytes> logged_;
+  std::size_t page_bytes_;
+  Database& to_;
+  std::uint32_t count_ = 0;
+  bool summed_ = false;
   std::size_t rows_ = 0;
   std::size_t damaged_ = 0;
 };
 
 }  // namespace
 
-std::string salvage(const std::filesystem::path& from, const std::filesystem::path& to) {
-  return Salvager(from, to).run();
-}
+std::string salvage(const std::filesystem::path& from, Database& to) { return Salvager(from, to).run(); }
 
 }  // namespace meshtime

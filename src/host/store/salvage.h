@@ -4,10 +4,12 @@
 #include <filesystem>
 #include <string>
 
+#include "host/store/database.h"
+
 namespace meshtime {
 
-/// Makes the database `to` from every sound row in `from` and its write-ahead log, which are not changed.
-/// Returns what was and was not found, in words. Throws std::runtime_error.
-std::string salvage(const std::filesystem::path& from, const std::filesystem::path& to);
+/// Puts every sound row of `from`, which is not changed, into `to`. Returns what was and was not found, in
+/// words. Throws std::runtime_error.
+std::string salvage(const std::filesystem::path& from, Database& to);
 
 }  // namespace meshtime

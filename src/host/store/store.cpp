@@ -1,120 +1,204 @@
 #include "host/store/store.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <optional>
+#include <array>
 
 #include "common/base/error.h"
 #include "host/os/folder.h"
-#include "host/store/damage.h"
-#include "host/store/open_store.h"
+#include "host/store/page_sums.h"
+#include "host/store/salvage.h"
 
 namespace meshtime {
+namespace {
 
-class Store::Impl {
- public:
-  Impl(std::filesystem::path folder, DamageReport report)
-      : folder_(std::move(folder)), report_(std::move(report)) {}
-  ~Impl() {
-    attempt([&] {
-      if (open_) open_->close();
-    });
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t kSpareBytes = 64 << 10;
+/// A commit that changes no more of the file than this fits on a full disk.
+constexpr std::uint64_t kMaxReserveBytes = 8 << 20;
+/// A store of up to this size is checked throughout at the start. A larger one would hold up the time.
+constexpr std::uint64_t kMaxCheckedBytes = 32 << 20;
+
+/// A request fails, but the open store is sound.
+struct Refusal : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+Descriptor open_journal(const fs::path& file) {
+  Descriptor journal(open(journal_of(file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!journal) throw_errno("cannot open " + journal_of(file).string());
+  return journal;
+}
+
+/// The last commit counts once the journal's header is wiped, which a killed daemon or a failed sync may have
+/// done only in memory.
+void settle_last_commit(const fs::path& file) {
+  const Descriptor journal = open_journal(file);
+  const std::array<char, 512> zeros{};
+  if (!fs::is_empty(journal_of(file)) &&
+      (pwrite64(journal.get(), zeros.data(), zeros.size(), 0) < 0 || fdatasync(journal.get()) != 0))
+    throw_errno("cannot write " + journal_of(file).string());
+  sync_folder(file.parent_path());
+}
+
+/// Keeps the journal long enough for an erase, and some room for the file to grow. False if the disk lacks
+/// it.
+bool keep_reserve(const fs::path& file, const Descriptor& database, std::uint64_t growth) {
+  const std::uint64_t size = fs::file_size(file);
+  const auto steps = [](std::uint64_t bytes) {
+    return static_cast<off_t>((bytes / kSpareBytes + 2) * kSpareBytes);
+  };
+  const off_t reserve = steps(std::min((size + growth) * 9 / 8, kMaxReserveBytes));
+  if (posix_fallocate(open_journal(file).get(), 0, reserve) != 0) return false;
+  const off_t end = steps(size + growth);
+  return fallocate(database.get(), FALLOC_FL_KEEP_SIZE, static_cast<off_t>(size),
+                   end - static_cast<off_t>(size)) == 0 ||
+         errno == EOPNOTSUPP;
+}
+
+}  // namespace
+
+Store::Store(const fs::path& folder, DamageReport report)
+    : file_(folder / kStoreFile), report_(std::move(report)) {}
+
+Store::~Store() {
+  if (const std::string error = attempt([&] { bring_back(); }); !error.empty()) report_(error);
+}
+
+std::vector<DiskResult> Store::apply(std::span<const DiskRequest> requests) {
+  std::vector<DiskResult> results;
+  if (requests.size() > 1 && attempt([&] { transact(requests, results); }).empty()) return results;
+  // One at a time, so that a write that does not fit fails no other request.
+  for (const DiskRequest& request : requests) {
+    std::string error = attempt([&] { transact({&request, 1}, results); });
+    if (!error.empty()) results.push_back({.token = request.token, .error = std::move(error)});
   }
-  Impl(const Impl&) = delete;
-  Impl& operator=(const Impl&) = delete;
+  return results;
+}
 
-  std::vector<DiskResult> apply(std::span<const DiskRequest> requests) {
-    std::vector<DiskResult> results;
-    if (requests.size() > 1 && attempt([&] { transact(requests, results); }).empty()) return results;
-    // One at a time, so that a write that does not fit fails no other request.
-    for (const DiskRequest& request : requests) {
-      std::string error = attempt([&] { transact({&request, 1}, results); });
-      if (!error.empty()) results.push_back({.token = request.token, .error = std::move(error)});
-    }
-    return results;
-  }
+void Store::tidy() {
+  if (!database_ || !may_rewrite_) return;
+  const bool flipped = database_->has_flipped_bit();
+  if (!flipped && database_->version() == kSummedVersion) return;
+  if (flipped) report_(fmt::format("a bit of {} had flipped, and nothing is lost", file_.string()));
+  may_rewrite_ = attempt([&] {
+                   if (database_) rewrite();
+                 }).empty();
+}
 
-  void tidy() {
-    attempt([&] {
-      if (open_) open_->tidy();
-    });
-  }
-
- private:
-  /// Returns why the work failed, if it did. After damage it mends the store and tries once more.
-  std::string attempt(const std::function<void()>& work) {
+/// Returns why the work failed, if it did. What looks like damage may be a bad read, so only the second time
+/// is the store salvaged.
+std::string Store::attempt(const std::function<void()>& work) {
+  std::string damage;
+  for (int round = 0;; ++round) {
     try {
-      try {
-        work();
-      } catch (const DatabaseError& error) {
-        if (!error.damage) throw;
-        open_.reset();
-        report_(fmt::format("{}; {}", error.what(), rebuild_store(folder_)));
-        work();
+      if (round == 2) {
+        std::string found;
+        const fs::path aside = replace_store(file_, true, [&](Database& to) { found = salvage(file_, to); });
+        report_(fmt::format("{}; {}. The old files are in {}", damage, found, aside.string()));
       }
+      work();
       return {};
-    } catch (const DiskFull& refusal) {
+    } catch (const Refusal& refusal) {
       return refusal.what();
     } catch (const std::runtime_error& error) {
       // After a failed write or sync nothing in memory can be trusted, so start again from the files.
-      open_.reset();
-      return error.what();
+      database_.reset();
+      const auto* known = dynamic_cast<const DatabaseError*>(&error);
+      if (known == nullptr || !known->damage || round == 2) return error.what();
+      damage = error.what();
+      posix_fadvise(held_.get(), 0, 0, POSIX_FADV_DONTNEED);
     }
   }
+}
 
-  /// Appends a result for every request, or for none.
-  void transact(std::span<const DiskRequest> requests, std::vector<DiskResult>& results) {
-    if (!open_) open(std::any_of(requests.begin(), requests.end(), writes));
-    std::vector<DiskResult> done;
-    std::vector<Bytes> damaged;
-    if (open_) open_->prepare(requests);
-    for (const DiskRequest& request : requests) {
-      if (open_) open_->stage(request);
-      DiskResult& result = done.emplace_back(DiskResult{.token = request.token});
-      for (const KeyRange& range : request.reads)
-        result.rows.push_back(open_ ? open_->read(range, damaged) : std::vector<Row>());
-    }
-    if (open_) open_->commit();
-    for (const Bytes& key : damaged)
-      report_(fmt::format("the stored row {} fails its checksum", to_hex(key)));
-    std::move(done.begin(), done.end(), std::back_inserter(results));
+/// Appends a result for every request, or for none.
+void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResult>& results) {
+  const bool writing = std::ranges::any_of(requests, writes);
+  open(writing);
+  std::uint64_t growth = 0;
+  for (const DiskRequest& request : requests) {
+    for (const Row& row : request.puts) growth += stored_size(row.key.size(), row.value.size());
   }
+  if (writing && !keep_reserve(file_, held_, growth) &&
+      std::ranges::any_of(requests, [&](const DiskRequest& request) { return adds_rows(request); }))
+    throw Refusal(fmt::format("{}: the disk is full", file_.string()));
+  std::vector<DiskResult> done;
+  std::vector<Bytes> damaged;
+  if (writing) database_->begin();
+  for (const DiskRequest& request : requests) {
+    for (const Bytes& key : request.erases) database_->erase(key);
+    for (const Row& row : request.puts) database_->put(row);
+    DiskResult& result = done.emplace_back(DiskResult{.token = request.token});
+    for (const KeyRange& range : request.reads)
+      result.rows.push_back(database_ ? database_->read(range, damaged) : std::vector<Row>());
+  }
+  if (writing) {
+    database_->commit();
+    open(writing);  // The files may have been deleted meanwhile.
+  }
+  for (const Bytes& key : damaged) report_(fmt::format("the stored row {} fails its checksum", to_hex(key)));
+  std::ranges::move(done, std::back_inserter(results));
+}
 
-  void open(bool writing) {
-    const std::filesystem::path file = folder_ / kStoreFile;
-    finish_rebuild(folder_);
-    check_files(file);
+void Store::open(bool writing) {
+  bring_back();
+  if (database_ && !read_only_ && !fs::exists(journal_of(file_))) database_.reset();
+  if (database_ && !(writing && read_only_)) return;
+  database_.reset();
+  try {
+    read_only_ = false;
+    held_ = {};
+    database_ = open_store(file_, report_);
     // Reading a store that was never written needs no space, so a device can start on a full disk.
-    if (!writing && (!std::filesystem::exists(file) || std::filesystem::is_empty(file))) return;
-    open_.emplace(file, [&](const std::string& damage) { keep_damaged_log(damage); });
-  }
-
-  /// A store that cannot be mended yet is opened again and again, but its damage is told once.
-  void keep_damaged_log(const std::string& damage) {
-    if (damage == std::exchange(last_damage_, damage)) return;
-    const std::filesystem::path log = commit_log_of(folder_ / kStoreFile);
-    if (!std::filesystem::exists(log)) return report_(damage);
-    try {
-      const std::filesystem::path kept = make_damage_folder(folder_) / log.filename();
-      std::filesystem::copy_file(log, kept);
-      report_(fmt::format("{}; a copy is {}", damage, kept.string()));
-    } catch (const std::system_error& error) {
-      report_(fmt::format("{}; no copy could be kept: {}", damage, error.what()));
+    if (!database_ && !writing) return;
+    if (!database_) {
+      replace_store(file_, false, [](Database& /*empty*/) {});
+      database_ = open_store(file_, report_);
     }
+    held_ = Descriptor(::open(file_.c_str(), O_RDWR | O_CLOEXEC));
+    settle_last_commit(file_);
+  } catch (const std::runtime_error&) {
+    // A disk that takes no writes can still be read.
+    if (writing || !is_whole_by_itself(file_)) throw;
+    read_only_ = true;
+    database_ = std::make_unique<Database>(file_, Database::Access::read);
   }
+  if (!checked_ && fs::file_size(file_) <= kMaxCheckedBytes) database_->check_structure();
+  checked_ = true;
+}
 
-  std::filesystem::path folder_;
-  DamageReport report_;
-  std::optional<OpenStore> open_;
-  std::string last_damage_;
-};
+/// A file that was deleted can still be read while it is open, so it is not let go before it is copied.
+void Store::bring_back() {
+  if (!database_ || !database_->has_moved()) return;
+  const std::string what = fmt::format("{} was deleted or replaced while in use", file_.string());
+  try {
+    rewrite();
+  } catch (const std::runtime_error& error) {
+    throw Refusal(fmt::format("{}, and cannot be written again: {}", what, error.what()));
+  }
+  report_(what + ", and has been written again");
+}
 
-Store::Store(std::filesystem::path folder, DamageReport report)
-    : impl_(std::make_unique<Impl>(std::move(folder), std::move(report))) {}
-Store::~Store() = default;
-std::vector<DiskResult> Store::apply(std::span<const DiskRequest> requests) { return impl_->apply(requests); }
-void Store::tidy() { impl_->tidy(); }
+/// Copies the open store into a new file. Another file that has taken its place is kept.
+void Store::rewrite() {
+  const bool replaced = database_->has_moved() && fs::exists(file_);
+  replace_store(file_, replaced, [&](Database& to) { database_->copy_to(to); });
+  database_.reset();
+}
+
+bool Store::adds_rows(const DiskRequest& request) {
+  return request.erases.empty() && std::ranges::any_of(request.puts, [&](const Row& row) {
+           KeyRange only{row.key, row.key};
+           only.to.push_back(0);
+           std::vector<Bytes> damaged;
+           return database_->read(only, damaged).empty();
+         });
+}
 
 StoreView::StoreView(const std::filesystem::path& folder)
     : lock_(lock_folder(folder, Hold::shared)), reader_(folder / kStoreFile) {

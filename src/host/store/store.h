@@ -1,4 +1,4 @@
-// A device's disk: an ordered map of byte strings in an SQLite file, with a commit log in front of it.
+// A device's disk: an ordered map of byte strings in an SQLite file.
 #pragma once
 
 #include <filesystem>
@@ -9,34 +9,45 @@
 
 #include "host/os/descriptor.h"
 #include "host/store/reader.h"
+#include "host/store/recovery.h"
 
 namespace meshtime {
 
-/// The store's file in a device's folder. Those with "-log" and "-wal" added are part of it.
+/// The store's file in a device's folder. Its journal is part of it.
 inline constexpr const char* kStoreFile = "store.db";
 
 /// The one writer of a folder's store. Blocks on the disk. Not thread-safe.
 class Store {
  public:
-  /// Told, in words, of any damage that is found and what was done about it.
-  using DamageReport = std::function<void(const std::string&)>;
-
   /// Touches the disk first in `apply`.
-  Store(std::filesystem::path folder, DamageReport report);
+  Store(const std::filesystem::path& folder, DamageReport report);
   ~Store();
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
 
-  /// Runs the requests in order, under one sync where it can. Failures are reported in the results.
+  /// Runs the requests in order, in one commit where it can. Failures are reported in the results.
   /// A damaged row reads as absent. A damaged file is set aside, and its sound rows are carried over.
   /// A full disk still takes erases, and new values for rows that are there.
   std::vector<DiskResult> apply(std::span<const DiskRequest> requests);
-  /// Folds a long commit log into the file. Call it after handing results on, so that none waits for it.
+  /// Rewrites a file that has a flipped bit or an old format. Call it after handing results on, so that none
+  /// waits for it.
   void tidy();
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  std::string attempt(const std::function<void()>& work);
+  void transact(std::span<const DiskRequest> requests, std::vector<DiskResult>& results);
+  void open(bool writing);
+  void bring_back();
+  void rewrite();
+  bool adds_rows(const DiskRequest& request);
+
+  std::filesystem::path file_;
+  DamageReport report_;
+  Descriptor held_;  ///< The file. To close it would drop SQLite's lock, so it outlives the connection.
+  std::unique_ptr<Database> database_;
+  bool read_only_ = false;
+  bool checked_ = false;
+  bool may_rewrite_ = true;  ///< Until the disk has had no room for a second copy.
 };
 
 /// The store of a device that is not running. See `StoreReader`.

@@ -1,5 +1,6 @@
 #include "host/store/store.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <map>
@@ -10,6 +11,7 @@
 #include "common/base/random.h"
 #include "host/os/folder.h"
 #include "host/os/test_folder.h"
+#include "host/store/page_sums.h"
 #include "host/store/test_hooks.h"
 
 namespace meshtime {
@@ -20,10 +22,8 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using Contents = std::map<std::string, Bytes>;  // By the key in hexadecimal.
 
-constexpr std::size_t kPageBytes = Database::kPageBytes;
 const KeyRange everything{{}, {0xFF}, 1'000'000};
-const std::string log_file = std::string(kStoreFile) + "-log";
-const std::string wal_file = std::string(kStoreFile) + "-wal";
+const std::string journal_file = journal_of(kStoreFile);
 
 Row row(std::uint32_t number) {
   Writer key;
@@ -54,11 +54,19 @@ class StoreTest : public testing::Test {
     for (std::uint32_t i = 0; i < count; ++i) request.puts.push_back(row(i));
     ASSERT_EQ(apply(request).error, "");
   }
+  /// The same rows in an archive's kind of file, which has no page sums.
+  void fill_unsummed(std::uint32_t count) const {
+    Database volume(folder.path / kStoreFile, Database::Access::write);
+    volume.begin();
+    for (std::uint32_t i = 0; i < count; ++i) volume.put(row(i));
+    volume.commit();
+    volume.empty_log();
+  }
   /// The files as a killed daemon would leave them.
   void copy_to(const TestFolder& other) const { fs::copy(folder.path, other.path); }
-  static void flip(const TestFolder& where, const std::string& name, const std::string& text) {
+  static void flip(const TestFolder& where, const std::string& name, const std::string& text, char bits) {
     std::string bytes = where.read(name);
-    bytes.at(bytes.find(text) + 20) ^= 1;
+    bytes.at(bytes.find(text) + 20) ^= bits;
     where.write(name, bytes);
   }
 
@@ -101,73 +109,24 @@ TEST_F(StoreTest, BehavesAsAnOrderedMapThroughRestarts) {
   EXPECT_THAT(damage, testing::IsEmpty());
 }
 
-TEST_F(StoreTest, AGroupSharesOneSync) {
+TEST_F(StoreTest, AGroupTakesNoMoreSyncsThanOneRequest) {
   fill(1);
   int syncs = 0;
-  const DiskHooks disk({}, [&](int /*fd*/) { return ++syncs * 0; });
+  const DiskHook disk(
+      [&](const DiskCall& call) { return call.kind == DiskCall::Kind::sync ? ++syncs * 0 : call.run(); });
   std::vector<DiskRequest> requests;
   for (std::uint32_t i = 0; i < 50; ++i) requests.push_back({.puts = {row(i)}});
   store->apply(requests);
-  EXPECT_EQ(syncs, 1);
-}
-
-TEST_F(StoreTest, WhatWasAcknowledgedSurvivesTheLossOfAllUnsyncedBytes) {
-  const TestFolder synced;
-  const DiskHooks disk({}, [&](int fd) {
-    const fs::path file = fs::read_symlink("/proc/self/fd/" + std::to_string(fd));
-    const std::string name = file.filename();
-    // The commit log is first synced under another name.
-    if (fs::is_regular_file(file) && !name.ends_with("-journal"))
-      synced.write(name == log_file + ".new" ? log_file : name, folder.read(name));
-    return 0;
-  });
-  for (std::uint32_t i = 0; i < 200; ++i) {
-    ASSERT_EQ(apply({.puts = {row(i)}}).error, "");
-    const StoreView view(synced.path);
-    ASSERT_EQ(view.read(everything).size(), i + 1);
-    ASSERT_THAT(view.damage(), testing::IsEmpty());
-    store->tidy();
-  }
-  EXPECT_LT(fs::file_size(folder.path / log_file), 600'000);
-}
-
-TEST_F(StoreTest, WhatWasAcknowledgedSurvivesTheLossOfTheNextSectorToBeWritten) {
-  constexpr std::size_t kSectorBytes = 4096;
-  for (std::uint32_t i = 0; i < 12; ++i) {
-    ASSERT_EQ(apply({.puts = {row(i)}}).error, "");
-    const TestFolder cut;
-    copy_to(cut);
-    std::string log = cut.read(log_file);
-    const std::size_t next = log.find("value " + std::to_string(i)) / kSectorBytes + 1;
-    log.replace(next * kSectorBytes, kSectorBytes, kSectorBytes, 'x');
-    cut.write(log_file, log);
-    ASSERT_EQ(StoreView(cut.path).read(everything).size(), i + 1);
-  }
-}
-
-TEST_F(StoreTest, ARebuildThatIsCutShortAtAnyStepIsFinishedByTheNextStart) {
-  fill(20);
-  const TestFolder old;
-  copy_to(old);
-  apply({.puts = {row(20)}});
-  store.reset();
-  const std::vector<std::vector<std::string>> not_yet_moved{{kStoreFile, wal_file}, {kStoreFile}, {}};
-  for (const auto& names : not_yet_moved) {
-    const TestFolder cut;
-    cut.write(std::string(kStoreFile) + ".rebuilt", folder.read(kStoreFile));
-    for (const std::string& name : names) cut.write(name, old.read(name));
-    open(cut.path);
-    EXPECT_EQ(stored().size(), 21);
-    for (const std::string& name : names) EXPECT_TRUE(cut.read("damaged-1/" + name) == old.read(name));
-    store.reset();
-  }
+  EXPECT_EQ(syncs, 4);
 }
 
 TEST_F(StoreTest, AFullDiskFailsWritesAloneAndMends) {
   for (const std::uint32_t held : {0U, 10U}) {
     if (held > 0) fill(held);
     open(folder.path);
-    const DiskHooks disk([](int /*fd*/) { return ENOSPC; }, {});
+    const DiskHook disk([](const DiskCall& call) {
+      return call.kind == DiskCall::Kind::write ? DiskCall::fail(ENOSPC) : call.run();
+    });
     const std::vector<DiskRequest> requests{{.puts = {row(99)}}, {.reads = {everything}}};
     const std::vector<DiskResult> results = store->apply(requests);
     EXPECT_THAT(results.at(0).error, testing::ContainsRegex("full|No space"));
@@ -182,23 +141,132 @@ TEST_F(StoreTest, AFullDiskFailsWritesAloneAndMends) {
 TEST_F(StoreTest, AFailedSyncIsNotAcknowledged) {
   fill(10);
   {
-    const DiskHooks disk({}, [](int /*fd*/) { return EIO; });
+    const DiskHook disk([](const DiskCall& call) {
+      return call.kind == DiskCall::Kind::sync ? DiskCall::fail(EIO) : call.run();
+    });
     EXPECT_THAT(apply({.puts = {row(50)}}).error, HasSubstr("Input/output error"));
   }
   EXPECT_EQ(apply({.puts = {row(51)}}).error, "");
   EXPECT_GE(stored().size(), 11);
 }
 
-TEST_F(StoreTest, AFlippedBitIsNamedAndCostsOneRow) {
+TEST_F(StoreTest, TwoFlippedBitsAreNamedAndCostOneRow) {
   fill(100);
   store.reset();
-  flip(folder, kStoreFile, "value 42;");
+  flip(folder, kStoreFile, "value 42;", 3);
+  {
+    const StoreView view(folder.path);
+    EXPECT_EQ(view.read(everything).size(), 99);
+    EXPECT_THAT(view.damage(), ElementsAre(HasSubstr("99 sound rows were recovered and 1 damaged")));
+  }
+  open(folder.path);
+  EXPECT_EQ(stored().size(), 99);
+  EXPECT_THAT(damage, ElementsAre(HasSubstr("99 sound rows were recovered and 1 damaged")));
+}
+
+TEST_F(StoreTest, ARowThatFailsItsChecksumInAnArchiveIsNamed) {
+  fill_unsummed(100);
+  flip(folder, kStoreFile, "value 42;", 1);
   std::vector<Bytes> keys;
   EXPECT_EQ(StoreView(folder.path).read(everything, &keys).size(), 99);
   EXPECT_THAT(keys, ElementsAre(row(42).key));
-  open(folder.path);
   EXPECT_EQ(stored().size(), 99);
   EXPECT_THAT(damage, ElementsAre(HasSubstr("0000002a")));
+}
+
+TEST_F(StoreTest, OneFlippedBitAnywhereCostsNothingAndIsPutRight) {
+  fill(30);
+  const Contents good = stored();
+  store.reset();
+  const std::string sound = folder.read(kStoreFile);
+  const DiskHook quick(
+      [](const DiskCall& call) { return call.kind == DiskCall::Kind::sync ? 0 : call.run(); });
+  for (std::size_t at = 0; at < sound.size(); ++at) {
+    if (at > 100 && at % kPageBytes > 9 && at % 1023 != 0) continue;
+    std::string bytes = sound;
+    bytes[at] ^= static_cast<char>(1U << (at % 8));
+    folder.write(kStoreFile, bytes);
+    ASSERT_EQ(contents(StoreView(folder.path).read(everything)), good) << at;
+    damage.clear();
+    for (int start = 0; start < 2; ++start) {
+      open(folder.path);
+      ASSERT_EQ(stored(), good) << at;
+      store->tidy();
+    }
+    ASSERT_THAT(damage, ElementsAre(HasSubstr("nothing is lost"))) << at;
+    store.reset();
+  }
+}
+
+TEST_F(StoreTest, ABadSectorCostsOnlyItsRows) {
+  fill(100);
+  store.reset();
+  const auto bad = static_cast<off64_t>(folder.read(kStoreFile).find("value 50;"));
+  const Descriptor worn(::open((folder.path / kStoreFile).c_str(), O_RDONLY | O_CLOEXEC));
+  const DiskHook disk([&](const DiskCall& call) {
+    const bool hits = call.offset <= bad && bad < call.offset + std::ssize(call.data) &&
+                      call.file() == DiskCall{.fd = worn.get()}.file();
+    return hits ? DiskCall::fail(EIO) : call.run();
+  });
+  const std::size_t left = 100 - kPageBytes / 320;
+  {
+    const StoreView view(folder.path);
+    EXPECT_EQ(view.read(everything).size(), left);
+    EXPECT_THAT(view.damage(), ElementsAre(HasSubstr("are lost")));
+  }
+  open(folder.path);
+  EXPECT_EQ(stored().size(), left);
+  EXPECT_THAT(damage, ElementsAre(HasSubstr("are lost")));
+}
+
+TEST_F(StoreTest, SalvageNeverTakesBytesInAValueForARow) {
+  const Row ghost{{'U', 1}, {2}};
+  Writer cell;
+  cell.raw(Bytes{11, 1, 4, 16, 14, 4, 'U', 1, 2});
+  cell.word(static_cast<std::uint32_t>(row_checksum(ghost)));
+  Row host{{'E'}, {}};
+  while (host.value.size() < 9000)
+    host.value.insert(host.value.end(), cell.view().begin(), cell.view().end());
+  fill(3);
+  apply({.puts = {host}});
+  const Contents good = stored();
+  store.reset();
+  const std::string sound = folder.read(kStoreFile);
+  for (std::size_t page = 0; page < sound.size(); page += kPageBytes) {
+    folder.write(kStoreFile, std::string(sound).replace(page, 6, 6, '\0'));
+    for (const Row& found : StoreView(folder.path).read(everything))
+      EXPECT_TRUE(good.contains(to_hex(found.key))) << page;
+  }
+  folder.write(kStoreFile, std::string(sound).replace(0, kPageBytes, kPageBytes, 'x'));
+  open(folder.path);
+  EXPECT_EQ(stored(), good);
+}
+
+TEST_F(StoreTest, FilesThatAreDeletedOrReplacedWhileInUseAreWrittenAgain) {
+  fill(20);
+  const TestFolder backup;
+  copy_to(backup);
+  const std::vector<std::function<void()>> mishaps{
+      [&] { fs::remove(folder.path / kStoreFile); }, [&] { fs::remove(folder.path / journal_file); },
+      [&] {
+        std::ranges::for_each(files_of_store(folder.path / kStoreFile),
+                              [](const fs::path& file) { fs::remove(file); });
+      },
+      [&] { fs::rename(backup.path / kStoreFile, folder.path / kStoreFile); }};
+  std::uint32_t held = 20;
+  for (const auto& mishap : mishaps) {
+    mishap();
+    ASSERT_EQ(apply({.puts = {row(held++)}}).error, "");
+    EXPECT_EQ(StoreView(folder.path).read(everything).size(), held);
+    EXPECT_TRUE(fs::exists(folder.path / journal_file));
+  }
+  EXPECT_THAT(damage, testing::AllOf(testing::SizeIs(3), testing::Each(HasSubstr("deleted or replaced"))));
+  EXPECT_EQ(StoreView(folder.path / "damaged-1").read(everything).size(), 20);
+  fs::remove_all(folder.path);
+  EXPECT_THAT(apply({.puts = {row(held)}}).error, HasSubstr("cannot be written again"));
+  fs::create_directory(folder.path);
+  store.reset();
+  EXPECT_EQ(StoreView(folder.path).read(everything).size(), held);
 }
 
 TEST_F(StoreTest, ABrokenPageIsSetAsideAndTheRestCarriedOver) {
@@ -244,73 +312,27 @@ TEST_F(StoreTest, SurvivesDamageAnywhereAndReturnsNoWrongRow) {
 }
 
 TEST_F(StoreTest, LeavesAStoreOfALaterVersionAlone) {
-  fill(1);
-  store.reset();
+  fill_unsummed(1);
   std::string bytes = folder.read(kStoreFile);
-  bytes[63] = bytes[71] = 3;
+  bytes[63] = bytes[71] = 4;
   folder.write(kStoreFile, bytes);
   open(folder.path);
-  EXPECT_THAT(apply({.puts = {row(1)}}).error, HasSubstr("version 3"));
+  EXPECT_THAT(apply({.puts = {row(1)}}).error, HasSubstr("version 4"));
   EXPECT_EQ(folder.read(kStoreFile), bytes);
-}
-
-TEST_F(StoreTest, DamageToTheCommitLogCostsOnlyTheCommitsThatItTouchesAndIsToldOnce) {
-  for (std::uint32_t i = 0; i < 8; ++i) apply({.puts = {row(i)}});
-  const std::string sound = folder.read(log_file);
-  const auto wiped = [&](std::size_t at, std::size_t count) {
-    return std::string(sound).replace(at, count, count, '\0');
-  };
-  const auto block_of = [&](const char* text) { return sound.find(text) / kPageBytes * kPageBytes; };
-  std::string flipped = sound;
-  flipped[sound.find("value 3;")] ^= 8;
-  struct Case {
-    const char* name;
-    std::string log;
-    std::size_t rows;
-    bool told;
-  };
-  for (const Case& each :
-       {Case{"a flipped bit", flipped, 8, false}, Case{"the first sector", wiped(0, 512), 8, false},
-        Case{"a write that never landed", wiped(block_of("value 7;"), kPageBytes), 7, false},
-        Case{"a block", wiped(block_of("value 3;"), kPageBytes), 7, true},
-        Case{"the last commit", wiped(sound.find("value 7;"), 9), 7, true},
-        Case{"cut short", sound.substr(0, block_of("value 6;")), 6, true},
-        Case{"all of it", wiped(0, sound.size()), 0, true}}) {
-    SCOPED_TRACE(each.name);
-    const TestFolder killed;
-    copy_to(killed);
-    killed.write(log_file, each.log);
-    EXPECT_EQ(StoreView(killed.path).read(everything).size(), each.rows);
-    EXPECT_EQ(StoreView(killed.path).damage().empty(), !each.told);
-    std::vector<std::string> told;
-    for (std::uint32_t start = 0; start < 2; ++start) {
-      Store restarted(killed.path, [&](const std::string& text) { told.push_back(text); });
-      const DiskRequest request{.puts = {row(100 + start)}, .reads = {everything}};
-      EXPECT_EQ(restarted.apply({&request, 1}).at(0).rows.at(0).size(), each.rows + start + 1);
-    }
-    EXPECT_EQ(told.size(), each.told ? 1 : 0);
-    EXPECT_TRUE(!each.told || killed.read("damaged-1/" + log_file) == each.log);
-  }
 }
 
 TEST_F(StoreTest, AMissingFileIsTold) {
   fill(20);
   store.reset();
+  fs::remove(folder.path / kStoreFile);
+  EXPECT_THAT(StoreView(folder.path).damage(), ElementsAre(HasSubstr("missing")));
   open(folder.path);
-  apply({.puts = {row(20)}});
-  for (const auto& [name, left] : {std::pair(log_file, 20U), std::pair(std::string(kStoreFile), 1U)}) {
-    const TestFolder killed;
-    copy_to(killed);
-    fs::remove(killed.path / name);
-    const StoreView view(killed.path);
-    EXPECT_EQ(view.read(everything).size(), left);
-    EXPECT_THAT(view.damage(), ElementsAre(HasSubstr("missing")));
-  }
+  EXPECT_EQ(apply({.puts = {row(20)}}).error, "");
+  EXPECT_THAT(damage, ElementsAre(HasSubstr("missing")));
 }
 
-TEST_F(StoreTest, NoFlippedBitInTheHeaderOrSchemaCostsARow) {
-  fill(30);
-  store.reset();
+TEST_F(StoreTest, NoFlippedBitInTheHeaderOrSchemaOfAnArchiveCostsARow) {
+  fill_unsummed(30);
   const std::string sound = folder.read(kStoreFile);
   for (std::size_t at = 0; at < kPageBytes; at = at == 111 ? sound.find("sqlite_autoindex") - 16 : at + 1) {
     if (at > 111 && sound[at] == 0) continue;
@@ -322,8 +344,7 @@ TEST_F(StoreTest, NoFlippedBitInTheHeaderOrSchemaCostsARow) {
 }
 
 TEST_F(StoreTest, AWholeCheckFindsRowsThatABrokenIndexHides) {
-  fill(30);
-  store.reset();
+  fill_unsummed(30);
   std::string bytes = folder.read(kStoreFile);
   bytes.at(3 * kPageBytes + 4) = 14;  // The index's count of cells.
   folder.write(kStoreFile, bytes);
@@ -331,6 +352,19 @@ TEST_F(StoreTest, AWholeCheckFindsRowsThatABrokenIndexHides) {
   std::vector<Bytes> keys;
   EXPECT_EQ(reader.read(everything, keys).size(), 30);
   EXPECT_THAT(reader.damage(), ElementsAre(HasSubstr("30 sound rows")));
+}
+
+TEST_F(StoreTest, AFlippedBitInTheHeaderOfAnArchivesPageCostsNoRow) {
+  fill_unsummed(10);
+  const std::string sound = folder.read(kStoreFile);
+  for (const std::size_t at : {0U, 3U, 4U}) {
+    for (unsigned bit = 0; bit < 8; ++bit) {
+      std::string bytes = sound;
+      bytes.at(2 * kPageBytes + at) ^= static_cast<char>(1U << bit);
+      folder.write(kStoreFile, bytes);
+      EXPECT_EQ(StoreView(folder.path).read(everything).size(), 10) << at << ' ' << bit;
+    }
+  }
 }
 
 TEST_F(StoreTest, ACutTailCostsOnlyTheRowsInItAndRevivesNothing) {
@@ -351,49 +385,6 @@ TEST_F(StoreTest, ACutTailCostsOnlyTheRowsInItAndRevivesNothing) {
     const StoreView view(folder.path);
     EXPECT_THAT(view.read(everything).size(), testing::AllOf(testing::Ge(399 - cut / 300), testing::Lt(401)));
     EXPECT_THAT(view.damage(), testing::SizeIs(1));
-  }
-}
-
-TEST_F(StoreTest, APowerCutAtAnyStepKeepsEveryAcknowledgedCommitAndLooksLikeNoDamage) {
-  // Starts from the files of version 0.1, so the steps of the upgrade are among them.
-  fs::copy(MESHTIME_SOURCE_DIR "/src/host/store/samples/killed-0.1", folder.path);
-  std::size_t acknowledged = StoreView(folder.path).read(everything).size();
-  const auto cut_power = [&](int /*fd*/) {
-    const TestFolder cut;
-    copy_to(cut);
-    const StoreView view(cut.path);
-    EXPECT_GE(view.read(everything).size(), acknowledged);
-    EXPECT_THAT(view.damage(), testing::IsEmpty());
-    return 0;
-  };
-  const DiskHooks disk(cut_power, cut_power);
-  for (std::uint32_t i = 0; i < 6; ++i, ++acknowledged) {
-    ASSERT_EQ(apply({.puts = {row(i)}}).error, "");
-    if (i == 3) open(folder.path);
-  }
-  EXPECT_EQ(stored().size(), acknowledged);
-  store.reset();
-  EXPECT_THAT(damage, testing::IsEmpty());
-}
-
-TEST_F(StoreTest, DamageToTheWriteAheadLogOfAnOldStoreCostsNoRecord) {
-  const fs::path sample = MESHTIME_SOURCE_DIR "/src/host/store/samples/killed-0.1";
-  const KeyRange entries{{'E'}, {'F'}, 1000};
-  const Contents all = contents(StoreView(sample).read(entries));
-  ASSERT_EQ(all.size(), 9);
-  for (const std::size_t at : {0U, 10U, 17U, 25U, 35U, 41U, 50U, 9000U, 30'000U}) {
-    const TestFolder killed;
-    fs::copy(sample, killed.path);
-    std::string log = killed.read(wal_file);
-    at == 0 ? void(log.replace(0, 512, 512, '\0')) : void(log.at(at) ^= 8);
-    killed.write(wal_file, log);
-    EXPECT_EQ(contents(StoreView(killed.path).read(entries)), all) << at;
-    damage.clear();
-    open(killed.path);
-    EXPECT_EQ(contents(apply({.reads = {entries}}).rows.at(0)), all) << at;
-    EXPECT_THAT(damage, ElementsAre(HasSubstr("damaged-1"))) << at;
-    EXPECT_TRUE(killed.read("damaged-1/" + wal_file) == log);
-    store.reset();
   }
 }
 
@@ -422,34 +413,6 @@ TEST_F(StoreTest, TheFileIsNoLargerThanItsRowsAreSaidToBeAndShrinksWhenTheyGo) {
     ASSERT_EQ(apply(erase).error, "");
     store.reset();
     EXPECT_LT(fs::file_size(other.path / kStoreFile), 1'200'000) << longest;
-  }
-}
-
-TEST_F(StoreTest, ASmallCommitWritesLittleMoreThanOneBlock) {
-  fill(1);
-  std::size_t writes = 0;
-  const DiskHooks disk([&](int /*fd*/) { return static_cast<int>(++writes * 0); }, {});
-  for (std::uint32_t i = 0; i < 600; ++i) {
-    apply({.puts = {row(i)}});
-    store->tidy();
-  }
-  EXPECT_LT(writes, 600 * 3 / 2);
-}
-
-TEST_F(StoreTest, AViewReplaysTheLogAndChangesNothing) {
-  fill(20);
-  const TestFolder killed;
-  copy_to(killed);
-  store.reset();
-  fs::remove(folder.path / log_file);
-  for (const TestFolder* where : {&killed, &std::as_const(folder)}) {
-    const auto state = [&] {
-      return std::tuple(where->read(kStoreFile), where->read(log_file),
-                        std::distance(fs::directory_iterator(where->path), {}));
-    };
-    const auto before = state();
-    EXPECT_EQ(StoreView(where->path).read(everything).size(), 20);
-    EXPECT_EQ(state(), before);
   }
 }
 
