@@ -1,6 +1,7 @@
 // The targets that read one thing at a time.
 #include "common/base/text.h"
 #include "common/civil/civil.h"
+#include "common/utc/leap_list.h"
 #include "common/utc/utc.h"
 #include "device/lineage/copy_reply.h"
 #include "device/lineage/log_state.h"
@@ -129,7 +130,8 @@ void local(ByteView input) {
   allowing_refusal([&] { (void)parse_feed_line(as_text(input)); });
   if (const auto packet = ntp::decode(input)) {
     ensure_same(ntp::encode(*packet), input.first(48));
-    const ntp::Sample sample = ntp::ReplyJudge(0).judge(*packet, {{0}, {kMillisecond}}, kLeapTableExpiry);
+    const ntp::Sample sample =
+        ntp::ReplyJudge(0).judge(*packet, {{0}, {kMillisecond}}, built_in_leap_list().expires);
     ensure(!sample.problem.empty() || sample.time.width() >= 0, "an accepted reply gives an interval");
     const Interval<TrueTime> now{{1'800'000'000 * kSecond}, {1'800'000'000 * kSecond + kMillisecond}};
     (void)ntp::reply_to(*packet, now, now);

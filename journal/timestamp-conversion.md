@@ -56,3 +56,18 @@ systemd's `ProtectClock` forbids even reading `adjtimex`, so the unit does witho
   can read packets of any age.
 - Hardware timestamps are not the default. The kernel does not report steps of a card's clock, and we had no card to
   try them on.
+
+## What the proof left out
+
+- **`adjtime` twice.** It slews by 500 ppm that the kernel does not declare, and one call reverses it. The two halves cancel, so the
+  clocks confirmed the declared rate while a timestamp was 100 us out. Charging 500 ppm over the whole gap between readings would
+  cost 250 us, worse than option 1. So the bound is the hull of two cases: the rate was set, or it was slewed, at 500 ppm of the
+  timestamp's own age, 50 ns for a wake-up of 100 us. What is left is both at once, cancelling to 0.3 us.
+- **Multipliers** are 477 ppb apart on a 4 GHz clock, not 300. That took a width from about 430 ns to 604, and counting the second
+  reading's doubt once instead of twice took some of it back.
+- **Drivers.** We took `skb_tx_timestamp` to come before the frame is handed over. In smsc911x, ethoc, xilinx_emaclite and lib8390 it does not.
+  A list of bad drivers would not do: of 16 common ones read in Linux 6.1 and 6.12, macb, fec and stmmac set the descriptor free first, and
+  stmmac was still early in 6.1. So there is a list of good ones, and the rest pay about 3 us.
+- **Suspends that no clock shows.** With no calendar chip, or for under a second on a PC, `CLOCK_BOOTTIME` does not move. The kernel's count
+  of suspends does, and is now part of the host id. Readers look at it at most once a millisecond. `pm_suspend` counts only after it has thawed
+  programs, so a unit also stops the daemon for `sleep.target`. A virtual machine that is paused unknown to its kernel is a faulty clock.

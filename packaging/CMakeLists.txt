@@ -6,7 +6,7 @@ add_custom_target(product)
 add_dependencies(product meshtime meshtimed meshtime_shared)
 
 install(TARGETS meshtime meshtimed meshtime-http)
-install(FILES meshtimed.service DESTINATION lib/systemd/system)
+install(FILES meshtimed.service meshtimed-sleep.service DESTINATION lib/systemd/system)
 install(FILES ${PROJECT_SOURCE_DIR}/apps/daemon/meshtimed.toml hardware-timestamps.conf chrony.conf alerts.yml
               chrony-sockets.conf
         DESTINATION ${CMAKE_INSTALL_DATADIR}/meshtime)

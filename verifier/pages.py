@@ -5,7 +5,7 @@ import re
 from hashlib import sha256
 from typing import Any
 
-from .civil import show_time
+from .civil import every_host_knows_utc, show_time
 from .excerpt import BLIND_SPOTS, Excerpt
 from .roster import Roster
 from .timeline import Row, as_cell, edges_in
@@ -44,7 +44,8 @@ class Page:
 
     def _is_edge(self, text: str, instant: int) -> bool:
         shown = re.sub(r"\.?0*(?=(Z|[+-]\d\d:\d\d)$)", "", show_time(instant, self.zone))
-        return text == shown or max(text, shown) < "2017"
+        bare = re.sub(r"Z$|[+-]\d\d:\d\d$", "", shown)
+        return text == shown or (text == bare and not every_host_knows_utc(instant)) or max(text, shown) < "2017"
 
     def check_heading(self, excerpt: Excerpt) -> None:
         roster, during = excerpt.roster, excerpt.during or Bounds(0, END_OF_TIME)

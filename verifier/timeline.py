@@ -5,7 +5,7 @@ import csv
 import io
 import re
 
-from .civil import show_time
+from .civil import every_host_knows_utc, leap_list, show_time, utc_is_known
 from .events import Event
 from .order import gap, surely_before
 from .roster import Roster
@@ -25,7 +25,10 @@ def edges_in(row: Row, earliest: str, latest: str) -> Bounds | None:
 
 def _check_time(text: str, shown: Bounds | None, zone: str, proven: bool) -> None:
     """Only a proven time may carry an offset."""
-    middles = [] if not shown else [show_time((sum(shown) + up) // 2, zone) for up in (0, 1)]
+    require(not (shown and proven) or utc_is_known(shown.latest if shown else 0),
+            "it gives UTC past the end of this host's list of leap seconds: update tzdata, and verify again")
+    lists = [None] if proven else [*range(1, len(leap_list()[1])), None]
+    middles = [show_time((sum(shown) + up) // 2, zone, each) for up in (0, 1) for each in lists] if shown else []
     require(text in [middle if proven else middle[:29] for middle in middles] if shown else not text,
             "its time is not its record's, or it is wrong about whether that is proven UTC")
 
@@ -45,6 +48,7 @@ def _check_fields(row: Row, event: Event, roster: Roster, zone: str) -> None:
     require(row["caution"] or not (event.doubt or event.cautioned), "it leaves out its caution")
     shown = event.rough if answer.anchored else answer.true_interval or event.rough
     proven = bool(answer.anchored or answer.true_interval) and not event.doubt
+    proven = proven and bool(row["utc"] or not shown or every_host_knows_utc(shown.latest))
     _check_time(row["time"], shown, zone, proven)
     _check_time(row["utc"], shown if proven else None, "UTC", proven)
     require(not shown or 2 * int(row["half_width_ns"]) >= shown.latest - shown.earliest, "its range is too narrow")

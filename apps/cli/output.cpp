@@ -6,6 +6,7 @@
 
 #include "common/base/bytes.h"
 #include "common/base/wide.h"
+#include "common/utc/utc.h"
 
 namespace meshtime::cli {
 namespace {
@@ -67,7 +68,8 @@ std::string format_time(Nanos tai_ns, bool proven) {
 }
 
 std::string format_bounds(Interval<Nanos> bounds, bool proven) {
-  return fmt::format("{} +- {}", format_time(bounds.middle(), proven), format_span(bounds.half_width()));
+  return fmt::format("{} +- {}", format_time(bounds.middle(), proven && utc_is_known(bounds.latest)),
+                     format_span(bounds.half_width()));
 }
 
 Json to_json(const Answer& answer) {
@@ -96,10 +98,14 @@ void print_rows(const Answer& answer) {
     print_row("Group interval", fmt::format("{} in group {}", format_interval(*answer.group_interval, false),
                                             to_hex(answer.group)));
   }
-  if (answer.time)
-    print_row("Anchored",
-              answer.anchored ? "yes: UTC is in the interval" : "no: mesh time may differ from UTC");
+  const bool utc = !answer.true_interval || utc_is_known(answer.true_interval->latest.ns);
+  if (answer.time) {
+    print_row("Anchored", answer.anchored
+                              ? fmt::format("yes: {} is in the interval", utc ? "UTC" : "true time")
+                              : "no: mesh time may differ from UTC");
+  }
   if (answer.true_interval) print_row("True time", format_interval(*answer.true_interval, true));
+  if (!utc) print_row("Caution", leap_list_advice());
   if (has_reading(answer))
     print_row("Counter", fmt::format("{} ns in boot {}", answer.counter.ns, to_hex(answer.boot)));
 }

@@ -98,7 +98,8 @@ MESHTIME_MUST_CHECK bool meshtime_group_interval(const meshtime_answer* answer, 
                                                  uint64_t* group);
 /* Bounds on true time, once an anchor has been heard of. */
 MESHTIME_MUST_CHECK bool meshtime_true_interval(const meshtime_answer* answer, meshtime_interval* out);
-/* The same as POSIX nanoseconds, the scale of time() and of most file formats. Only this is proven UTC. */
+/* The same as POSIX nanoseconds, the scale of time() and of most file formats. Only this is proven UTC,
+ * so it is absent from `meshtime_leap_table_expiry` on. */
 MESHTIME_MUST_CHECK bool meshtime_utc_interval(const meshtime_answer* answer, meshtime_interval* out);
 /* Mesh time, inside the mine-wide interval; 0 if unsynchronized. A call of `meshtime_now` never gives less
  * than one on the same client that had returned before it began, in whatever thread. */
@@ -115,10 +116,11 @@ bool meshtime_surely_after_time(const meshtime_answer* answer, int64_t time_ns);
  * as the time is true time: see `meshtime_anchored`. The edges of an absent interval stay as they are. */
 int64_t meshtime_to_posix(int64_t time_ns);
 int64_t meshtime_from_posix(int64_t posix_ns);
-/* The POSIX time after which these could be missing a leap second. */
+/* The POSIX time after which these could be missing a leap second. Updating tzdata moves it. */
 int64_t meshtime_leap_table_expiry(void);
 
-/* Writes a time as UTC, as in 2027-01-04T22:48:18.123456789Z, and returns `text`. */
+/* Writes a time as UTC, as in 2027-01-04T22:48:18.123456789Z, and returns `text`. Past that expiry it has
+ * no Z. */
 #define MESHTIME_UTC_SIZE 32
 char* meshtime_format_utc(int64_t time_ns, char text[MESHTIME_UTC_SIZE]);
 

@@ -138,5 +138,7 @@ class Answer:
         time, interval = self.time_ns, self.interval
         if time is None or interval is None:
             return f"<unsynchronized: {self.reason}>"
-        shown = format_utc(time) if self.anchored else format_utc(time).removesuffix("Z") + " (not UTC)"
+        shown = format_utc(time)
+        if not self.anchored or not shown.endswith("Z"):
+            shown = shown.removesuffix("Z") + " (not UTC)"
         return f"<{self.status.name.lower()} {shown} +- {interval.half_width_ns} ns>"

@@ -1,5 +1,7 @@
 #include "inquiry/timeline.h"
 
+#include "common/utc/utc.h"
+
 namespace meshtime::inquiry {
 namespace {
 
@@ -124,10 +126,12 @@ std::optional<ShownTime> shown_time(const Timing& timing) {
   const Answer& answer = timing.answer;
   const auto& truth = answer.true_interval;
   if (!answer.anchored && truth && in_range(truth))
-    return ShownTime{{truth->earliest.ns, truth->latest.ns}, !timing.in_doubt};
+    return ShownTime{{truth->earliest.ns, truth->latest.ns},
+                     !timing.in_doubt && utc_is_known(truth->latest.ns)};
   const auto mesh = rough_interval(answer);
   if (!mesh) return std::nullopt;
-  return ShownTime{{mesh->earliest.ns, mesh->latest.ns}, answer.anchored && !timing.in_doubt};
+  return ShownTime{{mesh->earliest.ns, mesh->latest.ns},
+                   answer.anchored && !timing.in_doubt && utc_is_known(mesh->latest.ns)};
 }
 
 }  // namespace meshtime::inquiry

@@ -1,12 +1,16 @@
 """Anchors whose feeds or calendars are wrong, and the programs that take their time from the mine."""
 
 import contextlib
+import os
+import re
 import socket
 import subprocess
 import sys
 import time
 from collections.abc import Sequence
+from datetime import datetime, timezone
 from pathlib import Path
+from unittest import mock
 
 import meshtime
 from feeds import SECOND, Bridge, Feed, NtpServer, true_posix_ns
@@ -106,6 +110,36 @@ class WrongFeedTest(FeedTest):
         self.await_anchor(mine.devices[4])
         until(lambda: status(mine.devices[4])["flagged"] == [0], "the flag")
         until(lambda: warned(mine.devices[0], "1.8e+06 s ahead"), "the warning")
+
+
+class LeapTest(FeedTest):
+    def test_utc_needs_a_list_of_leap_seconds_that_covers_it(self) -> None:
+        year = time.gmtime().tm_year + 3  # No real list reaches it.
+        new_year, from_1900 = int(datetime(year, 1, 1, tzinfo=timezone.utc).timestamp()), 2_208_988_800
+        listed = self.folder / "leap-seconds.list"
+        self.enterContext(mock.patch.dict(os.environ, MESHTIME_LEAP_LIST=str(listed)))
+        early, mine = (self.own_mine(4, anchors=3) for _ in range(2))
+        ahead = (new_year + 36_000) * SECOND - true_posix_ns()
+        for each in (early, mine):
+            self.attach(each, [Bridge(anchor, ahead) for anchor in each.devices[:3]])
+        early.start(early.devices[0])
+        until(lambda: warned(early.devices[0], "feed socket: UTC is not known"), "the feed to be refused")
+        steps = re.findall(r"^(\d+)\s+(\d+)", Path("/usr/share/zoneinfo/leap-seconds.list").read_text(), re.M)
+        lead = int(steps[-1][1]) + 1
+        listed.write_text(f"#@ {new_year + from_1900 + 180 * 86_400}\n"
+                          + "".join(f"{at} {ahead}\n" for at, ahead in [*steps, (new_year + from_1900, lead)]))
+        until(lambda: status(early.devices[0])["feed_pulses"], "the running daemon to see the list")
+        device = mine.devices[3]
+        mine.settle()
+        until(lambda: status(device)["anchored"], "an anchor")
+        issued = ask("--device", device, "stamp", self.write("event"), "--out", self.folder / "record")
+        verify = ["verify", self.folder / "record", "--roster", mine.roster]
+        second = datetime.fromtimestamp(int(issued["time_ns"]) // SECOND - lead, timezone.utc).isoformat()[:19]
+        self.assertRegex(text(*verify), rf"(?s){second}\.\d+Z.*UTC is in the interval")
+        listed.unlink()
+        for said in (text(*verify), text("--device", device, "now"), text("--device", device, "status")):
+            self.assertNotRegex(said, rf"{year}\S+Z|UTC is in the interval")
+            self.assertIn("Update tzdata", said)
 
 
 class ConsumerTest(FeedTest):

@@ -124,6 +124,14 @@ class ChangeTest(Switched):
         self.await_links()
         self.assertTrue(warned(self.odd, "reverse-path"))
 
+    def test_some_hosts_have_the_same_address_on_a_container_bridge(self) -> None:
+        for host in (0, 1):
+            sh("ip link add docker0 up type bridge; ip address add 172.17.0.1/16 dev docker0", host)
+        self.start()
+        self.await_links()
+        self.assertTrue(warned(self.odd, "172.17.0.1"))
+        self.assertEqual(status(self.mine.devices[2])["warnings"], [])
+
     def test_ntp_replies_come_from_the_address_that_was_asked(self) -> None:
         for host, (listen, own, first, second, flags) in enumerate([
                 ("0.0.0.0", "192.0.2.1/24", "192.0.2.10", "192.0.2.11", "/24"),
@@ -146,6 +154,22 @@ class ChangeTest(Switched):
             neighbour.bind(("127.0.0.1", other))
             neighbour.sendto(b"\xe0" + bytes(99), ("127.0.0.1", port))
         until(lambda: warned(self.odd, f"127.0.0.1:{other} speaks another version"), "the warning")
+
+
+class SuspendTest(FolderTest):
+    def test_one_that_moves_no_clock_ends_the_page_and_the_boot(self) -> None:
+        sh("mount -t tmpfs none /sys; mkdir -p /sys/power/suspend_stats; echo 3 >/sys/power/suspend_stats/success")
+        self.addCleanup(sh, "umount -l /sys")
+        mine = self.own_mine(1, tolerated=0)
+        device = mine.devices[0]
+        mine.configure(device, 'listen = "127.0.0.1:7000"\npeers = ["127.0.0.1:7001"]')
+        mine.start(device)
+        with mine.paused(device):
+            boot = status(device, "now")["boot"]
+            self.assertIsNotNone(boot)
+            sh("echo 4 >/sys/power/suspend_stats/success")
+            self.assertIsNone(status(device, "now").get("boot"))
+        until(lambda: status(device, "now").get("boot") not in (None, boot), "a new boot")
 
 
 class DiskTest(FolderTest):

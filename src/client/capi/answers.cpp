@@ -2,6 +2,7 @@
 #include <cstdio>
 
 #include "client/capi/bridge.h"
+#include "common/utc/leap_list.h"
 #include "common/utc/utc.h"
 
 using meshtime::Answer;
@@ -105,7 +106,8 @@ bool meshtime_true_interval(const meshtime_answer* answer, meshtime_interval* ou
 }
 
 bool meshtime_utc_interval(const meshtime_answer* answer, meshtime_interval* out) {
-  if (!meshtime_true_interval(answer, out)) return false;
+  if (!meshtime_true_interval(answer, out) || !meshtime::utc_is_known(out->latest_ns))
+    return copy_interval<meshtime::TrueTime>(std::nullopt, out);
   const auto [earliest, latest] = meshtime::posix_bounds({out->earliest_ns, out->latest_ns});
   *out = {earliest, latest};
   return true;
@@ -143,7 +145,7 @@ int64_t meshtime_from_posix(int64_t posix_ns) {
   return near_the_ends(posix_ns) ? posix_ns : meshtime::tai_from_posix(posix_ns);
 }
 
-int64_t meshtime_leap_table_expiry() { return meshtime::kLeapTableExpiry; }
+int64_t meshtime_leap_table_expiry() { return meshtime::leap_list().expires; }
 
 char* meshtime_format_utc(int64_t time_ns, char* text) {
   (void)std::snprintf(text, MESHTIME_UTC_SIZE, "%s", meshtime::format_utc(time_ns).c_str());

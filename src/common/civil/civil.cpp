@@ -29,8 +29,11 @@ int number(const std::ssub_match& digits) { return parse_number<int>(digits.str(
 
 cctz::time_zone load(const std::string& name) {
   static const std::regex offset(R"((?:UTC|GMT)?([+-])([01]?\d|2[0-3])(?::?([0-5]\d))?)");
-  static const std::regex named(R"([A-Za-z][\w+-]*(/[\w+-]+)*)");
-  if (name == "UTC" || name == "utc" || name == "Z" || name == "z") return cctz::utc_time_zone();
+  // Only places. The zone CET has summer time and EST has none, Etc/GMT+10 is ten hours behind, and those
+  // under right/ count leap seconds: none means what most who type it would.
+  static const std::regex named(R"((?!Etc/)[A-Z][A-Za-z]*(/[\w+-]+)+)");
+  static const std::regex universal(R"((Etc/)?(UTC|GMT)|Z)", std::regex::icase);
+  if (name.size() <= kLongestText && std::regex_match(name, universal)) return cctz::utc_time_zone();
   std::smatch parts;
   cctz::time_zone zone;
   if (name.size() <= kLongestText && std::regex_match(name, parts, offset)) {
@@ -40,7 +43,8 @@ cctz::time_zone load(const std::string& name) {
   if (name.size() <= kLongestText && std::regex_match(name, named) && cctz::load_time_zone(name, &zone))
     return zone;
   throw BadInput(fmt::format(
-      "'{}' is not a time zone: give UTC, an offset such as +10:00, or a name such as Australia/Brisbane",
+      "'{}' is not a time zone that can be read in only one way: give UTC, an offset such as +10:00, or a "
+      "place such as Australia/Brisbane",
       name));
 }
 
@@ -100,11 +104,15 @@ Nanos instant_in(const std::string& text, const std::smatch& parts, const cctz::
 Zone::Zone(std::string name) : name_(std::move(name)) { load(name_); }
 
 std::string Zone::format_unproven(Nanos tai_ns) const {
-  const std::string text = format(tai_ns);
+  const std::string text = with_offset(tai_ns);
   return text.substr(0, text.find('.') + 10);
 }
 
 std::string Zone::format(Nanos tai_ns) const {
+  return utc_is_known(tai_ns) ? with_offset(tai_ns) : format_unproven(tai_ns);
+}
+
+std::string Zone::with_offset(Nanos tai_ns) const {
   std::string utc = format_utc(tai_ns);
   if (name_ == "UTC") return utc;
   // The seconds are taken from UTC, which shows a leap second as 60.

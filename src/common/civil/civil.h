@@ -16,12 +16,15 @@ class Zone {
   explicit Zone(std::string name);
 
   [[nodiscard]] const std::string& name() const { return name_; }
-  /// True time, as in `2027-01-15T18:04:23.000029046+10:00`. In UTC it ends with `Z`.
+  /// True time, as in `2027-01-15T18:04:23.000029046+10:00`. In UTC it ends with `Z`. It has no offset
+  /// unless `utc_is_known`.
   [[nodiscard]] std::string format(Nanos tai_ns) const;
   /// Mesh time that is not known to be true time: the same, without the offset that would claim so.
   [[nodiscard]] std::string format_unproven(Nanos tai_ns) const;
 
  private:
+  [[nodiscard]] std::string with_offset(Nanos tai_ns) const;
+
   std::string name_ = "UTC";
 };
 

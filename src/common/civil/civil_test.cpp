@@ -54,6 +54,8 @@ TEST(Civil, WhatCouldBeMisreadIsRefusedWithItsCause) {
   EXPECT_THAT(refusal("2027-10-03 02:30 Australia/Sydney"), HasSubstr("skipped"));
   EXPECT_THAT(refusal("2027-01-15 08:04 Nowhere/Town"), HasSubstr("not a time zone"));
   EXPECT_THAT(refusal("2027-01-15 08:04 PM"), HasSubstr("not a time zone"));
+  for (const char* zone : {"CET", "EST", "WET", "EST5EDT", "Etc/GMT+10", "right/UTC", "localtime", "Factory"})
+    EXPECT_THAT(refusal(std::string("2027-07-15 12:00 ") + zone), HasSubstr("only one way")) << zone;
   EXPECT_THAT(refusal("08:04Z"), HasSubstr("its date"));
   EXPECT_THAT(refusal("1969-12-31"), HasSubstr("1970"));
   for (const char* text : {"", "Z", "15/01/2027", "2027-01-15T08", "-5"})

@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
-#include <array>
 #include <chrono>
+
+#include "common/utc/leap_list.h"
 
 namespace meshtime {
 namespace {
@@ -11,34 +12,43 @@ namespace {
 constexpr std::int64_t kOffsetIn1972 = 10;
 constexpr std::int64_t kSecondsInDay = 86'400;
 
-/// The POSIX second that follows each inserted leap second, from the IERS list. The last was in 2016.
-constexpr std::array<std::int64_t, 27> kAfterLeap = {
-    78796800,  94694400,  126230400, 157766400, 189302400,  220924800,  252460800,  283996800,  315532800,
-    362793600, 394329600, 425865600, 489024000, 567993600,  631152000,  662688000,  709948800,  741484800,
-    773020800, 820454400, 867715200, 915148800, 1136073600, 1230768000, 1341100800, 1435708800, 1483228800};
-
 struct UtcSecond {
   std::int64_t posix = 0;
   bool leap = false;
 };
 
 UtcSecond utc_second(std::int64_t tai_second) {
-  std::int64_t posix = tai_second - kOffsetIn1972;
-  for (const std::int64_t after : kAfterLeap) {
-    if (posix < after) break;
-    if (--posix < after) return {posix, true};
+  std::int64_t offset_s = kOffsetIn1972;
+  for (const LeapList::Step& step : leap_list().steps) {
+    if (tai_second - step.offset_s >= step.posix_s) {
+      offset_s = step.offset_s;
+    } else if (tai_second - offset_s == step.posix_s) {
+      return {step.posix_s - 1, true};
+    }
   }
-  return {posix, false};
+  return {tai_second - offset_s, false};
 }
 
 Nanos within_second(Nanos ns) { return (ns % kSecond + kSecond) % kSecond; }
 
 }  // namespace
 
+bool utc_is_known(Nanos tai_ns) {
+  const LeapList& list = leap_list();
+  return tai_ns < list.expires + list.steps.back().offset_s * kSecond;
+}
+
+std::string leap_list_advice() {
+  return fmt::format("UTC is not known from {}, where this host's list of leap seconds ends. Update tzdata",
+                     format_utc(tai_from_posix(leap_list().expires)).substr(0, 10));
+}
+
 Nanos tai_from_posix(Nanos posix_ns) {
-  const auto leaps = std::upper_bound(kAfterLeap.begin(), kAfterLeap.end(), divide_down(posix_ns, kSecond)) -
-                     kAfterLeap.begin();
-  return posix_ns + (kOffsetIn1972 + leaps) * kSecond;
+  std::int64_t offset_s = kOffsetIn1972;
+  for (const LeapList::Step& step : leap_list().steps) {
+    if (posix_ns >= step.posix_s * kSecond) offset_s = step.offset_s;
+  }
+  return posix_ns + offset_s * kSecond;
 }
 
 Nanos posix_from_tai(Nanos tai_ns) {
@@ -47,7 +57,7 @@ Nanos posix_from_tai(Nanos tai_ns) {
 
 Interval<Nanos> posix_bounds(Interval<Nanos> tai_ns) {
   const Interval<Nanos> posix{posix_from_tai(tai_ns.earliest), posix_from_tai(tai_ns.latest)};
-  const Nanos repeated = tai_ns.width() - posix.width();
+  const Nanos repeated = std::max<Nanos>(tai_ns.width() - posix.width(), 0);
   return {posix.earliest - repeated, posix.latest + repeated};
 }
 
@@ -56,9 +66,9 @@ std::string format_utc(Nanos tai_ns) {
   const std::int64_t day = divide_down(utc.posix, kSecondsInDay);
   const std::int64_t second = utc.posix - day * kSecondsInDay;
   const std::chrono::year_month_day date{std::chrono::sys_days{std::chrono::days{day}}};
-  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:09}Z", int{date.year()}, unsigned{date.month()},
+  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:09}{}", int{date.year()}, unsigned{date.month()},
                      unsigned{date.day()}, second / 3600, second / 60 % 60, utc.leap ? 60 : second % 60,
-                     within_second(tai_ns));
+                     within_second(tai_ns), utc_is_known(tai_ns) ? "Z" : "");
 }
 
 }  // namespace meshtime

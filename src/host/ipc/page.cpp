@@ -88,7 +88,7 @@ class PageReader::Impl {
     for (;;) {
       const std::uint64_t sequence = page_->sequence.load(std::memory_order_acquire);
       if (page_->format.load(std::memory_order_relaxed) != kFormat) return false;
-      if (page_->host.load(std::memory_order_relaxed) != host_ || host_ == 0) return false;
+      const std::uint64_t host = page_->host.load(std::memory_order_relaxed);
       auto* into = reinterpret_cast<std::byte*>(&snapshot);
 #pragma GCC unroll 32
       for (const auto& shared : page_->slots[sequence % 2]) {
@@ -96,9 +96,11 @@ class PageReader::Impl {
         std::memcpy(into, &word, sizeof word);
         into += sizeof word;
       }
-      now = snapshot.counter.now();
+      const Nanos raw = read_clock(CLOCK_MONOTONIC_RAW);
+      now = {raw - snapshot.counter.origin};
       std::atomic_thread_fence(std::memory_order_acquire);
-      if (page_->sequence.load(std::memory_order_relaxed) == sequence) return snapshot.counter.unbroken();
+      if (page_->sequence.load(std::memory_order_relaxed) == sequence)
+        return host != 0 && host == host_id(raw) && snapshot.counter.unbroken();
     }
   }
 
@@ -116,7 +118,6 @@ class PageReader::Impl {
 
   std::filesystem::path link_;
   Page* page_;
-  std::uint64_t host_ = host_id();
   std::mutex reopening_;
   HostTime next_reopen_;
 };

@@ -23,6 +23,8 @@ struct Address {
 
   [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   [[nodiscard]] std::string text() const;
+  /// The same without its port.
+  [[nodiscard]] std::string host() const { return text().substr(0, text().rfind(':')); }
   friend bool operator==(const Address& a, const Address& b) { return a.text() == b.text(); }
 };
 

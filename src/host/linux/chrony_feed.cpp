@@ -33,14 +33,14 @@ void ChronyFeed::on_wake() {
   const Answer answer = port_->answer(oscillator_.at(clocks.raw.middle()));
   if (!answer.time || !answer.interval) return;
   const bool utc = answer.anchored && answer.interval->width() + clocks.raw.width() <= kWidestUtc &&
-                   doubt_about({answer.time->ns}, true, port_->roster(), leap_table_limits()).empty();
+                   doubt_about({answer.time->ns}, true, port_->roster()).empty();
   const auto& path = utc && config_.utc_socket ? config_.utc_socket : config_.mesh_socket;
   const Nanos posix = posix_from_tai(answer.time->ns);
   if (!path || ntp::near_month_end(posix)) return;
 
   const SocketSample sample{.taken = {clocks.foreign / kSecond, clocks.foreign % kSecond / kMicrosecond},
                             .offset_s = static_cast<double>(posix - clocks.foreign) / kSecond,
-                            .leap = ntp::leap_ends_day(posix) ? 1 : 0};
+                            .leap = static_cast<int>(ntp::leap_ending_day(posix))};
   try {
     if (send(connect_local(*path, SOCK_DGRAM).get(), &sample, sizeof sample, 0) < 0)
       throw_errno("cannot write to " + path->string());

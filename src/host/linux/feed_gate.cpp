@@ -2,8 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <fstream>
-#include <sstream>
+#include "common/utc/utc.h"
 
 namespace meshtime {
 namespace {
@@ -29,37 +28,23 @@ std::string disagreement(const FeedPulse& pulse, const Answer& answer) {
 
 }  // namespace
 
-const LeapTableLimits& leap_table_limits() {
-  static const LeapTableLimits limits = [] {
-    std::ostringstream list;
-    list << std::ifstream("/usr/share/zoneinfo/leap-seconds.list").rdbuf();
-    return check_leap_table(list.str());
-  }();
-  return limits;
-}
-
 TrueTime latest_known_date(const Roster& roster) {
   return std::max({kYear2020, roster.sealed(), roster.era().date});
 }
 
-std::string doubt_about(TrueTime time, bool from_utc, const Roster& roster, const LeapTableLimits& leaps) {
+std::string doubt_about(TrueTime time, bool from_utc, const Roster& roster) {
   if (time < std::max(roster.sealed(), kYear2020)) {
     return fmt::format("its date, {}, is before the roster was sealed at {}", day_of(time.ns),
                        format_utc(roster.sealed().ns));
   }
   if (time > latest_known_date(roster) + kLongestEra)
     return fmt::format("its date, {}, is more than 40 years after the roster's", day_of(time.ns));
-  if (from_utc && leaps.wrong_from && posix_from_tai(time.ns) >= *leaps.wrong_from)
-    return "there has been a leap second that this version does not know: upgrade meshtime";
-  return "";
+  return from_utc && !utc_is_known(time.ns) ? leap_list_advice() : "";
 }
 
 void FeedGate::offer(Port& port, const FeedPulse& pulse, bool from_utc) {
-  const LeapTableLimits& leaps = leap_table_limits();
-  if (const std::string doubt = doubt_about(pulse.time, from_utc, port.roster(), leaps); !doubt.empty())
+  if (const std::string doubt = doubt_about(pulse.time, from_utc, port.roster()); !doubt.empty())
     return drop(doubt);
-  if (const Nanos expiry = tai_from_posix(leaps.expires); from_utc && pulse.time.ns > expiry)
-    leaps_.note(fmt::format("it expired on {}: update tzdata and restart, or feed TAI", day_of(expiry)));
   // The device outvotes and flags a wrong feed, and it may be the others that are wrong. So this only warns.
   trouble_.note(disagreement(pulse, port.answer(pulse.counter)));
   port.on_feed(pulse);
@@ -74,7 +59,6 @@ void FeedGate::drop(std::string_view why, bool last) {
 void FeedGate::report(ipc::Report& report) const {
   report.counters.feed_pulses_dropped += dropped_;
   trouble_.report(report);
-  leaps_.report(report);
 }
 
 }  // namespace meshtime

@@ -1,23 +1,20 @@
 // What every source of true time passes through on its way to the device.
 #pragma once
 
-#include "common/utc/leap_list.h"
 #include "host/linux/service.h"
 
 namespace meshtime {
 
-/// The limits of the built-in leap second table, by the host's own list if it has one.
-const LeapTableLimits& leap_table_limits();
-
 /// The latest date that the roster shows to be past, which tells NTP's 136-year eras apart.
 TrueTime latest_known_date(const Roster& roster);
 
-/// Why a feed's date cannot be believed; empty if it can. `from_utc` if it has been through the leap table.
-std::string doubt_about(TrueTime time, bool from_utc, const Roster& roster, const LeapTableLimits& leaps);
+/// Why a feed's date cannot be believed; empty if it can. `from_utc` if it has been through the list of leap
+/// seconds.
+std::string doubt_about(TrueTime time, bool from_utc, const Roster& roster);
 
 class FeedGate {
  public:
-  explicit FeedGate(const std::string& source) : trouble_(source), leaps_("the leap second table") {}
+  explicit FeedGate(const std::string& source) : trouble_(source) {}
 
   /// Hands the pulse to the device, or drops it.
   void offer(Port& port, const FeedPulse& pulse, bool from_utc);
@@ -29,7 +26,6 @@ class FeedGate {
 
  private:
   Trouble trouble_;
-  Trouble leaps_;
   std::uint64_t dropped_ = 0;
 };
 

@@ -19,8 +19,10 @@ constexpr Nanos kQuietAfterBreach = 60 * kSecond;
 constexpr Nanos kRounding = 2;
 constexpr std::int64_t kCardSlewPpb = 500 * kPpm;
 constexpr std::size_t kPairsKept = 128;
-/// The kernel keeps a rate by switching between two multipliers, which are up to this far apart.
-constexpr std::int64_t kMultiplierStepPpb = 300;
+/// The kernel keeps a rate by switching between two multipliers. They are 2^-21 apart on a 4 GHz clock.
+constexpr std::int64_t kMultiplierStepPpb = 477;
+/// The rate at which `adjtime` slews, either way. The kernel does not declare it.
+constexpr std::int64_t kAdjtimePpb = 500 * kPpm;
 /// What reading two clocks can add to a difference between them.
 constexpr Nanos kReadingNoise = 100;
 
@@ -32,6 +34,19 @@ Interval<Nanos> raw_span(Wide span, std::int64_t slow_ppb, std::int64_t fast_ppb
           divide_up(span * kSecond, span < 0 ? fast : slow) + kRounding};
 }
 
+Interval<RawTime> locate_from(const ClockPair& pair, Nanos stamp, std::int64_t slow_ppb,
+                              std::int64_t fast_ppb) {
+  constexpr Nanos kFar = 1'000'000'000 * kSecond;
+  const auto span = raw_span(std::clamp<Wide>(Wide{stamp} - pair.foreign, -kFar, kFar), slow_ppb, fast_ppb);
+  return {pair.raw.earliest + span.earliest, pair.raw.latest + span.latest};
+}
+
+/// What both allow; `found` if they contradict each other.
+Interval<RawTime> narrowed(Interval<RawTime> found, Interval<RawTime> other) {
+  if (!other.overlaps(found)) return found;
+  return {std::max(found.earliest, other.earliest), std::min(found.latest, other.latest)};
+}
+
 // With at most two changes the clock had one rate besides the two declared, so it left their range on one
 // side only. Whatever it gained or lost there is then part of what it gained or lost in all.
 std::optional<Interval<RawTime>> locate_as_declared(Nanos stamp, const ClockPair& before,
@@ -39,13 +54,27 @@ std::optional<Interval<RawTime>> locate_as_declared(Nanos stamp, const ClockPair
   if (!before.declared_ppb || !after.declared_ppb) return std::nullopt;
   const std::int64_t slow = std::min(*before.declared_ppb, *after.declared_ppb) - kMultiplierStepPpb;
   const std::int64_t fast = std::max(*before.declared_ppb, *after.declared_ppb) + kMultiplierStepPpb;
-  const Nanos least = divide_down(Wide{after.raw.earliest - before.raw.latest} * (kSecond + slow), kSecond);
-  const Nanos most = divide_up(Wide{after.raw.latest - before.raw.earliest} * (kSecond + fast), kSecond);
+  const auto least = [&](RawTime end) {
+    return divide_down(Wide{end - before.raw.latest} * (kSecond + slow), kSecond);
+  };
+  const auto most = [&](RawTime end) {
+    return divide_up(Wide{end - before.raw.earliest} * (kSecond + fast), kSecond);
+  };
   const Nanos gained = after.foreign - before.foreign;
-  if (gained < least - kReadingNoise || gained > most + kReadingNoise) return std::nullopt;
+  if (gained < least(after.raw.earliest) - kReadingNoise || gained > most(after.raw.latest) + kReadingNoise)
+    return std::nullopt;
   const Nanos since = after.foreign - stamp;
-  return {{after.raw.earliest - raw_span(since + std::max<Nanos>(most - gained, 0), slow, fast).latest,
-           after.raw.latest - raw_span(since - std::max<Nanos>(gained - least, 0), slow, fast).earliest}};
+  const auto if_set = [&](RawTime end) -> Interval<RawTime> {
+    return {end - raw_span(since + std::max<Nanos>(most(end) - gained, 0), slow, fast).latest,
+            end - raw_span(since - std::max<Nanos>(gained - least(end), 0), slow, fast).earliest};
+  };
+  // Slews by `adjtime` can cancel each other, so the total says nothing of them.
+  const auto if_slewed = [&](const ClockPair& from) {
+    return locate_from(from, stamp, slow - kAdjtimePpb, fast + kAdjtimePpb);
+  };
+  return if_set(after.raw.earliest)
+      .hull(if_set(after.raw.latest))
+      .hull(narrowed(if_slewed(after), if_slewed(before)));
 }
 
 ClockPair read_pair(clockid_t clock) {
@@ -57,8 +86,8 @@ ClockPair read_pair(clockid_t clock) {
     const Interval<RawTime> raw{before, raw_now()};
     if (i == 0 || raw.width() < best.raw.width()) best = {raw, foreign};
   }
-  // With no modes this only reads.
-  if (timex state{}; clock == CLOCK_REALTIME && adjtimex(&state) >= 0)
+  // With no modes this only reads. The PPS discipline, like `adjtime`, slews undeclared, but by any amount.
+  if (timex state{}; clock == CLOCK_REALTIME && adjtimex(&state) >= 0 && (state.status & STA_PPSTIME) == 0)
     best.declared_ppb = declared_rate_ppb(state);
   return best;
 }
@@ -102,23 +131,16 @@ bool ClockHistory::add(const ClockPair& pair, bool stepped) {
 }
 
 Interval<RawTime> ClockHistory::locate(Nanos stamp, const ClockPair& pair) const {
-  constexpr Nanos kFar = 1'000'000'000 * kSecond;
-  const auto span =
-      raw_span(std::clamp<Wide>(Wide{stamp} - pair.foreign, -kFar, kFar), -slew_ppb_, slew_ppb_);
-  return {pair.raw.earliest + span.earliest, pair.raw.latest + span.latest};
+  return locate_from(pair, stamp, -slew_ppb_, slew_ppb_);
 }
 
 Interval<RawTime> ClockHistory::locate(Nanos stamp) const {
   const auto after = std::ranges::lower_bound(pairs_, stamp, {}, &ClockPair::foreign);
   if (after == pairs_.end()) return locate(stamp, last());
-  Interval<RawTime> found = locate(stamp, *after);
+  const Interval<RawTime> found = locate(stamp, *after);
   if (after == pairs_.begin()) return found;
-  for (const Interval<RawTime>& other :
-       {locate(stamp, after[-1]), locate_as_declared(stamp, after[-1], *after).value_or(found)}) {
-    if (other.overlaps(found))
-      found = {std::max(found.earliest, other.earliest), std::min(found.latest, other.latest)};
-  }
-  return found;
+  return narrowed(narrowed(found, locate(stamp, after[-1])),
+                  locate_as_declared(stamp, after[-1], *after).value_or(found));
 }
 
 ForeignClock::ForeignClock(std::int64_t slew_ppb)
@@ -127,7 +149,8 @@ ForeignClock::ForeignClock(std::int64_t slew_ppb)
       wall_offset_(wall_offset()),
       history_(read_pair(clock_), slew_ppb) {
   if (!history_.last().declared_ppb)
-    spdlog::warn("adjtimex may not be read here, so bounds will be several times wider");
+    spdlog::warn(
+        "adjtimex may not be read here, or PPS steers the clock, so bounds will be several times wider");
 }
 
 ForeignClock::ForeignClock(Descriptor card)

@@ -1,16 +1,18 @@
 #include "host/linux/interfaces.h"
 
+#include <linux/ethtool.h>
 #include <linux/rtnetlink.h>
+#include <linux/sockios.h>
+#include <net/if.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstring>
-#include <fstream>
 #include <optional>
-#include <sstream>
 #include <vector>
 
 #include "common/base/bytes.h"
@@ -23,6 +25,11 @@ namespace {
 constexpr std::array<std::string_view, 12> kPlainQueues{"noqueue", "pfifo_fast", "pfifo", "bfifo",
                                                         "mq",      "mqprio",     "fq",    "fq_codel",
                                                         "codel",   "sfq",        "tbf",   "ingress"};
+
+/// Each calls `skb_tx_timestamp` before the hardware may send, in Linux 6.1 and 6.12. Many do not: macb, fec
+/// and stmmac give up the descriptor first, and a card that is still busy sends it at once.
+constexpr std::array<std::string_view, 10> kEarlyDrivers{"veth", "virtio_net", "e1000", "e1000e", "igb",
+                                                         "igc",  "ixgbe",      "i40e",  "r8169",  "bcmgenet"};
 
 Descriptor route_socket() {
   return Descriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
@@ -84,6 +91,15 @@ bool has_own_driver(int index) {
   return kind.empty() || kind == "veth";
 }
 
+bool has_early_driver(int index) {
+  ethtool_drvinfo info{.cmd = ETHTOOL_GDRVINFO};
+  ifreq request{};
+  request.ifr_data = reinterpret_cast<char*>(&info);
+  return if_indextoname(static_cast<unsigned>(index), request.ifr_name) != nullptr &&
+         ioctl(route_socket().get(), SIOCETHTOOL, &request) == 0 &&
+         std::ranges::count(kEarlyDrivers, std::string_view(info.driver)) > 0;
+}
+
 bool has_plain_queues(int index) {
   const auto queues = ask(RTM_GETQDISC, NLM_F_DUMP, tcmsg{});
   return queues && std::ranges::all_of(*queues, [index](const Bytes& queue) {
@@ -105,7 +121,9 @@ Interfaces::Interfaces() : notices_(route_socket()) {
     notices_ = Descriptor();
 }
 
-bool Interfaces::is_plain(int index) { return has_own_driver(index) && has_plain_queues(index); }
+bool Interfaces::is_plain(int index, bool card_stamps) {
+  return has_own_driver(index) && (card_stamps || has_early_driver(index)) && has_plain_queues(index);
+}
 
 bool Interfaces::may_have_changed() const {
   pollfd notices{.fd = notices_.get(), .events = POLLIN};
@@ -116,18 +134,6 @@ bool Interfaces::take_changes() {
   bool any = false;
   while (recv(notices_.get(), nullptr, 0, 0) >= 0) any = true;
   return any || errno != EAGAIN;
-}
-
-std::uint64_t reverse_path_drops() {
-  std::ifstream file("/proc/self/net/netstat");
-  for (std::string names, values; std::getline(file, names) && std::getline(file, values);) {
-    std::istringstream name_words(names);
-    std::istringstream value_words(values);
-    for (std::string name, value; name_words >> name && value_words >> value;) {
-      if (name == "IPReversePathFilter") return parse_number<std::uint64_t>(value).value_or(0);
-    }
-  }
-  return 0;
 }
 
 }  // namespace meshtime

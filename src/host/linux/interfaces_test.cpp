@@ -26,6 +26,9 @@ void check_each_kind() {
   EXPECT_FALSE(plain_after("ip link add top link far type macvlan", "top"));
   EXPECT_FALSE(plain_after("ip link add tunnel type vxlan id 1 dstport 4789", "tunnel"));
   EXPECT_FALSE(plain_after("true", "missing"));
+  // It copies nothing, but its driver is not one that is known to stamp early.
+  EXPECT_FALSE(plain_after("ip link set lo up", "lo"));
+  EXPECT_TRUE(Interfaces::is_plain(static_cast<int>(if_nametoindex("lo")), true));
 }
 
 TEST(Interfaces, OnlyOneThatCannotCopyAPacketIsPlain) {

@@ -16,6 +16,9 @@
 namespace meshtime {
 namespace {
 
+/// A new list comes out about five months before the last one ends.
+constexpr Nanos kLeapListNotice = kSecond * 86'400 * 60;
+
 class LinuxHost final : public Platform {
  public:
   explicit LinuxHost(const Config& config)
@@ -66,6 +69,10 @@ class LinuxHost final : public Platform {
 
   void add_to(ipc::Report& report) const override {
     for (const auto& service : services_) service->report(report);
+    const auto& truth = report.keeper.answer.true_interval;
+    if (!utc_is_known((truth ? truth->latest.ns : tai_from_posix(read_clock(CLOCK_REALTIME))) +
+                      kLeapListNotice))
+      report.warnings.push_back(leap_list_advice());
   }
 
  private:

@@ -64,8 +64,7 @@ void NtpServer::start(Port& port) {
     const auto request = ntp::decode(datagram.bytes);
     if (!request) return;
     auto at_arrival = port.answer(oscillator_.at(datagram.arrived)).true_interval;
-    if (at_arrival && !doubt_about(at_arrival->latest, true, port.roster(), leap_table_limits()).empty())
-      at_arrival.reset();
+    if (at_arrival && !doubt_about(at_arrival->latest, true, port.roster()).empty()) at_arrival.reset();
     const auto reply = ntp::reply_to(*request, at_arrival, port.answer(oscillator_.now()).true_interval);
     if (reply) socket_.reply(encode(*reply), datagram);
   };

@@ -18,7 +18,7 @@ class Oscillator {
   /// Throws CounterBroken rather than give a reading from after a suspend.
   Counter now() {
     const Counter reading = counter_.now();
-    if (!counter_.refresh()) throw CounterBroken();
+    if (!counter_.refresh() || host_id(reading.ns + counter_.origin) != host_) throw CounterBroken();
     return reading;
   }
 
@@ -26,6 +26,7 @@ class Oscillator {
   [[nodiscard]] const HostCounter& counter() const { return counter_; }
 
  private:
+  std::uint64_t host_ = host_id();
   HostCounter counter_ = HostCounter::start();
 };
 

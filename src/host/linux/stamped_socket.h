@@ -51,6 +51,7 @@ class StampedSocket {
   [[nodiscard]] bool steady(const ForeignClock& clock) const {
     return clock.history().steady_since(drained_);
   }
+  [[nodiscard]] bool has_card() const { return card_.has_value(); }
   [[nodiscard]] int fd() const { return socket_.get(); }
 
  private:

@@ -72,6 +72,30 @@ TEST(ClockHistory, BoundsHoldThroughAnyTwoChangesOfRateBetweenReadings) {
   }
 }
 
+TEST(ClockHistory, BoundsHoldWhenAnUndeclaredSlewIsReversed) {
+  Random random(1);
+  for (int i = 0; i < 20'000; ++i) {
+    SteeredClock clock;
+    ClockHistory history(clock.pair(), kKernelSlewPpb);
+    const Nanos half = 100 + random.below(Nanos{1} << random.below(29));
+    const Nanos late = random.below(2 * half);
+    const std::int64_t slew = (2 * random.below(2) - 1) * (random.below(4) == 0 ? 450 : 500 * kPpm);
+    const auto run = [&](Nanos span) {
+      const Nanos first = std::clamp<Nanos>(1'000 + half - clock.raw, 0, span);
+      clock.rate_ppb = slew;
+      clock.run(first);
+      clock.rate_ppb = -slew;
+      clock.run(span - first);
+      clock.rate_ppb = 0;
+    };
+    run(2 * half - late);
+    const auto [truth, stamp] = std::pair(RawTime{clock.raw}, clock.read());
+    run(late);
+    history.add(clock.pair(), false);
+    ASSERT_TRUE(history.locate(stamp).contains(truth)) << i;
+  }
+}
+
 TEST(ClockHistory, IsTightOnlyWhileTheClockDoesAsTheKernelDeclares) {
   const auto width = [](std::int64_t declared_ppb, std::int64_t undeclared_ppb) {
     SteeredClock clock{.rate_ppb = declared_ppb};

@@ -81,7 +81,7 @@ void UdpLink::open() {
   } else {
     index_ = index_of(route_.interface);
     if (index_ == 0) return note("this host has none of that name, so the daemon waits for it");
-    plain_ = Interfaces::is_plain(index_);
+    plain_ = Interfaces::is_plain(index_, route_.hardware_timestamps);
     Descriptor socket = multicast_socket(route_.to, index_);
     std::optional<ForeignClock> card;
     if (route_.hardware_timestamps) card = use_card_clock(socket, route_.interface);
@@ -107,7 +107,7 @@ void UdpLink::tend(bool interfaces_changed) {
   if (replaced || (suspect && host_now() - opened_ > patience)) {
     reopen();
   } else if (interfaces_changed && !route_.listen) {
-    plain_ = Interfaces::is_plain(index_);
+    plain_ = Interfaces::is_plain(index_, socket_ && socket_->has_card());
   }
 }
 
@@ -136,6 +136,14 @@ void UdpLink::send(ByteView frame, bool stamped) {
 RawTime UdpLink::departure(bool interfaces_changed) const {
   const TransmitStamp& left = socket_.value().departure();
   return plain_ && !interfaces_changed ? left.one_driver : left.any_copy;
+}
+
+std::string UdpLink::source() const {
+  const Descriptor probe(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  if (setsockopt(probe.get(), SOL_SOCKET, SO_BINDTOIFINDEX, &index_, sizeof index_) != 0 ||
+      connect(probe.get(), route_.to.get(), route_.to.size) != 0)
+    return "";
+  return Address::bound_to(probe.get()).host();
 }
 
 bool UdpLink::hears_nobody() const {

@@ -36,6 +36,8 @@ class UdpLink {
   /// A spare sends for a while after it has heard an empty datagram.
   [[nodiscard]] bool sends() const { return socket_ && (!spare_ || host_now() < wanted_until_); }
   [[nodiscard]] bool is_spare() const { return spare_; }
+  /// The address that this link's IPv4 multicast bears. With none on its interface, Linux borrows another's.
+  [[nodiscard]] std::string source() const;
   [[nodiscard]] bool hears_nobody() const;
   [[nodiscard]] const std::string& name() const { return name_; }
   void report(ipc::Report& report) const { trouble_.report(report); }

@@ -2,13 +2,16 @@
 
 #include <fmt/core.h>
 
+#include "common/base/text.h"
 #include "device/transport/transport.h"
 
 namespace meshtime {
 namespace {
 
 constexpr Nanos kStampPatience = 20 * kMillisecond;
-constexpr Nanos kFilterCheckPeriod = 5 * kSecond;
+constexpr Nanos kNoticePeriod = 5 * kSecond;
+constexpr std::string_view kNotice = "meshtime sends from ";
+constexpr std::size_t kMaxUnheard = 256;
 constexpr Nanos kOtherVersionMemory = 30 * kSecond;
 
 /// The link-local IPv6 group that ends in the IPv4 one. Linux filters no reverse paths in IPv6.
@@ -21,7 +24,7 @@ Address spare_group(const Address& group) {
 }  // namespace
 
 UdpRadio::UdpRadio(const RadioConfig& config, const Oscillator& oscillator, ForeignClock& wall)
-    : oscillator_(oscillator) {
+    : oscillator_(oscillator), local_group_(config.group.text().starts_with("224.0.0.")) {
   for (const std::string& interface : config.interfaces) {
     links_.emplace_back(UdpLink::Route{config.group, interface, {}, config.hardware_timestamps}, wall);
     links_.emplace_back(UdpLink::Route{spare_group(config.group), interface}, wall, true);
@@ -41,7 +44,10 @@ void UdpRadio::start(Port& port) {
   }
 }
 
-void UdpRadio::take(const Datagram& datagram, const UdpLink& link) {
+void UdpRadio::take(const Datagram& datagram, UdpLink& link) {
+  if (const std::string_view text = as_text(datagram.bytes); link.is_spare() && text.starts_with(kNotice))
+    return take_notice(text.substr(kNotice.size(), INET_ADDRSTRLEN), link);
+  if (!unheard_.empty()) unheard_.erase(datagram.from.host());
   if (!is_other_version(datagram.bytes))
     return port_->on_frame(datagram.bytes, oscillator_.at(datagram.arrived), 0);
   ++other_version_frames_;
@@ -92,28 +98,39 @@ void UdpRadio::tend_links() {
           ? "it hears nobody. Check the cable or aerial, the firewall, and that neighbours are running"
           : "");
   if (host_now() > other_version_until_) versions_.note("");
-  if (host_now() >= next_filter_check_ && std::ranges::any_of(links_, &UdpLink::is_spare)) check_filtering();
+  if (host_now() > dropping_until_) dropping_.note("");
+  if (host_now() >= next_notice_) send_notices();
 }
 
-// The filter drops frames from a neighbour that is on another subnet, or borrows another interface's address.
-void UdpRadio::check_filtering() {
-  next_filter_check_ = host_now() + kFilterCheckPeriod;
-  const std::uint64_t filtered = reverse_path_drops();
-  const bool filtering = std::exchange(filtered_, filtered) != filtered;
-  filter_.note(filtering
-                   ? "it is dropping packets, so neighbours are asked to send over IPv6 as well. If some "
-                     "stay unheard, set rp_filter to 0 for the radio's interface and for all"
-                   : "");
-  for (UdpLink& link : links_) {
-    if (filtering && link.is_spare()) link.send({});
+// Linux drops IPv4 from an address that it has itself, or has no route back to. From 0.0.0.0 it takes
+// only the groups in 224.0.0.0/24. Nothing tells the receiver, so each device says over IPv6 which address to
+// expect.
+void UdpRadio::send_notices() {
+  next_notice_ = host_now() + kNoticePeriod;
+  for (std::size_t i = 1; i < links_.size(); ++i) {
+    const std::string source = links_[i].is_spare() ? links_[i - 1].source() : "";
+    if (!source.empty() && (source != "0.0.0.0" || !local_group_))
+      links_[i].send(bytes_of(std::string(kNotice) + source));
   }
+}
+
+void UdpRadio::take_notice(std::string_view source, UdpLink& spare) {
+  if (unheard_.size() >= kMaxUnheard) unheard_.clear();
+  if (source.find_first_not_of("0123456789.") != std::string_view::npos || unheard_.emplace(source).second)
+    return;
+  spare.send({});
+  dropping_until_ = host_now() + 3 * kNoticePeriod;
+  dropping_.note(fmt::format(
+      "frames from {} do not arrive, so neighbours are asked to send over IPv6 as well. The cause may be "
+      "reverse-path filtering, a firewall, or that this host has that address too",
+      source));
 }
 
 void UdpRadio::report(ipc::Report& report) const {
   for (const UdpLink& link : links_) link.report(report);
   silence_.report(report);
   versions_.report(report);
-  filter_.report(report);
+  dropping_.report(report);
   report.counters.other_version_frames = other_version_frames_;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "host/linux/interfaces.h"
 #include "host/linux/oscillator.h"
@@ -31,25 +32,28 @@ class UdpRadio final : public Service {
     HostTime give_up;
   };
 
-  void take(const Datagram& datagram, const UdpLink& link);
+  void take(const Datagram& datagram, UdpLink& link);
+  void take_notice(std::string_view source, UdpLink& spare);
   void tend_links();
-  void check_filtering();
+  void send_notices();
   void send_stamped(const OutgoingFrame& frame);
   void report_sent();
 
   const Oscillator& oscillator_;
+  bool local_group_;
   Port* port_ = nullptr;
   Interfaces interfaces_;
-  std::deque<UdpLink> links_;
+  std::deque<UdpLink> links_;  ///< Each spare follows the link that it stands in for.
   std::size_t turn_ = 0;
   std::optional<Sending> sending_;
   Trouble silence_{"the radio"};
   Trouble versions_{"a neighbour"};
   HostTime other_version_until_;
   std::uint64_t other_version_frames_ = 0;
-  Trouble filter_{"reverse-path filtering"};
-  std::uint64_t filtered_ = reverse_path_drops();
-  HostTime next_filter_check_;
+  Trouble dropping_{"IPv4"};
+  HostTime dropping_until_;
+  std::set<std::string> unheard_;  ///< Sources from which no frame has come since their last notice.
+  HostTime next_notice_;
 };
 
 }  // namespace meshtime

@@ -61,14 +61,14 @@ Sample ReplyJudge::judge(const Packet& reply, Interval<Counter> exchange, Nanos 
   if (since_set < -kWidestSample) return {.problem = "it says that its clock was last set in the future"};
   if (since_set > kLongestPoll) return {.problem = "its clock has not been set for more than 36 hours"};
   if (past_unknown_leap(reply.leap, sent, {time}, exchange.latest)) {
-    return {.problem = "it has had a leap second that this version does not know: upgrade meshtime"};
+    return {.problem = "it has had a leap second that this host's list lacks: update tzdata"};
   }
   last_at_ = exchange.latest;
   return last_ = {time};
 }
 
 bool ReplyJudge::past_unknown_leap(Leap warning, Nanos posix_ns, const Sample& sample, Counter at) {
-  if (unknown_leap_ && posix_ns >= *unknown_leap_) {
+  if (unknown_leap_ && posix_ns >= *unknown_leap_ && leap_ending_day(*unknown_leap_ - 1) == Leap::none) {
     // The warning was false if the counter proves that the server's clock has not jumped by a second.
     const Nanos elapsed = at - last_at_;
     const Nanos jump = std::max(sample.time.latest - elapsed - last_.time.earliest,
@@ -76,9 +76,10 @@ bool ReplyJudge::past_unknown_leap(Leap warning, Nanos posix_ns, const Sample& s
     if (jump + drift(elapsed, kCounterErrorPpb) >= kSecond) return true;
   }
   // Some servers are slow to clear the warning, so on the first day of a month it is about the one before.
-  const bool known = leap_ends_month(posix_ns) || leap_ends_month(posix_ns - 86'400 * kSecond);
+  const bool known =
+      warning == leap_ending_month(posix_ns) || warning == leap_ending_month(posix_ns - 86'400 * kSecond);
   unknown_leap_.reset();
-  if (warning == Leap::remove || (warning == Leap::insert && !known)) unknown_leap_ = end_of_month(posix_ns);
+  if (warning != Leap::none && !known) unknown_leap_ = end_of_month(posix_ns);
   return false;
 }
 
@@ -104,11 +105,11 @@ std::optional<Packet> reply_to(const Packet& request, const std::optional<Interv
   const Nanos middle = posix_from_tai(at_departure->middle().ns);
   const Nanos sent = std::max(received, middle);
   const Nanos error = std::max(at_arrival->half_width(), at_departure->half_width() + sent - middle) + 2;
-  const bool leap_in_reach =
-      leap_ends_day(received - error - kSecond) && !leap_ends_day(sent + error + kSecond);
+  const bool leap_in_reach = leap_ending_day(received - error - kSecond) != Leap::none &&
+                             leap_ending_day(sent + error + kSecond) == Leap::none;
   if (error >= kWidestServed || leap_in_reach) return reply;
 
-  reply.leap = leap_ends_day(sent) ? Leap::insert : Leap::none;
+  reply.leap = leap_ending_day(sent);
   reply.stratum = 1;
   reply.root_dispersion = static_cast<std::uint32_t>(divide_up(Wide{error} * kShortUnits, kSecond));
   reply.reference_id = code("XMSH");  // Codes that IANA has not registered start with X.

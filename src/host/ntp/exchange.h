@@ -25,7 +25,7 @@ class ReplyJudge {
   Sample judge(const Packet& reply, Interval<Counter> exchange, Nanos near_posix_ns);
 
  private:
-  /// True once a leap second that the table lacks has passed, after which UTC cannot be converted.
+  /// True once a leap second that the list lacks has passed, after which UTC cannot be converted.
   bool past_unknown_leap(Leap warning, Nanos posix_ns, const Sample& sample, Counter at);
 
   Nanos error_;

@@ -116,9 +116,9 @@ TEST(NtpSample, StopsAtALeapSecondThatTheTableLacks) {
   EXPECT_EQ(problem_at(mistaken, kNewYear2030 + kDay), "");
   ReplyJudge leaping(0);
   EXPECT_EQ(problem_at(leaping, kNewYear2030 - 9 * kSecond, Leap::insert), "");
-  EXPECT_THAT(problem_at(leaping, kNewYear2030 + 9 * kSecond, Leap::none, -kSecond), HasSubstr("upgrade"));
+  EXPECT_THAT(problem_at(leaping, kNewYear2030 + 9 * kSecond, Leap::none, -kSecond), HasSubstr("tzdata"));
   // After a day the counter cannot tell either way.
-  EXPECT_THAT(problem_at(leaping, kNewYear2030 + kDay), HasSubstr("upgrade"));
+  EXPECT_THAT(problem_at(leaping, kNewYear2030 + kDay), HasSubstr("tzdata"));
 }
 
 TEST(NtpSample, OutlastsAWarningOfALeapSecondThatNeverComes) {

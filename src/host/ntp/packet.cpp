@@ -11,7 +11,10 @@ namespace {
 constexpr std::int64_t kSecondsFrom1900To1970 = 2'208'988'800;
 constexpr Nanos kDay = 86'400 * kSecond;
 
-bool leap_before(Nanos midnight) { return tai_from_posix(midnight) - tai_from_posix(midnight - 1) > 1; }
+Leap leap_before(Nanos midnight) {
+  const Nanos added = tai_from_posix(midnight) - tai_from_posix(midnight - 1) - 1;
+  return added == 0 ? Leap::none : added > 0 ? Leap::insert : Leap::remove;
+}
 
 }  // namespace
 
@@ -68,8 +71,8 @@ Nanos end_of_month(Nanos posix_ns) {
   return (last.time_since_epoch().count() + 1) * kDay;
 }
 
-bool leap_ends_day(Nanos posix_ns) { return leap_before((divide_down(posix_ns, kDay) + 1) * kDay); }
-bool leap_ends_month(Nanos posix_ns) { return leap_before(end_of_month(posix_ns)); }
+Leap leap_ending_day(Nanos posix_ns) { return leap_before((divide_down(posix_ns, kDay) + 1) * kDay); }
+Leap leap_ending_month(Nanos posix_ns) { return leap_before(end_of_month(posix_ns)); }
 bool near_month_end(Nanos posix_ns) {
   return end_of_month(posix_ns - 3 * kSecond) != end_of_month(posix_ns + 3 * kSecond);
 }

@@ -41,9 +41,9 @@ Nanos posix_from_timestamp(std::uint64_t timestamp, Nanos near_posix_ns);
 
 /// The POSIX time at which the UTC month of this one ends.
 Nanos end_of_month(Nanos posix_ns);
-/// True if the leap second table has a second added at the end of the UTC day, or month, of this POSIX time.
-bool leap_ends_day(Nanos posix_ns);
-bool leap_ends_month(Nanos posix_ns);
+/// The leap second that the list has at the end of the UTC day, or month, of this POSIX time.
+Leap leap_ending_day(Nanos posix_ns);
+Leap leap_ending_month(Nanos posix_ns);
 /// True within 3 s of the end of a UTC month, when a leap second may make NTP's timestamps ambiguous.
 bool near_month_end(Nanos posix_ns);
 

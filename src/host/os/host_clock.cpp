@@ -1,5 +1,10 @@
 #include "host/os/host_clock.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdlib>
 #include <fstream>
 #include <limits>
 #include <string>
@@ -21,6 +26,34 @@ Interval<Nanos> time_asleep() {
     asleep = {std::max(asleep.earliest, boot - after), std::min(asleep.latest, boot - before)};
   }
   return asleep;
+}
+
+/// Programs are frozen for longer than this around a suspend, even by the raw clock.
+constexpr Nanos kQuickestSuspend = kMillisecond;
+
+std::uint64_t boot_id() {
+  std::uint64_t id = 0;
+  const auto absorb = [&id](const char* path) {
+    std::ifstream file(path);
+    for (char next = 0; file.get(next);) id = mix(id + static_cast<std::uint8_t>(next));
+  };
+  absorb("/proc/sys/kernel/random/boot_id");
+  if (id != 0) absorb("/proc/self/timens_offsets");
+  return id;
+}
+
+/// A host with no calendar chip cannot time a suspend, and nor can a PC if it is under a second. Then no
+/// clock shows it. One that failed may have stopped the clocks too.
+std::uint64_t count_suspends() {
+  static const std::array<int, 2> files{open("/sys/power/suspend_stats/success", O_RDONLY | O_CLOEXEC),
+                                        open("/sys/power/suspend_stats/fail", O_RDONLY | O_CLOEXEC)};
+  std::uint64_t count = 0;
+  for (const int file : files) {
+    std::array<char, 24> digits{};
+    if (file >= 0 && pread(file, digits.data(), digits.size() - 1, 0) > 0)
+      count += std::strtoull(digits.data(), nullptr, 10);
+  }
+  return count;
 }
 
 }  // namespace
@@ -48,15 +81,16 @@ Nanos raw_clock_step() {
   return readings > 2 * std::int64_t{kSteps} ? least : 0;
 }
 
-std::uint64_t host_id() {
-  std::uint64_t id = 0;
-  const auto absorb = [&id](const char* path) {
-    std::ifstream file(path);
-    for (char next = 0; file.get(next);) id = mix(id + static_cast<std::uint8_t>(next));
-  };
-  absorb("/proc/sys/kernel/random/boot_id");
-  if (id != 0) absorb("/proc/self/timens_offsets");
-  return id;
+std::uint64_t host_id(Nanos raw) {
+  thread_local struct {
+    Nanos stale_at;
+    std::uint64_t id;
+  } last{};
+  if (raw >= last.stale_at) {
+    static const std::uint64_t boot = boot_id();
+    last = {raw + kQuickestSuspend, boot == 0 ? 0 : boot + count_suspends()};
+  }
+  return last.id;
 }
 
 HostCounter HostCounter::start() {

@@ -28,9 +28,10 @@ Nanos wall_offset();
 /// The raw clock's step, if it is so coarse that most readings repeat the last; otherwise 0.
 Nanos raw_clock_step();
 
-/// Names this run of the kernel and this process's time namespace: equal ids mean equal monotonic clocks.
-/// Zero if it cannot be told.
-std::uint64_t host_id();
+/// Names this run of the kernel, up to its next suspend, and this process's time namespace: equal ids mean
+/// that the monotonic clocks are the same, and have not stopped. Zero if it cannot be told. `raw` is a
+/// reading of CLOCK_MONOTONIC_RAW that was just taken.
+std::uint64_t host_id(Nanos raw = read_clock(CLOCK_MONOTONIC_RAW));
 
 /// A counter that is CLOCK_MONOTONIC_RAW less an origin. Plain data, shared with readers of the page.
 struct HostCounter {
@@ -42,7 +43,7 @@ struct HostCounter {
   static HostCounter start();
 
   [[nodiscard]] Counter now() const { return {read_clock(CLOCK_MONOTONIC_RAW) - origin}; }
-  /// False once the host has been suspended, which stops the raw clock. Call it after `now`.
+  /// False once the host has timed a suspend, which stops the raw clock. Call it after `now`.
   [[nodiscard]] bool unbroken() const;
   /// The same, and it brings `wall` up to date, which keeps `unbroken` quick after the host's clock is set.
   bool refresh();
