@@ -138,6 +138,7 @@ void Contact::accept(const Beacon& beacon, const Reference& reference, const Sen
   }
   if (need_ == Need::introduction) holds_ = 0;
 
+  if (echoed.frame_bytes == 0) return;
   const auto soonest = soonest_arrival(echoed, self);
   const auto offset = soonest ? std::optional(echo.received - *soonest) : std::nullopt;
   const Nanos guessable = kTimeUnit << (pace.format.short_time_bits - 1);
@@ -159,7 +160,7 @@ void Contact::overhear(const Frame& frame, const Pace& pace, Random& random) {
     if (random.below(rivals_ + 1) != 0) return;
   }
   hearsay_ = frame;
-  if (frame.in_turn) turn_ = frame;
+  if (frame.timed) turn_ = frame;
   heard_ = now;
   heard_since_served_ = true;
 }
@@ -167,7 +168,7 @@ void Contact::overhear(const Frame& frame, const Pace& pace, Random& random) {
 Opened Contact::receive(ByteView body, const Outline& outline, Arrival arrival, const SentLog& sent,
                         const Speaker& self, Random& random, Beacon& beacon) {
   const Counter now = arrival.counter;
-  const Frame frame{outline.low_sequence, name_of(body, self.roster->scheme()), now, outline.timing.in_turn};
+  const Frame frame{outline.low_sequence, name_of(body, self.roster->scheme()), now, arrival.frame_bytes > 0};
   // A short echo refers to the last beacon opened, so it is no new start, and may be known for a replay.
   const bool stale = ahead(frame.low_sequence) == 0 || ahead(frame.low_sequence) > kFurthestAhead;
   if (held_ && (frame.name == opened_.name ||
@@ -185,7 +186,7 @@ Opened Contact::receive(ByteView body, const Outline& outline, Arrival arrival, 
     deceived_until_ = now + kDoubtRounds * self.pace.period;
   accept(beacon, reference, echoed, self, now);
   opened_ = frame;
-  if (frame.in_turn) turn_ = frame;
+  if (frame.timed) turn_ = frame;
   hearsay_.reset();
   heard_ = now;
   heard_since_served_ = true;
@@ -236,7 +237,7 @@ std::optional<Echo> Contact::echo(std::uint64_t sequence, const Speaker& self, C
       .need = !held_    ? Need::introduction
               : guesses ? Need::nothing
                         : Need::long_echo,
-      .is_short = need_ == Need::nothing && holds_ != 0 && sequence - holds_ <= kEchoReach + kRecentlyOpened,
+      .is_short = need_ == Need::nothing && frame->timed && holds_ != 0 && sequence - holds_ <= kEchoReach + kRecentlyOpened,
       .key = *key,
       .holds = introduced(sequence) ? holds_ : 0};
 }

@@ -69,7 +69,7 @@ class Contact {
     std::uint8_t low_sequence = 0;
     std::uint64_t name = 0;
     Counter arrived;
-    bool in_turn = true;
+    bool timed = true;  ///< Otherwise it came as a message, and nobody can guess when.
   };
   struct PairKey {
     PublicKey theirs{};

@@ -121,7 +121,7 @@ void Contacts::choose_echoes(Beacon& beacon, const Readers& readers, const Neigh
   // An introduction takes the place of most other echoes, so it goes out of turn.
   std::vector<const Contact*> newcomers;
   if (!beacon.timing.aside) newcomers = to_introduce(beacon.sequence, now);
-  const bool later = readers.scheduled || (!vehicle_ && !roomy && established(beacon.sequence, now));
+  const bool later = vehicle_ ? readers.scheduled : !roomy && (established(beacon.sequence, now) || (readers.scheduled && beacon.claim.followed));
   owed_ = later && beacon.timing.in_turn && !newcomers.empty();
   if (owed_) newcomers.clear();
 

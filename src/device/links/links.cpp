@@ -74,6 +74,7 @@ Neighbour* Links::receive(ByteView message, Arrival arrival, bool& roster_doubt)
   const auto outline = outline_of(body, self_.device, pace_.format);
   if (!outline) return nullptr;
   const Counter now = arrival.counter;
+  if (outline->timing.aside && getenv("DBG")) { auto* n = receive_untimed(body, *outline, now); fprintf(stderr, "R %.3f %u from %u turn 2 entry 1 short 0 opened %d\n", double(now.ns)/1e9, self_.device, outline->device, n != nullptr); return n;}//DBG
   if (outline->timing.aside) return receive_untimed(body, *outline, now);
   Contact* contact = contacts_.admit(outline->device, now);
   if (contact == nullptr) {
@@ -81,6 +82,7 @@ Neighbour* Links::receive(ByteView message, Arrival arrival, bool& roster_doubt)
     return nullptr;
   }
   const Opened opened = contacts_.receive(*contact, body, *outline, arrival, neighbourhood_.sent(), scratch_);
+  if (getenv("DBG")) fprintf(stderr, "R %.3f %u from %u turn %d entry %d short %d opened %d\n", double(now.ns)/1e9, self_.device, outline->device, outline->timing.in_turn, outline->entry.has_value(), outline->entry && outline->entry->is_short, opened == Opened::sound);//DBG
   if (opened == Opened::unproven && outline->entry && !contact->proven(pace_, now)) roster_doubt = true;
   if (contact->heard() == now && (opened == Opened::sound || !contact->deceived(now))) {
     Neighbour* known = neighbourhood_.find(outline->device);

@@ -139,7 +139,7 @@ void Neighbourhood::exchange(Neighbour& neighbour, Counter now) const {
   if (echoed.at) {
     excess += neighbour.link.add_outbound(
         {echoed.at->ns, echo.received, echoed.frame_bytes, headroom_at(*echoed.at)});
-    if (echoed.in_turn) neighbour.delayed_run = neighbour.link.outbound_slack() > pace_.slot / 8 ? neighbour.delayed_run + 1 : 0;
+    if (echoed.frame_bytes > 0) neighbour.delayed_run = neighbour.link.outbound_slack() > pace_.slot / 8 ? neighbour.delayed_run + 1 : 0;
   }
   if (excess == 0) return;
   neighbour.estimator.clear();

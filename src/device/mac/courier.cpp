@@ -1,5 +1,6 @@
 #include "device/mac/courier.h"
 
+#include <cstdio>//DBG
 #include "device/mac/greeting.h"
 
 namespace meshtime {
@@ -70,12 +71,13 @@ Courier::Chance Courier::next_cell(const Outbound& message, const Station& stati
   Trend clock = station.rhythm.uptime();
   clock.x -= guess_delay(station);
   const Nanos gap = context_.pace.cell_gap;
+  const Nanos phase = context_.hopping.cell_phase(station.device);
   const Nanos length = exchange_time(message);
-  const Uptime first{next_phase(clock, 0, gap, from.ns)};
+  const Uptime first{next_phase(clock, phase, gap, from.ns)};
   Uptime cell = first;
   while (cell < first + context_.pace.period &&
          (schedule_.next_free(cell, length, true) != cell || !schedule_.is_free_at(station, cell, length)))
-    cell = {next_phase(clock, 0, gap, cell.ns + gap / 2)};
+    cell = {next_phase(clock, phase, gap, cell.ns + gap / 2)};
   if (cell >= first + context_.pace.period) cell = first;
   return {cell, context_.hopping.cell_channel(station.device, clock.at(cell.ns)),
           cell == first ? Waiting::cell : Waiting::beacons};
@@ -173,6 +175,7 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
                          .last = !message.asks_first && message.next_piece + 1 == pieces(message),
                          .more = more,
                          .bytes = bytes};
+  if (getenv("DBG")) fprintf(stderr, "S %.4f %u to %d kind %d ch %d idx %zu bytes %zu more %d starts %d fails %d crowd %d q %zu\n", double(chance.at.ns)/1e9, context_.device, message.to ? int(*message.to) : -1, int(message.kind), chance.channel, frame.index, bytes.size(), more, starts, station ? station->failures : 0, crowding_permille_, outbox_.all().size());//DBG
   return {encode(frame), message.kind, chance.at, chance.channel, timed};
 }
 
@@ -226,6 +229,7 @@ void Courier::note_outcome(Station& station, bool answered) {
 void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
   Station* station = table_.find(answer.from);
   if (station == nullptr) return;
+  if (getenv("DBG")) fprintf(stderr, "A %.4f %u from %u held %zu refused %d\n", double(now.ns)/1e9, context_.device, answer.from, answer.held, answer.refused);//DBG
   Outbound* message = outbox_.head(answer.from, answer.priority);
   const bool current = message != nullptr && message->serial == answer.serial;
   if (!current || (answer.held == message->next_piece && !message->asks_first && !answer.refused)) {
@@ -259,6 +263,7 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
 
 void Courier::on_dropped(Uptime now) {
   if (!burst_.in_flight) return;
+  if (getenv("DBG")) fprintf(stderr, "D %.4f %u\n", double(now.ns)/1e9, context_.device);//DBG
   burst_.dropped = true;
   // Those who wait for a message for all allow for every attempt.
   const Nanos attempts = context_.pace.attempts * context_.pace.attempt_gap;

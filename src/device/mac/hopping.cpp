@@ -37,15 +37,17 @@ std::uint8_t Hopping::beacon_channel(DeviceId device, Nanos time, std::int64_t a
   return nth_beacon_channel(divide_down(time, period_) + device + attempt);
 }
 
+Nanos Hopping::cell_phase(DeviceId device) const { return draw(device, cycle() / cell_gap_, cell_gap_); }
+
 std::uint8_t Hopping::cell_channel(DeviceId device, Nanos time) const {
-  const std::int64_t cell = remainder_of(time + cell_gap_ / 2, cycle()) / cell_gap_;
+  const std::int64_t cell = remainder_of(time - cell_phase(device) + cell_gap_ / 2, cycle()) / cell_gap_;
   return static_cast<std::uint8_t>(first_cell_channel_ + draw(device, cell, cell_channels_));
 }
 
 Nanos Hopping::next_cell_for_all(DeviceId device, Nanos time) const {
   for (std::int64_t round = divide_down(time, period_);; ++round) {
     const std::int64_t cell = draw(~device, remainder_of(round, kRoundsInCycle), period_ / cell_gap_);
-    if (const Nanos at = round * period_ + cell * cell_gap_; at >= time) return at;
+    if (const Nanos at = round * period_ + cell * cell_gap_ + cell_phase(device); at >= time) return at;
   }
 }
 

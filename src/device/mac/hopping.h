@@ -23,7 +23,9 @@ class Hopping {
   /// Each turn takes the next channel, and so does each further attempt at one turn.
   [[nodiscard]] std::uint8_t beacon_channel(DeviceId device, Nanos time, std::int64_t attempt) const;
   [[nodiscard]] std::uint8_t nth_beacon_channel(std::int64_t n) const;
-  /// For the cell nearest to `time`. Cells are at whole multiples of `Pace::cell_gap`.
+  /// A device's cells are this far past each multiple of `Pace::cell_gap`, as all may have started at once.
+  [[nodiscard]] Nanos cell_phase(DeviceId device) const;
+  /// For the cell nearest to `time`.
   [[nodiscard]] std::uint8_t cell_channel(DeviceId device, Nanos time) const;
   /// A device has one cell in each round for sending to all. This is the time of the first from `time` on.
   [[nodiscard]] Nanos next_cell_for_all(DeviceId device, Nanos time) const;

@@ -110,7 +110,7 @@ void Schedule::add_cells(Uptime now) {
   const Pace& pace = context_.pace;
   const Nanos guard = kCellGuard + context_.hopping.phase_unit();
   const Nanos late = context_.ratings.timed_frames ? 0 : kQueuedStart + pace.retuning;
-  for (Uptime cell{divide_down(now.ns, pace.cell_gap) * pace.cell_gap}; cell < horizon_; cell = cell + pace.cell_gap) {
+  for (Uptime cell = now - remainder_of(now.ns - context_.hopping.cell_phase(context_.device), pace.cell_gap); cell < horizon_; cell = cell + pace.cell_gap) {
     if (next_free(cell, context_.longest_exchange(), false) == cell)
       book({cell - guard, cell + guard + late}, context_.hopping.cell_channel(context_.device, cell.ns));
   }
