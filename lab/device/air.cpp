@@ -88,7 +88,7 @@ void Air::advance(Nanos now, bool readable, Listener& listener) {
     const Nanos due = held_.empty() ? attempt : std::min(attempt, held_.begin()->first);
     if (radio_.has_reports()) {
       for (const FrameReport& report : std::exchange(radio_.reports(), {})) listener.on_report(report);
-    } else if (due > now) {
+    } else if (due > now || due > listener.timer()) {
       break;
     } else if (due == attempt) {
       listener.on_time(due);
@@ -99,6 +99,7 @@ void Air::advance(Nanos now, bool readable, Listener& listener) {
   }
   for (; !leaving_.empty() && arrival_of(leaving_.front()) <= now; leaving_.pop_front())
     post(leaving_.front());
+  if (!cabled_.empty()) listener.on_time(now);
   for (const Bytes& message : std::exchange(cabled_, {})) listener.on_cable(message);
   forget(now);
 }

@@ -22,6 +22,8 @@ class Air {
     virtual ~Listener() = default;
     /// The device's time has come as far as `now`, and the next call is for then.
     virtual void on_time(Nanos /*now*/) {}
+    /// When the device itself is next due. Nothing later is done before that.
+    virtual Nanos timer() { return kForever; }
     /// An answer must be given to `send` before this returns.
     virtual void on_arrival(ByteView frame, Nanos at, std::uint8_t channel) = 0;
     virtual void on_report(const FrameReport& report) = 0;
@@ -41,7 +43,8 @@ class Air {
   /// As `Radio::listen` and `Radio::take_work`.
   void listen(std::vector<Listening> windows, Nanos now);
   Work take_work(Nanos now) { return radio_.take_work(std::min(now, radio_.next_attempt())); }
-  /// Does all that is due by `now`, in order. Call it at `next_due`, and with `readable` when `fd` has input.
+  /// Does all that is due by `now`, in order, but stops at the listener's `timer`. Call it at `next_due`, and
+  /// with `readable` when `fd` has input.
   void advance(Nanos now, bool readable, Listener& listener);
 
   [[nodiscard]] Nanos next_due() const;

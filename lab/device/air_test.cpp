@@ -17,10 +17,12 @@ struct Heard {
 struct Ear final : Air::Listener {
   void on_arrival(ByteView frame, Nanos at, std::uint8_t /*channel*/) override {
     heard.push_back({{frame.begin(), frame.end()}, at, now});
+    if (on_heard) on_heard();
   }
   void on_report(const FrameReport& report) override { stamps.push_back(report.stamped.value_or(-1)); }
 
   Nanos now = 0;
+  std::function<void()> on_heard;
   std::vector<Heard> heard;
   std::vector<Nanos> stamps;
 };
@@ -169,6 +171,41 @@ TEST_P(AirTest, ADatagramOfAnotherRunIsIgnored) {
   run_until(2 * kSecond);
   EXPECT_TRUE(ears[11].heard.empty());
   EXPECT_EQ(ears[12].heard.size(), 1U);
+}
+
+TEST_P(AirTest, ATimedFrameKeepsItsInstantAndALateAnswerItsSlotButArrivesNoSoonerThanItWasMade) {
+  constexpr Nanos kLate = 20 * kMillisecond;
+  constexpr Nanos kGap = 392 * kMicrosecond;
+  build("timestamps = 'mac'\nchannels = 4\nswitch_us = 192\ndetect_us = 160\ninterference_m = 190\n[power]");
+  const auto reading = [&](DeviceNumber device, Nanos at) { return oscillators[device].counter(0, at); };
+  const Nanos slot = kSecond + kFloor + kGap;
+  airs[10]->listen({{{reading(10, slot), reading(10, slot + 10 * kMicrosecond)}, 2}}, 0);
+  airs[11]->listen({{{reading(11, kSecond - kMicrosecond), reading(11, kSecond + kMicrosecond)}, 2}}, 0);
+  airs[10]->send({{Bytes(kBytes, 1), MessageKind::record, 1, 2, Departure::timed, reading(10, kSecond)}}, 0);
+  ears[11].on_heard = [&] {
+    airs[11]->send({{Bytes(kBytes, 2), MessageKind::record, 1, 0, Departure::answer}}, now);
+  };
+  frozen = 10;
+  run_until(kSecond + kLate);
+  frozen.reset();
+  run_until(2 * kSecond);
+
+  EXPECT_EQ(reading(10, ears[10].stamps.at(0)), reading(10, kSecond));
+  const Heard question = ears[11].heard.at(0);
+  EXPECT_LT(question.at, kSecond + kFloor + 4 * kMicrosecond);
+  EXPECT_EQ(ears[11].stamps, std::vector{question.at + kGap});
+  EXPECT_GE(question.handed, kSecond + kLate);
+  EXPECT_GE(ears[10].heard.at(0).at, question.handed + kFloor);
+  EXPECT_TRUE(ears[12].heard.empty());
+}
+
+TEST_P(AirTest, ASenderBeyondRangeSpoilsAFrameAndIsNeverHeard) {
+  build("interference_m = 190");
+  send(10, 1, kSecond);
+  send(19, 2, kSecond);
+  run_until(2 * kSecond);
+  for (const DeviceNumber device : {13U, 14U, 15U, 16U}) EXPECT_TRUE(ears[device].heard.empty()) << device;
+  for (const DeviceNumber device : {12U, 17U}) EXPECT_EQ(ears[device].heard.size(), 1U) << device;
 }
 
 INSTANTIATE_TEST_SUITE_P(OnOneHostAndOnSeveral, AirTest, testing::Bool());

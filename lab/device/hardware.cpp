@@ -11,6 +11,12 @@
 #include "lab/world/chance.h"
 
 namespace meshtime::lab::processes {
+namespace {
+
+/// In host time. A device that is kept waiting longer than this finds that time has passed.
+constexpr Nanos kLongestCatchUp = 50 * kMillisecond;
+
+}  // namespace
 
 void tell(News news) {
   news.pid = getpid();
@@ -35,13 +41,47 @@ Hardware::Hardware(const Board& board, Mine& mine, DeviceNumber device, std::fil
   if (std::find(anchors.begin(), anchors.end(), device) != anchors.end()) {
     next_pulse_ = Feed::next_pulse(started_);
   }
+  if (const auto& power = mine.scenario().power; power && power->work_takes_time)
+    processor_ = std::make_unique<Processor>(*power, oscillator_, started_);
+  present();
+}
+
+Nanos Hardware::present() {
+  // The clock comes first: were the process frozen after the script was read, it could miss an event.
+  present_ = board_->now();
+  if (board_->script().size() != script_read_) follow_script();
+  return present_;
 }
 
 Nanos Hardware::true_now() {
-  // The clock comes first: were the process frozen after the script was read, it could miss an event.
-  latest_ = board_->now();
-  if (board_->script().size() != script_read_) follow_script();
+  move_to(present());
   return latest_;
+}
+
+void Hardware::move_to(Nanos at) {
+  if (processor_) processor_->done_at();
+  latest_ = std::max(latest_, at);
+  if (processor_) processor_->begin(latest_);
+}
+
+Nanos Hardware::timer() {
+  // A timer that stays due must see time pass.
+  const Nanos at = std::max(instant_of(port_->device().next_timer()), last_timer_ + kMicrosecond);
+  return present_ - at > board_->true_span(kLongestCatchUp) ? present_ : at;
+}
+
+void Hardware::on_time(Nanos now) {
+  const bool missed =
+      present_ - now > board_->true_span(kLongestCatchUp) || active(Action::pause, now) != nullptr;
+  move_to(missed ? present_ : now);
+}
+
+Counter Hardware::timer_reading() {
+  if (const Nanos at = timer(); at <= present()) {
+    on_time(at);
+    last_timer_ = latest_;
+  }
+  return counter(latest_);
 }
 
 void Hardware::follow_script() {
@@ -93,7 +133,7 @@ void Hardware::start(Port& port) {
   if (mine_->scenario().is_gateway(device_)) {
     const auto archived = [this](const ArchiveBatch& batch) {
       for (const StampId& id : stamps_in(batch))
-        tell({.kind = News::Kind::archived, .device = device_, .at = true_now(), .stamp = id});
+        tell({.kind = News::Kind::archived, .device = device_, .at = latest_, .stamp = id});
     };
     cable_ =
         std::make_unique<Cable>(folder_.parent_path().parent_path() / kArchiveFolder, port, *this, archived);
@@ -104,18 +144,23 @@ void Hardware::start(Port& port) {
 
 HostTime Hardware::next_wake() const {
   const Nanos liar_due = liar_ ? instant_of(liar_->next_timer()) : kForever;
-  return board_->host_time(std::min({air_.next_due(), next_pulse_, liar_due, next_cable_change()}));
+  return board_->host_time(std::min({air_.next_due(), processor_ ? processor_->next_release() : kForever,
+                                     next_pulse_, liar_due, next_cable_change()}));
 }
 
 void Hardware::advance(bool readable) {
-  const Nanos now = true_now();
-  follow_cable();
+  const Nanos now = present();
+  catching_up_ = true;
   air_.advance(now, readable, *this);
-  pulse(now);
-  if (Liar* lying = liar(latest_); lying != nullptr && lying->next_timer() <= counter(latest_)) {
+  if (next_pulse_ <= timer()) pulse(now);
+  if (next_cable_change() <= now) on_time(next_cable_change());
+  follow_cable();
+  if (Liar* lying = liar(latest_); lying != nullptr && instant_of(lying->next_timer()) <= now) {
+    on_time(now);
     lying->on_timer(counter(latest_));
     send_lies();
   }
+  catching_up_ = false;
 }
 
 Nanos Hardware::next_cable_change() const {
@@ -145,17 +190,20 @@ void Hardware::send_cable(const CableMessage& message) {
 
 void Hardware::on_cable(ByteView bytes) {
   if (cable_ && cable_->up()) port_->device().on_cable(bytes, counter(latest_));
+  port_->transmit();
 }
 
 void Hardware::pulse(Nanos now) {
   if (next_pulse_ > now) return;
   const Nanos at = Feed::next_pulse(now - kSecond);  // A capture unit keeps only the last pulse.
+  on_time(at);
   next_pulse_ = Feed::next_pulse(now);
   if (const auto reading = feed_.pulse(at)) port_->on_feed({counter(at), reading->time, reading->error});
+  port_->transmit();
 }
 
 void Hardware::send(const OutgoingFrame& frame) {
-  const Nanos now = true_now();
+  const Nanos now = latest_;
   if (Liar* lying = liar(now)) {
     lying->on_outgoing(frame, counter(now));
     send_lies();
@@ -165,8 +213,17 @@ void Hardware::send(const OutgoingFrame& frame) {
 }
 
 void Hardware::listen(std::vector<Listening>&& windows) {
-  const Nanos now = true_now();
+  const Nanos now = latest_;
   air_.listen(liar(now) == nullptr ? std::move(windows) : sleepless(windows), now);
+}
+
+std::function<Counter()> Hardware::work_done_at() {
+  if (!processor_) return nullptr;
+  return [this] { return processor_->done_at(); };
+}
+
+void Hardware::pace(DeviceOutput& output, bool stopping) {
+  if (processor_) processor_->pace(output, stopping ? kForever : present());
 }
 
 void Hardware::spend(Work work) {
@@ -182,7 +239,7 @@ void Hardware::on_restart(BootId boot) {
   boot_ = boot;
   lie_ = nullptr;
   liar_.reset();
-  tell({.kind = News::Kind::restarted, .device = device_, .at = true_now(), .boot = boot});
+  tell({.kind = News::Kind::restarted, .device = device_, .at = latest_, .boot = boot});
 }
 
 void Hardware::on_arrival(ByteView frame, Nanos at, std::uint8_t channel) {
@@ -195,12 +252,14 @@ void Hardware::on_arrival(ByteView frame, Nanos at, std::uint8_t channel) {
   }
   on_call();
   port_->on_frame(frame, arrived, channel);
+  port_->transmit();
 }
 
 void Hardware::on_report(const FrameReport& report) {
   if (!report.stamped) {
     on_call();
-    return port_->on_dropped(report.token);
+    port_->on_dropped(report.token);
+    return port_->transmit();
   }
   const Counter sent = counter(*report.stamped);
   if (Liar* lying = liar(latest_)) {
@@ -210,6 +269,7 @@ void Hardware::on_report(const FrameReport& report) {
   }
   on_call();
   port_->on_sent(report.token, sent, report.bytes);
+  port_->transmit();
 }
 
 void Hardware::on_disk_request(DiskRequest& request) {
@@ -227,7 +287,7 @@ void Hardware::on_accusation(const Accusation& accusation) {
         .verdict = static_cast<std::uint8_t>(accusation.verdict),
         .device = device_,
         .accused = accusation.accused,
-        .at = true_now()});
+        .at = latest_});
 }
 
 Liar* Hardware::liar(Nanos now) {
@@ -256,7 +316,7 @@ Liar* Hardware::liar(Nanos now) {
 }
 
 void Hardware::send_lies() {
-  for (AirFrame& frame : std::exchange(liar_->frames(), {})) air_.send(std::move(frame), true_now());
+  for (AirFrame& frame : std::exchange(liar_->frames(), {})) air_.send(std::move(frame), latest_);
 }
 
 }  // namespace meshtime::lab::processes

@@ -11,20 +11,25 @@
 #include "lab/device/script.h"
 #include "lab/world/feed.h"
 #include "lab/world/liar.h"
-#include "lab/world/oscillator.h"
+#include "lab/world/processor.h"
 
 namespace meshtime::lab::processes {
 
 /// Its counter starts when it is made. It follows the board's script before each reading, so an event that is
 /// published ahead of its instant takes effect exactly then.
+///
+/// After a short delay by the host, the device is given its frames and timers as of their own instants, in
+/// order, so that it keeps its slots. Its time never goes back, and what it sends never arrives before it was
+/// made.
 class Hardware final : public Platform, private Air::Listener {
  public:
   /// The board and the mine must outlive it.
   Hardware(const Board& board, Mine& mine, DeviceNumber device, std::filesystem::path folder,
            LiarFactory make_liar);
 
-  Counter now() override { return counter(true_now()); }
-  CalendarTime calendar() override { return oscillator_.calendar(true_now()); }
+  Counter now() override { return counter(catching_up_ ? latest_ : true_now()); }
+  CalendarTime calendar() override { return oscillator_.calendar(port_ == nullptr ? true_now() : latest_); }
+  Counter timer_reading() override;
   HostTime host_time(Counter at) override;
   void start(Port& port) override;
   void send(const OutgoingFrame& frame) override;
@@ -34,6 +39,8 @@ class Hardware final : public Platform, private Air::Listener {
   void listen(std::vector<Listening>&& windows) override;
   [[nodiscard]] const Scheme& scheme() const override { return scheme_; }
   void on_call() override { spend({.calls = 1}); }
+  std::function<Counter()> work_done_at() override;
+  void pace(DeviceOutput& output, bool stopping) override;
   void on_restart(BootId boot) override;
   void archive(ArchiveBatch&& batch) override;
   void send_cable(const CableMessage& message) override;
@@ -43,11 +50,17 @@ class Hardware final : public Platform, private Air::Listener {
   void on_disk_result(DiskResult& result) override;
 
  private:
+  Nanos timer() override;
+  void on_time(Nanos now) override;
   void on_arrival(ByteView frame, Nanos at, std::uint8_t channel) override;
   void on_report(const FrameReport& report) override;
   void on_cable(ByteView bytes) override;
 
+  /// Brings the device's time up to the host's.
   Nanos true_now();
+  /// The host's time, with the script followed up to it.
+  Nanos present();
+  void move_to(Nanos at);
   [[nodiscard]] Counter counter(Nanos at) const { return oscillator_.counter(started_, at); }
   [[nodiscard]] Nanos instant_of(Counter reading) const;
   void follow_script();
@@ -69,13 +82,17 @@ class Hardware final : public Platform, private Air::Listener {
   std::filesystem::path folder_;
   LiarFactory make_liar_;
   Nanos started_;
-  Nanos latest_;  ///< The last reading of true time.
+  Nanos latest_;       ///< The device's time.
+  Nanos present_ = 0;  ///< The last reading of the host's.
+  Nanos last_timer_ = -1;
+  bool catching_up_ = false;
   Oscillator oscillator_;
   Air air_;
   Feed feed_;
   bool on_battery_;
   MeteredScheme scheme_{ed25519()};
   CryptoMeter meter_;
+  std::unique_ptr<Processor> processor_;  ///< Only with `work_takes_time`.
   Nanos next_pulse_ = kForever;
   std::size_t script_read_ = 0;
   EventMap events_;  ///< Those that chose this device, and injected cuts.

@@ -167,12 +167,16 @@ class Conductor::Impl {
   }
 
   void log_spending() {
+    entry::Aired aired;
     for (const DeviceNumber device : share_.devices) {
+      for (std::size_t i = 0; i < AirCounts::kSize; ++i)
+        aired.counts.all.at(i) += board_.slot(device).air.at(i);
       entry::Spent spent{device};
       for (std::size_t i = 0; i < kWorkParts.size(); ++i)
         spent.work.*kWorkParts.at(i) = board_.slot(device).work.at(i);
       if (on_battery(scenario_, device)) logbook_.add(spent);
     }
+    logbook_.add(aired);
   }
 
   /// Sleeps until there is input or it is time, and handles the input.

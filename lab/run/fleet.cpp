@@ -234,6 +234,7 @@ void Fleet::stop(int signal, Nanos patience) {
     if (member.pid == 0) continue;
     member.dying = true;
     kill(member.pid, signal);
+    kill(member.pid, SIGINT);  // A second signal: there is nobody left to hand over to.
     kill(member.pid, SIGCONT);
   }
   const HostTime deadline = host_now() + patience;

@@ -133,6 +133,12 @@ struct Archived {
   static void fields(auto& io, auto& v) { io(v.at, v.id); }
 };
 
+/// What became of frames since `Opened`, summed over the host's devices.
+struct Aired {
+  AirCounts counts;
+  static void fields(auto& io, auto& v) { io(v.counts.all); }
+};
+
 /// The conductor stopped in good order.
 struct Closed {
   bool disks_read = false;
@@ -144,7 +150,7 @@ struct Closed {
 /// An entry's kind in the file is its place in this list, so new ones go at the end.
 using Entry = std::variant<entry::Opened, entry::Tally, Cue, entry::Shared, entry::Asked, entry::Stamp,
                            entry::Flag, entry::Lost, entry::Back, entry::Cost, entry::Recovered, entry::Note,
-                           entry::Closed, entry::Spent, entry::Archived>;
+                           entry::Closed, entry::Spent, entry::Archived, entry::Aired>;
 
 /// The first eight bytes of the SHA-256.
 std::uint64_t fingerprint(ByteView bytes);

@@ -83,6 +83,7 @@ struct Rows {
     Nanos& first = archived.try_emplace(stamp.id, stamp.at).first->second;
     first = std::min(first, stamp.at);
   }
+  void operator()(const entry::Aired& aired) const { aired.counts.add_to(recorder->outcome().extra); }
   void operator()(const entry::Note& note) const { recorder->outcome().notes.push_back(note.text); }
   void operator()(const auto& /*other*/) const {}
 

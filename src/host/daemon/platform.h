@@ -23,6 +23,8 @@ class Port {
   /// A timed frame with a `stamp_token` did not leave.
   virtual void on_dropped(std::uint32_t stamp_token) = 0;
   virtual void on_feed(const FeedPulse& pulse) = 0;
+  /// Gives the platform the device's frames and plan at once, as an answer needs. Not from within `send`.
+  virtual void transmit() = 0;
 
   /// Calls `ready` whenever `fd` has input or a queued error. The platform keeps `fd` open until `unwatch`,
   /// or until `serve` returns. Input that is left unread causes another call.
@@ -47,6 +49,9 @@ class Platform {
   /// Reads the oscillator.
   virtual Counter now() = 0;
   virtual CalendarTime calendar() = 0;
+  /// The reading for the device's timer, just after any `on_wake`. Emulated hardware may leave out the host's
+  /// delay.
+  virtual Counter timer_reading() { return now(); }
   /// About when the counter will read `at`. The loop checks on waking, so early costs only another sleep.
   virtual HostTime host_time(Counter at) = 0;
   /// Present if any process can read the counter from the host's clock. Only then is there a shared page.
@@ -67,6 +72,9 @@ class Platform {
   /// For a platform that meters the device's work: its cryptography, and each timer or request given to it.
   [[nodiscard]] virtual const Scheme& scheme() const { return ed25519(); }
   virtual void on_call() {}
+  /// Where that work takes time: `Identity::work_done_at`, and a chance to hold back what must wait for it.
+  virtual std::function<Counter()> work_done_at() { return nullptr; }
+  virtual void pace(DeviceOutput& /*output*/, bool /*stopping*/) {}
   /// The device has restarted for a new era.
   virtual void on_restart(BootId /*boot*/) {}
   /// A gateway's: see `DeviceOutput`.

@@ -48,7 +48,9 @@ class Daemon final : public Port {
 
   void run() {
     platform_.start(*this);
-    for (settle(); !stopping_ && !device_.may_stop(platform_.now()); settle()) loop_.run_one();
+    for (settle(); !stopping_ && !(signalled_ && device_.may_stop(platform_.now())); settle())
+      loop_.run_one();
+    stopping_ = true;
     device_.flush(platform_.now());
     settle();
   }
@@ -67,6 +69,18 @@ class Daemon final : public Port {
   void on_feed(const FeedPulse& pulse) override {
     ++status_.counters.feed_pulses;
     device_.on_feed(pulse);
+  }
+
+  void transmit() override {
+    DeviceOutput& output = device_.output();
+    // Sending can call back into the device, which may then ask for more.
+    while (!output.frames.empty()) {
+      for (const OutgoingFrame& frame : std::exchange(output.frames, {})) {
+        count(status_.counters.sent.at(static_cast<std::size_t>(frame.kind)), frame.bytes);
+        platform_.send(frame);
+      }
+    }
+    if (auto windows = std::exchange(output.listen, std::nullopt)) platform_.listen(std::move(*windows));
   }
 
   void watch(int fd, std::function<void()> ready) override {
@@ -95,7 +109,7 @@ class Daemon final : public Port {
   void on_timer() {
     if (platform_.next_wake() <= host_now()) platform_.on_wake();
     device_due_.reset();
-    const Counter now = platform_.now();
+    const Counter now = platform_.timer_reading();
     if (device_.next_timer() > now) return;
     platform_.on_call();
     device_.on_calendar(platform_.calendar(), now);
@@ -129,14 +143,8 @@ class Daemon final : public Port {
       platform_.on_restart(*boot);
       outlook_changed_ = true;
     }
-    // Sending can call back into the device, which may then ask for more.
-    while (!output.frames.empty()) {
-      for (const OutgoingFrame& frame : std::exchange(output.frames, {})) {
-        count(status_.counters.sent.at(static_cast<std::size_t>(frame.kind)), frame.bytes);
-        platform_.send(frame);
-      }
-    }
-    if (auto windows = std::exchange(output.listen, std::nullopt)) platform_.listen(std::move(*windows));
+    transmit();
+    platform_.pace(output, stopping_);
     for (ArchiveBatch& batch : std::exchange(output.archive, {})) platform_.archive(std::move(batch));
     for (const CableMessage& message : std::exchange(output.cable, {})) platform_.send_cable(message);
     if (!output.disk.empty()) {
@@ -204,8 +212,10 @@ class Daemon final : public Port {
 void serve(const std::filesystem::path& folder, Platform& platform) {
   const Descriptor lock = lock_folder(folder, Hold::exclusive);
   const DeviceFiles files = load_device(folder, platform.scheme());
-  Daemon(folder, {files.device, random_word(), files.key, files.roster, platform.on_battery()},
-         files.next_key, platform)
+  Daemon(
+      folder,
+      {files.device, random_word(), files.key, files.roster, platform.on_battery(), platform.work_done_at()},
+      files.next_key, platform)
       .run();
 }
 
