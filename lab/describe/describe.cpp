@@ -121,7 +121,7 @@ check::Setup describe_setup(const Mine& mine, std::string mode) {
 
 check::Event describe_event(const Scenario& scenario, const Event& event,
                             std::span<const DeviceNumber> chosen) {
-  check::Event row{.action = std::string(name(event.action)),
+  check::Event row{.action = std::string(name(event.clean ? Action::stop : event.action)),
                    .from_ns = (kStart + event.from).ns,
                    .to_ns = absolute(event.to),
                    .devices = {chosen.begin(), chosen.end()},

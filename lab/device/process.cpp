@@ -8,6 +8,7 @@
 
 #include "common/base/error.h"
 #include "host/daemon/serve.h"
+#include "host/provision/folder.h"
 #include "lab/device/hardware.h"
 #include "lab/device/volatile_writes.h"
 
@@ -40,7 +41,13 @@ void run_device(const std::filesystem::path& folder, const LiarFactory& make_lia
   sleep_until(board.host_time(switch_on_time(scenario, device)));
 
   Hardware hardware(board, mine, device, folder, make_liar);
-  serve(folder, hardware);
+  try {
+    serve(folder, hardware);
+  } catch (const BadInput&) {
+    // The daemon of a revoked device refuses to start, and that is no crash.
+    const auto entry = load_roster(folder / kRosterFile)->entry(Cast(scenario).id_of(device));
+    if (!entry || !entry->revoked) throw;
+  }
 }
 
 }  // namespace meshtime::lab::processes

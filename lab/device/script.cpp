@@ -38,6 +38,7 @@ Event Cue::event(const Scenario& scenario) const {
   Event event = injected() ? parse_injected(text, scenario) : scenario.events[number];
   event.from = from;
   event.to = to;
+  event.clean = number >= kFirstOutageCue;
   return event;
 }
 

@@ -58,6 +58,9 @@ struct DeviceSet {
   static void fields(auto& io, auto& v) { io(v.bits); }
 };
 
+/// Cues from here on are the outages of `stop` events. Each is made by its device's host, and is not shared.
+inline constexpr std::uint32_t kFirstOutageCue = 1U << 31U;
+
 /// An event whose devices have been chosen. A later cue with the same number ends a `cut` or `lie` early.
 struct Cue {
   std::uint32_t number = 0;  ///< Its index among the scenario's events, or past them if it was injected.

@@ -76,7 +76,7 @@ bool Fleet::start_some() {
     const DeviceNumber device = due_.front();
     due_.pop_front();
     Member& member = members_.at(device);
-    if (member.pid != 0 || member.offs > 0 || member.lost) continue;
+    if (member.pid != 0 || member.offs > 0 || member.lost || member.stopping) continue;
     if (!std::filesystem::is_directory(folder_->of(device))) {
       member.lost = true;
       logbook_->add(entry::Lost{board_->now(), device, false, "its folder is gone"});
@@ -127,7 +127,7 @@ void Fleet::ended(DeviceNumber device, int status) {
   member.listening = false;
   if (Route& route = board_->route(device); !route.fixed) route.port = 0;
   std::filesystem::remove(folder_->of(device) / kPidFile);
-  if (!std::exchange(member.dying, false) || is_crash(status)) {
+  if (!(std::exchange(member.dying, false) || member.stopping) || is_crash(status)) {
     member.lost = true;
     member.crashed = is_crash(status);
     logbook_->add(entry::Lost{board_->now(), device, member.crashed, describe_end(status)});
@@ -160,6 +160,7 @@ void Fleet::power_off(DeviceNumber device, std::uint32_t kill, const Happening& 
   Member* member = find(device);
   if (member == nullptr) return;
   ++member->offs;
+  member->stopping = false;
   member->kills.emplace_back(kill, event);
   if (member->pid != 0) {
     meter(*member);
@@ -172,6 +173,15 @@ void Fleet::power_off(DeviceNumber device, std::uint32_t kill, const Happening& 
 void Fleet::power_on(DeviceNumber device) {
   Member* member = find(device);
   if (member != nullptr && --member->offs == 0) settle(device);
+}
+
+bool Fleet::stop_cleanly(DeviceNumber device) {
+  Member& member = members_.at(device);
+  if (!std::exchange(member.stopping, true) && member.pid != 0) {
+    meter(member);
+    kill(member.pid, SIGTERM);
+  }
+  return member.pid == 0;
 }
 
 void Fleet::freeze(DeviceNumber device) {
@@ -198,6 +208,7 @@ bool Fleet::running(DeviceNumber device, Nanos at) const {
   const auto found = members_.find(device);
   if (found == members_.end()) return false;
   const Member& member = found->second;
+  if (member.stopping && member.pid == 0) return false;
   return at >= member.switch_on && member.offs == 0 && (!member.lost || member.crashed);
 }
 

@@ -37,6 +37,9 @@ class Fleet {
   /// Each `power_off` or `freeze` lasts until its own `power_on` or `thaw`.
   void power_off(DeviceNumber device, std::uint32_t kill, const Happening& event);
   void power_on(DeviceNumber device);
+  /// Tells it to stop, unless it has been told. True once it has, and it then waits for its `power_off`.
+  bool stop_cleanly(DeviceNumber device);
+  [[nodiscard]] bool has(DeviceNumber device) const { return members_.contains(device); }
   void freeze(DeviceNumber device);
   void thaw(DeviceNumber device);
   void keep_old_disk(DeviceNumber device, std::uint32_t kill);
@@ -61,6 +64,7 @@ class Fleet {
     int freezes = 0;
     bool listening = false;
     bool dying = false;  ///< The lab has ended its process.
+    bool stopping = false;
     bool lost = false;
     bool crashed = false;
     std::vector<std::pair<std::uint32_t, Happening>> kills;  ///< Whose effect on the disk is still to come.

@@ -184,6 +184,7 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
 
   check::Outcome& outcome = recorder.outcome();
   for (const Event& event : replay.events()) {
+    if (event.action == Action::stop) continue;  // Each device's outage is an event of its own.
     outcome.events.push_back(
         describe_event(scenario, event, event.choice.devices.value_or(std::vector<DeviceNumber>{})));
   }

@@ -12,7 +12,7 @@
 namespace meshtime::lab::processes {
 namespace {
 
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kVersion = 2;
 constexpr std::size_t kSamples = 32;
 constexpr std::size_t kWidthsEach = 64;
 constexpr std::size_t kLongestDatagram = 65'507;
@@ -53,10 +53,11 @@ struct Peers::Message {
   std::uint32_t cue_place = 0;
   std::optional<Cue> cue;  ///< The first that the receiver is thought to lack.
   std::vector<Width> widths;
+  std::vector<Stage::Turn> turns;
 
   static void fields(auto& io, auto& v) {
     io(v.version, v.mine, v.from, v.reply, v.asked, v.waiting, v.elapsed, v.run, v.cues, v.cue_place, v.cue,
-       v.widths);
+       v.widths, v.turns);
   }
 };
 
@@ -80,7 +81,8 @@ Peers::Message Peers::message() const {
                .from = plan_->self,
                .asked = host_now(),
                .waiting = ready_since_ && !epoch_ && !resumed_,
-               .cues = static_cast<std::uint32_t>(stage_->shared().size())};
+               .cues = static_cast<std::uint32_t>(stage_->shared().size()),
+               .turns = stage_->turns()};
   if (epoch_) {
     made.elapsed = made.asked - epoch_->origin;
     made.run = epoch_->run;
@@ -130,6 +132,7 @@ void Peers::on_message(const Message& message) {
   if (message.waiting) waiting_at_[message.from] = host_now();
   cues_at_[message.from] = message.cues;
   if (message.cue && message.cue_place == stage_->shared().size()) stage_->take_shared(*message.cue);
+  for (const Stage::Turn& turn : message.turns) stage_->take_turn(turn);
   for (const Width& each : message.widths) {
     if (each.device >= clients_->latest().size()) continue;
     Answer& answer = clients_->latest()[each.device].answer = {.group = each.group};

@@ -16,6 +16,7 @@
 #include "lab/device/cable.h"
 #include "lab/run/logbook.h"
 #include "lab/run/mine_folder.h"
+#include "lab/world/cast.h"
 
 namespace meshtime::lab::processes {
 namespace {
@@ -25,6 +26,8 @@ constexpr std::size_t kProblemsKept = 5;
 /// Shared by the threads, so that a record is verified once however many disks hold it.
 class Finds {
  public:
+  explicit Finds(RosterPtr roster) : roster_(std::move(roster)) {}
+
   void read_volume(const inquiry::Archive& archive, DeviceId device, Verifier& verifier) {
     try {
       read(archive.volume(device).view(), verifier);
@@ -44,7 +47,11 @@ class Finds {
 
  private:
   void read(const DiskView& disk, Verifier& verifier) {
-    walk_stamp_ids(disk, [&](const StampId& id) { check(disk, to_string(id), verifier); });
+    walk_stamp_ids(disk, [&](const StampId& id) {
+      const RosterPtr trusting = last_trusting(roster_, id.log.device);
+      Verifier earlier(trusting);
+      check(disk, to_string(id), trusting == roster_ ? verifier : earlier);
+    });
   }
   void check(const DiskView& disk, const std::string& id, Verifier& verifier) {
     const std::optional<Bytes> record = find_record(disk, id);
@@ -64,6 +71,7 @@ class Finds {
     if (result_.problems.size() < kProblemsKept) result_.problems.push_back(std::move(text));
   }
 
+  RosterPtr roster_;
   std::mutex mutex_;
   std::unordered_set<std::uint64_t> seen_;
   Recovery result_;
@@ -82,7 +90,7 @@ Recovery recover_records(const std::filesystem::path& folder) {
   std::optional<inquiry::Archive> archive;
   if (inquiry::Archive::exists(folder / kArchiveFolder)) archive.emplace(folder / kArchiveFolder);
   const std::vector<DeviceId> volumes = archive ? archive->devices() : std::vector<DeviceId>();
-  Finds finds;
+  Finds finds(roster);
   std::atomic<std::size_t> next = 0;
   // A verifier remembers the evidence that it has checked, so each thread keeps one for all its disks.
   const std::size_t threads = usable_cores();

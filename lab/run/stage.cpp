@@ -4,6 +4,7 @@
 
 #include "common/base/error.h"
 #include "host/provision/folder.h"
+#include "host/provision/keys.h"
 #include "host/provision/mine.h"
 #include "lab/describe/describe.h"
 
@@ -15,6 +16,8 @@ constexpr Nanos kLead = 2 * kSecond;
 constexpr Nanos kSharedLead = 500 * kMillisecond;
 constexpr Nanos kLeastLead = 20 * kMillisecond;
 constexpr Nanos kFirstHostPatience = 5 * kSecond;
+
+constexpr std::uint32_t kCuesEachEvent = 1U << 16U;
 
 bool needs_answers(const Event& event) { return event.choice.needs_answers(); }
 
@@ -62,6 +65,35 @@ void Stage::catch_up(Nanos now) {
 
 void Stage::decide(Nanos now) {
   while (next_ < decide_at_.size() && decide_at_[next_] <= now && decide_next(now)) ++next_;
+  if (open_) follow_rotas(now);
+}
+
+void Stage::follow_rotas(Nanos now) {
+  for (auto& [number, rota] : rotas_) {
+    if (rota.next() > now || !parts_.fleet->has(rota.device())) continue;
+    if (!parts_.fleet->stop_cleanly(rota.device()) && !rota.overdue(now)) continue;
+    const auto own = static_cast<std::uint32_t>(kFirstOutageCue + number * kCuesEachEvent + rota.turn);
+    const DeviceSet chosen = DeviceSet::of(std::array{rota.device()});
+    const Event outage = rota.stopped(now);
+    publish({own, "do = 'kill'", outage.from, outage.to, chosen});
+  }
+}
+
+std::vector<Stage::Turn> Stage::turns() const {
+  std::vector<Turn> turns;
+  for (const auto& [number, rota] : rotas_) {
+    if (rota.turn > 0 && rota.turn < rota.devices.size())
+      turns.push_back({number, static_cast<std::uint32_t>(rota.turn), rota.due});
+  }
+  return turns;
+}
+
+void Stage::take_turn(const Turn& turn) {
+  const auto rota = rotas_.find(turn.cue);
+  if (rota == rotas_.end() || turn.turn <= rota->second.turn) return;
+  rota->second.turn = turn.turn;
+  // Its device has the full allowance, however late the news.
+  rota->second.due = std::max(turn.due, parts_.board->now());
 }
 
 bool Stage::wants_answers(Nanos now) const {
@@ -118,7 +150,8 @@ Nanos Stage::soon() const {
 
 std::uint32_t Stage::inject(const std::string& toml) {
   const auto first = static_cast<std::uint32_t>(scenario_->events.size());
-  Cue cue{.number = known_.empty() ? first : std::max(first, known_.rbegin()->first + 1), .text = toml};
+  const auto end = known_.lower_bound(kFirstOutageCue);
+  Cue cue{.number = end == known_.begin() ? first : std::max(first, std::prev(end)->first + 1), .text = toml};
   const Event event = parse_injected(toml, *scenario_);
   cue.from = soon();
   if (event.to != kForever) cue.to = cue.from + event.to;
@@ -160,6 +193,10 @@ void Stage::schedule(const Cue& cue, const Event& event) {
   const std::vector<DeviceNumber> chosen = cue.chosen.list();
   for (const DeviceNumber device : chosen) parts_.clients->apply(device, event);
   if (event.action == Action::burst) parts_.stamps->add_burst(event, chosen);
+  if (event.action == Action::stop) rotas_[cue.number] = {event, chosen, 0, std::max(event.from, joined_)};
+  // The outages that an earlier start logged are turns that have been taken.
+  if (event.clean)
+    take_turn({(cue.number - kFirstOutageCue) / kCuesEachEvent, cue.number % kCuesEachEvent + 1, event.to});
   if (event.to <= joined_) return;
 
   Fleet* fleet = parts_.fleet;
@@ -173,9 +210,13 @@ void Stage::schedule(const Cue& cue, const Event& event) {
   }
   if (event.action == Action::new_era)
     for_all(event.from, [this, at = event.from](DeviceNumber device) { begin_era(device, at); });
+  const Happening& happening = event;
+  for (const Nanos at : {event.from, event.to}) {
+    if ((event.action == Action::rotate || event.action == Action::revoke) && at != kForever)
+      actions_.emplace(at, [this, happening, chosen, at] { change_keys(happening, chosen, at); });
+  }
   if (event.action != Action::kill) return;
   const std::uint32_t kill = cue.number;
-  const Happening& happening = event;
   for (const DeviceNumber device : needs_old_disk(event) ? chosen : std::vector<DeviceNumber>{}) {
     // One action each, so that replies are read between the copies.
     actions_.emplace(event.from - event.disk_age, [=] { fleet->keep_old_disk(device, kill); });
@@ -194,6 +235,21 @@ void Stage::begin_era(DeviceNumber device, Nanos at) {
     authority.commit(std::move(next));
   }
   parts_.clients->offer_roster(device, updates_of(authority.roster()));
+}
+
+void Stage::change_keys(const Happening& event, std::vector<DeviceNumber> chosen, Nanos at) {
+  meshtime::Mine authority(parts_.folder->path());
+  RosterPtr next = cast_.change_keys(authority.roster(), event, chosen, at);
+  if (!next) return;
+  for (const DeviceNumber device : chosen) {
+    const std::filesystem::path folder = parts_.folder->of(device);
+    if (event.action != Action::rotate || at != event.from || !is_directory(folder)) continue;
+    std::filesystem::remove(folder / kNextKeyFile);
+    write_key(folder / kNextKeyFile, cast_.newest_key(device, *next));
+  }
+  authority.commit(std::move(next));
+  for (const DeviceNumber courier : director_.couriers(chosen, at))
+    parts_.clients->offer_roster(courier, updates_of(authority.roster()));
 }
 
 void Stage::act() { actions_.extract(actions_.begin()).mapped()(); }

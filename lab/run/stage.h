@@ -10,6 +10,7 @@
 #include "lab/run/fleet.h"
 #include "lab/world/cast.h"
 #include "lab/world/director.h"
+#include "lab/world/stop_rota.h"
 
 namespace meshtime::lab::processes {
 
@@ -25,6 +26,14 @@ class Stage {
     Clients* clients = nullptr;
     StampSchedule* stamps = nullptr;
     const MineFolder* folder = nullptr;
+  };
+
+  /// How far a `stop` event has come. Hosts tell each other, since only a device's own knows when it stopped.
+  struct Turn {
+    std::uint32_t cue = 0;
+    std::uint32_t turn = 0;
+    Nanos due = 0;
+    static void fields(auto& io, auto& v) { io(v.cue, v.turn, v.due); }
   };
 
   /// `decided` and `shared` are the cues in the logbook of an earlier start.
@@ -46,6 +55,8 @@ class Stage {
 
   [[nodiscard]] const std::vector<Cue>& shared() const { return shared_; }
   void take_shared(const Cue& cue);
+  [[nodiscard]] std::vector<Turn> turns() const;
+  void take_turn(const Turn& turn);
   /// True shortly before the first host needs every device's answer.
   [[nodiscard]] bool wants_answers(Nanos now) const;
 
@@ -56,6 +67,8 @@ class Stage {
   void publish(Cue cue);
   void schedule(const Cue& cue, const Event& event);
   void begin_era(DeviceNumber device, Nanos at);
+  void change_keys(const Happening& event, std::vector<DeviceNumber> chosen, Nanos at);
+  void follow_rotas(Nanos now);
 
   Parts parts_;
   const Scenario* scenario_;
@@ -69,6 +82,7 @@ class Stage {
   std::map<std::uint32_t, Cue> known_;  ///< Published, shared, or logged by an earlier start.
   std::vector<Cue> shared_;
   EventMap events_;
+  std::map<std::uint32_t, StopRota> rotas_;  ///< By cue.
   std::multimap<Nanos, std::function<void()>> actions_;
 };
 

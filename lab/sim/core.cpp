@@ -21,6 +21,10 @@ class DeviceCore final : public Core {
   void on_calendar(CalendarTime calendar, Counter now) override { device_.on_calendar(calendar, now); }
   void on_timer(Counter now) override { device_.on_timer(now); }
   void stamp(const StampRequest& request, Counter now) override { device_.stamp(request, now); }
+  void begin_stop(Counter now) override { device_.begin_stop(now); }
+  [[nodiscard]] bool may_stop(Counter now) const override { return device_.may_stop(now); }
+  void add_key(const KeyPair& key, Counter now) override { device_.add_key(key, now); }
+  [[nodiscard]] RosterPtr roster() const override { return device_.roster(); }
   void flush(Counter now) override { device_.flush(now); }
   void offer_roster(ByteView updates, Counter now) override { device_.offer_roster(updates, now); }
   void set_cable(bool up, Counter now) override { device_.set_cable(up, now); }

@@ -26,6 +26,10 @@ class Core {
   virtual void stamp(const StampRequest& /*request*/, Counter /*now*/) {}
 
   virtual void set_editor(const BeaconEditor& /*editor*/) {}
+  virtual void begin_stop(Counter /*now*/) {}
+  [[nodiscard]] virtual bool may_stop(Counter /*now*/) const { return true; }
+  virtual void add_key(const KeyPair& /*key*/, Counter /*now*/) {}
+  [[nodiscard]] virtual RosterPtr roster() const { return nullptr; }
   virtual void flush(Counter /*now*/) {}
   virtual void offer_roster(ByteView /*updates*/, Counter /*now*/) {}
   virtual void set_cable(bool /*up*/, Counter /*now*/) {}

@@ -33,7 +33,7 @@ void recover_records(std::deque<check::StampRow>& rows, std::span<const Digest> 
     if (rows[index].issued_ns) by_issuer[rows[index].seen.device].push_back(index);
   }
   crew.for_each(crew.size(), stations.size(), [&](std::size_t issuer) {
-    Verifier verifier(world.newest);
+    Verifier verifier(last_trusting(world.newest, world.cast.id_of(static_cast<DeviceNumber>(issuer))));
     std::size_t holder = issuer;
     for (const std::size_t index : by_issuer[issuer]) {
       check::StampRow& row = rows[index];

@@ -10,11 +10,14 @@
 #include "lab/sim/chronicle.h"
 #include "lab/sim/engine.h"
 #include "lab/sim/pacer.h"
+#include "lab/world/stop_rota.h"
 
 namespace meshtime::lab {
 namespace {
 
 constexpr Nanos kLongestEpoch = kSecond;
+/// How often a device that has been told to stop is asked whether it may.
+constexpr Nanos kStopPoll = 100 * kMillisecond;
 constexpr Nanos kTimeForLastStamps = 2 * kSecond;
 constexpr Nanos kBreakdownSamples = 8;
 
@@ -92,6 +95,7 @@ class Simulation {
     for (Nanos now = 0; now < scenario_.duration + kTimeForLastStamps;) {
       mine_.plan(now + kLongestEpoch);
       start_events(now);
+      if (now < scenario_.duration) go_on_with_events(now);
       if (rounds_.next() == now && now < scenario_.duration) hold_round(now);
       const Nanos until = end_of_epoch(now);
       order_stamps(std::min(until, scenario_.duration));
@@ -117,7 +121,39 @@ class Simulation {
     world_.newest = std::move(roster);
   }
 
+  /// Leaves in `chosen` those whose keys did change.
+  void change_keys(const Happening& event, std::vector<DeviceNumber>& chosen, Nanos now) {
+    RosterPtr next = cast_.change_keys(*world_.newest, event, chosen, now);
+    if (!next) return;
+    adopt(std::move(next));
+    for (const DeviceNumber device : chosen) {
+      if (event.action == Action::rotate && now == event.from) stations_[device]->give_key(now);
+    }
+    for (const DeviceNumber courier : director_.couriers(chosen, now)) stations_[courier]->offer_roster(now);
+  }
+
+  /// Retires old keys, and stops the devices whose turn it is.
+  void go_on_with_events(Nanos now) {
+    for (auto& [event, chosen] : rotations_) {
+      if (event.to == now) change_keys(event, chosen, now);
+    }
+    for (StopRota& rota : rotas_) {
+      if (rota.next() > now || !(stations_[rota.device()]->stop(now) || rota.overdue(now))) continue;
+      const std::array device{rota.device()};
+      const Event outage = rota.stopped(now);
+      director_.note(outage, device);
+      strike(outage, device);
+    }
+  }
+
+  void strike(const Event& event, std::span<const DeviceNumber> chosen) {
+    for (const DeviceNumber device : chosen) stations_[device]->apply(event);
+    event_ends_.push_back(event.to);
+    recorder_.outcome().events.push_back(describe_event(scenario_, event, chosen));
+  }
+
   void begin_era(DeviceNumber device, Nanos now) {
+    stations_[device]->offer_roster(now);
     if (RosterPtr next = cast_.new_era(*world_.newest, director_.reachable(device, now), now))
       return adopt(std::move(next));
     recorder_.outcome().notes.push_back(no_era_note(device));
@@ -158,6 +194,8 @@ class Simulation {
                   scenario_.duration + kTimeForLastStamps, next_event(), mine_.next_cut_change(now)});
     if (rounds_.next() < scenario_.duration) until = std::min(until, rounds_.next());
     for (const Nanos end : event_ends_) until = end > now ? std::min(until, end) : until;
+    for (const StopRota& rota : rotas_)
+      until = std::min(until, rota.next() > now ? rota.next() : now + kStopPoll);
     return until;
   }
 
@@ -183,13 +221,17 @@ class Simulation {
     std::erase_if(event_ends_, [&](Nanos end) { return end <= now; });
     while (next_event() == now) {
       const Event& event = scenario_.events[events_started_++];
-      const std::vector<DeviceNumber> chosen = director_.choose(
+      std::vector<DeviceNumber> chosen = director_.choose(
           event, event.choice.needs_answers() ? ask_with_roles(now) : std::vector<DeviceAnswer>());
       if (event.action == Action::new_era && !chosen.empty()) begin_era(chosen.front(), now);
-      for (const DeviceNumber device : chosen) stations_[device]->apply(event);
+      if (event.action == Action::rotate || event.action == Action::revoke) change_keys(event, chosen, now);
+      if (event.action == Action::rotate) rotations_.emplace_back(event, chosen);
       if (event.action == Action::burst) stamps_.add_burst(event, chosen);
-      event_ends_.push_back(event.to);
-      recorder_.outcome().events.push_back(describe_event(scenario_, event, chosen));
+      if (event.action == Action::stop) {
+        rotas_.push_back({event, chosen});
+      } else {
+        strike(event, chosen);
+      }
     }
   }
 
@@ -239,6 +281,8 @@ class Simulation {
   StampSchedule stamps_;
   std::size_t events_started_ = 0;
   std::vector<Nanos> event_ends_;
+  std::vector<std::pair<Happening, std::vector<DeviceNumber>>> rotations_;
+  std::vector<StopRota> rotas_;
   Nanos next_breakdown_ = scenario_.settle;
 };
 

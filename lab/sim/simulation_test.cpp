@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "lab/sim/test_core.h"
+#include "lab/world/cast.h"
 #include "lab/world/test_mines.h"
 
 namespace meshtime::lab {
@@ -69,6 +70,45 @@ event = [{at_s = 10, do = "cut", where = "main@255"}, {at_s = 20, do = "new_era"
   for (const check::AnswerRow& row : result.outcome.answers)
     boots[row.seen.device].insert(row.seen.answer.boot);
   for (const auto& [device, seen] : boots) EXPECT_EQ(seen.size(), device < 9 ? 1U : 2U) << device;
+}
+
+TEST(Simulation, KeysChangeAndDevicesStopInTurn) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 200
+settle_s = 50
+event = [
+  {at_s = 55, do = "rotate", devices = [2, 9], for_s = 10},
+  {at_s = 60, do = "revoke", devices = [20]},
+  {at_s = 60, do = "burst", devices = [20], stamps_each = 1, within_s = 0},
+  {at_s = 70, do = "rotate", devices = [2, 20]},
+  {at_s = 80, do = "stop", devices = [2, 9], apart_s = 3, for_s = 2},
+  {at_s = 195, do = "burst", devices = [2, 9, 20], stamps_each = 1},
+]
+)",
+                                           kStraight);
+  std::vector<std::size_t> keys(scenario.devices());
+  const Cast cast(scenario);
+  const SimResult result =
+      simulate(scenario, {.cores = make_device,
+                          .keep_disk = [&](const Roster& roster, DeviceNumber device, const auto& /*read*/) {
+                            keys[device] = roster.keys(cast.id_of(device)).size();
+                          }});
+  EXPECT_EQ((std::array{keys[2], keys[9], keys[20]}), (std::array<std::size_t, 3>{3, 2, 1}));
+  std::vector<check::Event> outages = result.outcome.events;
+  std::erase_if(outages, [](const check::Event& event) { return event.action != "stop"; });
+  ASSERT_EQ(outages.size(), 2U);
+  EXPECT_EQ(outages[0].to_ns, outages[0].from_ns + 2 * kSecond);
+  EXPECT_GE(outages[1].from_ns, outages[0].from_ns + 5 * kSecond);
+  EXPECT_THAT(outages[1].devices, testing::ElementsAre(9U));
+  ASSERT_EQ(result.outcome.stamps.size(), 4U);
+  EXPECT_TRUE(result.outcome.stamps[0].recovered) << "it had not yet heard that it was revoked";
+  for (std::size_t later = 1; later < 4; ++later) {
+    const check::StampRow& stamp = result.outcome.stamps[later];
+    EXPECT_EQ(stamp.issued_ns.has_value(), stamp.seen.device != 20);
+    EXPECT_EQ(stamp.recovered, stamp.seen.device != 20);
+    EXPECT_EQ(stamp.copies > 1, stamp.seen.device != 20) << "neighbours know the new keys";
+  }
+  EXPECT_EQ(result.judgement.violations, 0U) << result.judgement.summary;
 }
 
 std::string contents(const std::filesystem::path& file) {

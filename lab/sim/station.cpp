@@ -18,7 +18,8 @@ Station::Station(const Surroundings& world, DeviceNumber device, bool has_feed, 
       next_change_(switch_on_time(world.scenario, device)),
       oscillator_(world.scenario, device),
       radio_(world.scenario, device, oscillator_),
-      disk_(world.scenario.disk_sync, disk_memory) {
+      disk_(world.scenario.disk_sync, disk_memory),
+      saved_roster_(world.roster) {
   if (has_feed) feed_.emplace(world.scenario, device);
   if (world.scenario.is_gateway(device)) cable_ = std::make_unique<Cable>();
   plan();

@@ -26,7 +26,7 @@ struct Surroundings {
   const Mine& mine;
   const Director& director;
   const Cast& cast;
-  RosterPtr roster;  ///< As it was sealed, which is what every device starts with.
+  RosterPtr roster;  ///< As it was sealed, which is what every device starts with until its key changes.
   RosterPtr newest;
   CoreFactory cores;
   LiarFactory liars;
@@ -63,7 +63,13 @@ class Station {
   void apply(const Happening& event);
   /// Orders come in order of time.
   void order(const StampOrder& order);
-  /// After the run: stops a running device cleanly, as before its disk is taken out.
+  /// The authority gives it the newest roster as soon as it can take it.
+  void offer_roster(Nanos now);
+  /// The same for its key in that roster.
+  void give_key(Nanos now);
+  /// Tells it to stop, unless it has been told. True once it has, and may lose its power.
+  bool stop(Nanos now);
+  /// Stops a running device cleanly, as before its disk is taken out.
   void shut_down();
 
   /// Absent while the device is off.
@@ -171,6 +177,10 @@ class Station {
   std::size_t stuck_rings_ = 0;
   std::size_t held_frames_ = 0;  ///< Receptions that wait for the end of a pause.
   bool offer_due_ = false;       ///< The authority waits to give it the newest roster.
+  bool key_due_ = false;
+  bool stopping_ = false;
+  std::optional<KeyPair> next_key_;  ///< The last that it was given.
+  RosterPtr saved_roster_;           ///< What it starts with. Like the daemon, it keeps that beside its keys.
   Identity identity_;
   Nanos lie_from_ = -1;
   std::shared_ptr<Broadcast> sending_;

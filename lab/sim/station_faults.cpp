@@ -22,9 +22,35 @@ void Station::apply(const Happening& event) {
       disk_.take_back(now_ - event.disk_age, now_);
     }
   }
-  offer_due_ = offer_due_ || event.action == Action::new_era;
   next_change_ = now_;
   plan();
+}
+
+void Station::offer_roster(Nanos now) {
+  offer_due_ = true;
+  now_ = next_change_ = now;
+  plan();
+}
+
+void Station::give_key(Nanos now) {
+  next_key_ = world_.cast.newest_key(device_, *world_.newest);
+  key_due_ = true;
+  now_ = next_change_ = now;
+  plan();
+}
+
+bool Station::stop(Nanos now) {
+  if (!core_ || paused_) return !core_;
+  now_ = now;
+  if (!std::exchange(stopping_, true)) {
+    const MeteredCall metered = call();
+    core_->begin_stop(counter(now_));
+    drain();
+    plan();
+  }
+  if (!core_->may_stop(counter(now_))) return false;
+  shut_down();
+  return true;
 }
 
 const Happening* Station::active(Action action) const {
@@ -54,6 +80,7 @@ void Station::change() {
   // The oscillator may have changed under the timers.
   timer_ = lie_timer_ = {};
   if (paused_) return;
+  if (std::exchange(key_due_, false) && next_key_) core_->add_key(*next_key_, counter(now_));
   if (std::exchange(offer_due_, false)) core_->offer_roster(updates_of(*world_.newest), counter(now_));
   drain();
 }
@@ -61,8 +88,9 @@ void Station::change() {
 void Station::power_on() {
   started_ = now_;
   radio_.power_on(now_);
-  identity_ = world_.cast.identity(device_, now_, world_.roster);
-  bill() += opening_of(*world_.roster);
+  identity_ = world_.cast.identity(device_, now_, saved_roster_);
+  key_due_ = true;
+  bill() += opening_of(*saved_roster_);
   Identity identity = identity_;
   if (const auto& power = world_.scenario.power; power && power->work_takes_time) {
     processor_ = std::make_unique<Processor>(*power, oscillator_, now_);
@@ -75,6 +103,8 @@ void Station::power_on() {
 
 void Station::power_off() {
   if (sending_ && sending_->departure.transmission.end > now_) sending_->cut_short = true;
+  if (core_ && next_key_ && core_->roster()) saved_roster_ = core_->roster();
+  stopping_ = false;
   core_.reset();
   output_ = nullptr;
   radio_.power_off(now_);

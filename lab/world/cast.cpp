@@ -1,5 +1,6 @@
 #include "lab/world/cast.h"
 
+#include <algorithm>
 #include <cmath>
 #include <numeric>
 
@@ -30,8 +31,13 @@ Cast::Cast(const Scenario& scenario)
   for (DeviceId id = 0; id < numbers_.size(); ++id) ids_[numbers_[id]] = id;
 }
 
-KeyPair Cast::key_of(DeviceNumber device, const Scheme& scheme) const {
-  return key_from(chance(scenario_->seed, Purpose::key, device), scheme);
+KeyPair Cast::key_of(DeviceNumber device, const Scheme& scheme, std::size_t rotations) const {
+  // The authority's key is detail 1.
+  return key_from(chance(scenario_->seed, Purpose::key, device, 2 * rotations), scheme);
+}
+
+KeyPair Cast::newest_key(DeviceNumber device, const Roster& roster) const {
+  return key_of(device, roster.scheme(), roster.keys(id_of(device)).size() - 1);
 }
 
 KeyPair Cast::authority(const Scheme& scheme) const {
@@ -79,6 +85,28 @@ RosterPtr Cast::new_era(const Roster& roster, std::span<const DeviceNumber> reac
   return RosterAuthority(authority(roster.scheme()), kStart + at).new_era(roster, drawn);
 }
 
+RosterPtr Cast::change_keys(const Roster& roster, const Happening& event, std::vector<DeviceNumber>& chosen,
+                            Nanos at) const {
+  constexpr std::size_t kMostKeys = 256;
+  const bool retiring = at == event.to;
+  std::erase_if(chosen, [&](DeviceNumber device) {
+    const std::vector<KeyTerm> keys = roster.keys(id_of(device));
+    const auto live = std::ranges::count_if(keys, [](const KeyTerm& key) { return !key.ended; });
+    if (event.action == Action::revoke) return live == 0;
+    return retiring ? live != 2 : live != 1 || keys.size() >= kMostKeys;
+  });
+  if (chosen.empty()) return nullptr;
+  std::vector<DeviceId> ids;
+  std::vector<NewKey> keys;
+  for (const DeviceNumber device : chosen) {
+    const DeviceId id = ids.emplace_back(id_of(device));
+    keys.push_back({id, key_of(device, roster.scheme(), roster.keys(id).size()).public_key});
+  }
+  const RosterAuthority signer(authority(roster.scheme()), kStart + at);
+  if (event.action == Action::revoke) return signer.revoke(roster, ids);
+  return retiring ? signer.retire(roster, ids) : signer.rotate(roster, keys);
+}
+
 Bytes updates_of(const Roster& roster) {
   Writer updates;
   for (std::uint32_t version = 2; version <= roster.version(); ++version)
@@ -87,8 +115,17 @@ Bytes updates_of(const Roster& roster) {
 }
 
 Identity Cast::identity(DeviceNumber device, Nanos started, const RosterPtr& roster) const {
-  return {id_of(device), boot_id(*scenario_, device, started), key_of(device, roster->scheme()), roster,
-          on_battery(*scenario_, device)};
+  // During a rotation it starts on the older key.
+  const std::vector<KeyTerm> keys = roster->keys(id_of(device));
+  const std::size_t rotations = keys.size() - (keys.size() > 1 && !keys[1].ended ? 2 : 1);
+  return {id_of(device), boot_id(*scenario_, device, started), key_of(device, roster->scheme(), rotations),
+          roster, on_battery(*scenario_, device)};
+}
+
+RosterPtr last_trusting(RosterPtr roster, DeviceId device) {
+  while (roster->entry(device).value_or(RosterEntry{}).revoked)
+    roster = roster->at_version(roster->version() - 1);
+  return roster;
 }
 
 Nanos switch_on_time(const Scenario& scenario, DeviceNumber device) {

@@ -22,7 +22,10 @@ class Cast {
 
   [[nodiscard]] DeviceId id_of(DeviceNumber device) const { return ids_.at(device); }
   [[nodiscard]] DeviceNumber number_of(DeviceId id) const { return numbers_.at(id); }
-  [[nodiscard]] KeyPair key_of(DeviceNumber device, const Scheme& scheme) const;
+  /// Its key after that many rotations.
+  [[nodiscard]] KeyPair key_of(DeviceNumber device, const Scheme& scheme, std::size_t rotations = 0) const;
+  /// The last key that this roster gives it.
+  [[nodiscard]] KeyPair newest_key(DeviceNumber device, const Roster& roster) const;
   [[nodiscard]] KeyPair authority(const Scheme& scheme) const;
   /// What the roster holds, in its order.
   [[nodiscard]] std::vector<RosterEntry> entries(const Scheme& scheme) const;
@@ -33,6 +36,10 @@ class Cast {
   /// none of them can vote.
   [[nodiscard]] RosterPtr new_era(const Roster& roster, std::span<const DeviceNumber> reached,
                                   Nanos at) const;
+  /// The roster after a `rotate` or `revoke` has begun, or a `rotate` has ended, at `at`. It passes over
+  /// those to whom that cannot be done, and takes them out of `chosen`. Null if none is left.
+  [[nodiscard]] RosterPtr change_keys(const Roster& roster, const Happening& event,
+                                      std::vector<DeviceNumber>& chosen, Nanos at) const;
   /// What a device is told when it starts at that instant.
   [[nodiscard]] Identity identity(DeviceNumber device, Nanos started, const RosterPtr& roster) const;
 
@@ -44,6 +51,10 @@ class Cast {
 
 /// Every update since the roster was sealed, laid end to end.
 Bytes updates_of(const Roster& roster);
+
+/// The last version in which the device was not revoked. What it stamped before it heard the news is refused
+/// by later ones, and is not lost for that.
+RosterPtr last_trusting(RosterPtr roster, DeviceId device);
 
 /// When a device is first switched on.
 Nanos switch_on_time(const Scenario& scenario, DeviceNumber device);

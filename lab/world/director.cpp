@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <map>
 #include <numeric>
 #include <set>
@@ -131,13 +132,19 @@ std::vector<DeviceNumber> Director::choose(const Event& event, std::span<const D
     chosen = {*std::find_first_of(listed.begin(), listed.end(), chosen.begin(), chosen.end())};
   }
 
+  note(event, chosen);
+  return chosen;
+}
+
+void Director::note(const Happening& event, std::span<const DeviceNumber> chosen) {
   for (const DeviceNumber device : chosen) {
     History& history = histories_[device];
     if (event.action == Action::kill) history.off.push_back({event.from, event.to});
     if (event.action == Action::pause) history.paused.push_back({event.from, event.to});
     const bool everywhere =
         event.action == Action::link || event.channels.count() == mine_->scenario().radio.channels;
-    if (everywhere && event.loss == 1.0) history.unheard.push_back({event.from, event.to});
+    if ((everywhere && event.loss == 1.0) || event.action == Action::revoke)
+      history.unheard.push_back({event.from, event.to});
     if (event.action == Action::lie || event.action == Action::clock_fault ||
         event.action == Action::anchor_lie) {
       history.faulty.push_back({event.from, event.to + kFaultAftermath});
@@ -145,7 +152,22 @@ std::vector<DeviceNumber> Director::choose(const Event& event, std::span<const D
           {device, event.from, event.to, event.action == Action::lie ? name(event.how) : name(event.action)});
     }
   }
-  return chosen;
+}
+
+std::vector<DeviceNumber> Director::couriers(std::span<const DeviceNumber> chosen, Nanos at) const {
+  const Scenario& scenario = mine_->scenario();
+  std::set<DeviceNumber> found;
+  for (const DeviceNumber device : chosen) {
+    for (const double radius_m : {scenario.mine.range_m, std::numeric_limits<double>::infinity()}) {
+      std::vector<Nearby> near = scenario.layout.devices_in(
+          scenario.layout.reach(mine_->place_of(device, at), radius_m, mine_->blockages(at)));
+      std::erase_if(near, [&](Nearby other) { return other.device == device || !linked(other.device, at); });
+      if (near.empty()) continue;
+      found.insert(std::ranges::min(near, {}, &Nearby::distance_m).device);
+      break;
+    }
+  }
+  return {found.begin(), found.end()};
 }
 
 std::vector<DeviceNumber> Director::reachable(DeviceNumber device, Nanos at) {

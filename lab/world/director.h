@@ -42,6 +42,11 @@ class Director {
   /// be early. `answers` are the running devices' latest, and are needed only if the choice `needs_answers`.
   std::vector<DeviceNumber> choose(const Event& event, std::span<const DeviceAnswer> answers = {});
 
+  /// The same for an event whose devices are known. It changes no later choice's draws.
+  void note(const Happening& event, std::span<const DeviceNumber> chosen);
+  /// For each of those, the nearest other fixed device that works, by way of which the authority acts.
+  [[nodiscard]] std::vector<DeviceNumber> couriers(std::span<const DeviceNumber> chosen, Nanos at) const;
+
   /// Whom `role = "voter"` chooses from now on.
   void set_voters(std::vector<DeviceNumber> voters) { voters_ = std::move(voters); }
   /// The running devices that working links join to `device`, itself included.
@@ -67,7 +72,7 @@ class Director {
   void find_fixed_neighbours(Nanos at);
   [[nodiscard]] bool linked(DeviceNumber device, Nanos at) const;
 
-  /// For one device, the spans in which it is off, faulty, or loses all that it sends.
+  /// For one device, the spans in which it is off, faulty, or shut out of the mesh.
   struct History {
     std::vector<Span> off;
     std::vector<Span> faulty;

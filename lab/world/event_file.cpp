@@ -10,15 +10,18 @@
 namespace meshtime::lab {
 namespace {
 
-constexpr std::array<std::string_view, 16> kActions{
-    "cut",         "anchor_down", "anchor_lie", "kill", "pause", "disk_full",    "heat",    "shock",
-    "clock_fault", "lie",         "traffic",    "link", "burst", "gateway_down", "new_era", "jam"};
+constexpr std::array<std::string_view, 19> kActions{
+    "cut",     "anchor_down", "anchor_lie", "kill",    "pause", "disk_full", "heat",
+    "shock",   "clock_fault", "lie",        "traffic", "link",  "burst",     "gateway_down",
+    "new_era", "jam",         "stop",       "rotate",  "revoke"};
 constexpr std::array<std::string_view, 24> kLies{
     "offset", "two_faced", "tight", "edge",    "replay", "usurp",    "mute",  "garbage",
     "twin",   "wormhole",  "hush",  "refound", "drag",   "bend",     "split", "clone",
     "fuzz",   "backdate",  "found", "squat",   "drain",  "misquote", "tips",  "names"};
 constexpr std::array<std::string_view, 3> kDiskFates{"kept", "old", "empty"};
 constexpr double kMostMicroseconds = 1e14;
+/// The wait between `roster rotate` and `roster retire` that the manual asks for.
+constexpr Nanos kRotation = 600 * kSecond;
 constexpr double kMostPpm = 1e5;
 
 Choice read_choice(Keys& keys, const Scenario& scenario) {
@@ -94,6 +97,9 @@ std::string_view read_particulars(Keys& keys, Event& event, const Scenario& scen
       keys.number("duplicate", event.duplicate, 0, 1);
       keys.number("reorder", event.reorder, 0, 1);
       break;
+    case Action::stop:
+      keys.seconds("apart_s", event.apart, 0, kLongestSeconds);
+      return "for_s";
     case Action::jam:
       keys.number("loss", event.loss.emplace(1), 0, 1);
       if (const auto channels = keys.numbers("channels", "channel", scenario.radio.channels)) {
@@ -123,7 +129,7 @@ std::vector<Event> read_events(Keys keys, const Scenario& scenario) {
   if (!action) keys.fail("do", "an event needs the key do");
   Event event;
   event.action = static_cast<Action>(*action);
-  Nanos length = 0;
+  Nanos length = event.action == Action::rotate ? kRotation : 0;
   Nanos every = 0;
   std::int64_t times = 1;
   keys.seconds("at_s", event.from, 0, kLongestSeconds);
@@ -150,12 +156,14 @@ std::vector<Event> read_events(Keys keys, const Scenario& scenario) {
   if (event.action == Action::gateway_down && scenario.gateways.empty())
     keys.fail("do", "gateway_down needs a [gateways] table: this mine has none");
   if (event.action == Action::new_era && ends) keys.fail("for_s", "an era does not end: leave for_s out");
+  if (event.action == Action::revoke && ends)
+    keys.fail("for_s", "a revocation does not end: leave for_s out");
   if (static_cast<double>(every) * static_cast<double>(times - 1) > kLongestSeconds * 1e9) {
     keys.fail("every_s", fmt::format("every_s and times reach past {} s", kLongestSeconds));
   }
   std::vector<Event> events;
   for (; times > 0; --times, event.from += every) {
-    if (ends) event.to = event.from + length;
+    if (length > 0) event.to = event.from + length;
     events.push_back(event);
   }
   return events;

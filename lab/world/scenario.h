@@ -41,6 +41,9 @@ enum class Action : std::uint8_t {
   gateway_down,
   new_era,
   jam,
+  stop,
+  rotate,
+  revoke,
 };
 enum class Lie : std::uint8_t {
   offset,
@@ -116,6 +119,8 @@ struct Happening {
   double reorder = 0;
   std::size_t stamps_each = 0;
   Nanos within = 0;
+  Nanos apart = 0;
+  bool clean = false;  ///< A `kill` that follows one device's `stop`.
 
   [[nodiscard]] bool active(Nanos at) const { return from <= at && at < to; }
   /// For `lie` and `anchor_lie`: the shift, `elapsed` after it began.

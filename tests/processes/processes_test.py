@@ -155,6 +155,30 @@ event = [{at_s = 60, do = "new_era", devices = [3]}, {at_s = 100, do = "gateway_
         self.assertGreater(len(held_up), 20)
         self.assertTrue(all(int(row["archived_ns"] or 0) >= mended for row in held_up))
 
+    def test_keys_change_and_devices_stop_in_turn_on_two_hosts(self) -> None:
+        more = """
+event = [
+  {at_s = 55, do = "rotate", devices = [2, 9], for_s = 10},
+  {at_s = 60, do = "revoke", devices = [12]},
+  {at_s = 80, do = "stop", devices = [2, 9, 10], apart_s = 3, for_s = 2},
+]
+"""
+        words = ("run", self.scenario(360, more), "--hosts", self.hosts(2), "--speed", 20)
+        labs = [self.launch(*words, "--host", host, "--out", self.folder / str(host)) for host in range(2)]
+        self.assertEqual([lab.wait(PATIENCE_S) for lab in labs], [0, 0])
+        out = self.folder / "out"
+        self.expect(0, "merge", self.folder / "0", self.folder / "1", "--out", out)
+        report = Report(out)
+        outages = [event for event in json.loads((out / "run.json").read_text())["events"] if event["action"] == "stop"]
+        self.assertEqual([event["devices"] for event in outages], [[2], [9], [10]])
+        for last, following in zip(outages, outages[1:]):
+            self.assertGreaterEqual(following["from_ns"], last["to_ns"] + 3 * SECOND)
+        for device in (2, 9):
+            self.assertEqual(len({row["boot"] for row in report.rows("answers", device) if row["time_ns"]}), 2)
+        self.assertTrue(any(row["recovered"] == "1" for row in report.rows("stamps", 2, 200)))
+        refused = report.rows("stamps", 12, 80)
+        self.assertTrue(refused and not any(row["issued_ns"] for row in refused))
+
     def test_up_serves_clients_goes_on_later_and_leaves_no_process(self) -> None:
         mine = self.folder / "mine"
         words = ("up", self.scenario(60), "--dir", mine, "--speed", 20)
