@@ -9,7 +9,7 @@ namespace {
 constexpr int kEagerTries = 6;
 // While there are beacons to spare: one of several frames is lost a third of the time, and waiting a round to
 // learn so costs more than repeating it.
-constexpr int kPromptTries = 3;
+int prompt_tries(Room room) { return room.acknowledged ? 1 : 3; }
 constexpr int kTriesInTurn = 2;
 constexpr int kLongestWait = 8;  // Rounds. Two neighbours' tellings must fall within one window.
 constexpr std::size_t kTellingHead = 2;
@@ -103,7 +103,7 @@ std::vector<LineTeller::Wanted> LineTeller::wanted_lines(const Datums& datums, c
   for (std::size_t d = 0; d < datums.size(); ++d) {
     for (std::size_t m = 0; datums[d] != nullptr && m < datums[d]->size(); ++m) {
       const Effort& effort = told_[d].members[m].effort;
-      const int at_once = eager ? kEagerTries : room.out_of_turn || effort.out_of_turn ? kPromptTries : 1;
+      const int at_once = eager ? kEagerTries : room.out_of_turn || effort.out_of_turn ? prompt_tries(room) : 1;
       if (std::any_of(peers.all().begin(), peers.all().end(), [&](const Peer& peer) {
             return lacks(peer, *datums[d], m) && is_due(effort, at_once, peer.heard, now);
           }))
@@ -133,7 +133,7 @@ bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peer
     Effort& effort = found->second;
     if (const std::uint64_t subject = mix(datum.group) ^ peer.followed; effort.subject != subject)
       effort = {subject};
-    if (!is_due(effort, room.more_to_spare && !peer.vehicle ? kPromptTries : 1, peer.heard, now)) continue;
+    if (!is_due(effort, room.more_to_spare && !peer.vehicle ? prompt_tries(room) : 1, peer.heard, now)) continue;
     due = true;
     audience_.push_back(peer.member.device);
   }
@@ -159,14 +159,14 @@ bool LineTeller::add_invitations(News& news, const Holdings& holdings, const Pee
   }
   held_back_ = invites && room.more_to_spare &&
                std::any_of(outsiders_.begin(), outsiders_.end(),
-                           [](const auto& each) { return each.second.tries < kPromptTries; });
+                           [&](const auto& each) { return each.second.tries < prompt_tries(room); });
   return invites;
 }
 
 void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, Room room, Counter now) {
   audience_.clear();
   if (!room.out_of_turn) room_in_turn_ = room.bytes - std::min(room.bytes, encode(news).size());
-  const bool eager = room.ample || (room.out_of_turn && held_back_);
+  const bool eager = room.ample || (room.out_of_turn && held_back_ && !room.acknowledged);
   Datums datums = note(holdings);
   if (add_invitations(news, holdings, peers, room, now)) datums[0] = nullptr;
 
@@ -190,7 +190,7 @@ void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, 
       break;
     }
     lines.effort = {.tries = tries + 1, .last = now, .out_of_turn = room.out_of_turn && room.more_to_spare};
-    held_back_ = held_back_ || (lines.effort.out_of_turn && lines.effort.tries < kPromptTries &&
+    held_back_ = held_back_ || (lines.effort.out_of_turn && lines.effort.tries < prompt_tries(room) &&
                                 is_too_long(line) && fixed_peer_lacks(peers, *datums[d], m));
     tellings[d].lines[m] = std::move(line);
     used[d] = true;

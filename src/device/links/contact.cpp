@@ -197,11 +197,12 @@ bool Contact::receive_untimed(ByteView body, const Outline& outline, const SentL
                                const Speaker& self, Counter now, Beacon& beacon) {
   if (!held_ || !outline.entry || now - opened_.arrived >= kSourceWindow) return false;
   const auto newer = static_cast<std::uint8_t>(outline.low_sequence - held_->sequence);
-  if (newer == 0 || newer > kFurthestAhead) return false;
+  // An aside may be overtaken by the turn whose sequence it borrows.
+  if ((newer == 0 && !outline.timing.aside) || newer > kFurthestAhead) return false;
   const SentBeacon& echoed = sent.named(outline.entry->echoed);
   Reference reference;
   if (open(body, outline, echoed, self, now, beacon, reference) != Opened::sound ||
-      reference.boot != held_->boot || !is_news(reference, echoed))
+      reference.boot != held_->boot || (newer != 0 && !is_news(reference, echoed)))
     return false;
   if (!outline.timing.aside) accept(beacon, reference, echoed, self, now);
   return true;

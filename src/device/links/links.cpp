@@ -305,8 +305,8 @@ Room Links::room(const Claim& claim, Counter now) const {
   const bool ample = bytes >= kAmpleBytes;
   const bool more_to_spare = !ample && spare_ > kMostSpare / 4 * kRoundsForSpare;
   if (now < turn_)
-    return {.bytes = kMaxPayloadBytes, .ample = ample, .more_to_spare = more_to_spare, .out_of_turn = true};
-  return {std::min(bytes, kMaxPayloadBytes), ample, catching_up_ > 0, more_to_spare};
+    return {.bytes = kMaxPayloadBytes, .ample = ample, .more_to_spare = more_to_spare, .out_of_turn = true, .acknowledged = air_.scheduled};
+  return {std::min(bytes, kMaxPayloadBytes), ample, catching_up_ > 0, more_to_spare, false, air_.scheduled};
 }
 
 }  // namespace meshtime

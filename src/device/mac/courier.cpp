@@ -13,11 +13,11 @@ constexpr Nanos kSlowSlot = 4 * kMillisecond;
 constexpr std::size_t kWorthAsking = 32;  // Bytes.
 constexpr int kLongestBurst = 24;         // Frames,
 constexpr int kLongestLowBurst = 6;       // and for health and bulk.
-constexpr int kFailuresToDoubt = 5;
+constexpr int kFailuresToDoubt = 6;
 constexpr int kFailuresToGiveUp = 12;
 constexpr int kRefusalsToGiveUp = 64;
 constexpr std::int64_t kFloorRounds = 1;  // A class that has waited this long sends one frame before any other.
-constexpr int kCalmPermille = 400;
+constexpr int kCalmPermille = 500;
 
 bool is_low(Priority priority) { return priority > Priority::stamps; }
 
@@ -54,7 +54,7 @@ bool Courier::continues_burst(const Outbound& message, Uptime at) const {
 
 // What worked last time; else what its beacons suggest; else each likely value in turn.
 Nanos Courier::guess_delay(const Station& station) const {
-  if (station.delay && station.failures < kFailuresToDoubt) return *station.delay;
+  if (station.failures < (station.delay ? kFailuresToDoubt : kFailuresToDoubt / 2)) return station.delay.value_or(0);
   const Nanos lag = station.rhythm.lag(context_.rounds, context_.pace);
   const bool lags = table_.in_step(station) && lag > kUsualDelay / 4;
   switch (station.failures % 4) {
@@ -155,7 +155,6 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   }
   burst_.in_flight = true;
   burst_.dropped = false;
-  burst_.only_asked = message.asks_first;
   ++burst_.frames;
   const bool more = in_cells && more_follows(message);
   burst_.was_open_until = std::exchange(burst_.open_until, more ? burst_.over + context_.linger() : Uptime{});
@@ -238,7 +237,7 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
     return;
   }
   if (station->failures == 0) station->patience -= station->patience / 32;
-  station->failures = 0;
+  station->failures = station->drops = 0;
   note_outcome(*station, true);
   if (burst_.to == answer.from && burst_.priority == answer.priority) {
     if (context_.needs_cell(*station)) {
@@ -281,10 +280,11 @@ void Courier::on_silence(Uptime now) {
     if (burst_.dropped && !continues_burst(*message, now + context_.pace.notice)) outbox_.finish(*message, false);
     return;
   }
-  if (station->failures++ == 0) station->failing_since = now;
+  if (station->failures + station->drops == 0) station->failing_since = now;
+  ++(burst_.dropped ? station->drops : station->failures);
   if (!message->body && station->failures > kFailuresToDoubt + 2) return outbox_.finish(*message, false);
-  if (station->failures > kFailuresToGiveUp && now - station->failing_since > context_.pace.silence / 2) {
-    station->failures = 0;
+  if (station->failures + station->drops / 4 > kFailuresToGiveUp && now - station->failing_since > context_.pace.silence / 2) {
+    station->failures = station->drops = 0;
     outbox_.fail_all([&](const Outbound& each) { return each.to == burst_.to; });
     return;
   }
@@ -293,11 +293,15 @@ void Courier::on_silence(Uptime now) {
     message->ready = message->ready + random_.below(kQueuedWait << doublings) - kQueuedWait / 2;
     return;
   }
+  if (burst_.dropped) {
+    --burst_.frames;
+    return;
+  }
   note_outcome(*station, false);
-  message->asks_first = message->asks_first || !burst_.dropped;
+  message->asks_first = true;
   burst_.open_until = std::max(burst_.open_until, burst_.was_open_until);
-  burst_.failures += burst_.dropped ? 0 : 1;
-  const bool crowded = burst_.frames == 1 && (burst_.only_asked || crowding_permille_ > kCalmPermille);
+  ++burst_.failures;
+  const bool crowded = burst_.frames == 1 && (station->failures > 1 || crowding_permille_ > kCalmPermille);
   if (burst_.failures >= 2 || crowded) burst_.open_until = {};
   if (!continues_burst(*message, now + context_.pace.notice)) back_off(*station, now);
 }
@@ -305,7 +309,7 @@ void Courier::on_silence(Uptime now) {
 // It tries again at once on calm air. Failures in a row, a crowd and a low class each make it leave out cells.
 void Courier::back_off(Station& station, Uptime now) {
   const int crowd = std::max(crowding_permille_ - kCalmPermille, 0) / 200;
-  const std::int64_t cells = std::min(station.failures / 2, 6) + crowd + 1;
+  const std::int64_t cells = std::min(station.failures / 3, 6) + crowd + 1;
   const std::int64_t skipped = random_.below(cells);
   for (Outbound& each : outbox_.all()) {
     const std::int64_t more = is_low(each.priority) ? random_.below(2 * cells * (crowd + 1)) : 0;

@@ -57,7 +57,6 @@ class Courier {
     Uptime open_until;  ///< The receiver is taken to be listening until then.
     Uptime was_open_until;
     bool in_flight = false;
-    bool only_asked = false;
     bool dropped = false;
     int frames = 0;
     int failures = 0;  ///< In a row.

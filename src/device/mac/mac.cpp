@@ -73,8 +73,10 @@ void Mac::greet(std::optional<DeviceId> to) {
 void Mac::send_beacon(OutgoingBeacon beacon, Uptime ready) {
   const Uptime now = clock_.now();
   const Uptime done = std::max(now, ready);
-  // Nobody would open an earlier one after this, and newer news takes the place of older.
-  outbox_.fail_all([](const Outbound& each) { return each.kind == MessageKind::beacon; });
+  // Nobody opens one that is two turns old, and newer news takes the place of older.
+  outbox_.fail_all([&](const Outbound& each) {
+    return each.kind == MessageKind::beacon && (beacon.token == 0 || each.queued < turn_.at);
+  });
   if (beacon.token != 0) {
     const bool for_all = std::ranges::any_of(outbox_.all(), [](const Outbound& each) { return !each.to && each.body; });
     const bool on_time = now - context_.next_turn < context_.pace.attempt_gap;

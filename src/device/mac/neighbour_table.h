@@ -40,6 +40,7 @@ struct Station {
 
   std::array<std::uint8_t, kPriorities> next_serial{};
   int failures = 0;  ///< Frames in a row that it has not answered,
+  int drops = 0;  ///< and that have found the air busy meanwhile.
   Uptime failing_since;
   int success_permille = 1000;
   /// By how much its cells come sooner than its frames suggest, as those are delayed. Absent until it answers.

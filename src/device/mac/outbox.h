@@ -15,7 +15,8 @@ struct Outbound {
   std::shared_ptr<const Bytes> body;  ///< Null for a greeting, which is written as it leaves.
   std::uint64_t token = 0;
   Uptime ready;   ///< When the work that it depends on is done, and any back-off over.
-  Uptime served;  ///< When it was queued, or a frame of it last left.
+  Uptime queued;
+  Uptime served = queued;  ///< When a frame of it last left.
 
   std::optional<std::uint8_t> serial;  ///< From its first frame on.
   std::size_t next_piece = 0;
