@@ -25,6 +25,7 @@ constexpr std::size_t kAmpleBytes = 150;
 constexpr std::int64_t kHurrySlots = 4;
 constexpr std::int64_t kRoomSlots = 24;
 constexpr std::int64_t kIntroductionSlots = 48;
+constexpr std::int64_t kRoundsToNameAGroup = 6;
 constexpr std::size_t kSureEchoes = 7;
 constexpr int kTurnsToCatchUp = 2;
 constexpr DeviceId kLargeMine = 1000;
@@ -239,8 +240,9 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   const bool in_turn = now >= turn_;
   const Trend last_clock = std::exchange(clock_, speech.course.value_or(clock_));
   const Nanos jump = std::abs(centred(clock_.at(now.ns) - last_clock.at(now.ns), pace_.period));
-  const GroupId followed = speech.claim.followed ? speech.claim.followed->group : 0;
-  const bool regrouped = std::exchange(followed_, followed) != followed;
+  const auto groups = groups_of(speech.claim);
+  const bool regrouped = groups.first != groups_.first;
+  if (std::exchange(groups_, groups) != groups) regrouped_at_ = now;
   const Counter last_due = turn_;
   // A new slot must be announced when all are listening, unless the device has just changed its group.
   if (in_turn || regrouped)
@@ -306,7 +308,9 @@ Room Links::room(const Claim& claim, Counter now) const {
   const bool more_to_spare = !ample && spare_ > kMostSpare / 4 * kRoundsForSpare;
   if (now < turn_)
     return {.bytes = kMaxPayloadBytes, .ample = ample, .more_to_spare = more_to_spare, .out_of_turn = true, .acknowledged = air_.scheduled};
-  return {std::min(bytes, kMaxPayloadBytes), ample, catching_up_ > 0, more_to_spare, false, air_.scheduled};
+  // A group that not all neighbours have heard of takes far more room.
+  const bool unsure = now - regrouped_at_ < kRoundsToNameAGroup * pace_.period || groups_of(claim) != groups_;
+  return {ample || !unsure ? std::min(bytes, kMaxPayloadBytes) : 0, ample, catching_up_ > 0, more_to_spare, false, air_.scheduled};
 }
 
 }  // namespace meshtime

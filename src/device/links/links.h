@@ -112,7 +112,8 @@ class Links {
   bool only_for_news_ = false;  ///< That beacon is left out if it has no news.
   std::int64_t spare_;          ///< What it has saved up for beacons out of turn, in rounds.
   std::pair<std::int64_t, std::uint32_t> told_busy_;
-  GroupId followed_ = 0;
+  std::pair<GroupId, GroupId> groups_;  ///< Followed, and former.
+  Counter regrouped_at_;
   int busy_repeats_ = 0;
   int catching_up_ = 0;  ///< Turns.
 };

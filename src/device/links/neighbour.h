@@ -23,6 +23,11 @@ struct Backoff {
   GroupId group = 0;  ///< The groups that the two followed, mixed. Any change starts it afresh.
 };
 
+/// The followed and the former, or 0.
+inline std::pair<GroupId, GroupId> groups_of(const Claim& claim) {
+  return {claim.followed ? claim.followed->group : GroupId{}, claim.former ? claim.former->group : GroupId{}};
+}
+
 struct Neighbour {
   Neighbour(const Ratings& ratings, bool self_is_vehicle, bool is_vehicle)
       : vehicle(is_vehicle), link(ratings, between_devices(ratings, self_is_vehicle, is_vehicle)) {}

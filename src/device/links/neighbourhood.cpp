@@ -14,11 +14,6 @@ constexpr Nanos kVehicleWindow =
 
 DeviceId device_of(const std::unique_ptr<Neighbour>& neighbour) { return neighbour->claim().device; }
 
-bool is_of_same_groups(const Claim& one, const Claim& other) {
-  const auto group = [](const std::optional<DatumClaim>& datum) { return datum ? datum->group : GroupId{}; };
-  return group(one.followed) == group(other.followed) && group(one.former) == group(other.former);
-}
-
 std::uint32_t shifted(std::uint32_t bits, std::uint64_t by) { return by < 32 ? bits << by : 0; }
 
 }  // namespace
@@ -113,7 +108,7 @@ Neighbour* Neighbourhood::receive_untimed(Beacon& beacon, const std::bitset<256>
       beacon.sequence < neighbour->beacon.sequence || now - neighbour->heard.counter >= kSourceWindow)
     return nullptr;
   const bool overtaken = beacon.sequence == neighbour->beacon.sequence;
-  if (overtaken && !(beacon.timing.aside && is_of_same_groups(beacon.claim, neighbour->claim()))) return nullptr;
+  if (overtaken && !(beacon.timing.aside && groups_of(beacon.claim) == groups_of(neighbour->claim()))) return nullptr;
   if (overtaken) {
     neighbour->beacon.payload = std::move(beacon.payload);
     return neighbour;

@@ -52,6 +52,11 @@ bool Courier::continues_burst(const Outbound& message, Uptime at) const {
   return burst_.to == message.to && at < burst_.open_until;
 }
 
+// One that has stopped answering may have gone back to sleep.
+Nanos Courier::cell_gap(const Station& station) const {
+  return context_.hopping.cell_gap(!station.sleeps && station.failures < kFailuresToDoubt);
+}
+
 // What worked last time; else what its beacons suggest; else each likely value in turn.
 Nanos Courier::guess_delay(const Station& station) const {
   if (station.failures < (station.delay ? kFailuresToDoubt : kFailuresToDoubt / 2)) return station.delay.value_or(0);
@@ -70,7 +75,7 @@ Nanos Courier::guess_delay(const Station& station) const {
 Courier::Chance Courier::next_cell(const Outbound& message, const Station& station, Uptime from) const {
   Trend clock = station.rhythm.uptime();
   clock.x -= guess_delay(station);
-  const Nanos gap = context_.pace.cell_gap;
+  const Nanos gap = cell_gap(station);
   const Nanos phase = context_.hopping.cell_phase(station.device);
   const Nanos length = exchange_time(message);
   const Uptime first{next_phase(clock, phase, gap, from.ns)};
@@ -134,7 +139,7 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
     message.serial = std::exchange(next, static_cast<std::uint8_t>((next + 1) % kSerials));
   }
   const Bytes greeting =
-      message.body ? Bytes{} : encode_greeting(context_, sleep_.sleeps(), chance.at - context_.pace.notice);
+      message.body ? Bytes{} : encode_greeting(context_, sleep_.sleeps(now), chance.at - context_.pace.notice);
   ByteView bytes = ByteView(message.body ? *message.body : greeting).subspan(message.next_piece * stride(message));
   bytes = bytes.first(std::min(bytes.size(), stride(message)));
   // In a crowd the receiver is often away, and a long frame would be wasted.
@@ -236,6 +241,7 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
     if (!context_.needs_cell(*station)) station->patience = std::min(2 * station->patience + kMillisecond, kMostPatience);
     return;
   }
+  station->sleeps = answer.sleeps;
   if (station->failures == 0) station->patience -= station->patience / 32;
   station->failures = station->drops = 0;
   note_outcome(*station, true);
@@ -308,12 +314,13 @@ void Courier::on_silence(Uptime now) {
 
 // It tries again at once on calm air. Failures in a row, a crowd and a low class each make it leave out cells.
 void Courier::back_off(Station& station, Uptime now) {
-  const int crowd = std::max(crowding_permille_ - kCalmPermille, 0) / 200;
-  const std::int64_t cells = std::min(station.failures / 3, 6) + crowd + 1;
-  const std::int64_t skipped = random_.below(cells);
+  const Nanos gap = cell_gap(station);
+  const int crowd = std::max(crowding_permille_ - kCalmPermille, 0) / 125;
+  const std::int64_t cells = std::min(station.failures + crowd + (gap < context_.pace.cell_gap ? 2 : 0), 10);
+  const Nanos skipped = random_.below(cells) * gap;
   for (Outbound& each : outbox_.all()) {
-    const std::int64_t more = is_low(each.priority) ? random_.below(2 * cells * (crowd + 1)) : 0;
-    if (each.to == station.device) each.ready = std::max(each.ready, now + (skipped + more) * context_.pace.cell_gap);
+    const std::int64_t more = is_low(each.priority) ? random_.below(cells * (crowd + 1)) : 0;
+    if (each.to == station.device) each.ready = std::max(each.ready, now + skipped + more * context_.pace.cell_gap);
   }
 }
 

@@ -45,8 +45,10 @@ PieceFrame read_piece(unsigned head, Reader& in) {
 AnswerFrame read_answer(unsigned head, Reader& in) {
   AnswerFrame frame{.from = read_device(in),
                     .to = read_device(in),
-                    .priority = static_cast<Priority>(head & kTwoBits),
-                    .serial = take(in.byte(), kSerials - 1U)};
+                    .priority = static_cast<Priority>(head & kTwoBits)};
+  const unsigned name = in.byte();
+  frame.serial = take(name, kSerials - 1U);
+  frame.sleeps = (name & kSerials) != 0;
   const std::size_t state = in.varint(kMaxMessageBytes);
   frame.held = state / 2;
   frame.refused = state % 2 != 0;
@@ -100,7 +102,7 @@ Bytes encode(const AnswerFrame& frame) {
   put(out, kVersion | kAnswer | static_cast<unsigned>(frame.priority));
   out.varint(frame.from);
   out.varint(frame.to);
-  out.byte(frame.serial);
+  put(out, frame.serial | bit(frame.sleeps, kSerials));
   out.varint(2 * frame.held + bit(frame.refused, 1));
   return out.take();
 }

@@ -43,6 +43,7 @@ struct AnswerFrame {
   std::uint8_t serial = 0;
   std::size_t held = 0;  ///< How many pieces of that message it has, from the first.
   bool refused = false;
+  bool sleeps = false;
 };
 
 /// Views point into the frame. It is empty for what is malformed, or of a version or kind that is unknown.

@@ -37,10 +37,10 @@ std::uint8_t Hopping::beacon_channel(DeviceId device, Nanos time, std::int64_t a
   return nth_beacon_channel(divide_down(time, period_) + device + attempt);
 }
 
-Nanos Hopping::cell_phase(DeviceId device) const { return draw(device, cycle() / cell_gap_, cell_gap_); }
+Nanos Hopping::cell_phase(DeviceId device) const { return draw(device, cycle() / cell_gap(true), cell_gap_); }
 
 std::uint8_t Hopping::cell_channel(DeviceId device, Nanos time) const {
-  const std::int64_t cell = remainder_of(time - cell_phase(device) + cell_gap_ / 2, cycle()) / cell_gap_;
+  const std::int64_t cell = remainder_of(time - cell_phase(device) + cell_gap(true) / 2, cycle()) / cell_gap(true);
   return static_cast<std::uint8_t>(first_cell_channel_ + draw(device, cell, cell_channels_));
 }
 

@@ -10,7 +10,7 @@ namespace {
 constexpr std::uint32_t kPieceToken = 1U << 31U;  // Beacons have those below.
 constexpr std::uint32_t kRunOfLosses = 6;
 constexpr int kRoundsOfNotice = 5;
-constexpr int kFailuresOfTheAbsent = 3;
+constexpr int kFailuresOfTheAbsent = 6;
 
 }  // namespace
 
@@ -75,7 +75,8 @@ void Mac::send_beacon(OutgoingBeacon beacon, Uptime ready) {
   const Uptime done = std::max(now, ready);
   // Nobody opens one that is two turns old, and newer news takes the place of older.
   outbox_.fail_all([&](const Outbound& each) {
-    return each.kind == MessageKind::beacon && (beacon.token == 0 || each.queued < turn_.at);
+    const bool replaced = beacon.token == 0 && each.next_piece == 0 && (!each.to || std::ranges::count(beacon.readers, *each.to) > 0);
+    return each.kind == MessageKind::beacon && (replaced || (beacon.token != 0 && each.queued < turn_.at));
   });
   if (beacon.token != 0) {
     const bool for_all = std::ranges::any_of(outbox_.all(), [](const Outbound& each) { return !each.to && each.body; });
@@ -104,7 +105,7 @@ void Mac::send_beacon(OutgoingBeacon beacon, Uptime ready) {
 void Mac::attempt_turn() {
   const Pace& pace = context_.pace;
   const Uptime now = clock_.now();
-  const bool timed = context_.ratings.timed_frames && (table_.needs_cells(now) || sleep_.sleeps());
+  const bool timed = context_.ratings.timed_frames && (table_.needs_cells(now) || sleep_.sleeps(now));
   const auto start = [&] { return turn_.at + pace.notice + turn_.attempt * pace.attempt_gap; };
   const Uptime soonest = std::max(now + kTimedNotice + pace.retuning, turn_.ready);
   while (timed && turn_.attempt < pace.attempts && start() < soonest) ++turn_.attempt;
@@ -112,7 +113,7 @@ void Mac::attempt_turn() {
 
   const std::uint16_t phase = context_.hopping.phase_of(turn_.at);
   const TurnFrame frame{timed ? static_cast<std::uint8_t>(turn_.attempt) : kQueuedAttempt, turn_.announces,
-                        sleep_.sleeps(), phase, turn_.beacon};
+                        sleep_.sleeps(now), phase, turn_.beacon};
   frames_.push_back({.bytes = encode(frame),
                      .kind = MessageKind::beacon,
                      .stamp_token = turn_.token,
@@ -209,13 +210,15 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
   if (station == nullptr) return std::nullopt;
   Inbox::Taken taken = inbox_.take(piece, *station, table_, now);
   const Uptime answered = came + (taken.answer ? context_.pace.answer_time : 0);
+  if (taken.message && sleep_.stir(now)) redraw_ = true;
   if (taken.answer) {
+    taken.answer->sleeps = sleep_.sleeps(now);
     frames_.push_back({.bytes = encode(*taken.answer),
                        .kind = piece.kind,
                        .channel = channel,
                        .departure = Departure::answer});
   }
-  const Uptime until = std::min(answered + context_.linger(), schedule_.next_beacon(came) - context_.pace.slot / 2);
+  const Uptime until = std::min(answered + context_.linger(), schedule_.next_beacon(came) - context_.longest_exchange());
   replan_ = replan_ || lingering_ || taken.stays_on;
   lingering_ = taken.stays_on ? std::optional(Appointment{{came, until}, channel}) : std::nullopt;
   courier_.give_way(answered + context_.pace.retuning, taken.stays_on ? until : now, piece.priority);

@@ -41,7 +41,7 @@ Pace::Pace(const MineRules& rules) {
   const std::int64_t percent = encloses ? kEnclosingBeaconPercent : kBeaconPercent;
   period = std::max(1000 * kSecond * 100 / (percent * rules.frames_per_ks), kFewestSlots * room);
   const std::int64_t cells = divide_up(period, std::max(kShortestCellGap, kSlotsPerCell * room));
-  cell_gap = divide_up(period, cells);
+  cell_gap = divide_up(period, cells * kAlertCells) * kAlertCells;
   period = cell_gap * cells;
   slots = std::min(period / room, kMaxSlots - 1);
   slot = period / slots;

@@ -8,6 +8,8 @@
 namespace meshtime {
 
 struct Pace {
+  static constexpr std::int64_t kAlertCells = 4;  ///< Divides `cell_gap`.
+
   explicit Pace(const MineRules& rules);
 
   /// How long a device's links must bear its clock out, after a fault in it.

@@ -106,11 +106,11 @@ void Schedule::await_messages_for_all(const Station& station, Uptime now) {
 }
 
 // A frame that is caught in a cell must be over, with its answer, before the next beacon.
-void Schedule::add_cells(Uptime now) {
+void Schedule::add_cells(Nanos gap, Uptime now) {
   const Pace& pace = context_.pace;
   const Nanos guard = kCellGuard + context_.hopping.phase_unit();
   const Nanos late = context_.ratings.timed_frames ? 0 : kQueuedStart + pace.retuning;
-  for (Uptime cell = now - remainder_of(now.ns - context_.hopping.cell_phase(context_.device), pace.cell_gap); cell < horizon_; cell = cell + pace.cell_gap) {
+  for (Uptime cell = now - remainder_of(now.ns - context_.hopping.cell_phase(context_.device), gap); cell < horizon_; cell = cell + gap) {
     if (next_free(cell, context_.longest_exchange(), false) == cell)
       book({cell - guard, cell + guard + late}, context_.hopping.cell_channel(context_.device, cell.ns));
   }
@@ -150,7 +150,7 @@ void Schedule::draw_up(const NeighbourTable& table, const Sleep& sleep, Uptime n
   for (const Interval<Uptime>& span : announced_) keep_clear(span, false);
   merge(beacons_);
   merge(sweep_);
-  add_cells(now);
+  add_cells(context_.hopping.cell_gap(sleep.has_more_cells(now)), now);
   if (const Uptime until = std::min(sleep.awake_until(), horizon_); until > now) {
     for (const Appointment& search : searches_) book(search.span, search.channel);
     book({now, until}, sleep.channel());

@@ -32,7 +32,7 @@ class Schedule {
 
   void await_turns(const Station& station, bool in_step, Uptime now);
   void await_messages_for_all(const Station& station, Uptime now);
-  void add_cells(Uptime now);
+  void add_cells(Nanos gap, Uptime now);
   void keep_clear(Interval<Uptime> span, bool in_sweep);
   /// Adds those parts of it that no earlier appointment is in the way of.
   void book(Interval<Uptime> span, std::uint8_t channel);

@@ -15,6 +15,7 @@ constexpr std::int64_t kBereavedScan = 24;  // A heal will show first where neig
 constexpr std::int64_t kLonelyScan = 16;
 constexpr std::int64_t kLostScan = 4;
 constexpr std::int64_t kMissingRounds = 3;
+constexpr std::int64_t kUsualStirs = 4;  // In a round.
 constexpr Nanos kDay = 86'400 * kSecond;
 
 }  // namespace
@@ -31,6 +32,19 @@ Sleep::Sleep(const MacContext& context, bool on_battery, Uptime now, std::uint64
       most_seen_(now),
       searches_(random_.below(1024)),
       channel_(context.hopping.nth_beacon_channel(searches_)) {}
+
+bool Sleep::stir(Uptime now) {
+  const Nanos period = context_.pace.period;
+  stirs_paid_at_ = std::min(std::max(stirs_paid_at_, now) + period / kUsualStirs, now + 2 * period);
+  if (context_.hopping.shared() || stirs_paid_at_ - now < period) return false;
+  const bool was_alert = has_more_cells(now);
+  stirred_until_ = now + 2 * period;
+  return !was_alert;
+}
+
+bool Sleep::has_more_cells(Uptime now) const {
+  return awake_until() > now || now < stirred_until_ + 2 * context_.pace.period;
+}
 
 void Sleep::scan_within(std::int64_t rounds, Uptime now) {
   const Pace& pace = context_.pace;

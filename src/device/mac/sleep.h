@@ -16,8 +16,12 @@ class Sleep {
   /// Its own time has jumped, so its neighbours' may too.
   void unsettle(Uptime now) { unsettled_ = now; }
 
-  /// What it tells its neighbours. It stays awake for a few rounds after it first says so.
-  [[nodiscard]] bool sleeps() const { return sleeps_; }
+  /// A message has come, or one could not be sent. True if that makes it alert.
+  bool stir(Uptime now);
+
+  /// What it tells its neighbours. It stays alert for a few rounds after it first says so.
+  [[nodiscard]] bool sleeps(Uptime now) const { return sleeps_ && now >= stirred_until_; }
+  [[nodiscard]] bool has_more_cells(Uptime now) const;
   [[nodiscard]] bool on_battery() const { return on_battery_; }
   [[nodiscard]] Uptime awake_until() const { return on_battery_ ? awake_until_ : Uptime::never(); }
   /// The channel on which it searches until its next turn.
@@ -32,6 +36,8 @@ class Sleep {
   Random random_;
   bool sleeps_ = false;
   Uptime awake_until_;
+  Uptime stirs_paid_at_;
+  Uptime stirred_until_;
   Uptime unsettled_;
   Uptime calm_at_;
   Uptime scanned_;
