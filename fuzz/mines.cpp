@@ -3,7 +3,6 @@
 
 #include "common/base/error.h"
 #include "common/base/random.h"
-#include "device/transport/transport.h"
 #include "fuzz/small_mine.h"
 #include "fuzz/targets.h"
 #include "lab/sim/simulation.h"
@@ -41,19 +40,23 @@ void twist_varint(Bytes& body, const Twist& twist) {
 class Mutant final : public lab::Liar {
  public:
   Mutant(const lab::LiarSetup& setup, ByteView input)
-      : random_(setup.seed),
-        frame_bytes_(static_cast<std::size_t>(setup.identity.roster->rules().ratings.max_frame_bytes)) {
+      : random_(setup.seed) {
     for (Reader in(input); in.rest().size() >= sizeof(Twist) && twists_.size() < kMaxTwists;) {
       twists_.push_back({in.byte(), in.byte(), in.byte(), in.byte()});
     }
   }
 
+  /// The bent message goes as well as the honest one.
+  bool on_parcel(Parcel& parcel) override {
+    if (auto body = twisted(parcel.kind, parcel.body))
+      parcels().push_back({parcel.kind, parcel.priority, parcel.to, std::move(*body)});
+    return true;
+  }
+  /// The radio's own headers are bent in the frames of beacons and greetings.
   void on_outgoing(OutgoingFrame frame, Counter now) override {
-    const auto message = said_.add(frame.bytes, now);
-    if (const auto body = message ? twisted(message->kind, message->body) : std::nullopt) {
-      for (Bytes& bytes : split_message(frame.kind, *body, frame_bytes_))
-        Liar::on_outgoing({std::move(bytes), frame.kind}, now);
-    }
+    const bool of_the_radio = frame.kind == MessageKind::beacon || frame.kind == MessageKind::greeting;
+    if (auto bytes = of_the_radio ? twisted(frame.kind, frame.bytes) : std::nullopt; bytes && bytes->size() <= frame.bytes.size())
+      frames().push_back({{.bytes = std::move(*bytes), .kind = frame.kind, .channel = frame.channel}});
     Liar::on_outgoing(std::move(frame), now);
   }
 
@@ -70,9 +73,7 @@ class Mutant final : public lab::Liar {
   }
 
   Random random_;
-  std::size_t frame_bytes_;
   std::vector<Twist> twists_;
-  Reassembler said_;
 };
 
 lab::SimResult run(ByteView input, lab::CoreFactory cores) {

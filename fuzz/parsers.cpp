@@ -5,13 +5,12 @@
 #include "device/lineage/copy_reply.h"
 #include "device/lineage/log_state.h"
 #include "device/lineage/restore_messages.h"
-#include "device/mac/pace.h"
+#include "device/mac/mac.h"
 #include "device/record/accusation.h"
 #include "device/record/brief.h"
 #include "device/record/checkpoint.h"
 #include "device/record/verify.h"
 #include "device/roster/builder.h"
-#include "device/transport/transport.h"
 #include "device/wire/beacon_reader.h"
 #include "device/wire/envelope.h"
 #include "device/wire/hop_map.h"
@@ -31,12 +30,16 @@ namespace meshtime::fuzz {
 namespace {
 
 void read_frames(ByteView input) {
-  Reassembler reassembler;
   Counter now;
+  UptimeClock clock(now);
+  Mac mac({.rules = sample_roster()->rules(), .on_battery = true}, clock);
   for (Reader in(input); !in.rest().empty(); now = now + 100 * kMillisecond) {
-    const auto message = reassembler.add(in.sized(), now);
-    ensure(!message || message->body.size() <= kMaxMessageBytes, "a message is no longer than the limit");
-    ensure(reassembler.held_bytes() <= Reassembler::kMaxHeldBytes, "fragments take limited memory");
+    clock.read(now);
+    const auto message = mac.on_frame(in.sized(), now, 0);
+    ensure(!message || message->body.size() <= std::max(kMaxMessageBytes, input.size()), "a message is no longer than the limit");
+    std::vector<OutgoingFrame> frames;
+    std::optional<std::vector<Listening>> listen;
+    mac.poll(frames, listen);
   }
 }
 

@@ -6,7 +6,6 @@
 #include <fstream>
 
 #include "device/roster/builder.h"
-#include "device/transport/transport.h"
 #include "fuzz/small_mine.h"
 #include "host/ipc/protocol.h"
 #include "host/ntp/packet.h"
@@ -34,20 +33,19 @@ class Listener final : public lab::Liar {
  public:
   explicit Listener(const Folder& folder) : folder_(folder) {}
 
-  bool on_frame(ByteView frame, Counter arrived, Counter /*now*/) override {
-    const auto message = heard_.add(frame, arrived);
-    if (!message) return true;
-    folder_.add(message->body);
+  bool on_frame(ByteView frame, Counter /*arrived*/, Counter /*now*/, std::uint8_t /*channel*/) override {
     Writer frames;
-    for (const Bytes& piece : split_message(message->kind, message->body, kMinFrameBytes))
-      frames.sized(piece);
-    if (message->kind == MessageKind::map) folder_.add(frames.view());
+    frames.sized(frame);
+    folder_.add(frames.view());
+    return true;
+  }
+  bool on_message(DeviceId /*from*/, MessageKind /*kind*/, ByteView body) override {
+    folder_.add(body);
     return true;
   }
 
  private:
   const Folder& folder_;
-  Reassembler heard_;
 };
 
 void add_disk(const Folder& folder, const DiskView& disk) {

@@ -85,9 +85,7 @@ HostTime Hardware::host_time(Counter at) { return board_->host_time(instant_of(a
 
 void Hardware::start(Port& port) {
   port_ = &port;
-  port.device().set_editor([this](Beacon& beacon, const Datum* followed) {
-    if (Liar* lying = liar(latest_)) lying->on_beacon(beacon, followed, counter(latest_));
-  });
+  port.device().set_taps(taps_for([this] { return liar(latest_); }, [this] { return counter(latest_); }));
   boot_ = port.answer(now()).boot;
   port.watch(air_.fd(), [this] { advance(true); });
   if (mine_->scenario().is_gateway(device_)) {
@@ -103,7 +101,7 @@ void Hardware::start(Port& port) {
 }
 
 HostTime Hardware::next_wake() const {
-  const Nanos liar_due = liar_ ? instant_of(liar_->next_timer()) : kForever;
+  const Nanos liar_due = !liar_ ? kForever : liar_->parcels().empty() ? instant_of(liar_->next_timer()) : latest_;
   return board_->host_time(std::min({air_.next_due(), next_pulse_, liar_due, next_cable_change()}));
 }
 
@@ -116,6 +114,8 @@ void Hardware::advance(bool readable) {
     lying->on_timer(counter(latest_));
     send_lies();
   }
+  if (!liar_) return;
+  for (Parcel& parcel : std::exchange(liar_->parcels(), {})) port_->device().inject(std::move(parcel), counter(latest_));
 }
 
 Nanos Hardware::next_cable_change() const {
@@ -189,7 +189,7 @@ void Hardware::on_arrival(ByteView frame, Nanos at, std::uint8_t channel) {
   const Counter current = counter(latest_);
   const Counter arrived = std::min(counter(at), current);  // A faulty counter can jump back.
   if (Liar* lying = liar(latest_)) {
-    const bool passed = lying->on_frame(frame, arrived, current);
+    const bool passed = lying->on_frame(frame, arrived, current, channel);
     send_lies();
     if (!passed) return;
   }
@@ -199,6 +199,7 @@ void Hardware::on_arrival(ByteView frame, Nanos at, std::uint8_t channel) {
 
 void Hardware::on_report(const FrameReport& report) {
   if (!report.stamped) {
+    if (Liar* lying = liar(latest_); lying != nullptr && !lying->on_dropped(report.token, counter(latest_))) return;
     on_call();
     return port_->on_dropped(report.token);
   }

@@ -1,97 +1,61 @@
 #include "lab/liar/backdater.h"
 
-#include <algorithm>
-#include <map>
-
-#include "device/wire/beacon_reader.h"
-#include "device/wire/envelope.h"
 #include "lab/liar/forger.h"
+#include "lab/liar/raw_frames.h"
 
 namespace meshtime::lab {
 namespace {
 
-/// The inverse of `mix`.
-std::uint64_t unmix(std::uint64_t x) {
-  const auto unshift = [](std::uint64_t shifted, unsigned by) {
-    std::uint64_t plain = shifted;
-    for (int n = 0; n < 4; ++n) plain = shifted ^ (plain >> by);
-    return plain;
-  };
-  const auto inverse = [](std::uint64_t odd) {
-    std::uint64_t guess = odd;
-    for (int n = 0; n < 6; ++n) guess *= 2 - odd * guess;
-    return guess;
-  };
-  x = unshift(x, 31) * inverse(0x94D049BB133111EBULL);
-  x = unshift(x, 27) * inverse(0xBF58476D1CE4E5B9ULL);
-  return unshift(x, 30);
-}
-
-std::uint64_t word_at(const Bytes& body, std::size_t at) {
-  std::uint64_t value = 0;
-  for (std::size_t n = at; n < std::min(at + 8, body.size()); ++n) value = value << 8U | body[n];
-  return value;
-}
-
-/// Sends first fragments that hold only an envelope's padding, and later completes one with a neighbour's
-/// real beacon. It chooses the rest of the padding so that the message has the tag that it announced.
+/// A beacon's arrival is the arrival of some frame, less that frame's least delay. So it passes a neighbour's real
+/// beacon on with the earliest frame, or the longest, that it can: as the end of a message whose first piece, an
+/// envelope's padding, went out long before; and in a turn that is padded to the full.
 class Backdater final : public Forger {
  public:
   explicit Backdater(const LiarSetup& setup)
-      : Forger(setup), pace_(roster().rules()), next_head_(setup.now) {}
+      : Forger(setup), pace_(roster().rules()), launcher_(roster().rules()) {}
 
-  bool on_frame(ByteView frame, Counter arrived, Counter now) override {
-    const auto message = frame_kind(frame) == MessageKind::beacon ? heard_.add(frame, arrived) : std::nullopt;
-    if (!message) return true;
-    const ByteView real = open_envelope(message->body).own;
-    const auto outline = outline_of(real, self().device, pace_.format);
-    if (!outline || is_repeat(real)) return true;
-    const std::vector<DeviceId>& near = setup().neighbours;
-    const bool upstream = std::ranges::find(near, outline->device) - near.begin() < std::ssize(near) / 2;
-    if (true && !heads_.empty() && (upstream || !bridges())) {
-      complete(real, message->arrival.counter, now);
-    } else if (bridges()) {
-      // What goes back is late by as much, so that the round trip looks sound.
-      for (Bytes& piece : split_message(MessageKind::beacon, real, frame_bytes()))
-        due_.emplace(now + (upstream ? 0 : kEarliest), std::move(piece));
-    }
+  bool on_frame(ByteView frame, Counter /*arrived*/, Counter now, std::uint8_t channel) override {
+    now_ = now;
+    channel_ = channel;
+    turn_.reset();
+    if (const Frame decoded = decode_frame(frame); std::holds_alternative<TurnFrame>(decoded))
+      turn_ = std::get<TurnFrame>(decoded);
     return true;
   }
-  [[nodiscard]] Counter next_timer() const override {
-    return due_.empty() ? next_head_ : std::min(next_head_, due_.begin()->first);
+  /// A beacon out of turn goes to its readers one by one, so the liar may well have it before the others do.
+  bool on_message(DeviceId /*from*/, MessageKind kind, ByteView body) override {
+    const auto outline = kind == MessageKind::beacon ? outline_in(body, pace_) : std::nullopt;
+    const ByteView real = open_envelope(body).own;
+    if (!outline || repeats_.is_repeat(real, roster().scheme())) return true;
+    const std::vector<DeviceId>& near = setup().neighbours;
+    const bool upstream = std::ranges::find(near, outline->device) - near.begin() < std::ssize(near) / 2;
+    if (bridges() && !upstream) {
+      // What goes back is late by as much, so that the round trip looks sound.
+      pass_in_a_turn(real, now_ + pace_.period / 2);
+    } else if (head_sent_ && *head_sent_ < now_ - kLeastGain && random().below(2) == 0) {
+      pass_in_pieces(real);
+    } else if (bridges() || !turn_ || random().below(4) == 0) {
+      pass_in_a_turn(real, now_);
+    }
+    if (!head_sent_ || *head_sent_ < now_ - pace_.period) send_head();
+    return true;
   }
-  void on_timer(Counter now) override {
-    for (; !due_.empty() && due_.begin()->first <= now; due_.erase(due_.begin()))
-      frames().push_back({{std::move(due_.begin()->second), MessageKind::beacon}});
-    if (now < next_head_) return;
-    next_head_ = now + kHeadGap + random().below(kHeadGap);
-    heads_.push_back({now, static_cast<std::uint32_t>(random().next())});
-    if (heads_.size() > kHeadsKept) heads_.pop_front();
-    frames().push_back({{fragment(heads_.back().tag, 0, head()), MessageKind::beacon}});
-  }
+  [[nodiscard]] Counter next_timer() const override { return launcher_.next_timer(); }
+  void on_timer(Counter now) override { launcher_.release(now, frames()); }
 
  private:
   /// Either it backdates beacons to those who hear them anyway, or it relays them between its two sides.
   enum class Way : std::uint8_t { echoes, bridges, count };
-  struct Head {
-    Counter sent;
-    std::uint32_t tag = 0;
-  };
-  static constexpr Nanos kHeadGap = 100 * kMillisecond;
-  static constexpr Nanos kEarliest = 500 * kMillisecond;
-  static constexpr std::size_t kHeadsKept = 4;
+  static constexpr Nanos kLeastGain = 10 * kMillisecond;
   static constexpr std::size_t kHeadBytes = 64;
-  static constexpr std::size_t kPieces = 5;
-  static constexpr std::size_t kRemembered = 256;
 
-  // Saying that it has no group makes neighbours tell it theirs, in several frames and so with a nonce.
+  // Saying that it has no group makes neighbours tell it theirs, out of turn.
   void edit_news(News& news, const Claim& /*claim*/) override { news.position.orphan = !bridges(); }
   void edit_beacon(Beacon& beacon) override {
-    if (!bridges() && beacon.claim.followed) beacon.claim.followed->group = random().next() | 1U;
     if (!bridges()) return;
     // Its own claims bear the backdated ones out.
     for_each_ruler(beacon.claim, [&](RulerClaim& ruler) {
-      ruler.bounds = {ruler.bounds.earliest + 5 * kMillisecond, ruler.bounds.latest + kEarliest + kHeadGap};
+      ruler.bounds = {ruler.bounds.earliest + kMillisecond, ruler.bounds.latest + pace_.period};
     });
   }
 
@@ -99,61 +63,40 @@ class Backdater final : public Forger {
   [[nodiscard]] std::size_t frame_bytes() const {
     return static_cast<std::size_t>(roster().rules().ratings.max_frame_bytes);
   }
-  /// Two of these liars must not keep a beacon going for ever.
-  bool is_repeat(ByteView beacon) {
-    const std::uint64_t name = name_of(beacon, roster().scheme());
-    if (std::ranges::count(seen_, name) > 0) return true;
-    seen_.push_back(name);
-    if (seen_.size() > kRemembered) seen_.pop_front();
-    return false;
+  void pass_in_a_turn(ByteView real, Counter when) {
+    if (real.size() + kTurnHeaderBytes > frame_bytes()) return;
+    const std::size_t spare = frame_bytes() - kTurnHeaderBytes - real.size();
+    const Bytes padding(std::min(spare - std::min(spare, kEnvelopeBytes), kLongestEnclosed));
+    const Bytes padded = encode_envelope({padding, real});
+    TurnFrame frame = turn_.value_or(TurnFrame{.attempt = kQueuedAttempt});
+    frame.beacon = spare < kEnvelopeBytes ? real : ByteView(padded);
+    launcher_.add(when, encode(frame), channel_);
   }
-  static Bytes head() {
-    Bytes bytes(kHeadBytes, 0);
-    bytes[kEnvelopeBytes - 1] = kHeadBytes + 8 - kEnvelopeBytes;
-    return bytes;
+  void send_piece(std::size_t index, bool last, ByteView bytes) {
+    const PieceFrame piece{.from = self().device, .priority = Priority::groups, .kind = MessageKind::beacon,
+                           .serial = serial_, .index = index, .last = last, .more = !last, .bytes = bytes};
+    launcher_.add(now_, encode(piece), channel_);
   }
-  [[nodiscard]] Bytes fragment(std::uint32_t tag, std::size_t index, ByteView piece) const {
-    Writer frame;
-    frame.byte(split_message(MessageKind::beacon, Bytes(frame_bytes()), frame_bytes()).back().front());
-    frame.word(tag);
-    frame.varint(kPieces);
-    frame.varint(index);
-    frame.raw(piece);
-    Bytes bytes = frame.take();
-    set_more_follow(bytes, index > 0 && index + 1 < kPieces);
-    return bytes;
+  void send_head() {
+    serial_ = static_cast<std::uint8_t>((serial_ + 1) % kSerials);
+    head_sent_ = now_;
+    send_piece(0, false, encode_envelope({Bytes(kHeadBytes - kEnvelopeBytes), {}}));
   }
-  void complete(ByteView real, Counter arrived, Counter now) {
-    const auto used = std::find_if(heads_.rbegin(), heads_.rend(),
-                                   [&](const Head& each) { return each.sent < arrived - 30 * kMillisecond; });
-    if (used == heads_.rend() || real.size() + 8 > (kPieces - 1) * (frame_bytes() - kFragmentOverhead))
-      return;
-    const std::uint32_t tag = used->tag;
-    heads_.erase(std::next(used).base());
-    Bytes body = head();
-    body.resize(kHeadBytes + 8);
-    body.insert(body.end(), real.begin(), real.end());
-    std::uint64_t forward = body.size();
-    for (std::size_t at = 0; at < kHeadBytes; at += 8) forward = mix(forward ^ word_at(body, at));
-    std::uint64_t back = tag;
-    for (std::size_t at = (body.size() - 1) / 8 * 8; at > kHeadBytes; at -= 8)
-      back = unmix(back) ^ word_at(body, at);
-    const std::uint64_t word = unmix(back) ^ forward;
-    for (std::size_t n = 0; n < 8; ++n)
-      body[kHeadBytes + n] = static_cast<std::uint8_t>(word >> (56 - 8 * n));
-    const ByteView rest = ByteView(body).subspan(kHeadBytes);
-    for (std::size_t n = 1; n < kPieces; ++n) {
-      const std::size_t from = rest.size() * (n - 1) / (kPieces - 1);
-      due_.emplace(now, fragment(tag, n, rest.subspan(from, rest.size() * n / (kPieces - 1) - from)));
-    }
+  void pass_in_pieces(ByteView real) {
+    head_sent_.reset();
+    const std::size_t room = frame_bytes() - piece_header_bytes(self().device, std::nullopt, real.size());
+    for (std::size_t at = 0; at < real.size(); at += room)
+      send_piece(1 + at / room, at + room >= real.size(), real.subspan(at, std::min(room, real.size() - at)));
   }
 
   Pace pace_;
-  Counter next_head_;
-  Reassembler heard_;
-  std::deque<Head> heads_;
-  std::deque<std::uint64_t> seen_;
-  std::multimap<Counter, Bytes> due_;
+  Launcher launcher_;
+  Repeats repeats_;
+  Counter now_;                    ///< This and the next two are of the last frame.
+  std::uint8_t channel_ = 0;
+  std::optional<TurnFrame> turn_;  ///< Its beacon is not kept.
+  std::uint8_t serial_ = 0;
+  std::optional<Counter> head_sent_;
 };
 
 }  // namespace

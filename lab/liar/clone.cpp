@@ -29,8 +29,8 @@ Counter Clone::skewed(Counter reading) const {
   return std::max(reading + setup_.shift_at(reading), Counter{0});
 }
 
-bool Clone::on_frame(ByteView frame, Counter arrived, Counter now) {
-  second_.on_frame(frame, skewed(arrived), skewed(now), 0);
+bool Clone::on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t channel) {
+  second_.on_frame(frame, skewed(arrived), skewed(now), channel);
   drain(now);
   return true;
 }
@@ -43,6 +43,13 @@ void Clone::on_outgoing(OutgoingFrame frame, Counter /*now*/) {
 bool Clone::on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) {
   if ((stamp_token & kSecondToken) == 0) return true;
   second_.on_sent(stamp_token & ~kSecondToken, skewed(sent), frame_bytes);
+  return false;
+}
+
+bool Clone::on_dropped(std::uint32_t stamp_token, Counter now) {
+  if ((stamp_token & kSecondToken) == 0) return true;
+  second_.on_dropped(stamp_token & ~kSecondToken, skewed(now));
+  drain(now);
   return false;
 }
 
@@ -65,6 +72,8 @@ void Clone::drain(Counter now) {
   }
   for (OutgoingFrame& frame : std::exchange(output, {}).frames) {
     const std::uint32_t token = frame.stamp_token == 0 ? 0 : frame.stamp_token | kSecondToken;
+    frame.at = frame.at - (skewed(now) - now);
+    frame.not_before = frame.not_before - (skewed(now) - now);
     send(std::move(frame), token, deaf_[1]);
   }
   const Counter wanted = second_.next_timer();

@@ -12,9 +12,10 @@ class Clone final : public Liar {
  public:
   explicit Clone(const LiarSetup& setup);
 
-  bool on_frame(ByteView frame, Counter arrived, Counter now) override;
+  bool on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t channel) override;
   void on_outgoing(OutgoingFrame frame, Counter now) override;
   bool on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) override;
+  bool on_dropped(std::uint32_t stamp_token, Counter now) override;
   [[nodiscard]] Counter next_timer() const override { return due_; }
   void on_timer(Counter now) override;
 

@@ -1,5 +1,6 @@
 #include "lab/liar/drainer.h"
 
+#include "device/mac/frames.h"
 #include "lab/liar/forger.h"
 
 namespace meshtime::lab {
@@ -10,20 +11,27 @@ class Drainer final : public Forger {
  public:
   using Forger::Forger;
 
-  bool on_frame(ByteView frame, Counter arrived, Counter now) override {
-    if (!does(Way::forges_votes)) return true;
-    if (auto batch = votes_in(frame, arrived)) votes_ = std::move(batch);
-    // Just after a neighbour has spoken, others are listening.
-    if (!votes_ || now < next_votes_ || !sender_of(frame, arrived)) return true;
-    next_votes_ = now + kVotesGap;
-    VoteBatch forged = *votes_;
-    forged.distance = kUnknownDistance;
-    for (Vote& vote : forged.votes) {
-      vote.round += 2;
-      vote.signature[0] = static_cast<std::uint8_t>(random().next());
-    }
-    send(std::move(forged));
+  bool on_message(DeviceId /*from*/, MessageKind kind, ByteView body) override {
+    if (auto batch = votes_in(kind, body)) votes_ = std::move(batch);
     return true;
+  }
+  /// Just after a beacon, its readers are still listening.
+  bool on_frame(ByteView frame, Counter /*arrived*/, Counter /*now*/, std::uint8_t channel) override {
+    if (!does(Way::calls_in_false_names) || !std::holds_alternative<TurnFrame>(decode_frame(frame))) return true;
+    frames().push_back({{.bytes = false_call(any_neighbour()), .channel = channel}});
+    return true;
+  }
+  void on_outgoing(OutgoingFrame frame, Counter now) override {
+    Frame decoded = decode_frame(frame.bytes);
+    if (auto* turn = std::get_if<TurnFrame>(&decoded); turn != nullptr && does(Way::floods_neighbours)) {
+      turn->announces = true;
+      frame.bytes = encode(*turn);
+    }
+    // Its own radio knows when and where each neighbour listens.
+    if (const auto* piece = std::get_if<PieceFrame>(&decoded);
+        piece != nullptr && piece->kind == MessageKind::uplink && does(Way::calls_in_false_names))
+      frame.bytes = false_call(piece->to);
+    Forger::on_outgoing(std::move(frame), now);
   }
 
  private:
@@ -36,9 +44,12 @@ class Drainer final : public Forger {
     seems_to_restart,
     forges_votes,
     all_that_mix,
+    floods_neighbours,
+    calls_in_false_names,
     count
   };
-  static constexpr Nanos kVotesGap = 100 * kMillisecond;
+  static constexpr std::size_t kFloodBytes = 1'000;
+  static constexpr std::size_t kForgeries = 8;
   static constexpr std::uint64_t kRoundsToSpread = 3;
 
   [[nodiscard]] bool does(Way one) const {
@@ -46,8 +57,32 @@ class Drainer final : public Forger {
     return way<Way>() == one || (way<Way>() == Way::all_that_mix && mixes);
   }
 
+  /// A piece in another device's name, which asks its receiver to stay on. That is mostly a real neighbour's.
+  Bytes false_call(std::optional<DeviceId> to) {
+    const auto stranger = static_cast<DeviceId>(random().next() % roster().size());
+    return encode(PieceFrame{.from = random().below(4) == 0 ? stranger : any_neighbour().value_or(0),
+                             .to = to,
+                             .priority = Priority::groups,
+                             .serial = static_cast<std::uint8_t>(random().below(kSerials)),
+                             .more = true});
+  }
+  /// Each vote costs its receiver the check of a signature.
+  void forge_votes() {
+    if (!votes_ || votes_->votes.empty() || datum() == nullptr) return;
+    VoteBatch forged = *votes_;
+    forged.votes.resize(kForgeries, forged.votes.front());
+    for (Vote& vote : forged.votes) {
+      vote.round = votes_->votes.front().round + 2;
+      vote.signature[0] = static_cast<std::uint8_t>(random().next());
+    }
+    send(forged, any_neighbour());
+  }
+
   void edit_news(News& news, const Claim& /*claim*/) override {
     ++beacons_;
+    if (does(Way::forges_votes)) forge_votes();
+    if (does(Way::floods_neighbours)) send(MessageKind::map, Bytes(kFloodBytes), any_neighbour());
+    if (does(Way::calls_in_false_names)) send(MessageKind::uplink, Bytes(1), any_neighbour());
     if (does(Way::lacks_every_line)) news.position.followed = {};
     if (does(Way::has_no_group)) news.position.orphan = true;
     const auto own = own_place();
@@ -84,7 +119,6 @@ class Drainer final : public Forger {
 
   std::uint64_t beacons_ = 0;
   std::optional<VoteBatch> votes_;
-  Counter next_votes_;
 };
 
 }  // namespace

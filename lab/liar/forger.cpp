@@ -3,8 +3,6 @@
 #include <algorithm>
 
 #include "device/bounds/windows.h"
-#include "device/wire/beacon_reader.h"
-#include "device/wire/envelope.h"
 #include "device/wire/line_change.h"
 
 namespace meshtime::lab {
@@ -18,10 +16,10 @@ Bytes encoded(const Line& line, MeshTime born) {
   return out.take();
 }
 
-std::optional<VoteBatch> batch_in(Reassembler& parts, ByteView frame, Counter now, const Datum* datum) {
-  if (datum == nullptr || frame_kind(frame) != MessageKind::votes) return std::nullopt;
-  const auto message = parts.add(frame, now);
-  return message ? decode_votes(message->body, *datum) : std::nullopt;
+Bytes encoded(const VoteBatch& batch, MeshTime born) {
+  Writer out;
+  write(out, batch, born, kMaxMessageBytes);
+  return out.take();
 }
 
 }  // namespace
@@ -84,11 +82,9 @@ void Forger::edit_lines(Telling& telling, const Claim& claim) {
   }
 }
 
-void Forger::on_outgoing(OutgoingFrame frame, Counter now) {
-  now_ = now;
-  if (frame.kind != MessageKind::votes) return Liar::on_outgoing(std::move(frame), now);
-  std::optional<VoteBatch> batch = batch_in(votes_said_, frame.bytes, now, datum());
-  if (!batch) return;
+bool Forger::on_parcel(Parcel& parcel) {
+  std::optional<VoteBatch> batch = votes_in(parcel.kind, parcel.body);
+  if (!batch) return true;
   const std::span<const DeviceId> voters = roster().voters();
   for (Vote& vote : batch->votes) {
     if (vote.seat >= voters.size() || voters[vote.seat] != self().device) continue;
@@ -96,7 +92,9 @@ void Forger::on_outgoing(OutgoingFrame frame, Counter now) {
     vote.signature = roster().scheme().sign(setup_.identity.key, signed_bytes(vote, *datum()));
   }
   edit_batch(*batch);
-  send(std::move(*batch));
+  if (batch->votes.empty()) return false;
+  parcel.body = encoded(*batch, datum()->charter.born);
+  return true;
 }
 
 std::optional<MeshTime> Forger::group_time(const Claim& claim) const {
@@ -158,32 +156,21 @@ void Forger::tell_line(News& news, std::size_t member) const {
   telling->lines[member] = encoded(*line, datum()->charter.born);
 }
 
-std::optional<VoteBatch> Forger::votes_in(ByteView frame, Counter arrived) {
-  return batch_in(votes_heard_, frame, arrived, datum());
+std::optional<VoteBatch> Forger::votes_in(MessageKind kind, ByteView body) const {
+  return kind == MessageKind::votes && datum() != nullptr ? decode_votes(body, *datum()) : std::nullopt;
 }
 
-std::optional<DeviceId> Forger::sender_of(ByteView frame, Counter arrived) {
-  const auto message =
-      frame_kind(frame) == MessageKind::beacon ? beacons_heard_.add(frame, arrived) : std::nullopt;
-  if (!message) return std::nullopt;
-  const auto outline =
-      outline_of(open_envelope(message->body).own, self().device, Pace(roster().rules()).format);
-  return outline ? std::optional(outline->device) : std::nullopt;
+void Forger::send(const VoteBatch& batch, std::optional<DeviceId> to) {
+  if (!batch.votes.empty()) send(MessageKind::votes, encoded(batch, datum()->charter.born), to);
 }
 
-void Forger::send(VoteBatch batch) {
-  const auto room = static_cast<std::size_t>(roster().rules().ratings.max_frame_bytes) - 1;
-  while (!batch.votes.empty()) {
-    Writer body;
-    const auto written = static_cast<std::ptrdiff_t>(write(body, batch, datum()->charter.born, room));
-    batch.votes.erase(batch.votes.begin(), batch.votes.begin() + written);
-    send(MessageKind::votes, body.view());
-  }
+void Forger::send(MessageKind kind, ByteView body, std::optional<DeviceId> to) {
+  parcels().push_back({kind, Priority::groups, to, {body.begin(), body.end()}});
 }
 
-void Forger::send(MessageKind kind, ByteView body) {
-  const auto most = static_cast<std::size_t>(roster().rules().ratings.max_frame_bytes);
-  for (Bytes& frame : split_message(kind, body, most)) frames().push_back({{std::move(frame), kind}});
+std::optional<DeviceId> Forger::any_neighbour() {
+  const std::vector<DeviceId>& near = setup_.neighbours;
+  return near.empty() ? std::nullopt : std::optional(near[random_.next() % near.size()]);
 }
 
 }  // namespace meshtime::lab

@@ -5,7 +5,6 @@
 
 #include "common/base/random.h"
 #include "device/mac/pace.h"
-#include "device/transport/transport.h"
 #include "device/wire/beacon.h"
 #include "device/wire/news.h"
 #include "device/wire/votes.h"
@@ -46,7 +45,7 @@ class Forger : public Liar {
   explicit Forger(const LiarSetup& setup) : setup_(setup), random_(setup.seed) {}
 
   void on_beacon(Beacon& beacon, const Datum* followed, Counter now) final;
-  void on_outgoing(OutgoingFrame frame, Counter now) override;
+  bool on_parcel(Parcel& parcel) override;
 
  protected:
   /// These come in this order for each beacon. `edit_beacon` gets it with its payload.
@@ -73,11 +72,11 @@ class Forger : public Liar {
   /// A member's line, or its own, whether or not a neighbour lacks it.
   void tell_line(News& news, std::size_t member) const;
   void tell_own_line(News& news) const;
-  [[nodiscard]] std::optional<VoteBatch> votes_in(ByteView frame, Counter arrived);
-  /// Whose beacon this frame completes, if any.
-  [[nodiscard]] std::optional<DeviceId> sender_of(ByteView frame, Counter arrived);
-  void send(VoteBatch batch);
-  void send(MessageKind kind, ByteView body);
+  [[nodiscard]] std::optional<VoteBatch> votes_in(MessageKind kind, ByteView body) const;
+  void send(const VoteBatch& batch, std::optional<DeviceId> to);
+  /// In the highest class, and to all if `to` is absent.
+  void send(MessageKind kind, ByteView body, std::optional<DeviceId> to);
+  [[nodiscard]] std::optional<DeviceId> any_neighbour();
 
   [[nodiscard]] const LiarSetup& setup() const { return setup_; }
   [[nodiscard]] const Roster& roster() const { return *setup_.identity.roster; }
@@ -104,9 +103,6 @@ class Forger : public Liar {
   Random random_;
   Counter now_;
   std::deque<Datum> datums_;  ///< Those followed lately, the latest last.
-  Reassembler beacons_heard_;
-  Reassembler votes_heard_;
-  Reassembler votes_said_;
 };
 
 }  // namespace meshtime::lab

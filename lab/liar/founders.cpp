@@ -5,6 +5,7 @@
 #include "device/record/layout.h"
 #include "device/timekeeper/saved.h"
 #include "lab/liar/forger.h"
+#include "lab/liar/raw_frames.h"
 
 namespace meshtime::lab {
 namespace {
@@ -30,7 +31,7 @@ class Founder : public Forger {
     }
   }
 
-  bool on_frame(ByteView /*frame*/, Counter /*arrived*/, Counter now) override {
+  bool on_frame(ByteView /*frame*/, Counter /*arrived*/, Counter now, std::uint8_t /*channel*/) override {
     if (!orphan_ || now < next_charter_) return true;
     const std::vector<NeighbourReport> known = setup().report(now).neighbours;
     std::vector<Member> members{self()};
@@ -91,11 +92,10 @@ class Squatter final : public Founder {
   explicit Squatter(const LiarSetup& setup) : Founder(setup, 2, 0) {}
 
   /// The honest code would decline a thin datum, so it hears nobody else until it has joined.
-  bool on_frame(ByteView frame, Counter arrived, Counter now) override {
-    Founder::on_frame(frame, arrived, now);
-    const auto sender = sender_of(frame, arrived);
-    return inviting() == nullptr || !sender ||
-           std::ranges::count(inviting()->members, *sender, &Member::device) > 0;
+  bool on_message(DeviceId /*from*/, MessageKind kind, ByteView body) override {
+    if (inviting() == nullptr || kind != MessageKind::beacon) return true;
+    const auto outline = outline_in(body, Pace(roster().rules()));
+    return !outline || std::ranges::count(inviting()->members, outline->device, &Member::device) > 0;
   }
 
  private:

@@ -13,14 +13,13 @@ class Fuzzer final : public Forger {
   explicit Fuzzer(const LiarSetup& setup) : Forger(setup), absurd_(setup.lie.how == Lie::garbage) {}
 
   void on_outgoing(OutgoingFrame frame, Counter now) override {
-    const bool structured = frame.kind == MessageKind::beacon || frame.kind == MessageKind::votes;
-    const bool damaged =
-        absurd_ ? random().below(4) == 0 : !structured && begin(Part::other_frame, 1) && turn();
-    if (!damaged || frame.bytes.size() < 2) return Forger::on_outgoing(std::move(frame), now);
-    std::uint8_t& byte = frame.bytes[1 + random().next() % (frame.bytes.size() - 1)];
-    byte = static_cast<std::uint8_t>(byte + (absurd_ ? random().next() : 1));
-    if (absurd_ && random().below(4) == 0) frame.bytes.resize(1 + random().next() % frame.bytes.size());
-    frames().push_back({std::move(frame)});
+    if (absurd_ && random().below(4) == 0) damage(frame.bytes);
+    Forger::on_outgoing(std::move(frame), now);
+  }
+  bool on_parcel(Parcel& parcel) override {
+    if (parcel.kind == MessageKind::votes) return Forger::on_parcel(parcel);
+    if (begin(Part::other_message, 1) && turn()) damage(parcel.body);
+    return true;
   }
 
  private:
@@ -32,9 +31,16 @@ class Fuzzer final : public Forger {
     charter,
     vote,
     batch,
-    other_frame,
+    other_message,
     count
   };
+
+  void damage(Bytes& bytes) {
+    if (bytes.empty()) return;
+    std::uint8_t& byte = bytes[random().next() % bytes.size()];
+    byte = static_cast<std::uint8_t>(byte + (absurd_ ? random().next() : 1));
+    if (absurd_ && random().below(4) == 0) bytes.resize(1 + random().next() % bytes.size());
+  }
 
   /// Starts on a part with this many fields. False if none of them is to change.
   bool begin(Part part, std::uint64_t fields) {
@@ -122,7 +128,7 @@ class Fuzzer final : public Forger {
       count(telling.charter->map, UINT32_MAX);
       if (turn()) ++telling.charter->members.back().boot;
     }
-    if (!begin(Part::position, 10)) return;
+    if (!begin(Part::position, 8)) return;
     Position& position = news.position;
     flag(position.orphan);
     flag(position.history);
@@ -133,8 +139,6 @@ class Fuzzer final : public Forger {
     }
     count(position.distance, kUnknownDistance);
     count(position.reach, kUnknownReach);
-    count(position.vote_round, UINT8_MAX);
-    if (turn()) position.votes = ~position.votes >> 1U;
     count(position.lead_s, kMaxLeadSeconds, kUsualLeadSeconds);
     if (position.regional_ppb) rate(*position.regional_ppb);
   }
@@ -176,9 +180,8 @@ class Fuzzer final : public Forger {
   }
 
   void edit_batch(VoteBatch& batch) override {
-    if (!begin(Part::batch, 4)) return;
+    if (!begin(Part::batch, 3)) return;
     count(batch.distance, kUnknownDistance);
-    count(batch.carrier, kMaxDevices);
     count(batch.votes.front().seat, kMaxVoters - 1);
     count(batch.votes.front().round, 1 << 20);
   }

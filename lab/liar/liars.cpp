@@ -34,10 +34,7 @@ class Mute final : public Forger {
  public:
   using Forger::Forger;
 
-  void on_outgoing(OutgoingFrame frame, Counter now) override {
-    if (frame.kind == MessageKind::beacon || frame.kind == MessageKind::record)
-      Forger::on_outgoing(std::move(frame), now);
-  }
+  bool on_parcel(Parcel& parcel) override { return parcel.kind == MessageKind::record; }
 
   void on_disk_request(DiskRequest& request) override {
     const LogId own{setup().identity.device};

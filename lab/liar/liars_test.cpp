@@ -10,6 +10,7 @@
 #include "device/wire/beacon_reader.h"
 #include "device/wire/beacon_writer.h"
 #include "lab/liar/forger.h"
+#include "lab/liar/raw_frames.h"
 
 namespace meshtime::lab {
 namespace {
@@ -71,15 +72,23 @@ class Liars : public testing::Test {
         .regional_ppb = 0};
     Writer out;
     write(out, VoteBatch{.group = short_name(datum.group), .distance = 8, .votes = {vote}}, kBorn, 1'000);
-    return split_message(MessageKind::votes, out.view(), 1'024).at(0);
+    return out.take();
   }
-  VoteBatch votes_sent() {
-    Reassembler parts;
-    const auto message = parts.add(liar->frames().at(0).bytes, kNow);
-    return decode_votes(message.value_or(Received{}).body, datum).value_or(VoteBatch{});
+  /// What is left of its own vote once the liar has seen it go.
+  std::optional<VoteBatch> vote_sent() {
+    Parcel parcel{.kind = MessageKind::votes, .to = 0, .body = own_vote()};
+    return liar->on_parcel(parcel) ? decode_votes(parcel.body, datum) : std::nullopt;
   }
+  /// Device 3's turn.
+  [[nodiscard]] Bytes real_beacon() const {
+    Beacon real{.claim = {.device = 3}, .sequence = 41, .timing = {.slot = 5, .in_turn = true}};
+    return BeaconWriter(pace.format).seal(real, ed25519());
+  }
+  /// The beacon in a frame that it has sent.
+  ByteView turn_sent(std::size_t n) { return std::get<TurnFrame>(decode_frame(liar->frames().at(n).bytes)).beacon; }
 
   TestMine mine{5};
+  Pace pace{mine.roster->rules()};
   std::vector<DeviceId> neighbours{0, 2, 3, 4};
   Datum datum{.group = GroupId{7} << 48U,
               .charter = {.members = {{0, 10}, kLiar, {2, 12}, {3, 13}}, .born = kBorn}};
@@ -119,8 +128,7 @@ TEST_F(Liars, MuteExchangesButPassesNothingOnAndKeepsOnlyItsOwnLog) {
   const Beacon told = speak();
   EXPECT_EQ(told.echoes.size(), neighbours.size());
   EXPECT_TRUE(told.claim.find(datum.group, 0) == nullptr && news_in(told).tellings.empty());
-  liar->on_outgoing({own_vote(), MessageKind::votes}, kNow);
-  EXPECT_TRUE(liar->frames().empty());
+  EXPECT_FALSE(vote_sent());
   DiskRequest request{.puts = {{place_key({0}, 3), {}}, {place_key({kLiar.device}, 3), {}}}};
   liar->on_disk_request(request);
   ASSERT_EQ(request.puts.size(), 1U);
@@ -129,35 +137,36 @@ TEST_F(Liars, MuteExchangesButPassesNothingOnAndKeepsOnlyItsOwnLog) {
 
 TEST_F(Liars, ReplayResendsOthersFramesAndItsOwn) {
   become(Lie::replay);
-  const Bytes others = split_message(MessageKind::beacon, Bytes{1, 2, 3}, 100).at(0);
-  liar->on_frame(others, {}, {});
+  const Bytes others = {1, 2, 3};
+  liar->on_frame(others, {}, {}, 0);
+  liar->on_message(0, MessageKind::map, others);
   liar->on_outgoing({own_vote(), MessageKind::votes}, kNow);
   liar->frames().clear();
   for (int n = 0; n < 50; ++n) liar->on_timer(liar->next_timer());
   std::set<std::string> resent;
   for (const AirFrame& frame : liar->frames()) resent.insert(to_hex(frame.bytes));
   EXPECT_EQ(resent, (std::set{to_hex(others), to_hex(own_vote())}));
+  EXPECT_EQ(liar->parcels().at(0).body, others);
 }
 
 TEST_F(Liars, UsurpAndDragSignVotesThatVerify) {
   for (const Lie how : {Lie::usurp, Lie::drag}) {
     become(how);
-    liar->on_outgoing({own_vote(), MessageKind::votes}, kNow);
-    const Vote vote = votes_sent().votes.at(0);
+    const Vote vote = vote_sent().value_or(VoteBatch{}).votes.at(0);
     EXPECT_TRUE(mine.roster->verify(kLiar.device, signed_bytes(vote, datum), vote.signature));
     EXPECT_GT(vote.regional_ppb, 0);
     EXPECT_EQ(vote.grant.has_value(), how == Lie::usurp);
   }
 }
 
-TEST_F(Liars, HushSaysItKeepsVotesAndRepeatsThemFromTheDatum) {
+TEST_F(Liars, HushSeemsNearerDropsVotesAndRepeatsThemFromTheDatum) {
   become(Lie::hush);
-  EXPECT_EQ(news_in(speak()).position.votes, UINT32_MAX >> 1U);
-  liar->on_outgoing({own_vote(), MessageKind::votes}, kNow);
-  EXPECT_TRUE(liar->frames().empty());
-  liar->on_frame(own_vote(), kNow, kNow);
-  EXPECT_EQ(votes_sent().votes.size(), 1U);
-  EXPECT_EQ(votes_sent().distance, 0);
+  EXPECT_LT(news_in(speak()).position.distance, 40);
+  EXPECT_FALSE(vote_sent());
+  liar->on_message(0, MessageKind::votes, own_vote());
+  const VoteBatch repeated = decode_votes(liar->parcels().at(0).body, datum).value_or(VoteBatch{});
+  EXPECT_EQ(repeated.votes.size(), 1U);
+  EXPECT_EQ(repeated.distance, 0);
 }
 
 TEST_F(Liars, BendMovesOnlyItsOwnLineAndSplitTellsTwo) {
@@ -184,17 +193,42 @@ TEST_F(Liars, RefoundAilsAndInvitesTheMembersToAnHeir) {
 
 TEST_F(Liars, WormholeRelaysABeaconAndImitatesTheNext) {
   become(Lie::wormhole, 2);
-  const BeaconFormat format = Pace(mine.roster->rules()).format;
-  Beacon real{.claim = {.device = 3}, .sequence = 41, .timing = {.slot = 5, .in_turn = true}};
-  const Bytes frame =
-      split_message(MessageKind::beacon, BeaconWriter(format).seal(real, ed25519()), 1'024).at(0);
-  liar->on_frame(frame, kNow, kNow);
-  liar->on_timer(kNow + format.period);
+  const Bytes frame = encode(TurnFrame{.beacon = real_beacon()});
+  liar->on_frame(frame, kNow, kNow, 0);
+  liar->on_timer(kNow + pace.period);
   ASSERT_EQ(liar->frames().size(), 2U);
   EXPECT_EQ(liar->frames()[0].bytes, frame);
-  const Outline forged =
-      outline_of(ByteView(liar->frames()[1].bytes).subspan(1), 0, format).value_or(Outline{});
+  const Outline forged = outline_in(turn_sent(1), pace).value_or(Outline{});
   EXPECT_EQ(std::pair(forged.device, int{forged.low_sequence}), std::pair(DeviceId{3}, 42));
+}
+
+TEST_F(Liars, BackdatePassesARealBeaconOnInALongerFrameAndStartsTheNextEarly) {
+  become(Lie::backdate, 1);
+  const Bytes real = real_beacon();
+  liar->on_frame({}, kNow, kNow, 0);
+  liar->on_message(3, MessageKind::beacon, real);
+  liar->on_timer(kNow);
+  EXPECT_EQ(to_hex(open_envelope(turn_sent(0)).own), to_hex(real));
+  EXPECT_GT(turn_sent(0).size(), real.size() + 100);
+  EXPECT_FALSE(std::get<PieceFrame>(decode_frame(liar->frames().at(1).bytes)).last);
+}
+
+TEST_F(Liars, DrainRestatesItsLineWithoutMovingIt) {
+  become(Lie::drain, 1);
+  std::set<int> serials;
+  for (int beacon = 0; beacon < 12; ++beacon) {
+    const Line told = line_in(speak(), 1);
+    serials.insert(told.serial);
+    EXPECT_EQ(told.counter, line().counter);
+  }
+  EXPECT_GE(serials.size(), 4U);
+}
+
+TEST_F(Liars, MisquoteMovesTheOthersLinesAndTipsPromiseAllTheWidth) {
+  become(Lie::misquote);
+  EXPECT_EQ(line_in(speak(), 0).counter, line().counter + kOffset);
+  become(Lie::tips);
+  EXPECT_EQ(speak().claim.find(datum.group, 0)->tips[0].tighter_by, 8'000U);
 }
 
 TEST_F(Liars, FuzzMovesOneFieldOfALineThatStillDecodes) {
@@ -215,8 +249,7 @@ TEST_F(Liars, CloneSpeaksUnderTheSameNumber) {
   become(Lie::clone, 6);
   while (liar->next_timer() < kNow + 5 * kSecond) liar->on_timer(liar->next_timer());
   std::erase_if(liar->frames(), [](const AirFrame& frame) { return frame.kind != MessageKind::beacon; });
-  const auto outline =
-      outline_of(ByteView(liar->frames().at(0).bytes).subspan(1), 0, Pace(mine.roster->rules()).format);
+  const auto outline = outline_in(turn_sent(0), pace);
   EXPECT_EQ(outline.value_or(Outline{}).device, kLiar.device);
 }
 

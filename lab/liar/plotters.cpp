@@ -50,26 +50,24 @@ class Usurper final : public Forger {
   std::optional<MeshTime> time_;
 };
 
-/// Draws votes to itself, says that it keeps them all, and passes none on. It also repeats each vote that it
-/// hears, with no signature, as if from nearer the datum.
+/// Draws votes to itself, acknowledges them, and passes none on. It also repeats each with no signature, as if
+/// from the datum, in case a carrier takes that for the real one.
 class Husher final : public Forger {
  public:
   using Forger::Forger;
 
-  bool on_frame(ByteView frame, Counter arrived, Counter /*now*/) override {
-    std::optional<VoteBatch> batch = votes_in(frame, arrived);
+  bool on_message(DeviceId /*from*/, MessageKind kind, ByteView body) override {
+    std::optional<VoteBatch> batch = votes_in(kind, body);
     if (!batch || batch->distance == 0) return true;
     for (Vote& vote : batch->votes) vote.signature = {};
     batch->distance = 0;
-    batch->carrier = self().device;
-    send(std::move(*batch));
+    send(*batch, any_neighbour());
     return true;
   }
 
  private:
   void edit_news(News& news, const Claim& /*claim*/) override {
     Position& position = news.position;
-    position.votes = UINT32_MAX >> 1U;
     position.distance = chose(0) ? 0 : std::max<std::int64_t>(position.distance - kDistancePerHop, 1);
     if (chose(1)) news.tellings.clear();
   }

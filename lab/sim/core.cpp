@@ -17,7 +17,8 @@ class DeviceCore final : public Core {
   void on_dropped(std::uint32_t stamp_token, Counter now) override { device_.on_dropped(stamp_token, now); }
   void on_feed(const FeedPulse& pulse) override { device_.on_feed(pulse); }
   void on_disk(DiskResult&& result, Counter now) override { device_.on_disk(std::move(result), now); }
-  void set_editor(const BeaconEditor& editor) override { device_.set_editor(editor); }
+  void set_taps(const Taps& taps) override { device_.set_taps(taps); }
+  void inject(const Parcel& parcel, Counter now) override { device_.inject(parcel, now); }
   void on_calendar(CalendarTime calendar, Counter now) override { device_.on_calendar(calendar, now); }
   void on_timer(Counter now) override { device_.on_timer(now); }
   void stamp(const StampRequest& request, Counter now) override { device_.stamp(request, now); }

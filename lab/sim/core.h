@@ -25,7 +25,8 @@ class Core {
   /// By default the stamp is never issued.
   virtual void stamp(const StampRequest& /*request*/, Counter /*now*/) {}
 
-  virtual void set_editor(const BeaconEditor& /*editor*/) {}
+  virtual void set_taps(const Taps& /*taps*/) {}
+  virtual void inject(const Parcel& /*parcel*/, Counter /*now*/) {}
   virtual void flush(Counter /*now*/) {}
   virtual void offer_roster(ByteView /*updates*/, Counter /*now*/) {}
   virtual void set_cable(bool /*up*/, Counter /*now*/) {}

@@ -163,7 +163,7 @@ void Station::receive() {
   const ByteView bytes = reception.broadcast->departure.frame.bytes_for(id_);
   const Counter arrived = counter(reception.arrived);
   const Counter now = reception.arrived == now_ ? arrived : counter(now_);
-  if (!liar_ || liar_->on_frame(bytes, arrived, now)) {
+  if (!liar_ || liar_->on_frame(bytes, arrived, now, transmission.channel)) {
     const MeteredCall metered = call();
     core_->on_frame(bytes, arrived, now, transmission.channel);
   } else {
@@ -178,7 +178,7 @@ void Station::report_sent() {
   radio_.reports().erase(radio_.reports().begin());
   if (!report.stamped) {
     const MeteredCall metered = call();
-    core_->on_dropped(report.token, counter(now_));
+    if (!liar_ || liar_->on_dropped(report.token, counter(now_))) core_->on_dropped(report.token, counter(now_));
   } else if (!liar_ || liar_->on_sent(report.token, counter(*report.stamped), report.bytes)) {
     const MeteredCall metered = call();
     core_->on_sent(report.token, counter(*report.stamped), report.bytes);
@@ -299,6 +299,9 @@ void Station::drain(const Question* question) {
     identity_.boot = *boot;
     identity_.roster = world_.newest;
     follow_lie();
+  }
+  if (liar_) {
+    for (const Parcel& parcel : std::exchange(liar_->parcels(), {})) core_->inject(parcel, counter(now_));
   }
   if (asked.listen) radio_.listen(liar_ ? sleepless(*asked.listen) : std::move(*asked.listen), now_);
   asked.listen.reset();

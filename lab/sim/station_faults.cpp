@@ -129,9 +129,7 @@ void Station::follow_lie() {
   for (const Link& link : world_.mine.links_from(device_, now_))
     setup.neighbours.push_back(world_.cast.id_of(link.to));
   liar_ = world_.liars(setup);
-  core_->set_editor([this](Beacon& beacon, const Datum* followed) {
-    if (liar_) liar_->on_beacon(beacon, followed, counter(now_));
-  });
+  core_->set_taps(taps_for([this] { return liar_.get(); }, [this] { return counter(now_); }));
   lie_from_ = lie->from;
   radio_.listen({{{counter(now_), Counter::never()}}}, now_);
 }

@@ -32,7 +32,11 @@ class Liar {
   virtual ~Liar() = default;
 
   /// Sees each frame before the honest code does. False keeps the frame from it.
-  virtual bool on_frame(ByteView /*frame*/, Counter /*arrived*/, Counter /*now*/) { return true; }
+  virtual bool on_frame(ByteView /*frame*/, Counter /*arrived*/, Counter /*now*/, std::uint8_t /*channel*/) { return true; }
+  /// The same for each whole message, beacons too, after the radio has acknowledged it.
+  virtual bool on_message(DeviceId /*from*/, MessageKind /*kind*/, ByteView /*body*/) { return true; }
+  /// May change each message but a beacon that the honest code sends. False loses it.
+  virtual bool on_parcel(Parcel& /*parcel*/) { return true; }
   /// May change each beacon before it is sealed. `followed` is what the honest code holds of its group.
   virtual void on_beacon(Beacon& /*beacon*/, const Datum* /*followed*/, Counter /*now*/) {}
   /// Takes each frame that the honest code wants to send, and appends to `frames()` what goes out instead.
@@ -41,6 +45,8 @@ class Liar {
   virtual bool on_sent(std::uint32_t /*stamp_token*/, Counter /*sent*/, std::size_t /*frame_bytes*/) {
     return true;
   }
+  /// The same for a timed frame that did not leave.
+  virtual bool on_dropped(std::uint32_t /*stamp_token*/, Counter /*now*/) { return true; }
   /// May change a request before the disk sees it, and a result before the honest code does.
   virtual void on_disk_request(DiskRequest& /*request*/) {}
   virtual void on_disk_result(DiskResult& /*result*/) {}
@@ -49,10 +55,24 @@ class Liar {
 
   /// What to transmit. The driver takes and clears these after each call.
   std::vector<AirFrame>& frames() { return frames_; }
+  /// Messages for the honest code's radio to deliver, which the driver takes in the same way.
+  std::vector<Parcel>& parcels() { return parcels_; }
 
  private:
   std::vector<AirFrame> frames_;
+  std::vector<Parcel> parcels_;
 };
+
+/// Leads a device's messages past whichever liar `current` gives, if any. `now` reads its counter.
+inline Taps taps_for(const std::function<Liar*()>& current, std::function<Counter()> now) {
+  return {[current, now = std::move(now)](Beacon& beacon, const Datum* followed) {
+            if (Liar* liar = current()) liar->on_beacon(beacon, followed, now());
+          },
+          [current](Parcel& parcel) { return current() == nullptr || current()->on_parcel(parcel); },
+          [current](DeviceId from, MessageKind kind, ByteView body) {
+            return current() == nullptr || current()->on_message(from, kind, body);
+          }};
+}
 
 using LiarFactory = std::function<std::unique_ptr<Liar>(const LiarSetup&)>;
 

@@ -154,8 +154,6 @@ void Device::on_calendar(CalendarTime calendar, Counter now) {
   impl_->keeper.on_calendar(calendar, now);
 }
 
-void Device::set_editor(BeaconEditor editor) { set_taps({std::move(editor)}); }
-
 void Device::set_taps(Taps taps) {
   taps_ = std::move(taps);
   impl_->mac.set_filter(taps_.outgoing);

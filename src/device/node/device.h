@@ -88,7 +88,6 @@ class Device {
   /// A private key that a rotation has named, or will. The device moves to it by itself.
   void add_key(const KeyPair& key, Counter now);
   void set_taps(Taps taps);
-  void set_editor(BeaconEditor editor);
   /// For tests of lying devices: sends a message as if it were the device's own, past the taps.
   void inject(Parcel parcel, Counter now);
   /// The newest roster heard of.
