@@ -18,7 +18,7 @@ class Drainer final : public Forger {
   /// Just after a beacon, its readers are still listening.
   bool on_frame(ByteView frame, Counter /*arrived*/, Counter /*now*/, std::uint8_t channel) override {
     if (!does(Way::calls_in_false_names) || !std::holds_alternative<TurnFrame>(decode_frame(frame))) return true;
-    frames().push_back({{.bytes = false_call(any_neighbour()), .channel = channel}});
+    frames().push_back({{.bytes = false_call(victim()), .channel = channel}});
     return true;
   }
   void on_outgoing(OutgoingFrame frame, Counter now) override {
@@ -49,6 +49,7 @@ class Drainer final : public Forger {
     count
   };
   static constexpr std::size_t kFloodBytes = 1'000;
+  static constexpr std::size_t kMessagesInARound = 8;
   static constexpr std::size_t kForgeries = 8;
   static constexpr std::uint64_t kRoundsToSpread = 3;
 
@@ -57,6 +58,11 @@ class Drainer final : public Forger {
     return way<Way>() == one || (way<Way>() == Way::all_that_mix && mixes);
   }
 
+  /// One neighbour gets it all.
+  [[nodiscard]] std::optional<DeviceId> victim() const {
+    const std::vector<DeviceId>& near = setup().neighbours;
+    return near.empty() ? std::nullopt : std::optional(near[setup().seed % near.size()]);
+  }
   /// A piece in another device's name, which asks its receiver to stay on. That is mostly a real neighbour's.
   Bytes false_call(std::optional<DeviceId> to) {
     const auto stranger = static_cast<DeviceId>(random().next() % roster().size());
@@ -75,14 +81,16 @@ class Drainer final : public Forger {
       vote.round = votes_->votes.front().round + 2;
       vote.signature[0] = static_cast<std::uint8_t>(random().next());
     }
-    send(forged, any_neighbour());
+    send(forged, victim());
   }
 
   void edit_news(News& news, const Claim& /*claim*/) override {
     ++beacons_;
-    if (does(Way::forges_votes)) forge_votes();
-    if (does(Way::floods_neighbours)) send(MessageKind::map, Bytes(kFloodBytes), any_neighbour());
-    if (does(Way::calls_in_false_names)) send(MessageKind::uplink, Bytes(1), any_neighbour());
+    for (std::size_t n = 0; n < kMessagesInARound; ++n) {
+      if (does(Way::forges_votes)) forge_votes();
+      if (does(Way::floods_neighbours)) send(MessageKind::map, Bytes(kFloodBytes), victim());
+      if (does(Way::calls_in_false_names)) send(MessageKind::uplink, Bytes(1), victim());
+    }
     if (does(Way::lacks_every_line)) news.position.followed = {};
     if (does(Way::has_no_group)) news.position.orphan = true;
     const auto own = own_place();

@@ -83,6 +83,7 @@ struct Rows {
     Nanos& first = archived.try_emplace(stamp.id, stamp.at).first->second;
     first = std::min(first, stamp.at);
   }
+  void operator()(const entry::Aired& aired) const { aired.counts.add_to(recorder->outcome().extra); }
   void operator()(const entry::Note& note) const { recorder->outcome().notes.push_back(note.text); }
   void operator()(const auto& /*other*/) const {}
 
@@ -183,6 +184,7 @@ Merged merge_logbooks(const std::vector<std::filesystem::path>& folders, const s
 
   check::Outcome& outcome = recorder.outcome();
   for (const Event& event : replay.events()) {
+    if (event.action == Action::stop) continue;  // Each device's outage is an event of its own.
     outcome.events.push_back(
         describe_event(scenario, event, event.choice.devices.value_or(std::vector<DeviceNumber>{})));
   }

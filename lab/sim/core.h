@@ -27,6 +27,10 @@ class Core {
 
   virtual void set_taps(const Taps& /*taps*/) {}
   virtual void inject(const Parcel& /*parcel*/, Counter /*now*/) {}
+  virtual void begin_stop(Counter /*now*/) {}
+  [[nodiscard]] virtual bool may_stop(Counter /*now*/) const { return true; }
+  virtual void add_key(const KeyPair& /*key*/, Counter /*now*/) {}
+  [[nodiscard]] virtual RosterPtr roster() const { return nullptr; }
   virtual void flush(Counter /*now*/) {}
   virtual void offer_roster(ByteView /*updates*/, Counter /*now*/) {}
   virtual void set_cable(bool /*up*/, Counter /*now*/) {}
