@@ -39,8 +39,7 @@ void twist_varint(Bytes& body, const Twist& twist) {
 /// Bends the honest code's messages. The lab's `fuzz` lie does the same to beacons before they are sealed.
 class Mutant final : public lab::Liar {
  public:
-  Mutant(const lab::LiarSetup& setup, ByteView input)
-      : random_(setup.seed) {
+  Mutant(const lab::LiarSetup& setup, ByteView input) : random_(setup.seed) {
     for (Reader in(input); in.rest().size() >= sizeof(Twist) && twists_.size() < kMaxTwists;) {
       twists_.push_back({in.byte(), in.byte(), in.byte(), in.byte()});
     }
@@ -55,7 +54,8 @@ class Mutant final : public lab::Liar {
   /// The radio's own headers are bent in the frames of beacons and greetings.
   void on_outgoing(OutgoingFrame frame, Counter now) override {
     const bool of_the_radio = frame.kind == MessageKind::beacon || frame.kind == MessageKind::greeting;
-    if (auto bytes = of_the_radio ? twisted(frame.kind, frame.bytes) : std::nullopt; bytes && bytes->size() <= frame.bytes.size())
+    if (auto bytes = of_the_radio ? twisted(frame.kind, frame.bytes) : std::nullopt;
+        bytes && bytes->size() <= frame.bytes.size())
       frames().push_back({{.bytes = std::move(*bytes), .kind = frame.kind, .channel = frame.channel}});
     Liar::on_outgoing(std::move(frame), now);
   }

@@ -37,7 +37,8 @@ void read_frames(ByteView input) {
   for (Reader in(input); !in.rest().empty(); now = now + 100 * kMillisecond) {
     clock.read(now);
     const auto message = mac.on_frame(in.sized(), now, 0);
-    ensure(!message || message->body.size() <= std::max(kMaxMessageBytes, input.size()), "a message is no longer than the limit");
+    ensure(!message || message->body.size() <= std::max(kMaxMessageBytes, input.size()),
+           "a message is no longer than the limit");
     std::vector<OutgoingFrame> frames;
     std::optional<std::vector<Listening>> listen;
     mac.poll(frames, listen);

@@ -141,7 +141,9 @@ void Hardware::start(Port& port) {
 }
 
 HostTime Hardware::next_wake() const {
-  const Nanos liar_due = !liar_ ? kForever : liar_->parcels().empty() ? instant_of(liar_->next_timer()) : latest_;
+  const Nanos liar_due = !liar_                     ? kForever
+                         : liar_->parcels().empty() ? instant_of(liar_->next_timer())
+                                                    : latest_;
   return board_->host_time(std::min({air_.next_due(), processor_ ? processor_->next_release() : kForever,
                                      next_pulse_, liar_due, next_cable_change()}));
 }
@@ -160,7 +162,8 @@ void Hardware::advance(bool readable) {
   }
   catching_up_ = false;
   if (!liar_) return;
-  for (Parcel& parcel : std::exchange(liar_->parcels(), {})) port_->device().inject(std::move(parcel), counter(latest_));
+  for (Parcel& parcel : std::exchange(liar_->parcels(), {}))
+    port_->device().inject(std::move(parcel), counter(latest_));
 }
 
 Nanos Hardware::next_cable_change() const {
@@ -257,7 +260,8 @@ void Hardware::on_arrival(ByteView frame, Nanos at, std::uint8_t channel) {
 
 void Hardware::on_report(const FrameReport& report) {
   if (!report.stamped) {
-    if (Liar* lying = liar(latest_); lying != nullptr && !lying->on_dropped(report.token, counter(latest_))) return;
+    if (Liar* lying = liar(latest_); lying != nullptr && !lying->on_dropped(report.token, counter(latest_)))
+      return;
     on_call();
     port_->on_dropped(report.token);
     return port_->transmit();

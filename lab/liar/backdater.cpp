@@ -6,9 +6,9 @@
 namespace meshtime::lab {
 namespace {
 
-/// A beacon's arrival is the arrival of some frame, less that frame's least delay. So it passes a neighbour's real
-/// beacon on with the earliest frame, or the longest, that it can: as the end of a message whose first piece, an
-/// envelope's padding, went out long before; and in a turn that is padded to the full.
+/// A beacon's arrival is the arrival of some frame, less that frame's least delay. So it passes a neighbour's
+/// real beacon on with the earliest frame, or the longest, that it can: as the end of a message whose first
+/// piece, an envelope's padding, went out long before; and in a turn that is padded to the full.
 class Backdater final : public Forger {
  public:
   explicit Backdater(const LiarSetup& setup)
@@ -73,8 +73,14 @@ class Backdater final : public Forger {
     launcher_.add(when, encode(frame), channel_);
   }
   void send_piece(std::size_t index, bool last, ByteView bytes) {
-    const PieceFrame piece{.from = self().device, .priority = Priority::groups, .kind = MessageKind::beacon,
-                           .serial = serial_, .index = index, .last = last, .more = !last, .bytes = bytes};
+    const PieceFrame piece{.from = self().device,
+                           .priority = Priority::groups,
+                           .kind = MessageKind::beacon,
+                           .serial = serial_,
+                           .index = index,
+                           .last = last,
+                           .more = !last,
+                           .bytes = bytes};
     launcher_.add(now_, encode(piece), channel_);
   }
   void send_head() {
@@ -92,7 +98,7 @@ class Backdater final : public Forger {
   Pace pace_;
   Launcher launcher_;
   Repeats repeats_;
-  Counter now_;                    ///< This and the next two are of the last frame.
+  Counter now_;  ///< This and the next two are of the last frame.
   std::uint8_t channel_ = 0;
   std::optional<TurnFrame> turn_;  ///< Its beacon is not kept.
   std::uint8_t serial_ = 0;

@@ -17,7 +17,8 @@ class Drainer final : public Forger {
   }
   /// Just after a beacon, its readers are still listening.
   bool on_frame(ByteView frame, Counter /*arrived*/, Counter /*now*/, std::uint8_t channel) override {
-    if (!does(Way::calls_in_false_names) || !std::holds_alternative<TurnFrame>(decode_frame(frame))) return true;
+    if (!does(Way::calls_in_false_names) || !std::holds_alternative<TurnFrame>(decode_frame(frame)))
+      return true;
     frames().push_back({{.bytes = false_call(victim()), .channel = channel}});
     return true;
   }

@@ -27,8 +27,8 @@ class Memory {
   std::deque<Item> old_;
 };
 
-/// Resends what it has heard and said. Frames go at random, and in place of some of its own beacons, for which
-/// its neighbours are listening. Messages go to a neighbour that will acknowledge them.
+/// Resends what it has heard and said. Frames go at random, and in place of some of its own beacons, for
+/// which its neighbours are listening. Messages go to a neighbour that will acknowledge them.
 class Replayer final : public Forger {
  public:
   explicit Replayer(const LiarSetup& setup) : Forger(setup), due_(setup.now) {}
@@ -43,7 +43,8 @@ class Replayer final : public Forger {
   }
   void on_outgoing(OutgoingFrame frame, Counter now) override {
     heard_.add({.bytes = frame.bytes, .channel = frame.channel}, random());
-    if (frame.kind == MessageKind::beacon && random().below(4) == 0) frame.bytes = heard_.any(random())->bytes;
+    if (frame.kind == MessageKind::beacon && random().below(4) == 0)
+      frame.bytes = heard_.any(random())->bytes;
     Forger::on_outgoing(std::move(frame), now);
   }
   [[nodiscard]] Counter next_timer() const override { return due_; }
@@ -63,9 +64,10 @@ class Replayer final : public Forger {
   Memory<Parcel> messages_;
 };
 
-/// Sends a beacon under a neighbour's number and next sequence, on that neighbour's channel, `offset_us` before
-/// its own is due or else right after its last, so that others echo the wrong frame. It has to guess the MACs. As
-/// `wormhole` it also repeats every beacon that it hears, which joins devices that are out of each other's range.
+/// Sends a beacon under a neighbour's number and next sequence, on that neighbour's channel, `offset_us`
+/// before its own is due or else right after its last, so that others echo the wrong frame. It has to guess
+/// the MACs. As `wormhole` it also repeats every beacon that it hears, which joins devices that are out of
+/// each other's range.
 class Twin final : public Forger {
  public:
   explicit Twin(const LiarSetup& setup)
@@ -90,7 +92,8 @@ class Twin final : public Forger {
     const Bytes body = imitation(*outline);
     const Uptime next_turn{hopping_.time_of(turn->phase) + pace_.period};
     const bool retried = turn->attempt != kQueuedAttempt && turn->attempt > 0;
-    Bytes forged = encode(TurnFrame{retried ? std::uint8_t{0} : turn->attempt, false, turn->sleeps, hopping_.phase_of(next_turn), body});
+    Bytes forged = encode(TurnFrame{retried ? std::uint8_t{0} : turn->attempt, false, turn->sleeps,
+                                    hopping_.phase_of(next_turn), body});
     const Counter early = arrived + pace_.period - (retried ? turn->attempt * pace_.attempt_gap : 0) -
                           std::abs(offset_or(kMillisecond)) - ratings.floor(forged.size()) -
                           (chose(2) ? ratings.floor(frame.size()) : 0);
@@ -108,7 +111,8 @@ class Twin final : public Forger {
     beacon.claim.device = real.device;
     for (const DeviceId reader : setup().neighbours) {
       if (beacon.echoes.size() < kMaxEchoes)
-        beacon.echoes.push_back({.device = reader, .sequence = random().next(), .is_short = random().below(4) != 0});
+        beacon.echoes.push_back(
+            {.device = reader, .sequence = random().next(), .is_short = random().below(4) != 0});
     }
     return BeaconWriter(pace_.format).seal(beacon, roster().scheme());
   }

@@ -85,7 +85,9 @@ class Liars : public testing::Test {
     return BeaconWriter(pace.format).seal(real, ed25519());
   }
   /// The beacon in a frame that it has sent.
-  ByteView turn_sent(std::size_t n) { return std::get<TurnFrame>(decode_frame(liar->frames().at(n).bytes)).beacon; }
+  ByteView turn_sent(std::size_t n) {
+    return std::get<TurnFrame>(decode_frame(liar->frames().at(n).bytes)).beacon;
+  }
 
   TestMine mine{5};
   Pace pace{mine.roster->rules()};

@@ -50,8 +50,8 @@ class Usurper final : public Forger {
   std::optional<MeshTime> time_;
 };
 
-/// Draws votes to itself, acknowledges them, and passes none on. It also repeats each with no signature, as if
-/// from the datum, in case a carrier takes that for the real one.
+/// Draws votes to itself, acknowledges them, and passes none on. It also repeats each with no signature, as
+/// if from the datum, in case a carrier takes that for the real one.
 class Husher final : public Forger {
  public:
   using Forger::Forger;

@@ -1,4 +1,5 @@
-// What liars that work on raw frames share: reading a neighbour's turn, and sending a frame at a chosen instant.
+// What liars that work on raw frames share: reading a neighbour's turn, and sending a frame at a chosen
+// instant.
 #pragma once
 
 #include <algorithm>
@@ -21,10 +22,12 @@ inline std::optional<Outline> outline_in(ByteView beacon, const Pace& pace) {
 /// Holds frames until they are due. They leave at that very instant where the radio can do that.
 class Launcher {
  public:
-  explicit Launcher(const MineRules& rules) : timed_(rules.ratings.timed_frames), notice_(Pace(rules).notice) {}
+  explicit Launcher(const MineRules& rules)
+      : timed_(rules.ratings.timed_frames), notice_(Pace(rules).notice) {}
 
   void add(Counter when, Bytes frame, std::uint8_t channel) {
-    if (due_.size() < kMostHeld) due_.emplace(when, OutgoingFrame{.bytes = std::move(frame), .channel = channel});
+    if (due_.size() < kMostHeld)
+      due_.emplace(when, OutgoingFrame{.bytes = std::move(frame), .channel = channel});
   }
   [[nodiscard]] Counter next_timer() const {
     return due_.empty() ? Counter::never() : due_.begin()->first - (timed_ ? 2 * notice_ : 0);

@@ -179,7 +179,8 @@ void Station::report_sent() {
   radio_.reports().erase(radio_.reports().begin());
   if (!report.stamped) {
     const MeteredCall metered = call();
-    if (!liar_ || liar_->on_dropped(report.token, counter(now_))) core_->on_dropped(report.token, counter(now_));
+    if (!liar_ || liar_->on_dropped(report.token, counter(now_)))
+      core_->on_dropped(report.token, counter(now_));
   } else if (!liar_ || liar_->on_sent(report.token, counter(*report.stamped), report.bytes)) {
     const MeteredCall metered = call();
     core_->on_sent(report.token, counter(*report.stamped), report.bytes);

@@ -32,7 +32,9 @@ class Liar {
   virtual ~Liar() = default;
 
   /// Sees each frame before the honest code does. False keeps the frame from it.
-  virtual bool on_frame(ByteView /*frame*/, Counter /*arrived*/, Counter /*now*/, std::uint8_t /*channel*/) { return true; }
+  virtual bool on_frame(ByteView /*frame*/, Counter /*arrived*/, Counter /*now*/, std::uint8_t /*channel*/) {
+    return true;
+  }
   /// The same for each whole message, beacons too, after the radio has acknowledged it.
   virtual bool on_message(DeviceId /*from*/, MessageKind /*kind*/, ByteView /*body*/) { return true; }
   /// May change each message but a beacon that the honest code sends. False loses it.
