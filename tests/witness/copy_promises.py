@@ -1,19 +1,19 @@
 """Promise 4's copies: a stamp has as many as it can, each has a receipt, and each receipt tells the truth."""
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 
 from history import BACK_WITHIN, CUTS, LIES, LOST_DISKS, NEVER, OUTAGES, Breach, History
 from record_promises import FULL_COPIES, covered, may_lack
-from rows import SECOND, UNANSWERED, Issued
+from rows import UNANSWERED, Issued
 
 
-def heard_by(history: History, share: float) -> dict[int, set[int]]:
-    """Whom each device listed in more than that share of its lists of neighbours."""
-    lists = Counter(row.device for row in history.watches)
+def ever_heard(history: History) -> dict[int, set[int]]:
+    """Without the lab's layout, two devices are in range if either has ever listed the other."""
     found: dict[int, set[int]] = defaultdict(set)
-    for (device, number), times in Counter((row.device, n) for row in history.watches for n in row.heard).items():
-        if times > share * lists[device] and number in history.device_of:
-            found[device].add(history.device_of[number])
+    for row in history.watches:
+        for other in (history.device_of[number] for number in row.heard if number in history.device_of):
+            found[row.device].add(other)
+            found[other].add(row.device)
     return found
 
 
@@ -28,9 +28,12 @@ def sound_in_reach(history: History, stamp: Issued, neighbours: set[int]) -> int
 
 
 def enough_copies(history: History) -> Iterator[Breach]:
-    neighbours = heard_by(history, share=0.5)  # A vehicle's neighbours change, and so does whom it passes.
+    """A vehicle may be beside any fixed device, so it is held to the worst placed."""
+    in_range = history.in_range or ever_heard(history)
     for stamp in covered(history):
-        if stamp.copies < FULL_COPIES and sound_in_reach(history, stamp, neighbours[stamp.device]) >= FULL_COPIES - 1:
+        places = in_range.values() if stamp.device in history.vehicles else [in_range.get(stamp.device, set())]
+        if stamp.copies < FULL_COPIES and all(sound_in_reach(history, stamp, near) >= FULL_COPIES - 1
+                                              for near in places):
             yield Breach(4, "few_copies", str(stamp))
 
 
@@ -68,13 +71,9 @@ def the_disks_agree(history: History) -> Iterator[Breach]:
 
 
 def doubts_have_a_cause(history: History) -> Iterator[Breach]:
-    """A faulty neighbour's accusation puts in doubt the stamps within a minute of it."""
     doubted = {row.id for row in history.listed if row.in_doubt}
-    neighbours = heard_by(history, share=0)
     for stamp in covered(history):
-        if stamp.id in doubted and not history.struck(LIES, stamp.device, 0, NEVER) and not any(
-                history.lied(other, history.bracket(stamp)[0], stamp.at + 60 * SECOND)
-                for other in neighbours[stamp.device]):
+        if stamp.id in doubted and not history.struck(LIES, stamp.device, 0, NEVER):
             yield Breach(6, "wrongly_doubted", str(stamp))
 
 

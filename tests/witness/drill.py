@@ -154,6 +154,7 @@ class Drill:
         self.script("lie", [liar], 45, 75)
         self.script("full", [full], 50, 80)
         self.script("cut_one_way", [unheard], 56, 90)
+        self.script("full", self.devices, 200, 208)  # From the start of a burst, whose first stamps are left in doubt.
         self.script("cut", beyond_cut, 375, 525)
         yield
         self.wait_s(30 - self.now_s())  # By now every device has had a burst.

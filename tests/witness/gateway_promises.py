@@ -12,12 +12,11 @@ REPORT_ROUND = 40 * SECOND  # A report may be on its way for this long.
 
 def records_arrive(history: History) -> Iterator[Breach]:
     """Owed for a stamp that still exists, once the mine has since had 120 s of calm."""
-    arrived = {row.id for row in history.listed if row.at_surface}
     gone = {stamp.id for stamp in unrecovered(history)}
     end = max((row.until for row in history.surveys), default=0)
     if history.listed and max(fault.until for fault in troubles(history)) + TIGHT_WITHIN <= end:
         for stamp in covered(history):
-            if stamp.at + TIGHT_WITHIN <= end and stamp.id not in arrived and stamp.id not in gone:
+            if stamp.at + TIGHT_WITHIN <= end and stamp.id not in history.archived and stamp.id not in gone:
                 yield Breach(4, "not_archived", str(stamp))
 
 

@@ -45,6 +45,7 @@ class History:
         self.doubts = [row for row in rows if isinstance(row, Doubted)]
         self.vouched = {row.id: row for row in rows if isinstance(row, Vouched)}
         self.listed = [row for row in rows if isinstance(row, Listed)]
+        self.archived = {row.id for row in self.listed if row.at_surface}
         self.assurances = [row for row in rows if isinstance(row, Assured)]
         self.surveys = [row for row in rows if isinstance(row, Surveyed)]
         self.era_of_boot = {row.answer.boot: row.answer.era for row in self.answers}
@@ -58,6 +59,8 @@ class History:
         self.stamps = list({(row.key, row.id): row for same in self.replies.values() for row in same[::-1]}.values())
         self.faults: list[Fault] = []
         self.exact: list[Told] = []  # The lab's own answers, whose instants are known to a tick.
+        self.in_range: dict[int, set[int]] = {}  # By the lab's layout, for each fixed device.
+        self.vehicles: set[int] = set()
         self.tight_us = 200.0
 
     def add_faults(self, path: Path) -> None:

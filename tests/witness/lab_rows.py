@@ -1,5 +1,6 @@
-"""What only the lab knows, from the folder of `meshtime-lab merge`: who lied, and when each oscillator was read."""
+"""What only the lab knows, from the folder of `meshtime-lab merge`: the layout, the liars and exact instants."""
 import csv
+import json
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -19,6 +20,13 @@ def lies(folder: Path) -> list[Fault]:
     """A lie of a kind that can be proved is taken to be large enough for that, so it must be flagged."""
     return [Fault("lie" if row["kind"] in PROVABLE else "quiet_lie", frozenset([int(row["device"])]),
                   int(row["from_ns"]), int(row["to_ns"])) for row in table(folder / "faults.csv")]
+
+
+def layout(folder: Path) -> tuple[dict[int, set[int]], set[int]]:
+    """The fixed devices in range of each fixed device, and the vehicles."""
+    sites = dict(enumerate(json.loads((folder / "run.json").read_text())["setup"]["sites"]))
+    return ({device: set(site["neighbours"]) for device, site in sites.items() if not site["vehicle"]},
+            {device for device, site in sites.items() if site["vehicle"]})
 
 
 def exact_answers(folder: Path) -> Iterator[Told]:

@@ -13,8 +13,9 @@ def covered(history: History) -> list[Issued]:
 
 
 def may_lack(history: History, device: int, stamp: Issued, at: int) -> bool:
-    """A device may have lost the record with its disk. A full disk may erase it, as long as it survives elsewhere."""
-    return history.struck([*LOST_DISKS, "full"], device, history.asks[stamp.key].at, at)
+    """A device may have lost the record with its disk. A full disk may erase it once it is archived."""
+    kinds = [*LOST_DISKS, "full"] if stamp.id in history.archived else LOST_DISKS
+    return history.struck(kinds, device, history.asks[stamp.key].at, at)
 
 
 def unrecovered(history: History) -> list[Issued]:

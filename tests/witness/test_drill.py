@@ -23,7 +23,7 @@ class Drill(unittest.TestCase):
         self.assertEqual((report["boots"], report["eras"]), (DEVICES + restarts, 2))
         for count in ("anchored", "exact_answers", "stamps_repeated", "records_verified", "records_of_lost_disks",
                       "copies_fetched", "events_collected", "events_at_surface", "assurances",
-                      "views_with_silent_devices"):
+                      "stamps_in_doubt", "views_with_silent_devices"):
             self.assertGreater(report[count], 0, count)
         for widths in ("calm_half_width_us", "calm_group_half_width_us", "split_group_half_width_us"):
             self.assertGreater(report[widths]["count"], 0, widths)

@@ -50,8 +50,9 @@ def lie(device: int) -> tuple[Watched, Fault]:
 
 
 class Planted(unittest.TestCase):
-    def gives(self, expected: str, *record: Row, faults: tuple[Fault, ...] = ()) -> None:
+    def gives(self, expected: str, *record: Row, faults: tuple[Fault, ...] = (), **lab: Any) -> None:
         history = History([START, *record])
+        vars(history).update(lab)
         history.faults = list(faults)
         kinds = {breach.kind for breach in judge.breaches(history, history.readings())}
         self.assertEqual(kinds, set(expected.split()))
@@ -255,9 +256,22 @@ class Planted(unittest.TestCase):
         record = [*NEIGHBOURS, *stamp(copies=2), found()]
         self.gives("few_copies", *record)
         self.gives("few_copies", *record, faults=(fault("cut", 5, 0),))
-        self.gives("", *record, Watched(0, AT, 10, [], [], [11]))
+        self.gives("few_copies", *record, Watched(0, AT, 10, [], [], [11]))
         for kind in ("cut", "power", "full"):
             self.gives("", *record, faults=(fault(kind, 1, 0),))
+
+    def test_the_lab_decides_who_was_in_reach(self) -> None:
+        record = [*stamp(copies=1), found(), Watched(0, AT, 10, [], [], [])]
+        self.gives("few_copies", *record, in_range={0: {1, 2}})
+        self.gives("", *record, in_range={0: {1}})
+        row = {1: {2, 3}, 2: {1, 3}, 3: {1, 2}}
+        self.gives("few_copies", *record, in_range=row, vehicles={0})
+        self.gives("", *record, in_range=row, vehicles={0}, faults=(fault("power", 3, 0),))
+
+    def test_a_full_disk_erases_only_what_is_archived(self) -> None:
+        record, full = [*stamp(), found(sha="", verdict=""), found()], (fault("full"),)
+        self.gives("forgotten", *record, Listed(False, "a", "k", False), faults=full)
+        self.gives("", *record, Listed(True, "a", "k", False), faults=full)
 
     def test_each_copy_has_a_receipt_and_is_there(self) -> None:
         record, both = [*NEIGHBOURS, *stamp(), found()], Vouched("a", [11, 12], [], None)
@@ -281,10 +295,10 @@ class Planted(unittest.TestCase):
         self.gives("stamped_twice", *record, Listed(False, "b", "k", False), faults=(fault("power"),))
         self.gives("wrongly_doubted", *record, Listed(True, "a", "k", True))
 
-    def test_a_faulty_neighbour_can_put_a_stamp_in_doubt_for_a_minute(self) -> None:
+    def test_a_faulty_neighbour_does_not_excuse_a_doubt(self) -> None:
         record = [*NEIGHBOURS, *stamp(), found(), Listed(False, "a", "k", True)]
-        for second, expected in ((70, ""), (71, "wrongly_doubted")):
-            self.gives(expected, *record, faults=(fault("quiet_lie", 1, second * SECOND, 99 * SECOND),))
+        self.gives("wrongly_doubted", *record, faults=(fault("quiet_lie", 1, 0),))
+        self.gives("", *record, faults=(fault("quiet_lie", 0),))
 
     def test_a_refused_stamp_is_in_no_log(self) -> None:
         ask, listed, full = stamp()[0], Listed(False, "a", "k", False), (fault("full", since=0),)

@@ -69,6 +69,7 @@ def check(options: argparse.Namespace) -> int:
         history.add_faults(options.faults)
     if options.lab:
         history.faults += lab_rows.lies(options.lab)
+        history.in_range, history.vehicles = lab_rows.layout(options.lab)
         history.exact = list(lab_rows.exact_answers(options.lab))
     history.tight_us = options.tight_us
     if options.timeline:
@@ -105,7 +106,7 @@ def parser() -> argparse.ArgumentParser:
     verdict = commands.add_parser("check", help="check the records of all machines; exits 1 if a promise is broken")
     verdict.add_argument("records", type=Path, nargs="+")
     verdict.add_argument("--faults", type=Path, help="the faults that were injected")
-    verdict.add_argument("--lab", type=Path, help="the folder of `meshtime-lab merge`, for liars and exact instants")
+    verdict.add_argument("--lab", type=Path, help="the folder of `meshtime-lab merge`, for what only the lab knows")
     verdict.add_argument("--tight-us", type=float, default=200, help="the half-width that is owed in calm")
     verdict.add_argument("--timeline", type=Path, help="a CSV file for the statuses and widths in each 5 s")
     verdict.add_argument("--missing", type=Path, help="a folder in which to list the records not yet found")
