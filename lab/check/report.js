@@ -25,8 +25,16 @@ function judge({report, frames}) {
                     .map((goal) => `${goal.about}: ${goal.figure}`)
                     .concat(missed.length > 3 ? ['…'] : []);
   const atEnd =
-      frames.length > 0 ? census(frames[frames.length - 1]) : {whole: false, text: 'no device answers'};
-  showVerdict(!report.violations && missed.length === 0 && atEnd.whole, [
+      frames.length > 0 ? census(frames[frames.length - 1]) : {served: false, text: 'no device answers'};
+  let verdict = /** @type {boolean | string} */ (!report.violations && missed.length === 0);
+  if (verdict && report.tightness !== 'met') {
+    verdict = report.tightness.startsWith('not measured') ? 'Unknown.' : 'Wider than 200 µs.';
+  } else if (verdict && open > 0) {
+    verdict = 'Partly unknown.';
+  } else if (verdict && !atEnd.served) {
+    verdict = 'Not all synchronized.';
+  }
+  showVerdict(verdict, [
     report.violations ? `Promises were broken ${show(report.violations)} times.` : 'No promise was broken.',
     `${missed.length} of ${judged.length} goals were missed${
         missed.length > 0 ? ` (${named.join('; ')})` :

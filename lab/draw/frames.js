@@ -43,6 +43,7 @@ function census(frame) {
   const rest = others.filter(([many]) => many > 0).map(([many, what]) => `, ${show(many)} ${what}`);
   return {
     whole: rest.length === 0,
+    served: count(1) + count(2) === 0 && count(3) > 0,  // Those that are off or faulty aside.
     text: `${show(count(3))} of ${show(frame.state.length)} devices are synchronized${rest.join('')}`
   };
 }

@@ -8,20 +8,36 @@
 
 const LOG_LINES = 50;
 const MOMENTS_PLOTTED = 1800;
+const MOST_NAMED = 8;
+const ORDER_PATIENCE_MS = 30000;
+// The statuses of an order's reply.
+const DONE = 200;
+const UNKNOWN = 504;
 
 /** @param {Record<string, string | number>} order */
 async function send(order) {
   const request = {
     method: 'POST',
     headers: {'Content-Type': 'application/json'},
-    body: JSON.stringify(order)
+    body: JSON.stringify(order),
+    signal: /** @type {any} */ (AbortSignal).timeout(ORDER_PATIENCE_MS)
   };
-  const response = await fetch('/order', request).catch(() => null);
-  const text = response ? await response.text() : 'The lab does not answer.';
+  const [status, text] =
+      await fetch('/order', request)
+          .then(async (reply) => /** @type {[number, string]} */ ([reply.status, await reply.text()]))
+          .catch(() => /** @type {[number, string]} */ ([
+                   UNKNOWN,
+                   `Unknown: the lab did not answer, so the order (${
+                       order.kind}) may yet be carried out, or may have been.`
+                 ]));
   const log = byId('log', HTMLElement);
   const [message, ...commands] = text.split('\n');
-  const entry = add(log, 'p', response && response.ok ? message : text, response && response.ok ? '' : 'bad');
-  if (response && response.ok && commands.length > 0) {
+  const entry =
+      add(log, 'p', status === DONE ? message : text,
+          status === DONE        ? '' :
+              status === UNKNOWN ? 'warn' :
+                                   'bad');
+  if (status === DONE && commands.length > 0) {
     add(entry, 'code', commands.join('\n')).style.whiteSpace = 'pre-wrap';
     add(entry, 'button', 'Copy').onclick = () => navigator.clipboard.writeText(commands.join('\n'));
   }
@@ -72,7 +88,7 @@ function showUndoable(id, action, entries) {
 /**
  * @param {Moment} now
  * @param {number} leastUs What the links allow at best.
- * @returns {[boolean, string]} Whether all is well, and what has become of 200 µs.
+ * @returns {[boolean, string]} Whether it is as tight as it can be, and what has become of 200 µs.
  */
 function tightness(now, leastUs) {
   if (numberOf(now.half_width_p99_us) <= TIGHT_US) return [true, 'met'];
@@ -85,6 +101,28 @@ function tightness(now, leastUs) {
 }
 
 /**
+ * A sentence for each kind of trouble, with the first few names. Each device is named once.
+ * @param {Frame} frame
+ */
+function troubles(frame) {
+  /** @type {Map<string, string[]>} */
+  const names = new Map();
+  frame.state.forEach((state, device) => {
+    const kinds = [
+      state & STATE_FLAGGED && 'Flagged', state & STATE_FAULTY && 'Faulty',
+      ['Off', 'Unsynchronized', 'In holdover'][state & 3], frame.half[device] > TIGHT_US && 'Wide'
+    ];
+    const kind = kinds.find(Boolean);
+    if (kind && !names.has(kind)) names.set(kind, []);
+    if (kind) names.get(kind)?.push(`lab-${device}`);
+  });
+  return [...names].map(([kind, all]) => {
+    const more = all.length > MOST_NAMED ? ` and ${show(all.length - MOST_NAMED)} more` : '';
+    return `${kind}: ${all.slice(0, MOST_NAMED).join(', ')}${more}.`;
+  });
+}
+
+/**
  * @param {LiveFrame} frame
  * @param {Moment} now
  * @param {number} leastUs
@@ -92,7 +130,11 @@ function tightness(now, leastUs) {
 function showNow(frame, now, leastUs) {
   const {whole, text} = census(frame);
   const [tight, words] = tightness(now, leastUs);
-  showVerdict(whole && tight && !now.flagged, `${text}. 200 µs is ${words}.`);
+  const split = numberOf(now.components) > 1 ? [`The mine is split into ${now.components} parts.`] : [];
+  const well = whole && tight && !now.flagged && split.length === 0;
+  showVerdict(
+      well && words !== 'met' ? 'Wider than 200 µs.' : well,
+      [...split, `${text}.`, `200 µs is ${words}.`, ...troubles(frame)].join(' '));
   const ofAll = (/** @type {number} */ count) => `${show(Math.round(count))} of ${show(frame.state.length)}`;
   showCards(byId('cards', HTMLElement), [
     ['Running', ofAll(numberOf(now.sound) + numberOf(now.faulty))],

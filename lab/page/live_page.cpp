@@ -68,6 +68,8 @@ struct LivePage::State {
     server.routes().Post("/order", [this](const Request& request, Response& response) {
       try {
         response.set_content(carry_out(*mine, folder, request.body), kPlainText);
+      } catch (const lab::UnknownOutcome& error) {
+        refuse(response, 504, fmt::format("Unknown: {}", error.what()));
       } catch (const BadInput& error) {
         refuse(response, 400, error.what());
       }

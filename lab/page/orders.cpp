@@ -97,6 +97,10 @@ std::string interval_text(const Answer& answer) {
 std::string stamp(lab::Control& mine, const std::filesystem::path& folder, const json& order) {
   const lab::DeviceNumber device = device_in(order, mine.scenario());
   const ipc::Stamped stamped = mine.stamp(device, sha256(bytes_of(order.at("text").get<std::string>())));
+  if (stamped.in_doubt) {
+    throw lab::UnknownOutcome(
+        fmt::format("{} may yet issue the stamp: {}", lab::name_of(device), stamped.error));
+  }
   if (!stamped.error.empty())
     throw BadInput(fmt::format("{} gave no stamp: {}", lab::name_of(device), stamped.error));
   return fmt::format(

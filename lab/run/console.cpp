@@ -26,7 +26,7 @@ Result Console::call(std::function<void(std::function<void(Result)>)> work) {
       }
     });
   }
-  if (future.wait_for(kPatience) != std::future_status::ready) throw BadInput("no reply within 10 s");
+  if (future.wait_for(kPatience) != std::future_status::ready) throw UnknownOutcome("no reply within 10 s");
   try {
     return future.get();
   } catch (const std::future_error&) {

@@ -6,11 +6,17 @@
 #include <vector>
 
 #include "common/base/answer.h"
+#include "common/base/error.h"
 #include "common/crypto/crypto.h"
 #include "host/ipc/protocol.h"
 #include "lab/world/scenario.h"
 
 namespace meshtime::lab {
+
+/// What was asked for may have been done, or may yet be.
+struct UnknownOutcome : BadInput {
+  using BadInput::BadInput;
+};
 
 struct DeviceView {
   DeviceNumber device = 0;

@@ -66,10 +66,28 @@ class Pages(unittest.TestCase):
         self.assertRegex(self.browser.text("#verdict"),
                          r"^Not healthy. No promise was broken. [1-9] of \d+ goals were missed \(.*stamp wait")
 
+    def test_a_death_that_was_ordered_is_not_red(self) -> None:
+        self.open_report('event = [{at_s = 120, do = "kill", devices = [26]}]')
+        self.assertRegex(self.browser.text("#verdict.good"), r"^Healthy.* 26 of 27 devices are synchronized, 1 off")
+
+    def test_a_report_that_misses_200_us_is_never_green(self) -> None:
+        self.open_report("radio.outward_bias_us = 400\n")
+        self.assertRegex(self.browser.text("#verdict.warn"), r"^Wider than 200 µs. .* not owed, as the links allow")
+
+    def test_the_tables_of_a_report_fit_a_phone(self) -> None:
+        self.open_report(ACCIDENT)
+        self.browser.call("/goog/cdp/execute", {"cmd": "Emulation.setDeviceMetricsOverride", "params": {
+            "width": 360, "height": 700, "deviceScaleFactor": 1, "mobile": False}})
+        self.browser.click("#figures summary")
+        edges = self.browser.run(
+            "return [...document.querySelectorAll('table')].map((table) => table.getBoundingClientRect().right)")
+        self.assertEqual(len(edges), 3)
+        self.assertLessEqual(max(edges), 360)
+
     def test_report_of_an_accident_by_touch_and_keyboard(self) -> None:
         self.open_report(ACCIDENT)
         page = self.browser
-        self.assertRegex(page.text("#verdict"), r"^Not healthy.* of 28 devices are synchronized, 2 off")
+        self.assertRegex(page.text("#verdict"), r"^(Healthy|Wider than 200 µs).* of 28 devices are synchronized, 2 off")
         self.assertRegex(page.text("#events"), r"100 s burst lab-3 Show 100.5 s 130.5 s cut decline@525 Show")
         self.assertLessEqual({"burst", "cut", "kill"}, set(page.call("/execute/async", {"script": LABELS, "args": []})))
         self.assertGreater(page.run(PIXELS, ["#ff5fd2"]), 20, "dead devices")
@@ -120,12 +138,14 @@ class Pages(unittest.TestCase):
         page.click("#lie button")
         page.wait_for("#cards", r"Flagged 1")
         page.wait_for(".readout", r"^lab-8 .*faulty, flagged")
-        page.wait_for("#verdict", r"^Not healthy.*1 faulty")
+        page.wait_for("#verdict", r"^Not healthy.*1 faulty.* Flagged: lab-8\.")
         page.tap("#lies button")
         page.wait_for("#cards", r"Flagged 0")
 
         page.type("#place", "decline@525")
         page.click("#cut button")
+        page.wait_for("#cards", r"Groups / parts \d / 2")
+        self.assertRegex(page.text("#verdict"), r"^Not healthy. The mine is split into 2 parts")
         page.wait_for("#cards", r"Groups / parts 2 / 2")
         page.click("#cuts button")
         page.wait_for("#cards", r"Groups / parts 1 / 1")
@@ -136,15 +156,20 @@ class Pages(unittest.TestCase):
         page.wait_for("#log .bad", r"<i>side")
 
         os.kill(int((self.folder / "mine/devices/26/pid").read_text()), signal.SIGKILL)
-        page.wait_for("#verdict", r"^Not healthy. 26 of 27 devices are synchronized, 1 off")
+        page.wait_for("#verdict", r"^Not healthy. 26 of 27 devices are synchronized, 1 off.* Off: lab-26\.")
 
         lab.send_signal(signal.SIGSTOP)
         try:
             page.wait_for("#link", "^Not live")
+            self.assertRegex(page.text("#verdict"), r"^Unknown")
         finally:
             lab.send_signal(signal.SIGCONT)
         page.wait_for("#link", "^live")
+        page.wait_for("#verdict", r"^Not healthy")
 
         lab.terminate()
         self.assertEqual(lab.wait(), 0)
         page.wait_for("#link", "does not answer")
+        self.assertRegex(page.text("#verdict"), r"^Unknown")
+        page.click("#cut button")
+        page.wait_for("#log .warn", r"^Unknown: the lab did not answer, so the order \(cut\) may")

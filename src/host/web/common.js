@@ -82,19 +82,22 @@ function addTable(parent, header, rows) {
 
 /**
  * Fills the element `verdict`, with which every page begins.
- * @param {boolean} healthy
+ * @param {boolean | string} healthy Or the first words of a verdict that is neither, which is shown in amber.
  * @param {string} sentences
  */
 function showVerdict(healthy, sentences) {
   const verdict = byId('verdict', HTMLElement);
-  const text = `${healthy ? 'Healthy.' : 'Not healthy.'} ${sentences}`;
+  const [words, look] = typeof healthy === 'string' ? [healthy, 'warn'] :
+      healthy                                       ? ['Healthy.', 'good'] :
+                                                      ['Not healthy.', 'bad'];
+  const text = `${words} ${sentences}`;
   if (verdict.textContent !== text) verdict.textContent = text;  // A screen reader says it at each change.
-  verdict.className = healthy ? 'good' : 'bad';
+  verdict.className = look;
 }
 
 /**
  * Fetches JSON again and again for ever. When the server has given no news for five seconds, whether it is
- * gone or hung, the element `link` says so and the page is greyed.
+ * gone or hung, the verdict is "Unknown", the element `link` says why, and the rest is greyed.
  * @template State
  * @param {() => string} url
  * @param {(state: State) => string | null} take Returns what `link` should say, or null if nothing is new.
@@ -116,6 +119,7 @@ async function poll(url, take, pauseMs = 500) {
     link.className = stale ? 'bad' : 'faint';
     if (news) link.textContent = news;
     if (stale) {
+      showVerdict('Unknown.', 'There is no news from the server, so what is shown below is old.');
       link.textContent = `Not live: the server ${state ? 'has no news' : 'does not answer'}. ` +
           `This is how things stood ${Math.round(silentMs / 1000)} s ago.`;
     }
