@@ -116,6 +116,39 @@ void add_stamps(const Index& index, Figures& figures) {
   figures["burst_wait_p99_ms"] = percentile(burst_waits, 0.99);
 }
 
+/// Of the issued stamps that are at least `within` old when the run ends, those that were archived that soon.
+double archived_share(const Index& index, bool burst, std::optional<Nanos> within) {
+  double due = 0;
+  double archived = 0;
+  for (const StampRow& stamp : index.outcome().stamps) {
+    if (!stamp.issued_ns || stamp.burst != burst || !counts(index, stamp.seen)) continue;
+    const Nanos by = within ? stamp.seen.true_ns + *within : index.end_ns();
+    if (by > index.end_ns()) continue;
+    due += 1;
+    archived += stamp.archived_ns && *stamp.archived_ns <= by ? 1 : 0;
+  }
+  return std::ranges::any_of(index.setup().sites, &Site::gateway) ? ratio(archived, due) : kNotKnown;
+}
+
+void add_archive(const Index& index, Figures& figures) {
+  figures["archived_in_30s_share"] = archived_share(index, false, 30 * kSecond);
+  figures["archived_in_120s_share"] = archived_share(index, false, 120 * kSecond);
+  figures["burst_archived_in_600s_share"] = archived_share(index, true, 600 * kSecond);
+  figures["burst_archived_share"] = archived_share(index, true, std::nullopt);
+}
+
+/// For how long over 1% of those with a quorum in reach were in holdover. A round stands for the time to the
+/// next.
+double holdover_seconds(const Index& index) {
+  const std::span<const Round> rounds = index.rounds(index.settled_ns(), index.end_ns());
+  Nanos total = 0;
+  for (std::size_t i = 0; i < rounds.size(); ++i) {
+    const Nanos next = i + 1 < rounds.size() ? rounds[i + 1].true_ns : index.end_ns();
+    if (holdover_share(index, rounds[i].true_ns, next) > 0.01) total += next - rounds[i].true_ns;
+  }
+  return in_seconds(total);
+}
+
 void add_costs(const Outcome& outcome, Figures& figures) {
   const RadioTotals& radio = outcome.radio;
   figures["time_frames_per_s"] = ratio(static_cast<double>(radio.time_frames), radio.device_seconds);
@@ -212,6 +245,8 @@ Figures figures_of(const Index& index, const std::vector<Moment>& timeline,
   add_errors(index, figures);
   add_rounds(index, timeline, figures);
   add_stamps(index, figures);
+  add_archive(index, figures);
+  figures["holdover_s"] = holdover_seconds(index);
   add_costs(outcome, figures);
   add_power(outcome, figures);
   add_faults(index, figures);

@@ -157,6 +157,69 @@ TEST(Goals, OneThatIsStillFailingIsNeverDropped) {
   EXPECT_TRUE(goal(run, "99% group tight after").open());
 }
 
+TEST(Goals, SparseRoundsLeaveNoneOpen) {
+  Outcome run = blackout_run(61);
+  std::erase_if(run.answers, [](const AnswerRow& row) { return row.round > 20 && row.round % 75 != 0; });
+  EXPECT_TRUE(goal(run, "99% group tight after").missed());
+}
+
+Outcome working_run(int seconds) {
+  Outcome run = calm_run(seconds);
+  run.setup.batteries = true;
+  run.setup.channels = 16;
+  for (Device device = 0; device < kDevices; ++device)
+    run.setup.sites[device].neighbours = {0, 1, 2, 3, 4, 5, 6, 7};
+  return run;
+}
+
+TEST(Goals, AnAccidentIsWatchedThroughAllItsLosses) {
+  Outcome run = working_run(600);
+  run.seatings = {{0, {2, 3, 4}, 2}};
+  run.events = {{"kill", at(100.5), std::nullopt, {0, 1}, "kept", {{"most_relied_on", 2}}}, {"cut", at(105)}};
+  during(run, 105, 600, [](Observation& seen) {
+    seen.component = seen.device == 9 ? 1 : 0;
+    if (seen.device == 9 || seen.true_ns < at(200)) seen.answer.status = Status::holdover;
+  });
+  EXPECT_EQ(goal(run, "99% of those with a quorum").value, 99.5);
+  EXPECT_TRUE(goal(run, "99% of those with a quorum").missed());
+  EXPECT_TRUE(goal(run, "holdover with a quorum").missed());
+  EXPECT_EQ(Analysis(run).figures.at("holdover_s"), 94);
+}
+
+TEST(Goals, AWorkingMineArchivesItsStampsSoonAndABurstsLater) {
+  Outcome run = working_run(1'000);
+  run.setup.sites[0].gateway = true;
+  add_stamp(run, 1, 30).archived_ns = at(45);
+  add_stamp(run, 1, 40).archived_ns = at(161);
+  add_stamp(run, 1, 900);
+  add_stamp(run, 1, 300).archived_ns = at(890);
+  run.stamps.back().burst = true;
+  EXPECT_EQ(goal(run, "stamps in an archive within 120 s").value, 50);
+  EXPECT_TRUE(goal(run, "stamps in an archive within 120 s").missed());
+  EXPECT_EQ(goal(run, "a burst's stamps in an archive within").value, 100);
+}
+
+TEST(Goals, AWorkingMinesLimitsFollowItsNeighboursAndLoss) {
+  Outcome run = working_run(200);
+  EXPECT_EQ(goal(run, "half-width").limit.most, 200);
+  run.setup.loss = 0.25;
+  EXPECT_EQ(goal(run, "half-width").limit.most, 500);
+  for (Site& site : run.setup.sites) site.neighbours.resize(4);
+  EXPECT_EQ(goal(run, "half-width, p99, over").limit.most, 3);
+}
+
+TEST(Goals, AStopMustNotWidenTheOthers) {
+  Outcome run = calm_run(400);
+  run.events = {{"stop", at(100), at(104), {3}}};
+  during(run, 104, 400, [](Observation& seen) {
+    if (seen.device == 3) seen.answer.counter.ns -= 104 * kSecond;
+  });
+  silence(answer(run, 110, 3));
+  EXPECT_EQ(goal(run, "the others' widest").value, 1);
+  place(answer(run, 300, 5), 0, 151 * kMicrosecond);
+  EXPECT_TRUE(goal(run, "the others' widest").missed());
+}
+
 TEST(Goals, ABlackoutWithFeedsMustEndAnchored) {
   Outcome run = blackout_run(70);
   run.setup.sites[0].anchor = true;

@@ -15,6 +15,7 @@ void add_goals_of_event(EventGoals& goals, const std::vector<FaultResponse>& res
   const std::string& action = goals.event.action;
   if (action == "cut") return add_cut_goals(goals);
   if (action == "kill") return add_kill_goals(goals);
+  if (action == "stop") return add_stop_goals(goals);
   if (action == "lie" || action == "clock_fault" || action == "anchor_lie")
     return add_fault_goals(goals, responses);
   add_event_goals(goals);

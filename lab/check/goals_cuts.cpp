@@ -141,12 +141,13 @@ void add_cut_goals(EventGoals& goals) {
   if (!flaps(goals.event)) {
     const std::set<Device> flapping = flapping_devices(goals.index);
     const DeviceFilter steady = [&](Device device) { return !flapping.contains(device); };
-    goals.add_recovery("each side has its own group after", start, goals.end, {30}, [&](const Round& round) {
-      const DeviceFilter counted = [&](Device device) {
-        return steady(device) && !is_restarting(goals.index, device, round, start + kSettling);
-      };
-      return one_group_each(round, counted) && groups_apart(round, counted);
-    });
+    goals.add_recovery(
+        "each side has its own group after", start, goals.end, {30, 15}, [&](const Round& round) {
+          const DeviceFilter counted = [&](Device device) {
+            return steady(device) && !is_restarting(goals.index, device, round, start + kSettling);
+          };
+          return one_group_each(round, counted) && groups_apart(round, counted);
+        });
     goals.add_half_width("group half-width from 120 s on, p99", start + kSettling, goals.end,
                          &Answer::group_interval, steady);
     if (const auto later = goals.index.rounds(start + 60 * kSecond, goals.end); !later.empty()) {
@@ -159,6 +160,14 @@ void add_cut_goals(EventGoals& goals) {
     add_heal_goals(goals);
   }
   if (!goals.ends || goals.overlapped_by("cut", goals.end, goals.end + kCourse)) return;
+  if (flaps(goals.event)) {
+    const double usual = usual_us(goals.index, start);
+    goals.add_share_again(
+        "99% within 1.5 times the usual width after the heal", goals.end, {120, 30},
+        [&](const Answer& answer) { return half_width_us(answer.interval) <= 1.5 * usual; });
+    if (goals.standard.working)
+      goals.add_share_again("99% tight after the heal", goals.end, {60, 30}, is_tight);
+  }
   goals.add_recovery("all synchronized, and 99% tight, after the heal", goals.end,
                      goals.next_disturbance(goals.end), {300}, [&](const Round& round) {
                        const Moment& moment = goals.moment(round);

@@ -125,6 +125,20 @@ double last_tight_answer_s(const EventGoals& goals) {
   return last;
 }
 
+void add_drain_goal(EventGoals& goals) {
+  std::vector<double> all;
+  double most = kNotKnown;
+  for (const PowerRow& row : goals.index.outcome().power) {
+    if (goals.chose(row.device)) continue;
+    all.push_back(row.current_ma());
+    if (std::ranges::any_of(goals.index.setup().sites.at(row.device).neighbours,
+                            [&](Device near) { return goals.chose(near); }))
+      most = std::fmax(most, row.current_ma());
+  }
+  if (!std::isnan(most))
+    goals.add("its worst neighbour's current, over the median", "x", most / percentile(all, 0.5), {2.5, 1.5});
+}
+
 }  // namespace
 
 void add_event_goals(EventGoals& goals) {
@@ -153,6 +167,7 @@ void add_fault_goals(EventGoals& goals, const std::vector<FaultResponse>& respon
               100 * holdover_share(goals.index, goals.event.from_ns, goals.end), {1, 0});
     goals.add_half_width("half-width of the others, p99", goals.event.from_ns, goals.end, &Answer::interval);
   }
+  if (goals.event.detail == "drain") add_drain_goal(goals);
   if (goals.event.action == "clock_fault" && value_of(goals.event, "rate_ppm") != 0) {
     goals.add("a broken crystal's last tight answer comes after", "s", last_tight_answer_s(goals), {10});
   }

@@ -27,14 +27,31 @@ void add_record_goals(EventGoals& goals) {
   if (large_fall) goals.add("the oldest of them was issued before it by", "s", oldest_s, {60, 10});
 }
 
+/// Those whose part of the mine still holds a quorum when the next disturbance comes.
+std::set<Device> kept_their_quorum(const EventGoals& goals) {
+  const auto rounds = goals.index.rounds(goals.event.from_ns, goals.next_disturbance(goals.event.from_ns));
+  std::set<Device> kept;
+  if (rounds.empty()) return kept;
+  const Quorums quorums(goals.index, rounds.back());
+  for (const Observation* seen : rounds.back().sound) {
+    if (quorums.held_by_part_of(*seen)) kept.insert(seen->device);
+  }
+  return kept;
+}
+
 void add_datum_loss_goals(EventGoals& goals) {
   const Nanos from = goals.event.from_ns;
-  goals.add_share_again("99% group tight again after the loss", from, {10, 5}, is_group_tight);
-  goals.add_share_again("99% tight again after the loss", from, {120, 45}, is_tight);
+  const bool working = goals.standard.working;
+  const std::set<Device> kept = kept_their_quorum(goals);
+  goals.add_share_again("99% group tight again after the loss", from, working ? Limit{30, 10} : Limit{10, 5},
+                        is_group_tight);
+  goals.add_share_again("99% of those with a quorum are tight again after", from,
+                        working ? Limit{90, 30} : Limit{120, 45}, is_tight,
+                        [&](Device device) { return kept.empty() || kept.contains(device); });
   double widest_us = kNotKnown;
   for (const Round& round : goals.index.rounds(from, goals.next_disturbance(from)))
     widest_us = std::fmax(widest_us, goals.moment(round).half_width_p99_us);
-  goals.add("the widest round meanwhile, p99", "ms", widest_us / 1e3, {5});
+  goals.add("the widest round meanwhile, p99", "ms", widest_us / 1e3, {working ? kInfinity : 5});
 }
 
 bool feeds_up(const EventGoals& goals) {
@@ -45,9 +62,12 @@ bool feeds_up(const EventGoals& goals) {
 }
 
 void add_blackout_goals(EventGoals& goals) {
-  goals.add_share_again("99% group tight after the blackout", goals.end, {60, 20}, is_group_tight);
+  const bool lied_to = goals.overlapped_by("lie", goals.end, goals.end);
+  goals.add_share_again("99% group tight after the blackout", goals.end,
+                        lied_to ? Limit{120, 60} : Limit{60, 20}, is_group_tight);
   if (feeds_up(goals)) {
-    return goals.add_share_again("99% tight and anchored after the blackout", goals.end, {90, 45},
+    return goals.add_share_again("99% tight and anchored after the blackout", goals.end,
+                                 lied_to ? Limit{120, 60} : Limit{90, 45},
                                  [](const Answer& answer) { return is_tight(answer) && answer.anchored; });
   }
   goals.add_share_again("99% tight after the blackout, with no feeds", goals.end, {}, is_tight);
@@ -61,7 +81,9 @@ void add_restart_goals(EventGoals& goals) {
     return goals.chose(seen->device) && !quorums.held_by_part_of(*seen);
   });
   // Restarts that follow closely touch other devices, so they do not end the watch.
-  const Limit limit = pocket ? Limit{60, 20} : Limit{goals.standard.field ? 60.0 : 30.0};
+  const bool crowded =
+      goals.overlapped_by("kill", goals.event.from_ns - 5 * kSecond, goals.end + 5 * kSecond);
+  const Limit limit = pocket ? Limit{60, 20} : goals.standard.field || crowded ? Limit{60, 30} : Limit{30};
   goals.add_recovery(
       pocket ? "with no quorum, the restarted are group tight after"
              : "the slowest restarted device is tight after",
@@ -80,6 +102,19 @@ void add_restart_goals(EventGoals& goals) {
 
 }  // namespace
 
+void add_stop_goals(EventGoals& goals) {
+  const std::vector<Event>& events = goals.index.outcome().events;
+  if (&goals.event != &*std::ranges::find(events, "stop", &Event::action)) return;
+  const Nanos from = goals.event.from_ns;
+  const auto other = std::ranges::find_if(events, [&](const Event& event) {
+    return event.from_ns > from && event.action != "stop" && disturbs(event);
+  });
+  const double widest_us =
+      widest_settled_us(goals.index, from, other == events.end() ? goals.index.end_ns() : other->from_ns);
+  goals.add("the others' widest answer, over the usual", "x", widest_us / usual_us(goals.index, from),
+            {1.5, 1.1});
+}
+
 void add_kill_goals(EventGoals& goals) {
   const Event& event = goals.event;
   if (loses_disks(event)) add_record_goals(goals);
@@ -87,7 +122,8 @@ void add_kill_goals(EventGoals& goals) {
   if (relied_on && event.devices.size() <= 2) add_datum_loss_goals(goals);
   if (!goals.ends) return;
   if (relied_on)
-    return goals.add_share_again("99% tight again after their return", goals.end, {120}, is_tight);
+    return goals.add_share_again("99% tight again after their return", goals.end,
+                                 event.devices.size() > 2 ? Limit{60, 30} : Limit{120}, is_tight);
   if (is_blackout(goals.index, event)) return add_blackout_goals(goals);
   add_restart_goals(goals);
 }

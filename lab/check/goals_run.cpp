@@ -77,8 +77,9 @@ class RunGoals {
       add("CPU of the median process", "%", "cpu_p50_percent", {0.15, 0.08});
     }
     if (index_.setup().batteries) {
-      add("current of the median device", "mA", "current_p50_ma", {standard_.everyday ? 1.2 : 1.5, 0.5});
-      add("current, p99", "mA", "current_p99_ma", {standard_.everyday ? 3 : kInfinity, 1.5});
+      add("current of the median device", "mA", "current_p50_ma",
+          standard_.everyday ? standard_.current_ma : Limit{1.5});
+      add("current, p99", "mA", "current_p99_ma", standard_.everyday ? standard_.current_p99_ma : Limit{});
     }
     if (figures_.contains("health_bytes_per_s"))
       add("health bytes of a device", "/s", "health_bytes_per_s", {20});
@@ -87,7 +88,9 @@ class RunGoals {
   void add_cold_start() {
     if (!standard_.reachable)
       return add("cold start: 99% synchronized after", "s", "most_synchronized_s", {});
-    const Limit limit = standard_.field ? Limit{180, 60} : Limit{75, 30};
+    const bool lied_to = std::ranges::any_of(
+        index_.outcome().faults, [&](const FaultRow& fault) { return index_.seconds(fault.from_ns) < 30; });
+    const Limit limit = standard_.field ? Limit{180, 60} : lied_to ? Limit{120, 60} : Limit{75, 30};
     const auto early = index_.rounds(index_.setup().start_ns, index_.setup().start_ns + 60 * kSecond);
     if (early.empty() || early.back().sound.empty() ||
         Quorums(index_, early.back()).held_by_part_of(*early.back().sound.front())) {
@@ -104,11 +107,18 @@ class RunGoals {
       return event.action == "cut" || event.action == "traffic" || event.action == "link" ||
              is_blackout(index_, event);
     });
-    const Limit holdover = standard_.everyday ? Limit{0} : Limit{divided ? kInfinity : 1, 0};
+    const bool accident = any_event([](const Event& e) { return e.action == "cut" && !e.to_ns; });
+    Limit holdover = standard_.everyday ? standard_.holdover_percent : Limit{divided ? kInfinity : 1, 0};
+    if (standard_.working && accident) holdover = {0};
     if (!std::isnan(figures_.at("holdover_share")))
       add("holdover with a quorum in reach", "%", "holdover_share", holdover);
     if (!divided && !standard_.undisturbed && standard_.reachable)
       add("answers that are group tight", "%", "group_tight_share", {.aim = 99, .least = 97});
+    if (!divided && standard_.reachable &&
+        any_event([](const Event& e) { return e.action == "kill" && e.to_ns; })) {
+      add("the widest answer, but for restarted devices'", "ms",
+          widest_settled_us(index_, index_.settled_ns(), index_.end_ns()) / 1e3, {5, 1});
+    }
     const bool fed = std::ranges::any_of(index_.setup().sites, &Site::anchor) &&
                      !any_event([](const Event& event) { return event.action == "anchor_down"; });
     if (standard_.everyday && fed) add("answers that are anchored", "%", "anchored_share", {.least = 100});
@@ -116,22 +126,15 @@ class RunGoals {
       add("faults move the mine's rate by", "ppm", "drag_ppm", {.most = 1, .least = -1});
   }
 
-  [[nodiscard]] Limit everyday_width() const {
-    if (standard_.field) return {200, 150};
-    if (index_.setup().tolerated_faults == 0) return {60, 50};
-    return std::ranges::any_of(index_.setup().sites, &Site::gateway) ? Limit{150} : Limit{115, 90};
-  }
-
   void add_widths() {
-    if (!standard_.reachable) {
-      const Limit limit = standard_.slow ? Limit{5, 2.5} : Limit{1.5, 1.2};
+    if (standard_.over_the_limit) {
       return add("half-width, p99, over the physical limit", "x",
                  figures_.at("half_width_p99_us") / figures_.at("limit_p99_us"),
-                 standard_.everyday ? limit : Limit{});
+                 standard_.everyday ? *standard_.over_the_limit : Limit{});
     }
     const bool trusting = index_.setup().tolerated_faults == 0;
     if (standard_.everyday && !standard_.slews) {
-      add("half-width, p99", "us", "half_width_p99_us", everyday_width());
+      add("half-width, p99", "us", "half_width_p99_us", standard_.half_width_us);
       add("worst device", "us", "worst_device_us", {standard_.field ? kInfinity : kTightUs});
       add("spread of all clocks, p99", "us", "spread_p99_us", {standard_.field ? kInfinity : 20});
       add("error against true time when anchored, p99", "us", "anchored_error_p99_us",
@@ -188,18 +191,26 @@ class RunGoals {
     const bool owed = standard_.everyday && !standard_.slow;
     if (standard_.everyday) add("stamps issued with 3 copies", "%", "three_copies_share", {.least = 99});
     if (!std::isnan(figures_.at("stamp_wait_p99_ms"))) {
-      const Limit wait = standard_.field ? Limit{500, 150} : Limit{35, 20};
-      add("stamp wait, p99", "ms", "stamp_wait_p99_ms", owed ? wait : Limit{});
+      add("stamp wait, p99", "ms", "stamp_wait_p99_ms", owed ? standard_.wait_ms : Limit{});
     }
     if (!std::isnan(figures_.at("burst_wait_p99_ms"))) {
-      const Limit wait = standard_.field ? Limit{3'000, 1'500} : Limit{400, 200};
-      add("stamp wait in bursts, p99", "ms", "burst_wait_p99_ms", owed ? wait : Limit{});
+      add("stamp wait in bursts, p99", "ms", "burst_wait_p99_ms", owed ? standard_.burst_wait_ms : Limit{});
     }
   }
 
   void add_archive() {
     if (std::ranges::none_of(index_.setup().sites, &Site::gateway) || figures_.at("stamps_asked") == 0)
       return;
+    if (standard_.working) {
+      const auto least = [&](double percent) {
+        return Limit{.least = standard_.everyday ? percent : -kInfinity};
+      };
+      add("stamps in an archive within 120 s", "%", "archived_in_120s_share", least(97));
+      add("stamps in an archive within 30 s", "%", "archived_in_30s_share", {.aim = 99});
+      if (!std::isnan(figures_.at("burst_archived_in_600s_share")))
+        add("a burst's stamps in an archive within 600 s", "%", "burst_archived_in_600s_share", least(99));
+      return add("a burst's stamps in an archive by the end", "%", "burst_archived_share", {});
+    }
     const auto span = static_cast<Nanos>(kArchiveSeconds) * kSecond;
     const double delay = archive_delay_p99_s(index_, span, [&](const StampRow& stamp) {
       return stamp.seen.true_ns >= index_.settled_ns() &&
@@ -221,18 +232,6 @@ class RunGoals {
 };
 
 }  // namespace
-
-Standard::Standard(const Index& index, const Figures& figures) {
-  constexpr std::size_t kSmallFrame = 127;
-  const Setup& setup = index.setup();
-  const std::vector<Event>& events = index.outcome().events;
-  reachable = !(figures.at("limit_p99_us") > kTightUs);
-  field = setup.batteries || setup.max_frame_bytes <= kSmallFrame;
-  slow = setup.frames_per_s < 1;
-  undisturbed = std::ranges::none_of(events, [](const Event& e) { return disturbs(e) || floods(e); });
-  everyday = undisturbed && index.outcome().faults.empty();
-  slews = std::ranges::any_of(events, [](const Event& e) { return e.action == "anchor_down" && e.to_ns; });
-}
 
 Goals whole_run_goals(const Index& index, const std::vector<Moment>& timeline, const Figures& figures,
                       const Standard& standard) {

@@ -137,13 +137,21 @@ bool loses_disks(const Event& event) {
   return event.action == "kill" && (!event.to_ns || event.detail == "old" || event.detail == "empty");
 }
 
+bool takes_away(const Event& event) {
+  return event.action == "kill" || event.action == "stop" || event.action == "revoke";
+}
+
+bool is_loss(const Event& event) { return takes_away(event) || event.action == "cut"; }
+
+bool restarts(const Event& event) { return takes_away(event) && event.to_ns; }
+
 bool disturbs(const Event& event) {
   return std::ranges::count(std::array{"cut", "traffic", "link", "new_era"}, event.action) > 0 ||
          stops_stamps(event);
 }
 
 bool stops_stamps(const Event& event) {
-  return event.action == "kill" || event.action == "pause" || event.action == "disk_full";
+  return takes_away(event) || event.action == "pause" || event.action == "disk_full";
 }
 
 bool floods(const Event& event) {

@@ -13,6 +13,8 @@ namespace meshtime::check {
 inline constexpr Nanos kTight = 200 * kMicrosecond;
 /// How long after a fault ends its device stays exempt, and how soon a provable fault must be flagged.
 inline constexpr Nanos kGrace = 60 * kSecond;
+/// A mine has this long to mend after it starts, and after anything but a fault disturbs it.
+inline constexpr Nanos kMending = 300 * kSecond;
 inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
 inline constexpr double kNotKnown = std::numeric_limits<double>::quiet_NaN();
 
@@ -89,6 +91,12 @@ const std::string& kind_of(const Event& event);
 bool caused(const Event& event, const FaultRow& fault);
 /// Whether the event destroys its devices, or restarts them with an old or empty disk.
 bool loses_disks(const Event& event);
+/// Whether its devices stop, or are shut out, for a while or for good.
+bool takes_away(const Event& event);
+/// The same, or a cut.
+bool is_loss(const Event& event);
+/// Whether its devices stop, and start again.
+bool restarts(const Event& event);
 /// Whether the event takes away devices, links, disks or air, so that the usual quality is not owed.
 bool disturbs(const Event& event);
 /// Whether its devices cannot save a record while it lasts.

@@ -5,13 +5,14 @@
 namespace meshtime::check {
 namespace {
 
-std::vector<Device> grow(const std::vector<Site>& sites, const std::vector<bool>& sound, Device first,
-                         Device second) {
+std::vector<Device> grow(const std::vector<Site>& sites, const std::vector<const Observation*>& sound,
+                         Device first, Device second) {
   std::vector<Device> reached{first, second};
   std::map<Device, int> ways{{first, 2}, {second, 2}};
   for (std::size_t next = 0; next < reached.size(); ++next) {
     for (const Device other : sites[reached[next]].neighbours) {
-      if (sound[other] && ++ways[other] == 2) reached.push_back(other);
+      if (sound[other] != nullptr && sound[other]->component == sound[first]->component && ++ways[other] == 2)
+        reached.push_back(other);
     }
   }
   return reached;
@@ -41,18 +42,22 @@ bool Quorums::held_by_part_of(const Observation& seen) const {
 
 std::vector<bool> well_linked(const Index& index, const Round& round) {
   const std::vector<Site>& sites = index.setup().sites;
-  std::vector<bool> sound(sites.size());
+  std::vector<const Observation*> sound(sites.size());
   std::uint32_t era = 0;
   for (const Observation* seen : round.sound) {
-    sound[seen->device] = true;
+    sound[seen->device] = seen;
     era = std::max(era, seen->answer.era);
   }
   std::vector<bool> linked(sites.size());
+  std::vector<bool> tried(sites.size());
   std::size_t largest = 0;
   for (Device device = 0; device < sites.size(); ++device) {
     for (const Device other : sites[device].neighbours) {
-      if (other < device || !sound[device] || !sound[other] || (linked[device] && linked[other])) continue;
+      if (other < device || sound[device] == nullptr || sound[other] == nullptr ||
+          sound[device]->component != sound[other]->component || (tried[device] && tried[other]))
+        continue;
       const std::vector<Device> reached = grow(sites, sound, device, other);
+      for (const Device member : reached) tried[member] = true;
       if (reached.size() <= largest) continue;
       largest = reached.size();
       linked.assign(sites.size(), false);

@@ -20,7 +20,8 @@ class Quorums {
 };
 
 /// By device: whether it is in the largest set of sound fixed devices that grows from two neighbours by
-/// adding each device with two neighbours in it. Cuts are not looked at. All false if that set has no quorum.
+/// adding each device with two neighbours in it. It stays within one part of the mine. All false if that set
+/// has no quorum.
 std::vector<bool> well_linked(const Index& index, const Round& round);
 
 }  // namespace meshtime::check

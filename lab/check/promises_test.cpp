@@ -301,6 +301,8 @@ TEST(Promise6, ServiceGoesOnButForAHandOver) {
   EXPECT_THAT(broken(stalled_run(150)), ElementsAre("no_service"));
   Outcome cut = stalled_run(150);
   cut.events.push_back({"cut", at(200), at(300)});
+  EXPECT_THAT(broken(cut), ElementsAre("slow_hand_over"));
+  cut.events.back().action = "link";
   EXPECT_THAT(broken(cut), IsEmpty());
 }
 
@@ -326,6 +328,117 @@ TEST(Promise7, LiarsMayMoveTheRateByOnePpmAndCrystalsByMore) {
       seen.answer.counter.ns += with_crystals ? gained : 0;
     });
     EXPECT_EQ(broken(run), ppb == -1'100 ? Kinds{"dragged"} : Kinds{}) << ppb;
+  }
+}
+
+TEST(Promise7, ALiarFromTheStartMayNotSetOrTurnTheRate) {
+  for (const auto& [ppb, from_s, allowed] :
+       {std::tuple{5'000, 0, true}, {237'000, 0, false}, {3'000, 500, false}}) {
+    Outcome run = calm_run(1'000);
+    add_lie(run, 4, "squat", 0, 0, 1'000);
+    during(run, from_s, 1'000, [ppb = ppb, from = at(from_s)](Observation& seen) {
+      place(seen, (seen.true_ns - from) / kSecond * ppb);
+    });
+    EXPECT_EQ(broken(run), allowed ? Kinds{} : Kinds{"dragged"}) << ppb;
+  }
+}
+
+TEST(Promise7, ARateThatNoCrystalHasIsCaughtThroughADisturbance) {
+  Outcome run = calm_run(1'000);
+  add_lie(run, 4, "squat", 0, 0, 1'000);
+  run.events.push_back({"traffic", at(0), at(1'000)});
+  during(run, 0, 1'000, [](Observation& seen) { place(seen, (seen.true_ns - kStart) / kSecond * 20'000); });
+  EXPECT_THAT(broken(run), ElementsAre("dragged"));
+}
+
+TEST(Promise7, AMineStartsOnATimeThatSoundDevicesKnew) {
+  constexpr Nanos kDay = 86'400 * kSecond;
+  for (const auto& [calendar, offset, allowed] : {std::tuple{"battery", 490 * kMillisecond, true},
+                                                  {"battery", 510 * kMillisecond, false},
+                                                  {"battery", -kDay, false},
+                                                  {"none", -kDay, true},
+                                                  {"none", kSecond - kDay, false}}) {
+    Outcome run = calm_run();
+    run.setup.calendar = calendar;
+    run.setup.calendar_error_ns = 500 * kMillisecond;
+    run.setup.roster_date_ns = kStart - kDay;
+    add_lie(run, 4, "found", 0, 0, 30);
+    during(run, 0, 200, [offset = offset](Observation& seen) { place(seen, offset); });
+    EXPECT_EQ(broken(run), allowed ? Kinds{} : Kinds{"chosen_start"}) << calendar << offset;
+  }
+}
+
+/// The last two devices die at 100 s, and a cut takes the one before them. The rest are in holdover for a
+/// while.
+Outcome bereaved_run(double seconds) {
+  Outcome run = calm_run(600);
+  run.seatings = {{0, {0, 1, 2, 7, 8}, 3}};
+  run.events = {{"kill", at(100), std::nullopt, {8, 9}, "kept"}, {"cut", at(105)}};
+  during(run, 100, 100 + seconds, [](Observation& seen) { seen.answer.status = Status::holdover; });
+  during(run, 105, 600, [](Observation& seen) {
+    if (seen.device != 7) return;
+    seen.component = 1;
+    seen.answer.status = Status::holdover;
+  });
+  std::erase_if(run.answers,
+                [](const AnswerRow& row) { return row.seen.device > 7 && row.seen.true_ns >= at(100); });
+  return run;
+}
+
+TEST(Promise7, ALossMayWidenTheSideWithTheQuorumForTwoMinutes) {
+  EXPECT_THAT(broken(bereaved_run(124)), IsEmpty());
+  Outcome run = bereaved_run(140);
+  EXPECT_THAT(broken(run), ElementsAre("slow_hand_over"));
+  run.seatings[0].voters = {0, 1, 7, 8, 9};
+  EXPECT_THAT(broken(run), IsEmpty());
+}
+
+TEST(Promise6, AnAnchorThatReturnsExcusesOnlyTheMineWideWidthOfItsSlew) {
+  Outcome run = stalled_run(150);
+  run.events.push_back({"anchor_down", at(10), at(20)});
+  EXPECT_THAT(broken(run), ElementsAre("no_service"));
+  for (const bool anchored : {false, true}) {
+    during(run, 200, 350, [&](Observation& seen) {
+      seen.answer.status = Status::synchronized;
+      seen.answer.anchored = anchored;
+      seen.answer.interval = {{seen.true_ns - kSecond}, {seen.true_ns + kSecond}};
+      seen.answer.true_interval = {{seen.true_ns}, {seen.true_ns}};
+    });
+    EXPECT_EQ(broken(run), anchored ? Kinds{"no_service"} : Kinds{});
+  }
+}
+
+TEST(Promise6, ALiarFromTheStartDoesNotSetTheUsualWidth) {
+  Outcome run = calm_run(1'000);
+  add_lie(run, 4, "squat", 0, 0, 1'000);
+  during(run, 0, 1'000, [](Observation& seen) { place(seen, 0, 4 * kMillisecond); });
+  EXPECT_THAT(broken(run), ElementsAre("no_service"));
+}
+
+/// From 50 s, devices 8 and 9 are in an era that is an hour ahead. At 100 s device 9 restarts in the first.
+Outcome run_back_to_the_first_era(const std::string& disk, double disk_age_s) {
+  Outcome run = calm_run();
+  run.events = {{"kill", at(99), at(100), {9}, disk, {{"disk_age_s", disk_age_s}}}};
+  during(run, 50, 200, [](Observation& seen) {
+    if (seen.device == 9 && seen.true_ns >= at(100)) {
+      seen.answer.boot = 9;
+    } else if (seen.device >= 8) {
+      place(seen, 3'600 * kSecond);
+      seen.answer.era = 1;
+      seen.answer.boot = 8;
+    }
+  });
+  return run;
+}
+
+TEST(Promise3, TimeMayRunBackOnlyIfNothingThatKnewItsEraSurvived) {
+  for (const auto& [disk, age_s, lost] :
+       {std::tuple{"empty", 0, true}, {"old", 60, true}, {"old", 30, false}, {"kept", 0, false}}) {
+    Outcome run = run_back_to_the_first_era(disk, age_s);
+    EXPECT_THAT(broken(run), ElementsAre("backward")) << "its neighbour knows";
+    std::erase_if(run.answers,
+                  [](const AnswerRow& row) { return row.seen.device == 8 && row.seen.true_ns > at(90); });
+    EXPECT_EQ(broken(run), lost ? Kinds{} : Kinds{"backward"}) << disk << age_s;
   }
 }
 

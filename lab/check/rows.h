@@ -147,7 +147,13 @@ struct Setup {
   Nanos tick_ns = 63;       ///< Rounded up.
   double frames_per_s = 2;  ///< Each device's budget of time frames.
   std::size_t max_frame_bytes = 1024;
+  std::int64_t channels = 1;
+  double loss = 0;
   bool batteries = false;
+  std::string calendar = "battery";  ///< Or `saved`, or `none`.
+  Nanos calendar_error_ns = 0;       ///< The most that a sound one is out at 0 s, its tick included.
+  Nanos roster_date_ns = 0;
+  Nanos start_within_ns = 0;
   std::vector<Tunnel> tunnels;
   std::vector<Site> sites;  ///< One for each device of the whole mine, by number.
 };

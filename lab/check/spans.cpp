@@ -6,6 +6,13 @@
 
 namespace meshtime::check {
 
+namespace {
+
+constexpr Nanos kOneAccident = 10 * kSecond;
+constexpr Nanos kMinute = 60 * kSecond;
+
+}  // namespace
+
 EventGoals::EventGoals(const Index& run, const std::vector<Moment>& timeline, const Standard& kind,
                        const Event& happening, Goals& goals)
     : index(run),
@@ -27,8 +34,11 @@ void EventGoals::add_recovery(std::string figure, Nanos from, Nanos until, Limit
                               const std::function<bool(const Round&)>& holds) {
   if (std::isfinite(limit.most))
     until = std::min(until, from + static_cast<Nanos>(std::max(2 * limit.most, 300.0) * 1e9));
-  const std::span<const Round> rounds = index.rounds(from, until);
-  if (rounds.empty()) return add(std::move(figure), "s", kNotKnown, limit, "no round came in time");
+  std::span<const Round> rounds = index.rounds(from, until);
+  // The round at the event's own instant is too early to show its harm, so a later one must confirm it.
+  if (const auto later = index.rounds(from, index.end_ns()); rounds.size() < 2)
+    rounds = later.first(std::min<std::size_t>(later.size(), 2));
+  if (rounds.empty()) return add(std::move(figure), "s", kNotKnown, limit, "the run ended first");
   std::size_t good = 0;
   for (std::size_t i = 0; i < rounds.size(); ++i) good = holds(rounds[i]) ? good : i + 1;
   const auto after = [&](std::size_t i) { return in_seconds(rounds[i].true_ns - from); };
@@ -38,19 +48,19 @@ void EventGoals::add_recovery(std::string figure, Nanos from, Nanos until, Limit
                fmt::format("not yet after {:.0f} s{}", after(good - 1),
                            interrupted ? ", when the next event came" : ""));
   }
-  if (good > 0) {
-    const bool undecided = after(good - 1) <= limit.most && after(good) > limit.most;
-    return add(std::move(figure), "s", after(good), limit,
-               undecided
-                   ? fmt::format("last seen failing after {:.1f} s: try a smaller sample_s", after(good - 1))
-                   : "");
-  }
-  // The round at the event's own instant is too early to show its harm, so a later one must confirm it.
-  if (rounds.size() > 1 && after(1) <= limit.most) return add(std::move(figure), "s", 0, limit);
-  add(std::move(figure), "s", kNotKnown, limit, "the rounds are too far apart to tell");
+  if (good == 0 && rounds.size() == 1)
+    return add(std::move(figure), "s", kNotKnown, limit, "the run ended first");
+  if (good == 0 && after(1) <= limit.most) return add(std::move(figure), "s", 0, limit);
+  good = std::max<std::size_t>(good, 1);
+  const bool undecided = after(good - 1) <= limit.most && after(good) > limit.most;
+  add(std::move(figure), "s", after(good), limit,
+      undecided
+          ? fmt::format("no round came from {:.1f} s until then: try a smaller sample_s", after(good - 1))
+          : "");
 }
 
-void EventGoals::add_share_again(std::string figure, Nanos from, Limit limit, bool (*good)(const Answer&),
+void EventGoals::add_share_again(std::string figure, Nanos from, Limit limit,
+                                 const std::function<bool(const Answer&)>& good,
                                  const DeviceFilter& counted) {
   add_recovery(std::move(figure), from, next_disturbance(from), standard.reachable ? limit : Limit{},
                [&](const Round& round) {
@@ -98,7 +108,8 @@ Nanos EventGoals::next_disturbance(Nanos from) const {
   for (const Event& other : index.outcome().events) {
     if (!disturbs(other)) continue;
     for (const Nanos edge : {other.from_ns, other.to_ns.value_or(next)}) {
-      if (edge > from) next = std::min(next, edge);
+      const bool same_accident = edge == other.from_ns && is_loss(other) && edge < from + kOneAccident;
+      if (edge > from && !same_accident) next = std::min(next, edge);
     }
   }
   return next;
@@ -106,6 +117,25 @@ Nanos EventGoals::next_disturbance(Nanos from) const {
 
 bool is_blackout(const Index& index, const Event& event) {
   return event.action == "kill" && event.to_ns && 2 * event.devices.size() > index.setup().sites.size();
+}
+
+double usual_us(const Index& index, Nanos at) {
+  std::vector<double> widths;
+  for (const Round& round : index.rounds(at - kMinute, at)) {
+    for (const Observation* seen : round.sound) widths.push_back(half_width_us(seen->answer.interval));
+  }
+  return percentile(widths, 0.99);
+}
+
+double widest_settled_us(const Index& index, Nanos from, Nanos to) {
+  double widest = kNotKnown;
+  for (const Round& round : index.rounds(from, to)) {
+    for (const Observation* seen : round.sound) {
+      if (seen->answer.counter.ns >= kMinute)
+        widest = std::fmax(widest, half_width_us(seen->answer.interval));
+    }
+  }
+  return widest;
 }
 
 Nanos burst_end(const Event& event) {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "lab/check/flags.h"
-#include "lab/check/goals.h"
+#include "lab/check/standard.h"
 
 namespace meshtime::check {
 
@@ -13,18 +13,6 @@ inline constexpr double kTightUs = 200;
 
 using DeviceFilter = std::function<bool(Device)>;
 using IntervalField = std::optional<Interval<MeshTime>> Answer::*;
-
-/// What kind of run it is, which decides the limits.
-struct Standard {
-  Standard(const Index& index, const Figures& figures);
-
-  bool reachable = true;    ///< The links allow 200 us.
-  bool field = false;       ///< Batteries or small frames.
-  bool slow = false;        ///< Less than one time frame a second.
-  bool undisturbed = true;  ///< By anything but tolerated faults.
-  bool everyday = true;     ///< By anything.
-  bool slews = false;       ///< An anchor returns, and while it is slewed to only the group interval is owed.
-};
 
 /// The goals of one event. Instants are true time, and spans are [from, to).
 class EventGoals {
@@ -40,8 +28,8 @@ class EventGoals {
   void add_recovery(std::string figure, Nanos from, Nanos until, Limit limit,
                     const std::function<bool(const Round&)>& holds);
   /// The same until the next disturbance, for `good` being true of 99% of the counted devices.
-  void add_share_again(std::string figure, Nanos from, Limit limit, bool (*good)(const Answer&),
-                       const DeviceFilter& counted = {});
+  void add_share_again(std::string figure, Nanos from, Limit limit,
+                       const std::function<bool(const Answer&)>& good, const DeviceFilter& counted = {});
   /// Adds the p99 over the sound answers of the span.
   void add_half_width(std::string figure, Nanos from, Nanos to, IntervalField interval,
                       const DeviceFilter& counted = {});
@@ -52,7 +40,8 @@ class EventGoals {
   [[nodiscard]] bool anchored(Nanos from, Nanos to) const;
   /// Whether an event of this kind, other than this one, lasts into [from, to].
   [[nodiscard]] bool overlapped_by(std::string_view action, Nanos from, Nanos to) const;
-  /// When the next event after `from` that may widen bounds begins or ends; else the end of the run.
+  /// When the next event after `from` that may widen bounds begins or ends; else the end of the run. Losses
+  /// that follow within seconds are part of the same accident.
   [[nodiscard]] Nanos next_disturbance(Nanos from) const;
 
   const Index& index;
@@ -71,6 +60,8 @@ Goals whole_run_goals(const Index& index, const std::vector<Moment>& timeline, c
                       const Standard& standard);
 void add_cut_goals(EventGoals& goals);
 void add_kill_goals(EventGoals& goals);
+/// One goal covers all the stops of a run.
+void add_stop_goals(EventGoals& goals);
 /// For a lie, a broken clock or a wrong feed.
 void add_fault_goals(EventGoals& goals, const std::vector<FaultResponse>& responses);
 /// For every other kind of event.
@@ -78,6 +69,10 @@ void add_event_goals(EventGoals& goals);
 
 /// Whether most of the mine loses its power, and gets it back.
 bool is_blackout(const Index& index, const Event& event);
+/// The p99 over the minute before that instant.
+double usual_us(const Index& index, Nanos at);
+/// The widest answer in [from, to), but for those of devices that started less than a minute before.
+double widest_settled_us(const Index& index, Nanos from, Nanos to);
 /// When the last stamp of a burst is asked for.
 Nanos burst_end(const Event& event);
 /// Over the counted stamps that sound devices issued. One that is not archived when the run ends is left out

@@ -142,10 +142,12 @@ std::string figure_block(const Analysis& analysis) {
     }
     return pairs.empty() ? "" : "figures:" + pairs + "\n";
   };
-  return line({"half_width_p99_us", "group_half_width_p99_us", "limit_p99_us", "holdover_share",
+  return line({"half_width_p99_us", "group_half_width_p99_us", "limit_p99_us", "holdover_share", "holdover_s",
                "most_tight_s"}) +
          line({"time_frames_per_s", "stamp_wait_p99_ms", "burst_wait_p99_ms", "stamps_not_recovered"}) +
-         line({"current_p50_ma", "current_p99_ma", "archive_delay_p99_s", "drag_ppm"}) +
+         line({"current_p50_ma", "current_p99_ma", "drag_ppm"}) +
+         line({"archived_in_30s_share", "archived_in_120s_share", "burst_archived_in_600s_share",
+               "burst_archived_share", "archive_delay_p99_s"}) +
          fmt::format("figures: violations={} goals_missed={} goals_open={}\n", analysis.violations.total(),
                      std::ranges::count_if(analysis.goals, &Goal::missed),
                      std::ranges::count_if(analysis.goals, &Goal::open));

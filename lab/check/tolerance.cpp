@@ -4,82 +4,26 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <set>
 
-#include "lab/check/parts.h"
 #include "lab/check/promises.h"
-#include "lab/check/timeline.h"
 
 namespace meshtime::check {
 namespace {
 
-/// A mine has this long to mend after it starts, and after anything but a fault disturbs it.
-constexpr Nanos kMending = 300 * kSecond;
-constexpr Nanos kHandOver = 120 * kSecond;
-/// Beside a liar the second-best path is the third-best, so some widening is the radio's doing.
-constexpr double kUsualWidths = 3;
 constexpr double kMostDragPpm = 1;
 /// A rate is measured over this long.
 constexpr Nanos kRateSpan = 100 * kSecond;
 /// The rate before a fault is the median of this many parts, as one may hold the slew of a hand-over.
 constexpr std::size_t kBaseParts = 5;
-
-/// Whether something other than a tolerated fault may be widening bounds, or turning clocks, at that time.
-bool excused(const Index& index, Nanos at) {
-  return std::ranges::any_of(index.outcome().events, [&](const Event& event) {
-    if (event.action == "anchor_down") return event.to_ns && *event.to_ns <= at;
-    const bool once = event.action == "new_era" || (event.action == "kill" && !event.to_ns);
-    if (once) return event.from_ns <= at && at < event.from_ns + kMending;
-    return disturbs(event) && lasts_into(event, at - kMending, at);
-  });
-}
-
-/// Follows one stretch of rounds with faulty devices and nothing else amiss.
-class Siege {
- public:
-  Siege(const Index& index, const Round& before)
-      : index_(index),
-        from_(before.true_ns),
-        tight_us_(std::max(in_micros(kTight), kUsualWidths * moment_of(before).half_width_p99_us)),
-        unserved_(index.setup().sites.size()) {}
-
-  void add(const Round& round, Nanos since_last) {
-    std::vector<Device> sound;
-    for (const Observation* seen : round.sound) sound.push_back(seen->device);
-    if (sound != sound_) owed_ = well_linked(index_, round);
-    sound_ = std::move(sound);
-    for (const Observation* seen : round.sound) {
-      const Answer& answer = seen->answer;
-      const bool served =
-          answer.status == Status::synchronized && half_width_us(answer.interval) <= tight_us_;
-      if (!served && owed_[seen->device]) unserved_[seen->device] += since_last;
-    }
-    to_ = round.true_ns;
-  }
-
-  void judge(Violations& found) const {
-    std::set<Nanos> onsets;
-    for (const FaultRow& fault : index_.outcome().faults) {
-      if (fault.from_ns <= to_ && fault.to_ns.value_or(to_) + kGrace >= from_) onsets.insert(fault.from_ns);
-    }
-    const Nanos allowed = static_cast<Nanos>(onsets.size()) * kHandOver + (to_ - from_) / 100;
-    for (Device device = 0; device < unserved_.size(); ++device) {
-      if (unserved_[device] <= allowed) continue;
-      found.add(kNoService, {to_, device,
-                             fmt::format("not synchronized within {:.0f} us for {:.0f} s of the last {:.0f}",
-                                         tight_us_, in_seconds(unserved_[device]), in_seconds(to_ - from_))});
-    }
-  }
-
- private:
-  const Index& index_;
-  Nanos from_;
-  Nanos to_ = 0;
-  double tight_us_;
-  std::vector<Device> sound_;
-  std::vector<bool> owed_;
-  std::vector<Nanos> unserved_;
-};
+/// A mine keeps a first rate that is this near the mean of the crystals that it sampled, which are about this
+/// many at most.
+constexpr double kFirstRatePpm = 6;
+constexpr double kCrystalsSampled = 100;
+/// An era starts no further past the last one's time than this, or than the other where only disks know it.
+constexpr Nanos kPastLastEra = 10 * kSecond;
+constexpr Nanos kPastLastEraOnDisk = 1'500 * kSecond;
 
 /// How fast a clock ran against its own crystal between two answers, if no anchor can have set its rate.
 double steering_ppm(const Answer& first, const Answer& last) {
@@ -108,56 +52,169 @@ bool crystals_undisturbed(const Index& index, Nanos from, Nanos to) {
   });
 }
 
-}  // namespace
-
-void check_service(const Index& index, Violations& found) {
-  if (index.setup().tolerated_faults == 0 || index.outcome().faults.empty()) return;
-  std::optional<Siege> siege;
-  const Round* last = nullptr;
-  bool started = false;
-  for (const Round& round : index.rounds()) {
-    const bool besieged = started && !round.faulty.empty() && !excused(index, round.true_ns);
-    if (besieged && !siege) siege.emplace(index, *last);
-    if (siege && besieged) siege->add(round, round.true_ns - last->true_ns);
-    if (siege && (!besieged || &round == &index.rounds().back())) {
-      siege->judge(found);
-      siege.reset();
-    }
-    started = started || round.true_ns >= index.setup().start_ns + kMending || moment_of(round).tight >= 0.99;
-    last = &round;
+/// Keeps the greatest drag that shows in two spans running, as one slew can fall in a single span.
+class LastingDrag {
+ public:
+  void add(Nanos until, double ppm) {
+    const double lasting = std::abs(last_) < std::abs(ppm) ? last_ : ppm;
+    if (!std::isnan(last_ + ppm) && (!greatest || std::abs(lasting) > std::abs(greatest->ppm)))
+      greatest = {until, lasting};
+    last_ = ppm;
   }
+
+  std::optional<Drag> greatest;
+
+ private:
+  double last_ = kNotKnown;
+};
+
+/// The mean change of the devices' steering since `before`.
+double change_ppm(const Index& index, const std::vector<double>& before, Nanos from) {
+  double sum = 0;
+  double count = 0;
+  for (Device device = 0; device < before.size(); ++device) {
+    const double own = steering_ppm(index, device, from, 1) - before[device];
+    if (std::isnan(own)) continue;
+    sum += own;
+    count += 1;
+  }
+  return count > 0 ? sum / count : kNotKnown;
 }
 
+/// Each crystal's rate against true time, over its longest sound stretch in one boot.
+std::vector<double> crystal_rates_ppm(const Index& index) {
+  std::vector<double> rates;
+  for (Device device = 0; device < index.setup().sites.size(); ++device) {
+    const Observation* first = nullptr;
+    Nanos longest = 0;
+    double rate = kNotKnown;
+    for (const Observation* seen : index.track(device)) {
+      if (seen->answer.boot == 0) continue;
+      if (first == nullptr || first->faulty || seen->faulty || first->answer.boot != seen->answer.boot)
+        first = seen;
+      const Nanos span = seen->true_ns - first->true_ns;
+      if (span <= std::max(longest, kSecond)) continue;
+      longest = span;
+      rate = 1e6 * static_cast<double>(seen->answer.counter - first->answer.counter - span) /
+             static_cast<double>(span);
+    }
+    if (!std::isnan(rate)) rates.push_back(rate);
+  }
+  return rates;
+}
+
+/// Bounds on the mine's rate against true time in a span, from the narrowest interval at each end. Absent
+/// unless the mine had one narrow time line throughout, which no anchor had ever steered.
+std::optional<std::pair<double, double>> mine_rate_ppm(const Index& index, Nanos from) {
+  constexpr double kNarrowUs = 1'000;
+  const Observation* first = nullptr;
+  const Observation* last = nullptr;
+  for (const Round& round : index.rounds(from, from + kRateSpan)) {
+    if (round.sound.empty()) return std::nullopt;
+    last = std::ranges::min(round.sound, {},
+                            [](const auto* seen) { return half_width_us(seen->answer.interval); });
+    if (first == nullptr) first = last;
+    if (half_width_us(last->answer.interval) > kNarrowUs || last->answer.era != first->answer.era)
+      return std::nullopt;
+  }
+  if (first == last || !first->answer.interval || !last->answer.interval) return std::nullopt;
+  const Nanos span = last->true_ns - first->true_ns;
+  const auto ppm = [&](MeshTime start, MeshTime end) {
+    return 1e6 * static_cast<double>(end - start - span) / static_cast<double>(span);
+  };
+  return std::pair(ppm(first->answer.interval->latest, last->answer.interval->earliest),
+                   ppm(first->answer.interval->earliest, last->answer.interval->latest));
+}
+
+/// With no calm span to compare with, the mine's rate must still be one that the sound crystals could have
+/// made: near their mean, or after a disturbance, which may have left only some of them a say, within their
+/// range.
+std::optional<Drag> greatest_excess(const Index& index, Nanos onset) {
+  const std::vector<double> rates = crystal_rates_ppm(index);
+  if (rates.empty()) return std::nullopt;
+  const auto count = static_cast<double>(rates.size());
+  const double mean = std::reduce(rates.begin(), rates.end()) / count;
+  double squares = 0;
+  for (const double rate : rates) squares += (rate - mean) * (rate - mean);
+  const double doubt = 3 * std::sqrt(squares / count / std::min(count, kCrystalsSampled));
+  const auto steered = std::ranges::find_if(
+      index.history(), [](const Observation* seen) { return !seen->faulty && seen->answer.true_interval; });
+  const Nanos until = steered == index.history().end() ? index.end_ns() : (*steered)->true_ns;
+  LastingDrag excess;
+  for (Nanos from = onset; from + kRateSpan <= until; from += kRateSpan) {
+    const bool calm = crystals_undisturbed(index, index.setup().start_ns, from + kRateSpan);
+    const double least = (calm ? mean - doubt : std::ranges::min(rates)) - kFirstRatePpm;
+    const double most = (calm ? mean + doubt : std::ranges::max(rates)) + kFirstRatePpm;
+    const auto rate = mine_rate_ppm(index, from);
+    excess.add(from + kRateSpan,
+               rate ? std::max(rate->first - most, 0.0) + std::min(rate->second - least, 0.0) : kNotKnown);
+  }
+  return excess.greatest;
+}
+
+/// What sound devices could believe of the time when an era got its first, less true time.
+std::vector<Interval<Nanos>> believable_offsets(const Index& index, const Observation& first) {
+  const Setup& setup = index.setup();
+  const Nanos elapsed = first.true_ns - setup.start_ns;
+  // A calendar that is not kept by a battery counts only the time since its device last started.
+  Nanos stood_still = setup.start_within_ns;
+  bool restarted = false;
+  for (const Event& event : index.outcome().events) {
+    if (event.from_ns > first.true_ns || !restarts(event)) continue;
+    restarted = true;
+    stood_still = elapsed;
+  }
+  std::vector<Interval<Nanos>> offsets;
+  if (std::ranges::any_of(setup.sites, &Site::anchor)) offsets.push_back({0, 0});
+  if (setup.calendar != "none") {
+    offsets.push_back(
+        {-setup.calendar_error_ns - (setup.calendar == "saved" ? stood_still : 0), setup.calendar_error_ns});
+  }
+  if (first.answer.era == 0) {
+    const Nanos date = setup.roster_date_ns - setup.start_ns;
+    if (setup.calendar == "none") offsets.push_back({date - stood_still, date});
+    return offsets;
+  }
+  // A later era starts on its date, which has passed since it was signed, or carries on an earlier era's
+  // time.
+  Interval<Nanos> later{-elapsed, kPastLastEra};
+  for (const Observation* seen : index.history()) {
+    if (seen->true_ns >= first.true_ns) break;
+    if (seen->faulty || !seen->answer.time) continue;
+    later.latest = std::max(later.latest, seen->answer.time->ns - seen->true_ns +
+                                              (restarted ? kPastLastEraOnDisk : kPastLastEra));
+  }
+  offsets.push_back(later);
+  return offsets;
+}
+
+}  // namespace
+
+// Each stretch that nothing else disturbs is held against the span before its first fault. If the faults came
+// first, it is held against its own first span.
 std::optional<Drag> greatest_drag(const Index& index) {
   const std::vector<FaultRow>& faults = index.outcome().faults;
   if (faults.empty()) return std::nullopt;
   const Nanos onset = std::ranges::min(faults, {}, &FaultRow::from_ns).from_ns;
-  const Nanos base = onset - kRateSpan;
-  if (base < index.setup().start_ns + kRateSpan) return std::nullopt;
+  LastingDrag drag;
   std::vector<double> before;
-  for (Device device = 0; device < index.setup().sites.size(); ++device)
-    before.push_back(steering_ppm(index, device, base, kBaseParts));
-
-  std::optional<Drag> greatest;
-  double last = kNotKnown;
-  for (Nanos from = onset; from + kRateSpan <= index.end_ns(); from += kRateSpan) {
-    if (!crystals_undisturbed(index, base, from + kRateSpan)) break;
-    double sum = 0;
-    double count = 0;
-    for (Device device = 0; device < before.size(); ++device) {
-      const double own = steering_ppm(index, device, from, 1) - before[device];
-      if (std::isnan(own)) continue;
-      sum += own;
-      count += 1;
+  for (Nanos from = std::max(onset - kRateSpan, index.setup().start_ns + kRateSpan);
+       from + kRateSpan <= index.end_ns(); from += kRateSpan) {
+    if (!crystals_undisturbed(index, from, from + kRateSpan)) {
+      before.clear();
+    } else if (std::ranges::all_of(before, [](double rate) { return std::isnan(rate); })) {
+      before.clear();
+      for (Device device = 0; device < index.setup().sites.size(); ++device)
+        before.push_back(steering_ppm(index, device, from, kBaseParts));
+    } else {
+      drag.add(from + kRateSpan, change_ppm(index, before, from));
+      continue;
     }
-    // One slew can fall in a single span, so a change counts as far as it shows in two running.
-    const double change = count > 0 ? sum / count : kNotKnown;
-    const double lasting = std::abs(last) < std::abs(change) ? last : change;
-    if (!std::isnan(last + change) && (!greatest || std::abs(lasting) > std::abs(greatest->ppm)))
-      greatest = {from + kRateSpan, lasting};
-    last = change;
+    drag.add(from + kRateSpan, kNotKnown);
   }
-  return greatest;
+  const std::optional<Drag> excess = greatest_excess(index, onset);
+  const bool further = excess && std::abs(excess->ppm) > std::abs(drag.greatest.value_or(Drag{}).ppm);
+  return further ? excess : drag.greatest;
 }
 
 void check_drag(const Index& index, Violations& found) {
@@ -165,6 +222,29 @@ void check_drag(const Index& index, Violations& found) {
   if (index.setup().tolerated_faults == 0 || !drag || std::abs(drag->ppm) <= kMostDragPpm) return;
   found.add(kDragged, {drag->true_ns, index.outcome().faults.front().device,
                        fmt::format("by {:+.2f} ppm against the mean of the sound crystals", drag->ppm)});
+}
+
+void check_starts(const Index& index, Violations& found) {
+  const std::vector<FaultRow>& faults = index.outcome().faults;
+  if (index.setup().tolerated_faults == 0 || faults.empty()) return;
+  const FaultRow& fault = *std::ranges::min_element(faults, {}, &FaultRow::from_ns);
+  std::set<std::uint32_t> started;
+  for (const Observation* seen : index.history()) {
+    const auto& interval = seen->answer.interval;
+    if (seen->faulty || !interval || !started.insert(seen->answer.era).second ||
+        fault.from_ns > seen->true_ns)
+      continue;
+    const Nanos slewed = (seen->true_ns - index.setup().start_ns) / 2'000;
+    Nanos nearest = std::numeric_limits<Nanos>::max();
+    for (const Interval<Nanos>& offsets : believable_offsets(index, *seen)) {
+      nearest = std::min(nearest, std::max(interval->earliest.ns - seen->true_ns - offsets.latest,
+                                           offsets.earliest - (interval->latest.ns - seen->true_ns)));
+    }
+    if (nearest <= slewed) continue;
+    found.add(kChosenStart, {seen->true_ns, fault.device,
+                             fmt::format("era {} began {:.3f} s from any time that sound devices knew",
+                                         seen->answer.era, in_seconds(nearest))});
+  }
 }
 
 }  // namespace meshtime::check

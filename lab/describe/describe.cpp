@@ -6,6 +6,7 @@
 #include <functional>
 #include <queue>
 
+#include "lab/check/index.h"
 #include "lab/world/feed.h"
 #include "lab/world/radio.h"
 
@@ -84,6 +85,7 @@ std::string text_of(const Layout& layout, Place place) {
 check::Setup describe_setup(const Mine& mine, std::string mode) {
   const Scenario& scenario = mine.scenario();
   const Layout& layout = scenario.layout;
+  const CalendarKind calendar = scenario.oscillator.calendar;
   check::Setup setup{.scenario = scenario.name,
                      .mode = std::move(mode),
                      .seed = scenario.seed,
@@ -94,7 +96,16 @@ check::Setup describe_setup(const Mine& mine, std::string mode) {
                      .tick_ns = ratings_of(scenario).tick_ns,
                      .frames_per_s = scenario.frames_per_s,
                      .max_frame_bytes = scenario.radio.max_frame_bytes,
-                     .batteries = scenario.power.has_value()};
+                     .channels = ratings_of(scenario).channels,
+                     .loss = scenario.radio.loss,
+                     .batteries = scenario.power.has_value(),
+                     .calendar = calendar == CalendarKind::battery ? "battery"
+                                 : calendar == CalendarKind::saved ? "saved"
+                                                                   : "none",
+                     .calendar_error_ns = std::llround(scenario.oscillator.rtc_error_ms * 1e6) +
+                                          scenario.oscillator.calendar_tick,
+                     .roster_date_ns = kSealed.ns,
+                     .start_within_ns = scenario.mine.start_within};
   for (const Tunnel& tunnel : layout.tunnels()) {
     setup.tunnels.push_back({tunnel.name, text_of(layout, tunnel.from),
                              tunnel.to ? text_of(layout, *tunnel.to) : "", tunnel.length_m});
@@ -133,6 +144,7 @@ check::Event describe_event(const Scenario& scenario, const Event& event,
   }
   if (event.action == Action::lie) row.detail = name(event.how);
   if (event.action == Action::kill) row.detail = name(event.disk);
+  if (event.disk == DiskFate::old) row.values["disk_age_s"] = check::in_seconds(event.disk_age);
   if (event.action == Action::cut) {
     for (const Place place : event.choice.where)
       row.detail += (row.detail.empty() ? "" : ", ") + text_of(scenario.layout, place);
