@@ -9,3 +9,7 @@ add_executable(fuzzer EXCLUDE_FROM_ALL tools/fuzzer.cpp)
 meshtime_configure(fuzzer PRIVATE)
 target_link_libraries(fuzzer PRIVATE mt_fuzz)
 target_link_options(fuzzer PRIVATE -fsanitize=fuzzer)
+
+add_executable(sanitized-sweep EXCLUDE_FROM_ALL tools/sweep.cpp)
+meshtime_configure(sanitized-sweep PRIVATE)
+target_link_libraries(sanitized-sweep PRIVATE mt_sweep)

@@ -91,7 +91,7 @@ int run_sweep(const SweepArguments& arguments) {
     if (!result.failures.empty()) {
       ++totals.failed;
       ++failed;
-      if (!arguments.out.empty()) save_trial(trial, result.calm_s, arguments.out, seed);
+      if (!arguments.out.empty()) save_trial(result.trial, result.calm_s, arguments.out, seed);
       (void)std::fflush(stdout);
     }
     if (++done % kSeedsPerProgressLine == 0)

@@ -23,18 +23,42 @@ class Saboteur {
     if (!dice_.odds(0.2)) at_s_ = dice_.odds(0.15) ? dice_.real(0, 40) : dice_.real(40, 130);
     for_s_ = dice_.odds(0.3) ? dice_.real(0.1, 10) : dice_.real(10, 90);
     using S = Saboteur;
-    (this->*dice_.pick({&S::cut, &S::cut, &S::cut, &S::lie, &S::lie, &S::lie, &S::break_clock, &S::restart,
-                        &S::restart, &S::forget, &S::forget, &S::freeze, &S::spoil_links, &S::strain_crystals,
-                        &S::spoil_feeds, &S::load, &S::lie_in_a_role, &S::fail_in_turn, &S::black_out}))();
+    (this->*dice_.pick({&S::cut,           &S::cut,
+                        &S::cut,           &S::lie,
+                        &S::lie,           &S::lie,
+                        &S::break_clock,   &S::restart,
+                        &S::restart,       &S::forget,
+                        &S::forget,        &S::freeze,
+                        &S::spoil_links,   &S::strain_crystals,
+                        &S::spoil_feeds,   &S::load,
+                        &S::lie_in_a_role, &S::fail_in_turn,
+                        &S::black_out,     &S::lie_at_a_start,
+                        &S::lie_in_league}))();
   }
 
-  /// Where the calendars prove nothing after a power cut, only the authority can be sure to mend the mine.
-  void add_new_era() {
-    const bool needed = restarted_ && scenario_.oscillator.calendar != CalendarKind::battery;
-    if (!needed && !dice_.odds(0.03)) return;
-    at_s_ = std::ceil(trial_.calm_from_s) + dice_.whole(20, 60);
-    for_s_ = 0;
-    add("new_era", "devices = [0]\n");
+  /// Every device is frozen or switched off at a moment of its own, while cuts come and go, and all come back
+  /// at about one time. So the mine starts from groups, votes and disks of many different moments.
+  void scramble() {
+    const double back_s = dice_.real(150, 240);
+    for (int cuts = dice_.whole(1, 4); cuts > 0; --cuts) {
+      at_s_ = dice_.real(40, back_s - 30);
+      for_s_ = dice_.real(20, back_s - at_s_);
+      add("cut", fmt::format("where = {}\n", place()));
+    }
+    const double frozen_share = dice_.pick({0.0, 0.3, 0.7, 1.0});
+    for (DeviceNumber device = 0; device < scenario_.devices(); ++device) {
+      at_s_ = dice_.real(40, back_s - 1);
+      for_s_ = std::round(back_s - at_s_) + dice_.whole(1, 8);
+      const std::string who = fmt::format("devices = [{}]\n", device);
+      if (dice_.odds(frozen_share)) {
+        add("pause", who);
+      } else if (device > 0 && dice_.odds(0.3) && budget_.make_forgetful(device)) {
+        add("kill", fmt::format("{}disk = \"old\"\ndisk_age_s = {}\n", who, dice_.whole(1, 100)));
+      } else {
+        add("kill", who);
+      }
+    }
+    trial_.long_slew = true;
   }
 
   void add_excess() {
@@ -112,12 +136,13 @@ class Saboteur {
 
   std::string any_lie() {
     const std::vector<std::string_view> lies = lie_names();
-    const std::string_view how = lies[dice_.random().next() % static_cast<std::size_t>(Lie::backdate)];
+    const std::string_view how = lies[dice_.random().next() % lies.size()];
     return fmt::format("how = \"{}\"\n{}", how, shift());
   }
 
   std::string any_clock_fault() {
-    const double step_us = dice_.odds(0.7) ? dice_.magnitude(10, 1e6) : 0;
+    double step_us = dice_.odds(0.7) ? dice_.magnitude(10, 1e6) : 0;
+    if (dice_.odds(0.25)) step_us = dice_.magnitude(1e6, 1e11);
     return fmt::format("step_us = {}\nrate_ppm = {}\n", step_us,
                        dice_.odds(0.7) ? dice_.magnitude(2, 2000) : 0);
   }
@@ -135,6 +160,28 @@ class Saboteur {
       add("lie", fmt::format("{}\ncount = 1\n{}", who, any_lie()));
   }
 
+  /// A liar is there when the mine starts, or starts again, and founds a datum first.
+  void lie_at_a_start() {
+    at_s_ = 0;
+    if (dice_.odds(0.5)) {
+      at_s_ = dice_.real(70, 130);
+      for_s_ = dice_.real(1, 20);
+      black_out();
+    }
+    for_s_ = dice_.odds(0.5) ? dice_.real(30, 60) : dice_.real(300, 500);
+    const bool founds = dice_.odds(0.5);
+    add_faulty("lie", fmt::format("how = \"{}\"\noffset_us = {}\n", founds ? "found" : "squat",
+                                  founds ? dice_.magnitude(1e5, 1e14) : dice_.magnitude(100, 1e5)));
+  }
+
+  /// Liars that share no neighbourhood tell one story, for a vehicle between them or the tips of a neighbour.
+  void lie_in_league() {
+    const char* how = dice_.pick({"edge", "tight", "misquote", "tips", "names"});
+    const int variant = dice_.whole(1, 8);
+    add_faulty("lie", fmt::format("how = \"{}\"\nvariant = {}\noffset_us = {}\n", how, variant,
+                                  dice_.magnitude(20, 1e4)));
+  }
+
   /// Members of the datum fail one after another, each just as the last has stopped counting.
   void fail_in_turn() {
     at_s_ = dice_.real(60, 130);
@@ -150,13 +197,13 @@ class Saboteur {
   }
 
   void black_out() {
-    restarted_ = trial_.long_slew = true;
+    trial_.long_slew = true;
     add("kill", "");
   }
 
   void restart() {
     const std::string who = anyone();
-    restarted_ = trial_.long_slew = true;
+    trial_.long_slew = true;
     add("kill", who);
   }
 
@@ -226,7 +273,6 @@ class Saboteur {
   double at_s_ = 60;
   double for_s_ = 0;
   double extra_s_ = 0;  ///< How long the next event goes on after its first `for_s_`.
-  bool restarted_ = false;
   bool heated_ = false;
   std::vector<double> shocks_s_;
 };
@@ -236,8 +282,11 @@ class Saboteur {
 void add_faults(Trial& trial, const Scenario& scenario, Dice& dice) {
   Saboteur saboteur(trial, scenario, dice);
   if (trial.excess != Excess::none) return saboteur.add_excess();
-  for (int left = dice.whole(1, 8); left > 0; --left) saboteur.add_random_fault();
-  saboteur.add_new_era();
+  const bool scrambled = dice.odds(0.1);
+  if (scrambled) saboteur.scramble();
+  for (int left = dice.whole(scrambled ? 0 : 1, scrambled ? 2 : 8); left > 0; --left)
+    saboteur.add_random_fault();
+  if (dice.odds(0.03)) trial.add_new_era(dice.whole(20, 60));
 }
 
 }  // namespace meshtime::lab

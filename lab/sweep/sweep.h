@@ -14,15 +14,18 @@ inline constexpr double kLongestCalmSeconds = 300 + kVerdictSeconds;
 
 struct TrialResult {
   std::vector<std::string> failures;  ///< One line for each kind. Empty if the trial passed.
-  double calm_s = 0;                  ///< The calm of the run that was judged, for `Trial::toml`.
+  Trial trial;                        ///< As it was judged: with a new era, if it needed one...
+  double calm_s = 0;                  ///< ...and after this much calm.
   std::uint64_t answers = 0;
   std::uint64_t stamps = 0;
   std::uint64_t violations = 0;  ///< An excess may cause some, until the calm's last seconds.
+  bool time_lost = false;        ///< Only a new era is sure to mend the mine.
   bool flagged = false;          ///< Some device raised a flag.
 };
 
 /// A trial fails if a promise is broken, or if the mine has not mended by the end of the calm: one group,
 /// synchronized, tight where two paths reach, issuing stamps, with no flag left standing.
+/// It is given a new era only if it does not mend without, and nothing survived that could tell it the time.
 TrialResult run_trial(const Trial& trial, const CoreFactory& cores = make_device);
 
 }  // namespace meshtime::lab

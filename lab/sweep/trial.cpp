@@ -59,7 +59,9 @@ std::string draw_radio(Dice& dice) {
 }
 
 std::string draw_hardware(Dice& dice, bool beyond) {
-  std::string toml = fmt::format("\n[mine]\nrange_m = {}\n", dice.pick({2, 3, 3, 4, 4, 4, 5}) * kSpacing + 5);
+  // With the longer range, a vehicle can hear two devices that share no fixed neighbour.
+  const int hops = dice.pick({2, 3, 3, 4, 4, 4, 5});
+  std::string toml = fmt::format("\n[mine]\nrange_m = {}\n", hops * kSpacing + dice.pick({5, kSpacing - 1}));
   maybe(toml, dice, 0.3, "vehicles", dice.whole(1, 3));
   maybe(toml, dice, 0.3, "start_within_s", dice.whole(1, 40));
   toml += "\n[oscillator]\n";
@@ -99,10 +101,24 @@ Nanos allowance_for(const Scenario& scenario) {
 
 }  // namespace
 
+void Trial::add_new_era(double after_s) {
+  calm_from_s = std::ceil(calm_from_s) + after_s;
+  settings += fmt::format("\n[[event]]\nat_s = {}\ndo = \"new_era\"\ndevices = [0]\n", calm_from_s);
+}
+
 std::string Trial::toml(double calm_s, std::string_view layout_file) const {
   const double end_s = std::ceil(calm_from_s + calm_s);
   return fmt::format("duration_s = {}\nsettle_s = {}\nlayout = \"{}\"\n{}", end_s, end_s - kVerdictSeconds,
                      layout_file, settings);
+}
+
+Trial saved_trial(const Scenario& scenario, double calm_s) {
+  const std::string& toml = scenario.source.toml;
+  return {.settings = toml.substr(toml.find("\nseed = ") + 1),
+          .layout_csv = scenario.source.layout_csv,
+          .calm_from_s = static_cast<double>(scenario.duration) / 1e9 - calm_s,
+          .allowance = allowance_for(scenario),
+          .long_slew = std::ranges::count(scenario.events, Action::kill, &Event::action) > 0};
 }
 
 Trial draw_trial(std::uint64_t seed, bool beyond) {

@@ -21,12 +21,16 @@ struct Trial {
   /// Calendars may have set the time afresh, and slewing that away can outlast any calm.
   bool long_slew = false;
 
+  /// Adds a new era, for every device that device 0 can reach, this long into the calm.
+  void add_new_era(double after_s);
   /// The whole scenario with this much calm. Figures are taken from its last `kVerdictSeconds`.
   [[nodiscard]] std::string toml(double calm_s, std::string_view layout_file = "layout.csv") const;
 };
 
 inline constexpr double kVerdictSeconds = 30;
 
+/// The trial whose `toml(calm_s)` was saved as this scenario.
+Trial saved_trial(const Scenario& scenario, double calm_s);
 /// The faults are within the assumptions, but for one excess if `beyond`.
 Trial draw_trial(std::uint64_t seed, bool beyond);
 
