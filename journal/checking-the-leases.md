@@ -54,7 +54,7 @@ A model that had written none of the code read the bound against it at `ef37992`
 
 The liar with false tips was a scratch one: none of the lab's own lies about a tip or a name. Enclosed beacons, lines that are passed on before joining and `on_calendar` were read, and had no trial of their own.
 
-Two faults are [mended](passing-the-last-era.md), and are in `scenarios/faults`. The rest are in [experiments/open-faults](../experiments/open-faults/README.md).
+Two faults are [mended](passing-the-last-era.md), and are in `scenarios/faults`. The rest were [mended later](a-fault-that-no-link-shows.md).
 
 ### A fault that no link shows
 

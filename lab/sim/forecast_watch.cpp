@@ -38,9 +38,10 @@ bool ForecastWatch::check_forecast(const Word& word, Nanos now, const Answer& an
     const std::optional<Nanos> stated = half_width_of(answer.*interval);
     const bool other_group = of_group && stated && answer.group != word.answer.group;
     if (!most || other_group || (stated && *stated <= *most + kRounding)) continue;
-    // A device that must doubt its own clock owes silence, whatever it forecast.
-    const bool silent = !answer.interval && !answer.group_interval && !answer.true_interval;
-    if (silent && director_.alone_with_a_fault(word.device, {std::max<Nanos>(now - kDoubtLasts, 0), now}))
+    // `wait` says that a dispute over the device's clock voids it. Only a faulty neighbour can cause one.
+    const std::optional<KeeperReport> report = stations_[word.device]->report(now);
+    if (report && report->clock_disputed_at >= word.answer.counter &&
+        director_.beside_a_fault(word.device, {std::max<Nanos>(word.made - kDoubtLasts, 0), now}))
       return false;
     outcome_.broken_forecasts.push_back(
         {(kStart + word.made).ns, (kStart + now).ns, word.device, of_group, *most, stated});

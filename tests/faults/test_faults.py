@@ -9,6 +9,8 @@ import unittest
 from pathlib import Path
 from typing import Any
 
+import late_steps
+
 BIN = Path(sys.argv.pop(1))
 FAULTS = Path(__file__).resolve().parents[2] / "scenarios/faults"
 TIGHT_US = 200
@@ -48,6 +50,16 @@ class Liars(Case):
         for name in ("twin", "wormhole-anchored", "hush", "refound", "split", "bend-anchored"):
             with self.subTest(name):
                 self.serves(name, 500 if name.startswith(("twin", "wormhole")) else 750)
+
+    def test_none_backdates_a_beacon(self) -> None:
+        for name in ("backdated-accusation", "backdated-interval"):
+            with self.subTest(name):
+                self.assertEqual(self.simulate(FAULTS / f"{name}.toml")["faults"], 1)
+
+    def test_two_do_not_mislead_a_vehicle_between_them(self) -> None:
+        for name, duration_s in (("vehicle-between-two-liars", 900), ("vehicle-false-lines", 600)):
+            with self.subTest(name):
+                self.serves(name, duration_s)
 
     def test_none_steers_the_rate(self) -> None:
         for name, duration_s in (("drag", 750), ("nine-voters", 2400)):
@@ -93,7 +105,27 @@ class Crystals(Case):
         self.assertTrue(last["true_earliest_ns"])
 
 
+class UnseenFaults(Case):
+    def test_one_that_no_link_contradicts_is_outlived_in_a_minute(self) -> None:
+        for name in ("step-in-a-baseline", "step-in-holdover", "step-on-wide-links", "slight-fault-at-a-cut"):
+            with self.subTest(name):
+                self.assertEqual(self.simulate(FAULTS / f"{name}.toml")["faults"], 1)
+
+    def test_so_is_a_step_of_any_size_while_frames_are_late(self) -> None:
+        scenario = self.folder / "step.toml"
+        for seed in late_steps.SEEDS:
+            with self.subTest(seed):
+                scenario.write_text(late_steps.draw(seed))
+                self.simulate(scenario)
+
+
 class Eras(Case):
+    def test_a_device_that_has_lost_its_disk_learns_of_an_era_ahead_from_its_neighbours(self) -> None:
+        for seed in "123":
+            self.simulate(FAULTS / "empty-disk-after-eras.toml", "--seed", seed)
+            last = {row["device"]: row for row in rows(self.out / "answers.csv")}
+            self.assertEqual((last["12"]["status"], last["13"]["time_ns"]), ("synchronized", ""))
+
     def test_a_device_waits_for_the_time_of_an_older_era_that_was_further_ahead(self) -> None:
         self.simulate(FAULTS / "eras-on-both-sides.toml")
         answers = rows(self.out / "answers.csv")

@@ -20,12 +20,12 @@ void Baselines::add(const Sample& sample) {
   }
 }
 
-std::optional<Sample> Baselines::best(Nanos x, Nanos width, const Freedom& freedom) const {
+std::optional<Sample> Baselines::best(Nanos x, Nanos width, const Freedom& freedom, Nanos oldest) const {
   const Sample* chosen = nullptr;
   double least = 0;
   for (const Sample& sample : samples_) {
     const Nanos span = x - sample.x;
-    if (span < kShortest || span > memory_) continue;
+    if (span < kShortest || sample.since() < oldest) continue;
     const double seconds = static_cast<double>(span) * 1e-9;
     const double doubt_ppb = static_cast<double>(width + sample.y.width()) / seconds +
                              static_cast<double>(freedom.wander_ppb_s) * seconds;

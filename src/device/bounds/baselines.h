@@ -17,8 +17,9 @@ class Baselines {
 
   void add(const Sample& sample);
   void clear() { samples_.clear(); }
-  /// The sample that bounds the rate best, beside one of this width at x.
-  [[nodiscard]] std::optional<Sample> best(Nanos x, Nanos width, const Freedom& freedom) const;
+  /// The sample that bounds the rate best, beside one of this width at x, of those with no frame before
+  /// `oldest`.
+  [[nodiscard]] std::optional<Sample> best(Nanos x, Nanos width, const Freedom& freedom, Nanos oldest) const;
 
  private:
   Nanos memory_;

@@ -9,7 +9,8 @@ Bearing bearing_of(const Fix& fix) {
                   .own = view.own_ruler(),
                   .at = fix.at,
                   .bounds = fix.bounds,
-                  .baselines = fix.baselines};
+                  .baselines = fix.baselines,
+                  .ageing = fix.ageing};
   const auto rounded = [](Nanos span) {
     return divide_up(std::clamp<Nanos>(span, 0, kMaxCounter), kVoucherUnit) * kVoucherUnit;
   };

@@ -28,20 +28,25 @@ struct Bearing {
   Nanos at = 0;
   RulerBounds bounds;
   Samples baselines;
+  Ageing ageing;
 
   // These only explain it.
   std::vector<Voucher> vouchers;
   std::vector<LeftOut> left_out;
   std::optional<Nanos> own_feed;  ///< The half-width of its own feed's pulse, if that set an edge.
 
+  /// What may be used of it at that reading.
+  [[nodiscard]] Surveyed aged(Counter reading) const {
+    return Surveyed{at, bounds, baselines, own, freedom}.aged(ageing, reading.ns);
+  }
   /// Bounds on the rulers whenever the counter reads this.
   [[nodiscard]] RulerBounds at_reading(Counter reading) const {
-    return project_rulers({at, bounds, baselines, own, freedom},
-                          {reading.ns, reading.ns + rules.ratings.tick_ns});
+    return project_rulers(aged(reading), {reading.ns, reading.ns + rules.ratings.tick_ns});
   }
   /// How long before that reading the bounds on a ruler began to be measured.
   [[nodiscard]] Nanos age(std::size_t ruler, Counter reading) const {
-    const auto& baseline = baselines[ruler];
+    const auto baseline =
+        reading.ns <= ageing.whole_until ? baselines[ruler] : aged(reading).baselines[ruler];
     return ruler == own ? 0 : reading.ns - (baseline ? baseline->x : at);
   }
 };

@@ -1,5 +1,7 @@
 #include "device/bounds/fix.h"
 
+#include "common/base/extremes.h"
+
 namespace meshtime {
 
 Freedom Viewpoint::freedom() const {
@@ -29,21 +31,17 @@ Interval<Nanos> carry(const Pulse& pulse, const std::optional<Sample>& baseline,
 
 std::optional<Ruling> second_best(Side side, std::span<const Reckoning> sources, std::size_t needed) {
   std::optional<Ruling> direct;
-  std::optional<std::size_t> first;
-  std::optional<std::size_t> second;
+  // The tightest edges come first, and of equal ones the earliest source's.
+  constexpr std::pair<Nanos, std::size_t> kNone{std::numeric_limits<Nanos>::max(), 0};
+  Lowest<std::pair<Nanos, std::size_t>, 3> best(kNone);
   const auto edge = [&](std::size_t source) { return edge_of(sources[source].bounds, side); };
   for (std::size_t s = 0; s < sources.size(); ++s) {
     if (sources[s].direct) direct = Ruling{edge(s), {s, s}};
-    if (!first || tighter(side, edge(s), edge(*first))) {
-      second = first;
-      first = s;
-    } else if (!second || tighter(side, edge(s), edge(*second))) {
-      second = s;
-    }
+    best.add({side == Side::lower ? -edge(s) : edge(s), s});
   }
-  const std::optional<std::size_t> last = needed == 1 ? first : second;
-  if (!first || !last || (direct && !tighter(side, edge(*last), direct->value))) return direct;
-  return Ruling{edge(*last), {*first, *last}};
+  const std::size_t last = best.without(needed - 1).second;
+  if (sources.size() < needed || (direct && !tighter(side, edge(last), direct->value))) return direct;
+  return Ruling{edge(last), {best.without(0).second, last}};
 }
 
 RulerBounds project_rulers(const Surveyed& surveyed, Interval<Nanos> counter) {
@@ -60,12 +58,11 @@ RulerBounds project_rulers(const Surveyed& surveyed, Interval<Nanos> counter) {
   return projected;
 }
 
-RulerBounds Fix::across(Nanos first, Nanos last) const {
-  return project_rulers({at, bounds, baselines, view.own_ruler(), view.freedom()}, {first, last});
-}
+RulerBounds Fix::across(Nanos first, Nanos last) const { return project_rulers(aged(first), {first, last}); }
 
 RulerBounds evaluate(const Fix& fix) {
   const Viewpoint& view = fix.view;
+  const std::size_t needed = liars_in_reach(view.rules, false) + 1;
   RulerBounds bounds;
   std::vector<Reckoning> sources;
   for (std::size_t r = 0; r < view.rulers(); ++r) {
@@ -84,8 +81,8 @@ RulerBounds evaluate(const Fix& fix) {
                          view.is_ruler(r, {claim.device, claim.boot})});
     }
     if (fix.pulse) sources.push_back({carry(*fix.pulse, fix.baselines[r], fix.at, view)});
-    const auto lower = second_best(Side::lower, sources, view.vouches_needed());
-    const auto upper = second_best(Side::upper, sources, view.vouches_needed());
+    const auto lower = second_best(Side::lower, sources, needed);
+    const auto upper = second_best(Side::upper, sources, needed);
     if (lower && upper && RulerClaim::fits({lower->value, upper->value}))
       bounds[r] = {lower->value, upper->value};
   }

@@ -5,7 +5,9 @@
 #include <optional>
 #include <vector>
 
+#include "device/bounds/ageing.h"
 #include "device/bounds/link.h"
+#include "device/bounds/windows.h"
 #include "device/wire/datum.h"
 
 namespace meshtime {
@@ -23,17 +25,18 @@ struct Pulse {
   Interval<Nanos> time;
 };
 
-using RulerBounds = std::array<std::optional<Interval<Nanos>>, kMaxMembers>;
-
-using Samples = std::array<std::optional<Sample>, kMaxMembers>;
-
 /// Bounds on some rulers at one value of the counter, and what it takes to carry them to another.
 struct Surveyed {
   Nanos at;
-  const RulerBounds& bounds;
-  const Samples& baselines;
+  RulerBounds bounds;
+  Samples baselines;
   std::optional<std::size_t> own;  ///< The ruler that is the counter itself.
   Freedom freedom;
+
+  [[nodiscard]] Surveyed aged(const Ageing& ageing, Nanos counter) && {
+    ageing.apply(at, bounds, baselines, freedom, counter);
+    return *this;
+  }
 };
 /// Bounds on the rulers throughout a span of the counter.
 RulerBounds project_rulers(const Surveyed& surveyed, Interval<Nanos> counter);
@@ -54,9 +57,7 @@ struct Viewpoint {
   [[nodiscard]] std::optional<std::size_t> own_ruler() const {
     return charter ? charter->index_of(self) : std::nullopt;
   }
-  [[nodiscard]] std::size_t vouches_needed() const {
-    return static_cast<std::size_t>(rules.tolerated_faults) + 1;
-  }
+  [[nodiscard]] std::size_t vouches_needed() const { return liars_in_reach(rules, vehicle) + 1; }
   [[nodiscard]] Freedom freedom() const;
   [[nodiscard]] Freedom link_freedom() const { return between_devices(rules.ratings, vehicle, false); }
 };
@@ -82,7 +83,7 @@ struct Ruling {
   std::array<std::size_t, 2> sources{};
 };
 
-/// The tighter of a direct source's edge and the `needed`-th best edge. `needed` is 1 or 2.
+/// The tighter of a direct source's edge and the `needed`-th best edge. `needed` is 1 to 3.
 std::optional<Ruling> second_best(Side side, std::span<const Reckoning> sources, std::size_t needed);
 
 struct Fix {
@@ -91,8 +92,13 @@ struct Fix {
   Samples baselines;
   std::vector<Witness> witnesses;
   std::optional<Pulse> pulse;
-  RulerBounds bounds;  ///< At `at`: what `evaluate` gives, or tighter by tips and the last fix.
+  RulerBounds bounds;  ///< At `at`: what `evaluate` gives, or tighter by tips.
+  Ageing ageing;
 
+  /// What may be used of it at that counter value.
+  [[nodiscard]] Surveyed aged(Nanos counter) const {
+    return Surveyed{at, bounds, baselines, view.own_ruler(), view.freedom()}.aged(ageing, counter);
+  }
   /// Bounds on the rulers at exactly that counter value.
   [[nodiscard]] RulerBounds exactly_at(Nanos counter) const { return across(counter, counter); }
   /// Bounds on the rulers whenever the counter reads this.
@@ -104,7 +110,8 @@ struct Fix {
   [[nodiscard]] RulerBounds across(Nanos first, Nanos last) const;
 };
 
-/// Applies the rule to a fix's witnesses. A ruler with too few, or with edges that cross, has no bounds.
+/// Applies the rule to a fix's witnesses, as records of version 1 did. A ruler with too few, or with edges
+/// that cross, has no bounds.
 RulerBounds evaluate(const Fix& fix);
 
 }  // namespace meshtime

@@ -1,6 +1,9 @@
 #include "device/bounds/link.h"
 
 #include <cstdlib>
+#include <span>
+
+#include "device/bounds/windows.h"
 
 namespace meshtime {
 namespace {
@@ -42,6 +45,7 @@ Nanos Link::add(Side side, Point point) {
     --points.count;
   }
   points.at[points.count++] = point;
+  if (!points.pinned) points.pinned = point;
   return 0;
 }
 
@@ -91,7 +95,31 @@ void Link::settle(const Sample& sample) {
   }
   settled_ = sample;
   baselines_.add(sample);
-  baseline_ = baselines_.best(sample.x, sample.y.width(), freedom_);
+  baseline_ = baselines_.best(sample.x, sample.y.width(), freedom_, sample.x - kLinkMemory);
+}
+
+void Link::pin(Nanos own) {
+  for (Points& points : points_) {
+    for (const Point& point : std::span(points.at).first(points.count)) {
+      if (point.y <= own) points.pinned = point;
+    }
+  }
+}
+
+std::optional<Link::Watched> Link::since_pin() const {
+  const auto& [lower, upper] = points_;
+  if (!lower.pinned || !upper.pinned) return std::nullopt;
+  const Point last_lower = lower.at[lower.count - 1];
+  const Point last_upper = upper.at[upper.count - 1];
+  // Over any longer, both devices could have been faulty.
+  if (std::max(last_lower.y, last_upper.y) - std::min(lower.pinned->y, upper.pinned->y) > kOneFaultWindow)
+    return std::nullopt;
+  const auto gain = [](Point from, Point to) {
+    return std::max<Nanos>((to.y - from.y) - (to.x - from.x), 0);
+  };
+  const Nanos lost = gain(last_lower, *upper.pinned);
+  return Watched{{std::max(lower.pinned->y, upper.pinned->y), std::min(last_lower.y, last_upper.y)},
+                 {gain(*lower.pinned, last_upper), lost + drift(lost, ratings_.offset_ppb + kPpm)}};
 }
 
 void Link::clear() {

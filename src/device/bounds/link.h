@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "device/bounds/baselines.h"
+#include "device/bounds/slip.h"
 
 namespace meshtime {
 
@@ -48,6 +49,18 @@ class Link {
   /// Keeps bounds that `crossing` gave, to bound the rate later.
   void settle(const Sample& sample);
   void clear();
+
+  /// A span of this device's counter with frames both ways at each end, and its slip against this neighbour
+  /// alone. It rests on those four frames, and on no rating of this device's.
+  struct Watched {
+    Interval<Nanos> span;
+    Slip slip;
+  };
+  /// From the pinned frames, which at first are the link's first, to the latest.
+  [[nodiscard]] std::optional<Watched> since_pin() const;
+  /// Pins the last frames that it still holds from before this value of the device's counter.
+  void pin(Nanos own);
+
   /// How much longer than `floor` the last outbound frame may have taken.
   [[nodiscard]] Nanos outbound_slack() const { return outbound_slack_; }
   [[nodiscard]] const Freedom& freedom() const { return freedom_; }
@@ -58,6 +71,7 @@ class Link {
   struct Points {
     std::array<Point, kKept> at;
     std::size_t count = 0;
+    std::optional<Point> pinned;
   };
   struct Found {
     Edge edge;

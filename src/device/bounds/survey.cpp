@@ -10,8 +10,9 @@ namespace {
 
 constexpr std::int64_t kNoOrigin = std::numeric_limits<std::int64_t>::min() / 2;
 constexpr std::size_t kMaxSources = 64;
+constexpr Nanos kYoungerGap = 8 * kSecond;
 
-// The newest origin that one liar cannot have made up.
+// The newest origin that liars cannot have made up.
 class NewestOrigin {
  public:
   void add(std::int64_t origin, bool direct) {
@@ -23,7 +24,7 @@ class NewestOrigin {
   }
 
  private:
-  Highest<std::int64_t> newest_{kNoOrigin};
+  Highest<std::int64_t, 3> newest_{kNoOrigin};
   std::int64_t direct_ = kNoOrigin;
 };
 
@@ -49,7 +50,6 @@ struct Survey::Work {
   RulerBounds carried;  ///< The kept fix, at the new instant.
   std::optional<Pulse> pulse;
   Origins origins{};
-  std::array<Origins, 2> edge_origins{};
   bool contradicted = false;
   std::array<unsigned, kMaxSources> counts_for{};
   std::array<std::uint8_t, kMaxSources> misses{};
@@ -63,6 +63,7 @@ Survey::Survey(Viewpoint view, Nanos stale_after)
 }
 
 void Survey::inherit(const Survey& other) {
+  slip_lately_ = other.slip_lately_;
   for (std::size_t r = 0; view_.charter && r < view_.rulers(); ++r) {
     for (std::size_t theirs = 0; theirs < other.view_.rulers(); ++theirs) {
       if (other.view_.is_ruler(theirs, view_.charter->members[r])) baselines_[r] = other.baselines_[theirs];
@@ -75,12 +76,14 @@ std::size_t Survey::rulers_needed() const {
 }
 
 // The best source's edge holds as far as another's tip bears it out. That neighbour, the one behind its tip
-// and the best source are all in that neighbour's own neighbourhood, so at most one of them is faulty.
+// and the best source are all in that neighbour's own neighbourhood, so at most one of them is faulty. If
+// that neighbour is, the best source is sound only where both are in this device's, so a vehicle takes no
+// tips.
 Ruling Survey::with_tips(Side side, Ruling ruling, std::span<const Heard> heard,
                          std::span<const Source> sources, const std::optional<Sample>& baseline,
                          Nanos at) const {
   const Heard& best = heard[ruling.sources[0]];
-  if (ruling.sources[0] == ruling.sources[1] || best.source == sources.size()) return ruling;
+  if (view_.vehicle || ruling.sources[0] == ruling.sources[1] || best.source == sources.size()) return ruling;
   const DeviceId best_device = sources[best.source].claim->device;
   const Nanos best_edge = edge_of(best.reckoning.bounds, side);
   for (std::size_t h = 0; h < heard.size() && ruling.value != best_edge; ++h) {
@@ -118,23 +121,12 @@ Tip Survey::tip(Side side, const Work& work, const RulerBounds& claimed,
   return {static_cast<std::uint32_t>(by), source_tag(view_.self.device, sources[*source].claim->device)};
 }
 
-// Where frames were lost on one side only, the kept fix may still be the tighter there.
-Nanos Survey::fresh_or_kept(Side side, std::size_t ruler, Nanos fresh, std::int64_t origin,
-                            Work& work) const {
-  const auto& carried = work.carried[ruler];
-  const Nanos kept = carried ? edge_of(*carried, side) : fresh;
-  const std::int64_t kept_origin = edge_origins_[index_of(side)][ruler];
-  const bool keeps = origin - kept_origin <= stale_origins_ && tighter(side, kept, fresh);
-  work.edge_origins[index_of(side)][ruler] = keeps ? kept_origin : origin;
-  return keeps ? kept : fresh;
-}
-
 void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& work, Counter now) {
   Fix& fix = work.fix;
   const Freedom freedom = view_.freedom();
   const auto& carried = work.carried[ruler];
   const std::optional<Sample> baseline =
-      baselines_[ruler].best(fix.at, carried ? carried->width() : 0, freedom);
+      baselines_[ruler].best(fix.at, carried ? carried->width() : 0, freedom, now.ns - kMemory);
 
   std::vector<Heard> heard;
   heard.reserve(sources.size() + 1);
@@ -143,7 +135,8 @@ void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& wo
     const Claim& claim = *sources[s].claim;
     const auto said = claimed(view_, claim, ruler);
     if (!said) continue;
-    const bool direct = view_.is_ruler(ruler, {claim.device, claim.boot});
+    // The members that a vehicle hears need not be neighbours, so all of them could be faulty.
+    const bool direct = !view_.vehicle && view_.is_ruler(ruler, {claim.device, claim.boot});
     heard.push_back({{carry(said->bounds, sources[s].when, baseline, fix.at, freedom), direct}, *said, s});
     if (sources[s].trusted) newest.add(said->origin, direct);
   }
@@ -176,12 +169,12 @@ void Survey::survey_ruler(std::size_t ruler, std::span<Source> sources, Work& wo
   if (!RulerClaim::fits(bounds) || (carried && (carried->width() < 0 || !carried->overlaps(bounds)))) {
     // The ruler itself is faulty, so what was learnt of its rate is worthless.
     baselines_[ruler].clear();
+    younger_.reset();
     work.contradicted = true;
     jumped_ += RulerClaim::fits(bounds) ? 1U : 0U;
     return;
   }
-  fix.bounds[ruler] = {fresh_or_kept(Side::lower, ruler, bounds.earliest, origin, work),
-                       fresh_or_kept(Side::upper, ruler, bounds.latest, origin, work)};
+  fix.bounds[ruler] = bounds;
   fix.baselines[ruler] = baseline;
   work.origins[ruler] = origin;
   if (origin > origins_[ruler]) heard_[ruler] = now;
@@ -252,26 +245,37 @@ bool Survey::update(std::span<Source> sources, const std::optional<Pulse>& pulse
     if (work.contradicted) fix_.reset();
     return false;
   }
-  for (std::size_t s = 0; s < sources.size(); ++s) {
-    if (work.counts_for[s] == 0) continue;
-    work.fix.witnesses.push_back({*sources[s].claim, sources[s].crossing, work.counts_for[s]});
-  }
-  if (work.counts_for[sources.size()] != 0) work.fix.pulse = pulse;
-  for (std::size_t r = 0; r < view_.rulers(); ++r) {
-    if (const auto& bounds = work.fix.bounds[r]) baselines_[r].add({at, *bounds});
-  }
-  work.fix.view = view_;
-  fix_ = std::move(work.fix);
-  fix_origins_ = work.origins;
-  edge_origins_ = work.edge_origins;
+  keep(work, sources);
   return true;
 }
 
-bool Survey::forget_old_rates(Counter now) {
-  const auto known = [](const auto& baseline) { return baseline.has_value(); };
-  if (!fix_ || silence(now) < kMemory || std::ranges::none_of(fix_->baselines, known)) return false;
-  fix_->baselines = {};
-  return true;
+void Survey::keep(Work& work, std::span<const Source> sources) {
+  Fix& fix = work.fix;
+  if (work.counts_for[sources.size()] != 0) fix.pulse = work.pulse;
+  Nanos since = std::min(fix.at, fix.pulse ? fix.pulse->reading : fix.at);
+  for (std::size_t s = 0; s < sources.size(); ++s) {
+    if (work.counts_for[s] == 0) continue;
+    const Crossing& crossing = sources[s].crossing;
+    fix.witnesses.push_back({*sources[s].claim, crossing, work.counts_for[s]});
+    since = std::min({since, sources[s].when.earliest, crossing.lower.near.y, crossing.upper.near.y});
+  }
+  if (!younger_ || std::abs(fix.at - younger_at_) >= kYoungerGap) {
+    younger_ = std::make_shared<const RulerBaselines>(baselines_);
+    younger_at_ = fix.at;
+  }
+  for (std::size_t r = 0; r < view_.rulers(); ++r) {
+    if (const auto& bounds = fix.bounds[r]) baselines_[r].add({fix.at, *bounds, fix.at - since});
+  }
+  // Where no fault is allowed for, none need be outlived.
+  if (view_.rules.tolerated_faults > 0) fix.ageing = Ageing::of(since, fix.baselines, younger_, slip_lately_);
+  fix.view = view_;
+  fix_ = std::move(fix);
+  fix_origins_ = work.origins;
+}
+
+void Survey::on_slip(Slip found, Slip lately) {
+  slip_lately_ = lately;
+  if (fix_) fix_->ageing.slip = fix_->ageing.slip + found;
 }
 
 RulerClaims Survey::claims(Nanos at) const {

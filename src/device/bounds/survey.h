@@ -56,9 +56,8 @@ class Survey {
   [[nodiscard]] Nanos silence(std::size_t ruler, Counter now) const { return now - heard_[ruler]; }
   /// How long since news came from enough rulers to bound the subject.
   [[nodiscard]] Nanos silence(Counter now) const;
-  /// A rate may have been measured on a counter that was slightly out of its ratings, so a fix that nothing
-  /// renews goes on by the ratings alone. True if that changed it.
-  bool forget_old_rates(Counter now);
+  /// Call at each check of this device's counter. `lately` covers the last `kOneFaultWindow` or more.
+  void on_slip(Slip found, Slip lately);
 
  private:
   struct Work;
@@ -68,8 +67,8 @@ class Survey {
                                  Nanos at) const;
   [[nodiscard]] Tip tip(Side side, const Work& work, const RulerBounds& claimed,
                         std::span<const Source> sources) const;
-  Nanos fresh_or_kept(Side side, std::size_t ruler, Nanos fresh, std::int64_t origin, Work& work) const;
   void survey_ruler(std::size_t ruler, std::span<Source> sources, Work& work, Counter now);
+  void keep(Work& work, std::span<const Source> sources);
   [[nodiscard]] bool improves(const Work& work) const;
   [[nodiscard]] std::size_t rulers_needed() const;
 
@@ -80,10 +79,12 @@ class Survey {
   Tips tips_;
   Nanos tips_at_ = 0;
   Origins fix_origins_{};
-  std::array<Origins, 2> edge_origins_{};  ///< Of each side of the fix, which may be an earlier fix's.
   Origins origins_{};
   std::array<Counter, kMaxMembers> heard_{};
-  std::array<Baselines, kMaxMembers> baselines_;
+  RulerBaselines baselines_;
+  std::shared_ptr<const RulerBaselines> younger_;  ///< A recent copy of those, which many fixes share.
+  Nanos younger_at_ = 0;
+  Slip slip_lately_;
 };
 
 }  // namespace meshtime

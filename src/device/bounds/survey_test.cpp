@@ -78,36 +78,19 @@ struct Outpost {
   Nanos slack = 0;  ///< Added to each side of every claim.
 };
 
-/// Each edge is what the witnesses give, or the last fix's where that is tighter.
-bool follows_from_witnesses_or_last(const Fix& fix, const std::optional<Fix>& last) {
-  const RulerBounds fresh = evaluate(fix);
-  const RulerBounds kept = last ? last->exactly_at(fix.at) : fresh;
-  for (std::size_t r = 0; r < kMaxMembers; ++r) {
-    for (const Side side : {Side::lower, Side::upper}) {
-      const auto edge = [&](const RulerBounds& of) {
-        return edge_of(of[r].value_or(Interval<Nanos>{}), side);
-      };
-      const bool is_kept = edge(fix.bounds) == edge(kept) && tighter(side, edge(kept), edge(fresh));
-      if (edge(fix.bounds) != edge(fresh) && !is_kept) return false;
-    }
-  }
-  return true;
-}
-
 TEST(Survey, OneLiarNeverMakesABoundWrongOrASoundNeighbourSuspect) {
   for (int round = 0; round < 60; ++round) {
     Outpost post(some_ratings(round), static_cast<std::uint64_t>(round));
     const auto liar = static_cast<std::size_t>(round % 5);  // The fifth is nobody.
     bool caught = false;
     for (Nanos time = 430 * kSecond; time < 570 * kSecond; time += kSecond / 2) {
-      const std::optional<Fix> last = post.survey.fix() ? std::optional(*post.survey.fix()) : std::nullopt;
       post.hear(post.own.reading(time), liar);
       for (std::size_t n = 0; n < post.sources.size(); ++n)
         ASSERT_TRUE(n == liar || post.sources[n].impossible_by == 0) << round;
       caught = caught || liar == 4 || post.sources[liar].impossible_by > 0;
       const Fix* fix = post.survey.fix();
       ASSERT_NE(fix, nullptr) << round;
-      ASSERT_TRUE(follows_from_witnesses_or_last(*fix, last)) << round;
+      ASSERT_EQ(fix->bounds, evaluate(*fix)) << round;
       const Nanos asked =
           time + post.random.below(100 * kSecond) / (1 + post.random.below(100)) - 2 * kSecond;
       const RulerBounds bounds = fix->at_reading(Counter{post.own.reading(asked)});
@@ -116,6 +99,37 @@ TEST(Survey, OneLiarNeverMakesABoundWrongOrASoundNeighbourSuspect) {
     }
     EXPECT_TRUE(caught) << round;
   }
+}
+
+TEST(Survey, AFixUsesNoRateFromFramesThatAFaultCouldHaveSpoiltAMinuteAgo) {
+  Outpost post({}, 1);
+  for (Nanos now = 400 * kSecond; now <= 500 * kSecond; now += kSecond / 2)
+    post.hear(now, post.sources.size());
+  const Slip slip{kMillisecond, 2 * kMillisecond};
+  post.survey.on_slip(slip, slip);
+  const Fix& fix = *post.survey.fix();
+  for (Nanos counter = fix.at; counter < fix.at + 100 * kSecond; counter += kSecond) {
+    const Surveyed aged = fix.aged(counter);
+    const auto& baseline = aged.baselines[0];
+    EXPECT_TRUE(baseline ? counter - baseline->since() <= kOneFaultWindow : counter > fix.at + 40 * kSecond);
+    const bool old = counter - fix.ageing.since > kOneFaultWindow;
+    EXPECT_EQ(aged.bounds[0], (old ? slip : Slip{}).widen(fix.bounds[0].value_or(Interval<Nanos>{})));
+  }
+}
+
+TEST(Survey, AVehicleOutvotesTwoLiarsThoughOneIsAMember) {
+  Survey survey({.self = {9, 9}, .vehicle = true, .subject = kGroup, .charter = Charter{{{0, 0}}}},
+                3 * kSecond);
+  std::array<Claim, 3> claims;
+  std::array<Source, 3> sources;
+  for (DeviceId n = 0; n < claims.size(); ++n) {
+    const Nanos said = n < 2 ? kMillisecond : 0;
+    claims[n] = {.device = n, .at = said, .followed = DatumClaim{kGroup, {RulerClaim{{said, said}}}}};
+    sources[n] = {.claim = &claims[n]};
+  }
+  EXPECT_FALSE(survey.update(std::span(sources).first(2), {}, 0, {}));
+  ASSERT_TRUE(survey.update(sources, {}, 0, {}));
+  EXPECT_EQ(survey.fix()->bounds[0], (Interval<Nanos>{0, kMillisecond}));
 }
 
 // No record can hold such bounds, so a sound device's stamp would not verify.

@@ -41,7 +41,9 @@ struct Point {
 struct Sample {
   Nanos x = 0;
   Interval<Nanos> y;
+  Nanos lag = 0;  ///< How long before x the oldest frame behind it passed.
 
+  [[nodiscard]] Nanos since() const { return x - lag; }
   [[nodiscard]] Point point(Side side) const { return {x, edge_of(y, side)}; }
 };
 

@@ -13,6 +13,14 @@ inline constexpr Nanos kTwoFaultWindow = 118 * kSecond;
 /// Claims that a fixed device combines were heard within this of each other, so at most one is a lie.
 inline constexpr Nanos kSourceWindow = 20 * kSecond;
 
+/// How many of the devices that one hears together may be faulty. A vehicle's reach is no neighbourhood, but
+/// lies within those of the two fixed devices that it is between.
+constexpr std::size_t liars_in_reach(const MineRules& rules, bool vehicle) {
+  return static_cast<std::size_t>(rules.tolerated_faults) * (vehicle ? 2 : 1);
+}
+/// A vehicle hears devices together if it has heard each both before and after an instant this long ago.
+inline constexpr Nanos kVehicleWindow = 2 * kSecond;
+
 /// Members bend their lines at multiples of this, in group time, or sooner while the group is young.
 inline constexpr Nanos kSegment = 20 * kSecond;
 /// A line is stated at most this long before its knee.

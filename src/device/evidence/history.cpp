@@ -8,8 +8,7 @@ constexpr std::size_t kEncodedKept = 12;
 }  // namespace
 
 void History::add(const Grounds& grounds, Counter now) {
-  const std::size_t count = entries_.size();
-  if (count >= 2 && entries_[count - 1].first - entries_[count - 2].first < gap_) entries_.pop_back();
+  while (!entries_.empty() && entries_.back().first >= now) entries_.pop_back();
   entries_.emplace_back(now, grounds);
   while (entries_.size() > 1 && now - entries_[1].first > kHistory) entries_.pop_front();
 }
@@ -36,10 +35,16 @@ SharedBytes History::encoded(Role role, const std::shared_ptr<const Source>& sou
 Evidence History::evidence(const Grounds& grounds, Counter reading, bool has_time,
                            const Ratings& ratings) const {
   Evidence parts;
-  if (grounds.truth) parts.push_back(encoded(Role::truth, grounds.truth));
+  const auto add_bearing = [&](Role role, const std::shared_ptr<const Bearing>& bearing) {
+    if (reading.ns <= bearing->ageing.whole_until) return parts.push_back(encoded(role, bearing));
+    Bearing aged = *bearing;
+    aged.ageing.apply(aged.at, aged.bounds, aged.baselines, aged.freedom, reading.ns);
+    parts.push_back(std::make_shared<const Bytes>(encode_part(role, aged)));
+  };
+  if (grounds.truth) add_bearing(Role::truth, grounds.truth);
   const auto add_footing = [&](Role role, const Footing& footing) {
     parts.push_back(encoded(role, footing.datum));
-    parts.push_back(encoded(role, footing.bearing));
+    add_bearing(role, footing.bearing);
   };
   if (grounds.group && grounds.group.time(reading)) add_footing(Role::group, grounds.group);
   const auto mine = has_time ? mine_wide(grounds, reading, ratings) : std::nullopt;

@@ -11,10 +11,10 @@ namespace meshtime {
 
 class History {
  public:
-  /// `gap` is the least that it keeps between old grounds, which limits its size.
-  explicit History(Nanos gap) : gap_(gap) {}
-
+  /// Each is kept for `kHistory` after it gave way, so the pace of rounds limits their number.
   void add(const Grounds& grounds, Counter now);
+  /// Leaves no grounds from that reading on.
+  void withdraw_from(Counter reading) { add({}, reading); }
   void clear() { entries_.clear(); }
 
   /// The grounds at that reading. They are empty before the first.
@@ -36,7 +36,6 @@ class History {
   template <class Source>
   SharedBytes encoded(Role role, const std::shared_ptr<const Source>& source) const;
 
-  Nanos gap_;
   Grounds none_;
   std::deque<std::pair<Counter, Grounds>> entries_;
   mutable std::vector<Encoded> encoded_;  ///< Most recently used last.

@@ -30,7 +30,7 @@ class Following : public testing::Test, protected TestScene {
     return situation;
   }
 
-  History history{kSecond};
+  History history;
   Surveyor surveyor{kSelf, false, {}};
   Allegiance allegiance{kSelf, {}, now};
   bool led = false;

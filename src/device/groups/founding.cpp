@@ -209,7 +209,7 @@ std::variant<Start, Declined> accept_invitation(const Datum& datum, const Situat
       theirs->y - charter.born.ns > kOldestInvitation + 2 * pace.period)
     return Declined::stale;
   const Origin& origin = situation.origin;
-  const bool behind = !origin.shared && situation.ceiling > MeshTime{theirs->y + kWorthWaiting + kSecond};
+  const bool behind = !origin.shared && situation.ceiling && too_far_behind({theirs->y}, *situation.ceiling);
   const bool agrees = !behind && std::abs(theirs->y - origin.course.at(situation.now.ns)) <= origin.doubt;
   if (agrees && origin.shared) return founders_start(charter, situation);
   // Memories that disagree must not keep neighbours without a group for ever.

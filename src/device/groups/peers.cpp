@@ -7,9 +7,6 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kGroupsKept = 3;
-// Those that agree must be of one neighbourhood, which has one faulty device at a time.
-constexpr Nanos kFixedWindow = 20 * kSecond;
-constexpr Nanos kVehicleWindow = 2 * kSecond;
 
 // A liar must not leave a line behind for when it counts as sound again.
 bool is_early(const Line& line, MeshTime told_at) { return line.knee - told_at > kLongestLead; }
@@ -45,9 +42,10 @@ const Serials* Peer::serials(GroupId group) const {
 
 Peers::Peers(const MineRules& rules, bool vehicle)
     : rules_(rules),
+      vehicle_(vehicle),
       silence_(Pace(rules).silence),
-      window_(vehicle ? std::max(kVehicleWindow, std::min(2 * Pace(rules).period, kFixedWindow))
-                      : kFixedWindow) {}
+      window_(vehicle ? std::max(kVehicleWindow, std::min(2 * Pace(rules).period, kSourceWindow))
+                      : kSourceWindow) {}
 
 const Peer* Peers::find(DeviceId device) const {
   const auto found = std::find_if(peers_.begin(), peers_.end(),
@@ -99,7 +97,7 @@ bool Peers::hear(const Neighbour& neighbour, std::span<const Datum* const> known
   peer->followed = neighbour.group();
   peer->former = neighbour.claim().former ? neighbour.claim().former->group : 0;
   peer->position = news->position;
-  if (peer->vehicle) return false;
+  if (peer->vehicle || (vehicle_ && now - neighbour.in_reach_since < window_)) return false;
   for (const Telling& telling : news->tellings) {
     if (const auto& charter = telling.charter) {
       if (fits_roster(*charter, roster))
@@ -134,13 +132,13 @@ const Line* Peers::believed(const Datum& datum, std::size_t member, std::optiona
       if (!is_newer(*line, datum.lines[member]) ||
           (time && is_early(*line, *time - (now - told.when[member]))))
         continue;
-      const bool direct = peer.member == datum.charter.members[member];
+      const bool direct = !vehicle_ && peer.member == datum.charter.members[member];
       if (peer.flagged && !direct) continue;
-      const bool seconded = std::any_of(offered.begin(), offered.begin() + static_cast<std::ptrdiff_t>(count),
-                                        [&](const Line* other) { return *other == *line; });
+      const auto seconds = std::ranges::count_if(std::span(offered).first(count),
+                                                 [&](const Line* other) { return *other == *line; });
       offered[count++] = &*line;
-      if ((direct || seconded || rules_.tolerated_faults == 0) && (best == nullptr || is_newer(*line, *best)))
-        best = &*line;
+      const bool borne_out = direct || static_cast<std::size_t>(seconds) >= liars_in_reach(rules_, vehicle_);
+      if (borne_out && (best == nullptr || is_newer(*line, *best))) best = &*line;
     }
   }
   return best;

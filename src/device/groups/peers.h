@@ -60,8 +60,9 @@ class Peers {
             Counter now) const;
 
   MineRules rules_;
+  bool vehicle_;
   Nanos silence_;
-  Nanos window_;
+  Nanos window_;  ///< Those that agree within this were in reach together.
   std::vector<Peer> peers_;
 };
 

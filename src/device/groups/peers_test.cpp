@@ -91,14 +91,28 @@ TEST(Peers, NoVehicleReplayOrFlaggedNeighbourSecondsALine) {
   }
 }
 
-TEST(Peers, TheTwoMustSpeakWithinOneNeighbourhoodAndOneFault) {
-  for (const bool vehicle : {false, true}) {
-    for (const Nanos gap : {kSecond, 3 * kSecond, 21 * kSecond}) {
-      Listener listener(vehicle);
-      listener.hear(Listener::neighbour(8), line_at(0));
-      listener.now = {gap};
-      listener.hear(Listener::neighbour(9), line_at(0));
-      EXPECT_EQ(listener.believes(line_at(0)), gap < (vehicle ? 2 : 20) * kSecond);
+TEST(Peers, TheTwoMustSpeakWithinOneFault) {
+  for (const Nanos gap : {kSecond, 3 * kSecond, 21 * kSecond}) {
+    Listener listener;
+    listener.hear(Listener::neighbour(8), line_at(0));
+    listener.now = {gap};
+    listener.hear(Listener::neighbour(9), line_at(0));
+    EXPECT_EQ(listener.believes(line_at(0)), gap < 20 * kSecond);
+  }
+}
+
+TEST(Peers, AVehicleNeedsThreeThatWereInReachTogetherThoughOneIsTheMember) {
+  for (const Nanos gap : {kSecond, 3 * kSecond}) {
+    for (const bool newcomer : {false, true}) {
+      Listener vehicle(true);
+      vehicle.now = {kVehicleWindow};
+      for (const DeviceId device : {0U, 8U}) vehicle.hear(Listener::neighbour(device), line_at(0));
+      EXPECT_FALSE(vehicle.believes(line_at(0)));
+      Neighbour third = Listener::neighbour(9);
+      third.in_reach_since = newcomer ? vehicle.now + 1 : Counter{};
+      vehicle.now = vehicle.now + gap;
+      vehicle.hear(third, line_at(0));
+      EXPECT_EQ(vehicle.believes(line_at(0)), gap < kVehicleWindow && !newcomer);
     }
   }
 }

@@ -36,6 +36,10 @@ inline constexpr Nanos kWaitForAnchors = 60 * kSecond;
 /// A new era's time may be this far behind the last one's. Devices would rather wait than put it ahead of
 /// true time.
 inline constexpr Nanos kWorthWaiting = 30 * kSecond;
+/// Whether a new era's time is further than that behind an earlier one's, allowing for a second of doubt.
+constexpr bool too_far_behind(MeshTime time, MeshTime earlier) {
+  return earlier - time > kWorthWaiting + kSecond;
+}
 
 /// The time and natural rate that a new group would start from.
 struct Origin {

@@ -48,9 +48,19 @@ void Surveyor::update(Sightings& sightings, bool mine_has_anchors, Counter now) 
     // True time cannot jump, so bounds that fresh ones contradict came of a fault nearer home.
     if (truth_.survey.fix() == nullptr) truth_.bearing.reset();
   }
-  if (truth_.survey.forget_old_rates(now))
-    truth_.bearing = std::make_shared<const Bearing>(bearing_of(*truth_.survey.fix()));
   for (const auto& datum : datums_) update_watch(*datum, sightings, {}, now);
+}
+
+void Surveyor::on_slip(Slip found, Slip lately) {
+  const auto widen = [&](Watch& watch) {
+    watch.survey.on_slip(found, lately);
+    if (!watch.bearing || found == Slip{}) return;
+    auto bearing = std::make_shared<Bearing>(*watch.bearing);
+    bearing->ageing.slip = bearing->ageing.slip + found;
+    watch.bearing = std::move(bearing);
+  };
+  widen(truth_);
+  for (const auto& datum : datums_) widen(*datum);
 }
 
 bool Surveyor::blames_own_clock() const {
@@ -67,6 +77,7 @@ const Watch& Surveyor::try_out(const Datum& datum, const Samples& earlier, Sight
     for (std::size_t r = 0; r < kMaxMembers; ++r) {
       if (const auto& sample = earlier[r]) begun->survey.seed(r, *sample);
     }
+    begun->survey.inherit(truth_.survey);
     for (const auto& other : datums_) begun->survey.inherit(other->survey);
     watch = datums_.insert(watch, std::move(begun));
   }
@@ -127,7 +138,7 @@ std::optional<RulerClaim> Surveyor::truth_claim(Nanos at, Counter now) const {
   const std::optional<Pulse> own = pulse(now);
   if (!own) return truth_.survey.claims(at)[0];
   const Fix* fix = truth_.survey.fix();
-  Interval<Nanos> bounds = carry(*own, fix != nullptr ? fix->baselines[0] : std::nullopt, at, view_);
+  Interval<Nanos> bounds = carry(*own, fix != nullptr ? fix->aged(at).baselines[0] : std::nullopt, at, view_);
   // A feed that contradicts the past is reported all the same, so that the neighbours can flag it.
   if (bounds.width() < 0) bounds = carry(*own, std::nullopt, at, view_);
   if (!RulerClaim::fits(bounds)) return std::nullopt;

@@ -43,6 +43,8 @@ class Surveyor {
 
   void on_pulse(const Pulse& pulse) { pulse_ = pulse; }
   void update(Sightings& sightings, bool mine_has_anchors, Counter now);
+  /// See `Survey::on_slip`.
+  void on_slip(Slip found, Slip lately);
   [[nodiscard]] bool blames_own_clock() const;
 
   /// Surveys a group's datum at once. A survey that begins now starts from these earlier bounds.

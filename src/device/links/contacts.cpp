@@ -6,7 +6,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kAdmissionsPerRound = 2;
-constexpr std::size_t kVehicleSources = 4;
+constexpr std::size_t kVehicleSources = 5;  // It needs three at a time.
 constexpr std::ptrdiff_t kEstablished =
     3;  // With this many who can read short beacons, long ones are rationed.
 constexpr std::uint32_t kRunOfLosses = 8;

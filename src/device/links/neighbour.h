@@ -55,7 +55,8 @@ struct Neighbour {
   std::uint32_t busy = 0;        ///< Its latest `Beacon::busy`,
   std::int64_t busy_around = 0;  ///< and its slot at the time.
   Arrival heard;
-  Counter renewed;  ///< When its latest beacon came, directly or enclosed in another's.
+  Counter in_reach_since;  ///< When it was first heard after its last silence.
+  Counter renewed;         ///< When its latest beacon came, directly or enclosed in another's.
   NamedNeighbours named;
   /// The arrivals of its last beacons, which wait for their transmit timestamps. Indexed by sequence.
   std::array<std::optional<std::pair<std::uint64_t, Arrival>>, 8> awaiting;
@@ -65,7 +66,6 @@ struct Neighbour {
   int delayed_run = 0;  ///< How many of those in a row seem to have waited for the air.
 
   Link link;
-  Counter linked_since;             ///< A jump in either counter after this would have shown.
   Estimator estimator;              ///< Its counter against this device's.
   std::optional<Nanos> link_width;  ///< At its latest claim.
 

@@ -9,8 +9,6 @@ namespace meshtime {
 namespace {
 
 constexpr Nanos kHeadroomLife = 3 * kSecond;
-constexpr Nanos kVehicleWindow =
-    2 * kSecond;  // In place of `kSourceWindow`, as it leaves a neighbourhood soon.
 
 DeviceId device_of(const std::unique_ptr<Neighbour>& neighbour) { return neighbour->claim().device; }
 
@@ -93,8 +91,8 @@ Neighbour* Neighbourhood::receive(Beacon& beacon, const std::bitset<256>& tags, 
     neighbour->link.clear();
     neighbour->awaiting = {};
   }
-  if (!neighbour->confirmed || arrival.counter - neighbour->heard.counter > kLinkMemory)
-    neighbour->linked_since = arrival.counter;
+  if (!neighbour->confirmed || arrival.counter - neighbour->heard.counter > pace_.silence)
+    neighbour->in_reach_since = arrival.counter;
   neighbour->heard = arrival;
   neighbour->awaiting[sequence % neighbour->awaiting.size()] = {sequence, arrival};
   exchange(*neighbour, arrival.counter);
@@ -135,7 +133,7 @@ void Neighbourhood::exchange(Neighbour& neighbour, Counter now) const {
   }
   if (excess == 0) return;
   neighbour.estimator.clear();
-  neighbour.contradicted = neighbour.linked_since = now;
+  neighbour.contradicted = now;
   suspect(neighbour, {.verdict = Verdict::bad_clock, .at = now, .excess = excess}, neighbour.body);
 }
 
@@ -150,7 +148,7 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
   for (const auto& neighbour : neighbours_) {
     if (!neighbour->vehicle) newest = std::max(newest, neighbour->heard.counter);
   }
-  Highest<std::int64_t> gains(0);
+  Highest<std::int64_t, 3> gains(0);
   std::vector<Source> sources;
   sources.reserve(neighbours_.size());
   for (const auto& each : neighbours_) {
@@ -165,6 +163,7 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
     if (when.earliest < now.ns - kMemory || when.latest > now.ns + kMemory) continue;
     neighbour.link.settle({theirs, when});
     if (neighbour.vehicle || neighbour.heard.counter < trust_from_) continue;
+    if (vehicle_ && newest - neighbour.in_reach_since < window) continue;
     if (!neighbour.flag && now.ns - when.earliest < kHeadroomLife && when.latest < now.ns + kSecond) {
       gains.add(neighbour.link.least_gain_ppb(3 * kHeadroomLife));
     }
@@ -180,20 +179,19 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
                        .neighbours = neighbour.named.at(now)});
   }
   // No sound neighbour is slower than its rating, so a counter that gains on one is that much above its own.
-  const std::int64_t gain = std::min(gains.without(static_cast<std::size_t>(rules_.tolerated_faults)),
-                                     2 * rules_.ratings.offset_ppb);
+  const std::int64_t gain =
+      std::min(gains.without(liars_in_reach(rules_, vehicle_)), 2 * rules_.ratings.offset_ppb);
   headroom_ppb_ = gain - divide_up(gain, 1000);
   headroom_found_ = now;
   return sources;
 }
 
-std::optional<Counter> Neighbourhood::watched_since(Counter now) const {
-  std::optional<Counter> oldest;
+std::vector<Link*> Neighbourhood::witnesses() const {
+  std::vector<Link*> links;
   for (const auto& each : neighbours_) {
-    if (each->link_width && is_fresh(*each, now))
-      oldest = std::min(each->linked_since, oldest.value_or(each->linked_since));
+    if (!each->vehicle) links.push_back(&each->link);
   }
-  return oldest;
+  return links;
 }
 
 bool Neighbourhood::is_fresh(const Neighbour& neighbour, Counter now) const {
@@ -228,7 +226,6 @@ void Neighbourhood::forget_links(Counter trust_from) {
   std::erase_if(neighbours_, [](const auto& each) { return !each->flag; });
   for (const auto& neighbour : neighbours_) {
     neighbour->link.clear();
-    neighbour->linked_since = trust_from;
     neighbour->awaiting = {};
     neighbour->contradicted.reset();
     neighbour->suspicion.reset();

@@ -38,8 +38,8 @@ class Neighbourhood {
 
   /// The neighbours whose claims may be combined now, in order of device. Valid until the next `receive`.
   std::vector<Source> sources(Counter now);
-  /// When the oldest link began, of those that the last `sources` found fresh.
-  [[nodiscard]] std::optional<Counter> watched_since(Counter now) const;
+  /// The links that can show what this device's counter has done.
+  [[nodiscard]] std::vector<Link*> witnesses() const;
   /// Flags the sources that a survey found impossible.
   void heed(std::span<const Source> sources, const Roster& roster, Counter now) const;
   /// Raises and clears flags, and forgets neighbours that are long gone. True if it is this

@@ -63,7 +63,7 @@ bool Neighbourhood::review(Counter now) {
     ++links;
     broken += contradicts(*neighbour, 6 * pace_.period, now) ? 1U : 0U;
   }
-  if (broken > static_cast<std::size_t>(rules_.tolerated_faults) && 2 * broken >= links) return true;
+  if (broken > liars_in_reach(rules_, vehicle_) && 2 * broken >= links) return true;
 
   for (const auto& neighbour : neighbours_) judge(*neighbour, patience, now);
   std::erase_if(neighbours_, [&](const auto& each) {

@@ -63,7 +63,7 @@ void Consensus::average(const Viewpoint& view, std::span<const Source> sources) 
     if (usable(source)) narrowest.add(source.when.width());
   }
   // A link much wider than a good one hides a delay in one direction, which would shift its middle.
-  const std::size_t trim = view.vouches_needed() - 1;
+  const auto trim = static_cast<std::size_t>(view.rules.tolerated_faults);
   good_link_ = std::min(narrowest.without(trim), good_link_ + good_link_ / 16 + 1);
 
   std::array<double, kMaxAveraged> offsets{};

@@ -24,7 +24,11 @@ void Floor::review(Nanos lead, const LeadCaps& caps, Counter now) {
     wanted_s_ = needed;
     needed_at_ = now;
   }
-  allowed_s_ = std::min({wanted_s_, caps.saved_s, std::max(allowed_s_, held_by_neighbours(caps).safely)});
+  // A vehicle may have come among neighbours that would not hand its cap back.
+  const Held held = held_by_neighbours(caps);
+  if (std::ssize(caps.neighbours_s) > 2 * rules_.tolerated_faults)
+    allowed_s_ = std::min(allowed_s_, held.at_most);
+  allowed_s_ = std::min({wanted_s_, caps.saved_s, std::max(allowed_s_, held.safely)});
 }
 
 MeshTime Floor::last_possible(Interval<MeshTime> time_line, Nanos uptime, const LeadCaps& caps) const {

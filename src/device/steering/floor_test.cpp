@@ -19,6 +19,9 @@ TEST(Floor, ALongLeadIsNotAllowedUntilItsDiskAndThreeNeighboursHoldIt) {
   }
   floor.review(10 * kSecond, {cap, three}, {kSecond});
   EXPECT_TRUE(floor.allows(10 * kSecond));
+  const std::array strangers{kUsualLeadSeconds, kUsualLeadSeconds, kUsualLeadSeconds};
+  floor.review(10 * kSecond, {cap, strangers}, {2 * kSecond});
+  EXPECT_FALSE(floor.allows(10 * kSecond)) << "a restart among these would not wait for it";
 }
 
 TEST(Floor, ARestartWaitsOutTheSavedLeadEvenIfMeshTimeRanSlowestSince) {

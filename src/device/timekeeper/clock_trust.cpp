@@ -1,29 +1,38 @@
 #include "device/timekeeper/clock_trust.h"
 
+#include <numeric>
 #include <utility>
+#include <vector>
 
 namespace meshtime {
 namespace {
 
 // Calls may come slightly out of order with the readings that they carry.
 constexpr Nanos kOutOfOrder = 100 * kMillisecond;
-constexpr Nanos kLongestUnwitnessed = kOneFaultWindow - 4 * kSecond;
+constexpr Nanos kLongestUnwitnessed = kOneFaultWindow - 2 * kSecond;
+// Each check costs the width of a link. With these, a forecast of 30 s still fits.
+constexpr Nanos kCheckGap = 20 * kSecond;
+constexpr Nanos kVehicleCheckGap = 5 * kSecond;
+constexpr Nanos kLongestGrace = 4 * kSecond;
+constexpr Nanos kLargestSlip = kOneFaultWindow;
 constexpr Nanos kLongestCheck = 30 * kSecond;
 constexpr Nanos kJump = 5 * kMillisecond;  // Anything less is slewed away as soon.
 
 }  // namespace
 
-ClockTrust::ClockTrust(const MineRules& rules, Counter start)
+ClockTrust::ClockTrust(const MineRules& rules, bool vehicle, Counter start)
     : needs_witness_(rules.tolerated_faults > 0),
+      check_gap_(vehicle ? kVehicleCheckGap : kCheckGap),
       pace_(rules),
       since_(start),
       latest_(start),
-      witnessed_(start) {}
+      witnessed_(start),
+      slips_turned_(start) {}
 
 Trust ClockTrust::at(Counter reading) const {
   if (reading < probation_ends_) return Trust::probation;
   if (needs_witness_ && reading - witnessed_ > kLongestUnwitnessed) return Trust::unwitnessed;
-  return unchecked_ ? Trust::unchecked : Trust::trusted;
+  return unchecked_from_ && reading >= *unchecked_from_ ? Trust::unchecked : Trust::trusted;
 }
 
 bool ClockTrust::went_back(Counter now) {
@@ -32,30 +41,76 @@ bool ClockTrust::went_back(Counter now) {
   return back;
 }
 
-bool ClockTrust::lapsed(Counter now) {
-  if (at(now) != Trust::unwitnessed) return false;
-  witnessed_ = now;
-  on_doubt();
-  return true;
+std::optional<Counter> ClockTrust::lapsed(Counter now) {
+  if (at(now) != Trust::unwitnessed) return std::nullopt;
+  const Counter from = std::exchange(witnessed_, now) + kLongestUnwitnessed;
+  doubt_from(from);
+  return from;
 }
 
-void ClockTrust::on_doubt() {
-  unchecked_ = true;
+Counter ClockTrust::on_dispute(Counter now) {
+  const Counter from = std::min(witnessed_, now);
+  disputed_at_ = now;
+  doubt_from(from);
+  return from;
+}
+
+void ClockTrust::doubt_from(Counter reading) {
+  unchecked_from_ = std::min(reading, unchecked_from_.value_or(reading));
   checking_since_.reset();
   measuring_ = false;
 }
 
-bool ClockTrust::finds_gap(Counter watched_since, Counter now) {
-  const bool gap = needs_witness_ && measuring_ && watched_since > witnessed_;
-  // An older link may only have lost a few frames.
-  if (gap && now - witnessed_ < pace_.silence) return false;
-  witnessed_ = std::max(witnessed_, now);
-  measuring_ = true;
-  return gap;
+std::optional<Slip> ClockTrust::check(std::span<Link* const> links, Counter now) {
+  if (!needs_witness_ || (measuring_ && now - witnessed_ < check_gap_)) return std::nullopt;
+  std::vector<Link::Watched> watched;
+  for (const Link* link : links) {
+    const auto each = link->since_pin();
+    if (each && std::max(each->slip.ahead, each->slip.behind) < kLargestSlip) watched.push_back(*each);
+  }
+  if (!measuring_) {
+    // Nothing that it holds is older than its first link.
+    measuring_ = !watched.empty();
+    if (measuring_) {
+      witnessed_.ns = std::max(witnessed_.ns, std::ranges::min(watched, {}, [](const auto& each) {
+                                                return each.span.earliest;
+                                              }).span.earliest);
+    }
+    return std::nullopt;
+  }
+  std::erase_if(watched, [&](const auto& each) { return each.span.earliest > witnessed_.ns; });
+  // The check stops a little short of the latest frames, so that most links have a say.
+  Counter until = witnessed_;
+  for (const auto& each : watched)
+    until.ns = std::max(until.ns, each.span.latest - std::min(2 * pace_.period, kLongestGrace));
+  if (until == witnessed_) return std::nullopt;
+  Slip slip{kLargestSlip, kLargestSlip};
+  for (const auto& each : watched) {
+    if (each.span.latest >= until.ns)
+      slip = {std::min(slip.ahead, each.slip.ahead), std::min(slip.behind, each.slip.behind)};
+  }
+  for (Link* link : links) link->pin(until.ns);
+  witnessed_ = until;
+  note(slip, now);
+  return slip;
 }
 
+void ClockTrust::note(Slip slip, Counter now) {
+  static_assert((std::tuple_size_v<decltype(slips_)> - 1) * kCheckGap >= kOneFaultWindow);
+  if (now - slips_turned_ >= kCheckGap) {
+    std::shift_right(slips_.begin(), slips_.end(), 1);
+    slips_[0] = {};
+    slips_turned_ = now;
+  }
+  slips_[0] = slips_[0] + slip;
+}
+
+Slip ClockTrust::slip_lately() const { return std::accumulate(slips_.begin(), slips_.end(), Slip{}); }
+
 Counter ClockTrust::on_fault(Counter now) {
-  since_ = now;
+  since_ = slips_turned_ = now;
+  slips_ = {};
+  if (unchecked_from_) unchecked_from_ = now;
   error_.reset();
   measuring_ = false;
   probation_ends_ = witnessed_ = now + pace_.probation();
@@ -63,7 +118,7 @@ Counter ClockTrust::on_fault(Counter now) {
 }
 
 bool ClockTrust::has_jumped(std::optional<MeshTime> time, Interval<MeshTime> time_line, Counter now) {
-  const bool withheld = std::exchange(unchecked_, false);
+  const std::optional<Counter> withheld = std::exchange(unchecked_from_, std::nullopt);
   if (!time) return false;
   const Nanos most = std::max(time_line.latest - *time, *time - time_line.earliest);
   if (error_) {
@@ -77,7 +132,7 @@ bool ClockTrust::has_jumped(std::optional<MeshTime> time, Interval<MeshTime> tim
     // The first bounds can be so wide that they hide a jump, which could afterwards only be slewed away.
     if (withheld && most > possible + kJump) {
       checking_since_ = checking_since_.value_or(now);
-      unchecked_ = now - *checking_since_ < kLongestCheck;
+      if (now - *checking_since_ < kLongestCheck) unchecked_from_ = withheld;
     }
     if (!jumped && possible < most) return false;
   }

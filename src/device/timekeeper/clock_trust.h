@@ -1,8 +1,11 @@
 // Whether a device can believe its own counter.
 #pragma once
 
+#include <array>
 #include <optional>
+#include <span>
 
+#include "device/bounds/link.h"
 #include "device/bounds/windows.h"
 #include "device/links/pace.h"
 
@@ -21,7 +24,7 @@ enum class Trust : std::uint8_t {
 
 class ClockTrust {
  public:
-  ClockTrust(const MineRules& rules, Counter start);
+  ClockTrust(const MineRules& rules, bool vehicle, Counter start);
 
   [[nodiscard]] Trust at(Counter reading) const;
   /// When the counter began to run as it does now: at the start, or at its last fault.
@@ -29,13 +32,17 @@ class ClockTrust {
 
   /// Call with the reading of every call. True if the counter has gone back.
   bool went_back(Counter now);
-  /// Call each round. True if it is unwitnessed, so that all measurements must be dropped.
-  bool lapsed(Counter now);
-  /// Call each round in which some link is fresh, with the start of the oldest. True if the counter could
-  /// have jumped unseen before that, so that all measurements must be dropped.
-  bool finds_gap(Counter watched_since, Counter now);
-  /// It has dropped its measurements, and gives no time until its clock has been held against new ones.
-  void on_doubt();
+  /// Call each round. If it is unwitnessed, all measurements must be dropped, and this gives since when.
+  std::optional<Counter> lapsed(Counter now);
+  /// Call each round before `lapsed`. Now and then it checks the counter against the links that have watched
+  /// it since the last check, and gives the slip that it finds.
+  std::optional<Slip> check(std::span<Link* const> links, Counter now);
+  /// All that was found in the last `kOneFaultWindow`, and a little more.
+  [[nodiscard]] Slip slip_lately() const;
+  /// Its only witness contradicts it, so all measurements must be dropped. Returns the reading up to which
+  /// the counter had been checked.
+  Counter on_dispute(Counter now);
+  [[nodiscard]] std::optional<Counter> disputed_at() const { return disputed_at_; }
   /// Returns when the probation ends.
   Counter on_fault(Counter now);
   /// Call each round in which fresh news bounds mesh time. True if the clock is further from it than any slew
@@ -43,13 +50,21 @@ class ClockTrust {
   bool has_jumped(std::optional<MeshTime> time, Interval<MeshTime> time_line, Counter now);
 
  private:
+  /// It gives no time until its clock has been held against new measurements.
+  void doubt_from(Counter reading);
+  void note(Slip slip, Counter now);
+
   bool needs_witness_;
+  Nanos check_gap_;
   Pace pace_;
   Counter since_;
   Counter latest_;
-  Counter witnessed_;
+  Counter witnessed_;          ///< Any slip before this has been found.
+  std::array<Slip, 4> slips_;  ///< By when they were found, the latest first.
+  Counter slips_turned_;
   std::optional<Counter> probation_ends_;
-  bool unchecked_ = false;
+  std::optional<Counter> unchecked_from_;
+  std::optional<Counter> disputed_at_;
   std::optional<Counter> checking_since_;  ///< When mesh time was first bounded again after a lapse.
   bool measuring_ = false;                 ///< It has been witnessed since it last dropped its measurements.
   /// The furthest that the clock can have been from mesh time, and when.

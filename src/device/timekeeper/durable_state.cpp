@@ -22,6 +22,14 @@ bool is_outdated(const Undertaking& held, const Undertaking& fresh) {
          !fresh.at || *fresh.at - *held.at > kUndertakingGap;
 }
 
+// An upgrade is a restart with the power on. Without its calendar, time would leap 20 minutes for good.
+MeshTime ceiling_of_version_1(const Recall& recall, const Ratings& ratings, Counter now) {
+  const MeshTime last = recall.bounds.latest + 2 * kRecallGap;
+  return recall.at && *recall.at <= now
+             ? std::min(last, Mark{*recall.at, recall.bounds}.cone(now, ratings).latest)
+             : last;
+}
+
 }  // namespace
 
 DurableState::DurableState(const MineRules& rules, std::uint32_t era, CalendarTime calendar_zero)
@@ -39,9 +47,7 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old, const Er
   const Nanos lead = old.lead_s * kSecond + rules_.calendar_tick;
   MeshTime last{(recall->guess.ns / kRecallGap + 1) * kRecallGap + kLongestWrite + recall->bounds.width() +
                 lead};
-  if (old.of_version_1) last = recall->bounds.latest + 2 * kRecallGap + lead;
-  // An upgrade is a restart with the power on. Without its calendar, time would leap 20 minutes for good.
-  if ((rules_.calendar == CalendarKind::battery || old.of_version_1) && recall->at && *recall->at <= now) {
+  if (rules_.calendar == CalendarKind::battery && recall->at && *recall->at <= now) {
     last = std::min(last, Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).latest + lead);
   } else if (recall->past_truth) {
     const Nanos elapsed =
@@ -54,15 +60,17 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old, const Er
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.number);
   const bool of_last_era = saved.recall && saved.era + 1 == era.number;
+  if (saved.of_version_1 && saved.recall &&
+      (saved.era != era.number || rules_.calendar == CalendarKind::none)) {
+    saved.ceiling = ceiling_of_version_1(*saved.recall, rules_.ratings, now) + saved.lead_s * kSecond +
+                    rules_.calendar_tick;
+    saved.recall.reset();
+    dirty_ = true;
+  }
   if (saved.era != era.number) {
     saved = {.era = era.number,
              .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved, era, now)};
     dirty_ = dirty_ || saved.ceiling;
-  }
-  if (saved.of_version_1 && saved.recall && rules_.calendar == CalendarKind::none) {
-    saved.ceiling = last_time_given(saved, era, now);
-    saved.recall.reset();
-    dirty_ = true;
   }
   // No calendar runs backward, so one that seems to have was reset.
   const auto ahead = [&](const auto& item) {
@@ -116,16 +124,16 @@ void DurableState::raise_ceiling(MeshTime ceiling, bool latest) {
 }
 
 void DurableState::remember(const Recall& recall) {
+  const Counter now = recall.at.value_or(Counter{});
   wanted_.recall = recall;
   wanted_.ceiling.reset();
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
-  if (!saved || !saved->at || !recall.at || saved->at->ns < 0) {
+  if (!saved || !saved->at || saved->at->ns < 0) {
     dirty_ = true;
     return;
   }
-  const Nanos age = *recall.at - *saved->at;
-  const MeshTime expected{
-      Trend{saved->at->ns, saved->guess.ns, static_cast<double>(saved->ppb)}.at(recall.at->ns)};
+  const Nanos age = now - *saved->at;
+  const MeshTime expected{Trend{saved->at->ns, saved->guess.ns, static_cast<double>(saved->ppb)}.at(now.ns)};
   const bool changed = std::abs(recall.guess - expected) > kOffCourse + recall.bounds.width() ||
                        (recall.past_truth && !saved->past_truth);
   dirty_ =
@@ -161,7 +169,8 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
 }
 
 std::optional<Bytes> DurableState::poll(Counter now) {
-  if (!restored_ || !dirty_ || writing_ || (failed_ && now - *failed_ < kRetryAfter)) return std::nullopt;
+  if (!restored_ || !dirty_ || writing_ || (failed_ && std::abs(now - *failed_) < kRetryAfter))
+    return std::nullopt;
   dirty_ = false;
   writing_ = wanted_;
   if (!std::exchange(undertaking_written_, true) && perhaps_on_disk_.size() < kMostInDoubt)

@@ -1,12 +1,15 @@
 #include "device/timekeeper/last_era.h"
 
+#include "common/base/extremes.h"
+
 namespace meshtime {
 namespace {
 
 // By then the ceiling on any disk has been passed.
 constexpr Nanos kTellFor = 900 * kSecond;
 // The two eras' times part by less than a thousandth of that, and a clock may have led its own.
-constexpr Nanos kFurthestBehind = kWorthWaiting + (kUsualLeadSeconds + 2) * kSecond;
+constexpr Nanos kMostAhead = (kUsualLeadSeconds + 2) * kSecond;
+constexpr Nanos kFurthestBehind = kWorthWaiting + kMostAhead;
 
 // The word of a neighbour with no group says only that it knows the last era's time, and so can found one.
 enum class Word : std::uint8_t { any, of_this_group };
@@ -14,13 +17,35 @@ enum class Word : std::uint8_t { any, of_this_group };
 bool neighbours_carry_on(const Situation& situation, Word word) {
   const bool odd_era = situation.roster->era().number % 2 != 0;
   const auto& view = situation.followed;
-  return std::ranges::count_if(situation.peers->all(), [&](const Peer& peer) {
-           return peer.position.carries_on && peer.position.odd_era == odd_era && !peer.vehicle &&
-                  (word == Word::any || (view && peer.followed == view->datum().group));
-         }) > situation.rules().tolerated_faults;
+  return std::ranges::count_if(situation.peers->all(),
+                               [&](const Peer& peer) {
+                                 return peer.position.carries_on && peer.position.odd_era == odd_era &&
+                                        !peer.vehicle &&
+                                        (word == Word::any || (view && peer.followed == view->datum().group));
+                               }) >
+         static_cast<std::ptrdiff_t>(
+             liars_in_reach(situation.rules(),
+                            situation.roster->entry(situation.self.device).value_or(RosterEntry{}).vehicle));
+}
+
+// The furthest that an earlier era's time can have been at this device's start, with so many set aside.
+std::optional<MeshTime> warned_of(const Situation& situation, std::size_t liars) {
+  Highest<std::optional<MeshTime>> furthest(std::nullopt);
+  for (const Peer& peer : situation.peers->all()) {
+    const auto& earlier = peer.position.earlier_era;
+    if (!earlier || peer.flagged) continue;
+    const Nanos since_start = std::max<Nanos>(situation.uptime - (situation.now - peer.heard), 0);
+    const Nanos run = earlier->runs_on ? since_start - drift(since_start, 1000 * kPpm) : 0;
+    furthest.add(MeshTime{earlier->reached_s * kSecond - run + kMostAhead});
+  }
+  return furthest.without(liars);
 }
 
 }  // namespace
+
+std::optional<MeshTime> LastEra::running(Counter now) const {
+  return left_ ? std::optional(left_->second + (now - left_->first)) : std::nullopt;
+}
 
 std::optional<CalendarTime> LastEra::calendar_zero() const {
   return left_ ? std::optional(CalendarTime{left_->second.ns - left_->first.ns}) : std::nullopt;
@@ -30,25 +55,47 @@ bool LastEra::carries_on(const Situation& situation) const {
   const auto& view = situation.followed;
   if (situation.uptime > kTellFor || skipped_an_era_) return false;
   // An era has one leased time, so what two neighbours say of that can be passed on.
-  if (!left_) return view && view->leased() && neighbours_carry_on(situation, Word::of_this_group);
-  return !view || view->time() + kWorthWaiting + kSecond >= left_->second + (situation.now - left_->first);
+  const auto last = running(situation.now);
+  if (!last) return view && view->leased() && neighbours_carry_on(situation, Word::of_this_group);
+  return !view || !too_far_behind(view->time(), *last);
 }
 
 // A disk knows only to within minutes, so neighbours that know better are left to say.
 std::optional<MeshTime> LastEra::reached(const Situation& situation, const Saved& saved) const {
   if (!saved.ceiling) return std::nullopt;
-  if (left_) return left_->second + (situation.now - left_->first);
+  if (left_) return running(situation.now);
   return neighbours_carry_on(situation, Word::any) ? std::nullopt : saved.ceiling;
+}
+
+// Neighbours speak only of the last era, which may itself have been far behind an older one.
+std::optional<MeshTime> LastEra::on_disk(const Situation& situation, const Saved& saved) {
+  const bool waived = !saved.ceiling_is_older && neighbours_carry_on(situation, Word::of_this_group);
+  return waived ? std::nullopt : saved.ceiling;
+}
+
+std::optional<EarlierEra> LastEra::warning(const Situation& situation, const Saved& saved) const {
+  const auto& view = situation.followed;
+  const auto fixed = left_ ? saved.ceiling : on_disk(situation, saved);
+  const auto earlier = std::max(fixed, running(situation.now));
+  if (!view || !earlier || !too_far_behind(view->time(), *earlier)) return std::nullopt;
+  return EarlierEra{std::min(divide_up(earlier->ns, kSecond), kMaxSeconds), earlier != fixed};
 }
 
 // A disk may be old or empty, so one that shows no time given in this era is not enough by itself.
 std::optional<MeshTime> LastEra::ceiling(const Situation& situation, const Saved& saved,
                                          MeshTime at_start) const {
-  if (left_ || saved.recall || situation.roster->era().number == 0) return saved.ceiling;
-  // Neighbours speak only of the last era, which may itself have been far behind an older one.
-  const bool waived = !saved.ceiling_is_older && neighbours_carry_on(situation, Word::of_this_group);
-  const auto on_disk = waived ? std::nullopt : saved.ceiling;
-  return std::max(on_disk, std::optional(at_start + kFurthestBehind));
+  if (left_) return saved.ceiling;
+  const std::uint32_t era = situation.roster->era().number;
+  // A neighbour in another era may be about to bring a roster that this device once had.
+  const bool others = std::ranges::any_of(
+      situation.peers->all(), [&](const Peer& peer) { return peer.position.odd_era != (era % 2 != 0); });
+  if (era == 0 || saved.recall)
+    return std::max(saved.ceiling, others ? std::optional(at_start + kFurthestBehind) : std::nullopt);
+  // With nothing of the last era on its disk, the device has only its neighbours' word, and one may be all
+  // that is left of those who knew.
+  const std::size_t liars = saved.ceiling_is_older ? 0 : liars_in_reach(situation.rules(), false);
+  return std::max(
+      {on_disk(situation, saved), std::optional(at_start + kFurthestBehind), warned_of(situation, liars)});
 }
 
 }  // namespace meshtime

@@ -17,18 +17,26 @@ class LastEra {
   }
   void on_clock_fault() { left_.reset(); }
 
-  /// The last era's time, as a calendar that read this when the counter read 0.
+  /// The last era's time, had it run on.
+  [[nodiscard]] std::optional<MeshTime> running(Counter now) const;
+  /// The same, as a calendar that read this when the counter read 0.
   [[nodiscard]] std::optional<CalendarTime> calendar_zero() const;
   /// Whether to tell neighbours that this era's time is no more than `kWorthWaiting` behind the last one's.
   [[nodiscard]] bool carries_on(const Situation& situation) const;
   /// What a group should be founded no more than that behind. Needs only the situation's peers.
   [[nodiscard]] std::optional<MeshTime> reached(const Situation& situation, const Saved& saved) const;
+  /// What to tell neighbours that may have lost their disks, if this era's time is far behind an earlier
+  /// one's.
+  [[nodiscard]] std::optional<EarlierEra> warning(const Situation& situation, const Saved& saved) const;
   /// No time that the device gave in an earlier era was later. `at_start` bounds this era's time at its
   /// start.
   [[nodiscard]] std::optional<MeshTime> ceiling(const Situation& situation, const Saved& saved,
                                                 MeshTime at_start) const;
 
  private:
+  /// The ceiling on its disk, unless neighbours know better.
+  [[nodiscard]] static std::optional<MeshTime> on_disk(const Situation& situation, const Saved& saved);
+
   std::optional<std::pair<Counter, MeshTime>> left_;
   bool skipped_an_era_ = false;
 };

@@ -58,6 +58,27 @@ TEST_F(NewEra, AnEmptyDiskWaitsAsLongAsTheNewTimeCanBeBehind) {
   EXPECT_FALSE(last.ceiling(situation(), saved, time())) << "it has already given this era's time";
 }
 
+TEST_F(NewEra, AnEmptyDiskWaitsForOneNeighboursWordOfAnEarlierEraAndAKeptDiskForTwo) {
+  const MeshTime far = time() + 86'400 * kSecond;
+  speakers[1].position = {.odd_era = true, .earlier_era = EarlierEra{far.ns / kSecond}};
+  EXPECT_GT(last.ceiling(situation(), {.era = 1, .ceiling_is_older = true}, time()), far);
+  EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk);
+  speakers[2] = speakers[1];
+  EXPECT_GT(last.ceiling(situation(), saved, time()), far);
+}
+
+TEST_F(NewEra, ADeviceWarnsOfTheLastErasTimeForAsLongAsThisOneIsFarBehind) {
+  last.carry_on(time(), now);
+  run(1000 * kSecond);
+  Situation known = situation();
+  known.followed = {.course = {now.ns, time().ns - kWorthWaiting}};
+  EXPECT_FALSE(last.warning(known, {.era = 1}));
+  known.followed = {.course = {now.ns, time().ns - 2 * kWorthWaiting}};
+  const EarlierEra told = last.warning(known, {.era = 1}).value_or(EarlierEra{});
+  EXPECT_EQ(told.reached_s, divide_up(time().ns, kSecond));
+  EXPECT_TRUE(told.runs_on);
+}
+
 TEST_F(NewEra, ADeviceThatRanThroughVouchesOnlyForATimeThatIsNotFarBehindItsLast) {
   EXPECT_FALSE(last.carries_on(situation()));
   last.carry_on(time(), now);

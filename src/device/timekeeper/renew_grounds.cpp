@@ -54,7 +54,8 @@ bool former_leads(const Grounds& grounds, const Situation& situation) {
 
 }  // namespace
 
-Grounds renew_grounds(const Grounds& last, const Situation& situation, std::shared_ptr<const Bearing> truth) {
+Grounds renew_grounds(const Grounds& last, const Situation& situation, std::shared_ptr<const Bearing> truth,
+                      Slip slip) {
   const Ratings& ratings = situation.rules().ratings;
   const Counter now = situation.now;
   Grounds grounds{.mark = last.mark, .truth = std::move(truth)};
@@ -62,13 +63,22 @@ Grounds renew_grounds(const Grounds& last, const Situation& situation, std::shar
   if (situation.former) grounds.other = renewed(last, *situation.former, situation);
 
   const auto mine = mine_wide(grounds, now, ratings);
-  // A mark that nothing has bettered stays as it is.
-  if (mine && (!grounds.mark || mine->time_line != grounds.mark->cone(now, ratings)))
-    grounds.mark = {now, mine->time_line};
+  // A mark outlasts the bearings that it comes of, so it allows for what the counter did since their frames.
+  // One that nothing has bettered stays as it is.
+  if (mine) {
+    const Interval<MeshTime> bounds = slip.widen(mine->time_line);
+    const auto cone =
+        grounds.mark && mine->uses_mark ? std::optional(grounds.mark->cone(now, ratings)) : std::nullopt;
+    const Interval<MeshTime> kept = cone ? cone->hull(mine->time_line) : bounds;
+    const Interval<MeshTime> best{std::max(bounds.earliest, kept.earliest),
+                                  std::min(bounds.latest, kept.latest)};
+    if (best != cone) grounds.mark = {now, best};
+  }
   const auto told =
       grounds.group && (!mine || mine->uses_mark) ? grounds.group.members_mine_wide(now) : std::nullopt;
-  if (told && (!mine || !told->overlaps(mine->time_line) || told->width() < mine->time_line.width()))
-    grounds.mark = {now, *told};
+  if (told &&
+      (!mine || !told->overlaps(mine->time_line) || slip.widen(*told).width() < mine->time_line.width()))
+    grounds.mark = {now, slip.widen(*told)};
   if (former_leads(grounds, situation)) std::swap(grounds.group, grounds.other);
   return grounds;
 }

@@ -6,6 +6,7 @@
 namespace meshtime {
 
 /// New grounds are never much wider than the `last` would have become, so that a forecast holds.
-Grounds renew_grounds(const Grounds& last, const Situation& situation, std::shared_ptr<const Bearing> truth);
+Grounds renew_grounds(const Grounds& last, const Situation& situation, std::shared_ptr<const Bearing> truth,
+                      Slip slip);
 
 }  // namespace meshtime

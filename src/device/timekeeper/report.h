@@ -23,7 +23,8 @@ struct NeighbourReport {
 };
 
 /// Half-widths that the device will keep within for some time, even if no frame arrives again. That of the
-/// group holds while it stays in the group. Neither survives a fault in its own clock.
+/// group holds while it stays in the group. Neither survives a fault in its own clock, or a
+/// dispute: see `KeeperReport::clock_disputed_at`.
 struct Forecast {
   Nanos after = 0;
   std::optional<Nanos> half_width;
@@ -49,6 +50,9 @@ struct KeeperReport {
   Nanos beacon_period = 0;
   std::vector<NeighbourReport> neighbours;
   std::vector<Forecast> forecast;
+  /// When a neighbour last contradicted its clock with no other there to bear it out. Either could be broken,
+  /// so it fell silent, and every earlier forecast is void.
+  std::optional<Counter> clock_disputed_at;
 };
 
 }  // namespace meshtime

@@ -38,14 +38,13 @@ class Timekeeper::Impl {
         vehicle(roster().entry(identity.device).value_or(RosterEntry{}).vehicle),
         pace(rules),
         started(now),
-        trust(rules, now),
+        trust(rules, vehicle, now),
         links(self(), identity.roster, identity.key, now, mix(identity.boot + identity.device)),
         surveyor(self(), vehicle, rules),
         groups(self(), vehicle, rules, now, identity.boot + identity.device),
         votes(rules),
         steering(rules),
         durable(rules, roster().era().number, calendar - now.ns),
-        history(pace.period / 2),
         forecasts(rules),
         last_round_(now),
         trailed_(now.ns) {}
@@ -169,14 +168,14 @@ class Timekeeper::Impl {
     if (!mine) return no_lease_;
     if (!time || state == Trust::unchecked)
       return mine->leased || no_lease_ == Reason::lease_expired ? Reason::confirming_floor : no_lease_;
-    if (!steering.floor().allows(*time - mine->time_line.earliest)) return Reason::alone_too_long;
+    if (at > within_cap_at_ && !steering.floor().allows(*time - mine->time_line.earliest))
+      return Reason::alone_too_long;
     return std::nullopt;
   }
 
   void drop_measurements(Counter now) {
     surveyor.clear();
     newest = {};
-    history.clear();
     groups.leave(now);
     votes.forget(now, durable.on_disk().undertaking);
   }
@@ -184,9 +183,11 @@ class Timekeeper::Impl {
   void on_clock_fault(Counter now) {
     links.neighbourhood().forget_links(trust.on_fault(now));
     steering.on_clock_fault();
+    within_cap_at_ = now;
     durable.on_clock_fault(now);
     last_era.on_clock_fault();
     forecasts.clear();
+    history.clear();
     drop_measurements(now);
   }
 
@@ -202,7 +203,12 @@ class Timekeeper::Impl {
   // Returns the instant surveyed.
   Nanos survey(Counter now) {
     Neighbourhood& neighbourhood = links.neighbourhood();
-    if (trust.lapsed(now)) {
+    if (const auto slip = trust.check(neighbourhood.witnesses(), now)) {
+      surveyor.on_slip(*slip, trust.slip_lately());
+      if (newest.mark) newest.mark->bounds = slip->widen(newest.mark->bounds);
+    }
+    if (const auto unseen_from = trust.lapsed(now)) {
+      history.withdraw_from(*unseen_from);
       neighbourhood.forget_links(now);
       drop_measurements(now);
     }
@@ -210,15 +216,12 @@ class Timekeeper::Impl {
     // Old fixes and links hold only if this counter kept to its ratings since.
     if (neighbourhood.disputed(now)) {
       neighbourhood.forget_silent(now);
-      trust.on_doubt();
+      history.withdraw_from(trust.on_dispute(now));
       forecasts.clear();
       drop_measurements(now);
     }
     // A survey that began with no earlier bounds keeps to the present until it knows its rates.
     Sightings sightings = look(links.survey_instant(now, now - groups.joined() < 4 * pace.period), now);
-    // Forecasts outlive this, as none runs past the time when the counter would be unwitnessed.
-    if (const auto since = neighbourhood.watched_since(now); since && trust.finds_gap(*since, now))
-      drop_measurements(now);
     if (trust.at(now) == Trust::probation) return sightings.at;
     surveyor.update(sightings, roster().has_anchors(), now);
     neighbourhood.heed(sightings.sources, roster(), now);
@@ -228,7 +231,7 @@ class Timekeeper::Impl {
 
   void renew_answer(const Situation& situation) {
     const Counter now = situation.now;
-    newest = renew_grounds(newest, situation, surveyor.truth().bearing);
+    newest = renew_grounds(newest, situation, surveyor.truth().bearing, trust.slip_lately());
     history.add(forecasts.keep(newest, steering.clock(), now), now);
     const auto change = situation.changes_at();
     changes_at = change > now ? *change : Counter::never();
@@ -266,6 +269,7 @@ class Timekeeper::Impl {
         mine ? last_era.ceiling(situation, durable.known(), mine->time_line.latest - waited) : std::nullopt;
     const auto target =
         steering.steer(situation, mine, forecasts, {durable.on_disk().lead_s, caps}, {waited, ceiling});
+    if (!hindrance(history.latest(), now)) within_cap_at_ = now;
     durable.want_lead(steering.floor().wanted_s());
     if (mine && target && view && steering.clock().is_set())
       remember(mine->time_line, {target->at(now.ns)}, *view, now);
@@ -290,6 +294,7 @@ class Timekeeper::Impl {
     Position position{.history = durable.known().history,
                       .odd_era = durable.known().era % 2 != 0,
                       .carries_on = last_era.carries_on(situation),
+                      .earlier_era = last_era.warning(situation, durable.known()),
                       .lead_s = durable.on_disk().lead_s};
     if (const auto& view = situation.followed; view && situation.regional_ppb && !vehicle)
       position.regional_ppb =
@@ -332,6 +337,7 @@ class Timekeeper::Impl {
   GroupId last_group_ = 0;
   Trend last_course_;
   Counter last_round_;
+  Counter within_cap_at_{-kMaxCounter};  ///< No earlier time can be too far ahead, though the cap may fall.
   Nanos trailed_;
 };
 
@@ -354,15 +360,19 @@ bool Timekeeper::may_stop(Counter now) const {
 
 void Timekeeper::follow_on(const Timekeeper& last, Counter now) {
   impl_->told_to_stop = last.impl_->told_to_stop;
-  const auto time = last.impl_->steering.clock().at(now);
+  // Two eras may come at once, and it then gives no time in the first.
+  const auto given = last.impl_->steering.clock().at(now);
+  const auto time = given ? given : last.impl_->last_era.running(now);
   if (const auto ceiling = std::max(time, last.impl_->durable.known().ceiling))
     impl_->durable.raise_ceiling(*ceiling, time.has_value());
   const bool skipped = last.impl_->roster().era().number + 1 != impl_->roster().era().number;
-  if (time) impl_->last_era.carry_on(*time, now, skipped);
+  if (time) impl_->last_era.carry_on(*time, now, skipped || !given);
 }
 
 void Timekeeper::on_calendar(CalendarTime calendar, Counter now) {
-  if (impl_->trust.at(now) != Trust::probation && impl_->durable.on_calendar(calendar - now.ns, now))
+  // It comes before every timer, and is heeded before those of a round.
+  if (now < impl_->links.next_round() || impl_->trust.at(now) == Trust::probation) return;
+  if (impl_->durable.on_calendar(calendar - now.ns, now))
     impl_->votes.forget(now, impl_->durable.on_disk().undertaking);
 }
 
@@ -433,6 +443,7 @@ KeeperReport Timekeeper::report(Counter now) const {
   if (links().depth() != kUnknownDepth) report.depth = static_cast<double>(links().depth()) / kDepthPerHop;
   if (report.answer.reason == Reason::own_clock_fault)
     report.reason_lasts = keeper.trust.since() + keeper.pace.probation() - now;
+  report.clock_disputed_at = keeper.trust.disputed_at();
   report.forecast = impl_->forecasts.give(
       keeper.grounds_at(now), keeper.steering.clock(), [this](Counter at) { return answer(at); }, now);
   return report;

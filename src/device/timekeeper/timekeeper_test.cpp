@@ -91,6 +91,22 @@ TEST(Timekeeper, OnExtremeClocksAnswersOutlooksAndEvidenceHoldThroughACutAndALos
   }
 }
 
+TEST(Timekeeper, APastReadingKeepsItsAnswerFromAColdStartAndAfterAMinuteAlone) {
+  TestRoom room(6, 3, 4);
+  std::vector<Answer> given;
+  for (const Nanos seconds : {60, 110}) {
+    for (const Nanos end = room.now + seconds * kSecond; room.now < end;) {
+      room.run(20 * kMillisecond + 1);
+      if (const Answer answer = room.answer(5); answer.interval) given.push_back(answer);
+    }
+    ASSERT_GT(given.size(), 1000U);
+    for (const Answer& answer : given) ASSERT_EQ(room.nodes[5].keeper->answer(answer.counter), answer);
+    given.clear();
+    room.nodes[5].cut_off = true;
+  }
+  EXPECT_EQ(room.answer(5).status, Status::unsynchronized);
+}
+
 TEST(Timekeeper, TimeNeverRunsBackwardAcrossARestartWithAnEmptyOrDamagedDiskAndAWrongCalendar) {
   TestRoom room(6, 0, 3);
   Asker asker(room);

@@ -14,6 +14,7 @@ enum Flag : unsigned {
   kFormer = 32,
   kLead = 64,
   kCarriesOn = 128,
+  kEarlierEra = 256,
 };
 constexpr std::size_t kMaxTellings = 3;
 constexpr unsigned kLinesOfUnit = 1U << kMaxMembers;
@@ -37,7 +38,8 @@ void write_position(Writer& out, const Position& position) {
   out.varint(flag_if(position.history, kHistory) | flag_if(position.votes != 0, kVotes) |
              flag_if(position.regional_ppb.has_value(), kRegional) | flag_if(position.orphan, kOrphan) |
              flag_if(position.odd_era, kOddEra) | flag_if(position.former.has_value(), kFormer) |
-             flag_if(position.lead_s != kUsualLeadSeconds, kLead) | flag_if(position.carries_on, kCarriesOn));
+             flag_if(position.lead_s != kUsualLeadSeconds, kLead) | flag_if(position.carries_on, kCarriesOn) |
+             flag_if(position.earlier_era.has_value(), kEarlierEra));
   out.byte(position.rank);
   write_serials(out, position.followed);
   if (position.former) write_serials(out, *position.former);
@@ -49,10 +51,12 @@ void write_position(Writer& out, const Position& position) {
   }
   if (position.lead_s != kUsualLeadSeconds) out.natural(position.lead_s);
   if (position.regional_ppb) out.zigzag(*position.regional_ppb);
+  if (const auto& earlier = position.earlier_era)
+    out.natural(2 * earlier->reached_s + (earlier->runs_on ? 1 : 0));
 }
 
 Position read_position(Reader& in) {
-  const std::uint64_t flags = in.varint(2 * kCarriesOn - 1);
+  const std::uint64_t flags = in.varint(2 * kEarlierEra - 1);
   Position position{.orphan = (flags & kOrphan) != 0,
                     .history = (flags & kHistory) != 0,
                     .odd_era = (flags & kOddEra) != 0,
@@ -68,6 +72,10 @@ Position read_position(Reader& in) {
   }
   if ((flags & kLead) != 0) position.lead_s = in.natural(kMaxLeadSeconds);
   if ((flags & kRegional) != 0) position.regional_ppb = in.zigzag(kMaxRatePpb);
+  if ((flags & kEarlierEra) != 0) {
+    const std::int64_t both = in.natural(2 * kMaxSeconds);
+    position.earlier_era = {both / 2, both % 2 != 0};
+  }
   return position;
 }
 

@@ -17,6 +17,13 @@ inline constexpr std::int64_t kMaxLeadSeconds = 1'000'000;
 /// For each member, the serial of the line that is held, or 0.
 using Serials = std::array<std::uint8_t, kMaxMembers>;
 
+/// The time of an earlier era that is far ahead of this one's.
+struct EarlierEra {
+  std::int64_t reached_s = 0;
+  bool runs_on =
+      false;  ///< It is what that time would be now. Otherwise it is the last that the sender knew.
+};
+
 /// No bound depends on any of it.
 struct Position {
   bool orphan = true;    ///< It follows no live group.
@@ -24,6 +31,7 @@ struct Position {
   bool odd_era = false;
   /// It has lately seen, or heard from two, that this era's time is not far behind the last one's.
   bool carries_on = false;
+  std::optional<EarlierEra> earlier_era;
   std::uint8_t rank = 0;  ///< The leading part of its group's.
   Serials followed{};
   std::optional<Serials> former;  ///< Of a group whose lease is still running.

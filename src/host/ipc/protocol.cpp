@@ -39,8 +39,8 @@ template <>
 struct Fields<KeeperReport> {
   static void list(auto& io, auto& v) {
     io(v.answer, v.terms, v.datum, v.depth, v.support, v.lease_left, v.rate_ppm, v.slew_left, v.voter,
-       v.too_thin, v.beacon_period, v.neighbours, v.forecast, v.seating, v.seats_heard, v.votes_to_spare,
-       v.reason_lasts, v.line_slew_ppm);
+       v.too_thin, v.beacon_period, v.neighbours, v.forecast, v.clock_disputed_at, v.seating, v.seats_heard,
+       v.votes_to_spare, v.reason_lasts, v.line_slew_ppm);
   }
 };
 template <>

@@ -1,10 +1,7 @@
-"""Simulates 40 steps of a counter, each less than a delay on its device's frames. Takes the path of meshtime-lab."""
+"""Scenarios in which a counter steps by less than a delay on its device's frames."""
 
 import json
 import random
-import subprocess
-import sys
-import tempfile
 from pathlib import Path
 
 LAYOUT = Path(__file__).resolve().parents[2] / "scenarios/faults/short.csv"
@@ -31,24 +28,3 @@ def draw(seed: int) -> str:
                   f'step_us = {int(delay_us * dice.uniform(0.05, 1))}, for_s = 1}}')
     return (f"seed = {seed}\nduration_s = 290\nsettle_s = 100\nsample_s = 1\nlayout = {json.dumps(str(LAYOUT))}\n"
             f'anchor = {{where = "portal", devices = 3}}\nradio = {{{radio}}}\nevent = [{", ".join(events)}]\n')
-
-
-def broken_promises(lab: str, seed: int) -> list[str]:
-    with tempfile.TemporaryDirectory() as folder:
-        scenario, out = Path(folder) / "step.toml", Path(folder) / "out"
-        scenario.write_text(draw(seed))
-        subprocess.run([lab, "sim", scenario, "--out", out, "--quiet"], stdout=subprocess.DEVNULL, check=False)
-        return [each["kind"] for each in json.loads((out / "report.json").read_text())["broken"]]
-
-
-def main() -> None:
-    failed = 0
-    for seed in SEEDS:
-        if kinds := broken_promises(sys.argv[1], seed):
-            failed += 1
-            print(seed, *kinds)
-    print(failed, "of", len(SEEDS), "broke a promise")
-
-
-if __name__ == "__main__":
-    main()
