@@ -39,7 +39,7 @@ bool Contact::in_touch(const Pace& pace, Counter now) const {
 }
 
 bool Contact::introduced(std::uint64_t sequence) const {
-  return holds_ != 0 && sequence - holds_ <= BeaconWriter::kRemembered;
+  return holds_ >= required_ && sequence - holds_ <= BeaconWriter::kRemembered;
 }
 
 bool Contact::introduction_due() const {
@@ -211,7 +211,8 @@ bool Contact::receive_untimed(ByteView body, const Outline& outline, const SentL
 // A beacon in turn is the nearest to the instants that both ends claim, so it is worth more than a later one.
 const Contact::Frame* Contact::frame_to_echo(const Pace& pace, Counter now) const {
   if (!proven(pace, now)) return hearsay_ ? &*hearsay_ : nullptr;
-  if (deceived(now)) return &opened_;
+  // The sender of an introduction waits to hear that it was opened.
+  if (deceived(now) || (!opened_.timed && !opened_.echoed)) return &opened_;
   return turn_ ? &*turn_ : hearsay_ ? &*hearsay_ : &opened_;
 }
 
@@ -248,6 +249,7 @@ void Contact::on_spoken(bool served, bool in_turn, std::uint64_t sequence) {
   if (in_turn) turn_.reset();
   served_ = served_ << 1U | (served ? 1U : 0U);
   if (!served) return;
+  opened_.echoed = true;
   if (!introduced(sequence)) ++introductions_;
   heard_since_served_ = awaits_answer_ = false;
 }

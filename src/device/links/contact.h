@@ -50,6 +50,8 @@ class Contact {
   [[nodiscard]] bool in_touch(const Pace& pace, Counter now) const;
   /// Whether it can read a beacon that leaves things out.
   [[nodiscard]] bool introduced(std::uint64_t sequence) const;
+  /// From now on it counts as introduced only once it has opened this beacon or a later one.
+  void require(std::uint64_t sequence) { required_ = sequence; }
   /// Whether to spend bytes on introducing this device to it now. The gaps grow while it does not answer.
   [[nodiscard]] bool introduction_due() const;
   /// Whether it will go on introducing itself until it is answered.
@@ -70,6 +72,7 @@ class Contact {
     std::uint64_t name = 0;
     Counter arrived;
     bool timed = true;  ///< Otherwise it came as a message, and nobody can guess when.
+    bool echoed = false;
   };
   struct PairKey {
     PublicKey theirs{};
@@ -101,6 +104,7 @@ class Contact {
 
   std::uint64_t echoed_ = 0;  ///< The latest of this device's beacons that it echoed,
   std::uint64_t holds_ = 0;   ///< and that it opened.
+  std::uint64_t required_ = 1;
   Need need_ = Need::introduction;
   std::optional<Nanos> echo_offset_;  ///< Its last echo's time, less the soonest that it could have been.
   Counter long_echoes_until_{-kMaxCounter};

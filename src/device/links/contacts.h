@@ -38,6 +38,10 @@ class Contacts {
   /// Takes the beacon as it was sealed.
   void on_spoken(const Beacon& beacon, bool in_turn, Counter now);
   void set_credentials(RosterPtr roster, const KeyPair& key);
+  /// As `Contact::require`, for all.
+  void require(std::uint64_t sequence) {
+    for (const auto& each : contacts_) each->require(sequence);
+  }
   void clear() { contacts_.clear(); }
 
   /// Whether fixed devices that this one hears have long failed to echo it.

@@ -178,6 +178,14 @@ Beacon Links::compose(const Speech& speech, bool for_all, Counter now) {
                 .depth_in_former = speech.claim.former && speech.claim.former->group == speech.sweep_group,
                 .leans = speech.leans,
                 .payload = speech.payload};
+  // Its readers have its bounds from the last turn, unless those were of another group.
+  if (beacon.timing.aside && regrouped_at_ <= last_turn_) {
+    for (auto* datum : {&beacon.claim.followed, &beacon.claim.former}) {
+      if (*datum) (*datum)->rulers = {};
+    }
+    beacon.claim.truth.reset();
+    beacon.leans = {};
+  }
   beacon.claim.device = self_.device;
   beacon.claim.boot = self_.boot;
   Writer sequence;
@@ -242,6 +250,9 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   const Nanos jump = std::abs(centred(clock_.at(now.ns) - last_clock.at(now.ns), pace_.period));
   const auto groups = groups_of(speech.claim);
   const bool regrouped = groups.first != groups_.first;
+  // A frame has room to name one group in full. Those who would need two are served out of turn.
+  if (regrouped && groups.second != GroupId{} && pace_.cramped) contacts_.require(followed_since_);
+  if (regrouped) followed_since_ = neighbourhood_.sent().latest() + 1;
   if (std::exchange(groups_, groups) != groups) regrouped_at_ = now;
   const Counter last_due = turn_;
   // A new slot must be announced when all are listening, unless the device has just changed its group.

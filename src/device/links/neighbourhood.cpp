@@ -105,12 +105,11 @@ Neighbour* Neighbourhood::receive_untimed(Beacon& beacon, const std::bitset<256>
   if (neighbour == nullptr || neighbour->claim().boot != beacon.claim.boot ||
       beacon.sequence < neighbour->beacon.sequence || now - neighbour->heard.counter >= kSourceWindow)
     return nullptr;
-  const bool overtaken = beacon.sequence == neighbour->beacon.sequence;
-  if (overtaken && !(beacon.timing.aside && groups_of(beacon.claim) == groups_of(neighbour->claim()))) return nullptr;
-  if (overtaken) {
+  if (beacon.timing.aside && groups_of(beacon.claim) == groups_of(neighbour->claim())) {
     neighbour->beacon.payload = std::move(beacon.payload);
     return neighbour;
   }
+  if (beacon.sequence == neighbour->beacon.sequence) return nullptr;
   if (beacon.timing.aside) {
     // Its echo and timestamps will come again in the next turn.
     beacon.sequence = neighbour->beacon.sequence;
