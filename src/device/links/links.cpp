@@ -18,6 +18,7 @@ constexpr std::int64_t kMostSpare = 64;
 constexpr std::int64_t kRoundsForSpare = 5;
 constexpr std::uint64_t kRoundsBetweenBusy = 8;
 constexpr std::size_t kBesidePayload = 64;  // Bytes: one datum's claims, and four short echoes.
+constexpr std::size_t kFourEchoesBytes = 38;
 constexpr std::size_t kDatumBytes = 17;
 constexpr std::size_t kTruthBytes = 6;
 constexpr std::size_t kAmpleBytes = 150;
@@ -25,7 +26,6 @@ constexpr std::size_t kAmpleBytes = 150;
 constexpr std::int64_t kHurrySlots = 4;
 constexpr std::int64_t kRoomSlots = 24;
 constexpr std::int64_t kIntroductionSlots = 48;
-constexpr std::int64_t kRoundsToNameAGroup = 6;
 constexpr std::size_t kSureEchoes = 7;
 constexpr int kTurnsToCatchUp = 2;
 constexpr DeviceId kLargeMine = 1000;
@@ -164,7 +164,7 @@ void Links::fill_timestamps(Beacon& beacon) const {
   }
   for (std::size_t back = 0; back < beacon.sent.size() && !beacon.timing.aside; ++back) {
     const auto& at = neighbourhood_.sent().back(back).at;
-    if (!at) continue;
+    if (!at || neighbourhood_.sent().back(back).frame_bytes == 0) continue;
     const bool free = divide_down(at->ns, kTimeUnit) * kTimeUnit == beacon.claim.at;
     if (free || (wanted >> back & 1U) != 0) beacon.sent[back] = at->ns;
   }
@@ -312,15 +312,15 @@ void Links::restart_timers(Counter now) {
 
 Room Links::room(const Claim& claim, Counter now) const {
   const std::size_t frame = pace_.format.frame_bytes;
-  const std::size_t used =
-      kBesidePayload + (claim.former ? kDatumBytes : 0) + (claim.truth ? kTruthBytes : 0);
+  const std::size_t used = std::max(kBesidePayload + (claim.former ? kDatumBytes : 0) + (claim.truth ? kTruthBytes : 0),
+                                    kFourEchoesBytes + writer_.bare_bytes());
   const std::size_t bytes = frame - std::min(frame, used);
   const bool ample = bytes >= kAmpleBytes;
   const bool more_to_spare = !ample && spare_ > kMostSpare / 4 * kRoundsForSpare;
   if (now < turn_)
     return {.bytes = kMaxPayloadBytes, .ample = ample, .more_to_spare = more_to_spare, .out_of_turn = true, .acknowledged = air_.scheduled};
-  // A group that not all neighbours have heard of takes far more room.
-  const bool unsure = now - regrouped_at_ < kRoundsToNameAGroup * pace_.period || groups_of(claim) != groups_;
+  // A group that it has not named yet takes far more room.
+  const bool unsure = regrouped_at_ > last_turn_ || groups_of(claim) != groups_;
   return {ample || !unsure ? std::min(bytes, kMaxPayloadBytes) : 0, ample, catching_up_ > 0, more_to_spare, false, air_.scheduled};
 }
 

@@ -20,6 +20,7 @@ inline constexpr std::size_t kLongMacBytes = 6;
 inline constexpr Nanos kPhaseUnit = 16 * kMicrosecond;
 inline constexpr std::int64_t kMaxOffset = std::int64_t{1} << 46U;  ///< Of a reading from `at`, or a lean.
 inline constexpr std::int64_t kMaxLag = std::int64_t{1} << 40U;     ///< Of an origin, and of a sequence.
+inline constexpr std::int64_t kMaxShift = 48;
 inline constexpr std::size_t kTruthPart = 2;
 static_assert(kNamedPerBeacon + 1 == 1U << kNamedBits);
 static_assert(kEchoReach == 1U << kEchoedBits);
@@ -35,6 +36,7 @@ enum Order : unsigned {
   kEchoTime = 21,
   kSentTime = 14,
   kDepth = 9,
+  kShift = 0,
   kWidth = 12,
   kWidthStep = 8,
   kLag = 4,

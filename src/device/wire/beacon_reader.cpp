@@ -25,14 +25,16 @@ class Fields : public BitReader {
   unsigned count() { return static_cast<unsigned>(bits(kCountBits)) + 1; }
 
   bool absurd = false;
+  unsigned shift = 0;  ///< Of the last rulers read.
 
  private:
   std::int64_t period_;
 };
 
-Tip read_tip(Fields& in) {
+Tip read_tip(Fields& in, unsigned shift) {
   if (!in.flag()) return {};
-  const Nanos by = (in.within(in.natural(kTip), 0, kLargestTip / kTipUnit - 1) + 1) * kTipUnit;
+  const Nanos unit = kTipUnit << shift;
+  const Nanos by = in.within(in.within(in.natural(kTip), 0, kLargestTip) + 1, 0, kLargestTip / unit) * unit;
   return {static_cast<std::uint32_t>(by), static_cast<std::uint8_t>(in.bits(kSourceTagBits))};
 }
 
@@ -41,21 +43,24 @@ RulerClaims read_rulers(Fields& in, std::size_t rulers, const Reference::Part& g
   constexpr std::int64_t kWidest = kMaxCounter / kTimeUnit;
   const std::uint64_t present = in.bits(static_cast<unsigned>(rulers));
   const unsigned count = present != 0 ? in.count() : 0;
+  const unsigned shift = in.shift = present != 0 ? static_cast<unsigned>(in.within(in.natural(kShift), 0, kMaxShift)) : 0;
+  const std::int64_t unit = std::int64_t{1} << shift;
   RulerClaims claims;
   std::optional<std::pair<std::int64_t, std::int64_t>> first;
   for (std::size_t r = 0; r < rulers; ++r) {
     if ((present >> (rulers - 1 - r) & 1U) == 0) continue;
-    part.middles[r] = nearest_with(in.bits(count), count, guess.middles[r]);
+    const std::int64_t middle = nearest_with(in.bits(count), count, guess.middles[r] >> shift);
+    part.middles[r] = static_cast<std::int64_t>(static_cast<std::uint64_t>(middle) << shift);
     const std::int64_t width =
-        in.within(first ? first->first + in.integer(kWidthStep) : in.natural(kWidth), 0, kWidest);
+        in.within(first ? first->first + in.integer(kWidthStep) : in.natural(kWidth), 0, kWidest / unit);
     const std::int64_t lag =
         in.around(first ? first->second + in.integer(kLagStep) : in.integer(kLag), kMaxLag);
     if (!first) first = {width, lag};
-    const std::int64_t low = at + in.around(part.middles[r], kMaxTime / 2) - width / 2;
-    const Nanos earliest = in.within(low, -kWidest, kMaxTime / kTimeUnit - width) * kTimeUnit;
-    claims[r] = RulerClaim{{earliest, earliest + width * kTimeUnit}, (earliest >> kOriginShift) - lag};
+    const std::int64_t low = at + (in.around(middle, kMaxTime / 2 / unit) - width / 2) * unit;
+    const Nanos earliest = in.within(low, -kWidest, kMaxTime / kTimeUnit - width * unit) * kTimeUnit;
+    claims[r] = RulerClaim{{earliest, earliest + width * unit * kTimeUnit}, (earliest >> kOriginShift) - lag};
   }
-  const Tips tips = present != 0 ? Tips{read_tip(in), read_tip(in)} : Tips{};
+  const Tips tips = present != 0 ? Tips{read_tip(in, shift), read_tip(in, shift)} : Tips{};
   for (auto& claim : claims) {
     if (claim) claim->tips = tips;
   }
@@ -108,11 +113,12 @@ bool read_content(Fields& in, const Outline& outline, const Reference* earlier, 
   beacon.claim = {.device = outline.device,
                   .boot = reference.boot,
                   .at = at * kTimeUnit,
-                  .followed = read_datum(in, held, at, reference.parts[0]),
-                  .former = read_datum(in, held, at, reference.parts[1]),
-                  .truth = read_rulers(in, 1, held.parts[kTruthPart], at, reference.parts[kTruthPart])[0]};
-  for (Nanos* lean : {&beacon.leans.datum, &beacon.leans.truth})
-    *lean = in.flag() ? in.around(in.integer(kLean), kMaxOffset) * kTimeUnit : 0;
+                  .followed = read_datum(in, held, at, reference.parts[0])};
+  const unsigned followed_shift = in.shift;
+  beacon.claim.former = read_datum(in, held, at, reference.parts[1]);
+  beacon.claim.truth = read_rulers(in, 1, held.parts[kTruthPart], at, reference.parts[kTruthPart])[0];
+  for (const auto& [lean, shift] : {std::pair(&beacon.leans.datum, followed_shift), {&beacon.leans.truth, in.shift}})
+    *lean = in.flag() ? in.around(in.integer(kLean), kMaxOffset >> shift) * (kTimeUnit << shift) : 0;
   beacon.payload.resize(static_cast<std::size_t>(in.within(in.natural(kPayloadSize), 0, kMaxPayloadBytes)));
   for (std::size_t n = 0; n < beacon.payload.size(); ++n) {
     const bool kept = n < held.payload.size();

@@ -1,5 +1,7 @@
 #include "device/wire/beacon_writer.h"
 
+#include <bit>
+
 #include "device/wire/beacon_layout.h"
 
 namespace meshtime {
@@ -10,6 +12,9 @@ using Held = std::span<const Reference>;
 
 // With fewer, a liar could be the only one whose key makes the frame unpredictable.
 constexpr std::size_t kFewestEchoes = 3;
+constexpr std::size_t kRoomyFrame = 150;
+constexpr unsigned kExactBits = 15;  // Of a width: half a millisecond.
+constexpr unsigned kFewestBits = 8;
 
 /// A claim in `kTimeUnit`.
 struct Rounded {
@@ -19,6 +24,7 @@ struct Rounded {
   };
   Reference reference;
   std::array<std::array<std::optional<Ruler>, kMaxMembers>, 3> rulers;
+  std::array<unsigned, 3> shifts{};  ///< By which each part's unit is coarser still.
   std::array<std::optional<Tips>, 3> tips;  ///< What holds for every ruler of a part.
 };
 
@@ -26,19 +32,35 @@ Tip in_common(Tip one, Tip other) {
   return {one.source == other.source ? std::min(one.tighter_by, other.tighter_by) : 0, one.source};
 }
 
-void round_ruler(const RulerClaim& claim, Nanos earlier_by, std::size_t part, std::size_t ruler,
-                 Rounded& out) {
-  const std::int64_t low = divide_down(claim.bounds.earliest - 2 * earlier_by, kTimeUnit);
-  const std::int64_t high = divide_up(claim.bounds.latest, kTimeUnit);
-  if (!RulerClaim::fits({low * kTimeUnit, high * kTimeUnit})) return;
-  const std::int64_t lag = (low * kTimeUnit >> kOriginShift) - claim.origin;
-  out.rulers[part][ruler] = {high - low, std::clamp(lag, -kMaxLag, kMaxLag)};
-  out.reference.parts[part].middles[ruler] = low + (high - low) / 2 - out.reference.at;
-  const Tips tips = out.tips[part].value_or(claim.tips);
-  out.tips[part] = {in_common(tips[0], claim.tips[0]), in_common(tips[1], claim.tips[1])};
+// In a small frame, the low bits of wide bounds would take the place of the echoes that could narrow them.
+unsigned coarseness(const RulerClaims& rulers, const BeaconFormat& format) {
+  Nanos narrowest = kMaxCounter;
+  for (const auto& ruler : rulers) narrowest = std::min(narrowest, ruler ? ruler->bounds.width() : narrowest);
+  const auto bits = static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(std::max<Nanos>(narrowest, 0) / kTimeUnit)));
+  if (format.frame_bytes >= kRoomyFrame || bits <= kExactBits || narrowest == kMaxCounter) return 0;
+  return std::min(2 * (bits - kExactBits), bits - kFewestBits);
 }
 
-Rounded rounded(const Beacon& beacon) {
+void round_rulers(const RulerClaims& rulers, Nanos earlier_by, std::size_t part, const BeaconFormat& format,
+                  Rounded& out) {
+  const unsigned shift = out.shifts[part] = coarseness(rulers, format);
+  const Nanos unit = kTimeUnit << shift;
+  const Nanos at = out.reference.at * kTimeUnit;
+  for (std::size_t r = 0; r < kMaxMembers; ++r) {
+    const auto& claim = rulers[r];
+    if (!claim) continue;
+    const std::int64_t low = divide_down(claim->bounds.earliest - 2 * earlier_by - at, unit);
+    const std::int64_t high = divide_up(claim->bounds.latest - at, unit);
+    if (!RulerClaim::fits({at + low * unit, at + high * unit})) continue;
+    const std::int64_t lag = ((at + low * unit) >> kOriginShift) - claim->origin;
+    out.rulers[part][r] = {high - low, std::clamp(lag, -kMaxLag, kMaxLag)};
+    out.reference.parts[part].middles[r] = (low + (high - low) / 2) * (unit / kTimeUnit);
+    const Tips tips = out.tips[part].value_or(claim->tips);
+    out.tips[part] = {in_common(tips[0], claim->tips[0]), in_common(tips[1], claim->tips[1])};
+  }
+}
+
+Rounded rounded(const Beacon& beacon, const BeaconFormat& format) {
   const Claim& claim = beacon.claim;
   Rounded out{{claim.boot, beacon.sequence, divide_down(claim.at, kTimeUnit)}};
   const Nanos earlier_by = claim.at - out.reference.at * kTimeUnit;
@@ -46,13 +68,11 @@ Rounded rounded(const Beacon& beacon) {
     const auto& datum = part == 0 ? claim.followed : claim.former;
     if (!datum || datum->group == kTrueTime) continue;
     out.reference.parts[part].subject = datum->group;
-    for (std::size_t r = 0; r < kMaxMembers; ++r) {
-      if (const auto& ruler = datum->rulers[r]) round_ruler(*ruler, earlier_by, part, r, out);
-    }
+    round_rulers(datum->rulers, earlier_by, part, format, out);
   }
   std::copy_n(beacon.payload.begin(), std::min(beacon.payload.size(), out.reference.payload.size()),
               out.reference.payload.begin());
-  if (claim.truth) round_ruler(*claim.truth, earlier_by, kTruthPart, 0, out);
+  round_rulers({claim.truth}, earlier_by, kTruthPart, format, out);
   return out;
 }
 
@@ -75,20 +95,22 @@ void write_at(BitWriter& out, const Reference& own, Held held, const BeaconForma
 // `held` gives the guesses, in its part `from`.
 void write_rulers(BitWriter& out, const Rounded& claim, std::size_t part, Held held, std::size_t from) {
   const auto& middles = claim.reference.parts[part].middles;
+  const unsigned shift = claim.shifts[part];
   unsigned count = 0;
   for (std::size_t r = 0; r < (part == kTruthPart ? 1 : kMaxMembers); ++r) {
     if (!out.flag(claim.rulers[part][r].has_value())) continue;
-    count = std::max(count, bits_to_bridge(held.empty() ? middles[r] : 0));
+    count = std::max(count, bits_to_bridge(held.empty() ? middles[r] >> shift : 0));
     for (const Reference& each : held)
-      count = std::max(count, bits_to_bridge(middles[r] - each.parts[from].middles[r]));
+      count = std::max(count, bits_to_bridge((middles[r] >> shift) - (each.parts[from].middles[r] >> shift)));
   }
   if (count == 0) return;
   out.bits(count - 1, kCountBits);
+  out.natural(shift, kShift);
   const Rounded::Ruler* first = nullptr;
   for (std::size_t r = 0; r < kMaxMembers; ++r) {
     const auto& ruler = claim.rulers[part][r];
     if (!ruler) continue;
-    out.bits(static_cast<std::uint64_t>(middles[r]), count);
+    out.bits(static_cast<std::uint64_t>(middles[r] >> shift), count);
     if (first == nullptr) {
       first = &*ruler;
       out.natural(ruler->width, kWidth);
@@ -99,8 +121,9 @@ void write_rulers(BitWriter& out, const Rounded& claim, std::size_t part, Held h
     }
   }
   for (const Tip& tip : claim.tips[part].value_or(Tips{})) {
-    if (!out.flag(tip.tighter_by >= kTipUnit)) continue;
-    out.natural(std::min<Nanos>(tip.tighter_by, kLargestTip) / kTipUnit - 1, kTip);
+    const std::int64_t by = std::min<Nanos>(tip.tighter_by, kLargestTip) / (kTipUnit << shift);
+    if (!out.flag(by > 0)) continue;
+    out.natural(by - 1, kTip);
     out.bits(tip.source, kSourceTagBits);
   }
 }
@@ -158,9 +181,9 @@ BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, cons
   write_datum(out, claim, 0, held);
   write_datum(out, claim, 1, held);
   write_rulers(out, claim, kTruthPart, held, kTruthPart);
-  for (const Nanos lean : {beacon.leans.datum, beacon.leans.truth}) {
-    if (out.flag(lean / kTimeUnit != 0))
-      out.integer(std::clamp(lean / kTimeUnit, -kMaxOffset, kMaxOffset), kLean);
+  for (const auto& [lean, shift] : {std::pair(beacon.leans.datum, claim.shifts[0]), {beacon.leans.truth, claim.shifts[kTruthPart]}}) {
+    const std::int64_t units = std::clamp(lean / kTimeUnit, -kMaxOffset, kMaxOffset) / (std::int64_t{1} << shift);
+    if (out.flag(units != 0)) out.integer(units, kLean);
   }
   write_payload(out, beacon.payload, held);
   return out;
@@ -214,7 +237,7 @@ Held BeaconWriter::held_for(std::span<const Echo> echoes) const {
 }
 
 Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
-  const Rounded claim = rounded(beacon);
+  const Rounded claim = rounded(beacon, format_);
   const std::int64_t at = claim.reference.at;
   std::span<const Echo> echoes = beacon.echoes;
   Held held = held_for(echoes);
@@ -229,6 +252,7 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
     out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes, at, format_);
     if (hopeless) break;
   }
+  if (beacon.timing.in_turn) bare_bytes_ = content.size() / 8 - std::min(content.size() / 8, beacon.payload.size());
   beacon.echoes.resize(echoes.size());
   if (!echoes.empty()) out.append(content);
 

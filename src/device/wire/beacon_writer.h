@@ -14,15 +14,18 @@ class BeaconWriter {
 
   explicit BeaconWriter(const BeaconFormat& format) : format_(format) {}
 
-  /// Drops echoes from the end of `beacon` until it fits one frame. If fewer than three would be left, it
+  /// Drops echoes from the end of a beacon in its turn until it fits one frame. If none would be left, it
   /// keeps them all and takes several frames.
   Bytes seal(Beacon& beacon, const Scheme& scheme);
+  /// About what the last beacon in its turn took besides its echoes and its payload.
+  [[nodiscard]] std::size_t bare_bytes() const { return bare_bytes_; }
 
  private:
   /// The beacons that the receivers of these echoes may be holding. Empty if one may hold none.
   [[nodiscard]] std::span<const Reference> held_for(std::span<const Echo> echoes) const;
 
   BeaconFormat format_;
+  std::size_t bare_bytes_ = 0;
   std::vector<Reference> written_;  ///< Oldest first.
 };
 
