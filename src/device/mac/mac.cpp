@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::uint32_t kPieceToken = 1U << 31U;  // Beacons have those below.
 constexpr std::uint32_t kRunOfLosses = 6;
-constexpr int kRoundsOfNotice = 5;
+constexpr int kRoundsOfNotice = 4;
 constexpr int kFailuresOfTheAbsent = 6;
 
 }  // namespace
@@ -146,7 +146,10 @@ void Mac::set_turns(const Turns& turns) {
     if (unheard) greet(station.device);
   }
   if (turns.moved) rounds_since_move_ = 0;
-  if (turns.new_round && rounds_since_move_ < kRoundsOfNotice && ++rounds_since_move_ > 1) greet(std::nullopt);
+  if (turns.new_round && rounds_since_move_ < kRoundsOfNotice) {
+    ++rounds_since_move_;
+    greet(std::nullopt);
+  }
 }
 
 void Mac::on_heard(const HeardBeacon& beacon) {
