@@ -1,7 +1,7 @@
 // What `status` shows of a device's records.
 #pragma once
 
-#include "device/lineage/log_report.h"
+#include "device/log/log_report.h"
 #include "json.h"
 
 namespace meshtime::cli {

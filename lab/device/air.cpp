@@ -6,7 +6,7 @@
 #include <cstring>
 #include <utility>
 
-#include "device/uplink/cable.h"
+#include "device/log/cable.h"
 #include "lab/device/udp.h"
 
 namespace meshtime::lab::processes {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "device/uplink/cable.h"
+#include "device/log/cable.h"
 #include "lab/world/scenario.h"
 
 namespace meshtime::lab {

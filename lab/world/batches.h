@@ -5,7 +5,7 @@
 
 #include "common/base/memory_rows.h"
 #include "device/record/disk_reader.h"
-#include "device/uplink/cable.h"
+#include "device/log/cable.h"
 
 namespace meshtime::lab {
 

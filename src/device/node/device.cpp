@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "device/lineage/lineage.h"
+#include "device/log/lineage.h"
 #include "device/node/frame_gate.h"
 #include "device/node/keeper_time.h"
 #include "device/node/pending_work.h"

@@ -8,13 +8,13 @@
 #include <vector>
 
 #include "common/base/disk.h"
-#include "device/lineage/requests.h"
+#include "device/log/requests.h"
 #include "device/node/outgoing_frame.h"
 #include "device/record/receipt.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/timekeeper.h"
-#include "device/uplink/cable.h"
-#include "device/uplink/health.h"
+#include "device/log/cable.h"
+#include "device/net/health.h"
 
 namespace meshtime {
 

@@ -1,7 +1,7 @@
 // The timekeeper, as the log sees it.
 #pragma once
 
-#include "device/lineage/context.h"
+#include "device/log/context.h"
 
 namespace meshtime {
 

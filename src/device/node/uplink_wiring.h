@@ -2,9 +2,9 @@
 // disk.
 #pragma once
 
-#include "device/lineage/lineage.h"
+#include "device/log/lineage.h"
 #include "device/node/device.h"
-#include "device/uplink/uplink.h"
+#include "device/net/uplink.h"
 
 namespace meshtime {
 

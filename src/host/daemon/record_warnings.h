@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "device/lineage/log_report.h"
+#include "device/log/log_report.h"
 #include "device/roster/roster.h"
 
 namespace meshtime {

@@ -10,10 +10,10 @@
 
 #include "common/base/disk.h"
 #include "common/crypto/crypto.h"
-#include "device/lineage/log_report.h"
+#include "device/log/log_report.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/report.h"
-#include "device/uplink/health.h"
+#include "device/net/health.h"
 
 namespace meshtime::ipc {
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "device/roster/roster.h"
-#include "device/uplink/health.h"
+#include "device/net/health.h"
 
 namespace meshtime::monitor {
 

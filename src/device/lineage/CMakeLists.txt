@@ -1,1 +1,0 @@
-meshtime_library(lineage mt_record mt_transport)

@@ -1,0 +1,43 @@
+#include "device/log/range_set.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "common/base/random.h"
+
+namespace meshtime {
+namespace {
+
+TEST(RangeSet, AgreesWithAPlainSet) {
+  Random random(1);
+  for (int round = 0; round < 200; ++round) {
+    std::array<RangeSet, 2> sets;
+    std::array<std::set<Seq>, 2> plain;
+    for (std::size_t i = 0; i < 30; ++i) {
+      const Seq first = random.next() % 100;
+      const Seq end = first + random.next() % 6;
+      sets.at(i % 2).add({first, end});
+      for (Seq seq = first; seq < end; ++seq) plain.at(i % 2).insert(seq);
+    }
+    sets[0].remove({20, 30});
+    std::erase_if(plain[0], [](Seq seq) { return seq >= 20 && seq < 30; });
+    for (Seq seq = 0; seq < 110; ++seq) ASSERT_EQ(sets[0].contains(seq), plain[0].contains(seq));
+    for (const Seq seq : plain[1]) plain[0].erase(seq);
+    EXPECT_EQ(sets[0].count_without(sets[1]), plain[0].size());
+    const auto next = plain[0].lower_bound(50);
+    EXPECT_EQ(sets[0].first_without(sets[1], 50),
+              next == plain[0].end() ? std::nullopt : std::optional(*next));
+  }
+}
+
+TEST(RangeSet, PastItsCapItForgetsShortRangesAndInventsNothing) {
+  RangeSet set;
+  set.add({0, 1000});
+  for (Seq seq = 2000; seq < 3000; seq += 2) set.add({seq, seq + 1});
+  EXPECT_EQ(set.count_without({}), 1000 + RangeSet::kMaxRanges - 1);
+  for (Seq seq = 2001; seq < 3000; seq += 2) EXPECT_FALSE(set.contains(seq));
+}
+
+}  // namespace
+}  // namespace meshtime

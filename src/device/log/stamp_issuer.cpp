@@ -1,0 +1,298 @@
+#include "device/log/stamp_issuer.h"
+
+#include <algorithm>
+
+#include "device/log/retry_keys.h"
+#include "device/record/label.h"
+#include "device/record/record.h"
+
+namespace meshtime {
+namespace {
+
+/// Entries that may wait for the disk at once.
+constexpr std::size_t kMostUnsynced = 8;
+/// However crowded the air, an event is logged this soon.
+constexpr Nanos kLongestGather = kSecond;
+/// What a stamp adds to an entry on the air, about.
+constexpr std::size_t kStampBytes = 48;
+constexpr std::size_t kUsualEntryBytes = 300;
+constexpr std::size_t kMaxHeadsPerEntry = 4;
+
+StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, std::vector<Receipt> receipts) {
+  return {.id = to_string({open.entry.log, open.entry.seq, index}),
+          .answer = open.entry.stamps[index].answer,
+          .copies = copies,
+          .record = encode_record(open.entry, open.payload, index),
+          .receipts = std::move(receipts)};
+}
+
+std::string disk_doubt(std::string_view cause) {
+  return "the disk is full or failing: " + std::string(cause);
+}
+
+std::string disk_error(std::string_view cause) {
+  return "the stamp was not issued, because " + disk_doubt(cause);
+}
+
+}  // namespace
+
+void StampIssuer::stamp(const StampRequest& request) {
+  if (waiting_ >= most_waiting()) {
+    return context_.refuse(
+        request.ticket,
+        std::to_string(waiting_) +
+            " requests are already waiting: stamps are being asked for faster than they can be copied");
+  }
+  if (const std::string_view problem = label_problem(request.label); !problem.empty()) {
+    return context_.refuse(request.ticket, std::string(problem));
+  }
+  Pending pending{request};
+  if (request.boot.value_or(context_.boot()) == context_.boot()) {
+    if (request.at > context_.now || request.at < Counter{}) {
+      return context_.refuse(request.ticket,
+                             "the counter has never had that reading since the device started");
+    }
+    pending.backed = chooser_.at(request.at);
+  }
+  ++waiting_;
+  if (!request.retry_key) return take_up(std::move(pending));
+  const auto [key, first] = keys_in_progress_.try_emplace(*request.retry_key);
+  if (first) return take_up(std::move(pending));
+  key->second.push_back(std::move(pending));
+}
+
+void StampIssuer::take_up(Pending pending) {
+  const auto go_on = pending.request.retry_key ? &StampIssuer::look_up : &StampIssuer::admit;
+  if (context_.disk.blockage().empty()) return (this->*go_on)(std::move(pending));
+  // The disk may have mended since it last refused.
+  context_.disk.write({}, DiskQueue::OnFailure::drop,
+                      [this, go_on, pending = std::move(pending)](DiskResult&) { (this->*go_on)(pending); });
+}
+
+void StampIssuer::look_up(Pending pending) {
+  const Bytes key = retry_row_key(pending.request.retry_key.value_or(RetryKey{}));
+  context_.disk.read({keys_under(key, 1)}, [this, key, pending = std::move(pending)](DiskResult& result) {
+    const Row* blocked = context_.disk.blocked_row(key);
+    if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
+      return leave_in_doubt(pending.request, *id, disk_doubt(context_.disk.blockage()));
+    if (result.error.empty() && !result.rows.empty() && result.rows[0].empty()) return admit(pending);
+    const auto id =
+        result.error.empty() && !result.rows.empty() ? decode_retry(result.rows[0][0].value) : std::nullopt;
+    if (id) return reissue(pending.request, *id);
+    fail(pending.request, "the disk cannot say whether this retry key has been used: its row is damaged");
+  });
+}
+
+void StampIssuer::load(const StampId& id, LogStore::Loaded done) {
+  const RangeSet::Range place{id.seq, id.seq + 1};
+  store_.load(
+      id.log, place, Check::signature,
+      [this, log = id.log, place, done = std::move(done)](Seq seq, std::optional<StoredEntry> stored) {
+        const bool lost = !stored && context_.disk.blockage().empty() && store_.mark_damaged(log, place);
+        if (lost) events_.on_damage(log);
+        done(lost ? place.first : seq, std::move(stored));
+      });
+}
+
+void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
+  load(id, [this, request, id](Seq, std::optional<StoredEntry> stored) {
+    if (!stored || id.index >= stored->entry.stamps.size()) {
+      return fail(request, "this was stamped as " + to_string(id) + ", whose record is no longer whole here");
+    }
+    if (stored->entry.stamps[id.index].digest != request.digest) {
+      return fail(request, "this retry key was used for another event, stamped as " + to_string(id));
+    }
+    const int copies = tracker_.copies_of(*stored);
+    if (copies > static_cast<int>(kWantedReceipts) && stored->receipts.size() >= kWantedReceipts) {
+      return answer(request, result_of(*stored, id.index, copies, stored->receipts));
+    }
+    // The first try may have been cut off before its copies were made.
+    tracker_.copy(*stored, [this, request, id, entry = *stored](const Copied& copied) {
+      answer(request, entry, id.index, copied);
+    });
+  });
+}
+
+void StampIssuer::answer(const StampRequest& request, const OpenedEntry& open, std::size_t index,
+                         const Copied& copied) {
+  const int copies = 1 + static_cast<int>(copied.receipts.size());
+  if (!copied.in_doubt) {
+    issued_short_ += copied.receipts.size() < kWantedReceipts ? 1U : 0U;
+    return answer(request, result_of(open, index, copies, copied.receipts));
+  }
+  leave_in_doubt(request, {open.entry.log, open.entry.seq, index},
+                 "the neighbours have not signed for their copies");
+}
+
+void StampIssuer::leave_in_doubt(const StampRequest& request, const StampId& id, const std::string& cause) {
+  ++in_doubt_;
+  const std::string how = request.retry_key ? "ask again with the same retry key"
+                                            : "get it by that id, and see that it has 3 copies";
+  answer(request, {.error = "the stamp is in doubt: it is signed as " + to_string(id) + ", but " + cause +
+                            ". The device keeps trying: " + how,
+                   .id = to_string(id),
+                   .in_doubt = true});
+}
+
+void StampIssuer::admit(Pending pending) {
+  const StampRequest& request = pending.request;
+  if (request.boot.value_or(context_.boot()) != context_.boot()) {
+    return fail(request, "the counter was captured before the device last started");
+  }
+  if (const std::string_view cause = context_.disk.blockage(); !cause.empty()) {
+    return fail(request, disk_error(cause));
+  }
+  context_.air_load.on_stamp(context_.now);
+  if (unsealed_.empty()) {
+    // Devices that felt the same blast must not all stop gathering at the same instant.
+    gather_from_ = context_.now;
+    gather_share_ = 1 - context_.random.unit() / 4;
+  }
+  unsealed_.push_back(std::move(pending));
+}
+
+void StampIssuer::answer(const StampRequest& request, StampResult result) {
+  --waiting_;
+  result.ticket = request.ticket;
+  context_.results.push_back(std::move(result));
+  const auto key = request.retry_key ? keys_in_progress_.find(*request.retry_key) : keys_in_progress_.end();
+  if (key == keys_in_progress_.end()) return;
+  if (key->second.empty()) {
+    keys_in_progress_.erase(key);
+  } else {
+    take_up(std::move(key->second.front()));
+    key->second.pop_front();
+  }
+}
+
+void StampIssuer::get(std::uint64_t ticket, const std::string& id) {
+  const auto stamp = parse_stamp_id(id);
+  if (!stamp)
+    return context_.refuse(ticket, "that is not a stamp's id, which looks like 17-9f3a6c01d2e4b587-42-0");
+  if (waiting_ >= kMaxWaiting) return context_.refuse(ticket, "too many requests are already waiting");
+  ++waiting_;
+  const auto take = [this, request = StampRequest{ticket}, id = *stamp](Seq seq,
+                                                                        std::optional<StoredEntry> stored) {
+    if (stored && id.index < stored->entry.stamps.size()) {
+      return answer(request, result_of(*stored, id.index, tracker_.copies_of(*stored), stored->receipts));
+    }
+    const bool damaged = !stored && seq == id.seq;
+    fail(request, damaged ? "this device's copy of " + to_string(id) +
+                                " is damaged: ask a neighbour, or again once it is repaired"
+                          : "this device holds no record of " + to_string(id));
+  };
+  load(*stamp, take);
+}
+
+/// As many as the device's share of the air can carry well before they would be in doubt.
+std::size_t StampIssuer::most_waiting() const {
+  const Nanos entry = train_time(kMaxStamps * kStampBytes, context_.ratings());
+  const auto air = static_cast<Nanos>(TurnTaking::kUrgentShare * kInDoubtAfter / 3);
+  return entry == 0
+             ? kMaxWaiting
+             : std::clamp(static_cast<std::size_t>(air / entry) * kMaxStamps, 4 * kMaxStamps, kMaxWaiting);
+}
+
+Counter StampIssuer::seal_at() const {
+  if (unsealed_.empty() || !store_.loaded() || unsynced_ >= kMostUnsynced) return Counter::never();
+  if (unsealed_.size() >= kMaxStamps) return Counter{};
+  const double gather = gather_share_ * static_cast<double>(context_.air_load.gather_time(context_.now));
+  // An entry would only queue behind those that are still out.
+  const Nanos turn = std::max(2 * kMillisecond, 10 * train_time(500, context_.ratings()));
+  const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_, 100));
+  const Counter ready =
+      gather_from_ + std::min(kLongestGather, static_cast<Nanos>(gather) + behind * behind * turn);
+  if (ready > context_.now) return ready;
+  // More stamps may come while the sweep passes.
+  const Nanos air = train_time(kUsualEntryBytes, context_.ratings()) + 2 * answer_slot(context_.ratings());
+  return std::min(gather_from_ + kLongestGather, context_.time.send_time(context_.now, air, true));
+}
+
+void StampIssuer::on_timer() {
+  while (context_.now >= seal_at()) seal();
+  if (context_.now < checkpoint_at_) return;
+  checkpoint_at_ = Counter::never();
+  const Bytes encoded = encode_checkpoint(sign_checkpoint());
+  context_.air.broadcast(CheckpointItem{encoded}, context_.now);
+}
+
+void StampIssuer::seal() {
+  if (const std::string_view cause = context_.disk.blockage(); !cause.empty()) {
+    for (const Pending& pending : std::exchange(unsealed_, {})) fail(pending.request, disk_error(cause));
+    return;
+  }
+  const auto batch = std::make_shared<Batch>();
+  Entry entry{.follows = take_unlinked_heads()};
+  std::vector<Blob> parts;
+  std::vector<Row> retry_rows;
+  for (; !unsealed_.empty() && entry.stamps.size() < kMaxStamps; unsealed_.pop_front()) {
+    Pending& pending = unsealed_.front();
+    chooser_.share(pending.backed, unsealed_.back().backed.evidence);
+    if (!parts.empty() && parts.size() + pending.backed.evidence.size() > kMaxParts) break;
+    Stamp stamp{pending.request.digest, pending.backed.answer, {}, pending.request.label};
+    for (const SharedBytes& part : pending.backed.evidence) {
+      const Blob blob = context_.tagged(part);
+      if (find_blob(parts, blob.tag) == nullptr) parts.push_back(blob);
+      stamp.parts.push_back(static_cast<std::uint8_t>(find_blob(parts, blob.tag) - parts.data()));
+    }
+    if (const auto& key = pending.request.retry_key) {
+      retry_rows.push_back(
+          {retry_row_key(*key), encode_retry({writer_.log(), writer_.size(), entry.stamps.size()})});
+    }
+    entry.stamps.push_back(std::move(stamp));
+    batch->requests.push_back(pending.request);
+  }
+  batch->sealed = writer_.seal(std::move(entry), parts);
+  tree_.append(batch->sealed.parcel.hash, context_.scheme());
+  checkpoint_at_ = std::min(checkpoint_at_, context_.now + kCheckpointAfter);
+  issue(batch, std::move(retry_rows));
+}
+
+std::vector<Head> StampIssuer::take_unlinked_heads() {
+  std::vector<Head> heads;
+  for (const auto& [log, state] : store_.logs_of(context_.self())) {
+    if (log == writer_.log() || state->linked == state->end || heads.size() == kMaxHeadsPerEntry) continue;
+    heads.push_back({log.boot, state->end, state->head});
+    store_.update(log, [](LogState& changed) { changed.linked = changed.end; });
+  }
+  return heads;
+}
+
+// The entry goes to the disk and the air together. If the power fails first, nobody has been given its
+// stamps.
+void StampIssuer::issue(const std::shared_ptr<Batch>& batch, std::vector<Row> retry_rows) {
+  ++unsynced_;
+  ++uncopied_;
+  store_.put(batch->sealed.parcel, false, std::move(retry_rows), [this, batch](DiskResult& result) {
+    --unsynced_;
+    batch->synced = result.error.empty();
+    if (batch->synced) return release(*batch);
+    // The entry is signed and on its way to the neighbours, so it cannot be called refused.
+    for (std::size_t index = 0; index < batch->requests.size(); ++index) {
+      const PackedEntry& entry = batch->sealed.parcel;
+      leave_in_doubt(batch->requests[index], {entry.log, entry.seq, index}, disk_doubt(result.error));
+    }
+  });
+  tracker_.copy(batch->sealed, [this, batch](Copied copied) {
+    --uncopied_;
+    batch->copied = std::move(copied);
+    release(*batch);
+    events_.on_settled();
+  });
+}
+
+void StampIssuer::release(Batch& batch) {
+  if (!batch.synced || !batch.copied) return;
+  for (std::size_t index = 0; index < batch.requests.size(); ++index) {
+    answer(batch.requests[index], batch.sealed, index, *batch.copied);
+  }
+}
+
+Checkpoint StampIssuer::sign_checkpoint() {
+  Checkpoint checkpoint{writer_.log(), tree_.size(), tree_.root(context_.scheme())};
+  checkpoint.signature = context_.sign(bytes_of(checkpoint_text(checkpoint, context_.roster().authority())));
+  store_.keep(checkpoint);
+  return checkpoint;
+}
+
+}  // namespace meshtime

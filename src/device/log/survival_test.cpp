@@ -1,0 +1,183 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "device/log/batch.h"
+#include "device/log/log_writer.h"
+#include "device/log/test_mesh.h"
+#include "device/log/transfer.h"
+#include "device/record/record.h"
+
+namespace meshtime {
+namespace {
+
+TEST(Recovery, AnOldOrEmptyDiskHasItsHeadBeforeItAnswersAndThenEveryRecord) {
+  for (const std::int64_t frame : {127, 1024}) {
+    LogMesh mesh(6, 3, {.ratings = {.max_frame_bytes = frame}});
+    mesh.loss = 0.08;
+    mesh.nodes[1].keeps_no_copies = true;
+    std::vector<StampResult> issued = mesh.stamp_many(0, 40);
+    const TestDisk old = frame == 127 ? mesh.nodes[0].disk : TestDisk{};
+    for (const StampResult& result : mesh.stamp_many(0, 80)) issued.push_back(result);
+
+    LogMesh::Node& node = mesh.nodes[0];
+    node.disk = old;
+    mesh.start(0);
+    while (!node.log->head_confirmed()) mesh.run(10 * kMillisecond);
+    EXPECT_EQ(mesh.get(0, issued.back().id).record, issued.back().record);
+
+    const Entry last = decode_record(issued.back().record).entry;
+    const Head head{last.log.boot, last.seq + 1, entry_hash(encode_payload(last), ed25519())};
+    EXPECT_THAT(decode_record(mesh.await(mesh.stamp(0)).record).entry.follows, testing::ElementsAre(head));
+    mesh.run(60 * kSecond);
+    for (const StampResult& result : issued)
+      EXPECT_EQ(find_record(node.disk.view(), result.id), result.record);
+    EXPECT_FALSE(node.log->report(node.now()).restoring);
+  }
+}
+
+TEST(Recovery, AHolderThatComesBackLaterIsAskedToo) {
+  LogMesh mesh(5);
+  mesh.nodes[3].cut_off = mesh.nodes[4].cut_off = true;
+  mesh.run(10 * kSecond);
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  for (auto& node : mesh.nodes) node.cut_off = node.device == 1 || node.device == 2;
+  mesh.nodes[0].disk = {};
+  mesh.start(0);
+  mesh.run(20 * kSecond);
+  EXPECT_TRUE(mesh.nodes[0].log->head_confirmed());
+  mesh.nodes[1].cut_off = false;
+  mesh.run(100 * kSecond);
+  EXPECT_EQ(mesh.get(0, issued.id).record, issued.record);
+}
+
+TEST(Recovery, RecordsOutliveEveryDiskBeingLostInTurn) {
+  LogMesh mesh(4);
+  mesh.loss = 0.05;
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 300);
+  for (const DeviceId device : {1U, 2U, 3U, 0U, 1U, 2U, 3U, 0U}) {
+    mesh.nodes[device].disk = {};
+    mesh.start(device);
+    mesh.run(120 * kSecond);
+  }
+  for (const StampResult& result : issued) ASSERT_GE(mesh.disks_with(result), 3) << result.id;
+}
+
+TEST(Recovery, AHolderThatRestartsWithItsDiskIsSentNothingAgain) {
+  LogMesh mesh(3);
+  mesh.stamp_many(0, 100);
+  const std::size_t frames = mesh.nodes[0].frames;
+  mesh.start(1);
+  mesh.run(200 * kSecond);
+  EXPECT_LT(mesh.nodes[0].frames - frames, 12U);
+}
+
+TEST(Survival, NoIssuedRecordIsLostToRandomPowerCutsAndFullDisks) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    LogMesh mesh(5, seed);
+    mesh.loss = 0.15;
+    mesh.nodes[4].keeps_no_copies = true;
+    for (int step = 0; step < 400; ++step) {
+      const auto device = static_cast<DeviceId>(mesh.random.below(4));
+      const std::int64_t dice = mesh.random.below(40);
+      if (dice == 0) mesh.start(device);
+      if (dice <= 4) mesh.nodes[device].full = dice == 1;
+      if (dice > 4) mesh.stamp(device);
+      mesh.run(mesh.random.below(30 * kMillisecond));
+    }
+    for (auto& node : mesh.nodes) node.full = false;
+    mesh.run(120 * kSecond);
+    std::map<std::string, int> issued;
+    for (const auto& [ticket, result] : mesh.results) {
+      if (!result.error.empty()) continue;
+      EXPECT_EQ(++issued[result.id], 1);
+      const DeviceId issuer = decode_record(result.record).entry.log.device;
+      EXPECT_EQ(find_record(mesh.nodes[issuer].disk.view(), result.id), result.record);
+      EXPECT_GE(mesh.disks_with(result), 2) << "seed " << seed << ", " << result.id;
+    }
+    EXPECT_GT(issued.size(), 150U);
+  }
+}
+
+TEST(Flood, ReplayedAndDamagedFramesCostNoSpaceAndStopNothing) {
+  LogMesh mesh(3);
+  mesh.stamp_many(0, 40);
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  const TestDisk before = mesh.nodes[1].disk;
+  const std::vector<Bytes> frames = mesh.sent;
+  for (int round = 0; round < 20; ++round) {
+    for (Bytes frame : frames) {
+      if (round > 0)
+        frame[mesh.random.next() % frame.size()] ^= static_cast<std::uint8_t>(mesh.random.next());
+      mesh.deliver(1, frame);
+      mesh.run(kMillisecond);
+    }
+  }
+  mesh.run(100 * kSecond);
+  EXPECT_EQ(mesh.nodes[1].disk.rows, before.rows);
+  EXPECT_EQ(mesh.await(mesh.stamp(0)).copies, 3);
+}
+
+TEST(Flood, OneIssuerCannotTakeMoreThanItsQuota) {
+  LogMesh mesh(4);
+  mesh.nodes[1].limits.bytes_per_issuer = 20'000;
+  mesh.start(1);
+  mesh.stop(3);
+  mesh.run(10 * kSecond);
+  EXPECT_EQ(mesh.stamp_many(0, 100).back().copies, 2);
+  EXPECT_LE(mesh.nodes[1].disk.bytes(), 21'000U);
+  EXPECT_EQ(mesh.await(mesh.stamp(2)).copies, 3);
+}
+
+TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
+  LogMesh mesh(3);
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  const LogMesh::Node& liar = mesh.nodes[0];
+  Context context({0, liar.boot, test_key(0), mesh.roster}, liar, Counter{});
+  const OpenedEntry open = LogWriter(context, Stream::stamps).seal({.stamps = {Stamp{}}}, {});
+  const PackedEntry& rewrite = open.parcel;
+  Writer message = start_message(TransferTopic::copy);
+  write_entry(message, open, kWantsPacked, {}, *mesh.roster);
+  const PieceItem piece{
+      .from = 0, .serial = 1, .named = {1}, .total = message.view().size(), .bytes = message.view()};
+  mesh.nodes[1].log->on_message(encode_item(piece), mesh.nodes[1].now());
+  mesh.run(kSecond);
+  mesh.nodes[1].log->acknowledge(LogMesh::acknowledgement(rewrite.log, 1, 3), mesh.nodes[1].now());
+  mesh.run(kSecond);
+
+  int entries = 0;
+  walk_log(mesh.nodes[1].disk.view(), {rewrite.log, 0, 1}, {.on_entry = [&](const Entry&) { ++entries; }});
+  EXPECT_EQ(entries, 2);
+  EXPECT_EQ(mesh.get(1, issued.id).record, issued.record);
+}
+
+TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 300, true);
+  const LogId log{0, mesh.nodes[0].boot};
+  const auto tell_all = [&](Seq end) {
+    mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, end, 3), mesh.nodes[0].now());
+    mesh.run(40 * kSecond);
+  };
+  EXPECT_THROW(mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 300, 1), mesh.nodes[0].now()),
+               NotProven);
+  tell_all(255);
+  for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 255 ? 0 : 3) << i;
+  tell_all(280);
+  for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 280 ? 0 : 3) << i;
+  EXPECT_EQ(mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 1000)).size(), 300U - 280U);
+  tell_all(300);
+  EXPECT_EQ(mesh.nodes[1].disk.rows.size(), 1U) << "all but the name of its owner";
+  EXPECT_EQ(mesh.disks_with(mesh.await(mesh.stamp(0))), 3);
+}
+
+TEST(Damage, AFlippedBitIsNamedAndANeighbourStillHasTheRecord) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 3);
+  mesh.nodes[0].disk.rows.at(memory_key(entry_key({0, mesh.nodes[0].boot}, 1))).at(60) ^= 1U;
+  EXPECT_THAT(mesh.get(0, issued[1].id).error, testing::HasSubstr("damaged"));
+  EXPECT_EQ(mesh.get(0, issued[2].id).record, issued[2].record);
+  EXPECT_EQ(mesh.get(1, issued[1].id).record, issued[1].record);
+}
+
+}  // namespace
+}  // namespace meshtime

@@ -1,0 +1,47 @@
+// A gateway's signed call, which spreads outward hop by hop and so shows each device the way back.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "device/net/context.h"
+
+namespace meshtime::net {
+
+inline constexpr std::uint8_t kMaxHops = 100;
+/// Assumed until reports have come, and the most that a wave of them waits for.
+inline constexpr std::uint8_t kUsualDepth = 44;
+
+/// Each hop hashes the link that it heard, and the gateway signs the last, so nobody can claim to be nearer
+/// than its nearest neighbour.
+using ChainLink = std::array<std::uint8_t, 8>;
+
+struct Advert {
+  DeviceId gateway = 0;
+  std::uint64_t round = 0;           ///< About the gateway's time in half seconds. It grows, by an odd step.
+  bool archiving = false;            ///< The gateway can take records.
+  std::uint8_t depth = kUsualDepth;  ///< The most hops that reports have lately come, and a few more.
+  std::vector<DeviceId> missing;     ///< Silent devices, whose holders should send up their copies.
+  Signature signature{};
+  // The rest are the sender's.
+  DeviceId sender = 0;
+  std::uint8_t hops = 0;
+  std::uint8_t parents = 0;  ///< How many neighbours it has that are nearer still, up to 7.
+  ChainLink link{};
+
+  /// Each hop's share of the time that a wave of reports may take. The advert takes a quarter of it on its
+  /// way out.
+  [[nodiscard]] Nanos turn() const { return 17'600 * kMillisecond / std::max<int>(depth, 11); }
+};
+
+/// How many missing devices an advert may name. Most radios then still carry it in one frame.
+std::size_t room_for_missing(const Ratings& ratings);
+
+ChainLink advance(ChainLink link, int hops, const Scheme& scheme);
+/// What the gateway's signature covers.
+Bytes signed_bytes(const Advert& advert, const Scheme& scheme);
+
+Bytes encode_advert(const Advert& advert);
+std::optional<Advert> decode_advert(ByteView bytes);
+
+}  // namespace meshtime::net

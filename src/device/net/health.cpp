@@ -1,0 +1,81 @@
+#include "device/net/health.h"
+
+#include "device/roster/roster.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::uint64_t kKiB = 1024;
+constexpr unsigned kAnchored = 4;
+constexpr unsigned kTooThin = 8;
+constexpr unsigned kDiskFailing = 16;
+constexpr unsigned kShortOfCopies = 32;
+constexpr unsigned kHasReason = 64;
+constexpr unsigned kAccuses = 128;
+constexpr std::uint8_t kAbsent = 255;
+
+/// A byte holds 0 to 15 exactly, and then eight steps to each doubling.
+std::uint64_t expand(std::uint8_t code) {
+  return code < 8 ? code : std::uint64_t{8U + code % 8U} << (code / 8U - 1);
+}
+
+std::uint8_t squeeze(std::uint64_t value) {
+  std::uint8_t code = 0;
+  while (code < kAbsent - 1 && expand(code) < value) ++code;
+  return code;
+}
+
+std::uint8_t squeeze(const std::optional<Nanos>& span) {
+  return span ? squeeze(static_cast<std::uint64_t>((*span + kMicrosecond - 1) / kMicrosecond)) : kAbsent;
+}
+
+std::optional<Nanos> read_span(Reader& in) {
+  const std::uint8_t code = in.byte();
+  return code == kAbsent ? std::nullopt : std::optional(static_cast<Nanos>(expand(code)) * kMicrosecond);
+}
+
+}  // namespace
+
+void write_health(Writer& out, const Health& health) {
+  out.byte(static_cast<std::uint8_t>(
+      static_cast<unsigned>(health.status) | (health.anchored ? kAnchored : 0) |
+      (health.too_thin ? kTooThin : 0) | (health.disk_failing ? kDiskFailing : 0) |
+      (health.short_of_copies ? kShortOfCopies : 0) | (health.reason != Reason::none ? kHasReason : 0) |
+      (health.accuses.empty() ? 0 : kAccuses)));
+  out.byte(squeeze(health.half_width));
+  out.byte(squeeze(health.group_half_width));
+  out.word(health.group_half_width ? health.group : std::uint16_t{0});
+  out.byte(squeeze(health.backlog));
+  out.byte(squeeze((health.disk_bytes + kKiB - 1) / kKiB));
+  out.varint(health.software);
+  out.varint(health.roster_version);
+  if (health.reason != Reason::none) out.byte(static_cast<std::uint8_t>(health.reason));
+  if (health.accuses.empty()) return;
+  const std::size_t count = std::min(health.accuses.size(), kMaxAccusedInHealth);
+  out.varint(count);
+  for (std::size_t i = 0; i < count; ++i) out.varint(health.accuses[i]);
+}
+
+Health read_health(Reader& in) {
+  const unsigned flags = in.byte();
+  if ((flags & 3U) > static_cast<unsigned>(Status::synchronized)) in.fail();
+  Health health{.status = static_cast<Status>(flags & 3U),
+                .anchored = (flags & kAnchored) != 0,
+                .too_thin = (flags & kTooThin) != 0,
+                .disk_failing = (flags & kDiskFailing) != 0,
+                .short_of_copies = (flags & kShortOfCopies) != 0,
+                .half_width = read_span(in),
+                .group_half_width = read_span(in)};
+  health.group = in.word<std::uint16_t>();
+  health.backlog = expand(in.byte());
+  health.disk_bytes = expand(in.byte()) * kKiB;
+  health.software = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
+  health.roster_version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
+  health.reason = (flags & kHasReason) != 0 ? static_cast<Reason>(in.byte()) : Reason::none;
+  if (describe(health.reason).empty()) health.reason = Reason::none;  // A later version may know more.
+  if ((flags & kAccuses) != 0) health.accuses.resize(in.varint(kMaxAccusedInHealth));
+  for (DeviceId& accused : health.accuses) accused = static_cast<DeviceId>(in.varint(kMaxDevices));
+  return health;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,65 @@
+#include "device/net/mine_table.h"
+
+namespace meshtime::net {
+namespace {
+
+constexpr std::size_t kNewsBytes = 1200;
+
+}  // namespace
+
+void MineTable::add(DeviceId device, const Health& health) {
+  Known& known = known_[device];
+  if (known.to_share == 0) news_.push_back(device);
+  known = {context_.self(), context_.now, health, 2};
+}
+
+void MineTable::merge(DeviceId gateway, ByteView news) {
+  for (Reader in(news); !in.rest().empty();) {
+    const DeviceId device = read_device(in);
+    const Counter heard = context_.now - in.natural(kSilentAfter / kMillisecond) * kMillisecond;
+    Health health = read_health(in);
+    if (!in.ok() || device >= context_.roster().size()) continue;
+    const auto [known, added] = known_.try_emplace(device);
+    if (added || heard > known->second.heard)
+      known->second = {gateway, heard, std::move(health), known->second.to_share};
+  }
+}
+
+std::vector<Bytes> MineTable::take_news() {
+  std::vector<Bytes> pieces;
+  Writer out;
+  for (const DeviceId device : std::exchange(news_, {})) {
+    Known& known = known_.at(device);
+    if (--known.to_share > 0) news_.push_back(device);
+    if (context_.now - known.heard >= kSilentAfter) continue;
+    if (out.view().size() >= kNewsBytes) pieces.push_back(std::exchange(out, {}).take());
+    out.varint(device);
+    out.natural((context_.now - known.heard) / kMillisecond);
+    write_health(out, known.health);
+  }
+  pieces.push_back(out.take());
+  return pieces;
+}
+
+bool MineTable::is_missing(DeviceId device) const {
+  if (const auto known = known_.find(device); known != known_.end())
+    return context_.now - known->second.heard > kSilentAfter;
+  const auto entry =
+      listening_for(context_.now) > kSilentAfter ? context_.roster().entry(device) : std::nullopt;
+  return entry && !entry->collector && !entry->revoked;
+}
+
+bool MineTable::reported_here(DeviceId device) const {
+  const auto known = known_.find(device);
+  return known != known_.end() && known->second.gateway == context_.self();
+}
+
+std::vector<HeardDevice> MineTable::list(Counter now) const {
+  std::vector<HeardDevice> devices;
+  devices.reserve(known_.size());
+  for (const auto& [device, known] : known_)
+    devices.push_back({device, known.gateway, now - known.heard, known.health});
+  return devices;
+}
+
+}  // namespace meshtime::net

@@ -1,0 +1,38 @@
+// The latest health of every device, as a gateway has it from the mesh and from other gateways.
+#pragma once
+
+#include "device/net/context.h"
+
+namespace meshtime::net {
+
+class MineTable {
+ public:
+  explicit MineTable(const Context& context) : context_(context), started_(context.now) {}
+
+  /// A report that this gateway has checked itself.
+  void add(DeviceId device, const Health& health);
+  /// Takes what another gateway's `take_news` made.
+  void merge(DeviceId gateway, ByteView news);
+  /// The reports added since the last call, in pieces that fit a message. There is always one piece.
+  std::vector<Bytes> take_news();
+  [[nodiscard]] std::vector<HeardDevice> list(Counter now) const;
+  [[nodiscard]] Nanos listening_for(Counter now) const { return now - started_; }
+  /// It is silent, and may have left records behind. A revoked one counts only if it has been heard.
+  [[nodiscard]] bool is_missing(DeviceId device) const;
+  [[nodiscard]] bool reported_here(DeviceId device) const;
+
+ private:
+  struct Known {
+    DeviceId gateway = 0;
+    Counter heard;
+    Health health;
+    int to_share = 0;  ///< It is sent twice, as a cable may lose a message.
+  };
+
+  const Context& context_;
+  Counter started_;
+  std::map<DeviceId, Known> known_;  ///< No more than the roster's devices.
+  std::vector<DeviceId> news_;
+};
+
+}  // namespace meshtime::net

@@ -1,0 +1,29 @@
+// Which silent devices a gateway names in each advert, so that the holders of their copies send those up.
+#pragma once
+
+#include "device/net/mine_table.h"
+
+namespace meshtime::net {
+
+/// A device is named in the first round after it falls silent, and then ever more rarely while it stays so.
+class MissingList {
+ public:
+  static constexpr int kMostRoundsBetween = 64;
+
+  MissingList(const Context& context, const MineTable& table) : context_(context), table_(table) {}
+
+  /// Called once a round. Those named least often go first, and among them those that reported here.
+  std::vector<DeviceId> next_round();
+
+ private:
+  struct Missing {
+    int gap = 0;  ///< The rounds that it waited, or waits, since it was last named.
+    int rounds_left = 0;
+  };
+
+  const Context& context_;
+  const MineTable& table_;
+  std::map<DeviceId, Missing> missing_;
+};
+
+}  // namespace meshtime::net

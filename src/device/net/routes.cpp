@@ -1,0 +1,175 @@
+#include "device/net/routes.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace meshtime::net {
+namespace {
+
+constexpr Nanos kForgetAfter = 3 * kHealthPeriod + 8 * kSecond;
+
+bool contains(std::span<const DeviceId> devices, DeviceId device) {
+  return std::find(devices.begin(), devices.end(), device) != devices.end();
+}
+
+}  // namespace
+
+bool Lane::avoids(DeviceId device) const {
+  return number != 0 && (mix(device + 1) >> ((number - 1U) / 2)) % 2 == number % 2U;
+}
+
+const Route* Routes::hear(const Advert& advert) {
+  if (advert.sender == context_.self()) return nullptr;
+  std::erase_if(routes_, [&](const Route& route) { return context_.now - route.heard > kForgetAfter; });
+  for (Route& route : routes_) {
+    if (route.advert.gateway != advert.gateway || advert.round > route.advert.round) continue;
+    if (advert.round == route.advert.round) note_neighbour(route, advert);
+    return nullptr;
+  }
+  return advert.gateway == context_.self() ? nullptr : begin_round(advert);
+}
+
+const Route* Routes::begin_round(const Advert& advert) {
+  if (!context_.is_gateway(advert.gateway) || context_.is_vehicle(advert.sender)) return nullptr;
+  Route fresh{
+      .advert = advert, .heard = context_.now, .neighbours = {{advert.sender, advert.hops, advert.parents}}};
+  ++fresh.advert.hops;
+  const Route* replaced = find(advert.gateway);
+  if (replaced == nullptr && routes_.size() >= kMaxRoutes) {
+    replaced = &*std::max_element(routes_.begin(), routes_.end(),
+                                  [&](const Route& a, const Route& b) { return is_better(a, b); });
+    if (!is_better(fresh, *replaced)) return nullptr;
+  }
+  const Scheme& scheme = context_.roster().scheme();
+  const Bytes message = signed_bytes(advert, scheme);
+  const std::vector<PublicKey> keys = context_.live_keys(advert.gateway);
+  const auto key = std::find_if(keys.begin(), keys.end(), [&](const PublicKey& each) {
+    return scheme.verify(each, message, advert.signature);
+  });
+  if (key == keys.end()) return nullptr;
+  fresh.key = *key;
+  fresh.advert.sender = context_.self();
+  fresh.advert.link = advance(advert.link, 1, scheme);
+  if (!context_.is_vehicle(context_.self()) && fresh.advert.hops < kMaxHops)
+    fresh.pass_on_at = context_.now + advert.turn() / 8 + context_.random.below(advert.turn() / 4);
+  if (replaced != nullptr) routes_.erase(routes_.begin() + (replaced - routes_.data()));
+  return &routes_.emplace_back(std::move(fresh));
+}
+
+void Routes::note_neighbour(Route& route, const Advert& advert) {
+  Advert& own = route.advert;
+  const Scheme& scheme = context_.roster().scheme();
+  const bool known = std::any_of(route.neighbours.begin(), route.neighbours.end(),
+                                 [&](const Route::Neighbour& each) { return each.device == advert.sender; });
+  if (advert.hops > own.hops && route.sendings > 0) route.pass_on_at = Counter::never();
+  if (known || advert.hops > own.hops || context_.is_vehicle(advert.sender)) return;
+  if (advance(advert.link, own.hops - advert.hops, scheme) != own.link) return;
+  if (advert.hops + 1 < own.hops) {
+    own.hops = static_cast<std::uint8_t>(advert.hops + 1);
+    own.link = advance(advert.link, 1, scheme);
+    std::erase_if(route.neighbours, [&](const Route::Neighbour& each) { return each.hops > own.hops; });
+  }
+  if (route.neighbours.size() < kMaxNeighbours)
+    route.neighbours.push_back({advert.sender, advert.hops, advert.parents});
+}
+
+void Routes::originate(const Advert& advert) {
+  std::erase_if(routes_, [&](const Route& route) { return route.advert.gateway == advert.gateway; });
+  routes_.push_back(
+      {.advert = advert, .key = context_.public_key(), .heard = context_.now, .pass_on_at = context_.now});
+}
+
+void Routes::run() {
+  for (Route& route : routes_) {
+    if (context_.now < route.pass_on_at) continue;
+    route.pass_on_at = Counter::never();
+    const auto better = std::count_if(routes_.begin(), routes_.end(),
+                                      [&](const Route& other) { return is_better(other, route); });
+    if (static_cast<std::size_t>(better) >= kPassedOn && route.advert.hops > 0) continue;
+    const auto nearer =
+        std::count_if(route.neighbours.begin(), route.neighbours.end(),
+                      [&](const Route::Neighbour& each) { return each.hops < route.advert.hops; });
+    route.advert.parents = static_cast<std::uint8_t>(std::min<std::ptrdiff_t>(nearer, 7));
+    context_.output.adverts.push_back(encode_advert(route.advert));
+    // It goes once more unless somebody further out is heard to pass it on.
+    if (++route.sendings < (route.advert.hops == 0 ? 3 : 2))
+      route.pass_on_at = context_.now + route.advert.turn() + context_.random.below(route.advert.turn() / 4);
+  }
+}
+
+Counter Routes::next_timer() const {
+  Counter next = Counter::never();
+  for (const Route& route : routes_) next = std::min(next, route.pass_on_at);
+  return next;
+}
+
+bool Routes::is_better(const Route& a, const Route& b) const {
+  const auto rank = [&](const Route& route) {
+    return std::tuple(context_.now - route.heard >= kOverdueAfter, !route.advert.archiving, route.advert.hops,
+                      route.advert.gateway);
+  };
+  return rank(a) < rank(b);
+}
+
+const Route* Routes::find(DeviceId gateway) const {
+  for (const Route& route : routes_) {
+    if (route.advert.gateway == gateway && context_.now - route.heard <= kForgetAfter) return &route;
+  }
+  return nullptr;
+}
+
+std::vector<const Route*> Routes::ranked() const {
+  std::vector<const Route*> live;
+  for (const Route& route : routes_) {
+    if (context_.now - route.heard <= kForgetAfter) live.push_back(&route);
+  }
+  std::sort(live.begin(), live.end(), [&](const Route* a, const Route* b) { return is_better(*a, *b); });
+  return live;
+}
+
+std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const DeviceId> not_to) const {
+  if (context_.is_vehicle(context_.self())) return step_from_vehicle(lane, not_to);
+  const Route* route = find(gateway);
+  if (route == nullptr) return std::nullopt;
+  std::vector<Route::Neighbour> able = route->neighbours;
+  std::erase_if(able, [&](const Route::Neighbour& each) {
+    return contains(not_to, each.device) || (lane.sideways && each.hops == route->advert.hops);
+  });
+  if (able.empty()) return std::nullopt;
+  const auto avoided = [&](const Route::Neighbour& each) {
+    return each.device != gateway && lane.avoids(each.device);
+  };
+  // All prefer the same few relays, so that reports merge.
+  const auto rank = [&](const Route::Neighbour& each) {
+    return std::tuple(each.failed, avoided(each), each.hops, -each.parents, mix(each.device));
+  };
+  std::sort(able.begin(), able.end(), [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
+  // Where the lane would avoid them all, it at least avoids the one that the other lane takes. After a step
+  // sideways, that is not the best of these but the last sender's. Each later pair of lanes tries the next.
+  const std::size_t turn = avoided(able[0]) ? (lane.number - 1U) / 2 + (lane.sideways ? 0 : 1) : 0;
+  const Route::Neighbour& best = able[turn % able.size()].failed ? able[0] : able[turn % able.size()];
+  return Step{best.device, best.hops == route->advert.hops, avoided(best)};
+}
+
+std::optional<Step> Routes::step_from_vehicle(Lane lane, std::span<const DeviceId> not_to) const {
+  // It has moved since it heard the advert, so it takes whoever it hears now.
+  std::vector<NeighbourReport> heard = context_.state.neighbours(context_.now);
+  std::erase_if(heard, [&](const NeighbourReport& each) {
+    return contains(not_to, each.device) || each.verdict == Verdict::silent ||
+           context_.is_vehicle(each.device);
+  });
+  const auto rank = [&](const NeighbourReport& each) {
+    return std::tuple(each.silent_for / (2 * kSecond), lane.avoids(each.device), each.silent_for);
+  };
+  const auto best = std::min_element(heard.begin(), heard.end(),
+                                     [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
+  return best == heard.end() ? std::nullopt : std::optional(Step{best->device});
+}
+
+void Routes::note_failure(DeviceId neighbour) {
+  for (Route& route : routes_) {
+    for (Route::Neighbour& each : route.neighbours) each.failed = each.failed || each.device == neighbour;
+  }
+}
+
+}  // namespace meshtime::net

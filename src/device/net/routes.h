@@ -1,0 +1,78 @@
+// The ways from this device to its nearest gateways, learned from their adverts, which it passes on.
+#pragma once
+
+#include <span>
+
+#include "device/net/advert.h"
+
+namespace meshtime::net {
+
+/// Which relays a packet keeps away from, where it has the choice. Lane 0 avoids none. Lanes 2N + 1 and 2N +
+/// 2 each avoid half of all devices, and between them everybody, so one of the two passes any single liar.
+struct Lane {
+  static constexpr std::uint8_t kCount = 17;
+  std::uint8_t number = 0;
+  bool sideways = false;  ///< Its last step brought it no nearer, so the next must.
+
+  [[nodiscard]] bool avoids(DeviceId device) const;
+};
+
+struct Route {
+  struct Neighbour {
+    DeviceId device = 0;
+    std::uint8_t hops = 0;
+    std::uint8_t parents = 0;
+    bool failed = false;
+  };
+
+  Advert advert;    ///< As this device would pass it on.
+  PublicKey key{};  ///< The one that the gateway signed with.
+  Counter heard;    ///< When the round first arrived.
+  Counter pass_on_at = Counter::never();
+  std::vector<Neighbour> neighbours;  ///< Those no further from the gateway.
+  int sendings = 0;
+};
+
+struct Step {
+  DeviceId to = 0;
+  bool sideways = false;
+  bool avoided = false;  ///< The lane would keep away from it, but there is nobody better.
+};
+
+class Routes {
+ public:
+  static constexpr std::size_t kMaxRoutes = 4;
+  static constexpr std::size_t kMaxNeighbours = 16;
+  /// Each device passes on its two best, so that everybody has a second gateway to turn to.
+  static constexpr std::size_t kPassedOn = 2;
+  /// A gateway that has begun no round for this long goes behind all others.
+  static constexpr Nanos kOverdueAfter = kHealthPeriod + 8 * kSecond;
+
+  explicit Routes(Context& context) : context_(context) {}
+
+  /// Takes an untrusted advert. Returns its route if it begins a new round.
+  const Route* hear(const Advert& advert);
+  /// Takes this gateway's own advert, and sends it.
+  void originate(const Advert& advert);
+  void run();
+  [[nodiscard]] Counter next_timer() const;
+
+  [[nodiscard]] const Route* find(DeviceId gateway) const;
+  /// The best first. The pointers last until the next call that is not const.
+  [[nodiscard]] std::vector<const Route*> ranked() const;
+  /// The next relay towards a gateway, other than those in `not_to`.
+  [[nodiscard]] std::optional<Step> step(DeviceId gateway, Lane lane, std::span<const DeviceId> not_to) const;
+  /// The neighbour did not take a packet, so others go first until the next round.
+  void note_failure(DeviceId neighbour);
+
+ private:
+  [[nodiscard]] bool is_better(const Route& a, const Route& b) const;
+  const Route* begin_round(const Advert& advert);
+  void note_neighbour(Route& route, const Advert& advert);
+  [[nodiscard]] std::optional<Step> step_from_vehicle(Lane lane, std::span<const DeviceId> not_to) const;
+
+  Context& context_;
+  std::vector<Route> routes_;
+};
+
+}  // namespace meshtime::net
