@@ -2,169 +2,94 @@
 
 #include <algorithm>
 
-#include "device/record/brief.h"
-
 namespace meshtime {
 namespace {
 
-/// An entry's mark has the number of its receipts added. A link belongs to the entry before it.
-enum Mark : std::uint8_t { kBlob, kLink, kPacked, kBrief = kPacked + kWantedReceipts + 1 };
-constexpr std::size_t kMaxItems = 256;
+constexpr std::size_t kMaxEntries = 64;
+constexpr std::size_t kMaxReceipts = 3;
+/// Added to the number of receipts, in an entry's first byte.
+constexpr std::size_t kIsPacked = kMaxReceipts + 1;
 
-struct Carried {
-  bool brief = false;
-  ByteView bytes;
-  std::vector<Receipt> receipts;
-  std::optional<std::pair<BootId, Digest>> link;
-};
-
-/// Appends the blobs that can be found, and returns those that cannot.
-Wants gather(const std::vector<Tag>& tags, const FindBlob& find, std::vector<Blob>& blobs) {
-  Wants lacking = 0;
-  for (const Tag& tag : tags) {
-    const std::optional<Blob> blob = find(tag);
-    if (!blob) lacking |= Wants{1} << blobs.size();
-    blobs.push_back(blob.value_or(Blob{}));
-  }
-  return lacking;
+std::optional<OpenedEntry> read_brief_form(Reader& in, const Thread& thread, Context& context) {
+  const auto find = [&](const ShortTag& tag) {
+    const auto sent = std::ranges::find(thread.blobs, tag, [](const Blob& blob) { return short_tag(blob.tag); });
+    return sent != thread.blobs.end() ? sent->bytes : context.find_common(tag);
+  };
+  const auto entry = read_brief(in, thread.log, thread.last ? &*thread.last : nullptr, find, context.roster());
+  if (!entry) return std::nullopt;
+  const Scheme& scheme = context.scheme();
+  std::vector<Blob> blobs{make_blob(pack_terms(entry->terms), scheme)};
+  for (const SharedBytes& part : entry->parts) blobs.push_back({tag_of(*part, scheme), part});
+  return open_entry(make_blob(pack_entry(*entry, blobs), scheme), blobs, context.roster());
 }
 
-ReceivedEntry open_packed(ByteView packed, const FindBlob& find, const Roster& roster) {
-  const auto head = peek_packed(packed);
-  if (!head) return {};
+std::optional<OpenedEntry> read_packed_form(Reader& in, const Thread& thread, const Context& context) {
+  const ByteView packed = in.sized();
+  const std::optional<PackedHead> head = peek_packed(packed);
+  if (!head || head->log != thread.log) return std::nullopt;
   std::vector<Blob> blobs;
-  if (const Wants lacking = gather(head->tags, find, blobs); lacking != 0) return {.wants = lacking};
-  auto open =
-      open_entry(make_blob(Bytes(packed.begin(), packed.end()), roster.scheme()), std::move(blobs), roster);
-  return open ? ReceivedEntry{StoredEntry{std::move(*open)}} : ReceivedEntry{};
-}
-
-ReceivedEntry open_brief(const Carried& carried, DeviceId issuer, const std::optional<LastEntry>& last,
-                         const FindBlob& find, const Roster& roster) {
-  auto brief = read_brief(carried.bytes, issuer);
-  if (!brief) return {};
-  std::vector<Blob> blobs(1);
-  Wants lacking = gather(brief->tags, find, blobs);
-  auto link = carried.link;
-  if (!link && last && last->seq + 1 == brief->entry.seq) link = {last->log.boot, last->hash};
-  if (!link) lacking |= kWantsLink;
-  if (!link || lacking != 0) return {.wants = lacking};
-
-  std::tie(brief->entry.log.boot, brief->entry.previous) = *link;
-  for (std::size_t part = 0; part < brief->tags.size(); ++part)
-    brief->entry.parts[part] = blobs[part + 1].bytes;
-  const auto entry = complete(std::move(*brief), roster);
-  if (!entry) return {.wants = kWantsPacked};
-  blobs[0] = make_blob(pack_terms(entry->terms), roster.scheme());
-  auto open = open_entry(make_blob(pack_entry(*entry, blobs), roster.scheme()), blobs, roster);
-  return open ? ReceivedEntry{StoredEntry{std::move(*open)}} : ReceivedEntry{.wants = kWantsPacked};
+  for (const Tag& tag : head->tags) {
+    const ByteView bytes = in.sized();
+    const Blob* known = bytes.empty() ? find_blob(thread.blobs, tag) : nullptr;
+    blobs.push_back(known != nullptr ? *known : make_blob({bytes.begin(), bytes.end()}, context.scheme()));
+    if (blobs.back().tag != tag) return std::nullopt;
+  }
+  return open_entry(make_blob({packed.begin(), packed.end()}, context.scheme()), std::move(blobs), context.roster());
 }
 
 }  // namespace
+
+void Thread::turn_to(const LogId& next) {
+  if (std::exchange(log, next) != next) last.reset();
+}
+
+void Thread::note(const OpenedEntry& open) {
+  last = as_predecessor(open.entry, open.parcel.hash);
+  for (const Blob& blob : open.parcel.blobs) {
+    std::erase_if(blobs, [&](const Blob& old) { return old.tag == blob.tag; });
+    if (blobs.size() == kMaxBlobs) blobs.erase(blobs.begin());
+    blobs.push_back(blob);
+  }
+}
 
 void write_short_receipt(Writer& out, const Receipt& receipt) {
   write_witness(out, receipt);
   out.raw(receipt.signature);
 }
 
-Receipt read_short_receipt(Reader& in) {
-  Receipt receipt;
+Receipt read_short_receipt(Reader& in, const PackedEntry& entry) {
+  Receipt receipt{entry.log, entry.seq, entry.hash};
   read_witness(in, receipt);
   receipt.signature = in.array<sizeof(Signature)>();
   return receipt;
 }
 
-Receipt complete_receipt(Receipt receipt, const PackedEntry& entry) {
-  receipt.log = entry.log;
-  receipt.seq = entry.seq;
-  receipt.hash = entry.hash;
-  return receipt;
-}
-
-LastEntry as_last(const PackedEntry& entry) { return {entry.log, entry.seq, entry.hash, entry.blobs}; }
-
-Wants news_in(const PackedEntry& entry, const std::optional<LastEntry>& last) {
-  Wants news = last && last->log == entry.log && last->seq + 1 == entry.seq ? 0 : kWantsLink;
-  for (std::size_t i = 0; i < entry.blobs.size(); ++i) {
-    if (!last || find_blob(last->blobs, entry.blobs[i].tag) == nullptr) news |= Wants{1} << i;
-  }
-  return news;
-}
-
-Wants write_entry(Writer& out, const OpenedEntry& open, Wants wants, const std::vector<Receipt>& receipts,
-                  const Roster& roster) {
-  const PackedEntry& entry = open.parcel;
-  const auto brief =
-      (wants & kWantsBrief) != 0 ? write_brief(open.entry, {true, true, 0xFFFF}, roster) : std::nullopt;
-  if ((wants & kWantsBrief) != 0 && !brief) wants ^= kWantsBrief | kWantsPacked;
-  if ((wants & (kWantsBrief | kWantsPacked)) != 0) {
-    const std::size_t count = std::min(receipts.size(), kWantedReceipts);
-    out.varint((brief ? kBrief : kPacked) + count);
-    out.sized(brief ? *brief : *entry.packed.bytes);
-    for (std::size_t i = 0; i < count; ++i) write_short_receipt(out, receipts[i]);
-  }
-  if ((wants & kWantsLink) != 0 && (wants & kWantsPacked) == 0) {
-    out.byte(kLink);
-    out.word(entry.log.boot);
-    out.raw(open.entry.previous);
-  }
-  if (brief) wants &= ~Wants{1};  // The roster gives the terms.
-  for (std::size_t i = 0; i < entry.blobs.size(); ++i) {
-    if (((wants >> i) & 1U) == 0) continue;
-    out.byte(kBlob);
-    out.sized(*entry.blobs[i].bytes);
-  }
-  return wants;
-}
-
-void BatchWriter::add(const OpenedEntry& open, const std::vector<Receipt>& receipts, const Roster& roster) {
-  const PackedEntry& entry = open.parcel;
-  Wants news = news_in(entry, last_);
-  for (std::size_t i = 1; known_ && i < entry.blobs.size(); ++i) {
-    if (known_(entry.blobs[i])) news &= ~(Wants{1} << i);
-  }
-  const Wants written =
-      write_entry(out_, open, news | (plain_ ? kWantsPacked : kWantsBrief), receipts, roster);
-  std::vector<Blob> blobs = last_ ? std::move(last_->blobs) : std::vector<Blob>();
-  for (std::size_t i = 0; i < entry.blobs.size(); ++i) {
-    if (((written >> i) & 1U) != 0) blobs.push_back(entry.blobs[i]);
-  }
-  last_ = {entry.log, entry.seq, entry.hash, std::move(blobs)};
-}
-
-std::vector<ReceivedEntry> read_batch(ByteView batch, DeviceId issuer, std::optional<LastEntry> last,
-                                      const FindBlob& find, const Roster& roster) {
-  std::vector<Carried> carried;
-  std::vector<Blob> blobs = last ? last->blobs : std::vector<Blob>();
-  for (Reader in(batch); !in.done();) {
-    const std::size_t mark = in.varint(kBrief + kWantedReceipts);
-    if (!in.ok() || carried.size() + blobs.size() >= kMaxItems || (mark == kLink && carried.empty()))
-      return {};
-    if (mark == kLink) {
-      carried.back().link = {in.word<BootId>(), in.array<sizeof(Digest)>()};
-    } else if (const ByteView bytes = in.sized(); mark == kBlob) {
-      blobs.push_back(make_blob(Bytes(bytes.begin(), bytes.end()), roster.scheme()));
-    } else {
-      carried.push_back(
-          {mark >= kBrief, bytes, std::vector<Receipt>(mark - (mark >= kBrief ? kBrief : kPacked))});
-      for (Receipt& receipt : carried.back().receipts) receipt = read_short_receipt(in);
-    }
-  }
-  const FindBlob find_anywhere = [&](const Tag& tag) {
-    const Blob* sent = find_blob(blobs, tag);
-    return sent != nullptr ? *sent : find(tag);
+void write_entry(Writer& out, const StoredEntry& entry, Form form, Thread& thread,
+                 const std::function<bool(const Blob&)>& known, const Roster& roster) {
+  const std::vector<Blob>& blobs = entry.parcel.blobs;
+  const auto was_sent = [&](const Blob& blob) { return find_blob(thread.blobs, blob.tag) != nullptr; };
+  const auto is_known = [&](std::size_t part) {
+    return was_sent(blobs[part + 1]) || (form == Form::lean && known(blobs[part + 1]));
   };
-  std::vector<ReceivedEntry> entries;
-  for (const Carried& one : carried) {
-    auto& entry = entries
-                      .emplace_back(one.brief ? open_brief(one, issuer, last, find_anywhere, roster)
-                                              : open_packed(one.bytes, find_anywhere, roster))
-                      .entry;
-    if (entry && entry->parcel.log.device != issuer) entry.reset();
-    if (!entry) continue;
-    for (const Receipt& receipt : one.receipts)
-      entry->receipts.push_back(complete_receipt(receipt, entry->parcel));
-    last = as_last(entry->parcel);
+  const auto brief = form == Form::packed ? std::nullopt : write_brief(entry.entry, thread.last ? &*thread.last : nullptr, is_known, roster);
+  const std::size_t receipts = std::min(entry.receipts.size(), kMaxReceipts);
+  out.varint(receipts + (brief ? 0 : kIsPacked));
+  brief ? out.raw(*brief) : out.sized(*entry.parcel.packed.bytes);
+  for (std::size_t i = 0; !brief && i < blobs.size(); ++i) out.sized(was_sent(blobs[i]) ? ByteView() : *blobs[i].bytes);
+  for (std::size_t i = 0; i < receipts; ++i) write_short_receipt(out, entry.receipts[i]);
+  thread.note(entry);
+}
+
+std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thread, Context& context) {
+  std::vector<StoredEntry> entries;
+  for (Reader in(bytes); !in.done();) {
+    const std::size_t first = in.varint(kIsPacked + kMaxReceipts);
+    auto open = first >= kIsPacked ? read_packed_form(in, thread, context) : read_brief_form(in, thread, context);
+    if (!open || entries.size() == kMaxEntries) return std::nullopt;
+    StoredEntry& entry = entries.emplace_back(StoredEntry{std::move(*open)});
+    while (entry.receipts.size() < first % kIsPacked) entry.receipts.push_back(read_short_receipt(in, entry.parcel));
+    if (!in.ok()) return std::nullopt;
+    thread.note(entry);
   }
   return entries;
 }

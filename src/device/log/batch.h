@@ -1,71 +1,40 @@
-// Entries as they travel: each with its receipts, and with whatever the receiver may not know of it.
+// Entries of one log as they travel: each with its receipts, and without what the receiver knows already.
 #pragma once
 
-#include <functional>
-
-#include "device/log/packed_entry.h"
+#include "device/log/context.h"
 
 namespace meshtime {
 
-inline constexpr std::size_t kWantedReceipts = 2;
+/// How much the sender takes for granted. It goes one step on each time that the receiver lacks something.
+enum class Form : std::uint8_t {
+  lean,    ///< The receiver has the last entry that was sent to it, and the usual evidence.
+  whole,   ///< It has the roster.
+  packed,  ///< It has nothing.
+};
 
-/// The things that can be sent of an entry, as a set. Bit N below these stands for its Nth blob.
-using Wants = std::uint32_t;
-inline constexpr Wants kWantsLink = Wants{1} << (kMaxParts + 1);  ///< Its boot, and the hash before it.
-inline constexpr Wants kWantsPacked = kWantsLink << 1U;           ///< The packed form, in place of the brief.
-inline constexpr Wants kWantsBrief = kWantsLink << 2U;
+/// What two devices both remember of the entries that have passed between them.
+struct Thread {
+  static constexpr std::size_t kMaxBlobs = 20;
 
-/// The last entry that one device has had from another. The next needs no link, nor any of these blobs.
-struct LastEntry {
   LogId log;
-  Seq seq = 0;
-  Digest hash{};
-  std::vector<Blob> blobs;
+  std::optional<Predecessor> last;
+  std::vector<Blob> blobs;  ///< Most recently used last.
+
+  /// Goes on with this log, or with another.
+  void turn_to(const LogId& next);
+  void note(const OpenedEntry& open);
 };
 
-LastEntry as_last(const PackedEntry& entry);
-/// What the receiver cannot know of `entry` from `last`.
-Wants news_in(const PackedEntry& entry, const std::optional<LastEntry>& last);
+/// Appends an entry, and notes it in the thread. Parts that are `known` are left out, as are the thread's.
+void write_entry(Writer& out, const StoredEntry& entry, Form form, Thread& thread,
+                 const std::function<bool(const Blob&)>& known, const Roster& roster);
 
-/// Appends these things, with up to `kWantedReceipts` receipts. Returns what it wrote, which is the packed
-/// form if the entry has no brief one.
-Wants write_entry(Writer& out, const OpenedEntry& open, Wants wants, const std::vector<Receipt>& receipts,
-                  const Roster& roster);
-
-/// Builds a batch, in which nothing is said twice.
-class BatchWriter {
- public:
-  using IsKnown = std::function<bool(const Blob& blob)>;
-
-  /// A `plain` batch can be read by a device with another roster. Blobs that are `known` are left out.
-  explicit BatchWriter(bool plain, IsKnown known = {}) : plain_(plain), known_(std::move(known)) {}
-
-  void add(const OpenedEntry& open, const std::vector<Receipt>& receipts, const Roster& roster);
-  [[nodiscard]] ByteView bytes() const { return out_.view(); }
-
- private:
-  bool plain_;
-  IsKnown known_;
-  Writer out_;
-  std::optional<LastEntry> last_;  ///< With every blob so far.
-};
-
-struct ReceivedEntry {
-  /// Whole, and signed by the issuer. Its receipts are not verified.
-  std::optional<StoredEntry> entry;
-  Wants wants = 0;  ///< If there is no entry: what might help.
-};
-
-using FindBlob = std::function<std::optional<Blob>(const Tag& tag)>;
-
-/// Takes untrusted bytes. `find` is asked for blobs that are neither in the batch nor in `last`. Empty if the
-/// batch is malformed.
-std::vector<ReceivedEntry> read_batch(ByteView batch, DeviceId issuer, std::optional<LastEntry> last,
-                                      const FindBlob& find, const Roster& roster);
+/// Takes untrusted bytes. Absent unless each entry is whole, of the thread's log, and signed by its issuer.
+/// The receipts are not verified.
+std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thread, Context& context);
 
 /// A receipt without what its entry says.
 void write_short_receipt(Writer& out, const Receipt& receipt);
-Receipt read_short_receipt(Reader& in);
-Receipt complete_receipt(Receipt receipt, const PackedEntry& entry);
+Receipt read_short_receipt(Reader& in, const PackedEntry& entry);
 
 }  // namespace meshtime

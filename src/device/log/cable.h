@@ -1,26 +1,57 @@
-// What a gateway asks of its cable: to archive records, and to carry messages to other gateways.
+// What a gateway asks of its archive: to take some records, and to say what it then has.
 #pragma once
 
-#include <cstdint>
+#include <map>
 #include <vector>
 
 #include "common/base/disk.h"
-#include "common/base/ids.h"
+#include "device/log/range_set.h"
+#include "device/net/context.h"
 
 namespace meshtime {
 
-/// Entries, their evidence and receipts, and checkpoints, laid out as on a device's disk. All are verified.
-struct ArchiveBatch {
-  std::uint64_t token = 0;
-  std::vector<Row> rows;
+/// What a disk or an archive has of one log.
+struct Holding {
+  LogId log;
+  RangeSet held;  ///< Whole and durable.
+  RangeSet thin;  ///< Those of an archive's entries of stamps that have fewer than two receipts.
 };
 
-inline constexpr std::size_t kMaxCableBytes = 64'000;
+struct ArchiveBatch {
+  std::uint64_t token = 0;
+  LogId log;
+  /// Entries, their evidence and receipts, and a checkpoint, laid out as on a device's disk. There may be
+  /// none. The archive must take only those that are soundly signed.
+  std::vector<Row> rows;
+  /// These may be erased on the answer, so they must be read from the archive itself, and not from memory.
+  RangeSet::Range recheck;
+};
 
-/// It may be lost, repeated or late.
-struct CableMessage {
-  DeviceId to = 0;
-  Bytes bytes;
+/// Works out a `Holding` from an archive's entries and receipts, given in any order.
+class ArchiveTally {
+ public:
+  void add_entry(Seq seq) { held_.add({seq, seq + 1}); }
+  void add_receipt(Seq seq, DeviceId holder) {
+    if (witnessed_.contains(seq) || first_witness_.try_emplace(seq, holder).first->second == holder) return;
+    first_witness_.erase(seq);
+    witnessed_.add({seq, seq + 1});
+  }
+  /// Returns what was known of the span.
+  RangeSet forget(RangeSet::Range span) {
+    RangeSet had = held_ & RangeSet(span.first, span.end);
+    held_.remove(span);
+    witnessed_.remove(span);
+    first_witness_.erase(first_witness_.lower_bound(span.first), first_witness_.lower_bound(span.end));
+    return had;
+  }
+  [[nodiscard]] Holding holding(const LogId& log) const {
+    return {log, held_, log.stream == Stream::stamps ? held_ - witnessed_ : RangeSet()};
+  }
+
+ private:
+  RangeSet held_;
+  RangeSet witnessed_;
+  std::map<Seq, DeviceId> first_witness_;
 };
 
 }  // namespace meshtime

@@ -32,7 +32,7 @@ DiskQueue::Job& DiskQueue::open_write() {
   if (waiting_.empty() || waiting_.back().kind != Kind::write) waiting_.push_back({Kind::write});
   // Lazy rows go first, so that they never replace a newer row.
   append(waiting_.back().request.puts, std::exchange(lazy_, {}));
-  flush_at_ = Counter::never();
+  flush_at_.clear();
   return waiting_.back();
 }
 
@@ -43,10 +43,10 @@ void DiskQueue::write(std::vector<Row> rows, OnFailure on_failure, Done done) {
   if (done) job.done.push_back(std::move(done));
 }
 
-void DiskQueue::write_lazily(Row row, Counter now) {
+void DiskQueue::write_lazily(Row row, Uptime now) {
   std::erase_if(lazy_, [&](const Row& old) { return old.key == row.key; });
   if (lazy_.size() < 2 * kMaxLazyRows) lazy_.push_back(std::move(row));
-  flush_at_ = std::min(flush_at_, lazy_.size() < kMaxLazyRows ? now + kIdleFlush : now);
+  flush_at_.no_later_than(lazy_.size() < kMaxLazyRows ? now + kIdleFlush : now);
 }
 
 void DiskQueue::erase(std::vector<Bytes> keys, Done done) {
@@ -80,13 +80,12 @@ const Row* DiskQueue::blocked_row(const Bytes& key) const {
   return found == kept_.end() ? nullptr : &*found;
 }
 
-void DiskQueue::pump(Counter now, std::vector<DiskRequest>& out) {
-  if (now >= next_timer()) open_write();
+void DiskQueue::pump(Uptime now, std::vector<DiskRequest>& out) {
+  if (next_timer().due(now)) open_write();
   while (!waiting_.empty() && !(writing_ && waiting_.front().kind == Kind::write)) {
     Job& job = waiting_.front();
     if (job.kind == Kind::write) {
       writing_ = true;
-      write_started_ = now;
       job.request.puts.insert(job.request.puts.begin(), kept_.begin(), kept_.end());
     }
     const std::uint64_t token = job.request.token = ++last_token_;
@@ -95,7 +94,7 @@ void DiskQueue::pump(Counter now, std::vector<DiskRequest>& out) {
   }
 }
 
-void DiskQueue::on_result(DiskResult& result, Counter now) {
+void DiskQueue::on_result(DiskResult& result, Uptime now) {
   const auto found = std::find_if(running_.begin(), running_.end(),
                                   [&](const Job& job) { return job.request.token == result.token; });
   if (found == running_.end()) return;
@@ -106,8 +105,6 @@ void DiskQueue::on_result(DiskResult& result, Counter now) {
     error_ = result.error;
     if (error_.empty()) {
       kept_.clear();
-      const Nanos took = std::clamp<Nanos>(now - write_started_, 0, kSecond / 4);
-      latency_ = latency_ == 0 ? took : latency_ + (took - latency_) / 4;
     } else {
       append(kept_, std::move(job.kept));
       failing_until_ = now + kRetryAfter;
@@ -116,12 +113,12 @@ void DiskQueue::on_result(DiskResult& result, Counter now) {
   for (const Done& done : job.done) done(result);
 }
 
-Counter DiskQueue::next_timer() const {
-  if (writing_) return Counter::never();
+Deadline DiskQueue::next_timer() const {
+  if (writing_) return {};
   return kept_.empty() ? flush_at_ : failing_until_;
 }
 
-std::string_view DiskQueue::failure(Counter now) const {
+std::string_view DiskQueue::failure(Uptime now) const {
   return kept_.empty() && now >= failing_until_ ? std::string_view() : error_;
 }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/base/disk.h"
-#include "common/base/time.h"
+#include "common/base/deadline.h"
 
 namespace meshtime {
 
@@ -27,7 +27,7 @@ class DiskQueue {
 
   void write(std::vector<Row> rows, OnFailure on_failure, Done done);
   /// Replaces a waiting row of the same key. Lost if the power or the write fails.
-  void write_lazily(Row row, Counter now);
+  void write_lazily(Row row, Uptime now);
   void flush() {
     if (!lazy_.empty()) open_write();
   }
@@ -41,19 +41,17 @@ class DiskQueue {
   }
 
   /// Appends the requests that may start now.
-  void pump(Counter now, std::vector<DiskRequest>& out);
-  void on_result(DiskResult& result, Counter now);
-  [[nodiscard]] Counter next_timer() const;
+  void pump(Uptime now, std::vector<DiskRequest>& out);
+  void on_result(DiskResult& result, Uptime now);
+  [[nodiscard]] Deadline next_timer() const;
 
   /// Why writes are failing; empty once it is worth trying again.
-  [[nodiscard]] std::string_view failure(Counter now) const;
+  [[nodiscard]] std::string_view failure(Uptime now) const;
   /// Why rows that must be kept are not yet on the disk; empty if none are waiting. Any write tries them
   /// again.
   [[nodiscard]] std::string_view blockage() const { return kept_.empty() ? std::string_view() : error_; }
   /// One of the rows that are held up, which no read can see. Null if none has this key.
   [[nodiscard]] const Row* blocked_row(const Bytes& key) const;
-  /// About how long a write has lately taken.
-  [[nodiscard]] Nanos latency() const { return latency_; }
 
  private:
   enum class Kind : std::uint8_t { read, write, erase };
@@ -73,11 +71,9 @@ class DiskQueue {
   std::vector<Row> kept_;
   std::uint64_t last_token_ = 0;
   bool writing_ = false;
-  Counter write_started_;
-  Counter flush_at_ = Counter::never();
-  Counter failing_until_;
+  Deadline flush_at_;
+  Uptime failing_until_;
   std::string error_;
-  Nanos latency_ = 0;
 };
 
 }  // namespace meshtime

@@ -30,7 +30,7 @@ class EvidenceChooser {
 
   const Context& context_;
   Evidence last_;
-  Counter reuse_until_;
+  Uptime reuse_until_;
 };
 
 }  // namespace meshtime

@@ -3,7 +3,6 @@
 
 #include <map>
 
-#include "common/base/allowance.h"
 #include "device/log/log_store.h"
 #include "device/log/log_writer.h"
 
@@ -12,7 +11,7 @@ namespace meshtime {
 /// While the disk is full or stalled it leaves notes out, so that the log itself has no gap.
 class Journal {
  public:
-  /// To spare the flash, trails wait for this many, or for a write that is made anyway.
+  /// To spare the flash, trails wait for this many, or half as many if a write is made anyway.
   static constexpr std::size_t kTrailsPerWrite = 6;
 
   Journal(Context& context, LogStore& store)
@@ -22,11 +21,12 @@ class Journal {
   /// Rationed for each accused, so that a liar cannot fill the disk by mending and lying again. It is owed a
   /// far copy.
   void add_accusation(const Accusation& accusation, const Answer& answer);
-  void write_trails();
+  /// Writes the trails that wait, if there are at least so many.
+  void write_trails(std::size_t least = 1);
 
  private:
   struct Accused {
-    Allowance allowance{300 * kSecond, 8};
+    Uptime paid_at;  ///< When it will have its whole ration again.
     bool logged_as_flagged = false;
   };
 

@@ -1,69 +1,82 @@
 #include "device/log/log_state.h"
 
-#include "device/log/items.h"
+#include <algorithm>
 
 namespace meshtime {
 namespace {
 
-constexpr std::uint8_t kIndexVersion = 2;
+constexpr std::uint8_t kIndexVersion = 3;
+constexpr std::size_t kMaxWay = 16;
+
+constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,   &LogState::erased,
+                                &LogState::collected, &LogState::copied, &LogState::far};
 
 }  // namespace
 
-Row index_row(const LogId& log, const LogState& state, bool own) {
+RangeSet held_once(std::span<const Copy> copies, Copy::Kind kind) {
+  RangeSet once;
+  for (const Copy& copy : copies) {
+    if (copy.kind == kind) once = std::move(once) | copy.held;
+  }
+  return once;
+}
+
+RangeSet held_twice(std::span<const Copy> copies, Copy::Kind kind) {
+  RangeSet once;
+  RangeSet twice;
+  for (const Copy& copy : copies) {
+    if (copy.kind != kind) continue;
+    twice = std::move(twice) | (once & copy.held);
+    once = std::move(once) | copy.held;
+  }
+  return twice;
+}
+
+RangeSet safely_archived(std::span<const Copy> copies) {
+  return held_twice(copies, Copy::Kind::archive) | held_once(copies, Copy::Kind::collector);
+}
+
+const Copy* LogState::copy_at(DeviceId device, Copy::Kind kind) const {
+  const auto found = std::ranges::find_if(copies, [&](const Copy& one) { return one.device == device && one.kind == kind; });
+  return found == copies.end() ? nullptr : &*found;
+}
+
+Row index_row(const LogId& log, const LogState& state) {
   Writer out;
   out.reserve(128);
   out.byte(kIndexVersion);
-  for (const std::uint64_t field : {state.order, state.end, state.bytes, state.checkpoint}) out.varint(field);
-  state.have.write(out);
-  state.archived.write(out);
-  if (own) {
-    out.raw(state.head);
-    out.varint(state.linked);
-    state.copied.write(out);
-    out.varint(state.held_spans.size());
-    for (const HeldSpan& held : state.held_spans) {
-      out.word(held.holder);
-      out.word(held.boot);
-      out.varint(held.span.first);
-      out.varint(held.span.end);
-    }
-    state.far.write(out);
-    out.varint(state.far_holders.size());
-    for (const Route& route : state.far_holders) write_devices(out, route);
+  for (const std::uint64_t field : {state.order, state.end, state.bytes, state.checkpoint, state.linked, state.keys})
+    out.varint(field);
+  out.raw(state.head);
+  for (const auto set : kSavedSets) (state.*set).write(out);
+  out.varint(state.copies.size());
+  for (const Copy& copy : state.copies) {
+    out.varint(copy.device);
+    out.byte(static_cast<std::uint8_t>(copy.kind));
+    copy.held.write(out);
+    net::write_devices(out, copy.way);
   }
+  out.varint(state.notices.size());
+  for (const Acknowledgement& notice : state.notices) out.sized(encode_acknowledgement(notice));
   return {log_key(Table::index, log), out.take()};
 }
 
-std::optional<LogState> decode_log_state(ByteView value, bool own) {
+std::optional<LogState> decode_log_state(ByteView value) {
   Reader in(value);
-  const std::uint64_t version = in.varint(kIndexVersion);
+  if (in.byte() != kIndexVersion) return std::nullopt;
   LogState state{in.varint(), in.varint(kMaxSeq + 1), in.varint(), in.varint()};
-  if (version == kIndexVersion) {
-    state.have = RangeSet::read(in);
-    state.archived = RangeSet::read(in);
-  } else {
-    state.bytes *= 2;  // Version 1 counted the rows alone, which take about half of the file.
+  state.linked = in.varint();
+  state.keys = in.varint();
+  state.head = in.array<32>();
+  for (const auto set : kSavedSets) state.*set = RangeSet::read(in);
+  state.copies.resize(in.varint(kMaxCopies));
+  for (Copy& copy : state.copies) {
+    copy = {net::read_device(in), static_cast<Copy::Kind>(in.varint(static_cast<std::uint8_t>(Copy::Kind::collector))),
+            RangeSet::read(in), net::read_devices(in, kMaxWay)};
   }
-  if (own) {
-    state.head = in.array<32>();
-    state.linked = in.varint();
-    if (version != kIndexVersion) {
-      state.archived.add({0, in.varint(kMaxSeq + 1)});
-      state.have = RangeSet::read(in);
-      state.far = state.archived;
-    }
-    state.copied = RangeSet::read(in);
-    state.held_spans.resize(in.varint(kMaxHeldSpans));
-    for (HeldSpan& held : state.held_spans)
-      held = {in.word<DeviceId>(), in.word<BootId>(), {in.varint(), in.varint()}};
-  }
-  if (own && version == kIndexVersion) {
-    state.far = RangeSet::read(in);
-    state.far_holders.resize(in.varint(kMaxRoutes));
-    for (Route& route : state.far_holders) route = read_devices(in, kMaxHops);
-  }
-  state.end_at_start = state.end;
-  return in.done() && version > 0 ? std::optional(std::move(state)) : std::nullopt;
+  state.notices.resize(in.varint(kMaxNotices));
+  for (Acknowledgement& notice : state.notices) notice = decode_acknowledgement(in.sized()).value_or(Acknowledgement{});
+  return in.done() ? std::optional(std::move(state)) : std::nullopt;
 }
 
 }  // namespace meshtime

@@ -2,47 +2,63 @@
 #pragma once
 
 #include "device/log/range_set.h"
+#include "device/net/context.h"
 #include "device/record/layout.h"
 
 namespace meshtime {
 
-/// The span of a log in which one neighbour has signed for entries.
-struct HeldSpan {
-  DeviceId holder = 0;
-  BootId boot = 0;  ///< The holder's start in which it was last known to have them.
-  RangeSet::Range span;
+/// What another device last said that it has of a log.
+struct Copy {
+  enum class Kind : std::uint8_t { near, far, archive, collector };
+
+  DeviceId device = 0;
+  Kind kind = Kind::near;
+  RangeSet held;
+  net::Path way;  ///< To a far holder, which is its last device.
 };
 
-/// The devices through which something passes, hop by hop. The first is a neighbour.
-using Route = std::vector<DeviceId>;
+inline constexpr std::size_t kMaxCopies = 32;
+inline constexpr std::size_t kMaxNotices = 16;
 
-inline constexpr std::size_t kMaxHeldSpans = 16;
-inline constexpr std::size_t kMaxRoutes = 6;
-inline constexpr std::size_t kMaxHops = 10;
+/// The places that at least one of these copies of a kind has, and those that two have.
+RangeSet held_once(std::span<const Copy> copies, Copy::Kind kind);
+RangeSet held_twice(std::span<const Copy> copies, Copy::Kind kind);
+/// The places that two gateways have, or a collector.
+RangeSet safely_archived(std::span<const Copy> copies);
 
+/// Nothing here lets an entry be erased.
 struct LogState {
   std::uint64_t order = 0;  ///< Greater for logs written to later.
   Seq end = 0;              ///< One more than the highest place stored.
   std::uint64_t bytes = 0;  ///< Of the store's file.
   Seq checkpoint = 0;       ///< The size of the checkpoint that is kept.
-  RangeSet have;            ///< Stored here, or archived.
-  RangeSet archived;        ///< These may be erased, and are owed no copy or repair.
+  RangeSet stored;          ///< Whole on this disk.
+  RangeSet lost;            ///< Should be, and are not.
+  RangeSet erased;          ///< On an archive's word.
+  RangeSet collected;       ///< Those of them that a visiting collector has.
+  std::vector<Copy> copies;
 
   // These are kept for the device's own logs.
-  Digest head{};    ///< The hash of entry `end` - 1.
-  Seq linked = 0;   ///< The size that a later log has said it follows.
-  RangeSet copied;  ///< Owed no more copies on neighbours.
-  RangeSet far;     ///< Owed no copy further away.
-  std::vector<HeldSpan> held_spans;
-  std::vector<Route> far_holders;
+  Digest head{};           ///< The hash of entry `end` - 1.
+  Seq linked = 0;          ///< The size that a later log has said it follows.
+  std::uint64_t keys = 0;  ///< How many rows of retry keys it should have.
+  RangeSet copied;         ///< Two neighbours have signed for these, and are not known to have lost them.
+  RangeSet far;            ///< Owed no copy further away.
+  std::vector<Acknowledgement> notices;  ///< A collector's, for holders that have yet to hear of them.
 
   // These are not saved.
-  Seq end_at_start = 0;          ///< What `end` was when this device started.
-  RangeSet damaged;              ///< Should be here, and are not whole.
-  bool nothing_to_free = false;  ///< All that is archived has been erased.
+  RangeSet awaited;            ///< Their receipts are being sought.
+  RangeSet oversize;           ///< Too long for any message.
+  bool keys_in_doubt = false;  ///< Rows of its retry keys may be missing.
+
+  [[nodiscard]] RangeSet sendable() const { return stored - awaited - oversize; }
+  [[nodiscard]] RangeSet short_of_copies() const { return stored - copied - safely_archived(copies); }
+  [[nodiscard]] RangeSet damaged() const { return lost - safely_archived(copies); }
+  [[nodiscard]] const Copy* copy_at(DeviceId device, Copy::Kind kind) const;
 };
 
-Row index_row(const LogId& log, const LogState& state, bool own);
-std::optional<LogState> decode_log_state(ByteView value, bool own);
+Row index_row(const LogId& log, const LogState& state);
+/// Absent for a row that is damaged, or of an earlier version. The log's rows then give a new one.
+std::optional<LogState> decode_log_state(ByteView value);
 
 }  // namespace meshtime

@@ -2,16 +2,17 @@
 
 #include <algorithm>
 
+#include "device/log/retry_keys.h"
+
 namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxRecentLogs = 32;
 constexpr std::size_t kMaxRecentTags = 24;
 constexpr std::size_t kRowsPerPlace = 8;
+constexpr std::size_t kMaxHeadsPerEntry = 4;
 
 bool is_near(std::uint64_t used, std::uint64_t limit) { return used >= limit - limit / 8; }
-
-}  // namespace
 
 std::vector<Row> receipt_rows(const std::vector<Receipt>& receipts) {
   std::vector<Row> rows;
@@ -20,33 +21,45 @@ std::vector<Row> receipt_rows(const std::vector<Receipt>& receipts) {
   return rows;
 }
 
-void LogStore::open(std::function<void()> done) {
-  // An index that cannot be read is started afresh. That costs some repeated copying, and loses no record.
-  context_.disk.read({keys_under(table_key(Table::index), 4 * kMaxLogs)},
-                     [this, done = std::move(done)](DiskResult& result) {
-                       result.rows.resize(1);
-                       for (const Row& row : result.rows[0]) {
-                         Reader key(ByteView(row.key).subspan(1));
-                         const LogId log = read_log_id(key);
-                         auto state = decode_log_state(row.value, log.device == context_.self());
-                         if (!state || !key.done()) continue;
-                         last_order_ = std::max(last_order_, state->order);
-                         logs_[log] = std::move(*state);
-                       }
-                       loaded_ = true;
-                       done();
-                     });
+std::uint64_t size_of(const std::vector<Row>& rows) {
+  std::uint64_t bytes = 0;
+  for (const Row& row : rows) bytes += stored_size(row.key.size(), row.value.size());
+  return bytes;
 }
 
-void LogStore::put(const PackedEntry& entry, bool fork, std::vector<Row> more, DiskQueue::Done done) {
+/// Makes room for another copy, at the cost of the first of its kind, or else of the first of all.
+Copy& add_copy(LogState& state, DeviceId device, Copy::Kind kind) {
+  if (const Copy* known = state.copy_at(device, kind)) return state.copies[static_cast<std::size_t>(known - state.copies.data())];
+  if (state.copies.size() == kMaxCopies) {
+    const auto near = std::ranges::find(state.copies, Copy::Kind::near, &Copy::kind);
+    state.copies.erase(near != state.copies.end() ? near : state.copies.begin());
+  }
+  return state.copies.emplace_back(Copy{device, kind});
+}
+
+}  // namespace
+
+void LogStore::open(std::function<void()> done) {
+  read_index(context_, 4 * kMaxLogs, [this, done = std::move(done)](LogIndex index) {
+    logs_ = std::move(index);
+    for (const auto& [log, state] : logs_) last_order_ = std::max(last_order_, state.order);
+    loaded_ = true;
+    done();
+  });
+}
+
+void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts, bool fork, DiskQueue::Done done) {
+  const PackedEntry& entry = open.parcel;
   const LogId& log = entry.log;
   const bool own = log.device == context_.self();
   const RangeSet::Range place{entry.seq, entry.seq + 1};
   LogState& state = logs_[log];
-  const bool repair = !fork && state.damaged.contains(entry.seq);
-  std::vector<Row> rows = std::move(more);
-  rows.push_back(
-      {fork ? fork_key(log, entry.seq, entry.hash) : entry_key(log, entry.seq), *entry.packed.bytes});
+  const bool had = state.stored.contains(entry.seq);
+  const bool repair = !fork && state.lost.contains(entry.seq);
+  std::vector<Row> rows = own && !fork ? retry_rows(open.entry) : std::vector<Row>();
+  state.keys += had ? 0 : rows.size();
+  for (Row& row : receipt_rows(receipts)) rows.push_back(std::move(row));
+  rows.push_back({fork ? fork_key(log, entry.seq, entry.hash) : entry_key(log, entry.seq), *entry.packed.bytes});
   const auto recent = repair ? recent_.end() : recent_.find(log);
   for (const Blob& blob : entry.blobs) {
     const bool there = recent != recent_.end() && recent->second.block == entry.seq / kBlockEntries &&
@@ -54,15 +67,16 @@ void LogStore::put(const PackedEntry& entry, bool fork, std::vector<Row> more, D
     if (!there) rows.push_back({blob_key(log, entry.seq, blob.tag), *blob.bytes});
   }
 
-  std::uint64_t bytes = 0;
-  for (const Row& row : rows) bytes += repair ? 0 : stored_size(row.key.size(), row.value.size());
-  const bool had = state.have.contains(entry.seq);
+  const std::uint64_t bytes = repair ? 0 : size_of(rows);
   state.order = ++last_order_;
   state.bytes += bytes;
-  if (entry.seq >= state.end) state.head = entry.hash;
+  if (place.end >= state.end && !fork) state.head = entry.hash;
   state.end = std::max(state.end, place.end);
-  state.have.add(place);
-  rows.push_back(index_row(log, state, own));
+  state.stored.add(place);
+  state.lost.remove(place);
+  state.erased.remove(place);
+  repaired_ += repair ? 1 : 0;
+  rows.push_back(index_row(log, state));
   if (!owner_saved_) {
     Writer owner;
     owner.word(context_.self());
@@ -72,13 +86,12 @@ void LogStore::put(const PackedEntry& entry, bool fork, std::vector<Row> more, D
                        done = std::move(done)](DiskResult& result) {
     const auto now = logs_.find(entry.log);
     if (result.error.empty()) note_stored(entry);
-    if (now != logs_.end() && repair && result.error.empty()) {
-      now->second.damaged.remove(place);
-      ++repaired_;
-    } else if (now != logs_.end() && !own && !result.error.empty()) {
+    if (now != logs_.end() && !own && !result.error.empty()) {
       now->second.bytes -= std::min(bytes, now->second.bytes);
-      if (!had) now->second.have.remove(place);
+      if (!had) now->second.stored.remove(place);
+      if (repair) now->second.lost.add(place);
     }
+    if (own) events_.on_entry(entry.log);
     if (done) done(result);
   };
   context_.disk.write(std::move(rows), own ? DiskQueue::OnFailure::keep : DiskQueue::OnFailure::drop, finish);
@@ -96,8 +109,13 @@ void LogStore::note_stored(const PackedEntry& entry) {
   }
 }
 
-void LogStore::load(const LogId& log, RangeSet::Range span, Check check, Loaded done) {
-  const auto take = [this, span, check, done = std::move(done)](DiskResult& result) {
+void LogStore::load(const LogId& log, RangeSet::Range span, Check check, Loaded then) {
+  const RangeSet expected = state(log).stored & RangeSet(span.first, span.end);
+  const Loaded done = [this, log, check, expected, then = std::move(then)](Seq seq, std::optional<StoredEntry> stored) {
+    note_read(log, expected & RangeSet(0, stored ? seq : seq + 1), stored && check == Check::signature ? &stored->parcel : nullptr);
+    then(seq, std::move(stored));
+  };
+  const auto take = [this, span, check, done](DiskResult& result) {
     if (!result.error.empty() || result.rows.empty()) return done(span.first, std::nullopt);
     std::vector<Row>& rows = result.rows[0];
     if (rows.empty()) return done(span.end, std::nullopt);
@@ -129,42 +147,123 @@ void LogStore::load_blobs(Row row, std::vector<Receipt> receipts, const RowPlace
   context_.disk.read(blob_reads(*head), std::move(take));
 }
 
+void LogStore::note_read(const LogId& log, const RangeSet& absent, const PackedEntry* sound) {
+  const LogState& known = state(log);
+  const bool is_head = sound != nullptr && sound->seq + 1 == known.end;
+  if (sound != nullptr && !known.erased.contains(sound->seq) &&
+      (!known.stored.contains(sound->seq) || (is_head && known.head != sound->hash))) {
+    update(log, [&](LogState& changed) {
+      changed.stored.add({sound->seq, sound->seq + 1});
+      changed.lost.remove({sound->seq, sound->seq + 1});
+      if (is_head) changed.head = sound->hash;
+    });
+  }
+  // Rows that a full disk has yet to take are not lost.
+  const RangeSet lost = absent & known.stored;
+  if (lost.empty() || !context_.disk.blockage().empty()) return;
+  update(log, [&](LogState& changed) {
+    changed.stored = changed.stored - lost;
+    changed.lost = changed.lost | lost;
+  });
+  forget_blobs(log);
+  events_.on_damage(log);
+}
+
 void LogStore::keep(const Checkpoint& checkpoint) {
-  const LogState* state = find(checkpoint.log);
-  if (state == nullptr || checkpoint.size <= state->checkpoint) return;
-  context_.disk.write_lazily({log_key(Table::checkpoints, checkpoint.log), encode_checkpoint(checkpoint)},
-                             context_.now);
+  if (!logs_.contains(checkpoint.log) || checkpoint.size <= state(checkpoint.log).checkpoint) return;
+  context_.disk.write_lazily({log_key(Table::checkpoints, checkpoint.log), encode_checkpoint(checkpoint)}, context_.now);
   update(checkpoint.log, [&](LogState& changed) { changed.checkpoint = checkpoint.size; });
 }
 
-bool LogStore::mark_damaged(const LogId& log, RangeSet::Range places) {
-  const auto found = logs_.find(log);
-  if (found == logs_.end()) return false;
-  LogState& state = found->second;
-  RangeSet lost;
-  for (const RangeSet::Range had : state.have.ranges()) {
-    lost.add({std::max(had.first, places.first), std::min(had.end, places.end)});
+std::vector<Head> LogStore::take_unlinked_heads() {
+  std::vector<Head> heads;
+  for (const auto& [log, state] : own_logs()) {
+    const bool earlier = log.stream == Stream::stamps && log.boot != context_.boot();
+    if (!earlier || state.linked == state.end || state.head == Digest{} || heads.size() == kMaxHeadsPerEntry) continue;
+    heads.push_back({log.boot, state.end, state.head});
+    update(log, [](LogState& changed) { changed.linked = changed.end; });
   }
-  for (const RangeSet::Range archived : state.archived.ranges()) lost.remove(archived);
-  for (const RangeSet::Range range : lost.ranges()) state.damaged.add(range);
-  if (!lost.ranges().empty()) forget_blobs(log);
-  return !lost.ranges().empty();
+  return heads;
 }
 
-void LogStore::mark_archived(const LogId& log, RangeSet::Range places) {
-  update(log, [&](LogState& state) {
-    const bool own = log.device == context_.self();
-    if (own && log.boot == context_.boot()) places.end = std::min(places.end, state.end);
-    for (RangeSet* set : {&state.archived, &state.have, &state.copied, &state.far}) set->add(places);
-    state.damaged.remove(places);
-    state.nothing_to_free = false;
+void LogStore::await_receipts(const LogId& log, Seq seq) {
+  if (logs_.contains(log)) logs_[log].awaited.add({seq, seq + 1});
+}
+
+void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receipt>& receipts) {
+  const RangeSet::Range place{seq, seq + 1};
+  // A failing disk would drop the receipts. The entry stays owed, and its holders will give them again.
+  const bool saved = context_.disk.failure(context_.now).empty() && state(log).stored.contains(seq);
+  std::vector<Row> rows = saved ? receipt_rows(receipts) : std::vector<Row>();
+  update(log, [&](LogState& changed) {
+    changed.awaited.remove(place);
+    changed.bytes += size_of(rows);
+    if (rows.size() >= kWantedReceipts) changed.copied.add(place);
+    for (const Receipt& receipt : receipts) add_copy(changed, receipt.holder, Copy::Kind::near).held.add(place);
+  });
+  for (Row& row : rows) context_.disk.write_lazily(std::move(row), context_.now);
+  events_.on_entry(log);
+}
+
+void LogStore::note_copy(const LogId& log, Copy copy) {
+  const Copy* known = state(log).copy_at(copy.device, copy.kind);
+  copy.held = copy.held & RangeSet(0, state(log).end);
+  if (known == nullptr ? copy.held.empty() : known->held == copy.held && known->way == copy.way) return;
+  const RangeSet gone = known == nullptr ? RangeSet() : known->held - copy.held;
+  const bool vehicle = context_.is_vehicle(context_.self());
+  update(log, [&](LogState& changed) {
+    add_copy(changed, copy.device, copy.kind) = copy;
+    std::erase_if(changed.copies, [](const Copy& one) { return one.held.empty(); });
+    // A vehicle has more holders than it can list.
+    const RangeSet twice = held_twice(changed.copies, Copy::Kind::near);
+    if (copy.kind == Copy::Kind::near) changed.copied = vehicle ? changed.copied - (gone - twice) : changed.copied & twice;
+    if (copy.kind == Copy::Kind::far) changed.far = changed.far - gone;
+  });
+  if (!gone.empty()) events_.on_copy_lost();
+}
+
+void LogStore::note_far(const LogId& log, const RangeSet& places) {
+  update(log, [&](LogState& changed) { changed.far = changed.far | places; });
+}
+
+void LogStore::note_oversize(const LogId& log, Seq seq) {
+  if (logs_.contains(log)) logs_[log].oversize.add({seq, seq + 1});
+}
+
+void LogStore::note_collected(const Acknowledgement& acknowledgement) {
+  const RangeSet places(acknowledgement.first, acknowledgement.end);
+  update(acknowledgement.log, [&](LogState& changed) {
+    changed.collected = changed.collected | (places & RangeSet(0, changed.end));
+    changed.erased = changed.erased | (changed.collected - changed.stored);
+    changed.lost = changed.lost - places;
+    if (acknowledgement.log.device != context_.self()) return;
+    std::erase_if(changed.notices, [&](const Acknowledgement& old) { return (RangeSet(old.first, old.end) - places).empty(); });
+    if (changed.notices.size() == kMaxNotices) changed.notices.erase(changed.notices.begin());
+    changed.notices.push_back(acknowledgement);
+  });
+}
+
+void LogStore::note_erased(const LogId& log, const RangeSet& places, std::uint64_t bytes, std::uint64_t keys) {
+  update(log, [&](LogState& changed) {
+    changed.stored = changed.stored - places;
+    changed.lost = changed.lost - places;
+    changed.erased = changed.erased | places;
+    changed.bytes -= std::min(bytes, changed.bytes);
+    changed.keys -= std::min(keys, changed.keys);
+  });
+}
+
+void LogStore::note_keys_whole(const LogId& log, std::uint64_t keys) {
+  update(log, [&](LogState& changed) {
+    changed.keys = keys;
+    changed.keys_in_doubt = false;
   });
 }
 
 LogStore::Usage LogStore::usage_of(DeviceId device) const {
   Usage usage;
-  for (auto at = logs_.lower_bound({device}); at != logs_.end() && at->first.device == device; ++at) {
-    usage.bytes += at->second.bytes;
+  for (const auto& [log, state] : logs_of(device)) {
+    usage.bytes += state.bytes;
     ++usage.logs;
   }
   return usage;
@@ -194,26 +293,17 @@ std::uint64_t LogStore::copy_bytes() const {
   return bytes;
 }
 
-const LogState* LogStore::find(const LogId& log) const {
+const LogState& LogStore::state(const LogId& log) const {
+  static const LogState none;
   const auto found = logs_.find(log);
-  return found == logs_.end() ? nullptr : &found->second;
-}
-
-std::vector<std::pair<LogId, const LogState*>> LogStore::logs_of(DeviceId device, Stream stream) const {
-  std::vector<std::pair<LogId, const LogState*>> logs;
-  for (auto at = logs_.lower_bound({device}); at != logs_.end() && at->first.device == device; ++at) {
-    if (at->first.stream == stream) logs.emplace_back(at->first, &at->second);
-  }
-  std::stable_sort(logs.begin(), logs.end(),
-                   [](const auto& a, const auto& b) { return a.second->order > b.second->order; });
-  return logs;
+  return found == logs_.end() ? none : found->second;
 }
 
 void LogStore::update(const LogId& log, const std::function<void(LogState&)>& change) {
   const auto found = logs_.find(log);
   if (found == logs_.end()) return;
   change(found->second);
-  context_.disk.write_lazily(index_row(log, found->second, log.device == context_.self()), context_.now);
+  context_.disk.write_lazily(index_row(log, found->second), context_.now);
 }
 
 std::vector<Bytes> LogStore::forget(const LogId& log) {

@@ -1,40 +1,65 @@
 // The logs on this device's disk, its own and its copies, with an index of them in memory.
 #pragma once
 
-#include <functional>
-#include <map>
+#include <ranges>
 
-#include "device/log/context.h"
-#include "device/log/log_state.h"
+#include "device/log/index_reader.h"
 
 namespace meshtime {
 
+/// It alone changes the index, and saves each change when convenient.
 class LogStore {
  public:
   static constexpr std::size_t kMaxLogs = 4096;
   static constexpr std::size_t kMaxLogsPerIssuer = 256;
 
+  struct Events {
+    /// One of the device's own entries is ready to go further.
+    std::function<void(const LogId&)> on_entry;
+    std::function<void(const LogId&)> on_damage;
+    /// Another device no longer has entries that it had.
+    std::function<void()> on_copy_lost;
+  };
+
   /// `seq` is the first place in the span that has a row, or the span's end. With no `stored` there, it is
   /// damaged.
   using Loaded = std::function<void(Seq seq, std::optional<StoredEntry> stored)>;
 
-  LogStore(Context& context, CopyLimits limits) : context_(context), limits_(limits) {}
+  LogStore(Context& context, CopyLimits limits, Events events)
+      : context_(context), limits_(limits), events_(std::move(events)) {}
 
   /// Reads the index. No copy may be taken and no stamp logged until `loaded`.
   void open(std::function<void()> done);
   [[nodiscard]] bool loaded() const { return loaded_; }
 
-  /// Stores an entry with whichever of its blobs the block lacks, and with `more`, all or nothing. The
+  /// Stores an entry with its receipts and whichever of its blobs the block lacks, all or nothing. The
   /// device's own entries are written again until they stay. A `fork` goes beside the entry already in its
   /// place.
-  void put(const PackedEntry& entry, bool fork, std::vector<Row> more, DiskQueue::Done done);
-  void load(const LogId& log, RangeSet::Range span, Check check, Loaded done);
+  void put(const OpenedEntry& open, const std::vector<Receipt>& receipts, bool fork, DiskQueue::Done done);
+  /// Notes any damage that it meets on the way, and any entry that proves whole after all.
+  void load(const LogId& log, RangeSet::Range span, Check check, Loaded then);
   /// Keeps a verified checkpoint, if it is the largest so far of a log that is here.
   void keep(const Checkpoint& checkpoint);
-  /// Of these places, those that should be here are not whole. True if there are any.
-  bool mark_damaged(const LogId& log, RangeSet::Range places);
-  /// An archive has these entries.
-  void mark_archived(const LogId& log, RangeSet::Range places);
+  /// The heads of the device's earlier logs that no later entry has named. They count as named from now on.
+  std::vector<Head> take_unlinked_heads();
+
+  // Each of these does nothing for a log that is not here.
+  void await_receipts(const LogId& log, Seq seq);
+  /// Ends that wait, with the receipts of the neighbours that have the entry now.
+  void note_receipts(const LogId& log, Seq seq, const std::vector<Receipt>& receipts);
+  /// Replaces what was known of that device's copy. What it has lost is owed again.
+  void note_copy(const LogId& log, Copy copy);
+  void note_far(const LogId& log, const RangeSet& places);
+  void note_oversize(const LogId& log, Seq seq);
+  /// Takes a collector's verified acknowledgement, and keeps it for the holders of an own log.
+  void note_collected(const Acknowledgement& acknowledgement);
+  void note_erased(const LogId& log, const RangeSet& places, std::uint64_t bytes, std::uint64_t keys = 0);
+  /// The rows of a log's retry keys have all been written again.
+  void note_keys_whole(const LogId& log, std::uint64_t keys);
+  /// Drops a log from the index, and returns the keys to erase.
+  std::vector<Bytes> forget(const LogId& log);
+  /// Some of a log's blobs are gone, so the next entry must bring all of its own.
+  void forget_blobs(const LogId& log) { recent_.erase(log); }
 
   /// Whether a copy of this entry is within the limits.
   [[nodiscard]] bool has_room(const PackedEntry& entry) const;
@@ -43,19 +68,14 @@ class LogStore {
   [[nodiscard]] std::uint64_t own_bytes() const { return usage_of(context_.self()).bytes; }
   [[nodiscard]] std::uint64_t copy_bytes() const;
   [[nodiscard]] std::uint64_t repaired() const { return repaired_; }
-  [[nodiscard]] const CopyLimits& limits() const { return limits_; }
 
-  [[nodiscard]] const std::map<LogId, LogState>& logs() const { return logs_; }
-  [[nodiscard]] const LogState* find(const LogId& log) const;
-  /// The logs of one device, most recently written first.
-  [[nodiscard]] std::vector<std::pair<LogId, const LogState*>> logs_of(DeviceId device,
-                                                                       Stream stream = Stream::stamps) const;
-  /// Changes a log's state, if it is here, and saves that when convenient.
-  void update(const LogId& log, const std::function<void(LogState&)>& change);
-  /// Drops a log from the index, and returns the keys to erase.
-  std::vector<Bytes> forget(const LogId& log);
-  /// Some of a log's blobs are gone, so the next entry must bring all of its own.
-  void forget_blobs(const LogId& log) { recent_.erase(log); }
+  [[nodiscard]] const LogIndex& logs() const { return logs_; }
+  /// An empty state if the log is not here.
+  [[nodiscard]] const LogState& state(const LogId& log) const;
+  [[nodiscard]] std::ranges::subrange<LogIndex::const_iterator> logs_of(DeviceId device) const {
+    return {logs_.lower_bound({device}), logs_.lower_bound({device + 1})};
+  }
+  [[nodiscard]] std::ranges::subrange<LogIndex::const_iterator> own_logs() const { return logs_of(context_.self()); }
 
  private:
   struct Usage {
@@ -68,21 +88,21 @@ class LogStore {
     std::vector<Tag> tags;
   };
 
+  void update(const LogId& log, const std::function<void(LogState&)>& change);
   [[nodiscard]] Usage usage_of(DeviceId device) const;
   void note_stored(const PackedEntry& entry);
+  void note_read(const LogId& log, const RangeSet& absent, const PackedEntry* sound);
   void load_blobs(Row row, std::vector<Receipt> receipts, const RowPlace& place, Check check, Loaded done);
 
   Context& context_;
   CopyLimits limits_;
+  Events events_;
   bool loaded_ = false;
   bool owner_saved_ = false;
   std::uint64_t last_order_ = 0;
   std::uint64_t repaired_ = 0;
-  std::map<LogId, LogState> logs_;
+  LogIndex logs_;
   std::map<LogId, Recent> recent_;
 };
-
-/// Rows that `put` can store with an entry.
-std::vector<Row> receipt_rows(const std::vector<Receipt>& receipts);
 
 }  // namespace meshtime

@@ -9,6 +9,9 @@
 
 namespace meshtime {
 
+/// Two, because one neighbour may lie.
+inline constexpr std::size_t kWantedReceipts = 2;
+
 struct PackedEntry {
   LogId log;
   Seq seq = 0;

@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kMaxBlockRows = kBlockEntries * (kMaxParts + 2);
 constexpr std::size_t kSweepRows = 1024;
 constexpr Nanos kLookEvery = 250 * kMillisecond;
+constexpr Nanos kShortestRest = 2 * kSecond;
 
 /// What can go of one block, given its entries with their receipts, and its blobs.
 struct Erasable {
@@ -51,12 +52,15 @@ Erasable erasable(const RangeSet& archived, std::vector<Row>& entries, std::vect
 
 }  // namespace
 
-bool Pruner::free(const LogId& log, RangeSet::Range places) {
-  if (queue_.size() >= kMaxQueued) return false;
-  store_.mark_archived(log, places);
-  queue_.push_back({log});
-  queue_.back().places.add(places);
+void Pruner::add(Job job) {
+  queue_.push_back(std::move(job));
   if (queue_.size() == 1) find_block();
+}
+
+bool Pruner::free(const Acknowledgement& acknowledgement, std::function<void()> done) {
+  if (queue_.size() >= kMaxQueued) return false;
+  store_.note_collected(acknowledgement);
+  add({acknowledgement.log, {acknowledgement.first, acknowledgement.end}, std::move(done)});
   return true;
 }
 
@@ -70,46 +74,67 @@ bool Pruner::needs_room(const LogId& log) const {
 }
 
 void Pruner::free_if_needed() {
-  if (!queue_.empty() || context_.now < look_at_) return;
+  if (!queue_.empty() || surveying_ || context_.now < look_at_ || !uploader_.has_heard_a_gateway()) return;
   look_at_ = context_.now + kLookEvery;
-  const std::pair<const LogId, LogState>* oldest = nullptr;
+  std::erase_if(turns_, [&](const auto& turn) { return !store_.logs().contains(turn.first); });
+  const LogIndex::value_type* oldest = nullptr;
   for (const auto& log : store_.logs()) {
-    const LogState& state = log.second;
-    if (state.nothing_to_free || state.archived.ranges().empty()) continue;
-    if ((oldest == nullptr || state.order < oldest->second.order) && needs_room(log.first)) oldest = &log;
+    const auto turn = turns_.find(log.first);
+    if (log.second.stored.empty() || (turn != turns_.end() && context_.now < turn->second.not_before)) continue;
+    if ((oldest == nullptr || log.second.order < oldest->second.order) && needs_room(log.first)) oldest = &log;
   }
   if (oldest == nullptr) return;
-  queue_.push_back({oldest->first, oldest->second.archived, true});
-  find_block();
+  const LogId log = oldest->first;
+  const RangeSet& stored = oldest->second.stored;
+  const Seq from = turns_[log].from < stored.end() ? turns_[log].from : 0;
+  const Seq first = stored.run_from(from).first;
+  const RangeSet::Range span{first, (first / kBlockEntries + 1) * kBlockEntries};
+  surveying_ = archives_.survey(log, span, [this, log, asked = stored & RangeSet(span.first, span.end)](const Archives::Result& result) {
+    on_survey(log, asked, result);
+  });
+}
+
+void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result) {
+  surveying_ = false;
+  const LogState& state = store_.state(log);
+  const RangeSet safe = safely_archived(result.fresh);
+  const RangeSet going = (safe & asked) - state.awaited;
+  if (!going.empty()) add({log, going});
+  // Next comes whatever else the archives have. Failing that it rests, and starts again from the oldest.
+  Turn& turn = turns_[log];
+  const RangeSet::Range next = (safe & state.stored).run_from(asked.end());
+  turn.from = next.first < next.end ? next.first : 0;
+  turn.failures = going.count() == asked.count() || (turn.from > 0 && !going.empty()) ? 0 : turn.failures + (turn.from == 0 ? 1 : 0);
+  if (turn.from == 0) turn.not_before = context_.now + (kShortestRest << std::min(turn.failures, 7));
+  const RangeSet blocked = asked - safe;
+  if (!result.answered || blocked.empty()) return;
+  // A gateway that cannot be asked does not count, so another must have these.
+  for (const Copy& copy : std::vector(state.copies)) {
+    if (copy.kind >= Copy::Kind::archive && std::ranges::count(result.fresh, copy.device, &Copy::device) == 0)
+      store_.note_copy(log, {copy.device, copy.kind, copy.held - blocked});
+  }
+  // Its issuer has gone on past them, so it is left to this holder.
+  if (log.device != context_.self() && blocked.first() < held_once(result.fresh, Copy::Kind::archive).end()) uploader_.adopt(log);
 }
 
 void Pruner::find_block() {
   Job& job = queue_.front();
-  const auto first = job.places.first_without({}, job.from);
-  const Seq last = first ? job.places.ranges().back().end : 0;
-  context_.disk.read({place_range(job.log, first.value_or(0), last, 1)}, [this, &job](DiskResult& result) {
+  const Seq first = job.places.run_from(job.from).first;
+  context_.disk.read({place_range(job.log, first, std::max(first, job.places.end()), 1)}, [this, &job](DiskResult& result) {
     const bool found = !result.rows.empty() && !result.rows[0].empty();
-    const auto place = found ? parse_place(result.rows[0][0].key) : std::nullopt;
-    if (place && (!job.while_needed || job.from == 0 || needs_room(job.log))) {
+    if (const auto place = found ? parse_place(result.rows[0][0].key) : std::nullopt)
       return read_block(place->seq / kBlockEntries * kBlockEntries);
-    }
-    if (!place && job.while_needed && error_.empty()) {
-      store_.update(job.log, [&](LogState& state) {
-        state.nothing_to_free = state.archived.count_without(job.places) == 0;
-      });
-    }
     const bool own_stamps = job.log.device == context_.self() && job.log.stream == Stream::stamps;
-    if (own_stamps && !job.freed.ranges().empty()) return sweep_retries(table_key(Table::retries));
+    if (own_stamps && !job.freed.empty()) return sweep_retries(table_key(Table::retries));
     end();
   });
 }
 
 void Pruner::read_block(Seq first) {
   const LogId& log = queue_.front().log;
-  const LogState* state = store_.find(log);
   context_.disk.read({place_range(log, first, first + kBlockEntries, kMaxBlockRows),
                       keys_under(block_key(log, first), kMaxBlockRows)},
-                     [this, first, order = state == nullptr ? 0 : state->order](DiskResult& block) {
+                     [this, first, order = store_.state(log).order](DiskResult& block) {
                        erase_block(first, order, block);
                      });
 }
@@ -123,9 +148,8 @@ void Pruner::erase_block(Seq first, std::uint64_t order, DiskResult& block) {
   }
   // An entry that was not among those read may need the blobs: one put since, or one that a full disk has yet
   // to take. Its own erasure will take them.
-  const LogState* state = store_.find(job.log);
-  const bool grew = state != nullptr &&
-                    (state->order != order || (!context_.disk.blockage().empty() && state->end <= job.from));
+  const LogState& state = store_.state(job.log);
+  const bool grew = state.order != order || (!context_.disk.blockage().empty() && state.end <= job.from);
   const bool all_archived = job.places.gap_from(first).first >= job.from;
   if (block.rows[0].size() == kMaxBlockRows) block.rows[0].clear();
   if ((grew && !all_archived) || block.rows[0].empty()) block.rows[1].clear();
@@ -135,8 +159,8 @@ void Pruner::erase_block(Seq first, std::uint64_t order, DiskResult& block) {
       std::move(going.keys), [this, &job, bytes = going.bytes, places = going.places](DiskResult& result) {
         error_ = result.error;
         if (error_.empty()) {
-          for (const RangeSet::Range range : places.ranges()) job.freed.add(range);
-          store_.update(job.log, [&](LogState& changed) { changed.bytes -= std::min(bytes, changed.bytes); });
+          job.freed = job.freed | places;
+          store_.note_erased(job.log, places, bytes);
         }
         find_block();
       });
@@ -156,8 +180,10 @@ void Pruner::sweep_retries(Bytes from) {
       keys.push_back(row.key);
       bytes += stored_size(row.key.size(), row.value.size());
     }
-    if (!keys.empty()) context_.disk.erase(std::move(keys), [](DiskResult&) {});
-    store_.update(job.log, [&](LogState& state) { state.bytes -= std::min(bytes, state.bytes); });
+    if (!keys.empty()) {
+      store_.note_erased(job.log, {}, bytes, keys.size());
+      context_.disk.erase(std::move(keys), [](DiskResult&) {});
+    }
     sweep_retries(key_after(result.rows[0].back().key));
   });
 }
@@ -166,21 +192,22 @@ void Pruner::sweep_retries(Bytes from) {
 /// stamps stay, or they would be fetched back.
 void Pruner::end() {
   const LogId log = queue_.front().log;
-  const LogState* state = store_.find(log);
   const bool stays =
       log.device == context_.self() && (log.stream == Stream::stamps || log.boot == context_.boot());
   context_.disk.read(
       {keys_under(log_key(Table::entries, log), 1), keys_under(log_key(Table::blobs, log), kMaxBlockRows)},
-      [this, log, stays, order = state == nullptr ? 0 : state->order](DiskResult& result) {
-        const LogState* now = store_.find(log);
-        if (!stays && result.rows.size() == 2 && result.rows[0].empty() && now != nullptr &&
-            now->order == order) {
+      [this, log, stays, order = store_.state(log).order](DiskResult& result) {
+        if (!stays && result.rows.size() == 2 && result.rows[0].empty() && store_.logs().contains(log) && store_.state(log).order == order) {
           std::vector<Bytes> keys = store_.forget(log);
           for (Row& blob : result.rows[1]) keys.push_back(std::move(blob.key));
           context_.disk.erase(std::move(keys), [](DiskResult&) {});
         }
+        // Until the index says so too, a power cut would make the erased entries seem lost.
+        context_.disk.flush();
+        const std::function<void()> done = std::move(queue_.front().done);
         queue_.pop_front();
         if (!queue_.empty()) find_block();
+        if (done) done();
       });
 }
 

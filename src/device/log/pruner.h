@@ -3,19 +3,24 @@
 
 #include <list>
 
-#include "device/log/log_store.h"
+#include "device/log/uploader.h"
 
 namespace meshtime {
 
+/// It erases only on a collector's signature, or on what the archives say in answer to a question that it has
+/// just put. Nothing that is kept on the disk can make it erase.
 class Pruner {
  public:
   static constexpr std::size_t kMaxQueued = 1024;
 
-  Pruner(Context& context, LogStore& store) : context_(context), store_(store) {}
+  Pruner(Context& context, LogStore& store, Archives& archives, Uploader& uploader)
+      : context_(context), store_(store), archives_(archives), uploader_(uploader) {}
 
-  /// Erases these archived entries now. False if too much is waiting to be erased.
-  bool free(const LogId& log, RangeSet::Range places);
-  /// Starts on the oldest archived entries, if the disk is full or a limit is near.
+  /// Takes a collector's verified acknowledgement, and erases its entries now. False if too much is waiting to
+  /// be erased. Otherwise `done`, if given, is called later.
+  bool free(const Acknowledgement& acknowledgement, std::function<void()> done);
+  /// If the disk is full or a limit is near, asks the archives about the oldest entries, and erases those that
+  /// two of them have.
   void free_if_needed();
   [[nodiscard]] bool is_freeing(const LogId& log, Seq seq) const;
   /// Why the last erase failed, once.
@@ -25,12 +30,21 @@ class Pruner {
   struct Job {
     LogId log;
     RangeSet places;
-    bool while_needed = false;  ///< It stops once there is room.
+    std::function<void()> done;
     Seq from = 0;
     RangeSet freed;
   };
 
+  /// Of a log that needs room.
+  struct Turn {
+    Seq from = 0;
+    Uptime not_before;
+    int failures = 0;  ///< In a row.
+  };
+
   [[nodiscard]] bool needs_room(const LogId& log) const;
+  void on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result);
+  void add(Job job);
   void find_block();
   void read_block(Seq first);
   void erase_block(Seq first, std::uint64_t order, DiskResult& block);
@@ -39,8 +53,12 @@ class Pruner {
 
   Context& context_;
   LogStore& store_;
+  Archives& archives_;
+  Uploader& uploader_;
+  std::map<LogId, Turn> turns_;
+  bool surveying_ = false;
   std::list<Job> queue_;  ///< The first is being worked on.
-  Counter look_at_;
+  Uptime look_at_;
   std::string error_;
 };
 

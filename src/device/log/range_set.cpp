@@ -34,22 +34,37 @@ RangeSet::Range RangeSet::gap_from(Seq seq) const {
   return {seq, kMaxSeq + 1};
 }
 
-std::optional<Seq> RangeSet::first_without(const RangeSet& other, Seq seq) const {
-  for (const Range range : ranges_) {
-    const Seq absent = other.gap_from(std::max(seq, range.first)).first;
-    if (absent < range.end) return absent;
-  }
-  return std::nullopt;
+RangeSet::Range RangeSet::run_from(Seq seq) const {
+  const auto run = std::ranges::find_if(ranges_, [&](Range range) { return range.end > seq; });
+  return run == ranges_.end() ? Range{seq, seq} : Range{std::max(seq, run->first), run->end};
 }
 
-Seq RangeSet::count_without(const RangeSet& other) const {
+Seq RangeSet::count() const {
   Seq count = 0;
-  for (const Range range : ranges_) {
-    for (Range gap = other.gap_from(range.first); gap.first < range.end; gap = other.gap_from(gap.end)) {
-      count += std::min(gap.end, range.end) - gap.first;
-    }
-  }
+  for (const Range range : ranges_) count += range.end - range.first;
   return count;
+}
+
+RangeSet operator|(RangeSet one, const RangeSet& other) {
+  for (const RangeSet::Range range : other.ranges_) one.add(range);
+  return one;
+}
+
+RangeSet operator&(const RangeSet& one, const RangeSet& other) {
+  RangeSet both;
+  for (const RangeSet::Range a : one.ranges_) {
+    for (const RangeSet::Range b : other.ranges_) both.add({std::max(a.first, b.first), std::min(a.end, b.end)});
+  }
+  return both;
+}
+
+RangeSet operator-(const RangeSet& one, const RangeSet& other) {
+  RangeSet rest;
+  for (const RangeSet::Range range : one.ranges_) {
+    for (auto gap = other.gap_from(range.first); gap.first < range.end; gap = other.gap_from(gap.end))
+      rest.add({gap.first, std::min(gap.end, range.end)});
+  }
+  return rest;
 }
 
 void RangeSet::write(Writer& out) const {

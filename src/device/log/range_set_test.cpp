@@ -24,10 +24,10 @@ TEST(RangeSet, AgreesWithAPlainSet) {
     std::erase_if(plain[0], [](Seq seq) { return seq >= 20 && seq < 30; });
     for (Seq seq = 0; seq < 110; ++seq) ASSERT_EQ(sets[0].contains(seq), plain[0].contains(seq));
     for (const Seq seq : plain[1]) plain[0].erase(seq);
-    EXPECT_EQ(sets[0].count_without(sets[1]), plain[0].size());
+    EXPECT_EQ((sets[0] - sets[1]).count(), plain[0].size());
     const auto next = plain[0].lower_bound(50);
-    EXPECT_EQ(sets[0].first_without(sets[1], 50),
-              next == plain[0].end() ? std::nullopt : std::optional(*next));
+    EXPECT_EQ((sets[0] - sets[1]).run_from(50).first, next == plain[0].end() ? 50 : *next);
+    EXPECT_EQ((sets[0] - sets[1]) | (sets[0] & sets[1]), sets[0]);
   }
 }
 
@@ -35,7 +35,7 @@ TEST(RangeSet, PastItsCapItForgetsShortRangesAndInventsNothing) {
   RangeSet set;
   set.add({0, 1000});
   for (Seq seq = 2000; seq < 3000; seq += 2) set.add({seq, seq + 1});
-  EXPECT_EQ(set.count_without({}), 1000 + RangeSet::kMaxRanges - 1);
+  EXPECT_EQ(set.count(), 1000 + RangeSet::kMaxRanges - 1);
   for (Seq seq = 2001; seq < 3000; seq += 2) EXPECT_FALSE(set.contains(seq));
 }
 

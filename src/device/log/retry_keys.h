@@ -1,4 +1,5 @@
-// The rows that say which stamp a retry key was given.
+// Retry keys: the note in which an entry signs those of its stamps, so that they last as long as any copy of
+// it, and the rows that find a stamp by its key.
 #pragma once
 
 #include "device/log/requests.h"
@@ -25,6 +26,25 @@ inline std::optional<StampId> decode_retry(ByteView value) {
   Reader in(value);
   const StampId id{read_log_id(in), in.varint(kMaxSeq), in.varint(kMaxStamps - 1)};
   return in.done() ? std::optional(id) : std::nullopt;
+}
+
+/// Adds a key to the entry's note, for the stamp that is added next.
+inline void note_retry_key(Entry& entry, const RetryKey& key) {
+  if (entry.notes.empty()) entry.notes.push_back({NoteKind::retry_keys});
+  Bytes& body = entry.notes[0].body;
+  body.push_back(static_cast<std::uint8_t>(entry.stamps.size()));
+  body.insert(body.end(), key.begin(), key.end());
+}
+
+inline std::vector<Row> retry_rows(const Entry& entry) {
+  std::vector<Row> rows;
+  for (const Note& note : entry.notes) {
+    for (Reader in(note.body); note.kind == NoteKind::retry_keys && in.rest().size() > sizeof(RetryKey);) {
+      const StampId id{entry.log, entry.seq, in.byte()};
+      rows.push_back({retry_row_key(in.array<sizeof(RetryKey)>()), encode_retry(id)});
+    }
+  }
+  return rows;
 }
 
 }  // namespace meshtime

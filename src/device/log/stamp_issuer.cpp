@@ -15,8 +15,16 @@ constexpr std::size_t kMostUnsynced = 8;
 constexpr Nanos kLongestGather = kSecond;
 /// What a stamp adds to an entry on the air, about.
 constexpr std::size_t kStampBytes = 48;
-constexpr std::size_t kUsualEntryBytes = 300;
-constexpr std::size_t kMaxHeadsPerEntry = 4;
+constexpr std::size_t kUsualEntryBytes = 220;
+/// Once entries wait this long for their copies, few more stamps are let in.
+constexpr Nanos kOverloadedAfter = 4 * kSecond;
+/// A checkpoint is signed this long after the first entry that the last one does not cover.
+constexpr Nanos kCheckpointOnMains = 60 * kSecond;
+constexpr Nanos kCheckpointOnBattery = 300 * kSecond;
+// In the time that a usual entry takes to reach a neighbour:
+constexpr Nanos kGapOnBattery = 5;
+constexpr Nanos kGatherInACrowd = 14;
+constexpr int kRivalsInACrowd = 3;
 
 StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, std::vector<Receipt> receipts) {
   return {.id = to_string({open.entry.log, open.entry.seq, index}),
@@ -37,7 +45,7 @@ std::string disk_error(std::string_view cause) {
 }  // namespace
 
 void StampIssuer::stamp(const StampRequest& request) {
-  if (waiting_ >= most_waiting()) {
+  if (is_overloaded()) {
     return context_.refuse(
         request.ticket,
         std::to_string(waiting_) +
@@ -46,9 +54,9 @@ void StampIssuer::stamp(const StampRequest& request) {
   if (const std::string_view problem = label_problem(request.label); !problem.empty()) {
     return context_.refuse(request.ticket, std::string(problem));
   }
-  Pending pending{request};
+  Pending pending{request, {}, context_.now};
   if (request.boot.value_or(context_.boot()) == context_.boot()) {
-    if (request.at > context_.now || request.at < Counter{}) {
+    if (request.at > context_.time.counter() || request.at < Counter{}) {
       return context_.refuse(request.ticket,
                              "the counter has never had that reading since the device started");
     }
@@ -71,11 +79,15 @@ void StampIssuer::take_up(Pending pending) {
 
 void StampIssuer::look_up(Pending pending) {
   const Bytes key = retry_row_key(pending.request.retry_key.value_or(RetryKey{}));
-  context_.disk.read({keys_under(key, 1)}, [this, key, pending = std::move(pending)](DiskResult& result) {
+  context_.disk.read({keys_under(key, 1)}, [this, key, known = events_.keys_known(), pending = std::move(pending)](DiskResult& result) {
     const Row* blocked = context_.disk.blocked_row(key);
     if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
       return leave_in_doubt(pending.request, *id, disk_doubt(context_.disk.blockage()));
-    if (result.error.empty() && !result.rows.empty() && result.rows[0].empty()) return admit(pending);
+    if (result.error.empty() && !result.rows.empty() && result.rows[0].empty()) {
+      if (known) return admit(pending);
+      parked_.push_back(pending);
+      return unpark_at_.no_later_than(context_.now + kSecond / 20);
+    }
     const auto id =
         result.error.empty() && !result.rows.empty() ? decode_retry(result.rows[0][0].value) : std::nullopt;
     if (id) return reissue(pending.request, *id);
@@ -83,31 +95,32 @@ void StampIssuer::look_up(Pending pending) {
   });
 }
 
-void StampIssuer::load(const StampId& id, LogStore::Loaded done) {
-  const RangeSet::Range place{id.seq, id.seq + 1};
-  store_.load(
-      id.log, place, Check::signature,
-      [this, log = id.log, place, done = std::move(done)](Seq seq, std::optional<StoredEntry> stored) {
-        const bool lost = !stored && context_.disk.blockage().empty() && store_.mark_damaged(log, place);
-        if (lost) events_.on_damage(log);
-        done(lost ? place.first : seq, std::move(stored));
-      });
+void StampIssuer::unpark() {
+  const bool known = events_.keys_known();
+  for (auto next = parked_.begin(); next != parked_.end();) {
+    const auto pending = next++;
+    if (!known && context_.now - pending->came < kInDoubtAfter) continue;
+    known ? look_up(std::move(*pending))
+          : fail(pending->request, "the device is still fetching its records back, and cannot yet tell whether this retry key has been used: ask again later");
+    parked_.erase(pending);
+  }
+  unpark_at_ = parked_.empty() ? Deadline() : context_.now + kSecond / 20;
 }
 
 void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
-  load(id, [this, request, id](Seq, std::optional<StoredEntry> stored) {
+  store_.load(id.log, {id.seq, id.seq + 1}, Check::signature, [this, request, id](Seq, std::optional<StoredEntry> stored) {
     if (!stored || id.index >= stored->entry.stamps.size()) {
       return fail(request, "this was stamped as " + to_string(id) + ", whose record is no longer whole here");
     }
     if (stored->entry.stamps[id.index].digest != request.digest) {
       return fail(request, "this retry key was used for another event, stamped as " + to_string(id));
     }
-    const int copies = tracker_.copies_of(*stored);
+    const int copies = watch_.copies_of(id.log, id.seq);
     if (copies > static_cast<int>(kWantedReceipts) && stored->receipts.size() >= kWantedReceipts) {
       return answer(request, result_of(*stored, id.index, copies, stored->receipts));
     }
     // The first try may have been cut off before its copies were made.
-    tracker_.copy(*stored, [this, request, id, entry = *stored](const Copied& copied) {
+    near_.copy(*stored, [this, request, id, entry = *stored](const Copied& copied) {
       answer(request, entry, id.index, copied);
     });
   });
@@ -142,12 +155,11 @@ void StampIssuer::admit(Pending pending) {
   if (const std::string_view cause = context_.disk.blockage(); !cause.empty()) {
     return fail(request, disk_error(cause));
   }
-  context_.air_load.on_stamp(context_.now);
   if (unsealed_.empty()) {
     // Devices that felt the same blast must not all stop gathering at the same instant.
-    gather_from_ = context_.now;
     gather_share_ = 1 - context_.random.unit() / 4;
   }
+  pending.came = context_.now;
   unsealed_.push_back(std::move(pending));
 }
 
@@ -174,46 +186,41 @@ void StampIssuer::get(std::uint64_t ticket, const std::string& id) {
   const auto take = [this, request = StampRequest{ticket}, id = *stamp](Seq seq,
                                                                         std::optional<StoredEntry> stored) {
     if (stored && id.index < stored->entry.stamps.size()) {
-      return answer(request, result_of(*stored, id.index, tracker_.copies_of(*stored), stored->receipts));
+      return answer(request, result_of(*stored, id.index, watch_.copies_of(id.log, id.seq), stored->receipts));
     }
-    const bool damaged = !stored && seq == id.seq;
+    const bool damaged = !stored && (seq == id.seq || store_.state(id.log).lost.contains(id.seq));
     fail(request, damaged ? "this device's copy of " + to_string(id) +
                                 " is damaged: ask a neighbour, or again once it is repaired"
                           : "this device holds no record of " + to_string(id));
   };
-  load(*stamp, take);
+  store_.load(stamp->log, {stamp->seq, stamp->seq + 1}, Check::signature, take);
 }
 
-/// As many as the device's share of the air can carry well before they would be in doubt.
-std::size_t StampIssuer::most_waiting() const {
-  const Nanos entry = train_time(kMaxStamps * kStampBytes, context_.ratings());
-  const auto air = static_cast<Nanos>(TurnTaking::kUrgentShare * kInDoubtAfter / 3);
-  return entry == 0
-             ? kMaxWaiting
-             : std::clamp(static_cast<std::size_t>(air / entry) * kMaxStamps, 4 * kMaxStamps, kMaxWaiting);
+/// It takes as many as the air can carry well before they would be in doubt.
+bool StampIssuer::is_overloaded() const {
+  if (waiting_ >= kMaxStamps && !uncopied_.empty() && context_.now - uncopied_.front() > kOverloadedAfter) return true;
+  const Nanos entry = std::max<Nanos>(1, Nanos{kWantedReceipts} * context_.air.hop_time(kMaxStamps * kStampBytes));
+  return waiting_ >= std::clamp(static_cast<std::size_t>(kInDoubtAfter / 4 / entry) * kMaxStamps, 4 * kMaxStamps, kMaxWaiting);
 }
 
-Counter StampIssuer::seal_at() const {
-  if (unsealed_.empty() || !store_.loaded() || unsynced_ >= kMostUnsynced) return Counter::never();
-  if (unsealed_.size() >= kMaxStamps) return Counter{};
-  const double gather = gather_share_ * static_cast<double>(context_.air_load.gather_time(context_.now));
-  // An entry would only queue behind those that are still out.
-  const Nanos turn = std::max(2 * kMillisecond, 10 * train_time(500, context_.ratings()));
-  const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_, 100));
-  const Counter ready =
-      gather_from_ + std::min(kLongestGather, static_cast<Nanos>(gather) + behind * behind * turn);
-  if (ready > context_.now) return ready;
-  // More stamps may come while the sweep passes.
-  const Nanos air = train_time(kUsualEntryBytes, context_.ratings()) + 2 * answer_slot(context_.ratings());
-  return std::min(gather_from_ + kLongestGather, context_.time.send_time(context_.now, air, true));
+Deadline StampIssuer::seal_at() const {
+  if (unsealed_.empty() || !store_.loaded() || unsynced_ >= kMostUnsynced) return {};
+  if (unsealed_.size() >= kMaxStamps) return Uptime{};
+  const Uptime first = unsealed_.front().came;
+  const Nanos hop = context_.air.hop_time(kUsualEntryBytes);
+  // An entry would only queue behind those that are still out, or collide with the neighbours'.
+  const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_.size(), 100));
+  const Nanos crowd = holder_.rivals() >= kRivalsInACrowd ? kGatherInACrowd * hop : 0;
+  const Nanos gather = std::max(behind * behind * 6 * hop, static_cast<Nanos>(gather_share_ * static_cast<double>(crowd)));
+  return std::min(first + kLongestGather, std::max(first + gather, paid_at_ - kGapOnBattery * hop));
 }
 
-void StampIssuer::on_timer() {
-  while (context_.now >= seal_at()) seal();
-  if (context_.now < checkpoint_at_) return;
-  checkpoint_at_ = Counter::never();
-  const Bytes encoded = encode_checkpoint(sign_checkpoint());
-  context_.air.broadcast(CheckpointItem{encoded}, context_.now);
+void StampIssuer::run() {
+  if (unpark_at_.due(context_.now)) unpark();
+  while (seal_at().due(context_.now)) seal();
+  if (!checkpoint_at_.due(context_.now)) return;
+  checkpoint_at_.clear();
+  events_.on_checkpoint(sign_checkpoint());
 }
 
 void StampIssuer::seal() {
@@ -222,9 +229,8 @@ void StampIssuer::seal() {
     return;
   }
   const auto batch = std::make_shared<Batch>();
-  Entry entry{.follows = take_unlinked_heads()};
+  Entry entry{.follows = store_.take_unlinked_heads()};
   std::vector<Blob> parts;
-  std::vector<Row> retry_rows;
   for (; !unsealed_.empty() && entry.stamps.size() < kMaxStamps; unsealed_.pop_front()) {
     Pending& pending = unsealed_.front();
     chooser_.share(pending.backed, unsealed_.back().backed.evidence);
@@ -235,35 +241,23 @@ void StampIssuer::seal() {
       if (find_blob(parts, blob.tag) == nullptr) parts.push_back(blob);
       stamp.parts.push_back(static_cast<std::uint8_t>(find_blob(parts, blob.tag) - parts.data()));
     }
-    if (const auto& key = pending.request.retry_key) {
-      retry_rows.push_back(
-          {retry_row_key(*key), encode_retry({writer_.log(), writer_.size(), entry.stamps.size()})});
-    }
+    if (const auto& key = pending.request.retry_key) note_retry_key(entry, *key);
     entry.stamps.push_back(std::move(stamp));
     batch->requests.push_back(pending.request);
   }
   batch->sealed = writer_.seal(std::move(entry), parts);
   tree_.append(batch->sealed.parcel.hash, context_.scheme());
-  checkpoint_at_ = std::min(checkpoint_at_, context_.now + kCheckpointAfter);
-  issue(batch, std::move(retry_rows));
-}
-
-std::vector<Head> StampIssuer::take_unlinked_heads() {
-  std::vector<Head> heads;
-  for (const auto& [log, state] : store_.logs_of(context_.self())) {
-    if (log == writer_.log() || state->linked == state->end || heads.size() == kMaxHeadsPerEntry) continue;
-    heads.push_back({log.boot, state->end, state->head});
-    store_.update(log, [](LogState& changed) { changed.linked = changed.end; });
-  }
-  return heads;
+  checkpoint_at_.no_later_than(context_.now + (context_.on_battery() ? kCheckpointOnBattery : kCheckpointOnMains));
+  if (context_.on_battery()) paid_at_ = std::max(paid_at_, context_.now) + kGapOnBattery * context_.air.hop_time(kUsualEntryBytes);
+  issue(batch);
 }
 
 // The entry goes to the disk and the air together. If the power fails first, nobody has been given its
 // stamps.
-void StampIssuer::issue(const std::shared_ptr<Batch>& batch, std::vector<Row> retry_rows) {
+void StampIssuer::issue(const std::shared_ptr<Batch>& batch) {
   ++unsynced_;
-  ++uncopied_;
-  store_.put(batch->sealed.parcel, false, std::move(retry_rows), [this, batch](DiskResult& result) {
+  const auto uncopied = uncopied_.insert(uncopied_.end(), context_.now);
+  store_.put(batch->sealed, {}, false, [this, batch](DiskResult& result) {
     --unsynced_;
     batch->synced = result.error.empty();
     if (batch->synced) return release(*batch);
@@ -273,11 +267,10 @@ void StampIssuer::issue(const std::shared_ptr<Batch>& batch, std::vector<Row> re
       leave_in_doubt(batch->requests[index], {entry.log, entry.seq, index}, disk_doubt(result.error));
     }
   });
-  tracker_.copy(batch->sealed, [this, batch](Copied copied) {
-    --uncopied_;
+  near_.copy(batch->sealed, [this, batch, uncopied](Copied copied) {
+    uncopied_.erase(uncopied);
     batch->copied = std::move(copied);
     release(*batch);
-    events_.on_settled();
   });
 }
 

@@ -5,27 +5,27 @@
 #include <list>
 #include <map>
 
-#include "device/log/copy_tracker.h"
 #include "device/log/evidence_chooser.h"
+#include "device/log/holder_watch.h"
 #include "device/log/log_writer.h"
+#include "device/log/near_copies.h"
 
 namespace meshtime {
 
 class StampIssuer {
  public:
   static constexpr std::size_t kMaxWaiting = 16'384;  ///< Requests not yet answered.
-  /// A checkpoint is signed this long after the first entry that the last one does not cover.
-  static constexpr Nanos kCheckpointAfter = 60 * kSecond;
 
   struct Events {
-    std::function<void()> on_settled;  ///< An entry's first copies are made, or given up for now.
-    std::function<void(const LogId&)> on_damage;
+    /// False while the disk may yet get back the first stamp of a retry key.
+    std::function<bool()> keys_known;
+    std::function<void(const Checkpoint&)> on_checkpoint;
   };
 
-  StampIssuer(Context& context, LogStore& store, CopyTracker& tracker, Events events)
+  StampIssuer(Context& context, LogStore& store, NearCopies& near, const HolderWatch& watch, const Holder& holder, Events events)
       : context_(context),
         store_(store),
-        tracker_(tracker),
+        near_(near), watch_(watch), holder_(holder),
         events_(std::move(events)),
         writer_(context, Stream::stamps) {}
 
@@ -34,8 +34,8 @@ class StampIssuer {
   /// Of this start's log, as it stands.
   Checkpoint sign_checkpoint();
 
-  void on_timer();
-  [[nodiscard]] Counter next_timer() const { return std::min(seal_at(), checkpoint_at_); }
+  void run();
+  [[nodiscard]] Deadline next_timer() const { return std::min({seal_at(), checkpoint_at_, unpark_at_}); }
   [[nodiscard]] Seq entries() const { return writer_.size(); }
   [[nodiscard]] std::uint64_t issued_short() const { return issued_short_; }
   [[nodiscard]] std::uint64_t in_doubt() const { return in_doubt_; }
@@ -45,6 +45,7 @@ class StampIssuer {
   struct Pending {
     StampRequest request;
     AnswerWithEvidence backed;
+    Uptime came;
   };
   struct Batch {
     OpenedEntry sealed;
@@ -63,18 +64,20 @@ class StampIssuer {
   /// Answers with a stamp whose copies have just been sought.
   void answer(const StampRequest& request, const OpenedEntry& open, std::size_t index, const Copied& copied);
   void leave_in_doubt(const StampRequest& request, const StampId& id, const std::string& cause);
-  void load(const StampId& id, LogStore::Loaded done);
+  /// Takes up again the requests whose keys could not be told to be new.
+  void unpark();
 
-  [[nodiscard]] std::size_t most_waiting() const;
-  [[nodiscard]] Counter seal_at() const;
+  [[nodiscard]] bool is_overloaded() const;
+  [[nodiscard]] Deadline seal_at() const;
   void seal();
-  std::vector<Head> take_unlinked_heads();
-  void issue(const std::shared_ptr<Batch>& batch, std::vector<Row> retry_rows);
+  void issue(const std::shared_ptr<Batch>& batch);
   void release(Batch& batch);
 
   Context& context_;
   LogStore& store_;
-  CopyTracker& tracker_;
+  NearCopies& near_;
+  const HolderWatch& watch_;
+  const Holder& holder_;
   Events events_;
   LogWriter writer_;
   EvidenceChooser chooser_{context_};
@@ -84,12 +87,14 @@ class StampIssuer {
   /// For each retry key in progress, the later requests with the same key.
   std::map<RetryKey, std::list<Pending>> keys_in_progress_;
   std::size_t unsynced_ = 0;  ///< Entries.
-  std::size_t uncopied_ = 0;
+  std::list<Uptime> uncopied_;  ///< When each was sealed.
   std::uint64_t issued_short_ = 0;
   std::uint64_t in_doubt_ = 0;
-  Counter gather_from_;
+  std::list<Pending> parked_;
+  Deadline unpark_at_;
+  Uptime paid_at_;  ///< Entries are rationed on a battery. From then on, the whole ration is there.
   double gather_share_ = 1;
-  Counter checkpoint_at_ = Counter::never();
+  Deadline checkpoint_at_;
 };
 
 }  // namespace meshtime

@@ -6,14 +6,18 @@ namespace meshtime::net {
 
 namespace {
 
-constexpr std::int64_t kMostMissing = 48;
-constexpr std::int64_t kBareAdvertBytes = 90;
+constexpr std::size_t kMostMissing = 48;
+constexpr std::size_t kBareAdvertBytes = 85;
+
+void write_missing(Writer& out, const Advert& advert) {
+  for (const Missing& each : advert.missing) out.varint(2 * each.device + (each.alive ? 1 : 0));
+}
 
 }  // namespace
 
-std::size_t room_for_missing(const Ratings& ratings) {
-  return static_cast<std::size_t>(
-      std::clamp<std::int64_t>((ratings.max_frame_bytes - kBareAdvertBytes) / 2, 8, kMostMissing));
+std::size_t room_for_missing(const Air& air) {
+  return std::clamp<std::size_t>((std::max(air.frame_payload(), kBareAdvertBytes) - kBareAdvertBytes) / 2, 8,
+                                 kMostMissing);
 }
 
 ChainLink advance(ChainLink link, int hops, const Scheme& scheme) {
@@ -28,37 +32,42 @@ Bytes signed_bytes(const Advert& advert, const Scheme& scheme) {
   out.varint(advert.round);
   out.byte(advert.archiving ? 1 : 0);
   out.byte(advert.depth);
+  out.word(advert.edition);
   out.raw(advance(advert.link, kMaxHops - advert.hops, scheme));
-  for (const DeviceId device : advert.missing) out.varint(device);
+  write_missing(out, advert);
   return out.take();
 }
 
 Bytes encode_advert(const Advert& advert) {
   Writer out;
+  out.byte(static_cast<std::uint8_t>(Notice::advert));
   out.varint(advert.gateway);
   out.varint(advert.round);
-  out.varint(advert.sender);
   out.byte(advert.hops);
   out.byte(static_cast<std::uint8_t>(advert.parents * 2 + (advert.archiving ? 1 : 0)));
   out.byte(advert.depth);
+  out.word(advert.edition);
   out.raw(advert.link);
   out.raw(advert.signature);
-  for (const DeviceId device : advert.missing) out.varint(device);
+  write_missing(out, advert);
   return out.take();
 }
 
 std::optional<Advert> decode_advert(ByteView bytes) {
   Reader in(bytes);
-  Advert advert{.gateway = read_device(in), .round = in.varint(), .sender = read_device(in)};
+  Advert advert{.gateway = read_device(in), .round = in.varint()};
   advert.hops = static_cast<std::uint8_t>(in.varint(kMaxHops - 1));
   const std::uint64_t flags = in.varint(15);
   advert.archiving = flags % 2 != 0;
   advert.parents = static_cast<std::uint8_t>(flags / 2);
   advert.depth = static_cast<std::uint8_t>(in.varint(kUsualDepth));
+  advert.edition = in.word<std::uint16_t>();
   advert.link = in.array<8>();
   advert.signature = in.array<64>();
-  while (!in.rest().empty() && std::ssize(advert.missing) < kMostMissing)
-    advert.missing.push_back(read_device(in));
+  while (!in.rest().empty() && advert.missing.size() < kMostMissing) {
+    const std::uint64_t named = in.varint(2 * std::uint64_t{kMaxDevices});
+    advert.missing.push_back({static_cast<DeviceId>(named / 2), named % 2 != 0});
+  }
   return in.done() ? std::optional(std::move(advert)) : std::nullopt;
 }
 

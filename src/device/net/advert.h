@@ -16,15 +16,21 @@ inline constexpr std::uint8_t kUsualDepth = 44;
 /// than its nearest neighbour.
 using ChainLink = std::array<std::uint8_t, 8>;
 
+/// A device whose holders should send up their copies.
+struct Missing {
+  DeviceId device = 0;
+  bool alive = false;  ///< It is not silent, but has lost entries that no archive has.
+};
+
 struct Advert {
   DeviceId gateway = 0;
   std::uint64_t round = 0;           ///< About the gateway's time in half seconds. It grows, by an odd step.
   bool archiving = false;            ///< The gateway can take records.
   std::uint8_t depth = kUsualDepth;  ///< The most hops that reports have lately come, and a few more.
-  std::vector<DeviceId> missing;     ///< Silent devices, whose holders should send up their copies.
+  std::uint16_t edition = 0;         ///< Changes whenever an archive that it knows of may have lost something.
+  std::vector<Missing> missing;
   Signature signature{};
   // The rest are the sender's.
-  DeviceId sender = 0;
   std::uint8_t hops = 0;
   std::uint8_t parents = 0;  ///< How many neighbours it has that are nearer still, up to 7.
   ChainLink link{};
@@ -35,12 +41,13 @@ struct Advert {
 };
 
 /// How many missing devices an advert may name. Most radios then still carry it in one frame.
-std::size_t room_for_missing(const Ratings& ratings);
+std::size_t room_for_missing(const Air& air);
 
 ChainLink advance(ChainLink link, int hops, const Scheme& scheme);
 /// What the gateway's signature covers.
 Bytes signed_bytes(const Advert& advert, const Scheme& scheme);
 
+/// With its first byte, which `decode_advert` is not given.
 Bytes encode_advert(const Advert& advert);
 std::optional<Advert> decode_advert(ByteView bytes);
 

@@ -5,22 +5,22 @@
 namespace meshtime::net {
 namespace {
 
-constexpr std::uint8_t kCableVersion = 1;
+constexpr std::uint8_t kCableVersion = 2;
 constexpr std::size_t kMacBytes = 8;
 
 }  // namespace
 
-void Peers::refresh() {
+void CablePeers::refresh() {
   std::erase_if(peers_, [&](const auto& peer) { return !context_.is_gateway(peer.first); });
   for (DeviceId device = 0; device < context_.roster().size(); ++device) {
     if (device != context_.self() && context_.is_gateway(device)) peers_.try_emplace(device);
   }
 }
 
-void Peers::send(DeviceId to, Topic topic, ByteView body) {
+void CablePeers::send(DeviceId to, Topic topic, ByteView body) {
   const auto found = peers_.find(to);
   if (found == peers_.end()) return;
-  Peer& peer = found->second;
+  Other& peer = found->second;
   // During a rotation it may hold either of two keys, so each is tried in turn until it answers.
   const std::vector<PublicKey> keys =
       context_.now < peer.in_touch_until ? std::vector<PublicKey>() : context_.live_keys(to);
@@ -33,18 +33,19 @@ void Peers::send(DeviceId to, Topic topic, ByteView body) {
   out.word(peer.boot);
   out.varint(peer.seconds);
   out.byte(archiving ? 1 : 0);
+  out.word(edition);
   out.byte(static_cast<std::uint8_t>(topic));
   out.raw(body);
   out.word(context_.mac(peer.key, out.view()));
-  context_.output.cable.push_back({to, out.take()});
+  context_.cable.push_back({to, out.take()});
 }
 
-void Peers::send_all(Topic topic, ByteView body) {
+void CablePeers::send_all(Topic topic, ByteView body) {
   for (const auto& [device, peer] : peers_)
     send(device, topic, context_.now < peer.in_touch_until ? body : ByteView());
 }
 
-std::optional<Peers::Heard> Peers::hear(ByteView bytes) {
+std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
   if (bytes.size() < kMacBytes) return std::nullopt;
   const ByteView covered = bytes.first(bytes.size() - kMacBytes);
   Reader in(covered);
@@ -56,11 +57,12 @@ std::optional<Peers::Heard> Peers::hear(ByteView bytes) {
   const auto boot = in.word<BootId>();
   const std::uint64_t seconds = in.varint();
   const auto echoed_boot = in.word<BootId>();
-  const Counter echoed{in.natural(INT64_MAX / kSecond) * kSecond};
+  const Uptime echoed{in.natural(INT64_MAX / kSecond) * kSecond};
   const bool says_archiving = in.byte() != 0;
-  const auto topic = static_cast<Topic>(in.varint(static_cast<std::uint8_t>(Topic::proof)));
+  const auto its_edition = in.word<std::uint16_t>();
+  const auto topic = static_cast<Topic>(in.varint(static_cast<std::uint8_t>(Topic::answer)));
   if (!key || !in.ok()) return std::nullopt;
-  Peer& peer = found->second;
+  Other& peer = found->second;
   const bool fresh = echoed_boot == context_.boot() && context_.now - echoed <= kFreshFor;
   if (fresh || context_.now >= peer.in_touch_until) {
     peer.seconds = boot == peer.boot ? std::max(peer.seconds, seconds) : seconds;
@@ -69,11 +71,12 @@ std::optional<Peers::Heard> Peers::hear(ByteView bytes) {
   }
   if (!fresh) return Heard{found->first};
   peer.archiving = says_archiving;
+  peer.edition = its_edition;
   peer.in_touch_until = context_.now + kFreshFor;
   return Heard{found->first, topic, in.rest()};
 }
 
-std::vector<DeviceId> Peers::in_touch() const {
+std::vector<DeviceId> CablePeers::in_touch() const {
   std::vector<DeviceId> devices;
   for (const auto& [device, peer] : peers_) {
     if (context_.now < peer.in_touch_until) devices.push_back(device);
@@ -81,7 +84,7 @@ std::vector<DeviceId> Peers::in_touch() const {
   return devices;
 }
 
-std::optional<DeviceId> Peers::partner() const {
+std::optional<DeviceId> CablePeers::partner() const {
   std::vector<DeviceId> able = in_touch();
   std::erase_if(able, [&](DeviceId device) { return !peers_.at(device).archiving; });
   // The next by number, so that the work is shared out.
@@ -93,7 +96,13 @@ std::optional<DeviceId> Peers::partner() const {
   return best == able.end() ? std::nullopt : std::optional(*best);
 }
 
-void Peers::pass_over(DeviceId peer) {
+std::uint16_t CablePeers::joint_edition() const {
+  std::uint16_t sum = edition;
+  for (const auto& [device, peer] : peers_) sum = static_cast<std::uint16_t>(sum + peer.edition);
+  return sum;
+}
+
+void CablePeers::pass_over(DeviceId peer) {
   if (peers_.contains(peer)) peers_[peer].passed_over_until = context_.now + 300 * kSecond;
 }
 

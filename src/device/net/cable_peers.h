@@ -6,9 +6,9 @@
 
 namespace meshtime::net {
 
-class Peers {
+class CablePeers {
  public:
-  enum class Topic : std::uint8_t { health, batch, acknowledgement, proof };
+  enum class Topic : std::uint8_t { health, request, answer };
   struct Heard {
     DeviceId from = 0;
     Topic topic = Topic::health;
@@ -20,7 +20,7 @@ class Peers {
   /// A message must echo a reading of this gateway's counter that is no older.
   static constexpr Nanos kFreshFor = 5 * kPeriod;
 
-  explicit Peers(Context& context) : context_(context) {}
+  explicit CablePeers(Context& context) : edition(static_cast<std::uint16_t>(context.boot())), context_(context) {}
 
   /// Takes the list of gateways from the roster.
   void refresh();
@@ -35,20 +35,27 @@ class Peers {
   /// It has left a batch unanswered, so others go first for a while.
   void pass_over(DeviceId peer);
 
-  bool archiving = false;  ///< What this gateway tells them of itself.
+  /// Changes whenever this gateway's `edition` does, or that of any other.
+  [[nodiscard]] std::uint16_t joint_edition() const;
+
+  // What this gateway tells them of itself.
+  bool archiving = false;
+  /// Changes whenever its archive may have lost something, as it may have while the gateway was off.
+  std::uint16_t edition;
 
  private:
-  struct Peer {
+  struct Other {
     PublicKey key{};
     BootId boot = 0;
     std::uint64_t seconds = 0;  ///< Its counter, to be echoed.
     bool archiving = false;
-    Counter in_touch_until;
-    Counter passed_over_until;
+    std::uint16_t edition = 0;
+    Uptime in_touch_until;
+    Uptime passed_over_until;
   };
 
   Context& context_;
-  std::map<DeviceId, Peer> peers_;
+  std::map<DeviceId, Other> peers_;
 };
 
 }  // namespace meshtime::net

@@ -1,14 +1,34 @@
 #include "device/net/context.h"
 
-#include "common/base/text.h"
+#include <algorithm>
 
 namespace meshtime::net {
 
-Context::Context(Identity identity, const DeviceState& device, Counter start)
-    : state(device), now(start), random(identity.boot ^ 0x75706C696E6BULL), identity_(std::move(identity)) {}
+std::optional<std::uint64_t> Macs::make(const PublicKey& theirs, ByteView message) {
+  if (shared_.size() >= kMaxKeys && !shared_.contains(theirs)) shared_.clear();
+  const auto [known, added] = shared_.try_emplace(theirs);
+  std::optional<SharedKey>& key = known->second;
+  if (added) key = scheme_->agree(own_, theirs);
+  if (!key) return std::nullopt;
+  if (added) {
+    // Beacons use the agreed key itself, so no MAC made here can pass for one of theirs.
+    Writer seed;
+    seed.raw(bytes_of("meshtime uplink"));
+    seed.raw(*key);
+    std::copy_n(scheme_->digest(seed.view()).begin(), key->size(), key->begin());
+  }
+  return scheme_->mac(*key, message);
+}
+
+Context::Context(Identity identity, Air& radio, Uptime start)
+    : air(radio),
+      now(start),
+      random(~identity.boot),
+      macs(identity.key, identity.roster->scheme()),
+      identity_(std::move(identity)) {}
 
 void Context::set_credentials(RosterPtr roster, const KeyPair& key) {
-  if (key.public_key != identity_.key.public_key) shared_.clear();
+  if (key.public_key != identity_.key.public_key) macs = Macs(key, roster->scheme());
   identity_.roster = std::move(roster);
   identity_.key = key;
 }
@@ -32,34 +52,33 @@ std::vector<PublicKey> Context::live_keys(DeviceId device) const {
   return live;
 }
 
-std::size_t Context::transfer_bytes() const {
-  return static_cast<std::size_t>(std::min<std::int64_t>(4000, 10 * ratings().max_frame_bytes));
+const Peer* Context::peer(DeviceId device) const {
+  const std::span<const Peer> peers = air.peers();
+  const auto found = std::ranges::find(peers, device, &Peer::device);
+  return found == peers.end() ? nullptr : &*found;
 }
 
-std::optional<SharedKey> Context::shared_with(const PublicKey& theirs) {
-  if (const auto known = shared_.find(theirs); known != shared_.end()) return known->second;
-  if (shared_.size() >= kMaxSharedKeys) shared_.clear();
-  std::optional<SharedKey> key = roster().scheme().agree(identity_.key, theirs);
-  if (key) {
-    // Beacons use the agreed key itself, so no MAC made here can pass for one of theirs.
-    Writer seed;
-    seed.raw(bytes_of("meshtime uplink"));
-    seed.raw(*key);
-    std::copy_n(roster().scheme().digest(seed.view()).begin(), key->size(), key->begin());
-  }
-  return shared_[theirs] = key;
-}
-
-std::uint64_t Context::mac(const PublicKey& theirs, ByteView message) {
-  return roster().scheme().mac(shared_with(theirs).value_or(SharedKey{}), message);
+std::size_t Context::usual_bytes() const {
+  return std::min<std::size_t>({12 * air.frame_payload(), 4000, kMaxMessageBytes * 3 / 4});
 }
 
 std::optional<PublicKey> Context::check_mac(DeviceId device, ByteView message, std::uint64_t claimed,
                                             std::uint64_t mask) {
   for (const PublicKey& key : live_keys(device)) {
-    if (shared_with(key) && ((mac(key, message) ^ claimed) & mask) == 0) return key;
+    if (const auto made = macs.make(key, message); made && ((*made ^ claimed) & mask) == 0) return key;
   }
   return std::nullopt;
+}
+
+void write_devices(Writer& out, const std::vector<DeviceId>& devices) {
+  out.varint(devices.size());
+  for (const DeviceId device : devices) out.varint(device);
+}
+
+std::vector<DeviceId> read_devices(Reader& in, std::size_t most) {
+  std::vector<DeviceId> devices(in.varint(most));
+  for (DeviceId& device : devices) device = read_device(in);
+  return devices;
 }
 
 }  // namespace meshtime::net

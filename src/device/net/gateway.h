@@ -1,49 +1,45 @@
-// What a device does because the roster makes it a gateway: it calls the mine, and takes what comes back.
+// What a device does because the roster makes it a gateway: it calls the mine, and keeps the health that
+// comes back.
 #pragma once
 
-#include <list>
-
-#include "device/net/archiver.h"
+#include "device/net/cable_peers.h"
+#include "device/net/health_wave.h"
 #include "device/net/missing_list.h"
 
 namespace meshtime::net {
 
 class Gateway {
  public:
-  /// `calendar` is what the calendar read when the counter was 0.
-  Gateway(Context& context, CalendarTime calendar, std::function<void(Packet)> reply);
+  explicit Gateway(Context& context);
 
   void set_archiving(bool archiving);
-  void on_roster() { peers_.refresh(); }
-  /// For a packet that names this gateway.
-  void on_packet(const Packet& packet);
-  /// Returns the gateway that the message is from, if it is sound.
-  std::optional<DeviceId> on_cable(ByteView bytes);
-  /// Returns the advert of a round that begins now. `own` is this device's health.
-  std::optional<Advert> run(const std::function<Health()>& own);
+  /// The archive may have lost something, so every device should ask what it has.
+  void on_archive_changed();
+  void on_health(const Packet& packet);
+  /// Returns the advert of a round that begins now. `own` is this device's health, and `date` its best guess
+  /// at the time, in nanoseconds.
+  std::optional<Advert> run(const std::function<Health()>& own, const std::function<Nanos()>& date);
+  [[nodiscard]] Deadline next_timer() const { return std::min(round_at_, share_at_); }
+  [[nodiscard]] MineReport report(Uptime now) const;
 
-  [[nodiscard]] Counter next_timer() const;
-  [[nodiscard]] MineReport report(Counter now) const;
-  Archiver& archiver() { return archiver_; }
+  CablePeers peers;
+  MineTable table;
 
  private:
   struct Round {
     std::uint64_t number = 0;
-    Counter began;
+    Uptime began;
     int depth = 0;
   };
 
-  Advert begin_round();
+  void hurry_round();
+  Advert begin_round(Nanos date);
 
   Context& context_;
-  CalendarTime calendar_;
-  Peers peers_;
-  MineTable table_;
-  MissingList missing_{context_, table_};
-  Archiver archiver_;
+  MissingList missing_{context_, table};
   std::list<Round> rounds_;  ///< Those whose reports are still fresh, newest last.
-  Counter round_at_;
-  Counter share_at_;
+  Uptime round_at_;
+  Uptime share_at_;
 };
 
 }  // namespace meshtime::net

@@ -28,6 +28,7 @@ struct Health {
   std::optional<Nanos> group_half_width;
   std::uint16_t group = 0;       ///< The first 16 bits of its id. Meaningful only with `group_half_width`.
   std::uint64_t backlog = 0;     ///< Entries of stamps that no gateway has acknowledged.
+  std::uint64_t unrefillable = 0;
   std::uint64_t disk_bytes = 0;  ///< Of records and copies.
   std::uint32_t software = 0;    ///< See `software_number`.
   std::uint32_t roster_version = 0;
@@ -56,6 +57,7 @@ struct MineReport {
   bool archiving = false;
   std::vector<DeviceId> gateways_in_touch;  ///< Others, over the cable.
   std::vector<HeardDevice> devices;
+  std::uint64_t archived = 0;
 };
 
 /// A device's own way to the surface.
@@ -63,6 +65,8 @@ struct UplinkReport {
   std::optional<DeviceId> gateway;
   std::uint32_t hops = 0;
   std::uint64_t backlog = 0;
+  std::uint64_t archived = 0;
+  std::uint64_t unrefillable = 0;
 };
 
 }  // namespace meshtime

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "device/net/reports.h"
+
 namespace meshtime::net {
 namespace {
 
@@ -10,7 +12,12 @@ Lane lane_of(const Route& route) { return {static_cast<std::uint8_t>(1 + route.a
 
 }  // namespace
 
-Counter HealthWave::turn_in(const Route& route) const {
+ReportBundle ReportBundle::decode(ByteView body) {
+  Reader in(body);
+  return {in.byte(), in.byte(), read_shortened(in)};
+}
+
+Uptime HealthWave::turn_in(const Route& route) const {
   // One that must step sideways goes half a turn early, to catch its neighbour's packet.
   const std::optional<Step> step = routes_.step(route.advert.gateway, lane_of(route), {});
   const Nanos turn = route.advert.turn();
@@ -28,99 +35,103 @@ void HealthWave::on_round(const Route& route) {
 void HealthWave::plan_report(const Route& route) {
   overdue_at_ = route.heard + Routes::kOverdueAfter;
   seen_.clear();
-  if (report_at_ != Counter::never()) return;
+  if (report_at_.is_set()) return;
   report_to_ = route.advert.gateway;
   // By then the rest of the round's adverts are in, and its turn can be worked out.
   report_at_ = context_.now + route.advert.turn();
 }
 
-bool HealthWave::take(Packet packet) {
-  const Route* route = routes_.find(packet.gateway);
-  if (route == nullptr || held_bytes_ + packet.body.size() > kMaxHeldBytes) return false;
+void HealthWave::take(const Packet& packet) {
+  const Route* route = context_.is_vehicle(context_.self()) ? nullptr : routes_.find(packet.heading.gateway);
+  ReportBundle bundle = ReportBundle::decode(packet.body);
+  if (route == nullptr || held_bytes_ + bundle.reports.size() > kMaxHeldBytes) return;
   // Only a round's own hop counts are sure to lead inward.
-  if (packet.round != static_cast<std::uint8_t>(route->advert.round)) return false;
+  if (bundle.round != static_cast<std::uint8_t>(route->advert.round)) return;
+  const bool sideways = packet.heading.lane.sideways;
   Writer unseen;
-  read_reports(packet.body, [&](const Report& report) {
-    const auto digest = Reader(context_.roster().scheme().digest(report.bytes)).word<std::uint64_t>();
+  read_reports(bundle.reports, [&](const Report& report) {
+    const auto digest = Reader(context_.scheme().digest(report.bytes)).word<std::uint64_t>();
     const bool is_new = seen_.size() >= kMaxSeen || seen_.insert(digest).second;
     // What comes sideways may be coming back from a dead end.
-    if (is_new || packet.lane.sideways) unseen.raw(report.bytes);
+    if (is_new || sideways) unseen.raw(report.bytes);
   });
-  packet.body = unseen.take();
-  if (packet.body.empty()) return true;
+  bundle.reports = unseen.take();
+  if (bundle.reports.empty()) return;
   // It can join this device's own packet if that goes inward anyway.
-  const std::optional<Step> step = routes_.step(packet.gateway, lane_of(*route), {});
-  packet.lane = {lane_of(*route).number, packet.lane.sideways && step && step->sideways};
+  const std::optional<Step> step = routes_.step(route->advert.gateway, lane_of(*route), {});
   // Reports that have missed this turn go on at once, to catch up with the wave.
-  hold(std::move(packet), std::max(turn_in(*route), context_.now));
-  return true;
+  hold({route->advert.gateway,
+        {lane_of(*route).number, sideways && step && step->sideways},
+        std::move(bundle),
+        std::max(turn_in(*route), context_.now)});
 }
 
-void HealthWave::hold(Packet packet, Counter send_at) {
-  held_bytes_ += packet.body.size();
+void HealthWave::hold(Held more) {
+  const Bytes& reports = more.bundle.reports;
+  held_bytes_ += reports.size();
+  const auto way = [](const Held& one) { return std::tie(one.gateway, one.lane.sideways, one.bundle.round); };
   for (Held& held : held_) {
-    if (!merge_reports(held.packet, packet, context_.transfer_bytes())) continue;
-    held.send_at = std::min(held.send_at, send_at);
+    if (way(held) != way(more) || held.bundle.reports.size() + reports.size() > context_.usual_bytes()) continue;
+    held.bundle.reports.insert(held.bundle.reports.end(), reports.begin(), reports.end());
+    held.bundle.depth = std::max(held.bundle.depth, more.bundle.depth);
+    held.send_at = std::min(held.send_at, more.send_at);
     return;
   }
-  held_.push_back({std::move(packet), send_at});
+  held_.push_back(std::move(more));
 }
 
 void HealthWave::report(const Route& route, const Health& health) {
+  const Advert& advert = route.advert;
   Writer out;
   out.varint(context_.self());
   write_health(out, health);
-  out.word(
-      static_cast<std::uint32_t>(context_.mac(route.key, covered_bytes(route.advert.round, out.view()))));
-  hold({.kind = Packet::Kind::health,
-        .gateway = route.advert.gateway,
-        .lane = lane_of(route),
-        .round = static_cast<std::uint8_t>(route.advert.round),
-        .depth = route.advert.hops,
-        .body = out.take()},
-       context_.now);
+  out.word(static_cast<std::uint32_t>(context_.mac(route.key, covered_bytes(advert.round, out.view()))));
+  hold({advert.gateway, lane_of(route), {static_cast<std::uint8_t>(advert.round), advert.hops, out.take()}, context_.now});
 }
 
-void HealthWave::send(Packet packet) {
-  const std::optional<Step> step = routes_.step(packet.gateway, packet.lane, {});
-  relay_.send(packet);
+void HealthWave::send(const Held& held) {
+  Writer out;
+  out.byte(held.bundle.round);
+  out.byte(held.bundle.depth);
+  write_shortened(out, held.bundle.reports);
+  Packet packet{.topic = Packet::Topic::health,
+                .priority = Priority::health,
+                .heading = {.rule = Heading::Rule::inward, .gateway = held.gateway, .lane = held.lane},
+                .body = out.take()};
+  forwarder_.send(packet);
+  const std::optional<Step> step = routes_.step(held.gateway, held.lane, {});
   if (!step || !step->avoided) return;
   // This lane may not rest on that relay, so another gets the same. The copies soon meet, and become one.
-  packet.path = {step->to};
-  relay_.send(std::move(packet));
+  packet.behind = {step->to};
+  forwarder_.send(std::move(packet));
 }
 
 void HealthWave::run(const std::function<Health()>& own) {
-  if (context_.now >= overdue_at_) {
+  if (overdue_at_.due(context_.now)) {
     // Its gateway may have died with the last report, so another is told at once.
-    overdue_at_ = Counter::never();
+    overdue_at_.clear();
     const std::vector<const Route*> routes = routes_.ranked();
     if (!routes.empty() && context_.now - routes[0]->heard < Routes::kOverdueAfter) plan_report(*routes[0]);
   }
-  if (context_.now >= report_at_) {
+  if (report_at_.due(context_.now)) {
     const Route* route = routes_.find(report_to_);
-    report_at_ = route != nullptr ? turn_in(*route) : Counter::never();
-    if (route != nullptr)
-      relay_.expect_wave({report_at_ - 4 * route->advert.turn(), report_at_ + 4 * route->advert.turn()});
-    if (route != nullptr && context_.now >= report_at_) {
-      report_at_ = Counter::never();
+    report_at_ = route != nullptr ? turn_in(*route) : Deadline();
+    if (route != nullptr && report_at_.due(context_.now)) {
+      report_at_.clear();
       report(*route, own());
     }
   }
-  for (auto held = held_.begin(); held != held_.end();) {
-    if (held->send_at > context_.now) {
-      ++held;
-      continue;
-    }
-    held_bytes_ -= held->packet.body.size();
-    send(std::move(held->packet));
-    held = held_.erase(held);
-  }
+  held_.remove_if([&](const Held& held) {
+    if (held.send_at > context_.now) return false;
+    held_bytes_ -= held.bundle.reports.size();
+    send(held);
+    return true;
+  });
 }
 
-Counter HealthWave::next_timer() const {
-  Counter next = std::min(report_at_, overdue_at_);
-  for (const Held& held : held_) next = std::min(next, held.send_at);
+Deadline HealthWave::next_timer() const {
+  Deadline next = std::min(report_at_, overdue_at_);
+  for (const Held& held : held_) next.no_later_than(held.send_at);
   return next;
 }
 

@@ -2,50 +2,59 @@
 // device's report, so a device sends one packet a round, however many it carries.
 #pragma once
 
-#include <functional>
 #include <set>
 
-#include "device/net/relay.h"
-#include "device/net/reports.h"
+#include "device/net/forwarder.h"
 
 namespace meshtime::net {
+
+/// The body of a packet of health.
+struct ReportBundle {
+  std::uint8_t round = 0;  ///< The low bits of the round that it answers.
+  std::uint8_t depth = 0;  ///< The most hops that any of its reports has to go.
+  Bytes reports;           ///< For `read_reports`.
+
+  static ReportBundle decode(ByteView body);
+};
 
 class HealthWave {
  public:
   static constexpr std::size_t kMaxHeldBytes = 96'000;
   static constexpr std::size_t kMaxSeen = 8192;
 
-  HealthWave(Context& context, Routes& routes, Relay& relay)
-      : context_(context), routes_(routes), relay_(relay) {}
+  HealthWave(Context& context, Routes& routes, Forwarder& forwarder)
+      : context_(context), routes_(routes), forwarder_(forwarder) {}
 
   void on_round(const Route& route);
-  /// Takes reports to pass on. False if they are out of date, or there is no room.
-  bool take(Packet packet);
+  /// Takes reports to pass on, unless they are out of date or there is no room.
+  void take(const Packet& packet);
   /// `own` is asked only when a report is due.
   void run(const std::function<Health()>& own);
-  [[nodiscard]] Counter next_timer() const;
+  [[nodiscard]] Deadline next_timer() const;
 
  private:
   struct Held {
-    Packet packet;
-    Counter send_at;
+    DeviceId gateway = 0;
+    Lane lane;
+    ReportBundle bundle;
+    Uptime send_at;
   };
 
-  [[nodiscard]] Counter turn_in(const Route& route) const;
+  [[nodiscard]] Uptime turn_in(const Route& route) const;
   void plan_report(const Route& route);
-  void send(Packet packet);
-  void hold(Packet packet, Counter send_at);
+  void hold(Held more);
+  void send(const Held& held);
   void report(const Route& route, const Health& health);
 
   Context& context_;
   Routes& routes_;
-  Relay& relay_;
-  std::vector<Held> held_;
+  Forwarder& forwarder_;
+  std::list<Held> held_;
   std::size_t held_bytes_ = 0;
   std::set<std::uint64_t> seen_;  ///< Digests of the reports that have come this round.
   DeviceId report_to_ = 0;
-  Counter report_at_ = Counter::never();
-  Counter overdue_at_ = Counter::never();
+  Deadline report_at_;
+  Deadline overdue_at_;
 };
 
 }  // namespace meshtime::net

@@ -16,7 +16,7 @@ void MineTable::add(DeviceId device, const Health& health) {
 void MineTable::merge(DeviceId gateway, ByteView news) {
   for (Reader in(news); !in.rest().empty();) {
     const DeviceId device = read_device(in);
-    const Counter heard = context_.now - in.natural(kSilentAfter / kMillisecond) * kMillisecond;
+    const Uptime heard = context_.now - in.natural(kSilentAfter / kMillisecond) * kMillisecond;
     Health health = read_health(in);
     if (!in.ok() || device >= context_.roster().size()) continue;
     const auto [known, added] = known_.try_emplace(device);
@@ -49,12 +49,17 @@ bool MineTable::is_missing(DeviceId device) const {
   return entry && !entry->collector && !entry->revoked;
 }
 
+bool MineTable::has_lost_entries(DeviceId device) const {
+  const auto known = known_.find(device);
+  return known != known_.end() && known->second.health.unrefillable > 0;
+}
+
 bool MineTable::reported_here(DeviceId device) const {
   const auto known = known_.find(device);
   return known != known_.end() && known->second.gateway == context_.self();
 }
 
-std::vector<HeardDevice> MineTable::list(Counter now) const {
+std::vector<HeardDevice> MineTable::list(Uptime now) const {
   std::vector<HeardDevice> devices;
   devices.reserve(known_.size());
   for (const auto& [device, known] : known_)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "device/net/context.h"
+#include "device/net/health.h"
 
 namespace meshtime::net {
 
@@ -15,22 +16,24 @@ class MineTable {
   void merge(DeviceId gateway, ByteView news);
   /// The reports added since the last call, in pieces that fit a message. There is always one piece.
   std::vector<Bytes> take_news();
-  [[nodiscard]] std::vector<HeardDevice> list(Counter now) const;
-  [[nodiscard]] Nanos listening_for(Counter now) const { return now - started_; }
+  [[nodiscard]] std::vector<HeardDevice> list(Uptime now) const;
+  [[nodiscard]] Nanos listening_for(Uptime now) const { return now - started_; }
   /// It is silent, and may have left records behind. A revoked one counts only if it has been heard.
   [[nodiscard]] bool is_missing(DeviceId device) const;
+  /// It has erased or lost entries that no archive has now, though its holders may.
+  [[nodiscard]] bool has_lost_entries(DeviceId device) const;
   [[nodiscard]] bool reported_here(DeviceId device) const;
 
  private:
   struct Known {
     DeviceId gateway = 0;
-    Counter heard;
+    Uptime heard;
     Health health;
     int to_share = 0;  ///< It is sent twice, as a cable may lose a message.
   };
 
   const Context& context_;
-  Counter started_;
+  Uptime started_;
   std::map<DeviceId, Known> known_;  ///< No more than the roster's devices.
   std::vector<DeviceId> news_;
 };

@@ -1,6 +1,7 @@
 // Which silent devices a gateway names in each advert, so that the holders of their copies send those up.
 #pragma once
 
+#include "device/net/advert.h"
 #include "device/net/mine_table.h"
 
 namespace meshtime::net {
@@ -13,17 +14,17 @@ class MissingList {
   MissingList(const Context& context, const MineTable& table) : context_(context), table_(table) {}
 
   /// Called once a round. Those named least often go first, and among them those that reported here.
-  std::vector<DeviceId> next_round();
+  std::vector<Missing> next_round();
 
  private:
-  struct Missing {
+  struct Turn {
     int gap = 0;  ///< The rounds that it waited, or waits, since it was last named.
     int rounds_left = 0;
   };
 
   const Context& context_;
   const MineTable& table_;
-  std::map<DeviceId, Missing> missing_;
+  std::map<DeviceId, Turn> missing_;
 };
 
 }  // namespace meshtime::net

@@ -1,56 +1,60 @@
 #include "device/net/packet.h"
 
-#include <tuple>
-
-#include "device/net/reports.h"
-
 namespace meshtime::net {
+namespace {
 
-bool merge_reports(Packet& packet, const Packet& more, std::size_t limit) {
-  const auto way = [](const Packet& each) {
-    return std::tie(each.kind, each.gateway, each.round, each.lane.sideways, each.path);
-  };
-  if (more.kind != Packet::Kind::health || way(packet) != way(more) ||
-      packet.body.size() + more.body.size() > limit)
-    return false;
-  packet.body.insert(packet.body.end(), more.body.begin(), more.body.end());
-  packet.depth = std::max(packet.depth, more.depth);
-  return true;
+// The first byte: two bits each for the topic, the rule and the priority, and these.
+constexpr unsigned kHasPaths = 64, kHasLength = 128;
+
+}  // namespace
+
+Packet Packet::reply(Topic what, Bytes bytes) const {
+  return {.topic = what,
+          .priority = std::min(priority, Priority::health),
+          .heading = {.ahead = {behind.rbegin(), behind.rend()}},
+          .serial = serial,
+          .body = std::move(bytes)};
 }
 
-Bytes encode_packet(const Packet& packet) {
-  Writer out;
-  out.byte(static_cast<std::uint8_t>(packet.lane.number * 8U + (packet.lane.sideways ? 4U : 0U) +
-                                     static_cast<unsigned>(packet.kind)));
-  out.varint(packet.gateway);
-  if (packet.kind == Packet::Kind::health) {
-    out.byte(packet.round);
-    out.byte(packet.depth);
-    write_shortened(out, packet.body);
-  } else {
-    out.varint(packet.path.size());
-    for (const DeviceId device : packet.path) out.varint(device);
-    out.raw(packet.body);
+void write_packet(Writer& out, const Packet& packet, bool last) {
+  const Heading& heading = packet.heading;
+  const bool request = packet.topic == Packet::Topic::request;
+  const bool paths = !heading.ahead.empty() || (request && !packet.behind.empty());
+  out.byte(static_cast<std::uint8_t>(
+      static_cast<unsigned>(packet.topic) | static_cast<unsigned>(heading.rule) << 2U |
+      static_cast<unsigned>(packet.priority) << 4U | (paths ? kHasPaths : 0) | (last ? 0 : kHasLength)));
+  if (packet.topic != Packet::Topic::health) out.byte(packet.serial);
+  if (heading.rule != Heading::Rule::along) {
+    out.varint(heading.rule == Heading::Rule::inward ? heading.gateway : heading.onward);
+    out.byte(static_cast<std::uint8_t>(2 * heading.lane.number + (heading.lane.sideways ? 1 : 0)));
   }
-  return out.take();
+  if (paths && heading.rule == Heading::Rule::along) write_devices(out, heading.ahead);
+  if (paths && request) write_devices(out, packet.behind);
+  last ? out.raw(packet.body) : out.sized(packet.body);
 }
 
-std::optional<Packet> decode_packet(ByteView bytes) {
-  Reader in(bytes);
-  const std::uint8_t first = in.byte();
-  Packet packet{.kind = static_cast<Packet::Kind>(first % 4),
-                .gateway = read_device(in),
-                .lane = {static_cast<std::uint8_t>(first / 8), (first & 4U) != 0}};
-  if (packet.kind == Packet::Kind::health) {
-    packet.round = in.byte();
-    packet.depth = in.byte();
-    packet.body = read_shortened(in);
-  } else {
-    packet.path.resize(in.varint(std::size_t{2} * kMaxHops));
-    for (DeviceId& device : packet.path) device = read_device(in);
-    packet.body.assign(in.rest().begin(), in.rest().end());
+Packet read_packet(Reader& in) {
+  const unsigned first = in.byte();
+  Packet packet{.topic = static_cast<Packet::Topic>(first & 3U),
+                .priority = static_cast<Priority>(first >> 4U & 3U),
+                .heading = {.rule = static_cast<Heading::Rule>(first >> 2U & 3U)}};
+  Heading& heading = packet.heading;
+  const bool request = packet.topic == Packet::Topic::request;
+  const bool health = packet.topic == Packet::Topic::health;
+  const Heading::Rule usual = health ? Heading::Rule::inward : Heading::Rule::along;
+  if (heading.rule > Heading::Rule::away || (!request && heading.rule != usual)) in.fail();
+  if (!health) packet.serial = in.byte();
+  if (heading.rule == Heading::Rule::inward) heading.gateway = read_device(in);
+  if (heading.rule == Heading::Rule::away) heading.onward = in.varint(kMaxOnward);
+  if (heading.rule != Heading::Rule::along) {
+    const std::uint64_t lane = in.varint(2 * Lane::kCount - 1);
+    heading.lane = {static_cast<std::uint8_t>(lane / 2), lane % 2 != 0};
   }
-  return in.ok() && packet.lane.number < Lane::kCount ? std::optional(std::move(packet)) : std::nullopt;
+  if ((first & kHasPaths) != 0 && heading.rule == Heading::Rule::along) heading.ahead = read_devices(in, kMaxPath);
+  if ((first & kHasPaths) != 0 && request) packet.behind = read_devices(in, kMaxPath - 1);
+  const ByteView body = (first & kHasLength) != 0 ? in.sized() : in.raw(in.rest().size());
+  packet.body.assign(body.begin(), body.end());
+  return packet;
 }
 
 }  // namespace meshtime::net

@@ -1,33 +1,57 @@
-// What one device hands to the next on the way to a gateway, or back. See docs/formats-gateways.md.
+// What one device hands to the next. A message is a run of packets. See docs/formats-gateways.md.
 #pragma once
 
 #include "device/net/routes.h"
 
 namespace meshtime::net {
 
-struct Packet {
-  enum class Kind : std::uint8_t {
-    records,     ///< A batch, with its issuer's MAC.
-    checkpoint,  ///< The same with no entries, which goes ahead of records.
-    health,
-    reply,  ///< Acknowledgements, going back along the path of a batch.
+/// In quarters of the range.
+inline constexpr std::size_t kMaxOnward = 32;
+inline constexpr std::size_t kMaxHopsAway = 10;
+inline constexpr std::size_t kMaxPath = 2 * std::size_t{kMaxHops};
+/// The most that a packet's body holds, however long its path.
+inline constexpr std::size_t kMaxBodyBytes = kMaxMessageBytes - 2 * kMaxPath - 16;
+
+/// How each device finds the next.
+struct Heading {
+  enum class Rule : std::uint8_t {
+    along,   ///< By way of `ahead`, to its last device.
+    inward,  ///< Towards `gateway`.
+    away,    ///< By way of `ahead`, and then `onward`, or as far as the way leads.
   };
 
-  Kind kind = Kind::records;
+  Rule rule = Rule::along;
+  Path ahead;
   DeviceId gateway = 0;
-  Lane lane;
-  /// Of a batch, the devices that it has left, its issuer first. Of a reply, those that it has yet to reach.
-  /// Of health, relays to keep away from, which are not sent.
-  std::vector<DeviceId> path;
-  std::uint8_t round = 0;  ///< Of health: the low bits of the round that it answers.
-  std::uint8_t depth = 0;  ///< Of health: the most hops that any of its reports has to go.
-  Bytes body;
+  std::size_t onward = 0;
+  Lane lane;  ///< Each number but 0 leads through some other relays than the best.
+
+  static Heading to(DeviceId neighbour) { return {.ahead = {neighbour}}; }
 };
 
-/// Adds the reports of `more` to a packet of health, if they go the same way and fit. True if it did.
-bool merge_reports(Packet& packet, const Packet& more, std::size_t limit);
+/// A relay can drop or change anything, so the ends check what matters.
+struct Packet {
+  enum class Topic : std::uint8_t {
+    request,
+    answer,
+    failure,  ///< A relay could not pass the request on.
+    health,   ///< Each relay takes it, and adds it to its own.
+  };
 
-Bytes encode_packet(const Packet& packet);
-std::optional<Packet> decode_packet(ByteView bytes);
+  Topic topic = Topic::request;
+  Priority priority = Priority::bulk;
+  Heading heading;
+  std::uint8_t serial = 0;  ///< Pairs a request with its answer.
+  /// Of a request, the devices that it has left, its sender first. Of health, relays to keep away from.
+  Path behind;
+  Bytes body;
+
+  /// A packet that goes back the way this one came.
+  [[nodiscard]] Packet reply(Topic what, Bytes bytes = {}) const;
+};
+
+/// The `last` packet of a message needs no length.
+void write_packet(Writer& out, const Packet& packet, bool last);
+Packet read_packet(Reader& in);
 
 }  // namespace meshtime::net

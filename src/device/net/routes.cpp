@@ -8,31 +8,26 @@ namespace {
 
 constexpr Nanos kForgetAfter = 3 * kHealthPeriod + 8 * kSecond;
 
-bool contains(std::span<const DeviceId> devices, DeviceId device) {
-  return std::find(devices.begin(), devices.end(), device) != devices.end();
-}
-
 }  // namespace
 
 bool Lane::avoids(DeviceId device) const {
   return number != 0 && (mix(device + 1) >> ((number - 1U) / 2)) % 2 == number % 2U;
 }
 
-const Route* Routes::hear(const Advert& advert) {
-  if (advert.sender == context_.self()) return nullptr;
+const Route* Routes::hear(DeviceId sender, const Advert& advert) {
   std::erase_if(routes_, [&](const Route& route) { return context_.now - route.heard > kForgetAfter; });
   for (Route& route : routes_) {
     if (route.advert.gateway != advert.gateway || advert.round > route.advert.round) continue;
-    if (advert.round == route.advert.round) note_neighbour(route, advert);
+    if (advert.round == route.advert.round) note_neighbour(route, sender, advert);
     return nullptr;
   }
-  return advert.gateway == context_.self() ? nullptr : begin_round(advert);
+  return advert.gateway == context_.self() ? nullptr : begin_round(sender, advert);
 }
 
-const Route* Routes::begin_round(const Advert& advert) {
-  if (!context_.is_gateway(advert.gateway) || context_.is_vehicle(advert.sender)) return nullptr;
+const Route* Routes::begin_round(DeviceId sender, const Advert& advert) {
+  if (!context_.is_gateway(advert.gateway) || context_.is_vehicle(sender)) return nullptr;
   Route fresh{
-      .advert = advert, .heard = context_.now, .neighbours = {{advert.sender, advert.hops, advert.parents}}};
+      .advert = advert, .heard = context_.now, .neighbours = {{sender, advert.hops, advert.parents}}};
   ++fresh.advert.hops;
   const Route* replaced = find(advert.gateway);
   if (replaced == nullptr && routes_.size() >= kMaxRoutes) {
@@ -48,21 +43,21 @@ const Route* Routes::begin_round(const Advert& advert) {
   });
   if (key == keys.end()) return nullptr;
   fresh.key = *key;
-  fresh.advert.sender = context_.self();
   fresh.advert.link = advance(advert.link, 1, scheme);
   if (!context_.is_vehicle(context_.self()) && fresh.advert.hops < kMaxHops)
-    fresh.pass_on_at = context_.now + advert.turn() / 8 + context_.random.below(advert.turn() / 4);
+    fresh.passing_on.reset(advert.turn() / 3, 2, context_.now, context_.random);
   if (replaced != nullptr) routes_.erase(routes_.begin() + (replaced - routes_.data()));
   return &routes_.emplace_back(std::move(fresh));
 }
 
-void Routes::note_neighbour(Route& route, const Advert& advert) {
+void Routes::note_neighbour(Route& route, DeviceId sender, const Advert& advert) {
   Advert& own = route.advert;
   const Scheme& scheme = context_.roster().scheme();
   const bool known = std::any_of(route.neighbours.begin(), route.neighbours.end(),
-                                 [&](const Route::Neighbour& each) { return each.device == advert.sender; });
-  if (advert.hops > own.hops && route.sendings > 0) route.pass_on_at = Counter::never();
-  if (known || advert.hops > own.hops || context_.is_vehicle(advert.sender)) return;
+                                 [&](const Route::Neighbour& each) { return each.device == sender; });
+  // Somebody further out has heard.
+  if (advert.hops > own.hops) route.passing_on.satisfy();
+  if (known || advert.hops > own.hops || context_.is_vehicle(sender)) return;
   if (advance(advert.link, own.hops - advert.hops, scheme) != own.link) return;
   if (advert.hops + 1 < own.hops) {
     own.hops = static_cast<std::uint8_t>(advert.hops + 1);
@@ -70,19 +65,18 @@ void Routes::note_neighbour(Route& route, const Advert& advert) {
     std::erase_if(route.neighbours, [&](const Route::Neighbour& each) { return each.hops > own.hops; });
   }
   if (route.neighbours.size() < kMaxNeighbours)
-    route.neighbours.push_back({advert.sender, advert.hops, advert.parents});
+    route.neighbours.push_back({sender, advert.hops, advert.parents});
 }
 
 void Routes::originate(const Advert& advert) {
   std::erase_if(routes_, [&](const Route& route) { return route.advert.gateway == advert.gateway; });
-  routes_.push_back(
-      {.advert = advert, .key = context_.public_key(), .heard = context_.now, .pass_on_at = context_.now});
+  routes_.push_back({.advert = advert, .key = context_.public_key(), .heard = context_.now});
+  routes_.back().passing_on.reset(advert.turn() / 3, 3, context_.now, context_.random);
 }
 
 void Routes::run() {
   for (Route& route : routes_) {
-    if (context_.now < route.pass_on_at) continue;
-    route.pass_on_at = Counter::never();
+    if (!route.passing_on.take(context_.now, context_.random)) continue;
     const auto better = std::count_if(routes_.begin(), routes_.end(),
                                       [&](const Route& other) { return is_better(other, route); });
     if (static_cast<std::size_t>(better) >= kPassedOn && route.advert.hops > 0) continue;
@@ -90,16 +84,13 @@ void Routes::run() {
         std::count_if(route.neighbours.begin(), route.neighbours.end(),
                       [&](const Route::Neighbour& each) { return each.hops < route.advert.hops; });
     route.advert.parents = static_cast<std::uint8_t>(std::min<std::ptrdiff_t>(nearer, 7));
-    context_.output.adverts.push_back(encode_advert(route.advert));
-    // It goes once more unless somebody further out is heard to pass it on.
-    if (++route.sendings < (route.advert.hops == 0 ? 3 : 2))
-      route.pass_on_at = context_.now + route.advert.turn() + context_.random.below(route.advert.turn() / 4);
+    (void)context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = encode_advert(route.advert)});
   }
 }
 
-Counter Routes::next_timer() const {
-  Counter next = Counter::never();
-  for (const Route& route : routes_) next = std::min(next, route.pass_on_at);
+Deadline Routes::next_timer() const {
+  Deadline next;
+  for (const Route& route : routes_) next.no_later_than(route.passing_on.next_timer());
   return next;
 }
 
@@ -133,7 +124,7 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
   if (route == nullptr) return std::nullopt;
   std::vector<Route::Neighbour> able = route->neighbours;
   std::erase_if(able, [&](const Route::Neighbour& each) {
-    return contains(not_to, each.device) || (lane.sideways && each.hops == route->advert.hops);
+    return contains(not_to, each.device) || context_.peer(each.device) == nullptr || (lane.sideways && each.hops == route->advert.hops);
   });
   if (able.empty()) return std::nullopt;
   const auto avoided = [&](const Route::Neighbour& each) {
@@ -153,17 +144,22 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
 
 std::optional<Step> Routes::step_from_vehicle(Lane lane, std::span<const DeviceId> not_to) const {
   // It has moved since it heard the advert, so it takes whoever it hears now.
-  std::vector<NeighbourReport> heard = context_.state.neighbours(context_.now);
-  std::erase_if(heard, [&](const NeighbourReport& each) {
-    return contains(not_to, each.device) || each.verdict == Verdict::silent ||
-           context_.is_vehicle(each.device);
-  });
-  const auto rank = [&](const NeighbourReport& each) {
-    return std::tuple(each.silent_for / (2 * kSecond), lane.avoids(each.device), each.silent_for);
+  std::vector<Peer> heard(context_.air.peers().begin(), context_.air.peers().end());
+  std::erase_if(heard, [&](const Peer& each) { return each.vehicle || contains(not_to, each.device); });
+  const auto rank = [&](const Peer& each) {
+    const Nanos silence = context_.now - each.heard;
+    return std::tuple(silence / (2 * kSecond), lane.avoids(each.device), silence);
   };
   const auto best = std::min_element(heard.begin(), heard.end(),
                                      [&](const auto& a, const auto& b) { return rank(a) < rank(b); });
   return best == heard.end() ? std::nullopt : std::optional(Step{best->device});
+}
+
+bool Routes::is_sideways(DeviceId gateway, DeviceId neighbour) const {
+  const Route* route = context_.is_vehicle(context_.self()) ? nullptr : find(gateway);
+  return route != nullptr && std::ranges::any_of(route->neighbours, [&](const Route::Neighbour& each) {
+           return each.device == neighbour && each.hops == route->advert.hops;
+         });
 }
 
 void Routes::note_failure(DeviceId neighbour) {

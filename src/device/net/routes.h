@@ -4,6 +4,8 @@
 #include <span>
 
 #include "device/net/advert.h"
+#include "device/net/health.h"
+#include "device/net/trickle.h"
 
 namespace meshtime::net {
 
@@ -27,10 +29,9 @@ struct Route {
 
   Advert advert;    ///< As this device would pass it on.
   PublicKey key{};  ///< The one that the gateway signed with.
-  Counter heard;    ///< When the round first arrived.
-  Counter pass_on_at = Counter::never();
+  Uptime heard;    ///< When the round first arrived.
+  Trickle passing_on;
   std::vector<Neighbour> neighbours;  ///< Those no further from the gateway.
-  int sendings = 0;
 };
 
 struct Step {
@@ -51,24 +52,25 @@ class Routes {
   explicit Routes(Context& context) : context_(context) {}
 
   /// Takes an untrusted advert. Returns its route if it begins a new round.
-  const Route* hear(const Advert& advert);
+  const Route* hear(DeviceId sender, const Advert& advert);
   /// Takes this gateway's own advert, and sends it.
   void originate(const Advert& advert);
   void run();
-  [[nodiscard]] Counter next_timer() const;
+  [[nodiscard]] Deadline next_timer() const;
 
   [[nodiscard]] const Route* find(DeviceId gateway) const;
   /// The best first. The pointers last until the next call that is not const.
   [[nodiscard]] std::vector<const Route*> ranked() const;
   /// The next relay towards a gateway, other than those in `not_to`.
   [[nodiscard]] std::optional<Step> step(DeviceId gateway, Lane lane, std::span<const DeviceId> not_to) const;
+  [[nodiscard]] bool is_sideways(DeviceId gateway, DeviceId neighbour) const;
   /// The neighbour did not take a packet, so others go first until the next round.
   void note_failure(DeviceId neighbour);
 
  private:
   [[nodiscard]] bool is_better(const Route& a, const Route& b) const;
-  const Route* begin_round(const Advert& advert);
-  void note_neighbour(Route& route, const Advert& advert);
+  const Route* begin_round(DeviceId sender, const Advert& advert);
+  void note_neighbour(Route& route, DeviceId sender, const Advert& advert);
   [[nodiscard]] std::optional<Step> step_from_vehicle(Lane lane, std::span<const DeviceId> not_to) const;
 
   Context& context_;

@@ -1,3 +1,3 @@
-meshtime_library(node mt_timekeeper mt_lineage mt_roster mt_transport mt_uplink)
+meshtime_library(node mt_timekeeper mt_log mt_roster mt_transport)
 target_compile_definitions(mt_node PRIVATE
   "MESHTIME_VERSION_NUMBERS=${PROJECT_VERSION_MAJOR},${PROJECT_VERSION_MINOR},${PROJECT_VERSION_PATCH}")

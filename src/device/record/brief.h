@@ -1,35 +1,34 @@
-// An entry for the air: without its terms and its stamps' bounds, which a neighbour works out again.
+// An entry for the air: without its terms and its stamps' bounds, which the receiver works out again.
 #pragma once
 
-#include <optional>
-#include <vector>
+#include <functional>
 
 #include "device/record/packed.h"
 
 namespace meshtime {
 
-/// What the sender expects the receiver to know already.
-struct Omitted {
-  bool boot = false;
-  bool previous = false;
-  std::uint16_t parts = 0;  ///< Bit N: part N is named by its tag, not carried.
+/// What an entry tells of the next one in its log.
+struct Predecessor {
+  Seq seq = 0;
+  Digest hash{};
+  std::uint32_t roster_version = 0;
+  Answer answer;  ///< Of its last stamp.
 };
 
-/// Absent if `complete` would not give the entry back, as for one of version 1. Send the packed form then.
-std::optional<Bytes> write_brief(const Entry& entry, const Omitted& omitted, const Roster& roster);
+Predecessor as_predecessor(const Entry& entry, const Digest& hash);
 
-struct Brief {
-  /// The caller fills in what was omitted: `log.boot`, `previous`, and the parts that are null.
-  Entry entry;
-  Omitted omitted;
-  std::vector<Tag> tags;  ///< For each part; zeros for one that was carried.
-};
+/// The start of a part's tag. A wrong match only makes the entry's signature fail.
+using ShortTag = std::array<std::uint8_t, 3>;
 
-/// Takes untrusted bytes, and checks their form alone.
-std::optional<Brief> read_brief(ByteView bytes, DeviceId issuer);
+/// Leaves out what follows from `before`, if that is given and is the entry before, and names the parts that
+/// are `known` by their tags. Absent if `read_brief` would not give the entry back, as for one of version 1.
+std::optional<Bytes> write_brief(const Entry& entry, const Predecessor* before,
+                                 const std::function<bool(std::size_t part)>& known, const Roster& roster);
 
-/// Adds the terms and the bounds. Absent if a part is missing, the evidence gives no answer, or `roster` is
-/// older than the entry. The entry's signature then tells whether everything was filled in rightly.
-std::optional<Entry> complete(Brief brief, const Roster& roster);
+/// Takes untrusted bytes. Absent if it needs `before` or a part, and lacks it; if the evidence gives no
+/// answer; or if `roster` is older than the entry. The entry's signature tells whether all was filled in
+/// rightly.
+std::optional<Entry> read_brief(Reader& in, const LogId& log, const Predecessor* before,
+                                const std::function<SharedBytes(const ShortTag&)>& find, const Roster& roster);
 
 }  // namespace meshtime

@@ -15,15 +15,16 @@ TEST(Brief, GivesTheEntryBackOnceTheGapsAreFilled) {
   entry.follows = {{5, 6, Digest{7}}};
   entry.stamps[1].label = "gas alarm";
   entry.stamps[1].answer.counter = {12 * kSecond};
-  for (const bool omit : {false, true}) {
-    const Bytes bytes = write_brief(entry, {omit, omit}, *mine.roster).value_or(Bytes{});
-    Brief brief = read_brief(bytes, 1).value_or(Brief{});
-    EXPECT_EQ(brief.omitted.previous, omit);
-    if (brief.omitted.boot) brief.entry.log.boot = entry.log.boot;
-    if (brief.omitted.previous) brief.entry.previous = entry.previous;
-    EXPECT_EQ(encode_record(complete(brief, *mine.roster).value_or(Entry{}), 0), encode_record(entry, 0));
-    for (std::size_t size = 0; size < bytes.size(); ++size)
-      EXPECT_FALSE(read_brief(ByteView(bytes).first(size), 1));
+  const Predecessor before{299, entry.previous, entry.terms.roster_version, {.counter = {kSecond}}};
+  for (const Predecessor* given : {&before, static_cast<const Predecessor*>(nullptr)}) {
+    const Bytes bytes = write_brief(entry, given, {}, *mine.roster).value_or(Bytes{});
+    const auto read = [&](ByteView some, const Predecessor* known) {
+      Reader in(some);
+      return read_brief(in, entry.log, known, {}, *mine.roster);
+    };
+    EXPECT_EQ(encode_record(read(bytes, given).value_or(Entry{}), 0), encode_record(entry, 0));
+    EXPECT_EQ(read(bytes, nullptr).has_value(), given == nullptr);
+    for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(read(ByteView(bytes).first(size), given));
   }
 }
 
@@ -31,10 +32,10 @@ TEST(Brief, IsNotWrittenForBoundsThatTheEvidenceDoesNotGive) {
   const TestMine mine(3);
   Entry entry = untimed_entry(*mine.roster);
   entry.stamps[0].answer.interval = Interval<MeshTime>{};
-  EXPECT_FALSE(write_brief(entry, {}, *mine.roster));
+  EXPECT_FALSE(write_brief(entry, nullptr, {}, *mine.roster));
   entry = untimed_entry(*mine.roster);
   entry.terms.binding.reset();
-  EXPECT_FALSE(write_brief(entry, {}, *mine.roster));
+  EXPECT_FALSE(write_brief(entry, nullptr, {}, *mine.roster));
 }
 
 }  // namespace

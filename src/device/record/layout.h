@@ -17,10 +17,8 @@ enum class Table : std::uint8_t {
   entries = 'E',  ///< Each entry, followed by its receipts.
   index = 'I',
   keeper = 'K',
-  notices = 'N',  ///< One row: what holders have yet to be told is archived.
   owner = 'O',    ///< One row: the device whose disk this is, as a `u32`.
   retries = 'R',
-  uplink = 'U',  ///< What gateways have signed for, by log.
 };
 
 /// A blob is stored once for each block of this many entries, so that blocks can be freed one by one.

@@ -1,0 +1,1 @@
+meshtime_library(log mt_net mt_record)

@@ -1,0 +1,159 @@
+#include "device/log/archiver.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+using Topic = net::Packet::Topic;
+using CableTopic = net::CablePeers::Topic;
+
+/// What one partner may add to an answer.
+constexpr std::size_t kMaxPartnerBytes = 1500;
+
+std::vector<Row> rows_of(const RequestReader::Opened& opened) {
+  std::vector<Row> rows;
+  const auto checkpoint = decode_checkpoint(opened.request.checkpoint);
+  if (checkpoint && checkpoint->log == opened.challenge.log)
+    rows.push_back({log_key(Table::checkpoints, checkpoint->log), opened.request.checkpoint});
+  for (const StoredEntry& stored : opened.entries) {
+    const PackedEntry& entry = stored.parcel;
+    rows.push_back({entry_key(entry.log, entry.seq), *entry.packed.bytes});
+    for (const Blob& blob : entry.blobs) {
+      Bytes key = blob_key(entry.log, entry.seq, blob.tag);
+      if (std::ranges::count(rows, key, &Row::key) == 0) rows.push_back({std::move(key), *blob.bytes});
+    }
+    for (const Receipt& receipt : stored.receipts) rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
+  }
+  return rows;
+}
+
+}  // namespace
+
+bool Archiver::is_collector() const {
+  const auto entry = collector_ ? context_.roster().entry(collector_->first) : std::nullopt;
+  return entry && entry->collector && !entry->revoked;
+}
+
+void Archiver::on_request(net::Packet packet) {
+  if (!peers_.archiving || pending_.size() >= kMaxPending) return forwarder_.send(packet.reply(Topic::failure));
+  const auto opened = reader_.open(packet);
+  if (!opened || opened->challenge.log.device >= context_.roster().size()) return;
+  for (const StoredEntry& entry : opened->entries) {
+    for (const Blob& blob : entry.parcel.blobs | std::views::drop(1)) {
+      if (context_.time.is_common(*blob.bytes)) context_.remember_common(blob);
+    }
+  }
+  const Challenge& challenge = opened->challenge;
+  packet.body = {};
+  Pending& pending = pending_[++last_token_] = {challenge, std::move(packet)};
+  const ArchiveBatch& batch = output_.emplace_back(ArchiveBatch{last_token_, challenge.log, rows_of(*opened), opened->request.span});
+  if (opened->request.everywhere && batch.rows.empty()) {
+    pending.awaited = peers_.in_touch();
+  } else if (const std::optional<DeviceId> partner = peers_.partner(); partner && !is_collector()) {
+    pending.awaited = {*partner};
+  }
+  if (pending.awaited.empty()) return;
+  pending.awaited_until = context_.now + kPartnerPatience;
+  Writer out;
+  out.varint(batch.token);
+  out.varint(challenge.asker);
+  write_log_id(out, challenge.log);
+  out.word(challenge.digest);
+  out.varint(batch.recheck.first);
+  out.varint(batch.recheck.end - batch.recheck.first);
+  for (const Row& row : batch.rows) {
+    out.sized(row.key);
+    out.sized(row.value);
+  }
+  for (const DeviceId partner : pending.awaited) peers_.send(partner, CableTopic::request, out.view());
+}
+
+void Archiver::on_partner_request(DeviceId from, ByteView body) {
+  Reader in(body);
+  const std::uint64_t token = in.varint();
+  const Challenge challenge{net::read_device(in), read_log_id(in), in.word<std::uint64_t>()};
+  ArchiveBatch batch{++last_token_, challenge.log};
+  batch.recheck.first = in.varint(kMaxSeq);
+  batch.recheck.end = batch.recheck.first + in.varint(kMaxSpan);
+  while (!in.rest().empty()) {
+    const ByteView key = in.sized();
+    const ByteView value = in.sized();
+    if (issuer_of(key) != challenge.log.device) in.fail();
+    batch.rows.push_back({{key.begin(), key.end()}, {value.begin(), value.end()}});
+  }
+  if (!in.ok() || challenge.log.device >= context_.roster().size() || pending_.size() >= kMaxPending) return;
+  pending_[last_token_] = {.challenge = challenge, .partner = std::pair(from, token)};
+  if (!peers_.archiving) return on_archived(last_token_, std::nullopt);
+  output_.push_back(std::move(batch));
+}
+
+void Archiver::on_partner_answer(DeviceId from, ByteView body) {
+  Reader in(body);
+  const auto found = pending_.find(in.varint());
+  if (found == pending_.end() || std::erase(found->second.awaited, from) == 0) return;
+  Writer& statements = found->second.statements;
+  if (in.rest().empty()) peers_.pass_over(from);
+  if (in.rest().size() <= kMaxPartnerBytes && statements.view().size() + 2 * kMaxPartnerBytes < net::kMaxBodyBytes)
+    statements.raw(in.rest());
+  finish_if_done(found->first);
+}
+
+void Archiver::on_archived(std::uint64_t token, const std::optional<Holding>& holding) {
+  const auto found = pending_.find(token);
+  if (found == pending_.end()) return;
+  Pending& pending = found->second;
+  pending.archived = true;
+  // This gateway's own statement goes first, where no partner's bytes can spoil it.
+  Writer own;
+  if (holding) {
+    write_statement(own, {.signer = context_.self(), .logs = {*holding}}, pending.challenge, context_.macs, context_);
+    if (collector_ && is_collector())
+      write_statement(own, {.signer = collector_->first, .logs = {*holding}}, pending.challenge, collector_->second, context_);
+    own.raw(pending.statements.view());
+    if (counts_.size() < kMaxLogs && (!holding->held.empty() || counts_.contains(holding->log)))
+      counts_[holding->log] = holding->held.count();
+  } else {
+    pending.awaited.clear();
+  }
+  pending.statements = std::move(own);
+  finish_if_done(token);
+}
+
+void Archiver::finish_if_done(std::uint64_t token) {
+  const Pending& pending = pending_.at(token);
+  if (!pending.archived || !pending.awaited.empty()) return;
+  Writer out = pending.partner ? Writer() : start_reply(Reply::statements);
+  if (pending.partner) out.varint(pending.partner->second);
+  out.raw(pending.statements.view());
+  if (pending.partner) {
+    peers_.send(pending.partner->first, CableTopic::answer, out.view());
+  } else {
+    forwarder_.send(pending.packet.reply(pending.statements.view().empty() ? Topic::failure : Topic::answer, out.take()));
+  }
+  pending_.erase(token);
+}
+
+void Archiver::run() {
+  for (auto next = pending_.begin(); next != pending_.end();) {
+    auto& [token, pending] = *next++;
+    if (!pending.awaited_until.due(context_.now)) continue;
+    pending.awaited_until.clear();
+    for (const DeviceId partner : std::exchange(pending.awaited, {})) peers_.pass_over(partner);
+    finish_if_done(token);
+  }
+}
+
+Deadline Archiver::next_timer() const {
+  // They are in order of time.
+  const auto first = std::ranges::find_if(pending_, [](const auto& one) { return one.second.awaited_until.is_set(); });
+  return first == pending_.end() ? Deadline() : first->second.awaited_until;
+}
+
+std::uint64_t Archiver::archived() const {
+  std::uint64_t sum = 0;
+  for (const auto& [log, count] : counts_) sum += log.stream == Stream::stamps ? count : 0;
+  return sum;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,60 @@
+// The other end of the replicator on a gateway: has entries archived, here and by a partner, and passes on
+// what each archive then says that it has.
+#pragma once
+
+#include "device/log/holder.h"
+#include "device/net/cable_peers.h"
+
+namespace meshtime {
+
+/// It remembers nothing of what an archive has, so it cannot vouch for what one has lost.
+class Archiver {
+ public:
+  static constexpr std::size_t kMaxPending = 2048;
+  static constexpr std::size_t kMaxLogs = 32'768;
+  static constexpr Nanos kPartnerPatience = 4 * kSecond;
+
+  Archiver(Context& context, net::CablePeers& peers, net::Forwarder& forwarder, std::vector<ArchiveBatch>& output)
+      : context_(context), peers_(peers), forwarder_(forwarder), output_(output) {}
+
+  /// With the key of a collector in the roster, this gateway's word is enough by itself.
+  void set_collector(DeviceId collector, const KeyPair& key) { collector_.emplace(collector, net::Macs(key, context_.scheme())); }
+
+  /// These take untrusted bytes.
+  void on_request(net::Packet packet);
+  void on_partner_request(DeviceId from, ByteView body);
+  void on_partner_answer(DeviceId from, ByteView body);
+  /// `holding` is absent if the archive has failed.
+  void on_archived(std::uint64_t token, const std::optional<Holding>& holding);
+
+  void run();
+  [[nodiscard]] Deadline next_timer() const;
+  /// The entries that the archive has of the logs that it has been asked about.
+  [[nodiscard]] std::uint64_t archived() const;
+
+ private:
+  struct Pending {
+    Challenge challenge;
+    net::Packet packet;  ///< From the mine,
+    std::optional<std::pair<DeviceId, std::uint64_t>> partner;  ///< or else a partner's, under its token.
+    bool archived = false;
+    std::vector<DeviceId> awaited;
+    Deadline awaited_until;
+    Writer statements;
+  };
+
+  [[nodiscard]] bool is_collector() const;
+  void finish_if_done(std::uint64_t token);
+
+  Context& context_;
+  net::CablePeers& peers_;
+  net::Forwarder& forwarder_;
+  std::vector<ArchiveBatch>& output_;
+  RequestReader reader_{context_, forwarder_, 8192};
+  std::optional<std::pair<DeviceId, net::Macs>> collector_;
+  std::map<std::uint64_t, Pending> pending_;
+  std::map<LogId, Seq> counts_;
+  std::uint64_t last_token_ = context_.boot() / 2;
+};
+
+}  // namespace meshtime

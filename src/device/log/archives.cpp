@@ -1,0 +1,91 @@
+#include "device/log/archives.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kCalmAfter = 300 * kSecond;
+
+}  // namespace
+
+std::vector<const net::Route*> Archives::usable() const {
+  std::vector<const net::Route*> routes = routes_.ranked();
+  std::erase_if(routes, [](const net::Route* route) { return !route->advert.archiving; });
+  // A missed round is no reason to go the long way: failures show whether a gateway is gone.
+  std::ranges::stable_sort(routes, {}, [](const net::Route* route) { return route->advert.hops; });
+  routes.resize(std::min(routes.size(), net::Routes::kPassedOn));
+  // Four lanes are tried to the nearest gateway, then two to the next, and so on in turn.
+  if (attempt_ > 0 && (attempt_ - 1) % 6 >= 4) std::ranges::reverse(routes);
+  return routes;
+}
+
+void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
+  if (failures_ == 0 && context_.now >= calm_at_) attempt_ = 0;
+  const DeviceId gateway = route.advert.gateway;
+  const auto lane = static_cast<std::uint8_t>(attempt_ == 0 ? 0 : 1 + (attempt_ - 1) % (net::Lane::kCount - 1));
+  const Nanos calm = route.advert.hops * (context_.air.hop_time(context_.usual_bytes()) + context_.air.hop_time(1));
+  job.heading = {.rule = net::Heading::Rule::inward, .gateway = gateway, .lane = {lane}};
+  // A batch that is only slow must not be sent again: that would slow the rest.
+  job.patience = std::max((kLeastPatience + 6 * calm) << std::min(failures_ / 2, 2), 3 * round_trip_);
+  const bool asks = job.request.everywhere;
+  const LogId log = job.log;
+  replicator_.start(std::move(job), [this, log, gateway, calm, asks, attempt = attempt_, answers = answers_,
+                                     done = std::move(done)](const Replicator::Outcome& outcome) {
+    // Answers can overtake each other, and an old one must not pass for a loss.
+    Result result{.sent = outcome.sent, .delay = outcome.round_trip - calm, .fresh = note(log, outcome, asks || answers == answers_)};
+    const auto own = std::ranges::find(result.fresh, gateway, &Copy::device);
+    result.answered = own != result.fresh.end() && (outcome.sent - own->held).empty();
+    if (result.answered) {
+      ++answers_;
+      failures_ = 0;
+      if (!outcome.sent.empty()) round_trip_ = outcome.round_trip;
+    } else if (attempt == attempt_) {
+      ++failures_;
+      ++attempt_;
+      calm_at_ = context_.now + kCalmAfter;
+    }
+    done(std::move(result));
+  });
+}
+
+std::vector<Copy> Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool replace) {
+  std::vector<Copy> fresh;
+  for (const Statement& statement : outcome.statements) {
+    const RosterEntry signer = context_.roster().entry(statement.signer).value_or(RosterEntry{});
+    if (signer.revoked || (!signer.gateway && !signer.collector) || statement.logs.size() != 1 || statement.logs[0].log != log)
+      continue;
+    const Copy::Kind kind = signer.collector ? Copy::Kind::collector : Copy::Kind::archive;
+    const LogState& state = store_.state(log);
+    const Copy* known = state.copy_at(statement.signer, kind);
+    const RangeSet before = known == nullptr ? RangeSet() : known->held;
+    // An entry that came from another device without its receipts is still owed from here, once.
+    const RangeSet unsent = (statement.logs[0].thin & state.stored) - before - outcome.sent;
+    const Copy& copy = fresh.emplace_back(Copy{statement.signer, kind, statement.logs[0].held - unsent});
+    store_.note_copy(log, {copy.device, kind, replace ? copy.held : copy.held | before});
+  }
+  return fresh;
+}
+
+bool Archives::survey(const LogId& log, RangeSet::Range span, Done done) {
+  const std::vector<const net::Route*> routes = usable();
+  if (routes.empty()) return false;
+  const Replicator::Job job{.priority = Priority::health, .log = log, .request = {.everywhere = true, .span = span}};
+  send(job, *routes[0], [this, job, done = std::move(done)](Result first) {
+    const std::vector<const net::Route*> others = usable();
+    const auto unheard = std::ranges::find_if(others, [&](const net::Route* route) {
+      return std::ranges::count(first.fresh, route->advert.gateway, &Copy::device) == 0;
+    });
+    if (!first.answered || unheard == others.end()) return done(std::move(first));
+    send(job, **unheard, [first, done](const Result& second) mutable {
+      for (const Copy& copy : second.fresh) {
+        std::erase_if(first.fresh, [&](const Copy& old) { return old.device == copy.device; });
+        first.fresh.push_back(copy);
+      }
+      done(std::move(first));
+    });
+  });
+  return true;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,48 @@
+// Chooses the gateway and the way for each request, and notes what the archives say that they have.
+#pragma once
+
+#include "device/log/replicator.h"
+
+namespace meshtime {
+
+class Archives {
+ public:
+  /// What a request may spend in queues, and at a gateway that waits for its partner.
+  static constexpr Nanos kLeastPatience = 16 * kSecond;
+
+  struct Result {
+    bool answered = false;  ///< And the gateway has all that was sent.
+    RangeSet sent;
+    Nanos delay = 0;          ///< How much longer the answer took than it would on calm air.
+    std::vector<Copy> fresh;  ///< What each archive has now.
+  };
+  using Done = std::function<void(Result result)>;
+
+  Archives(Context& context, LogStore& store, Replicator& replicator, const net::Routes& routes)
+      : context_(context), store_(store), replicator_(replicator), routes_(routes) {}
+
+  /// The nearest gateways that can take records, at most two. The one to try next comes first.
+  [[nodiscard]] std::vector<const net::Route*> usable() const;
+  /// Fills in the job's heading and patience. Neither of these calls `done` from within itself.
+  void send(Replicator::Job job, const net::Route& route, Done done);
+  /// Asks every archive within reach, by cable or by radio, what it has of a log now. They read `span` again
+  /// first. False if there is no gateway to ask.
+  bool survey(const LogId& log, RangeSet::Range span, Done done);
+
+  [[nodiscard]] int failures() const { return failures_; }
+
+ private:
+  std::vector<Copy> note(const LogId& log, const Replicator::Outcome& outcome, bool replace);
+
+  Context& context_;
+  LogStore& store_;
+  Replicator& replicator_;
+  const net::Routes& routes_;
+  unsigned attempt_ = 0;  ///< Picks the lane and the gateway. It stays while it works.
+  Uptime calm_at_;        ///< When it may go back to the shortest way.
+  int failures_ = 0;      ///< In a row.
+  Nanos round_trip_ = 0;
+  std::uint64_t answers_ = 0;
+};
+
+}  // namespace meshtime

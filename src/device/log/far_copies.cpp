@@ -1,0 +1,133 @@
+#include "device/log/far_copies.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kWidestWindow = 4;
+constexpr std::size_t kFurtherIfLopsided = 2;
+/// A gateway so many hops off is as good as a far holder, and one a little further is no longer a journey.
+constexpr int kFarHops = 5;
+constexpr int kNoFurtherHops = 8;
+/// Receipts would nearly double a small entry. Those of the last in a batch date the others too, and go with
+/// it on mains.
+constexpr std::size_t kStampsWorthReceipts = 6;
+/// Lets the rest of a burst join the first entry.
+constexpr Nanos kGather = 1500 * kMillisecond;
+constexpr Nanos kGatewaysChance = 20 * kSecond;
+/// Between batches that are not full. Each costs a dozen messages, whatever it holds.
+constexpr Nanos kRestOnMains = 5 * kSecond;
+constexpr Nanos kRestOnBattery = 30 * kSecond;
+constexpr Nanos kLookAgain = 30 * kSecond;
+constexpr Nanos kLongestRest = 300 * kSecond;
+
+}  // namespace
+
+void FarCopies::wake() {
+  if (!due_.is_set()) due_ = std::max(rest_until_, context_.now + kGather);
+}
+
+RangeSet FarCopies::owed(const LogId& log, const LogState& state) const {
+  const RangeSet places = state.sendable() - state.far - replicator_.in_flight(log, net::Heading::Rule::away);
+  const bool far_gateway = uploader_.flowing().value_or(0) >= kFarHops;
+  return places - (far_gateway ? held_once : held_twice)(state.copies, Copy::Kind::archive);
+}
+
+std::uint64_t FarCopies::backlog() const {
+  if (!surroundings_.furthest(std::nullopt, {}, 0)) return 0;
+  std::uint64_t count = 0;
+  for (const auto& [log, state] : store_.own_logs()) count += log.stream == Stream::stamps ? owed(log, state).count() : 0;
+  return count;
+}
+
+/// Whether the entry may have no first holder well behind it.
+bool FarCopies::is_lopsided(const LogState& state, Seq seq) const {
+  std::vector<DeviceId> holders;
+  for (const Copy& copy : state.copies) {
+    if (copy.kind == Copy::Kind::near && copy.held.contains(seq)) holders.push_back(copy.device);
+  }
+  return holders.size() < kWantedReceipts || surroundings_.overlap(holders[0], holders[1]) >= 3;
+}
+
+void FarCopies::run() {
+  if (!next_timer().due(context_.now)) return;
+  due_.clear();
+  const LogId current{context_.self(), context_.boot()};
+  const std::optional<int> hops = uploader_.flowing();
+  if (context_.now >= rest_until_) {
+    ripe_ = hops ? ripening_ : store_.state(current).end;
+    ripening_ = store_.state(current).end;
+    rest_until_ = context_.now + std::max({context_.on_battery() ? kRestOnBattery : kRestOnMains, round_trip_});
+    if (hops) rest_until_ = context_.now + kGatewaysChance;
+  }
+  std::optional<std::pair<LogId, RangeSet>> next;
+  for (const auto& [log, state] : store_.own_logs()) {
+    RangeSet places = owed(log, state);
+    if (!places.empty()) due_ = rest_until_;
+    if (log == current) places = places & RangeSet(0, ripe_);
+    // A second journey through the same tunnels would only slow the first.
+    if (hops.value_or(net::kMaxHops) <= kNoFurtherHops) places = places & held_once(state.copies, Copy::Kind::archive);
+    if (!places.empty() && (!next || log == current)) next = {log, std::move(places)};
+  }
+  if (!next) return;
+  const auto first_hop = surroundings_.knows_places() ? surroundings_.furthest(avoided_, {}, detour_) : std::nullopt;
+  if (!first_hop || !context_.disk.blockage().empty()) {
+    due_ = rest_until_ = context_.now + (surroundings_.listened() < kLookAgain ? kGather : kLookAgain);
+    return;
+  }
+  send(next->first, next->second, *first_hop);
+  due_ = context_.now + 50 * kMillisecond;
+}
+
+void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_hop) {
+  const LogState& state = store_.state(log);
+  const bool lopsided = is_lopsided(state, places.first()) || is_lopsided(state, places.end() - 1);
+  const Nanos calm = 10 * context_.air.hop_time(context_.usual_bytes());
+  Replicator::Job job{.heading = {.rule = net::Heading::Rule::away,
+                                  .ahead = {first_hop},
+                                  .onward = kDistance + (lopsided ? kFurtherIfLopsided : 0),
+                                  .lane = {detour_}},
+                      .log = log,
+                      .owed = places,
+                      .receipts_from = kStampsWorthReceipts,
+                      .last_with_receipts = !context_.on_battery(),
+                      // A batch that is only slow must not be sent again: that would slow the rest.
+                      .patience = std::max(15 * kSecond + 6 * calm, 4 * round_trip_)};
+  // If the entries behind these are buried, a checkpoint shows that they existed.
+  if (places.count() > 1 && log == LogId{context_.self(), context_.boot()}) {
+    if (!checkpoint_ || checkpoint_->size < state.end) checkpoint_ = sign_checkpoint_();
+    job.request.checkpoint = encode_checkpoint(*checkpoint_);
+  }
+  ++out_;
+  replicator_.start(std::move(job), [this, log, first_hop](const Replicator::Outcome& outcome) { on_outcome(log, first_hop, outcome); });
+}
+
+void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicator::Outcome& outcome) {
+  --out_;
+  due_ = context_.now;
+  const Statement said = outcome.statements.empty() ? Statement{} : outcome.statements[0];
+  const bool kept = !said.way.empty() && said.way.front() == first_hop && said.way.back() == said.signer &&
+                    4 * said.way.size() + said.short_by >= kDistance && said.logs.size() == 1 &&
+                    (outcome.sent - said.logs[0].held).empty();
+  round_trip_ = std::min(outcome.round_trip, kLongestRest / 4) / (kept ? 1 : 3);
+  if (!kept) {
+    avoided_ = first_hop;
+    window_ = 1;
+    if (++failures_ > 1) detour_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
+    due_ = context_.now + std::min(kLongestRest, failures_ * kSecond);
+    return;
+  }
+  failures_ = 0;
+  // The best way may have mended.
+  if (context_.random.below(4) == 0) detour_ = 0;
+  const bool quick = round_trip_ < 2 * kSecond + 10 * context_.air.hop_time(context_.usual_bytes());
+  window_ = quick ? std::min(window_ + 1, kWidestWindow) : 1;
+  // Of a way that ends short, the second try is as far as the mine allows.
+  const RangeSet again = held_once(store_.state(log).copies, Copy::Kind::far);
+  store_.note_copy(log, {said.signer, Copy::Kind::far, said.logs[0].held, said.way});
+  store_.note_far(log, said.short_by == 0 ? said.logs[0].held : outcome.sent & again);
+  if (said.short_by > 0) avoided_ = first_hop;
+}
+
+}  // namespace meshtime

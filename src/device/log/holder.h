@@ -1,0 +1,84 @@
+// The other end of the replicator on any device: keeps others' entries, says what it has, and gives them back.
+#pragma once
+
+#include "device/log/batch.h"
+#include "device/log/messages.h"
+#include "device/log/pruner.h"
+#include "device/net/forwarder.h"
+
+namespace meshtime {
+
+/// Reads the requests of each sender in the light of its earlier ones.
+class RequestReader {
+ public:
+  struct Opened {
+    Request request;
+    Challenge challenge;
+    std::vector<StoredEntry> entries;
+  };
+
+  RequestReader(Context& context, net::Forwarder& forwarder, std::size_t most_senders)
+      : context_(context), forwarder_(forwarder), most_senders_(most_senders) {}
+
+  /// Absent if the request is malformed, or lacks something. The sender is then told so.
+  std::optional<Opened> open(const net::Packet& packet);
+
+ private:
+  Context& context_;
+  net::Forwarder& forwarder_;
+  std::size_t most_senders_;
+  std::map<DeviceId, Thread> threads_;
+};
+
+class Holder {
+ public:
+  /// Requests that wait for the disk.
+  static constexpr std::size_t kMaxInHand = 128;
+
+  /// `on_started` hears of a neighbour that says it has started.
+  Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder, std::function<void(DeviceId)> on_started)
+      : context_(context), store_(store), pruner_(pruner), forwarder_(forwarder), on_started_(std::move(on_started)) {}
+
+  void on_request(net::Packet packet);
+
+  /// The entries turned away for lack of room, and whether one was in the last minute.
+  [[nodiscard]] std::uint64_t declined() const { return declined_; }
+  [[nodiscard]] bool is_declining() const { return context_.now < declining_until_; }
+  /// About how many neighbours have lately asked for receipts.
+  [[nodiscard]] int rivals() const;
+
+ private:
+  /// A request in hand. It is answered once nothing holds it up.
+  struct Task : RequestReader::Opened {
+    net::Packet packet;
+    std::size_t holds = 1;
+    bool no_room = false;
+    bool busy = false;
+    std::optional<Receipt> receipt;
+    Thread thread;
+    Writer supplied;
+  };
+  using TaskPtr = std::shared_ptr<Task>;
+
+  void keep_unless_held(const TaskPtr& task, const StoredEntry& entry);
+  void keep(const TaskPtr& task, const StoredEntry& entry, bool fork);
+  [[nodiscard]] Receipt sign_for(const OpenedEntry& open) const;
+  void free(const TaskPtr& task);
+  void supply(const TaskPtr& task);
+  void release(const TaskPtr& task);
+  [[nodiscard]] Statement state(const Task& task) const;
+
+  Context& context_;
+  LogStore& store_;
+  Pruner& pruner_;
+  net::Forwarder& forwarder_;
+  std::function<void(DeviceId)> on_started_;
+  RequestReader reader_{context_, forwarder_, 64};
+  std::size_t in_hand_ = 0;
+  std::vector<std::pair<LogId, Seq>> looking_up_;
+  std::vector<std::pair<DeviceId, Uptime>> askers_;  ///< For receipts, most recent last.
+  std::uint64_t declined_ = 0;
+  Uptime declining_until_;
+};
+
+}  // namespace meshtime

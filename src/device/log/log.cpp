@@ -1,0 +1,333 @@
+#include "device/log/log.h"
+
+#include "common/base/error.h"
+#include "device/log/archiver.h"
+#include "device/log/far_copies.h"
+#include "device/log/journal.h"
+#include "device/log/scrubber.h"
+#include "device/log/stamp_issuer.h"
+#include "device/net/net.h"
+
+namespace meshtime {
+
+/// Connects the parts. Each owns its state, and reaches those listed after it only by callbacks.
+struct Log::Parts {
+  Parts(Identity identity, Owner given, Uptime now, CopyLimits limits, LogOutput& out)
+      : owner(std::move(given)),
+        output(out),
+        context(std::move(identity), owner.time, owner.air, now),
+        store(context, limits,
+              {.on_entry = [this](const LogId& log) { on_entry(log); },
+               .on_damage = [this](const LogId& log) { restorer.repair(log); },
+               .on_copy_lost = [this] { on_copy_lost(); }}) {}
+
+  void on_entry(const LogId& log) {
+    uploader.on_entry(log);
+    far.wake();
+    if (log.boot != context.boot()) near.wake();
+  }
+
+  void on_copy_lost() {
+    near.wake();
+    far.wake();
+    uploader.on_copy_lost();
+  }
+
+  void on_packet(net::Packet packet) {
+    if (packet.topic != net::Packet::Topic::request) return replicator.on_reply(packet);
+    if (packet.heading.rule != net::Heading::Rule::inward) return holder.on_request(std::move(packet));
+    if (archiver) archiver->on_request(std::move(packet));
+  }
+
+  void on_started(DeviceId neighbour) {
+    watch.doubt(neighbour);
+    near.on_started(neighbour);
+  }
+
+  void on_checkpoint(const Checkpoint& checkpoint) {
+    watch.share(checkpoint);
+    uploader.on_checkpoint(checkpoint);
+  }
+
+  /// Takes on or gives up a gateway's work, as the roster says.
+  void follow_roster() {
+    if (!context.is_gateway(context.self())) archiver.reset();
+    network.follow_roster();
+    if (!network.gateway) return;
+    if (!archiver) archiver.emplace(context, network.gateway->peers, network.forwarder, output.archive);
+    network.gateway->set_archiving(cable_up);
+    if (collector) archiver->set_collector(collector->first, collector->second);
+  }
+
+  [[nodiscard]] UplinkReport uplink_report() const {
+    UplinkReport report;
+    if (const std::vector<const net::Route*> routes = network.routes.ranked(); !routes.empty())
+      report = {routes[0]->advert.gateway, routes[0]->advert.hops};
+    for (const auto& [log, state] : store.own_logs()) {
+      if (log.stream != Stream::stamps || !uploader.has_heard_a_gateway()) continue;
+      const RangeSet archived = held_once(state.copies, Copy::Kind::archive) | held_once(state.copies, Copy::Kind::collector);
+      report.backlog += (state.stored - archived).count();
+      report.archived += archived.count();
+      report.unrefillable += ((state.erased | state.lost) - state.collected - archived).count();
+    }
+    return report;
+  }
+
+  [[nodiscard]] Health health() const {
+    Health health = owner.health();
+    const UplinkReport uplink = uplink_report();
+    health.backlog = uplink.backlog;
+    health.unrefillable = uplink.unrefillable;
+    health.roster_version = context.roster().version();
+    return health;
+  }
+
+  [[nodiscard]] Nanos date() const {
+    const std::optional<MeshTime> time = context.time.answer(context.time.counter()).time;
+    return time ? time->ns : owner.calendar().ns;
+  }
+
+  [[nodiscard]] bool keys_known() const {
+    return store.loaded() && context.neighbours_asked && !scrubber.keys_in_doubt() && !restorer.is_vital();
+  }
+
+  void run() {
+    network.run();
+    replicator.run();
+    if (archiver) archiver->run();
+    near.run();
+    restorer.run();
+    watch.run();
+    uploader.run();
+    far.run();
+    scrubber.run();
+    pruner.free_if_needed();
+    network.forwarder.run();
+  }
+
+  [[nodiscard]] Deadline next_timer() const {
+    return std::min({network.next_timer(), replicator.next_timer(), archiver ? archiver->next_timer() : Deadline(),
+                     near.next_timer(), restorer.next_timer(), watch.next_timer(), uploader.next_timer(),
+                     far.next_timer(), scrubber.next_timer(), issuer.next_timer(), context.disk.next_timer()});
+  }
+
+  Owner owner;
+  LogOutput& output;
+  Context context;
+  LogStore store;
+  net::Net network{context,
+                   {.on_packet = [this](net::Packet packet) { on_packet(std::move(packet)); },
+                    .on_round = [this](const net::Advert& advert) { uploader.on_round(advert); },
+                    .health = [this] { return health(); },
+                    .date = [this] { return date(); }}};
+  Replicator replicator{context, store, network.forwarder};
+  Archives archives{context, store, replicator, network.routes};
+  Uploader uploader{context, store, replicator, archives, network.routes};
+  Pruner pruner{context, store, archives, uploader};
+  Holder holder{context, store, pruner, network.forwarder, [this](DeviceId neighbour) { on_started(neighbour); }};
+  NearCopies near{context, store, replicator, network.surroundings, holder};
+  Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
+  HolderWatch watch{context, store, replicator, restorer, network.surroundings};
+  FarCopies far{context, store, replicator, network.surroundings, uploader, [this] { return issuer.sign_checkpoint(); }};
+  Scrubber scrubber{context, store, restorer};
+  Journal journal{context, store};
+  StampIssuer issuer{context, store, near, watch, holder,
+                     {.keys_known = [this] { return keys_known(); },
+                      .on_checkpoint = [this](const Checkpoint& checkpoint) { on_checkpoint(checkpoint); }}};
+  std::optional<Archiver> archiver;
+  bool cable_up = false;
+  std::optional<std::pair<DeviceId, KeyPair>> collector;
+};
+
+Log::Log(Identity identity, Owner owner, Uptime now, CopyLimits limits)
+    : parts_(std::make_unique<Parts>(std::move(identity), std::move(owner), now, limits, output_)) {
+  parts_->follow_roster();
+  parts_->store.open([&parts = *parts_] {
+    parts.scrubber.start();
+    parts.near.wake();
+    parts.far.wake();
+  });
+  parts_->context.disk.pump(now, output_.disk);
+  next_timer_ = now;
+}
+
+Log::~Log() = default;
+
+Log::Parts& Log::begin(Uptime now) {
+  parts_->context.now = now;
+  parts_->network.surroundings.on_awake();
+  return *parts_;
+}
+
+void Log::finish() {
+  Parts& parts = *parts_;
+  Context& context = parts.context;
+  parts.run();
+  if (context.disk.has_open_write()) parts.journal.write_trails(Journal::kTrailsPerWrite / 2);
+  context.disk.pump(context.now, output_.disk);
+  for (StampResult& result : std::exchange(context.results, {})) output_.stamps.push_back(std::move(result));
+  for (CableMessage& message : std::exchange(context.cable, {})) output_.cable.push_back(std::move(message));
+  next_timer_ = std::max<Deadline>(parts.next_timer(), context.now);
+}
+
+void Log::stamp(const StampRequest& request, Uptime now) {
+  begin(now).issuer.stamp(request);
+  finish();
+}
+
+void Log::get(std::uint64_t ticket, const std::string& id, Uptime now) {
+  begin(now).issuer.get(ticket, id);
+  finish();
+}
+
+void Log::acknowledge(const Acknowledgement& acknowledgement, Uptime now) {
+  Parts& parts = begin(now);
+  if (!verify_acknowledgement(acknowledgement, parts.context.roster()))
+    throw NotProven("the acknowledgement is not signed by a collector in this device's roster");
+  if (const std::string error = parts.pruner.take_error(); !error.empty())
+    throw NotProven("the device could not erase records: " + error);
+  // A collector learns how an erase ended by asking for it again.
+  if (!parts.store.loaded() || parts.pruner.is_freeing(acknowledgement.log, acknowledgement.first) ||
+      !parts.pruner.free(acknowledgement, {}))
+    throw BadInput("the device is too busy to free space: send the acknowledgement again later");
+  if (acknowledgement.log.device == parts.context.self()) parts.watch.on_collected();
+  finish();
+}
+
+void Log::set_credentials(RosterPtr roster, const KeyPair& key, Uptime now) {
+  begin(now).context.set_credentials(std::move(roster), key);
+  parts_->follow_roster();
+  next_timer_ = now;
+}
+
+void Log::load_state(std::function<void(ByteView state)> done, Uptime now) {
+  begin(now).context.disk.read({keys_under(table_key(Table::keeper), 1)}, [done = std::move(done)](DiskResult& result) {
+    const bool found = !result.rows.empty() && !result.rows[0].empty();
+    done(found ? ByteView(result.rows[0][0].value) : ByteView());
+  });
+  finish();
+}
+
+void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Uptime now) {
+  Parts& parts = begin(now);
+  Context& context = parts.context;
+  for (Bytes& trail : std::exchange(output.trails, {})) parts.journal.add_trail(std::move(trail));
+  for (const Accusation& accusation : output.accusations) {
+    parts.uploader.hurry_journal();
+    parts.journal.add_accusation(accusation, context.head_confirmed ? context.time.answer(context.time.counter()) : Answer{});
+  }
+  if (auto state = std::exchange(output.save, std::nullopt)) {
+    context.disk.write({{table_key(Table::keeper), std::move(*state)}}, DiskQueue::OnFailure::drop,
+                       [saved = std::move(saved)](DiskResult& result) { saved(result.error.empty()); });
+  }
+  finish();
+}
+
+void Log::flush(Uptime now) {
+  begin(now).journal.write_trails();
+  parts_->context.disk.flush();
+  finish();
+}
+
+void Log::on_message(DeviceId from, MessageKind kind, ByteView body, Uptime now) {
+  begin(now).network.on_message(from, kind, body);
+  finish();
+}
+
+void Log::on_delivery(const Delivery& delivery, Uptime now) {
+  begin(now).network.forwarder.on_delivery(delivery);
+  finish();
+}
+
+void Log::on_room(Uptime now) {
+  if (begin(now).network.forwarder.lacks_room()) finish();
+}
+
+void Log::on_disk(DiskResult result, Uptime now) {
+  begin(now).context.disk.on_result(result, now);
+  finish();
+}
+
+void Log::on_timer(Uptime now) {
+  Parts& parts = begin(now);
+  parts.context.note_common_parts(parts.context.air.beacon_period());
+  if (!next_timer_.due(now) && !parts.watch.is_due() && !parts.network.surroundings.next_timer().due(now)) return;
+  parts.issuer.run();
+  finish();
+}
+
+void Log::set_cable(bool up, Uptime now) {
+  begin(now).cable_up = up;
+  if (parts_->network.gateway) parts_->network.gateway->set_archiving(up);
+  finish();
+}
+
+void Log::set_collector(DeviceId collector, const KeyPair& key) {
+  parts_->collector.emplace(collector, key);
+  parts_->follow_roster();
+}
+
+void Log::inherit(const Log& last, Uptime now) {
+  parts_->collector = last.parts_->collector;
+  parts_->follow_roster();
+  set_cable(last.parts_->cable_up, now);
+}
+
+void Log::on_archived(std::uint64_t token, const std::optional<Holding>& holding, Uptime now) {
+  if (Parts& parts = begin(now); parts.archiver) parts.archiver->on_archived(token, holding);
+  finish();
+}
+
+void Log::on_archive_changed(Uptime now) {
+  if (Parts& parts = begin(now); parts.network.gateway) parts.network.gateway->on_archive_changed();
+  finish();
+}
+
+std::optional<DeviceId> Log::on_cable(ByteView bytes, Uptime now) {
+  Parts& parts = begin(now);
+  if (!parts.network.gateway || !parts.archiver) return std::nullopt;
+  const std::optional<net::CablePeers::Heard> heard = parts.network.gateway->peers.hear(bytes);
+  if (!heard) return std::nullopt;
+  if (heard->topic == net::CablePeers::Topic::health) parts.network.gateway->table.merge(heard->from, heard->body);
+  if (heard->topic == net::CablePeers::Topic::request) parts.archiver->on_partner_request(heard->from, heard->body);
+  if (heard->topic == net::CablePeers::Topic::answer) parts.archiver->on_partner_answer(heard->from, heard->body);
+  finish();
+  return heard->from;
+}
+
+std::optional<MineReport> Log::mine_report(Uptime now) const {
+  if (!parts_->network.gateway || !parts_->archiver) return std::nullopt;
+  MineReport report = parts_->network.gateway->report(now);
+  report.archived = parts_->archiver->archived();
+  return report;
+}
+
+bool Log::head_confirmed() const { return parts_->context.head_confirmed; }
+
+UplinkReport Log::uplink_report() const { return parts_->uplink_report(); }
+
+LogReport Log::report(Uptime now) const {
+  const Parts& parts = *parts_;
+  LogReport report{.entries = parts.issuer.entries(),
+                   .copy_bytes = parts.store.copy_bytes(),
+                   .restored = parts.restorer.restored(),
+                   .head_confirmed = head_confirmed(),
+                   .restoring = parts.restorer.busy(),
+                   .disk_error = std::string(parts.context.disk.failure(now)),
+                   .own_bytes = parts.store.own_bytes(),
+                   .short_of_far_copy = parts.far.backlog(),
+                   .issued_short = parts.issuer.issued_short(),
+                   .in_doubt = parts.issuer.in_doubt(),
+                   .full_neighbours = parts.near.full_neighbours(),
+                   .declined = parts.holder.declined(),
+                   .declining = parts.holder.is_declining(),
+                   .scrub_passes = parts.scrubber.passes(),
+                   .repaired = parts.store.repaired()};
+  for (const auto& [log, state] : parts.store.logs()) {
+    report.damaged += state.damaged().count();
+    if (log.device == parts.context.self() && log.stream == Stream::stamps) report.short_of_copies += state.short_of_copies().count();
+  }
+  return report;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,94 @@
+// The record-keeping half of a device: its stamps, its copies of others', its journal, and their way through
+// the mine to an archive. No I/O.
+#pragma once
+
+#include <memory>
+
+#include "device/log/cable.h"
+#include "device/log/context.h"
+#include "device/log/log_report.h"
+#include "device/log/requests.h"
+#include "device/log/time_source.h"
+#include "device/net/health.h"
+#include "device/record/checkpoint.h"
+
+namespace meshtime {
+
+/// What the log asks of its owner, who takes these after each call.
+struct LogOutput {
+  std::vector<DiskRequest> disk;
+  std::vector<StampResult> stamps;
+  std::vector<ArchiveBatch> archive;
+  std::vector<CableMessage> cable;
+};
+
+/// Not thread-safe. What comes from other devices is untrusted. Disk tokens never have their top bit set.
+class Log {
+ public:
+  struct Owner {
+    const TimeSource& time;
+    Air& air;
+    /// The device's health, but for what the log knows.
+    std::function<Health()> health;
+    std::function<CalendarTime()> calendar;
+  };
+
+  /// The owner's parts must outlive this.
+  Log(Identity identity, Owner owner, Uptime now, CopyLimits limits = {});
+  ~Log();
+  Log(const Log&) = delete;
+  Log& operator=(const Log&) = delete;
+
+  /// Requests made before the next `on_timer` share an entry.
+  void stamp(const StampRequest& request, Uptime now);
+  void get(std::uint64_t ticket, const std::string& id, Uptime now);
+  /// Frees what a collector has acknowledged, here and at its holders. Throws NotProven unless a collector in
+  /// the roster signed it, or if the last erasure failed, and BadInput if the device is too busy.
+  void acknowledge(const Acknowledgement& acknowledgement, Uptime now);
+  void set_credentials(RosterPtr roster, const KeyPair& key, Uptime now);
+
+  /// Reads the timekeeper's saved state. `done` gets no bytes if there is none, or if it is damaged.
+  void load_state(std::function<void(ByteView state)> done, Uptime now);
+  /// Writes whatever the timekeeper has put out, other than messages, with one sync. `saved` answers a save.
+  void keep(KeeperOutput& output, std::function<void(bool durable)> saved, Uptime now);
+  /// Writes what has been waiting in memory to share a sync.
+  void flush(Uptime now);
+
+  /// For the kinds `record` and `uplink`.
+  void on_message(DeviceId from, MessageKind kind, ByteView body, Uptime now);
+  void on_delivery(const Delivery& delivery, Uptime now);
+  void on_room(Uptime now);
+  void on_disk(DiskResult result, Uptime now);
+  /// Must be called at least once for each beacon, even if it is not due.
+  void on_timer(Uptime now);
+  [[nodiscard]] Deadline next_timer() const { return next_timer_; }
+  LogOutput& output() { return output_; }
+
+  // These matter only on a gateway. See `Device`.
+  void set_cable(bool up, Uptime now);
+  void set_collector(DeviceId collector, const KeyPair& key);
+  /// Takes on what the driver told the log that this one replaces.
+  void inherit(const Log& last, Uptime now);
+  void on_archived(std::uint64_t token, const std::optional<Holding>& holding, Uptime now);
+  void on_archive_changed(Uptime now);
+  std::optional<DeviceId> on_cable(ByteView bytes, Uptime now);
+  [[nodiscard]] std::optional<MineReport> mine_report(Uptime now) const;
+
+  /// Until this is true the device must give no time: see `withheld`.
+  [[nodiscard]] bool head_confirmed() const;
+  [[nodiscard]] LogReport report(Uptime now) const;
+  [[nodiscard]] UplinkReport uplink_report() const;
+
+ private:
+  struct Parts;
+
+  Parts& begin(Uptime now);
+  /// Ends every call: does what has fallen due, and collects the output.
+  void finish();
+
+  LogOutput output_;
+  std::unique_ptr<Parts> parts_;
+  Deadline next_timer_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,126 @@
+#include "device/log/messages.h"
+
+#include "device/net/packet.h"
+
+namespace meshtime {
+namespace {
+
+// The flags of a request.
+constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kStarted = 16, kHasNonce = 32,
+                   kHasCheckpoint = 64, kHasAcknowledgement = 128;
+// The flags of a statement, below the number of its MACs.
+constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3;
+constexpr std::size_t kMaxMacs = 3;
+
+void write_short_log(Writer& out, const LogId& log) {
+  out.varint(2 * std::uint64_t{log.device} + static_cast<std::uint8_t>(log.stream));
+  out.word(log.boot);
+}
+
+LogId read_short_log(Reader& in) {
+  const std::uint64_t both = in.varint(2 * std::uint64_t{kMaxDevices});
+  return {static_cast<DeviceId>(both / 2), in.word<BootId>(), static_cast<Stream>(both % 2)};
+}
+
+Bytes copy_of(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
+
+Bytes covered(const Challenge& challenge, ByteView statement) {
+  Writer out;
+  out.byte('S');
+  out.varint(challenge.asker);
+  write_log_id(out, challenge.log);
+  out.word(challenge.digest);
+  out.raw(statement);
+  return out.take();
+}
+
+}  // namespace
+
+Bytes encode_request(const Request& request) {
+  Writer out;
+  out.byte(static_cast<std::uint8_t>(
+      (request.log ? kHasLog : 0) | (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
+      (request.everywhere ? kEverywhere : 0) | (request.started ? kStarted : 0) | (request.nonce ? kHasNonce : 0) |
+      (request.checkpoint.empty() ? 0 : kHasCheckpoint) | (request.acknowledgement.empty() ? 0 : kHasAcknowledgement)));
+  if (request.log) write_short_log(out, *request.log);
+  if (request.nonce) {
+    out.word(*request.nonce);
+    out.varint(request.span.first);
+    out.varint(request.span.end - request.span.first);
+  }
+  if (!request.checkpoint.empty()) out.sized(request.checkpoint);
+  if (!request.acknowledgement.empty()) out.sized(request.acknowledgement);
+  out.raw(request.entries);
+  return out.take();
+}
+
+std::optional<Request> decode_request(ByteView bytes) {
+  Reader in(bytes);
+  const unsigned flags = in.byte();
+  Request request{.inventory = (flags & kInventory) != 0,
+                  .wants_receipt = (flags & kWantsReceipt) != 0,
+                  .everywhere = (flags & kEverywhere) != 0,
+                  .started = (flags & kStarted) != 0};
+  if ((flags & kHasLog) != 0) request.log = read_short_log(in);
+  if ((flags & kHasNonce) != 0) {
+    request.nonce = in.word<std::uint64_t>();
+    request.span.first = in.varint(kMaxSeq);
+    request.span.end = request.span.first + in.varint(kMaxSpan);
+  }
+  if ((flags & kHasCheckpoint) != 0) request.checkpoint = copy_of(in.sized());
+  if ((flags & kHasAcknowledgement) != 0) request.acknowledgement = copy_of(in.sized());
+  request.entries = copy_of(in.rest());
+  return in.ok() ? std::optional(std::move(request)) : std::nullopt;
+}
+
+Challenge Challenge::of(DeviceId asker, const LogId& log, ByteView request, const Scheme& scheme) {
+  return {asker, log, Reader(scheme.digest(request)).word<std::uint64_t>()};
+}
+
+void write_statement(Writer& out, const Statement& statement, const Challenge& challenge, net::Macs& macs,
+                     const net::Context& context) {
+  // During a rotation the asker may hold either of two keys.
+  std::vector<PublicKey> keys = context.live_keys(challenge.asker);
+  keys.resize(std::min(keys.size(), kMaxMacs));
+  const bool lists = statement.logs.size() != 1 || statement.logs[0].log != challenge.log;
+  Writer said;
+  said.varint(statement.signer);
+  said.byte(static_cast<std::uint8_t>((statement.no_room ? kNoRoom : 0) | (statement.way.empty() ? 0 : kHasWay) |
+                                      (lists ? kListsLogs : 0) | keys.size() << kMacCountShift));
+  if (!statement.way.empty()) {
+    net::write_devices(said, statement.way);
+    said.varint(statement.short_by);
+  }
+  if (lists) said.varint(statement.logs.size());
+  for (const Holding& holding : statement.logs) {
+    if (lists) write_short_log(said, holding.log);
+    holding.held.write(said);
+    holding.thin.write(said);
+  }
+  out.raw(said.view());
+  for (const PublicKey& key : keys) out.word(macs.make(key, covered(challenge, said.view())).value_or(0));
+}
+
+std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, net::Context& context) {
+  const ByteView start = in.rest();
+  Statement statement{net::read_device(in)};
+  const std::uint64_t flags = in.varint(((kMaxMacs + 1) << kMacCountShift) - 1);
+  statement.no_room = (flags & kNoRoom) != 0;
+  if ((flags & kHasWay) != 0) {
+    statement.way = net::read_devices(in, net::kMaxHopsAway);
+    statement.short_by = in.varint(net::kMaxOnward);
+  }
+  const bool lists = (flags & kListsLogs) != 0;
+  statement.logs.resize(lists ? in.varint(kMaxInventory) : 1);
+  for (Holding& holding : statement.logs)
+    holding = {lists ? read_short_log(in) : challenge.log, RangeSet::read(in), RangeSet::read(in)};
+  const Bytes text = covered(challenge, start.first(start.size() - in.rest().size()));
+  bool sound = false;
+  for (std::uint64_t left = flags >> kMacCountShift; left > 0; --left) {
+    const auto mac = in.word<std::uint64_t>();
+    sound = in.ok() && (sound || context.check_mac(statement.signer, text, mac));
+  }
+  return sound ? std::optional(std::move(statement)) : std::nullopt;
+}
+
+}  // namespace meshtime

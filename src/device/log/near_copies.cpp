@@ -1,0 +1,220 @@
+#include "device/log/near_copies.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kMaxRecords = 128;
+constexpr Nanos kLeastPatience = 100 * kMillisecond;
+constexpr Nanos kMostPatience = 3 * kSecond;
+/// An ask is made afresh after this long.
+constexpr Nanos kAskLasts = 4 * kSecond;
+constexpr Nanos kAskAgainAfter = 50 * kMillisecond;
+constexpr Nanos kDeclineLasts = 5 * kSecond;
+constexpr Nanos kMuteFor = 30 * kSecond;
+constexpr Nanos kSlowFor = 10 * kSecond;
+constexpr Nanos kShortestRest = 2 * kSecond;
+constexpr Nanos kLongestRest = 30 * kSecond;
+// In the units of `Surroundings::cost`.
+constexpr double kCostOfSlow = 2.5;
+constexpr double kCostOfFailure = 4;
+
+}  // namespace
+
+NearCopies::Record& NearCopies::record_of(DeviceId neighbour) {
+  if (records_.size() >= kMaxRecords)
+    std::erase_if(records_, [&](const auto& one) { return context_.peer(one.first) == nullptr; });
+  return records_[neighbour];
+}
+
+void NearCopies::on_started(DeviceId neighbour) { record_of(neighbour).mute_until = {}; }
+
+std::vector<const Peer*> NearCopies::willing() const {
+  std::vector<const Peer*> peers;
+  for (const Peer& peer : context_.air.peers()) {
+    const auto record = records_.find(peer.device);
+    if (record == records_.end() || context_.now >= record->second.left_alone_until) peers.push_back(&peer);
+  }
+  return peers;
+}
+
+std::vector<DeviceId> NearCopies::full_neighbours() const {
+  std::vector<DeviceId> full;
+  for (const auto& [device, record] : records_) {
+    if (record.full && context_.peer(device) != nullptr) full.push_back(device);
+  }
+  return full;
+}
+
+void NearCopies::start(const OpenedEntry& open, std::vector<Receipt> receipts, Priority priority, Settled done) {
+  store_.await_receipts(open.parcel.log, open.parcel.seq);
+  const auto place = std::ranges::find(flights_, Priority::bulk, &Flight::priority);
+  flights_.insert(place, {open, std::move(receipts), priority, std::move(done), context_.now});
+  look_at_ = context_.now;
+}
+
+Nanos NearCopies::patience(const Flight& flight) const {
+  const Nanos calm = 10 * context_.air.hop_time(flight.open.parcel.packed.bytes->size());
+  // In a crowd, another ask would only slow the first.
+  return std::clamp(std::max(calm * (1 + holder_.rivals()), 3 * round_trip_), kLeastPatience, kMostPatience);
+}
+
+/// One faulty neighbour is allowed for. But if the other was slow too, it may be the air that fails.
+bool NearCopies::is_mute(const Flight& flight, DeviceId holder) {
+  const auto asked = std::ranges::find(flight.asks, holder, &Ask::holder);
+  if (asked == flight.asks.end() || !flight.first_ask || flight.air_failed) return false;
+  Record& record = record_of(holder);
+  const Nanos waited = context_.now - *flight.first_ask;
+  if (context_.now < record.mute_until) return waited >= patience(flight);
+  if (waited < kMuteAfter || asked->failures == 0) return false;
+  record.mute_until = context_.now + kMuteFor;
+  return true;
+}
+
+bool NearCopies::advance(Flights::iterator flight) {
+  std::vector<const Peer*> left = willing();
+  std::erase_if(left, [&](const Peer* peer) { return std::ranges::count(flight->receipts, peer->device, &Receipt::holder) > 0; });
+  const bool everybody = surroundings_.knows_all() || flight->receipts.size() + 1 >= context_.roster().size();
+  if (flight->receipts.size() >= kWantedReceipts) return false;
+  if (everybody && (left.empty() || (left.size() == 1 && is_mute(*flight, left[0]->device)))) return false;
+
+  std::vector<DeviceId> hoped;
+  for (const Receipt& receipt : flight->receipts) hoped.push_back(receipt.holder);
+  Deadline next = context_.now + std::min(patience(*flight), kSecond / 4);
+  for (const Ask& asked : flight->asks) {
+    const Uptime until = asked.at + (asked.ticket ? patience(*flight) : kAskAgainAfter << std::min(asked.failures, 5));
+    if (context_.now < until) next.no_later_than(until);
+    if (asked.ticket && context_.now < until) hoped.push_back(asked.holder);
+    if (asked.ticket || context_.now < until) std::erase_if(left, [&](const Peer* peer) { return peer->device == asked.holder; });
+  }
+  look_at_.no_later_than(next);
+  const auto cost = [&](const Peer* peer) {
+    const Record& record = record_of(peer->device);
+    const auto asked = std::ranges::find(flight->asks, peer->device, &Ask::holder);
+    const int failures = (asked == flight->asks.end() ? 0 : asked->failures) + (record.full ? 2 : 0);
+    return surroundings_.cost(*peer, hoped.empty() ? peer->device : hoped[0]) + kCostOfFailure * failures +
+           (context_.now < record.slow_until ? kCostOfSlow : 0);
+  };
+  while (hoped.size() < kWantedReceipts && !left.empty()) {
+    const auto best = std::ranges::min_element(left, {}, cost);
+    ask(flight, hoped.emplace_back((*best)->device));
+    left.erase(best);
+  }
+  return true;
+}
+
+void NearCopies::ask(Flights::iterator flight, DeviceId holder) {
+  auto asked = std::ranges::find(flight->asks, holder, &Ask::holder);
+  if (asked == flight->asks.end()) asked = flight->asks.insert(asked, {holder});
+  if (!flight->first_ask) flight->first_ask = context_.now;
+  asked->at = context_.now;
+  asked->ticket = replicator_.start(
+      {.heading = net::Heading::to(holder),
+       .priority = flight->priority,
+       .log = flight->open.parcel.log,
+       .request = {.wants_receipt = true},
+       .patience = std::max(kAskLasts, 3 * patience(*flight))},
+      [this, flight, holder](const Replicator::Outcome& outcome) { on_outcome(*flight, holder, outcome); }, &flight->open);
+}
+
+void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::Outcome& outcome) {
+  Ask& asked = *std::ranges::find(flight.asks, holder, &Ask::holder);
+  Record& record = record_of(holder);
+  const Nanos waited = context_.now - std::exchange(asked.at, context_.now);
+  asked.ticket.reset();
+  look_at_ = context_.now;
+  if (outcome.receipt) {
+    flight.receipts.push_back(*outcome.receipt);
+    flight.air_failed = flight.air_failed || asked.failures > 0 || waited > kMuteAfter / 4;
+    round_trip_ += (waited - round_trip_) / 8;
+    record = {};
+  } else if (const Statement* said = outcome.by(holder); said != nullptr && said->no_room) {
+    record = {true, context_.now + kDeclineLasts};
+  } else {
+    ++asked.failures;
+  }
+}
+
+void NearCopies::settle(Flights::iterator flight, bool in_doubt) {
+  for (const Ask& asked : flight->asks) {
+    if (asked.ticket) replicator_.cancel(*asked.ticket);
+    if (asked.ticket ? context_.now - asked.at < patience(*flight) : asked.failures == 0) continue;
+    Record& record = record_of(asked.holder);
+    record.slow_until = context_.now + (kSlowFor << std::min(record.strikes++, 5));
+  }
+  Flight ended = std::move(*flight);
+  flights_.erase(flight);
+  ended.receipts.resize(std::min(ended.receipts.size(), kWantedReceipts));
+  store_.note_receipts(ended.open.parcel.log, ended.open.parcel.seq, ended.receipts);
+  if (!store_.state(ended.open.parcel.log).copied.contains(ended.open.parcel.seq)) wake();
+  ended.done({std::move(ended.receipts), in_doubt});
+}
+
+void NearCopies::run() {
+  if (look_at_.due(context_.now)) {
+    look_at_.clear();
+    std::size_t active = 0;
+    for (auto next = flights_.begin(); next != flights_.end();) {
+      const auto flight = next++;
+      const Uptime doubt_at = flight->started + kInDoubtAfter;
+      if (active < kMostActive && !advance(flight)) {
+        settle(flight, false);
+      } else if (context_.now >= doubt_at) {
+        settle(flight, flight->receipts.size() < kWantedReceipts);
+      } else {
+        ++active;
+        look_at_.no_later_than(doubt_at);
+      }
+    }
+  }
+  if (catch_up_at_.due(context_.now)) catch_up();
+}
+
+void NearCopies::wake() {
+  if (!catching_up_) catch_up_at_.no_later_than(context_.now + kShortestRest);
+}
+
+void NearCopies::rest() {
+  rest_ = std::clamp(2 * rest_, kShortestRest, kLongestRest);
+  catch_up_at_ = context_.now + rest_;
+}
+
+void NearCopies::catch_up() {
+  catch_up_at_.clear();
+  const std::size_t reach = willing().size();
+  std::optional<std::pair<LogId, Seq>> next;
+  bool any = false;
+  for (const auto& [log, state] : store_.own_logs()) {
+    if (log.stream != Stream::stamps) continue;
+    RangeSet owed = state.short_of_copies() - state.awaited - state.oversize;
+    any = any || !owed.empty();
+    if (reach < kWantedReceipts) owed = owed - held_once(state.copies, Copy::Kind::near);
+    const RangeSet::Range run = owed.run_from(log == cursor_.first ? cursor_.second : 0);
+    if (!next && log >= cursor_.first && run.first < run.end) next = {log, run.first};
+  }
+  if (!next || reach == 0 || !context_.neighbours_asked) {
+    cursor_ = {};
+    if (any) rest();
+    return;
+  }
+  catching_up_ = true;
+  cursor_ = {next->first, next->second + 1};
+  const auto go_on = [this, place = *next](const Copied& copied) {
+    catching_up_ = false;
+    if (store_.state(place.first).copied.contains(place.second)) rest_ = 0;
+    const bool failed = !context_.disk.failure(context_.now).empty() || copied.in_doubt;
+    failed ? rest() : void(catch_up_at_ = context_.now + kMillisecond);
+  };
+  store_.load(next->first, {next->second, next->second + 1}, Check::none, [this, go_on](Seq, std::optional<StoredEntry> stored) {
+    if (!stored) return go_on({});
+    // A receipt counts only while its holder still says that it has the entry.
+    std::erase_if(stored->receipts, [&](const Receipt& receipt) {
+      const Copy* copy = store_.state(receipt.log).copy_at(receipt.holder, Copy::Kind::near);
+      return copy == nullptr || !copy->held.contains(receipt.seq);
+    });
+    start(*stored, stored->receipts, Priority::bulk, go_on);
+  });
+}
+
+}  // namespace meshtime

@@ -1,0 +1,98 @@
+// Gets each of the device's entries onto two neighbours' disks: at once if it can, and otherwise later.
+#pragma once
+
+#include "device/log/holder.h"
+#include "device/log/replicator.h"
+
+namespace meshtime {
+
+/// What became of an attempt to copy an entry.
+struct Copied {
+  std::vector<Receipt> receipts;
+  /// Neighbours that might hold it are heard, but have not signed. Otherwise nobody is left to wait for.
+  bool in_doubt = false;
+};
+
+/// It asks the two neighbours that are least likely to share an accident with this device, and turns to
+/// others while those keep it waiting.
+class NearCopies {
+ public:
+  /// If the air works and only one neighbour is left to ask, that one is waited for this long.
+  static constexpr Nanos kMuteAfter = 8 * kSecond;
+  /// The rest wait, so that a backlog adds no load to failing air.
+  static constexpr std::size_t kMostActive = 4;
+
+  using Settled = std::function<void(Copied copied)>;
+
+  NearCopies(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings, const Holder& holder)
+      : context_(context), store_(store), replicator_(replicator), surroundings_(surroundings), holder_(holder) {}
+
+  /// For an entry that a client waits for. `done` is called once, and never from within this.
+  void copy(const OpenedEntry& open, Settled done) { start(open, {}, Priority::stamps, std::move(done)); }
+  /// Entries may be short of copies.
+  void wake();
+  void on_started(DeviceId neighbour);
+  void run();
+  [[nodiscard]] Deadline next_timer() const { return std::min(look_at_, catch_up_at_); }
+
+  /// Those in reach that had no room when they were last asked.
+  [[nodiscard]] std::vector<DeviceId> full_neighbours() const;
+
+ private:
+  /// How a neighbour has lately answered.
+  struct Record {
+    bool full = false;
+    Uptime left_alone_until;
+    int strikes = 0;  ///< Entries in a row that did not wait for it.
+    Uptime slow_until;
+    Uptime mute_until;
+  };
+  struct Ask {
+    DeviceId holder = 0;
+    std::optional<Replicator::Ticket> ticket;  ///< While it is out.
+    Uptime at;
+    int failures = 0;
+  };
+  struct Flight {
+    OpenedEntry open;
+    std::vector<Receipt> receipts;
+    Priority priority = Priority::stamps;
+    Settled done;
+    Uptime started;
+    std::vector<Ask> asks;
+    std::optional<Uptime> first_ask;
+    bool air_failed = false;  ///< A neighbour that did sign was slow to.
+  };
+  using Flights = std::list<Flight>;
+
+  void start(const OpenedEntry& open, std::vector<Receipt> receipts, Priority priority, Settled done);
+  [[nodiscard]] std::vector<const Peer*> willing() const;
+  /// How long a neighbour is waited for before another is asked too.
+  [[nodiscard]] Nanos patience(const Flight& flight) const;
+  /// False once the flight has nothing more to wait for.
+  bool advance(Flights::iterator flight);
+  bool is_mute(const Flight& flight, DeviceId holder);
+  void ask(Flights::iterator flight, DeviceId holder);
+  void on_outcome(Flight& flight, DeviceId holder, const Replicator::Outcome& outcome);
+  void settle(Flights::iterator flight, bool in_doubt);
+  void catch_up();
+  void rest();
+  Record& record_of(DeviceId neighbour);
+
+  Context& context_;
+  LogStore& store_;
+  Replicator& replicator_;
+  const net::Surroundings& surroundings_;
+  const Holder& holder_;
+  std::map<DeviceId, Record> records_;
+  Flights flights_;  ///< Oldest first, but for one in the background.
+  Deadline look_at_;
+  Nanos round_trip_ = 0;
+  // Of the pass over entries that are short of copies:
+  std::pair<LogId, Seq> cursor_;
+  bool catching_up_ = false;
+  Deadline catch_up_at_;
+  Nanos rest_ = 0;
+};
+
+}  // namespace meshtime

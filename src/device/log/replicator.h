@@ -1,0 +1,93 @@
+// The one way that entries move: send another device some that it lacks, and learn what it has.
+#pragma once
+
+#include "device/log/batch.h"
+#include "device/log/log_store.h"
+#include "device/log/messages.h"
+#include "device/net/forwarder.h"
+
+namespace meshtime {
+
+/// Its users say to whom, and what is owed: neighbours, far holders, gateways, and this device's own disk.
+class Replicator {
+ public:
+  static constexpr std::size_t kMaxOpen = 192;
+  static constexpr std::size_t kMaxThreads = 32;
+
+  struct Job {
+    net::Heading heading;
+    Priority priority = Priority::bulk;
+    LogId log;
+    Request request;  ///< But for its log, nonce and entries.
+    /// The first of these go with it, as many as suit one message.
+    RangeSet owed;
+    /// Only an entry of so many stamps or more takes its receipts along, and on request the last.
+    std::size_t receipts_from = 0;
+    bool last_with_receipts = false;
+    Nanos patience = 0;
+  };
+
+  /// Everything in it is verified.
+  struct Outcome {
+    enum class End : std::uint8_t { answered, refused, silent };
+
+    End end = End::silent;
+    RangeSet sent;
+    Nanos round_trip = 0;
+    std::vector<Statement> statements;
+    std::optional<Receipt> receipt;
+    std::vector<StoredEntry> supplied;
+
+    /// Null if that device made none.
+    [[nodiscard]] const Statement* by(DeviceId signer) const;
+  };
+  /// Called once, unless the job is cancelled, and never from within `start`.
+  using Done = std::function<void(Outcome& outcome)>;
+  using Ticket = std::uint64_t;
+
+  Replicator(Context& context, LogStore& store, net::Forwarder& forwarder)
+      : context_(context), store_(store), forwarder_(forwarder) {}
+
+  /// With `entry`, that goes in place of any that are owed.
+  Ticket start(Job job, Done done, const OpenedEntry* entry = nullptr);
+  void cancel(Ticket ticket);
+  /// The places of a log that jobs with this rule have taken, or may still take.
+  [[nodiscard]] RangeSet in_flight(const LogId& log, net::Heading::Rule rule) const;
+
+  void on_reply(const net::Packet& packet);
+  void run();
+  [[nodiscard]] Deadline next_timer() const;
+
+ private:
+  struct Exchange {
+    Job job;
+    Done done;
+    std::vector<StoredEntry> entries;
+    RangeSet places;  ///< Of the entries, or of all that may still be read.
+    std::size_t bytes = 0;
+    Form form = Form::lean;
+    std::optional<std::uint8_t> serial;  ///< Once it has been sent.
+    Challenge challenge;
+    Uptime sent_at;
+    Deadline until;
+  };
+  using Partner = std::pair<net::Heading::Rule, DeviceId>;
+
+  void gather(Ticket ticket);
+  void transmit(Exchange& exchange);
+  Bytes encode(Exchange& exchange, Thread& thread);
+  [[nodiscard]] bool read_answer(const Exchange& exchange, Reader in, Outcome& outcome);
+  void finish(Ticket ticket, Outcome outcome);
+  /// Absent if the receiver is not known beforehand.
+  [[nodiscard]] static std::optional<Partner> partner_of(const net::Heading& heading);
+
+  Context& context_;
+  LogStore& store_;
+  net::Forwarder& forwarder_;
+  std::map<Ticket, Exchange> open_;
+  std::map<Partner, Thread> threads_;
+  Ticket last_ticket_ = 0;
+  std::uint8_t last_serial_ = static_cast<std::uint8_t>(context_.random.next());
+};
+
+}  // namespace meshtime

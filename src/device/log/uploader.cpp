@@ -1,0 +1,200 @@
+#include "device/log/uploader.h"
+
+#include <algorithm>
+
+namespace meshtime {
+namespace {
+
+/// After an outage devices begin over this long, and so do the holders of a missing device's copies.
+constexpr Nanos kStartSpread = 10 * kSecond;
+/// Entries wait for company: the first this long, and the next for the longer span.
+constexpr Nanos kFirstGather = kSecond;
+constexpr Nanos kGatherOnMains = 3 * kSecond;
+constexpr Nanos kGatherOnBattery = 8 * kSecond;
+/// Behind this many entries, new ones and checkpoints go ahead.
+constexpr Seq kLongBacklog = 64;
+/// An answer that is later than this has waited in queues.
+constexpr Nanos kEasyDelay = 2 * kSecond;
+constexpr Nanos kLongestRest = 40 * kSecond;
+constexpr std::size_t kMaxEditions = 16;
+
+enum Urgency : std::uint8_t { kNone, kReview, kSecondArchive, kJournal, kAdopted, kEarlier, kSurvey, kCurrent, kLive };
+
+}  // namespace
+
+Uploader::Upload& Uploader::upload_of(const LogId& log) {
+  const bool current = log.device == context_.self() && log.boot == context_.boot();
+  return uploads_.try_emplace(log, Upload{.surveyed = current, .ripe = store_.state(log).end}).first->second;
+}
+
+void Uploader::review_all() {
+  survey_at_ = context_.now + kSurveyEvery;
+  for (const auto& [log, state] : store_.own_logs()) {
+    if (uploads_.contains(log)) uploads_[log].surveyed = false;
+    upload_of(log);
+  }
+}
+
+void Uploader::on_round(const net::Advert& advert) {
+  if (!store_.loaded()) return;
+  if (editions_.size() == kMaxEditions && !editions_.contains(advert.gateway)) editions_.erase(editions_.begin());
+  const auto [edition, first] = editions_.try_emplace(advert.gateway, advert.edition);
+  if (std::exchange(edition->second, advert.edition) != advert.edition || context_.now >= survey_at_) {
+    review_all();
+    rest(context_.random.below(kStartSpread));
+  }
+  const std::vector<const net::Route*> usable = archives_.usable();
+  const auto is_nearer = [&](const net::Route* other) {
+    return std::ranges::all_of(usable, [&](const net::Route* able) { return other->advert.hops < able->advert.hops; });
+  };
+  const Outlet outlet = usable.empty() ? Outlet::none : std::ranges::any_of(routes_.ranked(), is_nearer) ? Outlet::further : Outlet::nearest;
+  if (std::exchange(outlet_, outlet) != outlet) {
+    // Cables often fail and return together. The last to fail, or the first back, must not draw the whole mine.
+    rest_until_ = context_.now + context_.random.below(kStartSpread) + (outlet == Outlet::further ? net::Routes::kOverdueAfter : 0);
+    journals_at_ = context_.now + kNoHurry + context_.random.below(kNoHurry);
+  }
+  for (const net::Missing& missing : advert.missing) {
+    // A neighbour that is heard here sends its own, with all their receipts.
+    if (missing.device == context_.self() || (!missing.alive && context_.peer(missing.device) != nullptr)) continue;
+    for (const auto& [log, state] : store_.logs_of(missing.device)) adopt(log);
+  }
+  look_at_ = context_.now;
+}
+
+void Uploader::adopt(const LogId& log) {
+  if (uploads_.size() >= kMaxAdopted + static_cast<std::size_t>(std::ranges::distance(store_.own_logs())) || uploads_.contains(log)) return;
+  upload_of(log).second_at = context_.now;
+  look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
+}
+
+void Uploader::on_entry(const LogId& log) {
+  if (editions_.empty()) return;
+  upload_of(log);
+  if (log.stream == Stream::journal && context_.now >= journal_hurried_until_) return;
+  ripen_at_.no_later_than(std::max(context_.now + kFirstGather, ripened_ + (context_.on_battery() ? kGatherOnBattery : kGatherOnMains)));
+}
+
+void Uploader::on_copy_lost() {
+  for (auto& [log, upload] : uploads_) upload.second_at.no_later_than(context_.now + kStartSpread);
+}
+
+void Uploader::on_checkpoint(const Checkpoint& checkpoint) {
+  checkpoint_ = checkpoint;
+  if (!editions_.empty()) look_at_ = context_.now;
+}
+
+RangeSet Uploader::unarchived(const LogId& log) const {
+  const LogState& state = store_.state(log);
+  return state.sendable() - held_once(state.copies, Copy::Kind::archive) - held_once(state.copies, Copy::Kind::collector);
+}
+
+Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload, const std::vector<const net::Route*>& routes) {
+  const LogState& state = store_.state(log);
+  const bool own = log.device == context_.self();
+  const RangeSet in_flight = replicator_.in_flight(log, net::Heading::Rule::inward);
+  const RangeSet owed = (unarchived(log) & RangeSet(0, upload.ripe)) - in_flight;
+  if (!upload.surveyed) return {upload.surveying ? kNone : owed.empty() && log.boot != context_.boot() ? kReview : kSurvey, log};
+  if (log.stream == Stream::journal && !owed.empty()) {
+    if (!own || context_.now < journal_hurried_until_) return {kAdopted, log, owed, routes[0]};
+    if (context_.now >= journals_at_) return {kJournal, log, owed, routes[0]};
+  } else if (!owed.empty()) {
+    if (owed.first() >= upload.live_from && owed.count() > kLongBacklog) upload.live_from = owed.end() - kLongBacklog / 4;
+    const RangeSet live = owed & RangeSet(upload.live_from, kMaxSeq);
+    const bool current = log.boot == context_.boot();
+    if (!live.empty()) return {current ? kLive : own ? kEarlier : kCurrent, log, live, routes[0]};
+    return {current ? kCurrent : own ? kEarlier : kAdopted, log, owed, routes[0]};
+  }
+  const RangeSet once = state.sendable() - safely_archived(state.copies) - unarchived(log) - in_flight;
+  if (upload.second_at.due(context_.now)) upload.second_end = state.end;
+  if (once.empty() || upload.second_at.due(context_.now)) upload.second_at.clear();
+  if (!once.empty()) upload.second_at.no_later_than(context_.now + kNoHurry);
+  for (const net::Route* route : routes) {
+    const Copy* copy = state.copy_at(route->advert.gateway, Copy::Kind::archive);
+    // The nearest passes on even what it has already, if it has a partner.
+    const bool passes_on = copy == nullptr || (partnered_ && route == routes[0]);
+    const RangeSet lacked = (passes_on ? once : once - copy->held) & RangeSet(0, upload.second_end);
+    if (!lacked.empty()) return {kSecondArchive, log, lacked, route};
+  }
+  return {};
+}
+
+bool Uploader::start_next() {
+  const std::vector<const net::Route*> routes = archives_.usable();
+  if (routes.empty()) return false;
+  const auto done = [this](const LogId& log) {
+    ++out_;
+    return [this, log](const Archives::Result& result) { on_result(log, result); };
+  };
+  if (checkpoint_ && (context_.now >= checkpoint_at_ || unarchived(checkpoint_->log).count() > kLongBacklog)) {
+    checkpoint_at_ = context_.now + kNoHurry;
+    archives_.send({.priority = Priority::health, .log = checkpoint_->log, .request = {.checkpoint = encode_checkpoint(*checkpoint_)}},
+                   *routes[0], [this, sent = *std::exchange(checkpoint_, std::nullopt)](const Archives::Result& result) {
+                     if (!result.answered && !checkpoint_) checkpoint_ = sent;
+                   });
+  }
+  Choice best;
+  for (auto next = uploads_.begin(); next != uploads_.end();) {
+    auto& [log, upload] = *next++;
+    Choice choice = choose_for(log, upload, routes);
+    const bool ended = log.device == context_.self() ? !store_.logs().contains(log) : choice.urgency == kNone && out_ == 0;
+    if (choice.urgency > best.urgency) best = std::move(choice);
+    if (ended && best.log != log) uploads_.erase(std::prev(next));
+  }
+  if (best.urgency == kNone) {
+    if (context_.now >= journals_at_) journals_at_ = context_.now + kNoHurry + context_.random.below(kNoHurry);
+    return false;
+  }
+  if (best.route != nullptr) {
+    archives_.send({.log = best.log, .owed = best.owed}, *best.route, done(best.log));
+    return true;
+  }
+  uploads_.at(best.log).surveying = true;
+  return archives_.survey(best.log, {}, [this, log = best.log, then = done(best.log)](const Archives::Result& result) {
+    upload_of(log).surveying = false;
+    upload_of(log).surveyed = result.answered;
+    then(result);
+  });
+}
+
+void Uploader::on_result(const LogId& log, const Archives::Result& result) {
+  const bool was_full = out_-- >= window_;
+  look_at_ = context_.now;
+  if (!result.answered) {
+    window_ = 1;
+    return rest(context_.random.below(kSecond << std::min(archives_.failures(), 5)));
+  }
+  if (result.sent.empty()) return;
+  partnered_ = (result.sent - safely_archived(store_.state(log).copies)).empty() && result.fresh.size() > 1;
+  if (result.delay < kEasyDelay) {
+    window_ = std::min(window_ + (was_full ? 1 : 0), kWidestWindow);
+  } else if (window_ > 1) {
+    --window_;
+  } else {
+    rest(std::min(2 * (result.delay - kEasyDelay), kLongestRest));
+  }
+}
+
+void Uploader::run() {
+  if (!next_timer().due(context_.now)) return;
+  look_at_.clear();
+  if (ripen_at_.due(context_.now) || context_.now >= journals_at_) {
+    if (ripen_at_.due(context_.now)) ripened_ = context_.now;
+    ripen_at_.clear();
+    for (auto& [log, upload] : uploads_) upload.ripe = store_.state(log).end;
+  }
+  // What a batch takes is known only once it has been read, so the next waits for that.
+  if (out_ < window_ && start_next() && out_ < window_) look_at_ = context_.now + 50 * kMillisecond;
+}
+
+Deadline Uploader::next_timer() const {
+  const std::optional<Uptime> due = std::min(look_at_, ripen_at_).when();
+  return due ? std::max(*due, rest_until_) : Deadline();
+}
+
+std::optional<int> Uploader::flowing() const {
+  const std::vector<const net::Route*> routes = archives_.usable();
+  if (routes.empty() || archives_.failures() > 0 || outlet_ != Outlet::nearest) return std::nullopt;
+  return routes[0]->advert.hops;
+}
+
+}  // namespace meshtime

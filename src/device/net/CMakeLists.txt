@@ -1,0 +1,1 @@
+meshtime_library(net mt_roster)

@@ -1,0 +1,184 @@
+#include "device/net/forwarder.h"
+
+#include <algorithm>
+
+namespace meshtime::net {
+namespace {
+
+using Rule = Heading::Rule;
+using Topic = Packet::Topic;
+
+/// In usual messages.
+constexpr std::size_t kQueueBeforeRefusing = 4;
+
+std::size_t size_of(const Packet& packet) {
+  return 16 + packet.body.size() + 3 * (packet.behind.size() + packet.heading.ahead.size());
+}
+
+}  // namespace
+
+void Forwarder::send(Packet packet) { route({std::move(packet), context_.now + kLongestWait}); }
+
+void Forwarder::on_message(DeviceId from, ByteView message) {
+  for (Reader in(message); !in.rest().empty();) {
+    Packet packet = read_packet(in);
+    if (!in.ok() || from == context_.self() || from >= context_.roster().size()) return;
+    if (packet.topic == Topic::request) packet.behind.push_back(from);
+    const bool direct = packet.heading.rule == Rule::along && packet.heading.ahead.empty() && packet.behind.size() < 2;
+    packet.priority = std::max(packet.priority, direct ? Priority::stamps : Priority::health);
+    if (packet.topic == Topic::health) {
+      arrived_.push_back(std::move(packet));
+    } else if (contains(packet.behind, context_.self()) || contains(packet.heading.ahead, context_.self()) ||
+               is_padded(packet)) {
+      fail(packet);
+    } else {
+      send(std::move(packet));
+    }
+  }
+}
+
+/// A relay could make a short way look long by adding names to it. But then some sound device on the path
+/// finds a neighbour of its own several places back. Two places are allowed, as links at the edge of range
+/// come and go.
+bool Forwarder::is_padded(const Packet& packet) const {
+  if (packet.heading.rule != Rule::away || packet.behind.size() <= 2) return false;
+  return std::any_of(packet.behind.begin(), packet.behind.end() - 2, [&](DeviceId device) {
+    const Peer* peer = context_.peer(device);
+    return peer != nullptr && !peer->vehicle;
+  });
+}
+
+std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
+  const Packet& packet = waiting.packet;
+  const Heading& heading = packet.heading;
+  if (!heading.ahead.empty()) {
+    const bool open = waiting.tried.empty() && context_.peer(heading.ahead.front()) != nullptr;
+    return open ? std::optional(Step{heading.ahead.front()}) : std::nullopt;
+  }
+  if (waiting.tried.size() >= kMaxTries || packet.behind.size() + 1 >= kMaxPath) return std::nullopt;
+  if (heading.rule == Rule::away) {
+    const auto next = surroundings_.furthest(packet.behind.back(), packet.behind, heading.lane.number, waiting.tried);
+    return next ? std::optional(Step{*next}) : std::nullopt;
+  }
+  if (packet.topic == Topic::request && !packet.behind.empty() && context_.is_vehicle(context_.self())) return std::nullopt;
+  Path not_to = waiting.tried;
+  not_to.insert(not_to.end(), packet.behind.begin(), packet.behind.end());
+  return routes_.step(heading.gateway, heading.lane, not_to);
+}
+
+void Forwarder::route(Waiting waiting) {
+  Packet& packet = waiting.packet;
+  const Heading& heading = packet.heading;
+  const bool away = heading.rule == Rule::away && heading.ahead.empty();
+  const bool here = heading.rule == Rule::inward ? heading.gateway == context_.self()
+                    : away                       ? heading.onward == 0 || packet.behind.size() >= kMaxHopsAway
+                                                 : heading.ahead.empty();
+  const std::optional<Step> step = here ? std::nullopt : next_step(waiting);
+  // Just after a start, anywhere would be taken for the end of the tunnel.
+  if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
+    return arrived_.push_back(std::move(packet));
+  if (!step || queued(packet.priority, false) + size_of(packet) > kMaxQueuedBytes) return fail(packet);
+  waiting.tried.push_back(step->to);
+  waiting.token = 0;
+  queue_.push_back(std::move(waiting));
+  stirred_ = true;
+}
+
+void Forwarder::fail(const Packet& packet) {
+  if (packet.topic == Topic::request) send(packet.reply(Topic::failure));
+}
+
+void Forwarder::cancel(std::uint8_t serial) {
+  const auto own = std::ranges::find_if(queue_, [&](const Waiting& one) {
+    return one.packet.topic == Topic::request && one.packet.serial == serial && one.packet.behind.empty();
+  });
+  if (own == queue_.end()) return;
+  if (own->token != 0 && std::ranges::count(queue_, own->token, &Waiting::token) > 1) return;
+  if (own->token != 0) context_.air.cancel(own->token);
+  queue_.erase(own);
+}
+
+void Forwarder::on_delivery(const Delivery& delivery) {
+  Queue ended;
+  for (auto next = queue_.begin(); next != queue_.end();) {
+    if (const auto one = next++; one->token == delivery.token) ended.splice(ended.end(), queue_, one);
+  }
+  if (delivery.delivered || ended.empty()) return;
+  routes_.note_failure(ended.front().tried.back());
+  for (Waiting& one : ended) route(std::move(one));
+}
+
+std::size_t Forwarder::queued(Priority priority, bool inward_only) const {
+  std::size_t bytes = 0;
+  for (const Waiting& one : queue_) {
+    if (one.packet.priority == priority && (!inward_only || one.packet.heading.rule == Rule::inward))
+      bytes += size_of(one.packet);
+  }
+  return bytes;
+}
+
+void Forwarder::hand_over(Queue::iterator first) {
+  const Priority priority = first->packet.priority;
+  const DeviceId to = first->tried.back();
+  const auto same_way = [&](const Waiting& one) { return one.packet.priority == priority && one.tried.back() == to; };
+  const bool alone = priority == Priority::stamps;
+  if (!alone && std::ranges::any_of(queue_, [&](const Waiting& one) { return one.token != 0 && same_way(one); }))
+    return;
+  std::vector<Waiting*> going{&*first};
+  std::size_t bytes = size_of(first->packet);
+  for (auto other = std::next(first); !alone && other != queue_.end(); ++other) {
+    if (!same_way(*other)) continue;
+    if ((bytes += size_of(other->packet)) > context_.usual_bytes()) break;
+    going.push_back(&*other);
+  }
+  Writer out;
+  for (const Waiting* one : going) {
+    Packet onward = one->packet;
+    Heading& heading = onward.heading;
+    if (!heading.ahead.empty()) heading.ahead.erase(heading.ahead.begin());
+    if (heading.rule == Rule::away) heading.onward -= std::min(heading.onward, surroundings_.distance(to));
+    if (heading.rule == Rule::inward) heading.lane.sideways = routes_.is_sideways(heading.gateway, to);
+    write_packet(out, onward, one == going.back());
+  }
+  const bool asks = first->packet.topic == Topic::request;
+  if (!context_.air.send({MessageKind::record, priority, to, out.take(), last_token_ + 1, alone && asks, alone && !asks})) {
+    lacks_room_ = true;
+    if (context_.peer(to) != nullptr) return;
+    // It has gone out of reach.
+    for (Waiting* one : going) one->until = context_.now;
+    return;
+  }
+  ++last_token_;
+  for (Waiting* one : going) one->token = last_token_;
+}
+
+void Forwarder::run() {
+  for (; !arrived_.empty(); arrived_.pop_front()) deliver_(std::move(arrived_.front()));
+  stirred_ = lacks_room_ = false;
+  for (auto one = queue_.begin(); one != queue_.end(); ++one) {
+    if (one->token == 0 && context_.now < one->until) hand_over(one);
+  }
+  for (auto next = queue_.begin(); next != queue_.end();) {
+    const auto one = next++;
+    if (context_.now < one->until) continue;
+    if (const std::uint64_t token = one->token; token != 0) {
+      context_.air.cancel(token);
+      for (Waiting& other : queue_) other.token = other.token == token ? 0 : other.token;
+    }
+    const Packet packet = std::move(one->packet);
+    queue_.erase(one);
+    fail(packet);
+    stirred_ = true;
+  }
+  // Only packets that go inward push back, as those that go opposite ways would wait for each other.
+  const bool room = queued(Priority::bulk, true) < kQueueBeforeRefusing * context_.usual_bytes();
+  if (std::exchange(accepting_, room) != room) context_.air.set_accepting(Priority::bulk, room);
+}
+
+Deadline Forwarder::next_timer() const {
+  Deadline next = arrived_.empty() && !stirred_ ? Deadline() : context_.now;
+  for (const Waiting& one : queue_) next.no_later_than(one.until);
+  return next;
+}
+
+}  // namespace meshtime::net

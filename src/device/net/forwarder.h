@@ -1,0 +1,66 @@
+// Takes each packet one hop further, whichever way it is going.
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "device/net/packet.h"
+#include "device/net/surroundings.h"
+
+namespace meshtime::net {
+
+/// Packets for the same neighbour share a message. While records for a gateway queue here, the radio refuses
+/// more, so a backlog stays with its issuers. A request that cannot go on is answered with a failure.
+class Forwarder {
+ public:
+  /// In each class. The last relay before a lone gateway carries the whole mine's health.
+  static constexpr std::size_t kMaxQueuedBytes = 96'000;
+  /// A packet is given up once this many neighbours have not taken it.
+  static constexpr std::size_t kMaxTries = 4;
+  static constexpr Nanos kLongestWait = 60 * kSecond;
+
+  /// `deliver` gets the packets that end here. It is called only from `run`.
+  Forwarder(Context& context, Routes& routes, const Surroundings& surroundings,
+            std::function<void(Packet)> deliver)
+      : context_(context), routes_(routes), surroundings_(surroundings), deliver_(std::move(deliver)) {}
+
+  void send(Packet packet);
+  /// Takes back a request of this device's, if it has not left.
+  void cancel(std::uint8_t serial);
+  void on_message(DeviceId from, ByteView message);
+  void on_delivery(const Delivery& delivery);
+  void run();
+  [[nodiscard]] Deadline next_timer() const;
+  [[nodiscard]] bool lacks_room() const { return lacks_room_; }
+
+ private:
+  struct Waiting {
+    Packet packet;
+    Uptime until;
+    Path tried;               ///< The last is the neighbour that it is for.
+    std::uint64_t token = 0;  ///< Of its message, while the radio has that.
+  };
+  using Queue = std::list<Waiting>;
+
+  /// Finds the next hop, or ends the packet's way here.
+  void route(Waiting waiting);
+  [[nodiscard]] std::optional<Step> next_step(const Waiting& waiting) const;
+  [[nodiscard]] bool is_padded(const Packet& packet) const;
+  void fail(const Packet& packet);
+  /// Hands the radio this packet, and those behind it that go the same way.
+  void hand_over(Queue::iterator first);
+  [[nodiscard]] std::size_t queued(Priority priority, bool inward_only) const;
+
+  Context& context_;
+  Routes& routes_;
+  const Surroundings& surroundings_;
+  std::function<void(Packet)> deliver_;
+  Queue queue_;
+  std::list<Packet> arrived_;
+  std::uint64_t last_token_ = 0;
+  bool accepting_ = true;
+  bool lacks_room_ = false;
+  bool stirred_ = false;  ///< A packet has been queued since the radio was last offered them.
+};
+
+}  // namespace meshtime::net

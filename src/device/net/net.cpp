@@ -1,0 +1,44 @@
+#include "device/net/net.h"
+
+namespace meshtime::net {
+
+void Net::follow_roster() {
+  if (!context_.is_gateway(context_.self())) return gateway.reset();
+  if (!gateway) gateway.emplace(context_);
+  gateway->peers.refresh();
+}
+
+void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
+  if (kind == MessageKind::record) return forwarder.on_message(from, body);
+  if (body.empty() || from == context_.self()) return;
+  if (static_cast<Notice>(body[0]) == Notice::neighbours) return surroundings.on_list(from, body.subspan(1));
+  const std::optional<Advert> advert = decode_advert(body.subspan(1));
+  const Route* begun = advert ? routes.hear(from, *advert) : nullptr;
+  if (begun == nullptr) return;
+  wave.on_round(*begun);
+  owner_.on_round(begun->advert);
+}
+
+void Net::deliver(Packet packet) {
+  if (packet.topic != Packet::Topic::health) return owner_.on_packet(std::move(packet));
+  if (packet.heading.gateway != context_.self()) return wave.take(packet);
+  if (gateway) gateway->on_health(packet);
+}
+
+void Net::run() {
+  if (const auto advert = gateway ? gateway->run(owner_.health, owner_.date) : std::nullopt) {
+    routes.originate(*advert);
+    owner_.on_round(*advert);
+  }
+  surroundings.run();
+  routes.run();
+  wave.run(owner_.health);
+  forwarder.run();
+}
+
+Deadline Net::next_timer() const {
+  return std::min({surroundings.next_timer(), routes.next_timer(), wave.next_timer(), forwarder.next_timer(),
+                   gateway ? gateway->next_timer() : Deadline()});
+}
+
+}  // namespace meshtime::net

@@ -1,0 +1,40 @@
+// A device's part in carrying packets and health through the mine. No I/O.
+#pragma once
+
+#include "device/net/gateway.h"
+
+namespace meshtime::net {
+
+/// Not thread-safe. What comes from other devices is untrusted.
+class Net {
+ public:
+  struct Owner {
+    std::function<void(Packet)> on_packet;        ///< A request, an answer or a failure that ends here.
+    std::function<void(const Advert&)> on_round;  ///< A gateway has begun a round.
+    std::function<Health()> health;
+    std::function<Nanos()> date;  ///< The device's best guess at the time.
+  };
+
+  Net(Context& context, Owner owner) : context_(context), owner_(std::move(owner)) { follow_roster(); }
+
+  /// Takes on or gives up a gateway's work, as the roster says.
+  void follow_roster();
+  void on_message(DeviceId from, MessageKind kind, ByteView body);
+  void run();
+  [[nodiscard]] Deadline next_timer() const;
+
+ private:
+  void deliver(Packet packet);
+
+  Context& context_;
+  Owner owner_;
+
+ public:
+  Surroundings surroundings{context_};
+  Routes routes{context_};
+  Forwarder forwarder{context_, routes, surroundings, [this](Packet packet) { deliver(std::move(packet)); }};
+  HealthWave wave{context_, routes, forwarder};
+  std::optional<Gateway> gateway;
+};
+
+}  // namespace meshtime::net

@@ -1,0 +1,159 @@
+#include "device/net/surroundings.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace meshtime::net {
+namespace {
+
+/// Links at the edge of range come and go, which is not worth telling.
+constexpr Nanos kForgetAfter = 20 * kSecond;
+constexpr Nanos kTellWithin = 3 * kSecond;
+constexpr int kTellings = 4;
+
+// In the units of `overlap`.
+constexpr double kCostOfPoor = 8;
+constexpr double kCostOfLeftBehind = 2;
+/// Only breaks ties, as anybody can forge a list.
+constexpr double kWorthOfBeyond = 0.05;
+
+}  // namespace
+
+void Surroundings::on_awake() {
+  const Nanos gap = context_.now - std::exchange(awake_at_, context_.now);
+  if (gap > std::max(2 * kSecond, 4 * context_.air.beacon_period())) listening_since_ = context_.now;
+  if (context_.now >= refresh_at_) refresh();
+}
+
+bool Surroundings::knows_all() const {
+  return listened() >= std::max(4 * kSecond, 6 * context_.air.beacon_period());
+}
+
+bool Surroundings::knows_places() const {
+  const auto told = [](const Known& known) { return known.hears.has_value(); };
+  return knows_all() && listened() >= 4 * kTellWithin &&
+         (vehicle_ || listened() >= 20 * kTellWithin || std::ranges::all_of(known_, told));
+}
+
+const Surroundings::Known* Surroundings::find(DeviceId device) const {
+  const auto found = std::ranges::find(known_, device, &Known::device);
+  return found == known_.end() ? nullptr : &*found;
+}
+
+void Surroundings::refresh() {
+  const Uptime now = context_.now;
+  refresh_at_ = now + kSecond / 2;
+  bool changed = false;
+  for (const Peer& peer : context_.air.peers()) {
+    if (const auto known = std::ranges::find(known_, peer.device, &Known::device); known != known_.end()) {
+      known->in_reach = now;
+    } else if (!peer.vehicle && known_.size() < kMaxKnown) {
+      known_.push_back({peer.device, now});
+      changed = true;
+    }
+  }
+  const Nanos keep = vehicle_ ? 0 : kForgetAfter;
+  if (std::erase_if(known_, [&](const Known& known) { return now - known.in_reach > keep; }) == 0 && !changed)
+    return;
+  locate_all();
+  tell_soon();
+}
+
+/// Nobody needs a vehicle's list, which only serves to ask for others.
+void Surroundings::tell_soon() {
+  trickle_.reset(kTellWithin, vehicle_ ? 1 : kTellings, context_.now, context_.random);
+}
+
+void Surroundings::locate_all() {
+  const auto hears = [](const Known& one, const Known& other) {
+    return one.hears && contains(*one.hears, other.device);
+  };
+  for (Known& known : known_) {
+    known.shared = 0;
+    for (std::size_t i = 0; i < known_.size(); ++i) {
+      // Until its own list comes, the others' lists say who hears it.
+      const Known& other = known_[i];
+      if (&other == &known || (known.hears ? hears(known, other) : !other.hears || hears(other, known)))
+        known.shared |= std::uint64_t{1} << i;
+    }
+    const auto is_beyond = [&](DeviceId device) { return device != context_.self() && find(device) == nullptr; };
+    known.beyond = known.hears ? static_cast<int>(std::ranges::count_if(*known.hears, is_beyond)) : 0;
+  }
+}
+
+void Surroundings::on_list(DeviceId from, ByteView list) {
+  Reader in(list);
+  std::vector<DeviceId> hears = read_devices(in, kMaxKnown);
+  const std::uint64_t lacked = in.varint();
+  if (!in.done() || context_.peer(from) == nullptr) return;
+  const auto place = static_cast<std::size_t>(std::ranges::find(hears, context_.self()) - hears.begin());
+  if (place < hears.size() && (lacked >> place & 1U) != 0 && context_.now >= remind_at_) {
+    remind_at_ = context_.now + kTellWithin;
+    trickle_.reset(kTellWithin / 2, 1, context_.now, context_.random);
+  }
+  const auto known = std::ranges::find(known_, from, &Known::device);
+  if (known != known_.end() && std::exchange(known->hears, hears) != hears) locate_all();
+}
+
+void Surroundings::run() {
+  if (!trickle_.take(context_.now, context_.random)) return;
+  Writer out;
+  out.byte(static_cast<std::uint8_t>(Notice::neighbours));
+  out.varint(known_.size());
+  std::uint64_t lacked = 0;
+  for (std::size_t i = 0; i < known_.size(); ++i) {
+    out.varint(known_[i].device);
+    lacked |= known_[i].hears ? 0 : std::uint64_t{1} << i;
+  }
+  out.varint(lacked);
+  if (vehicle_ && lacked == 0) return;
+  if (!context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = out.take()}))
+    tell_soon();
+}
+
+double Surroundings::overlap(DeviceId one, DeviceId other) const {
+  const Known* first = find(one);
+  const Known* second = find(other);
+  if (first == nullptr) return 8;
+  const std::uint64_t both = first->shared & (second == nullptr ? ~0ULL : second->shared);
+  return std::popcount(both) / std::max(1.0, static_cast<double>(known_.size()) / 8);
+}
+
+double Surroundings::cost(const Peer& peer, DeviceId other) const {
+  const Known* known = find(peer.device);
+  const Nanos silence = context_.now - peer.heard;
+  const Nanos period = context_.air.beacon_period();
+  const bool poor = peer.vehicle || peer.flagged || silence > 8 * period;
+  const bool left_behind = vehicle_ && silence > period * 5 / 4;
+  return overlap(peer.device, other) + (poor ? kCostOfPoor : 0) + (left_behind ? kCostOfLeftBehind : 0) +
+         kCostOfPoor * std::max(0, 35 - peer.success_percent) / 100 -
+         kWorthOfBeyond * (known == nullptr ? 0 : std::min(known->beyond, 8));
+}
+
+std::size_t Surroundings::distance(DeviceId device) const {
+  const Known* known = find(device);
+  if (known == nullptr) return 0;
+  const std::size_t unheard = known_.size() - static_cast<std::size_t>(std::popcount(known->shared));
+  const std::size_t crowd = std::max(known_.size(), known->hears ? known->hears->size() : 0);
+  return std::min<std::size_t>(4, (8 * unheard + crowd / 2) / crowd);
+}
+
+std::optional<DeviceId> Surroundings::furthest(std::optional<DeviceId> away_from, const Path& behind,
+                                               std::uint8_t detour, const Path& not_to) const {
+  std::optional<DeviceId> best;
+  double least = 0;
+  for (const Peer& peer : context_.air.peers()) {
+    const Known* known = find(peer.device);
+    if (known == nullptr || !known->hears || contains(not_to, peer.device)) continue;
+    const auto is_near = [&](DeviceId earlier) { return earlier == peer.device || contains(*known->hears, earlier); };
+    if (behind.empty() ? known->beyond == 0 : std::ranges::any_of(behind, is_near)) continue;
+    const auto chance = static_cast<double>(detour == 0 ? 0 : mix(peer.device * 256ULL + detour) % 5);
+    const double sum = cost(peer, away_from.value_or(peer.device)) + cost(peer, peer.device) / 2 + chance;
+    if (best && sum >= least) continue;
+    best = peer.device;
+    least = sum;
+  }
+  return best;
+}
+
+}  // namespace meshtime::net

@@ -1,0 +1,67 @@
+// Where the neighbours lie, as far as can be told without a map.
+#pragma once
+
+#include "device/net/context.h"
+#include "device/net/trickle.h"
+
+namespace meshtime::net {
+
+/// The fewer of this device's neighbours another one hears, the further away it is, and two that hear
+/// different ones lie on different sides. So each fixed device tells the others whom it hears. The lists are
+/// not signed, and only guide choices.
+class Surroundings {
+ public:
+  static constexpr std::size_t kMaxKnown = 64;
+
+  explicit Surroundings(Context& context) : context_(context), listening_since_(context.now) {}
+
+  /// Called at least once for each beacon, which shows whether the device has been frozen.
+  void on_awake();
+  void on_list(DeviceId from, ByteView list);
+  void run();
+  [[nodiscard]] Deadline next_timer() const { return trickle_.next_timer(); }
+
+  /// How long the device has listened since it started, or was last frozen.
+  [[nodiscard]] Nanos listened() const { return context_.now - listening_since_; }
+  /// Any neighbour would have been heard by now.
+  [[nodiscard]] bool knows_all() const;
+  /// It has also had time to learn where they lie.
+  [[nodiscard]] bool knows_places() const;
+
+  /// The share of the neighbours that hear both of these, times eight. An accident that takes those is the
+  /// least that could take this device and the two.
+  [[nodiscard]] double overlap(DeviceId one, DeviceId other) const;
+  /// That, and more for a neighbour that is unlikely to answer or to stay.
+  [[nodiscard]] double cost(const Peer& peer, DeviceId other) const;
+  /// About how far away it is, in quarters of the range. At the end of a tunnel the answer is too small.
+  [[nodiscard]] std::size_t distance(DeviceId device) const;
+  /// The neighbour that lies furthest from here and from `away_from`, and hears none of `behind`. With none
+  /// behind, it must hear somebody new. Each `detour` but 0 leads through some others than the best.
+  [[nodiscard]] std::optional<DeviceId> furthest(std::optional<DeviceId> away_from, const Path& behind,
+                                                 std::uint8_t detour, const Path& not_to = {}) const;
+
+ private:
+  struct Known {
+    DeviceId device = 0;
+    Uptime in_reach;  ///< When it last was.
+    std::optional<std::vector<DeviceId>> hears;
+    std::uint64_t shared = 0;  ///< A bit for each neighbour that it hears too, and for itself.
+    int beyond = 0;            ///< How many of its neighbours cannot be heard here.
+  };
+
+  [[nodiscard]] const Known* find(DeviceId device) const;
+  void refresh();
+  void locate_all();
+  void tell_soon();
+
+  Context& context_;
+  std::vector<Known> known_;  ///< The fixed neighbours.
+  Trickle trickle_;
+  Uptime listening_since_;
+  Uptime awake_at_ = context_.now;
+  Uptime refresh_at_;
+  Uptime remind_at_;  ///< No neighbour can have the list told again before this.
+  bool vehicle_ = context_.is_vehicle(context_.self());
+};
+
+}  // namespace meshtime::net
