@@ -13,7 +13,7 @@ void Cable::follow(bool up) {
     port_.device().set_cable(up, platform_.now());
   }
   for (const std::uint64_t token : std::exchange(refused_, {}))
-    port_.device().on_archived(token, false, platform_.now());
+    port_.device().on_archived(token, std::nullopt, platform_.now());
 }
 
 void Cable::archive(ArchiveBatch batch) {

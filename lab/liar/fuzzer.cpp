@@ -20,7 +20,7 @@ class Fuzzer final : public Forger {
     std::uint8_t& byte = frame.bytes[1 + random().next() % (frame.bytes.size() - 1)];
     byte = static_cast<std::uint8_t>(byte + (absurd_ ? random().next() : 1));
     if (absurd_ && random().below(4) == 0) frame.bytes.resize(1 + random().next() % frame.bytes.size());
-    frames().push_back({std::move(frame.bytes), frame.kind, frame.stamp_token, {}});
+    frames().push_back({std::move(frame)});
   }
 
  private:
@@ -109,7 +109,7 @@ class Fuzzer final : public Forger {
     if (turn()) beacon.leans = {beacon.leans.datum + fine(), beacon.leans.truth + fine()};
     count(beacon.depth, kUnknownDepth);
     count(beacon.timing.slot, kMaxSlots - 1, kNoSlot);
-    flag(beacon.timing.sleeps);
+    flag(beacon.timing.in_turn);
     flag(beacon.timing.in_turn);
     if (turn()) beacon.busy = ~beacon.busy.value_or(0);
   }

@@ -7,6 +7,7 @@
 #include "common/base/disk.h"
 #include "device/log/range_set.h"
 #include "device/net/context.h"
+#include "device/record/layout.h"
 
 namespace meshtime {
 
@@ -35,6 +36,16 @@ class ArchiveTally {
     if (witnessed_.contains(seq) || first_witness_.try_emplace(seq, holder).first->second == holder) return;
     first_witness_.erase(seq);
     witnessed_.add({seq, seq + 1});
+  }
+  /// For an archive that keeps every row, and checks none.
+  Holding add(const ArchiveBatch& batch) {
+    for (const Row& row : batch.rows) {
+      const auto place = parse_place(row.key);
+      if (place && place->kind == RowPlace::Kind::entry) add_entry(place->seq);
+      if (const auto receipt = place && place->kind == RowPlace::Kind::receipt ? decode_receipt(row.value) : std::nullopt)
+        add_receipt(receipt->seq, receipt->holder);
+    }
+    return holding(batch.log);
   }
   /// Returns what was known of the span.
   RangeSet forget(RangeSet::Range span) {

@@ -84,10 +84,8 @@ void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_ho
   const LogState& state = store_.state(log);
   const bool lopsided = is_lopsided(state, places.first()) || is_lopsided(state, places.end() - 1);
   const Nanos calm = 10 * context_.air.hop_time(context_.usual_bytes());
-  Replicator::Job job{.heading = {.rule = net::Heading::Rule::away,
-                                  .ahead = {first_hop},
-                                  .onward = kDistance + (lopsided ? kFurtherIfLopsided : 0),
-                                  .lane = {detour_}},
+  const net::Heading heading{net::Heading::Rule::away, {first_hop}, 0, kDistance + (lopsided ? kFurtherIfLopsided : 0), {detour_}};
+  Replicator::Job job{.heading = heading,
                       .log = log,
                       .owed = places,
                       .receipts_from = kStampsWorthReceipts,

@@ -65,7 +65,7 @@ void HolderWatch::list_contacts() {
     if (contacts_.size() < kMaxContacts) contacts_.try_emplace(key, Contact{way, now, ask_at});
   };
   const bool vehicle = context_.is_vehicle(context_.self());
-  for (const Peer& peer : context_.air.peers()) {
+  for (const RadioPeer& peer : context_.peers()) {
     if (!peer.vehicle) add({kNear, peer.device}, {peer.device}, now);
   }
   for (const auto& [log, state] : store_.own_logs()) {
@@ -81,20 +81,25 @@ void HolderWatch::list_contacts() {
       add(key, copy.way, now + (notice_for(key) != nullptr ? kLongestWait : kAskEvery / 2 + context_.random.below(kAskEvery / 2)));
     }
   }
-  std::erase_if(contacts_, [&](auto& known) {
-    auto& [key, contact] = known;
-    const bool there = key.first != kNear || context_.peer(key.second) != nullptr;
-    if (there) contact.in_reach = now;
-    if (!there && std::exchange(contact.sure, false) && holds_any(key)) contact.ask_at = now;
-    const Nanos silence = std::min(now - contact.in_reach, surroundings_.listened());
-    if (key.first != kNear) return !contact.asking && !holds_any(key);
-    if (contact.asking || silence < (vehicle ? kVehicleRest : kGoneAfter)) return false;
-    if (vehicle || context_.air.peers().size() >= kWantedReceipts || !holds_any(key)) {
-      if (!vehicle) give_up(key);
-      return true;
-    }
-    return false;
-  });
+  for (auto next = contacts_.begin(); next != contacts_.end();) {
+    const auto known = next++;
+    if (!is_gone(known->first, known->second)) continue;
+    if (!vehicle) give_up(known->first);
+    contacts_.erase(known);
+  }
+}
+
+bool HolderWatch::is_gone(const Key& key, Contact& contact) {
+  if (key.first != kNear) return !contact.asking && !holds_any(key);
+  if (context_.peer(key.second) != nullptr) {
+    contact.in_reach = context_.now;
+  } else if (contact.sure && holds_any(key)) {
+    doubt(key.second);
+  }
+  const Nanos silence = std::min(context_.now - contact.in_reach, surroundings_.listened());
+  if (contact.asking) return false;
+  if (context_.is_vehicle(context_.self())) return silence >= kVehicleRest;
+  return silence >= kGoneAfter && (context_.peers().size() >= kWantedReceipts || !holds_any(key));
 }
 
 void HolderWatch::give_up(const Key& key) {
@@ -169,15 +174,15 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
 }
 
 void HolderWatch::confirm_if_ready() {
-  const bool anybody = !context_.air.peers().empty();
+  const bool anybody = !context_.peers().empty();
   if (!anybody && !context_.time.answer(context_.time.counter()).time) in_touch_since_.reset();
   else if (!in_touch_since_) in_touch_since_ = context_.now;
   const Nanos in_touch = in_touch_since_ ? context_.now - *in_touch_since_ : 0;
-  const bool all_answered = std::ranges::all_of(context_.air.peers(), [&](const Peer& peer) {
+  const bool all_answered = std::ranges::all_of(context_.peers(), [&](const RadioPeer& peer) {
     const auto contact = contacts_.find({kNear, peer.device});
     return contact == contacts_.end() || contact->second.answered;
   });
-  const bool heard_all = surroundings_.knows_all() || context_.air.peers().size() + 1 >= context_.roster().size();
+  const bool heard_all = surroundings_.knows_all() || context_.peers().size() + 1 >= context_.roster().size();
   if ((heard_all && all_answered) || in_touch >= kLongestWait) context_.neighbours_asked = true;
   // A neighbour whose beacons have not yet been heard has its chance.
   const bool ready = anybody && all_answered && in_touch >= 2 * context_.air.beacon_period() && !restorer_.lacks_a_head();

@@ -52,6 +52,8 @@ class HolderWatch {
   using Key = std::pair<Copy::Kind, DeviceId>;
 
   void list_contacts();
+  /// Notes whether it is in reach. True if it is no longer worth asking.
+  bool is_gone(const Key& key, Contact& contact);
   [[nodiscard]] bool holds_any(const Key& key) const;
   [[nodiscard]] const Acknowledgement* notice_for(const Key& key) const;
   void ask(const Key& key, Contact& contact);

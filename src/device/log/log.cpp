@@ -154,7 +154,7 @@ Log::Log(Identity identity, Owner owner, Uptime now, CopyLimits limits)
 Log::~Log() = default;
 
 Log::Parts& Log::begin(Uptime now) {
-  parts_->context.now = now;
+  parts_->context.enter(now);
   parts_->network.surroundings.on_awake();
   return *parts_;
 }

@@ -30,9 +30,9 @@ NearCopies::Record& NearCopies::record_of(DeviceId neighbour) {
 
 void NearCopies::on_started(DeviceId neighbour) { record_of(neighbour).mute_until = {}; }
 
-std::vector<const Peer*> NearCopies::willing() const {
-  std::vector<const Peer*> peers;
-  for (const Peer& peer : context_.air.peers()) {
+std::vector<const RadioPeer*> NearCopies::willing() const {
+  std::vector<const RadioPeer*> peers;
+  for (const RadioPeer& peer : context_.peers()) {
     const auto record = records_.find(peer.device);
     if (record == records_.end() || context_.now >= record->second.left_alone_until) peers.push_back(&peer);
   }
@@ -73,8 +73,8 @@ bool NearCopies::is_mute(const Flight& flight, DeviceId holder) {
 }
 
 bool NearCopies::advance(Flights::iterator flight) {
-  std::vector<const Peer*> left = willing();
-  std::erase_if(left, [&](const Peer* peer) { return std::ranges::count(flight->receipts, peer->device, &Receipt::holder) > 0; });
+  std::vector<const RadioPeer*> left = willing();
+  std::erase_if(left, [&](const RadioPeer* peer) { return std::ranges::count(flight->receipts, peer->device, &Receipt::holder) > 0; });
   const bool everybody = surroundings_.knows_all() || flight->receipts.size() + 1 >= context_.roster().size();
   if (flight->receipts.size() >= kWantedReceipts) return false;
   if (everybody && (left.empty() || (left.size() == 1 && is_mute(*flight, left[0]->device)))) return false;
@@ -86,10 +86,10 @@ bool NearCopies::advance(Flights::iterator flight) {
     const Uptime until = asked.at + (asked.ticket ? patience(*flight) : kAskAgainAfter << std::min(asked.failures, 5));
     if (context_.now < until) next.no_later_than(until);
     if (asked.ticket && context_.now < until) hoped.push_back(asked.holder);
-    if (asked.ticket || context_.now < until) std::erase_if(left, [&](const Peer* peer) { return peer->device == asked.holder; });
+    if (asked.ticket || context_.now < until) std::erase_if(left, [&](const RadioPeer* peer) { return peer->device == asked.holder; });
   }
   look_at_.no_later_than(next);
-  const auto cost = [&](const Peer* peer) {
+  const auto cost = [&](const RadioPeer* peer) {
     const Record& record = record_of(peer->device);
     const auto asked = std::ranges::find(flight->asks, peer->device, &Ask::holder);
     const int failures = (asked == flight->asks.end() ? 0 : asked->failures) + (record.full ? 2 : 0);

@@ -66,7 +66,7 @@ class NearCopies {
   using Flights = std::list<Flight>;
 
   void start(const OpenedEntry& open, std::vector<Receipt> receipts, Priority priority, Settled done);
-  [[nodiscard]] std::vector<const Peer*> willing() const;
+  [[nodiscard]] std::vector<const RadioPeer*> willing() const;
   /// How long a neighbour is waited for before another is asked too.
   [[nodiscard]] Nanos patience(const Flight& flight) const;
   /// False once the flight has nothing more to wait for.

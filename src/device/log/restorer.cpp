@@ -17,7 +17,7 @@ void Restorer::add(DeviceId holder, const Holding& holding, bool vital) {
 void Restorer::repair(const LogId& log) {
   const LogState& state = store_.state(log);
   if (log.stream != Stream::stamps || state.damaged().empty()) return;
-  for (const Peer& peer : context_.air.peers()) {
+  for (const RadioPeer& peer : context_.peers()) {
     const auto same = [&](const Task& task) { return task.holder == peer.device && task.holding.log == log; };
     if (const auto old = std::ranges::find_if(tasks_, same); old != tasks_.end()) {
       old->holding.held = old->repair ? old->holding.held | state.damaged() : old->holding.held;

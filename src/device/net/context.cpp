@@ -52,10 +52,17 @@ std::vector<PublicKey> Context::live_keys(DeviceId device) const {
   return live;
 }
 
-const Peer* Context::peer(DeviceId device) const {
-  const std::span<const Peer> peers = air.peers();
-  const auto found = std::ranges::find(peers, device, &Peer::device);
-  return found == peers.end() ? nullptr : &*found;
+const std::vector<RadioPeer>& Context::peers() const {
+  if (!std::exchange(peers_known_, true)) {
+    const std::span<const RadioPeer> heard = air.peers();
+    peers_.assign(heard.begin(), heard.end());
+  }
+  return peers_;
+}
+
+const RadioPeer* Context::peer(DeviceId device) const {
+  const auto found = std::ranges::find(peers(), device, &RadioPeer::device);
+  return found == peers_.end() ? nullptr : &*found;
 }
 
 std::size_t Context::usual_bytes() const {

@@ -41,6 +41,11 @@ class Context {
  public:
   Context(Identity identity, Air& radio, Uptime start);
 
+  /// Begins each call.
+  void enter(Uptime at) {
+    now = at;
+    peers_known_ = false;
+  }
   /// Takes a newer roster, and the key to sign with under it.
   void set_credentials(RosterPtr roster, const KeyPair& key);
 
@@ -54,8 +59,10 @@ class Context {
   [[nodiscard]] bool is_vehicle(DeviceId device) const;
   [[nodiscard]] Signature sign(ByteView message) const { return scheme().sign(identity_.key, message); }
   [[nodiscard]] std::vector<PublicKey> live_keys(DeviceId device) const;
+  /// The neighbours in reach, which stay the same for the whole of a call.
+  [[nodiscard]] const std::vector<RadioPeer>& peers() const;
   /// Null unless the device is in reach.
-  [[nodiscard]] const Peer* peer(DeviceId device) const;
+  [[nodiscard]] const RadioPeer* peer(DeviceId device) const;
   /// How long a message should grow. Each costs an answer over every hop, and holds up those behind it.
   [[nodiscard]] std::size_t usual_bytes() const;
 
@@ -72,6 +79,8 @@ class Context {
 
  private:
   Identity identity_;
+  mutable std::vector<RadioPeer> peers_;
+  mutable bool peers_known_ = false;
 };
 
 /// Devices, each a neighbour of the one before.

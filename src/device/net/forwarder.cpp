@@ -43,7 +43,7 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
 bool Forwarder::is_padded(const Packet& packet) const {
   if (packet.heading.rule != Rule::away || packet.behind.size() <= 2) return false;
   return std::any_of(packet.behind.begin(), packet.behind.end() - 2, [&](DeviceId device) {
-    const Peer* peer = context_.peer(device);
+    const RadioPeer* peer = context_.peer(device);
     return peer != nullptr && !peer->vehicle;
   });
 }

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "device/net/context.h"
+#include "device/net/health.h"
 
 namespace meshtime::net {
 

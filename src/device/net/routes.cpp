@@ -144,9 +144,9 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
 
 std::optional<Step> Routes::step_from_vehicle(Lane lane, std::span<const DeviceId> not_to) const {
   // It has moved since it heard the advert, so it takes whoever it hears now.
-  std::vector<Peer> heard(context_.air.peers().begin(), context_.air.peers().end());
-  std::erase_if(heard, [&](const Peer& each) { return each.vehicle || contains(not_to, each.device); });
-  const auto rank = [&](const Peer& each) {
+  std::vector<RadioPeer> heard = context_.peers();
+  std::erase_if(heard, [&](const RadioPeer& each) { return each.vehicle || contains(not_to, each.device); });
+  const auto rank = [&](const RadioPeer& each) {
     const Nanos silence = context_.now - each.heard;
     return std::tuple(silence / (2 * kSecond), lane.avoids(each.device), silence);
   };

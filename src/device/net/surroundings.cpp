@@ -44,7 +44,7 @@ void Surroundings::refresh() {
   const Uptime now = context_.now;
   refresh_at_ = now + kSecond / 2;
   bool changed = false;
-  for (const Peer& peer : context_.air.peers()) {
+  for (const RadioPeer& peer : context_.peers()) {
     if (const auto known = std::ranges::find(known_, peer.device, &Known::device); known != known_.end()) {
       known->in_reach = now;
     } else if (!peer.vehicle && known_.size() < kMaxKnown) {
@@ -119,7 +119,7 @@ double Surroundings::overlap(DeviceId one, DeviceId other) const {
   return std::popcount(both) / std::max(1.0, static_cast<double>(known_.size()) / 8);
 }
 
-double Surroundings::cost(const Peer& peer, DeviceId other) const {
+double Surroundings::cost(const RadioPeer& peer, DeviceId other) const {
   const Known* known = find(peer.device);
   const Nanos silence = context_.now - peer.heard;
   const Nanos period = context_.air.beacon_period();
@@ -142,7 +142,7 @@ std::optional<DeviceId> Surroundings::furthest(std::optional<DeviceId> away_from
                                                std::uint8_t detour, const Path& not_to) const {
   std::optional<DeviceId> best;
   double least = 0;
-  for (const Peer& peer : context_.air.peers()) {
+  for (const RadioPeer& peer : context_.peers()) {
     const Known* known = find(peer.device);
     if (known == nullptr || !known->hears || contains(not_to, peer.device)) continue;
     const auto is_near = [&](DeviceId earlier) { return earlier == peer.device || contains(*known->hears, earlier); };

@@ -32,7 +32,7 @@ class Surroundings {
   /// least that could take this device and the two.
   [[nodiscard]] double overlap(DeviceId one, DeviceId other) const;
   /// That, and more for a neighbour that is unlikely to answer or to stay.
-  [[nodiscard]] double cost(const Peer& peer, DeviceId other) const;
+  [[nodiscard]] double cost(const RadioPeer& peer, DeviceId other) const;
   /// About how far away it is, in quarters of the range. At the end of a tunnel the answer is too small.
   [[nodiscard]] std::size_t distance(DeviceId device) const;
   /// The neighbour that lies furthest from here and from `away_from`, and hears none of `behind`. With none
