@@ -24,7 +24,7 @@ class DeviceCore final : public Core {
   void flush(Counter now) override { device_.flush(now); }
   void offer_roster(ByteView updates, Counter now) override { device_.offer_roster(updates, now); }
   void set_cable(bool up, Counter now) override { device_.set_cable(up, now); }
-  void on_archived(std::uint64_t token, const std::optional<Holding>& holding, Counter now) override {
+  void on_archived(std::uint64_t token, const std::optional<LogHolding>& holding, Counter now) override {
     device_.on_archived(token, holding, now);
   }
   void on_cable(ByteView bytes, Counter now) override { device_.on_cable(bytes, now); }

@@ -217,7 +217,7 @@ void Station::take_cable() {
   Cable& cable = *cable_;
   if (!cable.archiving.empty() && cable.archiving.front().at == cable.next_due()) {
     const std::uint64_t token = cable.archiving.front().what.token;
-    std::optional<Holding> holding;
+    std::optional<LogHolding> holding;
     if (ArchiveBatch& batch = cable.archiving.front().what; cable.up) {
       holding = cable.tallies[batch.log].add(batch);
       cable.archived.push_back({now_, std::move(batch)});

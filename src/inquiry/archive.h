@@ -47,6 +47,7 @@ class Archive {
   [[nodiscard]] const std::filesystem::path& folder() const;
   /// Saves the newer of `other` and the roster in use. Throws if it is another mine's. Not thread-safe.
   void keep_roster(const RosterPtr& other);
+  [[nodiscard]] std::filesystem::path volume_file(DeviceId device) const;
   /// Throws SourceLost if others keep the device's volume open for a minute.
   [[nodiscard]] VolumeWriter writer(DeviceId device) const;
   /// Adds those that it does not list yet.
@@ -59,7 +60,6 @@ class Archive {
   [[nodiscard]] KeyPair own_key() const;
 
  private:
-  [[nodiscard]] std::filesystem::path volume_file(DeviceId device) const;
   [[nodiscard]] std::filesystem::path notes_folder(DeviceId device) const;
   void use_roster(const RosterPtr& other);
   void require_folder() const;

@@ -99,7 +99,7 @@ void Archiver::on_partner_answer(DeviceId from, ByteView body) {
   finish_if_done(found->first);
 }
 
-void Archiver::on_archived(std::uint64_t token, const std::optional<Holding>& holding) {
+void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>& holding) {
   const auto found = pending_.find(token);
   if (found == pending_.end()) return;
   Pending& pending = found->second;

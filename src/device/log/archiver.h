@@ -25,7 +25,7 @@ class Archiver {
   void on_partner_request(DeviceId from, ByteView body);
   void on_partner_answer(DeviceId from, ByteView body);
   /// `holding` is absent if the archive has failed.
-  void on_archived(std::uint64_t token, const std::optional<Holding>& holding);
+  void on_archived(std::uint64_t token, const std::optional<LogHolding>& holding);
 
   void run();
   [[nodiscard]] Deadline next_timer() const;

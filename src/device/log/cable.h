@@ -6,13 +6,13 @@
 
 #include "common/base/disk.h"
 #include "device/log/range_set.h"
-#include "device/net/context.h"
+#include "device/net/cable_message.h"
 #include "device/record/layout.h"
 
 namespace meshtime {
 
 /// What a disk or an archive has of one log.
-struct Holding {
+struct LogHolding {
   LogId log;
   RangeSet held;  ///< Whole and durable.
   RangeSet thin;  ///< Those of an archive's entries of stamps that have fewer than two receipts.
@@ -28,7 +28,7 @@ struct ArchiveBatch {
   RangeSet::Range recheck;
 };
 
-/// Works out a `Holding` from an archive's entries and receipts, given in any order.
+/// Works out a `LogHolding` from an archive's entries and receipts, given in any order.
 class ArchiveTally {
  public:
   void add_entry(Seq seq) { held_.add({seq, seq + 1}); }
@@ -38,7 +38,7 @@ class ArchiveTally {
     witnessed_.add({seq, seq + 1});
   }
   /// For an archive that keeps every row, and checks none.
-  Holding add(const ArchiveBatch& batch) {
+  LogHolding add(const ArchiveBatch& batch) {
     for (const Row& row : batch.rows) {
       const auto place = parse_place(row.key);
       if (place && place->kind == RowPlace::Kind::entry) add_entry(place->seq);
@@ -55,7 +55,7 @@ class ArchiveTally {
     first_witness_.erase(first_witness_.lower_bound(span.first), first_witness_.lower_bound(span.end));
     return had;
   }
-  [[nodiscard]] Holding holding(const LogId& log) const {
+  [[nodiscard]] LogHolding holding(const LogId& log) const {
     return {log, held_, log.stream == Stream::stamps ? held_ - witnessed_ : RangeSet()};
   }
 

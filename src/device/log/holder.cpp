@@ -151,7 +151,7 @@ Statement Holder::state(const Task& task) const {
     return statement;
   }
   for (const auto& [log, state] : store_.logs_of(asked.device)) statement.logs.push_back({log, state.stored});
-  std::ranges::sort(statement.logs, std::greater(), [&](const Holding& one) { return store_.state(one.log).order; });
+  std::ranges::sort(statement.logs, std::greater(), [&](const LogHolding& one) { return store_.state(one.log).order; });
   statement.logs.resize(std::min(statement.logs.size(), kMaxInventory));
   return statement;
 }

@@ -152,7 +152,7 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
   const Acknowledgement* told = inventory ? nullptr : notice_for(key);
   bool lost = false;
   for (const auto& [log, state] : store_.own_logs()) {
-    const auto listed = std::ranges::find(statement.logs, log, &Holding::log);
+    const auto listed = std::ranges::find(statement.logs, log, &LogHolding::log);
     if (listed == statement.logs.end() && (!inventory || statement.logs.size() == kMaxInventory)) continue;
     const RangeSet held = listed == statement.logs.end() ? RangeSet() : listed->held;
     const Copy* before = state.copy_at(key.second, key.first);
@@ -160,7 +160,7 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
     if (key.first == kNear && before == nullptr && state.copy_at(key.second, Copy::Kind::far) != nullptr) continue;
     store_.note_copy(log, {key.second, key.first, held, key.first == kNear ? net::Path() : contact.way});
   }
-  for (const Holding& holding : statement.logs) {
+  for (const LogHolding& holding : statement.logs) {
     if (inventory && key.first == kNear && holding.log.device == context_.self())
       restorer_.add(key.second, holding, !contact.answered);
   }

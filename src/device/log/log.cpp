@@ -273,7 +273,7 @@ void Log::inherit(const Log& last, Uptime now) {
   set_cable(last.parts_->cable_up, now);
 }
 
-void Log::on_archived(std::uint64_t token, const std::optional<Holding>& holding, Uptime now) {
+void Log::on_archived(std::uint64_t token, const std::optional<LogHolding>& holding, Uptime now) {
   if (Parts& parts = begin(now); parts.archiver) parts.archiver->on_archived(token, holding);
   finish();
 }

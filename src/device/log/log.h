@@ -69,7 +69,7 @@ class Log {
   void set_collector(DeviceId collector, const KeyPair& key);
   /// Takes on what the driver told the log that this one replaces.
   void inherit(const Log& last, Uptime now);
-  void on_archived(std::uint64_t token, const std::optional<Holding>& holding, Uptime now);
+  void on_archived(std::uint64_t token, const std::optional<LogHolding>& holding, Uptime now);
   void on_archive_changed(Uptime now);
   std::optional<DeviceId> on_cable(ByteView bytes, Uptime now);
   [[nodiscard]] std::optional<MineReport> mine_report(Uptime now) const;

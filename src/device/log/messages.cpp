@@ -92,7 +92,7 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
     said.varint(statement.short_by);
   }
   if (lists) said.varint(statement.logs.size());
-  for (const Holding& holding : statement.logs) {
+  for (const LogHolding& holding : statement.logs) {
     if (lists) write_short_log(said, holding.log);
     holding.held.write(said);
     holding.thin.write(said);
@@ -112,7 +112,7 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
   }
   const bool lists = (flags & kListsLogs) != 0;
   statement.logs.resize(lists ? in.varint(kMaxInventory) : 1);
-  for (Holding& holding : statement.logs)
+  for (LogHolding& holding : statement.logs)
     holding = {lists ? read_short_log(in) : challenge.log, RangeSet::read(in), RangeSet::read(in)};
   const Bytes text = covered(challenge, start.first(start.size() - in.rest().size()));
   bool sound = false;

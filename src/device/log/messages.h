@@ -40,7 +40,7 @@ struct Statement {
   /// Of a request that went away from its sender: how it came, and how much further it should have gone.
   net::Path way;
   std::size_t short_by = 0;
-  std::vector<Holding> logs;
+  std::vector<LogHolding> logs;
 };
 
 /// Ties a statement to the request that it answers, so that no other will pass for it.

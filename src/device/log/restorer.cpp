@@ -4,7 +4,7 @@
 
 namespace meshtime {
 
-void Restorer::add(DeviceId holder, const Holding& holding, bool vital) {
+void Restorer::add(DeviceId holder, const LogHolding& holding, bool vital) {
   const auto same = [&](const Task& task) { return task.holder == holder && task.holding.log == holding.log; };
   const Task task{holder, holding, vital};
   if (const auto old = std::ranges::find_if(tasks_, same); old != tasks_.end()) {

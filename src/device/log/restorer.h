@@ -17,7 +17,7 @@ class Restorer {
       : context_(context), store_(store), replicator_(replicator), on_abandoned_(std::move(on_abandoned)) {}
 
   /// Fetches whatever of this log the holder has and this disk lacks. Retry keys wait for it if it is `vital`.
-  void add(DeviceId holder, const Holding& holding, bool vital);
+  void add(DeviceId holder, const LogHolding& holding, bool vital);
   /// Asks the neighbours in turn for the lost entries of any log.
   void repair(const LogId& log);
   void run();
@@ -32,7 +32,7 @@ class Restorer {
  private:
   struct Task {
     DeviceId holder = 0;
-    Holding holding;
+    LogHolding holding;
     bool vital = false;
     bool repair = false;  ///< The holder has not said that it has these.
     int failures = 0;     ///< In a row.

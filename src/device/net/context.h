@@ -6,19 +6,10 @@
 #include "common/base/codec.h"
 #include "common/base/random.h"
 #include "device/mac/air.h"
+#include "device/net/cable_message.h"
 #include "device/timekeeper/timekeeper.h"
 
-namespace meshtime {
-
-inline constexpr std::size_t kMaxCableBytes = 64'000;
-
-/// From one gateway to another. It may be lost, repeated or late.
-struct CableMessage {
-  DeviceId to = 0;
-  Bytes bytes;
-};
-
-namespace net {
+namespace meshtime::net {
 
 /// MACs that only the holders of two keys can make.
 class Macs {
@@ -98,5 +89,4 @@ bool contains(const Range& range, const Value& value) {
 /// The first byte of a message for every neighbour.
 enum class Notice : std::uint8_t { advert, neighbours };
 
-}  // namespace net
-}  // namespace meshtime
+}  // namespace meshtime::net

@@ -310,7 +310,7 @@ void Device::set_collector(DeviceId collector, const KeyPair& key, Counter now) 
   impl_->log.set_collector(collector, key);
 }
 
-void Device::on_archived(std::uint64_t token, const std::optional<Holding>& holding, Counter now) {
+void Device::on_archived(std::uint64_t token, const std::optional<LogHolding>& holding, Counter now) {
   impl_->log.on_archived(token, holding, impl_->enter(now));
   impl_->drain(now);
 }

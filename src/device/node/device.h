@@ -101,7 +101,7 @@ class Device {
   /// With the key of a collector in the roster, this gateway's word is enough for records to be erased.
   void set_collector(DeviceId collector, const KeyPair& key, Counter now);
   /// `holding` is what the archive has of the batch's log, once the batch is durable. It is absent on failure.
-  void on_archived(std::uint64_t token, const std::optional<Holding>& holding, Counter now);
+  void on_archived(std::uint64_t token, const std::optional<LogHolding>& holding, Counter now);
   /// The archive may have lost something. Every device then asks what it has.
   void on_archive_changed(Counter now);
   /// The bytes are untrusted. Returns the gateway that they are from, if they are sound.

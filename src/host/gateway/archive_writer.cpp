@@ -1,92 +1,26 @@
 #include "host/gateway/archive_writer.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <chrono>
-#include <map>
-
-#include "common/base/memory_rows.h"
-#include "inquiry/intake.h"
 
 namespace meshtime {
 namespace {
 
-constexpr auto kRetryAfter = std::chrono::seconds(5);
+constexpr auto kLookEvery = std::chrono::seconds(3);
+/// Somebody may be putting a backup in its place.
+constexpr auto kBeginAgainAfter = std::chrono::seconds(30);
 
-class BatchRows final : public inquiry::Rows {
- public:
-  explicit BatchRows(const std::vector<ArchiveBatch>& batches) {
-    for (const ArchiveBatch& batch : batches) apply_request(rows_, {.puts = batch.rows});
-  }
-  std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& /*damaged*/) override {
-    return read_range(rows_, range);
-  }
-
- private:
-  MemoryRows rows_;
-};
-
-bool holds_all(const std::vector<LogSpan>& safe, const ArchiveBatch& batch) {
-  return std::all_of(batch.rows.begin(), batch.rows.end(), [&](const Row& row) {
-    const auto place = parse_place(row.key);
-    return !place || std::any_of(safe.begin(), safe.end(), [&](const LogSpan& span) {
-      return span.log == place->log && span.first <= place->seq && place->seq < span.end;
-    });
-  });
+/// Of the path, or else of the nearest folder above it.
+std::uint64_t file_system_of(std::filesystem::path path) {
+  struct stat found {};
+  while (stat(path.c_str(), &found) != 0 && path.has_relative_path()) path = path.parent_path();
+  return found.st_dev;
 }
 
 }  // namespace
-
-/// An open archive. What it throws means that the archive as a whole takes no writes.
-class ArchiveWriter::Worker {
- public:
-  Worker(ArchiveWriter& writer, const RosterPtr& roster, std::string name)
-      : writer_(writer), name_(std::move(name)), archive_(prepared(writer.path_, *roster)) {
-    archive_.keep_roster(roster);
-    archive_.add_sources({inquiry::taken_now("gateway", name_)});
-  }
-
-  /// Answers each batch, unless it throws. `batches` then keeps those that it has not.
-  void take(std::vector<ArchiveBatch>& batches, const RosterPtr& roster) {
-    if (roster->version() > archive_.roster()->version()) archive_.keep_roster(roster);
-    while (!batches.empty()) {
-      const auto issuer = issuer_of(batches[0].rows.at(0).key);
-      const auto others = std::stable_partition(
-          batches.begin(), batches.end(),
-          [&](const ArchiveBatch& each) { return issuer_of(each.rows.at(0).key) == issuer; });
-      std::vector<ArchiveBatch> of_issuer(batches.begin(), others);
-      const bool durable = take_one_issuer(of_issuer);
-      batches.erase(batches.begin(), others);
-      writer_.answer(std::move(of_issuer), durable);
-    }
-  }
-
- private:
-  static const std::filesystem::path& prepared(const std::filesystem::path& path, const Roster& roster) {
-    inquiry::Archive::create(path, roster);
-    return path;
-  }
-
-  bool take_one_issuer(const std::vector<ArchiveBatch>& batches) {
-    try {
-      BatchRows rows(batches);
-      const std::vector<LogSpan> safe = inquiry::Intake(archive_).take(rows, name_);
-      return std::all_of(batches.begin(), batches.end(),
-                         [&](const ArchiveBatch& each) { return holds_all(safe, each); });
-    } catch (const inquiry::SourceLost& busy) {
-      spdlog::warn("the archive: {}", busy.what());
-    } catch (const DatabaseError& error) {
-      if (!error.damage) throw;
-      spdlog::error("the archive: {}", error.what());
-    }
-    return false;
-  }
-
-  ArchiveWriter& writer_;
-  std::string name_;
-  inquiry::Archive archive_;
-};
 
 ArchiveWriter::ArchiveWriter(std::filesystem::path archive, Port& port, Platform& platform, Archived archived)
     : path_(std::move(archive)),
@@ -109,24 +43,53 @@ ArchiveWriter::~ArchiveWriter() {
 
 void ArchiveWriter::add(ArchiveBatch batch) {
   std::unique_lock lock(mutex_);
-  if (waiting_.size() >= kMaxWaiting) return answer({std::move(batch)}, false);
+  if (waiting_.size() >= kMaxWaiting) return answer({std::move(batch)}, {});
   roster_ = port_.device().roster();
   waiting_.push_back(std::move(batch));
   lock.unlock();
   changed_.notify_one();
 }
 
-void ArchiveWriter::answer(std::vector<ArchiveBatch> batches, bool durable) {
-  mailbox_.post([this, done = std::move(batches), durable] {
-    for (const ArchiveBatch& batch : done) {
-      if (durable && archived_) archived_(batch);
-      port_.device().on_archived(batch.token, durable, platform_.now());
+void ArchiveWriter::answer(std::vector<ArchiveBatch> batches, std::vector<LogHolding> holdings) {
+  mailbox_.post([this, done = std::move(batches), holdings = std::move(holdings)] {
+    for (std::size_t i = 0; i < done.size(); ++i) {
+      if (!holdings.empty() && archived_) archived_(done[i]);
+      port_.device().on_archived(done[i].token, holdings.empty() ? std::nullopt : std::optional(holdings[i]), platform_.now());
     }
   });
 }
 
+void ArchiveWriter::open(const RosterPtr& roster, const std::string& name) {
+  if (file_system_ && !inquiry::Archive::exists(path_)) {
+    if (file_system_of(std::filesystem::absolute(path_)) != file_system_)
+      throw std::runtime_error(path_.string() + " has been unmounted");
+    if (std::chrono::steady_clock::now() - last_seen_ < kBeginAgainAfter)
+      throw std::runtime_error(path_.string() + " has gone, and will soon be begun again");
+  }
+  archive_.emplace(path_, roster, name);
+  if (std::exchange(file_system_, archive_->file_system()))
+    mailbox_.post([this] { port_.device().on_archive_changed(platform_.now()); });
+}
+
+void ArchiveWriter::write(std::vector<ArchiveBatch>& batches, const RosterPtr& roster) {
+  KeptArchive& archive = archive_.value();
+  if (const auto now = std::chrono::steady_clock::now(); now - last_seen_ >= kLookEvery) {
+    archive.require_same();
+    archive.inspect();
+    last_seen_ = now;
+  }
+  while (!batches.empty()) {
+    const DeviceId issuer = batches[0].log.device;
+    const auto others = std::stable_partition(batches.begin(), batches.end(), [&](const ArchiveBatch& each) { return each.log.device == issuer; });
+    std::vector<ArchiveBatch> of_issuer(batches.begin(), others);
+    std::vector<LogHolding> holdings = archive.take(of_issuer, roster);
+    batches.erase(batches.begin(), others);
+    answer(std::move(of_issuer), std::move(holdings));
+  }
+  if (archive.take_change()) mailbox_.post([this] { port_.device().on_archive_changed(platform_.now()); });
+}
+
 void ArchiveWriter::work(const std::string& name) {
-  std::optional<Worker> worker;
   std::vector<ArchiveBatch> batches;
   std::optional<std::string> trouble;  // Absent at first, and empty while all is well.
   for (std::unique_lock lock(mutex_); !stopping_;) {
@@ -136,10 +99,10 @@ void ArchiveWriter::work(const std::string& name) {
     lock.unlock();
     std::string problem;
     try {
-      if (!worker) worker.emplace(*this, roster, name);
-      worker->take(batches, roster);
+      if (!archive_) open(roster, name);
+      write(batches, roster);
     } catch (const std::runtime_error& error) {
-      worker.reset();
+      archive_.reset();
       problem = error.what();
     }
     if (std::exchange(trouble, problem) != problem) {
@@ -148,11 +111,7 @@ void ArchiveWriter::work(const std::string& name) {
       mailbox_.post([this, up = problem.empty()] { port_.device().set_cable(up, platform_.now()); });
     }
     lock.lock();
-    if (problem.empty()) {
-      changed_.wait(lock, [this] { return stopping_ || !waiting_.empty(); });
-    } else {
-      changed_.wait_for(lock, kRetryAfter, [this] { return stopping_; });
-    }
+    changed_.wait_for(lock, kLookEvery, [&] { return stopping_ || (problem.empty() && !waiting_.empty()); });
   }
 }
 

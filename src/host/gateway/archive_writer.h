@@ -6,11 +6,13 @@
 #include <thread>
 
 #include "host/daemon/platform.h"
+#include "host/gateway/kept_archive.h"
 #include "host/os/mailbox.h"
 
 namespace meshtime {
 
 /// It tells the device that its cable is up for as long as the archive takes writes, and answers each batch.
+/// An archive that has gone is begun again after a while, unless its file system has gone too.
 /// For use on the loop's thread.
 class ArchiveWriter {
  public:
@@ -29,15 +31,21 @@ class ArchiveWriter {
   void add(ArchiveBatch batch);
 
  private:
-  class Worker;
-
   void work(const std::string& name);
-  void answer(std::vector<ArchiveBatch> batches, bool durable);
+  void open(const RosterPtr& roster, const std::string& name);
+  /// Answers each batch, unless it throws. `batches` then keeps those that it has not.
+  void write(std::vector<ArchiveBatch>& batches, const RosterPtr& roster);
+  /// With no holdings, the batches have failed.
+  void answer(std::vector<ArchiveBatch> batches, std::vector<LogHolding> holdings);
 
   std::filesystem::path path_;
   Port& port_;
   Platform& platform_;
   Archived archived_;
+  // The thread's own.
+  std::optional<KeptArchive> archive_;
+  std::optional<std::uint64_t> file_system_;  ///< That the archive was last on.
+  std::chrono::steady_clock::time_point last_seen_;
   Mailbox mailbox_;
   std::mutex mutex_;
   std::condition_variable changed_;

@@ -1,0 +1,1 @@
+meshtime_library(transport mt_base)
