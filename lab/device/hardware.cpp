@@ -20,7 +20,7 @@ constexpr Nanos kLongestCatchUp = 50 * kMillisecond;
 
 void tell(News news) {
   news.pid = getpid();
-  while (write(kNewsFd, &news, sizeof news) < 0 && errno == EINTR) {
+  while (::write(kNewsFd, &news, sizeof news) < 0 && errno == EINTR) {
   }
 }
 
