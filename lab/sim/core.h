@@ -25,7 +25,8 @@ class Core {
   /// By default the stamp is never issued.
   virtual void stamp(const StampRequest& /*request*/, Counter /*now*/) {}
 
-  virtual void set_editor(const BeaconEditor& /*editor*/) {}
+  virtual void set_taps(const Taps& /*taps*/) {}
+  virtual void inject(const Parcel& /*parcel*/, Counter /*now*/) {}
   virtual void begin_stop(Counter /*now*/) {}
   [[nodiscard]] virtual bool may_stop(Counter /*now*/) const { return true; }
   virtual void add_key(const KeyPair& /*key*/, Counter /*now*/) {}

@@ -25,6 +25,7 @@ constexpr std::size_t kAmpleBytes = 150;
 constexpr std::int64_t kHurrySlots = 4;
 constexpr std::int64_t kRoomSlots = 24;
 constexpr std::int64_t kIntroductionSlots = 48;
+constexpr std::int64_t kRoundsToNameAGroup = 6;
 constexpr std::size_t kSureEchoes = 7;
 constexpr int kTurnsToCatchUp = 2;
 constexpr DeviceId kLargeMine = 1000;
@@ -177,6 +178,14 @@ Beacon Links::compose(const Speech& speech, bool for_all, Counter now) {
                 .depth_in_former = speech.claim.former && speech.claim.former->group == speech.sweep_group,
                 .leans = speech.leans,
                 .payload = speech.payload};
+  // Its readers have its bounds from the last turn, unless those were of another group.
+  if (beacon.timing.aside && regrouped_at_ <= last_turn_) {
+    for (auto* datum : {&beacon.claim.followed, &beacon.claim.former}) {
+      if (*datum) (*datum)->rulers = {};
+    }
+    beacon.claim.truth.reset();
+    beacon.leans = {};
+  }
   beacon.claim.device = self_.device;
   beacon.claim.boot = self_.boot;
   Writer sequence;
@@ -239,8 +248,12 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   const bool in_turn = now >= turn_;
   const Trend last_clock = std::exchange(clock_, speech.course.value_or(clock_));
   const Nanos jump = std::abs(centred(clock_.at(now.ns) - last_clock.at(now.ns), pace_.period));
-  const GroupId followed = speech.claim.followed ? speech.claim.followed->group : 0;
-  const bool regrouped = std::exchange(followed_, followed) != followed;
+  const auto groups = groups_of(speech.claim);
+  const bool regrouped = groups.first != groups_.first;
+  // A frame has room to name one group in full. Those who would need two are served out of turn.
+  if (regrouped && groups.second != GroupId{} && pace_.cramped) contacts_.require(followed_since_);
+  if (regrouped) followed_since_ = neighbourhood_.sent().latest() + 1;
+  if (std::exchange(groups_, groups) != groups) regrouped_at_ = now;
   const Counter last_due = turn_;
   // A new slot must be announced when all are listening, unless the device has just changed its group.
   if (in_turn || regrouped)
@@ -306,7 +319,9 @@ Room Links::room(const Claim& claim, Counter now) const {
   const bool more_to_spare = !ample && spare_ > kMostSpare / 4 * kRoundsForSpare;
   if (now < turn_)
     return {.bytes = kMaxPayloadBytes, .ample = ample, .more_to_spare = more_to_spare, .out_of_turn = true, .acknowledged = air_.scheduled};
-  return {std::min(bytes, kMaxPayloadBytes), ample, catching_up_ > 0, more_to_spare, false, air_.scheduled};
+  // A group that not all neighbours have heard of takes far more room.
+  const bool unsure = now - regrouped_at_ < kRoundsToNameAGroup * pace_.period || groups_of(claim) != groups_;
+  return {ample || !unsure ? std::min(bytes, kMaxPayloadBytes) : 0, ample, catching_up_ > 0, more_to_spare, false, air_.scheduled};
 }
 
 }  // namespace meshtime
