@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "device/uplink/cable.h"
+#include "device/log/cable.h"
 #include "lab/world/scenario.h"
 
 namespace meshtime::lab {
@@ -29,6 +29,7 @@ struct Cable {
   std::deque<Timed<Bytes>> arriving;
   std::vector<Timed<CableMessage>> sent;
   std::vector<Timed<ArchiveBatch>> archived;
+  std::map<LogId, ArchiveTally> tallies;  ///< What this gateway's archive has.
 
   [[nodiscard]] Nanos next_due() const {
     return std::min(archiving.empty() ? kForever : archiving.front().at,

@@ -219,9 +219,13 @@ void Station::take_cable() {
   Cable& cable = *cable_;
   if (!cable.archiving.empty() && cable.archiving.front().at == cable.next_due()) {
     const std::uint64_t token = cable.archiving.front().what.token;
-    if (cable.up) cable.archived.push_back({now_, std::move(cable.archiving.front().what)});
+    std::optional<LogHolding> holding;
+    if (ArchiveBatch& batch = cable.archiving.front().what; cable.up) {
+      holding = cable.tallies[batch.log].add(batch);
+      cable.archived.push_back({now_, std::move(batch)});
+    }
     cable.archiving.pop_front();
-    core_->on_archived(token, cable.up, counter(now_));
+    core_->on_archived(token, holding, counter(now_));
   } else {
     if (cable.up) core_->on_cable(cable.arriving.front().what, counter(now_));
     cable.arriving.pop_front();

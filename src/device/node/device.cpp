@@ -2,12 +2,11 @@
 
 #include <utility>
 
-#include "device/lineage/lineage.h"
 #include "device/links/links.h"
+#include "device/log/log.h"
 #include "device/mac/mac.h"
 #include "device/node/keeper_time.h"
 #include "device/node/restart.h"
-#include "device/node/uplink_wiring.h"
 #include "device/roster/membership.h"
 
 namespace meshtime {
@@ -38,10 +37,9 @@ class Device::Impl {
         clock(now),
         mac(mac_setup(restarts.identity()), clock),
         keeper(restarts.identity(), now, restarts.calendar(now)),
-        time(keeper, membership.roster(), restarts.identity().device),
-        lineage(restarts.identity(), time, now, restarts.limits()),
         last_call(now),
-        surface(restarts.identity(), keeper, lineage, last_call, restarts.calendar(now)),
+        time(keeper, membership.roster(), restarts.identity().device, last_call),
+        log(restarts.identity(), {time, mac, [this] { return health(); }, [this] { return restarts.calendar(last_call); }}, clock.now(), restarts.limits()),
         output(out) {
     drain_membership();
     drain(now);
@@ -78,9 +76,7 @@ class Device::Impl {
     asked.messages.clear();
     if (const auto turns = links.take_turns()) mac.set_turns(*turns);
     if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {
-      lineage.keep(
-          asked, [this](bool durable) { keeper.on_saved(durable, last_call); }, now);
-      if (!asked.accusations.empty()) surface.uplink.on_accusation(now);
+      log.keep(asked, [this](bool durable) { keeper.on_saved(durable, last_call); }, clock.now());
       move_all(asked.accusations, output.accusations);
     }
   }
@@ -89,13 +85,18 @@ class Device::Impl {
   void drain(Counter now) {
     enter(now);
     drain_keeper(now);
-    surface.drain(output, now);
-    LineageOutput& logged = lineage.output();
-    logged.frames.clear();
+    mac.poll(output.frames, output.listen);
+    const std::vector<Delivery> deliveries = mac.take_deliveries();
+    const bool freed = mac.take_freed();
+    for (const Delivery& delivery : deliveries) log.on_delivery(delivery, clock.now());
+    if (freed) log.on_room(clock.now());
+    if (freed || !deliveries.empty()) mac.poll(output.frames, output.listen);
+    LogOutput& logged = log.output();
+    move_all(logged.archive, output.archive);
+    move_all(logged.cable, output.cable);
     move_all(logged.disk, output.disk);
     for (const StampResult& result : logged.stamps) restarts.answered(result.ticket);
     move_all(logged.stamps, output.stamps);
-    mac.poll(output.frames, output.listen);
     keeper.links().set_air(mac.state());
   }
 
@@ -105,12 +106,11 @@ class Device::Impl {
     move_all(asked.disk, output.disk);
     if (asked.credentials && restarts.same_era(*asked.credentials)) {
       into_keeper([&] { keeper.on_roster(asked.credentials->roster, asked.credentials->key); });
-      lineage.set_credentials(asked.credentials->roster, asked.credentials->key);
-      surface.uplink.set_credentials(asked.credentials->roster, asked.credentials->key, last_call);
+      log.set_credentials(asked.credentials->roster, asked.credentials->key, clock.now());
     }
     // Saved roster updates are read first, so that the timekeeper never votes under an older roster.
     if (membership.loaded() && !restarts.due() && !std::exchange(state_asked, true))
-      lineage.load_state([this](ByteView state) { keeper.restore(state, last_call); }, last_call);
+      log.load_state([this](ByteView state) { keeper.restore(state, last_call); }, clock.now());
   }
 
   // These parts send again by themselves whatever is lost, so a full queue is no more than a loss.
@@ -119,16 +119,36 @@ class Device::Impl {
     static_cast<void>(mac.send({message.kind, priority, message.to, std::move(message.body)}));
   }
 
+  [[nodiscard]] Health health() const {
+    const KeeperReport report = keeper.report(last_call);
+    const LogReport records = log.report(clock.now());
+    const Answer answer = records.head_confirmed ? report.answer : withheld(report.answer);
+    Health health{.status = answer.status,
+                  .reason = answer.reason,
+                  .anchored = answer.anchored,
+                  .too_thin = report.too_thin,
+                  .disk_failing = !records.disk_error.empty(),
+                  .short_of_copies = records.damaged > 0 || records.declining,
+                  .group = static_cast<std::uint16_t>(answer.group >> 48U),
+                  .disk_bytes = records.own_bytes + records.copy_bytes,
+                  .software = software_number(MESHTIME_VERSION_NUMBERS)};
+    if (answer.interval) health.half_width = answer.interval->half_width();
+    if (answer.group_interval) health.group_half_width = answer.group_interval->half_width();
+    for (const NeighbourReport& neighbour : report.neighbours) {
+      if (is_flag(neighbour.verdict)) health.accuses.push_back(neighbour.device);
+    }
+    return health;
+  }
+
   Restarts restarts;
   Membership membership;
   UptimeClock clock;
   Mac mac;
   Timekeeper keeper;
   Uptime keeper_ready;
-  KeeperTime time;
-  Lineage lineage;
   Counter last_call;
-  UplinkWiring surface;
+  KeeperTime time;
+  Log log;
   DeviceOutput& output;
   bool state_asked = false;
 };
@@ -145,7 +165,7 @@ void Device::follow_era(Counter now) {
   last->restarts.restart(output_);
   impl_ = std::make_unique<Impl>(std::move(last->restarts), std::move(last->membership), output_, now);
   impl_->keeper.follow_on(last->keeper, now);
-  impl_->surface.inherit(last->surface, now);
+  impl_->log.inherit(last->log, impl_->enter(now));
   set_taps(taps_);
 }
 
@@ -182,6 +202,8 @@ void Device::on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t
     impl_->drain_membership();
   } else if (is_for_time(message->kind)) {
     impl_->into_keeper([&] { impl_->keeper.on_message(message->kind, message->body, message->arrival, now); });
+  } else {
+    impl_->log.on_message(message->from, message->kind, message->body, impl_->clock.now());
   }
   impl_->drain(now);
   follow_era(now);
@@ -209,7 +231,7 @@ void Device::on_disk(DiskResult result, Counter now) {
     impl_->membership.on_disk(result, now);
     impl_->drain_membership();
   } else {
-    impl_->lineage.on_disk(std::move(result), now);
+    impl_->log.on_disk(std::move(result), impl_->clock.now());
   }
   impl_->drain(now);
   follow_era(now);
@@ -220,8 +242,7 @@ void Device::on_timer(Counter now) {
   if (now >= impl_->keeper.next_timer()) impl_->into_keeper([&] { impl_->keeper.on_timer(now); });
   impl_->membership.on_timer(now);
   impl_->drain_membership();
-  impl_->lineage.on_timer(now);
-  impl_->surface.uplink.on_timer(now);
+  impl_->log.on_timer(impl_->clock.now());
   impl_->drain(now);
   follow_era(now);
 }
@@ -229,7 +250,7 @@ void Device::on_timer(Counter now) {
 void Device::stamp(const StampRequest& request, Counter now) {
   if (impl_->membership.has_live_key()) {
     impl_->restarts.asked(request.ticket);
-    impl_->lineage.stamp(request, now);
+    impl_->log.stamp(request, impl_->enter(now));
   } else {
     impl_->output.stamps.push_back({request.ticket, "this device has been revoked, or its key retired"});
   }
@@ -238,13 +259,12 @@ void Device::stamp(const StampRequest& request, Counter now) {
 
 void Device::get(std::uint64_t ticket, const std::string& id, Counter now) {
   impl_->restarts.asked(ticket);
-  impl_->lineage.get(ticket, id, now);
+  impl_->log.get(ticket, id, impl_->enter(now));
   impl_->drain(now);
 }
 
 void Device::acknowledge(const Acknowledgement& acknowledgement, Counter now) {
-  impl_->lineage.acknowledge(acknowledgement, now);
-  impl_->surface.uplink.on_collected(acknowledgement, now);
+  impl_->log.acknowledge(acknowledgement, impl_->enter(now));
   impl_->drain(now);
 }
 
@@ -253,11 +273,12 @@ void Device::begin_stop(Counter now) { impl_->keeper.begin_stop(now); }
 bool Device::may_stop(Counter now) const { return impl_->keeper.may_stop(now); }
 
 void Device::flush(Counter now) {
-  impl_->lineage.flush(now);
+  impl_->log.flush(impl_->enter(now));
   impl_->drain(now);
 }
 
 void Device::offer_roster(ByteView updates, Counter now) {
+  impl_->enter(now);
   impl_->membership.offer(updates, now);
   impl_->drain_membership();
   impl_->drain(now);
@@ -270,6 +291,7 @@ CensusReport Device::census(ByteView call, Counter now) {
 }
 
 void Device::add_key(const KeyPair& key, Counter now) {
+  impl_->enter(now);
   impl_->membership.add_key(key, now);
   impl_->drain_membership();
   impl_->drain(now);
@@ -277,50 +299,55 @@ void Device::add_key(const KeyPair& key, Counter now) {
 }
 
 void Device::set_cable(bool up, Counter now) {
-  impl_->surface.set_cable(up, now);
+  impl_->log.set_cable(up, impl_->enter(now));
   impl_->drain(now);
 }
 
 void Device::set_collector(DeviceId collector, const KeyPair& key, Counter now) {
-  impl_->surface.set_collector(collector, key, now);
+  impl_->enter(now);
+  impl_->log.set_collector(collector, key);
 }
 
-void Device::on_archived(std::uint64_t token, bool durable, Counter now) {
-  impl_->surface.uplink.on_archived(token, durable, now);
+void Device::on_archived(std::uint64_t token, const std::optional<LogHolding>& holding, Counter now) {
+  impl_->log.on_archived(token, holding, impl_->enter(now));
+  impl_->drain(now);
+}
+
+void Device::on_archive_changed(Counter now) {
+  impl_->log.on_archive_changed(impl_->enter(now));
   impl_->drain(now);
 }
 
 std::optional<DeviceId> Device::on_cable(ByteView bytes, Counter now) {
-  const std::optional<DeviceId> sender = impl_->surface.uplink.on_cable(bytes, now);
+  const std::optional<DeviceId> sender = impl_->log.on_cable(bytes, impl_->enter(now));
   impl_->drain(now);
   return sender;
 }
 
 std::optional<MineReport> Device::mine_report(Counter now) const {
-  return impl_->surface.uplink.mine_report(now);
+  return impl_->log.mine_report(impl_->clock.uptime_at(now));
 }
 
-UplinkReport Device::uplink_report() const { return impl_->surface.uplink.report(); }
+UplinkReport Device::uplink_report() const { return impl_->log.uplink_report(); }
 
 const RosterPtr& Device::roster() const { return impl_->membership.roster(); }
 
 BootId Device::boot() const { return impl_->restarts.identity().boot; }
 
 Counter Device::next_timer() const {
-  return std::min({impl_->keeper.next_timer(), impl_->membership.next_timer(), impl_->lineage.next_timer(),
-                   impl_->surface.uplink.next_timer(), impl_->clock.counter_at(impl_->mac.next_timer())});
+  return std::min({impl_->keeper.next_timer(), impl_->membership.next_timer(), impl_->clock.counter_at(std::min(impl_->log.next_timer(), impl_->mac.next_timer()))});
 }
 
 DeviceOutput& Device::output() { return impl_->output; }
 
 Answer Device::answer(Counter at) const {
   const Answer answer = impl_->keeper.answer(at);
-  return impl_->lineage.head_confirmed() ? answer : withheld(answer);
+  return impl_->log.head_confirmed() ? answer : withheld(answer);
 }
 
 Outlook Device::outlook(Counter now) const {
   const Outlook outlook = impl_->keeper.outlook(now);
-  if (impl_->lineage.head_confirmed()) return outlook;
+  if (impl_->log.head_confirmed()) return outlook;
   return {.base = outlook.base,
           .horizon = outlook.horizon,
           .refuse_after = outlook.refuse_after,
@@ -331,13 +358,13 @@ Outlook Device::outlook(Counter now) const {
 
 KeeperReport Device::report(Counter now) const {
   KeeperReport report = impl_->keeper.report(now);
-  if (!impl_->lineage.head_confirmed()) {
+  if (!impl_->log.head_confirmed()) {
     report.answer = withheld(report.answer);
     report.terms.reset();
   }
   return report;
 }
 
-LogReport Device::log_report(Counter now) const { return impl_->lineage.report(now); }
+LogReport Device::log_report(Counter now) const { return impl_->log.report(impl_->clock.uptime_at(now)); }
 
 }  // namespace meshtime

@@ -1,0 +1,90 @@
+#include "device/net/gateway.h"
+
+#include <algorithm>
+
+#include "common/base/text.h"
+#include "device/net/reports.h"
+
+namespace meshtime::net {
+namespace {
+
+constexpr Nanos kFirstRoundAfter = 4 * kSecond;
+/// However fast its cable comes and goes, a gateway floods the mine no more often.
+constexpr Nanos kLeastRoundGap = kHealthPeriod / 2;
+
+}  // namespace
+
+Gateway::Gateway(Context& context)
+    : peers(context),
+      table(context),
+      context_(context),
+      round_at_(context.now + kFirstRoundAfter + context.random.below(kFirstRoundAfter)),
+      share_at_(context.now) {}
+
+void Gateway::hurry_round() {
+  if (!rounds_.empty()) round_at_ = std::min(round_at_, std::max(context_.now, rounds_.back().began + kLeastRoundGap));
+}
+
+void Gateway::set_archiving(bool archiving) {
+  if (std::exchange(peers.archiving, archiving) != archiving) hurry_round();
+}
+
+void Gateway::on_archive_changed() {
+  ++peers.edition;
+  hurry_round();
+}
+
+void Gateway::on_health(const Packet& packet) {
+  const ReportBundle bundle = ReportBundle::decode(packet.body);
+  for (Round& round : rounds_) {
+    if (static_cast<std::uint8_t>(round.number) != bundle.round) continue;
+    round.depth = std::max<int>(round.depth, bundle.depth);
+    read_reports(bundle.reports, [&](const Report& report) {
+      if (context_.check_mac(report.device, covered_bytes(round.number, report.said), report.mac, UINT32_MAX))
+        table.add(report.device, report.health);
+    });
+  }
+}
+
+std::optional<Advert> Gateway::run(const std::function<Health()>& own, const std::function<Nanos()>& date) {
+  if (context_.now >= share_at_) {
+    share_at_ = context_.now + CablePeers::kPeriod;
+    table.add(context_.self(), own());
+    for (const Bytes& news : table.take_news()) peers.send_all(CablePeers::Topic::health, news);
+  }
+  return context_.now >= round_at_ ? std::optional(begin_round(date())) : std::nullopt;
+}
+
+Advert Gateway::begin_round(Nanos date) {
+  round_at_ = context_.now + kHealthPeriod;
+  // By the time, so that a gateway that has restarted goes on from where it was.
+  const std::uint64_t last = rounds_.empty() ? 0 : rounds_.back().number;
+  std::uint64_t number =
+      std::max(last + 1, static_cast<std::uint64_t>(std::max<Nanos>(date, 0) / (kSecond / 2)));
+  number += (number + last + 1) % 2;
+  const int deepest = rounds_.empty() ? 0 : rounds_.back().depth;
+  rounds_.remove_if([&](const Round& round) { return context_.now - round.began >= kHealthPeriod; });
+  rounds_.push_back({number, context_.now});
+
+  Advert advert{.gateway = context_.self(),
+                .round = number,
+                .archiving = peers.archiving,
+                .depth = deepest == 0 ? kUsualDepth
+                                      : static_cast<std::uint8_t>(std::min<int>(deepest + 4, kUsualDepth)),
+                .edition = peers.joint_edition()};
+  if (peers.archiving) advert.missing = missing_.next_round();
+  // The chain's start comes from a signature that is never shown, so nobody else can work it out.
+  Writer secret;
+  secret.raw(bytes_of("meshtime hop chain"));
+  secret.varint(number);
+  const Scheme& scheme = context_.roster().scheme();
+  std::copy_n(scheme.digest(context_.sign(secret.view())).begin(), advert.link.size(), advert.link.begin());
+  advert.signature = context_.sign(signed_bytes(advert, scheme));
+  return advert;
+}
+
+MineReport Gateway::report(Uptime now) const {
+  return {table.listening_for(now), peers.archiving, peers.in_touch(), table.list(now)};
+}
+
+}  // namespace meshtime::net
