@@ -103,7 +103,9 @@ std::vector<LineTeller::Wanted> LineTeller::wanted_lines(const Datums& datums, c
   for (std::size_t d = 0; d < datums.size(); ++d) {
     for (std::size_t m = 0; datums[d] != nullptr && m < datums[d]->size(); ++m) {
       const Effort& effort = told_[d].members[m].effort;
-      const int at_once = eager ? kEagerTries : room.out_of_turn || effort.out_of_turn ? prompt_tries(room) : 1;
+      const int at_once = eager                                    ? kEagerTries
+                          : room.out_of_turn || effort.out_of_turn ? prompt_tries(room)
+                                                                   : 1;
       if (std::any_of(peers.all().begin(), peers.all().end(), [&](const Peer& peer) {
             return lacks(peer, *datums[d], m) && is_due(effort, at_once, peer.heard, now);
           }))
@@ -133,7 +135,8 @@ bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peer
     Effort& effort = found->second;
     if (const std::uint64_t subject = mix(datum.group) ^ peer.followed; effort.subject != subject)
       effort = {subject};
-    if (!is_due(effort, room.more_to_spare && !peer.vehicle ? prompt_tries(room) : 1, peer.heard, now)) continue;
+    if (!is_due(effort, room.more_to_spare && !peer.vehicle ? prompt_tries(room) : 1, peer.heard, now))
+      continue;
     due = true;
     audience_.push_back(peer.member.device);
   }

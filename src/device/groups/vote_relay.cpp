@@ -35,14 +35,17 @@ std::int64_t VoteRelay::find_distance(const Peers& peers, Counter now) const {
   return std::min((first + second) / 2 + kDistancePerHop, kUnknownDistance);
 }
 
-// The nearest first, but those whose beacons have stopped coming last. To a member, they are the other members.
+// The nearest first, but those whose beacons have stopped coming last. To a member, they are the other
+// members.
 std::vector<const Peer*> VoteRelay::nearer(const Peers& peers, Counter now) const {
   std::vector<const Peer*> found;
   for (const Peer& peer : peers.all()) {
-    if (is_usable(peer, now) && peer.position.distance < std::max<std::int64_t>(distance_, 1)) found.push_back(&peer);
+    if (is_usable(peer, now) && peer.position.distance < std::max<std::int64_t>(distance_, 1))
+      found.push_back(&peer);
   }
   std::ranges::sort(found, {}, [&](const Peer* peer) {
-    return std::tuple(now - peer->heard > kRoundsToAnswer * pace_.period, peer->position.distance, peer->member.device);
+    return std::tuple(now - peer->heard > kRoundsToAnswer * pace_.period, peer->position.distance,
+                      peer->member.device);
   });
   return found;
 }
@@ -50,7 +53,8 @@ std::vector<const Peer*> VoteRelay::nearer(const Peers& peers, Counter now) cons
 void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, const Peers& peers, Counter now) {
   const GroupId group = datum != nullptr ? datum->group : 0;
   if (std::exchange(group_, group) != group) kept_.clear();
-  if (std::exchange(round_, round) != round) rounds_in_trouble_ = std::max<std::int64_t>(rounds_in_trouble_ - 1, 0);
+  if (std::exchange(round_, round) != round)
+    rounds_in_trouble_ = std::max<std::int64_t>(rounds_in_trouble_ - 1, 0);
   distance_ = group == 0 ? kUnknownDistance : member ? 0 : find_distance(peers, now);
   std::erase_if(kept_, [&](const Kept& kept) { return kept.vote.round / 2 < round / 2 - 1; });
   if (!kept_.empty() && due_ > now + pace_.period) due_ = now + random_.below(pace_.period);
@@ -60,15 +64,18 @@ void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, cons
 void VoteRelay::note_lease(const GroupView& view) {
   const Nanos gap = vote_gap(rules_);
   const MeshTime round_began{view.time().ns / gap * gap};
-  const bool settled = view.time() - view.datum().charter.born > 4 * gap && view.time() - round_began > gap / 4;
+  const bool settled =
+      view.time() - view.datum().charter.born > 4 * gap && view.time() - round_began > gap / 4;
   if (settled && view.leased() && view.summary.leased_until < round_began + 2 * gap)
     rounds_in_trouble_ = kVoteRoundsInTrouble;
-  doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!view.leased() && round_ / 2 % 2 == 1));
+  doubles_ =
+      rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!view.leased() && round_ / 2 % 2 == 1));
 }
 
 VoteRelay::Kept* VoteRelay::find(const Vote& vote) {
-  const auto found = std::ranges::find_if(
-      kept_, [&](const Kept& kept) { return kept.vote.seat == vote.seat && kept.vote.seating == vote.seating; });
+  const auto found = std::ranges::find_if(kept_, [&](const Kept& kept) {
+    return kept.vote.seat == vote.seat && kept.vote.seating == vote.seating;
+  });
   return found == kept_.end() ? nullptr : &*found;
 }
 
@@ -104,10 +111,13 @@ const Peer* VoteRelay::next_carrier(const Kept& kept, std::span<const Peer* cons
   const auto handed_to = [&](const Peer* peer) {
     return std::ranges::find(kept.handed, peer->member.device) != kept.handed.end();
   };
-  const std::size_t wanted = distance_ > 0 ? (doubles_ ? 2 : 1) : kept.from_member && !doubles_ ? 0 : kMaxMembers - 1;
+  const std::size_t wanted = distance_ > 0                   ? (doubles_ ? 2 : 1)
+                             : kept.from_member && !doubles_ ? 0
+                                                             : kMaxMembers - 1;
   const auto carrying = static_cast<std::size_t>(std::ranges::count_if(nearest, handed_to));
   if (carrying >= wanted || kept.handed.size() >= kMostCarriers) return nullptr;
-  const bool second = kept.handed.empty() && nearest.size() > 1 && mix(self_ + 64 * static_cast<std::uint64_t>(round_)) % 2 != 0;
+  const bool second = kept.handed.empty() && nearest.size() > 1 &&
+                      mix(self_ + 64 * static_cast<std::uint64_t>(round_)) % 2 != 0;
   const auto next = std::find_if_not(nearest.begin() + (second ? 1 : 0), nearest.end(), handed_to);
   return next == nearest.end() ? nullptr : *next;
 }

@@ -9,8 +9,8 @@
 
 namespace meshtime {
 
-/// Each device hands a vote to one of the two neighbours that are nearest the datum. A liar can drop what it is
-/// handed. So once a round of votes has failed, each hands it to both, and no tolerated liar can stop it.
+/// Each device hands a vote to one of the two neighbours that are nearest the datum. A liar can drop what it
+/// is handed. So once a round of votes has failed, each hands it to both, and no tolerated liar can stop it.
 class VoteRelay {
  public:
   VoteRelay(DeviceId self, const MineRules& rules, std::uint64_t seed);

@@ -193,8 +193,8 @@ Opened Contact::receive(ByteView body, const Outline& outline, Arrival arrival, 
   return opened;
 }
 
-bool Contact::receive_untimed(ByteView body, const Outline& outline, const SentLog& sent,
-                               const Speaker& self, Counter now, Beacon& beacon) {
+bool Contact::receive_untimed(ByteView body, const Outline& outline, const SentLog& sent, const Speaker& self,
+                              Counter now, Beacon& beacon) {
   if (!held_ || !outline.entry || now - opened_.arrived >= kSourceWindow) return false;
   const auto newer = static_cast<std::uint8_t>(outline.low_sequence - held_->sequence);
   // An aside may be overtaken by the turn whose sequence it borrows.
@@ -227,21 +227,21 @@ std::optional<Echo> Contact::echo(std::uint64_t sequence, const Speaker& self, C
 
   const bool guesses = echo_offset_ && now >= long_echoes_until_ && is_proven;
   const auto since_opened = static_cast<std::int8_t>(ahead(frame->low_sequence));
-  return Echo{
-      .device = device_,
-      .sequence = frame->low_sequence,
-      .name = frame->name,
-      .received = frame->arrived.ns,
-      .holding = !is_proven                                          ? Holding::unknown
-                 : since_opened <= 0                                 ? Holding::echoed
-                 : since_opened <= static_cast<int>(kRecentlyOpened) ? Holding::recent
-                                                                     : Holding::unknown,
-      .need = !held_    ? Need::introduction
-              : guesses ? Need::nothing
-                        : Need::long_echo,
-      .is_short = need_ == Need::nothing && frame->timed && holds_ != 0 && sequence - holds_ <= kEchoReach + kRecentlyOpened,
-      .key = *key,
-      .holds = introduced(sequence) ? holds_ : 0};
+  return Echo{.device = device_,
+              .sequence = frame->low_sequence,
+              .name = frame->name,
+              .received = frame->arrived.ns,
+              .holding = !is_proven                                          ? Holding::unknown
+                         : since_opened <= 0                                 ? Holding::echoed
+                         : since_opened <= static_cast<int>(kRecentlyOpened) ? Holding::recent
+                                                                             : Holding::unknown,
+              .need = !held_    ? Need::introduction
+                      : guesses ? Need::nothing
+                                : Need::long_echo,
+              .is_short = need_ == Need::nothing && frame->timed && holds_ != 0 &&
+                          sequence - holds_ <= kEchoReach + kRecentlyOpened,
+              .key = *key,
+              .holds = introduced(sequence) ? holds_ : 0};
 }
 
 void Contact::on_spoken(bool served, bool in_turn, std::uint64_t sequence) {

@@ -6,8 +6,8 @@
 
 #include "common/base/message.h"
 #include "common/base/random.h"
-#include "device/mac/pace.h"
 #include "device/links/sent_log.h"
+#include "device/mac/pace.h"
 #include "device/wire/beacon_reader.h"
 
 namespace meshtime {
@@ -28,10 +28,10 @@ class Contact {
   /// that echo fails.
   Opened receive(ByteView body, const Outline& outline, Arrival arrival, const SentLog& sent,
                  const Speaker& self, Random& random, Beacon& beacon);
-  /// The same for an aside, or a beacon that another has passed on. Only a device heard directly is opened that
-  /// way, and the frame is never echoed.
+  /// The same for an aside, or a beacon that another has passed on. Only a device heard directly is opened
+  /// that way, and the frame is never echoed.
   bool receive_untimed(ByteView body, const Outline& outline, const SentLog& sent, const Speaker& self,
-                        Counter now, Beacon& beacon);
+                       Counter now, Beacon& beacon);
   /// The echo for the next beacon, if there is a frame to echo. `sequence` is that beacon's.
   std::optional<Echo> echo(std::uint64_t sequence, const Speaker& self, Counter now);
   /// Call for each beacon sent.

@@ -113,7 +113,8 @@ bool Contacts::established(std::uint64_t sequence, Counter now) const {
          }) >= kEstablished;
 }
 
-void Contacts::choose_echoes(Beacon& beacon, const Readers& readers, const Neighbourhood& neighbourhood, Counter now) {
+void Contacts::choose_echoes(Beacon& beacon, const Readers& readers, const Neighbourhood& neighbourhood,
+                             Counter now) {
   const bool roomy = kOtherBytes + beacon.payload.size() + contacts_.size() * kLongEchoBytes <=
                      self_.pace.format.frame_bytes;
   // With room to spare, an echo that needs no guess is the safer.
@@ -121,7 +122,9 @@ void Contacts::choose_echoes(Beacon& beacon, const Readers& readers, const Neigh
   // An introduction takes the place of most other echoes, so it goes out of turn.
   std::vector<const Contact*> newcomers;
   if (!beacon.timing.aside) newcomers = to_introduce(beacon.sequence, now);
-  const bool later = vehicle_ ? readers.scheduled : !roomy && (established(beacon.sequence, now) || (readers.scheduled && beacon.claim.followed));
+  const bool later = vehicle_ ? readers.scheduled
+                              : !roomy && (established(beacon.sequence, now) ||
+                                           (readers.scheduled && beacon.claim.followed));
   owed_ = later && beacon.timing.in_turn && !newcomers.empty();
   if (owed_) newcomers.clear();
 

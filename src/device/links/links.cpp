@@ -1,7 +1,6 @@
 #include "device/links/links.h"
 
 #include <bit>
-#include <cstdio>//DBG
 #include <cstdlib>
 
 #include "common/base/codec.h"
@@ -75,7 +74,6 @@ Neighbour* Links::receive(ByteView message, Arrival arrival, bool& roster_doubt)
   const auto outline = outline_of(body, self_.device, pace_.format);
   if (!outline) return nullptr;
   const Counter now = arrival.counter;
-  if (outline->timing.aside && getenv("DBG")) { auto* n = receive_untimed(body, *outline, now); fprintf(stderr, "R %.3f %u from %u turn 2 entry 1 short 0 opened %d\n", double(now.ns)/1e9, self_.device, outline->device, n != nullptr); return n;}//DBG
   if (outline->timing.aside) return receive_untimed(body, *outline, now);
   Contact* contact = contacts_.admit(outline->device, now);
   if (contact == nullptr) {
@@ -83,7 +81,6 @@ Neighbour* Links::receive(ByteView message, Arrival arrival, bool& roster_doubt)
     return nullptr;
   }
   const Opened opened = contacts_.receive(*contact, body, *outline, arrival, neighbourhood_.sent(), scratch_);
-  if (getenv("DBG")) fprintf(stderr, "R %.3f %u from %u turn %d entry %d short %d opened %d\n", double(now.ns)/1e9, self_.device, outline->device, outline->timing.in_turn, outline->entry.has_value(), outline->entry && outline->entry->is_short, opened == Opened::sound);//DBG
   if (opened == Opened::unproven && outline->entry && !contact->proven(pace_, now)) roster_doubt = true;
   if (contact->heard() == now && (opened == Opened::sound || !contact->deceived(now))) {
     Neighbour* known = neighbourhood_.find(outline->device);
@@ -147,9 +144,11 @@ BeaconTiming Links::timing(Counter now) const {
   if (now < turn_) return {.slot = sweep_.slot(), .in_turn = false, .aside = !contacts_.owes_introduction()};
   // A timed frame leaves by the turn, unless the call comes too late for that.
   const bool timed = rules_.ratings.timed_frames;
-  const Nanos phase = remainder_of(clock_.at((now - turn_ < pace_.attempt_gap ? turn_ : now).ns), pace_.period);
+  const Nanos phase =
+      remainder_of(clock_.at((now - turn_ < pace_.attempt_gap ? turn_ : now).ns), pace_.period);
   const Nanos late = centred(phase - sweep_.slot() * pace_.slot, pace_.period);
-  const bool on_time = timed ? std::abs(late) < kOnTime : late > -kOnTimeIfQueued / 4 && late < kOnTimeIfQueued;
+  const bool on_time =
+      timed ? std::abs(late) < kOnTime : late > -kOnTimeIfQueued / 4 && late < kOnTimeIfQueued;
   return {.slot = sweep_.slot(), .phase = on_time ? std::nullopt : std::optional(phase)};
 }
 
@@ -227,13 +226,14 @@ void Links::utter(const Speech& speech, bool for_all, Counter now, std::vector<M
     if (!enclosed.empty()) body = encode_envelope({enclosed, body});
   }
   budget_.spend(body.size(), now);
-  if (getenv("DBG")) fprintf(stderr, "B %.3f %u turn %d all %d size %zu pay %zu echoes %zu aud %zu slot %ld depth %ld grp %u news %d\n", double(now.ns)/1e9, self_.device, in_turn, for_all, body.size(), beacon.payload.size(), beacon.echoes.size(), speech.audience.size(), sweep_.slot(), sweep_.depth(), beacon.claim.followed ? 1 : 0, only_for_news_);//DBG
   readers_.clear();
   for (const Echo& echo : beacon.echoes) readers_.push_back(echo.device);
   // One that travels as a message may wait, and go to each reader by itself. It leaves no sooner than now.
   const bool timed = in_turn && body.size() <= pace_.format.frame_bytes;
   if (!timed && !beacon.timing.aside) on_sent(token_of(beacon.sequence), now, 0);
-  out.push_back({.kind = MessageKind::beacon, .body = std::move(body), .stamp_token = timed ? token_of(beacon.sequence) : 0});
+  out.push_back({.kind = MessageKind::beacon,
+                 .body = std::move(body),
+                 .stamp_token = timed ? token_of(beacon.sequence) : 0});
 }
 
 bool Links::skips_turn(const Speech& speech, Counter now) const {
@@ -257,7 +257,8 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   const Counter last_due = turn_;
   // A new slot must be announced when all are listening, unless the device has just changed its group.
   if (in_turn || regrouped)
-    sweep_.update(neighbourhood_, {speech.sweep_group, speech.member, contacts_.unheard(now), air_.scheduled}, now);
+    sweep_.update(neighbourhood_, {speech.sweep_group, speech.member, contacts_.unheard(now), air_.scheduled},
+                  now);
 
   // Others may have told the news meanwhile.
   const bool has_news = regrouped || !speech.audience.empty() || is_long(speech.payload);
@@ -312,16 +313,26 @@ void Links::restart_timers(Counter now) {
 
 Room Links::room(const Claim& claim, Counter now) const {
   const std::size_t frame = pace_.format.frame_bytes;
-  const std::size_t used = std::max(kBesidePayload + (claim.former ? kDatumBytes : 0) + (claim.truth ? kTruthBytes : 0),
-                                    kFourEchoesBytes + writer_.bare_bytes());
+  const std::size_t used =
+      std::max(kBesidePayload + (claim.former ? kDatumBytes : 0) + (claim.truth ? kTruthBytes : 0),
+               kFourEchoesBytes + writer_.bare_bytes());
   const std::size_t bytes = frame - std::min(frame, used);
   const bool ample = bytes >= kAmpleBytes;
   const bool more_to_spare = !ample && spare_ > kMostSpare / 4 * kRoundsForSpare;
   if (now < turn_)
-    return {.bytes = kMaxPayloadBytes, .ample = ample, .more_to_spare = more_to_spare, .out_of_turn = true, .acknowledged = air_.scheduled};
+    return {.bytes = kMaxPayloadBytes,
+            .ample = ample,
+            .more_to_spare = more_to_spare,
+            .out_of_turn = true,
+            .acknowledged = air_.scheduled};
   // A group that it has not named yet takes far more room.
   const bool unsure = regrouped_at_ > last_turn_ || groups_of(claim) != groups_;
-  return {ample || !unsure ? std::min(bytes, kMaxPayloadBytes) : 0, ample, catching_up_ > 0, more_to_spare, false, air_.scheduled};
+  return {ample || !unsure ? std::min(bytes, kMaxPayloadBytes) : 0,
+          ample,
+          catching_up_ > 0,
+          more_to_spare,
+          false,
+          air_.scheduled};
 }
 
 }  // namespace meshtime

@@ -100,7 +100,7 @@ Neighbour* Neighbourhood::receive(Beacon& beacon, const std::bitset<256>& tags, 
 }
 
 Neighbour* Neighbourhood::receive_untimed(Beacon& beacon, const std::bitset<256>& tags, ByteView body,
-                                           Counter now) {
+                                          Counter now) {
   Neighbour* neighbour = find(beacon.claim.device);
   if (neighbour == nullptr || neighbour->claim().boot != beacon.claim.boot ||
       beacon.sequence < neighbour->beacon.sequence || now - neighbour->heard.counter >= kSourceWindow)
@@ -142,7 +142,9 @@ void Neighbourhood::exchange(Neighbour& neighbour, Counter now) const {
   if (echoed.at) {
     excess += neighbour.link.add_outbound(
         {echoed.at->ns, echo.received, echoed.frame_bytes, headroom_at(*echoed.at)});
-    if (echoed.frame_bytes > 0) neighbour.delayed_run = neighbour.link.outbound_slack() > pace_.slot / 8 ? neighbour.delayed_run + 1 : 0;
+    if (echoed.frame_bytes > 0)
+      neighbour.delayed_run =
+          neighbour.link.outbound_slack() > pace_.slot / 8 ? neighbour.delayed_run + 1 : 0;
   }
   if (excess == 0) return;
   neighbour.estimator.clear();

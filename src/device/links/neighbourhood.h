@@ -9,8 +9,8 @@
 
 #include "device/bounds/survey.h"
 #include "device/links/neighbour.h"
-#include "device/mac/pace.h"
 #include "device/links/sent_log.h"
+#include "device/mac/pace.h"
 
 namespace meshtime {
 
@@ -26,7 +26,8 @@ class Neighbourhood {
   /// there is no room.
   Neighbour* receive(Beacon& beacon, const std::bitset<256>& tags, ByteView body, Arrival arrival,
                      const Roster& roster);
-  /// The same, for an aside or one that came enclosed in another's. It does not count as having heard its sender.
+  /// The same, for an aside or one that came enclosed in another's. It does not count as having heard its
+  /// sender.
   Neighbour* receive_untimed(Beacon& beacon, const std::bitset<256>& tags, ByteView body, Counter now);
   /// The same, for one that no sound device would have made.
   void receive_absurd(DeviceId sender, ByteView body, Counter now) const;

@@ -15,7 +15,7 @@ class Sweep {
   struct Place {
     GroupId group = 0;
     bool member = false;
-    bool unheard = false;         ///< Devices that it hears do not hear it, as when two share a slot.
+    bool unheard = false;    ///< Devices that it hears do not hear it, as when two share a slot.
     bool scheduled = false;  ///< Neighbours listen only where they expect it, so a move is dear.
   };
 

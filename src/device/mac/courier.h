@@ -30,7 +30,8 @@ class Courier {
   void on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now);
   /// The last frame found the air busy.
   void on_dropped(Uptime now);
-  /// The radio is taken up with a neighbour's frames. Only a higher class than theirs breaks in before `until`.
+  /// The radio is taken up with a neighbour's frames. Only a higher class than theirs breaks in before
+  /// `until`.
   void give_way(Uptime busy_until, Uptime until, Priority priority);
   /// Whether the last turn has announced a message for all.
   void set_announced(bool announced) { announced_ = announced; }

@@ -43,9 +43,8 @@ PieceFrame read_piece(unsigned head, Reader& in) {
 }
 
 AnswerFrame read_answer(unsigned head, Reader& in) {
-  AnswerFrame frame{.from = read_device(in),
-                    .to = read_device(in),
-                    .priority = static_cast<Priority>(head & kTwoBits)};
+  AnswerFrame frame{
+      .from = read_device(in), .to = read_device(in), .priority = static_cast<Priority>(head & kTwoBits)};
   const unsigned name = in.byte();
   frame.serial = take(name, kSerials - 1U);
   frame.sleeps = (name & kSerials) != 0;

@@ -20,8 +20,9 @@ Hopping::Hopping(const Pace& pace, std::int64_t channels)
     : period_(pace.period),
       cell_gap_(pace.cell_gap),
       channels_(channels),
-      beacon_channels_(
-          channels >= kChannelsForThree ? 2 * kMostAtEachEnd : channels >= 4 ? 2 : 1),
+      beacon_channels_(channels >= kChannelsForThree ? 2 * kMostAtEachEnd
+                       : channels >= 4               ? 2
+                                                     : 1),
       first_cell_channel_(shared() ? 0 : (beacon_channels_ + 1) / 2),
       cell_channels_(shared() ? 1 : channels - beacon_channels_) {}
 
@@ -40,7 +41,8 @@ std::uint8_t Hopping::beacon_channel(DeviceId device, Nanos time, std::int64_t a
 Nanos Hopping::cell_phase(DeviceId device) const { return draw(device, cycle() / cell_gap(true), cell_gap_); }
 
 std::uint8_t Hopping::cell_channel(DeviceId device, Nanos time) const {
-  const std::int64_t cell = remainder_of(time - cell_phase(device) + cell_gap(true) / 2, cycle()) / cell_gap(true);
+  const std::int64_t cell =
+      remainder_of(time - cell_phase(device) + cell_gap(true) / 2, cycle()) / cell_gap(true);
   return static_cast<std::uint8_t>(first_cell_channel_ + draw(device, cell, cell_channels_));
 }
 

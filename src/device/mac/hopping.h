@@ -1,5 +1,5 @@
-// Which channel a device uses when. It all follows from the device's number and its own uptime, so it needs no
-// common time, and does not change with the device's group.
+// Which channel a device uses when. It all follows from the device's number and its own uptime, so it needs
+// no common time, and does not change with the device's group.
 #pragma once
 
 #include "common/base/deadline.h"
@@ -26,7 +26,9 @@ class Hopping {
   /// A device's cells are this far past each multiple of `Pace::cell_gap`, as all may have started at once.
   [[nodiscard]] Nanos cell_phase(DeviceId device) const;
   /// One that is alert, and has channels to spare, has cells between those too.
-  [[nodiscard]] Nanos cell_gap(bool alert) const { return alert && !shared() ? cell_gap_ / Pace::kAlertCells : cell_gap_; }
+  [[nodiscard]] Nanos cell_gap(bool alert) const {
+    return alert && !shared() ? cell_gap_ / Pace::kAlertCells : cell_gap_;
+  }
   /// For the cell nearest to `time`.
   [[nodiscard]] std::uint8_t cell_channel(DeviceId device, Nanos time) const;
   /// A device has one cell in each round for sending to all. This is the time of the first from `time` on.

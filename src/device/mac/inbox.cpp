@@ -57,7 +57,8 @@ Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTabl
   }
   inbound.serial = piece.serial;
   inbound.expires = now + context_.pace.silence;
-  if (piece.to) taken.answer = {context_.device, piece.from, piece.priority, piece.serial, inbound.held, refused};
+  if (piece.to)
+    taken.answer = {context_.device, piece.from, piece.priority, piece.serial, inbound.held, refused};
   return taken;
 }
 

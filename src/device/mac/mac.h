@@ -41,7 +41,9 @@ class Mac final : public Air {
   [[nodiscard]] bool send(Parcel parcel) override;
   void cancel(std::uint64_t token) override { outbox_.cancel(token); }
   [[nodiscard]] std::size_t room(Priority priority) const override { return outbox_.room(priority); }
-  void set_accepting(Priority priority, bool accepting) override { inbox_.set_accepting(priority, accepting); }
+  void set_accepting(Priority priority, bool accepting) override {
+    inbox_.set_accepting(priority, accepting);
+  }
   [[nodiscard]] std::span<const RadioPeer> peers() const override;
   [[nodiscard]] std::size_t frame_payload() const override;
   [[nodiscard]] Nanos hop_time(std::size_t bytes) const override;

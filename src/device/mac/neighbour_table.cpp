@@ -67,8 +67,9 @@ bool NeighbourTable::in_step(const Station& station) const {
 }
 
 bool NeighbourTable::needs_cells(Uptime now) const {
-  return !context_.hopping.shared() ||
-         std::ranges::any_of(stations_, [&](const Station& each) { return each.sleeps && is_expected(each, now); });
+  return !context_.hopping.shared() || std::ranges::any_of(stations_, [&](const Station& each) {
+    return each.sleeps && is_expected(each, now);
+  });
 }
 
 }  // namespace meshtime

@@ -40,10 +40,11 @@ struct Station {
 
   std::array<std::uint8_t, kPriorities> next_serial{};
   int failures = 0;  ///< Frames in a row that it has not answered,
-  int drops = 0;  ///< and that have found the air busy meanwhile.
+  int drops = 0;     ///< and that have found the air busy meanwhile.
   Uptime failing_since;
   int success_permille = 1000;
-  /// By how much its cells come sooner than its frames suggest, as those are delayed. Absent until it answers.
+  /// By how much its cells come sooner than its frames suggest, as those are delayed. Absent until it
+  /// answers.
   std::optional<Nanos> delay;
   Nanos patience = 0;  ///< How much longer than a radio's its answers can take, as over a network.
 

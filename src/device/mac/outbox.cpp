@@ -30,7 +30,8 @@ std::size_t Outbox::room(Priority priority) const {
 bool Outbox::add(Outbound message, bool is_reply) {
   const bool copy = !waiting_.empty() && waiting_.back().body == message.body;
   const std::size_t size = message.body && !copy ? message.body->size() : 0;
-  const std::size_t most = kClassBytes.at(static_cast<std::size_t>(message.priority)) + (is_reply ? kForReplies : 0);
+  const std::size_t most =
+      kClassBytes.at(static_cast<std::size_t>(message.priority)) + (is_reply ? kForReplies : 0);
   const std::size_t taken = used(message.priority);
   if (size > kMaxMessageBytes || (taken > 0 && taken + size + kUpkeep > most)) return false;
   waiting_.push_back(std::move(message));

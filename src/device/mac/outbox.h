@@ -14,7 +14,7 @@ struct Outbound {
   std::optional<DeviceId> to;
   std::shared_ptr<const Bytes> body;  ///< Null for a greeting, which is written as it leaves.
   std::uint64_t token = 0;
-  Uptime ready;   ///< When the work that it depends on is done, and any back-off over.
+  Uptime ready;  ///< When the work that it depends on is done, and any back-off over.
   Uptime queued;
   Uptime served = queued;  ///< When a frame of it last left.
 

@@ -17,8 +17,9 @@ struct Pace {
 
   Nanos slot = 0;  ///< Room for one beacon.
   std::int64_t slots = 0;
-  Nanos period = 0;      ///< Between a device's beacons.
-  Nanos cell_gap = 0;  ///< Between the instants at which a device listens for messages. It divides the period.
+  Nanos period = 0;  ///< Between a device's beacons.
+  Nanos cell_gap =
+      0;             ///< Between the instants at which a device listens for messages. It divides the period.
   Nanos notice = 0;  ///< From handing a frame to the radio until it leaves, at the least.
   /// A timed frame that is dropped goes again, up to this many times in all and this far apart.
   std::int64_t attempts = 1;

@@ -36,12 +36,14 @@ void Rhythm::observe(const Sighting& sighting, const Pace& pace, const Hopping& 
   const Nanos span = best_.at - marks_[0].at;
   if (span > (sighting.exact ? 1 : kRoundsBetweenMarks / 2) * pace.period) {
     const Nanos gained = centred(best_.uptime - marks_[0].uptime - span, hopping.cycle());
-    uptime_ppb_ = std::clamp(1e9 * static_cast<double>(gained) / static_cast<double>(span), -kMostPpb, kMostPpb);
+    uptime_ppb_ =
+        std::clamp(1e9 * static_cast<double>(gained) / static_cast<double>(span), -kMostPpb, kMostPpb);
   }
   known_ = true;
 }
 
-Nanos Rhythm::distance(const Rhythm& other, const Trend& own, const Pace& pace, const Hopping& hopping) const {
+Nanos Rhythm::distance(const Rhythm& other, const Trend& own, const Pace& pace,
+                       const Hopping& hopping) const {
   const Nanos x = best_.at.ns;
   const Nanos turns = best_.round - other.rounds(own).at(x) - (slot() - other.slot()) * pace.slot;
   return std::max(std::abs(centred(turns, pace.period)),

@@ -23,7 +23,6 @@ struct Sighting {
 
 class Rhythm {
  public:
-
   void observe(const Sighting& sighting, const Pace& pace, const Hopping& hopping);
 
   [[nodiscard]] bool known() const { return known_; }

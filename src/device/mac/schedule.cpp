@@ -57,7 +57,8 @@ void Schedule::book(Interval<Uptime> span, std::uint8_t channel) {
 
 void Schedule::keep_clear(Interval<Uptime> span, bool in_sweep) {
   beacons_.push_back(span);
-  sweep_.push_back(span.widened(in_sweep && context_.hopping.shared() ? kHiddenSlots * context_.pace.slot : 0));
+  sweep_.push_back(
+      span.widened(in_sweep && context_.hopping.shared() ? kHiddenSlots * context_.pace.slot : 0));
 }
 
 void Schedule::await_turns(const Station& station, bool in_step, Uptime now) {
@@ -100,7 +101,8 @@ void Schedule::await_messages_for_all(const Station& station, Uptime now) {
        clock.solve(cell) < horizon_.ns; cell = hopping.next_cell_for_all(station.device, cell + 1)) {
     const Uptime at{clock.solve(cell)};
     if (next_free(at, pace.slot, false) != at) continue;
-    book({at - guard - station.delay.value_or(0), at + guard + late}, hopping.cell_channel(station.device, cell));
+    book({at - guard - station.delay.value_or(0), at + guard + late},
+         hopping.cell_channel(station.device, cell));
     if (station.announces) announced_.push_back({at - guard - pace.retuning, at + pace.slot});
   }
 }
@@ -110,7 +112,8 @@ void Schedule::add_cells(Nanos gap, Uptime now) {
   const Pace& pace = context_.pace;
   const Nanos guard = kCellGuard + context_.hopping.phase_unit();
   const Nanos late = context_.ratings.timed_frames ? 0 : kQueuedStart + pace.retuning;
-  for (Uptime cell = now - remainder_of(now.ns - context_.hopping.cell_phase(context_.device), gap); cell < horizon_; cell = cell + gap) {
+  for (Uptime cell = now - remainder_of(now.ns - context_.hopping.cell_phase(context_.device), gap);
+       cell < horizon_; cell = cell + gap) {
     if (next_free(cell, context_.longest_exchange(), false) == cell)
       book({cell - guard, cell + guard + late}, context_.hopping.cell_channel(context_.device, cell.ns));
   }
@@ -137,7 +140,8 @@ void Schedule::draw_up(const NeighbourTable& table, const Sleep& sleep, Uptime n
   for (const bool relied_on : {true, false}) {
     for (std::size_t n = 0; n < stations.size(); ++n) {
       const Station& station = stations[(first + n) % stations.size()];
-      if (relied_on == (!station.vehicle && station.proven(pace.silence, now)) && table.is_expected(station, now))
+      if (relied_on == (!station.vehicle && station.proven(pace.silence, now)) &&
+          table.is_expected(station, now))
         await_turns(station, table.in_step(station), now);
     }
   }
@@ -145,7 +149,8 @@ void Schedule::draw_up(const NeighbourTable& table, const Sleep& sleep, Uptime n
   // One whose last beacon did not come may have moved, and then says so to all.
   for (const Station& station : stations) {
     const bool missed = now - station.rhythm.observed() > pace.period + pace.slot;
-    if ((station.announces || missed || sleep.awake_until() > horizon_) && table.is_expected(station, now)) await_messages_for_all(station, now);
+    if ((station.announces || missed || sleep.awake_until() > horizon_) && table.is_expected(station, now))
+      await_messages_for_all(station, now);
   }
   for (const Interval<Uptime>& span : announced_) keep_clear(span, false);
   merge(beacons_);

@@ -54,8 +54,8 @@ void Sleep::scan_within(std::int64_t rounds, Uptime now) {
   scan_share_ = 0.5 + random_.unit();
 }
 
-// A stranger comes to each channel in turn, so one is kept until all have. The channel of a neighbour that has
-// gone missing is still known.
+// A stranger comes to each channel in turn, so one is kept until all have. The channel of a neighbour that
+// has gone missing is still known.
 void Sleep::choose_channel(const NeighbourTable& table, Uptime now) {
   const Hopping& hopping = context_.hopping;
   channel_ = hopping.nth_beacon_channel(++searches_ / (hopping.beacon_channels() + 1));

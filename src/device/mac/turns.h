@@ -34,7 +34,8 @@ struct HeardBeacon {
 };
 
 struct AirState {
-  /// Neighbours listen only where they expect this device, and each needs its own copy of a beacon out of turn.
+  /// Neighbours listen only where they expect this device, and each needs its own copy of a beacon out of
+  /// turn.
   bool scheduled = false;
   bool telling = false;  ///< The last beacon out of turn is still on its way.
 };

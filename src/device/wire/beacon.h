@@ -62,8 +62,8 @@ struct BeaconTiming {
   /// How far into its round its turn came, if not in that slot.
   std::optional<Nanos> phase;
   bool in_turn = true;
-  /// An aside is news between two turns. It borrows the next beacon's sequence, and is never echoed or referred
-  /// to, so those that it is not sent to miss nothing.
+  /// An aside is news between two turns. It borrows the next beacon's sequence, and is never echoed or
+  /// referred to, so those that it is not sent to miss nothing.
   bool aside = false;
 };
 

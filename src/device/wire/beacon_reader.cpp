@@ -43,7 +43,8 @@ RulerClaims read_rulers(Fields& in, std::size_t rulers, const Reference::Part& g
   constexpr std::int64_t kWidest = kMaxCounter / kTimeUnit;
   const std::uint64_t present = in.bits(static_cast<unsigned>(rulers));
   const unsigned count = present != 0 ? in.count() : 0;
-  const unsigned shift = in.shift = present != 0 ? static_cast<unsigned>(in.within(in.natural(kShift), 0, kMaxShift)) : 0;
+  const unsigned shift = in.shift =
+      present != 0 ? static_cast<unsigned>(in.within(in.natural(kShift), 0, kMaxShift)) : 0;
   const std::int64_t unit = std::int64_t{1} << shift;
   RulerClaims claims;
   std::optional<std::pair<std::int64_t, std::int64_t>> first;
@@ -117,7 +118,8 @@ bool read_content(Fields& in, const Outline& outline, const Reference* earlier, 
   const unsigned followed_shift = in.shift;
   beacon.claim.former = read_datum(in, held, at, reference.parts[1]);
   beacon.claim.truth = read_rulers(in, 1, held.parts[kTruthPart], at, reference.parts[kTruthPart])[0];
-  for (const auto& [lean, shift] : {std::pair(&beacon.leans.datum, followed_shift), {&beacon.leans.truth, in.shift}})
+  for (const auto& [lean, shift] :
+       {std::pair(&beacon.leans.datum, followed_shift), {&beacon.leans.truth, in.shift}})
     *lean = in.flag() ? in.around(in.integer(kLean), kMaxOffset >> shift) * (kTimeUnit << shift) : 0;
   beacon.payload.resize(static_cast<std::size_t>(in.within(in.natural(kPayloadSize), 0, kMaxPayloadBytes)));
   for (std::size_t n = 0; n < beacon.payload.size(); ++n) {
@@ -140,7 +142,8 @@ std::optional<Outline> outline_of(ByteView body, DeviceId reader, const BeaconFo
   outline.timing.in_turn = in.flag();
   outline.timing.aside = !outline.timing.in_turn && in.flag();
   outline.timing.slot = in.within(in.natural(kSlot), 0, kMaxSlots) - 1;
-  if (in.flag()) outline.timing.phase = in.within(in.natural(kPhase), 0, format.period / kPhaseUnit) * kPhaseUnit;
+  if (in.flag())
+    outline.timing.phase = in.within(in.natural(kPhase), 0, format.period / kPhaseUnit) * kPhaseUnit;
 
   const std::uint8_t own_tag = tag_of(reader, outline.low_sequence);
   std::size_t macs = 0;

@@ -24,7 +24,7 @@ struct Rounded {
   };
   Reference reference;
   std::array<std::array<std::optional<Ruler>, kMaxMembers>, 3> rulers;
-  std::array<unsigned, 3> shifts{};  ///< By which each part's unit is coarser still.
+  std::array<unsigned, 3> shifts{};         ///< By which each part's unit is coarser still.
   std::array<std::optional<Tips>, 3> tips;  ///< What holds for every ruler of a part.
 };
 
@@ -36,7 +36,8 @@ Tip in_common(Tip one, Tip other) {
 unsigned coarseness(const RulerClaims& rulers, const BeaconFormat& format) {
   Nanos narrowest = kMaxCounter;
   for (const auto& ruler : rulers) narrowest = std::min(narrowest, ruler ? ruler->bounds.width() : narrowest);
-  const auto bits = static_cast<unsigned>(std::bit_width(static_cast<std::uint64_t>(std::max<Nanos>(narrowest, 0) / kTimeUnit)));
+  const auto bits = static_cast<unsigned>(
+      std::bit_width(static_cast<std::uint64_t>(std::max<Nanos>(narrowest, 0) / kTimeUnit)));
   if (format.frame_bytes >= kRoomyFrame || bits <= kExactBits || narrowest == kMaxCounter) return 0;
   return std::min(2 * (bits - kExactBits), bits - kFewestBits);
 }
@@ -181,8 +182,10 @@ BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, cons
   write_datum(out, claim, 0, held);
   write_datum(out, claim, 1, held);
   write_rulers(out, claim, kTruthPart, held, kTruthPart);
-  for (const auto& [lean, shift] : {std::pair(beacon.leans.datum, claim.shifts[0]), {beacon.leans.truth, claim.shifts[kTruthPart]}}) {
-    const std::int64_t units = std::clamp(lean / kTimeUnit, -kMaxOffset, kMaxOffset) / (std::int64_t{1} << shift);
+  for (const auto& [lean, shift] :
+       {std::pair(beacon.leans.datum, claim.shifts[0]), {beacon.leans.truth, claim.shifts[kTruthPart]}}) {
+    const std::int64_t units =
+        std::clamp(lean / kTimeUnit, -kMaxOffset, kMaxOffset) / (std::int64_t{1} << shift);
     if (out.flag(units != 0)) out.integer(units, kLean);
   }
   write_payload(out, beacon.payload, held);
@@ -200,7 +203,8 @@ BitWriter outline_of(const Beacon& beacon, std::span<const Echo> echoes, bool wi
   out.bits(low_sequence, kSequenceBits);
   if (!out.flag(beacon.timing.in_turn)) out.flag(beacon.timing.aside);
   out.natural(beacon.timing.slot + 1, kSlot);
-  if (out.flag(beacon.timing.phase.has_value())) out.natural(beacon.timing.phase.value_or(0) / kPhaseUnit, kPhase);
+  if (out.flag(beacon.timing.phase.has_value()))
+    out.natural(beacon.timing.phase.value_or(0) / kPhaseUnit, kPhase);
   out.natural(std::ssize(echoes), kEchoCount);
   for (const Echo& echo : echoes) {
     const std::int64_t received = divide_up(echo.received, kTimeUnit);
@@ -242,9 +246,11 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
   std::span<const Echo> echoes = beacon.echoes;
   Held held = held_for(echoes);
   BitWriter content = content_of(beacon, claim, held, format_);
-  BitWriter out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes && !beacon.timing.aside, at, format_);
+  BitWriter out =
+      outline_of(beacon, echoes, echoes.size() < kFewestEchoes && !beacon.timing.aside, at, format_);
   // One in its turn must fit a frame, if it can at all. One out of turn has no slot to keep to.
-  while (beacon.timing.in_turn && !echoes.empty() && bytes_with_macs(out.size() + content.size(), echoes) > format_.frame_bytes) {
+  while (beacon.timing.in_turn && !echoes.empty() &&
+         bytes_with_macs(out.size() + content.size(), echoes) > format_.frame_bytes) {
     const bool hopeless = echoes.size() <= 1;
     echoes = hopeless ? std::span(beacon.echoes) : echoes.first(echoes.size() - 1);
     if (const Held now_held = held_for(echoes); now_held.size() != held.size())
@@ -252,7 +258,8 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
     out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes, at, format_);
     if (hopeless) break;
   }
-  if (beacon.timing.in_turn) bare_bytes_ = content.size() / 8 - std::min(content.size() / 8, beacon.payload.size());
+  if (beacon.timing.in_turn)
+    bare_bytes_ = content.size() / 8 - std::min(content.size() / 8, beacon.payload.size());
   beacon.echoes.resize(echoes.size());
   if (!echoes.empty()) out.append(content);
 

@@ -1,0 +1,154 @@
+// The part of the MAC that sends beacons, and keeps neighbours told of when they come.
+#include <bit>
+
+#include "device/mac/mac.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::uint32_t kRunOfLosses = 6;
+constexpr int kRoundsOfNotice = 4;
+constexpr int kFailuresOfTheAbsent = 6;
+
+}  // namespace
+
+void Mac::greet(std::optional<DeviceId> to) {
+  const Uptime now = clock_.now();
+  const Station* station = to ? table_.find(*to) : nullptr;
+  const auto is_greeting = [&](const Outbound& each) { return each.to == to && !each.body; };
+  if ((station != nullptr ? context_.needs_cell(*station) : table_.needs_cells(now)) &&
+      std::ranges::none_of(outbox_.all(), is_greeting))
+    outbox_.add({MessageKind::greeting, Priority::groups, to, nullptr, 0, now, now}, true);
+}
+
+void Mac::send_beacon(OutgoingBeacon beacon, Uptime ready) {
+  const Uptime now = clock_.now();
+  const Uptime done = std::max(now, ready);
+  // Nobody opens one that is two turns old, and newer news takes the place of older.
+  outbox_.fail_all([&](const Outbound& each) {
+    const bool replaced = beacon.token == 0 && each.next_piece == 0 &&
+                          (!each.to || std::ranges::count(beacon.readers, *each.to) > 0);
+    return each.kind == MessageKind::beacon && (replaced || (beacon.token != 0 && each.queued < turn_.at));
+  });
+  if (beacon.token != 0) {
+    const bool for_all =
+        std::ranges::any_of(outbox_.all(), [](const Outbound& each) { return !each.to && each.body; });
+    const bool on_time = now - context_.next_turn < context_.pace.attempt_gap;
+    turn_ = {std::move(beacon.body),
+             beacon.token,
+             on_time ? std::min(context_.next_turn, now) : now,
+             done,
+             0,
+             for_all && table_.needs_cells(now)};
+    return attempt_turn();
+  }
+  Outbound message{MessageKind::beacon,
+                   Priority::groups,
+                   {},
+                   std::make_shared<const Bytes>(std::move(beacon.body)),
+                   0,
+                   done,
+                   now};
+  if (!table_.needs_cells(now)) {
+    outbox_.add(std::move(message), true);
+    return;
+  }
+  for (const DeviceId reader : beacon.readers) {
+    const Station* station = table_.find(reader);
+    if (station != nullptr && !station->proven(context_.pace.silence, now)) greet(station->device);
+  }
+  for (const DeviceId reader : beacon.readers) {
+    message.to = reader;
+    outbox_.add(message, true);
+  }
+}
+
+// A timed beacon that finds the air busy is tried again, on the next channel.
+void Mac::attempt_turn() {
+  const Pace& pace = context_.pace;
+  const Uptime now = clock_.now();
+  const bool timed = context_.ratings.timed_frames && (table_.needs_cells(now) || sleep_.sleeps(now));
+  const auto start = [&] { return turn_.at + pace.notice + turn_.attempt * pace.attempt_gap; };
+  const Uptime soonest = std::max(now + kTimedNotice + pace.retuning, turn_.ready);
+  while (timed && turn_.attempt < pace.attempts && start() < soonest) ++turn_.attempt;
+  if (turn_.attempt >= pace.attempts) return;
+
+  const std::uint16_t phase = context_.hopping.phase_of(turn_.at);
+  const TurnFrame frame{timed ? static_cast<std::uint8_t>(turn_.attempt) : kQueuedAttempt, turn_.announces,
+                        sleep_.sleeps(now), phase, turn_.beacon};
+  frames_.push_back({.bytes = encode(frame),
+                     .kind = MessageKind::beacon,
+                     .stamp_token = turn_.token,
+                     .channel = context_.hopping.beacon_channel(context_.device, turn_.at.ns, turn_.attempt),
+                     .departure = timed ? Departure::timed : Departure::queued,
+                     .at = clock_.counter_at(start()),
+                     .not_before = clock_.counter_at(timed ? turn_.ready : std::max(turn_.ready, start()))});
+  ++turn_.attempt;
+  courier_.set_announced(turn_.announces);
+}
+
+void Mac::set_turns(const Turns& turns) {
+  const Uptime now = clock_.now();
+  context_.rounds = {clock_.uptime_at({turns.clock.x}).ns, turns.clock.y, turns.clock.ppb};
+  context_.slot = turns.slot;
+  context_.next_turn = clock_.uptime_at(turns.next);
+  redraw_ = true;
+  if (turns.regrouped) sleep_.unsettle(now);
+  if (turns.new_round) {
+    table_.forget_silent(now);
+    sleep_.review(table_, turns.placed, now);
+  }
+  for (Station& station : table_.all()) {
+    if (!table_.is_expected(station, now)) continue;
+    // One whose beacons do not open may not know when this device speaks. It is told ever more seldom.
+    station.unproven_turns += turns.new_round ? 1 : 0;
+    const std::uint32_t step = station.proven_at ? kRunOfLosses : 2;
+    const bool unheard = turns.new_round && !vehicle_ && !station.vehicle &&
+                         station.unproven_turns % step == 0 &&
+                         std::has_single_bit(station.unproven_turns / step);
+    if (unheard) greet(station.device);
+  }
+  if (turns.moved) rounds_since_move_ = 0;
+  if (turns.new_round && rounds_since_move_ < kRoundsOfNotice) {
+    ++rounds_since_move_;
+    greet(std::nullopt);
+  }
+}
+
+void Mac::on_heard(const HeardBeacon& beacon) {
+  const Uptime now = clock_.now();
+  const bool stranger = table_.find(beacon.device) == nullptr;
+  Station* station = table_.admit(beacon.device, now);
+  if (station == nullptr) return;
+  station->vehicle = beacon.vehicle;
+  if (stranger && beacon.vehicle) station->greeted_us = {-kMaxCounter};
+  if (beacon.authentic) {
+    station->heard = now;
+    station->proven_at = now;
+    station->unproven_turns = 0;
+    station->flagged = beacon.flagged;
+  }
+  if (!heard_turn_ || beacon.timing.slot >= context_.pace.slots) return;
+  const auto& [frame, at] = *heard_turn_;
+  const Hopping& hopping = context_.hopping;
+  const bool exact = frame.attempt != kQueuedAttempt;
+  const Nanos round = beacon.timing.phase.value_or(beacon.timing.slot * context_.pace.slot);
+  const bool was_expected = table_.is_expected(*station, now);
+  const bool moved =
+      table_.observe(*station, {at, beacon.timing.slot, round, hopping.time_of(frame.phase), exact});
+  // A beacon that may be late is waited for until it has come.
+  redraw_ = redraw_ || moved || !was_expected || !exact || frame.announces;
+  station->sleeps = frame.sleeps;
+  station->announces = frame.announces;
+  if (stranger && !vehicle_ && !beacon.vehicle) greet(station->device);
+}
+
+AirState Mac::state() const {
+  return {table_.needs_cells(clock_.now()), std::ranges::any_of(outbox_.all(), [&](const Outbound& each) {
+            const Station* station = each.to ? table_.find(*each.to) : nullptr;
+            return each.kind == MessageKind::beacon &&
+                   (station == nullptr || station->failures < kFailuresOfTheAbsent);
+          })};
+}
+
+}  // namespace meshtime
