@@ -12,9 +12,9 @@ constexpr Nanos kMostPatience = 250 * kMillisecond;
 constexpr Nanos kSlowSlot = 4 * kMillisecond;
 constexpr std::size_t kWorthAsking = 32;  // Bytes.
 constexpr int kLongestBurst = 24;         // Frames,
-constexpr int kLongestLowBurst = 6;       // and for health and bulk.
+constexpr int kLongestLowBurst = 8;       // and for health and bulk.
 constexpr int kFailuresToDoubt = 6;
-constexpr int kFailuresToGiveUp = 12;
+constexpr int kFailuresToGiveUp = 24;
 constexpr int kRefusalsToGiveUp = 64;
 constexpr std::int64_t kFloorRounds = 1;  // A class that has waited this long sends one frame before any other.
 constexpr int kCalmPermille = 500;
@@ -52,14 +52,14 @@ bool Courier::continues_burst(const Outbound& message, Uptime at) const {
   return burst_.to == message.to && at < burst_.open_until;
 }
 
-// One that has stopped answering may have gone back to sleep.
-Nanos Courier::cell_gap(const Station& station) const {
-  return context_.hopping.cell_gap(!station.sleeps && station.failures < kFailuresToDoubt);
+Nanos Courier::cell_gap(const Station& station, Uptime at) const {
+  // One that has stopped answering may have gone back to sleep.
+  return context_.hopping.cell_gap(at < station.alert_until || (!station.sleeps && station.failures < kFailuresToDoubt));
 }
 
 // What worked last time; else what its beacons suggest; else each likely value in turn.
 Nanos Courier::guess_delay(const Station& station) const {
-  if (station.failures < (station.delay ? kFailuresToDoubt : kFailuresToDoubt / 2)) return station.delay.value_or(0);
+  if (station.failures < (station.delay ? 2 * kFailuresToDoubt : kFailuresToDoubt / 2)) return station.delay.value_or(0);
   const Nanos lag = station.rhythm.lag(context_.rounds, context_.pace);
   const bool lags = table_.in_step(station) && lag > kUsualDelay / 4;
   switch (station.failures % 4) {
@@ -75,7 +75,7 @@ Nanos Courier::guess_delay(const Station& station) const {
 Courier::Chance Courier::next_cell(const Outbound& message, const Station& station, Uptime from) const {
   Trend clock = station.rhythm.uptime();
   clock.x -= guess_delay(station);
-  const Nanos gap = cell_gap(station);
+  const Nanos gap = cell_gap(station, from);
   const Nanos phase = context_.hopping.cell_phase(station.device);
   const Nanos length = exchange_time(message);
   const Uptime first{next_phase(clock, phase, gap, from.ns)};
@@ -147,6 +147,7 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   message.asks_first = station != nullptr && in_cells && bytes.size() > kWorthAsking &&
                        (message.asks_first || (starts && crowding_permille_ > kCalmPermille));
 
+  const bool frame_is_last = !message.asks_first && message.next_piece + 1 == pieces(message);
   if (starts) burst_ = {.to = message.to, .channel = chance.channel, .delay = station != nullptr ? guess_delay(*station) : 0};
   if (message.asks_first) bytes = {};
   const std::size_t frame_bytes = piece_header_bytes(context_.device, message.to) + bytes.size();
@@ -164,6 +165,8 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   const bool more = in_cells && more_follows(message);
   burst_.was_open_until = std::exchange(burst_.open_until, more ? burst_.over + context_.linger() : Uptime{});
   message.served = now;
+  if (message.expects_reply && station != nullptr && frame_is_last)
+    station->owes_until = chance.at + context_.pace.period;
   if (is_low(message.priority)) {
     const Nanos rest = (burst_.over - chance.at) * (context_.hopping.shared() ? 2 : 1);
     rests_until_ = std::max(rests_until_, chance.at) + (burst_.over - chance.at) + rest;
@@ -176,7 +179,7 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
                          .kind = message.kind,
                          .serial = *message.serial,
                          .index = message.next_piece,
-                         .last = !message.asks_first && message.next_piece + 1 == pieces(message),
+                         .last = frame_is_last,
                          .more = more,
                          .bytes = bytes};
   if (getenv("DBG")) fprintf(stderr, "S %.4f %u to %d kind %d ch %d idx %zu bytes %zu more %d starts %d fails %d crowd %d q %zu\n", double(chance.at.ns)/1e9, context_.device, message.to ? int(*message.to) : -1, int(message.kind), chance.channel, frame.index, bytes.size(), more, starts, station ? station->failures : 0, crowding_permille_, outbox_.all().size());//DBG
@@ -256,6 +259,8 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
     if (answer.refused) burst_.open_until = {};
   }
   message->ready = now;
+  if (!answer.refused && answer.held < pieces(*message))
+    station->alert_until = std::max(station->alert_until, now + context_.alert_span());
   message->asks_first = answer.refused;
   message->next_piece = answer.held;
   if (answer.held >= pieces(*message) || (answer.refused && ++message->refusals > kRefusalsToGiveUp)) {
@@ -314,12 +319,13 @@ void Courier::on_silence(Uptime now) {
 
 // It tries again at once on calm air. Failures in a row, a crowd and a low class each make it leave out cells.
 void Courier::back_off(Station& station, Uptime now) {
-  const Nanos gap = cell_gap(station);
+  const Nanos gap = cell_gap(station, now);
   const int crowd = std::max(crowding_permille_ - kCalmPermille, 0) / 125;
-  const std::int64_t cells = std::min(station.failures + crowd + (gap < context_.pace.cell_gap ? 2 : 0), 10);
+  const int cells = gap < context_.pace.cell_gap ? std::min(2 + station.failures + crowd, 8)
+                                                 : std::min((station.failures + 2) / 2, 3);
   const Nanos skipped = random_.below(cells) * gap;
   for (Outbound& each : outbox_.all()) {
-    const std::int64_t more = is_low(each.priority) ? random_.below(cells * (crowd + 1)) : 0;
+    const std::int64_t more = is_low(each.priority) ? random_.below(std::min(1 << std::min(station.failures, 4), 16) + crowd) : 0;
     if (each.to == station.device) each.ready = std::max(each.ready, now + skipped + more * context_.pace.cell_gap);
   }
 }

@@ -68,7 +68,7 @@ class Courier {
   [[nodiscard]] Nanos exchange_time(const Outbound& message) const;
   [[nodiscard]] bool continues_burst(const Outbound& message, Uptime at) const;
   [[nodiscard]] Chance next_chance(const Outbound& message, Uptime now) const;
-  [[nodiscard]] Nanos cell_gap(const Station& station) const;
+  [[nodiscard]] Nanos cell_gap(const Station& station, Uptime at) const;
   [[nodiscard]] Nanos guess_delay(const Station& station) const;
   [[nodiscard]] Chance next_cell(const Outbound& message, const Station& station, Uptime from) const;
   [[nodiscard]] bool more_follows(const Outbound& message) const;

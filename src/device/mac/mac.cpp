@@ -30,11 +30,19 @@ bool Mac::send(Parcel parcel) {
     outbox_.report(parcel.token, true);
     return true;
   }
-  if (parcel.to && table_.find(*parcel.to) == nullptr) return false;
-  return outbox_.add(
-      {parcel.kind, parcel.priority, parcel.to, std::make_shared<const Bytes>(std::move(parcel.body)),
-       parcel.token, ready(), clock_.now()},
-      parcel.is_reply);
+  Station* station = parcel.to ? table_.find(*parcel.to) : nullptr;
+  if (parcel.to && station == nullptr) return false;
+  if (parcel.is_reply && station != nullptr)
+    station->alert_until = std::max(station->alert_until, station->asked + context_.pace.period * 3 / 4);
+  return outbox_.add({.kind = parcel.kind,
+                      .priority = parcel.priority,
+                      .to = parcel.to,
+                      .body = std::make_shared<const Bytes>(std::move(parcel.body)),
+                      .token = parcel.token,
+                      .ready = ready(),
+                      .queued = clock_.now(),
+                      .expects_reply = parcel.expects_reply},
+                     parcel.is_reply);
 }
 
 std::span<const RadioPeer> Mac::peers() const {
@@ -98,7 +106,14 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
   replan_ = replan_ || lingering_ || taken.stays_on;
   lingering_ = taken.stays_on ? std::optional(Appointment{{came, until}, channel}) : std::nullopt;
   courier_.give_way(answered + context_.pace.retuning, taken.stays_on ? until : now, piece.priority);
+  if (taken.answer && !taken.answer->refused) {
+    const bool whole = station->inbound.at(static_cast<std::size_t>(piece.priority)).whole;
+    station->owes_until = whole ? std::min(station->owes_until, piece.priority == Priority::stamps ? now : Uptime::never())
+                                : std::max(station->owes_until, now + context_.alert_span());
+    replan_ = true;
+  }
   if (!taken.message) return std::nullopt;
+  station->asked = now;
   message_ = std::move(*taken.message);
   if (piece.kind != MessageKind::greeting) return Incoming{piece.kind, piece.from, message_, {arrived, 0}};
 
@@ -135,7 +150,19 @@ std::vector<Listening> Mac::plan() const {
     add(*exchange);
     from = exchange->span.latest + context_.pace.retuning;
   }
-  for (const Appointment& each : schedule_.appointments()) add(each);
+  Uptime alert_until;
+  for (const Station& station : table_.all()) alert_until = std::max(alert_until, station.owes_until);
+  const Nanos gap = context_.hopping.cell_gap(true);
+  const Nanos retuning = context_.pace.retuning;
+  Uptime extra = from + remainder_of(context_.hopping.cell_phase(context_.device) - from.ns, gap);
+  for (const Appointment& each : schedule_.appointments()) {
+    for (; extra < std::min(alert_until, each.span.latest); extra = extra + gap) {
+      const auto cell = schedule_.cell_at(extra);
+      if (cell && cell->span.latest + retuning < each.span.earliest) add(*cell);
+    }
+    add(each);
+    from = std::max(from, std::min(each.span.latest, alert_until));
+  }
   return plan;
 }
 

@@ -42,6 +42,9 @@ struct Station {
   int failures = 0;  ///< Frames in a row that it has not answered,
   int drops = 0;     ///< and that have found the air busy meanwhile.
   Uptime failing_since;
+  Uptime alert_until;  ///< Though it sleeps, it has more cells until then, as it awaits something from here.
+  Uptime asked;        ///< When its last whole message came.
+  Uptime owes_until;   ///< This device has more cells until then, as it awaits something from there.
   int success_permille = 1000;
   /// By how much its cells come sooner than its frames suggest, as those are delayed. Absent until it
   /// answers.
@@ -71,6 +74,9 @@ struct MacContext {
     return longest_exchange() + 2 * pace.notice + (pace.attempts - 1) * pace.attempt_gap +
            (ratings.timed_frames ? 0 : pace.lateness);
   }
+
+  /// How long it stays alert for the rest of a message.
+  [[nodiscard]] Nanos alert_span() const { return 4 * pace.cell_gap; }
 
   DeviceId device;
   Ratings ratings;

@@ -18,6 +18,8 @@ struct Outbound {
   Uptime queued;
   Uptime served = queued;  ///< When a frame of it last left.
 
+  bool expects_reply = false;
+
   std::optional<std::uint8_t> serial;  ///< From its first frame on.
   std::size_t next_piece = 0;
   bool asks_first = false;  ///< What the receiver holds is in doubt, so a short question goes first.

@@ -108,14 +108,17 @@ void Schedule::await_messages_for_all(const Station& station, Uptime now) {
 }
 
 // A frame that is caught in a cell must be over, with its answer, before the next beacon.
-void Schedule::add_cells(Nanos gap, Uptime now) {
-  const Pace& pace = context_.pace;
+std::optional<Appointment> Schedule::cell_at(Uptime at) const {
+  if (next_free(at, context_.longest_exchange(), false) != at) return std::nullopt;
   const Nanos guard = kCellGuard + context_.hopping.phase_unit();
-  const Nanos late = context_.ratings.timed_frames ? 0 : kQueuedStart + pace.retuning;
-  for (Uptime cell = now - remainder_of(now.ns - context_.hopping.cell_phase(context_.device), gap);
-       cell < horizon_; cell = cell + gap) {
-    if (next_free(cell, context_.longest_exchange(), false) == cell)
-      book({cell - guard, cell + guard + late}, context_.hopping.cell_channel(context_.device, cell.ns));
+  const Nanos late = context_.ratings.timed_frames ? 0 : kQueuedStart + context_.pace.retuning;
+  return Appointment{{at - guard, at + guard + late}, context_.hopping.cell_channel(context_.device, at.ns)};
+}
+
+void Schedule::add_cells(Nanos gap, Uptime now) {
+  const Nanos past = remainder_of(now.ns - context_.hopping.cell_phase(context_.device), gap);
+  for (Uptime at = now - past; at < horizon_; at = at + gap) {
+    if (const auto cell = cell_at(at)) book(cell->span, cell->channel);
   }
 }
 

@@ -24,6 +24,8 @@ class Schedule {
   [[nodiscard]] Uptime next_free(Uptime from, Nanos length, bool polite) const;
   /// The same at a neighbour, whose own neighbours are taken to speak just before and after it.
   [[nodiscard]] bool is_free_at(const Station& station, Uptime from, Nanos length) const;
+  /// The cell at that time, unless a beacon is in its way.
+  [[nodiscard]] std::optional<Appointment> cell_at(Uptime at) const;
   /// When the next beacon that the radio must hear or send is due.
   [[nodiscard]] Uptime next_beacon(Uptime from) const;
 
