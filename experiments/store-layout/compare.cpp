@@ -88,9 +88,10 @@ struct Tally {
 template <class AnyStore>
 void measure_faults() {
   int fault = 0;
-  for (const char* name : {"power cut", "read fails", "reads fail for a while", "read flips a bit",
-                           "read gives zeros", "write fails", "write stops halfway", "write flips a bit",
-                           "sync fails", "sync is lost", "write is lost", "write is garbled"}) {
+  for (const char* name :
+       {"power cut", "read fails", "two reads fail", "reads fail for a while", "read flips a bit",
+        "read gives zeros", "write fails", "write stops halfway", "write flips a bit", "sync fails",
+        "sync is lost", "write is lost", "write is garbled"}) {
     Tally tally;
     for (Outcome outcome;
          (outcome =

@@ -17,27 +17,43 @@ Row row(std::uint32_t number, std::size_t bytes = 600) {
   return {key.take(), Bytes(bytes, 1)};
 }
 
-TEST(FullDisk, StillTakesErasesAndThenNewRows) {
-  const TestFolder folder;
-  if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
-      mount("none", folder.path.c_str(), "tmpfs", 0, "size=5m") != 0) {
-    GTEST_SKIP() << "this user may not mount a file system";
+const KeyRange everything{{}, {0xFF}, 1'000'000};
+
+class FullDisk : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        mount("none", folder.path.c_str(), "tmpfs", 0, "size=5m") != 0) {
+      GTEST_SKIP() << "this user may not mount a file system";
+    }
   }
-  std::optional<Store> store;
-  const auto restart = [&] {
+  void TearDown() override {
     store.reset();
-    store.emplace(folder.path, [](const std::string& damage) { ADD_FAILURE() << damage; });
-  };
-  const auto apply = [&](const DiskRequest& request) {
+    umount(folder.path.c_str());
+  }
+
+  void restart() {
+    store.reset();
+    store.emplace(folder.path, [this](const std::string& text) { damage.push_back(text); });
+  }
+  DiskResult apply(const DiskRequest& request) {
     DiskResult result = store->apply({&request, 1}).at(0);
     store->tidy();
     return result;
-  };
+  }
+  void fill_the_rest() const { folder.write("the rest", std::string(6'000'000, 'x')); }
+
+  TestFolder folder;
+  std::vector<std::string> damage;
+  std::optional<Store> store;
+};
+
+TEST_F(FullDisk, StillTakesErasesAndThenNewRows) {
   restart();
   std::uint32_t held = 0;
   while (apply({.puts = {row(held)}}).error.empty()) ++held;
   EXPECT_GT(held, 2500);
-  folder.write("the rest", std::string(4'000'000, 'x'));
+  fill_the_rest();
   restart();
   EXPECT_THAT(apply({.puts = {row(held)}}).error, testing::HasSubstr("the disk is full"));
   for (std::size_t i = 0; i < 300; ++i) ASSERT_EQ(apply({.puts = {row(0, 600 + i % 50)}}).error, "");
@@ -47,9 +63,47 @@ TEST(FullDisk, StillTakesErasesAndThenNewRows) {
   ASSERT_EQ(apply(erase).error, "");
   for (std::uint32_t i = 0; i < 1500; ++i) ASSERT_EQ(apply({.puts = {row(held + i)}}).error, "") << i;
   restart();
-  EXPECT_EQ(apply({.reads = {{{}, {0xFF}, 1'000'000}}}).rows.at(0).size(), held - 500);
+  EXPECT_EQ(apply({.reads = {everything}}).rows.at(0).size(), held - 500);
+  EXPECT_THAT(damage, testing::IsEmpty());
+}
+
+TEST_F(FullDisk, AnOldStoreIsReadAndFreedWhereItLies) {
+  for (const std::string sample : {"killed-0.1", "killed-0.2", "stopped-0.2"}) {
+    SCOPED_TRACE(sample);
+    store.reset();
+    for (const auto& entry : std::filesystem::directory_iterator(folder.path)) remove(entry.path());
+    std::filesystem::copy(MESHTIME_SOURCE_DIR "/src/host/store/samples/" + sample, folder.path);
+    const std::vector<Row> rows = StoreView(folder.path).read(everything);
+    fill_the_rest();
+    restart();
+    const DiskResult found = apply({.reads = {everything}});
+    ASSERT_EQ(found.error, "");
+    EXPECT_EQ(found.rows.at(0).size(), rows.size());
+    if (sample == "killed-0.1") remove(folder.path / "the rest");  // That version kept no reserve.
+    ASSERT_EQ(apply({.erases = {rows.at(0).key}}).error, "");
+    restart();
+    EXPECT_EQ(apply({.reads = {everything}}).rows.at(0).size(), rows.size() - 1);
+  }
+  EXPECT_THAT(damage, testing::IsEmpty());
+}
+
+TEST_F(FullDisk, ADamagedStoreCanBeFreedUntilThereIsRoomToSalvageIt) {
+  restart();
+  DiskRequest fill;
+  DiskRequest erase;
+  for (std::uint32_t i = 0; i < 1000; ++i) fill.puts.push_back(row(8 * i));
+  for (std::uint32_t i = 100; i < 1000; ++i) erase.erases.push_back(row(8 * i).key);
+  fill.puts[20].value.assign(600, '#');
+  ASSERT_EQ(apply(fill).error, "");
   store.reset();
-  umount(folder.path.c_str());
+  std::string bytes = folder.read(kStoreFile);
+  folder.write(kStoreFile, bytes.replace(bytes.find("########") + 50, 4, "oops"));
+  fill_the_rest();
+  restart();
+  EXPECT_NE(apply({.reads = {everything}}).error, "");
+  ASSERT_EQ(apply(erase).error, "");
+  EXPECT_EQ(apply({.reads = {everything}}).rows.at(0).size(), 99);
+  EXPECT_THAT(damage, testing::ElementsAre(testing::HasSubstr("99 sound rows")));
 }
 
 }  // namespace

@@ -59,15 +59,18 @@ int read_file(sqlite3_file* file, void* data, int size, sqlite3_int64 offset) {
   if (!state.is_database || (offset > 0 && !state.summed)) return read_twice(file, data, size, offset);
   std::array<std::uint8_t, kPageBytes> page{};
   const sqlite3_int64 within = offset % kPageInt;
+  // SQLite glances at the header before it rolls back a commit, in which a power cut may have ruined it.
+  const bool glance = offset == 0 && size < kPageInt;
   const int code = (state.summed ? read_once : read_twice)(file, page.data(), kPageInt, offset - within);
-  if (code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ) return code;
+  if (code != SQLITE_OK && code != SQLITE_IOERR_SHORT_READ) {
+    std::fill_n(static_cast<std::uint8_t*>(data), size, 0);
+    return glance ? SQLITE_OK : code;
+  }
   state.summed = state.summed || says_it_has_sums(page);
   if (!state.summed) return read_twice(file, data, size, offset);
   if (within + size > kPageInt) return SQLITE_CORRUPT;
   const auto number = static_cast<std::uint64_t>(offset / kPageInt + 1);
   if (!has_its_sum(page, number)) {
-    // SQLite glances at the header before it rolls back a commit that a power cut may have torn.
-    const bool glance = offset == 0 && size < kPageInt;
     if (mend_one_bit(page, [&] { return has_its_sum(page, number); })) {
       state.mended = true;
     } else if (!glance) {

@@ -41,6 +41,7 @@ Bytes RawFile::read_sector(std::uint64_t offset, std::size_t count) const {
     alone = alone && read_twice(offset < size_ / 2 ? size_ - 1 : 0, 1);
   }
   if (!alone) throw_errno("cannot read " + path_.string());
+  has_bad_sector_ = true;
   return Bytes(count);
 }
 

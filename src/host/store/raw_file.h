@@ -19,6 +19,8 @@ class RawFile {
   /// Reads until the same bytes come twice. Zeros stand for what is past the end, or in a bad sector. Throws
   /// std::system_error if it is the whole disk that fails.
   [[nodiscard]] Bytes read(std::uint64_t offset, std::size_t count) const;
+  /// In what has been read so far.
+  [[nodiscard]] bool has_bad_sector() const { return has_bad_sector_; }
 
  private:
   [[nodiscard]] std::optional<Bytes> read_twice(std::uint64_t offset, std::size_t count) const;
@@ -27,6 +29,7 @@ class RawFile {
   std::filesystem::path path_;
   Descriptor file_;
   std::uint64_t size_ = 0;
+  mutable bool has_bad_sector_ = false;
 };
 
 }  // namespace meshtime

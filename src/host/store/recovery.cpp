@@ -80,6 +80,12 @@ std::vector<fs::path> files_of_store(const fs::path& file) {
   return {rebuilt_of(file), commit_log_of(file), log_of(file), journal_of(file), file};
 }
 
+bool can_roll_back(const fs::path& file) {
+  const RawFile journal(journal_of(file));
+  return has_bytes(file) && journal.read(0, std::max<std::uint64_t>(journal.size(), 1))[0] != 0 &&
+         !journal.has_bad_sector();
+}
+
 bool is_whole_by_itself(const fs::path& file) {
   if (fs::exists(rebuilt_of(file)) || fs::exists(commit_log_of(file)) || has_bytes(log_of(file)))
     return false;

@@ -15,6 +15,8 @@ using DamageReport = std::function<void(const std::string&)>;
 
 /// All that a store of any version may consist of, with the database last.
 std::vector<std::filesystem::path> files_of_store(const std::filesystem::path& file);
+/// Whether a commit is half done, and the journal that undoes it can be read.
+bool can_roll_back(const std::filesystem::path& file);
 /// Whether the database is the whole store: no commit is half done, and no other file holds any.
 bool is_whole_by_itself(const std::filesystem::path& file);
 

@@ -9,6 +9,7 @@
 
 #include "common/base/error.h"
 #include "host/os/folder.h"
+#include "host/store/old_formats.h"
 #include "host/store/page_sums.h"
 #include "host/store/salvage.h"
 
@@ -27,6 +28,11 @@ constexpr std::uint64_t kMaxCheckedBytes = 32 << 20;
 struct Refusal : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
+
+bool is_damage(const std::runtime_error& error) {
+  const auto* known = dynamic_cast<const DatabaseError*>(&error);
+  return known != nullptr && known->damage;
+}
 
 Descriptor open_journal(const fs::path& file) {
   Descriptor journal(open(journal_of(file).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
@@ -81,7 +87,7 @@ std::vector<DiskResult> Store::apply(std::span<const DiskRequest> requests) {
 }
 
 void Store::tidy() {
-  if (!database_ || !may_rewrite_) return;
+  if (!database_ || read_only_ || !may_rewrite_) return;
   const bool flipped = database_->has_flipped_bit();
   if (!flipped && database_->version() == kSummedVersion) return;
   if (flipped) report_(fmt::format("a bit of {} had flipped, and nothing is lost", file_.string()));
@@ -96,7 +102,8 @@ std::string Store::attempt(const std::function<void()>& work) {
   std::string damage;
   for (int round = 0;; ++round) {
     try {
-      if (round == 2) {
+      if (round == 2 && !can_roll_back(file_)) {
+        checked_ = true;  // If there is no room to salvage it, its sound pages are still served.
         std::string found;
         const fs::path aside = replace_store(file_, true, [&](Database& to) { found = salvage(file_, to); });
         report_(fmt::format("{}; {}. The old files are in {}", damage, found, aside.string()));
@@ -108,8 +115,7 @@ std::string Store::attempt(const std::function<void()>& work) {
     } catch (const std::runtime_error& error) {
       // After a failed write or sync nothing in memory can be trusted, so start again from the files.
       database_.reset();
-      const auto* known = dynamic_cast<const DatabaseError*>(&error);
-      if (known == nullptr || !known->damage || round == 2) return error.what();
+      if (!is_damage(error) || round == 2) return error.what();
       damage = error.what();
       posix_fadvise(held_.get(), 0, 0, POSIX_FADV_DONTNEED);
     }
@@ -162,11 +168,13 @@ void Store::open(bool writing) {
     }
     held_ = Descriptor(::open(file_.c_str(), O_RDWR | O_CLOEXEC));
     settle_last_commit(file_);
-  } catch (const std::runtime_error&) {
-    // A disk that takes no writes can still be read.
-    if (writing || !is_whole_by_itself(file_)) throw;
+  } catch (const std::runtime_error& error) {
+    // A disk that takes no writes can still be read, even with commits in the write-ahead log of version 0.1.
+    const bool logged = fs::exists(file_) && fs::exists(log_of(file_)) && !fs::exists(commit_log_of(file_));
+    database_.reset();
+    if (writing || is_damage(error) || !(logged || is_whole_by_itself(file_))) throw;
     read_only_ = true;
-    database_ = std::make_unique<Database>(file_, Database::Access::read);
+    database_ = std::make_unique<Database>(file_, logged ? Database::Access::write : Database::Access::read);
   }
   if (!checked_ && fs::file_size(file_) <= kMaxCheckedBytes) database_->check_structure();
   checked_ = true;

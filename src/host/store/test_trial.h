@@ -12,6 +12,7 @@ namespace meshtime {
 enum class Fault : std::uint8_t {
   power_cut,
   read_fails,
+  two_reads_fail,
   reads_fail_for_a_while,
   read_flips_a_bit,
   read_gives_zeros,
@@ -133,6 +134,7 @@ class Trial {
                                   : DiskCall::Kind::write;
     if (fault_ == power_cut ? kind == DiskCall::Kind::read : kind != wanted) return false;
     if (countdown_-- != 0) return outage_-- > 0;
+    if (fault_ == two_reads_fail) outage_ = 1;
     if (fault_ == reads_fail_for_a_while) outage_ = 40;
     return outcome_.struck = true;
   }
@@ -149,7 +151,8 @@ class Trial {
           static_cast<std::uint8_t>(1 << random_.below(8));
     };
     for (int cuts = 0; is(power_cut) && cuts < 3; ++cuts) cut_power();
-    if (is(read_fails) || is(reads_fail_for_a_while) || is(write_fails)) return DiskCall::fail(EIO);
+    if (is(read_fails) || is(two_reads_fail) || is(reads_fail_for_a_while) || is(write_fails))
+      return DiskCall::fail(EIO);
     if (is(write_is_lost) || is(sync_is_lost)) return size;
     if (call.kind == DiskCall::Kind::sync) {
       medium_->synced(call, !struck || is(power_cut));
