@@ -50,13 +50,17 @@ the journal's header is written three times. `psow=1` or `synchronous=NORMAL` wo
 `layouts.py` shows that no page size helps: with `psow=0` every layout logs 18 to 30 KB even in WAL mode.
 If flash or sync time ever limits a real device, the append-only file is the design to finish.
 
-The code shrank less than expected, from 1,808 lines to about 1,650. Only some 870 run on a sound store. The rest salvage damaged files and read old ones.
+The code shrank less than expected, from 1,808 lines to about 1,670. Only some 900 run on a sound store. The rest salvage damaged files and read old ones.
 
 ## What the trials found in the new design
 
 - SQLite took one bad read of a 0.1 write-ahead log for its end, and the upgrade then dropped the rest: 58 trials. The layer now reads twice whatever has no sum of ours.
 - Upgrading in place wrote to a file without sums, where a flipped bit cost a row. The old files now stay as they are until a copy is complete.
 - One lost write left a copy whose header knew of no table. It passed `integrity_check` as an empty store, and replaced the old one.
+- Two failed reads after a power cut looked like damage, and the half-written file was salvaged past the journal that would have mended it. A rollback now comes first.
+- A store that was both damaged and full failed its check at every opening, so it could not be freed.
+- The lab's kills had never dropped a write to the old commit log, which went around SQLite's file layer. Now that they drop unsynced commits, the drill
+  found a retry key with two stamps: the entry had reached neighbours before its own sync. Copies now wait for the sync.
 
 Thought through, not found by trial: after a failed sync or a kill, the journal's header may be wiped only in memory. So each opening wipes and syncs it again.
 

@@ -174,6 +174,18 @@ TEST(Issue, FullAndFlaggedNeighboursArePassedOver) {
   EXPECT_TRUE(list_logs(mesh.nodes[4].disk.view()).empty());
 }
 
+TEST(Issue, NoNeighbourGetsAnEntryBeforeItsIssuersDiskHasIt) {
+  LogMesh mesh(4);
+  mesh.await(mesh.stamp(0));
+  const LogId log{0, mesh.nodes[0].boot};
+  // A request that takes a second holds up those behind it.
+  mesh.nodes[0].requests.emplace_back(mesh.now + kSecond, DiskRequest{});
+  const std::uint64_t ticket = mesh.stamp(0);
+  mesh.run(900 * kMillisecond);
+  for (const auto& node : mesh.nodes) EXPECT_LE(entries_on(node.disk, log).size(), 1U);
+  EXPECT_EQ(mesh.await(ticket).copies, 3);
+}
+
 TEST(Issue, ARetryKeyGivesTheFirstStampAgainWheneverThePowerFails) {
   for (Nanos cut = 0; cut < 16 * kMillisecond; cut += kMillisecond) {
     LogMesh mesh(4);

@@ -258,26 +258,25 @@ std::vector<Head> StampIssuer::take_unlinked_heads() {
   return heads;
 }
 
-// The entry goes to the disk and the air together. If the power fails first, nobody has been given its
-// stamps.
+// The entry goes to the air only after the disk. If a power cut left it with neighbours alone, its retry keys
+// would get second stamps.
 void StampIssuer::issue(const std::shared_ptr<Batch>& batch, std::vector<Row> retry_rows) {
   ++unsynced_;
   ++uncopied_;
   store_.put(batch->sealed.parcel, false, std::move(retry_rows), [this, batch](DiskResult& result) {
     --unsynced_;
     batch->synced = result.error.empty();
-    if (batch->synced) return release(*batch);
-    // The entry is signed and on its way to the neighbours, so it cannot be called refused.
-    for (std::size_t index = 0; index < batch->requests.size(); ++index) {
+    // The entry is signed and will go to the neighbours, so it cannot be called refused.
+    for (std::size_t index = 0; !batch->synced && index < batch->requests.size(); ++index) {
       const PackedEntry& entry = batch->sealed.parcel;
       leave_in_doubt(batch->requests[index], {entry.log, entry.seq, index}, disk_doubt(result.error));
     }
-  });
-  tracker_.copy(batch->sealed, [this, batch](Copied copied) {
-    --uncopied_;
-    batch->copied = std::move(copied);
-    release(*batch);
-    events_.on_settled();
+    tracker_.copy(batch->sealed, [this, batch](Copied copied) {
+      --uncopied_;
+      batch->copied = std::move(copied);
+      release(*batch);
+      events_.on_settled();
+    });
   });
 }
 
