@@ -45,7 +45,7 @@ So SQLite does the ordering, the atomic commit, the recovery and the freeing. Wi
 the one file, and no log is ever its only copy. What SQLite lacks is a check on its own pages, so a file layer adds one, as its `cksumvfs` does.
 Trying all 32,768 flips against a 64-bit sum mends one bit.
 
-**The price is seven times the flash, where twice was the hope.** A commit changes about three pages. Each goes to the journal and to the file, and
+**The price is seven times the flash, where twice was the hope.** An idle daemon went from 3.5 to 6.5 MB a day to 24 to 30. A commit changes about three pages. Each goes to the journal and to the file, and
 the journal's header is written three times. `psow=1` or `synchronous=NORMAL` would save some of that by trusting the disk more, and were not taken.
 `layouts.py` shows that no page size helps: with `psow=0` every layout logs 18 to 30 KB even in WAL mode.
 If flash or sync time ever limits a real device, the append-only file is the design to finish.
@@ -63,6 +63,9 @@ The code shrank less than expected, from 1,808 lines to about 1,670. Only some 9
   found a retry key with two stamps: the entry had reached neighbours before its own sync. Copies now wait for the sync.
 
 Thought through, not found by trial: after a failed sync or a kill, the journal's header may be wiped only in memory. So each opening wipes and syncs it again.
+
+Three virtual machines then each ran a lone daemon under four stamping clients, and lost power 30 times. Eight cuts fell inside a commit, and one store
+began under 0.2. All 15,774 stamps that were issued came back unchanged, and no damage was reported.
 
 ## Damage
 
