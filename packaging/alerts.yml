@@ -12,20 +12,35 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "Neighbours say that the clock or the claims of {{ $labels.name }} cannot be right"}
       - alert: MeshtimeDeviceNeedsAttention
-        expr: max by (device, name, problem) (meshtime_mine_device_problem{problem!~"silent|flagged"}) == 1
+        expr: max by (device, name, problem) (meshtime_mine_device_problem{problem!~"silent|flagged|backlog|records_lost"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.name }}: {{ $labels.problem }}. `meshtime mine --attention` says more"}
+      - alert: MeshtimeRecordsNotArchived
+        expr: max by (device, name, problem) (meshtime_mine_device_problem{problem=~"backlog|records_lost"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Records of {{ $labels.name }} are failing to reach an archive. `meshtime mine` says what to do"}
+      - alert: MeshtimeReportsMissing
+        expr: min by (kind) (meshtime_mine_finding{kind="late"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Some devices are alive, but their reports do not arrive. Stamp less, or add a gateway"}
+      - alert: MeshtimeNoFeed
+        expr: min by (kind) (meshtime_mine_finding{kind="no_feed"}) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "No feed holds the mine to true time, so it may be drifting from UTC. Run `meshtime status` on the anchors"}
       - alert: MeshtimeMineSplit
         expr: max(meshtime_mine_groups) > 1
         for: 2m
         labels: {severity: critical}
         annotations: {summary: "The mine keeps time in {{ $value }} separate groups"}
       - alert: MeshtimeArchiveFailing
-        expr: meshtime_mine_archiving == 0
+        expr: meshtime_mine_archiving == 0 or meshtime_mine_finding{kind="archive_failing"} == 1 unless on () meshtime_mine_archiving == 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} cannot write to its archive"}
+        annotations: {summary: "A gateway cannot write to its archive. `meshtime mine` on {{ $labels.instance }} names it"}
       - alert: MeshtimeCableDown
         expr: meshtime_mine_gateways_out_of_touch > 0
         for: 1m
@@ -49,7 +64,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has flagged a neighbour"}
       - alert: MeshtimeFewVoters
-        expr: max(meshtime_votes_to_spare) < 1
+        expr: max(meshtime_votes_to_spare) < 1 or max(meshtime_mine_finding{kind="no_spare_voter"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The mine cannot lose another voter. See `meshtime status`, then `meshtime roster reseat`"}

@@ -1,4 +1,4 @@
-// `meshtime mine`: the health of every device, as a gateway knows it.
+// `meshtime mine`: the health of every device, as a gateway knows it, or a go or no-go for some of them.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,6 +7,7 @@
 #include "command.h"
 #include "common/base/error.h"
 #include "host/monitor/mine_page.h"
+#include "host/monitor/readiness.h"
 #include "host/provision/folder.h"
 #include "output.h"
 
@@ -22,11 +23,11 @@ Cells cells_of(const monitor::DeviceView& view) {
   const Health& health = view.heard->health;
   return {view.name,
           std::string(view.status()),
-          health.half_width && !view.silent ? format_span(*health.half_width) : "-",
+          health.half_width && view.health() != nullptr ? format_span(*health.half_width) : "-",
           health.group_half_width ? fmt::format("{:04x}", health.group) : "-",
           fmt::format("{} s ago", view.heard->age / kSecond),
           std::to_string(view.flagged_by.size()),
-          std::to_string(health.backlog),
+          view.health() != nullptr ? std::to_string(health.backlog) : "?",
           fmt::format("{:.1f} MB", static_cast<double>(health.disk_bytes) / 1e6),
           monitor::software_text(health.software),
           std::to_string(health.roster_version),
@@ -52,24 +53,47 @@ void print_table(const std::vector<Cells>& rows) {
 }
 
 void print_mine(const monitor::MineView& mine, bool only_troubled) {
-  print_line(fmt::format("{}. {}", mine.healthy ? "Healthy" : "Not healthy", mine.summary));
-  if (!mine.gateways_out_of_touch.empty())
-    print_line(fmt::format("Gateways out of touch: {}", fmt::join(mine.gateways_out_of_touch, ", ")));
-  std::vector<Cells> troubled;
+  print_line(fmt::format("{}. {}\n{}", mine.verdict(), mine.summary, mine.records()));
+  const std::size_t shown = std::min(mine.findings.size(), only_troubled ? SIZE_MAX : kMostTroubled);
+  if (shown > 0) print_line("\nNeeds attention:");
+  for (const monitor::Finding& each : std::span(mine.findings).first(shown)) {
+    const std::string who = only_troubled ? each.who(SIZE_MAX) : each.who();
+    print_line(fmt::format("  {}{}: {}\n    To do: {}", who.empty() ? "The mine" : who,
+                           each.where.empty() ? "" : " (" + each.where + ")", each.what, each.remedy));
+  }
+  if (shown < mine.findings.size())
+    print_line(fmt::format("  and {} more, which --attention lists", mine.findings.size() - shown));
+  if (only_troubled) return;
   std::vector<Cells> all{{"name", "status", "half-width", "group", "last heard", "flags", "backlog", "disk",
                           "software", "roster", "place"}};
-  for (const monitor::DeviceView& view : mine.devices) {
-    if (!view.problems.empty()) troubled.push_back({"  " + view.name, view.place, view.advice});
-    all.push_back(cells_of(view));
-  }
-  const std::size_t left_out = only_troubled ? 0 : troubled.size() - std::min(troubled.size(), kMostTroubled);
-  troubled.resize(troubled.size() - left_out);
-  if (!troubled.empty()) print_line("\nNeeds attention:");
-  print_table(troubled);
-  if (left_out > 0) print_line(fmt::format("  and {} more, which --attention lists", left_out));
-  if (only_troubled) return;
+  for (const monitor::DeviceView& view : mine.devices) all.push_back(cells_of(view));
   print_line("");
   print_table(all);
+}
+
+int print_go(const monitor::Readiness& ready, Nanos within, bool json) {
+  std::vector<Cells> rows;
+  Json devices = Json::array();
+  for (const auto& [view, obstacle] : ready.devices) {
+    const Cells cells = cells_of(*view);
+    rows.push_back({"  " + view->name, cells[4], obstacle.empty() ? "go" : "NO GO: " + obstacle});
+    devices.push(Json::object()
+                     .set("name", view->name)
+                     .set("go", obstacle.empty())
+                     .set("why_not", obstacle.empty() ? Json() : Json(obstacle))
+                     .set("last_heard_s", view->heard ? Json(view->heard->age / kSecond) : Json()));
+  }
+  const Nanos oldest_s = divide_up(ready.oldest_news, kSecond);
+  if (json) {
+    print(Json::object().set("go", ready.go).set("oldest_news_s", oldest_s).set("devices", devices));
+  } else {
+    print_line(fmt::format("{} for {} device{}, against a limit of {}. The oldest news is {} s old{}.",
+                           ready.go ? "GO" : "NO GO", rows.size(), rows.size() == 1 ? "" : "s",
+                           format_span(within), oldest_s,
+                           ready.go ? ", so run `meshtime wait` on each just before it acts" : ""));
+    print_table(rows);
+  }
+  return ready.go ? kYes : kNo;
 }
 
 int mine(const Arguments& arguments) {
@@ -80,6 +104,14 @@ int mine(const Arguments& arguments) {
     throw BadInput("this device is not a gateway, and only a gateway hears from the whole mine");
   const monitor::MineView view =
       monitor::judge_mine(*known.report, *load_roster(folder / kRosterFile), known.device, within);
+  if (arguments.has("NAME") || arguments.has("--place")) {
+    const monitor::Demand demand{arguments.list("NAME"),
+                                 arguments.has("--place") ? arguments.text("--place") : "", within,
+                                 arguments.has("--group")};
+    return print_go(monitor::judge_readiness(view, demand), within, arguments.json());
+  }
+  if (arguments.has("--group"))
+    throw BadInput("--group is for a go or no-go, so name some devices or a --place");
   arguments.json() ? print_line(monitor::mine_json(view)) : print_mine(view, arguments.has("--attention"));
   return view.healthy ? kYes : kNo;
 }
@@ -88,8 +120,11 @@ int mine(const Arguments& arguments) {
 
 void add_mine_command(Commands& commands) {
   commands.push_back({"mine",
-                      "On a gateway: show the health of every device",
-                      {{"--within-us", Parameter::optional, "The widest half-width that needs no attention",
+                      "On a gateway: show the health of every device, or say GO or NO GO for some",
+                      {{"NAME", Parameter::any_number, "Devices that must all be ready"},
+                       {"--place", Parameter::optional, "So must all whose place has these words"},
+                       {"--group", Parameter::flag, "They need only be tight within one group"},
+                       {"--within-us", Parameter::optional, "The widest half-width that needs no attention",
                         std::to_string(monitor::kDefaultWithin / kMicrosecond)},
                        {"--attention", Parameter::flag, "List only the devices that need attention"}},
                       mine});

@@ -78,6 +78,7 @@ Json status_json(const ipc::Report& report) {
       .set("warnings", to_json(report.warnings))
       .set("feed_pulses", report.counters.feed_pulses)
       .set("feed_pulses_dropped", report.counters.feed_pulses_dropped)
+      .set("calendars_unrated", report.calendars_unrated)
       .set("too_thin", keeper.too_thin)
       .set("advice", text_or_null(advice_on(keeper)))
       .set("reason_lasts_ns", Json::nanos(keeper.reason_lasts))
@@ -148,6 +149,13 @@ void print_status(const ipc::Report& report) {
   }
   print_row("Stamps", fmt::format("{} issued and {} failed since the start", report.counters.stamps_issued,
                                   report.counters.stamps_failed));
+  if (report.calendars_unrated) {
+    print_row(
+        "Caution",
+        "the roster rates no calendars, so after a power cut to the whole mine, with no feed, time will not "
+        "start again by itself. If every device's calendar has a battery, run `meshtime roster calendar "
+        "battery`");
+  }
   for (const std::string& warning : report.warnings) print_row("Warning", warning);
   if (keeper.too_thin && advice != kThinAdvice) print_row("Warning", kThinAdvice);
   if (!report.disk_error.empty())

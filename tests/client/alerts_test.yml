@@ -9,6 +9,9 @@ tests:
       - {series: 'meshtime_mine_device_silent{instance="b", device="2", name="heard-by-b"}', values: 0x10}
       - {series: 'meshtime_mine_device_problem{device="3", name="liar", problem="flagged"}', values: _ 1x9}
       - {series: 'meshtime_mine_device_problem{device="4", name="slow", problem="backlog"}', values: _ 1x9}
+      - {series: 'meshtime_mine_device_problem{device="5", name="thin", problem="too_thin"}', values: _ 1x9}
+      - {series: 'meshtime_mine_finding{instance="a", kind="late"}', values: 0 1x9}
+      - {series: 'meshtime_mine_finding{instance="a", kind="no_feed"}', values: 0 1x9}
       - {series: 'meshtime_mine_groups', values: 1 2x9}
       - {series: 'meshtime_mine_archiving{instance="a"}', values: 1 0x9}
       - {series: 'meshtime_mine_gateways_out_of_touch{instance="a"}', values: 0 1x9}
@@ -33,4 +36,19 @@ tests:
           - {labels: '{alertname="MeshtimeBoundWide"}', value: 1}
           - {labels: '{alertname="MeshtimeNeighbourFlagged"}', value: 1}
           - {labels: '{alertname="MeshtimeDiskFailing"}', value: 1}
+          - {labels: '{alertname="MeshtimeFewVoters"}', value: 1}
+          - {labels: '{alertname="MeshtimeRecordsNotArchived"}', value: 1}
+          - {labels: '{alertname="MeshtimeReportsMissing"}', value: 1}
+          - {labels: '{alertname="MeshtimeNoFeed"}', value: 1}
+  # What one gateway knows of another that is not scraped, and of the voters.
+  - interval: 1m
+    input_series:
+      - {series: 'meshtime_mine_archiving{instance="a"}', values: 1x10}
+      - {series: 'meshtime_mine_finding{instance="a", kind="archive_failing"}', values: 0 1x9}
+      - {series: 'meshtime_mine_finding{instance="a", kind="no_spare_voter"}', values: 0 1x9}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="MeshtimeArchiveFailing"}', value: 1}
           - {labels: '{alertname="MeshtimeFewVoters"}', value: 1}

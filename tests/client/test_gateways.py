@@ -11,7 +11,7 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from mine import BUILD, LOOSE_US, SOURCE, FolderTest, HostMine, ask, must, run, text, until
+from mine import BUILD, LOOSE_US, SOURCE, FolderTest, HostMine, ask, free_ports, must, run, text, until
 from test_network import inside, plug, setUpModule, sh  # noqa: F401
 
 SIZE = 12
@@ -142,11 +142,34 @@ class Tunnel(FolderTest):
 
         page = must("chromium", "--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking",
                     f"--user-data-dir={self.folder / 'browser'}", "--dump-dom", "http://10.0.1.1:7625/")
-        self.assertRegex(page, rf"<td[^>]*>post-{VICTIM}</td><td[^>]*>&lt;img src=x&gt;[^<]*</td><td[^>]*>silent for")
+        self.assertRegex(page,
+                         rf"<b[^>]*>post-{VICTIM} \(&lt;img src=x&gt;[^<]*</b><span[^>]*>silent for \d+ s: dead, as")
         if watched:
             self.check_with_promtool(fetch("http://10.0.1.1:7625/metrics"))
             alert = f"post-{VICTIM} is dead or cut off"
             until(lambda: alert in fetch("http://127.0.0.1:9090/api/v1/alerts"), "the alert")
+
+
+class Cloned(FolderTest):
+    def test_two_units_under_one_key_are_named(self) -> None:
+        mine = self.own_mine(5)
+        gateway, twin = mine.devices[0], mine.roster.parent / "twin"
+        text("roster", "gateway", "--mine", mine.roster.parent, 0)
+        for device in mine.devices:
+            text("roster", "install", mine.roster, "--device", device)
+        shutil.copytree(mine.devices[4], twin)
+        addresses = [f"127.0.0.1:{port}" for port in free_ports(6)]
+        for device, own in zip([*mine.devices, twin], addresses):
+            mine.configure(device, f'listen = "{own}"\npeers = {json.dumps(sorted(set(addresses) - {own}))}')
+        mine.settle()
+        mine.start(twin)
+
+        def named() -> bool:
+            time.sleep(1)
+            return "post-4: two units run under" in run(BUILD / "bin/meshtime", "--device", gateway, "mine").stdout
+
+        until(named, "the twins to be named")
+        self.assertIn("meshtime roster calendar battery", text("--device", gateway, "status"))
 
 
 class Alone(FolderTest):

@@ -28,7 +28,10 @@ while not select.select([sys.stdin], [], [], 0.005)[0]:
     check()
 assert all(device.wait(20_000, 200) for device in devices)
 check()
-stamp = devices[0].stamp(meshtime.Event.of(b"old program"))
+try:
+    stamp = devices[0].stamp(meshtime.Event.of(b"old program"))
+except Exception as refusal:
+    sys.exit(print(refusal))
 assert devices[0].get(stamp.id).record == stamp.record
 print(stamp.record.hex())"""
 
@@ -94,6 +97,10 @@ class UpgradeTest(FolderTest):
             self.assertEqual(status(device)["flagged"], [])
         last_words = old_program.communicate("over\n")[0]
         self.assertEqual(old_program.returncode, 0)
+        self.assertIn("version 2 of the local protocol", last_words)
+        # The same program works once it is restarted, and so loads the new library.
+        last_words = must("env", f"PYTHONPATH={old['PYTHONPATH']}", sys.executable, "-c", OLD_PROGRAM,
+                          *mine.devices).split()[-1]
         self.assertTrue(verify(bytes.fromhex(last_words), mine.roster, b"old program")["verified"])
 
         must("c++", "-std=c++17", "-I", RELEASED / "include", RELEASED / "examples/triggers.cpp",

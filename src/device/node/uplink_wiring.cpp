@@ -61,6 +61,7 @@ Health UplinkWiring::health(Counter now) const {
                 .too_thin = keeper.too_thin,
                 .disk_failing = !log.disk_error.empty(),
                 .short_of_copies = log.damaged > 0 || log.declining,
+                .no_spare_voter = keeper.votes_to_spare == 0,
                 .group = static_cast<std::uint16_t>(answer.group >> 48U),
                 .disk_bytes = log.own_bytes + log.copy_bytes,
                 .software = software_number(MESHTIME_VERSION_NUMBERS)};

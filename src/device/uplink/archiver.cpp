@@ -131,6 +131,8 @@ void Archiver::on_archived(std::uint64_t token, bool durable) {
     return answer_holder(pending_.extract(found).mapped(), *holder);
   }
   RangeSet& safe = known(pending.log).safe;
+  if (pending.log.stream == Stream::stamps && safe.gap_from(pending.span.first).first < pending.span.end)
+    archived_ += pending.span.end - safe.gap_from(pending.span.first).first;
   safe.add(pending.span);
   const Seq unbroken = safe.gap_from(0).first;
   const bool from_start = unbroken >= pending.span.end;

@@ -34,6 +34,8 @@ class Archiver {
   void share_proofs(DeviceId device);
   void on_archived(std::uint64_t token, bool durable);
   void run();
+  /// Entries of stamps since the start. Those that came twice may count twice.
+  [[nodiscard]] std::uint64_t archived() const { return archived_; }
   [[nodiscard]] Counter next_timer() const;
 
  private:
@@ -71,6 +73,7 @@ class Archiver {
   std::map<std::uint64_t, Pending> pending_;
   std::map<std::uint64_t, Counter> awaiting_partner_;
   std::map<LogId, Known> known_;
+  std::uint64_t archived_ = 0;
   std::uint64_t last_token_ = context_.boot() / 2;
 };
 

@@ -103,7 +103,8 @@ Advert Gateway::begin_round() {
 Counter Gateway::next_timer() const { return std::min({round_at_, share_at_, archiver_.next_timer()}); }
 
 MineReport Gateway::report(Counter now) const {
-  return {table_.listening_for(now), peers_.archiving, peers_.in_touch(), table_.list(now)};
+  return {table_.listening_for(now), peers_.archiving, peers_.in_touch(), table_.list(now),
+          archiver_.archived()};
 }
 
 }  // namespace meshtime::uplink

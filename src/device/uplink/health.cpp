@@ -12,6 +12,11 @@ constexpr unsigned kDiskFailing = 16;
 constexpr unsigned kShortOfCopies = 32;
 constexpr unsigned kHasReason = 64;
 constexpr unsigned kAccuses = 128;
+constexpr unsigned kNoSpareVoter = 1;
+constexpr unsigned kArchiveFailing = 2;
+constexpr unsigned kCloned = 4;
+constexpr unsigned kHasLost = 8;
+constexpr unsigned kBehind = 16;
 constexpr std::uint8_t kAbsent = 255;
 
 /// A byte holds 0 to 15 exactly, and then eight steps to each doubling.
@@ -34,9 +39,23 @@ std::optional<Nanos> read_span(Reader& in) {
   return code == kAbsent ? std::nullopt : std::optional(static_cast<Nanos>(expand(code)) * kMicrosecond);
 }
 
+void write_devices(Writer& out, const std::vector<DeviceId>& devices, std::size_t most) {
+  const std::size_t count = std::min(devices.size(), most);
+  out.varint(count);
+  for (std::size_t i = 0; i < count; ++i) out.varint(devices[i]);
+}
+
+std::vector<DeviceId> read_devices(Reader& in, std::size_t most) {
+  std::vector<DeviceId> devices(in.varint(most));
+  for (DeviceId& device : devices) device = static_cast<DeviceId>(in.varint(kMaxDevices));
+  return devices;
+}
+
 }  // namespace
 
 void write_health(Writer& out, const Health& health) {
+  out.byte(health.boot);
+  for (const std::optional<DeviceId>& neighbour : health.beside) out.varint(neighbour ? *neighbour + 1 : 0);
   out.byte(static_cast<std::uint8_t>(
       static_cast<unsigned>(health.status) | (health.anchored ? kAnchored : 0) |
       (health.too_thin ? kTooThin : 0) | (health.disk_failing ? kDiskFailing : 0) |
@@ -49,14 +68,24 @@ void write_health(Writer& out, const Health& health) {
   out.byte(squeeze((health.disk_bytes + kKiB - 1) / kKiB));
   out.varint(health.software);
   out.varint(health.roster_version);
+  const bool behind = health.backlog_age >= kSecond || health.unrefillable > 0;
+  out.byte(static_cast<std::uint8_t>(
+      (health.no_spare_voter ? kNoSpareVoter : 0) | (health.archive_failing ? kArchiveFailing : 0) |
+      (health.cloned ? kCloned : 0) | (health.lost.empty() ? 0 : kHasLost) | (behind ? kBehind : 0)));
   if (health.reason != Reason::none) out.byte(static_cast<std::uint8_t>(health.reason));
-  if (health.accuses.empty()) return;
-  const std::size_t count = std::min(health.accuses.size(), kMaxAccusedInHealth);
-  out.varint(count);
-  for (std::size_t i = 0; i < count; ++i) out.varint(health.accuses[i]);
+  if (!health.accuses.empty()) write_devices(out, health.accuses, kMaxAccusedInHealth);
+  if (!health.lost.empty()) write_devices(out, health.lost, kMaxLostInHealth);
+  if (!behind) return;
+  out.natural(health.backlog_age / kSecond);
+  out.byte(squeeze(health.unrefillable));
 }
 
 Health read_health(Reader& in) {
+  const std::uint8_t boot = in.byte();
+  decltype(Health::beside) beside;
+  for (std::optional<DeviceId>& neighbour : beside) {
+    if (const auto number = static_cast<DeviceId>(in.varint(kMaxDevices)); number > 0) neighbour = number - 1;
+  }
   const unsigned flags = in.byte();
   if ((flags & 3U) > static_cast<unsigned>(Status::synchronized)) in.fail();
   Health health{.status = static_cast<Status>(flags & 3U),
@@ -65,16 +94,26 @@ Health read_health(Reader& in) {
                 .disk_failing = (flags & kDiskFailing) != 0,
                 .short_of_copies = (flags & kShortOfCopies) != 0,
                 .half_width = read_span(in),
-                .group_half_width = read_span(in)};
+                .group_half_width = read_span(in),
+                .beside = beside,
+                .boot = boot};
   health.group = in.word<std::uint16_t>();
   health.backlog = expand(in.byte());
   health.disk_bytes = expand(in.byte()) * kKiB;
   health.software = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   health.roster_version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
+  const unsigned more = in.byte();
+  health.no_spare_voter = (more & kNoSpareVoter) != 0;
+  health.archive_failing = (more & kArchiveFailing) != 0;
+  health.cloned = (more & kCloned) != 0;
   health.reason = (flags & kHasReason) != 0 ? static_cast<Reason>(in.byte()) : Reason::none;
   if (describe(health.reason).empty()) health.reason = Reason::none;  // A later version may know more.
-  if ((flags & kAccuses) != 0) health.accuses.resize(in.varint(kMaxAccusedInHealth));
-  for (DeviceId& accused : health.accuses) accused = static_cast<DeviceId>(in.varint(kMaxDevices));
+  if ((flags & kAccuses) != 0) health.accuses = read_devices(in, kMaxAccusedInHealth);
+  if ((more & kHasLost) != 0) health.lost = read_devices(in, kMaxLostInHealth);
+  if ((more & kBehind) != 0) {
+    health.backlog_age = in.natural(INT32_MAX) * kSecond;
+    health.unrefillable = expand(in.byte());
+  }
   return health;
 }
 

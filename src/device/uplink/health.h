@@ -1,6 +1,7 @@
 // The few bytes in which each device tells the surface how it is, and what a gateway makes of them.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -12,9 +13,10 @@ namespace meshtime {
 
 /// How often each device reports.
 inline constexpr Nanos kHealthPeriod = 40 * kSecond;
-/// A device is silent once it has missed two reports.
+/// A device is overdue once it has missed two reports.
 inline constexpr Nanos kSilentAfter = 2 * kHealthPeriod + 15 * kSecond;
 inline constexpr std::size_t kMaxAccusedInHealth = 4;
+inline constexpr std::size_t kMaxLostInHealth = 4;
 
 /// Sizes are rounded up by at most an eighth on their way.
 struct Health {
@@ -24,14 +26,22 @@ struct Health {
   bool too_thin = false;
   bool disk_failing = false;
   bool short_of_copies = false;
+  bool no_spare_voter = false;   ///< Its group hears a quorum, and no more.
+  bool archive_failing = false;  ///< Only on a gateway.
+  bool cloned = false;           ///< Two units report under its key. A gateway finds that out.
   std::optional<Nanos> half_width;
   std::optional<Nanos> group_half_width;
-  std::uint16_t group = 0;       ///< The first 16 bits of its id. Meaningful only with `group_half_width`.
-  std::uint64_t backlog = 0;     ///< Entries of stamps that no gateway has acknowledged.
-  std::uint64_t disk_bytes = 0;  ///< Of records and copies.
-  std::uint32_t software = 0;    ///< See `software_number`.
+  std::uint16_t group = 0;         ///< The first 16 bits of its id. Meaningful only with `group_half_width`.
+  std::uint64_t backlog = 0;       ///< Entries of stamps that no archive holds.
+  Nanos backlog_age = 0;           ///< The oldest of those has waited at least this long.
+  std::uint64_t unrefillable = 0;  ///< Entries that are neither on its disk nor in any archive.
+  std::uint64_t disk_bytes = 0;    ///< Of records and copies.
+  std::uint32_t software = 0;      ///< See `software_number`.
   std::uint32_t roster_version = 0;
   std::vector<DeviceId> accuses;  ///< Neighbours that it has flagged.
+  std::vector<DeviceId> lost;     ///< Neighbours that it used to hear well, and no longer hears.
+  std::array<std::optional<DeviceId>, 2> beside;  ///< Two of the neighbours that it hears well, in turn.
+  std::uint8_t boot = 0;                          ///< Its low bits.
 
   friend bool operator==(const Health&, const Health&) = default;
 };
@@ -48,6 +58,7 @@ struct HeardDevice {
   DeviceId gateway = 0;  ///< That took the report.
   Nanos age = 0;
   Health health;
+  std::vector<DeviceId> neighbours;  ///< Those that its latest reports have named.
 };
 
 /// What a gateway knows of the mine.
@@ -56,6 +67,7 @@ struct MineReport {
   bool archiving = false;
   std::vector<DeviceId> gateways_in_touch;  ///< Others, over the cable.
   std::vector<HeardDevice> devices;
+  std::uint64_t archived = 0;  ///< Entries of stamps that it has archived since it started.
 };
 
 /// A device's own way to the surface.

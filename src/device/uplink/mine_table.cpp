@@ -4,13 +4,38 @@ namespace meshtime::uplink {
 namespace {
 
 constexpr std::size_t kNewsBytes = 1200;
+/// Two units that share their neighbours take turns at random to get a report through.
+constexpr Nanos kClonedFor = 6 * kHealthPeriod;
 
 }  // namespace
 
 void MineTable::add(DeviceId device, const Health& health) {
   Known& known = known_[device];
   if (known.to_share == 0) news_.push_back(device);
-  known = {context_.self(), context_.now, health, 2};
+  known.to_share = 2;
+  take(known, context_.self(), context_.now, health);
+}
+
+void MineTable::take(Known& known, DeviceId gateway, Counter heard, Health health) {
+  // One unit never goes back to an earlier boot. Once could be a report that was held up, or chance, unless
+  // both reports are of one round.
+  if (health.boot != known.health.boot) {
+    const int weight = heard - known.heard < kHealthPeriod / 4 ? 2 : 1;
+    known.swaps = health.boot == known.former_boot ? std::min(known.swaps + weight, 2) : 0;
+    if (known.heard != Counter{}) known.former_boot = known.health.boot;
+    known.swapped = heard;
+  }
+  if (heard - known.swapped > kClonedFor) known.swaps = 0;
+  health.cloned = health.cloned || known.swaps == 2;
+  for (const std::optional<DeviceId>& neighbour : health.beside) {
+    if (!neighbour) continue;
+    std::erase(known.neighbours, *neighbour);
+    if (known.neighbours.size() == kMaxNeighbours) known.neighbours.erase(known.neighbours.begin());
+    known.neighbours.push_back(*neighbour);
+  }
+  known.gateway = gateway;
+  known.heard = heard;
+  known.health = std::move(health);
 }
 
 void MineTable::merge(DeviceId gateway, ByteView news) {
@@ -20,8 +45,7 @@ void MineTable::merge(DeviceId gateway, ByteView news) {
     Health health = read_health(in);
     if (!in.ok() || device >= context_.roster().size()) continue;
     const auto [known, added] = known_.try_emplace(device);
-    if (added || heard > known->second.heard)
-      known->second = {gateway, heard, std::move(health), known->second.to_share};
+    if (added || heard > known->second.heard) take(known->second, gateway, heard, std::move(health));
   }
 }
 
@@ -58,7 +82,7 @@ std::vector<HeardDevice> MineTable::list(Counter now) const {
   std::vector<HeardDevice> devices;
   devices.reserve(known_.size());
   for (const auto& [device, known] : known_)
-    devices.push_back({device, known.gateway, now - known.heard, known.health});
+    devices.push_back({device, known.gateway, now - known.heard, known.health, known.neighbours});
   return devices;
 }
 

@@ -7,6 +7,8 @@ namespace meshtime::uplink {
 
 class MineTable {
  public:
+  static constexpr std::size_t kMaxNeighbours = 8;
+
   explicit MineTable(const Context& context) : context_(context), started_(context.now) {}
 
   /// A report that this gateway has checked itself.
@@ -26,8 +28,14 @@ class MineTable {
     DeviceId gateway = 0;
     Counter heard;
     Health health;
-    int to_share = 0;  ///< It is sent twice, as a cable may lose a message.
+    int to_share = 0;                  ///< It is sent twice, as a cable may lose a message.
+    std::vector<DeviceId> neighbours;  ///< The last to be named come last.
+    std::optional<std::uint8_t> former_boot;
+    int swaps = 0;  ///< How many times running it has gone back to its former boot.
+    Counter swapped;
   };
+
+  static void take(Known& known, DeviceId gateway, Counter heard, Health health);
 
   const Context& context_;
   Counter started_;

@@ -5,10 +5,10 @@
 namespace meshtime::uplink {
 namespace {
 
-/// A bit of the mask stands for each of the first bytes of health, and the last bit for all that follows
-/// them.
+/// Health begins with its boot and two neighbours. A bit of the mask stands for each of the next bytes, and
+/// the last bit for all that follows them.
 constexpr std::size_t kHeadBytes = 7;
-constexpr std::size_t kMaxTailBytes = 32;
+constexpr std::size_t kMaxTailBytes = 64;
 constexpr unsigned kTailDiffers = 1U << kHeadBytes;
 
 struct Previous {
@@ -42,6 +42,13 @@ void write_shortened(Writer& out, ByteView reports) {
   read_reports(reports, [&](const Report& report) {
     Reader said(report.said);
     out.varint(read_device(said));
+    out.byte(said.byte());
+    // Neighbours mostly have numbers that are close together. None is the device itself, so 0 still means
+    // none.
+    for (const auto& neighbour : report.health.beside) {
+      said.varint();
+      out.zigzag(std::int64_t{neighbour.value_or(report.device)} - report.device);
+    }
     const Previous own{said.array<kHeadBytes>(), said.rest()};
     unsigned mask = std::ranges::equal(own.tail, previous.tail) ? 0 : kTailDiffers;
     for (std::size_t i = 0; i < kHeadBytes; ++i) mask |= own.head[i] != previous.head[i] ? 1U << i : 0;
@@ -58,7 +65,13 @@ void write_shortened(Writer& out, ByteView reports) {
 Bytes read_shortened(Reader& in) {
   Writer out;
   for (Previous last; !in.rest().empty();) {
-    out.varint(read_device(in));
+    const DeviceId device = read_device(in);
+    out.varint(device);
+    out.byte(in.byte());
+    for (std::size_t i = 0; i < std::tuple_size_v<decltype(Health::beside)>; ++i) {
+      const std::int64_t apart = in.zigzag(kMaxDevices);
+      out.varint(apart == 0 ? 0 : static_cast<DeviceId>(device + apart + 1));
+    }
     const unsigned mask = in.byte();
     for (std::size_t i = 0; i < kHeadBytes; ++i) {
       if ((mask >> i & 1U) != 0) last.head[i] = in.byte();

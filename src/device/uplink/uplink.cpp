@@ -2,6 +2,7 @@
 
 #include "device/uplink/copy_uploader.h"
 #include "device/uplink/gateway.h"
+#include "device/uplink/health_reporter.h"
 #include "device/uplink/health_wave.h"
 #include "device/uplink/uploader.h"
 
@@ -60,15 +61,22 @@ struct Uplink::Parts {
     return packet.kind == Packet::Kind::health ? wave.take(std::move(packet)) : relay.send(std::move(packet));
   }
 
-  [[nodiscard]] Health health() const {
+  [[nodiscard]] Health health() {
     Health health = context.state.health(context.now);
     health.backlog = uploader.backlog();
     health.roster_version = context.roster().version();
+    health.archive_failing = gateway && !cable_up;
+    // A vehicle's neighbours say nothing of where the mine is cut.
+    const bool moves = context.is_vehicle(context.self());
+    reporter.complete(health, uploader.delivered(),
+                      moves ? std::vector<NeighbourReport>() : context.state.neighbours(context.now),
+                      context.now.ns);
     return health;
   }
 
   uplink::Context context;
   CalendarTime calendar;  ///< When the counter was 0.
+  HealthReporter reporter{context.boot()};
   uplink::Routes routes{context};
   uplink::Relay relay{context, routes};
   uplink::HealthWave wave{context, routes, relay};

@@ -368,4 +368,10 @@ std::uint64_t Uploader::backlog() const {
   return entries;
 }
 
+std::uint64_t Uploader::delivered() const {
+  std::uint64_t entries = 0;
+  for (const auto& [id, log] : logs_) entries += id.stream == Stream::stamps ? log.end : 0;
+  return entries - backlog();
+}
+
 }  // namespace meshtime::uplink

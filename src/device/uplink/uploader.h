@@ -38,6 +38,7 @@ class Uploader {
 
   [[nodiscard]] Counter next_timer() const;
   [[nodiscard]] std::uint64_t backlog() const;
+  [[nodiscard]] std::uint64_t delivered() const;
 
  private:
   struct Log {

@@ -73,7 +73,6 @@ void ClientServer::read(std::uint64_t id, Client& client) {
   }
   if (client.finished) client.watch->stop_reading();
   if (!requests.empty()) {
-    client.version = requests.back().version;
     client.last_active = ++activity_;
   }
   client.owed += requests.size();
@@ -92,7 +91,7 @@ void ClientServer::reply(const ReplyTo& to, ipc::ReplyBody body) {
   --client.owed;
   // One that is past the limit by itself is dropped at the next flush.
   if (client.channel.unsent() <= kMaxBufferedBytes)
-    client.channel.queue(encode(ipc::Reply{to.tag, std::move(body), client.version}));
+    client.channel.queue(encode(ipc::Reply{to.tag, std::move(body)}));
   touch(to.client, client);
 }
 
@@ -102,7 +101,7 @@ void ClientServer::touch(std::uint64_t id, Client& client) {
 
 void ClientServer::refuse(ipc::Channel& channel, std::string reason) {
   ++dropped_;
-  channel.queue(encode(ipc::Reply{ipc::kUntagged, ipc::Refusal{std::move(reason)}, ipc::kOldestVersion}));
+  channel.queue(encode(ipc::Reply{ipc::kUntagged, ipc::Refusal{std::move(reason)}}));
 }
 
 void ClientServer::flush() {

@@ -95,6 +95,7 @@ ipc::Report FrontDesk::report() {
   const Counter now = platform_.now();
   ipc::Report report = status_;
   report.roster_version = roster.version();
+  report.calendars_unrated = roster.rules().calendar == CalendarKind::none;
   report.keeper = device_.report(now);
   neighbours_.complete(report.keeper.neighbours, roster, now);
   report.counters.clients_dropped = clients_.dropped();

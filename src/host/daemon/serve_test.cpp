@@ -154,13 +154,13 @@ TEST_F(ServeTest, BadRequestsGetTheirCauseAndGoodOnesBeforeThemAnAnswer) {
   };
   EXPECT_THAT(reason("ffffffff"), HasSubstr("past the limit"));
   EXPECT_THAT(reason("00000003090100"), HasSubstr("version 9"));
-  EXPECT_THAT(reason("0000000301017f"), HasSubstr("unknown kind"));
-  EXPECT_THAT(reason("000000050101020001"), HasSubstr("1 to 256 events"));
-  EXPECT_EQ(exchange("00000003010100"
+  EXPECT_THAT(reason("0000000302017f"), HasSubstr("unknown kind"));
+  EXPECT_THAT(reason("000000050201020001"), HasSubstr("1 to 256 events"));
+  EXPECT_EQ(exchange("00000003020100"
                      "00000000")
                 .size(),
             2);
-  EXPECT_THAT(exchange("000000030101"), testing::IsEmpty());
+  EXPECT_THAT(exchange("000000030201"), testing::IsEmpty());
   EXPECT_EQ(first().report().counters.clients_dropped, 4);
 }
 

@@ -46,15 +46,9 @@ concept OneByte = sizeof(T) == 1 && std::is_scalar_v<T>;
 
 class FieldWriter {
  public:
-  /// Writes the version that the fields after it are in. Without one, they are in the newest.
-  void version(std::uint8_t number) { out_.byte(version_ = number); }
   template <class... T>
   void operator()(const T&... values) {
     (put(values), ...);
-  }
-  /// Fields that earlier versions of the protocol lack.
-  void since(std::uint8_t first_version, const auto&... values) {
-    if (version_ >= first_version) (*this)(values...);
   }
   Bytes take() { return out_.take(); }
 
@@ -90,13 +84,13 @@ class FieldWriter {
     std::visit([this](const auto& held) { this->put(held); }, value);
   }
 
-  std::uint8_t version_ = 0xFF;
   Writer out_;
 };
 
 class FieldReader {
  public:
-  static constexpr std::size_t kMaxItems = 4096;
+  /// The longest list is a gateway's, of the devices that it hears.
+  static constexpr std::size_t kMaxItems = 65'536;
 
   explicit FieldReader(ByteView bytes) : in_(bytes) {}
 
@@ -104,10 +98,6 @@ class FieldReader {
   void operator()(T&... values) {
     (get(values), ...);
   }
-  void since(std::uint8_t first_version, auto&... values) {
-    if (version_ >= first_version) (*this)(values...);
-  }
-  std::uint8_t version() { return version_ = in_.byte(); }
   [[nodiscard]] bool done() const { return in_.done(); }
 
  private:
@@ -150,7 +140,6 @@ class FieldReader {
   }
 
   Reader in_;
-  std::uint8_t version_ = 0xFF;
 };
 
 }  // namespace meshtime::ipc

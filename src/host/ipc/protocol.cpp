@@ -12,8 +12,7 @@ template <>
 struct Fields<Answer> {
   static void list(auto& io, auto& v) {
     io(v.status, v.reason, v.counter, v.boot, v.time, v.interval, v.anchored, v.group, v.group_interval,
-       v.true_interval);
-    io.since(2, v.era);
+       v.true_interval, v.era);
   }
 };
 template <>
@@ -49,10 +48,7 @@ struct Fields<Captured> {
 };
 template <>
 struct Fields<Event> {
-  static void list(auto& io, auto& v) {
-    io(v.digest, v.at, v.retry_key);
-    io.since(2, v.label);
-  }
+  static void list(auto& io, auto& v) { io(v.digest, v.at, v.retry_key, v.label); }
 };
 template <>
 struct Fields<Stamp> {
@@ -77,9 +73,7 @@ struct Fields<OfferRoster> {
 template <>
 struct Fields<Stamped> {
   static void list(auto& io, auto& v) {
-    io(v.index, v.error, v.id, v.answer, v.copies, v.record);
-    io.since(2, v.receipts);
-    io.since(2, v.in_doubt);
+    io(v.index, v.error, v.id, v.answer, v.copies, v.record, v.receipts, v.in_doubt);
   }
 };
 template <>
@@ -109,16 +103,19 @@ template <>
 struct Fields<Health> {
   static void list(auto& io, auto& v) {
     io(v.status, v.reason, v.anchored, v.too_thin, v.disk_failing, v.short_of_copies, v.half_width,
-       v.group_half_width, v.group, v.backlog, v.disk_bytes, v.software, v.roster_version, v.accuses);
+       v.group_half_width, v.group, v.backlog, v.disk_bytes, v.software, v.roster_version, v.accuses,
+       v.no_spare_voter, v.archive_failing, v.cloned, v.backlog_age, v.unrefillable, v.lost);
   }
 };
 template <>
 struct Fields<HeardDevice> {
-  static void list(auto& io, auto& v) { io(v.device, v.gateway, v.age, v.health); }
+  static void list(auto& io, auto& v) { io(v.device, v.gateway, v.age, v.health, v.neighbours); }
 };
 template <>
 struct Fields<MineReport> {
-  static void list(auto& io, auto& v) { io(v.listening_for, v.archiving, v.gateways_in_touch, v.devices); }
+  static void list(auto& io, auto& v) {
+    io(v.listening_for, v.archiving, v.gateways_in_touch, v.devices, v.archived);
+  }
 };
 template <>
 struct Fields<Mine> {
@@ -140,7 +137,7 @@ template <>
 struct Fields<Report> {
   static void list(auto& io, auto& v) {
     io(v.device, v.roster_version, v.keeper, v.counters, v.disk_error, v.flags, v.names, v.warnings,
-       v.voters_unheard, v.uplink, v.log);
+       v.voters_unheard, v.uplink, v.log, v.calendars_unrated);
   }
 };
 template <>
@@ -184,32 +181,23 @@ namespace {
 
 Bytes encode_message(const auto& message) {
   FieldWriter out;
-  out.version(message.version);
-  out(message.tag, message.body);
+  out(kVersion, message.tag, message.body);
   return out.take();
 }
 
 template <class Message>
 Message decode_message(ByteView bytes) {
   FieldReader in(bytes);
-  Message message{.version = in.version()};
-  if (message.version < kOldestVersion || message.version > kVersion) {
-    throw BadInput("a message is in version " + std::to_string(message.version) +
-                   " of the local protocol, not " + std::to_string(kVersion));
+  std::uint8_t version = 0;
+  in(version);
+  if (version != kVersion) {
+    throw BadInput("a message is in version " + std::to_string(version) + " of the local protocol, not " +
+                   std::to_string(kVersion) + ": restart the program with the daemon's own library");
   }
+  Message message;
   in(message.tag, message.body);
   if (!in.done()) throw BadInput("a message is malformed, or of an unknown kind");
   return message;
-}
-
-/// Version 1 has a closed list of reasons, and a report whose fields have since changed.
-Reply for_version_1(Reply reply) {
-  auto* answer = std::get_if<Answer>(&reply.body);
-  if (auto* stamped = std::get_if<Stamped>(&reply.body)) answer = &stamped->answer;
-  if (answer != nullptr && answer->reason > Reason::daemon_silent) answer->reason = Reason::no_quorum;
-  if (std::holds_alternative<Report>(reply.body))
-    reply.body = Refusal{"this daemon's report needs a newer meshtime command"};
-  return reply;
 }
 
 }  // namespace
@@ -228,9 +216,7 @@ Bytes signed_bytes(const Challenge& challenge) {
 }
 
 Bytes encode(const Request& request) { return encode_message(request); }
-Bytes encode(const Reply& reply) {
-  return reply.version == 1 ? encode_message(for_version_1(reply)) : encode_message(reply);
-}
+Bytes encode(const Reply& reply) { return encode_message(reply); }
 Request decode_request(ByteView message) { return decode_message<Request>(message); }
 Reply decode_reply(ByteView message) { return decode_message<Reply>(message); }
 

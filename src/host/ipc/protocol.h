@@ -18,8 +18,6 @@
 namespace meshtime::ipc {
 
 inline constexpr std::uint8_t kVersion = 2;
-/// The daemon replies in the version in which it is asked, so running programs outlast an upgrade.
-inline constexpr std::uint8_t kOldestVersion = 1;
 inline constexpr const char* kSocketFile = "socket";
 inline constexpr std::size_t kMaxBatch = 256;
 /// Stamps and look-ups that one daemon has in hand. Any more fail at once, and may be retried.
@@ -138,6 +136,7 @@ struct Report {
   std::vector<std::string> warnings;  ///< What is wrong just now with the network, the feed or the host.
   UplinkReport uplink;
   LogReport log;
+  bool calendars_unrated = false;
   std::vector<DeviceId> voters_unheard;  ///< Those missing from the timekeeper's `seats_heard`.
 
   /// Empty if it has none.
@@ -184,13 +183,11 @@ using ReplyBody = std::variant<Refusal, Answer, Captured, Stamped, Report, Roste
 struct Request {
   std::uint64_t tag = 0;  ///< Any number but `kUntagged`; its replies repeat it.
   RequestBody body;
-  std::uint8_t version = kVersion;
 };
 
 struct Reply {
   std::uint64_t tag = 0;
   ReplyBody body;
-  std::uint8_t version = kVersion;
 };
 
 /// A message without its length prefix.

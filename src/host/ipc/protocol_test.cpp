@@ -41,15 +41,9 @@ TEST(Protocol, HasTheDocumentedBytes) {
   EXPECT_EQ(to_hex(encode(Reply{1, Captured{{5}, 7}})), "0201020a07");
 }
 
-TEST(Protocol, StillSpeaksVersion1) {
-  EXPECT_EQ(decode_request(Bytes{1, 1, 0}).version, 1);
-  const Answer answer{.reason = static_cast<Reason>(40), .counter = {5}, .boot = 7, .era = 3};
-  EXPECT_EQ(to_hex(encode(Reply{1, answer, 1})), "01010100030a07000000000000");
-  EXPECT_EQ(to_hex(encode(Reply{1, Stamped{.answer = answer, .receipts = {9}}, 1})),
-            "01010300000000030a070000000000000000");
-  Bytes stamp{1, 1, 2, 1};
-  stamp.resize(stamp.size() + sizeof(Digest) + 3);
-  EXPECT_EQ(std::get<Stamp>(decode_request(stamp).body).events.size(), 1);
+TEST(Protocol, RefusesVersion1AndSaysWhatToDo) {
+  const auto decode = [] { decode_request(Bytes{1, 1, 0}); };
+  EXPECT_THAT(decode, testing::ThrowsMessage<BadInput>(testing::HasSubstr("restart the program")));
 }
 
 TEST(Protocol, MessagesSurviveARoundTrip) {

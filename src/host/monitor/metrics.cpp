@@ -164,7 +164,7 @@ void add_devices(MetricList& list, const std::vector<DeviceView>& devices) {
   }
   list.family("mine_device_silent", "device", "1 if it has stopped reporting, as far as this gateway knows.");
   for (const DeviceView& view : devices) {
-    if (view.heard || view.silent) list.sample(view, view.silent);
+    if (view.health() != nullptr || view.silent) list.sample(view, view.silent);
   }
   const auto each_heard = [&](const char* name, const char* help, auto value) {
     list.family(name, "device", help);
@@ -177,10 +177,14 @@ void add_devices(MetricList& list, const std::vector<DeviceView>& devices) {
   each_heard("mine_device_half_width_seconds",
              "Its half-width, rounded up; +Inf if it has none or is silent.", [](const DeviceView& view) {
                const std::optional<Nanos>& width = view.heard->health.half_width;
-               return width && !view.silent ? seconds(*width) : std::numeric_limits<double>::infinity();
+               return width && view.health() != nullptr ? seconds(*width)
+                                                        : std::numeric_limits<double>::infinity();
              });
-  each_heard("mine_device_backlog_entries", "Its entries that wait for a gateway.",
-             [](const DeviceView& view) { return view.heard->health.backlog; });
+  list.family("mine_device_backlog_entries", "device",
+              "Its entries that wait for an archive, if it reports.");
+  for (const DeviceView& view : devices) {
+    if (view.health() != nullptr) list.sample(view, view.health()->backlog);
+  }
   each_heard("mine_device_disk_bytes", "The records and copies on its disk.",
              [](const DeviceView& view) { return view.heard->health.disk_bytes; });
 }
@@ -209,7 +213,15 @@ void add_mine_metrics(std::vector<Metric>& metrics, const MineView& mine) {
   list.single("mine_gateways_out_of_touch", mine.gateways_out_of_touch.size(),
               "Other gateways that are not heard over the cable.");
   list.single("mine_groups", mine.groups, "Groups that the reporting devices are in.");
-  list.single("mine_backlog_entries", mine.backlog, "Entries of stamps that wait for a gateway.");
+  list.single("mine_backlog_entries", mine.backlog,
+              "Entries of stamps that wait for an archive, on devices that report.");
+  list.single("mine_oldest_waiting_seconds", seconds(mine.oldest_waiting),
+              "The oldest of those has waited at least this long.");
+  list.single("mine_archived_entries_total", mine.archived,
+              "Entries of stamps that this gateway has archived.");
+  list.family("mine_finding", "kind", "1 while `meshtime mine` has a finding of this kind.");
+  for (const char* kind : {"no_spare_voter", "no_feed", "archive_failing", "cut_off", "late", "unseen"})
+    list.sample(kind, mine.has(kind));
   list.family("mine_devices", "status", "Devices, by status.");
   for (const std::string_view status : {"synchronized", "holdover", "unsynchronized", "silent", "unknown"}) {
     list.sample(status, std::count_if(mine.devices.begin(), mine.devices.end(),

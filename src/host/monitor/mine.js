@@ -1,14 +1,20 @@
 // The page of a gateway: the same as `meshtime mine`, kept up to date.
 
 /**
- * @typedef {{name: string, place: string, status: string, half_width_ns: ?string, group: ?string,
- *     last_heard_s: ?number, flagged_by: string[], backlog: ?number, disk_bytes: ?number, software: ?string,
- *     roster_version: ?number, advice: string}} DeviceRow
- * @typedef {{healthy: boolean, summary: string, gateway: string, groups: number, backlog: number,
- *     devices: DeviceRow[]}} Mine
+ * @typedef {{device: number, name: string, place: string, status: string, half_width_ns: ?string,
+ *     group: ?string, last_heard_s: ?number, flagged_by: string[], backlog: ?number, disk_bytes: ?number,
+ *     software: ?string, roster_version: ?number, problems: string[]}} DeviceRow
+ * @typedef {{kind: string, alarm: boolean, who: string, where: string, what: string, remedy: string,
+ *     devices: string[]}} Finding
+ * @typedef {{healthy: boolean, verdict: string, summary: string, gateway: string, groups: number,
+ *     records: string, findings: Finding[], devices: DeviceRow[]}} Mine
  */
 
-const MOST_ROWS = 300;
+const FIRST_ROWS = {
+  findings: 10,
+  devices: 100
+};
+const rowsShown = {...FIRST_ROWS};
 let mine = /** @type {Mine} */ (pageData());
 
 /** @param {DeviceRow} device */
@@ -17,56 +23,120 @@ function halfWidthUs(device) {
 }
 
 /**
- * @param {string} id
- * @param {string[]} header
- * @param {string[][]} rows
+ * Makes `live` look like `fresh`, and touches only what differs, so that selected text stays selected.
+ * @param {Element} live
+ * @param {Element} fresh
  */
-function replaceTable(id, header, rows) {
-  const parent = byId(id, HTMLElement);
-  const scrolled = parent.scrollTop;
-  parent.replaceChildren();
-  addTable(parent, header, rows.slice(0, MOST_ROWS));
-  parent.scrollTop = scrolled;
+function morph(live, fresh) {
+  if (fresh.children.length === 0) {
+    if (live.textContent !== fresh.textContent || live.children.length) live.textContent = fresh.textContent;
+    return;
+  }
+  /** @param {Element} parent */
+  const byKey = (parent) =>
+      new Map([...parent.children].map((each, place) => [each.getAttribute('data-key') ?? place, each]));
+  const [old, wanted] = [byKey(live), byKey(fresh)];
+  for (const [key, child] of old)
+    if (!wanted.has(key)) child.remove();
+  [...wanted].forEach(([key, child], place) => {
+    const kept = old.get(key) ?? child;
+    if (live.children[place] !== kept) live.insertBefore(kept, live.children[place]);
+    kept.className = child.className;
+    if (kept !== child) morph(kept, child);
+  });
 }
 
-function showDevices() {
-  const wanted = byId('find', HTMLInputElement).value.trim().toLowerCase();
-  const found = mine.devices.filter(
-      (each) => `${each.name} ${each.place} ${each.status}`.toLowerCase().includes(wanted));
-  byId('shown', HTMLElement).textContent =
-      found.length > MOST_ROWS ? `The first ${MOST_ROWS} of ${show(found.length)}. Type to find others.` : '';
+/**
+ * @template Item
+ * @param {'findings' | 'devices'} id
+ * @param {Item[]} items
+ * @param {(parent: HTMLElement, first: Item[]) => void} fill
+ */
+function showList(id, items, fill) {
+  const fresh = document.createElement('div');
+  fill(fresh, items.slice(0, rowsShown[id]));
+  morph(byId(id, HTMLElement), fresh);
+  const more = byId(`more-${id}`, HTMLButtonElement);
+  more.hidden = items.length <= rowsShown[id];
+  more.textContent = `Show more: ${show(items.length - rowsShown[id])} follow`;
+  more.onclick = () => {
+    rowsShown[id] *= 5;
+    showLists();
+  };
+}
+
+/**
+ * @param {HTMLElement} parent
+ * @param {Finding[]} findings
+ */
+function addFindings(parent, findings) {
+  for (const each of findings) {
+    const row = add(parent, 'p', '', each.alarm ? '' : 'unsure');
+    row.dataset.key = `${each.kind} ${each.devices[0]}`;
+    add(row, 'b', `${each.who || 'The mine'}${each.where && ` (${each.where})`}`);
+    add(row, 'span', each.what);
+    add(row, 'span', `To do: ${each.remedy}`, 'faint');
+  }
+}
+
+/**
+ * @param {HTMLElement} parent
+ * @param {DeviceRow[]} devices
+ */
+function addDevices(parent, devices) {
   const header = [
-    'name', 'place', 'status', 'half-width', 'group', 'last heard', 'flagged by', 'backlog', 'disk',
+    'name', 'place', 'status', 'half-width', 'last heard', 'group', 'flagged by', 'backlog', 'disk',
     'software', 'roster'
   ];
   /** @param {DeviceRow} each */
   const cells = (each) =>
-      [each.name, each.place, each.status, show(halfWidthUs(each), 'µs'), each.group ?? '–',
-       show(each.last_heard_s, 's ago'), each.flagged_by.join(', '), show(each.backlog),
+      [each.name, each.place, each.status, show(halfWidthUs(each), 'µs'), show(each.last_heard_s, 's ago'),
+       each.group ?? '–', each.flagged_by.join(', '), each.backlog === null ? 'unknown' : show(each.backlog),
        show(each.disk_bytes && Math.ceil(each.disk_bytes / 1e5) / 10, 'MB'), each.software ?? '–',
        show(each.roster_version)];
-  replaceTable('devices', header, found.slice(0, MOST_ROWS).map(cells));
+  const rows = addTable(parent, header, devices.map(cells)).rows;
+  devices.forEach((each, place) => {
+    rows[place + 1].dataset.key = String(each.device);
+    if (each.problems.length) rows[place + 1].cells[0].className = 'bad';
+  });
+}
+
+function showLists() {
+  const wanted = byId('find', HTMLInputElement).value.trim().toLowerCase();
+  /** @param {unknown[]} fields */
+  const matches = (...fields) => fields.join(' ').toLowerCase().includes(wanted);
+  const devices = mine.devices.filter((each) => matches(each.name, each.place, each.status, each.problems));
+  const names = new Set(devices.map((each) => each.name));
+  const findings = mine.findings.filter(
+      (each) => matches(each.kind, each.what) || each.devices.some((name) => names.has(name)));
+  byId('attention', HTMLElement).hidden = findings.length === 0;
+  showList('findings', findings, addFindings);
+  showList('devices', devices, addDevices);
 }
 
 function showMine() {
-  document.title = byId('title', HTMLElement).textContent = `The mine, from ${mine.gateway}`;
-  showVerdict(mine.healthy, mine.summary);
+  /** @type {(id: string, text: string) => void} */
+  const say = (id, text) => morph(byId(id, HTMLElement), add(document.createElement('div'), 'p', text));
+  say('title', document.title = `The mine, from ${mine.gateway}`);
+  showVerdict(mine.verdict === 'Unknown' ? 'Unknown.' : mine.healthy, mine.summary);
+  say('records', mine.records);
   const synchronized = mine.devices.filter((each) => each.status === 'synchronized');
   const widest = synchronized.reduce((most, each) => Math.max(most, halfWidthUs(each) ?? 0), 0);
-  const troubled = mine.devices.filter((each) => each.advice);
-  showCards(byId('cards', HTMLElement), [
+  const cards = document.createElement('div');
+  showCards(cards, [
     ['synchronized', `${show(synchronized.length)} of ${show(mine.devices.length)}`],
-    ['need attention', show(troubled.length)], ['widest half-width', show(widest || null, 'µs')],
-    ['groups', show(mine.groups)], ['entries waiting', show(mine.backlog)]
+    ['need attention', show(mine.devices.filter((each) => each.problems.length).length)],
+    ['widest half-width', show(widest || null, 'µs')], ['groups', show(mine.groups)]
   ]);
-  byId('attention', HTMLElement).hidden = troubled.length === 0;
-  replaceTable(
-      'troubled', ['name', 'place', 'why'], troubled.map((each) => [each.name, each.place, each.advice]));
-  showDevices();
+  morph(byId('cards', HTMLElement), cards);
+  showLists();
 }
 
 showMine();
-byId('find', HTMLInputElement).addEventListener('input', showDevices);
+byId('find', HTMLInputElement).addEventListener('input', () => {
+  Object.assign(rowsShown, FIRST_ROWS);
+  showLists();
+});
 poll(() => 'mine.json', (/** @type {Mine} */ latest) => {
   mine = latest;
   showMine();

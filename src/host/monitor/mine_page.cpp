@@ -20,6 +20,7 @@ Json nanos(const std::optional<Nanos>& span) { return span ? Json(std::to_string
 
 Json to_json(const DeviceView& view) {
   const Health health = view.heard ? view.heard->health : Health{};
+  const bool fresh = view.health() != nullptr;
   const auto if_heard = [&](const Json& value) { return view.heard ? value : Json(); };
   Json problems = Json::array();
   for (const Problem problem : view.problems)
@@ -28,13 +29,14 @@ Json to_json(const DeviceView& view) {
           {"name", view.name},
           {"place", view.place},
           {"status", view.status()},
-          {"half_width_ns", nanos(view.silent ? std::nullopt : health.half_width)},
-          {"group_half_width_ns", nanos(view.silent ? std::nullopt : health.group_half_width)},
+          {"half_width_ns", nanos(fresh ? health.half_width : std::nullopt)},
+          {"group_half_width_ns", nanos(fresh ? health.group_half_width : std::nullopt)},
           {"group", health.group_half_width ? Json(fmt::format("{:04x}", health.group)) : Json()},
-          {"anchored", health.anchored && !view.silent},
+          {"anchored", health.anchored && fresh},
           {"last_heard_s", view.heard ? Json(view.heard->age / kSecond) : Json()},
           {"flagged_by", view.flagged_by},
-          {"backlog", if_heard(health.backlog)},
+          {"backlog", fresh ? Json(health.backlog) : Json()},
+          {"oldest_waiting_s", fresh ? Json(health.backlog_age / kSecond) : Json()},
           {"disk_bytes", if_heard(health.disk_bytes)},
           {"software", if_heard(software_text(health.software))},
           {"roster_version", if_heard(health.roster_version)},
@@ -47,13 +49,28 @@ Json to_json(const DeviceView& view) {
 std::string mine_json(const MineView& mine) {
   Json devices = Json::array();
   for (const DeviceView& view : mine.devices) devices.push_back(to_json(view));
+  Json findings = Json::array();
+  for (const Finding& each : mine.findings) {
+    findings.push_back({{"kind", each.kind},
+                        {"alarm", each.alarm},
+                        {"who", each.who()},
+                        {"where", each.where},
+                        {"what", each.what},
+                        {"remedy", each.remedy},
+                        {"devices", each.devices}});
+  }
   const Json all{{"healthy", mine.healthy},
+                 {"verdict", mine.verdict()},
                  {"summary", mine.summary},
                  {"gateway", mine.gateway},
                  {"archiving", mine.archiving},
                  {"gateways_out_of_touch", mine.gateways_out_of_touch},
                  {"groups", mine.groups},
                  {"backlog", mine.backlog},
+                 {"oldest_waiting_s", mine.oldest_waiting / kSecond},
+                 {"archived", mine.archived},
+                 {"records", mine.records()},
+                 {"findings", findings},
                  {"devices", devices}};
   return all.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

@@ -5,14 +5,17 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
-#include <set>
+
+#include "host/monitor/silence.h"
 
 namespace meshtime::monitor {
 namespace {
 
 /// How each problem reads after a count, as in "3 silent".
 constexpr std::array<std::string_view, kProblemNames.size()> kCounted{"silent",
+                                                                      "running twice",
                                                                       "flagged",
+                                                                      "with lost records",
                                                                       "unsynchronized",
                                                                       "with a failing disk",
                                                                       "in holdover",
@@ -22,6 +25,14 @@ constexpr std::array<std::string_view, kProblemNames.size()> kCounted{"silent",
                                                                       "with too few neighbours",
                                                                       "on an old roster"};
 
+bool by_name(const std::string& a, const std::string& b) { return strverscmp(a.c_str(), b.c_str()) < 0; }
+
+std::string age_text(Nanos age) {
+  const Nanos seconds = age / kSecond;
+  if (seconds < 180) return fmt::format("{} s", seconds);
+  return seconds < 10'800 ? fmt::format("{} min", seconds / 60) : fmt::format("{} h", seconds / 3'600);
+}
+
 class Judge {
  public:
   Judge(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within)
@@ -29,28 +40,27 @@ class Judge {
 
   MineView run() {
     list_devices();
-    MineView mine{
-        .gateway = name_of(gateway_), .archiving = report_.archiving, .other_gateways = other_gateways_};
-    for (const DeviceId each : out_of_touch_) mine.gateways_out_of_touch.push_back(name_of(each));
-    std::set<std::uint16_t> groups;
-    for (auto& [device, view] : views_) {
-      find_problems(view);
-      for (const Problem problem : view.problems) ++mine.with_problem.at(static_cast<std::size_t>(problem));
-      if (view.heard) mine.backlog += view.heard->health.backlog;
-      if (view.heard && !view.silent && view.heard->health.group_half_width)
-        groups.insert(view.heard->health.group);
-      mine.devices.push_back(std::move(view));
+    mine_.gateway = name_of(gateway_);
+    mine_.archiving = report_.archiving;
+    mine_.archived = report_.archived;
+    judge_time();
+    judge_gateways();
+    for (const Silence& silence : explain_silence(report_, expected_, !out_of_touch_.empty())) tell(silence);
+    for (auto& [device, view] : views_) find_problems(view);
+    for (const auto& [said, devices] : alike_) {
+      const auto& [problem, what, remedy] = said;
+      find(kProblemNames.at(static_cast<std::size_t>(problem)), devices, what, remedy);
     }
-    mine.groups = groups.size();
-    std::stable_sort(mine.devices.begin(), mine.devices.end(), [](const DeviceView& a, const DeviceView& b) {
+    for (auto& [device, view] : views_) count(std::move(view));
+    std::ranges::stable_sort(mine_.findings, std::greater(), &Finding::alarm);
+    std::ranges::sort(mine_.devices, [](const DeviceView& a, const DeviceView& b) {
       const auto gravest = [](const DeviceView& view) {
         return view.problems.empty() ? kCounted.size() : static_cast<std::size_t>(view.problems[0]);
       };
-      return gravest(a) != gravest(b) ? gravest(a) < gravest(b)
-                                      : strverscmp(a.name.c_str(), b.name.c_str()) < 0;
+      return gravest(a) != gravest(b) ? gravest(a) < gravest(b) : by_name(a.name, b.name);
     });
-    summarise(mine);
-    return mine;
+    summarise();
+    return std::move(mine_);
   }
 
  private:
@@ -63,109 +73,290 @@ class Judge {
     for (DeviceId device = 0; device < roster_.size(); ++device) {
       const RosterEntry entry = roster_.entry(device).value_or(RosterEntry{});
       if (entry.revoked || entry.collector) continue;
-      views_[device] = {.device = device,
-                        .name = name_of(device),
-                        .place = entry.place,
-                        .silent = report_.listening_for > kSilentAfter};
-      if (!entry.gateway || device == gateway_) continue;
-      ++other_gateways_;
-      if (std::count(report_.gateways_in_touch.begin(), report_.gateways_in_touch.end(), device) == 0)
-        out_of_touch_.insert(device);
+      views_[device] = {.device = device, .name = name_of(device), .place = entry.place};
+      expected_.insert(device);
+      if (entry.gateway && device != gateway_ && std::ranges::count(report_.gateways_in_touch, device) == 0)
+        out_of_touch_.push_back(device);
     }
     for (const HeardDevice& heard : report_.devices) {
       const auto view = views_.find(heard.device);
       if (view == views_.end()) continue;
       view->second.heard = heard;
-      view->second.silent = heard.age > kSilentAfter;
-      for (const DeviceId accused : view->second.silent ? std::vector<DeviceId>() : heard.health.accuses) {
+      if (view->second.health() == nullptr) continue;
+      for (const DeviceId accused : heard.health.accuses) {
         if (views_.contains(accused)) views_[accused].flagged_by.push_back(view->second.name);
       }
     }
   }
 
-  [[nodiscard]] std::string explain_silence(const DeviceView& view) const {
-    if (!view.heard) return "not heard since this gateway started";
-    const std::string silence = fmt::format("silent for {} s", view.heard->age / kSecond);
-    if (!out_of_touch_.contains(view.heard->gateway) || view.heard->gateway == view.device)
-      return silence + ": dead, or cut off";
-    return fmt::format("{}, but its gateway {} is out of touch too", silence, name_of(view.heard->gateway));
-  }
-
-  void find_problems(DeviceView& view) const {
-    std::vector<std::string> advice;
-    const auto note = [&](bool holds, Problem problem, const std::string& words) {
-      if (!holds) return;
-      view.problems.push_back(problem);
-      advice.push_back(words);
-    };
-    if (view.silent) note(true, Problem::silent, explain_silence(view));
-    note(!view.flagged_by.empty(), Problem::flagged,
-         fmt::format("flagged, on the word of {}", fmt::join(view.flagged_by, ", ")));
-    if (view.heard && !view.silent) {
-      const Health& health = view.heard->health;
-      note(health.status == Status::unsynchronized, Problem::unsynchronized,
-           fmt::format("unsynchronized: {}", describe(health.reason)));
-      note(health.disk_failing, Problem::disk_failing, "its disk is full or failing, so it refuses stamps");
-      note(health.status == Status::holdover, Problem::holdover,
-           fmt::format("in holdover: {}", describe(health.reason)));
-      // The half-width was rounded up on its way, so only one that is past the limit without that counts.
-      note(health.status == Status::synchronized && health.half_width > within_ + within_ / 8, Problem::wide,
-           fmt::format("its half-width is beyond {} us", within_ / kMicrosecond));
-      note(health.short_of_copies, Problem::short_of_copies,
-           "it holds damaged records, or has no room for its neighbours' copies");
-      note(health.backlog > kLongBacklog, Problem::backlog,
-           fmt::format("{} entries wait for a gateway", health.backlog));
-      note(health.too_thin, Problem::too_thin, "too few neighbours to keep a tight bound beside one liar");
-      note(health.roster_version < roster_.version(), Problem::old_roster,
-           fmt::format("it has version {} of the roster, not {}", health.roster_version, roster_.version()));
+  /// The devices whose fresh report meets the test.
+  std::vector<DeviceId> reporting(auto test) const {
+    std::vector<DeviceId> devices;
+    for (const auto& [device, view] : views_) {
+      if (view.health() != nullptr && test(*view.health())) devices.push_back(device);
     }
-    view.advice = fmt::to_string(fmt::join(advice, "; "));
+    return devices;
   }
 
-  static void summarise(MineView& mine) {
-    const auto count = [&](auto holds) {
-      return std::count_if(mine.devices.begin(), mine.devices.end(), holds);
+  [[nodiscard]] Finding about(std::vector<DeviceId> devices) const {
+    std::ranges::sort(devices, by_name,
+                      [&](DeviceId each) -> const std::string& { return views_.at(each).name; });
+    Finding finding;
+    for (const DeviceId device : devices) finding.devices.push_back(views_.at(device).name);
+    if (devices.empty()) return finding;
+    finding.where = views_.at(devices.front()).place;
+    const std::string& last = views_.at(devices.back()).place;
+    if (last != finding.where && !last.empty())
+      finding.where += (finding.where.empty() ? "" : " ... ") + last;
+    return finding;
+  }
+
+  Finding& find(std::string_view kind, std::vector<DeviceId> devices, std::string what, std::string remedy) {
+    Finding& finding = mine_.findings.emplace_back(about(std::move(devices)));
+    finding.kind = kind;
+    finding.what = std::move(what);
+    finding.remedy = std::move(remedy);
+    return finding;
+  }
+
+  /// A finding that the summary repeats.
+  void find_for_mine(std::string_view kind, std::vector<DeviceId> devices, const std::string& what,
+                     std::string remedy) {
+    clauses_.push_back(what);
+    find(kind, std::move(devices), what, std::move(remedy));
+  }
+
+  void judge_time() {
+    // Only one part of a mine can have a quorum, so two synchronized groups are before and after a hand-over.
+    std::set<std::uint16_t> leased;
+    std::set<std::uint16_t> others;
+    const auto grouped = reporting([](const Health& health) { return health.group_half_width.has_value(); });
+    for (const DeviceId device : grouped) {
+      const Health& health = *views_[device].health();
+      (health.status == Status::synchronized ? leased : others).insert(health.group);
+    }
+    std::erase_if(others, [&](std::uint16_t group) { return leased.contains(group); });
+    mine_.groups = others.size() + (leased.empty() ? 0 : 1);
+    if (mine_.groups > 1) {
+      find_for_mine(
+          "split", {}, fmt::format("the mine is in {} groups", mine_.groups),
+          "mend the radio links between them; until then, compare group intervals only within a group");
+    }
+
+    const auto synchronized = [](const Health& health) { return health.status == Status::synchronized; };
+    const std::size_t keeping_time = reporting(synchronized).size();
+    const std::size_t anxious =
+        reporting([&](const Health& health) { return synchronized(health) && health.no_spare_voter; }).size();
+    if (2 * anxious > keeping_time && roster_.voters().size() > roster_.quorum()) {
+      std::vector<DeviceId> absent(roster_.voters().begin(), roster_.voters().end());
+      std::erase_if(absent, [&](DeviceId voter) {
+        const Health* health = views_.contains(voter) ? views_[voter].health() : nullptr;
+        return !views_.contains(voter) ||
+               (health != nullptr && synchronized(*health) && !health->disk_failing);
+      });
+      find_for_mine(
+          "no_spare_voter", absent, "one more lost voter would stop mine-wide time",
+          "bring back the voters that `meshtime status` calls unheard, or run `meshtime roster reseat`");
+    }
+    if (roster_.has_anchors() && keeping_time > 0 &&
+        reporting([](const Health& health) { return health.anchored; }).empty()) {
+      std::vector<DeviceId> anchors(expected_.begin(), expected_.end());
+      std::erase_if(anchors,
+                    [&](DeviceId each) { return !roster_.entry(each).value_or(RosterEntry{}).anchor; });
+      find_for_mine(
+          "no_feed", anchors, "no feed holds the mine to true time, so it may be drifting from UTC",
+          "run `meshtime status` on these anchors, and mend their feeds; order within the mine still holds");
+    }
+  }
+
+  void judge_gateways() {
+    std::vector<DeviceId> failing = reporting([](const Health& health) { return health.archive_failing; });
+    std::erase(failing, gateway_);
+    if (!report_.archiving && views_.contains(gateway_)) failing.push_back(gateway_);
+    for (const DeviceId gateway : failing) {
+      find_for_mine("archive_failing", {gateway},
+                    fmt::format("the gateway {} cannot write to its archive", name_of(gateway)),
+                    "its log gives the cause: free, mount or replace the archive's disk");
+    }
+    if (out_of_touch_.empty()) return;
+    const Finding named = about(out_of_touch_);
+    mine_.gateways_out_of_touch = named.devices;
+    find_for_mine(
+        "gateway_out_of_touch", out_of_touch_,
+        fmt::format("the gateway{} {} {} out of touch", named.devices.size() == 1 ? "" : "s", named.who(),
+                    named.devices.size() == 1 ? "is" : "are"),
+        "check its power and cable, and that `[gateway]` has `listen` and `peers` on every gateway");
+  }
+
+  void tell(const Silence& silence) {
+    const auto unknown = [&](std::string_view kind, const char* what, const char* remedy) {
+      clauses_.push_back(fmt::format("{} of {} devices {}", silence.devices.size(), views_.size(), what));
+      find(kind, silence.devices, fmt::format("these {}", what), remedy).alarm = false;
     };
-    const auto troubled = count([](const DeviceView& view) { return !view.problems.empty(); });
-    const auto unknown = count([](const DeviceView& view) { return !view.heard && !view.silent; });
+    switch (silence.cause) {
+      case Silence::Cause::late:
+        return unknown("late", "are late to report, though their neighbours have not lost them",
+                       "the radio is busy or drops reports; if this lasts, stamp less or add a gateway");
+      case Silence::Cause::unseen:
+        return unknown("unseen", "may be reporting to a gateway that is out of touch",
+                       "run `meshtime mine` on that gateway");
+      case Silence::Cause::starting:
+        return unknown("starting", "are yet to report to this gateway, which has just started",
+                       "wait a minute");
+      case Silence::Cause::gone:
+        return tell_gone(silence);
+    }
+  }
+
+  void tell_gone(const Silence& silence) {
+    std::optional<Nanos> age;
+    for (const DeviceId device : silence.devices) {
+      if (const auto& heard = views_[device].heard) age = std::min(age.value_or(heard->age), heard->age);
+    }
+    std::string what = age ? "silent for " + age_text(*age) : "not heard since this gateway started";
+    const std::string witnesses = about({silence.witnesses.begin(), silence.witnesses.end()}).who(3);
+    const bool stretch = silence.devices.size() > 1 && (age || !witnesses.empty());
+    const char* remedy =
+        "check power and aerials, or whether it has left the mine; revoke what is gone for good";
+    if (stretch) {
+      what += fmt::format(": a stretch of {} devices is cut off{}{}", silence.devices.size(),
+                          witnesses.empty() ? "" : " beyond ", witnesses);
+      remedy = "look there for a fall, a power cut or dead relays; devices beyond may still be stamping";
+    } else if (!witnesses.empty()) {
+      what += fmt::format(": dead, as its neighbours still report and have lost it ({})", witnesses);
+      remedy = "check its power and aerial, or replace it";
+    } else {
+      what += ": dead, or cut off";
+    }
+    find(stretch ? "cut_off" : "silent", silence.devices, what, remedy);
+    for (const DeviceId device : silence.devices) {
+      views_[device].silent = true;
+      note(views_[device], Problem::silent, what, remedy);
+    }
+  }
+
+  static void note(DeviceView& view, Problem problem, const std::string& what, std::string_view remedy) {
+    view.problems.push_back(problem);
+    view.advice += fmt::format("{}{}. To do: {}", view.advice.empty() ? "" : ". ", what, remedy);
+  }
+
+  void find_problems(DeviceView& view) {
+    const auto check = [&](bool holds, Problem problem, const std::string& what, std::string_view remedy) {
+      if (!holds) return;
+      note(view, problem, what, remedy);
+      alike_[{problem, what, std::string(remedy)}].push_back(view.device);
+    };
+    const Health* health = view.health();
+    // The rest of such a report is of either unit.
+    if (health != nullptr && health->cloned) {
+      return check(
+          true, Problem::cloned, "two units run under the same key, as when a disk has been copied",
+          "switch the copy off and collect its records; then empty its folder, and enrol it with a new key");
+    }
+    check(!view.flagged_by.empty(), Problem::flagged,
+          fmt::format("flagged, on the word of {}", fmt::join(view.flagged_by, ", ")),
+          "if several flag it, replace and revoke it; if one does, run `meshtime neighbours` on both");
+    if (health == nullptr) return;
+    const std::string_view cure =
+        advice(health->reason).empty() ? "wait, as this passes" : advice(health->reason);
+    check(health->unrefillable > 0, Problem::records_lost,
+          "some of its records are neither on it nor in an archive",
+          "`meshtime status` there names them; merge in an older archive with `meshtime collect`");
+    check(health->status == Status::unsynchronized, Problem::unsynchronized,
+          fmt::format("unsynchronized: {}", describe(health->reason)), cure);
+    check(health->disk_failing, Problem::disk_failing, "its disk is full or failing, so it refuses stamps",
+          "free the disk with `meshtime collect --free`, or replace it");
+    check(health->status == Status::holdover, Problem::holdover,
+          fmt::format("in holdover: {}", describe(health->reason)), cure);
+    // The half-width was rounded up on its way, so only one that is past the limit without that counts.
+    check(health->status == Status::synchronized && health->half_width > within_ + within_ / 8, Problem::wide,
+          fmt::format("its half-width is beyond {} us", within_ / kMicrosecond),
+          "wait two minutes after a split or a death; then see which part of the bound is large in `meshtime "
+          "status`");
+    check(health->short_of_copies, Problem::short_of_copies,
+          "it holds damaged records, or has no room for its neighbours' copies",
+          "run `meshtime collect --free` there; replace its disk if `meshtime status` counts damage");
+    check(health->backlog_age >= kLongWait, Problem::backlog,
+          fmt::format("its records have waited over {} for an archive", age_text(kLongWait)),
+          "check the gateways' archives; if they are sound, add a gateway, or fetch them with `meshtime "
+          "collect`");
+    check(health->too_thin, Problem::too_thin, "too few neighbours to keep a tight bound beside one liar",
+          "add or move devices, until it hears three on each side");
+    check(health->roster_version < roster_.version(), Problem::old_roster,
+          fmt::format("it has version {} of the roster, not {}", health->roster_version, roster_.version()),
+          "wait five minutes; then run `meshtime roster install` there");
+  }
+
+  void count(DeviceView view) {
+    for (const Problem problem : view.problems) ++mine_.with_problem.at(static_cast<std::size_t>(problem));
+    if (const Health* health = view.health()) {
+      mine_.backlog += health->backlog;
+      mine_.oldest_waiting = std::max(mine_.oldest_waiting, health->backlog_age);
+    } else {
+      ++mine_.unheard;
+    }
+    mine_.devices.push_back(std::move(view));
+  }
+
+  void summarise() {
+    const auto troubled =
+        std::ranges::count_if(mine_.devices, [](const DeviceView& view) { return !view.problems.empty(); });
     std::vector<std::string> kinds;
     for (std::size_t i = 0; i < kCounted.size(); ++i) {
-      if (mine.with_problem[i] > 0) kinds.push_back(fmt::format("{} {}", mine.with_problem[i], kCounted[i]));
+      if (mine_.with_problem[i] > 0)
+        kinds.push_back(fmt::format("{} {}", mine_.with_problem[i], kCounted[i]));
     }
-    std::vector<std::string> clauses;
     if (troubled > 0) {
-      clauses.push_back(fmt::format("{} of {} devices need{} attention ({})", troubled, mine.devices.size(),
-                                    troubled == 1 ? "s" : "", fmt::join(kinds, ", ")));
+      clauses_.insert(clauses_.begin(),
+                      fmt::format("{} of {} devices need{} attention ({})", troubled, mine_.devices.size(),
+                                  troubled == 1 ? "s" : "", fmt::join(kinds, ", ")));
     }
-    if (unknown > 0)
-      clauses.push_back(
-          fmt::format("{} of {} devices are yet to report to this gateway, which has just started", unknown,
-                      mine.devices.size()));
-    if (mine.groups > 1) clauses.push_back(fmt::format("the mine is in {} groups", mine.groups));
-    if (!mine.archiving) clauses.emplace_back("this gateway cannot write to its archive");
-    if (!mine.gateways_out_of_touch.empty())
-      clauses.push_back(fmt::format("{} of {} other gateways are out of touch",
-                                    mine.gateways_out_of_touch.size(), mine.other_gateways));
-    mine.healthy = clauses.empty();
-    if (mine.healthy)
-      clauses.push_back(fmt::format("all {} devices are synchronized and reporting", mine.devices.size()));
-    mine.summary = fmt::format("{}.", fmt::join(clauses, "; "));
-    mine.summary[0] = static_cast<char>(std::toupper(mine.summary[0]));
+    mine_.healthy = mine_.findings.empty();
+    if (mine_.healthy)
+      clauses_.push_back(fmt::format("all {} devices are synchronized and reporting", mine_.devices.size()));
+    mine_.summary = fmt::format("{}.", fmt::join(clauses_, "; "));
+    mine_.summary[0] = static_cast<char>(std::toupper(mine_.summary[0]));
   }
 
   const MineReport& report_;
   const Roster& roster_;
   DeviceId gateway_;
   Nanos within_;
+  MineView mine_;
   std::map<DeviceId, DeviceView> views_;
-  std::set<DeviceId> out_of_touch_;
-  std::size_t other_gateways_ = 0;
+  std::set<DeviceId> expected_;
+  std::vector<DeviceId> out_of_touch_;
+  /// Devices with the same problem, in the same words, share a finding.
+  std::map<std::tuple<Problem, std::string, std::string>, std::vector<DeviceId>> alike_;
+  std::vector<std::string> clauses_;
 };
 
 }  // namespace
 
 std::string_view DeviceView::status() const {
-  return silent ? "silent" : heard ? meshtime::name(heard->health.status) : "unknown";
+  return health() != nullptr ? meshtime::name(health()->status) : silent ? "silent" : "unknown";
+}
+
+std::string Finding::who(std::size_t most) const {
+  const std::span shown = std::span(devices).first(std::min(most, devices.size()));
+  const std::size_t more = devices.size() - shown.size();
+  return fmt::format("{}{}", fmt::join(shown, ", "), more > 0 ? fmt::format(" and {} more", more) : "");
+}
+
+std::string_view MineView::verdict() const {
+  return healthy ? "Healthy" : std::ranges::any_of(findings, &Finding::alarm) ? "Not healthy" : "Unknown";
+}
+
+std::string MineView::records() const {
+  std::string text =
+      fmt::format("Entries archived here since this gateway started: {}. Waiting: {}", archived, backlog);
+  if (oldest_waiting > 0) text += fmt::format(", the oldest for at least {}", age_text(oldest_waiting));
+  if (unheard > 0) text += fmt::format("; unknown for the {} not reporting", unheard);
+  return text + ".";
+}
+
+bool MineView::has(std::string_view kind) const {
+  return std::ranges::count(findings, kind, &Finding::kind) > 0;
 }
 
 MineView judge_mine(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within) {

@@ -11,13 +11,15 @@
 namespace meshtime::monitor {
 
 inline constexpr Nanos kDefaultWithin = 200 * kMicrosecond;
-/// A device with more entries than this waiting for a gateway is falling behind.
-inline constexpr std::uint64_t kLongBacklog = 256;
+/// A record that has waited this long for an archive is failing to reach one.
+inline constexpr Nanos kLongWait = 60 * kSecond;
 
 /// Why a device needs attention, the gravest first.
 enum class Problem : std::uint8_t {
   silent,
+  cloned,
   flagged,
+  records_lost,
   unsynchronized,
   disk_failing,
   holdover,
@@ -29,35 +31,61 @@ enum class Problem : std::uint8_t {
 };
 
 /// For metrics and JSON.
-inline constexpr std::array<std::string_view, 10> kProblemNames{
-    "silent", "flagged",         "unsynchronized", "disk_failing", "holdover",
-    "wide",   "short_of_copies", "backlog",        "too_thin",     "old_roster"};
+inline constexpr std::array<std::string_view, 12> kProblemNames{
+    "silent",   "cloned", "flagged",         "records_lost", "unsynchronized", "disk_failing",
+    "holdover", "wide",   "short_of_copies", "backlog",      "too_thin",       "old_roster"};
 
 struct DeviceView {
   DeviceId device = 0;
   std::string name;  ///< The roster's, or else the device's number.
   std::string place;
   std::optional<HeardDevice> heard;
-  bool silent = false;  ///< What was heard is out of date.
+  bool silent = false;  ///< It is dead or cut off.
   std::vector<std::string> flagged_by;
   std::vector<Problem> problems;
-  std::string advice;  ///< The problems in words.
+  std::string advice;  ///< The problems in words, and what to do.
 
-  /// Its own word if that is fresh, else `silent`, or `unknown` on a gateway that has only just started.
+  /// Its own word, if that is fresh.
+  [[nodiscard]] const Health* health() const {
+    return heard && heard->age <= kSilentAfter ? &heard->health : nullptr;
+  }
+  /// Its own, or `silent`, or `unknown` if there is reason to think that only its reports are missing.
   [[nodiscard]] std::string_view status() const;
+};
+
+/// One thing for an operator to see to, however many devices it is about.
+struct Finding {
+  std::string_view kind;  ///< A problem's name, or one of those that docs/gateways.md lists.
+  std::string what;
+  std::string remedy;
+  std::vector<std::string> devices;  ///< By name.
+  std::string where;                 ///< The places of the first and the last.
+  bool alarm = true;                 ///< False if it only says what is not known.
+
+  /// The first few names.
+  [[nodiscard]] std::string who(std::size_t most = 6) const;
 };
 
 struct MineView {
   std::string gateway;
   bool healthy = false;
   bool archiving = false;
-  std::size_t other_gateways = 0;
   std::vector<std::string> gateways_out_of_touch;
   std::size_t groups = 0;
-  std::uint64_t backlog = 0;
+  std::uint64_t archived = 0;
+  std::uint64_t backlog = 0;  ///< Of the devices that report. That of the others is unknown.
+  Nanos oldest_waiting = 0;
+  std::size_t unheard = 0;  ///< Those others.
   std::array<std::size_t, kProblemNames.size()> with_problem{};
   std::string summary;              ///< One sentence.
+  std::vector<Finding> findings;    ///< The gravest first.
   std::vector<DeviceView> devices;  ///< Those with the gravest problems first, then by name.
+
+  /// `Healthy`, `Not healthy`, or `Unknown` if nothing is wrong in what can be seen.
+  [[nodiscard]] std::string_view verdict() const;
+  /// What is archived and what waits, in a sentence.
+  [[nodiscard]] std::string records() const;
+  [[nodiscard]] bool has(std::string_view kind) const;
 };
 
 /// A half-width beyond `within` needs attention.

@@ -4,11 +4,14 @@
 
 #include "device/roster/test_mine.h"
 #include "host/monitor/metrics.h"
+#include "host/monitor/readiness.h"
+#include "host/monitor/silence.h"
 
 namespace meshtime::monitor {
 namespace {
 
 using testing::ElementsAre;
+using testing::Field;
 using testing::HasSubstr;
 
 class MineViewTest : public testing::Test {
@@ -17,12 +20,16 @@ class MineViewTest : public testing::Test {
     std::vector<RosterEntry> entries;
     for (const char* name : {"portal", "post-10", "post-9", R"(say "a\b")", "far", "laptop"}) {
       const auto id = static_cast<DeviceId>(entries.size());
-      entries.push_back(
-          {.key = test_key(id).public_key, .collector = id == 5, .name = name, .gateway = id % 4 == 0});
+      entries.push_back({.key = test_key(id).public_key,
+                         .anchor = id == 0,
+                         .collector = id == 5,
+                         .name = name,
+                         .gateway = id % 4 == 0});
     }
     roster = open_roster(build_roster(test_key(~0U), {}, entries));
     const Health well{.status = Status::synchronized,
                       .reason = Reason::none,
+                      .anchored = true,
                       .half_width = 208 * kMicrosecond,
                       .group_half_width = kMicrosecond,
                       .roster_version = roster->version()};
@@ -61,13 +68,82 @@ TEST_F(MineViewTest, TheGravestComeFirstAndASilentDevicesWordCountsForNothing) {
 TEST_F(MineViewTest, AGatewayNeverCallsHealthyWhatItCannotSee) {
   report.devices.resize(2);
   report.listening_for = 10 * kSecond;
-  EXPECT_FALSE(view().healthy);
+  EXPECT_EQ(view().verdict(), "Unknown");
   EXPECT_EQ(view().with_problem[0], 0);
   report.listening_for = 200 * kSecond;
+  EXPECT_EQ(view().with_problem[0], 3);
   report.gateways_in_touch.clear();
   report.devices[1].age = 100 * kSecond;
-  EXPECT_EQ(view().with_problem[0], 4);
-  EXPECT_THAT(view().devices.at(2).advice, HasSubstr("its gateway far is out of touch"));
+  EXPECT_EQ(
+      view().summary,
+      "The gateway far is out of touch; 4 of 5 devices may be reporting to a gateway that is out of touch.");
+  EXPECT_EQ(view().verdict(), "Not healthy");
+  EXPECT_EQ(view().with_problem[0], 0);
+  report.devices[0].health.lost = {1};
+  EXPECT_EQ(view().devices.at(0).status(), "silent");
+}
+
+TEST_F(MineViewTest, AGatewayThatHasRestartedShowsTheDeadAfterOneRound) {
+  report.listening_for = 35 * kSecond;
+  report.devices.erase(report.devices.begin() + 2);
+  report.devices[1].health.lost = {2};
+  EXPECT_EQ(view().summary, "1 of 5 devices needs attention (1 silent).");
+}
+
+TEST_F(MineViewTest, DevicesWhoseNeighboursHaveNotLostThemAreOnlyLate) {
+  for (const DeviceId device : {2U, 3U}) {
+    report.devices[device].age = 130 * kSecond;
+    report.devices[device].neighbours = {device - 1};
+  }
+  EXPECT_EQ(view().verdict(), "Unknown");
+  EXPECT_THAT(view().findings, ElementsAre(Field(&Finding::kind, "late")));
+  EXPECT_FALSE(judge_readiness(view(), {.names = {"post-9"}, .within = kSecond}).go);
+  report.devices[1].health.lost = {2};
+  EXPECT_THAT(view().findings,
+              ElementsAre(Field(&Finding::what, HasSubstr("2 devices is cut off beyond post-10"))));
+  report.devices[1].health.lost = {};
+  report.devices[2].age = kLongestLate;
+  EXPECT_EQ(view().with_problem[0], 2);
+}
+
+TEST_F(MineViewTest, AHandOverIsNoSplit) {
+  report.devices[1].health.group = 7;
+  EXPECT_TRUE(view().healthy);
+  EXPECT_FALSE(judge_readiness(view(), {.names = {"portal", "post-10"}, .group = true}).go);
+  report.devices[1].health.status = Status::holdover;
+  EXPECT_EQ(view().groups, 2);
+}
+
+TEST_F(MineViewTest, ItIsNeverHealthyWhileRecordsFailToReachAnArchive) {
+  Health& health = report.devices[1].health;
+  health.backlog = 1'000;
+  EXPECT_TRUE(view().healthy);
+  health.backlog = 1;
+  health.backlog_age = 80 * kSecond;
+  EXPECT_TRUE(view().has("backlog"));
+  EXPECT_THAT(view().records(), HasSubstr("Waiting: 1, the oldest for at least 80 s."));
+  report.devices[1].age = 100 * kSecond;
+  EXPECT_THAT(view().records(), HasSubstr("Waiting: 0; unknown for the 1 not reporting."));
+  report.devices[1] = {1, 4, kSecond, report.devices[0].health};
+  health.unrefillable = 1;
+  EXPECT_EQ(view().summary, "1 of 5 devices needs attention (1 with lost records).");
+  health.unrefillable = 0;
+  report.devices[4].health.archive_failing = true;
+  EXPECT_EQ(view().summary, "The gateway far cannot write to its archive.");
+}
+
+TEST_F(MineViewTest, ItTellsOfTheLastVoterAndOfALostFeed) {
+  report.devices[0].health.no_spare_voter = true;
+  EXPECT_TRUE(view().healthy);
+  for (HeardDevice& each : report.devices) {
+    each.health.no_spare_voter = true;
+    each.health.anchored = false;
+  }
+  std::vector<Metric> metrics;
+  add_mine_metrics(metrics, view());
+  EXPECT_THAT(to_prometheus(metrics), HasSubstr(R"(meshtime_mine_finding{kind="no_spare_voter"} 1)"));
+  EXPECT_THAT(to_prometheus(metrics), HasSubstr(R"(meshtime_mine_finding{kind="no_feed"} 1)"));
+  EXPECT_THAT(view().findings.at(1).devices, ElementsAre("portal"));
 }
 
 }  // namespace

@@ -1,17 +1,167 @@
+// cpp-httplib parses and routes, but never touches a socket: it would give each client a thread, and take any
+// number of headers. Asio gathers each request whole, and sends each reply.
 #include "host/web/server.h"
 
 #include <fmt/format.h>
 
+#include <asio/ip/tcp.hpp>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/thread_pool.hpp>
+#include <asio/write.hpp>
 #include <csignal>
+#include <list>
 
 #include "common/base/error.h"
 
 namespace meshtime::web {
 namespace {
 
-constexpr std::size_t kWorkers = 6;
+using asio::ip::tcp;
+
+constexpr std::size_t kWorkers = 3;
+constexpr std::chrono::seconds kPatience{30};
+constexpr std::string_view kTooLong =
+    "HTTP/1.1 431 Request Header Fields Too Large\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+
+/// One request and its reply. A connection has no other, so the body of a refused one cannot pass for one.
+struct Exchange final : httplib::Stream {
+  explicit Exchange(tcp::socket accepted)
+      : link(std::move(accepted)), timer(link.get_executor(), kPatience) {}
+
+  /// True once the headers have come, and as much body as they state, if that can fit.
+  [[nodiscard]] bool is_whole() const {
+    const std::size_t end = request.find("\r\n\r\n");
+    if (end == std::string::npos) return false;
+    const std::string head = request.substr(0, end);
+    constexpr std::string_view kLength = "\nContent-Length:";
+    const char* stated = strcasestr(head.c_str(), kLength.data());
+    const std::size_t body = stated == nullptr ? 0 : std::strtoull(stated + kLength.size(), nullptr, 10);
+    return body > kMaxRequestBytes || request.size() >= end + 4 + body;
+  }
+
+  ssize_t read(char* into, std::size_t size) override {
+    const std::size_t count = request.copy(into, size, parsed);
+    parsed += count;
+    return static_cast<ssize_t>(count);
+  }
+  ssize_t write(const char* from, std::size_t size) override {
+    reply.append(from, size);
+    return static_cast<ssize_t>(size);
+  }
+  [[nodiscard]] bool is_readable() const override { return true; }
+  [[nodiscard]] bool is_writable() const override { return true; }
+  void get_remote_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  void get_local_ip_and_port(std::string& /*ip*/, int& /*port*/) const override {}
+  [[nodiscard]] int socket() const override { return 0; }
+
+  tcp::socket link;
+  asio::steady_timer timer;
+  std::array<char, 4096> piece{};
+  std::string request;
+  std::size_t parsed = 0;
+  std::string reply;  ///< A worker's, until `unsent` is set.
+  std::size_t unsent = 0;
+  bool answered = false;
+};
 
 }  // namespace
+
+class Server::Impl final : public httplib::Server {
+ public:
+  void accept() {
+    acceptor.async_accept([this](const asio::error_code& error, tcp::socket link) {
+      if (!error) {
+        const Held exchange = open_.emplace_back(std::make_shared<Exchange>(std::move(link)));
+        exchange->timer.async_wait([this, exchange](const asio::error_code&) { close(exchange); });
+        receive(exchange);
+      }
+      if (!open_.empty() && (open_.size() > kMaxConnections || error == asio::error::no_descriptors))
+        close(Held(open_.front()));
+      accept();
+    });
+  }
+
+  void run() {
+    workers_ = std::make_unique<asio::thread_pool>(kWorkers);
+    accept();
+    context.run();
+    workers_.reset();
+  }
+
+  asio::io_context context;
+  tcp::acceptor acceptor{context};
+
+ private:
+  using Held = std::shared_ptr<Exchange>;
+
+  void close(const Held& exchange) {
+    asio::error_code ignored;
+    exchange->link.close(ignored);
+    exchange->timer.cancel();
+    open_.remove(exchange);
+  }
+
+  void receive(const Held& exchange) {
+    const auto take = [this, exchange](const asio::error_code& error, std::size_t count) {
+      if (error) return close(exchange);
+      // Closing with bytes unread would reset the connection, and could lose the reply.
+      if (exchange->answered) return receive(exchange);
+      exchange->request.append(exchange->piece.data(), count);
+      if (exchange->request.size() > kMaxRequestBytes) {
+        exchange->reply = kTooLong;
+        return send(exchange);
+      }
+      if (!exchange->is_whole()) return receive(exchange);
+      waiting_.push_back(exchange);
+      dispatch();
+    };
+    exchange->link.async_read_some(asio::buffer(exchange->piece), take);
+  }
+
+  void dispatch() {
+    waiting_.remove_if([](const Held& each) { return !each->link.is_open(); });
+    for (; working_ < kWorkers && !waiting_.empty(); ++working_, waiting_.pop_front()) {
+      asio::post(*workers_, [this, exchange = waiting_.front()]() mutable {
+        bool closed = false;
+        process_request(*exchange, true, closed, [](httplib::Request& request) {
+          // Each range could repeat the whole reply, and Brotli takes seconds over a large one.
+          request.ranges.clear();
+          const bool gzip = request.get_header_value("Accept-Encoding").find("gzip") != std::string::npos;
+          request.headers.erase("Accept-Encoding");
+          if (gzip) request.set_header("Accept-Encoding", "gzip");
+        });
+        asio::post(context, [this, exchange = std::move(exchange)] {
+          --working_;
+          send(exchange);
+          dispatch();
+        });
+      });
+    }
+  }
+
+  void send(const Held& exchange) {
+    exchange->unsent = exchange->reply.size();
+    std::size_t unsent = 0;
+    for (const Held& each : std::vector(open_.rbegin(), open_.rend())) {
+      unsent += each->unsent;
+      if (unsent > kMaxUnsentBytes && each->unsent > 0 && each != exchange) close(each);
+    }
+    asio::async_write(exchange->link, asio::buffer(exchange->reply),
+                      [this, exchange](asio::error_code error, std::size_t /*count*/) {
+                        std::string().swap(exchange->reply);
+                        exchange->answered = true;
+                        exchange->unsent = 0;
+                        exchange->link.shutdown(tcp::socket::shutdown_send, error);
+                        receive(exchange);
+                      });
+  }
+
+  std::list<Held> open_;  ///< The oldest first.
+  std::list<Held> waiting_;
+  std::size_t working_ = 0;
+  std::unique_ptr<asio::thread_pool> workers_;  ///< Made by `run`, so that its threads take no signals.
+};
 
 void refuse(httplib::Response& response, int status, const std::string& why) {
   response.status = status;
@@ -28,41 +178,34 @@ std::thread quiet_thread(std::function<void()> work) {
   return thread;
 }
 
-Server::Server(const std::string& host, int port, Admit admit) {
-  server_.new_task_queue = [] { return new httplib::ThreadPool(kWorkers); };
-  // The library's default would let a second program share the port.
-  server_.set_socket_options([](int socket) {
-    const int on = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  });
-  // One request a connection, so the unread body of a refused one can never pass for another.
-  server_.set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_read_timeout(1).set_write_timeout(2);
-  server_.set_default_headers(
+Server::Server(const std::string& host, int port, Admit admit) : impl_(std::make_unique<Impl>()) {
+  impl_->set_payload_max_length(kMaxRequestBytes);
+  impl_->set_default_headers(
       {{"Cache-Control", "no-store"}, {"X-Content-Type-Options", "nosniff"}, {"X-Frame-Options", "DENY"}});
-  server_.set_pre_routing_handler(
+  impl_->set_pre_routing_handler(
       [admit = std::move(admit)](const httplib::Request& request, httplib::Response& response) {
         using Outcome = httplib::Server::HandlerResponse;
         return admit(request, response) ? Outcome::Unhandled : Outcome::Handled;
       });
-  port_ = port == 0 ? server_.bind_to_any_port(host) : port;
-  if (port_ < 0 || (port != 0 && !server_.bind_to_port(host, port)))
+  try {
+    if (port < 0 || port > UINT16_MAX) throw std::system_error(EINVAL, std::generic_category());
+    impl_->acceptor = {impl_->context, {asio::ip::make_address(host), static_cast<std::uint16_t>(port)}};
+    port_ = impl_->acceptor.local_endpoint().port();
+  } catch (const std::system_error&) {
     throw BadInput(
         fmt::format("cannot serve the page on {}:{}: the port is in use or not allowed", host, port));
+  }
 }
 
+httplib::Server& Server::routes() { return *impl_; }
+
 void Server::start() {
-  thread_ = quiet_thread([this] {
-    server_.listen_after_bind();
-    ended_ = true;
-  });
-  // Until it runs, `stop` would do nothing.
-  while (!server_.is_running() && !ended_) std::this_thread::yield();
+  thread_ = quiet_thread([this] { impl_->run(); });
 }
 
 Server::~Server() {
-  if (!thread_.joinable()) start();  // Only a server that has run closes its socket.
-  server_.stop();
-  thread_.join();
+  impl_->context.stop();
+  if (thread_.joinable()) thread_.join();
 }
 
 }  // namespace meshtime::web

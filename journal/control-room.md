@@ -1,0 +1,32 @@
+# What a gateway can tell an operator
+
+## Problem
+
+A gateway knew only who had reported. So a dead device, a stretch behind a fall, a busy radio and a second gateway with no cable all read
+"dead, or cut off", a row for each device. It judged a backlog by its size, so one stamp could wait for ever in a healthy mine.
+With more than 4,096 devices the command failed, at a limit of the local protocol that no test had reached.
+
+## Telling dead from late
+
+| option | why not |
+| --- | --- |
+| Each report lists every neighbour | About 16 bytes on a report of 9 |
+| Each names two that it hears, in turn, and a named device is alive | With eight neighbours, one device in ten is named by nobody in a round |
+| The gateway saves its table, against restarts | A file, a timer and a disk thread, and it cures only the restart |
+| **Each names two in turn, and always those that it has lost** | Chosen. Not built: the other three |
+
+The names give the gateway a map, on which overdue devices form stretches. A stretch is gone if a reporting neighbour has lost any of it,
+and late if its neighbours report and have lost none. Lost neighbours are rare, so they cost little, and they are repeated until heard again.
+That also tells a gateway that has restarted who is dead, after one round.
+
+On `tests/gateways/trouble-small.toml`, 25 dead, lying and cut-off devices show within 102 s, and no others, for 15.4 bytes a second.
+The two names are sent as differences from the device's own number. They take a byte each if devices are numbered along the tunnels, and two if not.
+
+## Smaller choices
+
+- **A hand-over** needed no timer. Only one side of a split has a quorum, so two groups that are both synchronized are one mine.
+- **Cloned keys.** Neighbours serve one twin and ignore the other, which is then told to "check the radio". But both reach the gateway. A byte of
+  the boot shows them: one unit never goes back to a former boot. Waiting for two returns took 134 s, so one is enough within a round.
+- **The age of a backlog** comes from marks of how many entries there were at each report. It is a lower bound, up to 40 s short, and starts again with the device.
+- **HTTP.** cpp-httplib 0.11 has no limit on headers, and a thread for each client. More threads only raise the number of slow clients that block it.
+  So Asio holds the sockets, and the library sees only whole requests. Ranges are ignored, since each could repeat a reply of 1.5 MB.

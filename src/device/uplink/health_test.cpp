@@ -1,0 +1,85 @@
+#include <gmock/gmock.h>
+
+#include "device/uplink/health_reporter.h"
+#include "device/uplink/mine_table.h"
+#include "device/uplink/test_tunnel.h"
+
+namespace meshtime::uplink {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(Health, EveryFieldComesBack) {
+  const Health health{.no_spare_voter = true,
+                      .archive_failing = true,
+                      .cloned = true,
+                      .backlog = 3,
+                      .backlog_age = 80 * kSecond,
+                      .unrefillable = 5,
+                      .accuses = {9},
+                      .lost = {0, 70'000},
+                      .beside = {0, std::nullopt},
+                      .boot = 200};
+  Writer out;
+  write_health(out, health);
+  Reader in(out.view());
+  EXPECT_EQ(read_health(in), health);
+  EXPECT_TRUE(in.done());
+}
+
+TEST(HealthReporter, ABacklogIsAsOldAsItsOldestEntry) {
+  HealthReporter reporter(1);
+  const auto age_s = [&](Nanos now_s, std::uint64_t archived, std::uint64_t backlog) {
+    Health health{.backlog = backlog};
+    reporter.complete(health, archived, {}, now_s * kSecond);
+    return health.backlog_age / kSecond;
+  };
+  EXPECT_EQ(age_s(0, 0, 500), 0);
+  EXPECT_EQ(age_s(40, 500, 500), 0);
+  EXPECT_EQ(age_s(80, 999, 2), 40);
+  for (Nanos now_s = 120; now_s < 4'000; now_s += 40)
+    EXPECT_EQ(age_s(now_s, 1'000, static_cast<std::uint64_t>(now_s)), now_s - 80);
+  EXPECT_EQ(age_s(4'000, 9'000, 0), 0);
+}
+
+TEST(HealthReporter, NamesItsGoodNeighboursInTurnAndThoseThatItHasLost) {
+  HealthReporter reporter(1);
+  std::vector<NeighbourReport> neighbours;
+  for (const DeviceId device : {1U, 2U, 3U, 4U})
+    neighbours.push_back(
+        {.device = device, .verdict = Verdict::agrees, .heard_share = device == 4 ? 0.2 : 0.9});
+  const auto report = [&] {
+    Health health;
+    reporter.complete(health, 0, neighbours, 0);
+    return health;
+  };
+  EXPECT_THAT(report().beside, ElementsAre(1, 2));
+  EXPECT_THAT(report().beside, ElementsAre(3, 1));
+  neighbours.resize(2);
+  neighbours[1].verdict = Verdict::silent;
+  report();
+  EXPECT_THAT(report().lost, testing::UnorderedElementsAre(2, 3));
+  neighbours[1].verdict = Verdict::unconfirmed;
+  EXPECT_THAT(report().lost, ElementsAre(3));
+}
+
+TEST(MineTable, TwoUnitsUnderOneKeyAreToldFromOneThatRestarts) {
+  TestTunnel tunnel(4, {0});
+  Context context({.key = test_key(0), .roster = tunnel.roster}, tunnel.nodes[0], {0});
+  MineTable table(context);
+  const auto cloned_after = [&](const std::vector<int>& boots) {
+    for (const int boot : boots) {
+      context.now = context.now + kHealthPeriod;
+      table.add(1, {.boot = static_cast<std::uint8_t>(boot)});
+    }
+    return table.list(context.now).at(0).health.cloned;
+  };
+  EXPECT_FALSE(cloned_after({1, 2, 3, 4, 3}));
+  EXPECT_TRUE(cloned_after({7, 8, 8, 7, 8}));
+  EXPECT_FALSE(cloned_after({8, 8, 8, 8, 8, 8, 8}));
+  table.add(1, {.boot = 7});
+  EXPECT_TRUE(cloned_after({}));
+}
+
+}  // namespace
+}  // namespace meshtime::uplink

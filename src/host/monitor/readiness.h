@@ -1,0 +1,28 @@
+// A go or no-go for several devices at once, as before a blast.
+#pragma once
+
+#include "host/monitor/mine_view.h"
+
+namespace meshtime::monitor {
+
+/// A device that has missed even one report is not ready.
+inline constexpr Nanos kOldestGo = kHealthPeriod + 15 * kSecond;
+
+struct Demand {
+  std::vector<std::string> names;
+  std::string place;  ///< Whole words of a place, in any case. Empty for none.
+  Nanos within = kDefaultWithin;
+  bool group = false;  ///< Their group intervals are judged, and must be of one group.
+};
+
+struct Readiness {
+  bool go = true;
+  Nanos oldest_news = 0;
+  /// Each with why it is not ready, which is empty if it is. They point into the view.
+  std::vector<std::pair<const DeviceView*, std::string>> devices;
+};
+
+/// Throws BadInput if a name or the place matches no device.
+Readiness judge_readiness(const MineView& mine, const Demand& demand);
+
+}  // namespace meshtime::monitor

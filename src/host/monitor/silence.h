@@ -1,0 +1,31 @@
+// Why devices are not reporting, from what their neighbours say.
+#pragma once
+
+#include <set>
+
+#include "device/uplink/health.h"
+
+namespace meshtime::monitor {
+
+/// Devices that are overdue for one reason.
+struct Silence {
+  enum class Cause : std::uint8_t {
+    gone,      ///< One device that is dead, or a stretch that is cut off.
+    late,      ///< Their neighbours report, and have lost none of them.
+    unseen,    ///< They may be reporting to a gateway that is out of touch.
+    starting,  ///< This gateway has not listened for long enough.
+  };
+
+  Cause cause = Cause::gone;
+  std::vector<DeviceId> devices;
+  std::set<DeviceId> witnesses;  ///< Devices that still report, and have lost one of these.
+};
+
+/// After this, neighbours' word no longer excuses a device.
+inline constexpr Nanos kLongestLate = 600 * kSecond;
+
+/// Puts each of `expected` that has no fresh report in one silence. `blind` if any gateway is out of touch.
+std::vector<Silence> explain_silence(const MineReport& report, const std::set<DeviceId>& expected,
+                                     bool blind);
+
+}  // namespace meshtime::monitor

@@ -1,0 +1,130 @@
+"""The real command, HTTP server and page, in front of a stand-in for the daemon of a large mine's gateway."""
+
+import contextlib
+import json
+import os
+import re
+import socket
+import subprocess
+import urllib.request
+from pathlib import Path
+
+from browser import Browser
+from mine import BUILD, FolderTest, ask, free_ports, text, until
+
+STRETCH = "a stretch of 250 devices is cut off beyond post-3848, post-3849"
+SELECT = "getSelection().selectAllChildren(document.querySelector(arguments[0])); return getSelection().toString()"
+
+
+class GatewayTest(FolderTest):
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        daemon = cls.enterClassContext(subprocess.Popen([BUILD / "bin/troubled-gateway", cls.folder]))
+        cls.addClassCleanup(daemon.kill)
+        until((cls.folder / "socket").exists, "the socket")
+
+    def serve(self) -> None:
+        self.port = free_ports(1)[0]
+        ours, theirs = socket.socketpair()
+        self.enterContext(ours)
+        self.enterContext(theirs)
+        self.server = self.enterContext(subprocess.Popen(
+            [f"{BUILD}/bin/meshtime-http", str(self.folder), f"127.0.0.1:{self.port}", "200000"], stdin=theirs))
+        self.addCleanup(self.server.kill)
+        self.assertEqual(ours.recv(99), b"\n")
+
+
+class CommandTest(GatewayTest):
+    def test_a_stretch_is_one_row_and_every_row_says_what_to_do(self) -> None:
+        said = text("--device", self.folder, "mine", code=1)
+        self.assertRegex(said, r"^Not healthy\. 500 of 4100 devices need attention")
+        self.assertIn("unknown for the 300 not reporting", said)
+        findings = ask("--device", self.folder, "mine", code=1)["findings"]
+        self.assertEqual([each["kind"] for each in findings], ["cut_off", *["silent"] * 50, "wide", "too_thin"])
+        self.assertIn(STRETCH, findings[0]["what"])
+        self.assertIn("dead, as its neighbours still report", findings[1]["what"])
+        self.assertEqual(text("--device", self.folder, "mine", "--attention", code=1).count("To do: "), 53)
+
+    def test_go_or_no_go_for_names_or_a_place(self) -> None:
+        mine = ["--device", self.folder, "mine"]
+        self.assertRegex(text(*mine, "post-1", "post-2"), r"^GO for 2 devices.* oldest news is \d+ s old")
+        self.assertRegex(text(*mine, "post-1", "post-20", code=1), r"(?s)^NO GO.*post-20 .*NO GO: it is silent")
+        self.assertIn("GO for 101 devices", text(*mine, "--place", "level 25", "post-1"))
+        self.assertEqual(len(ask(*mine, "--place", "level 3", code=1)["devices"]), 100)
+        self.assertIn("up to 480 us", text(*mine, "--place", "Level 30", code=1))
+        self.assertTrue(ask(*mine, "--place", "Level 30", "--group")["go"])
+        self.assertIn("no device 'post-x'", text(*mine, "post-1", "post-x", code=2))
+        self.assertIn("in its place", text(*mine, "--place", "level 99", code=2))
+
+
+class ServerTest(GatewayTest):
+    def connect(self, request: bytes) -> socket.socket:
+        client = self.enterContext(socket.socket())
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        client.connect(("127.0.0.1", self.port))
+        client.sendall(request)
+        return client
+
+    def check_that_it_serves_in_little_memory(self) -> None:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://127.0.0.1:{self.port}/mine.json", timeout=25) as reply:
+            self.assertEqual(len(json.load(reply)["devices"]), 4100)
+        peak_kib = re.findall(r"VmHWM:\s+(\d+)", Path(f"/proc/{self.server.pid}/status").read_text())[0]
+        self.assertLess(int(peak_kib), 120_000)
+
+    def test_endless_headers_are_refused(self) -> None:
+        self.serve()
+        client = self.connect(b"GET / HTTP/1.1\r\n")
+        with contextlib.suppress(OSError):
+            for _ in range(200):
+                client.sendall(b"X: %s\r\n" % (b"y" * 995) * 1000)
+        self.check_that_it_serves_in_little_memory()
+        self.assertIn(b" 431 ", client.recv(99))
+
+    def test_clients_that_are_slow_to_ask_or_to_read_hold_up_nobody(self) -> None:
+        self.serve()
+        for _ in range(300):
+            self.connect(b"GET / HTTP/1.1\r\nHost: loc")
+        for _ in range(30):
+            self.connect(b"GET / HTTP/1.1\r\nHost: localhost\r\nRange: bytes=" + b"0-," * 200 + b"0-\r\n\r\n")
+        self.check_that_it_serves_in_little_memory()
+
+
+class PageTest(GatewayTest):
+    def open(self, width: int) -> Browser:
+        self.serve()
+        page = self.enterContext(contextlib.closing(Browser()))
+        page.call("/goog/cdp/execute", {"cmd": "Emulation.setDeviceMetricsOverride", "params": {
+            "width": width, "height": 900, "deviceScaleFactor": 1, "mobile": width < 600}})
+        page.open(f"http://127.0.0.1:{self.port}/")
+        page.wait_for("#link", "^Live")
+        if pictures := os.environ.get("MESHTIME_PICTURES"):
+            page.photograph(Path(pictures, f"mine-{width}.png"))
+        return page
+
+    def test_it_leads_with_the_worst_and_finds_the_rest(self) -> None:
+        page = self.open(1280)
+        self.assertRegex(page.text("#verdict"), r"^Not healthy\. 500 of 4100")
+        self.assertRegex(page.text("#findings p"), rf"^post-3850.*\(<b>Level 38.*{STRETCH} To do: ")
+        self.assertEqual(page.text("#more-findings"), "Show more: 43 follow")
+        page.click("#more-findings")
+        self.assertEqual(page.text("#more-findings"), "Show more: 3 follow")
+        page.type("#find", "post-4000")
+        self.assertIn(STRETCH, page.text("#findings"))
+        self.assertRegex(page.text("#devices"), r"roster post-4000 <b>Level 40, 0 m silent .* unknown [^p]*$")
+        self.assertEqual(page.errors(), [])
+
+    def test_text_stays_selected_while_it_updates_and_a_lost_server_is_unknown(self) -> None:
+        page = self.open(1280)
+        for selector in ("#findings b", "#devices td", "#verdict", "#cards b"):
+            selected, before = page.run(SELECT, selector), page.text("#devices")
+            until(lambda: page.text("#devices") != before, "an update")
+            self.assertEqual((bool(selected), page.run("return getSelection().toString()")), (True, selected))
+        self.server.kill()
+        page.wait_for("#verdict", r"^Unknown\.")
+
+    def test_it_fits_a_phone(self) -> None:
+        page = self.open(360)
+        self.assertEqual(page.run("return [document.documentElement, ...document.querySelectorAll('section')]"
+                                  ".filter((each) => each.scrollWidth > Math.min(each.clientWidth, 360)).length"), 0)
