@@ -12,23 +12,26 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-from . import Refused, read_receipts, read_roster, verify
+from . import Refused, Roster, read_receipts, read_roster, verify
 from .entry import MAX_RECORD
 from .receipts import Receipt
 from .report import report
+from .seals import spared_entries
 from .store import Store, stores_in
 from .wire import require
 
 
-def records_in(path: Path) -> Iterator[tuple[bytes, list[Receipt]]]:
+def records_in(path: Path, roster: Roster) -> Iterator[tuple[bytes, list[Receipt], set[bytes]]]:
+    """Each with its receipts, and the entries that were sealed before their issuers were revoked."""
     stores = stores_in(path)
-    for store in stores:
-        yield from Store(store).stamps()
+    for store in map(Store, stores):
+        spared = spared_entries(path, store, roster)
+        yield from ((record, receipts, spared) for record, receipts in store.stamps())
     if not stores:
         with path.open("rb") as file:
             record = file.read(MAX_RECORD + 1)
         beside = Path(f"{path.resolve()}.receipts")
-        yield record, read_receipts(beside.read_bytes()) if beside.exists() else []
+        yield record, read_receipts(beside.read_bytes()) if beside.exists() else [], set()
 
 
 def main() -> int:
@@ -44,9 +47,9 @@ def main() -> int:
         require(arguments.authority in (None, roster.authority), "the roster is signed by another authority")
         event = arguments.event.read_bytes() if arguments.event else None
         for path in arguments.records:
-            for record, receipts in records_in(path):
+            for record, receipts, spared in records_in(path, roster):
                 try:
-                    print(json.dumps(report(verify(record, roster, event, receipts))))
+                    print(json.dumps(report(verify(record, roster, event, receipts, spared))))
                 except Refused as why:
                     print(json.dumps({"verified": False, "file": str(path), "error": str(why)}))
                     status = 1

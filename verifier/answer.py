@@ -20,3 +20,13 @@ class Answer(NamedTuple):
     group: int
     group_interval: Bounds | None
     true_interval: Bounds | None
+
+    @property
+    def date(self) -> Bounds | None:
+        """What is held against the dates in a roster."""
+        return self.true_interval or self.interval
+
+    @property
+    def rough(self) -> Bounds | None:
+        """Where it lies, for choosing and not for proving."""
+        return self.interval or self.true_interval or self.group_interval

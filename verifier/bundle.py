@@ -4,14 +4,67 @@ Exits 0 if all of it holds, 1 if some of it is false or the evidence has faults,
 """
 
 import argparse
+import re
 import sys
+from collections import Counter
 from pathlib import Path
 
+from .audit import Audit
+from .civil import WRITERS_LIST_ENDS
+from .countersignature import read_countersignature
 from .events import Evidence
 from .excerpt import Excerpt
+from .manifest import FAULTS
 from .pages import Page
-from .timeline import check_csv
+from .seals import spared_entries
+from .store import Store
+from .timeline import Timeline, read_csv
 from .wire import Refused, require
+
+CAUSES = {"Span": "span than the excerpt's", "Devices": "choice of devices than the excerpt's"}
+
+
+def _open_excerpt(folder: Path, authority: bytes | None, root: bytes | None) -> Excerpt:
+    excerpt, reply = Excerpt(Store(folder / "excerpt")), folder / "manifest.tsr"
+    require([(folder / name).read_bytes() for name in ("roster", "manifest")]
+            == [excerpt.roster_file, excerpt.manifest.text], "the roster or the manifest is not the excerpt's")
+    require(authority in (None, excerpt.roster.authority), "the roster is signed by another authority")
+    require(root in (None, excerpt.manifest.root), "the excerpt was cut from another root")
+    print(f"Authority: {excerpt.roster.authority.hex()}{'' if authority else ' (not compared: give --authority)'}")
+    print(f"Root: {excerpt.manifest.root.hex()}{'' if root else ' (not compared: give --root)'}")
+    require(excerpt.countersignature == (reply.read_bytes() if reply.exists() else b""),
+            "the countersignature is not the excerpt's")
+    excerpt.check_complete()
+    return excerpt
+
+
+def _check_heading(page: Page, audit: Audit) -> None:
+    for name, value in audit.facts().items():
+        if page.version == 1:  # It gave a countersignature's time only to the second.
+            value = re.sub(r"(dated [^.Z]*)\S*Z.* (?=\(check)", r"\1Z ", value)
+        require(page.facts[name] == value,
+                f"the pages state another {CAUSES.get(name, 'authority or root')}: '{name}' should be {value!r}")
+    for line in Counter(audit.missing()) - Counter(page.missing):
+        require(False, f"the pages do not say what is missing: {line}")
+
+
+def _check_audit(lines: list[str], page: Page, audit: Audit) -> list[str]:
+    """Returns the findings in audit.txt that neither the excerpt nor its manifest bears out."""
+    stated, derived = Counter(lines), Counter(map(audit.line, audit.findings))
+    require(page.facts["Audit"] in stated, "the pages do not give the audit's verdict")
+    old_wording = "caution key: " if page.version == 1 else "\n"
+    for line in derived - stated:
+        require(line.startswith(old_wording), f"audit.txt leaves out a finding: {line}")
+    unfounded = [line for line in stated - derived
+                 if re.match("FAULT|caution|unknown", line) and not line.startswith(old_wording)]
+    if unfounded:
+        faulty = any(line.startswith("FAULT") for line in lines)
+        require(page.facts["Audit"].startswith("NOT SOUND" if faulty else "SOUND"), "the audit hides a fault")
+        return unfounded
+    require(page.facts["Audit"] == audit.verdict(), "the audit's verdict is false")
+    require(page.version == 1 or stated - derived == Counter(audit.closing_lines()), "audit.txt has false totals")
+    require(len(page.missing) == len(audit.missing()), "the pages call something missing that is not")
+    return []
 
 
 def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str]:
@@ -19,36 +72,37 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
     def text(name: str) -> str:
         return (folder / name).read_bytes().decode(errors="replace")
 
-    roster_file, manifest = ((folder / name).read_bytes() for name in ("roster", "manifest"))
-    excerpt = Excerpt(folder / "excerpt")
-    require((roster_file, manifest) == (excerpt.roster_file, excerpt.manifest),
-            "the roster or the manifest is not the excerpt's")
-    require(authority in (None, excerpt.roster.authority), "the roster is signed by another authority")
-    require(root in (None, excerpt.root), "the excerpt was cut from another root")
-    print(f"Authority: {excerpt.roster.authority.hex()}{'' if authority else ' (not compared: give --authority)'}")
-    print(f"Root: {excerpt.root.hex()}{'' if root else ' (not compared: give --root)'}")
-    reply = folder / "manifest.tsr"
-    require(excerpt.countersignature == (reply.read_bytes() if reply.exists() else b""),
-            "the countersignature is not the excerpt's")
-    excerpt.check_complete()
-    page = Page(text("timeline.html"))
-    page.check_heading(excerpt)
+    excerpt, page = _open_excerpt(folder, authority, root), Page(text("timeline.html"))
+    old = page.version == 1
+    WRITERS_LIST_ENDS.set(page.leap_list_ends)
+    evidence = Evidence(excerpt, spared_entries(folder / "excerpt", excerpt.store, excerpt.roster), use_notes=not old)
+    audit = Audit(excerpt, evidence, page.zone, page.facts["Span"])
+    _check_heading(page, audit)
     print(f"Span: {page.facts['Span']}; devices: {page.facts['Devices']}")
-    print(f"Excerpt: {len(excerpt.store.records)} entries, and nothing in its span was left out of it")
+    print(f"Excerpt: {len(excerpt.store.records)} entries, and no stamp with a time in its span was left out of it")
+    if audit.timeless():
+        print(f"Not listed: {audit.timeless()} stamps that have no time, and so may have come first")
 
-    evidence = Evidence(excerpt)
-    rows, unfounded = check_csv(text("timeline.csv"), evidence.events, excerpt.roster, page.zone)
-    page.check_rows(rows, excerpt.roster)
-    doubted = sum(row["in_doubt"] == "1" for row in rows)
-    page.check_cover(text("README.html"), f"{len(rows)}, with {doubted} in doubt")
-    print(f"Timeline: {len(rows)} events, {doubted} of them in doubt; every time and order in it is proven")
-
-    verdict = page.facts["Audit"]
-    require(verdict in text("audit.txt").splitlines(), "the pages do not give the audit's verdict")
-    require(not doubted or "IN DOUBT" in verdict, "the audit's verdict hides that some times are in doubt")
-    sound = verdict.startswith("SOUND")
-    require(not (sound and evidence.faults), f"the audit hides a fault: {min(evidence.faults, default='')}")
-    return (evidence.faults or ([] if sound else ["see audit.txt"])) + unfounded
+    unfounded = _check_audit(text("audit.txt").removesuffix("\n").split("\n"), page, audit)
+    require(page.facts["Audit"].startswith("NOT SOUND") or not evidence.faults,
+            f"the audit hides a fault: {min(evidence.faults, default='')}")
+    rows = read_csv(text("timeline.csv"))
+    also_doubted = {row["id"] for row in rows if row["in_doubt"] == "1" and unfounded}
+    events = [event._replace(doubt=event.doubt or event.id in also_doubted) for event in evidence.events]
+    Timeline(events, excerpt.roster, page.zone).check_csv(rows, old, worded=not old and not unfounded)
+    page.check_rows(rows)
+    doubted = sum(event.doubt for event in events)
+    require(not doubted or "IN DOUBT" in page.facts["Audit"], "the audit's verdict hides that some times are in doubt")
+    dated = read_countersignature(excerpt.countersignature).unix_seconds if excerpt.countersignature else None
+    page.check_cover(text("README.html"), f"{len(rows)}, with {doubted} in doubt", dated)
+    on_word = sum(row.get("order_witnessed") == "0" for row in rows)
+    print(f"Timeline: {len(rows)} events, {doubted} of them in doubt; its times and orders hold if issuers were honest")
+    if not old:
+        print(f"On an issuer's word: the order of {on_word} rows against the row above")
+    print("Not checked: " + ("in this old bundle, the wording of cautions, the audit's totals, and which orders "
+                             "rest on an issuer's word" if old else "what README.html lists under 'It does not check'"))
+    return [*evidence.faults, *(audit.line(each) for each in audit.findings if each.kind in FAULTS),
+            *(f"audit.txt says this, but the evidence here does not show it: {line}" for line in unfounded)]
 
 
 def main() -> int:
@@ -62,7 +116,7 @@ def main() -> int:
     except OSError as error:
         print(f"verifier: {error}", file=sys.stderr)
         return 2
-    except (Refused, ValueError, KeyError, TypeError) as why:
+    except (Refused, ValueError, LookupError, TypeError) as why:
         print(f"NOT VERIFIED: {why}")
         return 1
     for fault in faults:

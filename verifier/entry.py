@@ -12,6 +12,7 @@ from .wire import Bounds, Refused, Start, require
 MAX_RECORD = 512 * 1024
 SIGN1_TAG = b"\xd2"
 CHOICE = -65537
+OWN_CLOCK_FAULT = 7
 ENTRY_KEYS = ["v", "log", "seq", "prev", "notes", "parts", "terms", "stamps", "follows"]
 NOT_IN_LABELS = {*range(0x20), *range(0x7F, 0xA0), *range(0x2028, 0x202F), *range(0x2066, 0x206A)}
 
@@ -23,6 +24,7 @@ class Stamp(NamedTuple):
     answer: Answer
     era: int
     label: str
+    own_clock_fault: bool
 
 
 class Binding(NamedTuple):
@@ -99,7 +101,8 @@ def _stamp(value: Any, parts: list[bytes], version: int) -> Stamp:
     answer = Answer(_uint(status, 2), None if time is None else _int(time), _edges(interval), anchored, _uint(group),
                     _edges(group_interval), _edges(truth))
     used = [parts[_uint(index, len(parts) - 1)] for index in _list(uses, 0, len(parts))]
-    return Stamp(_bytes(digest, 32), _int(reading), used, answer, _uint(era, 2**32 - 1), _label(label))
+    return Stamp(_bytes(digest, 32), _int(reading), used, answer, _uint(era, 2**32 - 1), _label(label),
+                 reason == OWN_CLOCK_FAULT)
 
 
 def read_entry(payload: bytes) -> Entry:

@@ -1,71 +1,103 @@
-"""Verifies every entry of an excerpt, and works out which of its stamps are in doubt."""
+"""Verifies every entry of an excerpt, and works out its events and the findings about them."""
 
 from collections import defaultdict
+from collections.abc import Container
 from typing import NamedTuple
 
+from .answer import Answer
 from .entry import Entry, Stamp, read_entry, read_envelope
-from .excerpt import LOSSES, Excerpt
-from .neighbours import Neighbours
-from .receipts import Place, Receipt, read_receipt
+from .excerpt import Excerpt
+from .manifest import ALL_TIME, DOUBTS, Finding
+from .notes import Note, apply_note, moment_of, open_note
+from .receipts import Place, Receipt, read_receipt, receipt_problem
 from .record import check_entry, check_stamp, require_unrefuted
+from .trails import Moment
 from .wire import SECOND, Bounds, Reader, Refused, Start
 
 ACCUSATION = 1
 FLAG_DELAY = 60 * SECOND
-DOUBTS = {"fork", "rewritten", "backdated", "postdated", "contradicted", "overlap", "flagged", "disputed"}
+BLOCK_PLACES = 32
 
 
 class Event(NamedTuple):
     issuer: Start
+    seq: int
+    index_in_entry: int
     stamp: Stamp
+    answer: Answer
+    """The stamp's, narrowed by any notes."""
+    moment: Moment
+    landmarks: list[Moment]
     doubt: bool
-    cautioned: bool
-    """It needs a caution, even if it is not in doubt."""
+    caution: str
     place: str
-    neighbours: Neighbours
+    witnesses: int
+    within: int | None
+    witnessed: Moment
 
     @property
-    def rough(self) -> Bounds | None:
-        answer = self.stamp.answer
-        return answer.interval or answer.true_interval or answer.group_interval
+    def id(self) -> str:
+        return f"{self.issuer.device}-{self.issuer.boot:016x}-{self.seq}-{self.index_in_entry}"
 
 
 class Evidence:
-    """`events` has the selected stamps by id. `faults` says what is missing, or proves an issuer faulty."""
+    """`events` has the selected stamps. `faults` says what does not verify, or proves an issuer faulty."""
 
-    def __init__(self, excerpt: Excerpt) -> None:
+    def __init__(self, excerpt: Excerpt, spared: Container[bytes], use_notes: bool) -> None:
         self._excerpt = excerpt
-        self.events: dict[str, Event] = {}
-        self.faults = [f"a source was not read in full: {source}" for source in excerpt.unread]
+        self.events: list[Event] = []
+        self.faults: list[str] = []
+        self.key_findings: list[Finding] = []
+        self.notes: dict[Start, list[Note]] = defaultdict(list)
+        self.timeless = dict(excerpt.manifest.timeless)
+        """For each device, how many of its stamps no span can select."""
         self._entries: dict[Place, list[Entry]] = defaultdict(list)
         self._receipts: dict[Place, list[Receipt]] = defaultdict(list)
         self._accusations: dict[int, list[tuple[int, Bounds]]] = defaultdict(list)
         self._accused: set[int] = set()
         self._findings = defaultdict(list)
-        self._key_cautions: set[bytes] = set()
+        self._key_cautions: dict[bytes, str] = {}
         for receipt in (read_receipt(data) for _, data in excerpt.store.receipts):
             self._receipts[receipt.place].append(receipt)
-        for _, record in excerpt.store.records:
-            self._take_record(record)
-        self.faults += [f"{excerpt.roster.describe(each.device)}: {each.kind}: {each.detail}"
-                        for each in excerpt.missing() if each.kind in LOSSES]
-        for finding in excerpt.findings:
-            if not finding.journal:
-                self._findings[finding.device, finding.boot].append(finding)
+        for place, record in excerpt.store.records:
+            self._take_record(record, self._receipts[place], spared)
+        for place in sorted(self._receipts):
+            self._find_keys(place)
+        for key in sorted(key for key in excerpt.store.rows if key[:1] == b"N" and use_notes):
+            try:
+                note = open_note(excerpt.store.rows[key], excerpt.roster)
+                self.notes[note.issuer].append(note)
+            except Refused as why:
+                self.faults.append(str(why))
+        for finding in excerpt.manifest.findings:
+            self._findings[finding.device, finding.boot].append(finding)
         self._read_accusations()
         for place, entries in self._entries.items():
             for entry in entries:
                 self._take_stamps(place, entry)
 
-    def _take_record(self, record: bytes) -> None:
+    def _take_record(self, record: bytes, receipts: list[Receipt], spared: Container[bytes]) -> None:
         _, _, payload, signature = read_envelope(record)
         entry = read_entry(payload)
         try:
-            if check_entry(entry, payload, signature, self._excerpt.roster):
-                self._key_cautions.add(entry.hash)
+            self._key_cautions[entry.hash] = check_entry(entry, payload, signature, self._excerpt.roster, receipts,
+                                                         entry.hash in spared)
             self._entries[Place(*entry.issuer, entry.stream, entry.seq)].append(entry)
         except Refused as why:
             self.faults.append(f"entry {entry.seq} of device {entry.issuer.device}: {why}")
+
+    def _find_keys(self, place: Place) -> None:
+        """As in the audit, one caution on neighbouring entries of a block makes one finding."""
+        problems = (receipt_problem(each, self._excerpt.roster) for each in self._receipts[place])
+        for detail in filter(None, [*(self._key_cautions[each.hash] for each in self._entries.get(place, [])),
+                                    *(f"a receipt for it: {each}" for each in problems if each)]):
+            new = Finding(place.device, place.boot, bool(place.stream), place.seq, place.seq, None, ALL_TIME, "key",
+                          detail)
+            last = self.key_findings[-1] if self.key_findings else None
+            if (last and last._replace(first=place.seq, last=place.seq) == new and place.seq <= last.last + 1
+                    and last.first // BLOCK_PLACES == place.seq // BLOCK_PLACES):
+                new = self.key_findings.pop()._replace(last=place.seq)
+            self.key_findings.append(new)
 
     def _read_accusations(self) -> None:
         """Keeps, for each accusation, the span that it surely covers."""
@@ -86,6 +118,24 @@ class Evidence:
         accusers = {accuser for accuser, span in self._accusations[device]
                     if stated and span.earliest <= stated.latest and stated.earliest <= span.latest}
         return len(accusers) > self._excerpt.roster.terms.tolerated_faults
+
+    def _judgement(self, place: Place, index: int) -> dict[str, str]:
+        """Of each kind of finding that names the stamp, the last."""
+        named = sorted((each.first, each.stamp is not None, each.detail, each.kind)
+                       for each in self._findings[place.device, place.boot]
+                       if each.covers(place.device, place.boot, place.seq) and each.stamp in (None, index))
+        details = {kind: detail for _, _, detail, kind in named}
+        return {kind: details[kind] for kind in (*DOUBTS, "unwitnessed") if kind in details}
+
+    def _narrow(self, issuer: Start, stamp: Stamp) -> tuple[Answer, list[Moment]]:
+        answer, landmarks = stamp.answer, []
+        for note in self.notes.get(issuer, []):
+            if narrowed := apply_note(note, issuer, stamp, answer, self._excerpt.roster):
+                answer = narrowed
+                landmarks += note.landmarks
+        if answer.rough and not stamp.answer.rough:
+            self.timeless[issuer.device] -= 1
+        return answer, landmarks
 
     def _take_stamps(self, place: Place, entry: Entry) -> None:
         roster = self._excerpt.roster
@@ -109,12 +159,16 @@ class Evidence:
             except Refused as why:
                 denied = True
                 self.faults.append(f"{name}: {why}")
-            named = {finding.kind for finding in self._findings[place.device, place.boot]
-                     if finding.first <= place.seq <= finding.last and finding.stamp in (None, index)}
-            doubt = forked or denied or bool(named & DOUBTS) or self._convicted(place.device, stamp.answer.interval)
-            event = Event(entry.issuer, stamp, doubt,
-                          doubt or "unwitnessed" in named or entry.hash in self._key_cautions,
-                          roster.devices[place.device].place(entry.roster_version), neighbours)
+            named = self._judgement(place, index)
+            doubt = (forked or denied or not named.keys().isdisjoint(DOUBTS)
+                     or self._convicted(place.device, stamp.answer.interval))
+            cautions = [*(f"{kind}: {detail}" for kind, detail in named.items()), self._key_cautions[entry.hash]]
+            (answer, landmarks), date = self._narrow(entry.issuer, stamp), stamp.answer.date
             if self._excerpt.chosen(place.device) and any(
-                    map(self._excerpt.in_span, (event.rough, stamp.answer.true_interval))):
-                self.events[name if name not in self.events else f"{name} {stamp.digest.hex()}"] = event
+                    map(self._excerpt.in_span, (answer.rough, answer.true_interval))):
+                moment = moment_of(stamp, answer)
+                self.events.append(Event(
+                    entry.issuer, place.seq, index, stamp, answer, moment, landmarks, doubt,
+                    "; ".join(filter(None, cautions)),
+                    roster.devices[place.device].place(entry.roster_version, date and date.earliest),
+                    len(neighbours.vouching()), neighbours.most_backdated(), moment._replace(scales=neighbours.span())))

@@ -83,6 +83,17 @@ class Neighbours:
             overruns += [theirs.latest + said.age - ours.latest for ours, theirs in pairs]
         return overruns
 
+    def span(self) -> Scales:
+        """On each scale, from the counter reading until they had the record. It takes two that signed for both."""
+        within = self.most_backdated()
+        dating = {said.holder for said in self.heard if self._overruns(said)}
+        if within is None or min(len(dating), len(self.vouching())) < 2:
+            return None, None, None
+        mesh, group, truth = (Bounds(vouched.earliest, stated.latest + within).unless_reversed()
+                              if stated and (vouched := self.bounds(scale)) else None
+                              for stated, scale in zip(self.stated, ("mesh", "group", "truth")))
+        return mesh, group, truth
+
     def most_backdated(self) -> int | None:
         return _second_least((said.holder, min(max(0, *overruns), 2**63 - 1))
                              for said in self.heard if (overruns := self._overruns(said)))

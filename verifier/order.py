@@ -1,39 +1,74 @@
 """Bounds the true time between two stamps: "What `compare` proves" in docs/inquiry.md."""
 
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from .carry import drift, freedom
 from .events import Event
+from .notes import TIMELINE_PPB
 from .roster import Terms
+from .trails import Moment
 from .wire import SECOND, Bounds
 
-TIMELINE_PPB = 480_000
 COUNTER_MEMORY = 54 * SECOND
+BEFORE, AFTER, CANNOT_TELL = "before", "after", "cannot tell"
+Gaps = list[tuple[Bounds, str]]
 
 
-def _in_true_time(least: int, most: int, ppb: int) -> Bounds:
-    """From a span on a scale that runs within `ppb` of true time."""
-    rates = (SECOND - ppb, SECOND + ppb)
-    return Bounds(min(least * SECOND // rate for rate in rates), max(-(-most * SECOND // rate) for rate in rates))
+class Comparison(NamedTuple):
+    order: str = CANNOT_TELL
+    gap: Bounds | None = None
+    """The second's true time less the first's."""
+    basis: str = ""
 
 
-def gap(first: Event, second: Event, terms: Terms) -> Bounds | None:
-    """The second's true time less the first's. None if they share no scale, or their scales disagree."""
-    a, b = first.stamp.answer, second.stamp.answer
-    same_era = first.stamp.era == second.stamp.era
-    scales = [(a.true_interval, b.true_interval, 0)]
-    if same_era:
-        scales.append((a.interval, b.interval, TIMELINE_PPB))
-    if same_era and a.group == b.group:
-        scales.append((a.group_interval, b.group_interval, TIMELINE_PPB))
-    gaps = [_in_true_time(to.earliest - start.latest, to.latest - start.earliest, ppb)
-            for start, to, ppb in scales if start and to]
-    counted = second.stamp.counter - first.stamp.counter
-    if first.issuer == second.issuer and (not gaps or abs(counted) <= COUNTER_MEMORY):
-        gaps.append(_in_true_time(counted - terms.tick_ns, counted + terms.tick_ns, terms.offset_ppb))
-    if not gaps:
-        return None
-    overlap = Bounds(max(each.earliest for each in gaps), min(each.latest for each in gaps))
-    return overlap if overlap.earliest <= overlap.latest else None
+def _stretched(least: int, most: int, ppb: int) -> Bounds:
+    return Bounds(least - drift(least, ppb), most + drift(most, ppb))
 
 
-def surely_before(first: Event, second: Event, terms: Terms) -> bool:
-    found = None if first.doubt or second.doubt else gap(first, second, terms)
-    return found is not None and found.earliest > 0
+def _by_scales(first: Moment, second: Moment) -> Iterator[tuple[Bounds, str]]:
+    same_era = first.era == second.era
+    shared = (same_era, same_era and first.group == second.group, True)
+    for start, end, alike, basis in zip(first.scales, second.scales, shared, ("mine-wide", "group", "true time")):
+        if alike and start and end:
+            ppb = 0 if basis == "true time" else TIMELINE_PPB + 1000
+            yield _stretched(end.earliest - start.latest, end.latest - start.earliest, ppb), basis
+
+
+def _counted(start: Moment, end: Moment, terms: Terms) -> Bounds:
+    span = end.counter - start.counter
+    return _stretched(span - terms.tick_ns, span + terms.tick_ns, freedom(terms, True, True).slope)
+
+
+def _by_notes(first: Event, second: Event, terms: Terms) -> Gaps:
+    """From the first to a landmark by its counter, across by a shared scale, and on to the second."""
+    outs = [(each, _counted(first.moment, each, terms)) for each in first.landmarks]
+    backs = [(each, _counted(each, second.moment, terms)) for each in second.landmarks]
+    ways = [(out, back) for out in outs for back in [(second.moment, Bounds(0, 0)), *backs]]
+    ways += [((first.moment, Bounds(0, 0)), back) for back in backs]
+    return [(Bounds(out[0] + across[0] + back[0], out[1] + across[1] + back[1]), "notes")
+            for (start, out), (end, back) in ways for across, _ in _by_scales(start, end)]
+
+
+def _overlap(gaps: Gaps) -> Comparison:
+    """Scales that contradict each other prove nothing."""
+    gap = Bounds(max(each.earliest for each, _ in gaps), min(each.latest for each, _ in gaps)) if gaps else None
+    if not gap or gap.earliest > gap.latest:
+        return Comparison()
+    return Comparison(BEFORE if gap.earliest > 0 else AFTER if gap.latest < 0 else CANNOT_TELL, gap,
+                      min(gaps, key=lambda each: each[0].latest - each[0].earliest)[1])
+
+
+def compare(first: Event, second: Event, terms: Terms) -> Comparison:
+    if first.doubt or second.doubt:
+        return Comparison()
+    gaps = [*_by_scales(first.moment, second.moment), *_by_notes(first, second, terms)]
+    one_counter = first.issuer == second.issuer and not (first.stamp.own_clock_fault or second.stamp.own_clock_fault)
+    if one_counter and (not gaps or abs(second.stamp.counter - first.stamp.counter) <= COUNTER_MEMORY):
+        gaps.append((_counted(first.moment, second.moment, terms), "counter"))
+    return _overlap(gaps)
+
+
+def witnessed(earlier: Event, later: Event) -> bool:
+    """Whether neighbours held the earlier record before the later stamp's instant."""
+    return _overlap(list(_by_scales(earlier.witnessed, later.witnessed))).order == BEFORE

@@ -2,7 +2,8 @@
 
 from typing import NamedTuple
 
-from .roster import MAX_DEVICES, Roster
+from .civil import show_time
+from .roster import MAX_DEVICES, Key, Roster
 from .wire import SECOND, Bounds, Reader, require, signed_by
 
 MICROSECOND = 1000
@@ -84,6 +85,13 @@ def read_receipts(data: bytes) -> list[Receipt]:
     return receipts
 
 
+def too_early(key: Key, device: int, latest: int) -> str:
+    if key.began is None or latest + KEY_DATE_SLACK >= key.began:
+        return ""
+    return (f"it is dated before {show_time(key.began, 'UTC')}, when the key of device {device} that signed it "
+            "came in, so one of those dates is false")
+
+
 def receipt_problem(receipt: Receipt, roster: Roster) -> str | None:
     """Why the receipt does not count, if so."""
     holder = receipt.said.holder
@@ -93,6 +101,9 @@ def receipt_problem(receipt: Receipt, roster: Roster) -> str | None:
     if signer is None:
         return "its signature is false"
     key, date = keys[signer], receipt.said.truth or receipt.said.held
-    if date and key.began is not None and date.latest + KEY_DATE_SLACK < key.began:
-        return "it is dated before its key came in"
-    return "it is dated after its key ended" if date and key.ended and date.earliest >= key.ended.effective else None
+    if date and (problem := too_early(key, holder, date.latest)):
+        return problem
+    if not date or not key.ended or date.earliest < max(key.ended.effective, key.ended.signed or 0):
+        return None
+    return (f"it is dated after {show_time(key.ended.effective, 'UTC')}, when the key of device {holder} that "
+            f"signed it was {'revoked' if roster.devices[holder].revoked else 'retired'}")

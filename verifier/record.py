@@ -1,14 +1,15 @@
 """Takes a record through the steps of "Verifying a record" in docs/formats-records.md."""
 
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Sequence
 from hashlib import sha256
 from typing import NamedTuple
 
 from .answer import Answer
+from .civil import show_time
 from .entry import Binding, Entry, Stamp, choose_stamp, protected_header, read_entry, read_envelope, to_be_signed
 from .evidence import open_evidence
 from .neighbours import USUAL_AGE, Neighbours, at_stamp
-from .receipts import KEY_DATE_SLACK, Place, Receipt, receipt_problem
+from .receipts import Place, Receipt, Testimony, receipt_problem, too_early
 from .roster import Device, Roster
 from .wire import Refused, Start, counter, require, signed_by
 
@@ -32,8 +33,24 @@ def _check_terms(entry: Entry, roster: Roster) -> None:
     require(entry.terms == roster.terms, "the record's terms are not the roster's")
 
 
-def check_entry(entry: Entry, payload: bytes, signature: bytes, roster: Roster) -> str | None:
-    """Checks the terms and the signature of the entry read from `payload`. Returns any caution about the key."""
+def _held_before(entry: Entry, receipts: Iterable[Receipt], signed: int | None, roster: Roster) -> bool:
+    """An update with no date may have been signed at any time."""
+    def early(said: Testimony) -> bool:
+        return any(latest < (2**63 if signed is None else signed) for latest in (
+            *([said.held.latest] if said.held else []),
+            *([said.truth.latest + said.age] if said.truth and said.age is not None else [])))
+
+    holders = {each.said.holder for each in receipts
+               if each.hash == entry.hash and early(each.said) and not receipt_problem(each, roster)}
+    return len(holders) > roster.terms.tolerated_faults
+
+
+def check_entry(entry: Entry, payload: bytes, signature: bytes, roster: Roster, receipts: Iterable[Receipt] = (),
+                spared: bool = False) -> str:
+    """Checks the terms and the signature of the entry read from `payload`. Returns any caution about the key.
+
+    `spared`: it is known to be older than any revocation.
+    """
     _check_terms(entry, roster)
     device = roster.device(entry.issuer.device, entry.roster_version)
     live = {key.public: key for key in device.keys if key.live_in(entry.roster_version)}
@@ -41,14 +58,22 @@ def check_entry(entry: Entry, payload: bytes, signature: bytes, roster: Roster) 
     if signer is None:
         raise Refused("the signature is not by a live key of the issuer")
     key = live[signer]
-    dates = [edges for stamp in entry.stamps if (edges := stamp.answer.true_interval or stamp.answer.interval)]
-    if device.revoked:
-        require(all(date.earliest < device.revoked.effective for date in dates), "the issuer had been revoked by then")
-        return "the issuer was later revoked"
-    if key.began is not None and any(date.latest + KEY_DATE_SLACK < key.began for date in dates):
-        return "it is dated before its key came in"
-    retired = key.ended and any(date.earliest >= key.ended.effective for date in dates)
-    return "the key had been retired by then" if retired else None
+    number, dates = entry.issuer.device, [stamp.answer.date for stamp in entry.stamps if stamp.answer.date]
+    early = too_early(key, number, min(date.latest for date in dates)) if dates else ""
+    if revoked := device.revoked:
+        words = f"device {number}'s key was revoked from {show_time(revoked.effective, 'UTC')}" + (
+            "" if revoked.signed is None else f", by an update signed at {show_time(revoked.signed, 'UTC')}")
+        if all(date.earliest < revoked.effective for date in dates):
+            return early or (f"{words}; whoever holds it could have backdated this, so rely on it only with a "
+                             "neighbour's receipt or an archive from before then")
+        words += "; that reaches back to this record"
+        require(spared or _held_before(entry, receipts, revoked.signed, roster),
+                f"{words}, and neither a seal nor its receipts place it before the update")
+        return early or f"{words}, but a seal or its receipts place it before the update"
+    if early or not key.ended or all(date.earliest < key.ended.effective for date in dates):
+        return early
+    return (f"device {number} signed with a key that was retired from {show_time(key.ended.effective, 'UTC')}; "
+            "either it had not yet heard, or somebody else holds that key")
 
 
 def check_stamp(entry: Entry, stamp: Stamp, roster: Roster,
@@ -83,13 +108,14 @@ def require_unrefuted(neighbours: Neighbours) -> None:
     require(len(against) < 2, f"its time is contradicted by what devices {against} signed")
 
 
-def verify(record: bytes, roster: Roster, event: bytes | None = None, receipts: Iterable[Receipt] = ()) -> Verified:
+def verify(record: bytes, roster: Roster, event: bytes | None = None, receipts: Sequence[Receipt] = (),
+           spared: Container[bytes] = ()) -> Verified:
     """Raises Refused unless the signatures hold, the evidence gives the stated answer and no two witnesses deny it."""
     protected, unprotected, payload, signature = read_envelope(record)
     entry = read_entry(payload)
     require(protected == protected_header(entry.issuer.device), "the protected header is not the issuer's")
     name, stamp = choose_stamp(entry, unprotected)
-    about_key = check_entry(entry, payload, signature, roster)
+    about_key = check_entry(entry, payload, signature, roster, receipts, entry.hash in spared)
     neighbours, cautions = check_stamp(entry, stamp, roster, receipts)
     require_unrefuted(neighbours)
     require(event is None or sha256(event).digest() == stamp.digest, "the event is not the one that was stamped")

@@ -33,7 +33,7 @@ def report(verified: Verified) -> dict[str, object]:
         "era": stamp.era,
         "label": stamp.label,
         "device_name": verified.device.name,
-        "place": verified.device.place(verified.roster_version),
+        "place": verified.device.place(verified.roster_version, answer.date and answer.date.earliest),
         "roster_version": verified.roster_version,
         "caution": verified.caution,
         "issuers_word": len(said.vouching()) < 2,

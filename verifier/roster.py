@@ -8,8 +8,8 @@ from typing import NamedTuple
 from .wire import Reader, require, signed_by
 
 VEHICLE, ANCHOR, COLLECTOR, GATEWAY = 1, 2, 4, 8
-ENROL, ROTATE, RETIRE, REVOKE, RESEAT, NEW_ERA, CALENDAR, PLACE, SET_GATEWAY = range(1, 10)
-FORMATS = (1, 2, 3)
+ENROL, ROTATE, RETIRE, REVOKE, RESEAT, NEW_ERA, CALENDAR, PLACE, SET_GATEWAY, SPARE, SUCCESSOR = range(1, 12)
+FORMATS = (1, 2, 3, 4)
 MAX_DEVICES = 1_000_000
 
 
@@ -30,6 +30,7 @@ class Terms(NamedTuple):
 class Change(NamedTuple):
     version: int
     effective: int
+    signed: int | None = None
 
 
 @dataclass
@@ -52,12 +53,17 @@ class Device:
     name: str = ""
     places: dict[int, str] = field(default_factory=lambda: {0: ""})
     """By the version that set each."""
+    moves: list[tuple[Change, str]] = field(default_factory=list)
+    """The changes of place that reach back before they were signed."""
 
-    def place(self, version: int) -> str:
-        """Where it was by that version, or else where it was later said to be."""
-        then = self.places[max(since for since in self.places if since <= version)]
-        newest = self.places[max(self.places)]
-        return then or newest and f"{newest} (entered later)"
+    def place(self, version: int, made: int | None) -> str:
+        """Where it was by that version, or where it was later said to have been at that time."""
+        bound = self.places[max(since for since in self.places if since <= version)]
+        place = bound if bound or self.moves else self.places[max(self.places)]
+        for change, moved in self.moves:
+            if change.version > version and made is not None and change.effective <= made:
+                place = moved
+        return bound if place == bound else f"{place} (entered later{bound and ', in place of ' + bound})"
 
     @property
     def fixed(self) -> bool:
@@ -79,6 +85,8 @@ class Roster:
     authority: bytes
     terms: Terms
     frames_per_ks: int
+    signer: bytes
+    spare: bytes = b""
     version: int = 1
     eras: list[Change] = field(default_factory=list)
     """The version and the date at which each era began. Era 0 began when the roster was sealed."""
@@ -130,6 +138,12 @@ def _place(roster: Roster, reader: Reader) -> int:
     return number
 
 
+def _move(roster: Roster, change: Change, reader: Reader) -> None:
+    device = roster.devices[_place(roster, reader)]
+    if change.signed is not None and change.effective < change.signed:
+        device.moves.append((change, device.places[roster.version]))
+
+
 def _set_gateway(roster: Roster, reader: Reader) -> None:
     device, gateway = roster.device(reader.u(32), roster.version), reader.u(8)
     require(gateway <= 1, "an update of the roster is malformed")
@@ -169,7 +183,7 @@ def _change_keys(roster: Roster, kind: int, change: Change, items: Reader) -> No
         device.revoked = change
         for key in device.keys:
             ended = key.ended or change
-            key.ended = Change(ended.version, min(ended.effective, change.effective))
+            key.ended = ended._replace(effective=min(ended.effective, change.effective))
 
 
 def _skip_further_ratings(reader: Reader) -> None:
@@ -183,14 +197,14 @@ def _skip_further_ratings(reader: Reader) -> None:
 
 def _read_founding(reader: Reader) -> tuple[Roster, bytes]:
     magic, form = reader.take(4), reader.u(8)
-    require(magic == b"MTRF" and form in FORMATS, "this is not a roster of format 1, 2 or 3")
+    require(magic == b"MTRF" and form in FORMATS, "this is not a roster of format 1 to 4")
     require(reader.u(32) == 1, "the roster is a draft")
     authority = reader.take(32)
     sealed = reader.i64()
     limits = [(0, 200_000), (0, 400_000), (0, 100_000), (0, 100_000), (1, 10**7), (0, 10**9), (0, 10**12),
               (80, 65_000), (100, 20_000)]
     figures = [reader.i64() for _ in limits]
-    roster = Roster(authority, Terms(reader.u(8), *figures[:-1]), figures[-1], eras=[Change(1, sealed)])
+    roster = Roster(authority, Terms(reader.u(8), *figures[:-1]), figures[-1], authority, eras=[Change(1, sealed)])
     require(all(least <= figure <= most for figure, (least, most) in zip(figures, limits))
             and not 0 < roster.terms.bit_rate < 1000 and roster.terms.tolerated_faults <= 1,
             "a term of the roster is out of range")
@@ -200,6 +214,8 @@ def _read_founding(reader: Reader) -> tuple[Roster, bytes]:
         places = reader.u(32)
     if form > 2:
         _skip_further_ratings(reader)
+    if form > 3:
+        roster.spare = reader.take(32)
     count = reader.u(32)
     voters = [reader.u(32) for _ in range(reader.u(8))]
     for _ in range(count):
@@ -215,14 +231,17 @@ def _read_founding(reader: Reader) -> tuple[Roster, bytes]:
 def _read_update(roster: Roster, head: bytes, reader: Reader) -> bytes:
     start = reader.place
     roster.version += 1
-    require(reader.take(4) == b"MTRU" and reader.u(8) in FORMATS and reader.u(32) == roster.version <= 200_000
+    magic, form = reader.take(4), reader.u(8)
+    require(magic == b"MTRU" and form in FORMATS and reader.u(32) == roster.version <= 200_000
             and reader.take(32) == head,
             f"version {roster.version} of the roster does not follow from the one before")
-    change, kind = Change(roster.version, reader.i64()), reader.u(8)
+    change, kind = Change(roster.version, reader.i64(), reader.i64() if form > 2 else None), reader.u(8)
     items = Reader(reader.take(reader.u(16)))
-    require(signed_by([roster.authority], reader.since(start), reader.take(64)),
+    key = roster.spare if kind == SUCCESSOR else roster.signer
+    require(key and signed_by([key], reader.since(start), reader.take(64)),
             f"version {roster.version} of the roster is not signed by its authority")
-    require(ENROL <= kind <= SET_GATEWAY and 1 <= items.left() <= 768, "an update of the roster is malformed")
+    require(ENROL <= kind <= SUCCESSOR and 1 <= items.left() <= (768 if kind < SPARE else 32),
+            "an update of the roster is malformed")
     voters = []
     while items.left():
         if kind == ENROL:
@@ -232,7 +251,11 @@ def _read_update(roster: Roster, head: bytes, reader: Reader) -> bytes:
         elif kind == CALENDAR:
             _rate_calendar(roster, items)
         elif kind == PLACE:
-            _place(roster, items)
+            _move(roster, change, items)
+        elif kind == SPARE:
+            roster.spare = items.take(32)
+        elif kind == SUCCESSOR:
+            roster.signer = items.take(32)
         elif kind == SET_GATEWAY:
             _set_gateway(roster, items)
         else:

@@ -1,17 +1,21 @@
-"""Checks that a timeline lists every selected stamp as it is, and claims only what the stamps prove."""
+"""Works out a timeline again, and holds timeline.csv against it: "The timeline" in docs/inquiry.md."""
 
-import bisect
 import csv
 import io
 import re
+from collections.abc import Iterator
 
-from .civil import every_host_knows_utc, leap_list, show_time, utc_is_known
+from .arrange import Claims, in_order
+from .civil import show_time, utc_is_known
 from .events import Event
-from .order import gap, surely_before
+from .order import AFTER, BEFORE, CANNOT_TELL, compare, witnessed
 from .roster import Roster
 from .wire import Bounds, require
 
 Row = dict[str, str]
+FREE_TEXT = ("name", "label", "place", "caution")
+ORDER_COLUMNS = ("surely_after_row", "after_all_to_row", "could_be_first", "witnessed_before_row", "after_own_row",
+                 "unordered_with")
 
 
 def as_cell(text: str) -> str:
@@ -19,102 +23,91 @@ def as_cell(text: str) -> str:
     return f"'{text}" if re.match(r"[=+\-@\t\r]", text) else text
 
 
-def edges_in(row: Row, earliest: str, latest: str) -> Bounds | None:
-    return Bounds(int(row[earliest]), int(row[latest])) if row[earliest] else None
+def _edges(earliest: str, latest: str, bounds: Bounds | None) -> dict[str, object]:
+    return {earliest: bounds and bounds.earliest, latest: bounds and bounds.latest}
 
 
-def _check_time(text: str, shown: Bounds | None, zone: str, proven: bool) -> None:
-    """Only a proven time may carry an offset."""
-    require(not (shown and proven) or utc_is_known(shown.latest if shown else 0),
-            "it gives UTC past the end of this host's list of leap seconds: update tzdata, and verify again")
-    lists = [None] if proven else [*range(1, len(leap_list()[1])), None]
-    middles = [show_time((sum(shown) + up) // 2, zone, each) for up in (0, 1) for each in lists] if shown else []
-    require(text in [middle if proven else middle[:29] for middle in middles] if shown else not text,
-            "its time is not its record's, or it is wrong about whether that is proven UTC")
+def _own_cells(event: Event, roster: Roster, zone: str) -> dict[str, object]:
+    answer = event.answer
+    shown = answer.rough if answer.anchored else answer.true_interval or answer.rough
+    proven = bool(shown and (answer.anchored or answer.true_interval) and not event.doubt
+                  and utc_is_known(shown.latest))
+    return {"id": event.id, "device": event.issuer.device, "name": roster.devices[event.issuer.device].name,
+            "utc": show_time(sum(shown) // 2, "UTC") if shown and proven else None,
+            "time": shown and show_time(sum(shown) // 2, zone, proven),
+            "half_width_ns": shown and (shown.latest - shown.earliest + 1) // 2,
+            "status": ("unsynchronized", "holdover", "synchronized")[answer.status],
+            "reconciled": int(bool(event.landmarks)), "era": event.stamp.era,
+            "group": answer.group_interval and f"{answer.group:016x}",
+            **_edges("earliest_ns", "latest_ns", answer.interval),
+            **_edges("group_earliest_ns", "group_latest_ns", answer.group_interval),
+            **_edges("true_earliest_ns", "true_latest_ns", answer.true_interval),
+            "digest": event.stamp.digest.hex(), "label": event.stamp.label, "place": event.place,
+            "in_doubt": int(event.doubt), "caution": event.caution, "witnesses": event.witnesses,
+            "witnessed_within_ns": event.within}
 
 
-def _check_fields(row: Row, event: Event, roster: Roster, zone: str) -> None:
-    answer, device = event.stamp.answer, roster.devices[event.issuer.device]
-    for prefix, edges in (("", answer.interval), ("group_", answer.group_interval), ("true_", answer.true_interval)):
-        require(edges_in(row, f"{prefix}earliest_ns", f"{prefix}latest_ns") == edges, "its bounds are not its record's")
-    stated = {"device": str(event.issuer.device), "name": device.name, "place": event.place,
-              "label": event.stamp.label, "digest": event.stamp.digest.hex(), "era": str(event.stamp.era),
-              "group": f"{answer.group:016x}" if answer.group_interval else "", "reconciled": "0",
-              "status": ("unsynchronized", "holdover", "synchronized")[answer.status],
-              "witnesses": str(len(event.neighbours.vouching())),
-              "witnessed_within_ns": "" if (within := event.neighbours.most_backdated()) is None else str(within)}
-    for column, value in stated.items():
-        require(row[column] == as_cell(value), f"its {column} is not its record's")
-    require(row["caution"] or not (event.doubt or event.cautioned), "it leaves out its caution")
-    shown = event.rough if answer.anchored else answer.true_interval or event.rough
-    proven = bool(answer.anchored or answer.true_interval) and not event.doubt
-    proven = proven and bool(row["utc"] or not shown or every_host_knows_utc(shown.latest))
-    _check_time(row["time"], shown, zone, proven)
-    _check_time(row["utc"], shown if proven else None, "UTC", proven)
-    require(not shown or 2 * int(row["half_width_ns"]) >= shown.latest - shown.earliest, "its range is too narrow")
+def _against(above: Event | None, event: Event, roster: Roster) -> dict[str, object]:
+    order, gap, basis = compare(above, event, roster.terms) if above else ("", None, "")
+    borne_out = above and order != CANNOT_TELL and witnessed(*((above, event) if order == BEFORE else (event, above)))
+    return {"against_previous": {BEFORE: AFTER, AFTER: BEFORE}.get(order, order), "basis": basis,
+            "order_witnessed": int(bool(borne_out)) if order in (BEFORE, AFTER) else None,
+            **_edges("gap_least_ns", "gap_most_ns", gap)}
 
 
-class _Order:
-    """Checks each row's claims against the rows above it."""
+class Timeline:
+    def __init__(self, events: list[Event], roster: Roster, zone: str) -> None:
+        self._events = in_order(events, roster.terms)
+        self._numbers = [number for number, event in enumerate(self._events, 1) if not event.doubt]
+        self._places = {number: at for at, number in enumerate(self._numbers)}
+        self._claims = Claims([event for event in self._events if not event.doubt], roster.terms)
+        self.rows: list[Row] = []
+        for number, (above, event) in enumerate(zip([None, *self._events], self._events), 1):
+            cells: dict[str, object] = {"row": number}
+            cells |= _own_cells(event, roster, zone) | _against(above, event, roster)
+            cells |= dict(zip(ORDER_COLUMNS, self._order_cells(self._places.get(number))))
+            self.rows.append({column: "" if cell is None else str(cell) for column, cell in cells.items()})
 
-    def __init__(self, roster: Roster) -> None:
-        self.terms = roster.terms
-        self.events: list[Event] = []
-        self.after_all: list[int] = []
-        self.over_by: list[float] = []  # The latest that any sound event so far can have been, in the first era's time.
-        self.era: int | None = None
+    def _order_cells(self, at: int | None) -> tuple[object, ...]:
+        if at is None:
+            return None, None, 1, None, None, None
+        claims, numbers = self._claims, self._numbers
+        after, after_all, held, own = (None if each is None else numbers[each] for each in (
+            claims.surely_after(at), claims.after_all(at), claims.witnessed_before(at), claims.after_own.get(at)))
+        runs = (f"{numbers[first]}{f'..{numbers[last]}' * (last > first)}{'?' * (not exact)}"
+                for first, last, exact in claims.unordered[at])
+        return after, after_all, int(not after), held, own, " ".join(runs)
 
-    def _before(self, number: int, event: Event) -> bool:
-        return 0 < number <= len(self.events) and surely_before(self.events[number - 1], event, self.terms)
-
-    def _check_previous(self, row: Row, event: Event) -> None:
-        stated = edges_in(row, "gap_least_ns", "gap_most_ns")
-        if not stated:
-            return require(row["against_previous"] in ("", "cannot tell"), "it claims an order with no gap")
-        above = self.events[-1] if self.events else None
-        proven = gap(above, event, self.terms) if above and not above.doubt and not event.doubt else None
-        require(proven and stated.earliest <= proven.earliest + 1 and proven.latest - 1 <= stated.latest,
-                "its gap from the row above is not proven")
-        order = "after" if stated.earliest > 0 else "before" if stated.latest < 0 else "cannot tell"
-        require(row["against_previous"] == order, "its order against the row above is not proven")
-
-    def add(self, row: Row, event: Event) -> None:
-        self._check_previous(row, event)
+    def _false_orders(self, number: int, row: Row) -> Iterator[str]:
+        """A bundle of version 1 searched less far, so its rows may claim less than they could."""
         after, after_all = int(row["surely_after_row"] or 0), int(row["after_all_to_row"] or 0)
-        require(not after or self._before(after, event), f"it is not proven to be after row {after}")
-        require(after or row["could_be_first"] == "1", "it could have been the first")
-        interval = event.stamp.answer.interval if self.era in (None, event.stamp.era) else None
-        known = max(self.after_all[after - 1] if after else 0,
-                    bisect.bisect_left(self.over_by, interval.earliest) if interval else 0)
-        require(after_all <= len(self.events) and not (after_all and event.doubt), "it cannot be after those rows")
-        for number in range(known + 1, after_all + 1):
-            require(self.events[number - 1].doubt or self._before(number, event),
-                    f"it is not proven to be after row {number}")
-        if self.era is None and not event.doubt:
-            self.era = event.stamp.era
-        latest = -1 if event.doubt else interval.latest if interval else float("inf")
-        self.over_by.append(max(self.over_by[-1:] + [latest]))
-        self.events.append(event)
-        self.after_all.append(after_all)
+        at = self._places.get(number)
+        if (after or after_all) and (at is None or max(after, after_all) >= number or after not in self._places):
+            yield "surely_after_row"
+        for run in self._claims.unordered[at] if at is not None else []:
+            yield from ("order" for above in range(run.first, run.last + 1)
+                        if at is not None and (self._numbers[above] <= after_all or self._numbers[above] == after)
+                        and not self._claims.before(above, at))
+
+    def check_csv(self, rows: list[Row], old: bool, worded: bool) -> None:
+        """`worded`: each caution must be word for word. Raises Refused, naming the first row that is wrong."""
+        for number, (row, true) in enumerate(zip(rows, self.rows), 1):
+            wanted = {column: as_cell(cell) if column in FREE_TEXT else cell for column, cell in true.items()}
+            if not worded and row.get("caution"):
+                wanted["caution"] = row["caution"]
+            if old:
+                for column in ("order_witnessed", "witnessed_before_row", "after_own_row", "unordered_with"):
+                    del wanted[column]
+                require(not any(self._false_orders(number, row)), f"row {number} of timeline.csv: its order is false")
+                wanted.update({column: row[column] for column in ("surely_after_row", "after_all_to_row")})
+            wrong = [column for column in {**wanted, **row} if row.get(column) != wanted.get(column)]
+            for column in wrong:
+                require(False, f"row {number} of timeline.csv: its {column} should be {wanted.get(column)!r}")
+            require(row["caution"] or row["in_doubt"] == "0", f"row {number} of timeline.csv leaves out its caution")
+        require(len(rows) == len(self.rows), f"timeline.csv has {len(rows)} rows for {len(self.rows)} stamps")
 
 
-def check_csv(text: str, events: dict[str, Event], roster: Roster, zone: str) -> tuple[list[Row], list[str]]:
-    """Raises Refused, naming the first row that is wrong. Returns the rows, and those that it cannot bear out."""
-    rows = list(csv.DictReader(io.StringIO(text, newline="")))
-    unlisted, order = dict(events), _Order(roster)
-    unfounded = []
-    for number, row in enumerate(rows, 1):
-        try:
-            event = unlisted.pop(f"{row['id']} {row['digest']}", None) or unlisted.pop(row["id"])
-            require(row["row"] == str(number), "it is misnumbered")
-            if row["in_doubt"] == "1" and not event.doubt:
-                unfounded.append(f"row {number} is called in doubt, but the evidence here does not show why")
-                event = event._replace(doubt=True)
-            require(event.doubt == (row["in_doubt"] == "1"), "it is wrong about being in doubt")
-            _check_fields(row, event, roster, zone)
-            order.add(row, event)
-        except Exception as why:  # Any malformed cell.
-            cause = "it is no sound stamp of the span, or lacks a column" if isinstance(why, KeyError) else why
-            require(False, f"row {number} of timeline.csv: {cause}")
-    require(not unlisted, f"timeline.csv leaves out {len(unlisted)} stamps, such as {min(unlisted, default='')}")
-    return rows, unfounded
+def read_csv(text: str) -> list[Row]:
+    reader = csv.DictReader(io.StringIO(text, newline=""))
+    require(len(set(reader.fieldnames or ())) == len(reader.fieldnames or ()), "timeline.csv repeats a column")
+    return list(reader)

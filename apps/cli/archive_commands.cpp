@@ -56,7 +56,10 @@ StampId id_in(const Arguments& arguments) {
 int export_record(const Archive& archive, const Arguments& arguments, const Destination& out) {
   const StampId id = id_in(arguments);
   const Bytes bytes = archive.record(id);
-  const VerifiedRecord record = verify_record(bytes, archive.roster());
+  const Judge judge(archive, jobs_of(arguments));
+  Verifier verifier(archive.roster());
+  (void)judge.check_entry(verifier, decode_record(bytes).entry);
+  const VerifiedRecord record = verifier.verify(bytes, {}, true);
   std::vector<std::pair<Destination, Bytes>> files{{out, bytes}};
   const std::vector<Bytes> notes = archive.notes(id.log.device);
   std::vector<std::string> problems;
@@ -77,7 +80,7 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   }
   if (!arguments.json()) print_row("Receipts", receipts_beside(out.path()).string());
   for (const std::string& problem : problems) warn(problem);
-  const Judgement judgement = Judge(archive, jobs_of(arguments)).on(record);
+  const Judgement judgement = judge.on(record);
   if (arguments.json()) {
     print(Json::object()
               .set("records", 1)

@@ -17,7 +17,7 @@ std::string describe_root(const std::string& root, ByteView countersignature) {
   if (countersignature.empty()) return root + ", not countersigned";
   try {
     return fmt::format("{}, with a countersignature dated {} (check it with `openssl ts -verify`)", root,
-                       read_countersignature(countersignature).time);
+                       read_countersignature(countersignature).describe());
   } catch (const NotProven&) {
     return root + ", with a damaged countersignature";
   }
@@ -127,7 +127,7 @@ std::string describe_event(const Event& event, const Roster& roster) {
 }
 
 std::string describe_witnessing(const Witnessing& witnessing) {
-  const auto& [vouching, within] = witnessing;
+  const auto& [vouching, within, span] = witnessing;
   const std::string who = vouching > 1    ? fmt::format("{} neighbours vouch for its time", vouching)
                           : vouching == 1 ? "only one neighbour vouches for its time"
                                           : "its time is the issuer's word";

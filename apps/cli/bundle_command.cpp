@@ -7,6 +7,7 @@
 #include "exhibits.h"
 #include "host/os/files.h"
 #include "host/provision/folder.h"
+#include "inquiry/countersignature.h"
 #include "inquiry/draft.h"
 #include "inquiry/excerpt.h"
 #include "output.h"
@@ -25,6 +26,22 @@ using namespace inquiry;
 
 void put(const fs::path& file, ByteView bytes) { publish_file(file, bytes, Publish::replace); }
 
+/// A bundle is made to be handed on.
+void open_to_all(const fs::path& path) {
+  const fs::perms enter =
+      fs::is_directory(path) ? fs::perms::group_exec | fs::perms::others_exec : fs::perms::none;
+  fs::permissions(path, fs::perms::group_read | fs::perms::others_read | enter, fs::perm_options::add);
+}
+
+/// A folder that exists may be a mounted disk, which cannot be replaced. The cover comes last.
+void publish(const fs::path& draft, const fs::path& out) {
+  for (const fs::path& each : fs::recursive_directory_iterator(draft)) open_to_all(each);
+  open_to_all(draft);
+  if (!fs::exists(out)) return rename_durably(draft, out);
+  for (const fs::path& each : std::set<fs::path, std::greater<>>(fs::directory_iterator(draft), {}))
+    rename_durably(each, out / each.filename());
+}
+
 void put_verifier(const fs::path& folder) {
   make_folder(folder);
   for (const std::string& file : split_text(kVerifierFiles, '\f')) {
@@ -40,7 +57,8 @@ std::string escaped(std::string_view text) {
 }
 
 /// verifier/pages.py checks it, character for character.
-std::string cover_page(const Heading& heading, const std::vector<TimelineRow>& rows) {
+std::string cover_page(const Heading& heading, const std::vector<TimelineRow>& rows,
+                       ByteView countersignature) {
   const auto doubted =
       std::ranges::count_if(rows, [](const TimelineRow& row) { return row.event.timing.in_doubt; });
   Facts facts{{"Events", fmt::format("{}, with {} in doubt", rows.size(), doubted)}};
@@ -51,9 +69,17 @@ std::string cover_page(const Heading& heading, const std::vector<TimelineRow>& r
   text += "</dl>\n<h2>What is missing, damaged or without a time</h2>\n<ul>\n";
   for (const std::string& line : heading.missing) text += fmt::format("<li>{}</li>\n", escaped(line));
   if (heading.missing.empty()) text += "<li>Nothing that the archive knows of.</li>\n";
-  constexpr std::string_view kSlot = "<!-- heading -->";
   std::string page = kBundleCover;
-  return page.replace(page.find(kSlot), kSlot.size(), text + "</ul>");
+  const auto fill = [&](std::string_view slot, const std::string& with) {
+    page.replace(page.find(slot), slot.size(), with);
+  };
+  try {
+    fill("-attime TIME", fmt::format("-attime {}", read_countersignature(countersignature).unix_seconds));
+  } catch (const NotProven&) {
+    // There is none, or the heading calls it damaged.
+  }
+  fill("<!-- heading -->", text + "</ul>");
+  return page;
 }
 
 struct Bundled {
@@ -76,32 +102,31 @@ Bundled describe_excerpt(const fs::path& folder, const std::string& origin, std:
       write_audit(excerpt, {threads}, false, [&](const std::string& text) { audit += text; });
   put(folder / "audit.txt", bytes_of(audit));
 
-  const EventQuery query{
-      .selection = cut.selection, .use_notes = false, .most = kMaxEvents, .threads = threads};
+  const EventQuery query{.selection = cut.selection, .most = kMaxEvents, .threads = threads};
   Events events = select_events(excerpt, query);
   const std::vector<TimelineRow> rows = arrange(std::move(events.verified));
   const Heading heading = heading_of(excerpt, "an excerpt of " + origin, query, events, verdict);
   put(folder / "timeline.csv", bytes_of(timeline_csv(rows, roster, zone())));
   put(folder / "timeline.html", bytes_of(timeline_page(rows, roster, zone(), heading)));
-  put(folder / "README.html", bytes_of(cover_page(heading, rows)));
+  put(folder / "README.html", bytes_of(cover_page(heading, rows, cut.countersignature)));
   put_verifier(folder / "verifier");
   return {rows.size(), verdict, std::move(events.missing)};
 }
 
 int run_bundle(const Arguments& arguments) {
   const fs::path out = (fs::weakly_canonical(fs::absolute(arguments.text("--out"))) / "").parent_path();
-  if (Archive::owns(out) || (fs::exists(out) && !(fs::is_directory(out) && fs::is_empty(out))))
+  if (Archive::owns(out) || !is_vacant(out))
     throw BadInput(
         fmt::format("cannot write {}: a bundle needs a new or empty folder of its own", out.string()));
   const Archive archive = open_archive(arguments, "ARCHIVE");
   const Selection selection = selection_of(arguments, archive);
-  const Draft draft(out);
+  const Draft draft(fs::exists(out) ? out / ".draft" : out);
   make_folder(draft.path());
   const Excerpted excerpt = write_excerpt(archive, selection, draft.path() / "excerpt", jobs_of(arguments));
   if (excerpt.records == 0) throw NotProven("the archive holds no record in that span");
   const Bundled made =
       describe_excerpt(draft.path(), fs::canonical(archive.path()).filename(), jobs_of(arguments));
-  rename_durably(draft.path(), out);
+  publish(draft.path(), out);
   if (arguments.json()) {
     print(Json::object()
               .set("folder", out.string())

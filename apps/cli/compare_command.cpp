@@ -25,6 +25,7 @@ struct Party {
 Party party_of(const Exhibits& exhibits, const Arguments& arguments, const std::string& name) {
   Party party{exhibits.open(name)};
   party.timing = timing_of(party.record.entry, party.record.index);
+  party.timing.witnessing = witnessing_of(party.timing.answer, party.record.corroboration);
   party.judgement = exhibits.judge(party.record);
   party.timing.in_doubt = party.judgement.in_doubt;
   std::vector<Bytes> notes =
@@ -45,22 +46,37 @@ Json to_json(const Party& party, const Exhibits& exhibits) {
   Json signers = Json::array();
   for (const std::string& signer : party.signers) signers.push(signer);
   const Json json = exhibits.with_judgement(cli::to_json(party.timing.answer), party.judgement);
-  return with_witnessing(json, witnessing_of(party.record.corroboration))
+  return with_witnessing(json, party.timing.witnessing)
       .set("id", to_string(party.record.id()))
       .set("device", party.timing.device)
       .set("name", exhibits.roster()->entry(party.timing.device).value_or(RosterEntry{}).name)
       .set("label", party.record.stamp().label)
-      .set("place", place_of(party.record.entry, *exhibits.roster()))
+      .set("place", place_of(party.record.entry, party.record.index, *exhibits.roster()))
       .set("note_signers", signers);
 }
 
-void print_party(std::string_view label, const Party& party, const Exhibits& exhibits) {
+/// The range that an order rests on, if it is not the one that is shown anyway.
+void print_range_used(const Timing& timing, Basis basis) {
+  const auto shown = shown_time(timing);
+  const auto print_range = [&](std::string_view scale, const auto& range, bool utc) {
+    if (!range || !shown) return;
+    const Interval<Nanos> bounds{range->earliest.ns, range->latest.ns};
+    if (bounds != shown->bounds) print_row("", fmt::format("{}, {}", scale, format_bounds(bounds, utc)));
+  };
+  if (basis == Basis::group) print_range("by its group's clock", timing.answer.group_interval, false);
+  if (basis == Basis::mine) print_range("by the mine's clock", timing.answer.interval, false);
+  if (basis == Basis::true_time) print_range("in true time", timing.answer.true_interval, true);
+  if (basis == Basis::counter) print_row("", fmt::format("by its counter, {} ns", timing.answer.counter.ns));
+}
+
+void print_party(std::string_view label, const Party& party, Basis basis, const Exhibits& exhibits) {
   const Event event{.id = party.record.id(),
                     .timing = party.timing,
                     .label = party.record.stamp().label,
-                    .place = place_of(party.record.entry, *exhibits.roster())};
+                    .place = place_of(party.record.entry, party.record.index, *exhibits.roster())};
   print_row(label, describe_event(event, *exhibits.roster()));
-  print_row("", describe_witnessing(witnessing_of(party.record.corroboration)));
+  print_range_used(party.timing, basis);
+  print_row("", describe_witnessing(party.timing.witnessing));
   for (const std::string& signer : party.signers) print_row("", "with notes signed by " + signer);
   exhibits.print_judgement(party.judgement);
 }
@@ -76,6 +92,26 @@ std::string_view describe(Basis basis) {
   return kWords.at(static_cast<std::size_t>(basis));
 }
 
+void print_order(const Comparison& found, const Timing& earlier, const Exhibits& exhibits) {
+  if (found.order == Order::cannot_tell) return print_row("Order", name(found.order));
+  print_row("Order", fmt::format("{0}{1}: the first event came {0} the second", name(found.order),
+                                 found.witnessed ? "" : ", on the issuers' word"));
+  const auto& within = earlier.witnessing.within;
+  const Nanos least = std::min(std::abs(found.gap.value_or(Interval<Nanos>{}).earliest),
+                               std::abs(found.gap.value_or(Interval<Nanos>{}).latest));
+  std::string verdict = "two neighbours of each did not sign for enough to bear that order out";
+  if (within && *within >= least) {
+    verdict = fmt::format(
+        "neighbours first saw the earlier stamp up to {} after its time, so {} could have made it after the "
+        "later event",
+        format_span(*within), exhibits.describe(earlier.device));
+  }
+  print_row("If one lied",
+            found.witnessed
+                ? "the stamps' order still holds: neighbours had the earlier one before the time of the later"
+                : verdict);
+}
+
 int run_compare(const Arguments& arguments) {
   const Exhibits exhibits(arguments);
   const Party first = party_of(exhibits, arguments, arguments.text("FIRST"));
@@ -86,6 +122,7 @@ int run_compare(const Arguments& arguments) {
   if (arguments.json()) {
     print(Json::object()
               .set("order", name(found.order))
+              .set("order_witnessed", found.order == Order::cannot_tell ? Json() : Json(found.witnessed))
               .set("gap_least_ns", gap ? Json::nanos(gap->earliest) : Json())
               .set("gap_most_ns", gap ? Json::nanos(gap->latest) : Json())
               .set("basis", gap ? Json(name(found.basis)) : Json())
@@ -96,16 +133,14 @@ int run_compare(const Arguments& arguments) {
               .set("second", to_json(second, exhibits)));
     return kYes;
   }
-  print_row("Order", found.order == Order::cannot_tell
-                         ? "cannot tell"
-                         : fmt::format("{0}: the first event came {0} the second", name(found.order)));
+  print_order(found, (found.order == Order::after ? second : first).timing, exhibits);
   if (gap) print_row("Gap", fmt::format("second minus first is {} of true time", format_gap(*gap)));
   print_row("Rests on", in_doubt ? "nothing: the time of a stamp is in doubt"
                         : found.conflict
                             ? "nothing: their scales contradict each other, so an issuer was faulty"
                             : describe(found.basis));
-  print_party("First", first, exhibits);
-  print_party("Second", second, exhibits);
+  print_party("First", first, found.basis, exhibits);
+  print_party("Second", second, found.basis, exhibits);
   return kYes;
 }
 

@@ -57,7 +57,7 @@ bool is_vouched_for(const VerifiedRecord& record) { return record.corroboration.
 
 void print_label_and_place(const VerifiedRecord& record, const Roster& roster) {
   if (!record.stamp().label.empty()) print_row("Label", record.stamp().label);
-  if (const std::string place = inquiry::place_of(record.entry, roster); !place.empty())
+  if (const std::string place = inquiry::place_of(record.entry, record.index, roster); !place.empty())
     print_row("Place", printable(place));
 }
 
@@ -81,7 +81,7 @@ Json with_neighbours(Json json, const VerifiedRecord& record, const Roster& rost
       .set("most_backdated_ns", Json::nanos(said.most_backdated));
   return json.set("label", record.stamp().label)
       .set("device_name", roster.entry(record.entry.log.device).value_or(RosterEntry{}).name)
-      .set("place", inquiry::place_of(record.entry, roster))
+      .set("place", inquiry::place_of(record.entry, record.index, roster))
       .set("issuers_word", !is_vouched_for(record))
       .set("neighbours", neighbours);
 }

@@ -117,7 +117,8 @@ VerifiedRecord Exhibits::verify(const std::string& name,
   for (const std::string& more : receipt_files) std::ranges::for_each(read_receipts(more), add);
   if (archive_)
     archive_->volume(entry.log.device).walk({entry.log, entry.seq, entry.seq + 1}, {.on_receipt = add});
-  return verify_record(file.bytes, roster_, receipts);
+  return Verifier(roster_).verify(file.bytes, receipts,
+                                  judge_ && judge_->custody().predates_revocation(entry));
 }
 
 VerifiedRecord Exhibits::open(const std::string& name) const {

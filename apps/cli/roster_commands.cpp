@@ -41,6 +41,18 @@ TrueTime stated_date(const Arguments& arguments) {
                                  : calendar_now();
 }
 
+std::optional<TrueTime> past_time(const Arguments& arguments, const std::string& parameter) {
+  if (!arguments.has(parameter)) return std::nullopt;
+  const TrueTime time{parse_time(arguments.text(parameter), zone()).earliest};
+  if (time > calendar_now()) throw BadInput(parameter + " is in the future: an update cannot wait");
+  return time;
+}
+
+std::string spare_advice(const std::string& file) {
+  return fmt::format("Keep {} in another place than {}. Only it can replace that key if it is lost.", file,
+                     kAuthorityKeyFile);
+}
+
 std::vector<DeviceId> named_devices(const Arguments& arguments, const std::string& parameter,
                                     const Roster& roster) {
   std::vector<DeviceId> devices;

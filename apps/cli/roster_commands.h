@@ -21,6 +21,9 @@ Parameter mine_parameter();
 TrueTime calendar_now();
 /// `--date` if it is given, else this host's calendar.
 TrueTime stated_date(const Arguments& arguments);
+/// A time that has come, if the parameter is given.
+std::optional<TrueTime> past_time(const Arguments& arguments, const std::string& parameter);
+std::string spare_advice(const std::string& file);
 Parameter date_parameter();
 Parameter alive_parameter();
 /// The devices that a parameter names.

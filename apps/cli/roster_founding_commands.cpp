@@ -88,8 +88,20 @@ MineRules rules_from(const Arguments& arguments) {
 }
 
 int run_init(const Arguments& arguments) {
-  const Mine mine = Mine::create(arguments.text("--mine"), rules_from(arguments), calendar_now());
-  return report_change(arguments, mine, "Created the authority " + to_hex(mine.roster().authority()));
+  const std::string spare = arguments.has("--spare")
+                                ? arguments.text("--spare")
+                                : (std::filesystem::path(arguments.text("--mine")) / kSpareKeyFile).string();
+  const Mine mine = Mine::create(arguments.text("--mine"), rules_from(arguments), calendar_now(), spare);
+  if (mine.roster().rules().calendar == CalendarKind::none && !arguments.json()) {
+    warn(
+        "the calendars are unrated, so after a power cut of the whole mine it cannot restart by itself "
+        "unless a feed of true time is up. "
+        "If every device has a clock that a battery keeps, run `meshtime roster calendar battery`. Otherwise "
+        "the cure then is `meshtime roster new-era`");
+  }
+  return report_change(
+      arguments, mine,
+      fmt::format("Created the authority {}\n{}", to_hex(mine.roster().authority()), spare_advice(spare)));
 }
 
 ListChanges listed_entries(const std::string& file, const Roster& roster) {
@@ -119,10 +131,13 @@ ListChanges entries_from(const Arguments& arguments, const Roster& roster) {
 
 int run_enrol(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
-  const auto [entries, amended] = entries_from(arguments, mine.roster());
+  const auto [entries, amended, stale] = entries_from(arguments, mine.roster());
+  for (const std::string& line : stale) warn("the list is out of date: " + line);
+  std::string also;
+  for (const auto& [device, entry] : amended)
+    also += fmt::format("{} is now: {}, at '{}'.\n", describe_device(mine.roster(), device), role_of(entry),
+                        entry.place);
   if (!amended.empty()) mine.amend(amended, calendar_now());
-  const std::string also =
-      amended.empty() ? "" : fmt::format("Changed the place or role of {} devices. ", amended.size());
   if (entries.empty()) return report_change(arguments, mine, also + "No device is new.");
   std::vector<DeviceId> numbers(entries.size());
   std::iota(numbers.begin(), numbers.end(), mine.roster().size());
@@ -177,6 +192,8 @@ int run_seal(const Arguments& arguments) {
 void add_roster_founding_commands(Commands& commands) {
   std::vector<Parameter> init{
       mine_parameter(),
+      {"--spare", Parameter::optional,
+       "Write the spare key here, to be kept elsewhere (default: spare.key in the folder)"},
       {"--preset", Parameter::optional,
        "wired (Linux hosts on a network) or radio. Options below override it", "wired"},
       {"--tolerated-faults", Parameter::optional, "Liars in a neighbourhood: 1, or 0 for a thin mesh", "1"},

@@ -175,13 +175,6 @@ int run_new_era(const Arguments& arguments) {
                        seating.install());
 }
 
-TrueTime revocation_date(const Arguments& arguments) {
-  if (!arguments.has("--effective")) return calendar_now();
-  const TrueTime date{parse_time(arguments.text("--effective"), zone()).earliest};
-  if (date > calendar_now()) throw BadInput("--effective is in the future: a revocation cannot wait");
-  return date;
-}
-
 /// The voters that can be counted on when nobody can be asked.
 std::vector<DeviceId> presumed_alive(const Roster& roster) {
   std::vector<DeviceId> voters(roster.voters().begin(), roster.voters().end());
@@ -234,8 +227,9 @@ int run_revoke(const Arguments& arguments) {
   Seating seating(arguments);
   Mine& mine = seating.mine;
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
-  const TrueTime effective = revocation_date(arguments);
-  RosterPtr next = mine.authority(effective).revoke(mine.roster(), devices);
+  const TrueTime now = calendar_now();
+  const TrueTime effective = past_time(arguments, "--effective").value_or(now);
+  RosterPtr next = mine.authority(now, effective).revoke(mine.roster(), devices);
   std::string what =
       fmt::format("Revoked {} from {}.", describe_devices(*next, devices), zone().format(effective.ns));
   const bool new_era = arguments.has("--new-era");

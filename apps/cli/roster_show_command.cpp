@@ -23,17 +23,21 @@ std::string_view standing_of(const Roster& roster, DeviceId device) {
 struct Step {
   std::string_view change = "found";
   std::vector<DeviceId> devices;  ///< Those changed; for a change of seats, the new voters.
+  TrueTime effective;
+  std::optional<TrueTime> signed_at;
 };
 
 Step step_to(const Roster& roster, std::uint32_t version) {
-  if (version == roster_format::kFirstVersion) return {};
-  constexpr std::array<std::string_view, 9> kNames{"enrol", "rotate",   "retire", "revoke", "reseat",
-                                                   "era",   "calendar", "place",  "gateway"};
+  if (version == roster_format::kFirstVersion) return {.effective = roster.sealed()};
+  constexpr std::array<std::string_view, 11> kNames{"enrol",   "rotate", "retire",   "revoke",
+                                                    "reseat",  "era",    "calendar", "place",
+                                                    "gateway", "spare",  "recover"};
   Reader section(roster.section(version));
   const roster_format::Update update = roster_format::read_update(section);
-  Step step{kNames.at(static_cast<std::size_t>(update.change) - 1)};
+  Step step{kNames.at(static_cast<std::size_t>(update.change) - 1), {}, update.effective, update.signed_at};
   DeviceId enrolled = roster.at_version(version - 1)->size();
-  for (Reader in(update.items); !in.rest().empty() && update.change != Change::calendar;) {
+  for (Reader in(update.items);
+       !in.rest().empty() && update.change != Change::calendar && update.change < Change::spare;) {
     Reader item(in.raw(roster_format::item_bytes(update.change)));
     step.devices.push_back(update.change == Change::enrol ? enrolled++ : item.word<DeviceId>());
   }
@@ -81,14 +85,17 @@ void print_json(const Roster& roster, bool due) {
   Json history = Json::array();
   for (std::uint32_t version = roster_format::kFirstVersion; version <= roster.version(); ++version) {
     const Step step = step_to(roster, version);
-    history.push(Json::object()
-                     .set("version", version)
-                     .set("effective_ns", Json::nanos(effective_time(roster, version).ns))
-                     .set("change", step.change)
-                     .set("devices", to_json(step.devices)));
+    Json json = Json::object()
+                    .set("version", version)
+                    .set("effective_ns", Json::nanos(step.effective.ns))
+                    .set("change", step.change)
+                    .set("devices", to_json(step.devices));
+    history.push(step.signed_at ? json.set("signed_ns", Json::nanos(step.signed_at->ns)) : json);
   }
   print(Json::object()
             .set("authority", to_hex(roster.authority()))
+            .set("signer", to_hex(roster.signer()))
+            .set("spare", roster.spare() ? Json(to_hex(*roster.spare())) : Json())
             .set("version", roster.version())
             .set("head", to_hex(roster.head()))
             .set("rules", to_json(roster.rules()))
@@ -116,6 +123,10 @@ void print_summary(const Roster& roster, bool due) {
     ++counts[role_of(*entry)];
   }
   print_row("authority", to_hex(roster.authority()));
+  if (roster.signer() != roster.authority()) print_row("signed now by", to_hex(roster.signer()));
+  print_row("spare key", roster.spare()
+                             ? to_hex(*roster.spare())
+                             : "none, so a lost key cannot be replaced: run `meshtime roster spare`");
   print_row("version",
             roster.version() == roster_format::kDraftVersion ? "draft" : std::to_string(roster.version()));
   print_row("devices",
@@ -155,13 +166,13 @@ void print_devices(const Roster& roster) {
 }
 
 void print_history(const Roster& roster) {
-  constexpr std::string_view kRow = "{:>7}  {:<30}  {:<8}  {}\n";
+  constexpr std::string_view kRow = "{:>7}  {:<30}  {:<30}  {:<8}  {}\n";
   fmt::print("\n");
-  fmt::print(kRow, "version", "effective", "change", "devices");
+  fmt::print(kRow, "version", "signed", "effective", "change", "devices");
   for (std::uint32_t version = roster_format::kFirstVersion; version <= roster.version(); ++version) {
     const Step step = step_to(roster, version);
-    fmt::print(kRow, version, zone().format(effective_time(roster, version).ns), step.change,
-               describe_devices(roster, step.devices));
+    fmt::print(kRow, version, step.signed_at ? zone().format(step.signed_at->ns) : "",
+               zone().format(step.effective.ns), step.change, describe_devices(roster, step.devices));
   }
 }
 

@@ -1,4 +1,4 @@
-// `meshtime roster rotate`, `place`, `gateway` and `calendar`.
+// `meshtime roster rotate`, `place`, `gateway`, `calendar`, `spare` and `recover`.
 #include <fmt/format.h>
 
 #include "host/provision/device_list.h"
@@ -26,7 +26,7 @@ int run_place(const Arguments& arguments) {
   const DeviceId device = resolve_device(mine.roster(), arguments.text("DEVICE"));
   RosterEntry entry = mine.roster().entry(device).value_or(RosterEntry{});
   entry.place = parse_place(arguments.text("PLACE"));
-  mine.amend({{device, entry}}, calendar_now());
+  mine.amend({{device, entry}}, calendar_now(), past_time(arguments, "--since"));
   return report_change(
       arguments, mine,
       fmt::format("The place of {} is '{}'.", describe_device(mine.roster(), device), entry.place),
@@ -58,6 +58,21 @@ int run_calendar(const Arguments& arguments) {
                                    arguments.text("--tick-ms")));
 }
 
+int run_spare(const Arguments& arguments) {
+  Mine mine(arguments.text("--mine"));
+  mine.make_spare(arguments.text("--out"), calendar_now());
+  return report_change(arguments, mine,
+                       "Made a spare key, in place of any other. " + spare_advice(arguments.text("--out")));
+}
+
+int run_recover(const Arguments& arguments) {
+  const Mine mine = Mine::recover(arguments.text("--mine"), arguments.text("--spare"), calendar_now());
+  return report_change(arguments, mine,
+                       fmt::format("A new {} signs from now on, and the old one no longer counts. The mine "
+                                   "is still known as {}. Put the spare key away again.",
+                                   kAuthorityKeyFile, to_hex(mine.roster().authority())));
+}
+
 }  // namespace
 
 void add_roster_update_commands(Commands& commands) {
@@ -72,7 +87,8 @@ void add_roster_update_commands(Commands& commands) {
                       "Say where a device is",
                       {mine_parameter(),
                        {"DEVICE", Parameter::required, which},
-                       {"PLACE", Parameter::required, "Up to 60 bytes"}},
+                       {"PLACE", Parameter::required, "Up to 60 bytes"},
+                       {"--since", Parameter::optional, "When it was moved there, if that was before now"}},
                       run_place});
   commands.push_back({"roster gateway",
                       "Say that fixed devices have a cable to the archive",
@@ -86,6 +102,15 @@ void add_roster_update_commands(Commands& commands) {
                        {"KIND", Parameter::required, "battery (it runs on), saved (it stands still) or none"},
                        {"--tick-ms", Parameter::optional, "The coarsest calendar's resolution", "1000"}},
                       run_calendar});
+  commands.push_back({"roster spare",
+                      "Make a spare key, which can replace the authority's if that is lost",
+                      {mine_parameter(), {"--out", Parameter::required, "The new file to write it to"}},
+                      run_spare});
+  commands.push_back({"roster recover",
+                      "Replace a lost authority key, by means of the spare",
+                      {{"--mine", Parameter::required, "A folder with a copy of a running device's roster"},
+                       {"--spare", Parameter::required, "The spare key's file"}},
+                      run_recover});
 }
 
 }  // namespace meshtime::cli

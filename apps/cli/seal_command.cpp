@@ -15,15 +15,15 @@ using namespace inquiry;
 
 /// Keeps the reply with the seal that it answers, which need not be the latest.
 Seal countersign(const Archive& archive, const Arguments& arguments) {
-  const MappedFile reply = map_file(arguments.text("--reply"), kMaxCountersignatureBytes);
-  const std::string root = to_hex(read_countersignature(reply.bytes).digest);
+  const Bytes reply = as_reply(map_file(arguments.text("--reply"), kMaxCountersignatureBytes).bytes);
+  const std::string root = to_hex(read_countersignature(reply).digest);
   for (Seal& seal : seals_of(archive)) {
     if (!seal.manifest || seal.folder.filename() != root) continue;
-    check_countersignature(reply.bytes, root_of(*seal.manifest), arguments.text("--ca"));
-    if (!seal.countersignature.empty() && !std::ranges::equal(seal.countersignature, reply.bytes))
+    check_countersignature(reply, root_of(*seal.manifest), arguments.text("--ca"));
+    if (!seal.countersignature.empty() && seal.countersignature != reply)
       throw BadInput("that root has a countersignature already, and the earlier one is kept");
-    publish_file(seal.folder / kReplyFile, reply.bytes, Publish::replace);
-    seal.countersignature.assign(reply.bytes.begin(), reply.bytes.end());
+    publish_file(seal.folder / kReplyFile, reply, Publish::replace);
+    seal.countersignature = reply;
     return std::move(seal);
   }
   throw NotProven(fmt::format("the reply is for {}, and this archive has no seal with that root", root));
@@ -41,19 +41,21 @@ int run_seal(const Arguments& arguments) {
   const std::string request = seal.folder / kRequestFile;
   const auto dated = seal.countersignature.empty()
                          ? std::nullopt
-                         : std::optional(read_countersignature(seal.countersignature).time);
+                         : std::optional(read_countersignature(seal.countersignature));
   if (arguments.json()) {
     print(Json::object()
               .set("root", root)
               .set("manifest", manifest)
               .set("sources", seal.manifest->sources.size())
               .set("request", request)
-              .set("countersigned", dated));
+              .set("countersigned", dated ? Json(dated->time) : Json())
+              .set("accuracy_us", dated && dated->accuracy_us ? Json(*dated->accuracy_us) : Json()));
     return kYes;
   }
   print_row("Root", root);
   print_row("Manifest", fmt::format("{}, with {} sources", manifest, seal.manifest->sources.size()));
-  print_row("Countersigned", dated.value_or("not yet: send " + request + " to an RFC 3161 authority"));
+  print_row("Countersigned",
+            dated ? dated->describe() : "not yet: send " + request + " to an RFC 3161 authority");
   return kYes;
 }
 
@@ -65,7 +67,7 @@ void add_seal_command(Commands& commands) {
        with_trust(
            {{"ARCHIVE", Parameter::required, "An archive's folder"},
             {"--reply", Parameter::optional, "Check and keep the authority's reply to a seal's request"},
-            {"--ca", Parameter::optional, "PEM certificates that vouch for that authority"},
+            {"--ca", Parameter::optional, "Certificates, as PEM or DER, that vouch for that authority"},
             jobs_parameter()}),
        run_seal});
 }

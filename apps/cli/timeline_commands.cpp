@@ -16,14 +16,18 @@ void print_summary(const std::vector<TimelineRow>& rows, const Events& events, c
                    bool json) {
   const auto count = [&](const auto& holds) { return std::count_if(rows.begin(), rows.end(), holds); };
   const auto ordered = count([](const TimelineRow& row) { return row.previous.order != Order::cannot_tell; });
+  const auto witnessed = count([](const TimelineRow& row) { return row.previous.witnessed; });
   const auto doubted = count([](const TimelineRow& row) { return row.event.timing.in_doubt; });
   if (!json) {
-    return print_line(fmt::format("{} events; {} are surely ordered against the one before; {} are in doubt",
-                                  rows.size(), ordered, doubted));
+    return print_line(
+        fmt::format("{} events; {} are ordered against the one before, {} of them even if an issuer lied; {} "
+                    "are in doubt",
+                    rows.size(), ordered, witnessed, doubted));
   }
   print(Json::object()
             .set("events", rows.size())
             .set("ordered", ordered)
+            .set("order_witnessed", witnessed)
             .set("in_doubt", doubted)
             .set("could_be_first", count([](const TimelineRow& row) { return row.could_be_first(); }))
             .set("unproven", std::ranges::count(events.missing, FindingKind::damaged, &Finding::kind))
@@ -77,7 +81,7 @@ int run_find(const Arguments& arguments) {
   Json stamps = Json::array();
   for (const TimelineRow& row : rows) {
     const Event& event = row.event;
-    stamps.push(with_witnessing(to_json(event.timing.answer), event.witnessing)
+    stamps.push(with_witnessing(to_json(event.timing.answer), event.timing.witnessing)
                     .set("id", to_string(event.id))
                     .set("device", event.id.log.device)
                     .set("name", roster.entry(event.id.log.device).value_or(RosterEntry{}).name)
@@ -87,7 +91,7 @@ int run_find(const Arguments& arguments) {
                     .set("in_doubt", event.timing.in_doubt));
     if (arguments.json()) continue;
     print_row("Stamp", describe_event(event, roster));
-    print_row("", describe_witnessing(event.witnessing));
+    print_row("", describe_witnessing(event.timing.witnessing));
     if (!event.caution.empty()) print_row(event.timing.in_doubt ? "IN DOUBT" : "Caution", event.caution);
   }
   if (arguments.json()) {

@@ -37,7 +37,7 @@ class Caller final : public Core {
   void ask(Counter now) {
     const Roster& roster = *device_.roster();
     if (!std::exchange(called_, true))
-      device_.census(census_call(cast_.authority(roster.scheme()), 1, roster.scheme()), now);
+      device_.census(census_call(cast_.authority(roster.scheme()), 1, roster), now);
     const CensusReport report = device_.census({}, now);
     if (!report.finished) return;
     for (const Bytes& answer : report.answers)

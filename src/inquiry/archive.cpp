@@ -61,6 +61,19 @@ Descriptor lock_volume(const fs::path& folder, Hold hold) {
 
 }  // namespace
 
+bool is_litter(const fs::path& path) {
+  static const std::set<std::string> names{"lost+found",  "Thumbs.db",    "desktop.ini",
+                                           "Desktop.ini", "$RECYCLE.BIN", "System Volume Information",
+                                           "__MACOSX",    "@eaDir"};
+  const std::string name = path.filename();
+  return name.starts_with('.') || names.contains(name);
+}
+
+bool is_vacant(const fs::path& folder) {
+  return !fs::exists(folder) ||
+         (fs::is_directory(folder) && std::all_of(fs::directory_iterator(folder), {}, is_litter));
+}
+
 Archive::Archive(const fs::path& path, const RosterPtr& other)
     : path_(path), excerpt_(!fs::is_directory(path)) {
   if (excerpt_) {
@@ -117,7 +130,7 @@ void Archive::create(const fs::path& path, const Roster& roster) {
   if (exists(path)) return;
   // The folder of logs comes first, so that a creation that was cut short can be told from a stranger's
   // folder.
-  if (fs::exists(path) && !fs::exists(path / kLogsFolder) && !(fs::is_directory(path) && fs::is_empty(path)))
+  if (!is_vacant(path) && !fs::exists(path / kLogsFolder))
     throw BadInput(fmt::format("{} is not an archive, and not an empty folder", path.string()));
   if (fs::exists(path / kRosterFile)) require_authority(*load_roster(path / kRosterFile), roster.authority());
   make_folder(path);
@@ -215,7 +228,7 @@ std::vector<Bytes> Archive::notes(DeviceId device) const {
     std::error_code none;
     const std::set<fs::path> files(fs::directory_iterator(notes_folder(device), none), {});
     for (const fs::path& file : files) {
-      if (file.extension() != ".note") continue;
+      if (file.extension() != ".note" || is_litter(file)) continue;
       try {
         const MappedFile note = map_file(file, kMaxSignedNoteBytes);
         notes.emplace_back(note.bytes.begin(), note.bytes.end());

@@ -71,6 +71,11 @@ class Archive {
   std::optional<Cut> cut_;
 };
 
+/// What a file system or a file manager leaves on a disk.
+bool is_litter(const std::filesystem::path& path);
+/// Nothing is there, or a folder with nothing but litter in it.
+bool is_vacant(const std::filesystem::path& folder);
+
 Row excerpt_note(DeviceId device, const Bytes& note);
 
 }  // namespace meshtime::inquiry

@@ -20,9 +20,10 @@ struct Job {
 /// Checks the signatures and bounds in one block.
 class BlockCheck {
  public:
-  BlockCheck(const Archive& archive, AuditCounts& counts, const Report& report)
-      : roster_(*archive.roster()),
-        verifier_(archive.roster()),
+  BlockCheck(const Judge& judge, AuditCounts& counts, const Report& report)
+      : judge_(judge),
+        roster_(*judge.archive().roster()),
+        verifier_(judge.archive().roster()),
         counts_(counts),
         report_(report),
         keys_(report) {}
@@ -37,7 +38,7 @@ class BlockCheck {
   void take(const Entry& entry) {
     Finding finding{entry.log, entry.seq, entry.seq};
     try {
-      if (std::string caution = verifier_.check_signature(entry).caution; !caution.empty())
+      if (std::string caution = judge_.check_entry(verifier_, entry).caution; !caution.empty())
         keys_.add({entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::key, std::move(caution)});
     } catch (const NotProven& failure) {
       finding.detail = failure.what();
@@ -69,6 +70,7 @@ class BlockCheck {
              fmt::format("a receipt for it is not signed by device {}", receipt.holder)});
   }
 
+  const Judge& judge_;
   const Roster& roster_;
   Verifier verifier_;
   AuditCounts& counts_;
@@ -127,7 +129,7 @@ void audit(const Archive& archive, const AuditOptions& options, AuditCounts& cou
     StoredRows volume = archive.volume(job.log.device);
     volume.blocks(job.log, [&](const LogSpan& block) {
       if (block.first / kBlockPlaces % job.lanes == job.lane)
-        BlockCheck(archive, counts, report).run(volume, block);
+        BlockCheck(judge, counts, report).run(volume, block);
     });
   });
   archive.require_current_roster();

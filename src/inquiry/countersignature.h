@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "common/crypto/crypto.h"
@@ -15,13 +16,20 @@ Bytes countersignature_request(const Digest& root);
 
 struct Countersignature {
   Bytes digest;
-  std::string time;  ///< As in `2027-01-15T08:04:23Z`.
+  std::string time;               ///< As in `2027-01-15T08:04:23.25Z`.
+  std::int64_t unix_seconds = 0;  ///< The same, rounded down.
+  std::optional<std::int64_t> accuracy_us;
+
+  /// Its time and accuracy, for people.
+  [[nodiscard]] std::string describe() const;
 };
 
+/// What an authority sent, as a whole reply: some send only the token, and some write it in base64.
+Bytes as_reply(ByteView sent);
 /// What a reply says, unverified. Throws NotProven if it is none, or the authority refused.
 Countersignature read_countersignature(ByteView reply);
-/// Throws NotProven unless it is for this root, by a time-stamping authority that a certificate in the PEM
-/// file vouches for.
+/// Throws NotProven unless it is for this root, by a time-stamping authority that a certificate in the file
+/// (PEM or DER) vouched for at the countersignature's own time.
 void check_countersignature(ByteView reply, const Digest& root, const std::filesystem::path& trusted);
 
 }  // namespace meshtime::inquiry

@@ -39,7 +39,63 @@ void check_manifest(const Archive& archive, const Manifest& manifest, ByteView c
   }
 }
 
+bool revoked_since(const Manifest& manifest, const Roster& newest, DeviceId device) {
+  const auto revoked_in = [&](const Roster& roster) {
+    return roster.entry(device).value_or(RosterEntry{}).revoked;
+  };
+  return revoked_in(newest) && manifest.names(newest) &&
+         !revoked_in(*newest.at_version(manifest.roster_version));
+}
+
 }  // namespace
+
+Custody::Custody(const Archive& archive) : archive_(archive), seals_(seals_of(archive)) {
+  for (std::size_t each = 0; each < seals_.size(); ++each) {
+    const auto& manifest = seals_[each].manifest;
+    if (!manifest) continue;
+    for (const auto& [device, share] : manifest->shares) {
+      if (!share.items || !revoked_since(*manifest, *archive.roster(), device)) continue;
+      for (const Summary& item :
+           sealed_items(seals_[each], device, *share.items).value_or(std::vector<Summary>()))
+        spared_[device].emplace(item.digest, each);
+    }
+  }
+}
+
+bool Custody::predates_revocation(const Entry& entry) const {
+  const DeviceId device = entry.log.device;
+  const Cut* cut = archive_.cut();
+  if (cut == nullptr)
+    return spared_.contains(device) && spared_.at(device).contains(summary_of(entry).digest);
+  bool held = false;
+  archive_.volume(device).walk({entry.log, entry.seq, entry.seq + 1}, {.on_entry = [&](const Entry& each) {
+                                 held = held || encode_payload(each) == encode_payload(entry);
+                               }});
+  if (!held || !cut->manifest.shares.contains(device)) return false;
+  // An excerpt has no earlier seals, but its manifest says what they covered.
+  return revoked_since(cut->manifest, *archive_.roster(), device) ||
+         std::ranges::any_of(cut->manifest.shares.at(device).findings, [&](const Finding& each) {
+           return each.kind == FindingKind::key && each.log == entry.log && each.first <= entry.seq &&
+                  entry.seq <= each.last;
+         });
+}
+
+void Custody::report_spared(DeviceId device, const Report& report) const {
+  if (!spared_.contains(device)) return;
+  Runs runs(report);
+  StoredRows volume = archive_.volume(device);
+  const auto take = [&](const Entry& entry) {
+    const auto item = spared_.at(device).find(summary_of(entry).digest);
+    if (item == spared_.at(device).end()) return;
+    runs.add({entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::key,
+              fmt::format("root {} covered it before its issuer was revoked",
+                          seals_[item->second].folder.filename().string())});
+  };
+  for (const LogSpan& span : volume.logs(device)) {
+    if (span.log.stream == Stream::stamps) volume.walk(span.log, {.on_entry = take});
+  }
+  runs.flush();
+}
 
 void Custody::check_whole(const Report& report) const {
   if (const Cut* cut = archive_.cut()) check_manifest(archive_, cut->manifest, cut->countersignature, report);
@@ -56,6 +112,7 @@ void Custody::check_whole(const Report& report) const {
 void Custody::check_device(DeviceId device, const Report& report) const {
   if (const Cut* cut = archive_.cut()) return check_proof(*cut, device, report);
   if (seals_.empty()) return;
+  report_spared(device, report);
   std::set<Digest> held;
   StoredRows volume = archive_.volume(device);
   for (const Summary& item : inventory_of(volume, device).items) held.insert(item.digest);

@@ -8,19 +8,24 @@ namespace meshtime::inquiry {
 /// Safe from any thread. The archive must outlive it.
 class Custody {
  public:
-  explicit Custody(const Archive& archive) : archive_(archive), seals_(seals_of(archive)) {}
+  explicit Custody(const Archive& archive);
 
   /// The roster, the sources and the countersignatures.
   void check_whole(const Report& report) const;
   void check_device(DeviceId device, const Report& report) const;
+  /// Whether its issuer was revoked, and a root from before that update covers it.
+  [[nodiscard]] bool predates_revocation(const Entry& entry) const;
   /// Those that any manifest names.
   [[nodiscard]] std::set<DeviceId> devices() const;
 
  private:
+  void report_spared(DeviceId device, const Report& report) const;
   void check_proof(const Cut& cut, DeviceId device, const Report& report) const;
 
   const Archive& archive_;
   std::vector<Seal> seals_;
+  /// For each revoked device, the items that were sealed before it was, and the root of each.
+  std::map<DeviceId, std::map<Digest, std::size_t>> spared_;
 };
 
 }  // namespace meshtime::inquiry

@@ -10,6 +10,8 @@ namespace meshtime::inquiry {
 namespace {
 
 constexpr std::size_t kMaxUndated = 65'536;
+/// However busy the air, a stamp waits no longer than this for its copies.
+constexpr Nanos kLongestCopying = 20 * kSecond;
 
 }  // namespace
 
@@ -46,13 +48,14 @@ void Dating::take(const std::vector<Receipt>& receipts) {
     first = std::min(first.value_or(receipt.interval->earliest), receipt.interval->earliest);
   }
   if (!first) return;
+  const Nanos usual = std::min(allowed_, kLongestCopying);
   for (const Undated& entry : std::exchange(undated_, {})) {
-    if (*first - entry.latest <= allowed_) continue;
+    if (*first - entry.latest <= usual) continue;
     runs_.add(
         {log_, entry.seq, entry.seq, std::nullopt, FindingKind::unwitnessed,
          fmt::format("first witnessed at {}Z, over {} s late: its neighbours were out of reach, or it was "
                      "backdated",
-                     format_utc(first->ns).substr(0, 19), allowed_ / kSecond)});
+                     format_utc(first->ns).substr(0, 19), usual / kSecond)});
   }
 }
 

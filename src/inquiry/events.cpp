@@ -20,7 +20,8 @@ bool mentions(std::string_view label, std::string_view words) {
 class DeviceEvents {
  public:
   DeviceEvents(const Judge& judge, const EventQuery& query, DeviceId device, std::atomic<std::size_t>& total)
-      : archive_(judge.archive()),
+      : judge_(judge),
+        archive_(judge.archive()),
         query_(query),
         device_(device),
         total_(total),
@@ -38,14 +39,18 @@ class DeviceEvents {
       if (casts_doubt(finding.kind)) found_.doubted.insert(device_);
     }
     std::vector<std::string> problems;
-    const NoteBook notes(query_.use_notes ? archive_.notes(device_) : std::vector<Bytes>(), archive_.roster(),
-                         problems);
+    const NoteBook notes(archive_.notes(device_), archive_.roster(), problems);
     for (std::string& problem : problems)
       found_.missing.push_back({.log = {device_}, .detail = std::move(problem)});
     for (const LogSpan& span : volume_.logs(device_)) {
       if (span.log.stream == Stream::stamps)
         volume_.blocks(span.log, [&](const LogSpan& block) { take(block, notes); });
     }
+    // An excerpt holds only some of the stamps that have no time of their own.
+    if (const std::uint64_t all =
+            listed && cut->selection.during ? cut->manifest.shares.at(device_).timeless : 0;
+        all > placed_)
+      found_.timeless = std::max(found_.timeless, all - placed_);
     return std::move(found_);
   }
 
@@ -69,18 +74,20 @@ class DeviceEvents {
         continue;
       event.timing = timing_of(entry, index);
       event.reconciled = !notes.apply(event.timing).empty();
+      placed_ += !rough_interval(stamp.answer) && rough_interval(event.timing.answer) ? 1U : 0U;
       if (!query_.selection.has(event.timing.answer)) {
         found_.timeless += rough_interval(event.timing.answer) ? 0U : 1U;
         continue;
       }
       try {
         if (!signature) {
-          signature = verifier_.check_signature(entry);
+          signature = judge_.check_entry(verifier_, entry);
           std::erase_if(receipts, [&](const Receipt& each) { return judge_receipt(each, roster) != ""; });
         }
         verifier_.check_stamp(entry, index);
-        event.witnessing = witnessing_of(corroborate(entry, index, signature->hash, receipts));
-        event.place = place_of(entry, roster);
+        event.timing.witnessing =
+            witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts));
+        event.place = place_of(entry, index, roster);
         add(std::move(event), signature->caution);
       } catch (const NotProven& failure) {
         found_.missing.push_back(
@@ -100,6 +107,7 @@ class DeviceEvents {
     found_.verified.push_back(std::move(event));
   }
 
+  const Judge& judge_;
   const Archive& archive_;
   const EventQuery& query_;
   DeviceId device_;
@@ -108,11 +116,10 @@ class DeviceEvents {
   Dossier dossier_;
   Verifier verifier_;
   Events found_;
+  std::uint64_t placed_ = 0;  ///< Stamps that have a time only through a note.
 };
 
 }  // namespace
-
-Witnessing witnessing_of(const Corroboration& heard) { return {heard.vouching.size(), heard.most_backdated}; }
 
 Events select_events(const Archive& archive, const EventQuery& query) {
   const Judge judge(archive, query.threads);
@@ -129,8 +136,6 @@ Events select_events(const Archive& archive, const EventQuery& query) {
     events.timeless += share.timeless;
     events.doubted.merge(share.doubted);
   }
-  if (const Cut* cut = archive.cut(); cut != nullptr && cut->selection.during)
-    events.timeless = std::max(events.timeless, cut->manifest.timeless(query.selection));
   std::sort(events.missing.begin(), events.missing.end());
   return events;
 }

@@ -7,13 +7,6 @@
 
 namespace meshtime::inquiry {
 
-/// How far a stamp rests on more than its issuer's word. See docs/evidence.md.
-struct Witnessing {
-  std::size_t vouching = 0;     ///< Neighbours that bear out every bound that it states.
-  std::optional<Nanos> within;  ///< They had its record at most this long after its stated time.
-};
-Witnessing witnessing_of(const Corroboration& heard);
-
 struct Event {
   StampId id;
   Digest digest{};
@@ -22,14 +15,12 @@ struct Event {
   std::string label;
   std::string caution;  ///< From its judgement, as is `timing.in_doubt`.
   std::string place;    ///< See `place_of`.
-  Witnessing witnessing;
 };
 
 struct EventQuery {
   Selection selection;
   std::optional<Digest> digest;  ///< Only stamps of this event.
   std::string label;             ///< Only stamps whose label holds this text, in any ASCII case.
-  bool use_notes = true;
   std::size_t most = ~std::size_t{0};
   std::size_t threads = 1;
 };

@@ -56,6 +56,10 @@ void Judge::examine(DeviceId device, const Report& report) const {
       return other.kind == finding.kind && other.log == finding.log && other.stamp == finding.stamp &&
              other.first <= finding.first && finding.last <= other.last;
     };
+    // The receipts that date an entry may lie outside an excerpt.
+    if (archive_.cut() != nullptr && finding.kind == FindingKind::unwitnessed &&
+        allowed_delay_ == kAllowedDelay)
+      return;
     if (std::none_of(known.begin(), known.end(), covers)) report(std::move(finding));
   });
 }
@@ -111,6 +115,17 @@ Judgement Judge::on(const VerifiedRecord& record) const {
       flags_.case_against(entry.log.device, stated_span(entry).value_or(kTimeless));
   if (!accusation.empty()) judgement.add("flagged: " + accusation, true);
   return judgement;
+}
+
+SignatureCheck Judge::check_entry(const Verifier& verifier, const Entry& entry) const {
+  SignatureCheck checked = verifier.check_signature(entry);
+  if (!checked.revoked || custody_.predates_revocation(entry)) return checked;
+  std::vector<Receipt> receipts;
+  archive_.volume(entry.log.device)
+      .walk({entry.log, entry.seq, entry.seq + 1},
+            {.on_receipt = [&](const Receipt& each) { receipts.push_back(each); }});
+  require_standing(entry, checked, receipts, *archive_.roster());
+  return checked;
 }
 
 std::vector<Finding> Judge::general_findings() const {

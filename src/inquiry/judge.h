@@ -47,6 +47,10 @@ class Judge {
   /// For a record from anywhere, which is also held against the archive's entry of the same id.
   [[nodiscard]] Judgement on(const VerifiedRecord& record) const;
 
+  /// `Verifier::check_signature`, and then that no revocation voids the entry.
+  [[nodiscard]] SignatureCheck check_entry(const Verifier& verifier, const Entry& entry) const;
+  [[nodiscard]] const Custody& custody() const { return custody_; }
+
   /// The findings that are about no one device: on its sources, its seals, or its being empty.
   [[nodiscard]] std::vector<Finding> general_findings() const;
   /// Every device that the roster or the archive names, in order.

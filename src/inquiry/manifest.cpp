@@ -68,12 +68,6 @@ void take_line(const std::string& line, Manifest& manifest) {
 
 }  // namespace
 
-std::uint64_t Manifest::timeless(const Selection& selection) const {
-  std::uint64_t count = 0;
-  for (const auto& [device, share] : shares) count += selection.has(device) ? share.timeless : 0;
-  return count;
-}
-
 bool Manifest::covers_the_same_as(const Manifest& other) const {
   const auto contents = [](const Manifest& manifest) {
     Manifest bare = manifest;

@@ -22,8 +22,6 @@ struct Manifest {
   std::vector<Provenance> sources;
   std::map<DeviceId, Share> shares;
 
-  /// Of the selected devices.
-  [[nodiscard]] std::uint64_t timeless(const Selection& selection) const;
   /// Whether both cover the same roster, sources and items, whatever was found about them.
   [[nodiscard]] bool covers_the_same_as(const Manifest& other) const;
   /// Whether that version of `newest` is the roster that it names.

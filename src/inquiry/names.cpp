@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
+#include "device/roster/standing.h"
 #include "inquiry/sources.h"
 
 namespace meshtime::inquiry {
@@ -34,14 +35,21 @@ std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster)
   return devices;
 }
 
-std::string place_of(const Entry& entry, const Roster& newest) {
+std::string place_of(const Entry& entry, std::size_t index, const Roster& newest) {
   const auto place_in = [&](const Roster& roster) {
     return roster.entry(entry.log.device).value_or(RosterEntry{}).place;
   };
   const RosterPtr then = newest.at_version(entry.terms.roster_version);
-  if (std::string place = then ? place_in(*then) : ""; !place.empty()) return place;
-  const std::string later = place_in(newest);
-  return later.empty() ? later : later + " (entered later)";
+  std::string bound = then ? place_in(*then) : "";
+  std::string place = bound;
+  const std::vector<Move> moves = newest.moves(entry.log.device);
+  const auto made = earliest_instant(entry.stamps.at(index).answer);
+  if (bound.empty() && moves.empty()) place = place_in(newest);
+  for (const Move& move : moves) {
+    if (move.version > entry.terms.roster_version && move.since <= made) place = move.place;
+  }
+  if (place == bound) return bound;
+  return fmt::format("{} (entered later{})", place, bound.empty() ? "" : ", in place of " + bound);
 }
 
 }  // namespace meshtime::inquiry

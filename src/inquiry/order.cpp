@@ -6,6 +6,7 @@
 
 #include "common/base/wide.h"
 #include "device/bounds/windows.h"
+#include "device/wire/claim.h"
 #include "inquiry/volume.h"
 
 namespace meshtime::inquiry {
@@ -80,7 +81,26 @@ void add_landmarks(Tally& tally, const Timing& first, const Timing& second) {
     tally.add_scales(first.answer, to, counted(to.counter, second.answer.counter, second.ratings));
 }
 
+bool witnessed_before(const Timing& earlier, const Timing& later) {
+  Tally tally;
+  tally.add_scales(earlier.witnessing.span, later.witnessing.span, std::nullopt);
+  return tally.result().order == Order::before;
+}
+
 }  // namespace
+
+Witnessing witnessing_of(const Answer& stated, const Corroboration& heard) {
+  Witnessing found{heard.vouching.size(), heard.most_backdated, {.era = stated.era, .group = stated.group}};
+  const Nanos within = heard.most_backdated.value_or(kMaxTime);
+  if (found.vouching < 2 || heard.dating < 2 || within > kMaxCounter) return found;
+  const auto set = [&](auto& span, const auto& vouched, const auto& own) {
+    if (vouched && own && in_range(own)) span = {vouched->earliest, own->latest + within};
+  };
+  set(found.span.interval, heard.bounds.interval, stated.interval);
+  set(found.span.group_interval, heard.bounds.group_interval, stated.group_interval);
+  set(found.span.true_interval, heard.bounds.true_interval, stated.true_interval);
+  return found;
+}
 
 Timing timing_of(const Entry& entry, std::size_t index) {
   return {entry.log.device, entry.stamps.at(index).answer, entry.terms.ratings};
@@ -116,7 +136,11 @@ Comparison compare(const Timing& first, const Timing& second) {
                            a.reason != Reason::own_clock_fault && b.reason != Reason::own_clock_fault;
   if (one_counter && (tally.empty() || std::abs(b.counter - a.counter) <= kMemory))
     tally.add(counted(a.counter, b.counter, first.ratings), Basis::counter);
-  return tally.result();
+  Comparison found = tally.result();
+  found.witnessed = found.order == Order::before
+                        ? witnessed_before(first, second)
+                        : found.order == Order::after && witnessed_before(second, first);
+  return found;
 }
 
 std::string format_gap(Interval<Nanos> gap) {

@@ -4,9 +4,19 @@
 #include <vector>
 
 #include "device/bounds/track.h"
+#include "device/record/corroboration.h"
 #include "device/record/record.h"
 
 namespace meshtime::inquiry {
+
+/// How far a stamp rests on more than its issuer's word. See docs/evidence.md.
+struct Witnessing {
+  std::size_t vouching = 0;     ///< Neighbours that bear out every bound that it states.
+  std::optional<Nanos> within;  ///< They had its record at most this long after its stated time.
+  /// On each scale, from its counter reading until they had its record. Empty unless two signed for both.
+  Answer span;
+};
+Witnessing witnessing_of(const Answer& stated, const Corroboration& heard);
 
 /// What is known about the instant of one event.
 struct Timing {
@@ -16,6 +26,7 @@ struct Timing {
   /// Other answers of the same start, to which notes tie the event through the issuer's counter.
   std::vector<Answer> landmarks;
   bool in_doubt = false;  ///< By its judgement; see inquiry/judge.h.
+  Witnessing witnessing;
 };
 
 Timing timing_of(const Entry& entry, std::size_t index);
@@ -30,6 +41,9 @@ struct Comparison {
   std::optional<Interval<Nanos>> gap;
   Basis basis = Basis::none;  ///< The narrowest of the scales; `gap` is the overlap of them all.
   bool conflict = false;      ///< Two scales contradict each other, so an issuer was faulty.
+  /// Neighbours held the earlier record before the later stamp's instant, so the order of the stamps holds
+  /// even if an issuer lied. Otherwise it is the issuers' word.
+  bool witnessed = false;
 };
 
 /// Right whenever both issuers were sound. Says nothing of an event that is in doubt.

@@ -5,10 +5,18 @@
 namespace meshtime::inquiry {
 namespace {
 
-/// How many rows above each one are compared with it in any case.
-constexpr std::size_t kLookBack = 64;
-/// How many more comparisons a row may spend to extend `after_all`. Stopping early only claims less.
-constexpr std::size_t kMostSteps = 512;
+/// How far a row is moved, or a search goes on, where going further would seldom help.
+constexpr std::size_t kNearby = 64;
+/// What a row may spend on the rows that it is not yet known to follow. Stopping early only claims less.
+constexpr std::size_t kMostSteps = 256;
+constexpr std::size_t kMostRuns = 16;
+
+/// The group's if it is the narrower, else the mine's, else that of true time.
+std::optional<Interval<MeshTime>> tightest_interval(const Answer& answer) {
+  const auto outer = rough_interval(answer);
+  const auto& group = answer.group_interval;
+  return outer && group && in_range(group) && group->width() < outer->width() ? group : outer;
+}
 
 /// A group's time may be offset from the mine's, so its middle is kept inside the mine-wide interval.
 MeshTime likeliest(const Answer& answer) {
@@ -33,89 +41,143 @@ void sort_events(std::vector<Event>& events) {
   std::sort(events.begin(), events.end(), [&](const Event& a, const Event& b) { return key(a) < key(b); });
   // A counter or a note can prove an order that the middles do not show.
   for (std::size_t next = 1; next < events.size(); ++next) {
-    for (std::size_t at = next; at > 0 && next - at < kLookBack; --at) {
+    for (std::size_t at = next; at > 0 && next - at < kNearby; --at) {
       if (compare(events[at - 1].timing, events[at].timing).order != Order::after) break;
       std::swap(events[at - 1], events[at]);
     }
   }
 }
 
-/// Works out each row's claims from the rows above it.
+/// Works out each row's claims. Inside it, a row is known by its place among those that are not in doubt.
+/// verifier/arrange.py must find the same.
 class Orderer {
  public:
-  void add(Event event) {
-    TimelineRow row{std::move(event)};
-    if (!rows_.empty()) row.previous = compare(rows_.back().event.timing, row.event.timing);
-    if (!row.event.timing.in_doubt) {
-      look_back(row);
-      extend(row);
-      note(row.event.timing.answer);
+  explicit Orderer(std::vector<TimelineRow>& rows) : rows_(rows) {
+    for (std::size_t index = 0; index < rows.size(); ++index) {
+      const Timing& timing = rows[index].event.timing;
+      if (index > 0) rows[index].previous = compare(rows[index - 1].event.timing, timing);
+      if (timing.in_doubt) continue;
+      trusted_.push_back(index);
+      reached_.push_back(std::max(likeliest(timing.answer), reached_.empty() ? MeshTime{} : reached_.back()));
     }
-    rows_.push_back(std::move(row));
   }
 
-  std::vector<TimelineRow> take() { return std::move(rows_); }
+  void run() {
+    for (std::size_t at = 0; at < trusted_.size(); ++at) {
+      row(at).unordered = unordered_above(at);
+      summarize(at);
+      find_witnessed(at);
+    }
+    order_within_devices();
+    for (TimelineRow& each : rows_) {
+      for (RowRun& run : each.unordered) run = {trusted_[run.first], trusted_[run.last], run.exact};
+    }
+  }
 
  private:
-  [[nodiscard]] bool before(std::size_t above, const TimelineRow& row) const {
-    return compare(rows_[above].event.timing, row.event.timing).order == Order::before;
+  [[nodiscard]] TimelineRow& row(std::size_t at) const { return rows_[trusted_[at]]; }
+  [[nodiscard]] bool timed(std::size_t at) const {
+    return rough_interval(row(at).event.timing.answer).has_value();
+  }
+  [[nodiscard]] Comparison between(std::size_t first, std::size_t second) const {
+    return compare(row(first).event.timing, row(second).event.timing);
+  }
+  [[nodiscard]] bool before(std::size_t first, std::size_t second) const {
+    return between(first, second).order == Order::before;
   }
 
-  void look_back(TimelineRow& row) const {
-    for (std::size_t back = 1; back <= std::min(kLookBack, trusted_.size()) && !row.surely_after; ++back) {
-      if (before(trusted_[trusted_.size() - back], row)) row.surely_after = trusted_[trusted_.size() - back];
+  /// Whatever came before the nearest row that came first, came before this one too.
+  [[nodiscard]] std::vector<RowRun> unordered_above(std::size_t at) const {
+    std::vector<RowRun> found;  // Nearest first.
+    const auto add = [&](const RowRun& run) {
+      const bool joins =
+          !found.empty() && found.back().first == run.last + 1 && found.back().exact == run.exact;
+      if (!joins && found.size() < kMostRuns) return found.push_back(run);
+      found.back() = {run.first, found.back().last, joins && run.exact};
+    };
+    const auto came_first = [&](std::size_t above) {
+      const Order order = between(above, at).order;
+      if (order != Order::before) add({above, above, order == Order::cannot_tell});
+      return order == Order::before;
+    };
+    std::size_t next = at;
+    bool met = false;
+    while (!met && next > 0 && (timed(at) || at - next < kNearby)) met = came_first(--next);
+    std::vector<RowRun> open = met ? row(next).unordered : std::vector<RowRun>();
+    if (!met && next > 0) open.push_back({0, next - 1});
+    for (std::size_t step = 0; step < kMostSteps && !open.empty() && before(open[0].first, at); ++step) {
+      if (open[0].first++ == open[0].last) open.erase(open.begin());
     }
-    if (!row.surely_after && leader_ && before(leader_->second, row)) row.surely_after = leader_->second;
-  }
-
-  /// Starts from what an earlier event was after, and from what mine-wide time shows at a glance.
-  void extend(TimelineRow& row) const {
-    const std::size_t inherited = row.surely_after ? rows_[*row.surely_after].after_all : 0;
-    auto next = std::lower_bound(trusted_.begin(), trusted_.end(), inherited);
-    const Answer& answer = row.event.timing.answer;
-    if (answer.interval && in_range(answer.interval) && answer.era == era_) {
-      const auto ended =
-          std::lower_bound(all_over_by_.begin(), all_over_by_.end(), answer.interval->earliest - 2);
-      next = std::max(next, trusted_.begin() + (ended - all_over_by_.begin()));
+    for (std::size_t steps = 0; !open.empty(); open.pop_back()) {
+      std::size_t end = open.back().last + 1;
+      for (; end > open.back().first && steps < kMostSteps; ++steps) came_first(--end);
+      if (end > open.back().first) add({open.back().first, end - 1, false});
     }
-    for (std::size_t step = 0; step < kMostSteps && next != trusted_.end() && before(*next, row); ++step)
-      ++next;
-    if (next == trusted_.begin()) return;
-    row.after_all = *(next - 1) + 1;
-    row.surely_after = std::max(row.surely_after.value_or(0), row.after_all - 1);
+    std::reverse(found.begin(), found.end());
+    return found;
   }
 
-  void note(const Answer& answer) {
-    if (trusted_.empty()) era_ = answer.era;
-    const bool comparable = answer.era == era_ && in_range(answer.interval);
-    const MeshTime over_by = comparable ? answer.interval.value_or(kAllTime).latest : MeshTime::never();
-    all_over_by_.push_back(all_over_by_.empty() ? over_by : std::max(all_over_by_.back(), over_by));
-    trusted_.push_back(rows_.size());
-    const auto tightest = tightest_interval(answer);
-    if (tightest && (!leader_ || tightest->latest < leader_->first))
-      leader_ = {tightest->latest, rows_.size()};
+  /// A device's rows may lie far apart, or out of order where they share no scale but its counter.
+  void order_within_devices() const {
+    std::map<DeviceId, std::vector<std::size_t>> devices;
+    for (std::size_t at = 0; at < trusted_.size(); ++at) {
+      if (timed(at)) devices[row(at).event.timing.device].push_back(at);
+    }
+    const auto link = [&](const std::vector<std::size_t>& own) {
+      for (std::size_t each = 1; each < own.size(); ++each) {
+        if (before(own[each - 1], own[each])) row(own[each]).after_own = trusted_[own[each - 1]];
+      }
+    };
+    for (auto& [device, own] : devices) {
+      link(own);
+      std::ranges::stable_sort(own, {}, [&](std::size_t at) {
+        return std::pair(row(at).event.id.log, row(at).event.timing.answer.counter);
+      });
+      link(own);
+    }
   }
 
-  std::vector<TimelineRow> rows_;
-  std::vector<std::size_t> trusted_;   ///< The rows that are not in doubt.
-  std::vector<MeshTime> all_over_by_;  ///< For each of those, the latest that any up to it can have been,
-  std::uint32_t era_ = 0;              ///< in this era's time.
-  std::optional<std::pair<MeshTime, std::size_t>> leader_;  ///< The row that was surely over soonest.
+  void summarize(std::size_t at) const {
+    TimelineRow& own = row(at);
+    const std::size_t all = own.unordered.empty() ? at : own.unordered.front().first;
+    if (all > 0) own.after_all = trusted_[all - 1] + 1;
+    std::size_t end = at;
+    for (auto run = own.unordered.rbegin(); run != own.unordered.rend() && run->last + 1 == end; ++run)
+      end = run->first;
+    if (end > 0) own.surely_after = trusted_[end - 1];
+    for (std::size_t below = at + 1; !own.surely_after && below < trusted_.size() && timed(below); ++below) {
+      if (before(below, at)) own.surely_after = trusted_[below];
+    }
+  }
+
+  void find_witnessed(std::size_t at) const {
+    const Timing& timing = row(at).event.timing;
+    if (!timed(at) || !rough_interval(timing.witnessing.span)) return;
+    const MeshTime held = likeliest(timing.answer) + timing.witnessing.within.value_or(0);
+    const std::size_t from = std::max(
+        at + 1, static_cast<std::size_t>(std::ranges::lower_bound(reached_, held) - reached_.begin()));
+    for (std::size_t below = from; below < std::min(from + kNearby, trusted_.size()); ++below) {
+      const Comparison found = between(at, below);
+      if (found.order != Order::before || !found.witnessed) continue;
+      row(at).witnessed_before = trusted_[below];
+      return;
+    }
+  }
+
+  std::vector<TimelineRow>& rows_;
+  std::vector<std::size_t> trusted_;  ///< The rows that are not in doubt.
+  std::vector<MeshTime> reached_;     ///< For each of those, the greatest likeliest time up to it.
 };
 
 }  // namespace
 
-std::optional<Interval<MeshTime>> tightest_interval(const Answer& answer) {
-  const auto outer = rough_interval(answer);
-  const auto& group = answer.group_interval;
-  return outer && group && in_range(group) && group->width() < outer->width() ? group : outer;
-}
-
 std::vector<TimelineRow> arrange(std::vector<Event> events) {
   sort_events(events);
-  Orderer orderer;
-  for (Event& event : events) orderer.add(std::move(event));
-  return orderer.take();
+  std::vector<TimelineRow> rows;
+  rows.reserve(events.size());
+  for (Event& event : events) rows.push_back({std::move(event)});
+  Orderer(rows).run();
+  return rows;
 }
 
 std::string ShownTime::middle(const Zone& zone) const {

@@ -6,13 +6,27 @@
 
 namespace meshtime::inquiry {
 
+/// Rows `first` to `last`, counted from 0, less any that are in doubt.
+struct RowRun {
+  std::size_t first = 0;
+  std::size_t last = 0;
+  bool exact = true;  ///< If not, `compare` may order some of them after all.
+};
+
 struct TimelineRow {
   Event event;
   Comparison previous;  ///< Of the row above, against this one.
-  /// One row above that surely came first: the nearest that was found. Those above it may not have.
+  /// The rows above that are not shown to have come first, in order. All others did, unless they are in
+  /// doubt.
+  std::vector<RowRun> unordered;
+  /// The nearest row above that came first; or, if there is none, one below.
   std::optional<std::size_t> surely_after;
-  /// Each of this many rows at the top surely came first, unless it is in doubt.
+  /// Each of this many rows at the top came first, unless it is in doubt.
   std::size_t after_all = 0;
+  /// A row of the same device, with a time, that came first.
+  std::optional<std::size_t> after_own;
+  /// A row below whose instant came after neighbours held this one's record: the nearest that was found.
+  std::optional<std::size_t> witnessed_before;
 
   /// No event was shown to come before it.
   [[nodiscard]] bool could_be_first() const { return !surely_after; }
@@ -22,9 +36,6 @@ struct TimelineRow {
 /// list proves nothing: only the fields of its row do.
 std::vector<TimelineRow> arrange(std::vector<Event> events);
 
-/// The interval to draw: the group's if it is the narrower, else the mine's, else that of true time.
-std::optional<Interval<MeshTime>> tightest_interval(const Answer& answer);
-
 /// The time to tell people.
 struct ShownTime {
   Interval<Nanos> bounds;
@@ -33,6 +44,10 @@ struct ShownTime {
   [[nodiscard]] std::string middle(const Zone& zone) const;
 };
 std::optional<ShownTime> shown_time(const Timing& timing);
+
+/// A row's cells, each with the name of its column. docs/inquiry.md lists them.
+using Cells = std::vector<std::pair<std::string_view, std::string>>;
+Cells cells_of(const TimelineRow& row, std::size_t index, const Roster& roster, const Zone& zone);
 
 std::string timeline_csv(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone);
 

@@ -15,8 +15,21 @@ std::string csv_text(std::string_view text) {
 }
 
 template <class T>
-std::string csv_edges(const std::optional<Interval<T>>& interval) {
-  return interval ? fmt::format("{},{}", interval->earliest - T{}, interval->latest - T{}) : ",";
+std::string edge(const std::optional<Interval<T>>& interval, bool latest) {
+  return interval ? std::to_string((latest ? interval->latest : interval->earliest) - T{}) : "";
+}
+
+std::string row_number(std::optional<std::size_t> index) { return index ? std::to_string(*index + 1) : ""; }
+std::string flag(bool set) { return set ? "1" : "0"; }
+
+/// As in `3 5..9 12..40?`, which no spreadsheet takes for a date.
+std::string describe(const std::vector<RowRun>& runs) {
+  std::string text;
+  for (const RowRun& run : runs) {
+    text += fmt::format("{}{}{}{}", text.empty() ? "" : " ", run.first + 1,
+                        run.last > run.first ? ".." + row_number(run.last) : "", run.exact ? "" : "?");
+  }
+  return text;
 }
 
 /// What is proven about a row against the one above.
@@ -27,34 +40,59 @@ std::string_view relation(const TimelineRow& row) {
 
 }  // namespace
 
+Cells cells_of(const TimelineRow& row, std::size_t index, const Roster& roster, const Zone& zone) {
+  const Event& event = row.event;
+  const Answer& answer = event.timing.answer;
+  const Witnessing& witnessing = event.timing.witnessing;
+  const auto shown = shown_time(event.timing);
+  return {{"row", row_number(index)},
+          {"id", to_string(event.id)},
+          {"device", std::to_string(event.id.log.device)},
+          {"name", roster.entry(event.id.log.device).value_or(RosterEntry{}).name},
+          {"utc", shown && shown->utc ? shown->middle({}) : ""},
+          {"half_width_ns", shown ? std::to_string(shown->bounds.half_width()) : ""},
+          {"against_previous", std::string(index == 0 ? "" : relation(row))},
+          {"gap_least_ns", edge(row.previous.gap, false)},
+          {"gap_most_ns", edge(row.previous.gap, true)},
+          {"basis", std::string(row.previous.gap ? name(row.previous.basis) : "")},
+          {"surely_after_row", row_number(row.surely_after)},
+          {"status", std::string(name(answer.status))},
+          {"reconciled", flag(event.reconciled)},
+          {"earliest_ns", edge(answer.interval, false)},
+          {"latest_ns", edge(answer.interval, true)},
+          {"group", answer.group_interval ? to_hex(answer.group) : ""},
+          {"group_earliest_ns", edge(answer.group_interval, false)},
+          {"group_latest_ns", edge(answer.group_interval, true)},
+          {"true_earliest_ns", edge(answer.true_interval, false)},
+          {"true_latest_ns", edge(answer.true_interval, true)},
+          {"digest", to_hex(event.digest)},
+          {"time", shown ? shown->middle(zone) : ""},
+          {"era", std::to_string(answer.era)},
+          {"label", event.label},
+          {"place", event.place},
+          {"after_all_to_row", row.after_all > 0 ? std::to_string(row.after_all) : ""},
+          {"could_be_first", flag(row.could_be_first())},
+          {"in_doubt", flag(event.timing.in_doubt)},
+          {"caution", event.caution},
+          {"witnesses", std::to_string(witnessing.vouching)},
+          {"witnessed_within_ns", witnessing.within ? std::to_string(*witnessing.within) : ""},
+          {"order_witnessed", row.previous.order == Order::cannot_tell ? "" : flag(row.previous.witnessed)},
+          {"witnessed_before_row", row_number(row.witnessed_before)},
+          {"after_own_row", row_number(row.after_own)},
+          {"unordered_with", describe(row.unordered)}};
+}
+
 std::string timeline_csv(const std::vector<TimelineRow>& rows, const Roster& roster, const Zone& zone) {
-  std::string text =
-      "row,id,device,name,utc,half_width_ns,against_previous,gap_least_ns,gap_most_ns,basis,surely_after_row,"
-      "status,reconciled,earliest_ns,latest_ns,group,group_earliest_ns,group_latest_ns,true_earliest_ns,"
-      "true_latest_ns,digest,time,era,label,place,after_all_to_row,could_be_first,in_doubt,caution,"
-      "witnesses,witnessed_within_ns\n";
+  std::string text;
+  for (const auto& [column, cell] : cells_of({}, 0, roster, zone)) text += fmt::format("{},", column);
+  text.back() = '\n';
   for (std::size_t index = 0; index < rows.size(); ++index) {
-    const TimelineRow& row = rows[index];
-    const Event& event = row.event;
-    const Answer& answer = event.timing.answer;
-    const RosterEntry device = roster.entry(event.id.log.device).value_or(RosterEntry{});
-    const auto shown = shown_time(event.timing);
-    text += fmt::format("{},{},{},{},{},{},", index + 1, to_string(event.id), event.id.log.device,
-                        csv_text(device.name), shown && shown->utc ? shown->middle({}) : "",
-                        shown ? std::to_string(shown->bounds.half_width()) : "");
-    text += fmt::format("{},{},{},{},", index == 0 ? "" : relation(row), csv_edges(row.previous.gap),
-                        row.previous.gap ? name(row.previous.basis) : "",
-                        row.surely_after ? std::to_string(*row.surely_after + 1) : "");
-    text +=
-        fmt::format("{},{:d},{},{},{},{},{},", name(answer.status), event.reconciled,
-                    csv_edges(answer.interval), answer.group_interval ? to_hex(answer.group) : "",
-                    csv_edges(answer.group_interval), csv_edges(answer.true_interval), to_hex(event.digest));
-    text += fmt::format("{},{},{},{},{},{:d},{:d},{},", shown ? shown->middle(zone) : "", answer.era,
-                        csv_text(event.label), csv_text(event.place),
-                        row.after_all > 0 ? std::to_string(row.after_all) : "", row.could_be_first(),
-                        event.timing.in_doubt, csv_text(event.caution));
-    const auto& [vouching, within] = event.witnessing;
-    text += fmt::format("{},{}\n", vouching, within ? std::to_string(*within) : "");
+    for (const auto& [column, cell] : cells_of(rows[index], index, roster, zone)) {
+      const bool free_text =
+          column == "name" || column == "label" || column == "place" || column == "caution";
+      (text += free_text ? csv_text(cell) : cell) += ',';
+    }
+    text.back() = '\n';
   }
   return text;
 }

@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import re
 import shutil
 import sqlite3
 import subprocess
@@ -11,6 +12,7 @@ from mine import BUILD, FolderTest, run, text
 
 HERE = Path(__file__).resolve().parent
 BLAST = ("--from", "2027-01-15T08:02:20Z", "--to", "08:02:26Z")
+PAGE_DATA = re.compile(r'(?<=<script id="data" type="application/json">)[^<]*')
 
 
 def rows_of(table: Path) -> list[dict[str, str]]:

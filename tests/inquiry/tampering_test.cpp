@@ -200,6 +200,16 @@ TEST_F(Tampering, ReceiptsDateAnEntryFromBothSides) {
   EXPECT_THAT(found(true), ElementsAre("postdated 20 20", line("unwitnessed", last(), last())));
 }
 
+TEST_F(Tampering, AStampThatNobodySawForLongerThanCopyingTakesHasACaution) {
+  for (Receipt& receipt : receipts) {
+    if (receipt.seq != last() || !receipt.interval) continue;
+    receipt.interval = {receipt.interval->earliest + 40 * kSecond, receipt.interval->latest + 40 * kSecond};
+    receipt.signature = ed25519().sign(accident.key(receipt.holder), signed_bytes(receipt));
+  }
+  collect();
+  EXPECT_THAT(found(true), ElementsAre(line("unwitnessed", last(), last())));
+}
+
 TEST_F(Tampering, AHoldersLaterReceiptDoesNotReplaceItsFirst) {
   collect();
   for (Receipt& receipt : receipts) {

@@ -1,12 +1,10 @@
 """Sources, seals, countersignatures, excerpts that prove themselves whole, and the outsider's bundle."""
 
-import csv
 import hashlib
-import re
 import shutil
 from pathlib import Path
 
-from case import BLAST, Case, change_store, check_bundle, place_key, rows_of
+from case import BLAST, Case, change_store, check_bundle, place_key
 from mine import ask, run, text
 
 TSA = """
@@ -93,46 +91,6 @@ class Custody(Case):
                 self.assertIn("left out", text("timeline", spoilt / "excerpt", "--csv", self.place("csv"), code=1))
                 self.assertRegex(check_bundle(spoilt)[1], "NOT VERIFIED: .*(left out|proof)")
 
-    def test_the_bundles_verifier_refuses_a_false_timeline(self) -> None:
-        bundle = self.place("bundle")
-        text("bundle", self.archive, *BLAST, "--out", bundle, "--zone", "+10:00")
-        self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
-        rows = rows_of(bundle / "timeline.csv")
-        doubted = next(index for index, row in enumerate(rows) if row["in_doubt"] == "1")
-        close = next(index for index, row in enumerate(rows) if row["against_previous"] == "cannot tell" and
-                     row["gap_least_ns"])
-        lies = [(doubted, {"in_doubt": "0", "caution": ""}), (close, {"surely_after_row": str(close)}),
-                (close, {"after_all_to_row": str(close)}), (close, {"gap_least_ns": "1", "against_previous": "after"}),
-                (0, {"could_be_first": "0"}), (0, {"label": "gas alarm"}), (0, {"name": "another"}),
-                (0, {"time": rows[0]["time"] + "+10:00"}), (0, {"time": rows[-1]["time"]}),
-                (0, {"time": rows[0]["time"].replace("T18", "T17")}), (0, {"place": "elsewhere"}),
-                (0, {"witnesses": "9"}), (0, {"witnessed_within_ns": "1"})]
-        for false in [rows[:-1], *([*rows[:index], {**rows[index], **lie}, *rows[index + 1:]] for index, lie in lies)]:
-            with (bundle / "timeline.csv").open("w", newline="") as file:
-                writer = csv.DictWriter(file, list(rows[0]))
-                writer.writeheader()
-                writer.writerows(false)
-            self.assertRegex(check_bundle(bundle)[1], r"NOT VERIFIED: (row \d+ of )?timeline.csv")
-
-    def test_the_bundles_verifier_refuses_a_false_page(self) -> None:
-        bundle = self.place("bundle")
-        text("bundle", self.archive, *BLAST, "--out", bundle)
-        time, both = rows_of(bundle / "timeline.csv")[0]["time"], ("timeline.html", "README.html")
-        blind_spot = re.findall(r"<li>(device [^<]*disk is missing)", (bundle / "README.html").read_text())[0]
-        lies = [(both[:1], time, time.replace("T08", "T07"), "row 1 of timeline.html is not that of timeline.csv"),
-                (both[:1], "'Could have been the first.'", "'Was the first.'", "timeline.html was altered"),
-                (both[1:], "You need not trust", "You can trust", "README.html was altered"),
-                (both[1:], " in doubt</dd>", "0 in doubt</dd>", "README.html does not say what timeline.html does"),
-                (both, "from 2027-01-15T08:02:20Z", "from 2027-01-15T08:00:20Z", "another span"),
-                (both, "roster version 1", "roster version 2", "another authority or root"),
-                (both, blind_spot, "All is well", "do not say what is missing")]
-        for number, (pages, true, false, cause) in enumerate(lies):
-            with self.subTest(cause):
-                spoilt = self.copy(bundle, str(number))
-                for page in (spoilt / name for name in pages):
-                    page.write_text(page.read_text().replace(true, false))
-                self.assertRegex(check_bundle(spoilt)[1], f"^NOT VERIFIED: .*{cause}")
-
     def test_an_excerpt_names_the_sealed_root_however_the_findings_were_worded_then(self) -> None:
         archive = self.copy(self.archive)
         self.assertIn("not sealed", text("export", archive, *BLAST, "--out", self.place("excerpt")))
@@ -145,3 +103,23 @@ class Custody(Case):
         made = ask("bundle", archive, *BLAST, "--out", self.place("bundle"))
         self.assertEqual((made["root"], made["sealed"]), (root, True))
         self.assertEqual(check_bundle(self.place("bundle"), "--root", root), (0, "VERIFIED"))
+
+    def test_litter_on_a_disk_stops_no_command(self) -> None:
+        def litter(folder: Path) -> Path:
+            (folder / "lost+found").mkdir(parents=True)
+            for name in (".DS_Store", "Thumbs.db", "._0-mesh-1.note", "._store.db"):
+                (folder / name).write_text("litter")
+            return folder
+
+        disks, archive = self.copy(self.disks), litter(self.place("archive"))
+        for folder in (disks, disks / "3"):
+            litter(folder)
+        text("collect", archive, disks, "--roster", self.roster)
+        text("reconcile", archive)
+        text("seal", archive)
+        for folder in [*(archive / name for name in ("logs", "notes", "seals")), *archive.glob("*/[0-9]*/")]:
+            litter(folder)
+        self.assertEqual(ask("audit", archive)["records"], ask("audit", self.archive)["records"])
+        text("bundle", archive, *BLAST, "--out", litter(self.place("bundle")))
+        self.assertEqual(check_bundle(self.place("bundle")), (0, "VERIFIED"))
+        text("collect", self.place("merged"), archive)

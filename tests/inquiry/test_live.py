@@ -41,6 +41,45 @@ class Live(MineTest):
         text("bundle", archive, "--out", self.folder / "moved")
         self.assertEqual(check_bundle(self.folder / "moved"), (0, "VERIFIED"))
 
+    def test_a_move_can_be_entered_afterwards_and_an_old_list_does_not_undo_it(self) -> None:
+        key = ask("roster", "show", self.mine.roster)["devices"][0]["key"]
+        sheet = self.folder / "devices.csv"
+        sheet.write_text(f"key,name,place\n{key},post-0,portal\n")
+        self.change_roster("enrol", "--csv", sheet)
+        records = [self.stamp("before")]
+        time.sleep(1)
+        records.append(self.stamp("after"))
+        earliest = ask("verify", records[1], "--roster", self.mine.roster)["earliest_ns"]
+        time.sleep(3)  # The mine's clock may be a second or two from this host's.
+        self.change_roster("place", "post-0", "face", "--since", earliest)
+        self.assertIn("out of date", text("roster", "enrol", "--csv", sheet, "--mine", self.mine.roster.parent))
+        self.assertEqual(ask("roster", "show", self.mine.roster)["devices"][0]["place"], "face")
+        archive, bundle = self.collect("since"), self.folder / "since"
+        found = [ask("verify", record, "--archive", archive) for record in records]
+        self.assertEqual([each["place"] for each in found], ["portal", "face (entered later, in place of portal)"])
+        text("bundle", archive, "--devices", "post-0", "--out", bundle)
+        self.assertLessEqual({(each["id"], each["place"]) for each in found},
+                             {(row["id"], row["place"]) for row in rows_of(bundle / "timeline.csv")})
+        self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
+
+    def test_an_order_is_the_issuers_word_unless_neighbours_held_the_earlier_stamp_in_time(self) -> None:
+        alarm = self.stamp("alarm", "--label", "order")
+        time.sleep(1)
+        capture = text("--device", self.device, "capture").strip()
+        time.sleep(1)
+        shot = self.stamp("shot", "--label", "order", device=3)
+        time.sleep(1)
+        clear = self.stamp("clear", "--label", "order", "--at", capture)
+        archive = self.collect("order")
+        for source in (("--archive", archive), ("--roster", self.mine.roster)):
+            found = [ask("compare", *pair, *source) for pair in ((alarm, shot), (clear, shot), (shot, clear))]
+            self.assertEqual([(each["order"], each["order_witnessed"]) for each in found],
+                             [("before", True), ("before", False), ("after", False)])
+            self.assertIn("could have made it after the later event", text("compare", clear, shot, *source))
+        text("timeline", archive, "--label", "order", "--csv", self.folder / "order.csv")
+        self.assertEqual([(row["order_witnessed"], row["witnessed_before_row"], row["caution"])
+                          for row in rows_of(self.folder / "order.csv")], [("", "2", ""), ("1", "", ""), ("0", "", "")])
+
     def test_every_command_shows_how_far_a_stamp_can_have_been_backdated(self) -> None:
         capture = text("--device", self.device, "capture").strip()
         prompt = self.stamp("prompt")

@@ -1,14 +1,15 @@
-"""An archive, an excerpt and the disks of killed devices that version 0.1 wrote, with what it said of them."""
+"""Archives, excerpts, bundles, rosters and disks that each release wrote, with what it said of them."""
 
 import json
 import shutil
 import subprocess
+from pathlib import Path
 
 from case import HERE, check_bundle, rows_of
 from mine import SOURCE, FolderTest, ask, text
 
 
-class OldVersion(FolderTest):
+class FirstRelease(FolderTest):
     @classmethod
     def setUpClass(cls) -> None:
         super().setUpClass()
@@ -50,3 +51,55 @@ class OldVersion(FolderTest):
         root = ask("seal", merged)["root"]
         self.assertEqual(ask("bundle", merged, "--out", bundle)["events"], len(rows_of(self.folder / "archive.csv")))
         self.assertEqual(check_bundle(bundle, "--root", root), (0, "VERIFIED"))
+
+
+def second_verifier(folder: Path, *words: str) -> "subprocess.CompletedProcess[str]":
+    return subprocess.run(["/usr/bin/python3", "-B", "-m", *words], cwd=folder, env={"PYTHONPATH": str(SOURCE)},
+                          capture_output=True, text=True, check=False)
+
+
+class SecondRelease(FolderTest):
+    """Its archive is reconciled, sealed and countersigned, and its roster has updates of most kinds."""
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        shutil.unpack_archive(HERE / "version-0.2.tar.xz", cls.folder)
+
+    def test_the_archive_and_the_excerpt_say_the_same_in_both_verifiers(self) -> None:
+        for path in (self.folder / "archive", self.folder / "bundle/excerpt"):
+            self.assertEqual(ask("audit", path), json.loads((self.folder / f"{path.name}.json").read_text()))
+            text("timeline", path, "--csv", self.folder / "new.csv")
+            old = rows_of(self.folder / f"{path.name}.csv")
+            self.assertEqual([{key: row[key] for key in old[0]} for row in rows_of(self.folder / "new.csv")], old)
+            printed = second_verifier(self.folder, "verifier", str(path), "--roster", "archive/roster").stdout
+            self.assertEqual({(each["id"], each["digest"]) for each in map(json.loads, printed.splitlines())},
+                             {(row["id"], row["digest"]) for row in old})
+
+    def test_the_bundle_verifies_unless_it_is_changed(self) -> None:
+        self.assertEqual(second_verifier(self.folder, "verifier.bundle", "bundle").stdout.split("\n")[-2], "VERIFIED")
+        table = (self.folder / "bundle/timeline.csv").read_text()
+        for number, lie in enumerate([(",group,", ",counter,"), (",0,0,,", ",1,0,,")]):
+            spoilt = Path(shutil.copytree(self.folder / "bundle", self.folder / f"spoilt{number}"))
+            header, rows = table.split("\n", 1)
+            (spoilt / "timeline.csv").write_text(f"{header}\n{rows.replace(*lie, 1)}")
+            self.assertIn("NOT VERIFIED: row", second_verifier(spoilt, "verifier.bundle", ".").stdout)
+
+    def test_a_new_bundle_keeps_the_old_root_and_its_countersignature(self) -> None:
+        archive, bundle = self.folder / "archive", self.folder / "new"
+        [seal] = (archive / "seals").iterdir()
+        text("seal", archive, "--reply", seal / "manifest.tsr", "--ca", self.folder / "authority.pem")
+        self.assertEqual(ask("bundle", archive, "--out", bundle)["root"], seal.name)
+        self.assertEqual(check_bundle(bundle, "--root", seal.name), (0, "VERIFIED"))
+
+    def test_the_roster_says_the_same_and_takes_a_spare_key(self) -> None:
+        mine, spare = self.folder / "mine", self.folder / "spare"
+        said, says = json.loads((self.folder / "roster.json").read_text()), ask("roster", "show", "--mine", mine)
+        self.assertLessEqual(said.pop("rules").items(), says["rules"].items())
+        self.assertEqual({key: says[key] for key in said}, said)
+        text("roster", "spare", "--mine", mine, "--out", spare)
+        (mine / "authority.key").unlink()
+        text("roster", "recover", "--mine", mine, "--spare", spare)
+        text("roster", "place", "--mine", mine, "n2", "face")
+        refusal = second_verifier(self.folder, "verifier", "bundle/excerpt", "--roster", "mine/roster")
+        self.assertIn("from another mine", refusal.stdout, "it must get as far as the records")

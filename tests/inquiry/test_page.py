@@ -7,10 +7,9 @@ from collections.abc import Callable
 from typing import Any
 
 from browser import Browser
-from case import BLAST, Case
-from mine import text
+from case import BLAST, HERE, PAGE_DATA, Case
+from mine import BUILD, ask, run, text
 
-DATA = re.compile(r'(?<=<script id="data" type="application/json">)[^<]*')
 ROWS = "return [...document.querySelectorAll('tr.row')].map((row) => row.innerText)"
 
 
@@ -22,11 +21,14 @@ class Page(Case):
     def show(self, *words: object, change: Callable[[Any], None] = lambda data: None) -> list[dict[str, str]]:
         page = self.place("page.html")
         rows = self.timeline(self.archive, *words, "--html", page)
-        data = json.loads(DATA.findall(page.read_text())[0])
+        data = json.loads(PAGE_DATA.findall(page.read_text())[0])
         change(data)
-        page.write_text(DATA.sub(lambda _: json.dumps(data).replace("<", "\\u003c"), page.read_text()))
+        page.write_text(PAGE_DATA.sub(lambda _: json.dumps(data).replace("<", "\\u003c"), page.read_text()))
         self.browser.open(page.as_uri())
         return rows
+
+    def numbers(self) -> set[int]:
+        return {int(row.split()[0].replace(",", "")) for row in self.browser.run(ROWS)}
 
     def tearDown(self) -> None:
         self.assertEqual(self.browser.errors(), [])
@@ -45,15 +47,76 @@ class Page(Case):
         self.assertIn("In doubt (flagged): its device was accused of a faulty clock", self.browser.text("tr.caution"))
         self.assertRegex(self.browser.text("tr.axis .plot"), r"^.*0 \+[\d.]+ .?s")
 
+    def test_it_names_the_first_of_each_device(self) -> None:
+        rows = [row for row in self.show() if row["time"] and row["in_doubt"] == "0"]
+        for device in {row["device"] for row in rows}:
+            self.browser.click(f"#device option[value='{device}']")
+            own = {row["row"]: row["id"] for row in rows if row["device"] == device}
+            [first] = re.findall(r"the first was row (\d+) ", self.browser.text("#first"))
+            for rival in {min(own, key=int), max(own, key=int)} - {first}:
+                self.assertEqual(ask("compare", own[first], own[rival], "--archive", self.archive)["order"], "before")
+
+    def test_it_names_the_pairs_that_cannot_be_ordered_and_shows_only_what_is_asked_for(self) -> None:
+        rows = self.show(*BLAST)
+        close = [int(row["row"]) for row in rows if row["against_previous"] == "cannot tell" and row["basis"]]
+        self.assertIn(f"{close[0] - 1} and {close[0]}", self.browser.text("#unordered"))
+        self.assertRegex(self.browser.text(f"#row{close[0]}"), rf"Cannot be ordered against rows? .*{close[0] - 1}\.")
+        self.browser.click("#only option[value=unordered]")
+        self.assertLessEqual({*close, *(number - 1 for number in close)}, self.numbers())
+        self.assertLess(len(self.numbers()), len(rows))
+        self.browser.click("#only option[value=doubt]")
+        self.assertEqual(self.numbers(), {int(row["row"]) for row in rows if row["in_doubt"] == "1"})
+
+    def test_an_order_between_ranges_that_overlap_shows_the_ranges_that_it_rests_on(self) -> None:
+        scenario, mine, self.archive = map(self.place, ("toml", "mine", "archive"))
+        scenario.write_text(f'duration_s = 200\nsettle_s = 90\nlayout = "{HERE / "drive.csv"}"\n'
+                            'event = [{at_s = 100, do = "cut", where = ["drive@315"]}, {at_s = 190, do = "burst", '
+                            'where = "drive@300", radius_m = 300, stamps_each = 3, within_s = 0.02}]')
+        run(BUILD / "bin/meshtime-lab", "sim", scenario, "--keep-disks", "--threads", 2, "--out", mine)
+        text("collect", self.archive, mine / "devices", "--roster", mine / "roster")
+        rows = self.show("--from", "2027-01-15T08:02:32Z", "--to", "08:02:35Z")
+        pairs = [(above, row) for above, row in zip(rows, rows[1:]) if row["against_previous"] == "after"
+                 and int(row["earliest_ns"] or 2**63) < int(above["latest_ns"] or 0) and row["basis"] == "group"]
+        self.assertTrue(pairs)
+        for above, row in pairs:
+            self.assertIn("by their group's clock", self.browser.text(f"#row{row['row']} .order"))
+            (start, half), (later, its_half) = (
+                map(float, re.findall(r":([\d.]+) ± ([\d.]+) µs, group", self.browser.text(f"#row{each['row']}"))[0])
+                for each in (above, row))
+            self.assertLess(start * 1e6 + half - 2, later * 1e6 - its_half + 2)
+
+    def test_jump_takes_the_times_that_are_printed_and_back_keeps_the_filter(self) -> None:
+        row = self.show("--zone", "+10:00")[400]
+        self.browser.type("#time", row["time"])
+        self.browser.click("#jump")
+        printed = self.browser.text(f"#row{row['row']} .time")
+        for typed in (printed, printed.split(" 2027")[0], f"{row['time']}+10:00",
+                      row["time"].replace("T18", "T08") + "Z"):
+            self.browser.click("#earlier")
+            self.browser.type("#time", typed)
+            self.browser.click("#jump")
+            self.assertEqual(self.browser.text(".found td"), row["row"], typed)
+        self.browser.click(f"#device option[value='{row['device']}']")
+        shown = self.numbers()
+        self.browser.open("about:blank")
+        for step in ("/back", "/refresh"):
+            self.browser.call(step, {})
+            self.assertEqual(self.numbers(), shown)
+            self.assertEqual(self.browser.run("return document.querySelector('#device').value"), row["device"])
+
     def test_a_hundred_thousand_events_are_filtered_and_searched_a_screenful_at_a_time(self) -> None:
         def swell(data: Any) -> None:
-            sample = next(row for row in data["rows"] if row[2])
-            data["rows"] = [[sample[0], "<b>gas</b> alarm" if number % 1000 == 7 else "",
-                             f"2027-01-15T09:{number // 6000:02}:{number % 6000 / 100:012.9f}", *sample[3:9],
-                             number, number, *sample[11:]] for number in range(100_000)]
+            sample = next(row for row in (dict(zip(data["columns"], each)) for each in data["rows"]) if row["time"])
+            data["rows"] = [[*{**sample, "label": "<b>gas</b> alarm" if number % 1000 == 7 else "",
+                               "time": f"2027-01-15T09:{number // 6000:02}:{number % 6000 / 100:012.9f}",
+                               "surely_after_row": str(number), "after_own_row": "", "unordered_with": ""}.values()]
+                            for number in range(100_000)]
 
         self.show(*BLAST, change=swell)
         self.assertEqual(self.browser.text("#shown"), "Showing 1 to 200 of the 100,000 events.")
+        self.assertRegex(self.browser.text("#more"), "^99,800 more rows follow")
+        self.browser.click("#more")
+        self.assertEqual(self.browser.text("#shown"), "Showing 201 to 400 of the 100,000 events.")
         self.browser.type("#time", "9:10:00.5")
         self.browser.click("#jump")
         self.assertRegex(self.browser.text(".found"), "^60,051 09:10:00.500000")

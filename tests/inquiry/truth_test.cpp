@@ -158,6 +158,40 @@ TEST_F(Inquest, TheTimelineClaimsOnlyTrueOrder) {
   EXPECT_THAT(timeline_page(rows, *accident.roster, {}, {}), HasSubstr(R"("=\u003cb>\"x\"")"));
 }
 
+TEST_F(Inquest, TheTimelineClaimsEveryOrderThatCompareProvesAndNoFalseOne) {
+  const Archive archive = accident.collect(folder.path / "archive");
+  ReconcileCounts counts{};
+  reconcile(archive, archive.own_key(), 2, counts);
+  std::map<StampId, Nanos> truth;
+  std::vector<Event> events;
+  for (const lab::KnownStamp& stamp : recover(archive).stamps) {
+    truth[stamp.event.id] = stamp.true_ns;
+    if (!stamp.event.timing.in_doubt && rough_interval(stamp.event.timing.answer))
+      events.push_back(stamp.event);
+  }
+  const std::vector<TimelineRow> rows = arrange(events);
+  std::size_t exact = 0;
+  for (std::size_t at = 0; at < rows.size(); ++at) {
+    const TimelineRow& row = rows[at];
+    bool any_before = false;
+    for (std::size_t other = 0; other < rows.size(); ++other) {
+      const Order order = compare(rows[other].event.timing, row.event.timing).order;
+      any_before = any_before || order == Order::before;
+      if (other >= at) continue;
+      const auto run = std::ranges::find_if(
+          row.unordered, [&](const RowRun& each) { return each.first <= other && other <= each.last; });
+      if (run == row.unordered.end()) {
+        ASSERT_LT(truth[rows[other].event.id], truth[row.event.id]) << other << " " << at;
+      } else if (run->exact) {
+        ++exact;
+        ASSERT_EQ(order, Order::cannot_tell) << other << " " << at;
+      }
+    }
+    ASSERT_EQ(row.could_be_first(), !any_before) << at;
+  }
+  EXPECT_GT(exact, 0U);
+}
+
 TEST_F(Inquest, AnExcerptStandsAlone) {
   const lab::Recovered found = recover(accident.archive());
   const auto blast =

@@ -40,6 +40,20 @@ class Commands(FolderTest):
         self.assertGreaterEqual(int(rules["tick_ns"]), 10**9 / 32_768)
         self.assertLessEqual(rules["max_frame_bytes"], 116)
 
+    def test_init_warns_of_unrated_calendars_with_the_cure(self) -> None:
+        self.assertRegex(text("roster", "init", *self.mine), "cannot restart by itself.*roster calendar battery")
+        shutil.rmtree(self.home)
+        self.assertNotIn("calendar", text("roster", "init", "--calendar", "battery", *self.mine).replace(self.id(), ""))
+
+    def test_an_old_list_does_not_make_a_gateway_again(self) -> None:
+        self.draft(4)
+        self.roster("seal")
+        sheet = self.write("gateways.csv", f"key,name,role\n{self.key(0)},gas-0,gateway\n")
+        self.roster("enrol", "--csv", sheet)
+        self.roster("gateway", "gas-0", "--off")
+        self.assertIn("out of date", text("roster", "enrol", "--csv", sheet, *self.mine))
+        self.assertEqual(self.roster("show")["devices"][0]["role"], "fixed")
+
     def test_settings_that_cannot_work_are_refused(self) -> None:
         radio = ("init", "--preset", "radio", "--tick-ns", 63, "--fixed-delay-us", 744, "--bit-rate")
         refused = self.roster(*radio, 250_000, "--max-frame-bytes", 102, "--frames-per-s", 0.1, code=2)

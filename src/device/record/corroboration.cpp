@@ -53,6 +53,7 @@ class SecondLeast {
     least = std::min(least, value);
   }
 
+  [[nodiscard]] std::size_t witnesses() const { return said_.size(); }
   [[nodiscard]] std::optional<Nanos> value() const {
     std::vector<Nanos> values;
     for (const auto& [witness, value] : said_) values.push_back(value);
@@ -129,6 +130,7 @@ class Hearing {
     found_.bounds = {mesh_.bounds(), group_.bounds(), truth_.bounds()};
     if (const auto latest = existed_by_.value()) found_.existed_by = MeshTime{*latest};
     found_.most_backdated = overrun_.value();
+    found_.dating = overrun_.witnesses();
     return std::move(found_);
   }
 

@@ -26,6 +26,7 @@ struct Corroboration {
   std::optional<MeshTime> existed_by;
   /// The record existed at most this long after the end of each stated interval that the holders speak of.
   std::optional<Nanos> most_backdated;
+  std::size_t dating = 0;  ///< How many holders that figure is drawn from.
 
   /// One witness may be the liar, so it takes two.
   [[nodiscard]] bool refutes() const { return contradicting.size() > 1; }

@@ -58,6 +58,25 @@ std::vector<Receipt> sound_receipts(VerifiedRecord& record, std::span<const Rece
 
 }  // namespace
 
+void require_standing(const Entry& entry, const SignatureCheck& checked, std::span<const Receipt> receipts,
+                      const Roster& newest) {
+  if (!checked.revoked) return;
+  // An update with no date may have been signed at any time.
+  const Nanos signed_at = checked.revoked->end_signed.value_or(TrueTime::never()).ns;
+  std::set<DeviceId> in_time;
+  for (const Receipt& receipt : receipts) {
+    const auto& [mesh, group, truth, age] = receipt.reading;
+    const bool early = (receipt.interval && receipt.interval->latest.ns < signed_at) ||
+                       (truth && age && truth->latest.ns + *age < signed_at);
+    if (early && receipt.hash == checked.hash && judge_receipt(receipt, newest) == "")
+      in_time.insert(receipt.holder);
+  }
+  if (std::ssize(in_time) > newest.rules().tolerated_faults) return;
+  throw NotProven(
+      describe_revocation(*checked.revoked, entry.log.device) +
+      "; that reaches back to this record, and neither a seal nor its receipts place it before the update");
+}
+
 RosterPtr Verifier::roster_of(const Entry& entry) const {
   if (entry.terms.authority != newest_->authority()) {
     throw NotProven("the record names another mine's authority than the roster's");
@@ -86,7 +105,8 @@ SignatureCheck Verifier::check_signature(const Entry& entry) const {
                       entry.signature, made, made_by);
   check_terms(entry.terms, *roster);
   if (entry.seq == 0 && entry.previous != Digest{}) throw NotProven("a log's first entry links to another");
-  return {entry_hash(payload, roster->scheme()), std::move(caution)};
+  return {entry_hash(payload, roster->scheme()), std::move(caution),
+          revoked_by(*newest_, entry.log.device, made)};
 }
 
 std::vector<PartPtr> Verifier::open_parts(const Entry& entry, std::size_t index) {
@@ -120,9 +140,10 @@ std::vector<v1::WitnessClaim> Verifier::check_stamp(const Entry& entry, std::siz
   return claims;
 }
 
-VerifiedRecord Verifier::verify(ByteView record, std::span<const Receipt> receipts) {
+VerifiedRecord Verifier::verify(ByteView record, std::span<const Receipt> receipts, bool spared) {
   Record decoded = decode_record(record);
   SignatureCheck checked = check_signature(decoded.entry);
+  if (!spared) require_standing(decoded.entry, checked, receipts, *newest_);
   if (decoded.entry.stamps.empty())
     throw NotProven("this entry of a log is soundly signed, but holds no stamp");
   const std::vector<v1::WitnessClaim> claims = check_stamp(decoded.entry, decoded.index);

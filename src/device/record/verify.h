@@ -14,7 +14,13 @@ struct SignatureCheck {
   Digest hash{};  ///< The entry's.
   std::string
       caution;  ///< To show to the user, if a key was not in good standing or a receipt was set aside.
+  std::optional<KeyTerm> revoked;  ///< Set if its issuer's revocation reaches back to it.
 };
+
+/// Throws NotProven for an entry that a revocation reaches back to, unless the receipts, which are untrusted,
+/// show that neighbours held it before the revocation was signed.
+void require_standing(const Entry& entry, const SignatureCheck& checked, std::span<const Receipt> receipts,
+                      const Roster& newest);
 
 struct VerifiedRecord : Record, SignatureCheck {
   Corroboration corroboration;
@@ -30,10 +36,10 @@ class Verifier {
   explicit Verifier(RosterPtr newest) : newest_(std::move(newest)) {}
 
   /// Checks everything about the record of a stamp, and holds it against the receipts, which are untrusted.
-  /// Throws BadInput for what is no record at all.
-  VerifiedRecord verify(ByteView record, std::span<const Receipt> receipts = {});
+  /// Throws BadInput for what is no record at all. `spared`: it is known to be older than any revocation.
+  VerifiedRecord verify(ByteView record, std::span<const Receipt> receipts = {}, bool spared = false);
 
-  /// Checks an entry's terms and signature, and that its device had not been revoked by then.
+  /// Checks an entry's terms and signature. See also `require_standing`.
   [[nodiscard]] SignatureCheck check_signature(const Entry& entry) const;
   /// Checks the signatures in a stamp's evidence, and that they give exactly its answer. Returns what its
   /// witnesses claimed, of which at most one contradicts it.

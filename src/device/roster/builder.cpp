@@ -60,7 +60,7 @@ bool among(std::span<const DeviceId> devices, DeviceId device) {
 
 Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
                    const Scheme& scheme, TrueTime effective, std::uint32_t version,
-                   std::span<const DeviceId> first) {
+                   std::span<const DeviceId> first, const std::optional<PublicKey>& spare) {
   validate(rules);
   if (entries.size() > kMaxDevices)
     throw BadInput(fmt::format("a roster holds at most {} devices", kMaxDevices));
@@ -78,7 +78,7 @@ Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<c
   roster_format::write_header(
       out, {version, authority.public_key, effective, rules, devices,
             lowest_tickets(fixed, authority.public_key, scheme),
-            static_cast<std::uint32_t>(places.view().size() / roster_format::kPlaceItemBytes)});
+            static_cast<std::uint32_t>(places.view().size() / roster_format::kPlaceItemBytes), spare});
   for (const RosterEntry& entry : entries) roster_format::write_entry(out, entry);
   out.raw(places.view());
   out.raw(scheme.sign(authority, roster_format::founding_message(scheme.digest(out.view()))));
@@ -173,7 +173,7 @@ RosterPtr RosterAuthority::new_era(const Roster& roster, std::span<const DeviceI
 }
 
 Bytes RosterAuthority::call_census(const Roster& roster, std::uint64_t number) const {
-  return census_call(key_, number, roster.scheme());
+  return census_call(key_, number, roster);
 }
 
 RosterPtr RosterAuthority::rate_calendar(const Roster& roster, CalendarKind kind, Nanos tick) const {
@@ -198,11 +198,22 @@ RosterPtr RosterAuthority::set_gateways(const Roster& roster, std::span<const De
   return sign(roster, Change::gateway, items.view());
 }
 
+RosterPtr RosterAuthority::name_spare(const Roster& roster, const PublicKey& spare) const {
+  return sign(roster, Change::spare, spare);
+}
+
+RosterPtr RosterAuthority::name_successor(const Roster& roster, const PublicKey& successor) const {
+  return sign(roster, Change::successor, successor);
+}
+
 RosterPtr RosterAuthority::sign(const Roster& roster, Change change, ByteView items) const {
-  if (key_.public_key != roster.authority()) throw BadInput("that key is not this roster's authority");
+  const bool by_spare = change == Change::successor;
+  if (key_.public_key != (by_spare ? roster.spare() : roster.signer()))
+    throw BadInput(by_spare ? "that key is not this roster's spare"
+                            : "that key is not this roster's authority");
   const std::size_t each = roster_format::item_bytes(change);
   const std::size_t most = roster_format::kMaxPayloadBytes / each * each;
-  roster_format::Update update{roster.version(), roster.head(), effective_, change};
+  roster_format::Update update{roster.version(), roster.head(), effective_, change, {}, now_};
   Writer all;
   for (; !items.empty(); items = items.subspan(update.items.size())) {
     ++update.version;

@@ -13,8 +13,8 @@ namespace meshtime {
 /// it throws BadInput.
 Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
                    const Scheme& scheme = ed25519(), TrueTime effective = {},
-                   std::uint32_t version = roster_format::kFirstVersion,
-                   std::span<const DeviceId> first = {});
+                   std::uint32_t version = roster_format::kFirstVersion, std::span<const DeviceId> first = {},
+                   const std::optional<PublicKey>& spare = {});
 
 /// The voters of the next seating, one safe step nearer to those that a fresh draw among the devices `alive`
 /// would give. Absent when they are those already. If a quorum is alive, one is after the step.
@@ -42,8 +42,9 @@ struct NewKey {
 /// Each call gives the roster after a change, made in as many updates as it needs.
 class RosterAuthority {
  public:
-  /// `effective` is the time that the updates state.
-  RosterAuthority(const KeyPair& key, TrueTime effective) : key_(key), effective_(effective) {}
+  /// The updates are dated `now`. They take effect then, or at an earlier time that is given.
+  RosterAuthority(const KeyPair& key, TrueTime now, std::optional<TrueTime> effective = {})
+      : key_(key), now_(now), effective_(effective.value_or(now)) {}
 
   [[nodiscard]] RosterPtr enrol(const Roster& roster, std::span<const RosterEntry> entries) const;
   /// Gives devices a second live key.
@@ -61,11 +62,16 @@ class RosterAuthority {
   [[nodiscard]] RosterPtr place(const Roster& roster, std::span<const NewPlace> places) const;
   [[nodiscard]] RosterPtr set_gateways(const Roster& roster, std::span<const DeviceId> devices,
                                        bool gateway) const;
+  /// Replaces any spare key that there was.
+  [[nodiscard]] RosterPtr name_spare(const Roster& roster, const PublicKey& spare) const;
+  /// All that a spare key can do: from then on, only the successor signs.
+  [[nodiscard]] RosterPtr name_successor(const Roster& roster, const PublicKey& successor) const;
 
  private:
   [[nodiscard]] RosterPtr sign(const Roster& roster, roster_format::Change change, ByteView items) const;
 
   KeyPair key_;
+  TrueTime now_;
   TrueTime effective_;
 };
 

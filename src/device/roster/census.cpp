@@ -76,11 +76,11 @@ Parsed parse(ByteView body, const Roster& roster) {
 
 }  // namespace
 
-Bytes census_call(const KeyPair& authority, std::uint64_t number, const Scheme& scheme) {
+Bytes census_call(const KeyPair& signer, std::uint64_t number, const Roster& roster) {
   Writer body;
   body.byte(kCall);
   body.word(number);
-  return with_signature(std::move(body), authority.public_key, authority, scheme);
+  return with_signature(std::move(body), roster.authority(), signer, roster.scheme());
 }
 
 std::optional<DeviceId> census_answerer(ByteView answer, std::uint64_t number, const Roster& roster) {
@@ -121,7 +121,7 @@ bool Census::on_message(ByteView body, const Roster& roster, Counter now) {
   }
   const Parsed parsed = parse(body, roster);
   if (parsed.kind == kCall && parsed.number > number_ &&
-      roster.scheme().verify(roster.authority(), parsed.signed_bytes, parsed.signature)) {
+      roster.scheme().verify(roster.signer(), parsed.signed_bytes, parsed.signature)) {
     on_call(body, parsed.number, roster, now);
     return true;
   }

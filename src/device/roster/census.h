@@ -23,7 +23,7 @@ struct CensusReport {
 };
 
 /// A call, which devices follow if `number` is above that of the last one that they heard.
-Bytes census_call(const KeyPair& authority, std::uint64_t number, const Scheme& scheme);
+Bytes census_call(const KeyPair& signer, std::uint64_t number, const Roster& roster);
 /// The fixed device that signed this answer to that census, if one did.
 std::optional<DeviceId> census_answerer(ByteView answer, std::uint64_t number, const Roster& roster);
 

@@ -10,7 +10,8 @@ namespace meshtime {
 namespace {
 
 std::vector<DeviceId> take_census(TestMesh& mesh, std::uint64_t number) {
-  CensusReport report = mesh.at(0).census(census_call(mesh.mine.authority, number, ed25519()), mesh.now);
+  CensusReport report =
+      mesh.at(0).census(census_call(mesh.mine.authority, number, *mesh.mine.roster), mesh.now);
   for (; !report.finished; report = mesh.at(0).census({}, mesh.now)) mesh.run(kSecond);
   std::vector<DeviceId> alive;
   for (const Bytes& answer : report.answers)
@@ -41,8 +42,8 @@ TEST(Census, TakesNoOldOrForeignCallAndNoAnswerToOne) {
   TestMesh mesh(3, 2, 0);
   EXPECT_THAT(take_census(mesh, 5), testing::UnorderedElementsAre(0, 1, 2));
   const CensusReport old = mesh.at(0).census({}, mesh.now);
-  EXPECT_THROW(mesh.at(0).census(census_call(mesh.mine.authority, 4, ed25519()), mesh.now), BadInput);
-  EXPECT_THROW(mesh.at(0).census(census_call(test_key(1), 6, ed25519()), mesh.now), BadInput);
+  EXPECT_THROW(mesh.at(0).census(census_call(mesh.mine.authority, 4, *mesh.mine.roster), mesh.now), BadInput);
+  EXPECT_THROW(mesh.at(0).census(census_call(test_key(1), 6, *mesh.mine.roster), mesh.now), BadInput);
 
   mesh.cut_before = 2;
   EXPECT_THAT(take_census(mesh, 6), testing::UnorderedElementsAre(0, 1));

@@ -26,6 +26,9 @@ constexpr std::array kRatings{
 
 /// What needs no further ratings keeps the format that every release reads.
 constexpr std::uint8_t kPlainFormat = 2;
+constexpr std::uint8_t kRatedFormat = 3;
+/// From this format on, an update says when it was signed.
+constexpr std::uint8_t kDatedFormat = 3;
 
 /// A later rating goes at the end, and a list that stops short leaves the rest at their defaults.
 using FurtherRatings = std::array<std::int64_t, 4>;
@@ -89,15 +92,18 @@ std::size_t item_bytes(Change change) {
       return kPlaceItemBytes;
     case Change::gateway:
       return sizeof(DeviceId) + 1;
+    case Change::spare:
+    case Change::successor:
+      return sizeof(PublicKey);
   }
   return 0;
 }
 
 void write_header(Writer& out, const Header& header) {
   const FurtherRatings further = further_of(header.rules.ratings);
-  const bool plain = further == further_of({});
+  const bool plain = further == further_of({}) && !header.spare;
   out.raw(kFoundingMagic);
-  out.byte(plain ? kPlainFormat : kFormat);
+  out.byte(plain ? kPlainFormat : header.spare ? kFormat : kRatedFormat);
   out.word(header.version);
   out.raw(header.authority);
   write_signed(out, header.effective.ns);
@@ -110,6 +116,7 @@ void write_header(Writer& out, const Header& header) {
     out.byte(static_cast<std::uint8_t>(further.size()));
     for (const std::int64_t rating : further) write_signed(out, rating);
   }
+  if (header.spare) out.raw(*header.spare);
   out.word(header.devices);
   out.byte(static_cast<std::uint8_t>(header.voters.size()));
   for (const DeviceId voter : header.voters) out.word(voter);
@@ -129,6 +136,7 @@ Header read_header(Reader& in) {
     header.places = in.word<std::uint32_t>();
   }
   if (format > kPlainFormat) read_further(in, header.rules.ratings);
+  if (format > kRatedFormat) header.spare = in.array<sizeof(PublicKey)>();
   header.devices = in.word<std::uint32_t>();
   header.voters.resize(in.byte());
   for (DeviceId& voter : header.voters) voter = in.word<DeviceId>();
@@ -194,27 +202,30 @@ std::string read_place(ByteView item) { return read_text(item.subspan(sizeof(Dev
 
 void write_update(Writer& out, const Update& update) {
   out.raw(kUpdateMagic);
-  out.byte(kPlainFormat);
+  out.byte(update.signed_at ? kDatedFormat : kPlainFormat);
   out.word(update.version);
   out.raw(update.previous);
   write_signed(out, update.effective.ns);
+  if (update.signed_at) write_signed(out, update.signed_at->ns);
   out.byte(static_cast<std::uint8_t>(update.change));
   out.word(static_cast<std::uint16_t>(update.items.size()));
   out.raw(update.items);
 }
 
 Update read_update(Reader& in) {
-  expect_start(in, kUpdateMagic, "roster update");
+  const std::uint8_t format = expect_start(in, kUpdateMagic, "roster update");
   Update update;
   update.version = in.word<std::uint32_t>();
   update.previous = in.array<sizeof(Digest)>();
   update.effective = {read_signed(in)};
+  if (format >= kDatedFormat) update.signed_at = {read_signed(in)};
   update.change = static_cast<Change>(in.byte());
   update.items = in.raw(in.word<std::uint16_t>());
   if (in.rest().size() < sizeof(Signature)) throw BadInput("a roster update is cut short");
   const std::size_t each = item_bytes(update.change);
   const std::size_t size = update.items.size();
-  if (each == 0 || size == 0 || size > kMaxPayloadBytes || size % each != 0) {
+  const std::size_t most = update.change >= Change::spare ? each : kMaxPayloadBytes;
+  if (each == 0 || size == 0 || size > most || size % each != 0) {
     throw BadInput(fmt::format("roster update {} is malformed", update.version));
   }
   return update;

@@ -6,8 +6,8 @@
 
 namespace meshtime::roster_format {
 
-/// A founding list of format 1 has no calendar and no places, and one of format 2 no further ratings.
-inline constexpr std::uint8_t kFormat = 3;
+/// A founding list gains a calendar and places in format 2, further ratings in 3, and a spare key in 4.
+inline constexpr std::uint8_t kFormat = 4;
 inline constexpr std::size_t kEntryBytes = 64;
 inline constexpr std::size_t kPlaceItemBytes = sizeof(DeviceId) + kMaxPlaceBytes;
 inline constexpr std::size_t kMaxPayloadBytes = 768;  ///< Keeps an update within a frame of 1,024 bytes.
@@ -26,6 +26,7 @@ struct Header {
   std::uint32_t devices = 0;
   std::vector<DeviceId> voters;
   std::uint32_t places = 0;  ///< How many items with a place follow the entries, in order of device.
+  std::optional<PublicKey> spare;
 };
 
 enum class Change : std::uint8_t {
@@ -38,6 +39,8 @@ enum class Change : std::uint8_t {
   calendar,
   place,
   gateway,
+  spare,
+  successor,  ///< The only change that the spare key signs.
 };
 
 struct Update {
@@ -45,7 +48,8 @@ struct Update {
   Digest previous{};
   TrueTime effective;
   Change change = Change::enrol;
-  ByteView items;  ///< A whole number of items, each of `item_bytes(change)`.
+  ByteView items;                     ///< A whole number of items, each of `item_bytes(change)`.
+  std::optional<TrueTime> signed_at;  ///< Absent before format 3.
 };
 
 /// 0 for a value that is no change.

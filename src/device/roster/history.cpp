@@ -42,7 +42,9 @@ RosterHistory::RosterHistory(ByteView file, std::shared_ptr<const void> owner, c
                        roster_format::any_anchor(entries),
                        header_.rules,
                        {0, header_.effective},
-                       head});
+                       head,
+                       header_.authority,
+                       header_.spare});
   for (std::uint32_t index = 0; index < header_.places; ++index) {
     require_enrolled(placed_device(index));
     if (index > 0 && placed_device(index) <= placed_device(index - 1))
@@ -64,8 +66,12 @@ void RosterHistory::append(ByteView updates, std::shared_ptr<const void> owner) 
       throw BadInput(fmt::format("roster update {} does not follow from this roster's version {}",
                                  update.version, newest()));
     }
-    // Each update holds the digest of the one before, so the last signature answers for them all.
-    if (in.rest().empty() && !scheme_->verify(header_.authority, body, signature)) {
+    // Each update holds the digest of the one before, so a signature answers for all since the keys last
+    // changed.
+    const Version& last = versions_.back();
+    const auto key = update.change == Change::successor ? last.spare : last.signer;
+    if ((in.rest().empty() || update.change >= Change::spare) &&
+        !(key && scheme_->verify(*key, body, signature))) {
       throw BadInput(fmt::format("roster update {} is not signed by the mine's authority", update.version));
     }
     apply(update, consumed(start, in));
@@ -101,6 +107,10 @@ void RosterHistory::apply(const roster_format::Update& update, ByteView section)
       roster_format::read_calendar(in, next.rules);
   } else if (update.change == Change::place || update.change == Change::gateway) {
     amend(update);
+  } else if (update.change == Change::spare) {
+    next.spare = Reader(update.items).array<sizeof(PublicKey)>();
+  } else if (update.change == Change::successor) {
+    next.signer = Reader(update.items).array<sizeof(PublicKey)>();
   } else {
     change_keys(update);
   }
@@ -113,7 +123,9 @@ void RosterHistory::amend(const roster_format::Update& update) {
     require_enrolled(device);
     if (update.change == Change::gateway && item.back() > 1)
       throw BadInput(fmt::format("roster update {} is malformed", update.version));
-    amendments_.emplace(device, Amendment{update.version, update.change, item});
+    const bool earlier = update.effective < update.signed_at;
+    amendments_.emplace(device, Amendment{update.version, update.change, item,
+                                          earlier ? std::optional(update.effective) : std::nullopt});
   }
 }
 
@@ -124,7 +136,7 @@ void RosterHistory::change_keys(const roster_format::Update& update) {
     const std::vector<KeyTerm> held = keys(device, update.version);
     const bool rotating = held.size() > 1 && !held[1].ended;
     if (held.front().revoked) throw BadInput(fmt::format("device {} has been revoked", device));
-    KeyEvent event{update.version, update.change, update.effective};
+    KeyEvent event{update.version, update.change, update.effective, update.signed_at};
     if (update.change == Change::rotate) {
       if (rotating)
         throw BadInput(fmt::format("device {} still has two live keys: retire the older", device));
@@ -202,6 +214,17 @@ RosterEntry RosterHistory::entry(DeviceId device, std::uint32_t version) const {
   return found;
 }
 
+std::vector<Move> RosterHistory::moves(DeviceId device, std::uint32_t version) const {
+  std::vector<Move> found;
+  for (auto [each, end] = amendments_.equal_range(device); each != end && each->second.version <= version;
+       ++each) {
+    const Amendment& amendment = each->second;
+    if (amendment.change == Change::place && amendment.since)
+      found.push_back({amendment.version, *amendment.since, roster_format::read_place(amendment.item)});
+  }
+  return found;
+}
+
 std::vector<KeyTerm> RosterHistory::keys(DeviceId device, std::uint32_t version) const {
   std::vector<KeyTerm> held{
       {.key = roster_format::entry_key(entry_bytes(device)), .began = block_of(device).enrolled}};
@@ -213,9 +236,11 @@ std::vector<KeyTerm> RosterHistory::keys(DeviceId device, std::uint32_t version)
       held.insert(held.begin(), {.key = event.key, .began = event.effective});
     } else if (event.change == Change::retire) {
       held[1].ended = event.effective;
+      held[1].end_signed = event.signed_at;
     } else {
       for (KeyTerm& term : held) {
-        term = {term.key, std::min(term.ended.value_or(event.effective), event.effective), true, term.began};
+        term = {term.key, std::min(term.ended.value_or(event.effective), event.effective), true, term.began,
+                term.ended ? term.end_signed : event.signed_at};
       }
     }
   }

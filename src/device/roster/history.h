@@ -26,6 +26,8 @@ class RosterHistory {
     MineRules rules;
     Era era;
     Digest head{};
+    PublicKey signer{};
+    std::optional<PublicKey> spare;
   };
 
   [[nodiscard]] const roster_format::Header& header() const { return header_; }
@@ -41,6 +43,7 @@ class RosterHistory {
   /// The bytes with which a device was enrolled.
   [[nodiscard]] ByteView entry_bytes(DeviceId device) const;
   [[nodiscard]] RosterEntry entry(DeviceId device, std::uint32_t version) const;
+  [[nodiscard]] std::vector<Move> moves(DeviceId device, std::uint32_t version) const;
   /// True if any version rotates or revokes the device's key.
   [[nodiscard]] bool ever_changed(DeviceId device) const { return events_.contains(device); }
   /// Newest first.
@@ -57,11 +60,13 @@ class RosterHistory {
     std::uint32_t version = 0;
     roster_format::Change change = roster_format::Change::place;
     ByteView item;
+    std::optional<TrueTime> since;  ///< Set if it reaches back before it was signed.
   };
   struct KeyEvent {
     std::uint32_t version = 0;
     roster_format::Change change = roster_format::Change::rotate;
     TrueTime effective;
+    std::optional<TrueTime> signed_at;
     PublicKey key{};
   };
 

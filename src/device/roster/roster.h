@@ -37,6 +37,15 @@ struct KeyTerm {
   bool revoked = false;  ///< The device was revoked, as opposed to the key being retired after a rotation.
   /// The date of the update that brought the key in. Absent for a founding key.
   std::optional<TrueTime> began;
+  /// When the update that ended it was signed, if that says. A revocation may reach back before then.
+  std::optional<TrueTime> end_signed;
+};
+
+/// A change of place that the authority entered afterwards.
+struct Move {
+  std::uint32_t version = 0;
+  TrueTime since;
+  std::string place;
 };
 
 /// What a calendar clock does while its device has no power.
@@ -87,7 +96,11 @@ class Roster {
  public:
   virtual ~Roster() = default;
 
+  /// The key that founded the mine, which names it for good.
   [[nodiscard]] virtual const PublicKey& authority() const = 0;
+  /// The key that signs updates: the founding one, until the spare names a successor.
+  [[nodiscard]] virtual const PublicKey& signer() const = 0;
+  [[nodiscard]] virtual const std::optional<PublicKey>& spare() const = 0;
   [[nodiscard]] virtual std::uint32_t version() const = 0;
   [[nodiscard]] virtual const MineRules& rules() const = 0;
   /// When the roster was first sealed. No feed or calendar that reads earlier is believed.
@@ -98,6 +111,8 @@ class Roster {
   [[nodiscard]] virtual DeviceId size() const = 0;
   /// Absent for a number that is not in the roster.
   [[nodiscard]] virtual std::optional<RosterEntry> entry(DeviceId device) const = 0;
+  /// In order of version.
+  [[nodiscard]] virtual std::vector<Move> moves(DeviceId device) const = 0;
   [[nodiscard]] virtual bool has_anchors() const = 0;
 
   /// Up to `kMaxVoters` fixed devices, drawn by hash. A voter's seat is its index here.

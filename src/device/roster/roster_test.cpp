@@ -115,7 +115,9 @@ TEST(Standing, ARevokedKeyCannotHideBehindAnOldVersion) {
     return judge_signature(*newest, version, device, statement(), signed_with(device), made);
   };
   EXPECT_EQ(judge(0, 1, kNoon + 1), "");
-  EXPECT_THAT([&] { judge(2, 1, kNoon); }, ThrowsMessage<NotProven>(HasSubstr("revoked")));
+  EXPECT_TRUE(revoked_by(*newest, 2, kNoon));
+  EXPECT_FALSE(revoked_by(*newest, 2, kNoon - 1) || revoked_by(*newest, 2, std::nullopt) ||
+               revoked_by(*newest, 1, kNoon + 1));
   EXPECT_THAT(judge(2, 1, kNoon - 1), HasSubstr("backdated"));
   EXPECT_THAT(judge(2, 1, std::nullopt), HasSubstr("backdated"));
   EXPECT_THROW(judge(2, 5, kNoon - 1), NotProven);
@@ -131,7 +133,48 @@ TEST(Standing, ALaterRevocationDoesNotReachBackToARetirement) {
   const TestMine mine(6);
   const RosterPtr newest = RosterAuthority(mine.authority, kNoon + kSecond).revoke(*eventful(mine), {{1}});
   EXPECT_THAT(judge_signature(*newest, 1, 1, statement(), signed_with(1), kNoon + 1), HasSubstr("backdated"));
-  EXPECT_THROW(judge_signature(*newest, 1, 1, statement(), signed_with(1), kNoon + kSecond), NotProven);
+  EXPECT_FALSE(revoked_by(*newest, 1, kNoon + 1));
+  EXPECT_TRUE(revoked_by(*newest, 1, kNoon + kSecond));
+}
+
+TEST(Spare, OnlyNamesASuccessorWhoAloneSignsFromThenOn) {
+  const TestMine mine(6);
+  const RosterAuthority first(mine.authority, kNoon);
+  const RosterAuthority spare(test_key(70), kNoon);
+  const RosterAuthority heir(test_key(71), kNoon);
+  EXPECT_THROW((void)spare.name_successor(*mine.roster, test_key(71).public_key), BadInput);
+  const RosterPtr insured = first.name_spare(*mine.roster, test_key(70).public_key);
+  EXPECT_THROW((void)spare.revoke(*insured, {{1}}), BadInput);
+  const RosterPtr passed = spare.name_successor(*insured, test_key(71).public_key);
+  EXPECT_THROW((void)first.revoke(*passed, {{1}}), BadInput);
+  const RosterPtr newest = open_roster(roster_bytes(*heir.revoke(*passed, {{1}})));
+  EXPECT_EQ(newest->authority(), mine.authority.public_key);
+  EXPECT_EQ(newest->signer(), test_key(71).public_key);
+}
+
+TEST(Spare, AStrangerCannotNameItselfAndThenSignTheLastUpdate) {
+  const TestMine mine(6);
+  const KeyPair stranger = test_key(70);
+  const RosterPtr insured =
+      RosterAuthority(mine.authority, kNoon).name_spare(*mine.roster, test_key(71).public_key);
+  using roster_format::Change;
+  for (const auto& changes :
+       {std::vector{Change::spare, Change::successor}, {Change::successor, Change::spare}}) {
+    Writer file;
+    file.raw(roster_bytes(*insured));
+    roster_format::Update update{insured->version(), insured->head(), kNoon, {}, stranger.public_key, kNoon};
+    for (const Change change : changes) {
+      ++update.version;
+      update.change = change;
+      Writer one;
+      roster_format::write_update(one, update);
+      one.raw(ed25519().sign(stranger, one.view()));
+      update.previous = ed25519().digest(one.view());
+      file.raw(one.view());
+    }
+    EXPECT_THAT([&] { open_roster(file.take()); },
+                ThrowsMessage<BadInput>(HasSubstr("update 3 is not signed")));
+  }
 }
 
 TEST(Voters, FollowTheSizeOfTheMine) {

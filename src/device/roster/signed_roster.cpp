@@ -17,6 +17,8 @@ class SignedRoster final : public Roster {
         seats_(&history_->seats(state_.seating)) {}
 
   [[nodiscard]] const PublicKey& authority() const override { return history_->header().authority; }
+  [[nodiscard]] const PublicKey& signer() const override { return state_.signer; }
+  [[nodiscard]] const std::optional<PublicKey>& spare() const override { return state_.spare; }
   [[nodiscard]] std::uint32_t version() const override { return version_; }
   [[nodiscard]] const MineRules& rules() const override { return state_.rules; }
   [[nodiscard]] TrueTime sealed() const override { return history_->header().effective; }
@@ -36,6 +38,10 @@ class SignedRoster final : public Roster {
   [[nodiscard]] std::optional<RosterEntry> entry(DeviceId device) const override {
     if (device >= size()) return std::nullopt;
     return history_->entry(device, version_);
+  }
+
+  [[nodiscard]] std::vector<Move> moves(DeviceId device) const override {
+    return history_->moves(device, version_);
   }
 
   [[nodiscard]] bool verify(DeviceId device, ByteView message, const Signature& signature) const override {
@@ -107,12 +113,6 @@ Bytes roster_bytes(const Roster& roster) {
   Writer out;
   for (std::uint32_t version = 0; version <= roster.version(); ++version) out.raw(roster.section(version));
   return out.take();
-}
-
-TrueTime effective_time(const Roster& roster, std::uint32_t version) {
-  Reader in(roster.section(version));
-  return version <= roster_format::kFirstVersion ? roster_format::read_header(in).effective
-                                                 : roster_format::read_update(in).effective;
 }
 
 void require_authority(const Roster& roster, const PublicKey& authority) {

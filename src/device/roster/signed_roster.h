@@ -13,9 +13,6 @@ RosterPtr open_roster(Bytes file, const Scheme& scheme = ed25519());
 /// The file that holds this version and its history.
 Bytes roster_bytes(const Roster& roster);
 
-/// When the authority says that a version, which the roster holds, took effect.
-TrueTime effective_time(const Roster& roster, std::uint32_t version);
-
 /// The pin: throws NotProven unless the roster is this authority's.
 void require_authority(const Roster& roster, const PublicKey& authority);
 

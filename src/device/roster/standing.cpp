@@ -29,7 +29,8 @@ std::string judge_key_dates(const KeyTerm& term, DeviceId device, std::optional<
         "false",
         format_utc(term.began->ns), device);
   }
-  if (!term.ended || !made || *made < *term.ended) return {};
+  // An authority cannot strike out a witness by revoking it afterwards.
+  if (!term.ended || !made || made < std::max(term.ended, term.end_signed)) return {};
   return fmt::format("it is dated after {}, when the key of device {} that signed it was {}",
                      format_utc(term.ended->ns), device, term.revoked ? "revoked" : "retired");
 }
@@ -47,36 +48,41 @@ std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceI
     if (!is_live(*named, device, term.key) || !newest.scheme().verify(term.key, message, signature)) continue;
     std::string too_early = judge_key_dates(term, device, std::nullopt, made_by);
     if (!term.ended) return too_early;
-    // A revocation dates from the end of the newest key, even if this one was retired before.
-    const TrueTime ended = held.front().ended.value_or(*term.ended);
-    const bool late = made && *made >= ended;
-    const std::string since = format_utc(ended.ns);
-    if (term.revoked && late) {
-      throw NotProven(fmt::format("it is dated after {}, when device {}'s key was revoked", since, device));
-    }
     if (!too_early.empty()) return too_early;
+    // A revocation dates from the end of the newest key, even if this one was retired before.
     if (term.revoked) {
-      return fmt::format(
-          "device {}'s key was revoked from {}; whoever holds it could have backdated this, so rely on it "
-          "only "
-          "with a neighbour's receipt or an archive from before then",
-          device, since);
+      return describe_revocation(held.front(), device) +
+             (revoked_by(newest, device, made)
+                  ? "; that reaches back to this record, but a seal or its receipts place it before the "
+                    "update"
+                  : "; whoever holds it could have backdated this, so rely on it only with a neighbour's "
+                    "receipt or an archive from before then");
     }
-    if (!late) return {};
+    if (made < term.ended) return {};
     return fmt::format(
         "device {} signed with a key that was retired from {}; either it had not yet heard, or somebody else "
         "holds that key",
-        device, since);
+        device, format_utc(term.ended->ns));
   }
   throw NotProven(fmt::format("the signature is not device {}'s in roster version {}", device, version));
 }
 
-std::string judge_witness(const Roster& newest, DeviceId device, std::optional<TrueTime> made) {
+std::optional<KeyTerm> revoked_by(const Roster& newest, DeviceId device, std::optional<TrueTime> made) {
   const std::vector<KeyTerm> held = newest.keys(device);
-  if (held.empty() || !made) return {};
-  const KeyTerm& last = held.front();
-  if (!last.ended || *made < *last.ended) return {};
-  return fmt::format("it relies on device {}, which was revoked from {}", device, format_utc(last.ended->ns));
+  if (held.empty() || !held.front().revoked || made < held.front().ended) return std::nullopt;
+  return held.front();
+}
+
+std::string describe_revocation(const KeyTerm& last, DeviceId device) {
+  return fmt::format("device {}'s key was revoked from {}{}", device,
+                     format_utc(last.ended.value_or(TrueTime{}).ns),
+                     last.end_signed ? ", by an update signed at " + format_utc(last.end_signed->ns) : "");
+}
+
+std::string judge_witness(const Roster& newest, DeviceId device, std::optional<TrueTime> made) {
+  const auto last = revoked_by(newest, device, made);
+  return last ? fmt::format("it relies on device {}, but {}", device, describe_revocation(*last, device))
+              : "";
 }
 
 }  // namespace meshtime

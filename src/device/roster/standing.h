@@ -18,12 +18,19 @@ inline constexpr Nanos kKeyDateSlack = 600 * kSecond;
 /// Checks a statement that names roster `version` and dates itself no earlier than `made`. A thief can name
 /// any old version, so the key is also held against `newest`.
 ///
-/// Throws NotProven if `newest` lacks `version`, if no key that was live in it made the signature, or if the
-/// device had been revoked by `made`. Otherwise returns a caution to show, which is empty for a key in good
-/// standing, and for one that was retired after `made`. It also cautions if the key came in after `made_by`.
+/// Throws NotProven if `newest` lacks `version`, or if no key that was live in it made the signature.
+/// Otherwise returns a caution to show, which is empty for a key in good standing, and for one that was
+/// retired after `made`. It also cautions if the key came in after `made_by`. The caller must see to
+/// `revoked_by`.
 std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceId device, ByteView message,
                             const Signature& signature, std::optional<TrueTime> made,
                             std::optional<TrueTime> made_by = std::nullopt);
+
+/// The device's last key, if its revocation reaches back to `made`. What it signed then counts only if
+/// something else shows that it existed before the revocation did.
+std::optional<KeyTerm> revoked_by(const Roster& newest, DeviceId device, std::optional<TrueTime> made);
+/// As in `device 3's key was revoked from T, by an update signed at S`.
+std::string describe_revocation(const KeyTerm& last, DeviceId device);
 
 /// Why a key cannot have signed something dated from `made` to `made_by`, or empty if it can.
 std::string judge_key_dates(const KeyTerm& term, DeviceId device, std::optional<TrueTime> made,

@@ -156,6 +156,35 @@ DeviceList parse_device_list(std::string_view text) {
   return list;
 }
 
+namespace {
+
+/// A list that says what the roster once did is out of date, and must not undo a later change.
+void note_amendment(const Roster& roster, DeviceId device, const RosterEntry& listed, ListChanges& changes) {
+  const RosterEntry held = roster.entry(device).value_or(RosterEntry{});
+  bool moved = !listed.place.empty() && listed.place != held.place;
+  bool cabled = listed.gateway && !held.gateway;
+  for (std::uint32_t version = 1; version < roster.version() && (moved || cabled); ++version) {
+    const RosterEntry then = roster.at_version(version)->entry(device).value_or(RosterEntry{});
+    if (moved && then.place == listed.place) {
+      moved = false;
+      changes.stale.push_back(fmt::format(
+          "{} has moved from '{}' to '{}' and stays there; to move it back, use `meshtime roster place`",
+          describe_device(roster, device), listed.place, printable(held.place)));
+    }
+    if (cabled && then.gateway) {
+      cabled = false;
+      changes.stale.push_back(describe_device(roster, device) +
+                              " is no longer a gateway; to make it one again, use `meshtime roster gateway`");
+    }
+  }
+  if (!moved && !cabled) return;
+  RosterEntry& wanted = changes.amended[device] = held;
+  if (moved) wanted.place = listed.place;
+  if (cabled) wanted.gateway = true;
+}
+
+}  // namespace
+
 ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> listed) {
   struct Holder {
     std::string who;
@@ -176,10 +205,7 @@ ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> lis
     if (const auto [held, unused] = keys.emplace(entry.key, Holder{who}); !unused) {
       const auto& [holder, same, device] = held->second;
       if (same && !same->revoked && alike(*same, entry)) {
-        RosterEntry wanted = *same;
-        wanted.gateway = wanted.gateway || entry.gateway;
-        if (!entry.place.empty()) wanted.place = entry.place;
-        if (wanted.gateway != same->gateway || wanted.place != same->place) changes.amended[device] = wanted;
+        note_amendment(roster, device, entry, changes);
         continue;
       }
       const char* state = same && same->revoked ? ", which has been revoked" : ", with another name or role";

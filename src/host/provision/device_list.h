@@ -33,6 +33,7 @@ DeviceList parse_device_list(std::string_view text);
 struct ListChanges {
   std::vector<RosterEntry> fresh;
   std::map<DeviceId, RosterEntry> amended;  ///< Given another place, or made a gateway.
+  std::vector<std::string> stale;  ///< What the list says that the roster has since changed, for people.
 };
 
 /// What `roster` lacks. A device that it holds just as listed is skipped, so that a list can grow and be

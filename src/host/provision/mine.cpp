@@ -23,6 +23,14 @@ std::string seats_note(const Roster& roster) {
                      live_voters(roster, all));
 }
 
+KeyPair read_authority_key(const std::filesystem::path& folder) {
+  if (!exists(folder / kAuthorityKeyFile) && exists(folder / kRosterFile))
+    throw BadInput(
+        fmt::format("{} has no {}. If that is lost, run `meshtime roster recover` with the spare key",
+                    folder.string(), kAuthorityKeyFile));
+  return read_key(folder / kAuthorityKeyFile);
+}
+
 }  // namespace
 
 bool reseat_due(const Roster& roster, const std::filesystem::path& folder) {
@@ -31,26 +39,56 @@ bool reseat_due(const Roster& roster, const std::filesystem::path& folder) {
   return noted.str() != seats_note(roster) && next_voters(roster, all_devices(roster));
 }
 
-Mine Mine::create(const std::filesystem::path& folder, const MineRules& rules, TrueTime now) {
+Mine Mine::create(const std::filesystem::path& folder, const MineRules& rules, TrueTime now,
+                  const std::filesystem::path& spare) {
   require_workable(rules);
   const KeyPair key = generate_key();
-  const RosterPtr draft =
-      open_roster(build_roster(key, rules, {}, ed25519(), now, roster_format::kDraftVersion));
+  const KeyPair spare_key = generate_key();
+  const RosterPtr draft = open_roster(
+      build_roster(key, rules, {}, ed25519(), now, roster_format::kDraftVersion, {}, spare_key.public_key));
   make_folder(folder);
   if (exists(folder / kAuthorityKeyFile) || exists(folder / kRosterFile)) {
     throw BadInput(fmt::format("{} already holds a mine", folder.string()));
   }
+  write_key(spare.empty() ? folder / kSpareKeyFile : spare, spare_key);
   write_key(folder / kAuthorityKeyFile, key);
   save_roster(folder / kRosterFile, *draft);
   return Mine(folder);
 }
 
+Mine Mine::recover(const std::filesystem::path& folder, const std::filesystem::path& spare, TrueTime now) {
+  const RosterAuthority signer(read_key(spare), now);
+  {
+    const auto lock = lock_file(folder / kRosterLockFile);
+    const RosterPtr roster = load_roster(folder / kRosterFile);
+    // The key is saved first, so one that is there may be from a run that was cut short.
+    const bool kept = exists(folder / kAuthorityKeyFile);
+    const KeyPair key = kept ? read_key(folder / kAuthorityKeyFile) : generate_key();
+    for (std::uint32_t version = 1; kept && version <= roster->version(); ++version) {
+      if (roster->at_version(version)->signer() == key.public_key || roster->spare() == key.public_key)
+        throw BadInput(fmt::format("{} still holds an {}: to replace it, move it away first", folder.string(),
+                                   kAuthorityKeyFile));
+    }
+    const RosterPtr next = signer.name_successor(*roster, key.public_key);
+    if (!kept) write_key(folder / kAuthorityKeyFile, key);
+    save_roster(folder / kRosterFile, *next);
+  }
+  return Mine(folder);
+}
+
+void Mine::make_spare(const std::filesystem::path& file, TrueTime now) {
+  const KeyPair spare = generate_key();
+  write_key(file, spare);
+  if (is_draft()) return redraft(roster_->rules(), entries(), now, spare.public_key);
+  commit(authority(now).name_spare(*roster_, spare.public_key));
+}
+
 Mine::Mine(std::filesystem::path folder)
     : folder_(std::move(folder)),
-      key_(read_key(folder_ / kAuthorityKeyFile)),
+      key_(read_authority_key(folder_)),
       lock_(lock_file(folder_ / kRosterLockFile)),
       roster_(load_roster_or_draft(roster_file())) {
-  if (roster_->authority() != key_.public_key) {
+  if (roster_->signer() != key_.public_key) {
     throw BadInput(fmt::format("{} is not signed by the key beside it", roster_file().string()));
   }
 }
@@ -70,13 +108,13 @@ void Mine::seal(TrueTime now, std::span<const DeviceId> first) {
     throw BadInput("the roster has no fixed device: enrol the first ones, then seal");
   if (!first.empty() && draw_voters(*roster_, first).empty())
     throw BadInput("none of those devices is fixed");
-  commit(open_roster(
-      build_roster(key_, roster_->rules(), entries(), ed25519(), now, roster_format::kFirstVersion, first)));
+  commit(open_roster(build_roster(key_, roster_->rules(), entries(), ed25519(), now,
+                                  roster_format::kFirstVersion, first, roster_->spare())));
 }
 
-RosterAuthority Mine::authority(TrueTime effective) const {
+RosterAuthority Mine::authority(TrueTime now, std::optional<TrueTime> effective) const {
   if (is_draft()) throw BadInput("the roster is a draft: finish it with `meshtime roster seal`");
-  return {key_, effective};
+  return {key_, now, effective};
 }
 
 void Mine::commit(RosterPtr roster) {
@@ -84,7 +122,7 @@ void Mine::commit(RosterPtr roster) {
   roster_ = std::move(roster);
 }
 
-void Mine::amend(const std::map<DeviceId, RosterEntry>& wanted, TrueTime now) {
+void Mine::amend(const std::map<DeviceId, RosterEntry>& wanted, TrueTime now, std::optional<TrueTime> since) {
   std::vector<RosterEntry> all = entries();
   std::vector<NewPlace> places;
   std::array<std::vector<DeviceId>, 2> gateways;
@@ -93,13 +131,14 @@ void Mine::amend(const std::map<DeviceId, RosterEntry>& wanted, TrueTime now) {
     if (entry.gateway && held.vehicle)
       throw BadInput(
           fmt::format("{} is not fixed, so it cannot be a gateway", describe_device(*roster_, device)));
-    if (std::exchange(held.place, entry.place) != entry.place) places.push_back({device, entry.place});
+    if (std::exchange(held.place, entry.place) != entry.place || since)
+      places.push_back({device, entry.place});
     if (std::exchange(held.gateway, entry.gateway) != entry.gateway)
       gateways.at(entry.gateway ? 1 : 0).push_back(device);
   }
   if (is_draft()) return redraft(roster_->rules(), all, now);
   const RosterAuthority signer = authority(now);
-  const RosterPtr placed = signer.place(*roster_, places);
+  const RosterPtr placed = authority(now, since).place(*roster_, places);
   commit(signer.set_gateways(*signer.set_gateways(*placed, gateways[0], false), gateways[1], true));
 }
 
@@ -121,8 +160,10 @@ std::vector<RosterEntry> Mine::entries() const {
   return all;
 }
 
-void Mine::redraft(const MineRules& rules, std::span<const RosterEntry> entries, TrueTime now) {
-  commit(open_roster(build_roster(key_, rules, entries, ed25519(), now, roster_format::kDraftVersion)));
+void Mine::redraft(const MineRules& rules, std::span<const RosterEntry> entries, TrueTime now,
+                   std::optional<PublicKey> spare) {
+  commit(open_roster(build_roster(key_, rules, entries, ed25519(), now, roster_format::kDraftVersion, {},
+                                  spare ? spare : roster_->spare())));
 }
 
 }  // namespace meshtime

@@ -34,8 +34,8 @@ function joinClusters(clusters, belongs) {
 /** @param {Row[]} rows */
 function clustersOf(rows) {
   const each = rows.map((row) => {
-    const [earliest, width] = row.tight ?? ['0', 0];
-    return {rows: [row], from: BigInt(earliest), to: BigInt(earliest) + BigInt(width), narrowest: width};
+    const {from, width} = row.tight ?? {from: 0n, width: 0};
+    return {rows: [row], from, to: from + BigInt(width), narrowest: width};
   });
   const close = joinClusters(
       each, (last, next, length) => length <= LONGEST_AXIS * Math.min(last.narrowest, next.narrowest));
@@ -48,10 +48,10 @@ function clustersOf(rows) {
 class Axis {
   /** @param {Cluster} cluster */
   constructor(cluster) {
-    const [earliest, width] = cluster.rows[0].tight ?? ['0', 0];
+    const {from, width} = cluster.rows[0].tight ?? {from: 0n, width: 0};
     this.from = cluster.from;
     this.length = Math.max(10, Number(cluster.to - cluster.from));
-    const zero = Number(BigInt(earliest) - this.from) + width / 2;
+    const zero = Number(from - this.from) + width / 2;
     const power = 10 ** Math.floor(Math.log10(this.length / 4));
     const step = power * ([1, 2, 5].find((times) => this.length / (times * power) < 4) ?? 10);
     /** @type {{left: string, text: string}[]} */
@@ -81,12 +81,12 @@ class Axis {
   /** @param {Row} row */
   draw(row) {
     const plot = this.plot(false);
-    for (const [className, edges] of Object.entries({outer: row.outer, bar: row.tight})) {
-      if (!edges) continue;
-      const start = Number(BigInt(edges[0]) - this.from);
+    for (const [className, span] of Object.entries({outer: row.outer, bar: row.tight})) {
+      if (!span) continue;
+      const start = Number(span.from - this.from);
       const mark = plot.appendChild(element('i', className));
       mark.style.left = `${this.percent(start)}%`;
-      mark.style.right = `${100 - this.percent(start + edges[1])}%`;
+      mark.style.right = `${100 - this.percent(start + span.width)}%`;
     }
     return plot;
   }

@@ -26,10 +26,15 @@ function field(id) {
   return /** @type {HTMLInputElement} */ (byId(id));
 }
 
+const FILTERS = ['device', 'label', 'only'];
+const ONLY_WORDS = new Map(
+    [['doubt', ' in doubt'], ['caution', ' with a caution'], ['unordered', ' that are not fully ordered']]);
+
 function eventsWords() {
-  const [device, label] = [field('device').value, field('label').value];
+  const [device, label, only] = FILTERS.map((id) => field(id).value);
   return `${count(view.rows.length)} ${view.rows.length === 1 ? 'event' : 'events'}` +
-      (device ? ` from ${deviceName(device)}` : '') + (label ? ` with "${label}" in the label` : '');
+      (device ? ` from ${deviceName(device)}` : '') + (label ? ` with "${label}" in the label` : '') +
+      (ONLY_WORDS.get(only) ?? '');
 }
 
 /**
@@ -50,31 +55,73 @@ function show(start) {
   view.start = Math.max(0, Math.min(start, view.rows.length - 1));
   byId('shown').textContent = `Showing ${draw(view.start, ROWS_ON_SCREEN)}.`;
   field('earlier').disabled = view.start === 0;
-  field('later').disabled = view.start + ROWS_ON_SCREEN >= view.rows.length;
+  const left = view.rows.length - view.start - ROWS_ON_SCREEN;
+  field('later').disabled = left <= 0;
+  byId('more').hidden = left <= 0;
+  byId('more').textContent = `${count(left)} more ${left > 1 ? 'rows follow' : 'row follows'}: show the next`;
+  const state =
+      new URLSearchParams([...FILTERS.map((id) => [id, field(id).value]), ['start', `${view.start}`]]);
+  history.replaceState(null, '', `#${state}`);
 }
 
-function filter() {
-  const [device, label] = [field('device').value, field('label').value.toLowerCase()];
-  view.rows =
-      allRows.filter((row) => (!device || row.device === device) && row.label.toLowerCase().includes(label));
-  const unseen =
-      data.missing.length ? ' Anything that is listed above as missing may also have been earlier.' : '';
-  byId('first').textContent =
-      `This page lists ${eventsWords()}. ${firstWords(view.rows)}${view.rows.length ? unseen : ''}`;
-  show(0);
+function filter(start = 0) {
+  const [device, label, only] = FILTERS.map((id) => field(id).value.toLowerCase());
+  view.rows = allRows.filter(
+      (row) => (!device || row.device === device) && row.label.toLowerCase().includes(label) &&
+          (only !== 'doubt' || row.doubt) && (only !== 'caution' || row.cell('caution')));
+  if (only === 'unordered') view.rows = new SoundRows(view.rows).unordered();
+  const sound = new SoundRows(view.rows);
+  byId('first').textContent = `This page lists ${eventsWords()}. ${firstWords(sound)}`;
+  byId('unordered').textContent = sound.rows.length > 1 ? unorderedWords(sound) : '';
+  show(start);
+}
+
+/** The address holds the filters, so that they outlast Back and a reload. */
+function restore() {
+  const state = new URLSearchParams(location.hash.slice(1));
+  for (const id of FILTERS) field(id).value = state.get(id) ?? '';
+  filter(Number(state.get('start')) || 0);
+}
+
+/**
+ * A time as the page or the CSV prints it, in the page's zone: its date, if it has one, and the rest.
+ * @param {string} text
+ */
+function readTime(text) {
+  const OFFSET = /(Z|[+-]\d\d:\d\d)$/;
+  const dated = /\d{4}-\d\d-\d\d/.exec(text)?.[0];
+  const clock = /(\d\d?):(\d\d)(:\d\d(?:[.,]\d+)?)? ?(Z|[+-]\d\d:\d\d)?/.exec(text);
+  if (!clock) return dated ? [dated, ''] : null;
+  const [minute, rest] = [`${clock[1].padStart(2, '0')}:${clock[2]}`, (clock[3] ?? '').replace(',', '.')];
+  const known = [
+    ...view.rows.slice(view.start, view.start + ROWS_ON_SCREEN).map((row) => row.time),
+    ...data.facts.map(([, value]) => value), data.zone === 'UTC' ? 'Z' : data.zone
+  ];
+  const own = known.map((each) => OFFSET.exec(each)?.[0]).find(Boolean);
+  const day = dated ?? '2000-01-02';
+  const shift =
+      own && clock[4] ? Date.parse(`${day}T00:00${clock[4]}`) - Date.parse(`${day}T00:00${own}`) : 0;
+  const moved = new Date(Date.parse(`${day}T${minute}Z`) + shift).toJSON();
+  return moved ? [dated ? moved.slice(0, 10) : '', moved.slice(11, 16) + rest] : null;
 }
 
 function jump() {
-  const typed = /^(\d{4}-\d\d-\d\d)?[T ]?(\d\d?:\d\d(?::\d\d(?:\.\d+)?)?)?$/.exec(field('time').value.trim());
-  if (!typed || !typed[0]) {
+  const typed = readTime(field('time').value);
+  if (!typed) {
     byId('shown').textContent =
         'Type a time as this page shows them, such as 08:04:23.5 or 2027-01-15 08:04.';
     return;
   }
-  const date = typed[1] ?? (view.rows[view.start]?.time || view.rows[0]?.time || '').slice(0, 10);
-  const wanted = `${date}T${(typed[2] ?? '').replace(/^\d:/, '0$&')}`;
-  const index = view.rows.findIndex((row) => row.time >= wanted);
-  if (index < 0) {
+  const [date, clock] = typed;
+  const wanted = `${date || (view.rows[view.start]?.time || view.rows[0]?.time || '').slice(0, 10)}T${clock}`;
+  const index =
+      [
+        (/** @type {Row} */ row) => row.time.startsWith(wanted),
+        (/** @type {Row} */ row) => !date && clock.length > 8 && row.time.startsWith(clock, 11),
+        (/** @type {Row} */ row) => row.time >= wanted
+      ].map((fits) => view.rows.findIndex(fits))
+          .find((found) => found >= 0);
+  if (index === undefined) {
     byId('shown').textContent = `No event here is at or after ${wanted.replace('T', ' ')}.`;
     return;
   }
@@ -106,14 +153,19 @@ function drawHeading() {
   }
   byId('missing').append(
       ...(items.length ? items : [element('li', '', 'Nothing that the archive knows of.')]));
-  const devices = Object.keys(data.devices).map((device) => new Option(deviceName(device), device));
+  const devices = [...deviceNames.keys()].map((device) => new Option(deviceName(device), device));
   byId('device').append(...devices.sort((a, b) => a.text.localeCompare(b.text, 'en', {numeric: true})));
 }
 
 drawHeading();
-filter();
-byId('device').addEventListener('change', filter);
-byId('label').addEventListener('input', filter);
+markOverlaps();
+restore();
+addEventListener('hashchange', restore);
+for (const id of FILTERS) byId(id).addEventListener(id === 'label' ? 'input' : 'change', () => filter());
+byId('more').addEventListener('click', () => {
+  show(view.start + ROWS_ON_SCREEN);
+  byId('shown').scrollIntoView();
+});
 byId('earlier').addEventListener('click', () => show(view.start - ROWS_ON_SCREEN));
 byId('later').addEventListener('click', () => show(view.start + ROWS_ON_SCREEN));
 byId('controls').addEventListener('submit', (event) => {

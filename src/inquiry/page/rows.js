@@ -1,12 +1,9 @@
 // The timeline's data, and the words for it.
 'use strict';
 
-/** @typedef {[string, number]|null} Edges The earliest instant in nanoseconds, and the width. */
-/**
- * @typedef {[string, string, string, number, boolean, Edges, Edges, string, number, number, number,
- *     [number, number]|null, boolean, boolean, string, string, number, number|null]} Fields
- * @typedef {ReturnType<typeof toRow>} Row
- */
+/** @typedef {{from: bigint, width: number}} Span In nanoseconds. */
+/** @typedef {{first: number, last: number, exact: boolean}} Run Of rows. */
+/** @typedef {ReturnType<typeof toRow>} Row */
 
 /**
  * @param {string} id
@@ -29,42 +26,53 @@ function element(tag, className, ...children) {
 }
 
 /**
- * @param {Fields} fields
- * @param {number} index
+ * The columns are those of the CSV timeline.
+ * @type {{zone: string, facts: [string, string][], missing: string[], columns: string[], rows: string[][]}}
  */
-function toRow(fields, index) {
-  const [id, label, time, halfWidth, utc, tight, outer, group, era, afterAll, after, gap, ...rest] = fields;
-  const [noted, doubt, caution, place, witnesses, within] = rest;
-  const device = id.slice(0, id.indexOf('-'));
-  const order = {afterAll, after, gap};
-  return {
-    number: index + 1,
-    id,
-    device,
-    label,
-    time,
-    halfWidth,
-    utc,
-    tight,
-    outer,
-    group,
-    era,
-    order,
-    noted,
-    doubt,
-    caution,
-    place,
-    witnesses,
-    within
-  };
+const data = JSON.parse(byId('data').textContent ?? '');
+const columnAt = new Map(data.columns.map((name, index) => [name, index]));
+
+/** @param {string} text */
+function toRun(text) {
+  const [first, last] = text.split('..').map((number) => parseInt(number, 10));
+  return {first, last: last ?? first, exact: !text.endsWith('?')};
 }
 
 /**
- * @type {{zone: string, facts: [string, string][], missing: string[],
- *     devices: Record<string, string>, rows: Fields[]}}
+ * @param {string[]} cells
+ * @param {number} index
  */
-const data = JSON.parse(byId('data').textContent ?? '');
+function toRow(cells, index) {
+  const cell = (/** @type {string} */ name) => cells[columnAt.get(name) ?? -1];
+  const span = (/** @type {string} */ scale) => {
+    const [earliest, latest] = [cell(`${scale}earliest_ns`), cell(`${scale}latest_ns`)];
+    return earliest ? {from: BigInt(earliest), width: Number(BigInt(latest) - BigInt(earliest))} : null;
+  };
+  const [mine, ofGroup, truth] = ['', 'group_', 'true_'].map(span);
+  const outer = mine ?? truth ?? ofGroup;
+  const tight = outer && ofGroup && ofGroup.width < outer.width ? ofGroup : outer;
+  const halfWidth = Number(cell('half_width_ns'));
+  return {
+    number: index + 1,
+    cell,
+    device: cell('id').split('-')[0],
+    label: cell('label'),
+    time: cell('time'),
+    halfWidth,
+    spans: {mine, ofGroup, truth},
+    shown: [mine, truth, ofGroup].find((each) => each && Math.ceil(each.width / 2) === halfWidth) ?? null,
+    tight,
+    outer: tight === outer ? null : outer,
+    era: Number(cell('era')),
+    after: Number(cell('surely_after_row')),
+    unordered: cell('unordered_with').split(' ').filter(Boolean).map(toRun),
+    doubt: cell('in_doubt') === '1',
+    overlaps: false,
+  };
+}
+
 const allRows = data.rows.map(toRow);
+const deviceNames = new Map(allRows.map((row) => [row.device, row.cell('name')]));
 const USUAL_DELAY_NS = 5e9;
 const firstInDoubt = allRows.find((row) => row.doubt)?.number ?? Infinity;
 
@@ -75,7 +83,7 @@ function count(number) {
 
 /** @param {string} device */
 function deviceName(device) {
-  return data.devices[device] || `device ${device}`;
+  return deviceNames.get(device) || `device ${device}`;
 }
 
 /**
@@ -87,64 +95,70 @@ function duration(ns, round) {
   return `${count(round(ns / (size / 100)) / 100)} ${unit}`;
 }
 
+const BASIS_WORDS = new Map([
+  ['counter', 'their device\'s counter'], ['group', 'their group\'s clock'], ['mine-wide', 'the mine clock'],
+  ['true time', 'true time'], ['notes', 'their devices\' counters and later answers']
+]);
+
 /** @param {Row} row */
 function gapWords(row) {
-  if (!row.order.gap) return '';
-  const [least, most] = row.order.gap;
+  if (!row.cell('basis')) return '';
+  const [least, most] = [Number(row.cell('gap_least_ns')), Number(row.cell('gap_most_ns'))];
   const above = `row ${count(row.number - 1)}`;
-  if (least > 0) return `${duration(least, Math.floor)} to ${duration(most, Math.ceil)} after ${above}`;
-  if (most < 0) return `${duration(-most, Math.floor)} to ${duration(-least, Math.ceil)} before ${above}`;
-  return `From ${duration(-least, Math.ceil)} before ${above} to ${duration(most, Math.ceil)} after it`;
+  const by = `, by ${BASIS_WORDS.get(row.cell('basis'))}` +
+      (row.cell('order_witnessed') === '1' ? '. Witnesses bear out that order.' : '.');
+  if (least > 0) return `${duration(least, Math.floor)} to ${duration(most, Math.ceil)} after ${above}${by}`;
+  if (most < 0)
+    return `${duration(-most, Math.floor)} to ${duration(-least, Math.ceil)} before ${above}${by}`;
+  return `From ${duration(-least, Math.ceil)} before ${above} to ${duration(most, Math.ceil)} after it${by}`;
+}
+
+/** @param {Run[]} runs */
+function runWords(runs) {
+  const each = runs.map(({first, last}) => count(first) + (last > first ? ` to ${count(last)}` : ''));
+  return `${runs.length > 1 || runs[0].last > runs[0].first ? 'rows' : 'row'} ${each.join(', ')}`;
 }
 
 /** @param {Row} row */
 function orderWords(row) {
-  const {afterAll, after} = row.order;
   if (row.doubt) return 'None: its time is in doubt.';
-  if (!after) return row.time ? 'Could have been the first.' : 'None against other devices: it has no time.';
-  if (!afterAll) return `After row ${count(after)}. It may have come before other rows above.`;
-  const all = afterAll === 1 ? 'row 1' :
-      afterAll === 2         ? 'rows 1 and 2' :
-                               `all of rows 1 to ${count(afterAll)}`;
-  const but = firstInDoubt < afterAll ? ', except any in doubt' : '';
-  return `After ${all}${but}${after > afterAll ? `, and after row ${count(after)}` : ''}.`;
+  if (!row.time)
+    return row.after ? `After row ${count(row.after)}. It has no time.` : 'None: it has no time.';
+  const [exact, rough] = [true, false].map((wanted) => row.unordered.filter((run) => run.exact === wanted));
+  const others = `After ${row.unordered.length ? 'all other' : 'all'} rows above` +
+      (firstInDoubt < row.number ? ', except any in doubt.' : '.');
+  return [
+    exact.length ? `Cannot be ordered against ${runWords(exact)}.` : '',
+    rough.length ? `Not shown to be after ${runWords(rough)}.` : '',
+    !row.after                 ? 'Could have been the first.' :
+        row.after > row.number ? `After row ${count(row.after)}.` :
+                                 others
+  ].filter(Boolean)
+      .join(' ');
+}
+
+/**
+ * What is left of its order against the rows below, if its device lied.
+ * @param {Row} row
+ */
+function trustWords(row) {
+  const held = Number(row.cell('witnessed_before_row'));
+  if (row.doubt || !row.time || row.number === allRows.length) return '';
+  if (!held) return 'That it came before the rows below is its device\'s word.';
+  const word = held > row.number + 1 ? ' That it came before nearer rows is its device\'s word.' : '';
+  return `Witnesses held its record before row ${count(held)}.${word}`;
 }
 
 /** @param {Row} row */
 function witnessWords(row) {
-  const who = row.witnesses ? `${row.witnesses} ${row.witnesses > 1 ? 'witnesses' : 'witness only'}` :
-                              'Its own device\'s word';
-  return row.within === null ? who : `${who}; seen within ${duration(row.within, Math.ceil)}`;
+  const [witnesses, within] = [Number(row.cell('witnesses')), row.cell('witnessed_within_ns')];
+  const who =
+      witnesses ? `${witnesses} ${witnesses > 1 ? 'witnesses' : 'witness only'}` : 'Its own device\'s word';
+  return within ? `${who}; seen within ${duration(Number(within), Math.ceil)}` : who;
 }
 
 /** @param {Row} row */
 function isWeaklyWitnessed(row) {
-  return row.witnesses < 2 || row.within === null || row.within > USUAL_DELAY_NS;
-}
-
-/**
- * Which of some rows could have been the first of them.
- * @param {Row[]} rows
- */
-function firstWords(rows) {
-  const sound = rows.filter((row) => !row.doubt && row.time);
-  const numbers = new Set(sound.map((row) => row.number));
-  const firsts = sound.filter(({order}) => order.afterAll < sound[0].number && !numbers.has(order.after));
-  if (!sound.length) return rows.length ? 'None of them has a time that can be relied on.' : '';
-  const name = (/** @type {Row} */ row) =>
-      `row ${count(row.number)} (${row.label ? `"${row.label}", ` : ''}${deviceName(row.device)})`;
-  const unplaced = rows.length - sound.length;
-  const named = firsts.slice(0, 12).map(name).join(', ') + (firsts.length > 12 ? ', and others' : '');
-  return [
-    unplaced ? `Of the ${count(sound.length)} with a time that can be relied on,` : 'Of these,',
-    firsts.length === 1 ?
-        `the first was ${named}.` :
-        `the first was one of these ${count(firsts.length)}, and the records cannot tell which: ${named}.`,
-    firsts.some(isWeaklyWitnessed) ?
-        'That rests partly on one device\'s word: see the witnesses on those rows.' :
-        '',
-    unplaced ? `Any event that is in doubt or has no time may have been earlier (${count(unplaced)} here).` :
-               ''
-  ].filter(Boolean)
-      .join(' ');
+  return Number(row.cell('witnesses')) < 2 ||
+      Number(row.cell('witnessed_within_ns') || Infinity) > USUAL_DELAY_NS;
 }

@@ -3,22 +3,69 @@
 
 /** @type {Map<string, number>} */
 const groupNumbers = new Map();
-for (const {group} of allRows) {
+for (const group of allRows.map((row) => row.cell('group'))) {
   if (group && !groupNumbers.has(group)) groupNumbers.set(group, groupNumbers.size + 1);
 }
 
-/** @param {Row} row */
+/** Marks each row whose range, as it is printed, overlaps another's. */
+function markOverlaps() {
+  const printed = allRows.flatMap((row) => {
+    if (!row.shown || row.doubt) return [];
+    const rounding = BigInt(2000 + Math.ceil(row.halfWidth / 100));
+    return [{row, from: row.shown.from - rounding, to: row.shown.from + BigInt(row.shown.width) + rounding}];
+  });
+  printed.sort((a, b) => Number(a.from - b.from));
+  let longest = printed[0];
+  for (const next of printed.slice(1)) {
+    if (next.from <= longest.to) next.row.overlaps = longest.row.overlaps = true;
+    if (next.to > longest.to) longest = next;
+  }
+}
+
+/**
+ * To the microsecond. The digits that are left off are added to the range.
+ * @param {Row} row
+ * @param {Span} span
+ */
+function rangeWords(row, span) {
+  const middle = (/** @type {Span} */ each) => each.from + BigInt(Math.floor(each.width / 2));
+  const nanos = BigInt(row.time.slice(20, 29)) + middle(span) - middle(row.shown ?? span);
+  const fraction = (nanos % 1000000000n + 1000000000n) % 1000000000n;
+  const seconds = Number((nanos - fraction) / 1000000000n);
+  const whole = seconds ?
+      new Date(Date.parse(`${row.time.slice(0, 17)}00Z`) + 1000 * (Number(row.time.slice(17, 19)) + seconds))
+          .toISOString() :
+      row.time;
+  const within = duration(Math.ceil(span.width / 2) + Number(fraction % 1000n), Math.ceil);
+  return [
+    `${whole.slice(11, 19)}.${String(fraction / 1000n).padStart(6, '0')}`,
+    ` ±\u00a0${within.replace(' ', '\u00a0')}`
+  ];
+}
+
+/**
+ * Where printed ranges overlap, an order may rest on the row's other ranges, so those are shown too.
+ * @param {Row} row
+ */
 function timeCell(row) {
-  if (!row.time) return element('td', 'time', 'No time is known');
-  const clock = row.group && !row.outer ? 'its group\'s clock' : 'mine clock';
-  const scale = row.doubt ? 'as claimed' : row.utc ? data.zone : `${clock}, not UTC`;
+  if (!row.shown) return element('td', 'time', 'No time is known');
+  const {mine, ofGroup, truth} = row.spans;
+  const clocks = new Map([
+    [mine, 'mine clock'], [truth, 'true time'],
+    [ofGroup, `group ${groupNumbers.get(row.cell('group'))}'s clock`]
+  ]);
+  const utc = /(Z|[+-]\d\d:\d\d)$/.test(row.time);
+  const scale = row.doubt ? 'as claimed' : utc ? data.zone : `${clocks.get(row.shown)}, not UTC`;
   const date = `${row.time.slice(0, 10)}, ${scale}${row.era ? `, era ${row.era}` : ''}`;
-  // The digits that are left off are added to the range.
-  const within = ` ± ${duration(row.halfWidth + Number(row.time.slice(26, 29)), Math.ceil)}`.replace(
-      /(?!^) /g, '\u00a0');
+  const [time, within] = rangeWords(row, row.shown);
+  const others = [...clocks].flatMap(
+      ([span, clock]) =>
+          row.overlaps && span && (span.from !== row.shown?.from || span.width !== row.shown.width) ?
+          [element('small', 'other', ...rangeWords(row, span), `, ${clock}`)] :
+          []);
   return element(
-      'td', 'time', element('b', '', row.time.slice(11, 26)), within,
-      element('small', '', date + (row.noted ? ', narrowed later' : '')));
+      'td', 'time', element('b', '', time), within,
+      element('small', '', date + (row.cell('reconciled') === '1' ? ', narrowed later' : '')), ...others);
 }
 
 /**
@@ -26,21 +73,24 @@ function timeCell(row) {
  * @param {Axis|null} axis
  */
 function drawRow(row, axis) {
-  const group = row.group && groupNumbers.size > 1 ?
-      [element('small', '', `group ${groupNumbers.get(row.group)}`)] :
+  const group = row.tight && row.tight === row.spans.ofGroup && groupNumbers.size > 1 ?
+      [element('small', '', `group ${groupNumbers.get(row.cell('group'))}`)] :
       [];
   const line = element(
       'tr', row.doubt ? 'row doubt' : 'row', element('td', '', count(row.number)), timeCell(row),
       element(
-          'td', 'event', row.label ? element('bdi', '', row.label) : 'No label', element('small', '', row.id),
+          'td', 'event', row.label ? element('bdi', '', row.label) : 'No label',
+          element('small', '', row.cell('id')),
           element('small', isWeaklyWitnessed(row) ? 'weak' : '', witnessWords(row))),
-      element('td', 'device', deviceName(row.device), element('small', '', row.place), ...group),
-      element('td', 'order', orderWords(row), element('small', '', gapWords(row))),
+      element('td', 'device', deviceName(row.device), element('small', '', row.cell('place')), ...group),
+      element(
+          'td', 'order', orderWords(row), element('small', '', gapWords(row)),
+          element('small', '', trustWords(row))),
       element('td', 'chart', axis?.draw(row) ?? ''));
   line.id = `row${row.number}`;
-  if (!row.caution) return [line];
+  if (!row.cell('caution')) return [line];
   // A caution starts with the audit's name for the finding.
-  const [, kind, why] = /^(?:([a-z ]+): )?(.*)$/s.exec(row.caution) ?? [];
+  const [, kind, why] = /^(?:([a-z ]+): )?(.*)$/s.exec(row.cell('caution')) ?? [];
   const title = `${row.doubt ? 'In doubt' : 'Caution'}${kind ? ` (${kind})` : ''}: `;
   const caution = element('td', '', element('b', '', title), `${why}.`);
   caution.setAttribute('colspan', '6');

@@ -1,0 +1,24 @@
+# Checking a bundle by making it again
+
+## Problem
+
+The bundle's verifier checked that each claim followed from the records. So any weaker claim passed, and so did any text that was no claim:
+`could_be_first`, `basis`, a caution's words, the list of losses, the audit and the countersignature's date could all be edited.
+The bundle also left notes out, so that it needed nobody's word. Over the first seconds of `examples/accident.toml` it listed 4 events where the
+timeline listed 15, and named one as first that was 3.3 s too late.
+
+## Options
+
+| design | result |
+| --- | --- |
+| one more check for each edit that was found | the next column would be unchecked again |
+| mark those parts as unchecked | honest, but a caution is the part that a forger most wants to change |
+| work everything out again, and compare texts (chosen) | A test changes each of the 35 columns in turn, in the CSV and the page together, and all are refused. A new column fails until the verifier knows it |
+
+The price is that the verifier must round, sort, give up and word things exactly as the C++ does, and must apply notes, which means reading trails.
+The page's rows became the CSV's own cells, which removed a second format. 964 events take 1.7 s to check, or 2.5 s with notes.
+
+Exact text depends on the writer's list of leap seconds, so the page states where that list ended.
+
+What cannot be worked out from an excerpt is listed on the cover. A note can still be withheld, as no root covers it. Its stamps are then counted as
+having no time, and the verdict says that they may have come first.

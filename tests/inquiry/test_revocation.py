@@ -1,0 +1,68 @@
+"""An authority that is itself under inquiry revokes devices, and dates that before their stamps."""
+
+import json
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+from case import change_store, check_bundle, rows_of
+from mine import SOURCE, MineTest, ask, text
+
+
+def second_verdicts(path: Path, roster: Path) -> list[bool]:
+    done = subprocess.run(["/usr/bin/python3", "-B", "-m", "verifier", path, "--roster", roster], cwd=SOURCE,
+                          capture_output=True, check=False)
+    return [json.loads(line)["verified"] for line in done.stdout.splitlines()]
+
+
+class Revocation(MineTest):
+    def stamp(self, name: str) -> Path:
+        text("--device", self.device, "stamp", self.write(name), "--out", self.folder / f"{name}.record")
+        return self.folder / f"{name}.record"
+
+    def assert_kept(self, archive: Path, record: Path) -> None:
+        said = ask("verify", record, "--archive", archive)
+        self.assertRegex(said["caution"], r"revoked from 2025-.*, by an update signed at 20.*place it before")
+        self.assertEqual(ask("audit", archive)["faults"], 0)
+        bundle = archive.with_suffix(".bundle")
+        text("bundle", archive, "--out", bundle)
+        self.assertEqual([(row["id"], row["caution"]) for row in rows_of(bundle / "timeline.csv")],
+                         [(said["id"], said["caution"])])
+        self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
+        for path in (archive, bundle / "excerpt"):
+            self.assertEqual(second_verdicts(path, self.mine.roster), [True])
+        text("export", archive, said["id"], "--out", archive.with_suffix(".record"))
+
+    def test_only_what_nothing_places_before_the_update_is_void(self) -> None:
+        mine, collector, roster = self.mine.roster.parent, self.folder / "collector", self.mine.roster
+        text("roster", "enrol", ask("roster", "keygen", "--device", collector)["key"], "--role", "collector",
+             "--mine", mine)
+        for device in self.mine.devices:
+            text("roster", "install", roster, "--device", device)
+        shot = self.stamp("shot")
+        witnessed, bare, sealed, late = (self.folder / name for name in ("witnessed", "bare", "sealed", "late"))
+        text("collect", witnessed, *self.mine.devices, "--key", collector, "--roster", roster)
+        shutil.copytree(witnessed, bare)
+        change_store(bare / "logs/0/store.db", "DELETE FROM item WHERE hex(key) LIKE ?", "45" + "_" * 36 + "02%")
+        text("seal", shutil.copytree(bare, sealed))
+        alone = Path(shutil.copy(shot, self.folder / "alone.record"))
+        time.sleep(3)  # The mine's clock may be a second or two from this host's.
+        text("roster", "revoke", "post-0", "post-1", "post-2", "--effective", "2025-06-01", "--mine", mine,
+             "--new-era", "--alive", "post-3")
+        update = ask("roster", "show", roster)["history"][-2]
+        self.assertGreater(int(update["signed_ns"]), int(update["effective_ns"]) + 10**15)
+
+        text("collect", late, witnessed, "--roster", roster)
+        for archive in (witnessed, bare, sealed):
+            shutil.copy(roster, archive / "roster")
+        for archive in (witnessed, late, sealed):
+            self.assert_kept(archive, alone)
+        self.assertIn("WITH A CAUTION", text("verify", shot, "--roster", roster))
+        self.assertEqual(second_verdicts(shot, roster), [True])
+
+        text("seal", bare)
+        time.sleep(3)
+        for void, source in ((alone, ()), (alone, ("--archive", bare)), (self.stamp("after"), ())):
+            self.assertIn("neither a seal nor its receipts", text("verify", void, "--roster", roster, *source, code=1))
+            self.assertEqual(second_verdicts(bare if source else void, roster), [False])

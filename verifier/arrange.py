@@ -1,0 +1,111 @@
+"""Puts events in the order of a timeline's rows, and works out what each row claims."""
+
+import bisect
+import itertools
+from typing import NamedTuple
+
+from .events import Event
+from .order import AFTER, BEFORE, CANNOT_TELL, compare, witnessed
+from .roster import Terms
+
+NEARBY, MOST_STEPS, MOST_RUNS = 64, 256, 16
+NEVER = 2**63 - 1
+
+
+class Run(NamedTuple):
+    first: int
+    last: int
+    exact: bool = True
+
+
+def _likeliest(event: Event) -> int:
+    outer, group = event.answer.rough, event.answer.group_interval
+    if not outer:
+        return NEVER
+    tight = group if group and group.latest - group.earliest < outer.latest - outer.earliest else outer
+    return min(max(sum(tight) // 2, outer.earliest), outer.latest)
+
+
+def in_order(events: list[Event], terms: Terms) -> list[Event]:
+    placed = {each.answer.group for each in events if each.answer.group_interval and each.answer.date}
+    rows = sorted(events, key=lambda each: (not each.answer.date and each.answer.group not in placed, _likeliest(each),
+                                            each.issuer, each.stamp.counter, each.seq, each.index_in_entry))
+    for start in range(1, len(rows)):
+        for at in range(start, max(0, start - NEARBY), -1):
+            if compare(rows[at - 1], rows[at], terms).order != AFTER:
+                break
+            rows[at - 1], rows[at] = rows[at], rows[at - 1]
+    return rows
+
+
+class Claims:
+    """About the rows that are not in doubt, each known by its place among those."""
+
+    def __init__(self, sound: list[Event], terms: Terms) -> None:
+        self._events, self._terms = sound, terms
+        self._reached = list(itertools.accumulate(map(_likeliest, sound), max))
+        self.unordered: list[list[Run]] = []
+        """For each, the rows above it that are not shown to have come first."""
+        for at in range(len(sound)):
+            self.unordered.append(self._unordered_above(at))
+        timed = sorted((at for at, event in enumerate(sound) if event.answer.rough),
+                       key=lambda at: sound[at].issuer.device)
+        counted = sorted(timed, key=lambda at: (sound[at].issuer, sound[at].stamp.counter))
+        self.after_own = {at: last for last, at in (*itertools.pairwise(timed), *itertools.pairwise(counted))
+                          if sound[last].issuer.device == sound[at].issuer.device and self.before(last, at)}
+        """For each, a row of the same device, with a time, that came first."""
+
+    def before(self, first: int, second: int) -> bool:
+        return compare(self._events[first], self._events[second], self._terms).order == BEFORE
+
+    def _unordered_above(self, at: int) -> list[Run]:
+        found: list[Run] = []
+
+        def add(run: Run) -> None:
+            joins = bool(found) and found[-1].first == run.last + 1 and found[-1].exact == run.exact
+            found.append(Run(run.first, found.pop().last, joins and run.exact)
+                         if joins or len(found) >= MOST_RUNS else run)
+
+        def came_first(above: int) -> bool:
+            order = compare(self._events[above], self._events[at], self._terms).order
+            if order != BEFORE:
+                add(Run(above, above, order == CANNOT_TELL))
+            return order == BEFORE
+
+        top = 0 if self._events[at].answer.rough else max(0, at - NEARBY)
+        met = next(filter(came_first, range(at - 1, top - 1, -1)), None)
+        rest = list(self.unordered[met]) if met is not None else [Run(0, top - 1)] if top else []
+        for _ in range(MOST_STEPS):
+            if not rest or not self.before(rest[0].first, at):
+                break
+            rest[:1] = [rest[0]._replace(first=rest[0].first + 1)] if rest[0].first < rest[0].last else []
+        steps = MOST_STEPS
+        for run in reversed(rest):
+            end = max(run.first, run.last + 1 - steps)
+            steps -= run.last + 1 - end
+            for above in range(run.last, end - 1, -1):
+                came_first(above)
+            if end > run.first:
+                add(Run(run.first, end - 1, False))
+        return found[::-1]
+
+    def after_all(self, at: int) -> int | None:
+        end = self.unordered[at][0].first if self.unordered[at] else at
+        return end - 1 if end else None
+
+    def surely_after(self, at: int) -> int | None:
+        end = at
+        for run in reversed(self.unordered[at]):
+            end = run.first if run.last + 1 == end else end
+        if end:
+            return end - 1
+        below = itertools.takewhile(lambda each: self._events[each].answer.rough, range(at + 1, len(self._events)))
+        return next((each for each in below if self.before(each, at)), None)
+
+    def witnessed_before(self, at: int) -> int | None:
+        event = self._events[at]
+        if not any(event.witnessed.scales):
+            return None
+        start = max(at + 1, bisect.bisect_left(self._reached, _likeliest(event) + (event.within or 0)))
+        return next((each for each in range(start, min(start + NEARBY, len(self._events)))
+                     if witnessed(event, self._events[each]) and self.before(at, each)), None)

@@ -1,0 +1,131 @@
+"""Words an excerpt's findings and its heading again, as audit.txt and the pages must have them."""
+
+import re
+from collections import defaultdict
+
+from .civil import show_time
+from .countersignature import read_countersignature
+from .events import Evidence
+from .excerpt import Excerpt
+from .manifest import ALL_TIME, BLIND_SPOTS, DOUBTS, FAULTS, WHOLE_ARCHIVE, Finding
+from .wire import SECOND, Bounds, require
+
+END_OF_TIME = 2**62
+LAST_SEQ = 2**40 - 2
+MOST_BLIND_SPOTS, MOST_NAMED = 40, 24
+PLAIN_WORDS = {"missing disk": "its own disk is missing, so it may have recorded more",
+               "uncovered": "it may have recorded more since its disk was last read"}
+
+
+def _counted(count: int, noun: str) -> str:
+    return f"{count} {noun}{'s' * (count != 1)}"
+
+
+def _subject(finding: Finding) -> str:
+    device, boot, journal, first, last, stamp, *_ = finding
+    if stamp is not None:
+        return f"{device}-{boot:016x}-{first}-{stamp}"
+    if device == WHOLE_ARCHIVE or not boot:
+        return "the archive" if device == WHOLE_ARCHIVE else f"device {device}"
+    end = ".." if last == LAST_SEQ else f"..{last}" * (last > first)
+    return f"{'journal ' * journal}{device}-{boot:016x}-{first}{end}"
+
+
+class Audit:
+    def __init__(self, excerpt: Excerpt, evidence: Evidence, zone: str, stated_span: str) -> None:
+        self._stated_span = stated_span
+        self._excerpt, self._evidence, self._zone = excerpt, evidence, zone
+        self._missing = excerpt.missing()
+        held = defaultdict(list)
+        for place, _ in excerpt.store.records:
+            held[place.device, place.boot, bool(place.stream)].append(place.seq)
+        self._logs = held.keys()
+        missing = set(self._missing)
+        self.findings = evidence.key_findings + [
+            each for each in excerpt.manifest.findings if each in missing
+            or (seqs := held.get(each[:3])) and seqs[0] <= each.last and each.first <= seqs[-1]]
+
+    def _when(self, when: Bounds) -> str:
+        ends = [f"after {show_time(when.earliest, self._zone, False)[:19]}"] if when.earliest > 0 else []
+        if when.latest < ALL_TIME.latest:
+            ends.append(f"before {show_time(min(when.latest, END_OF_TIME) + SECOND, self._zone, False)[:19]}")
+        return f" ({' and '.join(ends)} by the mine's clock)" if ends else ""
+
+    def _describe(self, device: int) -> str:
+        return "The archive" if device == WHOLE_ARCHIVE else self._excerpt.roster.describe(device)
+
+    def line(self, finding: Finding) -> str:
+        rank = "FAULT  " if finding.kind in FAULTS else "unknown" if finding.kind in BLIND_SPOTS else "caution"
+        name = self._describe(finding.device).partition(" ")[2].partition(" ")[2]
+        return (f"{rank} {finding.kind}: {_subject(finding)}{name and ' ' + name}: {finding.detail}"
+                + self._when(finding.when))
+
+    def verdict(self) -> str:
+        kinds = [each.kind for each in self.findings if each.kind not in BLIND_SPOTS]
+        faults = sum(kind in FAULTS for kind in kinds)
+        cautions = _counted(len(kinds) - faults, "caution")
+        verdict = (f"NOT SOUND: {_counted(faults, 'fault')}, {cautions}; records that no finding names still verify"
+                   if faults else f"SOUND: no fault, {cautions}")
+        return verdict + ". The times of some stamps are IN DOUBT" * any(kind in DOUBTS for kind in kinds)
+
+    def facts(self) -> dict[str, str]:
+        def brief(instant: int) -> str:
+            text = show_time(instant, self._zone)
+            early = re.match(r"from ([\d:.TZ+-]+) ", self._stated_span)
+            if early and max(text, early[1]) < "2017":  # There were other leap seconds then, and no stamps.
+                return early[1]
+            return text[:19] + text[19:29].rstrip("0").rstrip(".") + text[29:]
+
+        excerpt, roster = self._excerpt, self._excerpt.roster
+        start, end = excerpt.during or Bounds(0, END_OF_TIME)
+        origin = "not countersigned"
+        if excerpt.countersignature:
+            digest, _, words = read_countersignature(excerpt.countersignature)
+            require(digest == excerpt.manifest.root, "the countersignature is for another root")
+            origin = f"with a countersignature dated {words} (check it with `openssl ts -verify`)"
+        return {"Span": f"from {brief(start) if start else 'the start'} to "
+                        f"{brief(end) if end < END_OF_TIME else 'the end'}",
+                "Devices": f"only {', '.join(map(roster.describe, excerpt.devices))}" if excerpt.devices else "all",
+                "Authority": f"{roster.authority.hex()}, roster version {roster.version}",
+                "Cut from root": f"{excerpt.manifest.root.hex()}, {origin}"}
+
+    def closing_lines(self) -> list[str]:
+        store = self._excerpt.store
+        facts = {"Verified": f"{sum(1 for _ in store.stamps())} records, {len(store.records)} entries, "
+                             f"{len(store.receipts)} receipts, {sum(map(len, self._evidence.notes.values()))} notes",
+                 "Logs of": f"{len({log[0] for log in self._logs})} devices, each cut to this excerpt's span"}
+        if lost := sorted({each.device for each in self.findings if each.kind == "missing disk"}):
+            names = [*map(self._describe, lost[:MOST_NAMED]), *["..."] * (len(lost) > MOST_NAMED)]
+            facts["Disks missing"] = f"{len(lost)}: {', '.join(names)}"
+        return [self.verdict(), *(f"{name:<16}: {value}" for name, value in {**facts, **self.facts()}.items())]
+
+    def _in_plain_words(self, finding: Finding) -> str:
+        what = PLAIN_WORDS.get(finding.kind, "something is damaged: " * (finding.kind == "damaged") + finding.detail)
+        if finding.kind in ("gap", "lost tail"):
+            what = ("part of its diary of its neighbours is missing" if finding.journal
+                    else "some of its records are missing")
+        where = f' In the audit, this is "{_subject(finding)}".' if finding.boot else ""
+        return f"{self._describe(finding.device)}: {what}{self._when(finding.when)}.{where}"
+
+    def timeless(self) -> int:
+        """How many stamps may belong in the span, though they have no time."""
+        counts = self._evidence.timeless
+        return sum(counts[device] for device in filter(self._excerpt.chosen, counts)) if self._excerpt.during else 0
+
+    def missing(self) -> list[str]:
+        """What the pages list as missing, in no order."""
+        excerpt = self._excerpt
+        lines = [f"Events that have no time, and so may belong in this span though they are not listed: {count}."
+                 for count in [self.timeless()] if count]
+        doubted = {each.device for each in excerpt.manifest.findings if each.kind in DOUBTS and excerpt.during}
+        lines += [f"Some times of {self._describe(device)} are in doubt, so more of its events may belong in this span."
+                  for device in filter(excerpt.chosen, doubted)]
+        if not any(journal for _, _, journal in self._logs):
+            lines.append("The events were not checked for flags against their devices, "
+                         "as the archive holds no journal.")
+        blind = [each for each in self._missing if each.kind in BLIND_SPOTS]
+        if len(blind) > MOST_BLIND_SPOTS:
+            lines.append(f"The own disks of {len({each.device for each in blind})} of the devices are not here, "
+                         "so they may have recorded more. The audit names them.")
+        return lines + [self._in_plain_words(each) for each in self._missing
+                        if len(blind) <= MOST_BLIND_SPOTS or each.kind not in BLIND_SPOTS]

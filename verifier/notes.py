@@ -1,0 +1,82 @@
+"""Narrows stamps by notes: "A note" in docs/formats-archive.md."""
+
+from typing import NamedTuple
+
+from .answer import SYNCHRONIZED, Answer
+from .carry import LOWER, UPPER, Freedom, Point, Sample, freedom
+from .entry import Stamp, choose_stamp, read_entry, read_envelope
+from .record import check_entry, check_stamp
+from .roster import Roster
+from .trails import Moment, trails_in
+from .wire import Bounds, Reader, Start, require, signed_by
+
+TIMELINE_PPB = 480_000
+LATER_TRAIL = b"\1"
+
+
+class Note(NamedTuple):
+    issuer: Start
+    span: Bounds
+    landmarks: list[Moment]
+
+
+def moment_of(stamp: Stamp, answer: Answer) -> Moment:
+    return Moment(stamp.counter, stamp.era, answer.group,
+                  (answer.interval, answer.group_interval, answer.true_interval))
+
+
+def _open_landmark(data: bytes, issuer: Start, roster: Roster) -> Moment:
+    reader = Reader(data[1:])
+    trail, record = (reader.v(), reader.take(reader.left())) if data[:1] == LATER_TRAIL else (0, data)
+    _, unprotected, payload, signature = read_envelope(record)
+    entry = read_entry(payload)
+    require(entry.issuer == issuer, "a note's landmark is from another device or another start")
+    check_entry(entry, payload, signature, roster, spared=True)
+    if not entry.stamps:
+        trails = trails_in(entry)
+        require(trail < len(trails), "a note's landmark holds neither a stamp nor a trail")
+        return trails[trail]
+    _, stamp = choose_stamp(entry, unprotected)
+    check_stamp(entry, stamp, roster, [])
+    return moment_of(stamp, stamp.answer)
+
+
+def open_note(data: bytes, roster: Roster) -> Note:
+    reader = Reader(data)
+    require(reader.take(16) == b"meshtime note 1\n", "this is not a note of a known version")
+    issuer, span = Start(reader.v(), reader.u(64)), Bounds(reader.z(), reader.z())
+    landmarks = [reader.take(reader.v()) for _ in range(reader.v(2))]
+    require(signed_by([reader.take(32)], reader.since(0), reader.take(64)) and not reader.left(),
+            "a note is damaged: its signature does not hold")
+    return Note(issuer, span, sorted((_open_landmark(each, issuer, roster) for each in landmarks),
+                                     key=lambda each: each.counter))
+
+
+def _narrowed(known: Bounds | None, marks: list[tuple[int, Bounds | None]], at: int, free: Freedom,
+              tick: int, smooth: bool) -> Bounds | None:
+    """Reversed, if the landmarks contradict what is known. Only true time is `smooth`: mesh time is steered."""
+    earlier = None
+    for counter, bounds in marks:
+        if not bounds:
+            continue
+        sample = Sample(counter, Bounds(free.project(LOWER, Point(counter + tick, bounds.earliest), None, counter),
+                                        free.project(UPPER, Point(counter, bounds.latest), None, counter)))
+        for found in (free.across(sample, baseline, at, at + tick) for baseline in (None, earlier)):
+            known = Bounds(max(found.earliest, (known or found).earliest), min(found.latest, (known or found).latest))
+        earlier = sample if smooth else None
+    return known
+
+
+def apply_note(note: Note, issuer: Start, stamp: Stamp, answer: Answer, roster: Roster) -> Answer | None:
+    """None unless the note covers the stamp, and agrees with it."""
+    if note.issuer != issuer or not note.span.earliest <= stamp.counter <= note.span.latest or stamp.own_clock_fault:
+        return None
+    terms, tick = roster.terms, roster.terms.tick_ns
+    mesh = _narrowed(answer.interval, [(each.counter, each.scales[0]) for each in note.landmarks], stamp.counter,
+                     Freedom(TIMELINE_PPB + terms.offset_ppb + 1000, 0, 0), tick, False)
+    truth = _narrowed(answer.true_interval, [(each.counter, each.scales[2]) for each in note.landmarks], stamp.counter,
+                      freedom(terms, roster.devices[issuer.device].fixed, True), tick, True)
+    if any(each and not each.unless_reversed() for each in (mesh, truth)):
+        return None
+    return answer._replace(interval=answer.interval if answer.status == SYNCHRONIZED else mesh,
+                           true_interval=answer.true_interval if answer.anchored else truth)
