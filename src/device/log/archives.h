@@ -13,7 +13,8 @@ class Archives {
   struct Result {
     bool answered = false;  ///< And the gateway has all that was sent.
     RangeSet sent;
-    Nanos delay = 0;          ///< How much longer the answer took than it would on calm air.
+    Nanos round_trip = 0;
+    bool crowded = false;
     std::vector<Copy> fresh;  ///< What each archive has now.
   };
   using Done = std::function<void(Result result)>;

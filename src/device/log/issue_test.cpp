@@ -21,8 +21,9 @@ std::vector<Entry> entries_on(const TestDisk& disk, const LogId& log) {
 }
 
 TEST(Issue, AStampIsOnThreeDisksAtTheMomentOfIssue) {
-  for (const std::int64_t frame : {80, 127, 1024, 65'000}) {
-    LogMesh mesh(6, 1, {.ratings = {.max_frame_bytes = frame}});
+  for (const std::size_t frame : {70U, 105U, 1024U, 65'000U}) {
+    LogMesh mesh(6);
+    for (auto& node : mesh.nodes) node.air.payload = frame;
     mesh.loss = 0.1;
     for (int i = 0; i < 30; ++i) {
       mesh.run(300 * kMillisecond);
@@ -174,6 +175,18 @@ TEST(Issue, FullAndFlaggedNeighboursArePassedOver) {
   EXPECT_TRUE(list_logs(mesh.nodes[4].disk.view()).empty());
 }
 
+TEST(Issue, NoNeighbourGetsAnEntryBeforeItsIssuersDiskHasIt) {
+  LogMesh mesh(4);
+  mesh.await(mesh.stamp(0));
+  const LogId log{0, mesh.nodes[0].boot};
+  // A request that takes a second holds up those behind it.
+  mesh.nodes[0].requests.emplace_back(mesh.now + kSecond, DiskRequest{});
+  const std::uint64_t ticket = mesh.stamp(0);
+  mesh.run(900 * kMillisecond);
+  for (const auto& node : mesh.nodes) EXPECT_LE(entries_on(node.disk, log).size(), 1U);
+  EXPECT_EQ(mesh.await(ticket).copies, 3);
+}
+
 TEST(Issue, ARetryKeyGivesTheFirstStampAgainWheneverThePowerFails) {
   for (Nanos cut = 0; cut < 16 * kMillisecond; cut += kMillisecond) {
     LogMesh mesh(4);
@@ -195,10 +208,11 @@ TEST(Issue, ARetryKeyGivesTheFirstStampAgainWheneverThePowerFails) {
 TEST(Issue, RefusesReadingsThatCannotBeAndAReusedKey) {
   LogMesh mesh(3);
   mesh.await(mesh.stamp(0, RetryKey{1}));
-  const Counter now = mesh.nodes[0].now();
-  mesh.nodes[0].log->stamp({101, {}, now + 1}, now);
-  mesh.nodes[0].log->stamp({102, {}, now, std::nullopt, mesh.nodes[0].boot + 1}, now);
-  mesh.nodes[0].log->stamp({103, {}, now, RetryKey{1}}, now);
+  const Counter at = mesh.nodes[0].counter();
+  const Uptime now = mesh.nodes[0].now();
+  mesh.nodes[0].log->stamp({101, {}, at + 1}, now);
+  mesh.nodes[0].log->stamp({102, {}, at, std::nullopt, mesh.nodes[0].boot + 1}, now);
+  mesh.nodes[0].log->stamp({103, {}, at, RetryKey{1}}, now);
   EXPECT_THAT(mesh.await(101).error, HasSubstr("never had that reading"));
   EXPECT_THAT(mesh.await(102).error, HasSubstr("before the device last started"));
   EXPECT_THAT(mesh.await(103).error, HasSubstr("another event"));
@@ -206,7 +220,7 @@ TEST(Issue, RefusesReadingsThatCannotBeAndAReusedKey) {
 
 TEST(Issue, AnIdleDeviceSendsAndSyncsNothing) {
   LogMesh mesh(4);
-  mesh.run(60 * kSecond);
+  mesh.run(90 * kSecond);
   const std::size_t frames = mesh.sent.size();
   mesh.run(3600 * kSecond);
   EXPECT_EQ(mesh.sent.size(), frames);
@@ -215,7 +229,7 @@ TEST(Issue, AnIdleDeviceSendsAndSyncsNothing) {
 
 TEST(Journal, KeepsTrailsAndARationOfAccusationsOffTheAir) {
   LogMesh mesh(3);
-  mesh.run(60 * kSecond);
+  mesh.run(90 * kSecond);
   const std::size_t frames = mesh.sent.size();
   for (int i = 0; i < 100; ++i) {
     KeeperOutput output{.accusations = {{.accused = 1, .cleared = i % 2 == 1, .statement = {9, 9}}}};

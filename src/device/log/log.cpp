@@ -6,6 +6,7 @@
 #include "device/log/journal.h"
 #include "device/log/scrubber.h"
 #include "device/log/stamp_issuer.h"
+#include "device/net/health_reporter.h"
 #include "device/net/net.h"
 
 namespace meshtime {
@@ -73,12 +74,16 @@ struct Log::Parts {
     return report;
   }
 
-  [[nodiscard]] Health health() const {
+  [[nodiscard]] Health health() {
     Health health = owner.health();
     const UplinkReport uplink = uplink_report();
     health.backlog = uplink.backlog;
     health.unrefillable = uplink.unrefillable;
     health.roster_version = context.roster().version();
+    health.archive_failing = network.gateway && !cable_up;
+    // A vehicle's neighbours say nothing of where the mine is cut.
+    const bool moves = context.is_vehicle(context.self());
+    reporter.complete(health, uplink.archived, moves ? std::vector<NeighbourReport>() : owner.neighbours(), context.now.ns);
     return health;
   }
 
@@ -135,6 +140,7 @@ struct Log::Parts {
                      {.keys_known = [this] { return keys_known(); },
                       .on_checkpoint = [this](const Checkpoint& checkpoint) { on_checkpoint(checkpoint); }}};
   std::optional<Archiver> archiver;
+  HealthReporter reporter{context.boot()};
   bool cable_up = false;
   std::optional<std::pair<DeviceId, KeyPair>> collector;
 };

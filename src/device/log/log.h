@@ -30,6 +30,7 @@ class Log {
     Air& air;
     /// The device's health, but for what the log knows.
     std::function<Health()> health;
+    std::function<std::vector<NeighbourReport>()> neighbours;
     std::function<CalendarTime()> calendar;
   };
 

@@ -169,7 +169,7 @@ void Replicator::on_reply(const net::Packet& packet) {
     store_.load(exchange.job.log, {seq, seq + 1}, Check::signature, [](Seq, const std::optional<StoredEntry>&) {});
   }
   if (lacks || packet.topic == net::Packet::Topic::failure) return finish(ticket, {Outcome::End::refused});
-  Outcome outcome{Outcome::End::answered};
+  Outcome outcome{.end = Outcome::End::answered, .crowded = packet.crowded};
   if (read_answer(exchange, Reader(packet.body), outcome)) finish(ticket, std::move(outcome));
 }
 

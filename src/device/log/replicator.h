@@ -34,6 +34,7 @@ class Replicator {
     End end = End::silent;
     RangeSet sent;
     Nanos round_trip = 0;
+    bool crowded = false;  ///< Only the relays' word.
     std::vector<Statement> statements;
     std::optional<Receipt> receipt;
     std::vector<StoredEntry> supplied;

@@ -13,8 +13,6 @@ constexpr Nanos kGatherOnMains = 3 * kSecond;
 constexpr Nanos kGatherOnBattery = 8 * kSecond;
 /// Behind this many entries, new ones and checkpoints go ahead.
 constexpr Seq kLongBacklog = 64;
-/// An answer that is later than this has waited in queues.
-constexpr Nanos kEasyDelay = 2 * kSecond;
 constexpr Nanos kLongestRest = 40 * kSecond;
 constexpr std::size_t kMaxEditions = 16;
 
@@ -165,12 +163,12 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   }
   if (result.sent.empty()) return;
   partnered_ = (result.sent - safely_archived(store_.state(log).copies)).empty() && result.fresh.size() > 1;
-  if (result.delay < kEasyDelay) {
+  if (!result.crowded) {
     window_ = std::min(window_ + (was_full ? 1 : 0), kWidestWindow);
   } else if (window_ > 1) {
-    --window_;
+    window_ -= (window_ + 2) / 3;
   } else {
-    rest(std::min(2 * (result.delay - kEasyDelay), kLongestRest));
+    rest(std::min(result.round_trip, kLongestRest));
   }
 }
 

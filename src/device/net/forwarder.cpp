@@ -9,7 +9,8 @@ using Rule = Heading::Rule;
 using Topic = Packet::Topic;
 
 /// In usual messages.
-constexpr std::size_t kQueueBeforeRefusing = 4;
+constexpr std::size_t kQueueBeforeMarking = 2;
+constexpr std::size_t kQueueBeforeRefusing = 6;
 
 std::size_t size_of(const Packet& packet) {
   return 16 + packet.body.size() + 3 * (packet.behind.size() + packet.heading.ahead.size());
@@ -63,7 +64,14 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   if (packet.topic == Topic::request && !packet.behind.empty() && context_.is_vehicle(context_.self())) return std::nullopt;
   Path not_to = waiting.tried;
   not_to.insert(not_to.end(), packet.behind.begin(), packet.behind.end());
-  return routes_.step(heading.gateway, heading.lane, not_to);
+  const std::optional<Step> best = routes_.step(heading.gateway, heading.lane, not_to);
+  if (!best || packet.priority != Priority::bulk || heading.lane.number != 0) return best;
+  // A relay cannot hear while it sends, so two carry more than one.
+  for (const Waiting& other : queue_) {
+    if (other.packet.priority == Priority::bulk) not_to.push_back(other.tried.back());
+  }
+  const std::optional<Step> idle = routes_.step(heading.gateway, heading.lane, not_to);
+  return idle && !idle->sideways && !idle->failed ? idle : best;
 }
 
 void Forwarder::route(Waiting waiting) {
@@ -78,6 +86,8 @@ void Forwarder::route(Waiting waiting) {
   if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
     return arrived_.push_back(std::move(packet));
   if (!step || queued(packet.priority, false) + size_of(packet) > kMaxQueuedBytes) return fail(packet);
+  if (packet.priority == Priority::bulk && packet.topic == Topic::request && !packet.behind.empty())
+    packet.crowded = packet.crowded || queued(Priority::bulk, false) > kQueueBeforeMarking * context_.usual_bytes();
   waiting.tried.push_back(step->to);
   waiting.token = 0;
   queue_.push_back(std::move(waiting));

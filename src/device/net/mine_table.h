@@ -8,6 +8,8 @@ namespace meshtime::net {
 
 class MineTable {
  public:
+  static constexpr std::size_t kMaxNeighbours = 8;
+
   explicit MineTable(const Context& context) : context_(context), started_(context.now) {}
 
   /// A report that this gateway has checked itself.
@@ -29,8 +31,14 @@ class MineTable {
     DeviceId gateway = 0;
     Uptime heard;
     Health health;
-    int to_share = 0;  ///< It is sent twice, as a cable may lose a message.
+    int to_share = 0;                  ///< It is sent twice, as a cable may lose a message.
+    std::vector<DeviceId> neighbours;  ///< The last to be named come last.
+    std::optional<std::uint8_t> former_boot;
+    int swaps = 0;  ///< How many times running it has gone back to its former boot.
+    Uptime swapped;
   };
+
+  static void take(Known& known, DeviceId gateway, Uptime heard, Health health);
 
   const Context& context_;
   Uptime started_;

@@ -42,6 +42,8 @@ struct Packet {
   Priority priority = Priority::bulk;
   Heading heading;
   std::uint8_t serial = 0;  ///< Pairs a request with its answer.
+  /// A request has waited behind other records. Its answer says so too, and its sender then sends less.
+  bool crowded = false;
   /// Of a request, the devices that it has left, its sender first. Of health, relays to keep away from.
   Path behind;
   Bytes body;

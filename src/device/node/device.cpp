@@ -39,7 +39,7 @@ class Device::Impl {
         keeper(restarts.identity(), now, restarts.calendar(now)),
         last_call(now),
         time(keeper, membership.roster(), restarts.identity().device, last_call),
-        log(restarts.identity(), {time, mac, [this] { return health(); }, [this] { return restarts.calendar(last_call); }}, clock.now(), restarts.limits()),
+        log(restarts.identity(), {time, mac, [this] { return health(); }, [this] { return keeper.neighbours(last_call); }, [this] { return restarts.calendar(last_call); }}, clock.now(), restarts.limits()),
         output(out) {
     drain_membership();
     drain(now);
@@ -129,6 +129,7 @@ class Device::Impl {
                   .too_thin = report.too_thin,
                   .disk_failing = !records.disk_error.empty(),
                   .short_of_copies = records.damaged > 0 || records.declining,
+ .no_spare_voter = report.votes_to_spare == 0,
                   .group = static_cast<std::uint16_t>(answer.group >> 48U),
                   .disk_bytes = records.own_bytes + records.copy_bytes,
                   .software = software_number(MESHTIME_VERSION_NUMBERS)};
