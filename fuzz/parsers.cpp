@@ -3,10 +3,10 @@
 #include "common/civil/civil.h"
 #include "common/utc/leap_list.h"
 #include "common/utc/utc.h"
-#include "device/lineage/copy_reply.h"
-#include "device/lineage/log_state.h"
-#include "device/lineage/restore_messages.h"
+#include "device/log/log_state.h"
+#include "device/log/messages.h"
 #include "device/mac/mac.h"
+#include "device/net/health_wave.h"
 #include "device/record/accusation.h"
 #include "device/record/brief.h"
 #include "device/record/checkpoint.h"
@@ -91,15 +91,12 @@ void messages(ByteView input) {
   Reader line(input);
   (void)read_line(line, {});
   (void)open_hop_map(input, roster);
-  if (const auto item = decode_item(input)) (void)encode_item(*item);
-  (void)decode_copy_reply(input);
-  (void)read_batch(
-      input, 0, std::nullopt, [](const Tag&) { return std::nullopt; }, roster);
-  (void)decode_log_state(input, true);
-  (void)decode_query(input);
-  (void)decode_inventory(input);
-  (void)decode_fetch(input);
-  (void)decode_supply(input);
+  Reader packet(input);
+  (void)net::read_packet(packet);
+  (void)net::decode_advert(input);
+  (void)net::ReportBundle::decode(input);
+  if (const auto request = decode_request(input)) (void)encode_request(*request);
+  (void)decode_log_state(input);
 }
 
 void records(ByteView input) {
@@ -113,7 +110,8 @@ void records(ByteView input) {
   }
   if (const auto receipt = decode_receipt(input)) ensure_same(encode_receipt(*receipt), input);
   if (const auto receipts = decode_receipts(input)) ensure_same(encode_receipts(*receipts), input);
-  if (const auto brief = read_brief(input, 0)) (void)complete(*brief, *sample_roster());
+  Reader brief(input);
+  (void)read_brief(brief, {}, nullptr, [](const ShortTag&) { return nullptr; }, *sample_roster());
   if (const auto checkpoint = decode_checkpoint(input)) (void)checkpoint_note(*checkpoint, *sample_roster());
   (void)decode_acknowledgement(input);
   (void)decode_accusation(input);

@@ -1,10 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "device/log/copy_tracker.h"
-#include "device/log/far_checker.h"
+#include "device/log/holder_watch.h"
 #include "device/log/test_mesh.h"
-#include "device/record/archive_proof.h"
 #include "device/record/record.h"
 
 namespace meshtime {
@@ -14,8 +12,8 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 /// Devices in a row that hear four each way, once they know who lies where.
-std::unique_ptr<LogMesh> tunnel(DeviceId devices, const MineRules& rules = {}) {
-  auto mesh = std::make_unique<LogMesh>(devices, 1, rules, 4);
+std::unique_ptr<LogMesh> tunnel(DeviceId devices) {
+  auto mesh = std::make_unique<LogMesh>(devices, 1, std::set<DeviceId>(), 4);
   mesh->run(20 * kSecond);
   return mesh;
 }
@@ -75,24 +73,9 @@ TEST(Doubt, ADeviceThatWasFrozenListensBeforeItThinksItselfAlone) {
   EXPECT_EQ(mesh.await(ticket).copies, 3);
 }
 
-TEST(Transfer, OnlyLostPiecesAreSentAgain) {
-  std::array<std::size_t, 2> frames{};
-  for (std::size_t lossy = 0; lossy < 2; ++lossy) {
-    LogMesh mesh(3, 1, {.ratings = {.max_frame_bytes = 116}});
-    mesh.run(30 * kSecond);
-    mesh.loss = 0.1 * static_cast<double>(lossy);
-    const std::size_t before = mesh.nodes[0].frames;
-    for (int i = 0; i < 40; ++i) {
-      EXPECT_EQ(mesh.await(mesh.stamp(0)).copies, 3);
-      mesh.run(4 * kSecond);
-    }
-    frames.at(lossy) = mesh.nodes[0].frames - before;
-  }
-  EXPECT_LT(frames[1], frames[0] * 3 / 2);
-}
-
 TEST(Chatter, MoreStampsThanTheAirCanCopyAreRefusedAtOnceAndTheRestAreIssued) {
-  LogMesh mesh(4, 1, {.ratings = {.bit_rate = 100'000}});
+  LogMesh mesh(4);
+  for (auto& node : mesh.nodes) node.air.byte_time = 80 * kMicrosecond;
   for (int i = 0; i < 1000; ++i) mesh.stamp(0);
   mesh.run(kMillisecond);
   const std::size_t refused = mesh.results.size();
@@ -168,17 +151,17 @@ TEST(Fall, AFarCopyThatIsDamagedOrLostIsMadeAgain) {
 
   mesh->nodes[far].disk.rows.at(memory_key(entry_key({0, mesh->nodes[0].boot}, 1))).at(60) ^= 1U;
   ASSERT_FALSE(all_are_far());
-  mesh->run(FarChecker::kCheckEvery + 60 * kSecond);
+  mesh->run(HolderWatch::kAskEvery + 60 * kSecond);
   EXPECT_TRUE(all_are_far()) << "after a flipped bit";
 
   mesh->nodes[far].disk = {};
   mesh->start(far);
-  mesh->run(FarChecker::kCheckEvery + 60 * kSecond);
+  mesh->run(HolderWatch::kAskEvery + 60 * kSecond);
   EXPECT_TRUE(all_are_far()) << "after an empty disk";
 
   mesh->stop(far);
   mesh->nodes[far].disk = {};
-  mesh->run(FarChecker::kCheckEvery + FarChecker::kMostSilences * FarChecker::kCheckAgainAfter);
+  mesh->run(HolderWatch::kAskEvery + 900 * kSecond);
   EXPECT_TRUE(all_are_far()) << "after the holder has gone";
 }
 
@@ -207,27 +190,6 @@ TEST(Space, FreeingAnIssuerReachesAFarHolderAndOneThatWasOff) {
   mesh->start(3);
   mesh->run(60 * kSecond);
   EXPECT_EQ(mesh->disks_with(issued[4]), 0);
-}
-
-TEST(Space, ArchivedEntriesGoOnlyWhenTheirSpaceIsNeeded) {
-  LogMesh mesh(3);
-  mesh.nodes[1].limits.bytes_per_issuer = 60'000;
-  mesh.start(1);
-  mesh.run(10 * kSecond);
-  const LogId log{0, mesh.nodes[0].boot};
-  std::vector<StampResult> issued;
-  for (int round = 0; round < 10; ++round) {
-    for (const StampResult& result : mesh.stamp_many(0, 10)) issued.push_back(result);
-    Writer proof;
-    write_acknowledgements(proof, std::vector{LogMesh::acknowledgement(log, issued.size(), 3)});
-    mesh.nodes[0].log->release(log, issued.size(), proof.view(), mesh.nodes[0].now());
-    mesh.run(5 * kSecond);
-    if (round == 0) {
-      EXPECT_EQ(mesh.disks_with(issued[0]), 3);
-    }
-  }
-  for (const StampResult& result : issued) EXPECT_EQ(result.copies, 3);
-  EXPECT_THAT(mesh.holders_of(issued[0]), ElementsAre(0, 2));
 }
 
 TEST(Scrub, DamageIsRepairedBothWaysBeforeTheOtherDisksAreReplaced) {
@@ -267,7 +229,7 @@ TEST(Scrub, WhatADeadHolderHadIsCopiedAgain) {
   const DeviceId dead = mesh.holders_of(issued).at(1);
   mesh.stop(dead);
   mesh.nodes[dead].disk = {};
-  mesh.run(CopyTracker::kGoneAfter + 120 * kSecond);
+  mesh.run(HolderWatch::kGoneAfter + 120 * kSecond);
   EXPECT_EQ(mesh.disks_with(issued), 3);
 }
 

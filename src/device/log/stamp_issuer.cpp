@@ -252,33 +252,24 @@ void StampIssuer::seal() {
   issue(batch);
 }
 
-// The entry goes to the disk and the air together. If the power fails first, nobody has been given its
-// stamps.
+// The entry goes to the air only after the disk, so that a power cut leaves it with no neighbour alone.
 void StampIssuer::issue(const std::shared_ptr<Batch>& batch) {
   ++unsynced_;
   const auto uncopied = uncopied_.insert(uncopied_.end(), context_.now);
-  store_.put(batch->sealed, {}, false, [this, batch](DiskResult& result) {
+  const PackedEntry& entry = batch->sealed.parcel;
+  store_.put(batch->sealed, {}, false, [this, batch, uncopied, &entry](DiskResult& result) {
     --unsynced_;
-    batch->synced = result.error.empty();
-    if (batch->synced) return release(*batch);
-    // The entry is signed and on its way to the neighbours, so it cannot be called refused.
-    for (std::size_t index = 0; index < batch->requests.size(); ++index) {
-      const PackedEntry& entry = batch->sealed.parcel;
+    // It is signed, and will go to the neighbours, so it cannot be called refused.
+    for (std::size_t index = 0; !result.error.empty() && index < batch->requests.size(); ++index)
       leave_in_doubt(batch->requests[index], {entry.log, entry.seq, index}, disk_doubt(result.error));
-    }
+    if (!result.error.empty()) batch->requests.clear();
+    near_.copy(batch->sealed, [this, batch, uncopied](const Copied& copied) {
+      uncopied_.erase(uncopied);
+      for (std::size_t index = 0; index < batch->requests.size(); ++index)
+        answer(batch->requests[index], batch->sealed, index, copied);
+    });
   });
-  near_.copy(batch->sealed, [this, batch, uncopied](Copied copied) {
-    uncopied_.erase(uncopied);
-    batch->copied = std::move(copied);
-    release(*batch);
-  });
-}
-
-void StampIssuer::release(Batch& batch) {
-  if (!batch.synced || !batch.copied) return;
-  for (std::size_t index = 0; index < batch.requests.size(); ++index) {
-    answer(batch.requests[index], batch.sealed, index, *batch.copied);
-  }
+  store_.await_receipts(entry.log, entry.seq);
 }
 
 Checkpoint StampIssuer::sign_checkpoint() {

@@ -50,8 +50,6 @@ class StampIssuer {
   struct Batch {
     OpenedEntry sealed;
     std::vector<StampRequest> requests;
-    bool synced = false;
-    std::optional<Copied> copied;
   };
 
   void take_up(Pending pending);
@@ -71,7 +69,6 @@ class StampIssuer {
   [[nodiscard]] Deadline seal_at() const;
   void seal();
   void issue(const std::shared_ptr<Batch>& batch);
-  void release(Batch& batch);
 
   Context& context_;
   LogStore& store_;

@@ -3,16 +3,18 @@
 
 #include "device/log/batch.h"
 #include "device/log/log_writer.h"
+#include "device/log/messages.h"
 #include "device/log/test_mesh.h"
-#include "device/log/transfer.h"
+#include "device/net/packet.h"
 #include "device/record/record.h"
 
 namespace meshtime {
 namespace {
 
 TEST(Recovery, AnOldOrEmptyDiskHasItsHeadBeforeItAnswersAndThenEveryRecord) {
-  for (const std::int64_t frame : {127, 1024}) {
-    LogMesh mesh(6, 3, {.ratings = {.max_frame_bytes = frame}});
+  for (const std::size_t frame : {127U, 1024U}) {
+    LogMesh mesh(6, 3);
+    for (auto& node : mesh.nodes) node.air.payload = frame;
     mesh.loss = 0.08;
     mesh.nodes[1].keeps_no_copies = true;
     std::vector<StampResult> issued = mesh.stamp_many(0, 40);
@@ -65,10 +67,10 @@ TEST(Recovery, RecordsOutliveEveryDiskBeingLostInTurn) {
 TEST(Recovery, AHolderThatRestartsWithItsDiskIsSentNothingAgain) {
   LogMesh mesh(3);
   mesh.stamp_many(0, 100);
-  const std::size_t frames = mesh.nodes[0].frames;
+  const std::size_t frames = mesh.nodes[0].messages;
   mesh.start(1);
   mesh.run(200 * kSecond);
-  EXPECT_LT(mesh.nodes[0].frames - frames, 12U);
+  EXPECT_LT(mesh.nodes[0].messages - frames, 12U);
 }
 
 TEST(Survival, NoIssuedRecordIsLostToRandomPowerCutsAndFullDisks) {
@@ -103,12 +105,12 @@ TEST(Flood, ReplayedAndDamagedFramesCostNoSpaceAndStopNothing) {
   mesh.stamp_many(0, 40);
   mesh.run(LogMesh::kUntilAllIsWritten);
   const TestDisk before = mesh.nodes[1].disk;
-  const std::vector<Bytes> frames = mesh.sent;
+  const auto messages = mesh.sent;
   for (int round = 0; round < 20; ++round) {
-    for (Bytes frame : frames) {
-      if (round > 0)
-        frame[mesh.random.next() % frame.size()] ^= static_cast<std::uint8_t>(mesh.random.next());
-      mesh.deliver(1, frame);
+    for (auto [from, parcel] : messages) {
+      Bytes& body = parcel.body;
+      if (round > 0) body[mesh.random.next() % body.size()] ^= static_cast<std::uint8_t>(mesh.random.next());
+      mesh.nodes[1].log->on_message(from, parcel.kind, body, mesh.nodes[1].now());
       mesh.run(kMillisecond);
     }
   }
@@ -131,15 +133,16 @@ TEST(Flood, OneIssuerCannotTakeMoreThanItsQuota) {
 TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
   LogMesh mesh(3);
   const StampResult issued = mesh.await(mesh.stamp(0));
-  const LogMesh::Node& liar = mesh.nodes[0];
-  Context context({0, liar.boot, test_key(0), mesh.roster}, liar, Counter{});
+  LogMesh::Node& liar = mesh.nodes[0];
+  Context context({0, liar.boot, test_key(0), mesh.roster}, liar, liar.air, Uptime{});
   const OpenedEntry open = LogWriter(context, Stream::stamps).seal({.stamps = {Stamp{}}}, {});
   const PackedEntry& rewrite = open.parcel;
-  Writer message = start_message(TransferTopic::copy);
-  write_entry(message, open, kWantsPacked, {}, *mesh.roster);
-  const PieceItem piece{
-      .from = 0, .serial = 1, .named = {1}, .total = message.view().size(), .bytes = message.view()};
-  mesh.nodes[1].log->on_message(encode_item(piece), mesh.nodes[1].now());
+  Writer entry;
+  Thread thread;
+  write_entry(entry, {open}, Form::packed, thread, {}, *mesh.roster);
+  Writer message;
+  net::write_packet(message, {.body = encode_request({.log = rewrite.log, .wants_receipt = true, .entries = entry.take()})}, true);
+  mesh.nodes[1].log->on_message(0, MessageKind::record, message.view(), mesh.nodes[1].now());
   mesh.run(kSecond);
   mesh.nodes[1].log->acknowledge(LogMesh::acknowledgement(rewrite.log, 1, 3), mesh.nodes[1].now());
   mesh.run(kSecond);

@@ -5,12 +5,12 @@
 
 namespace meshtime {
 
-/// It does nothing until a gateway has been heard. It sends less while answers come late, so that past a
+/// It does nothing until a gateway has been heard. It sends less while relays say that they are crowded, so that past a
 /// gateway's capacity the backlog waits on disks, and not in queues.
 class Uploader {
  public:
   static constexpr std::size_t kMaxAdopted = 512;
-  static constexpr std::size_t kWidestWindow = 6;
+  static constexpr std::size_t kWidestWindow = 8;
   /// The least that a journal waits, and how long one gateway's word stands alone before a second is asked.
   static constexpr Nanos kNoHurry = 300 * kSecond;
   static constexpr Nanos kSurveyEvery = 6 * 3600 * kSecond;

@@ -5,6 +5,8 @@ namespace {
 
 // The first byte: two bits each for the topic, the rule and the priority, and these.
 constexpr unsigned kHasPaths = 64, kHasLength = 128;
+// Of the byte after a heading, above the lane. An answer is marked by a rule that there is not.
+constexpr unsigned kCrowded = 64, kCrowdedAnswer = 3;
 
 }  // namespace
 
@@ -13,6 +15,7 @@ Packet Packet::reply(Topic what, Bytes bytes) const {
           .priority = std::min(priority, Priority::health),
           .heading = {.ahead = {behind.rbegin(), behind.rend()}},
           .serial = serial,
+ .crowded = crowded,
           .body = std::move(bytes)};
 }
 
@@ -20,13 +23,14 @@ void write_packet(Writer& out, const Packet& packet, bool last) {
   const Heading& heading = packet.heading;
   const bool request = packet.topic == Packet::Topic::request;
   const bool paths = !heading.ahead.empty() || (request && !packet.behind.empty());
+  const unsigned rule = packet.crowded && !request ? kCrowdedAnswer : static_cast<unsigned>(heading.rule);
   out.byte(static_cast<std::uint8_t>(
-      static_cast<unsigned>(packet.topic) | static_cast<unsigned>(heading.rule) << 2U |
+      static_cast<unsigned>(packet.topic) | rule << 2U |
       static_cast<unsigned>(packet.priority) << 4U | (paths ? kHasPaths : 0) | (last ? 0 : kHasLength)));
   if (packet.topic != Packet::Topic::health) out.byte(packet.serial);
   if (heading.rule != Heading::Rule::along) {
     out.varint(heading.rule == Heading::Rule::inward ? heading.gateway : heading.onward);
-    out.byte(static_cast<std::uint8_t>(2 * heading.lane.number + (heading.lane.sideways ? 1 : 0)));
+    out.byte(static_cast<std::uint8_t>(2 * heading.lane.number + (heading.lane.sideways ? 1U : 0U) + (packet.crowded ? kCrowded : 0)));
   }
   if (paths && heading.rule == Heading::Rule::along) write_devices(out, heading.ahead);
   if (paths && request) write_devices(out, packet.behind);
@@ -39,16 +43,20 @@ Packet read_packet(Reader& in) {
                 .priority = static_cast<Priority>(first >> 4U & 3U),
                 .heading = {.rule = static_cast<Heading::Rule>(first >> 2U & 3U)}};
   Heading& heading = packet.heading;
+  packet.crowded = (first >> 2U & 3U) == kCrowdedAnswer;
+  if (packet.crowded) heading.rule = Heading::Rule::along;
   const bool request = packet.topic == Packet::Topic::request;
   const bool health = packet.topic == Packet::Topic::health;
   const Heading::Rule usual = health ? Heading::Rule::inward : Heading::Rule::along;
-  if (heading.rule > Heading::Rule::away || (!request && heading.rule != usual)) in.fail();
+  if (!request && heading.rule != usual) in.fail();
   if (!health) packet.serial = in.byte();
   if (heading.rule == Heading::Rule::inward) heading.gateway = read_device(in);
   if (heading.rule == Heading::Rule::away) heading.onward = in.varint(kMaxOnward);
   if (heading.rule != Heading::Rule::along) {
-    const std::uint64_t lane = in.varint(2 * Lane::kCount - 1);
-    heading.lane = {static_cast<std::uint8_t>(lane / 2), lane % 2 != 0};
+    const unsigned lane = in.byte();
+    heading.lane = {static_cast<std::uint8_t>(lane % kCrowded / 2), lane % 2 != 0};
+    packet.crowded = lane >= kCrowded;
+    if (heading.lane.number >= Lane::kCount) in.fail();
   }
   if ((first & kHasPaths) != 0 && heading.rule == Heading::Rule::along) heading.ahead = read_devices(in, kMaxPath);
   if ((first & kHasPaths) != 0 && request) packet.behind = read_devices(in, kMaxPath - 1);

@@ -1,1 +1,0 @@
-meshtime_library(transport mt_base)
