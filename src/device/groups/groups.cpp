@@ -77,7 +77,7 @@ bool Groups::serve(const Situation& situation, const std::optional<Vote>& own_vo
   const Datum* datum = view ? &view->datum() : nullptr;
   relay_.review(datum, view ? vote_round(*view, situation.rules()) : 0,
                 view && datum->charter.index_of(self_), peers_, now);
-  if (view) relay_.note_lease(*view);
+  if (view) relay_.note_lease(view->leased(), view->summary.leased_until, view->time(), datum->charter.born);
   if (own_vote && view) {
     relay_.add_own(*own_vote, now);
     duty_.count(datum->group, *own_vote, now);

@@ -61,15 +61,12 @@ void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, cons
 }
 
 // A group that never gets a lease, as on the small side of a split, takes the dearer way every other round.
-void VoteRelay::note_lease(const GroupView& view) {
+void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime time, MeshTime born) {
   const Nanos gap = vote_gap(rules_);
-  const MeshTime round_began{view.time().ns / gap * gap};
-  const bool settled =
-      view.time() - view.datum().charter.born > 4 * gap && view.time() - round_began > gap / 4;
-  if (settled && view.leased() && view.summary.leased_until < round_began + 2 * gap)
-    rounds_in_trouble_ = kVoteRoundsInTrouble;
-  doubles_ =
-      rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!view.leased() && round_ / 2 % 2 == 1));
+  const MeshTime round_began{time.ns / gap * gap};
+  const bool settled = time - born > 4 * gap && time - round_began > gap / 4;
+  if (settled && leased && until < round_began + 2 * gap) rounds_in_trouble_ = kVoteRoundsInTrouble;
+  doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!leased && round_ / 2 % 2 == 1));
 }
 
 VoteRelay::Kept* VoteRelay::find(const Vote& vote) {

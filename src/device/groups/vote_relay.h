@@ -17,8 +17,8 @@ class VoteRelay {
 
   /// Call each round. Votes for another group, or from before the last round of votes, are dropped.
   void review(const Datum* datum, std::int64_t round, bool member, const Peers& peers, Counter now);
-  /// Call it after `review`, with the same group.
-  void note_lease(const GroupView& view);
+  /// Call it after `review`, with the lease, time and birth of the same group.
+  void note_lease(bool leased, std::optional<MeshTime> until, MeshTime time, MeshTime born);
   /// Takes an untrusted message, and returns the votes in it that are new here and verify.
   std::vector<Vote> receive(ByteView body, const Datum& datum, const Roster& roster, Counter now);
   void add_own(const Vote& vote, Counter now);

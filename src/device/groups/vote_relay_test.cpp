@@ -2,13 +2,15 @@
 
 #include <gmock/gmock.h>
 
+#include "device/groups/tally.h"
 #include "device/groups/test_scene.h"
 
 namespace meshtime {
 namespace {
 
+using testing::AnyOf;
+using testing::ElementsAre;
 using testing::IsEmpty;
-using testing::SizeIs;
 
 /// Devices 1, 2 and 3 are nearer the datum than this one, and 8 and 9 are further.
 class Relaying : public testing::Test, protected TestScene {
@@ -29,16 +31,18 @@ class Relaying : public testing::Test, protected TestScene {
     return made;
   }
   /// Returns how many votes were new.
-  std::size_t hear(const Vote& heard, DeviceId carrier, std::int64_t distance = kFurther) {
+  std::size_t hear(const Vote& heard) {
     Writer body;
-    write(body, {short_name(datum.group), distance, carrier, {heard}}, datum.charter.born, 1'000);
+    write(body, {short_name(datum.group), kFurther, {heard}}, datum.charter.born, 1'000);
     return relay.receive(body.view(), datum, roster(), now).size();
   }
-  void says_it_keeps(DeviceId device, std::size_t seat) {
-    speakers[device].position.vote_round = kRound;
-    speakers[device].position.votes |= 1U << seat;
+  void let_lease_run_low() {
+    const Nanos gap = vote_gap({});
+    const MeshTime later{time().ns / gap * gap + 11 * gap / 2};
+    relay.note_lease(true, later + kSecond, later, datum.charter.born);
   }
-  std::vector<VoteBatch> sent_in(Nanos span) {
+  /// Those to whom it sends votes.
+  std::vector<DeviceId> sent_in(Nanos span) {
     std::vector<Message> out;
     relay.poll(datum, peers, out, now);
     for (const Counter end = now + span; now < end;) {
@@ -46,73 +50,60 @@ class Relaying : public testing::Test, protected TestScene {
       relay.review(&datum, kRound, false, peers, now);
       relay.poll(datum, peers, out, now);
     }
-    std::vector<VoteBatch> batches(out.size());
-    std::ranges::transform(out, batches.begin(),
-                           [&](const Message& message) { return decode_votes(message.body, datum).value(); });
-    return batches;
-  }
-  [[nodiscard]] std::uint32_t kept() const {
-    Position position;
-    relay.describe(position);
-    return position.votes;
+    std::vector<DeviceId> carriers;
+    for (const Message& message : out) {
+      EXPECT_EQ(decode_votes(message.body, datum).value_or(VoteBatch{}).votes.at(0).signature,
+                vote(3).signature);
+      carriers.push_back(message.to.value_or(0));
+    }
+    return carriers;
   }
 
   Datum datum = group(20);
   VoteRelay relay{kSelf.device, {}, 1};
 };
 
-TEST_F(Relaying, TheCarrierPassesAVoteOnAtOnceToTheNearest) {
-  ASSERT_EQ(hear(vote(3), kSelf.device), 1U);
-  const auto sent = sent_in(0);
-  ASSERT_THAT(sent, SizeIs(1));
-  EXPECT_EQ(sent[0].carrier, 1U);
-  EXPECT_EQ(sent[0].votes.at(0).signature, vote(3).signature);
-  EXPECT_EQ(hear(vote(3), kSelf.device), 0U);
-  EXPECT_THAT(sent_in(0), IsEmpty()) << "a replay costs no air";
+TEST_F(Relaying, AVoteGoesOnAtOnceToOneOfTheTwoNearest) {
+  ASSERT_EQ(hear(vote(3)), 1U);
+  EXPECT_THAT(sent_in(0), ElementsAre(AnyOf(1U, 2U)));
+  EXPECT_EQ(hear(vote(3)), 0U);
+  EXPECT_THAT(sent_in(10 * kSecond), IsEmpty()) << "a replay costs no air";
 }
 
-TEST_F(Relaying, ACarrierThatSwallowsAVoteAndSaysItKeepsItDoesNotStopIt) {
-  ASSERT_EQ(hear(vote(3), 1), 1U);
-  EXPECT_EQ(kept(), 1U << 3U);
-  EXPECT_THAT(sent_in(0), IsEmpty());
-  says_it_keeps(1, 3);
-  const auto sent = sent_in(2 * kSecond);
-  ASSERT_THAT(sent, testing::Not(IsEmpty()));
-  for (const VoteBatch& batch : sent) EXPECT_NE(batch.carrier, 1U);
-  says_it_keeps(2, 3);
+TEST_F(Relaying, OnceALeaseHasNotBeenRenewedItGoesToBothSoThatNeitherCanSwallowIt) {
+  let_lease_run_low();
+  hear(vote(3));
+  EXPECT_THAT(sent_in(0), testing::UnorderedElementsAre(1U, 2U));
+}
+
+TEST_F(Relaying, ACarrierThatFallsSilentIsReplaced) {
+  hear(vote(3));
+  const DeviceId first = sent_in(0).at(0);
+  speakers.erase(first);
+  EXPECT_THAT(sent_in(10 * kSecond), ElementsAre(testing::Ne(first)));
+}
+
+TEST_F(Relaying, ThoseThatAreFurtherOrFlaggedCarryNothing) {
+  neighbourhood.find(1)->flag = Verdict::bad_claim;
   sent_in(pace.period);
-  EXPECT_THAT(sent_in(10 * kSecond), IsEmpty());
-}
-
-TEST_F(Relaying, ThoseThatAreFurtherOrFlaggedDoNotMakeAVoteSafe) {
-  neighbourhood.find(2)->flag = Verdict::bad_claim;
-  for (const DeviceId device : {1U, 2U, 8U, 9U}) says_it_keeps(device, 3);
-  hear(vote(3), 1);
-  EXPECT_THAT(sent_in(3 * kSecond), testing::Not(IsEmpty()));
-}
-
-TEST_F(Relaying, AVoteThatNobodyTakesIsGivenUp) {
-  relay.add_own(vote(3), now);
-  EXPECT_THAT(sent_in(60 * kSecond), SizeIs(testing::Gt(3)));
-  EXPECT_THAT(sent_in(60 * kSecond), IsEmpty());
+  let_lease_run_low();
+  hear(vote(3));
+  EXPECT_THAT(sent_in(3 * kSecond), testing::UnorderedElementsAre(2U, 3U));
 }
 
 TEST_F(Relaying, ForgedUntimelyAndOvertakenVotesAreNotKept) {
   Vote forged = vote(3);
   forged.seat = 4;
-  for (const Vote& bad : {forged, vote(3, kRound - 4), vote(3, kRound + 4)})
-    EXPECT_EQ(hear(bad, kSelf.device), 0U);
-  EXPECT_EQ(hear(vote(3), 1, kDistancePerHop), 0U) << "it is already nearer the datum";
-  EXPECT_EQ(kept(), 0U);
-  EXPECT_EQ(hear(vote(3), 1), 1U);
-  EXPECT_EQ(hear(vote(3, kRound - 2), 1), 0U);
+  for (const Vote& bad : {forged, vote(3, kRound - 4), vote(3, kRound + 4)}) EXPECT_EQ(hear(bad), 0U);
+  EXPECT_THAT(sent_in(0), IsEmpty());
+  EXPECT_EQ(hear(vote(3)), 1U);
+  EXPECT_EQ(hear(vote(3, kRound - 2)), 0U);
 }
 
 TEST_F(Relaying, VotesGoWithTheirGroup) {
-  hear(vote(3), kSelf.device);
+  hear(vote(3));
   datum = group(30);
   relay.review(&datum, kRound, false, peers, now);
-  EXPECT_EQ(kept(), 0U);
   EXPECT_THAT(sent_in(5 * kSecond), IsEmpty());
 }
 

@@ -15,7 +15,7 @@ std::uint64_t latest_from(const TestTunnel& tunnel, DeviceId device, DeviceId se
 }
 
 TEST(Enclosure, ALostBeaconComesByWayOfTheNextDeviceButIsNotTimed) {
-  TestTunnel tunnel(12, false, kSlow);
+  TestTunnel tunnel(12, kSlow);
   tunnel.run(200 * kSecond);
   const Nanos period = tunnel.nodes[0].links->pace().period;
   const std::uint64_t before = latest_from(tunnel, 9, 6);
@@ -41,7 +41,7 @@ TEST(Enclosure, ALostBeaconComesByWayOfTheNextDeviceButIsNotTimed) {
 }
 
 TEST(Enclosure, OneThatItsCarrierHasChangedIsIgnored) {
-  TestTunnel tunnel(12, false, kSlow);
+  TestTunnel tunnel(12, kSlow);
   tunnel.run(200 * kSecond);
   const std::uint64_t before = latest_from(tunnel, 9, 6);
   const std::uint64_t carried = latest_from(tunnel, 9, 7);
@@ -56,24 +56,6 @@ TEST(Enclosure, OneThatItsCarrierHasChangedIsIgnored) {
   tunnel.run(4 * tunnel.nodes[0].links->pace().period);
   EXPECT_EQ(latest_from(tunnel, 9, 6), before);
   EXPECT_GE(latest_from(tunnel, 9, 7), carried + 3);
-}
-
-// Padding can be sent before the beacon behind it exists, so its arrival says nothing of that beacon.
-TEST(Envelope, OneInFragmentsIsNotTimed) {
-  TestTunnel tunnel(2, false, kSlow);
-  tunnel.tap = [&](DeviceId /*from*/, DeviceId to, const Bytes& body) {
-    tunnel.inject(to, encode_envelope({Bytes(64), open_envelope(body).own}), tunnel.now, true);
-    return false;
-  };
-  tunnel.run(60 * kSecond);
-  EXPECT_TRUE(tunnel.nodes[0].opened.empty());
-
-  tunnel.tap = [&](DeviceId /*from*/, DeviceId to, const Bytes& body) {
-    tunnel.inject(to, body, tunnel.now, true);
-    return false;
-  };
-  tunnel.run(60 * kSecond);
-  EXPECT_TRUE(tunnel.in_touch(0, 1));
 }
 
 TEST(Envelope, ALengthPastTheEndEnclosesNothing) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "device/links/test_tunnel.h"
+#include "device/wire/envelope.h"
 
 namespace meshtime {
 namespace {
@@ -76,16 +77,19 @@ TEST(Links, AForgeryInPlaceOfALostBeaconIsNeverTakenForIt) {
   expect_true_link(tunnel);
 }
 
-TEST(Links, ABeaconWithNoNonceCountsOnlyInOneFrame) {
+// A liar can pad a beacon that it has overheard, and send it on in pieces, of which the last is short.
+TEST(Links, ABeaconThatComesAsAMessageIsCreditedWithNoTimeOnTheAir) {
   TestTunnel tunnel(5);
-  tunnel.run(10 * kSecond);
-  const int before = tunnel.nodes[0].opened[1];
   tunnel.tap = [&](DeviceId from, DeviceId to, const Bytes& body) {
-    if (from == 1 && to == 0) tunnel.inject(to, body, tunnel.now, true);
-    return from != 1 || to != 0;
+    if (from + to != 1) return true;
+    const Ratings& ratings = TestTunnel::kRules.ratings;
+    const Bytes padded = encode_envelope({Bytes(64), body});
+    tunnel.inject(to, padded, tunnel.now + ratings.floor(body.size() + 1) - ratings.floor(padded.size() + 1),
+                  true);
+    return false;
   };
-  tunnel.run(2 * kSecond);
-  EXPECT_EQ(tunnel.nodes[0].opened[1], before);
+  tunnel.run(20 * kSecond);
+  expect_true_link(tunnel, 10 * kMillisecond);
 }
 
 TEST(Links, ARelayedDeviceOnlySeemsFarAway) {

@@ -22,16 +22,13 @@ class TestTunnel {
     GroupId group = 7;
     Nanos group_time = 0;  ///< Less true time.
     bool on = true;
-    ListeningPlan plan{{{}, Counter::never()}};
-    Nanos listened = 0;
     std::map<DeviceId, int> opened;
     bool roster_doubt = false;
     Beacon spoken;  ///< Its last, with every echo that it wanted.
   };
 
   /// The first two devices, and the last two, are the members of whichever group they follow.
-  explicit TestTunnel(DeviceId devices, bool on_battery = false, const MineRules& rules = kRules)
-      : mine(devices + 200, rules), on_battery_(on_battery) {
+  explicit TestTunnel(DeviceId devices, const MineRules& rules = kRules) : mine(devices + 200, rules) {
     nodes.resize(devices);
     for (DeviceId device = 0; device < devices; ++device) start(device);
   }
@@ -41,7 +38,6 @@ class TestTunnel {
     node.links = std::make_unique<Links>(Member{device, random.next()}, mine.roster, test_key(device),
                                          counter(device), random.next());
     node.links->set_editor([&node](const Beacon& beacon) { node.spoken = beacon; });
-    if (on_battery_) node.links->allow_sleep(counter(device));
   }
 
   [[nodiscard]] Counter counter(DeviceId device) const { return {now - nodes[device].started}; }
@@ -52,15 +48,15 @@ class TestTunnel {
   }
 
   /// Puts a frame on the air at `when`, for one receiver.
-  void inject(DeviceId to, Bytes body, Nanos when, bool in_fragments = false) {
-    in_air_.emplace(when, Frame{to, std::move(body), in_fragments});
+  void inject(DeviceId to, Bytes body, Nanos when, bool as_message = false) {
+    in_air_.emplace(when, Frame{to, std::move(body), as_message});
   }
 
   void run(Nanos span) {
     for (const Nanos end = now + span; now < end;) {
       Nanos next = in_air_.empty() ? end : std::min(end, in_air_.begin()->first);
       for (const Node& node : nodes) next = std::min(next, node.links->next_round().ns + node.started);
-      advance(std::max(next, now));
+      now = std::max(next, now);
       for (DeviceId device = 0; device < nodes.size(); ++device) serve(device);
       for (; !in_air_.empty() && in_air_.begin()->first <= now; in_air_.erase(in_air_.begin()))
         deliver(in_air_.begin()->second);
@@ -78,28 +74,17 @@ class TestTunnel {
   struct Frame {
     DeviceId to = 0;
     Bytes body;
-    bool in_fragments = false;
+    bool as_message = false;
   };
-
-  void advance(Nanos to) {
-    for (Node& node : nodes) {
-      for (const auto& window : node.plan) {
-        node.listened += std::max<Nanos>(0, std::min(window.latest.ns, to - node.started) -
-                                                std::max(window.earliest.ns, now - node.started));
-      }
-    }
-    now = to;
-  }
 
   // A frame is handed over as it begins, with the timestamp of its end.
   void deliver(const Frame& frame) {
     Node& node = nodes[frame.to];
     const Counter began = counter(frame.to);
-    const auto hears = [&](const auto& window) { return window.contains(began); };
-    if (!node.on || std::none_of(node.plan.begin(), node.plan.end(), hears)) return;
+    if (!node.on) return;
     const std::size_t bytes = frame.body.size() + 1;
-    const Arrival arrival{began + mine.roster->rules().ratings.floor(bytes) + kBias, bytes,
-                          frame.in_fragments};
+    const Arrival arrival{began + mine.roster->rules().ratings.floor(bytes) + kBias,
+                          frame.as_message ? 0 : bytes};
     if (const Neighbour* sender = node.links->receive(frame.body, arrival, node.roster_doubt)) {
       ++node.opened[sender->claim().device];
       node.links->receive_enclosed(frame.body, *sender, arrival.counter);
@@ -119,17 +104,16 @@ class TestTunnel {
            .course = Trend{reading.ns, now + node.group_time}},
           reading, out);
     }
-    if (auto plan = node.links->take_plan(reading)) node.plan = std::move(*plan);
     for (const Message& beacon : out) {
-      node.links->on_sent(beacon.stamp_token, reading, beacon.body.size() + 1);
+      if (beacon.stamp_token != 0) node.links->on_sent(beacon.stamp_token, reading, beacon.body.size() + 1);
       for (DeviceId to = device - std::min(device, kReach); to <= device + kReach && to < nodes.size();
            ++to) {
-        if (to != device && node.on && (!tap || tap(device, to, beacon.body))) inject(to, beacon.body, now);
+        if (to != device && node.on && (!tap || tap(device, to, beacon.body)))
+          inject(to, beacon.body, now, beacon.stamp_token == 0);
       }
     }
   }
 
-  bool on_battery_;
   std::multimap<Nanos, Frame> in_air_;
 };
 

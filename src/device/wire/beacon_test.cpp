@@ -80,7 +80,7 @@ TEST(Bits, NumbersOfEverySizeComeBack) {
 
 TEST(Beacon, ComesBackWhole) {
   Beacon sent = test_beacon(2, 777, 9 * kSecond);
-  sent.timing = {.slot = 5, .phase = 64 * kMillisecond, .in_turn = false, .sleeps = true};
+  sent.timing = {.slot = 5, .phase = 64 * kMillisecond, .in_turn = false};
   sent.busy = 0x8001;
   sent.ousted = 12;
   sent.leans = {-32, 4800};
@@ -156,10 +156,9 @@ TEST(Beacon, NewsTakesThePlaceOfTheLastEchoesAndALongPayloadTakesSeveralFrames) 
     sent = usual(2, 1);
     sent.payload.assign(payload, 2);
     const Bytes body = writer.seal(sent, ed25519());
-    const bool in_fragments = body.size() > kSmallFrames.frame_bytes;
-    EXPECT_EQ(in_fragments, payload == 300);
-    EXPECT_EQ(sent.echoes.size(), in_fragments ? 8U : 4U);
-    EXPECT_EQ(outline_of(body, 0, {}).value_or(Outline{}).has_nonce, in_fragments);
+    const bool in_pieces = body.size() > kSmallFrames.frame_bytes;
+    EXPECT_EQ(in_pieces, payload == 300);
+    EXPECT_EQ(sent.echoes.size(), in_pieces ? 8U : 4U);
   }
 }
 

@@ -7,7 +7,6 @@ namespace {
 
 enum Flag : unsigned {
   kHistory = 1,
-  kVotes = 2,
   kRegional = 4,
   kOrphan = 8,
   kOddEra = 16,
@@ -35,9 +34,9 @@ Serials read_serials(Reader& in) {
 }
 
 void write_position(Writer& out, const Position& position) {
-  out.varint(flag_if(position.history, kHistory) | flag_if(position.votes != 0, kVotes) |
-             flag_if(position.regional_ppb.has_value(), kRegional) | flag_if(position.orphan, kOrphan) |
-             flag_if(position.odd_era, kOddEra) | flag_if(position.former.has_value(), kFormer) |
+  out.varint(flag_if(position.history, kHistory) | flag_if(position.regional_ppb.has_value(), kRegional) |
+             flag_if(position.orphan, kOrphan) | flag_if(position.odd_era, kOddEra) |
+             flag_if(position.former.has_value(), kFormer) |
              flag_if(position.lead_s != kUsualLeadSeconds, kLead) | flag_if(position.carries_on, kCarriesOn) |
              flag_if(position.earlier_era.has_value(), kEarlierEra));
   out.byte(position.rank);
@@ -45,10 +44,6 @@ void write_position(Writer& out, const Position& position) {
   if (position.former) write_serials(out, *position.former);
   out.natural(position.distance);
   out.byte(position.reach);
-  if (position.votes != 0) {
-    out.byte(position.vote_round);
-    out.word(position.votes);
-  }
   if (position.lead_s != kUsualLeadSeconds) out.natural(position.lead_s);
   if (position.regional_ppb) out.zigzag(*position.regional_ppb);
   if (const auto& earlier = position.earlier_era)
@@ -66,10 +61,6 @@ Position read_position(Reader& in) {
   if ((flags & kFormer) != 0) position.former = read_serials(in);
   position.distance = in.natural(kUnknownDistance);
   position.reach = in.byte();
-  if ((flags & kVotes) != 0) {
-    position.vote_round = in.byte();
-    position.votes = in.word<std::uint32_t>();
-  }
   if ((flags & kLead) != 0) position.lead_s = in.natural(kMaxLeadSeconds);
   if ((flags & kRegional) != 0) position.regional_ppb = in.zigzag(kMaxRatePpb);
   if ((flags & kEarlierEra) != 0) {

@@ -37,8 +37,6 @@ struct Position {
   std::optional<Serials> former;  ///< Of a group whose lease is still running.
   std::int64_t distance = kUnknownDistance;
   std::uint8_t reach = kUnknownReach;
-  std::uint8_t vote_round = 0;               ///< The low bits of the round,
-  std::uint32_t votes = 0;                   ///< and the seats whose votes in it it will see to the datum.
   std::int64_t lead_s = kUsualLeadSeconds;   ///< The most that it lets its clock lead mesh time.
   std::optional<std::int64_t> regional_ppb;  ///< Less its group's turns.
 };

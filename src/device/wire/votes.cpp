@@ -57,7 +57,6 @@ Bytes signed_bytes(const Vote& vote, const Datum& datum) {
 std::size_t write(Writer& out, const VoteBatch& batch, MeshTime born, std::size_t room) {
   out.word(static_cast<std::uint16_t>(batch.group));
   out.natural(batch.distance);
-  out.varint(batch.carrier);
   std::size_t count = 0;
   for (const Vote& vote : batch.votes) {
     Writer one;
@@ -72,9 +71,7 @@ std::size_t write(Writer& out, const VoteBatch& batch, MeshTime born, std::size_
 
 std::optional<VoteBatch> decode_votes(ByteView body, const Datum& datum) {
   Reader in(body);
-  VoteBatch batch{.group = in.word<std::uint16_t>(),
-                  .distance = in.natural(UINT16_MAX),
-                  .carrier = static_cast<DeviceId>(in.varint(kMaxDevices))};
+  VoteBatch batch{.group = in.word<std::uint16_t>(), .distance = in.natural(UINT16_MAX)};
   if (batch.group != short_name(datum.group)) return std::nullopt;
   while (!in.rest().empty() && batch.votes.size() < kMaxVoters)
     batch.votes.push_back(read_vote(in, datum.charter.born));

@@ -28,7 +28,6 @@ struct Vote {
 struct VoteBatch {
   std::uint32_t group = 0;    ///< See `short_name`.
   std::int64_t distance = 0;  ///< The sender's, from the datum.
-  DeviceId carrier = 0;       ///< Who should pass them on at once.
   std::vector<Vote> votes;
 };
 

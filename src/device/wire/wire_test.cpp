@@ -102,8 +102,6 @@ TEST(News, ComesBackWholeAndRefusesAMemberTwice) {
              .followed = {1, 15, 0, 7},
              .former = Serials{2, 2, 2, 2},
              .distance = 300,
-             .vote_round = 9,
-             .votes = 5,
              .lead_s = 30,
              .regional_ppb = -12},
             {{LinesOf::chartered, some_datum().charter, {Bytes{1, 2}, Bytes{}}}}};
@@ -122,7 +120,7 @@ TEST(Votes, FillTheRoomAndAreSignedForOneGroup) {
                   .parent_until = kBorn,
                   .regional_ppb = -40};
   Writer out;
-  ASSERT_EQ(write(out, {short_name(datum.group), 12, 4000, {vote, vote}}, kBorn, 115), 1U);
+  ASSERT_EQ(write(out, {short_name(datum.group), 12, {vote, vote}}, kBorn, 115), 1U);
   const VoteBatch batch = decode_votes(out.view(), datum).value_or(VoteBatch{});
   ASSERT_EQ(batch.votes.size(), 1U);
   EXPECT_EQ(batch.votes[0].grant, vote.grant);
