@@ -23,7 +23,7 @@ inline constexpr std::size_t kMaxBatch = 256;
 /// Stamps and look-ups that one daemon has in hand. Any more fail at once, and may be retried.
 inline constexpr std::size_t kMaxPending = 4096;
 inline constexpr std::size_t kMaxMessageBytes = 4U << 20U;
-inline constexpr std::size_t kMessageKinds = 6;
+inline constexpr std::size_t kMessageKinds = 7;
 /// The tag of a `Refusal` of the whole connection, which the daemon then closes.
 inline constexpr std::uint64_t kUntagged = 0;
 
