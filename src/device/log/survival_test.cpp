@@ -64,6 +64,73 @@ TEST(Recovery, RecordsOutliveEveryDiskBeingLostInTurn) {
   for (const StampResult& result : issued) ASSERT_GE(mesh.disks_with(result), 3) << result.id;
 }
 
+TEST(Recovery, CopiesAreMadeAgainHoweverOftenAHolderLosesItsDiskAndTheirCountIsTrue) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 300);
+  for (int loss = 0; loss < 5; ++loss) {
+    mesh.nodes[1].disk = {};
+    mesh.start(1);
+    if (loss == 3) mesh.start(0);
+    mesh.run(kSecond);
+    for (int look = 0; look < 60; ++look) {
+      const int said = mesh.get(0, issued.back().id).copies;
+      ASSERT_LE(said, mesh.disks_with(issued.back()));
+      mesh.run(kSecond);
+    }
+    for (const StampResult& result : issued) ASSERT_EQ(mesh.disks_with(result), 3) << loss << ": " << result.id;
+    EXPECT_EQ(mesh.get(0, issued[0].id).copies, 3);
+  }
+}
+
+TEST(Recovery, ARetryKeyGetsItsFirstStampAfterAnyFaultOfTheDisk) {
+  const auto lose = [](TestDisk& disk, Table table) {
+    std::erase_if(disk.rows, [&](const auto& row) { return row.first[0] == static_cast<char>(table); });
+  };
+  const std::vector<std::function<void(TestDisk&, const TestDisk& old)>> faults{
+      [](TestDisk& disk, const TestDisk&) { disk = {}; },
+      [](TestDisk& disk, const TestDisk& old) { disk = old; },
+      [&](TestDisk& disk, const TestDisk&) { lose(disk, Table::retries); },
+      [&](TestDisk& disk, const TestDisk&) { lose(disk, Table::retries), lose(disk, Table::index); },
+      [&](TestDisk& disk, const TestDisk&) { lose(disk, Table::retries), lose(disk, Table::entries); }};
+  for (const auto& fault : faults) {
+    SCOPED_TRACE(&fault - faults.data());
+    LogMesh mesh(4);
+    mesh.stamp_many(0, 5);
+    const TestDisk old = mesh.nodes[0].disk;
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 60, true);
+    fault(mesh.nodes[0].disk, old);
+    mesh.start(0);
+    const std::vector<StampResult> again = mesh.stamp_many(0, 60, true);
+    for (std::size_t i = 0; i < issued.size(); ++i) ASSERT_EQ(again[i].record, issued[i].record) << again[i].error;
+    EXPECT_EQ(mesh.await(mesh.stamp(0, RetryKey{99})).copies, 3);
+  }
+}
+
+TEST(Recovery, ARetryKeyFindsAnEntryThatAFullDiskLeftWithTheNeighboursAlone) {
+  LogMesh mesh(4);
+  mesh.nodes[0].full = true;
+  const StampResult first = mesh.await(mesh.stamp(0, RetryKey{1}));
+  mesh.run(kSecond);
+  mesh.start(0);
+  mesh.nodes[0].full = false;
+  EXPECT_EQ(mesh.await(mesh.stamp(0, RetryKey{1})).id, first.id);
+}
+
+TEST(Recovery, AnIndexThatIsLostOrOfAnEarlierVersionCostsNoCopying) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 100);
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  for (auto& node : mesh.nodes) {
+    node.disk.rows.at(memory_key(log_key(Table::index, decode_record(issued[0].record).entry.log))).at(0) = 2;
+    mesh.start(node.device);
+    node.sent_bytes = 0;
+  }
+  mesh.run(30 * kSecond);
+  EXPECT_EQ(mesh.report(0).short_of_copies, 0U);
+  EXPECT_LT(mesh.nodes[0].sent_bytes, 1000U);
+  EXPECT_EQ(decode_record(mesh.await(mesh.stamp(0)).record).entry.follows.at(0).size, 100U);
+}
+
 TEST(Recovery, AHolderThatRestartsWithItsDiskIsSentNothingAgain) {
   LogMesh mesh(3);
   mesh.stamp_many(0, 100);

@@ -78,7 +78,7 @@ class LogMesh {
     Nanos busy_until = 0;
     std::size_t syncs = 0;
     std::size_t messages = 0;
-    std::size_t bytes = 0;
+    std::size_t sent_bytes = 0;
     Health says{.status = Status::synchronized, .reason = Reason::none};
     /// May change a message for this device. If false, the device takes it and drops it.
     std::function<bool(Bytes&)> on_packet;
@@ -280,7 +280,7 @@ class LogMesh {
 
   void carry(Node& node, Node* to, const Parcel& parcel) {
     ++node.messages;
-    node.bytes += parcel.body.size();
+    node.sent_bytes += parcel.body.size();
     sent.emplace_back(node.device, parcel);
     node.busy_until = now + node.air.hop_time(parcel.body.size());
     if (to != nullptr) {

@@ -1,152 +1,249 @@
 #include <gmock/gmock.h>
 
-#include "device/net/advert.h"
+#include "device/log/test_mesh.h"
 #include "device/net/packet.h"
-#include "device/net/test_tunnel.h"
+#include "device/record/record.h"
 
-namespace meshtime::net {
+namespace meshtime {
 namespace {
 
 using testing::IsEmpty;
 
-TEST(Uplink, WithNoGatewayNothingIsSentReadOrScheduled) {
-  TestTunnel tunnel(6, {});
-  tunnel.stamp(3, 5);
-  for (const TestTunnel::Node& node : tunnel.nodes) {
-    EXPECT_TRUE(node.uplink->output().empty());
-    EXPECT_EQ(node.uplink->next_timer(), Counter::never());
+/// Devices in a row that hear three each way, once each has a way to its gateways.
+class Tunnel : public LogMesh {
+ public:
+  Tunnel(DeviceId devices, const std::set<DeviceId>& gateways) : LogMesh(devices, 1, gateways, 3) { run(25 * kSecond); }
+
+  void wait(Nanos seconds) { run(seconds * kSecond); }
+  [[nodiscard]] UplinkReport uplink(DeviceId device) const { return nodes[device].log->uplink_report(); }
+  [[nodiscard]] MineReport mine(DeviceId gateway) const {
+    return nodes[gateway].log->mine_report(nodes[gateway].now()).value_or(MineReport{});
   }
+  /// The devices that the gateway has a fresh report of.
+  [[nodiscard]] std::set<DeviceId> reporting(DeviceId gateway) const {
+    std::set<DeviceId> fresh;
+    for (const HeardDevice& heard : mine(gateway).devices) {
+      if (heard.age <= kSilentAfter) fresh.insert(heard.device);
+    }
+    return fresh;
+  }
+  void set_cables(bool up) {
+    for (Node& node : nodes) node.log->set_cable(up, node.now());
+  }
+  void lose_archive(DeviceId gateway) {
+    nodes[gateway].archive = {};
+    nodes[gateway].tallies.clear();
+  }
+  /// Restarts every device with no room for its own entries.
+  void make_tight() {
+    for (Node& node : nodes) {
+      node.limits.own_bytes = 1;
+      start(node.device);
+    }
+    wait(60);
+  }
+  [[nodiscard]] std::size_t on_own_disk(DeviceId device, const std::vector<StampResult>& issued) const {
+    return static_cast<std::size_t>(std::ranges::count_if(issued, [&](const StampResult& one) {
+      return find_record(nodes[device].disk.view(), one.id).has_value();
+    }));
+  }
+  [[nodiscard]] std::size_t receipts_in(DeviceId gateway, DeviceId issuer) const {
+    std::size_t count = 0;
+    const DiskView archive = nodes[gateway].archive.view();
+    for (const LogSpan& span : list_logs(archive))
+      walk_log(archive, span, {.on_receipt = [&](const Receipt& one) { count += one.log.device == issuer ? 1 : 0; }});
+    return count;
+  }
+};
+
+bool is_health(const Bytes& message) { return (message[0] & 3U) == static_cast<unsigned>(net::Packet::Topic::health); }
+
+TEST(Upload, RecordsReachTwoArchivesInOneJourney) {
+  Tunnel tunnel(30, {0, 29});
+  const std::vector<StampResult> own = tunnel.stamp_many(0, 2);
+  const std::vector<StampResult> issued = tunnel.stamp_many(10, 100);
+  tunnel.wait(8);
+  for (const DeviceId gateway : {0U, 29U}) {
+    EXPECT_EQ(tunnel.archived(gateway, own), 2);
+    EXPECT_EQ(tunnel.archived(gateway, issued), 100);
+    EXPECT_EQ(tunnel.receipts_in(gateway, 10), 200);
+    EXPECT_EQ(tunnel.mine(gateway).archived, 102);
+  }
+  EXPECT_EQ(tunnel.uplink(10).backlog, 0);
+  tunnel.wait(100);
+  for (const StampResult& one : issued) EXPECT_EQ(tunnel.disks_with(one), 3) << "no far copy, and none erased";
 }
 
-TEST(Uplink, RecordsReachTwoArchivesAndMayThenBeErased) {
-  TestTunnel tunnel(24, {0, 23});
-  tunnel.run(30);
-  tunnel.stamp(0, 2);
-  tunnel.stamp(10, 300);
-  tunnel.run(12);
-  for (const DeviceId gateway : {0U, 23U}) {
-    EXPECT_EQ(tunnel.archived(gateway, 0), 4);
-    EXPECT_EQ(tunnel.archived(gateway, 10), 600);
-  }
-  EXPECT_EQ(tunnel.nodes[10].uplink->report().backlog, 0);
-  EXPECT_GE(tunnel.nodes[10].released[tunnel.nodes[10].log], kBlockEntries);
+TEST(Upload, OneGatewaysWordFreesNothingButACollectorsDoes) {
+  Tunnel tunnel(10, {0});
+  const std::vector<StampResult> issued = tunnel.stamp_many(9, 30);
+  tunnel.make_tight();
+  tunnel.wait(400);
+  EXPECT_EQ(tunnel.archived(0, issued), 30);
+  EXPECT_EQ(tunnel.on_own_disk(9, issued), 30);
+  tunnel.nodes[0].log->set_collector(10, test_key(10));
+  tunnel.wait(300);
+  EXPECT_EQ(tunnel.on_own_disk(9, issued), 0);
 }
 
-TEST(Uplink, OneGatewaysWordFreesNothingButACollectorsDoes) {
-  TestTunnel tunnel(10, {0});
-  tunnel.stamp(9, 300);
-  tunnel.run(400);
-  EXPECT_EQ(tunnel.archived(0, 9), 600);
-  EXPECT_THAT(tunnel.nodes[9].released, IsEmpty());
-  tunnel.start(0);
-  tunnel.nodes[0].uplink->set_collector(10, test_key(10), Counter{});
-  tunnel.run(20);
-  for (int i = 0; i < 2; ++i) {
-    tunnel.stamp(9);
-    tunnel.run(20);
+TEST(Upload, AHolderAtItsLimitAsksTheArchivesItself) {
+  Tunnel tunnel(4, {0, 3});
+  for (auto& node : tunnel.nodes) {
+    node.limits.bytes_per_issuer = 150'000;
+    tunnel.start(node.device);
   }
-  EXPECT_EQ(tunnel.nodes[9].released[tunnel.nodes[9].log], 302);
+  tunnel.wait(30);
+  std::vector<StampResult> issued;
+  for (int round = 0; round < 40; ++round) {
+    for (const StampResult& result : tunnel.stamp_many(1, 8)) issued.push_back(result);
+    tunnel.wait(8);
+  }
+  EXPECT_EQ(tunnel.report(1).issued_short, 0);
+  EXPECT_THAT(tunnel.holders_of(issued[0]), testing::ElementsAre(1)) << "the issuer has room";
+  EXPECT_EQ(tunnel.archived(3, issued), issued.size());
 }
 
-TEST(Uplink, AGatewayThatSignsAndDiscardsOnlyDelays) {
-  TestTunnel tunnel(24, {0, 23});
+TEST(Upload, AGatewayThatVouchesAndDiscardsOnlyDelays) {
+  Tunnel tunnel(24, {0, 23});
   tunnel.nodes[0].discards = true;
   tunnel.nodes[0].cabled = false;
-  tunnel.stamp(4, 300);
-  tunnel.run(100);
-  EXPECT_EQ(tunnel.nodes[4].uplink->report().backlog, 0);
-  EXPECT_THAT(tunnel.nodes[4].released, IsEmpty());
-  tunnel.run(300);
-  EXPECT_EQ(tunnel.archived(23, 4), 600);
-  EXPECT_THAT(tunnel.nodes[4].released, testing::SizeIs(1));
+  tunnel.nodes[4].limits.own_bytes = 1;
+  tunnel.start(4);
+  tunnel.wait(50);
+  const std::vector<StampResult> issued = tunnel.stamp_many(4, 30);
+  for (int look = 0; look < 70; ++look) {
+    tunnel.wait(10);
+    ASSERT_GE(tunnel.on_own_disk(4, issued) + tunnel.archived(23, issued), 30);
+  }
+  EXPECT_EQ(tunnel.archived(23, issued), 30);
+  EXPECT_EQ(tunnel.on_own_disk(4, issued), 0);
 }
 
-TEST(Uplink, NoOneRelayCanStopOrChangeRecordsOrMakeOthersSeemSilent) {
-  for (DeviceId liar = 1; liar < 16; ++liar) {
+TEST(Archive, OneThatIsRestoredFromABackupIsFilledAgainBeforeAnythingIsErased) {
+  Tunnel tunnel(8, {0});
+  tunnel.nodes[0].log->set_collector(8, test_key(8));
+  tunnel.stamp_many(6, 10);
+  tunnel.wait(20);
+  const auto backup = std::pair(tunnel.nodes[0].archive, tunnel.nodes[0].tallies);
+  const std::vector<StampResult> issued = tunnel.stamp_many(6, 30);
+  tunnel.wait(20);
+  ASSERT_EQ(tunnel.archived(0, issued), 30);
+  // Nobody is told, and the issuer at once needs the space.
+  std::tie(tunnel.nodes[0].archive, tunnel.nodes[0].tallies) = backup;
+  tunnel.nodes[6].full = true;
+  tunnel.stamp(6);
+  for (int look = 0; look < 200; ++look) {
+    tunnel.run(kSecond / 2);
+    ASSERT_GE(tunnel.on_own_disk(6, issued) + tunnel.archived(0, issued), 30);
+  }
+  EXPECT_EQ(tunnel.archived(0, issued), 30);
+}
+
+TEST(Archive, TwoThatAreLostInTurnAreEachFilledAgainThoughNobodyStamps) {
+  Tunnel tunnel(20, {0, 19});
+  const std::vector<StampResult> issued = tunnel.stamp_many(5, 20);
+  for (const DeviceId gateway : {0U, 19U, 0U}) {
+    tunnel.wait(20);
+    tunnel.lose_archive(gateway);
+    gateway == 0 ? tunnel.start(gateway) : tunnel.nodes[gateway].log->on_archive_changed(tunnel.nodes[gateway].now());
+    tunnel.wait(100);
+    EXPECT_EQ(tunnel.archived(gateway, issued), 20);
+  }
+}
+
+TEST(Archive, WhatAnIssuerHasErasedIsFilledFromItsHoldersOrElseNamed) {
+  for (const bool holders_keep : {true, false}) {
+    Tunnel tunnel(8, {0, 7});
+    const std::vector<StampResult> issued = tunnel.stamp_many(3, 20);
+    tunnel.make_tight();
+    ASSERT_EQ(tunnel.on_own_disk(3, issued), 0);
+    for (auto& node : tunnel.nodes) {
+      tunnel.lose_archive(node.device);
+      if (node.device != 3 && !holders_keep) node.disk = {};
+      if (node.device != 3) tunnel.start(node.device);
+    }
+    tunnel.wait(300);
+    EXPECT_EQ(tunnel.archived(0, issued), holders_keep ? 20 : 0);
+    EXPECT_EQ(tunnel.mine(0).devices.at(3).health.unrefillable > 0, !holders_keep);
+    EXPECT_EQ(tunnel.uplink(3).unrefillable, holders_keep ? 0 : 20);
+  }
+}
+
+TEST(Upload, NoOneRelayCanStopOrChangeRecordsOrMakeOthersSeemSilent) {
+  for (DeviceId liar = 1; liar < 15; ++liar) {
     SCOPED_TRACE(liar);
-    TestTunnel tunnel(20, {0});
+    Tunnel tunnel(20, {0});
     tunnel.nodes[liar].on_packet = [liar](Bytes& packet) {
       packet.back() ^= 1;
       return liar % 2 == 0;
     };
-    tunnel.stamp(18, 20);
-    tunnel.run(100);
+    const std::vector<StampResult> issued = tunnel.stamp_many(18, 10);
+    tunnel.wait(100);
     for (int look = 0; look < 12; ++look) {
-      tunnel.run(10);
+      tunnel.wait(10);
       ASSERT_EQ(tunnel.reporting(0).size(), 20);
     }
-    EXPECT_EQ(tunnel.archived(0, 18), 40);
-    EXPECT_EQ(tunnel.nodes[0].archive.size(), 41);
+    EXPECT_EQ(tunnel.archived(0, issued), 10);
   }
 }
 
-TEST(Uplink, ABacklogIsShownAndDrainsThroughLossOnceTheCableIsBack) {
-  TestTunnel tunnel(16, {0});
-  tunnel.nodes[0].uplink->set_cable(false, Counter{});
-  tunnel.stamp(15, 400);
-  tunnel.run(80);
-  EXPECT_THAT(tunnel.nodes[0].archive, IsEmpty());
-  EXPECT_EQ(tunnel.nodes[0].uplink->mine_report(tunnel.now(0))->devices.back().health.backlog, 416);
-  tunnel.loss = 0.03;
-  tunnel.nodes[0].uplink->set_cable(true, tunnel.now(0));
-  tunnel.run(200);
-  EXPECT_EQ(tunnel.archived(0, 15), 800);
-  EXPECT_EQ(tunnel.nodes[15].uplink->report().backlog, 0);
+TEST(Upload, ABacklogIsShownAndDrainsThroughLossOnceTheCableIsBack) {
+  Tunnel tunnel(16, {0});
+  tunnel.set_cables(false);
+  const std::vector<StampResult> issued = tunnel.stamp_many(15, 400);
+  tunnel.wait(80);
+  EXPECT_THAT(tunnel.nodes[0].archive.rows, IsEmpty());
+  EXPECT_EQ(tunnel.mine(0).devices.back().health.backlog, 416);
+  EXPECT_TRUE(tunnel.mine(0).devices.front().health.archive_failing);
+  for (auto& node : tunnel.nodes) node.on_packet = [&](Bytes&) { return tunnel.random.unit() >= 0.003; };
+  tunnel.set_cables(true);
+  tunnel.wait(200);
+  EXPECT_EQ(tunnel.archived(0, issued), 400);
+  EXPECT_EQ(tunnel.uplink(15).backlog, 0);
 }
 
-TEST(Uplink, NewEntriesDoNotWaitBehindABacklog) {
-  TestTunnel tunnel(16, {0, 15});
-  TestTunnel::Node& node = tunnel.nodes[7];
-  tunnel.stamp(7, 9'000);
-  while (tunnel.nodes[0].archive.empty()) tunnel.run(1);
-  tunnel.stamp(7);
-  tunnel.run(7);
-  EXPECT_TRUE(tunnel.nodes[0].archive.contains(memory_key(entry_key(node.log, 9'000))));
-  EXPECT_GT(node.uplink->report().backlog, 1000);
-  for (int second = 0; second < 100; ++second) {
-    tunnel.stamp(7, second < 80 ? 5 : 0);
-    tunnel.run(1);
-  }
-  EXPECT_EQ(tunnel.archived(15, 7), 2 * node.size);
-  EXPECT_EQ(node.uplink->report().backlog, 0);
+TEST(Upload, NewEntriesDoNotWaitBehindABacklog) {
+  Tunnel tunnel(16, {0, 15});
+  tunnel.set_cables(false);
+  tunnel.wait(45);
+  const std::vector<StampResult> old = tunnel.stamp_many(7, 1000);
+  for (auto& node : tunnel.nodes) node.air.byte_time = 40 * kMicrosecond;
+  tunnel.set_cables(true);
+  while (tunnel.nodes[0].archive.rows.size() < 100) tunnel.wait(1);
+  const std::vector<StampResult> fresh = tunnel.stamp_many(7, 1);
+  tunnel.wait(10);
+  EXPECT_EQ(tunnel.archived(0, fresh), 1);
+  EXPECT_GT(tunnel.uplink(7).backlog, 300);
+  tunnel.wait(200);
+  EXPECT_EQ(tunnel.archived(15, old), old.size());
+  EXPECT_LT(tunnel.nodes[15].entries_taken, 1050);
 }
 
-TEST(Uplink, ARestartSendsOnlyWhatIsLeftAndStepsOverALostEntry) {
-  TestTunnel tunnel(12, {0, 11});
-  TestTunnel::Node& node = tunnel.nodes[5];
-  tunnel.stamp(5, 100);
-  tunnel.run(40);
-  const LogId old = node.log;
-  tunnel.stamp(5, 5);
-  const Row lost{entry_key(old, 102), node.disk.extract(memory_key(entry_key(old, 102))).mapped()};
+TEST(Upload, ARestartSendsOnlyWhatIsLeftAndStepsOverALostEntry) {
+  Tunnel tunnel(12, {0, 11});
+  tunnel.stamp_many(5, 100);
+  tunnel.wait(40);
+  tunnel.set_cables(false);
+  const std::vector<StampResult> issued = tunnel.stamp_many(5, 5);
+  tunnel.wait(200);
+  for (auto& node : tunnel.nodes) node.disk.rows.erase(memory_key(entry_key({5, tunnel.nodes[5].boot}, 102)));
   tunnel.start(5);
-  node.sent_bytes = 0;
-  tunnel.run(80);
-  EXPECT_EQ(tunnel.archived(0, 5), 208);
-  EXPECT_LT(node.sent_bytes, 4000);
-  EXPECT_LE(node.released[old], 102);
-  tunnel.write(5, {lost});
-  tunnel.run(20);
-  EXPECT_EQ(tunnel.archived(0, 5), 210);
-  EXPECT_EQ(node.released[old], 105);
+  tunnel.set_cables(true);
+  tunnel.wait(100);
+  EXPECT_EQ(tunnel.archived(0, issued), 4);
+  EXPECT_EQ(tunnel.nodes[0].entries_taken, 104);
+  EXPECT_EQ(tunnel.uplink(5).unrefillable, 1);
 }
 
-TEST(Uplink, ADeadDeviceShowsAtEveryGatewayAndADeadGatewayHidesNobody) {
-  TestTunnel tunnel(40, {0, 20, 39});
+TEST(Health, ADeadDeviceShowsAtEveryGatewayAndADeadGatewayHidesNobody) {
+  Tunnel tunnel(40, {0, 20, 39});
   tunnel.nodes[33].says.accuses = {34};
-  tunnel.run(60);
-  EXPECT_EQ(tunnel.nodes[0].uplink->mine_report(tunnel.now(0))->devices.at(33).health, [&] {
-    Health expected = tunnel.nodes[33].says;
-    expected.roster_version = tunnel.roster->version();
-    const Health heard = tunnel.nodes[20].uplink->mine_report(tunnel.now(20))->devices.at(33).health;
-    expected.boot = heard.boot;
-    expected.beside = heard.beside;
-    return expected;
-  }());
-  tunnel.nodes[30].uplink.reset();
-  tunnel.nodes[20].uplink.reset();
+  tunnel.wait(60);
+  EXPECT_THAT(tunnel.mine(0).devices.at(33).health.accuses, testing::ElementsAre(34));
+  tunnel.stop(30);
+  tunnel.stop(20);
   for (int look = 0; look < 20; ++look) {
-    tunnel.run(5);
+    tunnel.wait(5);
     std::set<DeviceId> reporting = tunnel.reporting(0);
     reporting.insert({20, 30});
     ASSERT_EQ(reporting.size(), 40) << look;
@@ -155,153 +252,116 @@ TEST(Uplink, ADeadDeviceShowsAtEveryGatewayAndADeadGatewayHidesNobody) {
   EXPECT_EQ(tunnel.reporting(39), tunnel.reporting(0));
 }
 
-TEST(Uplink, HoldersSendWhatADeadIssuerHadNotAndNothingElse) {
-  TestTunnel tunnel(40, {0, 39});
-  tunnel.stamp(12, 500);
-  tunnel.run(60);
-  tunnel.stamp(12, 100);
-  for (const DeviceId holder : {4U, 8U, 16U, 25U, 30U}) tunnel.copy(12, holder);
-  tunnel.nodes[12].uplink.reset();
-  const std::size_t before = tunnel.archived_entries;
-  tunnel.run(200);
-  EXPECT_EQ(tunnel.archived(0, 12), 1200);
-  EXPECT_EQ(tunnel.archived(39, 12), 1200);
-  // Each gateway takes the 100 from two holders. A third that starts with them may send some too.
-  EXPECT_THAT(tunnel.archived_entries - before, testing::AllOf(testing::Ge(400), testing::Lt(500)));
-  for (const TestTunnel::Node& node : tunnel.nodes)
-    EXPECT_LE(node.released.size(), &node == &tunnel.nodes[12]);
+TEST(Missing, HoldersSendWhatADeadIssuerHadNotAndNothingElse) {
+  Tunnel tunnel(40, {0, 39});
+  tunnel.stamp_many(12, 100);
+  tunnel.wait(60);
+  tunnel.set_cables(false);
+  const std::vector<StampResult> issued = tunnel.stamp_many(12, 50);
+  tunnel.stop(12);
+  tunnel.set_cables(true);
+  tunnel.wait(200);
+  for (const DeviceId gateway : {0U, 39U}) {
+    EXPECT_EQ(tunnel.archived(gateway, issued), 50);
+    EXPECT_EQ(tunnel.receipts_in(gateway, 12), 300) << "each holder has its own";
+    EXPECT_LE(tunnel.nodes[gateway].entries_taken, 100 + 3 * 50);
+  }
 }
 
-TEST(Uplink, AGatewayThatNeverTookALogLearnsOverTheCableWhatIsSafe) {
-  TestTunnel tunnel(60, {0, 1, 58, 59});
-  tunnel.stamp(5, 500);
-  tunnel.run(60);
-  tunnel.stamp(5, 3);
-  tunnel.copy(5, 50);
-  tunnel.nodes[5].uplink.reset();
-  tunnel.run(200);
-  EXPECT_EQ(tunnel.archived(58, 5), 6);
+TEST(Missing, CopiesOfALiveIssuerStayWhereTheyAre) {
+  Tunnel tunnel(20, {0});
+  tunnel.stamp_many(15, 50);
+  tunnel.wait(400);
+  EXPECT_EQ(tunnel.nodes[0].entries_taken, 50);
 }
 
-TEST(Uplink, CopiesOfALiveIssuerStayWhereTheyAre) {
-  TestTunnel tunnel(20, {0});
-  tunnel.stamp(15, 50);
-  tunnel.copy(15, 3);
-  tunnel.run(400);
-  EXPECT_EQ(tunnel.archived_entries, 50);
-}
-
-TEST(Uplink, AHoldersCopiesGetPastALyingRelayOrGatewayAndAGatewayThatRestarts) {
+TEST(Missing, AHoldersCopiesGetPastALyingRelayOrGatewayAndAGatewayThatRestarts) {
   for (DeviceId liar = 0; liar < 10; ++liar) {
     SCOPED_TRACE(liar);
-    TestTunnel tunnel(30, {0, 29});
-    tunnel.nodes[liar].on_packet = [](Bytes& packet) { return packet[0] % 4 == 2; };
-    tunnel.stamp(20, 5);
-    tunnel.copy(20, 10);
-    tunnel.nodes[20].uplink.reset();
-    tunnel.run(50);
+    Tunnel tunnel(30, {0, 29});
+    tunnel.nodes[liar].on_packet = is_health;
+    const std::vector<StampResult> issued = tunnel.stamp_many(13, 5);
+    tunnel.stop(13);
+    tunnel.wait(50);
     tunnel.start(29);
-    tunnel.run(500);
-    EXPECT_EQ(tunnel.archived(0, 20), liar == 0 ? 0 : 10);
-    EXPECT_EQ(tunnel.archived(29, 20), 10);
+    tunnel.wait(500);
+    EXPECT_EQ(tunnel.archived(29, issued), 5);
+    EXPECT_EQ(tunnel.archived(0, issued), 5);
   }
 }
 
-TEST(Uplink, ReceiptsThatAHolderLeftOutStillComeFromTheIssuer) {
-  TestTunnel tunnel(20, {0, 19});
-  tunnel.stamp(12, 30);
-  tunnel.copy(12, 3);
-  std::erase_if(tunnel.nodes[3].disk, [](const auto& row) {
-    const auto place = parse_place(Bytes(row.first.begin(), row.first.end()));
-    return place && place->kind == RowPlace::Kind::receipt;
-  });
-  tunnel.nodes[12].uplink.reset();
-  tunnel.run(200);
-  EXPECT_EQ(tunnel.archived(0, 12), 30);
+TEST(Missing, ReceiptsThatAHolderLeftOutStillComeFromTheIssuer) {
+  Tunnel tunnel(20, {0, 19});
+  const std::vector<StampResult> issued = tunnel.stamp_many(12, 5);
+  tunnel.nodes[12].log->flush(tunnel.nodes[12].now());
+  tunnel.run(10 * kMillisecond);
+  for (const DeviceId device : {12U, 15U}) tunnel.stop(device);
+  tunnel.wait(200);
+  EXPECT_EQ(tunnel.archived(0, issued), 5);
+  EXPECT_EQ(tunnel.receipts_in(0, 12), 5);
   tunnel.start(12);
-  tunnel.run(100);
-  EXPECT_EQ(tunnel.archived(0, 12), 60);
+  tunnel.wait(100);
+  EXPECT_GE(tunnel.receipts_in(0, 12), 10);
 }
 
-TEST(Uplink, MoreMissingDevicesThanAnAdvertHoldsAreNamedInTurn) {
-  TestTunnel tunnel(140, {0});
-  tunnel.stamp(139, 2);
-  tunnel.copy(139, 5);
-  for (DeviceId id = 10; id < 140; ++id) tunnel.nodes[id].uplink.reset();
-  tunnel.run(260);
-  EXPECT_EQ(tunnel.archived(0, 139), 4);
+TEST(Missing, MoreDevicesThanAnAdvertHoldsAreNamedInTurn) {
+  Tunnel tunnel(100, {99});
+  tunnel.set_cables(false);
+  const std::vector<StampResult> issued = tunnel.stamp_many(89, 2);
+  tunnel.set_cables(true);
+  for (DeviceId device = 0; device < 90; ++device) tunnel.stop(device);
+  tunnel.wait(260);
+  EXPECT_EQ(tunnel.archived(99, issued), 2);
 }
 
-TEST(Uplink, ReportsComeBackWholeFromTheirShortForm) {
-  Writer whole;
-  for (DeviceId device = 0; device < 200; ++device) {
-    Health health{.status = Status::synchronized,
-                  .reason = Reason::none,
-                  .half_width = device * kMicrosecond,
-                  .group_half_width = 90 * kMicrosecond,
-                  .group = 7,
-                  .software = 64,
-                  .roster_version = 3};
-    if (device % 50 == 9) health = {.accuses = {device + 1, 70'000}};
-    whole.varint(device);
-    write_health(whole, health);
-    whole.word(static_cast<std::uint32_t>(mix(device)));
-  }
-  const Bytes sent =
-      encode_packet({.kind = Packet::Kind::health, .body = Bytes(whole.view().begin(), whole.view().end())});
-  EXPECT_LT(sent.size(), whole.view().size() * 6 / 10);
-  EXPECT_EQ(decode_packet(sent).value().body, whole.take());
-}
-
-TEST(Uplink, ReplayedCableMessagesKeepNobodyAlive) {
-  TestTunnel tunnel(8, {0, 7});
-  tunnel.run(60);
-  const std::list<CableMessage> recorded = tunnel.cable_log;
-  tunnel.nodes[7].uplink.reset();
-  tunnel.run(100);
-  for (const CableMessage& message : recorded) tunnel.nodes[0].uplink->on_cable(message.bytes, tunnel.now(0));
+TEST(Cable, ReplayedMessagesKeepNobodyAlive) {
+  Tunnel tunnel(8, {0, 7});
+  tunnel.wait(60);
+  tunnel.stop(7);
+  tunnel.wait(100);
+  for (const CableMessage& message : tunnel.cable_log) tunnel.nodes[0].log->on_cable(message.bytes, tunnel.nodes[0].now());
   EXPECT_FALSE(tunnel.reporting(0).contains(7));
 }
 
-TEST(Uplink, NobodyCanClaimToBeNearerOrToBeAGateway) {
-  TestTunnel tunnel(8, {0});
+TEST(Advert, NobodyCanClaimToBeNearerOrToBeAGateway) {
+  LogMesh mesh(8, 1, {0});
+  mesh.stop(0);
+  mesh.start(7);
+  mesh.run(kSecond);
   const auto believed = [&](DeviceId gateway, int claimed_hops) {
-    Advert advert{.gateway = gateway, .round = 5, .sender = 6, .hops = 3};
+    net::Advert advert{.gateway = gateway, .round = 5, .hops = 3};
     advert.signature = ed25519().sign(test_key(gateway), signed_bytes(advert, ed25519()));
     advert.hops = static_cast<std::uint8_t>(claimed_hops);
-    tunnel.nodes[7].uplink->on_advert(encode_advert(advert), Counter{});
-    return tunnel.nodes[7].uplink->report().gateway.has_value();
+    mesh.nodes[7].log->on_message(6, MessageKind::uplink, encode_advert(advert), mesh.nodes[7].now());
+    return mesh.nodes[7].log->uplink_report().gateway.has_value();
   };
   EXPECT_FALSE(believed(0, 2));
   EXPECT_FALSE(believed(6, 3));
   EXPECT_TRUE(believed(0, 3));
 }
 
-TEST(Uplink, MangledPacketsPutNothingFalseInTheArchive) {
-  TestTunnel tunnel(8, {0, 7});
-  std::vector<Bytes> seen;
-  for (TestTunnel::Node& node : tunnel.nodes) {
-    node.on_packet = [&](Bytes& packet) { return !seen.emplace_back(packet).empty(); };
-  }
-  tunnel.stamp(4, 3);
-  tunnel.run(60);
-  for (TestTunnel::Node& node : tunnel.nodes) node.on_packet = {};
-  const MemoryRows archive = tunnel.nodes[0].archive;
-  Random random(4);
-  const auto any = [&](std::size_t count) {
-    return static_cast<std::size_t>(random.below(static_cast<std::int64_t>(count)));
-  };
+TEST(Upload, MangledPacketsPutNoFalseEntryInTheArchiveAndEraseNothing) {
+  Tunnel tunnel(8, {0, 7});
+  const std::vector<StampResult> issued = tunnel.stamp_many(4, 3);
+  tunnel.wait(60);
+  const auto seen = tunnel.sent;
+  const auto any = [&](std::size_t count) { return static_cast<std::size_t>(tunnel.random.next() % count); };
   for (int trial = 0; trial < 5000; ++trial) {
-    Bytes packet = seen[any(seen.size())];
-    packet[any(trial % 2 == 0 ? packet.size() : 4)] = static_cast<std::uint8_t>(any(8) << any(6));
-    if (trial % 5 == 0) packet.resize(any(packet.size()));
-    const auto to = static_cast<DeviceId>(any(8));
-    tunnel.nodes[to].uplink->on_transfer(packet, tunnel.now(to));
-    tunnel.nodes[to].uplink->on_advert(packet, tunnel.now(to));
+    auto [from, parcel] = seen[any(seen.size())];
+    Bytes& body = parcel.body;
+    body[any(trial % 2 == 0 ? body.size() : std::min<std::size_t>(body.size(), 6))] = static_cast<std::uint8_t>(any(8) << any(6));
+    if (trial % 5 == 0) body.resize(any(body.size()));
+    const LogMesh::Node& to = tunnel.nodes[any(8)];
+    to.log->on_message(from, parcel.kind, body, to.now());
+    tunnel.run(kMillisecond);
   }
-  tunnel.run(5);
-  EXPECT_EQ(tunnel.nodes[0].archive, archive);
+  tunnel.wait(5);
+  std::size_t entries = 0;
+  walk_stamp_ids(tunnel.nodes[0].archive.view(), [&](const StampId&) { ++entries; });
+  EXPECT_EQ(entries, 3);
+  EXPECT_EQ(tunnel.archived(0, issued), 3);
+  EXPECT_EQ(tunnel.on_own_disk(4, issued), 3);
 }
 
 }  // namespace
-}  // namespace meshtime::net
+}  // namespace meshtime

@@ -53,7 +53,9 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   const Packet& packet = waiting.packet;
   const Heading& heading = packet.heading;
   if (!heading.ahead.empty()) {
-    const bool open = waiting.tried.empty() && context_.peer(heading.ahead.front()) != nullptr;
+    // A request has other ways to go, but an answer that is lost costs its whole journey.
+    const std::size_t tries = packet.topic == Topic::request ? 1 : kMaxTries;
+    const bool open = waiting.tried.size() < tries && context_.peer(heading.ahead.front()) != nullptr;
     return open ? std::optional(Step{heading.ahead.front()}) : std::nullopt;
   }
   if (waiting.tried.size() >= kMaxTries || packet.behind.size() + 1 >= kMaxPath) return std::nullopt;

@@ -1,8 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "device/mac/test_air.h"
 #include "device/net/health_reporter.h"
 #include "device/net/mine_table.h"
-#include "device/net/test_tunnel.h"
+#include "device/roster/test_mine.h"
 
 namespace meshtime::net {
 namespace {
@@ -64,8 +65,9 @@ TEST(HealthReporter, NamesItsGoodNeighboursInTurnAndThoseThatItHasLost) {
 }
 
 TEST(MineTable, TwoUnitsUnderOneKeyAreToldFromOneThatRestarts) {
-  TestTunnel tunnel(4, {0});
-  Context context({.key = test_key(0), .roster = tunnel.roster}, tunnel.nodes[0], {0});
+  const TestMine mine(4);
+  TestAir air;
+  Context context({.key = test_key(0), .roster = mine.roster}, air, {});
   MineTable table(context);
   const auto cloned_after = [&](const std::vector<int>& boots) {
     for (const int boot : boots) {
