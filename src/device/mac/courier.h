@@ -30,7 +30,8 @@ class Courier {
   void on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now);
   /// The last frame found the air busy.
   void on_dropped(Uptime now);
-  /// The radio is taken up with a neighbour's frames. Only a higher class than theirs breaks in before `until`.
+  /// The radio is taken up with a neighbour's frames. Only a higher class than theirs breaks in before
+  /// `until`.
   void give_way(Uptime busy_until, Uptime until, Priority priority);
   /// Whether the last turn has announced a message for all.
   void set_announced(bool announced) { announced_ = announced; }
@@ -67,7 +68,7 @@ class Courier {
   [[nodiscard]] Nanos exchange_time(const Outbound& message) const;
   [[nodiscard]] bool continues_burst(const Outbound& message, Uptime at) const;
   [[nodiscard]] Chance next_chance(const Outbound& message, Uptime now) const;
-  [[nodiscard]] Nanos cell_gap(const Station& station) const;
+  [[nodiscard]] Nanos cell_gap(const Station& station, Uptime at) const;
   [[nodiscard]] Nanos guess_delay(const Station& station) const;
   [[nodiscard]] Chance next_cell(const Outbound& message, const Station& station, Uptime from) const;
   [[nodiscard]] bool more_follows(const Outbound& message) const;
