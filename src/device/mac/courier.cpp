@@ -16,8 +16,8 @@ constexpr int kLongestLowBurst = 8;       // and for health and bulk.
 constexpr int kFailuresToDoubt = 6;
 constexpr int kFailuresToGiveUp = 24;
 constexpr int kRefusalsToGiveUp = 64;
-constexpr std::int64_t kFloorRounds = 1;  // A class that has waited this long sends one frame before any other.
-constexpr int kCalmPermille = 500;
+constexpr int kCalmPermille = 550;
+constexpr int kCrowdedPermille = 750;
 
 bool is_low(Priority priority) { return priority > Priority::stamps; }
 
@@ -46,6 +46,21 @@ Nanos Courier::exchange_time(const Outbound& message) const {
   const std::size_t left =
       message.body ? message.body->size() - message.next_piece * stride(message) : Greeting::kLongestBytes;
   return context_.exchange_time(piece_header_bytes(context_.device, message.to) + std::min(left, stride(message)));
+}
+
+// However busy the higher classes are, a lower one gets a burst in every half round.
+Uptime Courier::floor_at(const Outbound& message) const {
+  return std::max(message.queued, low_burst_at_) + context_.pace.period / 2;
+}
+
+bool Courier::is_starved(const Outbound& message, Uptime now) const {
+  return is_low(message.priority) &&
+         (now >= floor_at(message) || (burst_.by_floor && burst_.priority == message.priority && continues_burst(message, now)));
+}
+
+bool Courier::is_pressed(Uptime now) const {
+  return std::ranges::any_of(outbox_.all(), [](const Outbound& each) { return each.to && !is_low(each.priority); }) ||
+         std::ranges::any_of(table_.all(), [&](const Station& each) { return each.reply_due > now; });
 }
 
 bool Courier::continues_burst(const Outbound& message, Uptime at) const {
@@ -97,6 +112,7 @@ Courier::Chance Courier::next_chance(const Outbound& message, Uptime now) const 
   if (in_cells && continues_burst(message, from) && schedule_.next_free(from, length, true) == from)
     return {from, burst_.channel};
   if (is_low(message.priority)) from = std::max(from, rests_until_);
+  if (is_low(message.priority) && in_cells && is_pressed(now)) from = std::max(from, floor_at(message));
   if (message.priority >= gives_way_to_) from = std::max(from, gives_way_until_);
 
   Chance chance;
@@ -163,10 +179,14 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   burst_.dropped = false;
   ++burst_.frames;
   const bool more = in_cells && more_follows(message);
-  burst_.was_open_until = std::exchange(burst_.open_until, more ? burst_.over + context_.linger() : Uptime{});
-  message.served = now;
+  burst_.more = more;
+  burst_.was_open_until = std::exchange(burst_.open_until, burst_.over + (more ? context_.linger() : message.to ? context_.short_linger() - kUsualDelay : 0));
+  if (starts) burst_.by_floor = is_starved(message, now);
   if (message.expects_reply && station != nullptr && frame_is_last)
-    station->owes_until = chance.at + context_.pace.period;
+    station->reply_due = chance.at + context_.pace.period;
+  // Once it has the reply, it sleeps again.
+  if (frame_is_last && station != nullptr && !message.expects_reply)
+    station->alert_until = std::min(station->alert_until, chance.at + context_.alert_span());
   if (is_low(message.priority)) {
     const Nanos rest = (burst_.over - chance.at) * (context_.hopping.shared() ? 2 : 1);
     rests_until_ = std::max(rests_until_, chance.at) + (burst_.over - chance.at) + rest;
@@ -208,8 +228,7 @@ std::optional<Dispatch> Courier::poll(Uptime now) {
     const Chance chance = next_chance(message, now);
     if (chosen == nullptr) waiting_ = chance.waits_for;
     if (chance.at == Uptime::never()) continue;
-    const bool starved = now - message.served > kFloorRounds * context_.pace.period;
-    const int rank = !message.to || starved ? 0 : static_cast<int>(message.priority);
+    const int rank = !message.to || is_starved(message, now) ? 0 : static_cast<int>(message.priority);
     const bool better = chosen == nullptr ||
                         (rank == best_rank  ? chance.at < best.at
                          : rank < best_rank ? chance.at < best.at + exchange_time(*chosen) + context_.pace.notice
@@ -245,6 +264,7 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
     return;
   }
   station->sleeps = answer.sleeps;
+  if (is_low(answer.priority)) low_burst_at_ = now;
   if (station->failures == 0) station->patience -= station->patience / 32;
   station->failures = station->drops = 0;
   note_outcome(*station, true);
@@ -256,18 +276,19 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
     }
     burst_.in_flight = false;
     burst_.failures = 0;
-    if (answer.refused) burst_.open_until = {};
+    if (answer.refused || !burst_.more) burst_.open_until = {};
   }
   message->ready = now;
   if (!answer.refused && answer.held < pieces(*message))
     station->alert_until = std::max(station->alert_until, now + context_.alert_span());
   message->asks_first = answer.refused;
+  if (!answer.refused) message->refusals = 0;
   message->next_piece = answer.held;
   if (answer.held >= pieces(*message) || (answer.refused && ++message->refusals > kRefusalsToGiveUp)) {
     outbox_.finish(*message, !answer.refused);
   } else if (answer.refused) {
-    const Nanos wait = std::min(context_.pace.cell_gap << std::min(message->refusals, 8), 2 * context_.pace.period);
-    message->served = message->ready = now + wait / 2 + random_.below(wait);
+    const Nanos wait = std::min(context_.pace.cell_gap << std::min(message->refusals + 1, 8), 2 * context_.pace.period);
+    message->ready = now + wait / 2 + random_.below(wait);
   }
 }
 
@@ -312,7 +333,8 @@ void Courier::on_silence(Uptime now) {
   message->asks_first = true;
   burst_.open_until = std::max(burst_.open_until, burst_.was_open_until);
   ++burst_.failures;
-  const bool crowded = burst_.frames == 1 && (station->failures > 1 || crowding_permille_ > kCalmPermille);
+  if (burst_.by_floor) low_burst_at_ = now - context_.pace.period / 4;
+  const bool crowded = burst_.frames == 1 && crowding_permille_ > kCrowdedPermille;
   if (burst_.failures >= 2 || crowded) burst_.open_until = {};
   if (!continues_burst(*message, now + context_.pace.notice)) back_off(*station, now);
 }
@@ -322,7 +344,7 @@ void Courier::back_off(Station& station, Uptime now) {
   const Nanos gap = cell_gap(station, now);
   const int crowd = std::max(crowding_permille_ - kCalmPermille, 0) / 125;
   const int cells = gap < context_.pace.cell_gap ? std::min(2 + station.failures + crowd, 8)
-                                                 : std::min((station.failures + 2) / 2, 3);
+                                                 : std::min(1 + station.failures / 3 + crowd / 2, 3);
   const Nanos skipped = random_.below(cells) * gap;
   for (Outbound& each : outbox_.all()) {
     const std::int64_t more = is_low(each.priority) ? random_.below(std::min(1 << std::min(station.failures, 4), 16) + crowd) : 0;

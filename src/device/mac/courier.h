@@ -39,6 +39,8 @@ class Courier {
   [[nodiscard]] Deadline next_timer() const { return due_; }
   /// Where the answer to the last frame will come.
   [[nodiscard]] std::optional<Appointment> awaited() const;
+  /// Whether it has frames of the higher classes to send, or replies to them to hear.
+  [[nodiscard]] bool is_pressed(Uptime now) const;
   [[nodiscard]] Waiting waiting() const { return waiting_; }
 
  private:
@@ -58,6 +60,8 @@ class Courier {
     Uptime open_until;  ///< The receiver is taken to be listening until then.
     Uptime was_open_until;
     bool in_flight = false;
+    bool more = false;
+    bool by_floor = false;  ///< It goes before higher classes, as it has waited too long.
     bool dropped = false;
     int frames = 0;
     int failures = 0;  ///< In a row.
@@ -66,6 +70,8 @@ class Courier {
   [[nodiscard]] std::size_t stride(const Outbound& message) const;
   [[nodiscard]] std::size_t pieces(const Outbound& message) const;
   [[nodiscard]] Nanos exchange_time(const Outbound& message) const;
+  [[nodiscard]] Uptime floor_at(const Outbound& message) const;
+  [[nodiscard]] bool is_starved(const Outbound& message, Uptime now) const;
   [[nodiscard]] bool continues_burst(const Outbound& message, Uptime at) const;
   [[nodiscard]] Chance next_chance(const Outbound& message, Uptime now) const;
   [[nodiscard]] Nanos cell_gap(const Station& station, Uptime at) const;
@@ -88,7 +94,8 @@ class Courier {
   Uptime busy_until_;
   Uptime gives_way_until_;
   Priority gives_way_to_ = Priority::bulk;
-  Uptime rests_until_;  ///< For health and bulk.
+  Uptime rests_until_;  ///< For health and bulk,
+  Uptime low_burst_at_;  ///< which were last answered then.
   bool announced_ = false;
   std::uint8_t serial_for_all_;
   int crowding_permille_ = 0;  ///< Of recent first frames, those that failed.

@@ -19,7 +19,8 @@ class Inbox {
 
   Inbox(const MacContext& context, bool on_battery) : context_(context), on_battery_(on_battery) {}
 
-  Taken take(const PieceFrame& piece, Station& sender, NeighbourTable& table, Uptime now);
+  /// While the device is `pressed` by higher classes, it takes only a burst of the lower ones now and then.
+  Taken take(const PieceFrame& piece, Station& sender, NeighbourTable& table, bool pressed, Uptime now);
   void set_accepting(Priority priority, bool accepting) {
     refusing_.at(static_cast<std::size_t>(priority)) = !accepting;
   }
@@ -31,6 +32,7 @@ class Inbox {
   const MacContext& context_;
   bool on_battery_;
   std::array<bool, kPriorities> refusing_{};
+  Uptime low_burst_at_;
   Uptime strangers_paid_at_;  ///< Anybody can make strangers up, so they share one ration.
 };
 

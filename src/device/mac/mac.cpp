@@ -91,7 +91,7 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
   const Uptime came = clock_.uptime_at(arrived);
   Station* station = table_.admit(piece.from, now);
   if (station == nullptr) return std::nullopt;
-  Inbox::Taken taken = inbox_.take(piece, *station, table_, now);
+  Inbox::Taken taken = inbox_.take(piece, *station, table_, !context_.hopping.shared() && courier_.is_pressed(now), now);
   const Uptime answered = came + (taken.answer ? context_.pace.answer_time : 0);
   if (taken.message && sleep_.stir(now)) redraw_ = true;
   if (taken.answer) {
@@ -101,17 +101,14 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
                        .channel = channel,
                        .departure = Departure::answer});
   }
-  const Uptime until =
-      std::min(answered + context_.linger(), schedule_.next_beacon(came) - context_.longest_exchange());
-  replan_ = replan_ || lingering_ || taken.stays_on;
-  lingering_ = taken.stays_on ? std::optional(Appointment{{came, until}, channel}) : std::nullopt;
+  const Nanos linger = taken.stays_on ? context_.linger() : taken.answer ? context_.short_linger() : 0;
+  const Uptime until = std::min(answered + linger, schedule_.next_beacon(came) - context_.longest_exchange());
+  lingering_ = Appointment{{came, until}, channel};
+  replan_ = true;
   courier_.give_way(answered + context_.pace.retuning, taken.stays_on ? until : now, piece.priority);
-  if (taken.answer && !taken.answer->refused) {
-    const bool whole = station->inbound.at(static_cast<std::size_t>(piece.priority)).whole;
-    station->owes_until = whole ? std::min(station->owes_until, piece.priority == Priority::stamps ? now : Uptime::never())
-                                : std::max(station->owes_until, now + context_.alert_span());
-    replan_ = true;
-  }
+  if (taken.answer && !taken.answer->refused && (piece.priority <= Priority::stamps || !taken.message))
+    alert_until_ = std::max(alert_until_, now + context_.alert_span());
+  if (taken.message && piece.priority == Priority::stamps) station->reply_due = {};
   if (!taken.message) return std::nullopt;
   station->asked = now;
   message_ = std::move(*taken.message);
@@ -150,8 +147,8 @@ std::vector<Listening> Mac::plan() const {
     add(*exchange);
     from = exchange->span.latest + context_.pace.retuning;
   }
-  Uptime alert_until;
-  for (const Station& station : table_.all()) alert_until = std::max(alert_until, station.owes_until);
+  Uptime alert_until = alert_until_;
+  for (const Station& station : table_.all()) alert_until = std::max(alert_until, station.reply_due);
   const Nanos gap = context_.hopping.cell_gap(true);
   const Nanos retuning = context_.pace.retuning;
   Uptime extra = from + remainder_of(context_.hopping.cell_phase(context_.device) - from.ns, gap);

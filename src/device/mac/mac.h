@@ -104,6 +104,7 @@ class Mac final : public Air {
   std::optional<std::pair<TurnFrame, Uptime>> heard_turn_;  ///< The last frame, if it was one, and its turn.
   Bytes message_;
   std::optional<Appointment> lingering_;
+  Uptime alert_until_;
   std::vector<OutgoingFrame> frames_;
   mutable std::vector<RadioPeer> peers_;
   int rounds_since_move_ = 0;

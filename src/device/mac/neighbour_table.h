@@ -44,7 +44,7 @@ struct Station {
   Uptime failing_since;
   Uptime alert_until;  ///< Though it sleeps, it has more cells until then, as it awaits something from here.
   Uptime asked;        ///< When its last whole message came.
-  Uptime owes_until;   ///< This device has more cells until then, as it awaits something from there.
+  Uptime reply_due;    ///< This device awaits a reply from it until then.
   int success_permille = 1000;
   /// By how much its cells come sooner than its frames suggest, as those are delayed. Absent until it
   /// answers.
@@ -75,8 +75,10 @@ struct MacContext {
            (ratings.timed_frames ? 0 : pace.lateness);
   }
 
+  /// The same after the last, in case its answer is lost.
+  [[nodiscard]] Nanos short_linger() const { return kUsualDelay + pace.notice + pace.attempt_gap + pace.retuning; }
   /// How long it stays alert for the rest of a message.
-  [[nodiscard]] Nanos alert_span() const { return 4 * pace.cell_gap; }
+  [[nodiscard]] Nanos alert_span() const { return 3 * pace.cell_gap; }
 
   DeviceId device;
   Ratings ratings;

@@ -16,7 +16,6 @@ struct Outbound {
   std::uint64_t token = 0;
   Uptime ready;  ///< When the work that it depends on is done, and any back-off over.
   Uptime queued;
-  Uptime served = queued;  ///< When a frame of it last left.
 
   bool expects_reply = false;
 
