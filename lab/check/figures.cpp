@@ -11,7 +11,7 @@ namespace meshtime::check {
 namespace {
 
 bool counts(const Index& index, const Observation& seen) {
-  return !seen.faulty && seen.true_ns >= index.settled_ns();
+  return !seen.faulty && seen.true_ns >= index.settled_ns() && !index.revoked(seen);
 }
 
 double ratio(double part, double whole) { return whole > 0 ? part / whole : kNotKnown; }

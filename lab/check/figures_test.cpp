@@ -43,6 +43,19 @@ TEST(Figures, LeaveOutTheStartAndTheFaulty) {
   EXPECT_EQ(figures.at("all_tight_s"), 12);
 }
 
+TEST(Figures, LeaveOutTheRevokedWhoseAnswersMustStillBeTrue) {
+  Outcome run = calm_run();
+  run.events = {{"revoke", at(50), std::nullopt, {4}}};
+  during(run, 50, 200, [](Observation& seen) {
+    if (seen.device == 4) silence(seen);
+  });
+  EXPECT_EQ(Analysis(run).figures.at("half_width_p99_us"), 100);
+  EXPECT_EQ(Analysis(run).figures.at("tight_share"), 1);
+  answer(run, 60, 4) = sound(4, at(60));
+  place(answer(run, 60, 4), kSecond);
+  EXPECT_GT(Analysis(run).violations.total(), 0U);
+}
+
 TEST(Figures, AStampThatWasNotIssuedIsInfinitelyWideAndSlow) {
   Outcome run = calm_run();
   add_stamp(run, 1, 30).burst = true;

@@ -105,7 +105,7 @@ class RunGoals {
   void add_status() {
     const bool divided = std::ranges::any_of(index_.outcome().events, [&](const Event& event) {
       return event.action == "cut" || event.action == "traffic" || event.action == "link" ||
-             is_blackout(index_, event);
+             jams_much(event) || is_blackout(index_, event);
     });
     const bool accident = any_event([](const Event& e) { return e.action == "cut" && !e.to_ns; });
     Limit holdover = standard_.everyday ? standard_.holdover_percent : Limit{divided ? kInfinity : 1, 0};

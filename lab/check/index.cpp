@@ -24,9 +24,22 @@ void require_known(const Setup& setup, const std::vector<Device>& devices) {
 
 bool earlier(const Observation* a, const Observation* b) { return a->true_ns < b->true_ns; }
 
-std::vector<Round> gather_rounds(const Outcome& outcome) {
+std::vector<Nanos> revocations(const Outcome& outcome) {
+  std::vector<Nanos> from(outcome.setup.sites.size(), std::numeric_limits<Nanos>::max());
+  for (const Event& event : outcome.events) {
+    require_known(outcome.setup, event.devices);
+    for (const Device device : event.devices) {
+      if (event.action == "revoke") from[device] = std::min(from[device], event.from_ns);
+    }
+  }
+  return from;
+}
+
+std::vector<Round> gather_rounds(const Index& index) {
   std::map<std::uint32_t, Round> by_number;
-  for (const AnswerRow& row : outcome.answers) {
+  for (const AnswerRow& row : index.outcome().answers) {
+    require_known(index.setup(), row.seen.device);
+    if (index.revoked(row.seen)) continue;
     Round& round = by_number.try_emplace(row.round, Round{row.round, row.seen.true_ns}).first->second;
     round.true_ns = std::min(round.true_ns, row.seen.true_ns);
     (row.seen.faulty ? round.faulty : round.sound).push_back(&row.seen);
@@ -46,7 +59,8 @@ std::vector<Round> gather_rounds(const Outcome& outcome) {
 
 Index::Index(const Outcome& outcome)
     : outcome_(&outcome),
-      rounds_(gather_rounds(outcome)),
+      revoked_from_(revocations(outcome)),
+      rounds_(gather_rounds(*this)),
       tracks_(outcome.setup.sites.size()),
       faults_(outcome.setup.sites.size()) {
   for (const AnswerRow& row : outcome.answers) history_.push_back(&row.seen);
@@ -65,7 +79,6 @@ Index::Index(const Outcome& outcome)
   }
   for (const FlagRow& flag : outcome.flags) require_known(setup(), std::max(flag.accuser, flag.accused));
   for (const AnswerRow& row : outcome.outlooks) require_known(setup(), row.seen.device);
-  for (const Event& event : outcome.events) require_known(setup(), event.devices);
   for (const Site& site : setup().sites) require_known(setup(), site.neighbours);
   for (const Loss& loss : outcome.losses) require_known(setup(), loss.in_range);
   for (const Seating& seating : outcome.seatings) require_known(setup(), seating.voters);
@@ -145,9 +158,11 @@ bool is_loss(const Event& event) { return takes_away(event) || event.action == "
 
 bool restarts(const Event& event) { return takes_away(event) && event.to_ns; }
 
+bool jams_much(const Event& event) { return event.action == "jam" && value_of(event, "jammed_share") > 0.25; }
+
 bool disturbs(const Event& event) {
   return std::ranges::count(std::array{"cut", "traffic", "link", "new_era"}, event.action) > 0 ||
-         stops_stamps(event);
+         stops_stamps(event) || jams_much(event);
 }
 
 bool stops_stamps(const Event& event) {

@@ -47,6 +47,11 @@ class Index {
   /// Whether a fault, or the grace after it, exempts the device at any instant in [from, to].
   [[nodiscard]] bool exempt(Device device, Nanos from, Nanos to) const;
 
+  /// From its revocation on, a device is in no round and no figure. Its answers must still be true.
+  [[nodiscard]] bool revoked(const Observation& seen) const {
+    return seen.true_ns >= revoked_from_[seen.device];
+  }
+
   [[nodiscard]] Nanos settled_ns() const { return setup().start_ns + setup().settle_ns; }
   [[nodiscard]] Nanos end_ns() const { return setup().start_ns + setup().duration_ns; }
   /// Seconds since the start of the run.
@@ -54,6 +59,7 @@ class Index {
 
  private:
   const Outcome* outcome_;
+  std::vector<Nanos> revoked_from_;
   std::vector<Round> rounds_;
   Observations history_;
   std::vector<Observations> tracks_;
@@ -97,6 +103,8 @@ bool takes_away(const Event& event);
 bool is_loss(const Event& event);
 /// Whether its devices stop, and start again.
 bool restarts(const Event& event);
+/// Whether it jams more than the quarter of the channels that a mine must do without.
+bool jams_much(const Event& event);
 /// Whether the event takes away devices, links, disks or air, so that the usual quality is not owed.
 bool disturbs(const Event& event);
 /// Whether its devices cannot save a record while it lasts.

@@ -15,7 +15,7 @@ constexpr Nanos kTogether = 120 * kSecond;
 constexpr double kLossOutOfReach = 0.5;
 
 bool unheard(const Event& event) {
-  return event.action == "link" && value_of(event, "loss") >= kLossOutOfReach;
+  return (event.action == "link" || jams_much(event)) && value_of(event, "loss") >= kLossOutOfReach;
 }
 
 /// Decides from the world's events whether a record had to survive.

@@ -129,8 +129,8 @@ std::string targets_of(const Event& event) {
 Json bands_of(const Index& index) {
   Json bands = Json::array();
   for (const Event& event : index.outcome().events) {
-    const bool sudden = event.action == "shock" || event.action == "burst" || event.action == "kill" ||
-                        event.action == "new_era";
+    const bool sudden =
+        event.action == "shock" || event.action == "burst" || takes_away(event) || event.action == "new_era";
     bands.push_back({{"from", index.seconds(event.from_ns)},
                      {"to", index.seconds(event.to_ns.value_or(sudden ? event.from_ns : index.end_ns()))},
                      {"name", event.action == "lie" ? "lie: " + event.detail : event.action},

@@ -19,7 +19,7 @@ constexpr double kUsualWidths = 3;
 /// Whether something other than a tolerated fault may be widening bounds at that time.
 bool excused(const Index& index, Nanos at) {
   return std::ranges::any_of(index.outcome().events, [&](const Event& event) {
-    const bool once = event.action == "new_era" || (event.action == "kill" && !event.to_ns);
+    const bool once = event.action == "new_era" || (takes_away(event) && !event.to_ns);
     if (once) return event.from_ns <= at && at < event.from_ns + kMending;
     return disturbs(event) && lasts_into(event, at - kMending, at);
   });

@@ -144,6 +144,9 @@ check::Event describe_event(const Scenario& scenario, const Event& event,
   }
   if (event.action == Action::lie) row.detail = name(event.how);
   if (event.action == Action::kill) row.detail = name(event.disk);
+  if (event.action == Action::jam)
+    row.values["jammed_share"] =
+        static_cast<double>(event.channels.count()) / static_cast<double>(scenario.radio.channels);
   if (event.disk == DiskFate::old) row.values["disk_age_s"] = check::in_seconds(event.disk_age);
   if (event.action == Action::cut) {
     for (const Place place : event.choice.where)

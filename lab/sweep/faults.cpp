@@ -61,6 +61,14 @@ class Saboteur {
     trial_.long_slew = true;
   }
 
+  /// What an operator does on purpose, at any time.
+  void add_upkeep() {
+    at_s_ = dice_.real(40, 130);
+    for_s_ = dice_.real(1, 20);
+    using S = Saboteur;
+    (this->*dice_.pick({&S::upgrade, &S::upgrade, &S::rotate, &S::revoke}))();
+  }
+
   void add_excess() {
     at_s_ = dice_.real(60, 100);
     for_s_ = dice_.real(10, 90);
@@ -222,6 +230,31 @@ class Saboteur {
                             dice_.odds(0.7) ? dice_.magnitude(1, 1e7) : 0));
   }
 
+  void upgrade() {
+    constexpr double kLongestStopSeconds = 90;
+    const int count = dice_.whole(1, 3);
+    const int apart_s = dice_.whole(0, 10);
+    const char* who = dice_.pick({"role = \"member\"", "role = \"voter\"", "share = 1"});
+    extra_s_ = count * (kLongestStopSeconds + apart_s) + (count - 1) * for_s_;
+    add("stop", fmt::format("{}\ncount = {}\napart_s = {}\n", who, count, apart_s));
+  }
+
+  /// The old keys are retired only once all else has calmed down, as the manual asks.
+  void rotate() {
+    const std::string who = anyone();
+    for_s_ = std::ceil(std::max(trial_.calm_from_s - at_s_, 0.0)) + 120;
+    add("rotate", who);
+  }
+
+  /// It counts against the voters that the roster may lose, and needs a tunnel that can spare a device.
+  void revoke() {
+    if (scenario_.mine.range_m < 120) return;
+    for_s_ = 0;
+    const std::string who =
+        within_budget({}, [&](DeviceNumber d) { return d > 0 && budget_.make_forgetful(d); });
+    if (!who.empty()) add("revoke", who);
+  }
+
   void freeze() {
     const char* action = dice_.pick({"pause", "pause", "disk_full"});
     add(action, anyone());
@@ -286,7 +319,10 @@ void add_faults(Trial& trial, const Scenario& scenario, Dice& dice) {
   if (scrambled) saboteur.scramble();
   for (int left = dice.whole(scrambled ? 0 : 1, scrambled ? 2 : 8); left > 0; --left)
     saboteur.add_random_fault();
-  if (dice.odds(0.03)) trial.add_new_era(dice.whole(20, 60));
+  const bool new_era = dice.odds(0.03);
+  const int era_after_s = new_era ? dice.whole(20, 60) : 0;
+  if (dice.odds(0.2)) saboteur.add_upkeep();
+  if (new_era) trial.add_new_era(era_after_s);
 }
 
 }  // namespace meshtime::lab

@@ -20,12 +20,17 @@ constexpr int kVariants = 1'000;
 constexpr int kSeeds = 1'000'000;
 
 std::string events_of(const Scenario& scenario, const Plot& plot) {
-  const double from_s = check::in_seconds(scenario.settle);
+  // A lie about a start is told from the start.
+  const bool founds = plot.how == "found" || (plot.how == "squat" && plot.role != "member");
+  const double from_s = founds && plot.role != "holder" ? 0 : check::in_seconds(scenario.settle);
   const DeviceNumber fixed = scenario.layout.fixed_devices();
   const auto issuer = static_cast<DeviceNumber>(1 + plot.seed % (fixed - 1));
   std::string who = fmt::format("role = '{}'\ncount = 1", plot.role);
-  if (plot.role == "relay")
+  if (plot.role == "relay" || plot.role == "upkeep")
     who = fmt::format("most_relied_on = {}\ncount = 1", std::min<DeviceNumber>(16, fixed));
+  if (from_s == 0 && plot.role != "voter") who = fmt::format("devices = [{}]", issuer);
+  if (plot.role == "vehicle") who = fmt::format("devices = [{}]", fixed + plot.seed % scenario.mine.vehicles);
+  if (plot.role == "league") who = "one_per_neighbourhood = true\ncount = 3";
   if (plot.role == "anchor" && scenario.anchor)
     who = fmt::format("devices = [{}]", scenario.anchor->fed[plot.seed % scenario.anchor->fed.size()]);
   if (plot.role == "holder")
@@ -33,6 +38,14 @@ std::string events_of(const Scenario& scenario, const Plot& plot) {
   std::string text = fmt::format(
       "[[event]]\nat_s = {}\ndo = 'lie'\n{}\nhow = '{}'\nvariant = {}\noffset_us = {}\nramp_ppm = {}\n",
       from_s, who, plot.how, plot.variant, plot.offset_us, plot.ramp_ppm);
+  // The others are upgraded, given new keys or shut out beside it.
+  if (plot.role == "upkeep") {
+    constexpr std::array kChores{"'stop'\nfor_s = 2\nrole = 'member'\ncount = 2",
+                                 "'rotate'\nfor_s = 60\nrole = 'voter'",
+                                 "'revoke'\nrole = 'member'\ncount = 1"};
+    return text + fmt::format("[[event]]\nat_s = {}\ndo = {}\n", check::in_seconds(scenario.settle) + 5,
+                              kChores.at(plot.seed % kChores.size()));
+  }
   if (plot.role != "holder") return text;
   const double end_s = check::in_seconds(scenario.duration);
   return text + fmt::format(
@@ -71,6 +84,7 @@ Plot draw_plot(std::string how, std::string role, Dice& dice) {
   plot.seed = static_cast<std::uint64_t>(dice.whole(1, kSeeds));
   plot.variant = dice.whole(1, kVariants);
   plot.offset_us = dice.magnitude(5, 50'000);
+  if (plot.how == "found") plot.offset_us = dice.magnitude(1e6, 1e13);
   plot.ramp_ppm = dice.odds(0.3) ? dice.magnitude(1, 100) : 0;
   return plot;
 }
@@ -82,14 +96,16 @@ Plot vary(Plot plot, const std::vector<std::string>& roles, Dice& dice) {
   if (dice.odds(0.3)) plot.variant = other.variant;
   if (dice.odds(0.2)) plot.ramp_ppm = other.ramp_ppm;
   plot.offset_us =
-      dice.odds(0.2) ? other.offset_us : std::round(plot.offset_us * std::exp2(dice.real(-1.5, 1.5)));
+      dice.odds(0.2) ? other.offset_us
+                     : std::clamp(std::round(plot.offset_us * std::exp2(dice.real(-1.5, 1.5))), -1e14, 1e14);
   return plot;
 }
 
 }  // namespace
 
 std::vector<std::string> roles(const Scenario& scenario) {
-  std::vector<std::string> all{"member", "voter", "relay", "holder"};
+  std::vector<std::string> all{"member", "voter", "relay", "holder", "upkeep"};
+  if (scenario.mine.vehicles > 0) all.insert(all.end(), {"vehicle", "league"});
   if (scenario.anchor) all.emplace_back("anchor");
   return all;
 }
@@ -109,7 +125,8 @@ std::string scenario_text(const Scenario& scenario, const Plot& plot) {
 double Harm::score() const {
   constexpr double kWidest = 1e7;
   return (broken.empty() ? 0 : 1'000) + 100 * holdover_share + std::log2(std::fmin(half_width_us, kWidest)) +
-         3 * std::abs(drag_ppm) + std::log2(1 + std::fmin(stamp_wait_ms, kWidest)) / 4 + 2 * strain;
+         3 * std::abs(drag_ppm) + std::log2(1 + std::fmin(stamp_wait_ms, kWidest)) / 4 + 2 * strain +
+         4 * current_ma;
 }
 
 Harm harm_of(const check::Analysis& analysis) {
@@ -120,7 +137,10 @@ Harm harm_of(const check::Analysis& analysis) {
   Harm harm{.holdover_share = figure("holdover_share"),
             .half_width_us = figure("half_width_answers_p99_us"),
             .drag_ppm = figure("drag_ppm"),
-            .stamp_wait_ms = figure("stamp_wait_p50_ms")};
+            .stamp_wait_ms = figure("stamp_wait_p50_ms"),
+            .current_ma = analysis.figures.contains("current_max_ma")
+                              ? (figure("current_p50_ma") + figure("current_max_ma")) / 2
+                              : 0};
   for (const auto& [breach, tally] : analysis.violations.by_kind())
     harm.broken.append(harm.broken.empty() ? "" : " ").append(breach.name);
   for (const check::Round& round :

@@ -9,7 +9,7 @@
 
 namespace meshtime::lab {
 
-/// One liar, from a scenario's `settle_s` to its end.
+/// One liar, from a scenario's `settle_s`, or from its start, to its end.
 struct Plot {
   std::string how;
   std::string role;        ///< One of `roles()`.
@@ -19,8 +19,10 @@ struct Plot {
   double ramp_ppm = 0;
 };
 
-/// `member`, `voter`, `relay` (beside the datum), `anchor` and `holder` (beside a device that stamps, and is
-/// then destroyed). Those that the mine does not have are left out.
+/// `member`, `voter`, `relay` (beside the datum), `anchor`, `holder` (beside a device that stamps, and is
+/// then destroyed), `upkeep` (a relay, while others are stopped, given new keys or revoked), `vehicle`, and
+/// `league` (three that share no neighbourhood, for vehicles to pass between). Those that the mine lacks are
+/// left out.
 std::vector<std::string> roles(const Scenario& scenario);
 
 /// The scenario's text with the plot's events and seed.
@@ -32,6 +34,7 @@ struct Harm {
   double half_width_us = 0;
   double drag_ppm = 0;
   double stamp_wait_ms = 0;
+  double current_ma = 0;  ///< Half-way from the median device's to the greatest.
   /// How near the sound intervals of a round came to missing each other: 0 if they share their middles, 1 if
   /// two only touch.
   double strain = 0;

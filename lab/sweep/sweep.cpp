@@ -66,7 +66,8 @@ std::vector<std::string> signs_of_harm(const Trial& trial, const check::Index& i
   check_tightness(trial, index, from_ns, failures);
   for (const check::StampRow& stamp : index.outcome().stamps) {
     // One asked at the very end may still be waiting for its copies.
-    if (stamp.issued_ns || stamp.seen.true_ns < from_ns || stamp.seen.true_ns > index.end_ns() - 10 * kSecond)
+    if (stamp.issued_ns || index.revoked(stamp.seen) || stamp.seen.true_ns < from_ns ||
+        stamp.seen.true_ns > index.end_ns() - 10 * kSecond)
       continue;
     failures.push_back(fmt::format("not_issued: device {} at {:.3f} s", stamp.seen.device,
                                    index.seconds(stamp.seen.true_ns)));

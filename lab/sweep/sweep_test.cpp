@@ -40,7 +40,7 @@ std::vector<std::uint64_t> first_seeds(std::size_t count) {
 TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) {
   std::vector<std::uint64_t> seeds = first_seeds(200);
   // These are in experiments/open-faults until the device withstands them.
-  for (const std::uint64_t open : {58U, 119U, 169U, 181U}) std::erase(seeds, open);
+  for (const std::uint64_t open : {169U, 181U}) std::erase(seeds, open);
   expect_to_pass(seeds, false);
 }
 
@@ -107,7 +107,7 @@ TEST(Sweep, TrialsUseEveryEventAndKeepOneFaultToANeighbourhood) {
       }
     }
   }
-  EXPECT_EQ(kinds.size(), 13U + lie_names().size());
+  EXPECT_EQ(kinds.size(), 16U + lie_names().size());
 }
 
 }  // namespace

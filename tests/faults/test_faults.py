@@ -134,6 +134,15 @@ class Eras(Case):
         self.assertEqual((last_given["13"]["era"], last["13"]["era"], last_given["12"]["era"]), ("2", "4", "4"))
         self.assertGreater(int(last_given["13"]["time_ns"]), int(last_given["12"]["time_ns"]))
 
+    def test_time_may_run_backward_where_nothing_that_knew_its_era_survived(self) -> None:
+        """The checker must find that from what survived, as the answers alone break the promise."""
+        for name in ("disk-older-than-its-era", "empty-disk-no-era-ahead"):
+            with self.subTest(name):
+                self.simulate(FAULTS / f"{name}.toml")
+                times = [int(row["time_ns"]) for row in rows(self.out / "answers.csv")
+                         if row["device"] == "13" and row["time_ns"]]
+                self.assertNotEqual(times, sorted(times))
+
 
 class Records(Case):
     def test_no_stamp_is_issued_without_its_copies(self) -> None:
