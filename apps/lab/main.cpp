@@ -1,7 +1,9 @@
 // meshtime-lab: the harness that simulates, runs and checks whole mines.
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <cstdlib>
 #include <exception>
 
 #include "apps/lab/commands.h"
@@ -25,7 +27,20 @@ Scenario ScenarioArguments::load() const {
 
 namespace {
 
+/// A simulation spends much of its time waiting for memory, and huge pages shorten that. The allocator reads
+/// its settings only as the program starts. If the program cannot start again, it goes on as it is.
+void restart_with_huge_pages(char** argv) {
+  constexpr const char* kSettings = "GLIBC_TUNABLES";
+  std::error_code error;
+  const std::filesystem::path self = std::filesystem::read_symlink("/proc/self/exe", error);
+  if (error || std::getenv(kSettings) != nullptr) return;
+  if (setenv(kSettings, "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=16777216:glibc.malloc.tcache_count=200",
+             0) == 0)
+    execv(self.c_str(), argv);
+}
+
 int run_command(int argc, char** argv) {
+  if (argc > 1 && std::string_view(argv[1]) == "sim") restart_with_huge_pages(argv);
   CLI::App app("Simulates, runs and checks whole mines of meshtime devices.", "meshtime-lab");
   app.require_subcommand(1);
   int exit_code = 0;

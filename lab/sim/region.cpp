@@ -41,8 +41,7 @@ Nanos Region::next() const { return std::min(turns_[1].at, inbox_.empty() ? kFor
 
 void Region::deliver(const std::shared_ptr<const Broadcast>& broadcast, const Link& link) {
   const std::uint32_t seat = atlas_.addresses[link.to].seat;
-  stations_[seat]->hear(broadcast, link);
-  update(seat);
+  if (stations_[seat]->hear(broadcast, link)) update(seat);
 }
 
 std::size_t Region::run(Nanos safe) {

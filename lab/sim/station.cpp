@@ -125,7 +125,7 @@ void Station::forget_old_frames(Nanos now) {
   radio_.forget_before(needed_from);
 }
 
-void Station::hear(const std::shared_ptr<const Broadcast>& broadcast, const Link& link) {
+bool Station::hear(const std::shared_ptr<const Broadcast>& broadcast, const Link& link) {
   const Transmission& transmission = broadcast->departure.transmission;
   forget_old_frames(transmission.start);
 
@@ -133,7 +133,7 @@ void Station::hear(const std::shared_ptr<const Broadcast>& broadcast, const Link
     const Transmission& sent = r.broadcast->departure.transmission;
     return std::tie(r.due, r.arrived, sent.sender, sent.start);
   };
-  const Arrivals arrivals = radio_.hear(transmission, link);
+  const Arrivals arrivals = radio_.hear_promptly(transmission, link);
   for (std::size_t i = 0; i < arrivals.count; ++i) {
     Reception reception{std::max(arrivals.at.at(i), broadcast->first_effect), arrivals.at.at(i), false,
                         broadcast};
@@ -142,6 +142,7 @@ void Station::hear(const std::shared_ptr<const Broadcast>& broadcast, const Link
     receptions_.insert(place, std::move(reception));
   }
   if (arrivals.count > 0) plan();
+  return arrivals.count > 0;
 }
 
 void Station::receive() {

@@ -53,8 +53,8 @@ class Station {
   [[nodiscard]] Nanos next() const { return next_; }
   /// Does the one thing that is due. Returns the frame that it starts to send, if any.
   std::shared_ptr<const Broadcast> step();
-  /// Call it when the frame starts.
-  void hear(const std::shared_ptr<const Broadcast>& broadcast, const Link& link);
+  /// Call it when the frame starts. False if it leaves `next` as it was.
+  bool hear(const std::shared_ptr<const Broadcast>& broadcast, const Link& link);
 
   /// A message from another gateway, due at `at`. Messages come in order of time.
   void hear_cable(Nanos at, Bytes bytes);

@@ -141,13 +141,14 @@ Counter Oscillator::counter(Nanos started, Nanos at) const {
     ahead_at_start_ = ahead(started);
     started_ = started;
   }
-  // Sixty-four bits of mantissa keep this exact for years.
-  const long double elapsed = static_cast<long double>(at - started) + (ahead(at) - ahead_at_start_);
+  const double gained = ahead(at) - ahead_at_start_;
   const double tick = settings_.tick_ns;
   constexpr double kExactInDouble = 1e14;
-  if (const auto brief = static_cast<double>(elapsed); brief >= 0 && brief < kExactInDouble) {
+  if (const double brief = static_cast<double>(at - started) + gained; brief >= 0 && brief < kExactInDouble) {
     return {static_cast<Nanos>(static_cast<double>(static_cast<Nanos>(brief / tick)) * tick)};
   }
+  // Sixty-four bits of mantissa keep this exact for years.
+  const long double elapsed = static_cast<long double>(at - started) + gained;
   return {static_cast<Nanos>(std::floor(std::floor(elapsed / tick) * tick))};
 }
 

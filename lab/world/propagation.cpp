@@ -17,10 +17,15 @@ std::uint64_t pair_of(DeviceNumber first, DeviceNumber second) {
 }  // namespace
 
 Propagation::Propagation(const RadioSettings& settings, std::uint64_t seed, DeviceNumber receiver)
-    : settings_(settings),
+    : reception_seed_(chance(seed, Purpose::reception, receiver).next()),
+      recovery_(1 / settings.loss_burst),
+      settings_(settings),
       seed_(seed),
-      receiver_(receiver),
-      reception_seed_(chance(seed, Purpose::reception, receiver).next()) {}
+      receiver_(receiver) {}
+
+Random Propagation::draws_for(const Transmission& transmission) const {
+  return Random(mix(reception_seed_ + transmission.sender) + static_cast<std::uint64_t>(transmission.start));
+}
 
 // Gilbert's model: every frame is lost in the bad state, whose mean length is `loss_burst` frames.
 bool Propagation::lose(const Transmission& transmission, Random& random, std::size_t& place) {
@@ -31,7 +36,7 @@ bool Propagation::lose(const Transmission& transmission, Random& random, std::si
   if (known == bursts_.end()) return bursts_.emplace_back(Burst{transmission.sender, draw < loss}).lost;
   if (loss <= 0 || loss >= 1) return known->lost = loss >= 1;
   // Above a loss of burst / (burst + 1), bursts must be longer to make up the share.
-  const double recover = std::min(1 / settings_.loss_burst, (1 - loss) / loss);
+  const double recover = std::min(recovery_, (1 - loss) / loss);
   return known->lost = known->lost ? draw >= recover : draw * (1 - loss) < recover * loss;
 }
 
@@ -57,8 +62,14 @@ bool Propagation::faded(const Transmission& transmission, std::size_t place) {
   return fade.faded;
 }
 
+void Propagation::pass_by(const Transmission& transmission) {
+  Random random = draws_for(transmission);
+  std::size_t place = 0;
+  lose(transmission, random, place);
+}
+
 Passage Propagation::pass(const Transmission& transmission, const Link& link, double jammed) {
-  Random random(mix(reception_seed_ + transmission.sender) + static_cast<std::uint64_t>(transmission.start));
+  Random random = draws_for(transmission);
   std::size_t place = 0;
   if (lose(transmission, random, place)) return {Fate::loss};
   if (faded(transmission, place) && random.unit() < settings_.faded_loss) return {Fate::fade};

@@ -22,6 +22,8 @@ class Propagation {
 
   /// Each sender's frames must come in order. `jammed` is the share that is lost to jamming.
   Passage pass(const Transmission& transmission, const Link& link, double jammed);
+  /// In place of `pass`, for a frame that will not be heard. It still counts in its sender's bursts of loss.
+  void pass_by(const Transmission& transmission);
 
  private:
   struct Burst {
@@ -35,15 +37,17 @@ class Propagation {
     bool faded = false;
   };
 
+  [[nodiscard]] Random draws_for(const Transmission& transmission) const;
   /// Also gives the sender's place in `bursts_`.
   bool lose(const Transmission& transmission, Random& random, std::size_t& place);
   bool faded(const Transmission& transmission, std::size_t place);
 
+  std::uint64_t reception_seed_;
+  std::vector<Burst> bursts_;
+  double recovery_;  ///< The chance that a burst ends with a frame.
   RadioSettings settings_;
   std::uint64_t seed_;
   DeviceNumber receiver_;
-  std::uint64_t reception_seed_;
-  std::vector<Burst> bursts_;
   std::vector<Fade> fades_;  ///< For each of `bursts_`, one for each pair of channels.
 };
 

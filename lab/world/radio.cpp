@@ -138,6 +138,7 @@ void Radio::occupy(OnAir frame) {
     meet(frame, other);
   }
   next_detection_ = std::min(next_detection_, frame.detected);
+  first_end_ = std::min(first_end_, frame.to);
   air_.push_back(frame);
 }
 
@@ -153,14 +154,29 @@ std::optional<Nanos> Radio::busy_until(std::uint8_t channel, Nanos now, Nanos en
   return until;
 }
 
+Radio::OnAir Radio::on_air(const Transmission& transmission, const Link& link) {
+  return {.from = transmission.start + link.flight,
+          .to = transmission.end + link.flight,
+          .start = transmission.start,
+          .distance_m = link.distance_m,
+          .sender = transmission.sender,
+          .channel = transmission.channel,
+          .source = link.far ? Source::far : Source::in_range};
+}
+
+Arrivals Radio::hear_promptly(const Transmission& transmission, const Link& link) {
+  if (link.far) return hear(transmission, link);
+  catch_frames(transmission.start - 1);
+  OnAir frame = on_air(transmission, link);
+  frame.caught = tuner_.rules_out(transmission.channel, transmission.start, link.flight);
+  if (frame.caught == Fate::heard) return hear(transmission, link);
+  propagation_.pass_by(transmission);
+  occupy(frame);
+  return {};
+}
+
 Arrivals Radio::hear(const Transmission& transmission, const Link& link) {
-  OnAir frame{.from = transmission.start + link.flight,
-              .to = transmission.end + link.flight,
-              .start = transmission.start,
-              .distance_m = link.distance_m,
-              .sender = transmission.sender,
-              .channel = transmission.channel,
-              .source = link.far ? Source::far : Source::in_range};
+  OnAir frame = on_air(transmission, link);
   Passage passage;
   if (!link.far) {
     const Happening* jammed = jam(transmission.channel, transmission.start);
@@ -193,8 +209,15 @@ bool Radio::awake_for(const Transmission& transmission) {
 
 void Radio::forget_before(Nanos instant) {
   catch_frames(instant - 1);
+  const Nanos sensed = instant - settings_.detect_ns;
+  tuner_.forget_before(sensed);
+  if (first_end_ >= sensed) return;
+  first_end_ = kForever;
   std::erase_if(air_, [&](const OnAir& frame) {
-    if (frame.to >= instant - settings_.detect_ns) return false;
+    if (frame.to >= sensed) {
+      first_end_ = std::min(first_end_, frame.to);
+      return false;
+    }
     if (frame.source == Source::in_range && counting(frame.start)) {
       const Fate taken = frame.spoilt == Fate::heard ? frame.passage : frame.spoilt;
       ++counts_[frame.caught == Fate::heard ? taken : frame.caught];

@@ -73,6 +73,9 @@ class Radio {
   /// Notes another's frame, which fills the air even if it is lost. `link` is from its sender to here.
   /// Each sender's frames must come in order.
   Arrivals hear(const Transmission& transmission, const Link& link);
+  /// The same at the instant that the frame starts. One that the receiver is sure to miss then has no
+  /// arrivals.
+  Arrivals hear_promptly(const Transmission& transmission, const Link& link);
   /// Whether a frame that was heard was spoilt by no other, nor by this radio's own sending. Ask once every
   /// frame that started before its end has been heard, which is so by its arrival.
   [[nodiscard]] bool clear(const Transmission& transmission) const;
@@ -104,6 +107,7 @@ class Radio {
 
   // radio.cpp
   void catch_frames(Nanos now);
+  static OnAir on_air(const Transmission& transmission, const Link& link);
   void occupy(OnAir frame);
   [[nodiscard]] bool spoils(const OnAir& other, const OnAir& wanted) const;
   [[nodiscard]] const OnAir* find(const Transmission& transmission) const;
@@ -138,6 +142,7 @@ class Radio {
 
   Nanos next_attempt_ = kForever;
   Nanos next_detection_ = kForever;
+  Nanos first_end_ = kForever;  ///< Of the frames in `air_`.
   std::vector<OnAir> air_;
   std::vector<FrameReport> reports_;
   std::vector<Happening> events_;

@@ -5,11 +5,6 @@
 #include <utility>
 
 namespace meshtime::lab {
-namespace {
-
-constexpr Nanos kMemory = 5 * kSecond;
-
-}  // namespace
 
 std::vector<Listening> sleepless(const std::vector<Listening>& plan) {
   std::vector<Listening> merged{{{}, plan.empty() ? std::uint8_t{0} : plan.front().channel}};
@@ -54,7 +49,6 @@ void Tuner::tune(std::uint8_t channel, Nanos now) {
   if (on && channel == channel_) return;
   count_until(now);
   earlier_.push_back({ready_at_, on_since_, std::min(now, off_at()), channel_});
-  while (!earlier_.empty() && earlier_.front().to < now - kMemory) earlier_.pop_front();
   // Waking and switching go on together.
   ready_at_ = std::max({ready_at_, on ? now : now + wake_, channel == channel_ ? now : now + switch_});
   on_since_ = span_until_ = frame_until_ = now;
@@ -137,6 +131,22 @@ Fate Tuner::caught_earlier(std::uint8_t channel, Nanos from, Nanos detected, Nan
     next_on = spell->from;
   }
   return Fate::asleep;
+}
+
+Fate Tuner::rules_out(std::uint8_t channel, Nanos now, Nanos flight) {
+  // What the device does at `now` may or may not have been done yet. Neither changes what was so just before.
+  follow_plan(now - 1);
+  const Nanos then = now - 2;
+  Spell spell{ready_at_, on_since_, off_at(), channel_};
+  for (auto before = earlier_.rbegin(); spell.from > then && before != earlier_.rend(); ++before)
+    spell = *before;
+  if (spell.from > then || spell.to < then) return wake_ > flight + 2 ? Fate::asleep : Fate::heard;
+  return spell.channel != channel && switch_ > flight + 2 ? Fate::other_channel : Fate::heard;
+}
+
+void Tuner::forget_before(Nanos instant) {
+  if (earlier_.empty()) return;
+  std::erase_if(earlier_, [&](const Spell& spell) { return spell.to < instant - 2; });
 }
 
 Nanos Tuner::free_for(std::uint8_t channel, Nanos now) {

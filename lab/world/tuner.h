@@ -1,7 +1,6 @@
 // When a radio has power and which channel it is on, and so which frames it can hear.
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "device/node/outgoing_frame.h"
@@ -13,7 +12,8 @@ namespace meshtime::lab {
 
 /// The radio has power for the spans that its device asks for, from early enough to wake and switch; while a
 /// frame that it caught lasts; and while it is held for a frame to send. A span on another channel waits for
-/// all three. Calls come in order of time, but for `catches`, which may be up to a few seconds late.
+/// all three. Calls come in order of time, but for `catches`, which may go back as far as the last
+/// `forget_before`.
 class Tuner {
  public:
   /// On mains, and always on: it cannot take a plan.
@@ -29,6 +29,10 @@ class Tuner {
 
   /// Whether the radio is listening to `channel` from `from` to `detected`. If so, it stays until `to`.
   Fate catches(std::uint8_t channel, Nanos from, Nanos detected, Nanos to);
+  /// Why the radio cannot hear a frame that leaves `now`, whatever it is told during the flight. `heard` if
+  /// it may.
+  Fate rules_out(std::uint8_t channel, Nanos now, Nanos flight);
+  void forget_before(Nanos instant);
   /// When it could change to `channel` without losing a frame that it has caught.
   Nanos free_for(std::uint8_t channel, Nanos now);
   /// Turns to `channel` at once, and stays until `release`. Returns when it was, or will be, ready there.
@@ -84,7 +88,7 @@ class Tuner {
   std::size_t next_span_ = 0;
   const Oscillator* oscillator_ = nullptr;
   Nanos started_ = 0;
-  std::deque<Spell> earlier_;
+  std::vector<Spell> earlier_;
   Nanos counted_from_ = 0;
   Nanos counted_to_ = 0;
   Nanos counted_until_ = 0;
