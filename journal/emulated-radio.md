@@ -51,3 +51,54 @@ run with no burst. The world defines the offsets as fixed, so they are reported 
 - Pinning neighbours to one core looked as if it should remove most of the cost of waking. On a busy machine it gave
   0.177% against 0.192%, and batch scheduling 0.168%, in one 30 s run each. Pinning would also put a whole burst on one
   core, so neither is used. By then half of a device's time was in libsodium.
+
+## A harsher radio
+
+Channels, switching and detection times, interference from beyond range, fades and work that takes time came in at `ad544fb`. With the
+new keys at their defaults, `field-tunnel.toml`, `one-tunnel.toml` and `faults/stale-ring.toml` gave the same rows as before, byte for byte.
+
+The device of that commit, which uses one channel and no timed frames, never synchronized on `working-district.toml` (seed 1):
+
+| figure | result |
+| --- | --- |
+| synchronized answers; groups in the one part | none; up to 53 |
+| group half-width, p50; answers that are group tight | 47 us; 76% |
+| stamp wait, p50 and p99; p99 in the blast | 661 ms and 16.0 s; 19.7 s |
+| stamps in the archive | 2.3% |
+| current, median and p99 | 2.98 and 4.83 mA |
+| time frames a second, of a budget of 2 | 2.5 |
+| of frames in range: heard, asleep, collided, faded, lost, deaf | 40%, 29%, 24%, 3%, 2%, 2% |
+| promises broken | none |
+
+That looked like a fault in the new model, so the keys were switched on one at a time. The mine was `one-tunnel.csv` with that radio, an anchor
+and 8 stamps a second, from 250 to 400 s, on seed 1:
+
+| keys | half-width, p99, us | stamp wait, p99, ms | median current, mA |
+| --- | --- | --- | --- |
+| none of these | 164 | 387 | 1.09 |
+| `switch_us` and `detect_us` | 161 | 451 | 1.41 |
+| `interference_m` | 171 | 505 | 1.12 |
+| `faded_share` | 179 | 395 | 1.30 |
+| `work_takes_time` | 163 | 843 | 1.17 |
+| all four | 61,470, with 72% in holdover | 1,565 | 3.35 |
+
+Each alone is borne, and together they are not. Which pair does it was not measured.
+
+Where the model's words leave a choice, these were made:
+
+| question | choice | why |
+| --- | --- | --- |
+| Do waking and switching add up? | No, the longer counts | A radio locks onto its channel as it wakes. The sum would cost 150 us more for each span |
+| Is a radio deaf after it sends? | Yes, for `switch_us` | The turnaround takes time both ways, and an answer's gap allows for it |
+| A timed frame is due during a reception on another channel | The frame leaves, and the reception is lost | A timed frame never waits |
+| A queued frame would run into the device's own timed one | It waits | Any driver can see that coming |
+
+## Slots on a busy host
+
+A slot has 300 us of notice and an answer 392 us. A busy host is later than that, so real time would drop nearly all of them.
+
+So a late process gives its device each frame and timer as of its own instant, in order. The device's time only goes forward, and jumps to the present
+for a client, a disk result, or after 50 ms.
+
+An answer can still be made after its slot, when the question came late. Dropping it would stop all exchanges between distant machines. Backdating
+it whole would let it arrive before what it says was known, which no bound allows for. So it takes the air in its slot, and arrives as much later as it was made.

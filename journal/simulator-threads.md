@@ -45,9 +45,26 @@ would cap the gain below 10. Now a region that must wait is looked at again only
 On real cores of a busy machine, the first 70 s of `reference.toml` took 42.2 s on one thread and 10.6 s on six.
 With 16 threads allowed on 2 cores it took 27.1 s, because the number in use follows the measured speed.
 
+## The cost of one thread
+
+With a scheduled link layer on 16 channels, `perf` put 31% of `working-district.toml` in the lab's own code, spread over functions that each touch one
+station's memory. Four frames in five reached a radio that was asleep or on another channel, and each still cost a step.
+
+Timings on the shared machine varied by half from run to run. So these five programs took turns on one core, for the first 10 s of that scenario, and again on a second core.
+
+| each on top of the last | CPU seconds, user and system |
+| --- | --- |
+| before | 12.7, 13.5 |
+| no step for a frame that the receiver is sure to miss; the lab's share falls to 27% | 11.1, 11.6 |
+| `-fno-semantic-interposition`, and no long doubles for a counter under a day old | 10.3, 10.9 |
+| huge pages for the heap | 8.8, 9.1 |
+| a larger cache of freed blocks, and the heap grown 16 MB at a time | 8.6, 8.8 |
+
+The answers were the same, byte for byte. Sharing a core empties the caches, which may flatter huge pages: on cores of their own they gave 20 to 24%.
+
 ## Wrong guesses
 
 Huge pages were expected to help, as a device costs 2.5 times more in the large mine than in the tunnel. They made no difference
-(10.8 s either way on four threads).
+(10.8 s either way on four threads). With the later device, they do: see above.
 
 Real signatures make the first 120 s of `one-tunnel.toml` cost 21.2 CPU seconds in place of 1.5, so a keyed hash is the default.
