@@ -263,6 +263,36 @@ TEST_F(Channels, AJamLosesFramesAndHoldsTheAirOnItsChannelsAlone) {
   EXPECT_THROW(build({"mine.range_m=191"}), BadInput);
 }
 
+TEST_F(Channels, RulingAFrameOutAtItsStartLosesNoneThatWouldBeHeard) {
+  build({"radio.loss=0.2", "radio.faded_share=0.2", "radio.fade_s=0.1"});
+  Radio prompt(scenario, 1, *oscillator);
+  prompt.power_on(0);
+  prompt.listen({}, 0);
+  Random random(1);
+  const auto channel = [&] { return static_cast<std::uint8_t>(random.below(2)); };
+  int heard = 0;
+  int ruled_out = 0;
+  for (Nanos at = kMs; at < 5 * kSecond; at += kMs) {
+    const Transmission other{
+        .sender = 2, .channel = channel(), .start = at, .end = at + 300 * kUs, .loss = 0.2};
+    const Link link{.to = 1, .flight = 400};
+    const Arrivals plain = radio->hear(other, link);
+    const Arrivals early = prompt.hear_promptly(other, link);
+    const Nanos from = at + random.below(kMs);
+    const std::vector plan{span(from, from + random.below(2 * kMs), channel())};
+    const Nanos told = at + random.below(400 * kUs) * random.below(2);
+    for (Radio* each : {radio.get(), &prompt}) each->listen(plan, told);
+    const bool caught = plain.count > 0 && radio->awake_for(other);
+    ASSERT_EQ(early.count > 0 && prompt.awake_for(other), caught) << at;
+    ASSERT_TRUE(!caught || early.at == plain.at);
+    heard += caught ? 1 : 0;
+    ruled_out += plain.count > early.count ? 1 : 0;
+    for (Radio* each : {radio.get(), &prompt}) each->forget_before(at + 400 * kUs);
+  }
+  EXPECT_GT(heard, 200);
+  EXPECT_GT(ruled_out, 200);
+}
+
 TEST(Fades, TakeChannelsInTwosBothWaysForTheirShareOfTheTime) {
   const RadioSettings settings{.channels = 4, .faded_share = 0.2, .faded_loss = 1, .fade = 30 * kSecond};
   Propagation here(settings, 1, 5);
