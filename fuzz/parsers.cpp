@@ -10,7 +10,6 @@
 #include "device/record/accusation.h"
 #include "device/record/brief.h"
 #include "device/record/checkpoint.h"
-#include "device/record/verify.h"
 #include "device/roster/builder.h"
 #include "device/transport/transport.h"
 #include "device/wire/beacon_reader.h"
@@ -27,6 +26,7 @@
 #include "host/provision/device_list.h"
 #include "inquiry/manifest.h"
 #include "inquiry/note.h"
+#include "verify/verify.h"
 
 namespace meshtime::fuzz {
 namespace {

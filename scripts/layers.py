@@ -38,6 +38,8 @@ def refusal(folder: str, header: str, quoted: bool, test: bool) -> str:
         return "the product must not see the lab"
     if core and header == "common/base/wide.h":
         return "the device must do without 128-bit numbers"
+    if core and used == "src/verify":
+        return "the device does not verify records"
     if core and host:
         return "the device must not depend on its host"
     plain = used in ("src/common/base", "lab/check", "lab/draw") or header == "host/web/html.h"

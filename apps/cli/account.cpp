@@ -2,9 +2,9 @@
 
 #include "device/evidence/part.h"
 #include "device/evidence/v1/grounds.h"
-#include "device/roster/standing.h"
 #include "output.h"
 #include "report_text.h"
+#include "verify/standing.h"
 
 namespace meshtime::cli {
 namespace {

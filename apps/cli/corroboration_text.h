@@ -1,8 +1,8 @@
 // What neighbours signed about a stamp, as `verify` and `explain` show it.
 #pragma once
 
-#include "device/record/verify.h"
 #include "json.h"
+#include "verify/verify.h"
 
 namespace meshtime::cli {
 

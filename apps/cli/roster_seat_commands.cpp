@@ -6,12 +6,12 @@
 
 #include "common/base/error.h"
 #include "device/evidence/part.h"
-#include "device/record/verify.h"
 #include "device/roster/rules.h"
 #include "host/os/files.h"
 #include "host/os/host_clock.h"
 #include "output.h"
 #include "roster_commands.h"
+#include "verify/verify.h"
 
 namespace meshtime::cli {
 namespace {

@@ -1,1 +1,1 @@
-meshtime_library(run mt_lab_device mt_describe mt_store mt_record mt_roster fmt::fmt Threads::Threads)
+meshtime_library(run mt_lab_device mt_describe mt_store mt_verify mt_roster fmt::fmt Threads::Threads)

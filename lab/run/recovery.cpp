@@ -8,7 +8,6 @@
 #include <unordered_set>
 
 #include "device/record/disk_reader.h"
-#include "device/record/verify.h"
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
 #include "host/store/store.h"
@@ -17,6 +16,7 @@
 #include "lab/run/logbook.h"
 #include "lab/run/mine_folder.h"
 #include "lab/world/cast.h"
+#include "verify/verify.h"
 
 namespace meshtime::lab::processes {
 namespace {

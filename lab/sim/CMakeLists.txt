@@ -1,2 +1,2 @@
 find_path(XXHASH_INCLUDE_DIR xxhash.h REQUIRED)
-meshtime_library(sim mt_describe mt_node mt_os mt_record Threads::Threads)
+meshtime_library(sim mt_describe mt_node mt_os mt_verify Threads::Threads)

@@ -4,8 +4,8 @@
 
 #include "common/base/error.h"
 #include "device/record/disk_reader.h"
-#include "device/record/verify.h"
 #include "lab/sim/cheap_scheme.h"
+#include "verify/verify.h"
 
 namespace meshtime::lab {
 namespace {

@@ -4,12 +4,12 @@
 
 #include <set>
 
-#include "device/record/verify.h"
 #include "device/roster/signed_roster.h"
 #include "inquiry/dating.h"
 #include "inquiry/order.h"
 #include "inquiry/starts.h"
 #include "inquiry/suspicion.h"
+#include "verify/verify.h"
 
 namespace meshtime::inquiry {
 namespace {

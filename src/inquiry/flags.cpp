@@ -5,10 +5,10 @@
 #include <atomic>
 
 #include "device/record/accusation.h"
-#include "device/record/verify.h"
 #include "device/roster/signed_roster.h"
 #include "host/os/workers.h"
 #include "inquiry/order.h"
+#include "verify/verify.h"
 
 namespace meshtime::inquiry {
 namespace {

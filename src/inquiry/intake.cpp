@@ -5,7 +5,7 @@
 #include <set>
 
 #include "common/base/error.h"
-#include "device/record/verify.h"
+#include "verify/verify.h"
 
 namespace meshtime::inquiry {
 namespace {

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
-#include "device/roster/standing.h"
 #include "inquiry/sources.h"
+#include "verify/standing.h"
 
 namespace meshtime::inquiry {
 namespace {

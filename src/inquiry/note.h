@@ -2,9 +2,9 @@
 // answers as signed records, so its bounds are recomputed and not believed. See docs/formats-archive.md.
 #pragma once
 
-#include "device/record/verify.h"
 #include "device/wire/datum.h"
 #include "inquiry/order.h"
+#include "verify/verify.h"
 
 namespace meshtime::inquiry {
 

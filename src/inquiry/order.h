@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "device/bounds/track.h"
-#include "device/record/corroboration.h"
 #include "device/record/record.h"
+#include "verify/corroboration.h"
 
 namespace meshtime::inquiry {
 

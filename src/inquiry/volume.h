@@ -7,8 +7,8 @@
 
 #include "device/evidence/trail.h"
 #include "device/record/layout.h"
-#include "device/record/verify.h"
 #include "inquiry/rows.h"
+#include "verify/verify.h"
 
 namespace meshtime::inquiry {
 

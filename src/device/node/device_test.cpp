@@ -6,8 +6,8 @@
 #include <map>
 
 #include "device/record/test_disk.h"
-#include "device/record/verify.h"
 #include "device/roster/test_mine.h"
+#include "verify/verify.h"
 
 namespace meshtime {
 namespace {

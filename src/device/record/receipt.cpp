@@ -3,7 +3,6 @@
 #include <limits>
 
 #include "common/base/text.h"
-#include "device/roster/standing.h"
 
 namespace meshtime {
 namespace {
@@ -161,17 +160,6 @@ Bytes signed_bytes(const Acknowledgement& acknowledgement) {
 bool verify_receipt(const Receipt& receipt, const Roster& roster) {
   return receipt.holder != receipt.log.device &&
          roster.verify_past(receipt.holder, signed_bytes(receipt), receipt.signature);
-}
-
-std::optional<std::string> judge_receipt(const Receipt& receipt, const Roster& newest) {
-  if (receipt.holder == receipt.log.device) return std::nullopt;
-  const Answer dated{.interval = receipt.interval, .true_interval = receipt.reading.true_interval};
-  const Bytes message = signed_bytes(receipt);
-  for (const KeyTerm& term : newest.keys(receipt.holder)) {
-    if (newest.scheme().verify(term.key, message, receipt.signature))
-      return judge_key_dates(term, receipt.holder, earliest_instant(dated), latest_instant(dated));
-  }
-  return std::nullopt;
 }
 
 bool verify_acknowledgement(const Acknowledgement& acknowledgement, const Roster& roster) {

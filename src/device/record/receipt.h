@@ -64,8 +64,6 @@ Bytes signed_bytes(const Acknowledgement& acknowledgement);
 
 /// Signed by its holder, with any key that it has held, and the holder is not the issuer.
 bool verify_receipt(const Receipt& receipt, const Roster& roster);
-/// Absent unless `verify_receipt` holds. Otherwise why its key cannot have signed at that date, or empty.
-std::optional<std::string> judge_receipt(const Receipt& receipt, const Roster& newest);
 /// Signed by a collector in good standing.
 bool verify_acknowledgement(const Acknowledgement& acknowledgement, const Roster& roster);
 

@@ -3,29 +3,13 @@
 
 #include "common/base/error.h"
 #include "device/roster/rules.h"
-#include "device/roster/standing.h"
-#include "device/roster/test_mine.h"
+#include "device/roster/test_history.h"
 
 namespace meshtime {
 namespace {
 
 using testing::HasSubstr;
 using testing::ThrowsMessage;
-
-constexpr TrueTime kNoon{1'800'000'000 * kSecond};
-
-ByteView statement() { return bytes_of("a statement"); }
-Signature signed_with(std::uint32_t key) { return ed25519().sign(test_key(key), statement()); }
-
-/// Version 2 enrols device 6, 3 rotates device 1 to key 101, 4 retires its old key, and 5 revokes device 2.
-RosterPtr eventful(const TestMine& mine) {
-  const RosterAuthority authority(mine.authority, kNoon);
-  RosterPtr roster =
-      authority.enrol(*mine.roster, {{{.key = test_key(6).public_key, .anchor = true, .name = "six"}}});
-  roster = authority.rotate(*roster, {{{1, test_key(101).public_key}}});
-  roster = authority.retire(*roster, {{1}});
-  return authority.revoke(*roster, {{2}});
-}
 
 TEST(Roster, KeepsWhatItWasBuiltFrom) {
   const MineRules rules{
@@ -107,34 +91,6 @@ TEST(Roster, RefusesUpdatesFromAnotherHistory) {
   EXPECT_THAT([&] { (void)fork->extended(eventful(mine)->section(3)); },
               ThrowsMessage<BadInput>(HasSubstr("does not follow")));
   EXPECT_THROW((void)RosterAuthority(test_key(0), kNoon).revoke(*mine.roster, {{1}}), BadInput);
-}
-
-TEST(Standing, ARevokedKeyCannotHideBehindAnOldVersion) {
-  const RosterPtr newest = eventful(TestMine(6));
-  const auto judge = [&](DeviceId device, std::uint32_t version, std::optional<TrueTime> made) {
-    return judge_signature(*newest, version, device, statement(), signed_with(device), made);
-  };
-  EXPECT_EQ(judge(0, 1, kNoon + 1), "");
-  EXPECT_TRUE(revoked_by(*newest, 2, kNoon));
-  EXPECT_FALSE(revoked_by(*newest, 2, kNoon - 1) || revoked_by(*newest, 2, std::nullopt) ||
-               revoked_by(*newest, 1, kNoon + 1));
-  EXPECT_THAT(judge(2, 1, kNoon - 1), HasSubstr("backdated"));
-  EXPECT_THAT(judge(2, 1, std::nullopt), HasSubstr("backdated"));
-  EXPECT_THROW(judge(2, 5, kNoon - 1), NotProven);
-  EXPECT_THROW(judge(0, 6, kNoon), NotProven);
-  // A sound device that was cut off goes on with a key that it does not know to be retired.
-  EXPECT_EQ(judge(1, 1, kNoon - 1), "");
-  EXPECT_THAT(judge(1, 1, kNoon + 1), HasSubstr("retired"));
-  EXPECT_THAT(judge_witness(*newest, 2, kNoon), HasSubstr("revoked"));
-  EXPECT_EQ(judge_witness(*newest, 2, kNoon - 1) + judge_witness(*newest, 1, kNoon), "");
-}
-
-TEST(Standing, ALaterRevocationDoesNotReachBackToARetirement) {
-  const TestMine mine(6);
-  const RosterPtr newest = RosterAuthority(mine.authority, kNoon + kSecond).revoke(*eventful(mine), {{1}});
-  EXPECT_THAT(judge_signature(*newest, 1, 1, statement(), signed_with(1), kNoon + 1), HasSubstr("backdated"));
-  EXPECT_FALSE(revoked_by(*newest, 1, kNoon + 1));
-  EXPECT_TRUE(revoked_by(*newest, 1, kNoon + kSecond));
 }
 
 TEST(Spare, OnlyNamesASuccessorWhoAloneSignsFromThenOn) {

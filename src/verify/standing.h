@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/base/answer.h"
-#include "device/roster/roster.h"
+#include "device/record/receipt.h"
 
 namespace meshtime {
 
@@ -32,9 +32,8 @@ std::optional<KeyTerm> revoked_by(const Roster& newest, DeviceId device, std::op
 /// As in `device 3's key was revoked from T, by an update signed at S`.
 std::string describe_revocation(const KeyTerm& last, DeviceId device);
 
-/// Why a key cannot have signed something dated from `made` to `made_by`, or empty if it can.
-std::string judge_key_dates(const KeyTerm& term, DeviceId device, std::optional<TrueTime> made,
-                            std::optional<TrueTime> made_by);
+/// Absent unless `verify_receipt` holds. Otherwise why its key cannot have signed at that date, or empty.
+std::optional<std::string> judge_receipt(const Receipt& receipt, const Roster& newest);
 
 /// For a device whose statements are evidence for an answer: a caution if it had been revoked by `made`,
 /// which a sound issuer may not yet have heard. Otherwise empty.

@@ -1,4 +1,4 @@
-#include "device/roster/standing.h"
+#include "verify/standing.h"
 
 #include <fmt/core.h>
 
@@ -7,19 +7,9 @@
 #include "device/roster/signed_roster.h"
 
 namespace meshtime {
+namespace {
 
-std::optional<TrueTime> earliest_instant(const Answer& answer) {
-  if (answer.true_interval) return answer.true_interval->earliest;
-  if (answer.interval) return TrueTime{answer.interval->earliest.ns};
-  return std::nullopt;
-}
-
-std::optional<TrueTime> latest_instant(const Answer& answer) {
-  if (answer.true_interval) return answer.true_interval->latest;
-  if (answer.interval) return TrueTime{answer.interval->latest.ns};
-  return std::nullopt;
-}
-
+/// Why a key cannot have signed something dated from `made` to `made_by`, or empty if it can.
 std::string judge_key_dates(const KeyTerm& term, DeviceId device, std::optional<TrueTime> made,
                             std::optional<TrueTime> made_by) {
   if (term.began && made_by &&
@@ -33,6 +23,20 @@ std::string judge_key_dates(const KeyTerm& term, DeviceId device, std::optional<
   if (!term.ended || !made || made < std::max(term.ended, term.end_signed)) return {};
   return fmt::format("it is dated after {}, when the key of device {} that signed it was {}",
                      format_utc(term.ended->ns), device, term.revoked ? "revoked" : "retired");
+}
+
+}  // namespace
+
+std::optional<TrueTime> earliest_instant(const Answer& answer) {
+  if (answer.true_interval) return answer.true_interval->earliest;
+  if (answer.interval) return TrueTime{answer.interval->earliest.ns};
+  return std::nullopt;
+}
+
+std::optional<TrueTime> latest_instant(const Answer& answer) {
+  if (answer.true_interval) return answer.true_interval->latest;
+  if (answer.interval) return TrueTime{answer.interval->latest.ns};
+  return std::nullopt;
 }
 
 std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceId device, ByteView message,
@@ -77,6 +81,17 @@ std::string describe_revocation(const KeyTerm& last, DeviceId device) {
   return fmt::format("device {}'s key was revoked from {}{}", device,
                      format_utc(last.ended.value_or(TrueTime{}).ns),
                      last.end_signed ? ", by an update signed at " + format_utc(last.end_signed->ns) : "");
+}
+
+std::optional<std::string> judge_receipt(const Receipt& receipt, const Roster& newest) {
+  if (receipt.holder == receipt.log.device) return std::nullopt;
+  const Answer dated{.interval = receipt.interval, .true_interval = receipt.reading.true_interval};
+  const Bytes message = signed_bytes(receipt);
+  for (const KeyTerm& term : newest.keys(receipt.holder)) {
+    if (newest.scheme().verify(term.key, message, receipt.signature))
+      return judge_key_dates(term, receipt.holder, earliest_instant(dated), latest_instant(dated));
+  }
+  return std::nullopt;
 }
 
 std::string judge_witness(const Roster& newest, DeviceId device, std::optional<TrueTime> made) {

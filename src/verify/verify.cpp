@@ -1,10 +1,10 @@
-#include "device/record/verify.h"
+#include "verify/verify.h"
 
 #include <fmt/format.h>
 
 #include "common/base/error.h"
 #include "device/roster/signed_roster.h"
-#include "device/roster/standing.h"
+#include "verify/standing.h"
 
 namespace meshtime {
 namespace {

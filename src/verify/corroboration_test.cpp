@@ -1,4 +1,4 @@
-#include "device/record/corroboration.h"
+#include "verify/corroboration.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 #include "common/base/error.h"
 #include "device/record/test_entries.h"
 #include "device/record/testimony.h"
-#include "device/record/verify.h"
+#include "verify/verify.h"
 
 namespace meshtime {
 namespace {

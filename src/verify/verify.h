@@ -5,8 +5,9 @@
 #include <string>
 #include <utility>
 
-#include "device/record/corroboration.h"
 #include "device/record/record.h"
+#include "verify/corroboration.h"
+#include "verify/standing.h"
 
 namespace meshtime {
 

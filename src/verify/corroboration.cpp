@@ -1,4 +1,4 @@
-#include "device/record/corroboration.h"
+#include "verify/corroboration.h"
 
 #include <fmt/format.h>
 

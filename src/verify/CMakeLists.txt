@@ -1,0 +1,1 @@
+meshtime_library(verify mt_record)
