@@ -63,7 +63,8 @@ class Drainer final : public Forger {
     line.serial = next_serial(beacons_ / kRoundsToSpread);
     line.seats_silent = static_cast<std::uint32_t>(noise.next());
     line.mine_wide = Interval<MeshTime>{line.knee - wide(), line.knee + wide()};
-    line.earlier_counter = Interval<Nanos>{line.counter - wide(), line.counter + wide()};
+    line.turn_ppb = wide();
+    line.first_turn_ppb = noise.below(kMaxRatePpb);
   }
   void edit_beacon(Beacon& beacon) override {
     const std::vector<DeviceId>& near = setup().neighbours;

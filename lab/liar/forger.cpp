@@ -73,9 +73,10 @@ void Forger::edit_lines(Telling& telling, const Claim& claim) {
   const auto known = std::ranges::find(datums_, told ? told->group : 0, &Datum::group);
   if (!telling.charter && known == datums_.end()) return;
   const Charter& charter = telling.charter ? *telling.charter : known->charter;
+  const auto lines = lines_of(telling, nullptr, charter.born);
   for (std::size_t m = 0; m < charter.members.size(); ++m) {
     // A line that is told as a change from the last is the one that the device holds.
-    auto told_line = decode_line(telling.lines[m], std::nullopt, charter.born);
+    auto told_line = lines[m];
     if (!told_line && !telling.lines[m].empty() && !telling.charter) told_line = known->lines[m];
     if (!told_line) continue;
     Line& line = *told_line;
@@ -133,7 +134,8 @@ Telling Forger::invitation(const Charter& charter, MeshTime time, Nanos at) cons
                   .counter = at - (time - charter.born),
                   .after = kSegment,
                   .unanchored_until = charter.born,
-                  .pedigree = Pedigree::true_time,
+                  .pedigree = Pedigree::kept,
+                  .on_truth = true,
                   .quorate = true,
                   .reach = charter.reach};
   Telling telling{LinesOf::chartered, charter};

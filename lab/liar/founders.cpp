@@ -62,6 +62,7 @@ class Founder : public Forger {
     if (const auto time = group_time(claim); time && !orphan_) expected_ = {claim.at, time->ns};
     if (!orphan_) return;
     news.position.reach = 0;
+    news.position.opinion = {Pedigree::kept, time_at(claim.at).ns - claim.at};
     if (!charter_ || charter_->born.ns < 0) return;
     // Once the honest code has accepted too, it speaks for the charter itself.
     std::erase_if(news.tellings, [&](const Telling& telling) { return telling.charter != charter_; });
@@ -107,7 +108,7 @@ class Squatter final : public Founder {
     // A first group that has no quorum is not replaced for being thin, and nor is one that asks for votes.
     const auto& other = datum()->lines[*own == 0 ? 1 : 0];
     if (std::exchange(serial_, line.serial) != line.serial) asked_ = other && other->asks;
-    if (line.pedigree < Pedigree::recalled) line.quorate = asked_;
+    if (line.pedigree <= Pedigree::calendar) line.quorate = asked_;
     line.asks = true;
     line.obstacle = Obstacle::none;
     if (way<Way>() == Way::turns_the_rate) {

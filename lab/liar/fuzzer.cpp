@@ -156,7 +156,7 @@ class Fuzzer final : public Forger {
     flag(line.quorate);
     flag(line.asks);
     count(line.seating, UINT16_MAX);
-    count(line.pedigree, static_cast<std::int64_t>(Pedigree::true_time));
+    count(line.pedigree, static_cast<std::int64_t>(Pedigree::kept));
     rate(line.correction_ppb);
     rate(line.turn_ppb);
     count(line.reach, kUnknownReach);

@@ -28,7 +28,8 @@ class Usurper final : public Forger {
   void edit_own_line(Line& line) override {
     line.exact_until = line.knee + 3 * kSegment;
     line.anchored = line.anchored_before = line.quorate = line.asks = true;
-    line.pedigree = Pedigree::true_time;
+    line.pedigree = Pedigree::kept;
+    line.on_truth = true;
     line.seats_silent = line.reach = 0;
   }
   void edit_beacon(Beacon& beacon) override {

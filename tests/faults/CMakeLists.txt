@@ -1,6 +1,6 @@
 # The scenarios that once gave a wrong answer, lost a record or stopped the service.
 if(MESHTIME_TESTS)
-  foreach(part Liars Crystals UnseenFaults Eras Records)
+  foreach(part Liars Founders Crystals UnseenFaults Eras Records)
     string(TOLOWER ${part} name)
     add_test(NAME faults_${name}
              COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/test_faults.py ${PROJECT_BINARY_DIR}/bin ${part})

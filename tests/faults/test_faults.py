@@ -67,6 +67,24 @@ class Liars(Case):
                 self.assertLessEqual(abs(self.serves(name, duration_s)["drag_ppm"]), 1)
 
 
+class Founders(Case):
+    def last_round(self, name: str, duration_s: int) -> dict[str, str]:
+        self.simulate(FAULTS / f"{name}.toml", "--set", f"duration_s={duration_s}")
+        last = rows(self.out / "timeline.csv")[-1]
+        self.assertEqual((float(last["groups"]), float(last["tight"])), (1, 1))
+        return last
+
+    def test_none_chooses_the_time_at_which_the_mine_starts(self) -> None:
+        for name in ("founded-an-hour-ahead", "founded-years-ahead"):
+            with self.subTest(name):
+                self.assertLess(abs(float(self.last_round(name, 320)["offset_us"])), 1e6 if "hour" in name else 1e11)
+
+    def test_none_keeps_a_thin_datum(self) -> None:
+        self.assertLess(abs(float(self.last_round("datum-of-two-rate", 400)["rate_ppm"])), 20)
+        self.last_round("datum-of-two-after-a-blackout", 400)
+        self.assertLess(float(self.last_round("datum-of-three-wide", 450)["half_width_p50_us"]), 100)
+
+
 class Crystals(Case):
     def one_group_at_the_end(self) -> None:
         last = rows(self.out / "timeline.csv")[-1]

@@ -10,26 +10,9 @@ namespace {
 constexpr std::size_t kGroupsRemembered = 16;
 constexpr std::size_t kMostShunned = 2;
 constexpr Nanos kOffItsLine = 100 * kMicrosecond;
-constexpr Nanos kShunAfter = 5 * kSecond;
 constexpr Nanos kShunFor = 600 * kSecond;
 constexpr Nanos kForgetSilence = 300 * kSecond;
 constexpr Nanos kLongestPatience = 30 * kSecond;
-
-// Bounds on each ruler when the parent's time was `kLookBack` before the birth.
-Samples earlier_samples(const Datum& datum, const History& history, const Ratings& ratings) {
-  Samples samples;
-  const Charter& charter = datum.charter;
-  const auto instant =
-      charter.parent != 0 ? history.instant_of(charter.parent, charter.born - kLookBack) : std::nullopt;
-  for (std::size_t m = 0; instant && m < datum.size(); ++m) {
-    const auto& line = datum.lines[m];
-    if (!line || !line->earlier_counter) continue;
-    const Nanos doubt = instant->half_width() + drift(instant->width(), 2 * ratings.offset_ppb) + 2;
-    const Interval<Nanos> bounds = line->earlier_counter->widened(doubt);
-    if (RulerClaim::fits(bounds)) samples[m] = {instant->middle().ns, bounds};
-  }
-  return samples;
-}
 
 std::optional<MeshTime> time_of(const Datum& datum, const Surveyor& surveyor, Counter now) {
   const Watch* watch = surveyor.find(datum.group);
@@ -50,7 +33,7 @@ Allegiance::Allegiance(Member self, const MineRules& rules, Counter now)
 
 // News comes less evenly on a rough radio, the further it has come, and while a hand-over crowds out echoes.
 Nanos Allegiance::patience() const {
-  const std::int64_t rounds = former_ && pace_.cramped ? 18 : 9;
+  const std::int64_t rounds = former_ && pace_.cramped ? 12 : 6;
   return std::max(std::min(rounds * pace_.period, kLongestPatience),
                   std::min(2 * longest_silence_ + pace_.period, kLongestPatience));
 }
@@ -65,41 +48,48 @@ std::optional<GroupView> Allegiance::view_of(const DatumPtr& datum, const Roster
   view.course = *course;
   view.natural_ppb = natural_ppb(*datum, view.rulers).value_or(course->ppb);
   view.half_width = usual_half_width(*watch->bearing);
-  // A stall further up is for those beside it to judge, so that it does not break the mine into pieces.
-  const bool waits = datum != followed_ || (led_ && !orphaned_);
-  const Nanos silence = watch->survey.silence(now);
-  view.live = view.footing.time(now) &&
-              (waits ? silence < std::min(4 * patience(), kOneFaultWindow)
-                     : silence < patience() && view.time() < view.summary.until + kSegment + patience());
+  view.live = view.footing.time(now) && watch->survey.silence(now) < patience();
   return view;
 }
 
 bool Allegiance::take_lines(const Peers& peers, const Surveyor& surveyor, Counter now) {
   bool any = false;
-  for (DatumPtr* held : {&followed_, &former_, &invitation_}) {
+  const std::array datums{&followed_, &former_, &invitation_};
+  for (std::size_t d = 0; d < datums.size(); ++d) {
+    DatumPtr* held = datums[d];
     if (!*held) continue;
     Datum datum = **held;
-    // Its own line is its own to know.
     const auto own = datum.charter.index_of(self_);
     auto time = time_of(datum, surveyor, now);
     if (!time && own && datum.lines[*own]) time = MeshTime{course_of(*datum.lines[*own], Trend{}, now.ns).y};
     if (!time || !peers.update(datum, time, now)) continue;
-    if (own && (*held)->lines[*own]) datum.lines[*own] = (*held)->lines[*own];
+    for (std::size_t m = 0; m < datum.size(); ++m) {
+      // Its own line is its own to know.
+      const auto& last = (*held)->lines[m];
+      auto& line = datum.lines[m];
+      if (last && line && line != last &&
+          (m == own || !rations_[d][m].take(*line, *last, datum.charter.born, now)))
+        line = last;
+    }
+    if (datum.lines == (*held)->lines) continue;
     *held = std::make_shared<const Datum>(std::move(datum));
     any = true;
   }
   return any;
 }
 
-void Allegiance::put_own(const Datum& datum, std::size_t member, const Line& line, Counter now) {
+void Allegiance::put_own(const Datum& datum, const Line& line, Counter now) {
+  const std::size_t member = datum.charter.index_of(self_).value_or(0);
   DatumPtr* held = &invitation_;
   for (DatumPtr* other : {&followed_, &former_}) {
     if (*other && (*other)->group == datum.group) held = other;
   }
   Datum changed = *held && (*held)->group == datum.group ? **held : datum;
-  changed.lines[member] = line;
+  if (std::exchange(changed.lines[member], line) == line) return;
   *held = std::make_shared<const Datum>(std::move(changed));
-  if (held == &invitation_) invited_ = now;
+  if (held != &invitation_) return;
+  invited_ = now;
+  rations_[2] = {};
 }
 
 bool Allegiance::holds(GroupId group) const {
@@ -115,6 +105,9 @@ std::vector<Datum> Allegiance::candidates(const Peers& peers, const Roster& rost
     groups.push_back(*held);
   }
   const auto rank = [&](const Datum& datum) { return full_rank(datum, summarize(datum, roster)); };
+  const auto is_pair = [&](const Datum& datum) {
+    return std::ssize(datum.charter.members) <= 2 * tolerated_faults_;
+  };
   std::erase_if(groups, [&](const Datum& datum) { return followed_ && datum.group == followed_->group; });
   for (Datum& datum : groups) {
     if (!holds(datum.group)) peers.update(datum, std::nullopt, now);
@@ -128,7 +121,7 @@ std::vector<Datum> Allegiance::candidates(const Peers& peers, const Roster& rost
     return static_cast<std::size_t>(lines) + members_trimmed(datum.size(), tolerated_faults_) <
                datum.size() ||
            (followers <= tolerated_faults_ && !(invitation_ && invitation_->group == datum.group)) ||
-           (followed_ && !orphaned_ && rank(datum) < rank(*followed_));
+           (followed_ && !orphaned_ && !is_pair(*followed_) && rank(datum) < rank(*followed_));
   });
   std::sort(groups.begin(), groups.end(), [&](const Datum& a, const Datum& b) { return rank(a) > rank(b); });
   return groups;
@@ -145,16 +138,15 @@ bool Allegiance::may_return(const Survey& survey) const {
   });
 }
 
-bool Allegiance::join_better(const Peers& peers, const Roster& roster, const History& history,
-                             Surveyor& surveyor, const std::function<Sightings()>& look, Counter now) {
+bool Allegiance::join_better(const Peers& peers, const Roster& roster, Surveyor& surveyor,
+                             const std::function<Sightings()>& look, Counter now) {
   std::vector<Datum> groups = candidates(peers, roster, now);
   if (groups.empty()) return false;
   Sightings sightings = look();
   bool joined = false;
   for (std::size_t g = 0; g < groups.size() && !joined; ++g) {
     auto datum = std::make_shared<Datum>(std::move(groups[g]));
-    const Watch& watch =
-        surveyor.try_out(*datum, earlier_samples(*datum, history, roster.rules().ratings), sightings, now);
+    const Watch& watch = surveyor.try_out(*datum, {}, sightings, now);
     // Only now can its lines be held against its time.
     const auto time = time_of(*datum, surveyor, now);
     if (!time) continue;
@@ -180,14 +172,17 @@ void Allegiance::join(DatumPtr datum, const Roster& roster, const Surveyor& surv
       return std::pair(summary.exact_until, summary.leased_until);
     };
     if (change_over(datum->charter, followed_->group, summarize(*followed_, roster), roster.rules()) ||
-        (lease_of(*followed_).second && (!former_ || lease_of(*followed_) > lease_of(*former_))))
+        (lease_of(*followed_).second && (!former_ || lease_of(*followed_) > lease_of(*former_)))) {
       former_ = followed_;
+      rations_[1] = rations_[0];
+    }
   }
+  rations_[0] = {};
   followed_ = std::move(datum);
   joined_ = now;
   last_silence_ = 0;
   orphaned_.reset();
-  ailing_since_.reset();
+  ailing_for_ = 0;
 }
 
 void Allegiance::keep_surveys(Surveyor& surveyor) const {
@@ -195,7 +190,7 @@ void Allegiance::keep_surveys(Surveyor& surveyor) const {
 }
 
 void Allegiance::watch_members(const GroupView& view, const Watch& watch, const Neighbourhood& neighbourhood,
-                               Counter now) {
+                               Nanos elapsed, Counter now) {
   const Datum& datum = view.datum();
   std::optional<DeviceId> ailing;
   Nanos furthest = 0;
@@ -206,9 +201,12 @@ void Allegiance::watch_members(const GroupView& view, const Watch& watch, const 
     const auto& ruler = view.rulers[m];
     const auto& bounds = watch.bearing->bounds[m];
     Nanos off = kMaxCounter;
-    if (line && !line->leaving && ruler && bounds && watch.survey.silence(m, now) < patience() &&
-        (neighbour == nullptr || !neighbour->flag) && view.time() < line->until() + patience()) {
-      off = std::abs(course_of(*line, *ruler, now.ns).y - view.course.y) - kOffItsLine - bounds->width() -
+    if (line && ruler && bounds && watch.survey.silence(m, now) < patience() &&
+        (neighbour == nullptr || !neighbour->flag) && view.time() < line->until() + 2 * patience()) {
+      // A thin datum has no member to spare, so one whose ruler is only vague widens everybody too.
+      const Nanos vague =
+          datum.size() < kMaxMembers ? bounds->half_width() - 4 * view.half_width : -bounds->width();
+      off = std::abs(course_of(*line, *ruler, now.ns).y - view.course.y) + vague - kOffItsLine -
             drift(2 * kSegment, watch.bearing->rules.ratings.shock_ppb);
     }
     // Young lines are still finding each other.
@@ -217,18 +215,17 @@ void Allegiance::watch_members(const GroupView& view, const Watch& watch, const 
     furthest = std::max(furthest, off);
   }
   std::erase_if(shunned_, [&](const auto& each) { return now - each.second > kShunFor; });
-  if (!ailing) ailing_since_.reset();
-  if (!ailing) return;
-  ailing_since_ = ailing_since_.value_or(now);
-  if (now - *ailing_since_ < kShunAfter) return;
+  // In a thin datum every lapse does harm, so they add up.
+  const Nanos forgiven = datum.size() < kMaxMembers ? elapsed / 16 : ailing_for_;
+  ailing_for_ = std::clamp<Nanos>(ailing_for_ + (ailing ? elapsed : -forgiven), 0, 3 * kShunAfter);
+  if (!ailing || ailing_for_ < kShunAfter) return;
   std::erase_if(shunned_, [&](const auto& each) { return each.first == *ailing; });
   if (shunned_.size() == kMostShunned) shunned_.erase(shunned_.begin());
   shunned_.emplace_back(*ailing, now);
 }
 
-void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood, bool led,
-                        Surveyor& surveyor, Counter now) {
-  led_ = led;
+void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood, Surveyor& surveyor,
+                        Counter now) {
   const Nanos elapsed = std::clamp<Nanos>(now - std::exchange(reviewed_, now), 0, kForgetSilence);
   const auto view = view_of(followed_, roster, surveyor, now);
   if (view && view->live) {
@@ -239,7 +236,7 @@ void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood
     longest_silence_ =
         std::max(longest_silence_ - longest_silence_ / 1024 * (elapsed * 1024 / kForgetSilence + 1), ended);
     orphaned_.reset();
-    watch_members(*view, watch, neighbourhood, now);
+    watch_members(*view, watch, neighbourhood, elapsed, now);
   } else if (!orphaned_) {
     orphaned_ = now;
   }
@@ -259,7 +256,7 @@ void Allegiance::leave(Counter now) {
   followed_ = former_ = invitation_ = nullptr;
   joined_ = reviewed_ = invited_ = now;
   orphaned_ = now;
-  ailing_since_.reset();
+  ailing_for_ = 0;
   shunned_.clear();
 }
 
@@ -269,8 +266,15 @@ void Allegiance::describe(Situation& situation, const Surveyor& surveyor) const 
   situation.former = view_of(former_, *situation.roster, surveyor, now);
   situation.followed_for = now - joined_;
   if (orphaned_ || !situation.followed) situation.orphan_for = now - orphaned_.value_or(now);
-  situation.ailing_for = now - ailing_since_.value_or(now);
+  situation.ailing_for = ailing_for_;
+  if (situation.orphan_for > orphans_patience(situation.rules())) return;
   for (const auto& each : shunned_) situation.shunned.push_back(each.first);
+  // One that leaves in good order is replaced at once, and is welcome again when it is back.
+  for (std::size_t m = 0; followed_ && m < followed_->size(); ++m) {
+    if (const auto& line = followed_->lines[m]; !line || !line->leaving) continue;
+    situation.shunned.push_back(followed_->charter.members[m].device);
+    situation.ailing_for = kShunFor;
+  }
 }
 
 }  // namespace meshtime

@@ -5,7 +5,7 @@
 #include <functional>
 #include <memory>
 
-#include "device/groups/line_teller.h"
+#include "device/groups/line_ration.h"
 #include "device/groups/situation.h"
 #include "device/groups/surveyor.h"
 
@@ -18,14 +18,13 @@ class Allegiance {
   /// Takes in the lines that the neighbours now vouch for. True if there were any.
   bool take_lines(const Peers& peers, const Surveyor& surveyor, Counter now);
   /// Takes a line of this device's own. A first one makes its group the invitation.
-  void put_own(const Datum& datum, std::size_t member, const Line& line, Counter now);
+  void put_own(const Datum& datum, const Line& line, Counter now);
   /// Joins the best group that it can survey, if that outranks its own or its own is lost. True if it did.
   /// `look` is called at most once, and only if some group might do.
-  bool join_better(const Peers& peers, const Roster& roster, const History& history, Surveyor& surveyor,
+  bool join_better(const Peers& peers, const Roster& roster, Surveyor& surveyor,
                    const std::function<Sightings()>& look, Counter now);
-  /// Call each round, after the surveys. It is `led` if neighbours nearer the datum still follow the group.
-  void review(const Roster& roster, const Neighbourhood& neighbourhood, bool led, Surveyor& surveyor,
-              Counter now);
+  /// Call each round, after the surveys.
+  void review(const Roster& roster, const Neighbourhood& neighbourhood, Surveyor& surveyor, Counter now);
   /// Leaves every group, after a fault in this device's own clock.
   void leave(Counter now);
 
@@ -56,7 +55,7 @@ class Allegiance {
   [[nodiscard]] Nanos patience() const;
   void join(DatumPtr datum, const Roster& roster, const Surveyor& surveyor, Counter now);
   void watch_members(const GroupView& view, const Watch& watch, const Neighbourhood& neighbourhood,
-                     Counter now);
+                     Nanos elapsed, Counter now);
   void keep_surveys(Surveyor& surveyor) const;
 
   Member self_;
@@ -65,15 +64,15 @@ class Allegiance {
   DatumPtr followed_;
   DatumPtr former_;
   DatumPtr invitation_;
+  std::array<std::array<LineRation, kMaxMembers>, 3> rations_;  ///< Of those three datums' members.
   Counter invited_;
   Counter joined_;
   std::optional<Counter> orphaned_;
   std::deque<Left> left_;
   Nanos longest_silence_;  ///< Between news from the datum, lately.
   Nanos last_silence_ = 0;
-  bool led_ = false;
   Counter reviewed_;
-  std::optional<Counter> ailing_since_;
+  Nanos ailing_for_ = 0;
   std::vector<std::pair<DeviceId, Counter>> shunned_;
 };
 

@@ -15,9 +15,9 @@ class Following : public testing::Test, protected TestScene {
       Sightings sightings = round();
       surveyor.update(sightings, false, now);
       allegiance.take_lines(peers, surveyor, now);
-      allegiance.review(roster(), neighbourhood, led, surveyor, now);
+      allegiance.review(roster(), neighbourhood, surveyor, now);
       allegiance.join_better(
-          peers, roster(), history, surveyor, [&] { return sightings; }, now);
+          peers, roster(), surveyor, [&] { return sightings; }, now);
     }
     return allegiance.orphan() ? 0 : allegiance.followed()->group;
   }
@@ -30,10 +30,8 @@ class Following : public testing::Test, protected TestScene {
     return situation;
   }
 
-  History history;
   Surveyor surveyor{kSelf, false, {}};
   Allegiance allegiance{kSelf, {}, now};
-  bool led = false;
   const Datum weak = group(20);
   const Datum strong = group(30, leased());
 };
@@ -94,18 +92,9 @@ TEST_F(Following, OneNeighbourCannotKeepASilentGroupAlive) {
   EXPECT_EQ(after(10 * kSecond), 0U);
 }
 
-TEST_F(Following, ItWaitsLongerButNotForEverWhileThoseNearerTheDatumDo) {
-  led = true;
-  follow({1, 2}, strong);
-  ASSERT_EQ(after(5 * kSecond), strong.group);
-  stall({1, 2});
-  EXPECT_EQ(after(15 * kSecond), strong.group);
-  EXPECT_EQ(after(kOneFaultWindow - 15 * kSecond), 0U);
-}
-
 TEST_F(Following, ItReturnsToAGroupThatItLeftOnlyOnFreshNews) {
   // With no lease, nothing of it is kept but how old its news was.
-  const Datum left = group(30, {.pedigree = Pedigree::recalled});
+  const Datum left = group(30, {.pedigree = Pedigree::disk});
   follow({1, 2}, left);
   ASSERT_EQ(after(5 * kSecond), left.group);
   stall({1, 2});
@@ -130,6 +119,19 @@ TEST_F(Following, AMemberThatStatesNothingIsShunnedWhileTheGroupCarriesOn) {
   follow({1, 2}, strong);
   after(2 * kSecond);
   EXPECT_EQ(described().ailing_for, 0);
+}
+
+TEST_F(Following, AMemberThatIsLeavingIsReplacedAtOnceAndNotHeldAgainstIt) {
+  Datum parting = strong;
+  parting.lines[1]->leaving = true;
+  follow({1, 2}, parting);
+  ASSERT_EQ(after(3 * kSecond), parting.group);
+  EXPECT_THAT(described().shunned, testing::ElementsAre(31));
+  EXPECT_GT(described().ailing_for, 2 * kShunAfter);
+  after(20 * kSecond);
+  follow({1, 2}, strong);
+  after(25 * kSecond);
+  EXPECT_THAT(described().shunned, testing::IsEmpty());
 }
 
 TEST_F(Following, AfterAFaultInItsClockItKeepsNoGroup) {

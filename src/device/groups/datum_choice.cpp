@@ -41,14 +41,14 @@ bool fit_for_datum(const Neighbour& neighbour, const Situation& situation) {
          (neighbour.estimator.rate_doubt_ppb() < kRateDoubtPpb || situation.uptime > 60 * kSecond);
 }
 
-std::vector<Member> choose_datum(const Situation& situation, bool orphans_only, Random& random) {
+std::vector<Member> choose_datum(const Situation& situation, bool failed_before, Random& random) {
   std::vector<std::pair<double, const Neighbour*>> ranked;
   for (const auto& neighbour : situation.neighbourhood->all()) {
     const Peer* peer = situation.peers->find(neighbour->member().device);
-    if (peer == nullptr || !fit_for_datum(*neighbour, situation) || (orphans_only && !peer->position.orphan))
+    if (peer == nullptr || !fit_for_datum(*neighbour, situation) ||
+        (situation.adrift() && !peer->position.orphan))
       continue;
-    if (situation.shuns(peer->member.device)) continue;
-    // Chance lets a second try leave out a neighbour that would not sign.
+    if (situation.shuns(peer->member.device) || (failed_before && random.below(4) == 0)) continue;
     const auto width = static_cast<double>(neighbour->link_width.value_or(0) + 1);
     ranked.emplace_back(width * (1 + 3 * random.unit()), neighbour.get());
   }
@@ -58,9 +58,8 @@ std::vector<Member> choose_datum(const Situation& situation, bool orphans_only, 
   for (std::size_t c = 0; c < std::min(ranked.size(), kMaxCandidates); ++c)
     candidates.push_back(ranked[c].second);
 
-  const std::size_t others = situation.roster->rules().tolerated_faults > 0 ? kMaxMembers - 1 : 0;
   std::vector<Member> members{situation.self};
-  for (const Neighbour* neighbour : largest_clique(candidates, others))
+  for (const Neighbour* neighbour : largest_clique(candidates, full_datum(situation.rules()) - 1))
     members.push_back(neighbour->member());
   std::sort(members.begin(), members.end(),
             [](const Member& a, const Member& b) { return a.device < b.device; });

@@ -1,87 +1,95 @@
 #include "device/groups/datum_duty.h"
 
+#include "device/groups/datum_choice.h"
+
 namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxWriters = 5;
 constexpr std::size_t kRemembered = 64;  // Far more than fit in the life of an invitation.
-constexpr int kLongestBackOff = 4;
+constexpr std::int64_t kRoundsBetweenTries = 8;
+constexpr int kLongestBackOff = 3;
 
 }  // namespace
 
-bool DatumDuty::has_drawn(GroupId group) const {
-  return std::find(drawn_.begin(), drawn_.end(), group) != drawn_.end();
+bool DatumDuty::has_drawn(GroupId group) const { return std::ranges::find(drawn_, group) != drawn_.end(); }
+
+bool DatumDuty::is_invited_by(const Peer& peer, const Member& self) const {
+  return !peer.told.empty() && peer.told.back().datum.charter.index_of(self) &&
+         !has_drawn(peer.told.back().datum.group) &&
+         std::ranges::none_of(hosts_, [&](const auto& host) { return host.first == peer.member.device; });
 }
 
-bool DatumDuty::is_invited(const Peers& peers, const Member& self) const {
-  return std::any_of(peers.all().begin(), peers.all().end(), [&](const Peer& peer) {
-    return !peer.told.empty() && peer.told.back().datum.charter.index_of(self) &&
-           !has_drawn(peer.told.back().datum.group);
-  });
-}
-
-bool DatumDuty::begin(const Datum& datum, const Start& start, const Situation& situation,
+void DatumDuty::begin(const Datum& datum, const Origin& start, const Situation& situation,
                       Allegiance& allegiance) {
-  const auto member = datum.charter.index_of(situation.self);
-  if (!member) return false;
-  const auto idle = std::find_if(writers_.begin(), writers_.end(), [&](const LineWriter& writer) {
+  const auto idle = std::ranges::find_if(writers_, [&](const LineWriter& writer) {
     const auto is_it = [&](const Datum* held) { return held != nullptr && held->group == writer.group(); };
     return !is_it(allegiance.followed()) && !is_it(allegiance.former());
   });
   if (writers_.size() == kMaxWriters) writers_.erase(idle);
-  writers_.emplace_back(datum, start.course, start.pedigree, situation);
+  writers_.emplace_back(datum, start, situation);
   drawn_.push_back(datum.group);
   if (drawn_.size() > kRemembered) drawn_.pop_front();
-  allegiance.put_own(datum, *member, writers_.back().line(), situation.now);
-  next_founding_ = situation.now + 4 * pace_.period;
-  return true;
+  allegiance.put_own(datum, writers_.back().line(), situation.now);
 }
 
-bool DatumDuty::answer_invitations(const Situation& situation, Allegiance& allegiance) {
-  if (const auto& view = situation.followed; view && !has_drawn(view->datum().group)) {
-    if (const auto start = late_start(situation)) return begin(view->datum(), *start, situation, allegiance);
-  }
-  for (Datum& datum : situation.peers->groups_told()) {
-    if (!datum.charter.index_of(situation.self) || has_drawn(datum.group)) continue;
+void DatumDuty::answer_invitations(const Situation& situation, Allegiance& allegiance) {
+  const Counter now = situation.now;
+  std::erase_if(
+      hosts_, [&](const auto& host) { return now - host.second > (kRoundsBetweenTries - 1) * pace_.period; });
+  for (const Peer& peer : situation.peers->all()) {
+    if (!is_invited_by(peer, situation.self)) continue;
+    Datum datum{peer.told.back().datum.group, peer.told.back().datum.charter};
     // Rivals must not starve each other, so only a better one displaces an invitation.
-    const auto key = [](const Datum& each) { return std::pair(-each.charter.reach, each.group); };
-    if (const Datum* pending = allegiance.invitation(); pending != nullptr && key(datum) < key(*pending))
+    if (const Datum* pending = allegiance.invitation(); pending != nullptr && merit(datum) < merit(*pending))
       continue;
-    situation.peers->update(datum, std::nullopt, situation.now);
+    situation.peers->update(datum, std::nullopt, now);
     const auto answer = accept_invitation(datum, situation);
-    const auto* start = std::get_if<Start>(&answer);
+    const auto* start = std::get_if<Origin>(&answer);
     if (start == nullptr) continue;
-    situation.peers->retake(datum, {start->course.at(situation.now.ns)}, situation.now);
-    return begin(datum, *start, situation, allegiance);
+    situation.peers->retake(datum, {start->course.at(now.ns)}, now);
+    hosts_.emplace_back(peer.member.device, now);
+    begin(datum, *start, situation, allegiance);
   }
-  return false;
 }
 
-bool DatumDuty::review(const Situation& situation, Allegiance& allegiance) {
-  bool drew = false;
+void DatumDuty::found(const Situation& situation, Allegiance& allegiance) {
+  const Counter now = situation.now;
+  // Choosing members is the costly part, so a full datum of this device alone stands in for them at first.
+  Charter wanted{std::vector<Member>(full_datum(situation.rules()), situation.self)};
+  const GroupId group = situation.followed ? situation.followed->datum().group : 0;
+  const Cause hoped = cause_for(wanted, situation, Party::founder);
+  if (hoped != wish_.cause || group != wish_.group) wish_ = {hoped, group};
+  if (hoped == Cause::none) return;
+  wanted.members = choose_datum(situation, wish_.failures > 0, random_);
+  const Cause cause = cause_for(wanted, situation, Party::founder);
+  if (cause == Cause::none) return;
+  wish_.since = wish_.since.value_or(now);
+  if (allegiance.invitation() != nullptr || !is_its_turn(cause, now - *wish_.since, situation)) return;
+  const auto draft =
+      draft_charter(wanted.members, cause, static_cast<std::uint32_t>(random_.next()) | 1U, situation);
+  if (!draft) return;
+  begin({group_of(draft->first, situation.roster->scheme()), draft->first}, draft->second, situation,
+        allegiance);
+  const int back_off = std::min(wish_.failures++, situation.orphan_for ? 0 : kLongestBackOff);
+  wish_.since = now + (kRoundsBetweenTries * pace_.period << back_off);
+}
+
+void DatumDuty::review(const Situation& situation, Allegiance& allegiance) {
   for (LineWriter& writer : writers_) {
     for (const auto* view : {&situation.followed, &situation.former}) {
       if (!*view || (*view)->datum().group != writer.group()) continue;
-      const Datum& datum = (*view)->datum();
-      const std::size_t member = datum.charter.index_of(situation.self).value_or(0);
       // A line is steered only on fresh measures, or it could wander from a group that has gone on without
       // it.
-      const bool changed = (*view)->live && writer.review(**view, situation);
-      if (changed || datum.lines[member] != writer.line())
-        allegiance.put_own(datum, member, writer.line(), situation.now);
-      drew = drew || changed;
+      if ((*view)->live) writer.review(**view, situation);
+      allegiance.put_own((*view)->datum(), writer.line(), situation.now);
     }
   }
-  if (situation.now - allegiance.joined() < pace_.period) failed_foundings_ = 0;
-  if (situation.stopping) return drew;
-  if (answer_invitations(situation, allegiance)) return true;
-  const auto charter = situation.now >= next_founding_ ? draft_charter(situation, random_) : std::nullopt;
-  if (!charter) return drew;
-  begin({group_of(*charter, situation.roster->scheme()), *charter}, founders_start(*charter, situation),
-        situation, allegiance);
-  if (!situation.orphan_for)
-    next_founding_ = situation.now + (4 * pace_.period << std::min(failed_foundings_++, kLongestBackOff));
-  return true;
+  if (const auto& view = situation.followed; view && !has_drawn(view->datum().group)) {
+    if (const auto start = late_start(situation)) begin(view->datum(), *start, situation, allegiance);
+  }
+  answer_invitations(situation, allegiance);
+  found(situation, allegiance);
 }
 
 void DatumDuty::count(GroupId group, const Vote& vote, Counter now) {
@@ -90,9 +98,10 @@ void DatumDuty::count(GroupId group, const Vote& vote, Counter now) {
   }
 }
 
-void DatumDuty::resign(Counter now) {
+void DatumDuty::resign() {
   writers_.clear();
-  next_founding_ = now;
+  hosts_.clear();
+  wish_ = {};
 }
 
 }  // namespace meshtime

@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "common/base/random.h"
 #include "device/groups/allegiance.h"
 #include "device/groups/founding.h"
 #include "device/groups/line_writer.h"
@@ -14,26 +15,36 @@ class DatumDuty {
  public:
   DatumDuty(const MineRules& rules, std::uint64_t seed) : pace_(rules), random_(seed) {}
 
-  /// Call each round. Gives `allegiance` any line that it draws, and is true if there was one.
-  bool review(const Situation& situation, Allegiance& allegiance);
-  /// Whether a neighbour has named it in a charter that it has not yet drawn a line for.
-  [[nodiscard]] bool is_invited(const Peers& peers, const Member& self) const;
+  /// Call each round. Gives `allegiance` any line that it draws.
+  void review(const Situation& situation, Allegiance& allegiance);
+  /// Whether this neighbour has named it in a charter that it would look at.
+  [[nodiscard]] bool is_invited_by(const Peer& peer, const Member& self) const;
   /// Takes a vote whose signature has been checked.
   void count(GroupId group, const Vote& vote, Counter now);
   /// Gives up every line for good, after a fault in this device's own clock.
-  void resign(Counter now);
+  void resign();
 
  private:
+  /// A cause to found a group, while it follows this one, and since when it could have.
+  struct Wish {
+    Cause cause = Cause::none;
+    GroupId group = 0;
+    std::optional<Counter> since;
+    int failures = 0;
+  };
+
   [[nodiscard]] bool has_drawn(GroupId group) const;
-  bool begin(const Datum& datum, const Start& start, const Situation& situation, Allegiance& allegiance);
-  bool answer_invitations(const Situation& situation, Allegiance& allegiance);
+  void begin(const Datum& datum, const Origin& start, const Situation& situation, Allegiance& allegiance);
+  void answer_invitations(const Situation& situation, Allegiance& allegiance);
+  void found(const Situation& situation, Allegiance& allegiance);
 
   Pace pace_;
   Random random_;
   std::vector<LineWriter> writers_;  ///< The newest few.
   std::deque<GroupId> drawn_;        ///< It never begins a second line in one group.
-  Counter next_founding_;
-  int failed_foundings_ = 0;
+  /// Neighbours whose invitations it has lately taken. They must wait, so that none can keep it occupied.
+  std::vector<std::pair<DeviceId, Counter>> hosts_;
+  Wish wish_;
 };
 
 }  // namespace meshtime

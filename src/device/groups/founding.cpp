@@ -5,123 +5,199 @@
 #include "device/groups/datum_choice.h"
 #include "device/groups/line_writer.h"
 #include "device/groups/origin.h"
+#include "device/groups/placement.h"
+#include "device/steering/averages.h"
 
 namespace meshtime {
 namespace {
 
-constexpr Nanos kReplaceAfter = 12 * kSecond;
-constexpr Nanos kLeaveFeedAfter = 120 * kSecond;
-constexpr std::int64_t kStillPpb = 5 * kPpm;  // A datum does not move while it slews faster than this.
-constexpr int kReachSlack = 3;                // Between members of one datum.
-constexpr std::int64_t kSpreadingRounds = 80;
 constexpr Nanos kOldestInvitation = 5 * kSecond;
+constexpr std::int64_t kRoundsForATurn = 4;            // Enough to invite the members, and hear them answer.
+constexpr std::int64_t kBeside = 6 * kDistancePerHop;  // Of a lost datum.
 
-std::uint8_t own_reach(const Situation& situation) {
-  return situation.own_feed && situation.truth ? 0 : situation.last_reach;
+bool is_heir(Cause cause) { return cause >= Cause::weak_datum; }
+
+bool has_shunned(const Charter& charter, const Situation& situation) {
+  return std::ranges::any_of(charter.members,
+                             [&](const Member& each) { return situation.shuns(each.device); });
 }
 
-// One hand-over at a time, and only once this round's votes are in, so that all pledges end together.
-bool good_moment(const GroupView& view, const Situation& situation, bool founder) {
-  if (situation.needs_former()) return false;
-  // Each member starts an heir on its own measure of the parent's rate.
-  if (situation.followed_for < view.rate_known_after(Pace(situation.rules())) / (founder ? 1 : 2))
-    return false;
-  if (!view.leased()) return !view.summary.asks || view.summary.obstacle != Obstacle::none;
-  const Nanos gap = vote_gap(situation.rules());
-  const Nanos phase = view.time().ns % gap;
-  // Among sleepers, votes take up to half of the gap to come 40 hops.
-  return founder ? phase > gap / 2 && phase < gap * 2 / 3 : phase > gap / 5 && phase < gap * 3 / 4;
+// The longer an orphan has waited, the less it asks of a datum.
+bool will_do(const Charter& charter, const Situation& situation) {
+  const std::size_t size = charter.members.size();
+  const auto& view = situation.followed;
+  if (!large_enough(size, situation.rules().tolerated_faults)) return false;
+  if (view && !situation.orphan_for)
+    return size > view->datum().size() ||
+           (situation.origin && situation.origin->pedigree > view->summary.pedigree);
+  const Nanos patience = orphans_patience(situation.rules());
+  if (size <= 2 * situation.liars()) return situation.orphan_for > 2 * patience;
+  return size >= (view ? view->datum().size() : full_datum(situation.rules())) ||
+         situation.orphan_for > patience;
 }
 
-// Until a quorum has answered a first group, its map holds only a part of the mine, and its rate is a guess
-// that an heir would keep.
-bool is_spreading(const GroupView& view, const Situation& situation) {
-  return view.summary.pedigree < Pedigree::recalled && !view.summary.quorate &&
-         situation.followed_for < kSpreadingRounds * Pace(situation.rules()).period;
+// A leased group is handed over once this round's votes are in, so that all pledges to it end together.
+// Among sleepers they take up to half of the gap to come 40 hops.
+Nanos since_votes_came(const GroupView& view, const MineRules& rules) {
+  return view.time().ns % vote_gap(rules) - vote_gap(rules) / 2;
 }
 
-bool worth_moving(int reach, const GroupView& view, const Situation& situation) {
-  const Pace pace(situation.rules());
-  const int datum = view.summary.reach;
-  // A move turns the sweep round. Where a round's age is costly, the mine is wide until that is done.
-  const bool costly = view.leased() && pace.claim_lag == 0;
-  // A pledge to young lines is wide, and the heir would have that as its margin.
-  const bool young = view.summary.asks && situation.followed_for < 2 * kSegment;
-  // No device is less than half as far from everything as another, so such a count is not finished.
-  const bool credible = 2 * (reach + kReachSlack) >= datum;
-  return !costly && !young && credible && situation.truth_silence > kLeaveFeedAfter &&
-         datum != kUnknownReach && reach + reach / 32 + 1 < datum;
+// Whether the new group carries on the followed one's line, and so outranks it and inherits its quorum.
+bool succeeds(Cause cause, const Situation& situation, Party party) {
+  return is_heir(cause) || (cause == Cause::adrift && situation.origin && situation.origin->inherited &&
+                            situation.distance <= (party == Party::founder ? kBeside : 2 * kBeside));
 }
 
-// Whether no neighbour is better placed to found a group.
-bool best_placed(const Situation& situation) {
-  const auto key = [](std::uint8_t hops, DeviceId device) { return std::pair(hops, mix(device + 1)); };
-  const auto& peers = situation.peers->all();
-  return std::none_of(peers.begin(), peers.end(), [&](const Peer& peer) {
-    const Neighbour* neighbour = situation.neighbourhood->find(peer.member.device);
-    return neighbour != nullptr && situation.neighbourhood->sound(*neighbour, situation.now) &&
-           peer.position.orphan == situation.orphan_for.has_value() &&
-           key(peer.position.reach, peer.member.device) < key(own_reach(situation), situation.self.device);
-  });
-}
-
-// The best placed may be a liar, so after a while anybody may try.
-bool is_its_turn(Cause cause, const Situation& situation, const Pace& pace, Random& random) {
-  const bool member = situation.followed && situation.followed->datum().charter.index_of(situation.self);
-  switch (cause) {
-    case Cause::orphan:
-      return best_placed(situation) || (situation.orphan_for > 6 * pace.period && random.below(8) == 0);
-    case Cause::better_origin:
-      if (situation.origin.pedigree == Pedigree::true_time) return situation.own_feed && random.below(2) == 0;
-      return random.below(16) == 0;
-    case Cause::feed:
-      return situation.own_feed && random.below(2) == 0;
-    case Cause::middle:
-      return best_placed(situation) ||
-             (std::min(situation.reach_known_for, situation.truth_silence - kLeaveFeedAfter) >
-                  2 * vote_gap(situation.rules()) &&
-              random.below(64) == 0);
-    case Cause::none:
-      return false;
-    default:
-      return member && random.below(3) == 0;
-  }
+// A device that does not know the parent cannot check a successor, but gives it no quorum to inherit either.
+bool has_right_parent(const Charter& charter, Cause cause, const Situation& situation) {
+  if (charter.generation == 0) return !is_heir(cause);
+  const auto& view = situation.followed;
+  if (!view || view->datum().group != charter.parent)
+    return cause == Cause::adrift && charter.generation < INT32_MAX;
+  const Charter& parent = view->datum().charter;
+  return succeeds(cause, situation, Party::invited) && charter.map == parent.map &&
+         charter.generation == parent.generation + 1;
 }
 
 // Every member must be this device's neighbour: that is what leaves at most one of them faulty.
-bool all_in_reach(const Charter& charter, const RulerTrends& rulers) {
-  return std::count_if(rulers.begin(), rulers.end(), [](const auto& ruler) { return ruler; }) ==
-         std::ssize(charter.members);
+std::optional<RulerTrends> all_in_reach(const Charter& charter, const Situation& situation) {
+  const RulerTrends rulers = members_counters(charter, situation);
+  const auto heard = std::ranges::count_if(rulers, [](const auto& ruler) { return ruler.has_value(); });
+  return heard == std::ssize(charter.members) ? std::optional(rulers) : std::nullopt;
 }
 
-bool is_heir(Cause cause) { return cause >= Cause::ailing_member; }
+// A founder has no say in the rate. With nothing better to go by, it is that of the members' oscillators.
+bool takes_members_rate(const Origin& origin) {
+  return !origin.inherited && origin.pedigree <= Pedigree::calendar;
+}
+
+Origin start_of(Origin origin, const Charter& charter, const Situation& situation) {
+  if (const auto& parent = situation.followed; parent && charter.generation > 0 && !parent->summary.asks)
+    origin.course.ppb += static_cast<double>(parent->summary.first_turn_ppb.value_or(0));
+  if (!takes_members_rate(origin)) return origin;
+  std::vector<double> rates;
+  for (const auto& ruler : members_counters(charter, situation)) {
+    if (ruler) rates.push_back(ruler->ppb);
+  }
+  origin.course.ppb = median(std::span(rates));
+  return origin;
+}
 
 }  // namespace
 
-Cause cause_for(const Charter& charter, const Situation& situation, bool founder) {
-  if (situation.orphan_for || !situation.followed) return Cause::orphan;
+Cause cause_for(const Charter& charter, const Situation& situation, Party party) {
+  if (!situation.origin || situation.stopping || has_shunned(charter, situation)) return Cause::none;
+  if (!situation.followed || situation.adrift())
+    return will_do(charter, situation) ? Cause::adrift : Cause::none;
   const GroupView& view = *situation.followed;
-  const Charter& present = view.datum().charter;
-  if (!situation.origin.shared) return Cause::better_origin;
-  if (!good_moment(view, situation, founder)) return Cause::none;
-  const auto shunned = [&](const Member& member) { return situation.shuns(member.device); };
-  if (std::any_of(charter.members.begin(), charter.members.end(), shunned)) return Cause::none;
-  if (situation.ailing_for > (founder ? kReplaceAfter : kReplaceAfter / 2)) return Cause::ailing_member;
-  if (std::abs(view.summary.correction_ppb) > kStillPpb && view.leased()) return Cause::none;
-  if (is_spreading(view, situation)) return Cause::none;
-  const bool feed = situation.at_feed(charter);
-  if (charter.members.size() > present.members.size() && (feed || !situation.truth)) return Cause::thin_datum;
-  if (charter.members.size() < present.members.size()) return Cause::none;
-  if (situation.truth && view.summary.pedigree < Pedigree::kept) return Cause::none;
-  if (situation.truth) return feed && !situation.at_feed(present) ? Cause::feed : Cause::none;
-  if (!situation.reach || (view.summary.asks && !can_move_tight(situation.rules()))) return Cause::none;
-  if (worth_moving(*situation.reach - (founder ? 0 : kReachSlack / 2), view, situation)) return Cause::middle;
-  // A move to the middle would mend the rate too, so that is given time.
-  const bool off_rate =
-      !view.summary.asks && std::abs(view.summary.first_turn_ppb.value_or(0)) > kFirstTurnPpb;
-  return off_rate && (!founder || situation.reach_known_for > 8 * Pace(situation.rules()).period)
-             ? Cause::first_rate
-             : Cause::none;
+  if (!situation.origin->inherited)
+    return charter.members.size() > 2 * situation.liars() ? Cause::better_pedigree : Cause::none;
+  if (charter.members.size() < view.datum().size()) return Cause::none;
+  // One hand-over at a time, and each member starts the heir on its own measure of the parent's rate.
+  const int share = party == Party::founder ? 1 : 2;
+  if (situation.needs_former() ||
+      situation.followed_for < view.rate_known_after(Pace(situation.rules())) / share)
+    return Cause::none;
+  if (situation.ailing_for > 2 * kShunAfter / share || charter.members.size() > view.datum().size())
+    return Cause::weak_datum;
+  return is_better_placed(charter, view, situation, party == Party::invited) ? Cause::better_place
+                                                                             : Cause::none;
+}
+
+// A datum is mended by those nearest it, and otherwise the best placed go first. As they may be liars, or
+// fail, everybody's turn comes in the end, but not before a group from the first could have arrived.
+bool is_its_turn(Cause cause, Nanos waited, const Situation& situation) {
+  const MineRules& rules = situation.rules();
+  const Nanos round = Pace(rules).period;
+  const auto& view = situation.followed;
+  const bool mends = cause == Cause::adrift || cause == Cause::weak_datum;
+  const auto order = [&](std::int64_t distance, std::uint8_t reach, DeviceId device) {
+    return std::tuple(mends ? distance : 0, reach, mix(device + 1));
+  };
+  const auto ahead = std::ranges::count_if(situation.peers->all(), [&](const Peer& peer) {
+    const Neighbour* neighbour = situation.neighbourhood->find(peer.member.device);
+    if (neighbour == nullptr || !situation.neighbourhood->sound(*neighbour, situation.now) ||
+        situation.shuns(peer.member.device))
+      return false;
+    const bool moved_on = !peer.position.orphan && (!view || peer.followed != view->datum().group);
+    return moved_on || order(peer.position.distance, peer.position.reach, peer.member.device) <
+                           order(situation.distance, situation.own_reach(), situation.self.device);
+  });
+  Nanos wait = ahead * kRoundsForATurn * round;
+  const bool behind = ahead > rules.tolerated_faults;
+  if (mends && ahead > 0 && situation.distance != kUnknownDistance) {
+    // With a single neighbour ahead, the other way to the datum may be only a run of lost frames.
+    const Nanos arrival = 3 * situation.distance * round / (2 * kDistancePerHop);
+    wait += behind ? arrival : std::min(arrival, Pace(rules).silence);
+  }
+  if (!mends && (behind || (situation.truth && !situation.own_feed))) wait += 2 * vote_gap(rules);
+  if (waited < wait) return false;
+  if (!view || !is_heir(cause) || !view->leased()) return true;
+  const Nanos since = since_votes_came(*view, rules);
+  return since > (ahead > 0 ? kRoundsForATurn * round : 0) &&
+         since < std::max(vote_gap(rules) / 6, (kRoundsForATurn + 2) * round);
+}
+
+std::optional<std::pair<Charter, Origin>> draft_charter(std::vector<Member> members, Cause cause,
+                                                        std::uint32_t new_map, const Situation& situation) {
+  const auto& origin = situation.origin;
+  const Nanos born = origin ? origin->course.at(situation.now.ns) / kSecond - 1 : -1;
+  if (!origin || born < 0 || born > kMaxSeconds) return std::nullopt;
+  Charter charter{.members = std::move(members),
+                  .era = situation.roster->era().number,
+                  .born = {born * kSecond},
+                  .map = new_map,
+                  .reach = situation.own_reach()};
+  if (const auto& parent = situation.followed; parent && origin->inherited) {
+    charter.parent = parent->datum().group;
+    if (succeeds(cause, situation, Party::founder)) {
+      charter.map = parent->datum().charter.map;
+      charter.generation = parent->datum().charter.generation + 1;
+    }
+  }
+  return std::pair(charter, start_of(*origin, charter, situation));
+}
+
+std::variant<Origin, Declined> accept_invitation(const Datum& datum, const Situation& situation) {
+  const Charter& charter = datum.charter;
+  const MineRules& rules = situation.rules();
+  const auto& parent = situation.followed;
+  const Cause cause = cause_for(charter, situation, Party::invited);
+  if (!situation.origin || cause == Cause::none) return Declined::no_cause;
+  if (parent && is_heir(cause) && parent->leased()) {
+    const Nanos since = since_votes_came(*parent, rules);
+    if (since < -vote_gap(rules) / 4 || since > vote_gap(rules) / 3) return Declined::no_cause;
+  }
+  if (!has_right_parent(charter, cause, situation)) return Declined::wrong_parent;
+  if (flatters_its_place(charter, situation)) return Declined::false_reach;
+
+  const auto rulers = all_in_reach(charter, situation);
+  const auto unmeasured = [&](const Member& member) {
+    const Neighbour* neighbour = situation.neighbourhood->find(member.device);
+    return neighbour != nullptr && !fit_for_datum(*neighbour, situation);
+  };
+  if (!rulers || (takes_members_rate(*situation.origin) && std::ranges::any_of(charter.members, unmeasured)))
+    return Declined::stranger;
+  const auto theirs = course_of(datum, *rulers, situation.now.ns);
+  if (!theirs || theirs->y < charter.born.ns ||
+      theirs->y - charter.born.ns > kOldestInvitation + 2 * Pace(rules).period)
+    return Declined::stale;
+  Origin origin = *situation.origin;
+  if (std::abs(theirs->y - origin.course.at(situation.now.ns)) > origin.doubt ||
+      charter.born.ns < situation.roster->sealed().ns - 2 * kSecond ||
+      (!origin.inherited && situation.ceiling && too_far_behind({theirs->y}, *situation.ceiling)))
+    return Declined::other_time;
+  if (!origin.surveyed) origin.course = {theirs->x, theirs->y, origin.course.ppb};
+  return start_of(origin, charter, situation);
+}
+
+std::optional<Origin> late_start(const Situation& situation) {
+  const auto& view = situation.followed;
+  if (!view || !view->live || !view->datum().charter.index_of(situation.self)) return std::nullopt;
+  const auto rulers = all_in_reach(view->datum().charter, situation);
+  const auto course = rulers ? course_of(view->datum(), *rulers, situation.now.ns) : std::nullopt;
+  if (!course) return std::nullopt;
+  return Origin{.course = *course, .pedigree = view->summary.pedigree, .on_truth = view->summary.on_truth};
 }
 
 bool is_relied_on(const Situation& situation) {
@@ -131,97 +207,6 @@ bool is_relied_on(const Situation& situation) {
   if (serves(situation.former) && situation.needs_former()) return true;
   return serves(situation.followed) && (situation.followed->leased() || situation.needs_former()) &&
          situation.neighbourhood->count_sound(situation.now) >= situation.followed->datum().size();
-}
-
-std::optional<Charter> draft_charter(const Situation& situation, Random& random) {
-  const MineRules& rules = situation.rules();
-  const Pace pace(rules);
-  // Choosing members is the costly part, so a full datum of this device alone stands in for them at first.
-  const Charter ideal{std::vector<Member>(rules.tolerated_faults > 0 ? kMaxMembers : 1, situation.self)};
-  if (situation.uptime < 4 * pace.period ||
-      !is_its_turn(cause_for(ideal, situation, true), situation, pace, random))
-    return std::nullopt;
-  Charter charter{.members = choose_datum(situation, situation.orphan_for.has_value(), random),
-                  .era = situation.roster->era().number,
-                  .born = {(situation.origin.course.at(situation.now.ns) / kSecond - 1) * kSecond},
-                  .map = static_cast<std::uint32_t>(random.next()) | 1U,
-                  .reach = own_reach(situation)};
-  const Cause cause = cause_for(charter, situation, true);
-  // A thin datum is a last resort, as links that are only young would soon allow a full one.
-  const bool thin = charter.members.size() < ideal.members.size();
-  if (cause == Cause::none || !large_enough(charter.members.size(), rules.tolerated_faults) ||
-      (thin && cause == Cause::orphan && situation.orphan_for < 2 * pace.silence) || charter.born.ns < 0 ||
-      charter.born.ns / kSecond > kMaxSeconds) {
-    return std::nullopt;
-  }
-  const auto& followed = situation.followed;
-  if (!followed || !situation.origin.shared) return charter;
-  const auto& former = situation.former;
-  const bool skip = !is_heir(cause) && former && !followed->summary.leased_until;
-  charter.parent = (skip ? former : followed)->datum().group;
-  if (is_heir(cause)) {
-    charter.map = followed->datum().charter.map;
-    charter.generation = followed->datum().charter.generation + 1;
-  }
-  return charter;
-}
-
-Start founders_start(const Charter& charter, const Situation& situation) {
-  Start start{situation.origin.course, situation.origin.pedigree};
-  if (const auto& parent = situation.followed; parent && charter.generation > 0 && !parent->summary.asks)
-    start.course.ppb += static_cast<double>(parent->summary.first_turn_ppb.value_or(0));
-  return start;
-}
-
-std::optional<Start> late_start(const Situation& situation) {
-  const auto& view = situation.followed;
-  if (!view || !view->live || !view->datum().charter.index_of(situation.self)) return std::nullopt;
-  const RulerTrends rulers = members_counters(view->datum().charter, situation);
-  const auto course = course_of(view->datum(), rulers, situation.now.ns);
-  if (!course || !all_in_reach(view->datum().charter, rulers)) return std::nullopt;
-  return Start{*course, view->summary.pedigree};
-}
-
-std::variant<Start, Declined> accept_invitation(const Datum& datum, const Situation& situation) {
-  const Charter& charter = datum.charter;
-  const Pace pace(situation.rules());
-  const Cause cause = cause_for(charter, situation, false);
-  if (cause == Cause::none || is_heir(cause) != (charter.generation > 0)) return Declined::no_cause;
-  if (const auto& parent = situation.followed; parent && is_heir(cause)) {
-    const Charter& present = parent->datum().charter;
-    if (charter.parent != parent->datum().group || charter.generation != present.generation + 1 ||
-        charter.map != present.map)
-      return Declined::wrong_parent;
-  }
-  if (charter.reach == 0 ? !situation.at_feed(charter)
-                         : situation.reach && charter.reach != kUnknownReach &&
-                               charter.reach + kReachSlack < *situation.reach) {
-    return Declined::false_reach;
-  }
-  Random unused(0);
-  if (charter.members.size() < choose_datum(situation, cause == Cause::orphan, unused).size())
-    return Declined::too_thin;
-
-  const RulerTrends rulers = members_counters(charter, situation);
-  if (!all_in_reach(charter, rulers)) return Declined::stranger;
-  const auto theirs = course_of(datum, rulers, situation.now.ns);
-  if (!theirs || theirs->y < charter.born.ns ||
-      theirs->y - charter.born.ns > kOldestInvitation + 2 * pace.period)
-    return Declined::stale;
-  const Origin& origin = situation.origin;
-  const bool behind = !origin.shared && situation.ceiling && too_far_behind({theirs->y}, *situation.ceiling);
-  const bool agrees = !behind && std::abs(theirs->y - origin.course.at(situation.now.ns)) <= origin.doubt;
-  if (agrees && origin.shared) return founders_start(charter, situation);
-  // Memories that disagree must not keep neighbours without a group for ever.
-  const bool desperate = situation.orphan_for > 4 * pace.silence;
-  const bool better = !behind && cause == Cause::orphan &&
-                      summarize(datum, *situation.roster).pedigree > origin.pedigree &&
-                      origin.pedigree < Pedigree::recalled;
-  if (!plausible_rate(theirs->ppb, situation.rules().ratings) || !(agrees || better || desperate) ||
-      charter.born.ns < situation.roster->sealed().ns - 2 * kSecond) {
-    return Declined::other_time;
-  }
-  return Start{*theirs, agrees ? origin.pedigree : Pedigree::roster_date};
 }
 
 }  // namespace meshtime

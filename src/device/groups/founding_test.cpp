@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "device/groups/datum_choice.h"
 #include "device/groups/margin.h"
 #include "device/groups/test_scene.h"
 
@@ -22,7 +23,7 @@ class Founding : public testing::Test, protected TestScene {
                  .now = now,
                  .uptime = now.ns,
                  .orphan_for = kSecond,
-                 .origin = {{now.ns, time().ns}, Pedigree::calendar, 10 * kMillisecond},
+                 .origin = Origin{{now.ns, time().ns}, Pedigree::calendar, 10 * kMillisecond},
                  .last_reach = 20};
     offer = {.members = group(4).charter.members, .born = {time().ns / kSecond * kSecond}, .map = 1};
   }
@@ -31,20 +32,34 @@ class Founding : public testing::Test, protected TestScene {
   void join_parent() {
     situation.followed = {.footing = {std::make_shared<const Datum>(parent)},
                           .summary = summarize(parent, roster()),
-                          .course = situation.origin.course,
+                          .course = situation.origin->course,
                           .live = true};
     situation.followed_for = 100 * kSecond;
     situation.orphan_for.reset();
-    situation.origin.shared = true;
+    situation.origin->surveyed = situation.origin->inherited = true;
     offer.parent = parent.group;
     offer.generation = 1;
   }
 
-  /// Founders take turns by chance.
-  std::optional<Charter> drafted() {
-    std::optional<Charter> charter;
-    for (int turn = 0; turn < 100 && !charter; ++turn) charter = draft_charter(situation, random);
-    return charter;
+  /// What it founds, once it has had cause for this long.
+  std::optional<Charter> drafted(Nanos waited = 0) {
+    const Charter wanted{choose_datum(situation, false, random)};
+    const Cause cause = cause_for(wanted, situation, Party::founder);
+    if (cause == Cause::none || !is_its_turn(cause, waited, situation)) return std::nullopt;
+    return draft_charter(wanted.members, cause, 1, situation).value().first;
+  }
+  /// Its neighbours follow `parent` too, this many hops further from its datum.
+  void place(std::int64_t hops, std::int64_t further) {
+    situation.distance = hops * kDistancePerHop;
+    follow({4, 6, 7}, parent);
+    for (auto& [device, speaker] : speakers) {
+      speaker.position.distance = (hops + further) * kDistancePerHop;
+      speaker.position.orphan = situation.orphan_for.has_value();
+    }
+    round();
+  }
+  Origin start_in(const Charter& charter, const Line& terms = {}) {
+    return std::get<Origin>(accept_invitation(group(charter, terms), situation));
   }
   std::optional<Declined> declined(const Charter& charter) {
     const auto reply = accept_invitation(group(charter), situation);
@@ -70,8 +85,45 @@ TEST_F(Founding, ItLeavesFoundingToABetterPlacedOrphanButNotForLong) {
   speakers[6].position.reach = 10;
   round();
   EXPECT_FALSE(drafted());
-  situation.orphan_for = 5 * kSecond;
+  EXPECT_TRUE(drafted(3 * kSecond));
+}
+
+TEST_F(Founding, ALostDatumIsSucceededAtOnceFromBesideItWhileThoseFurtherOffWait) {
+  join_parent();
+  situation.orphan_for = kSecond;
+  place(1, 1);
+  const Charter successor = drafted().value();
+  EXPECT_EQ(std::tuple(successor.parent, successor.generation), std::tuple(parent.group, 1));
+  EXPECT_EQ(declined(successor), std::nullopt);
+  place(30, -1);
+  EXPECT_EQ(declined(successor), Declined::wrong_parent) << "far off, it cannot tell the loss from a cut";
+  EXPECT_FALSE(drafted(30 * pace.period)) << "a successor needs up to a round for each hop";
+  EXPECT_EQ(drafted(60 * pace.period).value().generation, 0);
+  place(30, 1);
+  EXPECT_TRUE(drafted()) << "nobody nearer is left, so it is beside a cut";
+}
+
+TEST_F(Founding, APairIsALastResortAndGivesWayToAnyThree) {
+  const Charter pair{.members = {{4, 1}, kSelf}, .born = offer.born, .map = 1};
+  situation.orphan_for = 15 * kSecond;
+  EXPECT_EQ(declined(pair), Declined::no_cause);
+  situation.orphan_for = 25 * kSecond;
+  EXPECT_EQ(declined(pair), std::nullopt);
+  parent = group(pair, leased());
+  join_parent();
+  EXPECT_TRUE(situation.adrift());
   EXPECT_TRUE(drafted());
+}
+
+TEST_F(Founding, AThinDatumIsFilledWhateverItsMembersSay) {
+  const Charter three{.members = {{20, 1}, {21, 1}, {22, 1}}, .born = {kAhead}, .map = 1};
+  for (const Line& terms :
+       {Line{}, Line{.quorate = true, .asks = true, .obstacle = Obstacle::none}, leased()}) {
+    parent = group(three, terms);
+    join_parent();
+    EXPECT_TRUE(drafted());
+    EXPECT_EQ(declined(offer), std::nullopt);
+  }
 }
 
 TEST_F(Founding, AFlaggedNeighbourIsLeftOutAndAThinDatumIsALastResort) {
@@ -97,13 +149,13 @@ TEST_F(Founding, AMemberReplacesAnAilingOneWithAnHeirThatLeavesItOut) {
                  leased());
   join_parent();
   situation.shunned = {3};
-  situation.ailing_for = 9 * kSecond;
+  situation.ailing_for = 6 * kSecond;
   EXPECT_FALSE(drafted());
   situation.ailing_for = 13 * kSecond;
   const Charter heir = drafted().value();
   EXPECT_EQ(heir.members, offer.members);
   EXPECT_EQ(std::tuple(heir.parent, heir.map, heir.generation), std::tuple(parent.group, 77U, 3));
-  situation.ailing_for = 9 * kSecond;
+  situation.ailing_for = 6 * kSecond;
   EXPECT_EQ(declined(heir), std::nullopt) << "those invited need less cause than the founder";
   situation.shunned = {7};
   EXPECT_EQ(declined(heir), Declined::no_cause);
@@ -118,8 +170,7 @@ TEST_F(Founding, AnHeirCannotChooseItsParentRankOrMap) {
   ++forged[1].generation;
   ++forged[2].map;
   forged[3].generation = 0;
-  for (std::size_t f = 0; f < forged.size(); ++f)
-    EXPECT_EQ(declined(forged[f]), f < 3 ? Declined::wrong_parent : Declined::no_cause) << f;
+  for (const Charter& charter : forged) EXPECT_EQ(declined(charter), Declined::wrong_parent);
 }
 
 TEST_F(Founding, NoHandOverBeginsWhileAnotherRunsOrVotesAreOnTheirWay) {
@@ -151,11 +202,12 @@ TEST_F(Founding, TheDatumMovesToTheMiddleOnlyForACountThatIsBetterAndCredible) {
   situation.truth_silence = 3'600 * kSecond;
   for (const int reach : {14, 53, 56}) {
     situation.reach = static_cast<std::uint8_t>(reach);
-    EXPECT_EQ(cause_for(offer, situation, true), reach == 53 ? Cause::middle : Cause::none) << reach;
+    EXPECT_EQ(cause_for(offer, situation, Party::founder), reach == 53 ? Cause::better_place : Cause::none)
+        << reach;
   }
   situation.reach = 53;
   situation.followed_for = 10 * kSecond;
-  EXPECT_EQ(cause_for(offer, situation, true), Cause::none) << "pledges to young lines are wide";
+  EXPECT_EQ(cause_for(offer, situation, Party::founder), Cause::none) << "pledges to young lines are wide";
 }
 
 TEST_F(Founding, AnHeirTakesOverAsTheLeaseEndsOrElseOnceItHasSpread) {
@@ -166,7 +218,7 @@ TEST_F(Founding, AnHeirTakesOverAsTheLeaseEndsOrElseOnceItHasSpread) {
   };
   EXPECT_EQ(after(leased(50 * kSecond)), 49);
   EXPECT_EQ(after({.pedigree = Pedigree::kept}), 22);
-  EXPECT_EQ(after({.pedigree = Pedigree::calendar}), -1) << "a first guess is left at once";
+  EXPECT_EQ(after({.obstacle = Obstacle::placing_datum}), -1) << "a first guess is left at once";
   offer.generation = 0;
   EXPECT_EQ(after(leased()), -1);
 }
@@ -179,13 +231,13 @@ TEST_F(Founding, ACharterThatFlattersItsPlaceIsDeclined) {
   }
 }
 
-TEST_F(Founding, TheMembersMustBeAsManyAsCanBeHadAndAllItsNeighbours) {
+TEST_F(Founding, TheMembersMustBeFourAndAllItsNeighbours) {
   offer.members.back().boot = 2;
   EXPECT_EQ(declined(offer), Declined::stranger);
   offer.members.back() = {8, 1};
   EXPECT_EQ(declined(offer), Declined::stranger);
   offer.members.pop_back();
-  EXPECT_EQ(declined(offer), Declined::too_thin);
+  EXPECT_EQ(declined(offer), Declined::no_cause);
 }
 
 TEST_F(Founding, AnOldInvitationIsDeclined) {
@@ -193,21 +245,21 @@ TEST_F(Founding, AnOldInvitationIsDeclined) {
   EXPECT_EQ(declined(offer), Declined::stale);
 }
 
-TEST_F(Founding, AnotherTimeIsTakenOnlyInTheLastResortAndThenClaimsNoPedigree) {
-  situation.origin.course.y += kSecond;
-  EXPECT_EQ(declined(offer), Declined::other_time);
-  situation.orphan_for = 60 * kSecond;
-  const auto start = std::get<Start>(accept_invitation(group(offer), situation));
+TEST_F(Founding, AFounderChoosesNeitherTheTimeNorTheRateNorThePedigree) {
+  const Origin start = start_in(offer, {.slope_ppb = 30, .pedigree = Pedigree::kept});
   EXPECT_LT(std::abs(start.course.at(now.ns) - time().ns), 100 * kMicrosecond);
-  EXPECT_EQ(start.pedigree, Pedigree::roster_date);
+  EXPECT_NEAR(start.course.ppb, 0, 10);
+  EXPECT_EQ(start.pedigree, Pedigree::calendar);
+  situation.origin->course.y += 20 * kMillisecond;
+  situation.orphan_for = 3'600 * kSecond;
+  EXPECT_EQ(declined(offer), Declined::other_time) << "however long it has waited";
 }
 
 TEST_F(Founding, AMemberOfAnHeirStartsFromItsOwnMeasureOfTheParentAndNotTheFounders) {
   join_parent();
   situation.ailing_for = 20 * kSecond;
-  situation.origin.course.y += kMillisecond;
-  EXPECT_EQ(std::get<Start>(accept_invitation(group(offer), situation)).course.at(now.ns),
-            time().ns + kMillisecond);
+  situation.origin->course.y += kMillisecond;
+  EXPECT_EQ(start_in(offer).course.at(now.ns), time().ns + kMillisecond);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "device/groups/groups.h"
 
+#include "device/groups/placement.h"
+
 namespace meshtime {
 namespace {
 
@@ -26,8 +28,8 @@ Groups::Groups(Member self, bool vehicle, const MineRules& rules, Counter now, s
       landmarks_(self.device, vehicle, rules, seed + 2) {}
 
 bool Groups::join_better(const Means& means, Counter now) {
-  const bool joined = means.look && allegiance_.join_better(peers_, means.roster, means.history,
-                                                            means.surveyor, means.look, now);
+  const bool joined =
+      means.look && allegiance_.join_better(peers_, means.roster, means.surveyor, means.look, now);
   forming_ = forming_ || joined;
   return joined;
 }
@@ -40,8 +42,9 @@ bool Groups::on_beacon(const Neighbour& neighbour, const Means& means, Counter n
   const bool stranger = followed == nullptr || neighbour.group() != followed->group;
   const bool joined = (stranger || (lines && allegiance_.invitation() != nullptr)) && join_better(means, now);
   if (vehicle_) return false;
+  const Peer* peer = told ? peers_.find(neighbour.member().device) : nullptr;
   return joined || (lines && (forming_ || teller_.has_long_news({followed, allegiance_.former()}, peers_))) ||
-         (told && duty_.is_invited(peers_, self_));
+         (peer != nullptr && duty_.is_invited_by(*peer, self_));
 }
 
 void Groups::on_message(MessageKind kind, ByteView body, const Means& means, Counter now) {
@@ -57,47 +60,42 @@ void Groups::on_message(MessageKind kind, ByteView body, const Means& means, Cou
 
 void Groups::review(const Means& means, Counter now) {
   peers_.forget_silent(now);
-  const Datum* followed = allegiance_.followed();
-  const Watch* watch = followed != nullptr ? means.surveyor.find(followed->group) : nullptr;
-  if (watch != nullptr && watch->survey.silence(now) < pace_.period) distance_at_news_ = relay_.distance();
-  const auto leaders = std::count_if(peers_.all().begin(), peers_.all().end(), [&](const Peer& peer) {
-    return followed != nullptr && peer.followed == followed->group && !peer.position.orphan &&
-           !peer.vehicle && peer.position.distance < distance_at_news_ && now - peer.heard < 4 * pace_.period;
-  });
-  allegiance_.review(means.roster, means.neighbourhood, leaders > means.roster.rules().tolerated_faults,
-                     means.surveyor, now);
+  allegiance_.review(means.roster, means.neighbourhood, means.surveyor, now);
   join_better(means, now);
 }
 
-bool Groups::serve(const Situation& situation, const std::optional<Vote>& own_vote) {
+void Groups::serve(const Situation& situation, const std::optional<Vote>& own_vote) {
   const Counter now = situation.now;
   const auto& view = situation.followed;
   forming_ = !view || (!view->leased() && now - allegiance_.joined() < kFormingRounds * pace_.period);
-  if (vehicle_) return false;
+  if (vehicle_) return;
   const Datum* datum = view ? &view->datum() : nullptr;
-  relay_.review(datum, view ? vote_round(*view, situation.rules()) : 0,
-                view && datum->charter.index_of(self_), peers_, now);
+  // With no news from the datum, distances would only count up.
+  if (!situation.orphan_for || !view)
+    relay_.review(datum, view ? vote_round(*view, situation.rules()) : 0,
+                  view && datum->charter.index_of(self_), peers_, now);
   if (own_vote && view) {
     relay_.add_own(*own_vote, now);
     duty_.count(datum->group, *own_vote, now);
   }
-  const bool unplaced = view && view->summary.pedigree < Pedigree::recalled && !situation.era_has_time;
-  // Where the datum will not move, a map would only take the air from votes.
-  const bool stays = view && pace_.claim_lag == 0 && (view->leased() || situation.truth);
-  landmarks_.follow(view && !stays ? datum->charter.map : 0, unplaced, *situation.roster, now);
-  return duty_.review(situation, allegiance_);
+  const bool unplaced = view && view->summary.guessed() && !situation.era_has_time;
+  landmarks_.follow(view && needs_map(*view, situation) ? datum->charter.map : 0, unplaced, *situation.roster,
+                    now);
+  duty_.review(situation, allegiance_);
 }
 
 void Groups::leave(Counter now) {
   peers_.clear();
+  teller_ = LineTeller(pace_.period);
   allegiance_.leave(now);
-  duty_.resign(now);
+  duty_.resign();
   relay_.review(nullptr, 0, false, peers_, now);
 }
 
 void Groups::describe(Situation& situation, const Surveyor& surveyor) const {
   situation.peers = &peers_;
   allegiance_.describe(situation, surveyor);
+  situation.distance = relay_.distance();
   situation.reach = landmarks_.reach(situation.now);
   situation.reach_known_for = landmarks_.settled_for(situation.now);
   situation.last_reach = landmarks_.last_reach();
@@ -105,12 +103,13 @@ void Groups::describe(Situation& situation, const Surveyor& surveyor) const {
 
 Bytes Groups::payload(Position position, const Situation& situation, Room room) {
   Holdings holdings{.invitation = allegiance_.invitation(), .urgent = forming_};
-  position.orphan = situation.orphan_for.has_value();
-  position.reach = situation.own_feed && situation.truth ? 0 : situation.last_reach;
+  position.orphan = situation.adrift();
+  position.reach = situation.own_reach();
+  if (!vehicle_) position.opinion = situation.opinion;
   if (const auto& view = situation.followed; view && allegiance_.followed() != nullptr) {
     position.rank = view->summary.rank;
     position.followed = serials_of(*allegiance_.followed());
-    if (!position.orphan) holdings.followed = allegiance_.followed();
+    holdings.followed = allegiance_.followed();
   }
   if (const auto& view = situation.former;
       situation.needs_former() && view->live && allegiance_.former() != nullptr) {

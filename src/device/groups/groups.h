@@ -3,6 +3,7 @@
 
 #include "device/groups/datum_duty.h"
 #include "device/groups/landmarks.h"
+#include "device/groups/line_teller.h"
 #include "device/groups/vote_relay.h"
 
 namespace meshtime {
@@ -13,7 +14,6 @@ class Groups {
   struct Means {
     const Roster& roster;
     const Neighbourhood& neighbourhood;
-    const History& history;
     Surveyor& surveyor;
     std::function<Sightings()> look;  ///< Empty while its own clock cannot be trusted.
   };
@@ -26,8 +26,8 @@ class Groups {
   void on_message(MessageKind kind, ByteView body, const Means& means, Counter now);
   /// Call each round, after the surveys.
   void review(const Means& means, Counter now);
-  /// Call each round after that, with a situation that it has described. True if it drew a line.
-  bool serve(const Situation& situation, const std::optional<Vote>& own_vote);
+  /// Call each round after that, with a situation that it has described.
+  void serve(const Situation& situation, const std::optional<Vote>& own_vote);
   /// After a fault in this device's own clock, or when it could have had one unseen.
   void leave(Counter now);
 
@@ -56,8 +56,7 @@ class Groups {
   DatumDuty duty_;
   VoteRelay relay_;
   Landmarks landmarks_;
-  std::int64_t distance_at_news_ = kUnknownDistance;  ///< When news last came from the datum.
-  bool forming_ = true;                               ///< Its group is young, and has no lease yet.
+  bool forming_ = true;  ///< Its group is young, and has no lease yet.
 };
 
 /// See `Vote::round`.

@@ -11,7 +11,8 @@ constexpr int kEagerTries = 6;
 // learn so costs more than repeating it.
 constexpr int kPromptTries = 3;
 constexpr int kTriesInTurn = 2;
-constexpr int kLongestWait = 8;  // Rounds. Two neighbours' tellings must fall within one window.
+constexpr Nanos kLongestWait = 8 * kSecond;  // Two neighbours' tellings must fall within one window.
+constexpr Nanos kForgiveAfter = 60 * kSecond;
 constexpr std::size_t kTellingHead = 2;
 
 // One that is a little ahead will tell this device instead.
@@ -28,11 +29,13 @@ bool fixed_peer_lacks(const Peers& peers, const Datum& datum, std::size_t member
                      [&](const Peer& peer) { return !peer.vehicle && lacks(peer, datum, member); });
 }
 
+// Members' lines are much alike, so each is told as a change from the one before it.
 Telling whole(const Datum& datum) {
   Telling telling{LinesOf::chartered, datum.charter};
+  std::optional<Line> last;
   for (std::size_t m = 0; m < datum.size(); ++m) {
     if (const auto& line = datum.lines[m])
-      telling.lines[m] = encode_line(*line, std::nullopt, datum.charter.born);
+      telling.lines[m] = encode_line(*line, std::exchange(last, line), datum.charter.born);
   }
   return telling;
 }
@@ -49,6 +52,7 @@ Serials serials_of(const Datum& datum) {
 
 LineTeller::Datums LineTeller::note(const Holdings& holdings) {
   const Datums datums{holdings.followed, holdings.former};
+  if (holdings.followed == nullptr || told_[0].group != holdings.followed->group) outsiders_.clear();
   if (holdings.former != nullptr && told_[0].group == holdings.former->group) std::swap(told_[0], told_[1]);
   for (std::size_t d = 0; d < datums.size(); ++d) {
     if (datums[d] == nullptr) continue;
@@ -91,9 +95,8 @@ bool LineTeller::has_long_news(const Holdings& holdings, const Peers& peers) {
 
 bool LineTeller::is_due(const Effort& effort, int at_once, Counter heard, Counter now) const {
   if (effort.tries < at_once) return true;
-  const int rounds = std::clamp(effort.tries - kEagerTries, 0, kLongestWait);
-  return (heard > effort.last || now - effort.last > 5 * period_ / 2) &&
-         now - effort.last >= rounds * period_;
+  const Nanos wait = std::clamp(2 * (effort.tries - kEagerTries) * period_, Nanos{0}, kLongestWait);
+  return (heard > effort.last || now - effort.last > 5 * period_ / 2) && now - effort.last >= wait;
 }
 
 // Every device tells the lines in the same order, so that the next hears each from two of them at once.
@@ -116,39 +119,37 @@ std::vector<LineTeller::Wanted> LineTeller::wanted_lines(const Datums& datums, c
 
 bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peers& peers, Room room,
                                Counter now) {
-  std::erase_if(outsiders_, [&](const auto& each) { return peers.find(each.first) == nullptr; });
+  std::erase_if(outsiders_, [&](const auto& each) { return now - each.second.last > kForgiveAfter; });
   const auto outside = [&](const Peer& peer) {
     return peer.followed != datum.group && (peer.position.orphan || peer.position.rank <= rank) &&
            peer.former != datum.group && now - peer.heard < 6 * period_;
   };
-  bool due = false;
+  std::vector<std::size_t> waiting;
   for (const Peer& peer : peers.all()) {
-    const auto is_its = [&](const auto& each) { return each.first == peer.member.device; };
-    if (!outside(peer)) {
-      std::erase_if(outsiders_, is_its);
-      continue;
-    }
-    auto found = std::find_if(outsiders_.begin(), outsiders_.end(), is_its);
+    if (!outside(peer)) continue;
+    auto found = std::ranges::find(outsiders_, peer.member.device, &std::pair<DeviceId, Effort>::first);
+    if (found == outsiders_.end() && outsiders_.size() == 2 * kMaxNeighbours) continue;
     if (found == outsiders_.end()) found = outsiders_.insert(found, {peer.member.device, {}});
-    Effort& effort = found->second;
-    if (const std::uint64_t subject = mix(datum.group) ^ peer.followed; effort.subject != subject)
-      effort = {subject};
-    if (!is_due(effort, room.more_to_spare && !peer.vehicle ? kPromptTries : 1, peer.heard, now)) continue;
-    due = true;
-    audience_.push_back(peer.member.device);
+    waiting.push_back(static_cast<std::size_t>(found - outsiders_.begin()));
+    if (is_due(found->second, room.more_to_spare && !peer.vehicle ? kPromptTries : 1, peer.heard, now))
+      audience_.push_back(peer.member.device);
   }
-  for (auto& [device, effort] : outsiders_) {
-    if (due) effort = {effort.subject, effort.tries + 1, now};
+  if (audience_.empty()) return false;
+  for (const std::size_t each : waiting) {
+    Effort& effort = outsiders_[each].second;
+    effort = {effort.tries + 1, now};
+    held_back_ = held_back_ || (room.more_to_spare && effort.tries < kPromptTries);
   }
-  return due;
+  return true;
 }
 
 bool LineTeller::add_invitations(News& news, const Holdings& holdings, const Peers& peers, Room room,
                                  Counter now) {
   const auto efforts = outsiders_;
+  held_back_ = false;
   if (holdings.invitation != nullptr) news.tellings.push_back(whole(*holdings.invitation));
-  const bool invites =
-      holdings.followed != nullptr && should_invite(*holdings.followed, news.position.rank, peers, room, now);
+  const bool invites = holdings.followed != nullptr && !news.position.orphan &&
+                       should_invite(*holdings.followed, news.position.rank, peers, room, now);
   if (invites) news.tellings.push_back(whole(*holdings.followed));
   if (!news.tellings.empty() && encode(news).size() > room.bytes) {
     news.tellings.clear();
@@ -157,9 +158,6 @@ bool LineTeller::add_invitations(News& news, const Holdings& holdings, const Pee
     held_back_ = true;
     return false;
   }
-  held_back_ = invites && room.more_to_spare &&
-               std::any_of(outsiders_.begin(), outsiders_.end(),
-                           [](const auto& each) { return each.second.tries < kPromptTries; });
   return invites;
 }
 

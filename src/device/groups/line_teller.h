@@ -10,8 +10,8 @@ namespace meshtime {
 
 /// What a device has to tell of.
 struct Holdings {
-  const Datum* followed = nullptr;  ///< Only while they are live.
-  const Datum* former = nullptr;
+  const Datum* followed = nullptr;
+  const Datum* former = nullptr;      ///< Only while it is live.
   const Datum* invitation = nullptr;  ///< A group that it has just drawn a first line for.
   bool urgent = false;                ///< Everything at once, even if that takes more frames.
 };
@@ -33,7 +33,6 @@ class LineTeller {
  private:
   /// Spaces out what a neighbour goes on lacking, so that one that never catches up costs little.
   struct Effort {
-    std::uint64_t subject = 0;
     int tries = 0;
     Counter last;
     bool out_of_turn = false;  ///< The last try, on a radio whose frames are small.
@@ -75,6 +74,7 @@ class LineTeller {
   Nanos period_;
   std::array<Told, 2> told_;      ///< As in `Datums`.
   std::size_t room_in_turn_ = 0;  ///< Beside the position, in the last such beacon.
+  /// What it has spent on inviting each neighbour into the group followed. Nothing that one says resets it.
   std::vector<std::pair<DeviceId, Effort>> outsiders_;
   std::vector<DeviceId> audience_;
   bool held_back_ = false;

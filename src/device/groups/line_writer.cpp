@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "common/base/extremes.h"
+#include "device/groups/placement.h"
 #include "device/steering/averages.h"
 #include "device/steering/rate_ensemble.h"
 #include "device/wire/fields.h"
@@ -61,33 +62,6 @@ double rate_doubt_ppb(const Charter& charter, const Situation& situation) {
          per_span(4 * width, std::max(situation.uptime - 2 * Pace(situation.rules()).period, kSecond));
 }
 
-// A line that states its reach invites a move to the middle. Where no lease can be handed over tight, the
-// invitation is withdrawn, and an heir has time to arrive, before the first lease is asked for.
-constexpr std::int64_t kInvitingRounds = 16;
-
-bool invites_move(const Line& line, const Situation& situation) {
-  return can_move_tight(situation.rules()) ||
-         (!line.asks && situation.reach_known_for < kInvitingRounds * Pace(situation.rules()).period);
-}
-
-bool is_placed(const Line& line, const Situation& situation) {
-  if (!situation.reach || std::abs(line.first_turn_ppb.value_or(0)) > kFirstTurnPpb) return false;
-  const std::int64_t rounds = can_move_tight(situation.rules()) ? 8 : kInvitingRounds + *situation.reach;
-  return situation.reach_known_for > rounds * Pace(situation.rules()).period;
-}
-
-// A first time is worth a short wait, as what is wrong with it could afterwards only be slewed away.
-Obstacle reason_to_wait(const Line& line, const Situation& situation) {
-  if (line.pedigree >= Pedigree::kept || line.grant) return Obstacle::none;
-  if (situation.roster->has_anchors() && situation.uptime < kWaitForAnchors) return Obstacle::awaiting_anchor;
-  const Pace pace(situation.rules());
-  const std::int64_t rounds = can_move_tight(situation.rules()) ? 50 : 150;
-  return situation.era_has_time || is_placed(line, situation) ||
-                 situation.uptime > kWaitForAnchors + rounds * pace.period
-             ? Obstacle::none
-             : Obstacle::placing_datum;
-}
-
 MeshTime leased_until(const Line& line) {
   return std::max(line.exact_until.value_or(MeshTime{}), line.grant ? line.grant->until : MeshTime{});
 }
@@ -112,9 +86,7 @@ bool is_news(GroupId group, const Line& stated, const Line& line, MeshTime now, 
   const auto turns = [](const Line& each) {
     return std::abs(each.first_turn_ppb.value_or(0)) > kFirstTurnPpb;
   };
-  const bool grown =
-      !line.quorate && std::popcount(line.seats_silent) + 4 <= std::popcount(stated.seats_silent);
-  return longer || sooner || grown || line.leaving != stated.leaving || line.asks != stated.asks ||
+  return longer || sooner || line.leaving != stated.leaving || line.asks != stated.asks ||
          line.quorate != stated.quorate || turns(line) != turns(stated) ||
          (line.mine_wide && !stated.mine_wide && !stated.exact_until) ||
          (line.reach == kUnknownReach) != (stated.reach == kUnknownReach);
@@ -136,9 +108,10 @@ RulerTrends members_counters(const Charter& charter, const Situation& situation)
   return rulers;
 }
 
-LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigree, const Situation& situation)
+LineWriter::LineWriter(const Datum& datum, const Origin& start, const Situation& situation)
     : group_(datum.group), born_(situation.now), stated_(situation.now) {
   const Charter& charter = datum.charter;
+  const Trend& course = start.course;
   const std::int64_t limit = steering_limit(situation.rules().ratings);
   const double doubt_ppb = rate_doubt_ppb(charter, situation);
   const MeshTime knee =
@@ -149,19 +122,18 @@ LineWriter::LineWriter(const Datum& datum, const Trend& course, Pedigree pedigre
       .counter = course.solve(knee.ns),
       .after = doubt_ppb < kSureRatePpb ? length : std::min(length, shortest_piece(Pace(situation.rules()))),
       .slope_ppb = std::clamp<std::int64_t>(std::llround(course.ppb), -limit, limit),
-      .pedigree = pedigree};
+      .pedigree = start.pedigree,
+      .on_truth = start.on_truth};
   line_.slope_before_ppb = line_.slope_ppb;
   const auto& truth = situation.truth;
-  line_.anchored = pedigree == Pedigree::true_time && truth &&
+  line_.anchored = start.on_truth && truth &&
                    std::abs(truth->course.at(course.x) - course.y) <= truth->half_width + kStayWithin;
   line_.unanchored_until = line_.knee + (line_.anchored ? 0
                                          : truth        ? 2 * kSegment
                                                         : notice_span(situation.rules()));
-  const auto instant = charter.parent != 0
-                           ? situation.history->instant_of(charter.parent, charter.born - kLookBack)
-                           : std::nullopt;
-  if (instant) line_.earlier_counter = {instant->earliest.ns, instant->latest.ns};
-  if (const auto& parent = situation.followed; parent && !situation.orphan_for) {
+  if (const auto& parent = situation.followed;
+      parent &&
+      (!situation.adrift() || (charter.generation > 0 && charter.parent == parent->datum().group))) {
     parent_seats_ = parent->summary.seats_heard;
     line_.turn_ppb = parent->summary.turn_ppb;
   }
@@ -204,7 +176,7 @@ LineWriter::Aim LineWriter::aim_of(const GroupView& view, const Situation& situa
   Aim aim{.natural_ppb = view.natural_ppb, .turn_ppb = view.summary.turn_ppb};
   const auto& truth = situation.truth;
   // A group that has never had a lease is founded again on the feed instead.
-  if (truth && line_.pedigree >= Pedigree::kept &&
+  if (truth && (line_.pedigree == Pedigree::kept || line_.on_truth) &&
       std::abs(truth->course.at(at_knee.x) - at_knee.y) < kFurthestSlew) {
     aim.from_truth = truth->course.at(at_knee.x) - at_knee.y;
     const double limit = slew_limit(situation.rules().ratings);
@@ -218,7 +190,8 @@ LineWriter::Aim LineWriter::aim_of(const GroupView& view, const Situation& situa
   }
   const auto regions = tally_.regions(false, situation.now - 3 * vote_gap(situation.rules()) / 2);
   // Liars must be too few among them to be the median.
-  if (regions.size() > 2 * situation.roster->faulty_voters() && line_.pedigree == Pedigree::kept) {
+  if (regions.size() > 2 * situation.roster->faulty_voters() && line_.pedigree == Pedigree::kept &&
+      !line_.on_truth) {
     const double turn = mean_of_regions(regions) + wander_ppb(situation, Counter{at_knee.x + span / 2}) -
                         static_cast<double>(aim.turn_ppb);
     const double sharpest = std::min(kSharpestTurnPpb, leeway);
@@ -238,7 +211,6 @@ Line LineWriter::next_piece(const GroupView& view, const Situation& situation) {
   next.before = line_.after;
   next.after = length_from(next.knee, Pace(situation.rules()));
   next.slope_before_ppb = line_.slope_ppb;
-  if (next.knee - view.datum().charter.born > kSegment) next.earlier_counter.reset();
 
   // Links have been measured for longer than a young survey has. The survey stands in for one that is down.
   GroupView linked = view;
@@ -277,8 +249,7 @@ Line LineWriter::next_piece(const GroupView& view, const Situation& situation) {
                             : aim.from_truth ? next.until() + kSegment / 2
                                              : next.knee + notice_span(situation.rules());
   next.unanchored_until = next.anchored ? next.knee : std::max(line_.unanchored_until, promised);
-  if (on_truth) next.pedigree = Pedigree::true_time;
-  if (!aim.from_truth && line_.pedigree == Pedigree::true_time) next.pedigree = Pedigree::kept;
+  next.on_truth = on_truth || (line_.on_truth && aim.from_truth);
   return next;
 }
 
@@ -308,7 +279,7 @@ void LineWriter::state_lease(Line& line, const GroupView& view, const Situation&
   line.exact_until = std::max(line.exact_until, count.exact_until);
   line.grant = count.grant;
   if (line.exact_until < line.knee - kSegment) line.exact_until.reset();
-  if (line.exact_until || line.grant) line.pedigree = std::max(line.pedigree, Pedigree::kept);
+  if (line.exact_until || line.grant) line.pedigree = Pedigree::kept;
   line.mine_wide.reset();
   if (const auto& mark = situation.mine_wide; mark && line.exact_until < line.until()) {
     const Interval<MeshTime> cone = mark->cone(Counter{line.counter}, situation.rules().ratings);
@@ -330,35 +301,26 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   const std::uint32_t inherited = born_ > since ? parent_seats_ : 0;
   line.quorate = answered || is_quorum(seating, heard | inherited);
   line.seats_silent = all_seats(*roster.seats(seating)) & ~(heard | inherited);
-  line.reach = invites_move(line, situation) ? situation.reach.value_or(kUnknownReach) : kUnknownReach;
-  if (situation.at_feed(charter)) line.reach = 0;
+  line.reach = reach_to_state(line, charter, situation);
+  line.leaving = situation.stopping;
 
   std::vector<double> plain = tally_.regions(true, since);
   line.first_turn_ppb.reset();
-  if (answered && charter.generation == 0 && line.pedigree < Pedigree::recalled && !plain.empty()) {
+  if (answered && charter.generation == 0 && line.pedigree <= Pedigree::calendar && !plain.empty()) {
     const double mean = trimmed_mean(plain, std::min(roster.faulty_voters(), (plain.size() - 1) / 2));
     line.first_turn_ppb = std::clamp<std::int64_t>(std::llround(mean), -kMaxRatePpb, kMaxRatePpb);
   }
-  // A time that the voters will not have must not keep a better one from being tried.
-  if (line.asks && line.pedigree != Pedigree::kept && !line.exact_until && !line.grant &&
-      tally_.refusals(Obstacle::other_time, since) + roster.quorum() > roster.voters().size()) {
-    refused_until_ = situation.now + 3 * gap;
-    line.pedigree = std::min(line.pedigree, Pedigree::calendar);
-  }
-  const bool refused = situation.now < refused_until_;
-  const Obstacle waiting = refused     ? Obstacle::other_time
-                           : line.asks ? Obstacle::none
-                                       : reason_to_wait(line, situation);
+  const Obstacle waiting = reason_to_wait(line, situation);
   // An heir must have its lease before its parent's ends, so it waits only for its rivals to be gone.
-  const bool hurried = line.pedigree >= Pedigree::kept || can_move_tight(roster.rules());
+  const bool hurried = line.pedigree == Pedigree::kept || line.on_truth || can_move_tight(roster.rules());
   const bool backed = answered || (hurried && line.quorate &&
                                    situation.now - born_ > kRivalRounds * Pace(roster.rules()).period);
-  line.quorate = line.quorate && !refused;
-  line.leaving = situation.stopping;
   // A member that has left counts no more votes, and pledges that make no lease would only put a margin on
   // the heir.
   line.asks = backed && waiting == Obstacle::none && !has_left(group_, situation);
-  line.obstacle = !backed ? Obstacle::too_few_voters : !line.asks ? waiting : tally_.refusal(since);
+  const Obstacle refusal = tally_.refusal(since);
+  const Obstacle unbacked = refusal == Obstacle::other_time ? refusal : Obstacle::too_few_voters;
+  line.obstacle = !backed ? unbacked : !line.asks ? waiting : refusal;
 }
 
 bool LineWriter::review(const GroupView& view, const Situation& situation) {
@@ -368,12 +330,13 @@ bool LineWriter::review(const GroupView& view, const Situation& situation) {
     at_vote_ = {situation.now, *situation.regional_ppb};
   const std::size_t member = view.datum().charter.index_of(situation.self).value_or(0);
   const bool due = own_time >= line_.until() - lead_of(member, pace) && own_time >= line_.knee;
-  if (!due && situation.now - stated_ < 2 * pace.period) return false;
+  if (!due && (situation.now - stated_ < 2 * pace.period || !ration_.has_spare(situation.now))) return false;
   Line line = due ? next_piece(view, situation) : line_;
   state_lease(line, view, situation);
   state_support(line, view.datum().charter, situation);
   if (!due && !is_news(group_, line_, line, own_time, situation)) return false;
   line.serial = static_cast<std::uint8_t>(line_.serial % 15 + 1);
+  ration_.take(line, line_, view.datum().charter.born, situation.now);
   line_ = line;
   stated_ = situation.now;
   return true;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "device/groups/line_ration.h"
 #include "device/groups/situation.h"
 #include "device/groups/tally.h"
 
@@ -11,8 +12,8 @@ namespace meshtime {
 
 class LineWriter {
  public:
-  /// Draws the first piece of a line for a new group, on `course`.
-  LineWriter(const Datum& datum, const Trend& course, Pedigree pedigree, const Situation& situation);
+  /// Draws the first piece of a line for a new group.
+  LineWriter(const Datum& datum, const Origin& start, const Situation& situation);
 
   /// Call each round. True if `line` has changed.
   bool review(const GroupView& view, const Situation& situation);
@@ -58,16 +59,13 @@ class LineWriter {
   Counter stated_;
   std::vector<Notice> notices_;
   Tally tally_;
-  Counter refused_until_;           ///< While it makes way for a group with another time.
-  std::uint32_t parent_seats_ = 0;  ///< Those that a live parent had heard.
+  LineRation ration_;
+  std::uint32_t parent_seats_ = 0;  ///< Those that its parent had heard.
   std::optional<Pledge> parent_;    ///< The parent's time, up to the end of the voters' pledges to it.
   std::optional<Regional> at_vote_;
 };
 
 /// Each member's counter against this device's, by the link between them, if that is live.
 RulerTrends members_counters(const Charter& charter, const Situation& situation);
-
-/// A first rate is worth founding a group again for if it is further than this from the oscillators' mean.
-inline constexpr std::int64_t kFirstTurnPpb = 5 * kPpm;
 
 }  // namespace meshtime

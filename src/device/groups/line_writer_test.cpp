@@ -11,12 +11,16 @@ namespace {
 /// Four members on extreme clocks, who measure each other exactly and get each other's lines at once.
 class Members {
  public:
-  Members(std::uint64_t seed, const MineRules& rules, Pedigree pedigree = Pedigree::kept)
+  Members(std::uint64_t seed, const MineRules& rules, bool on_truth = false)
       : random(seed), mine_(4, rules), group_(1, rules, {}, random), neighbourhood_(false, rules) {
     datum.group = 1;
     datum.charter = {.members = group_.blank.charter.members, .born = {kAhead + now - kSecond}};
     for (std::size_t m = 0; m < kMaxMembers; ++m) {
-      writers.emplace_back(datum, trend(m, [](Exact when) { return kAhead + when; }), pedigree, situation(m));
+      writers.emplace_back(datum,
+                           Origin{.course = trend(m, [](Exact when) { return kAhead + when; }),
+                                  .pedigree = Pedigree::kept,
+                                  .on_truth = on_truth},
+                           situation(m));
       datum.lines[m] = stated[m].emplace_back(writers[m].line());
     }
   }
@@ -149,7 +153,7 @@ TEST(LineWriter, KeepsEveryPromiseWhileFeedsComeGoAndJump) {
     SCOPED_TRACE(seed);
     MineRules rules{some_ratings(static_cast<int>(seed))};
     if (seed % 5 == 0) rules.frames_per_ks = 500;
-    Members members(seed, rules, seed % 2 == 0 ? Pedigree::kept : Pedigree::true_time);
+    Members members(seed, rules, seed % 2 != 0);
     members.liar = seed % 3 == 0;
     while (members.now < kTestEnd - 100 * kSecond && !HasFailure()) {
       members.feed = either_way(kSecond, members.random) >> members.random.below(30);

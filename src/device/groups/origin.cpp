@@ -8,64 +8,93 @@ namespace meshtime {
 namespace {
 
 constexpr Nanos kSurveyedDoubt = 2 * kMillisecond;
-constexpr Nanos kRecalledDoubt = 10 * kMillisecond;
+constexpr Nanos kOpinionDoubt = 10 * kMillisecond;
 constexpr Nanos kWaitForRate = 20 * kSecond;
-constexpr Nanos kCalendarDoubt = 3'600 * kSecond;
 
 Origin from_group(const GroupView& view, const Situation& situation, const Memory& memory) {
   const Ratings& ratings = situation.rules().ratings;
-  Origin origin{
-      view.course, view.summary.pedigree,
-      kSurveyedDoubt + 4 * view.half_width + drift(situation.orphan_for.value_or(0), 2 * ratings.offset_ppb),
-      true};
-  const bool unmeasured = memory.young || !plausible_rate(view.natural_ppb, ratings);
+  const Nanos lost = drift(situation.orphan_for.value_or(0), 2 * ratings.offset_ppb);
+  Origin origin{.course = view.course,
+                .pedigree = view.summary.pedigree,
+                .doubt = kSurveyedDoubt + 4 * view.half_width + lost,
+                .surveyed = true,
+                .inherited = true,
+                .on_truth = view.summary.on_truth && situation.truth};
+  const bool unmeasured = situation.followed_for < kSegment || !plausible_rate(view.natural_ppb, ratings);
   origin.course.ppb = unmeasured ? memory.natural_ppb.value_or(view.natural_ppb) : view.natural_ppb;
   if (!plausible_rate(origin.course.ppb, ratings))
     origin.course.ppb = local_rate_ppb(*situation.neighbourhood, situation.now);
-  if (origin.pedigree == Pedigree::true_time && !situation.truth) origin.pedigree = Pedigree::kept;
-  if (const auto& truth = situation.truth; truth && origin.pedigree == Pedigree::true_time) {
-    origin.course.ppb = truth->course.ppb;
-    if (!view.summary.asks && !view.leased()) origin.course = truth->course;
-  }
+  if (const auto& truth = situation.truth; truth && origin.on_truth) origin.course.ppb = truth->course.ppb;
   return origin;
 }
 
-std::optional<Origin> from_feed(const Situation& situation, const Memory& memory) {
+std::optional<Origin> from_feed(const Situation& situation, const std::optional<Recall>& recall) {
   const auto& truth = situation.truth;
-  if (!truth ||
-      (situation.ceiling && truth->course.at(situation.now.ns) < situation.ceiling->ns - kWorthWaiting))
+  if (!truth || situation.ceiling > MeshTime{truth->course.at(situation.now.ns) + kWorthWaiting} ||
+      (truth->rate_doubt_ppb > kKnownRatePpb && situation.uptime < kWaitForRate) ||
+      (recall && !recall->past_truth))
     return std::nullopt;
-  if (truth->rate_doubt_ppb > kKnownRatePpb && situation.uptime < kWaitForRate) return std::nullopt;
-  Origin origin{truth->course, Pedigree::true_time, kSurveyedDoubt + 4 * truth->half_width};
-  const auto& recall = memory.recall;
-  if (!recall || (recall->past_truth && std::abs(*recall->past_truth) < origin.doubt)) return origin;
-  if (!recall->past_truth) return std::nullopt;
-  origin.course.y += *recall->past_truth;
-  return Origin{origin.course, Pedigree::recalled,
-                origin.doubt + kRecalledDoubt + std::abs(*recall->past_truth)};
+  Origin origin{truth->course, recall ? Pedigree::disk_and_feed : Pedigree::feed,
+                kSurveyedDoubt + 4 * truth->half_width};
+  const Nanos past_truth = recall ? recall->past_truth.value_or(0) : 0;
+  origin.surveyed = origin.on_truth = std::abs(past_truth) < origin.doubt;
+  if (!origin.on_truth) origin.course.y += past_truth;
+  return origin;
 }
 
-std::optional<Origin> from_disk(const Situation& situation, const Memory& memory) {
+// The best that this device knows by itself. A calendar that reads before the era's date is not believed.
+Origin from_own_means(const Situation& situation, const Memory& memory) {
   const auto& recall = memory.recall;
-  if (!recall || !recall->at) return std::nullopt;
-  const MineRules& rules = situation.rules();
-  return Origin{{recall->at->ns, recall->guess.ns, static_cast<double>(recall->ppb)},
-                Pedigree::recalled,
-                kRecalledDoubt + 2 * rules.calendar_tick +
-                    drift(situation.now - *recall->at, 2 * rules.ratings.offset_ppb)};
-}
-
-// A calendar that reads earlier than the era's date is not believed.
-Origin from_calendar(const Situation& situation, const Memory& memory) {
+  // What it has seen since it started was carried by its counter, which is far finer than a calendar.
+  const bool seen = recall && recall->at > memory.started + situation.rules().calendar_tick + kSecond;
+  if (const auto fed = seen ? std::nullopt : from_feed(situation, recall)) return *fed;
+  if (recall && recall->at)
+    return {{recall->at->ns, recall->guess.ns, static_cast<double>(recall->ppb)},
+            seen ? Pedigree::kept : Pedigree::disk};
   const Nanos now = situation.now.ns;
   const Nanos date = situation.roster->era().date.ns;
-  const bool believed = memory.calendar_zero && memory.calendar_zero->ns + now >= date - kWorthWaiting &&
-                        memory.calendar_zero->ns + now >= situation.roster->sealed().ns;
-  Nanos time = believed ? memory.calendar_zero->ns + now : date + (situation.now - memory.started);
+  const Nanos calendar = memory.calendar_zero ? memory.calendar_zero->ns + now : -kMaxTime;
+  const bool believed = calendar >= std::max(date - kWorthWaiting, situation.roster->sealed().ns);
+  Nanos time = believed ? calendar : date + (situation.now - memory.started);
   if (situation.ceiling && time < situation.ceiling->ns - kWorthWaiting) time = situation.ceiling->ns;
-  return {{now, time, situation.orphan_for ? local_rate_ppb(*situation.neighbourhood, situation.now) : 0},
-          believed ? Pedigree::calendar : Pedigree::roster_date,
-          kCalendarDoubt};
+  return {{now, time}, believed ? Pedigree::calendar : Pedigree::roster_date};
+}
+
+// Its own and its neighbours', now, in order of time.
+std::vector<Origin> opinions_in_reach(const Origin& own, const Situation& situation) {
+  const Counter now = situation.now;
+  std::vector<Origin> opinions{{{now.ns, own.course.at(now.ns), own.course.ppb}, own.pedigree}};
+  for (const Peer& peer : situation.peers->all()) {
+    const Neighbour* neighbour = situation.neighbourhood->find(peer.member.device);
+    const auto& opinion = peer.position.opinion;
+    if (!opinion || neighbour == nullptr || neighbour->member() != peer.member || peer.flagged ||
+        !situation.neighbourhood->live(*neighbour, now))
+      continue;
+    const auto& counter = neighbour->estimator.trend();
+    if (!counter) continue;
+    const Nanos time = std::clamp(counter->at(now.ns), -kMaxCounter, kMaxCounter) + opinion->ahead;
+    opinions.push_back({{now.ns, std::clamp<Nanos>(time, 0, kMaxTime),
+                         chain(static_cast<double>(opinion->ppb), counter->ppb)},
+                        opinion->pedigree});
+  }
+  std::ranges::stable_sort(opinions, {}, [](const Origin& each) { return each.course.y; });
+  return opinions;
+}
+
+// The middle of the opinions with at least this pedigree, if a liar cannot have chosen it. Its doubt is how
+// far they differ, leaving out a liar's and, where there are enough, one from a wrong calendar.
+std::optional<Origin> middle_of(std::vector<Origin> opinions, Pedigree pedigree, std::size_t liars) {
+  std::erase_if(opinions, [&](const Origin& each) { return each.pedigree < pedigree; });
+  const std::size_t count = opinions.size();
+  if (count <= liars) return std::nullopt;
+  const std::size_t trimmed = count > 6 * liars ? 2 * liars : count > 2 * liars ? liars : 0;
+  const Nanos spread = opinions[count - 1 - trimmed].course.y - opinions[trimmed].course.y;
+  // Two that differ can still found a pair, on a time that claims no pedigree.
+  if (trimmed < liars && spread > kOpinionDoubt && pedigree != Pedigree::roster_date) return std::nullopt;
+  Origin middle{opinions[count / 2].course, pedigree, kOpinionDoubt + spread};
+  std::ranges::sort(opinions, {}, [](const Origin& each) { return each.course.ppb; });
+  middle.course.ppb = opinions[count / 2].course.ppb;
+  return middle;
 }
 
 }  // namespace
@@ -83,17 +112,36 @@ double local_rate_ppb(const Neighbourhood& neighbourhood, Counter now) {
   return trimmed_mean(rates, rates.size() > 2 ? 1 : 0);
 }
 
-Origin choose_origin(const Situation& situation, const Memory& memory) {
+void choose_origin(Situation& situation, const Memory& memory) {
   const auto& view = situation.followed;
-  // A time that has had a lease can only be slewed, and one calendar is no better than another.
-  if (view && (view->summary.pedigree >= Pedigree::kept || view->summary.asks))
-    return from_group(*view, situation, memory);
-  std::optional<Origin> best = from_feed(situation, memory);
-  if (!best) best = from_disk(situation, memory);
-  if (!best) best = from_calendar(situation, memory);
-  if (view && (view->summary.pedigree >= best->pedigree || best->pedigree <= Pedigree::calendar))
-    return from_group(*view, situation, memory);
-  return *best;
+  Origin own = from_own_means(situation, memory);
+  // A time to which voters may be pledged can only be slewed.
+  if (view && (view->summary.asks || view->summary.pedigree >= own.pedigree))
+    own = from_group(*view, situation, memory);
+  const Nanos now = situation.now.ns;
+  if (situation.adrift() || !own.inherited) {
+    situation.opinion = {own.pedigree, own.course.at(now) - now,
+                         std::clamp<std::int64_t>(std::llround(own.course.ppb), -kMaxRatePpb, kMaxRatePpb)};
+  }
+  if (view && !situation.adrift()) {
+    situation.origin = from_group(*view, situation, memory);
+    if (view->summary.asks || view->summary.pedigree == Pedigree::kept) return;
+  }
+  const std::vector<Origin> opinions = opinions_in_reach(own, situation);
+  const int least = situation.origin ? static_cast<int>(situation.origin->pedigree) + 1 : 0;
+  for (int pedigree = static_cast<int>(Pedigree::kept); pedigree >= least; --pedigree) {
+    auto middle = middle_of(opinions, static_cast<Pedigree>(pedigree), situation.liars());
+    // True time reaches everybody, so it is not taken at second hand.
+    if (!middle || (own.pedigree < middle->pedigree &&
+                    (middle->pedigree == Pedigree::feed || middle->pedigree == Pedigree::disk_and_feed)))
+      continue;
+    // Opinions are rough, so what it knows itself is used as far as they bear it out.
+    if (own.pedigree >= middle->pedigree) middle->course.ppb = own.course.ppb;
+    const bool borne_out = own.surveyed && own.pedigree >= middle->pedigree &&
+                           std::abs(own.course.at(now) - middle->course.y) <= own.doubt;
+    situation.origin = borne_out ? own : *middle;
+    return;
+  }
 }
 
 }  // namespace meshtime

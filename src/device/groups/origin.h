@@ -1,4 +1,4 @@
-// The time that a device would found a group on: the best of all that it has to go by.
+// The time that a device would found a group on. It is never one device's word.
 #pragma once
 
 #include <optional>
@@ -19,15 +19,14 @@ struct Recall {
 /// What a device has to go by besides groups and feeds.
 struct Memory {
   Counter started;
-  std::optional<CalendarTime>
-      calendar_zero;                  ///< The calendar when the counter read 0, unless that has broken.
+  /// The calendar when the counter read 0, unless that has broken.
+  std::optional<CalendarTime> calendar_zero;
   std::optional<Recall> recall;       ///< In this era.
   std::optional<double> natural_ppb;  ///< The last good measure of mesh time's rate.
-  bool young = false;                 ///< It has only just joined its group, and knows no rates yet.
 };
 
-/// The situation must have its groups and its truth.
-Origin choose_origin(const Situation& situation, const Memory& memory);
+/// Fills in `opinion` and `origin`. The situation must have its groups, its truth and its ceiling.
+void choose_origin(Situation& situation, const Memory& memory);
 /// The mean rate of the oscillators in reach, against this one.
 double local_rate_ppb(const Neighbourhood& neighbourhood, Counter now);
 /// Mesh time is an average of oscillators, or true time. Any other rate was measured over bad links.

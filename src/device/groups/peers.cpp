@@ -72,9 +72,9 @@ void Peers::note(Peer& peer, const Telling& telling, GroupId group, const Charte
     told = std::move(*earlier);
     peer.told.erase(earlier);
   }
+  const auto lines = lines_of(telling, held, told.datum.charter.born);
   for (std::size_t m = 0; m < told.datum.size(); ++m) {
-    const auto line = decode_line(telling.lines[m], held != nullptr ? held->lines[m] : std::nullopt,
-                                  told.datum.charter.born);
+    const auto& line = lines[m];
     if (!line || !well_formed(*line, rules_.ratings)) continue;
     told.datum.lines[m] = line;
     told.when[m] = now;

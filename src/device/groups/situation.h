@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "device/evidence/history.h"
+#include "device/evidence/grounds.h"
 #include "device/groups/peers.h"
 #include "device/groups/summary.h"
 #include "device/groups/surveyor.h"
@@ -41,20 +41,30 @@ constexpr bool too_far_behind(MeshTime time, MeshTime earlier) {
   return earlier - time > kWorthWaiting + kSecond;
 }
 
+/// A member that has ailed for this long is left out of new datums. After twice as long it is replaced.
+inline constexpr Nanos kShunAfter = 4 * kSecond;
+
+/// An orphan holds out for this long for a full datum, and for one with nobody that it has shunned.
+inline Nanos orphans_patience(const MineRules& rules) { return 2 * Pace(rules).silence; }
+
+constexpr std::size_t full_datum(const MineRules& rules) {
+  return rules.tolerated_faults > 0 ? kMaxMembers : 1;
+}
+
 /// The time and natural rate that a new group would start from.
 struct Origin {
   Trend course;
   Pedigree pedigree = Pedigree::roster_date;
-  Nanos doubt = 0;  ///< How far another sound device's may be.
-  /// It is the followed group's, which every member knows well enough to draw its own line from.
-  bool shared = false;
+  Nanos doubt = 0;         ///< How far a founder's may be from it.
+  bool surveyed = false;   ///< It is a group's or the feeds', and known well enough to draw a line from.
+  bool inherited = false;  ///< It is the followed group's.
+  bool on_truth = false;
 };
 
 struct Situation {
   const Roster* roster = nullptr;
   const Neighbourhood* neighbourhood = nullptr;
   const Peers* peers = nullptr;
-  const History* history = nullptr;
   const Grounds* grounds = nullptr;  ///< The newest.
   Member self;
   Counter now;
@@ -65,11 +75,13 @@ struct Situation {
   std::optional<GroupView> former;
   Nanos followed_for = 0;
   std::optional<Nanos> orphan_for;
-  Nanos ailing_for = 0;  ///< How long some member has been silent, flagged or far off the others' time.
+  Nanos ailing_for = 0;           ///< How long some member has been silent, flagged, off its line or leaving.
   std::vector<DeviceId> shunned;  ///< Members that have lately been so.
+  std::int64_t distance = kUnknownDistance;  ///< From the datum, when news last came.
 
   bool era_has_time = false;
-  Origin origin;
+  std::optional<Opinion> opinion;  ///< Its own, where neighbours may need that.
+  std::optional<Origin> origin;
   std::optional<MeshTime> ceiling;  ///< No time that it gave in an earlier era was later.
   std::optional<Mark> mine_wide;    ///< Its own bounds on mesh time, or else what its disk and calendar give.
   std::optional<LiveTruth> truth;
@@ -81,6 +93,12 @@ struct Situation {
   std::optional<std::int64_t> regional_ppb;
 
   [[nodiscard]] const MineRules& rules() const { return roster->rules(); }
+  [[nodiscard]] std::size_t liars() const { return static_cast<std::size_t>(rules().tolerated_faults); }
+  /// Whether it lacks a group in which a liar can be outvoted. A pair is only a stopgap for its own members.
+  [[nodiscard]] bool adrift() const {
+    return orphan_for || !followed || followed->datum().size() <= 2 * liars();
+  }
+  [[nodiscard]] std::uint8_t own_reach() const { return own_feed && truth ? 0 : last_reach; }
   /// The group that gives the group interval, which is the better known. Null for none.
   [[nodiscard]] const GroupView* leading() const {
     if (former && former->datum().group == grounds->group.group()) return &*former;

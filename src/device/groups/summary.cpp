@@ -3,7 +3,7 @@
 #include <bit>
 #include <functional>
 
-#include "device/bounds/footing.h"
+#include "device/bounds/windows.h"
 #include "device/links/pace.h"
 
 namespace meshtime {
@@ -66,7 +66,8 @@ std::uint32_t all_seats(const Seats& seats) { return (1U << seats.voters.size())
 
 std::optional<MeshTime> change_over(const Charter& heir, GroupId parent, const Summary& of_parent,
                                     const MineRules& rules) {
-  if (heir.generation == 0 || heir.parent != parent || of_parent.pedigree < Pedigree::recalled)
+  if (heir.generation == 0 || heir.parent != parent || of_parent.obstacle == Obstacle::placing_datum ||
+      of_parent.obstacle == Obstacle::awaiting_anchor)
     return std::nullopt;
   return std::max(of_parent.exact_until.value_or(MeshTime{}) - kSecond,
                   heir.born + kSpreadRounds * Pace(rules).period);
@@ -76,13 +77,12 @@ Summary summarize(const Datum& datum, const Roster& roster) {
   const int tolerated = roster.rules().tolerated_faults;
   const Lines lines(datum, static_cast<std::size_t>(tolerated));
   if (lines.size() == 0) return {};
-  const std::size_t needed = datum.size() - members_trimmed(datum.size(), tolerated);
   Summary summary{.lines = lines.size(),
                   .knee = lines.highest(&Line::knee),
-                  .until = lines.ranked(&Line::until, needed - 1),
                   .exact_until = lines.highest(&Line::exact_until),
                   .leased_until = lines.highest(leased_until),
                   .pedigree = lines.highest(&Line::pedigree),
+                  .on_truth = lines.highest(&Line::on_truth),
                   .quorate = lines.highest(&Line::quorate),
                   .asks = lines.highest(&Line::asks),
                   .obstacle = lines.lowest(&Line::obstacle),
@@ -99,11 +99,11 @@ Summary summarize(const Datum& datum, const Roster& roster) {
                                    })
                                    .second;
   summary.seats_heard = all_seats(seats) & ~silent;
-  const auto support = summary.quorate ? 15U : static_cast<unsigned>(std::popcount(summary.seats_heard)) / 2;
   // A quorum does not protect a group that is only waiting for a better origin.
   const bool established = summary.quorate && summary.obstacle != Obstacle::awaiting_anchor;
-  summary.rank = static_cast<std::uint8_t>((established ? 128U : 0U) |
-                                           static_cast<unsigned>(summary.pedigree) << 4U | support);
+  summary.rank =
+      static_cast<std::uint8_t>((established ? 128U : 0U) | static_cast<unsigned>(summary.pedigree) << 4U |
+                                std::min(static_cast<unsigned>(datum.charter.generation), 15U));
   return summary;
 }
 

@@ -9,11 +9,11 @@ namespace meshtime {
 
 struct Summary {
   std::size_t lines = 0;
-  MeshTime knee;   ///< Of the lines that more than a liar have reached.
-  MeshTime until;  ///< Where enough of the lines end.
+  MeshTime knee;  ///< Of the lines that more than a liar have reached.
   std::optional<MeshTime> exact_until;
   std::optional<MeshTime> leased_until;  ///< With a margin or without.
   Pedigree pedigree = Pedigree::roster_date;
+  bool on_truth = false;
   bool quorate = false;
   bool asks = false;
   Obstacle obstacle = Obstacle::too_few_voters;
@@ -24,22 +24,29 @@ struct Summary {
   std::int64_t correction_ppb = 0;
   std::int64_t leeway_ppb = 0;
   std::uint8_t reach = kUnknownReach;
-  /// Groups that meet follow the higher: one with a quorum, else the better founded, else the larger.
+  /// Groups that meet follow the higher: one with a quorum, else the better pedigree, else the later
+  /// generation.
   std::uint8_t rank = 0;
+
+  /// Its time will only be slewed from now on, or is only a guess from calendars.
+  [[nodiscard]] bool settled() const { return pedigree == Pedigree::kept || on_truth; }
+  [[nodiscard]] bool guessed() const { return pedigree <= Pedigree::calendar; }
 };
 
 Summary summarize(const Datum& datum, const Roster& roster);
 
-/// The whole order of groups, of which `Summary::rank` is the first part. A few orphans inherit the quorum of
-/// a group that is alive after all, so only its lease keeps them from taking over the mine.
+/// The order of rivals, which never changes.
+inline auto merit(const Datum& datum) {
+  return std::tuple(datum.charter.generation, datum.size(), -datum.charter.reach, datum.group);
+}
+/// The whole order of groups. A lease keeps a few orphans from taking over from a group that is alive after
+/// all.
 inline auto full_rank(const Datum& datum, const Summary& summary) {
-  return std::tuple(summary.rank, datum.charter.generation, summary.leased_until.has_value(),
-                    -datum.charter.reach, datum.group);
+  return std::tuple(summary.rank, datum.charter.generation, summary.leased_until.has_value(), merit(datum));
 }
 
 /// When every device changes from a live parent to its heir: as the parent's lease ends, and not before the
-/// heir has had time to spread. Absent if `heir` is no heir of it, or the parent's time is only a first
-/// guess.
+/// heir has had time to spread. Absent if `heir` is no heir of it, or the parent is only waiting for one.
 std::optional<MeshTime> change_over(const Charter& heir, GroupId parent, const Summary& of_parent,
                                     const MineRules& rules);
 

@@ -53,7 +53,7 @@ TEST_F(Surveying, AnHeirsSurveyKnowsRatesAtOnceFromItsParentsOrFromEarlierBounds
   for (int second = 0; second < 40; ++second) feeds({}, {});
   const Datum heir = group(22);
   follow({1, 2}, heir);
-  const Nanos earlier = now.ns - kLookBack;
+  const Nanos earlier = now.ns - 25 * kSecond;
   const Watch* watch = try_out(heir, {{{}, {}, Sample{earlier, {earlier - 1'000, earlier + 1'000}}}});
   ASSERT_NE(watch, nullptr);
   for (std::size_t ruler = 0; ruler < kMaxMembers; ++ruler)

@@ -84,15 +84,10 @@ Count Tally::count(const Roster& roster, MeshTime time, const std::optional<Gran
 std::uint32_t Tally::heard(std::uint32_t seating, Counter since) const {
   std::uint32_t mask = 0;
   for (const Seat& seat : seats_) {
-    if (seat.latest.seating == seating && seat.heard >= since) mask |= 1U << seat.latest.seat;
+    if (seat.latest.seating == seating && seat.heard >= since && seat.latest.obstacle != Obstacle::other_time)
+      mask |= 1U << seat.latest.seat;
   }
   return mask;
-}
-
-std::size_t Tally::refusals(Obstacle reason, Counter since) const {
-  return static_cast<std::size_t>(std::count_if(seats_.begin(), seats_.end(), [&](const Seat& seat) {
-    return seat.heard >= since && seat.latest.obstacle == reason;
-  }));
 }
 
 Obstacle Tally::refusal(Counter since) const {

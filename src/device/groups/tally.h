@@ -26,10 +26,8 @@ class Tally {
   [[nodiscard]] std::optional<MeshTime> parent_until(const Roster& roster) const;
   /// `heir` gives this member's own terms for pledges to the parent that end by its `until`.
   [[nodiscard]] Count count(const Roster& roster, MeshTime time, const std::optional<Grant>& heir) const;
-  /// The seats of one seating that have voted or answered a poll since then.
+  /// The seats of one seating that have voted or answered a poll since then, and do not rule its time out.
   [[nodiscard]] std::uint32_t heard(std::uint32_t seating, Counter since) const;
-  /// How many voters have refused a grant for that reason since then.
-  [[nodiscard]] std::size_t refusals(Obstacle reason, Counter since) const;
   /// The commonest reason for refusing a grant since then.
   [[nodiscard]] Obstacle refusal(Counter since) const;
   /// The regional means heard since then: those of plain rates, or those of inputs.

@@ -44,6 +44,14 @@ TEST_F(Tallies, OnlyAQuorumOfDistinctSeatsMakesALease) {
   EXPECT_FALSE(tally.count(*roster, kExact.until, {}).exact_until);
 }
 
+TEST_F(Tallies, AVoterThatRulesTheTimeOutIsNoPartOfAQuorumInReach) {
+  Tally polled;
+  polled.add({.seat = 0}, {});
+  polled.add({.seat = 1, .obstacle = Obstacle::other_time}, {});
+  polled.add({.seat = 2, .obstacle = Obstacle::cannot_save}, {});
+  EXPECT_EQ(polled.heard(0, {}), 0b101U);
+}
+
 TEST_F(Tallies, APollGrantsNothingAndTakesNothingBack) {
   add(0, kMaxVoters, {.obstacle = Obstacle::cannot_save});
   EXPECT_FALSE(leased());

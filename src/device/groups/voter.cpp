@@ -6,25 +6,36 @@ namespace {
 constexpr std::size_t kMaxPledges = 8;
 // A group founded on another device's memory of the time may be this much further off than its own.
 constexpr Nanos kMemoriesDiffer = 50 * kMillisecond;
-// Voters that remember different times must not hold the mine up for ever, so one that refuses relents.
-constexpr Nanos kRelentAfter = 100 * kSecond;
-constexpr Nanos kMostRelented = 3 * kSecond;
+// After a term, it may be as far off as calendars are, which costs a margin for up to two hours.
+constexpr Nanos kTerm = 100 * kSecond;
+constexpr Nanos kCalendarsDiffer = 3 * kSecond;
 
 }  // namespace
 
+// What it forgot still binds a vote for any other group, until it has pledged afresh.
+bool Voter::has_forgotten(GroupId group) const {
+  const auto saved = forgotten_ ? forgotten_->saved : std::nullopt;
+  return forgotten_ && !(saved && saved->group == group && saved->settled);
+}
+
 // Granting any other time would only put a margin on every later lease.
-bool Voter::is_plausible(const Band& earlier, const Footing& group, Counter now) {
+bool Voter::rules_out(const Footing& group, const Grounds& grounds, Counter now) {
   const auto time = group.time(now);
-  const Interval<MeshTime> possible =
-      now <= earlier.span.latest
-          ? earlier.at(now)
-          : Mark{earlier.span.latest, earlier.last}.cone(now, group.bearing->rules.ratings);
-  const Nanos relented =
-      std::clamp<Nanos>((now - refusing_since_.value_or(now) - kRelentAfter) / 50, 0, kMostRelented);
-  const bool plausible =
-      time && time->overlaps(possible.widened(earlier.last.width() + kMemoriesDiffer + relented));
-  if (!plausible) refusing_since_ = refusing_since_.value_or(now);
-  return plausible;
+  std::vector<Band> bands;
+  if (has_forgotten(group.group())) bands = bounds_on_forgotten(grounds, now);
+  for (const Pledge& pledge : pledges_) {
+    if (pledge.group != group.group()) bands.push_back(pledge.course);
+  }
+  const Nanos allowed = now - refusing_since_.value_or(now) > kTerm ? kCalendarsDiffer : kMemoriesDiffer;
+  const bool refuses = time && std::ranges::any_of(bands, [&](const Band& band) {
+                         const Interval<MeshTime> possible =
+                             now <= band.span.latest
+                                 ? band.at(now)
+                                 : Mark{band.span.latest, band.last}.cone(now, rules_.ratings);
+                         return !time->overlaps(possible.widened(band.last.width() + allowed));
+                       });
+  if (refuses) refusing_since_ = refusing_since_.value_or(now);
+  return refuses;
 }
 
 void Voter::forget(Counter now, const std::optional<Undertaking>& saved) {
@@ -69,7 +80,6 @@ Obstacle Voter::weigh_forgotten(Grant& grant, const Footing& group, const Ground
   const bool unanchored = forgotten_ && forgotten_->saved && forgotten_->saved->unanchored;
   std::optional<Grant> best;
   for (const Band& band : bounds_on_forgotten(grounds, now)) {
-    if (!is_plausible(band, group, now)) return Obstacle::other_time;
     const auto terms = terms_after({.course = band, .unanchored = unanchored}, group, now);
     if (terms &&
         (!best || std::pair(terms->exact_from, terms->margin) < std::pair(best->exact_from, best->margin))) {
@@ -93,9 +103,8 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
   if (!time || !course) return {Obstacle::other_time};
   if (forgotten_ && !forgotten_->saved && !history) forgotten_.reset();
   drop_overtaken(group, now);
-  // What it forgot still binds a vote for any other group, until it has pledged afresh.
-  const auto saved = forgotten_ ? forgotten_->saved : std::nullopt;
-  const bool forgot = forgotten_ && !(saved && saved->group == group.group() && saved->settled);
+  if (rules_out(group, grounds, now)) return {Obstacle::other_time};
+  const bool forgot = has_forgotten(group.group());
 
   Offer offer{.grant = {.until = until, .exact_from = {}},
               .pledge = {group.group(), until, *course, group.promises_no_anchor({time->earliest, until})}};
@@ -104,7 +113,7 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
   for (const Pledge& earlier : pledges_) {
     if (earlier.group == group.group()) continue;
     auto terms = terms_after(earlier, group, now);
-    if (!terms || !is_plausible(earlier.course, group, now)) return {Obstacle::other_time};
+    if (!terms) return {Obstacle::other_time};
     if (terms->exact_from == MeshTime{}) continue;
     terms->until = until;
     offer.grant = stricter(offer.grant, *terms);

@@ -29,6 +29,10 @@ class Voter {
   /// Its pledges up to `now` are lost, after a restart or a fault in its clock. `saved` is all that is left.
   void forget(Counter now, const std::optional<Undertaking>& saved);
 
+  /// Whether its pledges show that mesh time cannot be the group's. It says so before any pledge is asked
+  /// for, so that a better group can be founded. As that may never come, it asks less once it has refused for
+  /// a term.
+  bool rules_out(const Footing& group, const Grounds& grounds, Counter now);
   /// What it would grant `group` up to `until`. `grounds` are its own, and `history` says whether this era
   /// has had a time.
   Offer consider(const Footing& group, MeshTime until, const Grounds& grounds, bool history, Counter now);
@@ -43,7 +47,7 @@ class Voter {
     std::optional<Band> best;
   };
 
-  bool is_plausible(const Band& earlier, const Footing& group, Counter now);
+  [[nodiscard]] bool has_forgotten(GroupId group) const;
   void drop_overtaken(const Footing& group, Counter now);
   [[nodiscard]] std::vector<Band> bounds_on_forgotten(const Grounds& grounds, Counter now) const;
   Obstacle weigh_forgotten(Grant& grant, const Footing& group, const Grounds& grounds, Counter now);

@@ -27,7 +27,7 @@ bool known_well_enough(const Situation& situation, const MineWide& mine, Nanos w
   const auto bounds = view != nullptr ? view->footing.time(situation.now) : std::nullopt;
   if (!bounds || bounds->width() > kFirstWidth + drift(waited, 1000 * kPpm)) return false;
   // A time from calendars alone may be far from the mine's, and its group interval serves meanwhile.
-  const bool kept = view->summary.pedigree >= Pedigree::kept;
+  const bool kept = view->summary.settled();
   const bool near = mine.time_line.width() < kWorthSlewing;
   return view->leased() || (kept && near) || ((kept || near) && bounded_for > kWaitForLease);
 }
@@ -63,7 +63,7 @@ void Steering::take_part(const Situation& situation, bool steady, Nanos elapsed)
   if (!view || !view->live || !steady || !plausible_rate(view->natural_ppb, rules_.ratings)) return;
   natural_ppb_ = view->natural_ppb;
   // Until the mine has a time, groups and their rates come and go.
-  if (view->summary.pedigree < Pedigree::kept) return;
+  if (!view->summary.settled()) return;
   std::array<double, kMaxNeighbours> regions{};
   std::size_t count = 0;
   for (const Peer& peer : situation.peers->all()) {

@@ -2,7 +2,9 @@
 
 #include <cmath>
 
+#include "device/evidence/history.h"
 #include "device/groups/groups.h"
+#include "device/groups/origin.h"
 #include "device/timekeeper/clock_trust.h"
 #include "device/timekeeper/explain_state.h"
 #include "device/timekeeper/forecasts.h"
@@ -93,7 +95,6 @@ class Timekeeper::Impl {
   [[nodiscard]] Situation situation(Counter now) const {
     Situation situation{.roster = &roster(),
                         .neighbourhood = &links.neighbourhood(),
-                        .history = &history,
                         .grounds = &newest,
                         .self = self(),
                         .now = now,
@@ -119,8 +120,7 @@ class Timekeeper::Impl {
     situation.ceiling = last_era.reached(situation, saved);
     // In a new era, the last one's time is a better guess than any calendar.
     const auto calendar_zero = std::max(last_era.calendar_zero(), durable.calendar_zero());
-    situation.origin = choose_origin(situation, {started, calendar_zero, best_guess(saved),
-                                                 steering.natural_ppb(), now - groups.joined() < kSegment});
+    choose_origin(situation, {started, calendar_zero, best_guess(saved), steering.natural_ppb()});
     return situation;
   }
 
@@ -151,7 +151,7 @@ class Timekeeper::Impl {
   }
 
   Groups::Means means(Counter now) {
-    Groups::Means means{roster(), links.neighbourhood(), history, surveyor};
+    Groups::Means means{roster(), links.neighbourhood(), surveyor};
     if (trust.at(now) != Trust::probation) means.look = [this, now] { return look(now.ns, now); };
     return means;
   }
@@ -284,7 +284,7 @@ class Timekeeper::Impl {
     // A group that has had no lease is only a guess at mesh time, and must not displace a measure of it.
     // Nor must bounds that have only aged, as their middle drifts with this counter.
     const auto& last = durable.known().recall;
-    if (view.summary.pedigree < Pedigree::kept || (last && last->past_truth && !surveyor.live_truth(now)))
+    if (!view.summary.settled() || (last && last->past_truth && !surveyor.live_truth(now)))
       past_truth = last ? last->past_truth : std::nullopt;
     durable.remember({now, time_line, guess, std::llround(ppb), past_truth});
   }

@@ -3,18 +3,20 @@
 #include <cmath>
 
 #include "device/groups/groups.h"
+#include "device/groups/origin.h"
 
 namespace meshtime {
-namespace {
 
-// A pledge is as wide as the lines are apart, and every later group would have that as its margin.
-bool lines_agree(const GroupView& view, const Situation& situation) {
+// A pledge is as wide as the group interval, and every later group would have that as its margin. So the
+// lines must agree, and it must be no wider than holdover from the last pledge would be.
+bool VoteDuty::is_narrow_enough(const GroupView& view, const Situation& situation) const {
   const auto time = view.footing.time(situation.now);
+  const std::int64_t rate = widening_rate(situation.rules().ratings);
   return !time ||
-         time->width() <= 8 * view.half_width + drift(kSegment, widening_rate(situation.rules().ratings));
+         time->width() <=
+             std::min(8 * view.half_width + drift(kSegment, rate),
+                      last_width_ + drift(std::max(situation.uptime - last_pledged_, kSegment), 2 * rate));
 }
-
-}  // namespace
 
 std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_for, const KeyPair& key,
                                      DurableState& durable) {
@@ -28,35 +30,42 @@ std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_
       in_group_for < 2 * Pace(roster.rules()).period)
     return std::nullopt;
   // The first rate is taken from the first group's polls, so they wait until the survey knows it.
-  const bool first = view->summary.pedigree < Pedigree::recalled && view->datum().charter.generation == 0;
+  const bool first = view->summary.guessed() && view->datum().charter.generation == 0;
   if (first && in_group_for < view->rate_known_after(Pace(roster.rules()))) return std::nullopt;
   Vote vote{.seating = roster.seating(), .seat = seat, .round = vote_round(*view, roster.rules())};
   if (group_ == view->datum().group && vote.round <= round_) return std::nullopt;
 
+  const Grounds& grounds = *situation.grounds;
   if (view->summary.asks) {
     const Nanos gap = vote_gap(roster.rules());
     const MeshTime began{view->time().ns / gap * gap};
     // The newest lines give notice of all of the lease, so they are worth a short wait.
     if (view->summary.knee < began && view->time() - began < gap / 4) return std::nullopt;
-    if (!lines_agree(*view, situation)) return std::nullopt;
-    const Grounds& grounds = *situation.grounds;
+    if (!is_narrow_enough(*view, situation)) return std::nullopt;
     const Offer offer = voter_.consider(view->footing, began + 3 * gap + kLeaseOverhang, grounds,
                                         situation.era_has_time, situation.now);
+    // Lines that cannot yet bound a whole lease soon will.
+    if (offer.obstacle == Obstacle::other_time && !voter_.rules_out(view->footing, grounds, situation.now))
+      return std::nullopt;
     vote.obstacle = offer.obstacle;
     if (offer.obstacle == Obstacle::none) {
-      const bool tracking = situation.truth && view->summary.pedigree == Pedigree::true_time;
+      const bool tracking = situation.truth && view->summary.on_truth;
       const auto security = durable.secure(offer, grounds.truth.get(), tracking);
       if (security == DurableState::Security::saving) return std::nullopt;
       if (security == DurableState::Security::secured) {
         voter_.pledge(offer);
+        last_width_ = offer.pledge.course.first.width();
+        last_pledged_ = situation.uptime;
         vote.grant = offer.grant;
         vote.parent_until = offer.parent_until;
       } else {
         vote.obstacle = Obstacle::cannot_save;
       }
     }
+  } else if (voter_.rules_out(view->footing, grounds, situation.now)) {
+    vote.obstacle = Obstacle::other_time;
   }
-  vote.plain_rate = view->summary.pedigree < Pedigree::recalled;
+  vote.plain_rate = view->summary.guessed();
   vote.regional_ppb = situation.regional_ppb;
   if (vote.plain_rate) {
     const double faster = local_rate_ppb(*situation.neighbourhood, situation.now) - view->natural_ppb;

@@ -19,7 +19,11 @@ class VoteDuty {
                              DurableState& durable);
 
  private:
+  [[nodiscard]] bool is_narrow_enough(const GroupView& view, const Situation& situation) const;
+
   Voter voter_;
+  Nanos last_width_ = 0;
+  Nanos last_pledged_ = 0;  ///< The uptime then.
   GroupId group_ = 0;
   std::int64_t round_ = 0;
 };

@@ -12,7 +12,7 @@ constexpr Nanos kNearby = Nanos{1} << 50U;
 enum BoundFlag : unsigned { kExact = 1, kGranted = 2, kAnchoredBefore = 4, kAnchored = 8 };
 enum OtherFlag : unsigned {
   kMineWide = 1,
-  kEarlier = 2,
+  kOnTruth = 2,
   kQuorate = 4,
   kAsks = 8,
   kFirstTurn = 16,
@@ -131,14 +131,13 @@ Line read_bounds(Reader& in, MeshTime born) {
 void write(Writer& out, const Line& line, MeshTime born) {
   write_bounds(out, line, born);
   out.varint(line.serial);
-  out.varint(flag_if(line.mine_wide.has_value(), kMineWide) |
-             flag_if(line.earlier_counter.has_value(), kEarlier) | flag_if(line.quorate, kQuorate) |
-             flag_if(line.asks, kAsks) | flag_if(line.first_turn_ppb.has_value(), kFirstTurn) |
-             flag_if(line.leaving, kLeaving) | static_cast<unsigned>(line.pedigree) * kPedigreeUnit |
+  out.varint(flag_if(line.mine_wide.has_value(), kMineWide) | flag_if(line.on_truth, kOnTruth) |
+             flag_if(line.quorate, kQuorate) | flag_if(line.asks, kAsks) |
+             flag_if(line.first_turn_ppb.has_value(), kFirstTurn) | flag_if(line.leaving, kLeaving) |
+             static_cast<unsigned>(line.pedigree) * kPedigreeUnit |
              static_cast<unsigned>(line.obstacle) * kObstacleUnit);
   if (line.first_turn_ppb) out.zigzag(*line.first_turn_ppb);
   if (line.mine_wide) write_interval(out, *line.mine_wide, line.knee);
-  if (line.earlier_counter) write_interval(out, *line.earlier_counter, line.counter);
   out.varint(line.seats_silent);
   out.zigzag(line.correction_ppb);
   out.zigzag(line.turn_ppb);
@@ -154,9 +153,9 @@ Line read_line(Reader& in, MeshTime born) {
       in.varint((static_cast<unsigned>(Obstacle::other_time) + 1) * kObstacleUnit - 1);
   if ((flags & kFirstTurn) != 0) line.first_turn_ppb = in.zigzag(kMaxRatePpb);
   if ((flags & kMineWide) != 0) line.mine_wide = read_interval(in, line.knee);
-  if ((flags & kEarlier) != 0) line.earlier_counter = read_interval(in, line.counter);
+  line.on_truth = (flags & kOnTruth) != 0;
   line.pedigree = static_cast<Pedigree>(flags % kObstacleUnit / kPedigreeUnit);
-  if (line.pedigree > Pedigree::true_time) in.fail();
+  if (line.pedigree > Pedigree::kept) in.fail();
   line.obstacle = static_cast<Obstacle>(flags / kObstacleUnit);
   line.quorate = (flags & kQuorate) != 0;
   line.asks = (flags & kAsks) != 0;

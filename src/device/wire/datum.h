@@ -23,21 +23,22 @@ struct Charter {
   std::uint32_t era = 0;
   MeshTime born;
   GroupId parent = 0;           ///< The group that its founder followed, or 0.
-  std::uint32_t map = 0;        ///< Names the landmark map, which the heir of a live group inherits.
-  std::int64_t generation = 0;  ///< For such an heir, one more than its parent's. Otherwise 0.
+  std::uint32_t map = 0;        ///< Names the landmark map, which an heir or a successor inherits.
+  std::int64_t generation = 0;  ///< For an heir or a successor, one more than its parent's. Otherwise 0.
   std::uint8_t reach = kUnknownReach;
 
   [[nodiscard]] std::optional<std::size_t> index_of(const Member& member) const;
   friend bool operator==(const Charter&, const Charter&) = default;
 };
 
-/// Where a group's time came from. Of two groups with no quorum, the later kind wins.
+/// Where a time came from, from the worst to the best.
 enum class Pedigree : std::uint8_t {
   roster_date,  ///< Nothing was believable.
   calendar,
-  recalled,  ///< From a disk, after a blackout.
-  kept,      ///< It carries on a time line that had a lease.
-  true_time,
+  feed,
+  disk,           ///< Mesh time as it was saved, carried through a blackout by a calendar...
+  disk_and_feed,  ///< ...or by true time.
+  kept,           ///< It carries on a time line that had a lease.
 };
 
 /// Why a voter grants nothing, or a group has no lease.
@@ -84,13 +85,11 @@ struct Line {
 
   /// Without an exact lease: bounds on mesh time at `counter`, for devices that have none of their own.
   std::optional<Interval<MeshTime>> mine_wide;
-  /// In a young group: its counter when the parent's time was `kLookBack` before the birth. It gives the new
-  /// survey a rate at once.
-  std::optional<Interval<Nanos>> earlier_counter;
   Pedigree pedigree = Pedigree::roster_date;
-  bool quorate = false;  ///< A quorum of voters is in reach, or lately was of its parent.
-  bool asks = false;     ///< It wants votes that bind.
-  bool leaving = false;  ///< The member is about to stop, and wants to be replaced.
+  bool on_truth = false;  ///< The line keeps to live feeds.
+  bool quorate = false;   ///< A quorum of voters is in reach, or lately was of its parent.
+  bool asks = false;      ///< It wants votes that bind.
+  bool leaving = false;   ///< The member is about to stop, and wants to be replaced.
   Obstacle obstacle = Obstacle::too_few_voters;
   /// Before the mine has a time: how much faster than group time the oscillators around the voters run.
   std::optional<std::int64_t> first_turn_ppb;
@@ -104,8 +103,6 @@ struct Line {
   [[nodiscard]] std::int64_t natural_ppb() const { return slope_ppb - correction_ppb; }
   friend bool operator==(const Line&, const Line&) = default;
 };
-
-inline constexpr Nanos kLookBack = 25 * kSecond;
 
 /// What a device holds of a group.
 struct Datum {

@@ -1,6 +1,7 @@
 #include "device/wire/news.h"
 
 #include "device/wire/fields.h"
+#include "device/wire/line_change.h"
 
 namespace meshtime {
 namespace {
@@ -15,6 +16,7 @@ enum Flag : unsigned {
   kLead = 64,
   kCarriesOn = 128,
   kEarlierEra = 256,
+  kOpinion = 512,
 };
 constexpr std::size_t kMaxTellings = 3;
 constexpr unsigned kLinesOfUnit = 1U << kMaxMembers;
@@ -39,7 +41,8 @@ void write_position(Writer& out, const Position& position) {
              flag_if(position.regional_ppb.has_value(), kRegional) | flag_if(position.orphan, kOrphan) |
              flag_if(position.odd_era, kOddEra) | flag_if(position.former.has_value(), kFormer) |
              flag_if(position.lead_s != kUsualLeadSeconds, kLead) | flag_if(position.carries_on, kCarriesOn) |
-             flag_if(position.earlier_era.has_value(), kEarlierEra));
+             flag_if(position.earlier_era.has_value(), kEarlierEra) |
+             flag_if(position.opinion.has_value(), kOpinion));
   out.byte(position.rank);
   write_serials(out, position.followed);
   if (position.former) write_serials(out, *position.former);
@@ -53,10 +56,15 @@ void write_position(Writer& out, const Position& position) {
   if (position.regional_ppb) out.zigzag(*position.regional_ppb);
   if (const auto& earlier = position.earlier_era)
     out.natural(2 * earlier->reached_s + (earlier->runs_on ? 1 : 0));
+  if (const auto& opinion = position.opinion) {
+    out.byte(static_cast<std::uint8_t>(opinion->pedigree));
+    out.zigzag(opinion->ahead / kMillisecond);
+    out.zigzag(opinion->ppb);
+  }
 }
 
 Position read_position(Reader& in) {
-  const std::uint64_t flags = in.varint(2 * kEarlierEra - 1);
+  const std::uint64_t flags = in.varint(2 * kOpinion - 1);
   Position position{.orphan = (flags & kOrphan) != 0,
                     .history = (flags & kHistory) != 0,
                     .odd_era = (flags & kOddEra) != 0,
@@ -76,10 +84,26 @@ Position read_position(Reader& in) {
     const std::int64_t both = in.natural(2 * kMaxSeconds);
     position.earlier_era = {both / 2, both % 2 != 0};
   }
+  if ((flags & kOpinion) != 0) {
+    position.opinion = {static_cast<Pedigree>(in.varint(static_cast<unsigned>(Pedigree::kept))),
+                        in.zigzag(kMaxTime / kMillisecond) * kMillisecond, in.zigzag(kMaxRatePpb)};
+  }
   return position;
 }
 
 }  // namespace
+
+std::array<std::optional<Line>, kMaxMembers> lines_of(const Telling& telling, const Datum* held,
+                                                      MeshTime born) {
+  std::array<std::optional<Line>, kMaxMembers> lines;
+  std::optional<Line> last;
+  for (std::size_t m = 0; m < kMaxMembers; ++m) {
+    if (telling.lines[m].empty()) continue;
+    if (!telling.charter) last = held != nullptr ? held->lines[m] : std::nullopt;
+    last = lines[m] = decode_line(telling.lines[m], last, born);
+  }
+  return lines;
+}
 
 Bytes encode(const News& news) {
   Writer out;

@@ -24,9 +24,16 @@ struct EarlierEra {
       false;  ///< It is what that time would be now. Otherwise it is the last that the sender knew.
 };
 
+/// The time that a device would start a group on, if it were alone.
+struct Opinion {
+  Pedigree pedigree = Pedigree::roster_date;
+  Nanos ahead = 0;  ///< Of its counter. It is sent to the millisecond.
+  std::int64_t ppb = 0;
+};
+
 /// No bound depends on any of it.
 struct Position {
-  bool orphan = true;    ///< It follows no live group.
+  bool orphan = true;    ///< It follows no live group, or only a pair.
   bool history = false;  ///< It knows that this era has had a time.
   bool odd_era = false;
   /// It has lately seen, or heard from two, that this era's time is not far behind the last one's.
@@ -41,6 +48,7 @@ struct Position {
   std::uint32_t votes = 0;                   ///< and the seats whose votes in it it will see to the datum.
   std::int64_t lead_s = kUsualLeadSeconds;   ///< The most that it lets its clock lead mesh time.
   std::optional<std::int64_t> regional_ppb;  ///< Less its group's turns.
+  std::optional<Opinion> opinion;  ///< From an orphan, or a device that knows better than its group.
 };
 
 /// The group that some lines belong to.
@@ -57,6 +65,11 @@ struct News {
   Position position;
   std::vector<Telling> tellings;  ///< At most three.
 };
+
+/// With a charter, each line may be a change from the one before it, and otherwise from the one that is
+/// `held`.
+std::array<std::optional<Line>, kMaxMembers> lines_of(const Telling& telling, const Datum* held,
+                                                      MeshTime born);
 
 Bytes encode(const News& news);
 std::optional<News> decode_news(ByteView payload);

@@ -28,8 +28,8 @@ Line some_line() {
           .anchored_before = true,
           .unanchored_until = kBorn + 103 * kSecond,
           .mine_wide = {{kBorn, kBorn + kSecond}},
-          .earlier_counter = {{5, 900}},
-          .pedigree = Pedigree::true_time,
+          .pedigree = Pedigree::kept,
+          .on_truth = true,
           .quorate = true,
           .asks = true,
           .obstacle = Obstacle::other_time,
@@ -61,7 +61,7 @@ TEST(Line, AChangeCanAddOrDropAnyField) {
     if ((dropped & 2U) != 0) line.grant->exact_from = MeshTime::never();
     if ((dropped & 4U) != 0) line.grant.reset();
     if ((dropped & 8U) != 0) line.mine_wide.reset();
-    if ((dropped & 16U) != 0) line.earlier_counter.reset();
+    if ((dropped & 16U) != 0) line.on_truth = false;
     if ((dropped & 32U) != 0) line.first_turn_ppb.reset();
     line.anchored = (dropped & 64U) != 0;
     if (line.anchored) line.unanchored_until = line.knee;

@@ -1,0 +1,86 @@
+#include "device/groups/placement.h"
+
+#include <cstdlib>
+
+#include "device/groups/margin.h"
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kCalmFor = 120 * kSecond;     // Feeds may come back in this time, and a cut may heal.
+constexpr std::int64_t kStillPpb = 5 * kPpm;  // A datum does not move while it slews faster than this.
+constexpr int kReachSlack = 3;                // Between members of one datum.
+constexpr std::int64_t kSpreadingRounds = 80;
+constexpr std::int64_t kInvitingRounds = 16;
+
+bool worth_moving(int reach, const GroupView& view, const Situation& situation) {
+  const int datum = view.summary.reach;
+  // A move turns the sweep round. Where a round's age is costly, the mine is wide until that is done.
+  const bool costly = view.leased() && Pace(situation.rules()).claim_lag == 0;
+  // A pledge to young lines is wide, and the heir would have that as its margin.
+  const bool cut_off = view.summary.settled() && !view.summary.quorate;
+  const Nanos least_age = cut_off ? kCalmFor : view.summary.asks ? 2 * kSegment : 0;
+  // No device is less than half as far from everything as another, so such a count is not finished.
+  const bool credible = datum != kUnknownReach && 2 * (reach + kReachSlack) >= datum;
+  return credible && situation.followed_for >= least_age && situation.truth_silence > kCalmFor &&
+         reach + reach / (costly ? 3 : 32) + 1 < datum;
+}
+
+}  // namespace
+
+bool is_better_placed(const Charter& heir, const GroupView& view, const Situation& situation, bool invited) {
+  const Summary& summary = view.summary;
+  const Nanos round = Pace(situation.rules()).period;
+  const bool slewing = view.leased() && std::abs(summary.correction_ppb) > kStillPpb;
+  const bool lease_coming = !view.leased() && summary.asks && summary.obstacle == Obstacle::none;
+  // Until a quorum has answered a first group, its map holds only a part of the mine.
+  const bool spreading =
+      summary.guessed() && !summary.quorate && situation.followed_for < kSpreadingRounds * round;
+  if (slewing || lease_coming || spreading) return false;
+  if (situation.truth)
+    return summary.pedigree >= Pedigree::feed && situation.at_feed(heir) &&
+           !situation.at_feed(view.datum().charter);
+  if (!situation.reach || (summary.asks && !can_move_tight(situation.rules()))) return false;
+  // A move to the middle would mend the rate too, so that is given time.
+  return worth_moving(*situation.reach - (invited ? kReachSlack / 2 : 0), view, situation) ||
+         (!summary.asks && std::abs(summary.first_turn_ppb.value_or(0)) > kFirstTurnPpb &&
+          (invited || situation.reach_known_for > 8 * round));
+}
+
+bool flatters_its_place(const Charter& charter, const Situation& situation) {
+  return charter.reach == 0 ? !situation.at_feed(charter)
+                            : situation.reach && charter.reach + kReachSlack < *situation.reach;
+}
+
+// Where moves are costly, only a datum that chance has placed is moved once it has a lease.
+bool needs_map(const GroupView& view, const Situation& situation) {
+  const Charter& charter = view.datum().charter;
+  const bool placed = situation.truth || (view.leased() && (charter.generation > 0 || charter.reach == 0));
+  return !placed || Pace(situation.rules()).claim_lag > 0;
+}
+
+// Where no lease can be handed over tight, the invitation is withdrawn before the first is asked for.
+std::uint8_t reach_to_state(const Line& line, const Charter& charter, const Situation& situation) {
+  if (situation.at_feed(charter)) return 0;
+  const bool invites =
+      can_move_tight(situation.rules()) ||
+      (!line.asks && situation.reach_known_for < kInvitingRounds * Pace(situation.rules()).period);
+  return invites ? situation.reach.value_or(kUnknownReach) : kUnknownReach;
+}
+
+// A first time is worth a short wait, as what is wrong with it could afterwards only be slewed away.
+Obstacle reason_to_wait(const Line& line, const Situation& situation) {
+  if (line.asks || line.pedigree == Pedigree::kept || line.pedigree == Pedigree::disk_and_feed ||
+      line.on_truth)
+    return Obstacle::none;
+  if (situation.roster->has_anchors() && situation.uptime < kWaitForAnchors) return Obstacle::awaiting_anchor;
+  const Nanos round = Pace(situation.rules()).period;
+  const bool quick = can_move_tight(situation.rules());
+  const bool placed = situation.reach && std::abs(line.first_turn_ppb.value_or(0)) <= kFirstTurnPpb &&
+                      situation.reach_known_for > (quick ? 8 : kInvitingRounds + *situation.reach) * round;
+  return situation.era_has_time || placed || situation.uptime > kWaitForAnchors + (quick ? 50 : 150) * round
+             ? Obstacle::none
+             : Obstacle::placing_datum;
+}
+
+}  // namespace meshtime

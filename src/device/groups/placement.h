@@ -1,0 +1,23 @@
+// Where a datum should be, and how long a first lease waits for it. Recovery depends on none of this.
+#pragma once
+
+#include "device/groups/situation.h"
+
+namespace meshtime {
+
+/// A first rate is worth founding a group again for if it is further than this from the oscillators' mean.
+inline constexpr std::int64_t kFirstTurnPpb = 5 * kPpm;
+
+/// Whether an heir with these members would be at a feed, nearer the middle, or on a better first rate.
+/// One that is `invited` allows for a founder with a slightly different view.
+bool is_better_placed(const Charter& heir, const GroupView& view, const Situation& situation, bool invited);
+bool flatters_its_place(const Charter& charter, const Situation& situation);
+/// Whether devices that follow this group should count their hops to landmarks.
+bool needs_map(const GroupView& view, const Situation& situation);
+
+/// The reach that a member should state in this line, which invites a move to a better place.
+std::uint8_t reach_to_state(const Line& line, const Charter& charter, const Situation& situation);
+/// Why a member should not yet ask for a first lease. Every such wait ends, by its own clock.
+Obstacle reason_to_wait(const Line& line, const Situation& situation);
+
+}  // namespace meshtime
