@@ -25,7 +25,8 @@ class Core {
   /// By default the stamp is never issued.
   virtual void stamp(const StampRequest& /*request*/, Counter /*now*/) {}
 
-  virtual void set_editor(const BeaconEditor& /*editor*/) {}
+  virtual void set_taps(const Taps& /*taps*/) {}
+  virtual void inject(const Parcel& /*parcel*/, Counter /*now*/) {}
   virtual void begin_stop(Counter /*now*/) {}
   [[nodiscard]] virtual bool may_stop(Counter /*now*/) const { return true; }
   virtual void add_key(const KeyPair& /*key*/, Counter /*now*/) {}
@@ -33,7 +34,7 @@ class Core {
   virtual void flush(Counter /*now*/) {}
   virtual void offer_roster(ByteView /*updates*/, Counter /*now*/) {}
   virtual void set_cable(bool /*up*/, Counter /*now*/) {}
-  virtual void on_archived(std::uint64_t /*token*/, bool /*durable*/, Counter /*now*/) {}
+  virtual void on_archived(std::uint64_t /*token*/, const std::optional<LogHolding>& /*holding*/, Counter /*now*/) {}
   virtual void on_cable(ByteView /*bytes*/, Counter /*now*/) {}
 
   [[nodiscard]] virtual Counter next_timer() const = 0;

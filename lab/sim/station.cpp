@@ -165,7 +165,7 @@ void Station::receive() {
   const ByteView bytes = reception.broadcast->departure.frame.bytes_for(id_);
   const Counter arrived = counter(reception.arrived);
   const Counter now = reception.arrived == now_ ? arrived : counter(now_);
-  if (!liar_ || liar_->on_frame(bytes, arrived, now)) {
+  if (!liar_ || liar_->on_frame(bytes, arrived, now, transmission.channel)) {
     const MeteredCall metered = call();
     core_->on_frame(bytes, arrived, now, transmission.channel);
   } else {
@@ -180,7 +180,8 @@ void Station::report_sent() {
   radio_.reports().erase(radio_.reports().begin());
   if (!report.stamped) {
     const MeteredCall metered = call();
-    core_->on_dropped(report.token, counter(now_));
+    if (!liar_ || liar_->on_dropped(report.token, counter(now_)))
+      core_->on_dropped(report.token, counter(now_));
   } else if (!liar_ || liar_->on_sent(report.token, counter(*report.stamped), report.bytes)) {
     const MeteredCall metered = call();
     core_->on_sent(report.token, counter(*report.stamped), report.bytes);
@@ -219,9 +220,13 @@ void Station::take_cable() {
   Cable& cable = *cable_;
   if (!cable.archiving.empty() && cable.archiving.front().at == cable.next_due()) {
     const std::uint64_t token = cable.archiving.front().what.token;
-    if (cable.up) cable.archived.push_back({now_, std::move(cable.archiving.front().what)});
+    std::optional<LogHolding> holding;
+    if (ArchiveBatch& batch = cable.archiving.front().what; cable.up) {
+      holding = cable.tallies[batch.log].add(batch);
+      cable.archived.push_back({now_, std::move(batch)});
+    }
     cable.archiving.pop_front();
-    core_->on_archived(token, cable.up, counter(now_));
+    core_->on_archived(token, holding, counter(now_));
   } else {
     if (cable.up) core_->on_cable(cable.arriving.front().what, counter(now_));
     cable.arriving.pop_front();
@@ -301,6 +306,9 @@ void Station::drain(const Question* question) {
     identity_.boot = *boot;
     identity_.roster = world_.newest;
     follow_lie();
+  }
+  if (liar_) {
+    for (const Parcel& parcel : std::exchange(liar_->parcels(), {})) core_->inject(parcel, counter(now_));
   }
   if (asked.listen) radio_.listen(liar_ ? sleepless(*asked.listen) : std::move(*asked.listen), now_);
   asked.listen.reset();

@@ -39,7 +39,7 @@ bool Contact::in_touch(const Pace& pace, Counter now) const {
 }
 
 bool Contact::introduced(std::uint64_t sequence) const {
-  return holds_ != 0 && sequence - holds_ <= BeaconWriter::kRemembered;
+  return holds_ >= required_ && sequence - holds_ <= BeaconWriter::kRemembered;
 }
 
 bool Contact::introduction_due() const {
@@ -65,6 +65,10 @@ void Contact::check_keys(const Speaker& self, bool own_key_changed) {
   for (PairKey& key : keys_) {
     if (own_key_changed) key.shared.reset();
   }
+}
+
+void Contact::prepare_key(const Speaker& self) {
+  if (!keys_.empty()) shared_key(0, self);
 }
 
 const std::optional<SharedKey>& Contact::shared_key(std::size_t index, const Speaker& self) {
@@ -134,6 +138,7 @@ void Contact::accept(const Beacon& beacon, const Reference& reference, const Sen
   }
   if (need_ == Need::introduction) holds_ = 0;
 
+  if (echoed.frame_bytes == 0) return;
   const auto soonest = soonest_arrival(echoed, self);
   const auto offset = soonest ? std::optional(echo.received - *soonest) : std::nullopt;
   const Nanos guessable = kTimeUnit << (pace.format.short_time_bits - 1);
@@ -155,7 +160,7 @@ void Contact::overhear(const Frame& frame, const Pace& pace, Random& random) {
     if (random.below(rivals_ + 1) != 0) return;
   }
   hearsay_ = frame;
-  if (frame.in_turn) turn_ = frame;
+  if (frame.timed) turn_ = frame;
   heard_ = now;
   heard_since_served_ = true;
 }
@@ -163,7 +168,7 @@ void Contact::overhear(const Frame& frame, const Pace& pace, Random& random) {
 Opened Contact::receive(ByteView body, const Outline& outline, Arrival arrival, const SentLog& sent,
                         const Speaker& self, Random& random, Beacon& beacon) {
   const Counter now = arrival.counter;
-  const Frame frame{outline.low_sequence, name_of(body, self.roster->scheme()), now, outline.timing.in_turn};
+  const Frame frame{outline.low_sequence, name_of(body, self.roster->scheme()), now, arrival.frame_bytes > 0};
   // A short echo refers to the last beacon opened, so it is no new start, and may be known for a replay.
   const bool stale = ahead(frame.low_sequence) == 0 || ahead(frame.low_sequence) > kFurthestAhead;
   if (held_ && (frame.name == opened_.name ||
@@ -181,31 +186,33 @@ Opened Contact::receive(ByteView body, const Outline& outline, Arrival arrival, 
     deceived_until_ = now + kDoubtRounds * self.pace.period;
   accept(beacon, reference, echoed, self, now);
   opened_ = frame;
-  if (frame.in_turn) turn_ = frame;
+  if (frame.timed) turn_ = frame;
   hearsay_.reset();
   heard_ = now;
   heard_since_served_ = true;
   return opened;
 }
 
-bool Contact::receive_enclosed(ByteView body, const Outline& outline, const SentLog& sent,
-                               const Speaker& self, Counter now, Beacon& beacon) {
+bool Contact::receive_untimed(ByteView body, const Outline& outline, const SentLog& sent, const Speaker& self,
+                              Counter now, Beacon& beacon) {
   if (!held_ || !outline.entry || now - opened_.arrived >= kSourceWindow) return false;
   const auto newer = static_cast<std::uint8_t>(outline.low_sequence - held_->sequence);
-  if (newer == 0 || newer > kFurthestAhead) return false;
+  // An aside may be overtaken by the turn whose sequence it borrows.
+  if ((newer == 0 && !outline.timing.aside) || newer > kFurthestAhead) return false;
   const SentBeacon& echoed = sent.named(outline.entry->echoed);
   Reference reference;
   if (open(body, outline, echoed, self, now, beacon, reference) != Opened::sound ||
-      reference.boot != held_->boot || !is_news(reference, echoed))
+      reference.boot != held_->boot || (newer != 0 && !is_news(reference, echoed)))
     return false;
-  accept(beacon, reference, echoed, self, now);
+  if (!outline.timing.aside) accept(beacon, reference, echoed, self, now);
   return true;
 }
 
 // A beacon in turn is the nearest to the instants that both ends claim, so it is worth more than a later one.
 const Contact::Frame* Contact::frame_to_echo(const Pace& pace, Counter now) const {
   if (!proven(pace, now)) return hearsay_ ? &*hearsay_ : nullptr;
-  if (deceived(now)) return &opened_;
+  // The sender of an introduction waits to hear that it was opened.
+  if (deceived(now) || (!opened_.timed && !opened_.echoed)) return &opened_;
   return turn_ ? &*turn_ : hearsay_ ? &*hearsay_ : &opened_;
 }
 
@@ -220,21 +227,21 @@ std::optional<Echo> Contact::echo(std::uint64_t sequence, const Speaker& self, C
 
   const bool guesses = echo_offset_ && now >= long_echoes_until_ && is_proven;
   const auto since_opened = static_cast<std::int8_t>(ahead(frame->low_sequence));
-  return Echo{
-      .device = device_,
-      .sequence = frame->low_sequence,
-      .name = frame->name,
-      .received = frame->arrived.ns,
-      .holding = !is_proven                                          ? Holding::unknown
-                 : since_opened <= 0                                 ? Holding::echoed
-                 : since_opened <= static_cast<int>(kRecentlyOpened) ? Holding::recent
-                                                                     : Holding::unknown,
-      .need = !held_    ? Need::introduction
-              : guesses ? Need::nothing
-                        : Need::long_echo,
-      .is_short = need_ == Need::nothing && holds_ != 0 && sequence - holds_ <= kEchoReach + kRecentlyOpened,
-      .key = *key,
-      .holds = introduced(sequence) ? holds_ : 0};
+  return Echo{.device = device_,
+              .sequence = frame->low_sequence,
+              .name = frame->name,
+              .received = frame->arrived.ns,
+              .holding = !is_proven                                          ? Holding::unknown
+                         : since_opened <= 0                                 ? Holding::echoed
+                         : since_opened <= static_cast<int>(kRecentlyOpened) ? Holding::recent
+                                                                             : Holding::unknown,
+              .need = !held_    ? Need::introduction
+                      : guesses ? Need::nothing
+                                : Need::long_echo,
+              .is_short = need_ == Need::nothing && frame->timed && holds_ != 0 &&
+                          sequence - holds_ <= kEchoReach + kRecentlyOpened,
+              .key = *key,
+              .holds = introduced(sequence) ? holds_ : 0};
 }
 
 void Contact::on_spoken(bool served, bool in_turn, std::uint64_t sequence) {
@@ -242,6 +249,7 @@ void Contact::on_spoken(bool served, bool in_turn, std::uint64_t sequence) {
   if (in_turn) turn_.reset();
   served_ = served_ << 1U | (served ? 1U : 0U);
   if (!served) return;
+  opened_.echoed = true;
   if (!introduced(sequence)) ++introductions_;
   heard_since_served_ = awaits_answer_ = false;
 }

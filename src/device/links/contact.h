@@ -6,8 +6,8 @@
 
 #include "common/base/message.h"
 #include "common/base/random.h"
-#include "device/links/rhythm.h"
 #include "device/links/sent_log.h"
+#include "device/mac/pace.h"
 #include "device/wire/beacon_reader.h"
 
 namespace meshtime {
@@ -28,14 +28,16 @@ class Contact {
   /// that echo fails.
   Opened receive(ByteView body, const Outline& outline, Arrival arrival, const SentLog& sent,
                  const Speaker& self, Random& random, Beacon& beacon);
-  /// The same for a beacon that another has passed on. Only a device heard directly is opened that way, and
-  /// the frame is never echoed.
-  bool receive_enclosed(ByteView body, const Outline& outline, const SentLog& sent, const Speaker& self,
-                        Counter now, Beacon& beacon);
+  /// The same for an aside, or a beacon that another has passed on. Only a device heard directly is opened
+  /// that way, and the frame is never echoed.
+  bool receive_untimed(ByteView body, const Outline& outline, const SentLog& sent, const Speaker& self,
+                       Counter now, Beacon& beacon);
   /// The echo for the next beacon, if there is a frame to echo. `sequence` is that beacon's.
   std::optional<Echo> echo(std::uint64_t sequence, const Speaker& self, Counter now);
   /// Call for each beacon sent.
   void on_spoken(bool served, bool in_turn, std::uint64_t sequence);
+  /// Agrees the key now, so that no beacon has to wait for that.
+  void prepare_key(const Speaker& self);
   /// After a change of the roster, or of this device's key.
   void check_keys(const Speaker& self, bool own_key_changed);
 
@@ -48,6 +50,8 @@ class Contact {
   [[nodiscard]] bool in_touch(const Pace& pace, Counter now) const;
   /// Whether it can read a beacon that leaves things out.
   [[nodiscard]] bool introduced(std::uint64_t sequence) const;
+  /// From now on it counts as introduced only once it has opened this beacon or a later one.
+  void require(std::uint64_t sequence) { required_ = sequence; }
   /// Whether to spend bytes on introducing this device to it now. The gaps grow while it does not answer.
   [[nodiscard]] bool introduction_due() const;
   /// Whether it will go on introducing itself until it is answered.
@@ -62,14 +66,13 @@ class Contact {
   /// Whether somebody has lately forged beacons in its name.
   [[nodiscard]] bool deceived(Counter now) const { return now < deceived_until_; }
 
-  Rhythm rhythm;
-
  private:
   struct Frame {
     std::uint8_t low_sequence = 0;
     std::uint64_t name = 0;
     Counter arrived;
-    bool in_turn = true;
+    bool timed = true;  ///< Otherwise it came as a message, and nobody can guess when.
+    bool echoed = false;
   };
   struct PairKey {
     PublicKey theirs{};
@@ -101,6 +104,7 @@ class Contact {
 
   std::uint64_t echoed_ = 0;  ///< The latest of this device's beacons that it echoed,
   std::uint64_t holds_ = 0;   ///< and that it opened.
+  std::uint64_t required_ = 1;
   Need need_ = Need::introduction;
   std::optional<Nanos> echo_offset_;  ///< Its last echo's time, less the soonest that it could have been.
   Counter long_echoes_until_{-kMaxCounter};

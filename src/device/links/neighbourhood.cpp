@@ -99,12 +99,25 @@ Neighbour* Neighbourhood::receive(Beacon& beacon, const std::bitset<256>& tags, 
   return neighbour;
 }
 
-Neighbour* Neighbourhood::receive_enclosed(Beacon& beacon, const std::bitset<256>& tags, ByteView body,
-                                           Counter now) {
+Neighbour* Neighbourhood::receive_untimed(Beacon& beacon, const std::bitset<256>& tags, ByteView body,
+                                          Counter now) {
   Neighbour* neighbour = find(beacon.claim.device);
   if (neighbour == nullptr || neighbour->claim().boot != beacon.claim.boot ||
-      beacon.sequence <= neighbour->beacon.sequence || now - neighbour->heard.counter >= kSourceWindow)
+      beacon.sequence < neighbour->beacon.sequence || now - neighbour->heard.counter >= kSourceWindow)
     return nullptr;
+  if (beacon.timing.aside && groups_of(beacon.claim) == groups_of(neighbour->claim())) {
+    neighbour->beacon.payload = std::move(beacon.payload);
+    return neighbour;
+  }
+  if (beacon.sequence == neighbour->beacon.sequence) return nullptr;
+  if (beacon.timing.aside) {
+    // Its echo and timestamps will come again in the next turn.
+    beacon.sequence = neighbour->beacon.sequence;
+    std::swap(neighbour->beacon, beacon);
+    neighbour->body.assign(body.begin(), body.end());
+    neighbour->renewed = now;
+    return neighbour;
+  }
   replace_beacon(*neighbour, beacon, tags, body, now);
   exchange(*neighbour, now);
   return neighbour;
@@ -129,7 +142,9 @@ void Neighbourhood::exchange(Neighbour& neighbour, Counter now) const {
   if (echoed.at) {
     excess += neighbour.link.add_outbound(
         {echoed.at->ns, echo.received, echoed.frame_bytes, headroom_at(*echoed.at)});
-    neighbour.delayed_run = neighbour.link.outbound_slack() > pace_.slot / 8 ? neighbour.delayed_run + 1 : 0;
+    if (echoed.frame_bytes > 0)
+      neighbour.delayed_run =
+          neighbour.link.outbound_slack() > pace_.slot / 8 ? neighbour.delayed_run + 1 : 0;
   }
   if (excess == 0) return;
   neighbour.estimator.clear();

@@ -8,13 +8,14 @@
 #include <vector>
 
 #include "common/base/disk.h"
-#include "device/lineage/requests.h"
-#include "device/node/outgoing_frame.h"
+#include "device/log/requests.h"
+#include "device/mac/air.h"
+#include "device/mac/radio.h"
 #include "device/record/receipt.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/timekeeper.h"
-#include "device/uplink/cable.h"
-#include "device/uplink/health.h"
+#include "device/log/cable.h"
+#include "device/net/health.h"
 
 namespace meshtime {
 
@@ -38,6 +39,16 @@ struct Beacon;
 struct Datum;
 /// Gets each beacon before it is sealed, with the group that the device follows, if any.
 using BeaconEditor = std::function<void(Beacon&, const Datum*)>;
+
+/// For tests of lying devices. Any of these may be null.
+struct Taps {
+  /// A beacon cannot be changed once sealed, as its echoes name its bytes.
+  BeaconEditor beacon;
+  /// Gets each other message that the device sends, and may change it. False loses it.
+  std::function<bool(Parcel&)> outgoing;
+  /// Gets each whole message that arrives, beacons too, before the device does. False loses it.
+  std::function<bool(DeviceId from, MessageKind, ByteView)> incoming;
+};
 
 /// Not thread-safe. `now` is the counter at the call. Frames are untrusted.
 class Device {
@@ -76,8 +87,9 @@ class Device {
   CensusReport census(ByteView call, Counter now);
   /// A private key that a rotation has named, or will. The device moves to it by itself.
   void add_key(const KeyPair& key, Counter now);
-  /// For tests of lying devices. A beacon cannot be changed once sealed, as its echoes name its bytes.
-  void set_editor(BeaconEditor editor);
+  void set_taps(Taps taps);
+  /// For tests of lying devices: sends a message as if it were the device's own, past the taps.
+  void inject(Parcel parcel, Counter now);
   /// The newest roster heard of.
   [[nodiscard]] const RosterPtr& roster() const;
 
@@ -87,7 +99,10 @@ class Device {
   void set_cable(bool up, Counter now);
   /// With the key of a collector in the roster, this gateway's word is enough for records to be erased.
   void set_collector(DeviceId collector, const KeyPair& key, Counter now);
-  void on_archived(std::uint64_t token, bool durable, Counter now);
+  /// `holding` is what the archive has of the batch's log, once the batch is durable. It is absent on failure.
+  void on_archived(std::uint64_t token, const std::optional<LogHolding>& holding, Counter now);
+  /// The archive may have lost something. Every device then asks what it has.
+  void on_archive_changed(Counter now);
   /// The bytes are untrusted. Returns the gateway that they are from, if they are sound.
   std::optional<DeviceId> on_cable(ByteView bytes, Counter now);
   [[nodiscard]] std::optional<MineReport> mine_report(Counter now) const;
@@ -113,7 +128,7 @@ class Device {
 
   DeviceOutput output_;
   std::unique_ptr<Impl> impl_;
-  BeaconEditor editor_;
+  Taps taps_;
 };
 
 }  // namespace meshtime

@@ -7,7 +7,7 @@
 
 #include "device/bounds/link.h"
 #include "device/bounds/windows.h"
-#include "device/links/pace.h"
+#include "device/mac/pace.h"
 
 namespace meshtime {
 

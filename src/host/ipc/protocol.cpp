@@ -123,7 +123,7 @@ struct Fields<Mine> {
 };
 template <>
 struct Fields<UplinkReport> {
-  static void list(auto& io, auto& v) { io(v.gateway, v.hops, v.backlog); }
+  static void list(auto& io, auto& v) { io(v.gateway, v.hops, v.backlog, v.archived, v.unrefillable); }
 };
 template <>
 struct Fields<LogReport> {

@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "device/uplink/health.h"
+#include "device/net/health.h"
 
 namespace meshtime::monitor {
 

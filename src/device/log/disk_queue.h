@@ -1,0 +1,79 @@
+// The device's reads and writes, in order, with writes that wait together sharing one sync.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <string>
+#include <vector>
+
+#include "common/base/disk.h"
+#include "common/base/deadline.h"
+
+namespace meshtime {
+
+class DiskQueue {
+ public:
+  using Done = std::function<void(DiskResult& result)>;
+
+  /// How long rows that nobody waits for may stay in memory, in the hope of sharing a sync.
+  static constexpr Nanos kIdleFlush = 150 * kSecond;
+  static constexpr Nanos kRetryAfter = kSecond;
+
+  /// What becomes of the rows of a write that fails. `done` hears of the failure either way.
+  enum class OnFailure : std::uint8_t {
+    drop,
+    keep,  ///< They go with every later write, so no later write succeeds without them.
+  };
+
+  void write(std::vector<Row> rows, OnFailure on_failure, Done done);
+  /// Replaces a waiting row of the same key. Lost if the power or the write fails.
+  void write_lazily(Row row, Uptime now);
+  void flush() {
+    if (!lazy_.empty()) open_write();
+  }
+  void erase(std::vector<Bytes> keys, Done done);
+  /// Sees every earlier write that succeeds, and the rows that wait to be written lazily.
+  void read(std::vector<KeyRange> ranges, Done done);
+
+  /// Whether a write is about to start, which more rows can join at no cost.
+  [[nodiscard]] bool has_open_write() const {
+    return !waiting_.empty() && waiting_.back().kind == Kind::write;
+  }
+
+  /// Appends the requests that may start now.
+  void pump(Uptime now, std::vector<DiskRequest>& out);
+  void on_result(DiskResult& result, Uptime now);
+  [[nodiscard]] Deadline next_timer() const;
+
+  /// Why writes are failing; empty once it is worth trying again.
+  [[nodiscard]] std::string_view failure(Uptime now) const;
+  /// Why rows that must be kept are not yet on the disk; empty if none are waiting. Any write tries them
+  /// again.
+  [[nodiscard]] std::string_view blockage() const { return kept_.empty() ? std::string_view() : error_; }
+  /// One of the rows that are held up, which no read can see. Null if none has this key.
+  [[nodiscard]] const Row* blocked_row(const Bytes& key) const;
+
+ private:
+  enum class Kind : std::uint8_t { read, write, erase };
+  struct Job {
+    Kind kind = Kind::read;
+    DiskRequest request;
+    std::vector<Row> kept;
+    std::vector<Done> done;
+  };
+
+  Job& open_write();
+  [[nodiscard]] std::vector<Row> lazy_rows(const KeyRange& range) const;
+
+  std::list<Job> waiting_;
+  std::list<Job> running_;
+  std::vector<Row> lazy_;
+  std::vector<Row> kept_;
+  std::uint64_t last_token_ = 0;
+  bool writing_ = false;
+  Deadline flush_at_;
+  Uptime failing_until_;
+  std::string error_;
+};
+
+}  // namespace meshtime

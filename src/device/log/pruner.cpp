@@ -1,0 +1,214 @@
+#include "device/log/pruner.h"
+
+#include <algorithm>
+#include <set>
+
+#include "device/log/retry_keys.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::size_t kMaxBlockRows = kBlockEntries * (kMaxParts + 2);
+constexpr std::size_t kSweepRows = 1024;
+constexpr Nanos kLookEvery = 250 * kMillisecond;
+constexpr Nanos kShortestRest = 2 * kSecond;
+
+/// What can go of one block, given its entries with their receipts, and its blobs.
+struct Erasable {
+  std::vector<Bytes> keys;
+  std::uint64_t bytes = 0;
+  RangeSet places;
+
+  void add(Row& row) {
+    bytes += stored_size(row.key.size(), row.value.size());
+    keys.push_back(std::move(row.key));
+  }
+};
+
+Erasable erasable(const RangeSet& archived, std::vector<Row>& entries, std::vector<Row>& blobs) {
+  // The archive may have only one of two entries for the same place.
+  std::set<Seq> forked;
+  for (const Row& row : entries) {
+    if (const auto place = parse_place(row.key); place && place->kind == RowPlace::Kind::fork)
+      forked.insert(place->seq);
+  }
+  Erasable found;
+  std::set<Tag> used;
+  for (Row& row : entries) {
+    const auto place = parse_place(row.key);
+    if (place && archived.contains(place->seq) && !forked.contains(place->seq)) {
+      found.places.add({place->seq, place->seq + 1});
+      found.add(row);
+    } else if (const auto head = peek_packed(row.value);
+               head && place && place->kind != RowPlace::Kind::receipt) {
+      used.insert(head->tags.begin(), head->tags.end());
+    }
+  }
+  for (Row& row : blobs) {
+    if (!used.contains(Reader(ByteView(row.key).last(sizeof(Tag))).array<sizeof(Tag)>())) found.add(row);
+  }
+  return found;
+}
+
+}  // namespace
+
+void Pruner::add(Job job) {
+  queue_.push_back(std::move(job));
+  if (queue_.size() == 1) find_block();
+}
+
+bool Pruner::free(const Acknowledgement& acknowledgement, std::function<void()> done) {
+  if (queue_.size() >= kMaxQueued) return false;
+  store_.note_collected(acknowledgement);
+  add({acknowledgement.log, {acknowledgement.first, acknowledgement.end}, std::move(done)});
+  return true;
+}
+
+bool Pruner::is_freeing(const LogId& log, Seq seq) const {
+  return std::any_of(queue_.begin(), queue_.end(),
+                     [&](const Job& job) { return job.log == log && job.places.contains(seq); });
+}
+
+bool Pruner::needs_room(const LogId& log) const {
+  return !context_.disk.failure(context_.now).empty() || store_.is_nearly_full(log);
+}
+
+void Pruner::free_if_needed() {
+  if (!queue_.empty() || surveying_ || context_.now < look_at_ || !uploader_.has_heard_a_gateway()) return;
+  look_at_ = context_.now + kLookEvery;
+  std::erase_if(turns_, [&](const auto& turn) { return !store_.logs().contains(turn.first); });
+  const LogIndex::value_type* oldest = nullptr;
+  for (const auto& log : store_.logs()) {
+    const auto turn = turns_.find(log.first);
+    if (log.second.stored.empty() || (turn != turns_.end() && context_.now < turn->second.not_before)) continue;
+    if ((oldest == nullptr || log.second.order < oldest->second.order) && needs_room(log.first)) oldest = &log;
+  }
+  if (oldest == nullptr) return;
+  const LogId log = oldest->first;
+  const RangeSet& stored = oldest->second.stored;
+  const Seq from = turns_[log].from < stored.end() ? turns_[log].from : 0;
+  const Seq first = stored.run_from(from).first;
+  const RangeSet::Range span{first, (first / kBlockEntries + 1) * kBlockEntries};
+  surveying_ = archives_.survey(log, span, [this, log, asked = stored & RangeSet(span.first, span.end)](const Archives::Result& result) {
+    on_survey(log, asked, result);
+  });
+}
+
+void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result) {
+  surveying_ = false;
+  const LogState& state = store_.state(log);
+  const RangeSet safe = safely_archived(result.fresh);
+  const RangeSet going = (safe & asked) - state.awaited;
+  if (!going.empty()) add({log, going});
+  // Next comes whatever else the archives have. Failing that it rests, and starts again from the oldest.
+  Turn& turn = turns_[log];
+  const RangeSet::Range next = (safe & state.stored).run_from(asked.end());
+  turn.from = next.first < next.end ? next.first : 0;
+  turn.failures = going.count() == asked.count() || (turn.from > 0 && !going.empty()) ? 0 : turn.failures + (turn.from == 0 ? 1 : 0);
+  if (turn.from == 0) turn.not_before = context_.now + (kShortestRest << std::min(turn.failures, 7));
+  const RangeSet blocked = asked - safe;
+  if (!result.answered || blocked.empty()) return;
+  // A gateway that cannot be asked does not count, so another must have these.
+  for (const Copy& copy : std::vector(state.copies)) {
+    if (copy.kind >= Copy::Kind::archive && std::ranges::count(result.fresh, copy.device, &Copy::device) == 0)
+      store_.note_copy(log, {copy.device, copy.kind, copy.held - blocked});
+  }
+  // Its issuer has gone on past them, so it is left to this holder.
+  if (log.device != context_.self() && blocked.first() < held_once(result.fresh, Copy::Kind::archive).end()) uploader_.adopt(log);
+}
+
+void Pruner::find_block() {
+  Job& job = queue_.front();
+  const Seq first = job.places.run_from(job.from).first;
+  context_.disk.read({place_range(job.log, first, std::max(first, job.places.end()), 1)}, [this, &job](DiskResult& result) {
+    const bool found = !result.rows.empty() && !result.rows[0].empty();
+    if (const auto place = found ? parse_place(result.rows[0][0].key) : std::nullopt)
+      return read_block(place->seq / kBlockEntries * kBlockEntries);
+    const bool own_stamps = job.log.device == context_.self() && job.log.stream == Stream::stamps;
+    if (own_stamps && !job.freed.empty()) return sweep_retries(table_key(Table::retries));
+    end();
+  });
+}
+
+void Pruner::read_block(Seq first) {
+  const LogId& log = queue_.front().log;
+  context_.disk.read({place_range(log, first, first + kBlockEntries, kMaxBlockRows),
+                      keys_under(block_key(log, first), kMaxBlockRows)},
+                     [this, first, order = store_.state(log).order](DiskResult& block) {
+                       erase_block(first, order, block);
+                     });
+}
+
+void Pruner::erase_block(Seq first, std::uint64_t order, DiskResult& block) {
+  Job& job = queue_.front();
+  job.from = first + kBlockEntries;
+  if (block.rows.size() != 2) {
+    error_ = block.error;
+    return find_block();
+  }
+  // An entry that was not among those read may need the blobs: one put since, or one that a full disk has yet
+  // to take. Its own erasure will take them.
+  const LogState& state = store_.state(job.log);
+  const bool grew = state.order != order || (!context_.disk.blockage().empty() && state.end <= job.from);
+  const bool all_archived = job.places.gap_from(first).first >= job.from;
+  if (block.rows[0].size() == kMaxBlockRows) block.rows[0].clear();
+  if ((grew && !all_archived) || block.rows[0].empty()) block.rows[1].clear();
+  store_.forget_blobs(job.log);
+  Erasable going = erasable(job.places, block.rows[0], block.rows[1]);
+  context_.disk.erase(
+      std::move(going.keys), [this, &job, bytes = going.bytes, places = going.places](DiskResult& result) {
+        error_ = result.error;
+        if (error_.empty()) {
+          job.freed = job.freed | places;
+          store_.note_erased(job.log, places, bytes);
+        }
+        find_block();
+      });
+}
+
+void Pruner::sweep_retries(Bytes from) {
+  KeyRange page = keys_under(table_key(Table::retries), kSweepRows);
+  page.from = std::move(from);
+  context_.disk.read({page}, [this](DiskResult& result) {
+    if (result.rows.empty() || result.rows[0].empty()) return end();
+    const Job& job = queue_.front();
+    std::vector<Bytes> keys;
+    std::uint64_t bytes = 0;
+    for (const Row& row : result.rows[0]) {
+      const auto id = decode_retry(row.value);
+      if (!id || id->log != job.log || !job.freed.contains(id->seq)) continue;
+      keys.push_back(row.key);
+      bytes += stored_size(row.key.size(), row.value.size());
+    }
+    if (!keys.empty()) {
+      store_.note_erased(job.log, {}, bytes, keys.size());
+      context_.disk.erase(std::move(keys), [](DiskResult&) {});
+    }
+    sweep_retries(key_after(result.rows[0].back().key));
+  });
+}
+
+/// Drops a log from the index if nothing of it is left, and goes on to the next job. The device's own logs of
+/// stamps stay, or they would be fetched back.
+void Pruner::end() {
+  const LogId log = queue_.front().log;
+  const bool stays =
+      log.device == context_.self() && (log.stream == Stream::stamps || log.boot == context_.boot());
+  context_.disk.read(
+      {keys_under(log_key(Table::entries, log), 1), keys_under(log_key(Table::blobs, log), kMaxBlockRows)},
+      [this, log, stays, order = store_.state(log).order](DiskResult& result) {
+        if (!stays && result.rows.size() == 2 && result.rows[0].empty() && store_.logs().contains(log) && store_.state(log).order == order) {
+          std::vector<Bytes> keys = store_.forget(log);
+          for (Row& blob : result.rows[1]) keys.push_back(std::move(blob.key));
+          context_.disk.erase(std::move(keys), [](DiskResult&) {});
+        }
+        // Until the index says so too, a power cut would make the erased entries seem lost.
+        context_.disk.flush();
+        const std::function<void()> done = std::move(queue_.front().done);
+        queue_.pop_front();
+        if (!queue_.empty()) find_block();
+        if (done) done();
+      });
+}
+
+}  // namespace meshtime

@@ -1,0 +1,97 @@
+// Turns requests into signed entries, and answers each once its entry is synced and copied.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+
+#include "device/log/evidence_chooser.h"
+#include "device/log/holder_watch.h"
+#include "device/log/log_writer.h"
+#include "device/log/near_copies.h"
+
+namespace meshtime {
+
+class StampIssuer {
+ public:
+  static constexpr std::size_t kMaxWaiting = 16'384;  ///< Requests not yet answered.
+
+  struct Events {
+    /// False while the disk may yet get back the first stamp of a retry key.
+    std::function<bool()> keys_known;
+    std::function<void(const Checkpoint&)> on_checkpoint;
+  };
+
+  StampIssuer(Context& context, LogStore& store, NearCopies& near, const HolderWatch& watch, const Holder& holder, Events events)
+      : context_(context),
+        store_(store),
+        near_(near), watch_(watch), holder_(holder),
+        events_(std::move(events)),
+        writer_(context, Stream::stamps) {}
+
+  void stamp(const StampRequest& request);
+  void get(std::uint64_t ticket, const std::string& id);
+  /// Of this start's log, as it stands.
+  Checkpoint sign_checkpoint();
+
+  void run();
+  [[nodiscard]] Deadline next_timer() const { return std::min({seal_at(), checkpoint_at_, unpark_at_}); }
+  [[nodiscard]] Seq entries() const { return writer_.size(); }
+  [[nodiscard]] std::uint64_t issued_short() const { return issued_short_; }
+  [[nodiscard]] std::uint64_t in_doubt() const { return in_doubt_; }
+
+ private:
+  /// A request, with the answer and evidence as they were when it came.
+  struct Pending {
+    StampRequest request;
+    AnswerWithEvidence backed;
+    Uptime came;
+  };
+  struct Batch {
+    OpenedEntry sealed;
+    std::vector<StampRequest> requests;
+  };
+
+  void take_up(Pending pending);
+  void look_up(Pending pending);
+  void reissue(const StampRequest& request, const StampId& id);
+  void admit(Pending pending);
+  void answer(const StampRequest& request, StampResult result);
+  void fail(const StampRequest& request, std::string error) { answer(request, {.error = std::move(error)}); }
+
+  /// Answers with a stamp whose copies have just been sought.
+  void answer(const StampRequest& request, const OpenedEntry& open, std::size_t index, const Copied& copied);
+  void leave_in_doubt(const StampRequest& request, const StampId& id, const std::string& cause);
+  /// Takes up again the requests whose keys could not be told to be new.
+  void unpark();
+
+  [[nodiscard]] bool is_overloaded() const;
+  [[nodiscard]] Deadline seal_at() const;
+  void seal();
+  void issue(const std::shared_ptr<Batch>& batch);
+
+  Context& context_;
+  LogStore& store_;
+  NearCopies& near_;
+  const HolderWatch& watch_;
+  const Holder& holder_;
+  Events events_;
+  LogWriter writer_;
+  EvidenceChooser chooser_{context_};
+  MerkleTree tree_;
+  std::size_t waiting_ = 0;
+  std::list<Pending> unsealed_;
+  /// For each retry key in progress, the later requests with the same key.
+  std::map<RetryKey, std::list<Pending>> keys_in_progress_;
+  std::size_t unsynced_ = 0;  ///< Entries.
+  std::list<Uptime> uncopied_;  ///< When each was sealed.
+  std::uint64_t issued_short_ = 0;
+  std::uint64_t in_doubt_ = 0;
+  std::list<Pending> parked_;
+  Deadline unpark_at_;
+  Uptime paid_at_;  ///< Entries are rationed on a battery. From then on, the whole ration is there.
+  double gather_share_ = 1;
+  Deadline checkpoint_at_;
+};
+
+}  // namespace meshtime

@@ -1,0 +1,310 @@
+// A few logs, on a lossy radio and with a stand-in for the timekeeper.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "common/base/error.h"
+#include "device/log/log.h"
+#include "device/mac/test_air.h"
+#include "device/record/layout.h"
+#include "device/record/test_disk.h"
+#include "device/roster/test_mine.h"
+
+namespace meshtime {
+
+class LogMesh {
+ public:
+  /// A checkpoint follows the last stamp by 60 s, and waits up to 150 s to share a write.
+  static constexpr Nanos kUntilAllIsWritten = 215 * kSecond;
+
+  static constexpr Nanos kSync = 2 * kMillisecond;
+
+  /// Evidence has the real sizes: a fix of 800 bytes every 0.55 s, and a certificate of 1,550 every 30 s.
+  struct Node final : TimeSource {
+    Node(LogMesh& owner, DeviceId number) : mesh(owner), device(number) {}
+
+    [[nodiscard]] Answer answer(Counter at) const override {
+      const MeshTime time{1'800'000'000 * kSecond + started + at.ns};
+      const Interval<MeshTime> around{time - 90'000 - at.ns % 500, time + 80'000};
+      return {Status::synchronized, Reason::none, at, boot, 0, time, around, false, 77, around};
+    }
+    [[nodiscard]] std::optional<Answer> answer_for(Member neighbour, Counter theirs) const override {
+      return answer(theirs + (mesh.nodes[neighbour.device].started - started));
+    }
+    [[nodiscard]] Evidence evidence(Counter at) const override {
+      const Nanos now = started + at.ns;
+      return {part(fix, now / (550 * kMillisecond) * 100 + device, 1, 800),
+              part(certificate, now / (30 * kSecond) + (odd_certificate ? 1000 : 0), 0, 1550)};
+    }
+    /// Earlier evidence gives an answer that is wider by `ageing`.
+    [[nodiscard]] std::optional<Answer> rederive(const Answer& fresh,
+                                                 const Evidence& /*parts*/) const override {
+      Answer aged = fresh;
+      if (aged.interval) aged.interval->latest.ns += ageing;
+      return aged;
+    }
+    [[nodiscard]] bool is_common(ByteView bytes) const override { return bytes[0] == 0; }
+    [[nodiscard]] Counter counter() const override { return {mesh.now - started}; }
+    [[nodiscard]] Uptime now() const { return {mesh.now - started}; }
+
+    static SharedBytes part(SharedBytes& last, Nanos seed, std::uint8_t kind, std::size_t size) {
+      Writer out;
+      out.byte(kind);
+      out.word(static_cast<std::uint64_t>(seed));
+      Bytes bytes = out.take();
+      bytes.resize(size);
+      if (!last || *last != bytes) last = std::make_shared<const Bytes>(std::move(bytes));
+      return last;
+    }
+
+    LogMesh& mesh;
+    DeviceId device;
+    BootId boot = 0;
+    Nanos started = 0;
+    TestAir air;
+    std::unique_ptr<Log> log;
+    TestDisk disk;
+    std::deque<std::pair<Nanos, DiskRequest>> requests;
+    CopyLimits limits;
+    Nanos ageing = kMicrosecond;
+    bool full = false;
+    bool cut_off = false;
+    bool jammed = false;  ///< Its beacons are heard, but nothing else that it sends.
+    bool flagged = false;
+    bool keeps_no_copies = false;
+    bool odd_certificate = false;
+    Nanos busy_until = 0;
+    std::size_t syncs = 0;
+    std::size_t messages = 0;
+    std::size_t sent_bytes = 0;
+    Health says{.status = Status::synchronized, .reason = Reason::none};
+    /// May change a message for this device. If false, the device takes it and drops it.
+    std::function<bool(Bytes&)> on_packet;
+    // Of a gateway:
+    TestDisk archive;
+    std::map<LogId, ArchiveTally> tallies;
+    std::size_t entries_taken = 0;  ///< Repeats included.
+    bool cabled = true;             ///< To the other gateways.
+    bool discards = false;          ///< Says that it has batches, and keeps none.
+    mutable SharedBytes fix, certificate;
+  };
+
+  /// The device after the last is the roster's collector. They stand in a row, and hear `reach` each way.
+  explicit LogMesh(DeviceId devices, std::uint64_t seed = 1, const std::set<DeviceId>& gateways = {},
+                   DeviceId reach = kMaxDevices)
+      : range(reach), random(seed) {
+    std::vector<RosterEntry> entries;
+    for (DeviceId device = 0; device <= devices; ++device) entries.push_back({test_key(device).public_key});
+    entries.back().collector = true;
+    for (const DeviceId gateway : gateways) entries[gateway].gateway = true;
+    roster = open_roster(build_roster(test_key(~0U), {}, entries));
+    for (DeviceId device = 0; device < devices; ++device) nodes.emplace_back(*this, device);
+    for (DeviceId device = 0; device < devices; ++device) start(device);
+    run(5 * kSecond);
+  }
+
+  /// Cuts the power, and with it every unfinished write.
+  void stop(DeviceId device) {
+    nodes[device].log.reset();
+    nodes[device].requests.clear();
+  }
+
+  void start(DeviceId device) {
+    stop(device);
+    Node& node = nodes[device];
+    node.boot = random.next();
+    node.started = now;
+    node.air.waiting.clear();
+    node.air.heard.clear();
+    node.air.takes_bulk = true;
+    const Log::Owner owner{node, node.air, [&node] { return node.says; }, [] { return std::vector<NeighbourReport>(); }, [] { return CalendarTime{}; }};
+    node.log = std::make_unique<Log>(Identity{device, node.boot, test_key(device), roster}, owner, Uptime{}, node.limits);
+    node.log->set_cable(true, Uptime{});
+  }
+
+  /// Returns the ticket. The event's digest depends on the ticket, or else on the retry key.
+  std::uint64_t stamp(DeviceId device, std::optional<RetryKey> key = {}) {
+    Node& node = nodes[device];
+    const Digest digest = key ? sha256(*key) : sha256(bytes_of(std::to_string(last_ticket)));
+    node.log->stamp({++last_ticket, digest, node.counter(), key}, node.now());
+    return last_ticket;
+  }
+
+  StampResult await(std::uint64_t ticket) {
+    for (const Nanos end = now + 30 * kSecond; !results.contains(ticket) && now < end;) run(kMillisecond);
+    return results.contains(ticket) ? results[ticket] : StampResult{.error = "no answer"};
+  }
+
+  StampResult get(DeviceId device, const std::string& id) {
+    nodes[device].log->get(++last_ticket, id, nodes[device].now());
+    return await(last_ticket);
+  }
+
+  /// Ten a second, each awaited.
+  std::vector<StampResult> stamp_many(DeviceId device, int count, bool keyed = false) {
+    std::vector<StampResult> issued;
+    for (int i = 0; i < count; ++i) {
+      const RetryKey key{static_cast<std::uint8_t>(i), static_cast<std::uint8_t>(i / 256)};
+      issued.push_back(await(stamp(device, keyed ? std::optional(key) : std::nullopt)));
+      run(100 * kMillisecond);
+    }
+    return issued;
+  }
+
+  [[nodiscard]] LogReport report(DeviceId device) const {
+    return nodes[device].log->report(nodes[device].now());
+  }
+
+  static Acknowledgement acknowledgement(const LogId& log, Seq end, DeviceId signer) {
+    Acknowledgement archived{log, 0, end, signer};
+    archived.signature = ed25519().sign(test_key(signer), signed_bytes(archived));
+    return archived;
+  }
+
+  /// The devices whose disks hold exactly this record.
+  [[nodiscard]] std::vector<DeviceId> holders_of(const StampResult& result) const {
+    std::vector<DeviceId> holders;
+    for (const Node& node : nodes) {
+      if (find_record(node.disk.view(), result.id) == result.record) holders.push_back(node.device);
+    }
+    return holders;
+  }
+  [[nodiscard]] int disks_with(const StampResult& result) const {
+    return static_cast<int>(holders_of(result).size());
+  }
+
+  /// How many of these records the gateway's archive has, byte for byte.
+  [[nodiscard]] std::size_t archived(DeviceId gateway, const std::vector<StampResult>& issued) const {
+    return static_cast<std::size_t>(std::ranges::count_if(issued, [&](const StampResult& one) {
+      return find_record(nodes[gateway].archive.view(), one.id) == one.record;
+    }));
+  }
+
+  void run(Nanos span) {
+    for (const Nanos end = now + span; now < end;) {
+      if (now >= beacons_at_) hear_beacons();
+      stirred_ = false;
+      Nanos next = std::min(end, beacons_at_);
+      for (Node& node : nodes) next = std::min(next, node.log ? serve(node) : end);
+      if (!stirred_) now = std::max(now, next);
+    }
+  }
+
+  [[nodiscard]] bool linked(const Node& a, const Node& b) const {
+    return &a != &b && std::max(a.device, b.device) - std::min(a.device, b.device) <= range && a.log &&
+           b.log && !a.cut_off && !b.cut_off;
+  }
+
+  DeviceId range;
+  Random random;
+  RosterPtr roster;
+  std::deque<Node> nodes;
+  Nanos now = 0;
+  double loss = 0;
+  std::uint64_t last_ticket = 0;
+  std::map<std::uint64_t, StampResult> results;
+  std::vector<std::pair<DeviceId, Parcel>> sent;  ///< Every message so far, with its sender.
+  std::vector<CableMessage> cable_log;
+
+ private:
+  void hear_beacons() {
+    beacons_at_ = now + kSecond / 2;
+    for (Node& node : nodes) {
+      std::vector<RadioPeer>& heard = node.air.heard;
+      for (const Node& other : nodes) {
+        if (!linked(node, other)) continue;
+        auto peer = std::ranges::lower_bound(heard, other.device, {}, &RadioPeer::device);
+        if (peer == heard.end() || peer->device != other.device) peer = heard.insert(peer, {other.device});
+        *peer = {other.device, node.now(), false, other.flagged};
+      }
+      std::erase_if(heard, [&](const RadioPeer& peer) { return node.now() - peer.heard > 8 * kSecond; });
+      if (node.log) node.log->on_timer(node.now());
+    }
+  }
+
+  /// Returns when the node next needs serving.
+  Nanos serve(Node& node) {
+    for (; !node.requests.empty() && node.requests.front().first <= now; node.requests.pop_front())
+      node.log->on_disk(apply(node, node.requests.front().second), node.now());
+    if (node.log->next_timer().due(node.now())) node.log->on_timer(node.now());
+    const Nanos air = transmit(node);
+    LogOutput output = std::exchange(node.log->output(), {});
+    for (StampResult& result : output.stamps) results[result.ticket] = std::move(result);
+    for (DiskRequest& request : output.disk) {
+      const Nanos free_at = node.requests.empty() ? now : node.requests.back().first;
+      node.requests.emplace_back(free_at + (request.puts.empty() ? kSync / 20 : kSync), std::move(request));
+    }
+    for (const ArchiveBatch& batch : output.archive) archive(node, batch);
+    for (const CableMessage& message : output.cable) {
+      Node& to = nodes[message.to];
+      if (!node.cabled || !to.cabled || !to.log) continue;
+      to.log->on_cable(cable_log.emplace_back(message).bytes, to.now());
+      stirred_ = true;
+    }
+    const Nanos timer = node.log->next_timer().when().value_or(node.now() + kSecond).ns + node.started;
+    return std::min({timer, air, node.requests.empty() ? timer : node.requests.front().first});
+  }
+
+  void archive(Node& node, const ArchiveBatch& batch) {
+    if (!node.discards) node.archive.apply({.puts = batch.rows});
+    for (const Row& row : batch.rows) {
+      const auto place = parse_place(row.key);
+      node.entries_taken += place && place->kind == RowPlace::Kind::entry ? 1U : 0U;
+    }
+    node.log->on_archived(batch.token, node.tallies[batch.log].add(batch), node.now());
+    stirred_ = true;
+  }
+
+  /// A message arrives at once, and its two ends are then busy for as long as it would have taken. Returns when
+  /// to try the next.
+  Nanos transmit(Node& node) {
+    for (auto one = node.air.waiting.begin(); one != node.air.waiting.end() && now >= node.busy_until; ++one) {
+      if (one->since < 0) one->since = now;
+      Node* to = one->parcel.to ? &nodes[*one->parcel.to] : nullptr;
+      const bool gone = to != nullptr && (node.jammed || to->jammed || !linked(node, *to));
+      if (gone ? now - one->since < 3 * kSecond
+               : to != nullptr && (now < to->busy_until || (one->parcel.priority == Priority::bulk && !to->air.takes_bulk)))
+        continue;
+      const Parcel parcel = std::move(one->parcel);
+      node.air.waiting.erase(one);
+      if (!gone && !node.jammed) carry(node, to, parcel);
+      if (parcel.token != 0) node.log->on_delivery({parcel.token, !gone}, node.now());
+      node.log->on_room(node.now());
+      stirred_ = true;
+      break;
+    }
+    return node.air.waiting.empty() ? now + kSecond : std::max(node.busy_until, now + node.air.hop_time(0));
+  }
+
+  void carry(Node& node, Node* to, const Parcel& parcel) {
+    ++node.messages;
+    node.sent_bytes += parcel.body.size();
+    sent.emplace_back(node.device, parcel);
+    node.busy_until = now + node.air.hop_time(parcel.body.size());
+    if (to != nullptr) {
+      while (random.unit() < loss) node.busy_until += node.air.hop_time(parcel.body.size());
+      to->busy_until = node.busy_until;
+      Bytes body = parcel.body;
+      if (!to->on_packet || to->on_packet(body)) to->log->on_message(node.device, parcel.kind, body, to->now());
+      return;
+    }
+    for (Node& other : nodes) {
+      if (linked(node, other) && random.unit() >= loss) other.log->on_message(node.device, parcel.kind, parcel.body, other.now());
+    }
+  }
+
+  Nanos beacons_at_ = 0;
+  bool stirred_ = false;  ///< Something has happened that others may have to act on at once.
+
+  static DiskResult apply(Node& node, DiskRequest& request) {
+    if (node.full && !request.puts.empty()) return {request.token, "no space left"};
+    node.syncs += request.puts.empty() ? 0U : 1U;
+    if (node.keeps_no_copies)
+      std::erase_if(request.puts, [&](const Row& row) { return issuer_of(row.key) != node.device; });
+    return node.disk.apply(request);
+  }
+};
+
+}  // namespace meshtime

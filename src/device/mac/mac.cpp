@@ -1,0 +1,199 @@
+#include "device/mac/mac.h"
+
+#include "device/mac/greeting.h"
+
+namespace meshtime {
+namespace {
+
+constexpr std::uint32_t kPieceToken = 1U << 31U;  // Beacons have those below.
+
+}  // namespace
+
+Mac::Mac(Setup setup, const UptimeClock& clock)
+    : clock_(clock),
+      context_(setup.device, setup.rules),
+      vehicle_(setup.vehicle),
+      work_done_at_(std::move(setup.work_done_at)),
+      table_(context_),
+      // A vehicle meets a new neighbour every few seconds, and has an engine.
+      sleep_(context_, setup.on_battery && !setup.vehicle, clock.now(), setup.seed),
+      schedule_(context_),
+      inbox_(context_, sleep_.on_battery()),
+      courier_(context_, table_, outbox_, schedule_, sleep_, setup.seed + 1) {}
+
+Uptime Mac::ready() const {
+  return work_done_at_ ? std::max(clock_.now(), clock_.uptime_at(work_done_at_())) : clock_.now();
+}
+
+bool Mac::send(Parcel parcel) {
+  if (filter_ && !filter_(parcel)) {
+    outbox_.report(parcel.token, true);
+    return true;
+  }
+  Station* station = parcel.to ? table_.find(*parcel.to) : nullptr;
+  if (parcel.to && station == nullptr) return false;
+  if (parcel.is_reply && station != nullptr)
+    station->alert_until = std::max(station->alert_until, station->asked + context_.pace.period * 3 / 4);
+  return outbox_.add({.kind = parcel.kind,
+                      .priority = parcel.priority,
+                      .to = parcel.to,
+                      .body = std::make_shared<const Bytes>(std::move(parcel.body)),
+                      .token = parcel.token,
+                      .ready = ready(),
+                      .queued = clock_.now(),
+                      .expects_reply = parcel.expects_reply},
+                     parcel.is_reply);
+}
+
+std::span<const RadioPeer> Mac::peers() const {
+  peers_.clear();
+  for (const Station& each : table_.all()) {
+    if (each.proven_at)
+      peers_.push_back(
+          {each.device, *each.proven_at, each.vehicle, each.flagged, each.success_permille / 10});
+  }
+  return peers_;
+}
+
+std::size_t Mac::frame_payload() const {
+  const DeviceId longest = std::max<DeviceId>(context_.device, 128);
+  return static_cast<std::size_t>(context_.ratings.max_frame_bytes) - piece_header_bytes(longest, longest);
+}
+
+Nanos Mac::hop_time(std::size_t bytes) const {
+  const auto frames = static_cast<std::int64_t>(bytes / frame_payload() + 1);
+  return (table_.needs_cells(clock_.now()) ? context_.pace.cell_gap : 2 * kMillisecond) +
+         context_.ratings.air_time(bytes) + frames * (context_.exchange_time(0) + context_.pace.notice);
+}
+
+std::optional<Incoming> Mac::on_frame(ByteView frame, Counter arrived, std::uint8_t channel) {
+  heard_turn_.reset();
+  const Frame decoded = decode_frame(frame);
+  if (const auto* turn = std::get_if<TurnFrame>(&decoded)) {
+    const std::int64_t attempt = turn->attempt == kQueuedAttempt ? 0 : turn->attempt;
+    heard_turn_ = {*turn, clock_.uptime_at(arrived) - context_.ratings.floor(frame.size()) -
+                              context_.pace.notice - attempt * context_.pace.attempt_gap};
+    return Incoming{.body = turn->beacon, .arrival = {arrived, frame.size()}};
+  }
+  if (const auto* answer = std::get_if<AnswerFrame>(&decoded);
+      answer != nullptr && answer->to == context_.device) {
+    courier_.on_answer(*answer, clock_.uptime_at(arrived), clock_.now());
+    replan_ = true;
+  }
+  const auto* piece = std::get_if<PieceFrame>(&decoded);
+  if (piece == nullptr || piece->to.value_or(context_.device) != context_.device) return std::nullopt;
+  return on_piece(*piece, arrived, frame.size(), channel);
+}
+
+std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
+                                      std::uint8_t channel) {
+  const Uptime now = clock_.now();
+  const Uptime came = clock_.uptime_at(arrived);
+  Station* station = table_.admit(piece.from, now);
+  if (station == nullptr) return std::nullopt;
+  Inbox::Taken taken = inbox_.take(piece, *station, table_, now);
+  const Uptime answered = came + (taken.answer ? context_.pace.answer_time : 0);
+  if (taken.message && sleep_.stir(now)) redraw_ = true;
+  if (taken.answer) {
+    taken.answer->sleeps = sleep_.sleeps(now);
+    frames_.push_back({.bytes = encode(*taken.answer),
+                       .kind = piece.kind,
+                       .channel = channel,
+                       .departure = Departure::answer});
+  }
+  const Uptime until =
+      std::min(answered + context_.linger(), schedule_.next_beacon(came) - context_.longest_exchange());
+  replan_ = replan_ || lingering_ || taken.stays_on;
+  lingering_ = taken.stays_on ? std::optional(Appointment{{came, until}, channel}) : std::nullopt;
+  courier_.give_way(answered + context_.pace.retuning, taken.stays_on ? until : now, piece.priority);
+  if (taken.answer && !taken.answer->refused) {
+    const bool whole = station->inbound.at(static_cast<std::size_t>(piece.priority)).whole;
+    station->owes_until = whole ? std::min(station->owes_until, piece.priority == Priority::stamps ? now : Uptime::never())
+                                : std::max(station->owes_until, now + context_.alert_span());
+    replan_ = true;
+  }
+  if (!taken.message) return std::nullopt;
+  station->asked = now;
+  message_ = std::move(*taken.message);
+  if (piece.kind != MessageKind::greeting) return Incoming{piece.kind, piece.from, message_, {arrived, 0}};
+
+  const Uptime at = came - context_.ratings.floor(frame_bytes) - context_.pace.notice;
+  if (const auto greeting = decode_greeting(message_, context_, at)) {
+    table_.observe(*station, greeting->sighting);
+    station->sleeps = greeting->sleeps;
+    if (piece.to) station->greeted_us = now;
+    redraw_ = true;
+  }
+  return std::nullopt;
+}
+
+void Mac::on_dropped(std::uint32_t token) {
+  if (token == turn_.token) attempt_turn();
+  if (token == kPieceToken) courier_.on_dropped(clock_.now());
+  replan_ = replan_ || token == kPieceToken;
+}
+
+// The exchange in hand takes the place of whatever the schedule has until it is over.
+std::vector<Listening> Mac::plan() const {
+  const Uptime now = clock_.now();
+  std::vector<Listening> plan;
+  plan.reserve(schedule_.appointments().size() + 1);
+  Uptime from = now;
+  const auto add = [&](const Appointment& each) {
+    if (each.span.latest <= from) return;
+    plan.push_back(
+        {{clock_.counter_at(std::max(each.span.earliest, from)), clock_.counter_at(each.span.latest)},
+         each.channel});
+  };
+  if (const auto exchange = courier_.awaited() ? courier_.awaited() : lingering_;
+      exchange && exchange->span.latest > now) {
+    add(*exchange);
+    from = exchange->span.latest + context_.pace.retuning;
+  }
+  Uptime alert_until;
+  for (const Station& station : table_.all()) alert_until = std::max(alert_until, station.owes_until);
+  const Nanos gap = context_.hopping.cell_gap(true);
+  const Nanos retuning = context_.pace.retuning;
+  Uptime extra = from + remainder_of(context_.hopping.cell_phase(context_.device) - from.ns, gap);
+  for (const Appointment& each : schedule_.appointments()) {
+    for (; extra < std::min(alert_until, each.span.latest); extra = extra + gap) {
+      const auto cell = schedule_.cell_at(extra);
+      if (cell && cell->span.latest + retuning < each.span.earliest) add(*cell);
+    }
+    add(each);
+    from = std::max(from, std::min(each.span.latest, alert_until));
+  }
+  return plan;
+}
+
+void Mac::poll(std::vector<OutgoingFrame>& frames, std::optional<std::vector<Listening>>& listen) {
+  const Uptime now = clock_.now();
+  const bool always_on = context_.hopping.shared() && !sleep_.on_battery();
+  if (redraw_ && (!always_on || !outbox_.all().empty())) {
+    schedule_.draw_up(table_, sleep_, now);
+    redraw_ = false;
+    replan_ = true;
+  }
+  while (auto next = courier_.poll(now)) {
+    frames_.push_back({.bytes = std::move(next->bytes),
+                       .kind = next->kind,
+                       .stamp_token = next->timed ? kPieceToken : 0,
+                       .channel = next->channel,
+                       .departure = next->timed ? Departure::timed : Departure::queued,
+                       .at = clock_.counter_at(next->at),
+                       .not_before = clock_.counter_at(next->timed ? now : next->at)});
+    lingering_.reset();
+    replan_ = true;
+  }
+  std::ranges::move(frames_, std::back_inserter(frames));
+  frames_.clear();
+  if (std::exchange(replan_, false) && !always_on) listen = plan();
+}
+
+AirReport Mac::report() const {
+  AirReport report{.waits_for = courier_.waiting()};
+  for (const Outbound& each : outbox_.all()) ++report.waiting.at(static_cast<std::size_t>(each.priority));
+  return report;
+}
+
+}  // namespace meshtime

@@ -1,0 +1,45 @@
+// What a device does because the roster makes it a gateway: it calls the mine, and keeps the health that
+// comes back.
+#pragma once
+
+#include "device/net/cable_peers.h"
+#include "device/net/health_wave.h"
+#include "device/net/missing_list.h"
+
+namespace meshtime::net {
+
+class Gateway {
+ public:
+  explicit Gateway(Context& context);
+
+  void set_archiving(bool archiving);
+  /// The archive may have lost something, so every device should ask what it has.
+  void on_archive_changed();
+  void on_health(const Packet& packet);
+  /// Returns the advert of a round that begins now. `own` is this device's health, and `date` its best guess
+  /// at the time, in nanoseconds.
+  std::optional<Advert> run(const std::function<Health()>& own, const std::function<Nanos()>& date);
+  [[nodiscard]] Deadline next_timer() const { return std::min(round_at_, share_at_); }
+  [[nodiscard]] MineReport report(Uptime now) const;
+
+  CablePeers peers;
+  MineTable table;
+
+ private:
+  struct Round {
+    std::uint64_t number = 0;
+    Uptime began;
+    int depth = 0;
+  };
+
+  void hurry_round();
+  Advert begin_round(Nanos date);
+
+  Context& context_;
+  MissingList missing_{context_, table};
+  std::list<Round> rounds_;  ///< Those whose reports are still fresh, newest last.
+  Uptime round_at_;
+  Uptime share_at_;
+};
+
+}  // namespace meshtime::net

@@ -1,0 +1,94 @@
+#include "device/net/mine_table.h"
+
+namespace meshtime::net {
+namespace {
+
+constexpr std::size_t kNewsBytes = 1200;
+/// Two units that share their neighbours take turns at random to get a report through.
+constexpr Nanos kClonedFor = 6 * kHealthPeriod;
+
+}  // namespace
+
+void MineTable::add(DeviceId device, const Health& health) {
+  Known& known = known_[device];
+  if (known.to_share == 0) news_.push_back(device);
+  known.to_share = 2;
+  take(known, context_.self(), context_.now, health);
+}
+
+void MineTable::take(Known& known, DeviceId gateway, Uptime heard, Health health) {
+  // One unit never goes back to an earlier boot. Once could be a report that was held up, or chance, unless
+  // both reports are of one round.
+  if (health.boot != known.health.boot) {
+    const int weight = heard - known.heard < kHealthPeriod / 4 ? 2 : 1;
+    known.swaps = health.boot == known.former_boot ? std::min(known.swaps + weight, 2) : 0;
+    if (known.heard != Uptime{}) known.former_boot = known.health.boot;
+    known.swapped = heard;
+  }
+  if (heard - known.swapped > kClonedFor) known.swaps = 0;
+  health.cloned = health.cloned || known.swaps == 2;
+  for (const std::optional<DeviceId>& neighbour : health.beside) {
+    if (!neighbour) continue;
+    std::erase(known.neighbours, *neighbour);
+    if (known.neighbours.size() == kMaxNeighbours) known.neighbours.erase(known.neighbours.begin());
+    known.neighbours.push_back(*neighbour);
+  }
+  known.gateway = gateway;
+  known.heard = heard;
+  known.health = std::move(health);
+}
+
+void MineTable::merge(DeviceId gateway, ByteView news) {
+  for (Reader in(news); !in.rest().empty();) {
+    const DeviceId device = read_device(in);
+    const Uptime heard = context_.now - in.natural(kSilentAfter / kMillisecond) * kMillisecond;
+    Health health = read_health(in);
+    if (!in.ok() || device >= context_.roster().size()) continue;
+    const auto [known, added] = known_.try_emplace(device);
+    if (added || heard > known->second.heard) take(known->second, gateway, heard, std::move(health));
+  }
+}
+
+std::vector<Bytes> MineTable::take_news() {
+  std::vector<Bytes> pieces;
+  Writer out;
+  for (const DeviceId device : std::exchange(news_, {})) {
+    Known& known = known_.at(device);
+    if (--known.to_share > 0) news_.push_back(device);
+    if (context_.now - known.heard >= kSilentAfter) continue;
+    if (out.view().size() >= kNewsBytes) pieces.push_back(std::exchange(out, {}).take());
+    out.varint(device);
+    out.natural((context_.now - known.heard) / kMillisecond);
+    write_health(out, known.health);
+  }
+  pieces.push_back(out.take());
+  return pieces;
+}
+
+bool MineTable::is_missing(DeviceId device) const {
+  if (const auto known = known_.find(device); known != known_.end())
+    return context_.now - known->second.heard > kSilentAfter;
+  const auto entry =
+      listening_for(context_.now) > kSilentAfter ? context_.roster().entry(device) : std::nullopt;
+  return entry && !entry->collector && !entry->revoked;
+}
+
+bool MineTable::has_lost_entries(DeviceId device) const {
+  const auto known = known_.find(device);
+  return known != known_.end() && known->second.health.unrefillable > 0;
+}
+
+bool MineTable::reported_here(DeviceId device) const {
+  const auto known = known_.find(device);
+  return known != known_.end() && known->second.gateway == context_.self();
+}
+
+std::vector<HeardDevice> MineTable::list(Uptime now) const {
+  std::vector<HeardDevice> devices;
+  devices.reserve(known_.size());
+  for (const auto& [device, known] : known_)
+    devices.push_back({device, known.gateway, now - known.heard, known.health, known.neighbours});
+  return devices;
+}
+
+}  // namespace meshtime::net
