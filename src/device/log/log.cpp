@@ -66,10 +66,13 @@ struct Log::Parts {
       report = {routes[0]->advert.gateway, routes[0]->advert.hops};
     for (const auto& [log, state] : store.own_logs()) {
       if (log.stream != Stream::stamps || !uploader.has_heard_a_gateway()) continue;
-      const RangeSet archived = held_once(state.copies, Copy::Kind::archive) | held_once(state.copies, Copy::Kind::collector);
-      report.backlog += (state.stored - archived).count();
-      report.archived += archived.count();
-      report.unrefillable += ((state.erased | state.lost) - state.collected - archived).count();
+      report.backlog += (state.stored - state.archived()).count();
+      report.archived += state.archived().count();
+      const RangeSet gone = state.unrefillable();
+      report.unrefillable += gone.count();
+      for (const RangeSet::Range range : gone.ranges()) {
+        if (report.gone.size() < UplinkReport::kMaxGone) report.gone.push_back({log.boot, range.first, range.end});
+      }
     }
     return report;
   }

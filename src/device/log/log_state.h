@@ -54,6 +54,11 @@ struct LogState {
   [[nodiscard]] RangeSet sendable() const { return stored - awaited - oversize; }
   [[nodiscard]] RangeSet short_of_copies() const { return stored - copied - safely_archived(copies); }
   [[nodiscard]] RangeSet damaged() const { return lost - safely_archived(copies); }
+  [[nodiscard]] RangeSet archived() const {
+    return held_once(copies, Copy::Kind::archive) | held_once(copies, Copy::Kind::collector);
+  }
+  /// Gone from this disk, and in no archive.
+  [[nodiscard]] RangeSet unrefillable() const { return (erased | lost) - collected - archived(); }
   [[nodiscard]] const Copy* copy_at(DeviceId device, Copy::Kind kind) const;
 };
 

@@ -182,6 +182,7 @@ void NearCopies::rest() {
 
 void NearCopies::catch_up() {
   catch_up_at_.clear();
+  if (!context_.disk.failure(context_.now).empty()) return wake();
   const std::size_t reach = willing().size();
   std::optional<std::pair<LogId, Seq>> next;
   bool any = false;
@@ -203,8 +204,7 @@ void NearCopies::catch_up() {
   const auto go_on = [this, place = *next](const Copied& copied) {
     catching_up_ = false;
     if (store_.state(place.first).copied.contains(place.second)) rest_ = 0;
-    const bool failed = !context_.disk.failure(context_.now).empty() || copied.in_doubt;
-    failed ? rest() : void(catch_up_at_ = context_.now + kMillisecond);
+    copied.in_doubt ? rest() : void(catch_up_at_ = context_.now + kMillisecond);
   };
   store_.load(next->first, {next->second, next->second + 1}, Check::none, [this, go_on](Seq, std::optional<StoredEntry> stored) {
     if (!stored) return go_on({});

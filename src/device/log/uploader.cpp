@@ -27,6 +27,7 @@ Uploader::Upload& Uploader::upload_of(const LogId& log) {
 
 void Uploader::review_all() {
   survey_at_ = context_.now + kSurveyEvery;
+  rounds_since_review_ = 0;
   for (const auto& [log, state] : store_.own_logs()) {
     if (uploads_.contains(log)) uploads_[log].surveyed = false;
     upload_of(log);
@@ -40,6 +41,12 @@ void Uploader::on_round(const net::Advert& advert) {
   if (std::exchange(edition->second, advert.edition) != advert.edition || context_.now >= survey_at_) {
     review_all();
     rest(context_.random.below(kStartSpread));
+  }
+  // Holders may have sent up what this device no longer has.
+  if (const unsigned rounds = ++rounds_since_review_; rounds < 16 || rounds % 16 == 0) {
+    for (const auto& [log, state] : store_.own_logs()) {
+      if (log.stream == Stream::stamps && !state.unrefillable().empty()) upload_of(log).surveyed = false;
+    }
   }
   const std::vector<const net::Route*> usable = archives_.usable();
   const auto is_nearer = [&](const net::Route* other) {
@@ -82,8 +89,7 @@ void Uploader::on_checkpoint(const Checkpoint& checkpoint) {
 }
 
 RangeSet Uploader::unarchived(const LogId& log) const {
-  const LogState& state = store_.state(log);
-  return state.sendable() - held_once(state.copies, Copy::Kind::archive) - held_once(state.copies, Copy::Kind::collector);
+  return store_.state(log).sendable() - store_.state(log).archived();
 }
 
 Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload, const std::vector<const net::Route*>& routes) {

@@ -70,6 +70,7 @@ class Uploader {
   Uptime ripened_;
   Uptime rest_until_;
   Uptime survey_at_;
+  unsigned rounds_since_review_ = 0;
   Uptime journals_at_;
   Uptime journal_hurried_until_;
   std::optional<Checkpoint> checkpoint_;  ///< Waiting to go.

@@ -72,12 +72,21 @@ struct MineReport {
 
 /// A device's own way to the surface.
 struct UplinkReport {
+  static constexpr std::size_t kMaxGone = 16;
+  /// Entries `first` to `end` - 1 of the stamps of one start.
+  struct Span {
+    std::uint64_t boot = 0;
+    std::uint64_t first = 0;
+    std::uint64_t end = 0;
+  };
+
   std::optional<DeviceId> gateway;
   std::uint32_t hops = 0;
   // Of its own entries of stamps:
   std::uint64_t backlog = 0;  ///< Those that no archive has now,
   std::uint64_t archived = 0;  ///< and those that one has.
-  std::uint64_t unrefillable = 0;  ///< Those that it has erased or lost, and that no archive has.
+  std::uint64_t unrefillable = 0;  ///< Those that it has erased or lost, and that no archive has,
+  std::vector<Span> gone;  ///< and the first of those.
 };
 
 }  // namespace meshtime

@@ -122,8 +122,12 @@ struct Fields<Mine> {
   static void list(auto& io, auto& v) { io(v.device, v.report); }
 };
 template <>
+struct Fields<UplinkReport::Span> {
+  static void list(auto& io, auto& v) { io(v.boot, v.first, v.end); }
+};
+template <>
 struct Fields<UplinkReport> {
-  static void list(auto& io, auto& v) { io(v.gateway, v.hops, v.backlog, v.archived, v.unrefillable); }
+  static void list(auto& io, auto& v) { io(v.gateway, v.hops, v.backlog, v.archived, v.unrefillable, v.gone); }
 };
 template <>
 struct Fields<LogReport> {
