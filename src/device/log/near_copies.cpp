@@ -55,7 +55,7 @@ void NearCopies::start(const OpenedEntry& open, std::vector<Receipt> receipts, P
 }
 
 Nanos NearCopies::patience(const Flight& flight) const {
-  const Nanos calm = 10 * context_.air.hop_time(flight.open.parcel.packed.bytes->size());
+  const Nanos calm = TUNE("PAT", 10) * context_.air.hop_time(flight.open.parcel.packed.bytes->size());
   // In a crowd, another ask would only slow the first.
   return std::clamp(std::max(calm * (1 + holder_.rivals()), 3 * round_trip_), kLeastPatience, kMostPatience);
 }
@@ -83,7 +83,11 @@ bool NearCopies::advance(Flights::iterator flight) {
   for (const Receipt& receipt : flight->receipts) hoped.push_back(receipt.holder);
   Deadline next = context_.now + std::min(patience(*flight), kSecond / 4);
   for (const Ask& asked : flight->asks) {
-    const Uptime until = asked.at + (asked.ticket ? patience(*flight) : kAskAgainAfter << std::min(asked.failures, 5));
+    // On calm air, one that cannot even be reached is busy or in a fade, and another will be quicker.
+    const bool calm = holder_.rivals() < 2 && flights_.size() < 3;
+    const Nanos reach = std::min(patience(*flight), std::max(kLeastPatience, TUNE("HEDGE", 100) * context_.air.hop_time(kUsualEntryBytes)));
+    const Nanos wait = !asked.ticket ? kAskAgainAfter << std::min(asked.failures, 5) : calm && replicator_.is_held_up(*asked.ticket) ? reach : patience(*flight);
+    const Uptime until = asked.at + wait;
     if (context_.now < until) next.no_later_than(until);
     if (asked.ticket && context_.now < until) hoped.push_back(asked.holder);
     if (asked.ticket || context_.now < until) std::erase_if(left, [&](const RadioPeer* peer) { return peer->device == asked.holder; });

@@ -6,6 +6,9 @@
 
 namespace meshtime {
 
+/// What an entry of one stamp takes on the air, about.
+inline constexpr std::size_t kUsualEntryBytes = 220;
+
 /// What became of an attempt to copy an entry.
 struct Copied {
   std::vector<Receipt> receipts;

@@ -173,6 +173,11 @@ void Replicator::on_reply(const net::Packet& packet) {
   if (read_answer(exchange, Reader(packet.body), outcome)) finish(ticket, std::move(outcome));
 }
 
+bool Replicator::is_held_up(Ticket ticket) const {
+  const std::optional<std::uint8_t>& serial = open_.at(ticket).serial;
+  return serial && forwarder_.holds(*serial);
+}
+
 RangeSet Replicator::in_flight(const LogId& log, Rule rule) const {
   RangeSet places;
   for (const auto& [ticket, exchange] : open_) {

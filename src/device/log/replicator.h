@@ -52,6 +52,8 @@ class Replicator {
   /// With `entry`, that goes in place of any that are owed.
   Ticket start(Job job, Done done, const OpenedEntry* entry = nullptr);
   void cancel(Ticket ticket);
+  /// Whether the first neighbour has yet to take it.
+  [[nodiscard]] bool is_held_up(Ticket ticket) const;
   /// The places of a log that jobs with this rule have taken, or may still take.
   [[nodiscard]] RangeSet in_flight(const LogId& log, net::Heading::Rule rule) const;
 

@@ -15,7 +15,6 @@ constexpr std::size_t kMostUnsynced = 8;
 constexpr Nanos kLongestGather = kSecond;
 /// What a stamp adds to an entry on the air, about.
 constexpr std::size_t kStampBytes = 48;
-constexpr std::size_t kUsualEntryBytes = 220;
 /// Once entries wait this long for their copies, few more stamps are let in.
 constexpr Nanos kOverloadedAfter = 4 * kSecond;
 /// A checkpoint is signed this long after the first entry that the last one does not cover.
@@ -210,9 +209,9 @@ Deadline StampIssuer::seal_at() const {
   const Nanos hop = context_.air.hop_time(kUsualEntryBytes);
   // An entry would only queue behind those that are still out, or collide with the neighbours'.
   const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_.size(), 100));
-  const Nanos crowd = holder_.rivals() >= kRivalsInACrowd ? kGatherInACrowd * hop : 0;
-  const Nanos gather = std::max(behind * behind * 6 * hop, static_cast<Nanos>(gather_share_ * static_cast<double>(crowd)));
-  return std::min(first + kLongestGather, std::max(first + gather, paid_at_ - kGapOnBattery * hop));
+  const Nanos crowd = holder_.rivals() >= TUNE("RIVALS",3) ? TUNE("CROWD",14) * hop : 0;
+  const Nanos gather = std::max(behind * behind * TUNE("BEHIND",6) * hop, static_cast<Nanos>(gather_share_ * static_cast<double>(crowd)));
+  return std::min(first + kLongestGather, std::max(first + gather, paid_at_ - TUNE("GAP",5) * TUNE("BURST",1) * hop));
 }
 
 void StampIssuer::run() {
@@ -248,7 +247,7 @@ void StampIssuer::seal() {
   batch->sealed = writer_.seal(std::move(entry), parts);
   tree_.append(batch->sealed.parcel.hash, context_.scheme());
   checkpoint_at_.no_later_than(context_.now + (context_.on_battery() ? kCheckpointOnBattery : kCheckpointOnMains));
-  if (context_.on_battery()) paid_at_ = std::max(paid_at_, context_.now) + kGapOnBattery * context_.air.hop_time(kUsualEntryBytes);
+  if (context_.on_battery()) paid_at_ = std::max(paid_at_, context_.now) + TUNE("GAP",5) * context_.air.hop_time(kUsualEntryBytes);
   issue(batch);
 }
 

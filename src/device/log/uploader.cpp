@@ -76,7 +76,7 @@ void Uploader::on_entry(const LogId& log) {
   if (editions_.empty()) return;
   upload_of(log);
   if (log.stream == Stream::journal && context_.now >= journal_hurried_until_) return;
-  ripen_at_.no_later_than(std::max(context_.now + kFirstGather, ripened_ + (context_.on_battery() ? kGatherOnBattery : kGatherOnMains)));
+  ripen_at_.no_later_than(std::max(context_.now + kFirstGather, ripened_ + (context_.on_battery() ? TUNE("GATHER",8) * kSecond : kGatherOnMains)));
 }
 
 void Uploader::on_copy_lost() {

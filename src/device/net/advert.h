@@ -22,9 +22,11 @@ struct Missing {
   bool alive = false;  ///< It is not silent, but has lost entries that no archive has.
 };
 
+inline constexpr Nanos kRoundUnit = kSecond / 2;
+
 struct Advert {
   DeviceId gateway = 0;
-  std::uint64_t round = 0;           ///< About the gateway's time in half seconds. It grows, by an odd step.
+  std::uint64_t round = 0;           ///< About the gateway's time, in `kRoundUnit`. It grows, by an odd step.
   bool archiving = false;            ///< The gateway can take records.
   std::uint8_t depth = kUsualDepth;  ///< The most hops that reports have lately come, and a few more.
   std::uint16_t edition = 0;         ///< Changes whenever an archive that it knows of may have lost something.
@@ -35,9 +37,8 @@ struct Advert {
   std::uint8_t parents = 0;  ///< How many neighbours it has that are nearer still, up to 7.
   ChainLink link{};
 
-  /// Each hop's share of the time that a wave of reports may take. The advert takes a quarter of it on its
-  /// way out.
-  [[nodiscard]] Nanos turn() const { return 17'600 * kMillisecond / std::max<int>(depth, 11); }
+  /// Each hop's share of the time that a wave of reports may take.
+  [[nodiscard]] Nanos turn() const { return 15 * kSecond / std::max<int>(depth, 11); }
 };
 
 /// How many missing devices an advert may name. Most radios then still carry it in one frame.

@@ -16,6 +16,10 @@ std::size_t size_of(const Packet& packet) {
   return 16 + packet.body.size() + 3 * (packet.behind.size() + packet.heading.ahead.size());
 }
 
+bool is_own(const Packet& packet, std::uint8_t serial) {
+  return packet.topic == Topic::request && packet.serial == serial && packet.behind.empty();
+}
+
 }  // namespace
 
 void Forwarder::send(Packet packet) { route({std::move(packet), context_.now + kLongestWait}); }
@@ -70,10 +74,10 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   if (!best || packet.priority != Priority::bulk || heading.lane.number != 0) return best;
   // A relay cannot hear while it sends, so two carry more than one.
   for (const Waiting& other : queue_) {
-    if (other.packet.priority == Priority::bulk) not_to.push_back(other.tried.back());
+    if (TUNE("SPREAD", 1) && other.packet.priority == Priority::bulk && other.token != 0 && context_.now - other.ready > TUNE("BUSY", 0) * kMillisecond) not_to.push_back(other.tried.back());
   }
   const std::optional<Step> idle = routes_.step(heading.gateway, heading.lane, not_to);
-  return idle && !idle->sideways && !idle->failed ? idle : best;
+  return idle && (TUNE("SIDE", 0) || !idle->sideways) && !idle->failed ? idle : best;
 }
 
 void Forwarder::route(Waiting waiting) {
@@ -92,18 +96,28 @@ void Forwarder::route(Waiting waiting) {
     packet.crowded = packet.crowded || queued(Priority::bulk, false) > kQueueBeforeMarking * context_.usual_bytes();
   waiting.tried.push_back(step->to);
   waiting.token = 0;
+  waiting.ready = context_.now + (waiting.tried.size() > 1 ? 0 : linger(packet));
   queue_.push_back(std::move(waiting));
   stirred_ = true;
+}
+
+/// Waking a sleeper costs as much as several frames, so packets that are in no hurry wait to share it.
+Nanos Forwarder::linger(const Packet& packet) const {
+  if (!context_.on_battery() || packet.priority == Priority::stamps || packet.topic == Topic::health) return 0;
+  if (packet.topic == Topic::request) return packet.heading.rule == Rule::along ? 0 : TUNE("LINGER", 0) * kMillisecond;
+  return TUNE("ALINGER", 0) * kMillisecond;
 }
 
 void Forwarder::fail(const Packet& packet) {
   if (packet.topic == Topic::request) send(packet.reply(Topic::failure));
 }
 
+bool Forwarder::holds(std::uint8_t serial) const {
+  return std::ranges::any_of(queue_, [&](const Waiting& one) { return is_own(one.packet, serial); });
+}
+
 void Forwarder::cancel(std::uint8_t serial) {
-  const auto own = std::ranges::find_if(queue_, [&](const Waiting& one) {
-    return one.packet.topic == Topic::request && one.packet.serial == serial && one.packet.behind.empty();
-  });
+  const auto own = std::ranges::find_if(queue_, [&](const Waiting& one) { return is_own(one.packet, serial); });
   if (own == queue_.end()) return;
   if (own->token != 0 && std::ranges::count(queue_, own->token, &Waiting::token) > 1) return;
   if (own->token != 0) context_.air.cancel(own->token);
@@ -143,6 +157,7 @@ void Forwarder::hand_over(Queue::iterator first) {
     if ((bytes += size_of(other->packet)) > context_.usual_bytes()) break;
     going.push_back(&*other);
   }
+  if (bytes < context_.usual_bytes() && std::ranges::all_of(going, [&](const Waiting* one) { return context_.now < one->ready; })) return;
   Writer out;
   for (const Waiting* one : going) {
     Packet onward = one->packet;
@@ -189,7 +204,7 @@ void Forwarder::run() {
 
 Deadline Forwarder::next_timer() const {
   Deadline next = arrived_.empty() && !stirred_ ? Deadline() : context_.now;
-  for (const Waiting& one : queue_) next.no_later_than(one.until);
+  for (const Waiting& one : queue_) next.no_later_than(one.token == 0 && one.ready > context_.now ? one.ready : one.until);
   return next;
 }
 

@@ -27,6 +27,8 @@ class Forwarder {
   void send(Packet packet);
   /// Takes back a request of this device's, if it has not left.
   void cancel(std::uint8_t serial);
+  /// Whether a request of this device's has yet to reach the first neighbour.
+  [[nodiscard]] bool holds(std::uint8_t serial) const;
   void on_message(DeviceId from, ByteView message);
   void on_delivery(const Delivery& delivery);
   void run();
@@ -37,6 +39,7 @@ class Forwarder {
   struct Waiting {
     Packet packet;
     Uptime until;
+    Uptime ready;             ///< It waits for company until then.
     Path tried;               ///< The last is the neighbour that it is for.
     std::uint64_t token = 0;  ///< Of its message, while the radio has that.
   };
@@ -46,6 +49,7 @@ class Forwarder {
   void route(Waiting waiting);
   [[nodiscard]] std::optional<Step> next_step(const Waiting& waiting) const;
   [[nodiscard]] bool is_padded(const Packet& packet) const;
+  [[nodiscard]] Nanos linger(const Packet& packet) const;
   void fail(const Packet& packet);
   /// Hands the radio this packet, and those behind it that go the same way.
   void hand_over(Queue::iterator first);

@@ -60,7 +60,7 @@ Advert Gateway::begin_round(Nanos date) {
   // By the time, so that a gateway that has restarted goes on from where it was.
   const std::uint64_t last = rounds_.empty() ? 0 : rounds_.back().number;
   std::uint64_t number =
-      std::max(last + 1, static_cast<std::uint64_t>(std::max<Nanos>(date, 0) / (kSecond / 2)));
+      std::max(last + 1, static_cast<std::uint64_t>(std::max<Nanos>(date, 0) / kRoundUnit));
   number += (number + last + 1) % 2;
   const int deepest = rounds_.empty() ? 0 : rounds_.back().depth;
   rounds_.remove_if([&](const Round& round) { return context_.now - round.began >= kHealthPeriod; });

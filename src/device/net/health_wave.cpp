@@ -18,14 +18,14 @@ ReportBundle ReportBundle::decode(ByteView body) {
 }
 
 Uptime HealthWave::turn_in(const Route& route) const {
-  // One that must step sideways goes half a turn early, to catch its neighbour's packet.
+  // One that must send sideways goes half a turn early, to catch its neighbour's packet.
   const std::optional<Step> step = routes_.step(route.advert.gateway, lane_of(route), {});
   const Nanos turn = route.advert.turn();
   const auto offset =
       static_cast<Nanos>(mix(context_.self() ^ route.advert.round) % static_cast<std::uint64_t>(turn / 4));
-  // Devices beyond the stated depth report at once.
-  return route.heard + std::max(route.advert.depth - route.advert.hops, 2) * turn + offset -
-         (step && step->sideways ? turn / 2 : 0);
+  // The wave starts once the advert has reached the far end. Devices beyond that report at once.
+  const Nanos outward = std::min(route.advert.depth * context_.air.beacon_period(), kHealthPeriod / 2);
+  return route.began + outward + (route.advert.depth - route.advert.hops) * turn + offset - (step && (step->sideways || step->avoided) ? turn / 2 : 0);
 }
 
 void HealthWave::on_round(const Route& route) {

@@ -13,8 +13,12 @@ void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
   if (body.empty() || from == context_.self()) return;
   if (static_cast<Notice>(body[0]) == Notice::neighbours) return surroundings.on_list(from, body.subspan(1));
   const std::optional<Advert> advert = decode_advert(body.subspan(1));
-  const Route* begun = advert ? routes.hear(from, *advert) : nullptr;
+  Route* begun = advert ? routes.hear(from, *advert) : nullptr;
   if (begun == nullptr) return;
+  // The advert's own speed varies too much to time the wave by, unless the device has no better clock.
+  const Nanos age = owner_.date() - static_cast<Nanos>(std::min<std::uint64_t>(advert->round, INT64_MAX / 2 / kRoundUnit)) * kRoundUnit;
+  const Nanos usual = std::min(begun->advert.hops * context_.air.beacon_period(), kHealthPeriod / 2);
+  begun->began = context_.now - (age > -2 * kSecond && age < kHealthPeriod / 2 + usual ? age : usual);
   wave.on_round(*begun);
   owner_.on_round(begun->advert);
 }

@@ -14,7 +14,7 @@ bool Lane::avoids(DeviceId device) const {
   return number != 0 && (mix(device + 1) >> ((number - 1U) / 2)) % 2 == number % 2U;
 }
 
-const Route* Routes::hear(DeviceId sender, const Advert& advert) {
+Route* Routes::hear(DeviceId sender, const Advert& advert) {
   std::erase_if(routes_, [&](const Route& route) { return context_.now - route.heard > kForgetAfter; });
   for (Route& route : routes_) {
     if (route.advert.gateway != advert.gateway || advert.round > route.advert.round) continue;
@@ -24,7 +24,7 @@ const Route* Routes::hear(DeviceId sender, const Advert& advert) {
   return advert.gateway == context_.self() ? nullptr : begin_round(sender, advert);
 }
 
-const Route* Routes::begin_round(DeviceId sender, const Advert& advert) {
+Route* Routes::begin_round(DeviceId sender, const Advert& advert) {
   if (!context_.is_gateway(advert.gateway) || context_.is_vehicle(sender)) return nullptr;
   Route fresh{
       .advert = advert, .heard = context_.now, .neighbours = {{sender, advert.hops, advert.parents}}};
@@ -70,7 +70,7 @@ void Routes::note_neighbour(Route& route, DeviceId sender, const Advert& advert)
 
 void Routes::originate(const Advert& advert) {
   std::erase_if(routes_, [&](const Route& route) { return route.advert.gateway == advert.gateway; });
-  routes_.push_back({.advert = advert, .key = context_.public_key(), .heard = context_.now});
+  routes_.push_back({.advert = advert, .key = context_.public_key(), .heard = context_.now, .began = context_.now});
   routes_.back().passing_on.reset(advert.turn() / 3, 3, context_.now, context_.random);
 }
 

@@ -30,6 +30,7 @@ struct Route {
   Advert advert;    ///< As this device would pass it on.
   PublicKey key{};  ///< The one that the gateway signed with.
   Uptime heard;    ///< When the round first arrived.
+  Uptime began;  ///< About when the gateway began it.
   Trickle passing_on;
   std::vector<Neighbour> neighbours;  ///< Those no further from the gateway.
 };
@@ -53,7 +54,7 @@ class Routes {
   explicit Routes(Context& context) : context_(context) {}
 
   /// Takes an untrusted advert. Returns its route if it begins a new round.
-  const Route* hear(DeviceId sender, const Advert& advert);
+  Route* hear(DeviceId sender, const Advert& advert);
   /// Takes this gateway's own advert, and sends it.
   void originate(const Advert& advert);
   void run();
@@ -70,7 +71,7 @@ class Routes {
 
  private:
   [[nodiscard]] bool is_better(const Route& a, const Route& b) const;
-  const Route* begin_round(DeviceId sender, const Advert& advert);
+  Route* begin_round(DeviceId sender, const Advert& advert);
   void note_neighbour(Route& route, DeviceId sender, const Advert& advert);
   [[nodiscard]] std::optional<Step> step_from_vehicle(Lane lane, std::span<const DeviceId> not_to) const;
 
