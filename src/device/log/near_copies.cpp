@@ -85,7 +85,7 @@ bool NearCopies::advance(Flights::iterator flight) {
   for (const Ask& asked : flight->asks) {
     // On calm air, one that cannot even be reached is busy or in a fade, and another will be quicker.
     const bool calm = holder_.rivals() < 2 && flights_.size() < 3;
-    const Nanos reach = std::min(patience(*flight), std::max(kLeastPatience, TUNE("HEDGE", 100) * context_.air.hop_time(kUsualEntryBytes)));
+    const Nanos reach = std::min(patience(*flight), std::max(kLeastPatience, TUNE("HEDGE", 4) * context_.air.hop_time(kUsualEntryBytes)));
     const Nanos wait = !asked.ticket ? kAskAgainAfter << std::min(asked.failures, 5) : calm && replicator_.is_held_up(*asked.ticket) ? reach : patience(*flight);
     const Uptime until = asked.at + wait;
     if (context_.now < until) next.no_later_than(until);

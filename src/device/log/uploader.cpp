@@ -171,10 +171,12 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   partnered_ = (result.sent - safely_archived(store_.state(log).copies)).empty() && result.fresh.size() > 1;
   if (!result.crowded) {
     window_ = std::min(window_ + (was_full ? 1 : 0), kWidestWindow);
-  } else if (window_ > 1) {
-    window_ -= (window_ + 2) / 3;
-  } else {
-    rest(std::min(result.round_trip, kLongestRest));
+  } else if (context_.now - result.round_trip >= slowed_at_) {
+    // Those that left before it last slowed down say nothing new.
+    slowed_at_ = context_.now;
+    journals_at_ = std::max(journals_at_, context_.now + kNoHurry / 5);
+    if (window_ == 1) rest(std::min(result.round_trip, kLongestRest));
+    window_ = std::max<std::size_t>(1, window_ * 2 / 3);
   }
 }
 

@@ -69,6 +69,7 @@ class Uploader {
   Deadline ripen_at_;
   Uptime ripened_;
   Uptime rest_until_;
+  Uptime slowed_at_;
   Uptime survey_at_;
   unsigned rounds_since_review_ = 0;
   Uptime journals_at_;

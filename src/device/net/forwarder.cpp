@@ -93,7 +93,7 @@ void Forwarder::route(Waiting waiting) {
     return arrived_.push_back(std::move(packet));
   if (!step || queued(packet.priority, false) + size_of(packet) > kMaxQueuedBytes) return fail(packet);
   if (packet.priority == Priority::bulk && packet.topic == Topic::request && !packet.behind.empty())
-    packet.crowded = packet.crowded || queued(Priority::bulk, false) > kQueueBeforeMarking * context_.usual_bytes();
+    packet.crowded = packet.crowded || queued(Priority::bulk, false) > size_t(TUNE("MARK",3)) * context_.usual_bytes();
   waiting.tried.push_back(step->to);
   waiting.token = 0;
   waiting.ready = context_.now + (waiting.tried.size() > 1 ? 0 : linger(packet));
@@ -198,7 +198,7 @@ void Forwarder::run() {
     stirred_ = true;
   }
   // Only packets that go inward push back, as those that go opposite ways would wait for each other.
-  const bool room = queued(Priority::bulk, true) < kQueueBeforeRefusing * context_.usual_bytes();
+  const bool room = queued(Priority::bulk, true) < size_t(TUNE("REFUSE",8)) * context_.usual_bytes();
   if (std::exchange(accepting_, room) != room) context_.air.set_accepting(Priority::bulk, room);
 }
 
