@@ -202,7 +202,7 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
                          .last = frame_is_last,
                          .more = more,
                          .bytes = bytes};
-  if (getenv("DBG")) fprintf(stderr, "S %.4f %u to %d kind %d ch %d idx %zu bytes %zu more %d starts %d fails %d crowd %d q %zu\n", double(chance.at.ns)/1e9, context_.device, message.to ? int(*message.to) : -1, int(message.kind), chance.channel, frame.index, bytes.size(), more, starts, station ? station->failures : 0, crowding_permille_, outbox_.all().size());//DBG
+  if (getenv("DBG")) fprintf(stderr, "S %.4f %u to %d kind %d ch %d idx %zu bytes %zu more %d starts %d fails %d crowd %d q %zu p %d\n", double(chance.at.ns)/1e9, context_.device, message.to ? int(*message.to) : -1, int(message.kind), chance.channel, frame.index, bytes.size(), more, starts, station ? station->failures : 0, crowding_permille_, outbox_.all().size(), int(message.priority));//DBG
   return {encode(frame), message.kind, chance.at, chance.channel, timed};
 }
 
