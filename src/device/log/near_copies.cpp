@@ -55,7 +55,7 @@ void NearCopies::start(const OpenedEntry& open, std::vector<Receipt> receipts, P
 }
 
 Nanos NearCopies::patience(const Flight& flight) const {
-  const Nanos calm = 10 * context_.air.hop_time(flight.open.parcel.packed.bytes->size());
+  const Nanos calm = TUNE("PAT", 10) * context_.air.hop_time(flight.open.parcel.packed.bytes->size());
   // In a crowd, another ask would only slow the first.
   return std::clamp(std::max(calm * (1 + holder_.rivals()), 3 * round_trip_), kLeastPatience, kMostPatience);
 }
@@ -83,7 +83,11 @@ bool NearCopies::advance(Flights::iterator flight) {
   for (const Receipt& receipt : flight->receipts) hoped.push_back(receipt.holder);
   Deadline next = context_.now + std::min(patience(*flight), kSecond / 4);
   for (const Ask& asked : flight->asks) {
-    const Uptime until = asked.at + (asked.ticket ? patience(*flight) : kAskAgainAfter << std::min(asked.failures, 5));
+    // On calm air, one that cannot even be reached is busy or in a fade, and another will be quicker.
+    const bool calm = holder_.rivals() < 2 && flights_.size() < 3;
+    const Nanos reach = std::min(patience(*flight), std::max(kLeastPatience, TUNE("HEDGE", 100) * context_.air.hop_time(kUsualEntryBytes)));
+    const Nanos wait = !asked.ticket ? kAskAgainAfter << std::min(asked.failures, 5) : calm && replicator_.is_held_up(*asked.ticket) ? reach : patience(*flight);
+    const Uptime until = asked.at + wait;
     if (context_.now < until) next.no_later_than(until);
     if (asked.ticket && context_.now < until) hoped.push_back(asked.holder);
     if (asked.ticket || context_.now < until) std::erase_if(left, [&](const RadioPeer* peer) { return peer->device == asked.holder; });
@@ -182,6 +186,7 @@ void NearCopies::rest() {
 
 void NearCopies::catch_up() {
   catch_up_at_.clear();
+  if (!context_.disk.failure(context_.now).empty()) return wake();
   const std::size_t reach = willing().size();
   std::optional<std::pair<LogId, Seq>> next;
   bool any = false;
@@ -203,8 +208,7 @@ void NearCopies::catch_up() {
   const auto go_on = [this, place = *next](const Copied& copied) {
     catching_up_ = false;
     if (store_.state(place.first).copied.contains(place.second)) rest_ = 0;
-    const bool failed = !context_.disk.failure(context_.now).empty() || copied.in_doubt;
-    failed ? rest() : void(catch_up_at_ = context_.now + kMillisecond);
+    copied.in_doubt ? rest() : void(catch_up_at_ = context_.now + kMillisecond);
   };
   store_.load(next->first, {next->second, next->second + 1}, Check::none, [this, go_on](Seq, std::optional<StoredEntry> stored) {
     if (!stored) return go_on({});
