@@ -27,6 +27,7 @@ Uploader::Upload& Uploader::upload_of(const LogId& log) {
 
 void Uploader::review_all() {
   survey_at_ = context_.now + kSurveyEvery;
+  rounds_since_review_ = 0;
   for (const auto& [log, state] : store_.own_logs()) {
     if (uploads_.contains(log)) uploads_[log].surveyed = false;
     upload_of(log);
@@ -40,6 +41,12 @@ void Uploader::on_round(const net::Advert& advert) {
   if (std::exchange(edition->second, advert.edition) != advert.edition || context_.now >= survey_at_) {
     review_all();
     rest(context_.random.below(kStartSpread));
+  }
+  // Holders may have sent up what this device no longer has.
+  if (const unsigned rounds = ++rounds_since_review_; rounds < 16 || rounds % 16 == 0) {
+    for (const auto& [log, state] : store_.own_logs()) {
+      if (log.stream == Stream::stamps && !state.unrefillable().empty()) upload_of(log).surveyed = false;
+    }
   }
   const std::vector<const net::Route*> usable = archives_.usable();
   const auto is_nearer = [&](const net::Route* other) {
@@ -69,7 +76,7 @@ void Uploader::on_entry(const LogId& log) {
   if (editions_.empty()) return;
   upload_of(log);
   if (log.stream == Stream::journal && context_.now >= journal_hurried_until_) return;
-  ripen_at_.no_later_than(std::max(context_.now + kFirstGather, ripened_ + (context_.on_battery() ? kGatherOnBattery : kGatherOnMains)));
+  ripen_at_.no_later_than(std::max(context_.now + kFirstGather, ripened_ + (context_.on_battery() ? TUNE("GATHER",8) * kSecond : kGatherOnMains)));
 }
 
 void Uploader::on_copy_lost() {
@@ -82,8 +89,7 @@ void Uploader::on_checkpoint(const Checkpoint& checkpoint) {
 }
 
 RangeSet Uploader::unarchived(const LogId& log) const {
-  const LogState& state = store_.state(log);
-  return state.sendable() - held_once(state.copies, Copy::Kind::archive) - held_once(state.copies, Copy::Kind::collector);
+  return store_.state(log).sendable() - store_.state(log).archived();
 }
 
 Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload, const std::vector<const net::Route*>& routes) {
@@ -165,10 +171,12 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   partnered_ = (result.sent - safely_archived(store_.state(log).copies)).empty() && result.fresh.size() > 1;
   if (!result.crowded) {
     window_ = std::min(window_ + (was_full ? 1 : 0), kWidestWindow);
-  } else if (window_ > 1) {
-    window_ -= (window_ + 2) / 3;
-  } else {
-    rest(std::min(result.round_trip, kLongestRest));
+  } else if (context_.now - result.round_trip >= slowed_at_) {
+    // Those that left before it last slowed down say nothing new.
+    slowed_at_ = context_.now;
+    journals_at_ = std::max(journals_at_, context_.now + kNoHurry / 5);
+    if (window_ == 1) rest(std::min(result.round_trip, kLongestRest));
+    window_ = std::max<std::size_t>(1, window_ * 2 / 3);
   }
 }
 

@@ -69,7 +69,9 @@ class Uploader {
   Deadline ripen_at_;
   Uptime ripened_;
   Uptime rest_until_;
+  Uptime slowed_at_;
   Uptime survey_at_;
+  unsigned rounds_since_review_ = 0;
   Uptime journals_at_;
   Uptime journal_hurried_until_;
   std::optional<Checkpoint> checkpoint_;  ///< Waiting to go.
