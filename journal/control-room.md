@@ -19,8 +19,11 @@ The names give the gateway a map, on which overdue devices form stretches. A str
 and late if its neighbours report and have lost none. Lost neighbours are rare, so they cost little, and they are repeated until heard again.
 That also tells a gateway that has restarted who is dead, after one round.
 
-On `tests/gateways/trouble-small.toml`, 25 dead, lying and cut-off devices show within 102 s, and no others, for 15.4 bytes a second.
-The two names are sent as differences from the device's own number. They take a byte each if devices are numbered along the tunnels, and two if not.
+On `tests/gateways/trouble-small.toml`, 25 dead, lying and cut-off devices show within 102 s, and no others, for 15.4 bytes a second; it was 11.2.
+The lab shuffles numbers, so that is the dear case. The two names are sent as differences from the device's own number. They take a byte each if devices are numbered along the tunnels, and two if not.
+
+With 81 sleeping devices and 12 stamps a second, 72 were overdue at some time, and used to show as dead. Now none does. But we had guessed that
+the one dead device would still be named. It is not: its neighbours' reports were lost too, from before it died. Only the radio can mend that.
 
 ## Smaller choices
 

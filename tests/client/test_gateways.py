@@ -11,7 +11,8 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from mine import BUILD, LOOSE_US, SOURCE, FolderTest, HostMine, ask, free_ports, must, run, text, until
+from feeds import Bridge
+from mine import BUILD, LOOSE_US, SOURCE, FolderTest, HostMine, ask, free_ports, must, run, status, text, until
 from test_network import inside, plug, setUpModule, sh  # noqa: F401
 
 SIZE = 12
@@ -172,6 +173,34 @@ class Cloned(FolderTest):
         self.assertIn("meshtime roster calendar battery", text("--device", gateway, "status"))
 
 
+class Warnings(FolderTest):
+    def test_a_lost_feed_the_last_voter_and_the_dead_after_a_restart(self) -> None:
+        mine = self.own_mine(5, anchors=3)
+        gateway = mine.devices[3]
+        text("roster", "gateway", "--mine", mine.roster.parent, 3)
+        for device in mine.devices:
+            text("roster", "install", mine.roster, "--device", device)
+        bridges = [self.enterContext(Bridge(device)) for device in mine.devices[:3]]
+        for device, bridge in zip(mine.devices, bridges):
+            mine.add_config(device, bridge.config)
+        mine.settle()
+
+        def kinds() -> set[str]:
+            time.sleep(0.5)
+            said = run(BUILD / "bin/meshtime", "--json", "--device", gateway, "mine", "--within-us", LOOSE_US).stdout
+            return {each["kind"] for each in json.loads(said)["findings"]}
+
+        until(lambda: not kinds(), "a healthy mine")
+        for bridge in bridges:
+            bridge.wrong_ns = None
+        mine.stop(mine.devices[4], signal.SIGKILL)
+        until(lambda: kinds() >= {"no_feed", "no_spare_voter", "silent"}, "all three findings")
+        mine.stop(gateway, signal.SIGKILL)
+        mine.start(gateway)
+        until(lambda: status(gateway, "mine")["devices"][0]["status"] == "silent", "the dead device")
+        self.assertLess(int(status(gateway)["counter_ns"]), 90 * 10**9)
+
+
 class Alone(FolderTest):
     def test_http_is_for_the_loopback_address_and_a_metrics_file_outlives_no_daemon(self) -> None:
         mine = self.own_mine(1, tolerated=0)
@@ -179,11 +208,11 @@ class Alone(FolderTest):
         mine.configure(device, 'listen = "127.0.0.1:7000"\npeers = ["127.0.0.1:7001"]\n[http]')
         mine.start(device)
         self.assertIn("\nmeshtime_up 1\n", fetch("http://localhost:7625/metrics"))
-        for path, host, status in [("metrics", "rebound.example", 403), ("", "localhost", 404)]:
+        for path, host, code in [("metrics", "rebound.example", 403), ("", "localhost", 404)]:
             with self.assertRaises(urllib.error.HTTPError) as refusal:
                 fetch(f"http://127.0.0.1:7625/{path}", Host=host)
             with refusal.exception:
-                self.assertEqual(refusal.exception.code, status)
+                self.assertEqual(refusal.exception.code, code)
 
         recipe = f"cd {self.folder}; {BUILD}/bin/meshtime --device {device} metrics > tmp && mv tmp meshtime.prom"
         sh(recipe)

@@ -30,7 +30,8 @@ class GatewayTest(FolderTest):
         self.enterContext(ours)
         self.enterContext(theirs)
         self.server = self.enterContext(subprocess.Popen(
-            [f"{BUILD}/bin/meshtime-http", str(self.folder), f"127.0.0.1:{self.port}", "200000"], stdin=theirs))
+            [f"{BUILD}/bin/meshtime-http", str(self.folder), f"127.0.0.1:{self.port}", "200000"],
+            stdin=theirs.fileno()))
         self.addCleanup(self.server.kill)
         self.assertEqual(ours.recv(99), b"\n")
 

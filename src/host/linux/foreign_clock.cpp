@@ -23,6 +23,8 @@ constexpr std::size_t kPairsKept = 128;
 constexpr std::int64_t kMultiplierStepPpb = 477;
 /// The rate at which `adjtime` slews, either way. The kernel does not declare it.
 constexpr std::int64_t kAdjtimePpb = 500 * kPpm;
+/// The PPS discipline takes up as much as half a second in one, on top of the tick, and declares none of it.
+constexpr std::int64_t kPpsSlewPpb = 610'000 * kPpm;
 /// What reading two clocks can add to a difference between them.
 constexpr Nanos kReadingNoise = 100;
 
@@ -86,9 +88,11 @@ ClockPair read_pair(clockid_t clock) {
     const Interval<RawTime> raw{before, raw_now()};
     if (i == 0 || raw.width() < best.raw.width()) best = {raw, foreign};
   }
-  // With no modes this only reads. The PPS discipline, like `adjtime`, slews undeclared, but by any amount.
-  if (timex state{}; clock == CLOCK_REALTIME && adjtimex(&state) >= 0 && (state.status & STA_PPSTIME) == 0)
-    best.declared_ppb = declared_rate_ppb(state);
+  // With no modes this only reads.
+  if (timex state{}; clock == CLOCK_REALTIME && adjtimex(&state) >= 0) {
+    best.pps = (state.status & STA_PPSTIME) != 0;
+    if (!best.pps) best.declared_ppb = declared_rate_ppb(state);
+  }
   return best;
 }
 
@@ -119,7 +123,11 @@ std::int64_t declared_rate_ppb(const timex& state) {
   return second - kSecond + offset / ((std::int64_t{4} << state.constant) - 1);
 }
 
+ClockHistory::ClockHistory(const ClockPair& first, std::int64_t slew_ppb)
+    : pairs_{first}, slew_ppb_(first.pps ? kPpsSlewPpb : slew_ppb) {}
+
 bool ClockHistory::add(const ClockPair& pair, bool stepped) {
+  if (pair.pps) slew_ppb_ = kPpsSlewPpb;
   const bool within_limit = stepped || locate(pair.foreign, last()).overlaps(pair.raw);
   if (stepped || !within_limit) {
     steady_from_ = std::max(steady_from_, pair.raw.latest + (stepped ? kQuietAfterStep : kQuietAfterBreach));

@@ -31,13 +31,14 @@ struct ClockPair {
   Interval<RawTime> raw;
   Nanos foreign = 0;
   std::optional<std::int64_t> declared_ppb;  ///< The clock's rate then, if the kernel says.
+  bool pps = false;                          ///< The kernel's PPS discipline is steering it.
 };
 
 /// What is known of a foreign clock from the pairs so far. No I/O.
 class ClockHistory {
  public:
-  /// `slew_ppb` bounds how far its rate is from the raw clock's.
-  ClockHistory(const ClockPair& first, std::int64_t slew_ppb) : pairs_{first}, slew_ppb_(slew_ppb) {}
+  /// `slew_ppb` bounds how far its rate is from the raw clock's, unless the PPS discipline is ever seen.
+  ClockHistory(const ClockPair& first, std::int64_t slew_ppb);
 
   /// Returns false if the clock broke its slew limit since the last pair.
   bool add(const ClockPair& pair, bool stepped);

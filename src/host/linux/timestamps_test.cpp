@@ -113,6 +113,13 @@ TEST(ClockHistory, IsTightOnlyWhileTheClockDoesAsTheKernelDeclares) {
   EXPECT_GT(width(0, 500 * kPpm), 40 * kMicrosecond);
 }
 
+TEST(ClockHistory, AllowsForThePpsDisciplineUnasked) {
+  ClockHistory history(pair_at(0, 0), kKernelSlewPpb);
+  // It runs at the raw clock's rate for 0.9 s, and then half as fast again.
+  history.add({{{kSecond - 20}, {kSecond + 20}}, 1'050 * kMillisecond, std::nullopt, true}, false);
+  EXPECT_TRUE(history.locate(900 * kMillisecond).contains({900 * kMillisecond}));
+}
+
 TEST(ClockHistory, ReadsTheRateFromTheTickTheFrequencyAndThePhaseLockedLoop) {
   EXPECT_EQ(declared_rate_ppb({.tick = 10'000}), 0);
   EXPECT_EQ(declared_rate_ppb({.freq = -3 * 65'536L, .tick = 10'833}), 83'297 * kPpm);
