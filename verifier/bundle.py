@@ -89,7 +89,7 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
     rows = read_csv(text("timeline.csv"))
     also_doubted = {row["id"] for row in rows if row["in_doubt"] == "1" and unfounded}
     events = [event._replace(doubt=event.doubt or event.id in also_doubted) for event in evidence.events]
-    Timeline(events, excerpt.roster, page.zone).check_csv(rows, old, worded=not old and not unfounded)
+    mistakes = Timeline(events, excerpt.roster, page.zone).check_csv(rows, old, worded=not old and not unfounded)
     page.check_rows(rows)
     doubted = sum(event.doubt for event in events)
     require(not doubted or "IN DOUBT" in page.facts["Audit"], "the audit's verdict hides that some times are in doubt")
@@ -98,10 +98,10 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
     on_word = sum(row.get("order_witnessed") == "0" for row in rows)
     print(f"Timeline: {len(rows)} events, {doubted} of them in doubt; its times and orders hold if issuers were honest")
     if not old:
-        print(f"On an issuer's word: the order of {on_word} rows against the row above")
+        print(f"Rows whose order against the row above is an issuer's word: {on_word}")
     print("Not checked: " + ("in this old bundle, the wording of cautions, the audit's totals, and which orders "
                              "rest on an issuer's word" if old else "what README.html lists under 'It does not check'"))
-    return [*evidence.faults, *(audit.line(each) for each in audit.findings if each.kind in FAULTS),
+    return [*mistakes, *evidence.faults, *(audit.line(each) for each in audit.findings if each.kind in FAULTS),
             *(f"audit.txt says this, but the evidence here does not show it: {line}" for line in unfounded)]
 
 

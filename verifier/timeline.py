@@ -89,8 +89,12 @@ class Timeline:
                         if at is not None and (self._numbers[above] <= after_all or self._numbers[above] == after)
                         and not self._claims.before(above, at))
 
-    def check_csv(self, rows: list[Row], old: bool, worded: bool) -> None:
-        """`worded`: each caution must be word for word. Raises Refused, naming the first row that is wrong."""
+    def check_csv(self, rows: list[Row], old: bool, worded: bool) -> list[str]:
+        """Raises Refused, naming the first row that is wrong. Returns what an old bundle got wrong in good faith.
+
+        `worded`: each caution must be word for word.
+        """
+        mistakes = []
         for number, (row, true) in enumerate(zip(rows, self.rows), 1):
             wanted = {column: as_cell(cell) if column in FREE_TEXT else cell for column, cell in true.items()}
             if not worded and row.get("caution"):
@@ -100,11 +104,15 @@ class Timeline:
                     del wanted[column]
                 require(not any(self._false_orders(number, row)), f"row {number} of timeline.csv: its order is false")
                 wanted.update({column: row[column] for column in ("surely_after_row", "after_all_to_row")})
+                wanted["could_be_first"] = "0" if row["surely_after_row"] else "1"
+                if true["surely_after_row"] and not row["surely_after_row"]:
+                    mistakes.append(f"row {number} cannot have been first: row {true['surely_after_row']} came before")
             wrong = [column for column in {**wanted, **row} if row.get(column) != wanted.get(column)]
             for column in wrong:
                 require(False, f"row {number} of timeline.csv: its {column} should be {wanted.get(column)!r}")
             require(row["caution"] or row["in_doubt"] == "0", f"row {number} of timeline.csv leaves out its caution")
         require(len(rows) == len(self.rows), f"timeline.csv has {len(rows)} rows for {len(self.rows)} stamps")
+        return mistakes
 
 
 def read_csv(text: str) -> list[Row]:

@@ -132,6 +132,8 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     for (const Row& row : excerpt_header(*archive.roster(), made.cut)) excerpt.put(row);
     excerpt.commit();
   }
+  using std::filesystem::perms;
+  permissions(draft.path(), perms::group_read | perms::others_read, std::filesystem::perm_options::add);
   if (made.records > 0) rename_durably(draft.path(), file);
   return made;
 }

@@ -20,6 +20,13 @@ def rows_of(table: Path) -> list[dict[str, str]]:
         return list(csv.DictReader(file))
 
 
+def write_rows(table: Path, rows: list[dict[str, str]]) -> None:
+    with table.open("w", newline="") as file:
+        writer = csv.DictWriter(file, list(rows[0]))
+        writer.writeheader()
+        writer.writerows(rows)
+
+
 def change_store(store: Path, statement: str, *values: object) -> None:
     with contextlib.closing(sqlite3.connect(store)) as database, database:
         assert database.execute(statement, values).rowcount > 0, f"{statement} changed nothing"

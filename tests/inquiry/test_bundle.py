@@ -1,12 +1,11 @@
 """A bundle says what its archive does, and its verifier works out again all that it claims."""
 
-import csv
 import json
 import re
 from collections.abc import Iterator
 from pathlib import Path
 
-from case import BLAST, PAGE_DATA, Case, check_bundle, rows_of
+from case import BLAST, PAGE_DATA, Case, check_bundle, rows_of, write_rows
 from mine import text
 
 Rows = list[dict[str, str]]
@@ -14,10 +13,7 @@ Rows = list[dict[str, str]]
 
 def write_timelines(bundle: Path, rows: Rows) -> None:
     """As a forger would, so that the two agree."""
-    with (bundle / "timeline.csv").open("w", newline="") as file:
-        writer = csv.DictWriter(file, list(rows[0]))
-        writer.writeheader()
-        writer.writerows(rows)
+    write_rows(bundle / "timeline.csv", rows)
     page = (bundle / "timeline.html").read_text()
     data = json.loads(PAGE_DATA.findall(page)[0])
     data["rows"] = [[row[column] for column in data["columns"]] for row in rows]
@@ -52,6 +48,7 @@ class Bundle(Case):
     def test_anybody_can_read_it(self) -> None:
         bundle = self.place("bundle")
         text("bundle", self.archive, *BLAST, "--out", bundle)
+        text("export", self.archive, *BLAST, "--out", bundle / "another excerpt")
         closed = [path for path in (bundle, *bundle.rglob("*"))
                   if ~path.stat().st_mode & (0o55 if path.is_dir() else 0o44)]
         self.assertEqual(closed, [])
@@ -96,10 +93,7 @@ class Bundle(Case):
                 (0, {"time": rows[0]["time"].replace("T18", "T17")}), (0, {"place": "elsewhere"}),
                 (0, {"witnesses": "9"}), (0, {"witnessed_within_ns": "1"})]
         for false in [rows[:-1], *([*rows[:index], {**rows[index], **lie}, *rows[index + 1:]] for index, lie in lies)]:
-            with (bundle / "timeline.csv").open("w", newline="") as file:
-                writer = csv.DictWriter(file, list(rows[0]))
-                writer.writeheader()
-                writer.writerows(false)
+            write_rows(bundle / "timeline.csv", false)
             self.assertRegex(check_bundle(bundle)[1], r"NOT VERIFIED: (row \d+ of )?timeline.csv")
 
     def test_the_bundles_verifier_refuses_a_false_page(self) -> None:

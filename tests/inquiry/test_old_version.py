@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from case import HERE, check_bundle, rows_of
+from case import HERE, PAGE_DATA, check_bundle, rows_of, write_rows
 from mine import SOURCE, FolderTest, ask, text
 
 
@@ -76,8 +76,20 @@ class SecondRelease(FolderTest):
             self.assertEqual({(each["id"], each["digest"]) for each in map(json.loads, printed.splitlines())},
                              {(row["id"], row["digest"]) for row in old})
 
+    def with_row_two_unordered(self) -> str:
+        """That version did not always find the row that came first."""
+        bundle = Path(shutil.copytree(self.folder / "bundle", self.folder / "short-sighted"))
+        rows, page = rows_of(bundle / "timeline.csv"), (bundle / "timeline.html").read_text()
+        data = json.loads(PAGE_DATA.findall(page)[0])
+        rows[1].update(surely_after_row="", after_all_to_row="", could_be_first="1")
+        data["rows"][1][9:11] = 0, 0
+        write_rows(bundle / "timeline.csv", rows)
+        (bundle / "timeline.html").write_text(PAGE_DATA.sub(lambda _: json.dumps(data), page))
+        return second_verifier(bundle, "verifier.bundle", ".").stdout
+
     def test_the_bundle_verifies_unless_it_is_changed(self) -> None:
         self.assertEqual(second_verifier(self.folder, "verifier.bundle", "bundle").stdout.split("\n")[-2], "VERIFIED")
+        self.assertIn("row 2 cannot have been first", self.with_row_two_unordered())
         table = (self.folder / "bundle/timeline.csv").read_text()
         for number, lie in enumerate([(",group,", ",counter,"), (",0,0,,", ",1,0,,")]):
             spoilt = Path(shutil.copytree(self.folder / "bundle", self.folder / f"spoilt{number}"))
