@@ -48,7 +48,8 @@ std::optional<GroupView> Allegiance::view_of(const DatumPtr& datum, const Roster
   view.course = *course;
   view.natural_ppb = natural_ppb(*datum, view.rulers).value_or(course->ppb);
   view.half_width = usual_half_width(*watch->bearing);
-  view.live = view.footing.time(now) && watch->survey.silence(now) < patience();
+  view.silence = watch->survey.silence(now);
+  view.live = view.footing.time(now) && view.silence < patience();
   return view;
 }
 
@@ -216,8 +217,9 @@ void Allegiance::watch_members(const GroupView& view, const Watch& watch, const 
   }
   std::erase_if(shunned_, [&](const auto& each) { return now - each.second > kShunFor; });
   // In a thin datum every lapse does harm, so they add up.
-  const Nanos forgiven = datum.size() < kMaxMembers ? elapsed / 16 : ailing_for_;
-  ailing_for_ = std::clamp<Nanos>(ailing_for_ + (ailing ? elapsed : -forgiven), 0, 3 * kShunAfter);
+  const Nanos forgiven =
+      datum.size() < kMaxMembers ? (ailing_for_ > 3 * kShunAfter ? elapsed : elapsed / 16) : ailing_for_;
+  ailing_for_ = std::max<Nanos>(ailing_for_ + (ailing ? elapsed : -forgiven), 0);
   if (!ailing || ailing_for_ < kShunAfter) return;
   std::erase_if(shunned_, [&](const auto& each) { return each.first == *ailing; });
   if (shunned_.size() == kMostShunned) shunned_.erase(shunned_.begin());
@@ -231,8 +233,7 @@ void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood
   if (view && view->live) {
     const Watch& watch = *surveyor.find(followed_->group);
     // Only a silence that has ended says how long one can be.
-    const Nanos silence = watch.survey.silence(now);
-    const Nanos ended = silence <= last_silence_ ? std::min(last_silence_ + elapsed, patience()) : 0;
+    const Nanos ended = view->silence <= last_silence_ ? std::min(last_silence_ + elapsed, patience()) : 0;
     longest_silence_ =
         std::max(longest_silence_ - longest_silence_ / 1024 * (elapsed * 1024 / kForgetSilence + 1), ended);
     orphaned_.reset();
@@ -240,7 +241,7 @@ void Allegiance::review(const Roster& roster, const Neighbourhood& neighbourhood
   } else if (!orphaned_) {
     orphaned_ = now;
   }
-  if (view) last_silence_ = surveyor.find(followed_->group)->survey.silence(now);
+  if (view) last_silence_ = view->silence;
   // Voters may have granted a round more than its members had counted.
   const auto former = view_of(former_, roster, surveyor, now);
   const bool needed =

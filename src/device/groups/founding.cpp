@@ -98,7 +98,10 @@ Cause cause_for(const Charter& charter, const Situation& situation, Party party)
   if (situation.needs_former() ||
       situation.followed_for < view.rate_known_after(Pace(situation.rules())) / share)
     return Cause::none;
-  if (situation.ailing_for > 2 * kShunAfter / share || charter.members.size() > view.datum().size())
+  // Those beside the datum have the first chance to mend it, whoever invites the others.
+  const Nanos first_chance = situation.distance > 2 * kDistancePerHop ? vote_gap(situation.rules()) : 0;
+  if (situation.ailing_for > 2 * kShunAfter / share + first_chance ||
+      charter.members.size() > view.datum().size())
     return Cause::weak_datum;
   return is_better_placed(charter, view, situation, party == Party::invited) ? Cause::better_place
                                                                              : Cause::none;
@@ -131,8 +134,8 @@ bool is_its_turn(Cause cause, Nanos waited, const Situation& situation) {
     wait += behind ? arrival : std::min(arrival, Pace(rules).silence);
   }
   if (!mends && (behind || (situation.truth && !situation.own_feed))) wait += 2 * vote_gap(rules);
-  if (waited < wait) return false;
-  if (!view || !is_heir(cause) || !view->leased()) return true;
+  if (!view || !is_heir(cause) || !view->leased()) return waited >= wait;
+  if (waited < wait + (behind ? vote_gap(rules) : 0)) return false;
   const Nanos since = since_votes_came(*view, rules);
   return since > (ahead > 0 ? kRoundsForATurn * round : 0) &&
          since < std::max(vote_gap(rules) / 6, (kRoundsForATurn + 2) * round);

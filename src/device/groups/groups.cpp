@@ -71,7 +71,7 @@ void Groups::serve(const Situation& situation, const std::optional<Vote>& own_vo
   if (vehicle_) return;
   const Datum* datum = view ? &view->datum() : nullptr;
   // With no news from the datum, distances would only count up.
-  if (!situation.orphan_for || !view)
+  if (!view || view->silence < 3 * pace_.period / 2)
     relay_.review(datum, view ? vote_round(*view, situation.rules()) : 0,
                   view && datum->charter.index_of(self_), peers_, now);
   if (view) relay_.note_lease(view->leased(), view->summary.leased_until, view->time(), datum->charter.born);

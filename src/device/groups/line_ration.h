@@ -1,18 +1,21 @@
 // Limits what one member can make the whole mine relay.
 #pragma once
 
+#include "device/bounds/windows.h"
 #include "device/wire/line_change.h"
 
 namespace meshtime {
 
-/// Each line costs its bytes, as a change from the last. A sound member needs about a third of the ration.
+/// A line costs most of a segment, as every device must pass it on, and more if it is long. So a member has
+/// its pieces, a few lines more at once, and one more every two minutes.
 class LineRation {
  public:
   /// For a follower: whether to take the line. A member that overdraws is ignored for so long that it is
   /// replaced.
   bool take(const Line& line, const Line& last, MeshTime born, Counter now) {
     if (now < barred_until_) return false;
-    paid_until_ = std::max(paid_until_, now) + std::ssize(encode_line(line, last, born)) * kPerByte;
+    const Nanos cost = kPerLine + std::ssize(encode_line(line, last, born)) * kSecond / 8;
+    paid_until_ = std::max(paid_until_, now) + std::min(cost, kSegment - kSecond / 2);
     if (paid_until_ - now > kMostOwed) barred_until_ = paid_until_;
     return now >= barred_until_;
   }
@@ -20,8 +23,8 @@ class LineRation {
   [[nodiscard]] bool has_spare(Counter now) const { return paid_until_ - now < kMostOwed / 2; }
 
  private:
-  static constexpr Nanos kPerByte = kSecond / 2;
-  static constexpr Nanos kMostOwed = 300 * kPerByte;
+  static constexpr Nanos kPerLine = 15 * kSecond;
+  static constexpr Nanos kMostOwed = 16 * kPerLine;
 
   Counter paid_until_{-kMaxCounter};
   Counter barred_until_{-kMaxCounter};

@@ -30,7 +30,7 @@ TEST(LineRation, EveryPieceIsTaken) { EXPECT_EQ(taken(20 * kSecond, false), 30);
 
 TEST(LineRation, AMemberThatChattersIsRelayedNoMoreThanOneThatKeepsToTheRation) {
   const int sound = taken(kSecond, true);
-  EXPECT_LT(sound, 120);
+  EXPECT_LT(sound, 45);
   EXPECT_LE(taken(kSecond, false), sound + 10);
 }
 

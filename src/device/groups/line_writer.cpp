@@ -17,7 +17,6 @@ constexpr Nanos kAdmitWithin = 30 * kMicrosecond;
 constexpr Nanos kStayWithin = 300 * kMicrosecond;
 constexpr Nanos kFurthestSlew = 600 * kSecond;  // Any further would take weeks.
 constexpr Nanos kShortLease = 25 * kSecond;
-constexpr std::int64_t kRivalRounds = 6;
 constexpr double kSharpestTurnPpb = 2'000;
 constexpr Nanos kRegionalLag = 20 * kSecond;  // Of a regional mean, behind the oscillators.
 
@@ -311,10 +310,9 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
     line.first_turn_ppb = std::clamp<std::int64_t>(std::llround(mean), -kMaxRatePpb, kMaxRatePpb);
   }
   const Obstacle waiting = reason_to_wait(line, situation);
-  // An heir must have its lease before its parent's ends, so it waits only for its rivals to be gone.
+  // An heir must have its lease before its parent's ends, so it asks on the strength of that one's quorum.
   const bool hurried = line.pedigree == Pedigree::kept || line.on_truth || can_move_tight(roster.rules());
-  const bool backed = answered || (hurried && line.quorate &&
-                                   situation.now - born_ > kRivalRounds * Pace(roster.rules()).period);
+  const bool backed = answered || (hurried && line.quorate);
   // A member that has left counts no more votes, and pledges that make no lease would only put a margin on
   // the heir.
   line.asks = backed && waiting == Obstacle::none && !has_left(group_, situation);

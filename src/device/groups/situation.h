@@ -20,6 +20,7 @@ struct GroupView {
   double natural_ppb = 0;
   Nanos half_width = 0;
   bool live = false;
+  Nanos silence = 0;  ///< Since news came from the datum.
 
   [[nodiscard]] const Datum& datum() const { return *footing.datum; }
   [[nodiscard]] MeshTime time() const { return {course.y}; }

@@ -19,6 +19,27 @@ void update_watch(Watch& watch, Sightings& sightings, const std::optional<Pulse>
   watch.consensus.average(watch.survey.view(), sightings.sources);
 }
 
+// A ruler is a member's raw counter, so a claim on it under one group's name holds for any other that it is
+// in. Neighbours that have joined the heir therefore need make no claim for its parent.
+void update_parent(Watch& parent, const Viewpoint& heir, const Sightings& sightings, Counter now) {
+  const Viewpoint& view = parent.survey.view();
+  Sightings restated = sightings;
+  std::vector<Claim> claims(restated.sources.size());
+  for (std::size_t s = 0; s < claims.size(); ++s) {
+    const Claim& said = *std::exchange(restated.sources[s].claim, &claims[s]);
+    DatumClaim rulers{view.subject};
+    for (std::size_t r = 0; view.charter && heir.charter && r < view.rulers(); ++r) {
+      const RulerClaim* found = said.find(view.subject, r);
+      const auto shared = heir.charter->index_of(view.charter->members[r]);
+      if (found == nullptr && shared) found = said.find(heir.subject, *shared);
+      if (found != nullptr) rulers.rulers[r] = *found;
+    }
+    claims[s] = said;
+    claims[s].former = rulers;
+  }
+  update_watch(parent, restated, {}, now);
+}
+
 }  // namespace
 
 Nanos usual_half_width(const Bearing& bearing) {
@@ -48,7 +69,14 @@ void Surveyor::update(Sightings& sightings, bool mine_has_anchors, Counter now) 
     // True time cannot jump, so bounds that fresh ones contradict came of a fault nearer home.
     if (truth_.survey.fix() == nullptr) truth_.bearing.reset();
   }
-  for (const auto& datum : datums_) update_watch(*datum, sightings, {}, now);
+  for (const auto& datum : datums_) {
+    const auto heir = std::ranges::find_if(datums_, [&](const auto& each) {
+      const auto& charter = each->survey.view().charter;
+      return charter && charter->parent == datum->survey.view().subject;
+    });
+    heir == datums_.end() ? update_watch(*datum, sightings, {}, now)
+                          : update_parent(*datum, (*heir)->survey.view(), sightings, now);
+  }
 }
 
 void Surveyor::on_slip(Slip found, Slip lately) {

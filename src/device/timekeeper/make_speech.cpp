@@ -15,6 +15,19 @@ bool keeps_to_former(const Situation& situation) {
   return *change > situation.now + (beside ? 6 : 28) * Pace(situation.rules()).period;
 }
 
+// Those that have joined an heir read its parent's rulers from their claims on it, if it has enough of them.
+bool parent_is_worth_saying(const Charter& heir, const Datum& parent, const Situation& situation) {
+  const auto shared = std::ranges::count_if(
+      parent.charter.members, [&](const Member& member) { return heir.index_of(member).has_value(); });
+  const std::size_t needed =
+      parent.size() - members_trimmed(parent.size(), situation.rules().tolerated_faults);
+  const Nanos silence = Pace(situation.rules()).silence;
+  return heir.parent != parent.group || static_cast<std::size_t>(shared) < needed ||
+         std::ranges::any_of(situation.peers->all(), [&](const Peer& peer) {
+           return peer.followed == parent.group && situation.now - peer.heard < silence;
+         });
+}
+
 // Bounds that no news renews only age. Everybody has them already, but for a device that has just started.
 bool truth_is_worth_saying(const Situation& situation) {
   const Nanos silence = Pace(situation.rules()).silence;
@@ -45,10 +58,12 @@ Speech make_speech(const Situation& situation, const Surveyor& surveyor, bool ve
       speech.leans.datum = watch->consensus.lean(claim.followed->rulers, at);
     }
   }
-  if (situation.needs_former() && former->live) {
+  if (situation.needs_former() && former->live && situation.followed) {
     const Watch* watch = surveyor.find(former->datum().group);
+    const bool says =
+        !vehicle && parent_is_worth_saying(situation.followed->datum().charter, former->datum(), situation);
     claim.former = {former->datum().group,
-                    watch != nullptr && !vehicle ? watch->survey.claims(at) : RulerClaims{}};
+                    watch != nullptr && says ? watch->survey.claims(at) : RulerClaims{}};
   }
   if (!vehicle && truth_is_worth_saying(situation)) {
     claim.truth = surveyor.truth_claim(at, situation.now);

@@ -24,10 +24,10 @@ std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_
   const auto voters = roster.voters();
   const auto seat = static_cast<std::size_t>(std::find(voters.begin(), voters.end(), situation.self.device) -
                                              voters.begin());
-  // Rival groups sort themselves out within a round or two.
+  // Rival groups sort themselves out within a few rounds.
   const auto& view = situation.followed;
   if (seat == voters.size() || !view || situation.orphan_for ||
-      in_group_for < 2 * Pace(roster.rules()).period)
+      in_group_for < 4 * Pace(roster.rules()).period)
     return std::nullopt;
   // The first rate is taken from the first group's polls, so they wait until the survey knows it.
   const bool first = view->summary.guessed() && view->datum().charter.generation == 0;
