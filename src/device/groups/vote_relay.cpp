@@ -53,6 +53,7 @@ std::vector<const Peer*> VoteRelay::nearer(const Peers& peers, Counter now) cons
 void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, const Peers& peers, Counter now) {
   const GroupId group = datum != nullptr ? datum->group : 0;
   if (std::exchange(group_, group) != group) kept_.clear();
+  if (kept_.empty()) due_ = Counter::never();
   if (std::exchange(round_, round) != round)
     rounds_in_trouble_ = std::max<std::int64_t>(rounds_in_trouble_ - 1, 0);
   distance_ = group == 0 ? kUnknownDistance : member ? 0 : find_distance(peers, now);

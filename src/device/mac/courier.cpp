@@ -352,6 +352,22 @@ void Courier::back_off(Station& station, Uptime now) {
   }
 }
 
+bool Courier::turn_round(const Station& station, std::uint8_t channel, Uptime answered) {
+  if (burst_.in_flight || !context_.needs_cell(station)) return false;
+  const Uptime from = answered + context_.pace.notice;
+  const bool pressed = is_pressed(answered);
+  bool any = false;
+  for (Outbound& each : outbox_.all()) {
+    if (each.to != station.device || each.workable > from || each.refusals > 0 || (pressed && is_low(each.priority)) ||
+        schedule_.next_free(from, exchange_time(each), true) != from)
+      continue;
+    each.ready = std::min(each.ready, from);
+    any = true;
+  }
+  if (any) burst_ = {.to = station.device, .channel = channel, .delay = station.delay.value_or(0), .open_until = answered + context_.linger(), .frames = 1};
+  return any;
+}
+
 void Courier::give_way(Uptime busy_until, Uptime until, Priority priority) {
   busy_until_ = busy_until;
   gives_way_until_ = until;

@@ -33,6 +33,8 @@ class Courier {
   /// The radio is taken up with a neighbour's frames. Only a higher class than theirs breaks in before
   /// `until`.
   void give_way(Uptime busy_until, Uptime until, Priority priority);
+  /// A neighbour has ended its burst, and can be asked to stay on. True if a message will then go back at once.
+  bool turn_round(const Station& station, std::uint8_t channel, Uptime answered);
   /// Whether the last turn has announced a message for all.
   void set_announced(bool announced) { announced_ = announced; }
 

@@ -48,6 +48,7 @@ AnswerFrame read_answer(unsigned head, Reader& in) {
   const unsigned name = in.byte();
   frame.serial = take(name, kSerials - 1U);
   frame.sleeps = (name & kSerials) != 0;
+  frame.more = (name & 2U * kSerials) != 0;
   const std::size_t state = in.varint(kMaxMessageBytes);
   frame.held = state / 2;
   frame.refused = state % 2 != 0;
@@ -101,7 +102,7 @@ Bytes encode(const AnswerFrame& frame) {
   put(out, kVersion | kAnswer | static_cast<unsigned>(frame.priority));
   out.varint(frame.from);
   out.varint(frame.to);
-  put(out, frame.serial | bit(frame.sleeps, kSerials));
+  put(out, frame.serial | bit(frame.sleeps, kSerials) | bit(frame.more, 2U * kSerials));
   out.varint(2 * frame.held + bit(frame.refused, 1));
   return out.take();
 }

@@ -44,6 +44,7 @@ struct AnswerFrame {
   std::size_t held = 0;  ///< How many pieces of that message it has, from the first.
   bool refused = false;
   bool sleeps = false;
+  bool more = false;  ///< A piece of its own follows at once, for which the asker should stay on.
 };
 
 /// Views point into the frame. It is empty for what is malformed, or of a version or kind that is unknown.

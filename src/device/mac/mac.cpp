@@ -39,7 +39,7 @@ bool Mac::send(Parcel parcel) {
                       .to = parcel.to,
                       .body = std::make_shared<const Bytes>(std::move(parcel.body)),
                       .token = parcel.token,
-                      .ready = ready(),
+                      .workable = ready(),
                       .queued = clock_.now(),
                       .expects_reply = parcel.expects_reply},
                      parcel.is_reply);
@@ -78,6 +78,7 @@ std::optional<Incoming> Mac::on_frame(ByteView frame, Counter arrived, std::uint
   if (const auto* answer = std::get_if<AnswerFrame>(&decoded);
       answer != nullptr && answer->to == context_.device) {
     courier_.on_answer(*answer, clock_.uptime_at(arrived), clock_.now());
+    if (answer->more) linger(clock_.uptime_at(arrived), 0, context_.linger(), channel, Priority::groups);
     replan_ = true;
   }
   const auto* piece = std::get_if<PieceFrame>(&decoded);
@@ -96,16 +97,13 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
   if (taken.message && sleep_.stir(now)) redraw_ = true;
   if (taken.answer) {
     taken.answer->sleeps = sleep_.sleeps(now);
+    taken.answer->more = !taken.stays_on && courier_.turn_round(*station, channel, answered);
     frames_.push_back({.bytes = encode(*taken.answer),
                        .kind = piece.kind,
                        .channel = channel,
                        .departure = Departure::answer});
   }
-  const Nanos linger = taken.stays_on ? context_.linger() : taken.answer ? context_.short_linger() : 0;
-  const Uptime until = std::min(answered + linger, schedule_.next_beacon(came) - context_.longest_exchange());
-  lingering_ = Appointment{{came, until}, channel};
-  replan_ = true;
-  courier_.give_way(answered + context_.pace.retuning, taken.stays_on ? until : now, piece.priority);
+  linger(came, answered - came, taken.stays_on ? context_.linger() : 0, channel, piece.priority);
   if (taken.answer && !taken.answer->refused && (piece.priority <= Priority::stamps || !taken.message))
     alert_until_ = std::max(alert_until_, now + context_.alert_span());
   if (taken.message && piece.priority == Priority::stamps) station->reply_due = {};
@@ -122,6 +120,15 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
     redraw_ = true;
   }
   return std::nullopt;
+}
+
+// It stays on the channel of a frame that `came`, for the next frame of a burst or else for a repeat.
+void Mac::linger(Uptime came, Nanos answering, Nanos burst, std::uint8_t channel, Priority priority) {
+  const Uptime until = std::min(came + answering + std::max(burst, answering > 0 ? context_.short_linger() : 0),
+                                schedule_.next_beacon(came) - context_.longest_exchange());
+  lingering_ = Appointment{{came, until}, channel};
+  replan_ = true;
+  courier_.give_way(came + answering + context_.pace.retuning, burst > 0 ? until : came, priority);
 }
 
 void Mac::on_dropped(std::uint32_t token) {

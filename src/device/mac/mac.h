@@ -84,6 +84,7 @@ class Mac final : public Air {
   void attempt_turn();
   std::optional<Incoming> on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
                                    std::uint8_t channel);
+  void linger(Uptime came, Nanos answering, Nanos burst, std::uint8_t channel, Priority priority);
   void greet(std::optional<DeviceId> to);
   [[nodiscard]] Uptime ready() const;
   [[nodiscard]] std::vector<Listening> plan() const;

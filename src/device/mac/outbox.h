@@ -14,8 +14,9 @@ struct Outbound {
   std::optional<DeviceId> to;
   std::shared_ptr<const Bytes> body;  ///< Null for a greeting, which is written as it leaves.
   std::uint64_t token = 0;
-  Uptime ready;  ///< When the work that it depends on is done, and any back-off over.
+  Uptime workable;  ///< When the work that it depends on is done.
   Uptime queued;
+  Uptime ready = workable;  ///< The same, and any back-off over.
 
   bool expects_reply = false;
 
