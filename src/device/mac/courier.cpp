@@ -1,6 +1,5 @@
 #include "device/mac/courier.h"
 
-#include <cstdio>//DBG
 #include "device/mac/greeting.h"
 
 namespace meshtime {
@@ -17,7 +16,6 @@ constexpr int kFailuresToDoubt = 6;
 constexpr int kFailuresToGiveUp = 24;
 constexpr int kRefusalsToGiveUp = 64;
 constexpr int kCalmPermille = 550;
-constexpr int kCrowdedPermille = 750;
 
 bool is_low(Priority priority) { return priority > Priority::stamps; }
 
@@ -111,6 +109,7 @@ Courier::Chance Courier::next_chance(const Outbound& message, Uptime now) const 
   Uptime from = std::max({now + (in_cells ? pace.notice : 0), message.ready, busy_until_});
   if (in_cells && continues_burst(message, from) && schedule_.next_free(from, length, true) == from)
     return {from, burst_.channel};
+  from = std::max(from, listens_until_);
   if (is_low(message.priority)) from = std::max(from, rests_until_);
   if (is_low(message.priority) && in_cells && is_pressed(now)) from = std::max(from, floor_at(message));
   if (message.priority >= gives_way_to_) from = std::max(from, gives_way_until_);
@@ -202,7 +201,6 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
                          .last = frame_is_last,
                          .more = more,
                          .bytes = bytes};
-  if (getenv("DBG")) fprintf(stderr, "S %.4f %u to %d kind %d ch %d idx %zu bytes %zu more %d starts %d fails %d crowd %d q %zu p %d\n", double(chance.at.ns)/1e9, context_.device, message.to ? int(*message.to) : -1, int(message.kind), chance.channel, frame.index, bytes.size(), more, starts, station ? station->failures : 0, crowding_permille_, outbox_.all().size(), int(message.priority));//DBG
   return {encode(frame), message.kind, chance.at, chance.channel, timed};
 }
 
@@ -255,7 +253,6 @@ void Courier::note_outcome(Station& station, bool answered) {
 void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
   Station* station = table_.find(answer.from);
   if (station == nullptr) return;
-  if (getenv("DBG")) fprintf(stderr, "A %.4f %u from %u held %zu refused %d\n", double(now.ns)/1e9, context_.device, answer.from, answer.held, answer.refused);//DBG
   Outbound* message = outbox_.head(answer.from, answer.priority);
   const bool current = message != nullptr && message->serial == answer.serial;
   if (!current || (answer.held == message->next_piece && !message->asks_first && !answer.refused)) {
@@ -294,7 +291,6 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
 
 void Courier::on_dropped(Uptime now) {
   if (!burst_.in_flight) return;
-  if (getenv("DBG")) fprintf(stderr, "D %.4f %u\n", double(now.ns)/1e9, context_.device);//DBG
   burst_.dropped = true;
   // Those who wait for a message for all allow for every attempt.
   const Nanos attempts = context_.pace.attempts * context_.pace.attempt_gap;
@@ -334,8 +330,7 @@ void Courier::on_silence(Uptime now) {
   burst_.open_until = std::max(burst_.open_until, burst_.was_open_until);
   ++burst_.failures;
   if (burst_.by_floor) low_burst_at_ = now - context_.pace.period / 4;
-  const bool crowded = burst_.frames == 1 && crowding_permille_ > kCrowdedPermille;
-  if (burst_.failures >= 2 || crowded) burst_.open_until = {};
+  if (burst_.failures >= 2) burst_.open_until = {};
   if (!continues_burst(*message, now + context_.pace.notice)) back_off(*station, now);
 }
 
@@ -346,6 +341,8 @@ void Courier::back_off(Station& station, Uptime now) {
   const int cells = gap < context_.pace.cell_gap ? std::min(2 + station.failures + crowd, 8)
                                                  : std::min(1 + station.failures / 3 + crowd / 2, 3);
   const Nanos skipped = random_.below(cells) * gap;
+  // It cannot be reached while it sends, so in a crowd it spends longer listening.
+  listens_until_ = now + random_.below(2 * crowd + 1) * context_.hopping.cell_gap(true);
   for (Outbound& each : outbox_.all()) {
     const std::int64_t more = is_low(each.priority) ? random_.below(std::min(1 << std::min(station.failures, 4), 16) + crowd) : 0;
     if (each.to == station.device) each.ready = std::max(each.ready, now + skipped + more * context_.pace.cell_gap);

@@ -94,6 +94,7 @@ class Courier {
 
   Burst burst_;
   Uptime busy_until_;
+  Uptime listens_until_;
   Uptime gives_way_until_;
   Priority gives_way_to_ = Priority::bulk;
   Uptime rests_until_;  ///< For health and bulk,
