@@ -9,7 +9,7 @@ constexpr std::size_t kMaxRecords = 128;
 constexpr Nanos kLeastPatience = 100 * kMillisecond;
 constexpr Nanos kMostPatience = 3 * kSecond;
 /// An ask is made afresh after this long.
-constexpr Nanos kAskLasts = 4 * kSecond;
+constexpr Nanos kAskLasts = 7 * kSecond;
 constexpr Nanos kAskAgainAfter = 50 * kMillisecond;
 constexpr Nanos kDeclineLasts = 5 * kSecond;
 constexpr Nanos kMuteFor = 30 * kSecond;
@@ -60,6 +60,17 @@ Nanos NearCopies::patience(const Flight& flight) const {
   return std::clamp(std::max(calm * (1 + holder_.rivals()), 3 * round_trip_), kLeastPatience, kMostPatience);
 }
 
+Nanos NearCopies::wait_for(const Flight& flight, const Ask& asked) const {
+  if (!asked.ticket) return kAskAgainAfter << std::min(asked.failures, 5);
+  if (!replicator_.is_held_up(*asked.ticket)) return patience(flight);
+  // One that alone cannot be reached is busy or in a fade, and another will be quicker. Otherwise it is a crowd.
+  const auto is_other = [&](const Ask& other) {
+    return other.holder != asked.holder && (other.failures > 0 || (other.ticket && replicator_.is_held_up(*other.ticket)));
+  };
+  const bool crowd = holder_.rivals() >= 2 || std::ranges::any_of(flights_, [&](const Flight& any) { return std::ranges::any_of(any.asks, is_other); });
+  return crowd ? TUNE("CWAIT", 3000) * kMillisecond : std::max(kLeastPatience, TUNE("HEDGE", 4) * context_.air.hop_time(kUsualEntryBytes));
+}
+
 /// One faulty neighbour is allowed for. But if the other was slow too, it may be the air that fails.
 bool NearCopies::is_mute(const Flight& flight, DeviceId holder) {
   const auto asked = std::ranges::find(flight.asks, holder, &Ask::holder);
@@ -83,11 +94,7 @@ bool NearCopies::advance(Flights::iterator flight) {
   for (const Receipt& receipt : flight->receipts) hoped.push_back(receipt.holder);
   Deadline next = context_.now + std::min(patience(*flight), kSecond / 4);
   for (const Ask& asked : flight->asks) {
-    // On calm air, one that cannot even be reached is busy or in a fade, and another will be quicker.
-    const bool calm = holder_.rivals() < 2 && flights_.size() < 3;
-    const Nanos reach = std::min(patience(*flight), std::max(kLeastPatience, TUNE("HEDGE", 4) * context_.air.hop_time(kUsualEntryBytes)));
-    const Nanos wait = !asked.ticket ? kAskAgainAfter << std::min(asked.failures, 5) : calm && replicator_.is_held_up(*asked.ticket) ? reach : patience(*flight);
-    const Uptime until = asked.at + wait;
+    const Uptime until = asked.at + wait_for(*flight, asked);
     if (context_.now < until) next.no_later_than(until);
     if (asked.ticket && context_.now < until) hoped.push_back(asked.holder);
     if (asked.ticket || context_.now < until) std::erase_if(left, [&](const RadioPeer* peer) { return peer->device == asked.holder; });
@@ -162,7 +169,7 @@ void NearCopies::run() {
     for (auto next = flights_.begin(); next != flights_.end();) {
       const auto flight = next++;
       const Uptime doubt_at = flight->started + kInDoubtAfter;
-      if (active < kMostActive && !advance(flight)) {
+      if (active < size_t(TUNE("ACTIVE", 4)) && !advance(flight)) {
         settle(flight, false);
       } else if (context_.now >= doubt_at) {
         settle(flight, flight->receipts.size() < kWantedReceipts);

@@ -72,6 +72,7 @@ class NearCopies {
   [[nodiscard]] std::vector<const RadioPeer*> willing() const;
   /// How long a neighbour is waited for before another is asked too.
   [[nodiscard]] Nanos patience(const Flight& flight) const;
+  [[nodiscard]] Nanos wait_for(const Flight& flight, const Ask& asked) const;
   /// False once the flight has nothing more to wait for.
   bool advance(Flights::iterator flight);
   bool is_mute(const Flight& flight, DeviceId holder);
