@@ -84,6 +84,8 @@ Json status_json(const ipc::Report& report) {
       .set("reason_lasts_ns", Json::nanos(keeper.reason_lasts))
       .set("gateway", report.uplink.gateway)
       .set("backlog", report.uplink.backlog)
+      .set("archived", report.uplink.archived)
+      .set("unrefillable", report.uplink.unrefillable)
       .set("records", records_json(report.log))
       .set("stamps_issued", report.counters.stamps_issued)
       .set("stamps_failed", report.counters.stamps_failed)
@@ -146,6 +148,9 @@ void print_status(const ipc::Report& report) {
     print_row("Gateway",
               fmt::format("device {}, {} hops away; backlog {}", named(report, {*report.uplink.gateway}),
                           report.uplink.hops, report.uplink.backlog));
+  }
+  for (const UplinkReport::Span& gone : report.uplink.gone) {
+    print_row("Unrefillable", fmt::format("entries {} to {} of {}-{} are no longer here, and in no archive", gone.first, gone.end - 1, report.device, to_hex(gone.boot)));
   }
   print_row("Stamps", fmt::format("{} issued and {} failed since the start", report.counters.stamps_issued,
                                   report.counters.stamps_failed));

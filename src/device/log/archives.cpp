@@ -27,7 +27,7 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
   const Nanos calm = route.advert.hops * (context_.air.hop_time(context_.usual_bytes()) + context_.air.hop_time(1));
   job.heading = {.rule = net::Heading::Rule::inward, .gateway = gateway, .lane = {lane}};
   // A batch that is only slow must not be sent again: that would slow the rest.
-  job.patience = std::max((kLeastPatience + 6 * calm) << std::min(failures_ / 2, 2), 3 * round_trip_);
+  job.patience = std::max((kLeastPatience + 6 * calm) << (std::min(failures_ / 2, 2) + (context_.on_battery() ? 1 : 0)), 3 * round_trip_);
   const bool asks = job.request.everywhere;
   const LogId log = job.log;
   replicator_.start(std::move(job), [this, log, gateway, asks, attempt = attempt_, answers = answers_,

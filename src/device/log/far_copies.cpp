@@ -67,7 +67,7 @@ void FarCopies::run() {
     if (!places.empty()) due_ = rest_until_;
     if (log == current) places = places & RangeSet(0, ripe_);
     // A second journey through the same tunnels would only slow the first.
-    if (hops.value_or(net::kMaxHops) <= kNoFurtherHops) places = places & held_once(state.copies, Copy::Kind::archive);
+    if (hops.value_or(net::kMaxHops) <= kNoFurtherHops && (uploader_.is_crowded() || !(places - state.archived()).empty())) continue;
     if (!places.empty() && (!next || log == current)) next = {log, std::move(places)};
   }
   if (!next) return;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMaxRecords = 128;
 constexpr Nanos kLeastPatience = 100 * kMillisecond;
+constexpr Nanos kHopsToReach = 4;
 constexpr Nanos kMostPatience = 3 * kSecond;
 /// An ask is made afresh after this long.
 constexpr Nanos kAskLasts = 7 * kSecond;
@@ -55,7 +56,7 @@ void NearCopies::start(const OpenedEntry& open, std::vector<Receipt> receipts, P
 }
 
 Nanos NearCopies::patience(const Flight& flight) const {
-  const Nanos calm = TUNE("PAT", 10) * context_.air.hop_time(flight.open.parcel.packed.bytes->size());
+  const Nanos calm = 20 * context_.air.hop_time(flight.open.parcel.packed.bytes->size());
   // In a crowd, another ask would only slow the first.
   return std::clamp(std::max(calm * (1 + holder_.rivals()), 3 * round_trip_), kLeastPatience, kMostPatience);
 }
@@ -68,7 +69,7 @@ Nanos NearCopies::wait_for(const Flight& flight, const Ask& asked) const {
     return other.holder != asked.holder && (other.failures > 0 || (other.ticket && replicator_.is_held_up(*other.ticket)));
   };
   const bool crowd = holder_.rivals() >= 2 || std::ranges::any_of(flights_, [&](const Flight& any) { return std::ranges::any_of(any.asks, is_other); });
-  return crowd ? TUNE("CWAIT", 3000) * kMillisecond : std::max(kLeastPatience, TUNE("HEDGE", 4) * context_.air.hop_time(kUsualEntryBytes));
+  return crowd ? kAskLasts : std::max(kLeastPatience, kHopsToReach * context_.air.hop_time(kUsualEntryBytes));
 }
 
 /// One faulty neighbour is allowed for. But if the other was slow too, it may be the air that fails.
@@ -169,7 +170,7 @@ void NearCopies::run() {
     for (auto next = flights_.begin(); next != flights_.end();) {
       const auto flight = next++;
       const Uptime doubt_at = flight->started + kInDoubtAfter;
-      if (active < size_t(TUNE("ACTIVE", 4)) && !advance(flight)) {
+      if (active < kMostActive && !advance(flight)) {
         settle(flight, false);
       } else if (context_.now >= doubt_at) {
         settle(flight, flight->receipts.size() < kWantedReceipts);

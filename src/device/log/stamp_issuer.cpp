@@ -22,7 +22,8 @@ constexpr Nanos kCheckpointOnMains = 60 * kSecond;
 constexpr Nanos kCheckpointOnBattery = 300 * kSecond;
 // In the time that a usual entry takes to reach a neighbour:
 constexpr Nanos kGapOnBattery = 5;
-constexpr Nanos kGatherInACrowd = 14;
+constexpr Nanos kGatherBehind = 12;
+constexpr Nanos kGatherInACrowd = 18;
 constexpr int kRivalsInACrowd = 3;
 
 StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, std::vector<Receipt> receipts) {
@@ -209,9 +210,9 @@ Deadline StampIssuer::seal_at() const {
   const Nanos hop = context_.air.hop_time(kUsualEntryBytes);
   // An entry would only queue behind those that are still out, or collide with the neighbours'.
   const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_.size(), 100));
-  const Nanos crowd = holder_.rivals() >= TUNE("RIVALS",3) ? TUNE("CROWD",14) * hop : 0;
-  const Nanos gather = std::max(behind * behind * TUNE("BEHIND",6) * hop, static_cast<Nanos>(gather_share_ * static_cast<double>(crowd)));
-  return std::min(first + kLongestGather, std::max(first + gather, paid_at_ - TUNE("GAP",5) * TUNE("BURST",1) * hop));
+  const Nanos crowd = holder_.rivals() >= kRivalsInACrowd ? kGatherInACrowd * hop : 0;
+  const Nanos gather = std::max(behind * behind * kGatherBehind * hop, static_cast<Nanos>(gather_share_ * static_cast<double>(crowd)));
+  return std::min(first + kLongestGather, std::max(first + gather, paid_at_ - kGapOnBattery * hop));
 }
 
 void StampIssuer::run() {
@@ -247,7 +248,7 @@ void StampIssuer::seal() {
   batch->sealed = writer_.seal(std::move(entry), parts);
   tree_.append(batch->sealed.parcel.hash, context_.scheme());
   checkpoint_at_.no_later_than(context_.now + (context_.on_battery() ? kCheckpointOnBattery : kCheckpointOnMains));
-  if (context_.on_battery()) paid_at_ = std::max(paid_at_, context_.now) + TUNE("GAP",5) * context_.air.hop_time(kUsualEntryBytes);
+  if (context_.on_battery()) paid_at_ = std::max(paid_at_, context_.now) + kGapOnBattery * context_.air.hop_time(kUsualEntryBytes);
   issue(batch);
 }
 

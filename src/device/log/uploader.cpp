@@ -7,8 +7,7 @@ namespace {
 
 /// After an outage devices begin over this long, and so do the holders of a missing device's copies.
 constexpr Nanos kStartSpread = 10 * kSecond;
-/// Entries wait for company: the first this long, and the next for the longer span.
-constexpr Nanos kFirstGather = kSecond;
+/// Entries wait this long between batches, and the first half as long: for company, and for a blast to pass.
 constexpr Nanos kGatherOnMains = 3 * kSecond;
 constexpr Nanos kGatherOnBattery = 8 * kSecond;
 /// Behind this many entries, new ones and checkpoints go ahead.
@@ -76,7 +75,8 @@ void Uploader::on_entry(const LogId& log) {
   if (editions_.empty()) return;
   upload_of(log);
   if (log.stream == Stream::journal && context_.now >= journal_hurried_until_) return;
-  ripen_at_.no_later_than(std::max(context_.now + kFirstGather, ripened_ + (context_.on_battery() ? TUNE("GATHER",8) * kSecond : kGatherOnMains)));
+  const Nanos gather = context_.on_battery() ? kGatherOnBattery : kGatherOnMains;
+  ripen_at_.no_later_than(std::max(context_.now + gather / 2, ripened_ + gather));
 }
 
 void Uploader::on_copy_lost() {
@@ -100,7 +100,7 @@ Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload, const st
   if (!upload.surveyed) return {upload.surveying ? kNone : owed.empty() && log.boot != context_.boot() ? kReview : kSurvey, log};
   if (log.stream == Stream::journal && !owed.empty()) {
     if (!own || context_.now < journal_hurried_until_) return {kAdopted, log, owed, routes[0]};
-    if (context_.now >= journals_at_) return {kJournal, log, owed, routes[0]};
+    if (context_.now >= journals_at_ && !is_crowded()) return {kJournal, log, owed, routes[0]};
   } else if (!owed.empty()) {
     if (owed.first() >= upload.live_from && owed.count() > kLongBacklog) upload.live_from = owed.end() - kLongBacklog / 4;
     const RangeSet live = owed & RangeSet(upload.live_from, kMaxSeq);
@@ -174,7 +174,6 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   } else if (context_.now - result.round_trip >= slowed_at_) {
     // Those that left before it last slowed down say nothing new.
     slowed_at_ = context_.now;
-    journals_at_ = std::max(journals_at_, context_.now + kNoHurry / 5);
     if (window_ == 1) rest(std::min(result.round_trip, kLongestRest));
     window_ = std::max<std::size_t>(1, window_ * 2 / 3);
   }
@@ -196,6 +195,8 @@ Deadline Uploader::next_timer() const {
   const std::optional<Uptime> due = std::min(look_at_, ripen_at_).when();
   return due ? std::max(*due, rest_until_) : Deadline();
 }
+
+bool Uploader::is_crowded() const { return slowed_at_ > Uptime{} && context_.now - slowed_at_ < kNoHurry / 5; }
 
 std::optional<int> Uploader::flowing() const {
   const std::vector<const net::Route*> routes = archives_.usable();

@@ -2,8 +2,6 @@
 #pragma once
 
 #include <map>
-#include <stdlib.h>//TUNE
-#define TUNE(n, d) ([] { static const long v_ = getenv(n) ? atol(getenv(n)) : d; return v_; }())//TUNE
 
 #include "common/base/codec.h"
 #include "common/base/random.h"

@@ -9,8 +9,8 @@ using Rule = Heading::Rule;
 using Topic = Packet::Topic;
 
 /// In usual messages.
-constexpr std::size_t kQueueBeforeMarking = 2;
-constexpr std::size_t kQueueBeforeRefusing = 6;
+constexpr std::size_t kQueueBeforeMarking = 3;
+constexpr std::size_t kQueueBeforeRefusing = 8;
 
 std::size_t size_of(const Packet& packet) {
   return 16 + packet.body.size() + 3 * (packet.behind.size() + packet.heading.ahead.size());
@@ -70,14 +70,7 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   if (packet.topic == Topic::request && !packet.behind.empty() && context_.is_vehicle(context_.self())) return std::nullopt;
   Path not_to = waiting.tried;
   not_to.insert(not_to.end(), packet.behind.begin(), packet.behind.end());
-  const std::optional<Step> best = routes_.step(heading.gateway, heading.lane, not_to);
-  if (!best || packet.priority != Priority::bulk || heading.lane.number != 0) return best;
-  // A relay cannot hear while it sends, so two carry more than one.
-  for (const Waiting& other : queue_) {
-    if (TUNE("SPREAD", 1) && other.packet.priority == Priority::bulk && other.token != 0 && context_.now - other.ready > TUNE("BUSY", 0) * kMillisecond) not_to.push_back(other.tried.back());
-  }
-  const std::optional<Step> idle = routes_.step(heading.gateway, heading.lane, not_to);
-  return idle && (TUNE("SIDE", 0) || !idle->sideways) && !idle->failed ? idle : best;
+  return routes_.step(heading.gateway, heading.lane, not_to);
 }
 
 void Forwarder::route(Waiting waiting) {
@@ -93,19 +86,11 @@ void Forwarder::route(Waiting waiting) {
     return arrived_.push_back(std::move(packet));
   if (!step || queued(packet.priority, false) + size_of(packet) > kMaxQueuedBytes) return fail(packet);
   if (packet.priority == Priority::bulk && packet.topic == Topic::request && !packet.behind.empty())
-    packet.crowded = packet.crowded || queued(Priority::bulk, false) > size_t(TUNE("MARK",3)) * context_.usual_bytes();
+    packet.crowded = packet.crowded || queued(Priority::bulk, false) > kQueueBeforeMarking * context_.usual_bytes();
   waiting.tried.push_back(step->to);
   waiting.token = 0;
-  waiting.ready = context_.now + (waiting.tried.size() > 1 ? 0 : linger(packet));
   queue_.push_back(std::move(waiting));
   stirred_ = true;
-}
-
-/// Waking a sleeper costs as much as several frames, so packets that are in no hurry wait to share it.
-Nanos Forwarder::linger(const Packet& packet) const {
-  if (!context_.on_battery() || packet.priority == Priority::stamps || packet.topic == Topic::health) return 0;
-  if (packet.topic == Topic::request) return packet.heading.rule == Rule::along ? 0 : TUNE("LINGER", 0) * kMillisecond;
-  return TUNE("ALINGER", 0) * kMillisecond;
 }
 
 void Forwarder::fail(const Packet& packet) {
@@ -157,7 +142,6 @@ void Forwarder::hand_over(Queue::iterator first) {
     if ((bytes += size_of(other->packet)) > context_.usual_bytes()) break;
     going.push_back(&*other);
   }
-  if (bytes < context_.usual_bytes() && std::ranges::all_of(going, [&](const Waiting* one) { return context_.now < one->ready; })) return;
   Writer out;
   for (const Waiting* one : going) {
     Packet onward = one->packet;
@@ -198,13 +182,13 @@ void Forwarder::run() {
     stirred_ = true;
   }
   // Only packets that go inward push back, as those that go opposite ways would wait for each other.
-  const bool room = queued(Priority::bulk, true) < size_t(TUNE("REFUSE",8)) * context_.usual_bytes();
+  const bool room = queued(Priority::bulk, true) < kQueueBeforeRefusing * context_.usual_bytes();
   if (std::exchange(accepting_, room) != room) context_.air.set_accepting(Priority::bulk, room);
 }
 
 Deadline Forwarder::next_timer() const {
   Deadline next = arrived_.empty() && !stirred_ ? Deadline() : context_.now;
-  for (const Waiting& one : queue_) next.no_later_than(one.token == 0 && one.ready > context_.now ? one.ready : one.until);
+  for (const Waiting& one : queue_) next.no_later_than(one.until);
   return next;
 }
 

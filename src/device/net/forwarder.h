@@ -39,7 +39,6 @@ class Forwarder {
   struct Waiting {
     Packet packet;
     Uptime until;
-    Uptime ready;             ///< It waits for company until then.
     Path tried;               ///< The last is the neighbour that it is for.
     std::uint64_t token = 0;  ///< Of its message, while the radio has that.
   };
@@ -49,7 +48,6 @@ class Forwarder {
   void route(Waiting waiting);
   [[nodiscard]] std::optional<Step> next_step(const Waiting& waiting) const;
   [[nodiscard]] bool is_padded(const Packet& packet) const;
-  [[nodiscard]] Nanos linger(const Packet& packet) const;
   void fail(const Packet& packet);
   /// Hands the radio this packet, and those behind it that go the same way.
   void hand_over(Queue::iterator first);

@@ -82,6 +82,7 @@ TEST_F(Relay, AQueueMarksRequestsAndThenRefusesMore) {
   EXPECT_FALSE(deliver(1, true).at(0).crowded);
   EXPECT_TRUE(air.takes_bulk);
   deliver(1, true);
+  deliver(1, true);
   EXPECT_TRUE(deliver(1, true).at(0).reply(Topic::answer).crowded);
 }
 

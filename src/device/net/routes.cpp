@@ -139,7 +139,7 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
   // sideways, that is not the best of these but the last sender's. Each later pair of lanes tries the next.
   const std::size_t turn = avoided(able[0]) ? (lane.number - 1U) / 2 + (lane.sideways ? 0 : 1) : 0;
   const Route::Neighbour& best = able[turn % able.size()].failed ? able[0] : able[turn % able.size()];
-  return Step{best.device, best.hops == route->advert.hops, best.failed, avoided(best)};
+  return Step{best.device, best.hops == route->advert.hops, avoided(best)};
 }
 
 std::optional<Step> Routes::step_from_vehicle(Lane lane, std::span<const DeviceId> not_to) const {

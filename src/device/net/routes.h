@@ -38,7 +38,6 @@ struct Route {
 struct Step {
   DeviceId to = 0;
   bool sideways = false;
-  bool failed = false;   ///< It has left a packet untaken in this round.
   bool avoided = false;  ///< The lane would keep away from it, but there is nobody better.
 };
 

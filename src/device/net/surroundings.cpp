@@ -126,7 +126,7 @@ double Surroundings::cost(const RadioPeer& peer, DeviceId other) const {
   const bool poor = peer.vehicle || peer.flagged || silence > 8 * period;
   const bool left_behind = vehicle_ && silence > period * 5 / 4;
   return overlap(peer.device, other) + (poor ? kCostOfPoor : 0) + (left_behind ? kCostOfLeftBehind : 0) +
-         kCostOfPoor * static_cast<double>(std::max(0L, TUNE("SUCC",35) - peer.success_percent)) / 100 -
+         kCostOfPoor * std::max(0, 50 - peer.success_percent) / 100 -
          kWorthOfBeyond * (known == nullptr ? 0 : std::min(known->beyond, 8));
 }
 
