@@ -7,9 +7,10 @@ namespace {
 
 constexpr std::size_t kMaxRecords = 128;
 constexpr Nanos kLeastPatience = 100 * kMillisecond;
+constexpr Nanos kHopsToReach = 4;
 constexpr Nanos kMostPatience = 3 * kSecond;
 /// An ask is made afresh after this long.
-constexpr Nanos kAskLasts = 4 * kSecond;
+constexpr Nanos kAskLasts = 7 * kSecond;
 constexpr Nanos kAskAgainAfter = 50 * kMillisecond;
 constexpr Nanos kDeclineLasts = 5 * kSecond;
 constexpr Nanos kMuteFor = 30 * kSecond;
@@ -55,9 +56,20 @@ void NearCopies::start(const OpenedEntry& open, std::vector<Receipt> receipts, P
 }
 
 Nanos NearCopies::patience(const Flight& flight) const {
-  const Nanos calm = TUNE("PAT", 10) * context_.air.hop_time(flight.open.parcel.packed.bytes->size());
+  const Nanos calm = 20 * context_.air.hop_time(flight.open.parcel.packed.bytes->size());
   // In a crowd, another ask would only slow the first.
   return std::clamp(std::max(calm * (1 + holder_.rivals()), 3 * round_trip_), kLeastPatience, kMostPatience);
+}
+
+Nanos NearCopies::wait_for(const Flight& flight, const Ask& asked) const {
+  if (!asked.ticket) return kAskAgainAfter << std::min(asked.failures, 5);
+  if (!replicator_.is_held_up(*asked.ticket)) return patience(flight);
+  // One that alone cannot be reached is busy or in a fade, and another will be quicker. Otherwise it is a crowd.
+  const auto is_other = [&](const Ask& other) {
+    return other.holder != asked.holder && (other.failures > 0 || (other.ticket && replicator_.is_held_up(*other.ticket)));
+  };
+  const bool crowd = holder_.rivals() >= 2 || std::ranges::any_of(flights_, [&](const Flight& any) { return std::ranges::any_of(any.asks, is_other); });
+  return crowd ? kAskLasts : std::max(kLeastPatience, kHopsToReach * context_.air.hop_time(kUsualEntryBytes));
 }
 
 /// One faulty neighbour is allowed for. But if the other was slow too, it may be the air that fails.
@@ -83,11 +95,7 @@ bool NearCopies::advance(Flights::iterator flight) {
   for (const Receipt& receipt : flight->receipts) hoped.push_back(receipt.holder);
   Deadline next = context_.now + std::min(patience(*flight), kSecond / 4);
   for (const Ask& asked : flight->asks) {
-    // On calm air, one that cannot even be reached is busy or in a fade, and another will be quicker.
-    const bool calm = holder_.rivals() < 2 && flights_.size() < 3;
-    const Nanos reach = std::min(patience(*flight), std::max(kLeastPatience, TUNE("HEDGE", 4) * context_.air.hop_time(kUsualEntryBytes)));
-    const Nanos wait = !asked.ticket ? kAskAgainAfter << std::min(asked.failures, 5) : calm && replicator_.is_held_up(*asked.ticket) ? reach : patience(*flight);
-    const Uptime until = asked.at + wait;
+    const Uptime until = asked.at + wait_for(*flight, asked);
     if (context_.now < until) next.no_later_than(until);
     if (asked.ticket && context_.now < until) hoped.push_back(asked.holder);
     if (asked.ticket || context_.now < until) std::erase_if(left, [&](const RadioPeer* peer) { return peer->device == asked.holder; });
