@@ -1,5 +1,6 @@
 #include "lab/liar/drainer.h"
 
+#include "device/groups/line_ration.h"
 #include "device/mac/frames.h"
 #include "lab/liar/forger.h"
 
@@ -47,6 +48,7 @@ class Drainer final : public Forger {
     all_that_mix,
     floods_neighbours,
     calls_in_false_names,
+    spends_its_ration,  ///< On as many lines as it can, each as short as can be.
     count
   };
   static constexpr std::size_t kFloodBytes = 1'000;
@@ -55,7 +57,8 @@ class Drainer final : public Forger {
   static constexpr std::uint64_t kRoundsToSpread = 3;
 
   [[nodiscard]] bool does(Way one) const {
-    const bool mixes = one != Way::has_no_group && one != Way::seems_to_restart;
+    const bool mixes =
+        one != Way::has_no_group && one != Way::seems_to_restart && one != Way::restates_its_line;
     return way<Way>() == one || (way<Way>() == Way::all_that_mix && mixes);
   }
 
@@ -85,6 +88,21 @@ class Drainer final : public Forger {
     send(forged, victim());
   }
 
+  [[nodiscard]] std::uint8_t restated(std::uint8_t serial) const {
+    return next_serial(serial + restatements_ + 14);
+  }
+  /// It keeps the account that its followers keep.
+  void spend_ration(News& news, std::size_t own) {
+    if (!datum()->lines[own]) return;
+    if (beacons_ % kRoundsToSpread == 0 && ration_.has_spare(now())) ++restatements_;
+    Line line = *datum()->lines[own];
+    line.serial = restated(line.serial);
+    if (last_told_ && line != *last_told_) ration_.take(line, *last_told_, datum()->charter.born, now());
+    last_told_ = line;
+    tell_own_line(news);
+    news.position.followed[own] = line.serial;
+  }
+
   void edit_news(News& news, const Claim& /*claim*/) override {
     ++beacons_;
     for (std::size_t n = 0; n < kMessagesInARound; ++n) {
@@ -95,12 +113,14 @@ class Drainer final : public Forger {
     if (does(Way::lacks_every_line)) news.position.followed = {};
     if (does(Way::has_no_group)) news.position.orphan = true;
     const auto own = own_place();
+    if (own && does(Way::spends_its_ration)) spend_ration(news, *own);
     if (!own || !does(Way::restates_its_line)) return;
     tell_own_line(news);
     news.position.followed[*own] = next_serial(beacons_ / kRoundsToSpread);
   }
   /// Each line differs from the last in as many bits as can be.
   void edit_own_line(Line& line) override {
+    if (does(Way::spends_its_ration)) line.serial = restated(line.serial);
     if (!does(Way::restates_its_line)) return;
     Random noise(beacons_ / kRoundsToSpread);
     const auto wide = [&] { return noise.below(Nanos{1} << 40U); };
@@ -128,6 +148,9 @@ class Drainer final : public Forger {
   }
 
   std::uint64_t beacons_ = 0;
+  std::uint64_t restatements_ = 0;
+  LineRation ration_;
+  std::optional<Line> last_told_;
   std::optional<VoteBatch> votes_;
 };
 

@@ -1,6 +1,7 @@
 #include "lab/liar/founders.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "device/record/layout.h"
 #include "device/timekeeper/saved.h"
@@ -10,8 +11,9 @@
 namespace meshtime::lab {
 namespace {
 
-/// While there is no group, it tells its neighbours that it is the best placed to found one, and invites some
-/// of them at once, on the time that they expect plus `ahead`.
+/// Its opinion is always the time that others expect plus `ahead`, with the best pedigree and the most
+/// extreme rate. While there is no group, it says that it is the best placed to found one, and invites some
+/// at once.
 class Founder : public Forger {
  public:
   Founder(const LiarSetup& setup, std::size_t members, Nanos ahead)
@@ -61,9 +63,11 @@ class Founder : public Forger {
   void edit_news(News& news, const Claim& claim) override {
     orphan_ = news.position.orphan;
     if (const auto time = group_time(claim); time && !orphan_) expected_ = {claim.at, time->ns};
+    news.position.opinion = {Pedigree::kept, time_at(claim.at).ns - claim.at,
+                             ahead_ < 0 ? -kMaxRatePpb : kMaxRatePpb};
     if (!orphan_) return;
     news.position.reach = 0;
-    news.position.opinion = {Pedigree::kept, time_at(claim.at).ns - claim.at};
+    news.position.distance = 0;
     if (!charter_ || charter_->born.ns < 0) return;
     // Once the honest code has accepted too, it speaks for the charter itself.
     std::erase_if(news.tellings, [&](const Telling& telling) { return telling.charter != charter_; });
@@ -86,11 +90,11 @@ class Founder : public Forger {
   Counter next_charter_;
 };
 
-/// Founds a datum of two where it can, so that the other member cannot outvote it. In any datum that it is
-/// in, it says that all is well, and spoils it.
+/// Founds a datum of two where it can, so that the other member cannot outvote it, or else one of three,
+/// which has no member to spare. In any datum that it is in, it says that all is well, and spoils it.
 class Squatter final : public Founder {
  public:
-  explicit Squatter(const LiarSetup& setup) : Founder(setup, 2, 0) {}
+  explicit Squatter(const LiarSetup& setup) : Founder(setup, (setup.variant() - 1) % 6 < 3 ? 2 : 3, 0) {}
 
   /// The honest code would decline a thin datum, so it hears nobody else until it has joined.
   bool on_message(DeviceId /*from*/, MessageKind kind, ByteView body) override {
@@ -100,11 +104,39 @@ class Squatter final : public Founder {
   }
 
  private:
-  enum class Way : std::uint8_t { admits_no_lease, turns_the_rate, widens_its_links, count };
+  /// The first three found a pair.
+  enum class Way : std::uint8_t {
+    admits_no_lease,
+    turns_the_rate,
+    widens_its_links,
+    lapses,            ///< Too briefly and seldom to be shunned.
+    creeps,            ///< So slowly that the group's usual width may follow.
+    divides_opinions,  ///< So that no two neighbours find the same middle.
+    count
+  };
+  static constexpr Nanos kLapse = 3 * kSecond;
+  static constexpr Nanos kLapseEvery = 55 * kSecond;
+  static constexpr Nanos kDoublesIn = 40 * kSecond;
+
+  /// How much wider it makes its links just now.
+  [[nodiscard]] Nanos widening() const {
+    const Nanos most = std::abs(offset_or(4 * kMillisecond));
+    const Nanos elapsed = setup().elapsed + (now() - setup().now);
+    if (way<Way>() == Way::lapses) return elapsed % kLapseEvery < kLapse ? most : 0;
+    if (way<Way>() == Way::widens_its_links) return most;
+    const double crept = 10'000 * std::exp2(static_cast<double>(elapsed) / kDoublesIn);
+    return way<Way>() == Way::creeps ? static_cast<Nanos>(std::min(crept, static_cast<double>(most))) : 0;
+  }
+  void edit_news(News& news, const Claim& claim) override {
+    Founder::edit_news(news, claim);
+    dividing_ = way<Way>() == Way::divides_opinions && news.position.orphan;
+    if (dividing_ && news.position.opinion)
+      news.position.opinion->ahead += (++beacons_ % 2 == 0 ? 1 : -1) * 3'600 * kSecond;
+  }
 
   void edit_own_line(Line& line) override {
     const auto own = own_place();
-    if (!own || way<Way>() == Way::widens_its_links) return;
+    if (!own || way<Way>() > Way::turns_the_rate) return;
     // A first group that has no quorum is not replaced for being thin, and nor is one that asks for votes.
     const auto& other = datum()->lines[*own == 0 ? 1 : 0];
     if (std::exchange(serial_, line.serial) != line.serial) asked_ = other && other->asks;
@@ -119,8 +151,8 @@ class Squatter final : public Founder {
     }
   }
   void edit_beacon(Beacon& beacon) override {
-    if (!own_place() || way<Way>() != Way::widens_its_links) return;
-    const Nanos by = std::abs(offset_or(4 * kMillisecond));
+    if (dividing_) address_half(beacon, setup().neighbours);
+    const Nanos by = own_place() ? widening() : 0;
     for (auto& sent : beacon.sent) {
       if (sent) *sent = std::max<Nanos>(*sent - by, 0);
     }
@@ -129,6 +161,8 @@ class Squatter final : public Founder {
 
   std::uint8_t serial_ = 0;
   bool asked_ = false;
+  bool dividing_ = false;
+  std::uint64_t beacons_ = 0;
 };
 
 }  // namespace
