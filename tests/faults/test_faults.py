@@ -144,6 +144,13 @@ class Eras(Case):
             last = {row["device"]: row for row in rows(self.out / "answers.csv")}
             self.assertEqual((last["12"]["status"], last["13"]["time_ns"]), ("synchronized", ""))
 
+    def test_time_runs_backward_only_where_the_disk_and_all_who_knew_are_lost(self) -> None:
+        for name in ("disk-older-than-its-era", "empty-disk-no-era-ahead"):
+            with self.subTest(name):
+                self.simulate(FAULTS / f"{name}.toml")
+                eras = [row["era"] for row in rows(self.out / "answers.csv") if row["device"] == "13" and row["time_ns"]]
+                self.assertEqual((max(eras), eras[-1]), ("1", "0"))
+
     def test_a_device_waits_for_the_time_of_an_older_era_that_was_further_ahead(self) -> None:
         self.simulate(FAULTS / "eras-on-both-sides.toml")
         answers = rows(self.out / "answers.csv")

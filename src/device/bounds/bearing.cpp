@@ -2,6 +2,12 @@
 
 namespace meshtime {
 
+std::optional<Counter> Bearing::next_ageing(Counter reading) const {
+  if (!ageing.younger) return std::nullopt;
+  const Counter next{Ageing::of(ageing.since, aged(reading).baselines, {}, {}).whole_until + 1};
+  return next > reading ? std::optional(next) : std::nullopt;
+}
+
 Bearing bearing_of(const Fix& fix) {
   const Viewpoint& view = fix.view;
   Bearing bearing{.rules = view.rules,

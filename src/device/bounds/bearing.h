@@ -43,6 +43,8 @@ struct Bearing {
   [[nodiscard]] RulerBounds at_reading(Counter reading) const {
     return project_rulers(aged(reading), {reading.ns, reading.ns + rules.ratings.tick_ns});
   }
+  /// The first reading after this one at which it is older by a stage, if there is one.
+  [[nodiscard]] std::optional<Counter> next_ageing(Counter reading) const;
   /// How long before that reading the bounds on a ruler began to be measured.
   [[nodiscard]] Nanos age(std::size_t ruler, Counter reading) const {
     const auto baseline =

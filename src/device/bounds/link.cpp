@@ -29,7 +29,7 @@ Nanos Link::add_outbound(const Passage& frame) {
 }
 
 Nanos Link::add(Side side, Point point) {
-  const auto other = find(opposite(side), point.x);
+  const auto other = expected(opposite(side), point);
   if (other && side == Side::lower) outbound_slack_ = other->value - point.y;
   if (other && tighter(side, point.y, other->value)) {
     clear();
@@ -38,7 +38,7 @@ Nanos Link::add(Side side, Point point) {
   Points& points = points_[index_of(side)];
   // A sound neighbour's readings only rise, so a point ahead of this one was a lie.
   while (points.count > 0 && point.x < points.at[points.count - 1].x) --points.count;
-  if (const auto same = find(side, point.x); same && !tighter(side, point.y, same->value)) return 0;
+  if (const auto same = expected(side, point); same && !tighter(side, point.y, same->value)) return 0;
   if (points.count > 0 && point.x == points.at[points.count - 1].x) --points.count;
   if (points.count == kKept) {
     std::shift_left(points.at.begin(), points.at.end(), 1);
@@ -47,6 +47,17 @@ Nanos Link::add(Side side, Point point) {
   points.at[points.count++] = point;
   if (!points.pinned) points.pinned = point;
   return 0;
+}
+
+// A neighbour's counter that leaps ahead makes every frame look old, but this device's shows that they are
+// not.
+std::optional<Link::Found> Link::expected(Side side, Point point) const {
+  const Points& points = points_[index_of(side)];
+  const auto found = find(side, point.x);
+  if (found || points.count == 0) return found;
+  const Edge last{points.at[points.count - 1]};
+  if (std::abs(point.y - last.near.y) > kLinkMemory / 2) return std::nullopt;
+  return Found{last, project(side, last, point.x, freedom_)};
 }
 
 std::optional<Link::Found> Link::find(Side side, Nanos x) const {

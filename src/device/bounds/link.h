@@ -80,6 +80,8 @@ class Link {
 
   Nanos add(Side side, Point point);
   [[nodiscard]] Nanos least_delay(const Passage& frame) const;
+  /// What the earlier frames say on that side, at a new one.
+  [[nodiscard]] std::optional<Found> expected(Side side, Point point) const;
   [[nodiscard]] std::optional<Found> find(Side side, Nanos x) const;
 
   Ratings ratings_;

@@ -81,5 +81,14 @@ TEST(Link, AJumpEitherWayIsAContradictionAndEmptiesIt) {
   }
 }
 
+TEST(Link, SoIsALeapThatMakesEveryFrameLookOld) {
+  Wire wire({}, {}, {});
+  wire.hear(1e9L, 0);
+  wire.say(1.2e9L, 0);
+  wire.theirs.at_pivot += 3'000 * kSecond;
+  EXPECT_EQ(wire.say(1.5e9L, 0), 0) << "it could have been late";
+  EXPECT_GT(wire.hear(1.7e9L, 0), 2'999 * kSecond);
+}
+
 }  // namespace
 }  // namespace meshtime

@@ -30,16 +30,21 @@ Neighbour* Neighbourhood::find(DeviceId device) const {
   return found == neighbours_.end() ? nullptr : found->get();
 }
 
+void Neighbourhood::start_afresh(Neighbour& neighbour) const {
+  Neighbour fresh(rules_.ratings, vehicle_, neighbour.vehicle);
+  fresh.beacon.claim.device = neighbour.claim().device;
+  fresh.flag = neighbour.flag;
+  fresh.flagged_at = neighbour.flagged_at;
+  fresh.flagged_until = neighbour.flagged_until;
+  fresh.suspicion = std::move(neighbour.suspicion);
+  neighbour = std::move(fresh);
+}
+
 // The entry for the sender, or null if there is no room.
 Neighbour* Neighbourhood::admit(const Claim& claim, const Roster& roster, Counter now) {
   if (Neighbour* known = find(claim.device)) {
     if (known->claim().boot == claim.boot) return known;
-    Neighbour restarted(rules_.ratings, vehicle_, known->vehicle);
-    restarted.flag = known->flag;
-    restarted.flagged_at = known->flagged_at;
-    restarted.flagged_until = known->flagged_until;
-    restarted.suspicion = std::move(known->suspicion);
-    *known = std::move(restarted);
+    start_afresh(*known);
     return known;
   }
   const auto entry = roster.entry(claim.device);
@@ -225,10 +230,12 @@ void Neighbourhood::forget_links(Counter trust_from) {
   trust_from_ = trust_from;
   std::erase_if(neighbours_, [](const auto& each) { return !each->flag; });
   for (const auto& neighbour : neighbours_) {
-    neighbour->link.clear();
-    neighbour->awaiting = {};
-    neighbour->contradicted.reset();
+    start_afresh(*neighbour);
     neighbour->suspicion.reset();
+    // The counter may have stepped back, and a flag must still end.
+    neighbour->heard.counter = trust_from - pace_.probation() - pace_.silence;
+    neighbour->flagged_at = std::min(neighbour->flagged_at, trust_from);
+    neighbour->flagged_until = std::min(neighbour->flagged_until, trust_from + kFlagHold);
   }
   sent_.forget_times();
   headroom_ppb_ = 0;

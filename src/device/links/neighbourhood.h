@@ -15,6 +15,8 @@
 namespace meshtime {
 
 inline constexpr std::size_t kMaxNeighbours = 48;
+/// A flag lasts this long after the last offence.
+inline constexpr Nanos kFlagHold = 20 * kSecond;
 
 class Neighbourhood {
  public:
@@ -66,6 +68,8 @@ class Neighbourhood {
 
  private:
   [[nodiscard]] bool is_fresh(const Neighbour& neighbour, Counter now) const;
+  /// Forgets all of it but the case against it.
+  void start_afresh(Neighbour& neighbour) const;
   Neighbour* admit(const Claim& claim, const Roster& roster, Counter now);
   static void replace_beacon(Neighbour& neighbour, Beacon& beacon, const std::bitset<256>& tags,
                              ByteView body, Counter now);

@@ -4,7 +4,6 @@
 namespace meshtime {
 namespace {
 
-constexpr Nanos kFlagHold = 20 * kSecond;
 constexpr Nanos kForgetAfter = 60 * kSecond;
 
 }  // namespace

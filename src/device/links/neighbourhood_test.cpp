@@ -58,6 +58,18 @@ TEST_F(Neighbours, ALiarCannotShakeOffASuspicionByPosingAsRestarted) {
   EXPECT_EQ(accusations[0].accused, 3U);
 }
 
+TEST_F(Neighbours, AfterItsCounterStepsBackAFlaggedNeighbourThatIsGoneHidesNoOther) {
+  now = {10'000 * kSecond};
+  for (int n = 0; n < 5; ++n) round({0, 0, 0});
+  for (int n = 0; n < 5; ++n) round({0, 0, 10 * kMillisecond});
+  ASSERT_EQ(own.take_accusations().size(), 1U);
+  now = {100 * kSecond};
+  own.forget_links(now);
+  for (int n = 0; n < 25; ++n) round({0, 0});
+  EXPECT_EQ(own.sources(now).size(), 2U);
+  EXPECT_TRUE(own.take_accusations().at(0).cleared);
+}
+
 TEST_F(Neighbours, WhenAllCountersJumpItBlamesItsOwn) {
   for (int n = 0; n < 5; ++n) round({0, 0, 0});
   EXPECT_TRUE(round(std::vector<Nanos>(3, -10 * kMillisecond)));

@@ -111,6 +111,7 @@ Counter ClockTrust::on_fault(Counter now) {
   since_ = slips_turned_ = now;
   slips_ = {};
   if (unchecked_from_) unchecked_from_ = now;
+  if (disputed_at_) disputed_at_ = now;
   error_.reset();
   measuring_ = false;
   probation_ends_ = witnessed_ = now + pace_.probation();

@@ -169,8 +169,7 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
 }
 
 std::optional<Bytes> DurableState::poll(Counter now) {
-  if (!restored_ || !dirty_ || writing_ || (failed_ && std::abs(now - *failed_) < kRetryAfter))
-    return std::nullopt;
+  if (!restored_ || !dirty_ || writing_ || (failed_ && now - *failed_ < kRetryAfter)) return std::nullopt;
   dirty_ = false;
   writing_ = wanted_;
   if (!std::exchange(undertaking_written_, true) && perhaps_on_disk_.size() < kMostInDoubt)

@@ -65,19 +65,27 @@ std::optional<Counter> last_leased(const Footing& footing, Interval<Counter> spa
   return span.earliest;
 }
 
-// A width can fall only there, where a member ceases to be fresh, or where its lease or its word on anchors
-// changes.
+void add_ageings(const Bearing* bearing, Interval<Counter> span, std::vector<Counter>& corners) {
+  if (bearing == nullptr) return;
+  const auto add = [&](Counter first) {
+    if (span.contains(first - 1) && span.contains(first)) corners.insert(corners.end(), {first - 1, first});
+  };
+  for (auto next = bearing->next_ageing(span.earliest); next && *next <= span.latest;
+       next = bearing->next_ageing(*next))
+    add(*next);
+  add({bearing->at + kOneFaultWindow + 1});  // Its rulers cease to be fresh.
+}
+
+// A width can jump or fall only there, where a line ceases to be fresh, or where its lease or its word on
+// anchors changes.
 std::vector<Counter> corners_of(const Footing& footing, Interval<Counter> span) {
   std::vector<Counter> corners;
+  add_ageings(footing.bearing.get(), span, corners);
   if (const auto last = last_leased(footing, span)) corners.push_back(*last);
   const auto time = footing ? footing.time(span.earliest) : std::nullopt;
   for (std::size_t m = 0; time && m < kMaxMembers; ++m) {
     const auto& line = footing.datum->lines[m];
     if (!line) continue;
-    const Counter stale = span.earliest + (kOneFaultWindow - footing.bearing->age(m, span.earliest));
-    for (const Counter corner : {stale, stale + kMicrosecond}) {
-      if (span.contains(corner)) corners.push_back(corner);
-    }
     const Grant grant = line->grant.value_or(Grant{});
     for (const MeshTime change : {line->exact_until.value_or(MeshTime{}), grant.until, grant.exact_from,
                                   line->knee, line->knee + kFreshFor}) {
@@ -170,6 +178,7 @@ Forecast Forecasts::widest(const Grounds& grounds, const MeshClock& clock, Count
   Forecast found{span.width(), at(span.earliest), half_width_of(grounds.group, span)};
   std::vector<Counter> corners = corners_of(grounds.group, span);
   std::ranges::copy(corners_of(grounds.other, span), std::back_inserter(corners));
+  add_ageings(grounds.truth.get(), span, corners);
   corners.push_back(span.latest);
   std::ranges::sort(corners);
   corners.erase(std::unique(corners.begin(), corners.end()), corners.end());

@@ -1,7 +1,5 @@
 #include "device/timekeeper/last_era.h"
 
-#include "common/base/extremes.h"
-
 namespace meshtime {
 namespace {
 
@@ -28,17 +26,18 @@ bool neighbours_carry_on(const Situation& situation, Word word) {
                             situation.roster->entry(situation.self.device).value_or(RosterEntry{}).vehicle));
 }
 
-// The furthest that an earlier era's time can have been at this device's start, with so many set aside.
-std::optional<MeshTime> warned_of(const Situation& situation, std::size_t liars) {
-  Highest<std::optional<MeshTime>> furthest(std::nullopt);
+// The furthest that an earlier era's time can have been at this device's start. One neighbour may be all
+// that is left of those who knew, and a false word costs only silence.
+std::optional<MeshTime> warned_of(const Situation& situation) {
+  std::optional<MeshTime> furthest;
   for (const Peer& peer : situation.peers->all()) {
     const auto& earlier = peer.position.earlier_era;
     if (!earlier || peer.flagged) continue;
     const Nanos since_start = std::max<Nanos>(situation.uptime - (situation.now - peer.heard), 0);
     const Nanos run = earlier->runs_on ? since_start - drift(since_start, 1000 * kPpm) : 0;
-    furthest.add(MeshTime{earlier->reached_s * kSecond - run + kMostAhead});
+    furthest = std::max(furthest, std::optional(MeshTime{earlier->reached_s * kSecond - run + kMostAhead}));
   }
-  return furthest.without(liars);
+  return furthest;
 }
 
 }  // namespace
@@ -91,11 +90,8 @@ std::optional<MeshTime> LastEra::ceiling(const Situation& situation, const Saved
       situation.peers->all(), [&](const Peer& peer) { return peer.position.odd_era != (era % 2 != 0); });
   if (era == 0 || saved.recall)
     return std::max(saved.ceiling, others ? std::optional(at_start + kFurthestBehind) : std::nullopt);
-  // With nothing of the last era on its disk, the device has only its neighbours' word, and one may be all
-  // that is left of those who knew.
-  const std::size_t liars = saved.ceiling_is_older ? 0 : liars_in_reach(situation.rules(), false);
   return std::max(
-      {on_disk(situation, saved), std::optional(at_start + kFurthestBehind), warned_of(situation, liars)});
+      {on_disk(situation, saved), std::optional(at_start + kFurthestBehind), warned_of(situation)});
 }
 
 }  // namespace meshtime

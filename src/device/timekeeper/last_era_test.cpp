@@ -58,13 +58,12 @@ TEST_F(NewEra, AnEmptyDiskWaitsAsLongAsTheNewTimeCanBeBehind) {
   EXPECT_FALSE(last.ceiling(situation(), saved, time())) << "it has already given this era's time";
 }
 
-TEST_F(NewEra, AnEmptyDiskWaitsForOneNeighboursWordOfAnEarlierEraAndAKeptDiskForTwo) {
+TEST_F(NewEra, ADiskThatMayBeOldWaitsForOneNeighboursWordOfAnEarlierEra) {
   const MeshTime far = time() + 86'400 * kSecond;
   speakers[1].position = {.odd_era = true, .earlier_era = EarlierEra{far.ns / kSecond}};
   EXPECT_GT(last.ceiling(situation(), {.era = 1, .ceiling_is_older = true}, time()), far);
-  EXPECT_EQ(last.ceiling(situation(), saved, time()), on_disk);
-  speakers[2] = speakers[1];
   EXPECT_GT(last.ceiling(situation(), saved, time()), far);
+  EXPECT_FALSE(last.ceiling(situation(), {.era = 1, .recall = Recall{}}, time())) << "it has passed them all";
 }
 
 TEST_F(NewEra, ADeviceWarnsOfTheLastErasTimeForAsLongAsThisOneIsFarBehind) {
