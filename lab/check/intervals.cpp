@@ -116,7 +116,7 @@ class TimeLines {
   const Index& index_;
   Violations& found_;
   std::map<std::uint32_t, TimeLine> eras_;
-  std::map<std::pair<std::uint32_t, GroupId>, TimeLine> groups_;
+  std::map<std::pair<std::uint32_t, GroupName>, TimeLine> groups_;
 };
 
 /// A device of each era that says `anchored` in one round.

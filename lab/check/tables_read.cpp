@@ -43,7 +43,7 @@ Observation observation_in(const TableRow& row) {
                 .era = row.has("era") ? row.number<std::uint32_t>("era") : 0,
                 .interval = interval_in<MeshTime>(row, "earliest_ns", "latest_ns"),
                 .anchored = row.flag("anchored"),
-                .group = row.optional<GroupId>("group", 16).value_or(0),
+                .group = row.optional<GroupName>("group", 16).value_or(0),
                 .group_interval = interval_in<MeshTime>(row, "group_earliest_ns", "group_latest_ns"),
                 .true_interval = interval_in<TrueTime>(row, "true_earliest_ns", "true_latest_ns")};
   if (const auto time = optional_time(row, "time_ns")) answer.time = MeshTime{*time};

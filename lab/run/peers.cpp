@@ -26,7 +26,7 @@ constexpr Nanos kResumeAlone = 10 * kSecond;
 
 struct Width {
   DeviceNumber device = 0;
-  GroupId group = 0;
+  GroupName group = 0;
   std::optional<Nanos> width;
   static void fields(auto& io, auto& v) { io(v.device, v.group, v.width); }
 };

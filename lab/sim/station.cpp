@@ -290,7 +290,7 @@ void Station::watch_rate() {
 }
 
 void Station::set(Alarm& alarm, Counter reading) {
-  if (reading != alarm.reading) alarm = {reading, oscillator_.when(started_, reading, now_)};
+  if (reading != alarm.reading) alarm = {reading, oscillator_.alarm(started_, reading, now_)};
 }
 
 void Station::drain(const Question* question) {

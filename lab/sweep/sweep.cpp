@@ -21,7 +21,7 @@ constexpr double kSecondsToNewEra = 30;
 constexpr Nanos kLongPause = 50 * kSecond;
 
 /// What is wrong with an answer in the calm, if anything.
-std::string_view complaint(const Answer& answer, GroupId largest, Nanos allowed, bool long_slew) {
+std::string_view complaint(const Answer& answer, GroupName largest, Nanos allowed, bool long_slew) {
   if (answer.status == Status::unsynchronized) return "unsynchronized";
   if (answer.status == Status::holdover) return "in holdover";
   if (!answer.group_interval || answer.group != largest) return "outside the largest group";
@@ -41,7 +41,7 @@ void check_tightness(const Trial& trial, const check::Index& index, Nanos from_n
   std::map<check::Device, std::size_t> complaints;
   std::string example;
   for (const check::Round& round : rounds) {
-    const GroupId largest = check::largest_group(round);
+    const GroupName largest = check::largest_group(round);
     for (const check::Observation* seen : round.sound) {
       const Answer& answer = seen->answer;
       const std::string_view wrong = complaint(answer, largest, allowed, trial.long_slew);

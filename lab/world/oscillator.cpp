@@ -169,6 +169,12 @@ Nanos Oscillator::when(Nanos started, Counter reading, Nanos not_before) const {
   }
 }
 
+Nanos Oscillator::alarm(Nanos started, Counter reading, Nanos now) const {
+  const Nanos due = when(started, reading, now);
+  if (due - now <= kSecond || reading == Counter::never()) return due;
+  return std::min(due, now + kSecond + 2 * std::min(reading - counter(started, now), kForever / 4));
+}
+
 double Oscillator::missed_while_off(Nanos at) const {
   double missed = 0;
   Nanos counted = 0;

@@ -24,6 +24,8 @@ class Oscillator {
   [[nodiscard]] Counter counter(Nanos started, Nanos at) const;
   /// The first instant, from `not_before` on, at which the counter reads `reading` or more.
   [[nodiscard]] Nanos when(Nanos started, Counter reading, Nanos not_before) const;
+  /// When a timer that is set `now` for that reading rings. A watchdog rings it if it is far too late.
+  [[nodiscard]] Nanos alarm(Nanos started, Counter reading, Nanos now) const;
   /// What the calendar reads when the device starts at `at`.
   [[nodiscard]] CalendarTime calendar(Nanos at) const;
   /// How much faster than true time it runs.

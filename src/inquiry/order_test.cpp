@@ -11,7 +11,7 @@ Interval<MeshTime> around(Nanos offset, Nanos half_width) {
   return {{kNoon + offset - half_width}, {kNoon + offset + half_width}};
 }
 
-Timing stamp(DeviceId device, Nanos offset, Nanos half_width, GroupId group = 0) {
+Timing stamp(DeviceId device, Nanos offset, Nanos half_width, GroupName group = 0) {
   Timing timing{device,
                 {.reason = Reason::none,
                  .counter = {offset},

@@ -9,7 +9,7 @@ namespace meshtime::client {
 
 /// The clock that a sleeper goes by: mesh time, or the middle of one group's interval.
 struct Dial {
-  std::optional<GroupId> group;
+  std::optional<GroupName> group;
 
   /// Absent if the answer has no interval on this scale.
   [[nodiscard]] std::optional<Interval<MeshTime>> bounds(const Answer& answer) const;

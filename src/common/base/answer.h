@@ -45,7 +45,7 @@ struct Answer {
   std::optional<MeshTime> time;
   std::optional<Interval<MeshTime>> interval;
   bool anchored = false;
-  GroupId group = 0;  ///< Meaningful only with `group_interval`.
+  GroupName group = 0;  ///< Meaningful only with `group_interval`.
   std::optional<Interval<MeshTime>> group_interval;
   std::optional<Interval<TrueTime>> true_interval;
 

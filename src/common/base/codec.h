@@ -86,6 +86,7 @@ class Reader {
 
   template <class Unsigned>
   Unsigned word() {
+    static_assert(sizeof(Unsigned) <= sizeof(std::uint64_t));
     std::uint64_t value = 0;
     for (const std::uint8_t next : raw(sizeof(Unsigned))) value = (value << 8U) | next;
     return static_cast<Unsigned>(value);

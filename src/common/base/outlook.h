@@ -39,7 +39,7 @@ struct Outlook {
   Corridor interval;
   Corridor group_interval;
   Corridor true_interval;
-  GroupId group = 0;
+  GroupName group = 0;
   BootId boot = 0;
   Status status = Status::unsynchronized;
   Reason reason = Reason::starting;

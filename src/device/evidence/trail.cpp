@@ -113,7 +113,7 @@ class TrailCoder {
     if ((flags & kStatusBits) > static_cast<unsigned>(Status::synchronized)) in.fail();
     answer.status = static_cast<Status>(flags & kStatusBits);
     answer.anchored = (flags & kAnchored) != 0;
-    if ((flags & kNewGroup) != 0) group_ = in.word<GroupId>();
+    if ((flags & kNewGroup) != 0) group_ = in.word<GroupName>();
     trail.group = group_;
     trail.round = rounds_.read(in, kMaxTime / kTrailGap);
     if (trail.round < 0) return in.fail();
@@ -169,7 +169,7 @@ class TrailCoder {
             known.when.read(in, counter, kLinkUnit)};
   }
 
-  GroupId group_ = 0;
+  GroupName group_ = 0;
   Series rounds_{true}, counters_{true};
   BoundsSeries mesh_, of_group_, truth_, pulses_;
   std::vector<Neighbour> neighbours_;

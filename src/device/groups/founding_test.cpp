@@ -166,7 +166,7 @@ TEST_F(Founding, AnHeirCannotChooseItsParentRankOrMap) {
   situation.ailing_for = 20 * kSecond;
   ASSERT_EQ(declined(offer), std::nullopt);
   std::array<Charter, 4> forged{offer, offer, offer, offer};
-  ++forged[0].parent;
+  ++forged[0].parent.rest;
   ++forged[1].generation;
   ++forged[2].map;
   forged[3].generation = 0;

@@ -95,7 +95,8 @@ class Device {
   /// Changes with each new era.
   [[nodiscard]] BootId boot() const;
 
-  /// When `on_timer` is next due. It can change with any call.
+  /// When `on_timer` is next due. It can change with any call. The wait must end even if the counter steps
+  /// back meanwhile, so time it as a span or keep a watchdog: a device that is never called cannot notice.
   [[nodiscard]] Counter next_timer() const;
   DeviceOutput& output();
 

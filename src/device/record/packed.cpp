@@ -93,7 +93,7 @@ void read_stamp(Reader& in, Stamp& stamp, const Entry& entry, TimeCoder& times) 
     answer.status = static_cast<Status>(state % 4);
     answer.reason = static_cast<Reason>(state / 4);
   }
-  if ((flags & kNewGroup) != 0) answer.group = in.word<GroupId>();
+  if ((flags & kNewGroup) != 0) answer.group = in.word<GroupName>();
   if ((flags & kNewParts) != 0) stamp.parts = read_part_indexes(in, entry.parts.size());
   if ((flags & kNewEra) != 0) answer.era = static_cast<std::uint32_t>(in.varint(~0U));
   if ((flags & kNewLabel) != 0) stamp.label = read_label(in);

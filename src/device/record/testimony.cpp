@@ -23,14 +23,14 @@ std::optional<Interval<T>> shifted(const std::optional<Interval<T>>& bounds, Nan
 }
 
 /// The group that a receipt's `group_interval` is about.
-std::optional<GroupId> first_group(const Entry& entry) {
+std::optional<GroupName> first_group(const Entry& entry) {
   for (const Stamp& stamp : entry.stamps) {
     if (stamp.answer.group_interval) return stamp.answer.group;
   }
   return std::nullopt;
 }
 
-bool names_group(const Answer& answer, std::optional<GroupId> group) {
+bool names_group(const Answer& answer, std::optional<GroupName> group) {
   return answer.group_interval && answer.group == group;
 }
 

@@ -128,7 +128,7 @@ void DurableState::remember(const Recall& recall) {
   wanted_.recall = recall;
   wanted_.ceiling.reset();
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
-  if (!saved || !saved->at || saved->at->ns < 0) {
+  if (!std::exchange(remembered_, true) || !saved || !saved->at) {
     dirty_ = true;
     return;
   }

@@ -66,7 +66,7 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
     const auto band = *footing ? footing->band(span) : std::nullopt;
     if (!band) continue;
     if (footing == &grounds.group) {
-      outlook.group = footing->group();
+      outlook.group = footing->group().name;
       outlook.group_interval = corridor_of(band);
     }
     const Interval<MeshTime> times = band->first.hull(band->last);

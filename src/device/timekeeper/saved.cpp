@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::uint8_t kVersion = 2;
 enum Flag : unsigned { kHasHistory = 1, kHasRecall = 2, kHasUndertaking = 4, kHasCeiling = 8 };
-enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8 };
+enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
 
 // Absent if the calendar is now too far from what was saved to be believed.
 std::optional<Counter> read_instant(Reader& in, CalendarTime calendar_zero) {
@@ -42,9 +42,11 @@ void read_recall(Reader& in, CalendarTime zero, Saved& saved) {
 void write_undertaking(Writer& out, const Undertaking& undertaking, std::optional<CalendarTime> zero) {
   const auto& truth = undertaking.truth;
   out.varint(flag_if(undertaking.at && zero, kHasInstant) | flag_if(truth.has_value(), kHasTruth) |
-             flag_if(undertaking.settled, kSettled) | flag_if(undertaking.unanchored, kUnanchored));
+             flag_if(undertaking.settled, kSettled) | flag_if(undertaking.unanchored, kUnanchored) |
+             kWholeGroup);
   if (undertaking.at && zero) out.zigzag(zero->ns + undertaking.at->ns);
-  out.word(undertaking.group);
+  out.word(undertaking.group.name);
+  out.word(undertaking.group.rest);
   out.zigzag(undertaking.bounds.earliest.ns);
   out.natural(undertaking.bounds.width());
   out.zigzag(undertaking.ppb);
@@ -57,10 +59,11 @@ void write_undertaking(Writer& out, const Undertaking& undertaking, std::optiona
 }
 
 Undertaking read_undertaking(Reader& in, CalendarTime zero) {
-  const std::uint64_t flags = in.varint(2 * kUnanchored - 1);
+  const std::uint64_t flags = in.varint(2 * kWholeGroup - 1);
   Undertaking undertaking{.settled = (flags & kSettled) != 0, .unanchored = (flags & kUnanchored) != 0};
   if ((flags & kHasInstant) != 0) undertaking.at = read_instant(in, zero);
-  undertaking.group = in.word<GroupId>();
+  undertaking.group = in.word<GroupName>();
+  if ((flags & kWholeGroup) != 0) undertaking.group.rest = in.word<std::uint64_t>();
   undertaking.bounds.earliest = read_time(in);
   undertaking.bounds.latest = undertaking.bounds.earliest + in.natural(kMaxCounter);
   undertaking.ppb = in.zigzag(kMaxRatePpb);
@@ -88,7 +91,7 @@ Saved read_version_1(Reader& in, CalendarTime zero) {
     recall.bounds = Interval<MeshTime>{recall.guess, recall.guess}.widened(2 * saved.lead_s * kSecond);
   }
   if ((flags & kHasPledge) == 0) return saved;
-  in.word<GroupId>();
+  in.word<GroupName>();
   in.natural(kMaxTime);
   const MeshTime until{in.zigzag(kMaxTime)};
   in.zigzag(kMaxTime + kMaxCounter);

@@ -54,8 +54,12 @@ class Timekeeper::Impl {
   [[nodiscard]] const Roster& roster() const { return *identity.roster; }
   [[nodiscard]] Member self() const { return {identity.device, identity.boot}; }
 
-  void on_message(MessageKind kind, ByteView body, Arrival arrival, Counter now) {
+  void on_reading(Counter now) {
     if (trust.went_back(now)) restart_timers(now);
+  }
+
+  void on_message(MessageKind kind, ByteView body, Arrival arrival, Counter now) {
+    on_reading(now);
     if (kind != MessageKind::beacon) {
       groups.on_message(kind, body, means(now), now);
     } else if (const Neighbour* sender = links.receive(body, arrival, output.roster_doubt)) {
@@ -66,7 +70,7 @@ class Timekeeper::Impl {
   }
 
   void on_timer(Counter now) {
-    if (trust.went_back(now)) restart_timers(now);
+    on_reading(now);
     if (now >= links.next_round()) round(now);
     if (now >= changes_at) renew_answer(situation(now));
     const std::size_t beacons = output.messages.size();
@@ -370,6 +374,7 @@ void Timekeeper::follow_on(const Timekeeper& last, Counter now) {
 }
 
 void Timekeeper::on_calendar(CalendarTime calendar, Counter now) {
+  impl_->on_reading(now);
   // It comes before every timer, and is heeded before those of a round.
   if (now < impl_->links.next_round() || impl_->trust.at(now) == Trust::probation) return;
   if (impl_->durable.on_calendar(calendar - now.ns, now))

@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t kWord = sizeof(std::uint64_t);
 constexpr std::size_t kEchoWords = 3;
-constexpr std::size_t kMostWords = 3 + 3 * (1 + kMaxMembers) + kEchoWords + 3;
+constexpr std::size_t kMostWords = 3 + 3 * (2 + kMaxMembers) + kEchoWords + 3;
 
 template <class Number>
 void append_word(Bytes& bytes, Number number) {
@@ -41,7 +41,8 @@ Macs::Macs(ByteView covered, const Reference& rebuilt) {
   append_word(message_, rebuilt.at);
   for (const Reference::Part& part : rebuilt.parts) {
     if (part.subject == kTrueTime) continue;
-    append_word(message_, part.subject);
+    append_word(message_, part.subject.name);
+    append_word(message_, part.subject.rest);
     for (const std::int64_t middle : part.middles) append_word(message_, middle);
   }
   append_word(message_, rebuilt.parts[kTruthPart].middles[0]);

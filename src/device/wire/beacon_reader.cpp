@@ -66,7 +66,7 @@ std::optional<DatumClaim> read_datum(Fields& in, const Reference& held, std::int
                                      Reference::Part& part) {
   const auto naming = static_cast<Naming>(in.bits(kNamingBits));
   if (naming == Naming::absent) return std::nullopt;
-  const Reference::Part guess = naming == Naming::in_full ? Reference::Part{in.bits(64)}
+  const Reference::Part guess = naming == Naming::in_full ? Reference::Part{{in.bits(64), in.bits(64)}}
                                                           : held.parts[naming == Naming::as_former ? 1 : 0];
   part.subject = guess.subject;
   in.absurd = in.absurd || part.subject == kTrueTime;

@@ -170,7 +170,7 @@ TEST(Beacon, AWrongGuessOfAnythingLeftOutFailsTheMac) {
   ASSERT_EQ(knowing.open(writer.seal(sent, ed25519()), sent), Opened::sound);
   sent = usual(2, 1);
   const Bytes body = writer.seal(sent, ed25519());
-  std::vector<Receiver> wrong(10, knowing);
+  std::vector<Receiver> wrong(11, knowing);
   wrong[0].guess_error = kMillisecond;
   wrong[1].name += 1;
   wrong[2].key[15] = 1;
@@ -178,7 +178,8 @@ TEST(Beacon, AWrongGuessOfAnythingLeftOutFailsTheMac) {
   wrong[4].held->boot += 1;
   wrong[5].held->sequence += 256;
   wrong[6].held->at += kSecond;
-  wrong[7].held->parts[0].subject += 1;
+  wrong[7].held->parts[0].subject.name += 1;
+  wrong[10].held->parts[0].subject.rest += 1;
   wrong[8].held->parts[0].middles[2] += kSecond;
   wrong[9].held->payload[3] += 1;
   for (Receiver& receiver : wrong) EXPECT_EQ(receiver.open(body, sent), Opened::unproven);

@@ -119,7 +119,10 @@ void write_datum(BitWriter& out, const Rounded& claim, std::size_t part, Held he
                                            : Naming::in_full;
   out.bits(static_cast<std::uint64_t>(naming), kNamingBits);
   if (naming == Naming::absent) return;
-  if (naming == Naming::in_full) out.bits(group, 64);
+  if (naming == Naming::in_full) {
+    out.bits(group.name, 64);
+    out.bits(group.rest, 64);
+  }
   write_rulers(out, claim, part, naming == Naming::in_full ? Held{} : held,
                naming == Naming::as_former ? 1 : 0);
 }

@@ -41,7 +41,7 @@ void write(Writer& out, const Charter& charter) {
   }
   out.varint(charter.era);
   out.natural(charter.born.ns / kSecond);
-  if (charter.parent != 0) out.word(charter.parent);
+  if (charter.parent != 0) out.word(charter.parent.name);
   out.word(charter.map);
   out.natural(charter.generation);
   out.byte(charter.reach);
@@ -58,7 +58,7 @@ Charter read_charter(Reader& in) {
   }
   charter.era = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   charter.born.ns = in.natural(kMaxSeconds) * kSecond;
-  if (head % 2 != 0) charter.parent = in.word<GroupId>();
+  if (head % 2 != 0) charter.parent = in.word<GroupName>();
   if (head % 2 != 0 && charter.parent == 0) in.fail();
   charter.map = in.word<std::uint32_t>();
   charter.generation = in.natural(UINT32_MAX);
@@ -70,8 +70,10 @@ GroupId group_of(const Charter& charter, const Scheme& scheme) {
   Writer out;
   out.raw(bytes_of("meshtime charter"));
   write(out, charter);
-  const Digest digest = scheme.digest(out.view());
-  return Reader(digest).word<GroupId>() | 1U;  // Never kTrueTime.
+  const auto first_word = [&] { return Reader(scheme.digest(out.view())).word<std::uint64_t>(); };
+  const GroupName name = first_word() | 1U;  // Never kTrueTime.
+  out.word(charter.parent.rest);
+  return {name, first_word()};
 }
 
 void write(Writer& out, const Grant& grant, MeshTime near) {

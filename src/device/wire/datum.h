@@ -114,6 +114,7 @@ struct Datum {
   friend bool operator==(const Datum&, const Datum&) = default;
 };
 
+/// As records hold it, with only the parent's name.
 void write(Writer& out, const Charter& charter);
 Charter read_charter(Reader& in);
 GroupId group_of(const Charter& charter, const Scheme& scheme);

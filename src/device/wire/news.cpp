@@ -112,7 +112,10 @@ Bytes encode(const News& news) {
     unsigned head = static_cast<unsigned>(telling.topic) * kLinesOfUnit;
     for (std::size_t m = 0; m < kMaxMembers; ++m) head |= flag_if(!telling.lines[m].empty(), 1U << m);
     out.varint(head);
-    if (telling.charter) write(out, *telling.charter);
+    if (const auto& charter = telling.charter) {
+      write(out, *charter);
+      if (charter->parent != 0) out.word(charter->parent.rest);
+    }
     for (const Bytes& line : telling.lines) {
       if (!line.empty()) out.sized(line);
     }
@@ -126,7 +129,10 @@ std::optional<News> decode_news(ByteView payload) {
   while (!in.rest().empty() && news.tellings.size() < kMaxTellings) {
     const std::uint64_t head = in.varint((static_cast<unsigned>(LinesOf::chartered) + 1) * kLinesOfUnit - 1);
     Telling& telling = news.tellings.emplace_back(Telling{static_cast<LinesOf>(head / kLinesOfUnit)});
-    if (telling.topic == LinesOf::chartered) telling.charter = read_charter(in);
+    if (telling.topic == LinesOf::chartered) {
+      GroupId& parent = telling.charter.emplace(read_charter(in)).parent;
+      if (parent != 0) parent.rest = in.word<std::uint64_t>();
+    }
     for (std::size_t m = 0; m < kMaxMembers; ++m) {
       if ((head >> m & 1U) == 0) continue;
       const ByteView line = in.sized();

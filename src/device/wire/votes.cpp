@@ -49,7 +49,8 @@ Vote read_vote(Reader& in, MeshTime born) {
 Bytes signed_bytes(const Vote& vote, const Datum& datum) {
   Writer out;
   out.raw(bytes_of("meshtime lease"));
-  out.word(datum.group);
+  out.word(datum.group.name);
+  out.word(datum.group.rest);
   write_unsigned(out, vote, datum.charter.born);
   return out.take();
 }

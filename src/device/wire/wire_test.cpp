@@ -113,6 +113,17 @@ TEST(News, ComesBackWholeAndRefusesAMemberTwice) {
   EXPECT_FALSE(decode_news(encode(news)));
 }
 
+TEST(Charter, TheRestOfItsGroupCoversTheRestOfItsParentWhichTellingsCarry) {
+  Charter charter = some_datum().charter;
+  const GroupId before = group_of(charter, ed25519());
+  charter.parent.rest = 5;
+  const GroupId after = group_of(charter, ed25519());
+  EXPECT_EQ(after.name, before.name) << "a record holds only the parent's name";
+  EXPECT_NE(after, before);
+  const auto told = decode_news(encode(News{.tellings = {{LinesOf::chartered, charter}}}));
+  EXPECT_EQ(told.value_or(News{}).tellings.at(0).charter, charter);
+}
+
 TEST(Votes, FillTheRoomAndAreSignedForOneGroup) {
   const Datum datum = some_datum();
   const Vote vote{.seating = 1,
@@ -127,7 +138,8 @@ TEST(Votes, FillTheRoomAndAreSignedForOneGroup) {
   ASSERT_EQ(batch.votes.size(), 1U);
   EXPECT_EQ(batch.votes[0].grant, vote.grant);
   EXPECT_EQ(signed_bytes(batch.votes[0], datum), signed_bytes(vote, datum));
-  EXPECT_NE(signed_bytes(vote, {datum.group + 2, datum.charter}), signed_bytes(vote, datum));
+  EXPECT_NE(signed_bytes(vote, {{datum.group.name, datum.group.rest + 1}, datum.charter}),
+            signed_bytes(vote, datum));
 }
 
 TEST(HopMap, CountsOnlyUnderItsOwnSignature) {
