@@ -39,8 +39,6 @@ class Survey {
 
   /// Takes over what another survey knows of the rates of the rulers that both have.
   void inherit(const Survey& other);
-  /// Gives it earlier bounds on a ruler, before its first update.
-  void seed(std::size_t ruler, const Sample& sample) { baselines_[ruler].add(sample); }
   /// Surveys the counter value `at`. Sources must be in order of device. True if there is a new fix.
   bool update(std::span<Source> sources, const std::optional<Pulse>& pulse, Nanos at, Counter now);
 

@@ -14,6 +14,7 @@ void History::add(const Grounds& grounds, Counter now) {
 }
 
 const Grounds& History::at(Counter reading) const {
+  if (!entries_.empty() && entries_.back().first <= reading) return entries_.back().second;
   const auto after = std::partition_point(entries_.begin(), entries_.end(),
                                           [&](const auto& entry) { return entry.first <= reading; });
   return after == entries_.begin() ? none_ : std::prev(after)->second;
@@ -52,17 +53,6 @@ Evidence History::evidence(const Grounds& grounds, Counter reading, bool has_tim
   if (mine && mine->uses_mark && grounds.mark)
     parts.push_back(std::make_shared<const Bytes>(encode_part(*grounds.mark)));
   return parts;
-}
-
-std::optional<Interval<Counter>> History::instant_of(GroupId group, MeshTime time) const {
-  for (std::size_t left = entries_.size(); left > 0; --left) {
-    const auto& [since, grounds] = entries_[left - 1];
-    for (const Footing* footing : {&grounds.group, &grounds.other}) {
-      const auto then = *footing && footing->group() == group ? footing->time(since) : std::nullopt;
-      if (then && then->latest <= time) return footing->instant_of(time, since);
-    }
-  }
-  return std::nullopt;
 }
 
 }  // namespace meshtime

@@ -23,8 +23,6 @@ class History {
   /// The parts from which `conclude` gives the same answer. An unchanged part is the same pointer.
   [[nodiscard]] Evidence evidence(const Grounds& grounds, Counter reading, bool has_time,
                                   const Ratings& ratings) const;
-  /// Bounds on the counter when a group's time was `time`, if the device was following it then.
-  [[nodiscard]] std::optional<Interval<Counter>> instant_of(GroupId group, MeshTime time) const;
 
  private:
   struct Encoded {

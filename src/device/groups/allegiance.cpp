@@ -146,7 +146,7 @@ bool Allegiance::join_better(const Peers& peers, const Roster& roster, Surveyor&
   bool joined = false;
   for (std::size_t g = 0; g < groups.size() && !joined; ++g) {
     auto datum = std::make_shared<Datum>(std::move(groups[g]));
-    const Watch& watch = surveyor.try_out(*datum, {}, sightings, now);
+    const Watch& watch = surveyor.try_out(*datum, sightings, now);
     // Only now can its lines be held against its time.
     const auto time = time_of(*datum, surveyor, now);
     if (!time) continue;

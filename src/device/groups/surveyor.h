@@ -47,8 +47,8 @@ class Surveyor {
   void on_slip(Slip found, Slip lately);
   [[nodiscard]] bool blames_own_clock() const;
 
-  /// Surveys a group's datum at once. A survey that begins now starts from these earlier bounds.
-  const Watch& try_out(const Datum& datum, const Samples& earlier, Sightings& sightings, Counter now);
+  /// Surveys a group's datum at once.
+  const Watch& try_out(const Datum& datum, Sightings& sightings, Counter now);
   void keep_only(std::span<const GroupId> groups);
   /// Drops everything measured, after a fault in this device's own clock.
   void clear();

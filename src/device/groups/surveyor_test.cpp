@@ -27,9 +27,9 @@ class Surveying : public testing::Test, protected TestScene {
     }
     surveyor.update(sightings, anchors, now);
   }
-  const Watch* try_out(const Datum& tried, const Samples& earlier = {}) {
+  const Watch* try_out(const Datum& tried) {
     Sightings sightings = round();
-    surveyor.try_out(tried, earlier, sightings, now);
+    surveyor.try_out(tried, sightings, now);
     return surveyor.find(tried.group);
   }
 
@@ -48,16 +48,15 @@ TEST_F(Surveying, ItHasABearingOnlyOnAGroupThatNeighboursClaimAndThatItKeeps) {
   EXPECT_EQ(surveyor.find(datum.group), nullptr);
 }
 
-TEST_F(Surveying, AnHeirsSurveyKnowsRatesAtOnceFromItsParentsOrFromEarlierBounds) {
+TEST_F(Surveying, AnHeirsSurveyKnowsRatesAtOnceFromItsParents) {
   try_out(datum);
   for (int second = 0; second < 40; ++second) feeds({}, {});
   const Datum heir = group(22);
   follow({1, 2}, heir);
-  const Nanos earlier = now.ns - 25 * kSecond;
-  const Watch* watch = try_out(heir, {{{}, {}, Sample{earlier, {earlier - 1'000, earlier + 1'000}}}});
+  const Watch* watch = try_out(heir);
   ASSERT_NE(watch, nullptr);
   for (std::size_t ruler = 0; ruler < kMaxMembers; ++ruler)
-    EXPECT_EQ(watch->bearing->baselines[ruler].has_value(), ruler < 3) << ruler;
+    EXPECT_EQ(watch->bearing->baselines[ruler].has_value(), ruler < 2) << ruler;
 }
 
 TEST_F(Surveying, TrueTimeTakesTwoFeedsInAMineWithAnchorsAndLapsesWithThem) {

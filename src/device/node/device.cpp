@@ -50,6 +50,7 @@ class Device::Impl {
   /// Passes on what the timekeeper and the log have asked for, after a call into `called`.
   void drain(DevicePart called, Counter now) {
     last_call = now;
+    keeper.on_other_call(now);
     work.note(called);
     const std::size_t first = output.frames.size();
     KeeperOutput& asked = keeper.output();

@@ -54,12 +54,12 @@ class Timekeeper::Impl {
   [[nodiscard]] const Roster& roster() const { return *identity.roster; }
   [[nodiscard]] Member self() const { return {identity.device, identity.boot}; }
 
-  void on_reading(Counter now) {
-    if (trust.went_back(now)) restart_timers(now);
+  void on_other_call(Counter now) {
+    if (now < last_round_ - kSecond && trust.went_back(now)) restart_timers(now);
   }
 
   void on_message(MessageKind kind, ByteView body, Arrival arrival, Counter now) {
-    on_reading(now);
+    if (trust.went_back(now)) restart_timers(now);
     if (kind != MessageKind::beacon) {
       groups.on_message(kind, body, means(now), now);
     } else if (const Neighbour* sender = links.receive(body, arrival, output.roster_doubt)) {
@@ -70,7 +70,7 @@ class Timekeeper::Impl {
   }
 
   void on_timer(Counter now) {
-    on_reading(now);
+    if (trust.went_back(now)) restart_timers(now);
     if (now >= links.next_round()) round(now);
     if (now >= changes_at) renew_answer(situation(now));
     const std::size_t beacons = output.messages.size();
@@ -374,7 +374,6 @@ void Timekeeper::follow_on(const Timekeeper& last, Counter now) {
 }
 
 void Timekeeper::on_calendar(CalendarTime calendar, Counter now) {
-  impl_->on_reading(now);
   // It comes before every timer, and is heeded before those of a round.
   if (now < impl_->links.next_round() || impl_->trust.at(now) == Trust::probation) return;
   if (impl_->durable.on_calendar(calendar - now.ns, now))
@@ -398,6 +397,8 @@ void Timekeeper::on_feed(const FeedPulse& pulse) {
   if (!roster.entry(impl_->identity.device).value_or(RosterEntry{}).anchor) return;
   impl_->surveyor.on_pulse({pulse.counter.ns, {pulse.time.ns - pulse.error, pulse.time.ns + pulse.error}});
 }
+
+void Timekeeper::on_other_call(Counter now) { impl_->on_other_call(now); }
 
 void Timekeeper::on_timer(Counter now) { impl_->on_timer(now); }
 

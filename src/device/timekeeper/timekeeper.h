@@ -70,6 +70,8 @@ class Timekeeper {
   /// A later reading of the calendar, from which it sees whether the counter has kept step.
   void on_calendar(CalendarTime calendar, Counter now);
   void on_timer(Counter now);
+  /// For every call of the device. If the counter has stepped far back, its timer would otherwise not come.
+  void on_other_call(Counter now);
   /// Takes a newer roster, and the key to sign with from now on.
   void on_roster(RosterPtr roster, const KeyPair& key);
 
