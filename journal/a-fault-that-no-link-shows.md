@@ -33,7 +33,15 @@ The spans must join, so the slip also replaced the rule for a link that is newer
 
 All 40 cases pass, with no false flag. Kept edges were deleted in the same change, and vehicles [went to three sources](a-vehicle-between-two-liars.md). p99 half-width in µs:
 
-FIGURES
+| mine | before, at `e7a9391` | after |
+| --- | --- | --- |
+| `one-tunnel.toml`, seeds 1 and 2 | 61.0, 59.2 | 60.9, 58.0 |
+| `field-tunnel.toml`, seeds 1 and 2 | 89.1, 88.7 | 87.0, 91.1 |
+| a district of 700 devices with feeds and 30 vehicles; its vehicles alone | 98.6; 80 | 100.0; 83 |
+| `slow-radio.toml` | 2,728 | 2,747 |
+| `wide-links.toml` | 27,407 | 27,535 |
+
+A fix that nothing renews now widens faster, as its baseline shortens. That shows in forecasts of 20 s and more, and was not measured.
 
 ## What we got wrong
 
