@@ -193,7 +193,8 @@ void Stage::schedule(const Cue& cue, const Event& event) {
   const std::vector<DeviceNumber> chosen = cue.chosen.list();
   for (const DeviceNumber device : chosen) parts_.clients->apply(device, event);
   if (event.action == Action::burst) parts_.stamps->add_burst(event, chosen);
-  if (event.action == Action::stop) rotas_[cue.number] = {event, chosen, 0, std::max(event.from, joined_)};
+  const Happening& happening = event;
+  if (event.action == Action::stop) rotas_[cue.number] = {happening, chosen, 0, std::max(event.from, joined_)};
   // The outages that an earlier start logged are turns that have been taken.
   if (event.clean)
     take_turn({(cue.number - kFirstOutageCue) / kCuesEachEvent, cue.number % kCuesEachEvent + 1, event.to});
@@ -210,7 +211,6 @@ void Stage::schedule(const Cue& cue, const Event& event) {
   }
   if (event.action == Action::new_era)
     for_all(event.from, [this, at = event.from](DeviceNumber device) { begin_era(device, at); });
-  const Happening& happening = event;
   for (const Nanos at : {event.from, event.to}) {
     if ((event.action == Action::rotate || event.action == Action::revoke) && at != kForever)
       actions_.emplace(at, [this, happening, chosen, at] { change_keys(happening, chosen, at); });

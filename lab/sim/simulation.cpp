@@ -228,7 +228,7 @@ class Simulation {
       if (event.action == Action::rotate) rotations_.emplace_back(event, chosen);
       if (event.action == Action::burst) stamps_.add_burst(event, chosen);
       if (event.action == Action::stop) {
-        rotas_.push_back({event, chosen});
+        rotas_.push_back({static_cast<const Happening&>(event), chosen});
       } else {
         strike(event, chosen);
       }
