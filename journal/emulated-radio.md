@@ -102,3 +102,20 @@ for a client, a disk result, or after 50 ms.
 
 An answer can still be made after its slot, when the question came late. Dropping it would stop all exchanges between distant machines. Backdating
 it whole would let it arrive before what it says was known, which no bound allows for. So it takes the air in its slot, and arrives as much later as it was made.
+
+That was not enough. A device's own timer overtook frames that the host had delayed, so it gave up on answers that were on their way, and its retries made
+the host later still. Now a timer waits for any frame that was sensed and should have arrived, and 4 ms for an answer to begin.
+
+These are single runs of 13 devices for 70 s, on the district's radio with 1 stamp a second and an early version of the scheduled link layer. The machine had more work than cores.
+
+| run | tight answers | stamp wait, p50, ms | median current, mA |
+| --- | --- | --- | --- |
+| simulator | 100% | 205 | 1.02 |
+| processes; timers do not wait | 0% | 448 | 3.19 |
+| the same on two hosts, with `--placement spread` | 0% | most never issued | 5.60 |
+| timers wait | 100% | 230 | 0.86 |
+| the same on two hosts | 100% | 255 | 0.98 |
+| at speed 3, waiting 4 ms of host time for an answer | 0% | most never issued | 5.65 |
+| at speed 3, waiting 4 ms of true time | 100% | 295 | 1.04 |
+
+The longer wait looked safer. But at speed 3 it outlasts a slot, so every unanswered frame left the device further behind.

@@ -20,6 +20,10 @@ constexpr Nanos kJudgedWithin = 100 * kMillisecond;
 constexpr Nanos kHostPatience = 500 * kMillisecond;
 /// Host time for which a frame waits for news of an overlapping one from another host.
 constexpr Nanos kRemoteGrace = kMillisecond;
+/// Host times for which the device's timer waits: for a frame that was sensed, and for an answer to begin.
+constexpr Nanos kSensedPatience = 20 * kMillisecond;
+/// It is no longer in true time either, or the waits after unanswered frames would add up.
+constexpr Nanos kAnswerPatience = 4 * kMillisecond;
 constexpr Nanos kRemoteMemory = 10 * kSecond;
 
 }  // namespace
@@ -81,6 +85,20 @@ Nanos Air::next_due() const {
   return held_.empty() ? due : std::min(due, held_.begin()->first);
 }
 
+Nanos Air::awaited_until(Nanos instant) {
+  sense();
+  Nanos until = answer_from_ <= instant ? answer_awaited_until_ : 0;
+  for (const auto& [sent, arrivals] : expected_) {
+    if (arrivals.count > 0 && arrivals.at[0] <= instant)
+      until = std::max(until, arrivals.at[0] + board_->true_span(kSensedPatience));
+  }
+  const Nanos last = instant + board_->true_span(kRemoteGrace);
+  for (auto held = held_.begin(); held != held_.end() && held->first <= last; ++held) {
+    if (held->second.at <= instant) until = std::max(until, held->first);
+  }
+  return until;
+}
+
 void Air::advance(Nanos now, bool readable, Listener& listener) {
   if (readable || (!held_.empty() && held_.begin()->first <= now)) sense();
   for (;;) {
@@ -88,7 +106,8 @@ void Air::advance(Nanos now, bool readable, Listener& listener) {
     const Nanos due = held_.empty() ? attempt : std::min(attempt, held_.begin()->first);
     if (radio_.has_reports()) {
       for (const FrameReport& report : std::exchange(radio_.reports(), {})) listener.on_report(report);
-    } else if (due > now || due > listener.timer()) {
+    } else if (due > now ||
+               (due == attempt ? due : std::min(due, held_.begin()->second.at)) > listener.timer()) {
       break;
     } else if (due == attempt) {
       listener.on_time(due);
@@ -97,8 +116,12 @@ void Air::advance(Nanos now, bool readable, Listener& listener) {
       hand_over_first(now, listener);
     }
   }
-  for (; !leaving_.empty() && arrival_of(leaving_.front()) <= now; leaving_.pop_front())
+  for (; !leaving_.empty() && arrival_of(leaving_.front()) <= now; leaving_.pop_front()) {
     post(leaving_.front());
+    if (leaving_.front().sending.frame.departure != Departure::timed) continue;
+    answer_from_ = arrival_of(leaving_.front()) + mine_->scenario().radio.switch_ns + kAnswerGap;
+    answer_awaited_until_ = now + std::min(kAnswerPatience, board_->true_span(kAnswerPatience));
+  }
   if (!cabled_.empty()) listener.on_time(now);
   for (const Bytes& message : std::exchange(cabled_, {})) listener.on_cable(message);
   forget(now);
@@ -253,6 +276,7 @@ void Air::hand_over_first(Nanos now, Listener& listener) {
   });
   if (pause != pauses_.end() && ++pause->waiting > kPausedFrames) return;
   if (pause == pauses_.end()) count(Count::late_ns, frame.at, static_cast<std::uint64_t>(now - frame.at));
+  if (frame.transmission.departure == Departure::answer) answer_from_ = kForever;
   listener.on_time(frame.at);
   question_ = {frame.transmission, frame.at};
   listener.on_arrival(frame.bytes, frame.at, frame.transmission.channel);

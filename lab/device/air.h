@@ -47,6 +47,10 @@ class Air {
   /// with `readable` when `fd` has input.
   void advance(Nanos now, bool readable, Listener& listener);
 
+  /// Until when to wait for frames that arrive by `instant` but are still on their way through the host:
+  /// those that it has sensed, and an answer to its last. It may be past.
+  Nanos awaited_until(Nanos instant);
+
   [[nodiscard]] Nanos next_due() const;
   [[nodiscard]] int fd() const { return socket_.get(); }
 
@@ -105,6 +109,8 @@ class Air {
   std::deque<Leaving> leaving_;
   std::vector<Bytes> cabled_;
   std::vector<Pause> pauses_;
+  Nanos answer_from_ = kForever;  ///< The earliest arrival of an answer to its last timed frame.
+  Nanos answer_awaited_until_ = 0;
   Nanos serial_ = 0;
   std::optional<Question> question_;
   Transmission last_handed_;

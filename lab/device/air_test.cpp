@@ -199,6 +199,20 @@ TEST_P(AirTest, ATimedFrameKeepsItsInstantAndALateAnswerItsSlotButArrivesNoSoone
   EXPECT_TRUE(ears[12].heard.empty());
 }
 
+TEST_P(AirTest, ATimerWaitsForAFrameThatWasSensedAndForAnAnswer) {
+  build("timestamps = 'mac'");
+  airs[10]->send(
+      {{Bytes(kBytes), MessageKind::record, 1, 0, Departure::timed, oscillators[10].counter(0, kSecond)}}, 0);
+  run_until(kSecond + kAirTime);
+  const Nanos arrived = kSecond + kFloor + 10 * kMicrosecond;
+  EXPECT_EQ(airs[11]->awaited_until(kSecond + kAirTime), 0);
+  EXPECT_GT(airs[11]->awaited_until(arrived), arrived);
+  run_until(arrived + kMillisecond);
+  EXPECT_EQ(airs[11]->awaited_until(now), 0);
+  EXPECT_EQ(airs[10]->awaited_until(arrived), 0);
+  EXPECT_GT(airs[10]->awaited_until(now), now);
+}
+
 TEST_P(AirTest, ASenderBeyondRangeSpoilsAFrameAndIsNeverHeard) {
   build("interference_m = 190");
   send(10, 1, kSecond);

@@ -1,5 +1,6 @@
 #include "lab/device/hardware.h"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -76,7 +77,25 @@ void Hardware::on_time(Nanos now) {
   move_to(missed ? present_ : now);
 }
 
+void Hardware::await_frames() {
+  for (bool waited = true; waited && timer() <= present();) {
+    const Nanos until = air_.awaited_until(timer());
+    waited = until > present_;
+    if (waited) {
+      const Nanos left = std::max<Nanos>(board_->host_time(until) - host_now(), 0);
+      const timespec timeout{.tv_sec = left / kSecond, .tv_nsec = left % kSecond};
+      pollfd input{air_.fd(), POLLIN, 0};
+      ppoll(&input, 1, &timeout, nullptr);
+    }
+    advance(waited);
+    // An overdue timer waits no longer.
+    if (timer() == present_) return;
+  }
+}
+
 Counter Hardware::timer_reading() {
+  // Only a device that keeps slots is harmed when its timer overtakes a frame.
+  if (mine_->scenario().radio.mac_timestamps) await_frames();
   if (const Nanos at = timer(); at <= present()) {
     on_time(at);
     last_timer_ = latest_;

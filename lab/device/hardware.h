@@ -60,6 +60,8 @@ class Hardware final : public Platform, private Air::Listener {
   Nanos true_now();
   /// The host's time, with the script followed up to it.
   Nanos present();
+  /// Keeps a timer that is due from overtaking frames that the host has delayed.
+  void await_frames();
   void move_to(Nanos at);
   [[nodiscard]] Counter counter(Nanos at) const { return oscillator_.counter(started_, at); }
   [[nodiscard]] Nanos instant_of(Counter reading) const;

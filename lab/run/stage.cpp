@@ -194,7 +194,8 @@ void Stage::schedule(const Cue& cue, const Event& event) {
   for (const DeviceNumber device : chosen) parts_.clients->apply(device, event);
   if (event.action == Action::burst) parts_.stamps->add_burst(event, chosen);
   const Happening& happening = event;
-  if (event.action == Action::stop) rotas_[cue.number] = {happening, chosen, 0, std::max(event.from, joined_)};
+  if (event.action == Action::stop)
+    rotas_[cue.number] = {happening, chosen, 0, std::max(event.from, joined_)};
   // The outages that an earlier start logged are turns that have been taken.
   if (event.clean)
     take_turn({(cue.number - kFirstOutageCue) / kCuesEachEvent, cue.number % kCuesEachEvent + 1, event.to});

@@ -114,6 +114,7 @@ class Daemon final : public Port {
     platform_.on_call();
     device_.on_calendar(platform_.calendar(), now);
     device_.on_timer(now);
+    transmit();
     outlook_changed_ = true;
     if (now - last_disk_error_ > kDiskErrorMemory) status_.disk_error.clear();
     note_status(now);
