@@ -5,6 +5,9 @@
 namespace meshtime::check {
 namespace {
 
+/// After a longer one, a device cannot be sure that its counter had no fault meanwhile.
+constexpr Nanos kLongPause = 50 * kSecond;
+
 std::vector<Device> grow(const std::vector<Site>& sites, const std::vector<const Observation*>& sound,
                          Device first, Device second) {
   std::vector<Device> reached{first, second};
@@ -70,6 +73,33 @@ std::vector<bool> well_linked(const Index& index, const Round& round) {
       linked.assign(sites.size(), false);
   }
   return linked;
+}
+
+bool time_was_lost(const Index& index) {
+  const Setup& setup = index.setup();
+  const std::vector<Event>& events = index.outcome().events;
+  const auto first = std::ranges::find_if(events, restarts);
+  if (setup.calendar == "battery" || first == events.end()) return false;
+  const auto before = index.rounds(setup.start_ns, first->from_ns);
+  if (before.empty()) return true;
+  const auto feeds = std::ranges::count_if(
+      index.rounds().back().sound, [&](const Observation* seen) { return setup.sites[seen->device].anchor; });
+  std::set<Device> survivors;
+  for (const Observation* seen : before.back().sound) {
+    if (seen->answer.anchored && feeds > setup.tolerated_faults) return false;
+    const auto stops = [&](const Event& event) {
+      const bool frozen =
+          event.action == "pause" && event.to_ns.value_or(index.end_ns()) - event.from_ns > kLongPause;
+      return (frozen || takes_away(event)) && chose(event, seen->device);
+    };
+    if (seen->answer.interval && std::ranges::none_of(events, stops) &&
+        !index.exempt(seen->device, first->from_ns, index.end_ns()))
+      survivors.insert(seen->device);
+  }
+  return std::ranges::none_of(survivors, [&](Device device) {
+    return std::ranges::count_if(setup.sites[device].neighbours,
+                                 [&](Device other) { return survivors.contains(other); }) >= 2;
+  });
 }
 
 }  // namespace meshtime::check

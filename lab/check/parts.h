@@ -24,4 +24,9 @@ class Quorums {
 /// has no quorum.
 std::vector<bool> well_linked(const Index& index, const Round& round);
 
+/// Whether restarts left neither calendars, nor feeds that the mine's time had been tied to, nor three sound
+/// neighbours that knew the time and never stopped.
+/// Only a new era is then sure to give the mine a time again.
+bool time_was_lost(const Index& index);
+
 }  // namespace meshtime::check

@@ -408,6 +408,21 @@ TEST(Promise6, AnAnchorThatReturnsExcusesOnlyTheMineWideWidthOfItsSlew) {
   }
 }
 
+TEST(Promise6, ABlackoutExcusesOnlyTheMineWideWidth) {
+  for (const auto& [restarted, group_us, allowed] :
+       {std::tuple{std::vector<Device>{0, 1}, 100, true}, {{0, 1}, 1'000, false}, {{0, 5}, 100, false}}) {
+    Outcome run = calm_run(1'000);
+    run.seatings = {{0, {0, 1, 2}, 2}};
+    add_lie(run, 4, "squat", 0, 0, 1'000);
+    run.events.push_back({"kill", at(99), at(101), restarted, "kept"});
+    during(run, 100, 1'000, [group_us = group_us](Observation& seen) {
+      place(seen, 0, group_us * kMicrosecond);
+      seen.answer.interval = {{seen.true_ns - kSecond}, {seen.true_ns + kSecond}};
+    });
+    EXPECT_EQ(std::ranges::count(broken(run), "no_service"), allowed ? 0 : 1);
+  }
+}
+
 TEST(Promise6, ALiarFromTheStartDoesNotSetTheUsualWidth) {
   Outcome run = calm_run(1'000);
   add_lie(run, 4, "squat", 0, 0, 1'000);

@@ -40,6 +40,22 @@ double served_us(const Index& index, Nanos from) {
   return kUsualWidths * in_micros(kTight + limit);
 }
 
+/// Whether, since the mine was last tight, so many voters have restarted that the rest are no quorum.
+bool wide_since_a_blackout(const Index& index, Nanos at) {
+  const auto rounds = index.rounds(index.setup().start_ns, at + 1);
+  const auto tight = std::find_if(rounds.rbegin(), rounds.rend(),
+                                  [](const Round& round) { return moment_of(round).tight >= 0.99; });
+  const Nanos since = tight == rounds.rend() ? index.setup().start_ns : tight->true_ns;
+  return std::ranges::any_of(index.outcome().seatings, [&](const Seating& seating) {
+    const auto restarted = std::ranges::count_if(seating.voters, [&](Device voter) {
+      return std::ranges::any_of(index.outcome().events, [&](const Event& event) {
+        return restarts(event) && lasts_into(event, since, at) && chose(event, voter);
+      });
+    });
+    return static_cast<std::size_t>(restarted) + seating.quorum > seating.voters.size();
+  });
+}
+
 /// Adds up, over a stretch of rounds, how long each device went without the service that it was owed.
 class Shortfall {
  public:
@@ -48,11 +64,16 @@ class Shortfall {
         from_(before.true_ns),
         to_(from_),
         tight_us_(served_us(index, from_)),
+        after_blackout_(wide_since_a_blackout(index, from_)),
+        time_lost_(time_was_lost(index)),
         unserved_(index.setup().sites.size()) {}
 
-  /// While the mine slews to an anchor that has come back, only the group interval can be tight.
+  /// While the mine slews to an anchor that has come back, or closes the margin that a blackout left, only
+  /// the group interval can be tight. If the blackout took all that knew the time, that is all there is.
   [[nodiscard]] bool served(const Answer& answer) const {
-    const bool slews = answer.true_interval && !answer.anchored && anchor_returned_;
+    if (after_blackout_ && time_lost_ && answer.era == 0)
+      return half_width_us(answer.group_interval) <= tight_us_;
+    const bool slews = !answer.anchored && (after_blackout_ || (answer.true_interval && anchor_returned_));
     return answer.status == Status::synchronized &&
            half_width_us(slews ? answer.group_interval : answer.interval) <= tight_us_;
   }
@@ -62,6 +83,7 @@ class Shortfall {
     anchor_returned_ = std::ranges::any_of(index_.outcome().events, [&](const Event& event) {
       return event.action == "anchor_down" && event.to_ns && *event.to_ns <= round.true_ns;
     });
+    after_blackout_ = after_blackout_ && moment_of(round).tight < 0.99;
     std::vector<std::pair<Device, std::uint32_t>> shape;
     for (const Observation* seen : round.sound) shape.emplace_back(seen->device, seen->component);
     if (shape != shape_) owed_ = well_linked(index_, round);
@@ -96,6 +118,8 @@ class Shortfall {
   Nanos from_;
   Nanos to_;
   double tight_us_;
+  bool after_blackout_;
+  bool time_lost_;
   bool anchor_returned_ = false;
   std::vector<std::pair<Device, std::uint32_t>> shape_;
   std::vector<bool> owed_;

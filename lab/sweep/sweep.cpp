@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "lab/check/flags.h"
+#include "lab/check/parts.h"
 #include "lab/check/promises.h"
 #include "lab/liar/liars.h"
 
@@ -17,8 +17,6 @@ namespace {
 constexpr std::array<double, 2> kCalmSeconds{100, kLongestCalmSeconds};
 constexpr Nanos kLimitFactor = 2;
 constexpr double kSecondsToNewEra = 30;
-/// After a longer one, a device cannot be sure that its counter had no fault meanwhile.
-constexpr Nanos kLongPause = 50 * kSecond;
 
 /// What is wrong with an answer in the calm, if anything.
 std::string_view complaint(const Answer& answer, GroupName largest, Nanos allowed, bool long_slew) {
@@ -80,36 +78,6 @@ std::vector<std::string> signs_of_harm(const Trial& trial, const check::Index& i
   return failures;
 }
 
-/// Whether restarts left neither calendars, nor feeds that the mine's time had been tied to, nor three sound
-/// neighbours that knew the time and never stopped.
-bool time_was_lost(const check::Index& index) {
-  const check::Setup& setup = index.setup();
-  const std::vector<check::Event>& events = index.outcome().events;
-  const auto first = std::ranges::find_if(events, check::restarts);
-  if (setup.calendar == "battery" || first == events.end()) return false;
-  const auto before = index.rounds(setup.start_ns, first->from_ns);
-  if (before.empty()) return true;
-  const auto feeds = std::ranges::count_if(index.rounds().back().sound, [&](const check::Observation* seen) {
-    return setup.sites[seen->device].anchor;
-  });
-  std::set<check::Device> survivors;
-  for (const check::Observation* seen : before.back().sound) {
-    if (seen->answer.anchored && feeds > setup.tolerated_faults) return false;
-    const auto stops = [&](const check::Event& event) {
-      const bool frozen =
-          event.action == "pause" && event.to_ns.value_or(index.end_ns()) - event.from_ns > kLongPause;
-      return (frozen || check::takes_away(event)) && chose(event, seen->device);
-    };
-    if (seen->answer.interval && std::ranges::none_of(events, stops) &&
-        !index.exempt(seen->device, first->from_ns, index.end_ns()))
-      survivors.insert(seen->device);
-  }
-  return std::ranges::none_of(survivors, [&](check::Device device) {
-    return std::ranges::count_if(setup.sites[device].neighbours,
-                                 [&](check::Device other) { return survivors.contains(other); }) >= 2;
-  });
-}
-
 TrialResult run_until_mended(const Trial& trial, const CoreFactory& cores) {
   TrialResult result;
   for (const double calm_s : kCalmSeconds) {
@@ -128,7 +96,7 @@ TrialResult run_until_mended(const Trial& trial, const CoreFactory& cores) {
               run.outcome.answers.size(),
               run.outcome.stamps.size(),
               run.judgement.violations,
-              time_was_lost(index),
+              check::time_was_lost(index),
               !run.outcome.flags.empty()};
     if (result.violations > 0) {
       const check::Violations violations = check::check_promises(index);
