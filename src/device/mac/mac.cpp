@@ -21,8 +21,11 @@ Mac::Mac(Setup setup, const UptimeClock& clock)
       inbox_(context_, sleep_.on_battery()),
       courier_(context_, table_, outbox_, schedule_, sleep_, setup.seed + 1) {}
 
-Uptime Mac::ready() const {
-  return work_done_at_ ? std::max(clock_.now(), clock_.uptime_at(work_done_at_())) : clock_.now();
+// A reading is turned into uptime while it is new, as the counter may step back later.
+Uptime Mac::ready() {
+  if (const Counter done = work_done_at_ ? work_done_at_() : Counter{}; std::exchange(work_noted_, done) != done)
+    work_done_ = clock_.uptime_at(done);
+  return std::max(clock_.now(), work_done_);
 }
 
 bool Mac::send(Parcel parcel) {
@@ -172,6 +175,7 @@ std::vector<Listening> Mac::plan() const {
 
 void Mac::poll(std::vector<OutgoingFrame>& frames, std::optional<std::vector<Listening>>& listen) {
   const Uptime now = clock_.now();
+  ready();
   const bool always_on = context_.hopping.shared() && !sleep_.on_battery();
   if (redraw_ && (!always_on || !outbox_.all().empty())) {
     schedule_.draw_up(table_, sleep_, now);
