@@ -84,8 +84,10 @@ class Mac final : public Air {
   void attempt_turn();
   std::optional<Incoming> on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
                                    std::uint8_t channel);
+  void linger(Uptime came, Nanos answering, Nanos burst, std::uint8_t channel, Priority priority);
   void greet(std::optional<DeviceId> to);
-  [[nodiscard]] Uptime ready() const;
+  /// When the work asked so far is done.
+  Uptime ready();
   [[nodiscard]] std::vector<Listening> plan() const;
 
   const UptimeClock& clock_;
@@ -93,6 +95,8 @@ class Mac final : public Air {
   bool vehicle_;
   std::function<Counter()> work_done_at_;
   std::function<bool(Parcel&)> filter_;
+  Counter work_noted_;
+  Uptime work_done_;
   NeighbourTable table_;
   Sleep sleep_;
   Schedule schedule_;
