@@ -241,16 +241,11 @@ std::optional<Interval<MeshTime>> Footing::time(Counter reading) const {
                  without_outermost(Side::upper, times, *panel));
 }
 
-// A band is worked out at the start of its span, by a voter or member that counts as faulty then if its
-// counter has lately been. So the bearing is as old as it is then, and ages no further.
 std::optional<Band> Footing::band(Interval<Counter> span) const {
-  const Surveyed usable = bearing->aged(span.earliest);
-  Bearing fixed{bearing->rules, bearing->freedom, bearing->own, bearing->at, usable.bounds, usable.baselines};
-  const Footing now{datum, std::shared_ptr<const Bearing>(bearing, &fixed)};
-  std::optional<Band> best = band_within(now, span, Weakest::all_fresh);
+  std::optional<Band> best = band_within(*this, span, Weakest::all_fresh);
   if (best) return best;
   for (const Weakest weakest : {Weakest::all_fresh, Weakest::enough_fresh, Weakest::any}) {
-    const auto band = band_then_cone(now, span, weakest);
+    const auto band = band_then_cone(*this, span, weakest);
     if (band && (!best || band->last.width() < best->last.width())) best = band;
   }
   return best;

@@ -261,7 +261,7 @@ std::optional<Grant> LineWriter::terms_as_heir(const GroupView& view, const Situ
     const Nanos left = time ? *until - time->earliest : 0;
     const Counter ends = situation.now + left + drift(left, 2 * widening_rate(situation.rules().ratings));
     const bool running = time && left > 0 && left <= longest_lease(situation.rules());
-    if (const auto band = running ? former->footing.band({situation.now, ends}) : std::nullopt)
+    if (const auto band = running ? course_until(former->footing, situation.now, ends) : std::nullopt)
       parent_ = {former->datum().group, *until, *band,
                  former->footing.promises_no_anchor({time->earliest, *until})};
   }

@@ -20,7 +20,7 @@ std::array<Nanos, 2> shortfall(const Band& earlier, const Band& later, Counter a
 // keeps to the limit on its rate.
 MeshTime within_reach_from(const Band& earlier, const Footing& group, Interval<Counter> lease, Nanos span) {
   const Ratings& ratings = group.bearing->rules.ratings;
-  const auto closing = group.band({lease.earliest, lease.latest + span});
+  const auto closing = course_until(group, lease.earliest, lease.latest + span);
   if (!closing) return MeshTime::never();
   const auto first = shortfall(earlier, *closing, lease.latest, ratings);
   const auto last = shortfall(earlier, *closing, lease.latest + span, ratings);
@@ -39,10 +39,17 @@ Nanos vote_gap(const MineRules& rules) {
          std::max<std::int64_t>(1, (kUsualFramesPerKs + rules.frames_per_ks / 2) / rules.frames_per_ks);
 }
 
+std::optional<Band> course_until(const Footing& group, Counter now, Counter ends) {
+  const Bearing& held = *group.bearing;
+  const Surveyed usable = held.aged(now);
+  const Bearing fixed{held.rules, held.freedom, held.own, held.at, usable.bounds, usable.baselines};
+  return Footing{group.datum, {group.bearing, &fixed}}.band({now, ends});
+}
+
 std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Counter now) {
   const Ratings& ratings = group.bearing->rules.ratings;
   const Counter ends = std::max(now, earlier.course.span.latest);
-  const auto held = group.band({now, ends});
+  const auto held = course_until(group, now, ends);
   if (!held) return std::nullopt;
 
   Nanos margin = 0;

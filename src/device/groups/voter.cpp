@@ -69,7 +69,7 @@ std::vector<Band> Voter::bounds_on_forgotten(const Grounds& grounds, Counter now
   // Mesh time keeps every lease, so bounds on it will do as well.
   const Interval<Counter> ahead{now, std::max(now, forgotten_->ended)};
   if (grounds.mark) bands.push_back(grounds.mark->band(ahead, rules_.ratings));
-  if (const auto band = grounds.group ? grounds.group.band(ahead) : std::nullopt) {
+  if (const auto band = grounds.group ? course_until(grounds.group, now, ahead.latest) : std::nullopt) {
     if (const auto margin = grounds.group.lease(band->first.hull(band->last)).margin)
       bands.push_back(band->widened(*margin));
   }
@@ -97,9 +97,10 @@ Offer Voter::consider(const Footing& group, MeshTime until, const Grounds& groun
                       Counter now) {
   const auto time = group.time(now);
   const Nanos left = time ? until - time->earliest : 0;
-  const auto course = left > 0 && left <= longest_lease(rules_)
-                          ? group.band({now, now + left + drift(left, 2 * widening_rate(rules_.ratings))})
-                          : std::nullopt;
+  const auto course =
+      left > 0 && left <= longest_lease(rules_)
+          ? course_until(group, now, now + left + drift(left, 2 * widening_rate(rules_.ratings)))
+          : std::nullopt;
   if (!time || !course) return {Obstacle::other_time};
   if (forgotten_ && !forgotten_->saved && !history) forgotten_.reset();
   drop_overtaken(group, now);
