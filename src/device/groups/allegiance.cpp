@@ -274,7 +274,7 @@ void Allegiance::describe(Situation& situation, const Surveyor& surveyor) const 
   for (std::size_t m = 0; followed_ && m < followed_->size(); ++m) {
     if (const auto& line = followed_->lines[m]; !line || !line->leaving) continue;
     situation.shunned.push_back(followed_->charter.members[m].device);
-    situation.ailing_for = kShunFor;
+    situation.ailing_for = std::max(ailing_for_, 3 * kShunAfter);
   }
 }
 

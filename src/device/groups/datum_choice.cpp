@@ -49,10 +49,13 @@ std::vector<Member> choose_datum(const Situation& situation, bool failed_before,
         (situation.adrift() && !peer->position.orphan))
       continue;
     if (situation.shuns(peer->member.device) || (failed_before && random.below(4) == 0)) continue;
-    const auto width = static_cast<double>(neighbour->link_width.value_or(0) + 1);
     // Members that stay have rulers whose rates everybody knows, and whose claims serve both groups.
     const bool stays = situation.followed && situation.followed->datum().charter.index_of(peer->member);
-    ranked.emplace_back(stays ? 0 : width * (1 + 3 * random.unit()), neighbour.get());
+    const auto width = static_cast<double>(neighbour->link_width.value_or(0) + 1);
+    ranked.emplace_back(stays                       ? 0
+                        : peer->position.reach == 0 ? 1
+                                                    : width * (1 + 3 * random.unit()),
+                        neighbour.get());
   }
   std::stable_sort(ranked.begin(), ranked.end(),
                    [](const auto& a, const auto& b) { return a.first < b.first; });

@@ -12,10 +12,12 @@ namespace meshtime {
 namespace {
 
 constexpr Nanos kOldestInvitation = 5 * kSecond;
-constexpr std::int64_t kRoundsForATurn = 4;            // Enough to invite the members, and hear them answer.
-constexpr std::int64_t kBeside = 6 * kDistancePerHop;  // Of a lost datum.
+constexpr std::int64_t kRoundsForATurn = 4;          // Enough to invite the members, and hear them answer.
+constexpr std::int64_t kNear = 6 * kDistancePerHop;  // Of a lost datum.
 
 bool is_heir(Cause cause) { return cause >= Cause::weak_datum; }
+
+bool is_beside_datum(const Situation& situation) { return situation.distance <= 2 * kDistancePerHop; }
 
 bool has_shunned(const Charter& charter, const Situation& situation) {
   return std::ranges::any_of(charter.members,
@@ -45,7 +47,7 @@ Nanos since_votes_came(const GroupView& view, const MineRules& rules) {
 // Whether the new group carries on the followed one's line, and so outranks it and inherits its quorum.
 bool succeeds(Cause cause, const Situation& situation, Party party) {
   return is_heir(cause) || (cause == Cause::adrift && situation.origin && situation.origin->inherited &&
-                            situation.distance <= (party == Party::founder ? kBeside : 2 * kBeside));
+                            situation.distance <= (party == Party::founder ? kNear : 2 * kNear));
 }
 
 // A device that does not know the parent cannot check a successor, but gives it no quorum to inherit either.
@@ -99,7 +101,7 @@ Cause cause_for(const Charter& charter, const Situation& situation, Party party)
       situation.followed_for < view.rate_known_after(Pace(situation.rules())) / share)
     return Cause::none;
   // Those beside the datum have the first chance to mend it, whoever invites the others.
-  const Nanos first_chance = situation.distance > 2 * kDistancePerHop ? vote_gap(situation.rules()) : 0;
+  const Nanos first_chance = is_beside_datum(situation) ? 0 : vote_gap(situation.rules());
   if (situation.ailing_for > 2 * kShunAfter / share + first_chance ||
       charter.members.size() > view.datum().size())
     return Cause::weak_datum;
@@ -127,8 +129,9 @@ bool is_its_turn(Cause cause, Nanos waited, const Situation& situation) {
                            order(situation.distance, situation.own_reach(), situation.self.device);
   });
   Nanos wait = ahead * kRoundsForATurn * round;
-  const bool behind = ahead > rules.tolerated_faults;
-  if (mends && ahead > 0 && situation.distance != kUnknownDistance) {
+  const bool behind =
+      ahead > rules.tolerated_faults || (cause == Cause::weak_datum && !is_beside_datum(situation));
+  if (mends && (behind || ahead > 0) && situation.distance != kUnknownDistance) {
     // With a single neighbour ahead, the other way to the datum may be only a run of lost frames.
     const Nanos arrival = 3 * situation.distance * round / (2 * kDistancePerHop);
     wait += behind ? arrival : std::min(arrival, Pace(rules).silence);

@@ -7,6 +7,20 @@
 
 namespace meshtime {
 
+namespace {
+
+// With a member missing, lines bound the group's time only while they are fresh. A longer pledge would end in
+// the cone of holdover, which the next group would have as its margin. Small frames need the time for a
+// hand-over.
+Nanos lease_length(const GroupView& view, const Situation& situation) {
+  const MineRules& rules = situation.rules();
+  const bool missing = situation.ailing_for > 0 && view.datum().size() == kMaxMembers;
+  return missing && can_move_tight(rules) && !Pace(rules).cramped ? kFreshFor - kSecond
+                                                                  : 3 * vote_gap(rules) + kLeaseOverhang;
+}
+
+}  // namespace
+
 // A pledge is as wide as the group interval, and every later group would have that as its margin. So the
 // lines must agree, and it must be no wider than holdover from the last pledge would be.
 bool VoteDuty::is_narrow_enough(const GroupView& view, const Situation& situation) const {
@@ -42,7 +56,7 @@ std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_
     // The newest lines give notice of all of the lease, so they are worth a short wait.
     if (view->summary.knee < began && view->time() - began < gap / 4) return std::nullopt;
     if (!is_narrow_enough(*view, situation)) return std::nullopt;
-    const Offer offer = voter_.consider(view->footing, began + 3 * gap + kLeaseOverhang, grounds,
+    const Offer offer = voter_.consider(view->footing, began + lease_length(*view, situation), grounds,
                                         situation.era_has_time, situation.now);
     // Lines that cannot yet bound a whole lease soon will.
     if (offer.obstacle == Obstacle::other_time && !voter_.rules_out(view->footing, grounds, situation.now))
