@@ -11,6 +11,19 @@
 namespace meshtime::cli {
 namespace {
 
+std::string describe_air(const AirReport& air) {
+  constexpr std::array kCauses{"nothing",
+                               "cryptography, or a rest after a failure or a refusal",
+                               "neighbours' beacons to pass",
+                               "its receiver to listen",
+                               "the answer to the last",
+                               "a beacon to announce it"};
+  if (air.next_frame == Waiting::nothing) return "nothing waits";
+  const auto& [groups, stamps, health, bulk] = air.messages;
+  return fmt::format("messages waiting: {} for groups, {} for stamps, {} for health, {} in bulk. The next frame waits for {}",
+                     groups, stamps, health, bulk, kCauses.at(std::min<std::size_t>(static_cast<std::size_t>(air.next_frame), kCauses.size() - 1)));
+}
+
 bool is_silent(Verdict verdict) { return verdict == Verdict::silent; }
 
 std::vector<DeviceId> neighbours_that(bool (*matches)(Verdict), const KeeperReport& report) {
@@ -82,6 +95,7 @@ Json status_json(const ipc::Report& report) {
       .set("too_thin", keeper.too_thin)
       .set("advice", text_or_null(advice_on(keeper)))
       .set("reason_lasts_ns", Json::nanos(keeper.reason_lasts))
+      .set("air", describe_air(report.air))
       .set("gateway", report.uplink.gateway)
       .set("backlog", report.uplink.backlog)
       .set("archived", report.uplink.archived)
@@ -136,6 +150,7 @@ void print_status(const ipc::Report& report) {
   print_row("Voters", describe_voters(report));
   print_row("Clock rate", fmt::format("{:+.3f} ppm against the oscillator", keeper.rate_ppm));
   print_row("Slew", describe_slew(keeper));
+  print_row("Air", describe_air(report.air));
   print_row("Beacon period", format_span(keeper.beacon_period));
   print_row("Neighbours", fmt::format("{}; flagged: {}; silent: {}", keeper.neighbours.size(),
                                       named(report, neighbours_that(is_flag, keeper)),

@@ -4,12 +4,10 @@
 
 #include "device/mac/frames.h"
 #include "device/mac/outbox.h"
+#include "device/mac/report.h"
 #include "device/mac/schedule.h"
 
 namespace meshtime {
-
-/// Why the next frame has not left.
-enum class Waiting : std::uint8_t { nothing, work_or_back_off, beacons, cell, answer, announcement };
 
 /// A frame for the radio.
 struct Dispatch {

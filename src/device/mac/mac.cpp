@@ -199,8 +199,8 @@ void Mac::poll(std::vector<OutgoingFrame>& frames, std::optional<std::vector<Lis
 }
 
 AirReport Mac::report() const {
-  AirReport report{.waits_for = courier_.waiting()};
-  for (const Outbound& each : outbox_.all()) ++report.waiting.at(static_cast<std::size_t>(each.priority));
+  AirReport report{.next_frame = courier_.waiting()};
+  for (const Outbound& each : outbox_.all()) ++report.messages.at(static_cast<std::size_t>(each.priority));
   return report;
 }
 

@@ -17,12 +17,6 @@ struct Incoming {
   Arrival arrival;
 };
 
-/// For `status`.
-struct AirReport {
-  std::array<std::size_t, kPriorities> waiting{};  ///< Messages, by class.
-  Waiting waits_for = Waiting::nothing;
-};
-
 class Mac final : public Air {
  public:
   struct Setup {

@@ -1,51 +1,158 @@
-// Radios that carry whole messages with no frames, for tests of the layers above.
+// A few MACs in range of each other. A frame is heard only where a plan has the receiver on, on its channel.
 #pragma once
 
-#include <algorithm>
-#include <functional>
-#include <list>
-#include <vector>
+#include <deque>
+#include <map>
 
-#include "device/mac/air.h"
+#include "device/mac/mac.h"
 
 namespace meshtime {
 
-/// Its owner takes the parcels from `waiting`, and says who is heard.
-class TestAir final : public Air {
+class TestAir {
  public:
-  struct Waiting {
-    Parcel parcel;
-    Nanos since = -1;  ///< When it was first tried.
+  static constexpr MineRules kChannels{.ratings = {.bit_rate = 250'000,
+                                                   .max_frame_bytes = 116,
+                                                   .channels = 16,
+                                                   .switch_ns = 192 * kMicrosecond,
+                                                   .detect_ns = 160 * kMicrosecond,
+                                                   .timed_frames = true}};
+
+  struct Received {
+    MessageKind kind = MessageKind::record;
+    Bytes body;
+    Arrival arrival;
+  };
+  /// Counters all read true time.
+  struct Node {
+    Node(DeviceId device, const MineRules& rules, bool on_battery)
+        : mac({.device = device, .rules = rules, .on_battery = on_battery, .seed = device + 1}, clock),
+          slot(device + 1) {}
+
+    UptimeClock clock{Counter{}};
+    Mac mac;
+    std::int64_t slot;
+    Counter turn;
+    std::vector<Listening> plan{{{{}, Counter::never()}}};
+    Nanos listened = 0;
+    std::vector<Received> received;
+    std::vector<Delivery> deliveries;
+    std::map<DeviceId, int> beacons;
   };
 
-  [[nodiscard]] bool send(Parcel parcel) override {
-    if (room(parcel.priority) < parcel.body.size()) return false;
-    if (parcel.to && std::ranges::count(heard, *parcel.to, &RadioPeer::device) == 0) return false;
-    const auto lower = std::ranges::find_if(waiting, [&](const Waiting& one) { return one.parcel.priority > parcel.priority; });
-    waiting.insert(lower, {std::move(parcel)});
-    return true;
+  /// It returns once all have met, and those on batteries sleep.
+  explicit TestAir(DeviceId devices, const MineRules& rules = kChannels, bool on_battery = true)
+      : ratings(rules.ratings), pace(rules) {
+    for (DeviceId device = 0; device < devices; ++device) {
+      nodes.emplace_back(device, rules, on_battery);
+      next_turn(device, false);
+    }
+    run(60 * pace.period);
+    sent.clear();
   }
-  void cancel(std::uint64_t token) override {
-    waiting.remove_if([&](const Waiting& one) { return one.parcel.token == token; });
-  }
-  [[nodiscard]] std::size_t room(Priority priority) const override {
-    std::size_t bytes = 0;
-    for (const Waiting& one : waiting) bytes += one.parcel.priority == priority ? one.parcel.body.size() : 0;
-    return bytes == 0 ? kMaxMessageBytes : 8192 - std::min<std::size_t>(bytes, 8192);
-  }
-  void set_accepting(Priority priority, bool accepting) override {
-    if (priority == Priority::bulk) takes_bulk = accepting;
-  }
-  [[nodiscard]] std::span<const RadioPeer> peers() const override { return heard; }
-  [[nodiscard]] std::size_t frame_payload() const override { return payload; }
-  [[nodiscard]] Nanos hop_time(std::size_t bytes) const override { return kMillisecond + static_cast<Nanos>(bytes) * byte_time; }
-  [[nodiscard]] Nanos beacon_period() const override { return kSecond / 2; }
 
-  std::list<Waiting> waiting;  ///< The highest class first.
-  std::vector<RadioPeer> heard;
-  std::size_t payload = 1000;
-  Nanos byte_time = kMicrosecond;
-  bool takes_bulk = true;
+  bool send(DeviceId from, Parcel parcel) {
+    nodes[from].clock.read(now);
+    const bool taken = nodes[from].mac.send(std::move(parcel));
+    poll(from);
+    return taken;
+  }
+
+  void inject(DeviceId to, const Bytes& frame) { hand_over(to, {.bytes = frame}); }
+
+  void run(Nanos span) {
+    for (const Counter end = now + span; now < end;) {
+      Counter next = events_.empty() ? end : std::min(end, events_.begin()->first);
+      for (const Node& node : nodes)
+        next = std::min({next, node.turn, node.clock.counter_at(node.mac.next_timer())});
+      advance(std::max(next, now));
+      while (!events_.empty() && events_.begin()->first <= now) events_.extract(events_.begin()).mapped()();
+      for (DeviceId device = 0; device < nodes.size(); ++device) serve(device);
+    }
+  }
+
+  Ratings ratings;
+  Pace pace;
+  Counter now;
+  std::deque<Node> nodes;
+  std::vector<OutgoingFrame> sent;  ///< All but beacons in turn.
+  std::function<bool(DeviceId from, const OutgoingFrame&)> is_dropped;
+  std::function<bool(DeviceId from, const OutgoingFrame&)> is_lost;
+
+ private:
+  void advance(Counter to) {
+    for (Node& node : nodes) {
+      for (const Listening& each : node.plan)
+        node.listened += std::max<Nanos>(0, std::min(each.span.latest, to) - std::max(each.span.earliest, now));
+    }
+    now = to;
+  }
+
+  void next_turn(DeviceId device, bool moved) {
+    Node& node = nodes[device];
+    node.turn = {next_phase({}, node.slot * pace.slot, pace.period, now.ns + pace.period / 2)};
+    node.mac.set_turns({.slot = node.slot, .next = node.turn, .new_round = true, .moved = moved, .placed = true});
+  }
+
+  // A beacon is its sender, its slot, and the slot in which it came.
+  void serve(DeviceId device) {
+    Node& node = nodes[device];
+    node.clock.read(now);
+    if (now >= node.turn) {
+      const std::int64_t spoken = remainder_of(now.ns, pace.period) / pace.slot;
+      const auto byte = [](auto value) { return static_cast<std::uint8_t>(value); };
+      node.mac.send_beacon({{byte(device), byte(node.slot), byte(spoken)}, 1}, {});
+      next_turn(device, spoken != node.slot);
+    }
+    poll(device);
+  }
+
+  void poll(DeviceId device) {
+    Node& node = nodes[device];
+    std::vector<OutgoingFrame> frames;
+    std::optional<std::vector<Listening>> plan;
+    node.mac.poll(frames, plan);
+    if (plan) node.plan = std::move(*plan);
+    for (const Delivery& delivery : node.mac.take_deliveries()) node.deliveries.push_back(delivery);
+    for (const OutgoingFrame& frame : frames) {
+      const Counter start = frame.departure == Departure::timed    ? frame.at
+                            : frame.departure == Departure::answer ? now + ratings.switch_ns + kAnswerGap
+                                                                   : std::max(now, frame.not_before);
+      if (frame.departure == Departure::timed && is_dropped && is_dropped(device, frame)) {
+        events_.emplace(start - ratings.switch_ns, [this, device, token = frame.stamp_token] {
+          nodes[device].clock.read(now);
+          nodes[device].mac.on_dropped(token);
+        });
+      } else {
+        events_.emplace(start, [this, device, frame] { begin(device, frame); });
+      }
+    }
+  }
+
+  void begin(DeviceId from, const OutgoingFrame& frame) {
+    if (!std::holds_alternative<TurnFrame>(decode_frame(frame.bytes))) sent.push_back(frame);
+    if (is_lost && is_lost(from, frame)) return;
+    const auto hears = [&](const Listening& each) { return each.channel == frame.channel && each.span.contains(now); };
+    for (DeviceId to = 0; to < nodes.size(); ++to) {
+      if (to != from && std::ranges::any_of(nodes[to].plan, hears))
+        events_.emplace(now + ratings.floor(frame.bytes.size()), [this, to, frame] { hand_over(to, frame); });
+    }
+  }
+
+  void hand_over(DeviceId to, const OutgoingFrame& frame) {
+    Node& node = nodes[to];
+    node.clock.read(now);
+    const auto message = node.mac.on_frame(frame.bytes, now, frame.channel);
+    if (message && message->arrival.frame_bytes > 0 && message->body.size() == 3) {
+      const ByteView body = message->body;
+      ++node.beacons[body[0]];
+      node.mac.on_heard({body[0], {body[1], body[2] * pace.slot}, true});
+    } else if (message) {
+      node.received.push_back({message->kind, {message->body.begin(), message->body.end()}, message->arrival});
+    }
+    poll(to);
+  }
+
+  std::multimap<Counter, std::function<void()>> events_;
 };
 
 }  // namespace meshtime

@@ -330,6 +330,8 @@ std::optional<MineReport> Device::mine_report(Counter now) const {
   return impl_->log.mine_report(impl_->clock.uptime_at(now));
 }
 
+AirReport Device::air_report() const { return impl_->mac.report(); }
+
 UplinkReport Device::uplink_report() const { return impl_->log.uplink_report(); }
 
 const RosterPtr& Device::roster() const { return impl_->membership.roster(); }

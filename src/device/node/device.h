@@ -11,6 +11,7 @@
 #include "device/log/requests.h"
 #include "device/mac/air.h"
 #include "device/mac/radio.h"
+#include "device/mac/report.h"
 #include "device/record/receipt.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/timekeeper.h"
@@ -121,6 +122,7 @@ class Device {
   [[nodiscard]] KeeperReport report(Counter now) const;
   [[nodiscard]] LogReport log_report(Counter now) const;
   [[nodiscard]] UplinkReport uplink_report() const;
+  [[nodiscard]] AirReport air_report() const;
 
  private:
   class Impl;

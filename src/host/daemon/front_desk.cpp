@@ -99,6 +99,7 @@ ipc::Report FrontDesk::report() {
   report.keeper = device_.report(now);
   neighbours_.complete(report.keeper.neighbours, roster, now);
   report.counters.clients_dropped = clients_.dropped();
+  report.air = device_.air_report();
   report.uplink = device_.uplink_report();
   report.log = device_.log_report(now);
   report.warnings = record_warnings(report.log, roster);

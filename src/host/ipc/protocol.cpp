@@ -130,6 +130,10 @@ struct Fields<UplinkReport> {
   static void list(auto& io, auto& v) { io(v.gateway, v.hops, v.backlog, v.archived, v.unrefillable, v.gone); }
 };
 template <>
+struct Fields<AirReport> {
+  static void list(auto& io, auto& v) { io(v.messages, v.next_frame); }
+};
+template <>
 struct Fields<LogReport> {
   static void list(auto& io, auto& v) {
     io(v.entries, v.short_of_copies, v.copy_bytes, v.restored, v.head_confirmed, v.restoring, v.disk_error,
@@ -141,7 +145,7 @@ template <>
 struct Fields<Report> {
   static void list(auto& io, auto& v) {
     io(v.device, v.roster_version, v.keeper, v.counters, v.disk_error, v.flags, v.names, v.warnings,
-       v.voters_unheard, v.uplink, v.log, v.calendars_unrated);
+       v.voters_unheard, v.uplink, v.log, v.calendars_unrated, v.air);
   }
 };
 template <>

@@ -13,6 +13,7 @@
 #include "device/log/log_report.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/report.h"
+#include "device/mac/report.h"
 #include "device/net/health.h"
 
 namespace meshtime::ipc {
@@ -136,6 +137,7 @@ struct Report {
   std::vector<std::string> warnings;  ///< What is wrong just now with the network, the feed or the host.
   UplinkReport uplink;
   LogReport log;
+  AirReport air;
   bool calendars_unrated = false;
   std::vector<DeviceId> voters_unheard;  ///< Those missing from the timekeeper's `seats_heard`.
 

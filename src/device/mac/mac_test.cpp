@@ -1,0 +1,182 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "device/mac/test_air.h"
+
+namespace meshtime {
+namespace {
+
+Bytes numbered(std::size_t size, std::uint64_t seed = 1) {
+  Random random(seed);
+  Bytes bytes(size);
+  for (std::uint8_t& byte : bytes) byte = static_cast<std::uint8_t>(random.next());
+  return bytes;
+}
+
+Parcel parcel_for(DeviceId to, std::size_t size, Priority priority = Priority::stamps, std::uint64_t token = 1) {
+  return {.priority = priority, .to = to, .body = numbered(size, token), .token = token};
+}
+
+bool is_answer(const OutgoingFrame& frame) { return frame.departure == Departure::answer; }
+
+TEST(Mac, SleepersFindEachOtherAndThenHearEveryBeaconWithTheReceiverMostlyOff) {
+  TestAir air(3);
+  air.nodes[0].beacons.clear();
+  air.nodes[0].listened = 0;
+  air.run(20 * air.pace.period);
+  EXPECT_THAT(air.nodes[0].beacons, testing::ElementsAre(std::pair(1, 20), std::pair(2, 20)));
+  EXPECT_LT(air.nodes[0].listened, 20 * air.pace.period / 12);
+  EXPECT_TRUE(air.sent.empty());
+}
+
+TEST(Mac, AMessageWaitsForOneCellAndGoesInOneBurst) {
+  TestAir air(2);
+  air.run(air.pace.period / 3);
+  ASSERT_TRUE(air.send(0, parcel_for(1, 300)));
+  air.run(air.nodes[0].mac.hop_time(300));
+  ASSERT_EQ(air.nodes[1].received.size(), 1U);
+  EXPECT_EQ(air.nodes[1].received[0].body, numbered(300));
+  ASSERT_EQ(air.sent.size(), 6U);
+  for (const OutgoingFrame& frame : air.sent) EXPECT_EQ(frame.channel, air.sent[0].channel);
+  EXPECT_TRUE(air.nodes[0].deliveries.at(0).delivered);
+}
+
+TEST(Mac, ALostAnswerCostsOnlyAShortQuestion) {
+  TestAir air(2);
+  air.run(air.pace.period / 3);
+  int answers = 0;
+  air.is_lost = [&](DeviceId /*from*/, const OutgoingFrame& frame) { return is_answer(frame) && answers++ == 0; };
+  air.send(0, parcel_for(1, 100));
+  air.run(air.pace.period);
+  EXPECT_EQ(air.nodes[1].received.size(), 1U);
+  ASSERT_EQ(air.sent.size(), 4U);
+  EXPECT_LT(air.sent[2].bytes.size(), 8U);
+  EXPECT_TRUE(air.nodes[0].deliveries.at(0).delivered);
+}
+
+// Its first piece could have been sent before the rest existed.
+TEST(Mac, ABeaconInPiecesArrivesWithItsLastAndClaimsNoTimeOnTheAir) {
+  TestAir air(2);
+  air.inject(1, encode(PieceFrame{.from = 0, .kind = MessageKind::beacon, .bytes = numbered(90)}));
+  air.run(50 * kMillisecond);
+  air.inject(1, encode(PieceFrame{.from = 0, .kind = MessageKind::beacon, .index = 1, .last = true, .bytes = numbered(9)}));
+  ASSERT_EQ(air.nodes[1].received.size(), 1U);
+  EXPECT_EQ(air.nodes[1].received[0].arrival.counter, air.now);
+  EXPECT_EQ(air.nodes[1].received[0].arrival.frame_bytes, 0U);
+}
+
+TEST(Mac, EveryMessageComesOnceAndInOrderThroughLossesOnEveryKindOfRadio) {
+  const MineRules one_channel{.ratings = {.bit_rate = 250'000, .max_frame_bytes = 80, .timed_frames = true}};
+  const MineRules network{.ratings = {.fixed_delay_ns = 0, .bit_rate = 0}};
+  for (const auto& [rules, on_battery] : {std::pair(TestAir::kChannels, true), {one_channel, true}, {MineRules{}, true}, {MineRules{}, false}, {network, false}}) {
+    TestAir air(2, rules, on_battery);
+    Random random(7);
+    air.is_lost = air.is_dropped = [&](DeviceId /*from*/, const OutgoingFrame& /*frame*/) { return random.below(6) == 0; };
+    std::vector<Bytes> bodies;
+    for (std::uint64_t token = 1; token <= 40; ++token) {
+      const auto size = token == 20 ? kMaxMessageBytes : static_cast<std::size_t>(random.below(700));
+      while (!air.send(0, parcel_for(1, size, Priority::stamps, token))) air.run(air.pace.cell_gap);
+      bodies.push_back(numbered(size, token));
+    }
+    air.run(20 * kSecond);
+    ASSERT_EQ(air.nodes[1].received.size(), bodies.size()) << rules.ratings.max_frame_bytes << on_battery;
+    for (std::size_t n = 0; n < bodies.size(); ++n) EXPECT_EQ(air.nodes[1].received[n].body, bodies[n]);
+  }
+}
+
+TEST(Mac, AStampOvertakesBulkWhichStillGetsItsFloor) {
+  TestAir air(3);
+  air.send(0, parcel_for(1, 3000, Priority::bulk));
+  air.send(0, parcel_for(2, 100));
+  air.run(air.pace.period / 3);
+  EXPECT_EQ(air.nodes[2].received.size(), 1U);
+  EXPECT_TRUE(air.nodes[1].received.empty());
+  for (const Counter end = air.now + 10 * air.pace.period; air.now < end; air.run(air.pace.cell_gap))
+    air.send(0, parcel_for(2, 1000));
+  EXPECT_EQ(air.nodes[1].received.size(), 1U);
+}
+
+TEST(Mac, ARefusedClassWaitsAtItsSenderAndFillsItsQueue) {
+  TestAir air(2);
+  air.nodes[1].mac.set_accepting(Priority::bulk, false);
+  int taken = 0;
+  while (air.send(0, parcel_for(1, 1000, Priority::bulk))) ++taken;
+  air.run(5 * kSecond);
+  EXPECT_TRUE(air.nodes[1].received.empty());
+  EXPECT_LT(air.sent.size(), 30U);
+  EXPECT_LT(air.nodes[0].mac.room(Priority::bulk), 1000U);
+  EXPECT_EQ(air.nodes[0].mac.report().next_frame, Waiting::work_or_back_off);
+  air.nodes[1].mac.set_accepting(Priority::bulk, true);
+  air.run(5 * kSecond);
+  EXPECT_EQ(std::ssize(air.nodes[1].received), taken);
+}
+
+TEST(Mac, ANeighbourThatStopsAnsweringIsGivenUpInSeconds) {
+  TestAir air(2);
+  air.is_lost = [](DeviceId from, const OutgoingFrame& /*frame*/) { return from == 1; };
+  air.send(0, parcel_for(1, 100));
+  air.run(5 * kSecond);
+  ASSERT_EQ(air.nodes[0].deliveries.size(), 1U);
+  EXPECT_FALSE(air.nodes[0].deliveries[0].delivered);
+}
+
+TEST(Mac, AMessageForAllIsAnnouncedAndSentOnce) {
+  TestAir air(3);
+  air.send(0, {.kind = MessageKind::roster, .priority = Priority::groups, .body = numbered(200)});
+  air.run(4 * air.pace.period);
+  EXPECT_EQ(air.sent.size(), 2U);
+  for (const DeviceId device : {1U, 2U}) EXPECT_EQ(air.nodes[device].received.at(0).body, numbered(200));
+}
+
+TEST(Mac, BeaconsAndMessagesGetPastFourJammedChannels) {
+  TestAir air(2);
+  air.is_dropped = [](DeviceId /*from*/, const OutgoingFrame& frame) { return frame.channel < 4; };
+  air.nodes[1].beacons.clear();
+  for (std::uint64_t token = 1; token <= 12; ++token) {
+    air.send(0, parcel_for(1, 200, Priority::stamps, token));
+    air.run(air.pace.period);
+  }
+  EXPECT_EQ(air.nodes[1].beacons[0], 12);
+  EXPECT_EQ(air.nodes[1].received.size(), 12U);
+}
+
+TEST(Mac, OneThatMissesTheNewsOfAMoveSoonFindsItsNeighbourAgain) {
+  TestAir air(2);
+  air.nodes[0].slot = 40;
+  air.is_lost = [](DeviceId from, const OutgoingFrame& /*frame*/) { return from == 0; };
+  air.run(air.pace.period);
+  air.is_lost = nullptr;
+  air.nodes[1].beacons.clear();
+  air.run(6 * air.pace.period);
+  EXPECT_GE(air.nodes[1].beacons[0], 2);
+}
+
+TEST(Mac, AFloodIsRefusedAndThenIgnored) {
+  TestAir air(2);
+  for (std::size_t n = 0; n < 6000; ++n) {
+    const auto serial = static_cast<std::uint8_t>(n % kSerials);
+    air.inject(1, encode(PieceFrame{.from = 0, .to = 1, .serial = serial, .last = true, .bytes = numbered(100)}));
+    air.run(5 * kMillisecond);
+    if (n == 4000) air.sent.clear();
+  }
+  EXPECT_LT(air.nodes[1].received.size(), 3600U);
+  EXPECT_TRUE(air.sent.empty());
+}
+
+TEST(Frames, OtherVersionsAndRandomBytesAreHarmless) {
+  EXPECT_TRUE(is_other_version(Bytes{0x40, 1, 2}));
+  TestAir air(2);
+  for (std::uint64_t seed = 0; seed < 5000; ++seed) {
+    Bytes frame = numbered(1 + seed % 20, seed);
+    frame[0] = static_cast<std::uint8_t>(0x60 | (frame[0] & 0x1F));
+    air.inject(1, frame);
+  }
+  air.run(60 * kSecond);
+  air.nodes[1].received.clear();
+  air.send(0, parcel_for(1, 100));
+  air.run(air.pace.period);
+  EXPECT_EQ(air.nodes[1].received.size(), 1U);
+}
+
+}  // namespace
+}  // namespace meshtime
