@@ -128,7 +128,7 @@ void DurableState::remember(const Recall& recall) {
   wanted_.recall = recall;
   wanted_.ceiling.reset();
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
-  if (!saved || !saved->at || saved->at->ns < 0) {
+  if (!std::exchange(remembered_, true) || !saved || !saved->at) {
     dirty_ = true;
     return;
   }
@@ -169,8 +169,7 @@ DurableState::Security DurableState::secure(const Offer& offer, const Bearing* t
 }
 
 std::optional<Bytes> DurableState::poll(Counter now) {
-  if (!restored_ || !dirty_ || writing_ || (failed_ && std::abs(now - *failed_) < kRetryAfter))
-    return std::nullopt;
+  if (!restored_ || !dirty_ || writing_ || (failed_ && now - *failed_ < kRetryAfter)) return std::nullopt;
   dirty_ = false;
   writing_ = wanted_;
   if (!std::exchange(undertaking_written_, true) && perhaps_on_disk_.size() < kMostInDoubt)
