@@ -24,6 +24,7 @@ class Caller final : public Core {
   void on_sent(std::uint32_t stamp_token, Counter sent, std::size_t frame_bytes) override {
     device_.on_sent(stamp_token, sent, frame_bytes);
   }
+  void on_dropped(std::uint32_t stamp_token, Counter now) override { device_.on_dropped(stamp_token, now); }
   void on_disk(DiskResult&& result, Counter now) override { device_.on_disk(std::move(result), now); }
   void on_timer(Counter now) override {
     if (now >= kCalledAt && alive_.empty()) ask(now);

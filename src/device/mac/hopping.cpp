@@ -47,9 +47,10 @@ std::uint8_t Hopping::cell_channel(DeviceId device, Nanos time) const {
 }
 
 Nanos Hopping::next_cell_for_all(DeviceId device, Nanos time) const {
-  for (std::int64_t round = divide_down(time, period_);; ++round) {
-    const std::int64_t cell = draw(~device, remainder_of(round, kRoundsInCycle), period_ / cell_gap_);
-    if (const Nanos at = round * period_ + cell * cell_gap_ + cell_phase(device); at >= time) return at;
+  const Nanos half = period_ / 2;
+  for (std::int64_t n = divide_down(time, half);; ++n) {
+    const std::int64_t cell = draw(~device, remainder_of(n, 2 * kRoundsInCycle), half / cell_gap_);
+    if (const Nanos at = n * half + cell * cell_gap_ + cell_phase(device); at >= time) return at;
   }
 }
 

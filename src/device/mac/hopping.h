@@ -31,7 +31,7 @@ class Hopping {
   }
   /// For the cell nearest to `time`.
   [[nodiscard]] std::uint8_t cell_channel(DeviceId device, Nanos time) const;
-  /// A device has one cell in each round for sending to all. This is the time of the first from `time` on.
+  /// A device has two cells in each round for sending to all. This is the time of the first from `time` on.
   [[nodiscard]] Nanos next_cell_for_all(DeviceId device, Nanos time) const;
 
   [[nodiscard]] std::int64_t beacon_channels() const { return beacon_channels_; }
