@@ -60,12 +60,12 @@ Links::Links(Member self, RosterPtr roster, const KeyPair& key, Counter now, std
       neighbourhood_(vehicle_, rules_),
       sweep_(self.device, rules_, vehicle_, random_.next()),
       writer_(pace_.format),
-      clock_{now.ns, random_.below(pace_.period)},
+      turns_(pace_, {now.ns, random_.below(pace_.period)}, sweep_.slot()),
       last_round_(now),
       last_turn_(now - pace_.period / 2),
       turn_(next_turn(now)),
       spare_(kMostSpare * kRoundsForSpare) {
-  changed_ = {clock_, sweep_.slot(), turn_};
+  changed_ = {turns_.clock(), turns_.slot(), turn_};
 }
 
 Neighbour* Links::receive(ByteView message, Arrival arrival, bool& roster_doubt) {
@@ -137,7 +137,7 @@ Nanos Links::survey_instant(Counter now, bool young) const {
 
 Counter Links::next_turn(Counter now) const {
   const Counter soonest = std::max(now + pace_.slot, last_turn_ + pace_.period / 2);
-  return {next_phase(clock_, sweep_.slot() * pace_.slot, pace_.period, soonest.ns)};
+  return {next_phase(turns_.clock(), turns_.slot() * pace_.slot, pace_.period, soonest.ns)};
 }
 
 BeaconTiming Links::timing(Counter now) const {
@@ -145,11 +145,13 @@ BeaconTiming Links::timing(Counter now) const {
   // A timed frame leaves by the turn, unless the call comes too late for that.
   const bool timed = rules_.ratings.timed_frames;
   const Nanos phase =
-      remainder_of(clock_.at((now - turn_ < pace_.attempt_gap ? turn_ : now).ns), pace_.period);
-  const Nanos late = centred(phase - sweep_.slot() * pace_.slot, pace_.period);
+      remainder_of(turns_.clock().at((now - turn_ < pace_.attempt_gap ? turn_ : now).ns), pace_.period);
+  const Nanos late = centred(phase - turns_.slot() * pace_.slot, pace_.period);
   const bool on_time =
       timed ? std::abs(late) < kOnTime : late > -kOnTimeIfQueued / 4 && late < kOnTimeIfQueued;
-  return {.slot = sweep_.slot(), .phase = on_time ? std::nullopt : std::optional(phase)};
+  return {.slot = sweep_.slot(),
+          .stays_in = turns_.slot() == sweep_.slot() ? std::nullopt : std::optional(turns_.slot()),
+          .phase = on_time ? std::nullopt : std::optional(phase)};
 }
 
 // Each neighbour needs the timestamp of the last beacon that it opened, and may have lost the one that had
@@ -238,7 +240,7 @@ void Links::utter(const Speech& speech, bool for_all, Counter now, std::vector<M
 
 bool Links::skips_turn(const Speech& speech, Counter now) const {
   const std::int64_t round =
-      divide_down(clock_.at(now.ns) - sweep_.slot() * pace_.slot + pace_.period / 2, pace_.period);
+      divide_down(turns_.clock().at(now.ns) - turns_.slot() * pace_.slot + pace_.period / 2, pace_.period);
   // The budget is a mean. In a large mine few devices carry votes, and all the others depend on their
   // beacons.
   return speech.calm && contacts_.self().roster->size() < kLargeMine && budget_.skips_turn(round, now);
@@ -246,8 +248,6 @@ bool Links::skips_turn(const Speech& speech, Counter now) const {
 
 void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) {
   const bool in_turn = now >= turn_;
-  const Trend last_clock = std::exchange(clock_, speech.course.value_or(clock_));
-  const Nanos jump = std::abs(centred(clock_.at(now.ns) - last_clock.at(now.ns), pace_.period));
   const auto groups = groups_of(speech.claim);
   const bool regrouped = groups.first != groups_.first;
   // A frame has room to name one group in full. Those who would need two are served out of turn.
@@ -259,6 +259,14 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   if (in_turn || regrouped)
     sweep_.update(neighbourhood_, {speech.sweep_group, speech.member, contacts_.unheard(now), air_.scheduled},
                   now);
+
+  const Trend last_clock = turns_.clock();
+  if (!air_.scheduled) {
+    turns_.jump(speech.course, sweep_.slot());
+  } else if (in_turn) {
+    turns_.approach(speech.course, sweep_.slot(), now);
+  }
+  const Nanos jump = std::abs(centred(turns_.clock().at(now.ns) - last_clock.at(now.ns), pace_.period));
 
   // Others may have told the news meanwhile.
   const bool has_news = regrouped || !speech.audience.empty() || is_long(speech.payload);
@@ -274,8 +282,8 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   if (in_turn || !air_.scheduled) turn_ = next_turn(now);
   const Nanos shift = in_turn ? std::abs(centred(turn_ - last_due, pace_.period)) : 0;
   out_of_turn_ = Counter::never();
-  changed_ = {.clock = clock_,
-              .slot = sweep_.slot(),
+  changed_ = {.clock = turns_.clock(),
+              .slot = turns_.slot(),
               .next = turn_,
               .new_round = in_turn,
               .moved = shift > kUnnoticedJump,

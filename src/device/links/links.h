@@ -9,6 +9,7 @@
 #include "device/links/frame_budget.h"
 #include "device/links/room.h"
 #include "device/links/sweep.h"
+#include "device/links/turn_keeper.h"
 #include "device/mac/turns.h"
 #include "device/wire/beacon_writer.h"
 
@@ -104,7 +105,7 @@ class Links {
   std::optional<HeardBeacon> heard_;
   std::vector<DeviceId> readers_;
 
-  Trend clock_;  ///< By which it counts its rounds. In a group it is group time, so neighbours keep in step.
+  TurnKeeper turns_;
   Counter last_round_;
   Counter last_turn_;
   Counter turn_;

@@ -6,7 +6,7 @@
 namespace meshtime {
 namespace {
 
-constexpr std::uint32_t kRunOfLosses = 6;
+constexpr std::uint32_t kRunOfLosses = 14;
 constexpr int kRoundsOfNotice = 4;
 constexpr int kFailuresOfTheAbsent = 6;
 
@@ -128,14 +128,14 @@ void Mac::on_heard(const HeardBeacon& beacon) {
     station->unproven_turns = 0;
     station->flagged = beacon.flagged;
   }
-  if (!heard_turn_ || beacon.timing.slot >= context_.pace.slots) return;
+  if (!heard_turn_ || beacon.timing.next_slot() >= context_.pace.slots) return;
   const auto& [frame, at] = *heard_turn_;
   const Hopping& hopping = context_.hopping;
   const bool exact = frame.attempt != kQueuedAttempt;
-  const Nanos round = beacon.timing.phase.value_or(beacon.timing.slot * context_.pace.slot);
+  const Nanos round = beacon.timing.phase.value_or(beacon.timing.next_slot() * context_.pace.slot);
   const bool was_expected = table_.is_expected(*station, now);
   const bool moved =
-      table_.observe(*station, {at, beacon.timing.slot, round, hopping.time_of(frame.phase), exact});
+      table_.observe(*station, {at, beacon.timing.next_slot(), round, hopping.time_of(frame.phase), exact});
   // A beacon that may be late is waited for until it has come.
   redraw_ = redraw_ || moved || !was_expected || !exact || frame.announces;
   station->sleeps = frame.sleeps;

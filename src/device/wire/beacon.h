@@ -58,8 +58,12 @@ struct Echo {
 
 /// When a device speaks.
 struct BeaconTiming {
-  std::int64_t slot = kNoSlot;  ///< Of its next beacons.
-  /// How far into its round its turn came, if not in that slot.
+  [[nodiscard]] std::int64_t next_slot() const { return stays_in.value_or(slot); }
+
+  std::int64_t slot = kNoSlot;  ///< The one that it holds in the sweep.
+  /// That of its next beacons, if it has not moved there yet.
+  std::optional<std::int64_t> stays_in;
+  /// How far into its round its turn came, if not in the slot of its next.
   std::optional<Nanos> phase;
   bool in_turn = true;
   /// An aside is news between two turns. It borrows the next beacon's sequence, and is never echoed or

@@ -142,6 +142,7 @@ std::optional<Outline> outline_of(ByteView body, DeviceId reader, const BeaconFo
   outline.timing.in_turn = in.flag();
   outline.timing.aside = !outline.timing.in_turn && in.flag();
   outline.timing.slot = in.within(in.natural(kSlot), 0, kMaxSlots) - 1;
+  if (in.flag()) outline.timing.stays_in = in.within(in.natural(kSlot), 0, kMaxSlots);
   if (in.flag())
     outline.timing.phase = in.within(in.natural(kPhase), 0, format.period / kPhaseUnit) * kPhaseUnit;
 

@@ -203,6 +203,7 @@ BitWriter outline_of(const Beacon& beacon, std::span<const Echo> echoes, bool wi
   out.bits(low_sequence, kSequenceBits);
   if (!out.flag(beacon.timing.in_turn)) out.flag(beacon.timing.aside);
   out.natural(beacon.timing.slot + 1, kSlot);
+  if (out.flag(beacon.timing.stays_in.has_value())) out.natural(beacon.timing.next_slot(), kSlot);
   if (out.flag(beacon.timing.phase.has_value()))
     out.natural(beacon.timing.phase.value_or(0) / kPhaseUnit, kPhase);
   out.natural(std::ssize(echoes), kEchoCount);

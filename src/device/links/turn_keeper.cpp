@@ -1,0 +1,41 @@
+#include "device/links/turn_keeper.h"
+
+#include <cstdlib>
+
+#include "device/mac/hopping.h"
+
+namespace meshtime {
+namespace {
+
+constexpr int kSlotRest = 4;  // Turns.
+constexpr int kCourseRest = 12;
+constexpr Nanos kUnnoticed = 20 * kMicrosecond;  // In a round.
+constexpr Nanos kWorthAMove = kMillisecond;
+constexpr Nanos kOtherCourse = 10 * kMillisecond;
+
+}  // namespace
+
+void TurnKeeper::jump(const std::optional<Trend>& course, std::int64_t slot) {
+  clock_ = course_ = course.value_or(clock_);
+  slot_ = wanted_ = slot;
+}
+
+void TurnKeeper::approach(const std::optional<Trend>& course, std::int64_t slot, Counter now) {
+  const Trend last = std::exchange(course_, course.value_or(clock_));
+  const auto ahead_of = [&](const Trend& other) {
+    return centred(course_.at(now.ns) - other.at(now.ns), period_);
+  };
+  course_rested_ = std::abs(ahead_of(last)) > kOtherCourse ? 0 : std::min(course_rested_ + 1, kCourseRest);
+  slot_rested_ = std::exchange(wanted_, slot) != slot ? 0 : std::min(slot_rested_ + 1, kSlotRest);
+  const Nanos ahead = ahead_of(clock_);
+  const bool far = std::abs(ahead) > kWorthAMove;
+  if ((far || slot != slot_) && slot_rested_ >= kSlotRest && (!far || course_rested_ >= kCourseRest)) {
+    jump(course, slot);
+    slot_rested_ = 0;
+  } else if (!far) {
+    clock_ = course_;
+    clock_.y -= ahead - std::clamp(ahead, -kUnnoticed, kUnnoticed);
+  }
+}
+
+}  // namespace meshtime
