@@ -7,9 +7,10 @@ namespace {
 
 constexpr std::size_t kMaxRecords = 128;
 constexpr Nanos kLeastPatience = 100 * kMillisecond;
+constexpr Nanos kHopsToReach = 4;
 constexpr Nanos kMostPatience = 3 * kSecond;
 /// An ask is made afresh after this long.
-constexpr Nanos kAskLasts = 4 * kSecond;
+constexpr Nanos kAskLasts = 7 * kSecond;
 constexpr Nanos kAskAgainAfter = 50 * kMillisecond;
 constexpr Nanos kDeclineLasts = 5 * kSecond;
 constexpr Nanos kMuteFor = 30 * kSecond;
@@ -55,9 +56,20 @@ void NearCopies::start(const OpenedEntry& open, std::vector<Receipt> receipts, P
 }
 
 Nanos NearCopies::patience(const Flight& flight) const {
-  const Nanos calm = 10 * context_.air.hop_time(flight.open.parcel.packed.bytes->size());
+  const Nanos calm = 20 * context_.air.hop_time(flight.open.parcel.packed.bytes->size());
   // In a crowd, another ask would only slow the first.
   return std::clamp(std::max(calm * (1 + holder_.rivals()), 3 * round_trip_), kLeastPatience, kMostPatience);
+}
+
+Nanos NearCopies::wait_for(const Flight& flight, const Ask& asked) const {
+  if (!asked.ticket) return kAskAgainAfter << std::min(asked.failures, 5);
+  if (!replicator_.is_held_up(*asked.ticket)) return patience(flight);
+  // One that alone cannot be reached is busy or in a fade, and another will be quicker. Otherwise it is a crowd.
+  const auto is_other = [&](const Ask& other) {
+    return other.holder != asked.holder && (other.failures > 0 || (other.ticket && replicator_.is_held_up(*other.ticket)));
+  };
+  const bool crowd = holder_.rivals() >= 2 || std::ranges::any_of(flights_, [&](const Flight& any) { return std::ranges::any_of(any.asks, is_other); });
+  return crowd ? kAskLasts : std::max(kLeastPatience, kHopsToReach * context_.air.hop_time(kUsualEntryBytes));
 }
 
 /// One faulty neighbour is allowed for. But if the other was slow too, it may be the air that fails.
@@ -83,7 +95,7 @@ bool NearCopies::advance(Flights::iterator flight) {
   for (const Receipt& receipt : flight->receipts) hoped.push_back(receipt.holder);
   Deadline next = context_.now + std::min(patience(*flight), kSecond / 4);
   for (const Ask& asked : flight->asks) {
-    const Uptime until = asked.at + (asked.ticket ? patience(*flight) : kAskAgainAfter << std::min(asked.failures, 5));
+    const Uptime until = asked.at + wait_for(*flight, asked);
     if (context_.now < until) next.no_later_than(until);
     if (asked.ticket && context_.now < until) hoped.push_back(asked.holder);
     if (asked.ticket || context_.now < until) std::erase_if(left, [&](const RadioPeer* peer) { return peer->device == asked.holder; });
@@ -182,6 +194,7 @@ void NearCopies::rest() {
 
 void NearCopies::catch_up() {
   catch_up_at_.clear();
+  if (!context_.disk.failure(context_.now).empty()) return wake();
   const std::size_t reach = willing().size();
   std::optional<std::pair<LogId, Seq>> next;
   bool any = false;
@@ -203,8 +216,7 @@ void NearCopies::catch_up() {
   const auto go_on = [this, place = *next](const Copied& copied) {
     catching_up_ = false;
     if (store_.state(place.first).copied.contains(place.second)) rest_ = 0;
-    const bool failed = !context_.disk.failure(context_.now).empty() || copied.in_doubt;
-    failed ? rest() : void(catch_up_at_ = context_.now + kMillisecond);
+    copied.in_doubt ? rest() : void(catch_up_at_ = context_.now + kMillisecond);
   };
   store_.load(next->first, {next->second, next->second + 1}, Check::none, [this, go_on](Seq, std::optional<StoredEntry> stored) {
     if (!stored) return go_on({});

@@ -15,7 +15,6 @@ constexpr std::size_t kMostUnsynced = 8;
 constexpr Nanos kLongestGather = kSecond;
 /// What a stamp adds to an entry on the air, about.
 constexpr std::size_t kStampBytes = 48;
-constexpr std::size_t kUsualEntryBytes = 220;
 /// Once entries wait this long for their copies, few more stamps are let in.
 constexpr Nanos kOverloadedAfter = 4 * kSecond;
 /// A checkpoint is signed this long after the first entry that the last one does not cover.
@@ -23,7 +22,8 @@ constexpr Nanos kCheckpointOnMains = 60 * kSecond;
 constexpr Nanos kCheckpointOnBattery = 300 * kSecond;
 // In the time that a usual entry takes to reach a neighbour:
 constexpr Nanos kGapOnBattery = 5;
-constexpr Nanos kGatherInACrowd = 14;
+constexpr Nanos kGatherBehind = 12;
+constexpr Nanos kGatherInACrowd = 18;
 constexpr int kRivalsInACrowd = 3;
 
 StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, std::vector<Receipt> receipts) {
@@ -211,7 +211,7 @@ Deadline StampIssuer::seal_at() const {
   // An entry would only queue behind those that are still out, or collide with the neighbours'.
   const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_.size(), 100));
   const Nanos crowd = holder_.rivals() >= kRivalsInACrowd ? kGatherInACrowd * hop : 0;
-  const Nanos gather = std::max(behind * behind * 6 * hop, static_cast<Nanos>(gather_share_ * static_cast<double>(crowd)));
+  const Nanos gather = std::max(behind * behind * kGatherBehind * hop, static_cast<Nanos>(gather_share_ * static_cast<double>(crowd)));
   return std::min(first + kLongestGather, std::max(first + gather, paid_at_ - kGapOnBattery * hop));
 }
 

@@ -30,6 +30,8 @@ class Uploader {
   [[nodiscard]] Deadline next_timer() const;
 
   [[nodiscard]] bool has_heard_a_gateway() const { return !editions_.empty(); }
+  /// Relays on the way to the gateway have lately had queues.
+  [[nodiscard]] bool is_crowded() const;
   /// The hops to the gateway that new entries are reaching; absent if they are not.
   [[nodiscard]] std::optional<int> flowing() const;
 
@@ -69,7 +71,9 @@ class Uploader {
   Deadline ripen_at_;
   Uptime ripened_;
   Uptime rest_until_;
+  Uptime slowed_at_;
   Uptime survey_at_;
+  unsigned rounds_since_review_ = 0;
   Uptime journals_at_;
   Uptime journal_hurried_until_;
   std::optional<Checkpoint> checkpoint_;  ///< Waiting to go.

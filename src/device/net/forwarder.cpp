@@ -9,11 +9,15 @@ using Rule = Heading::Rule;
 using Topic = Packet::Topic;
 
 /// In usual messages.
-constexpr std::size_t kQueueBeforeMarking = 2;
-constexpr std::size_t kQueueBeforeRefusing = 6;
+constexpr std::size_t kQueueBeforeMarking = 3;
+constexpr std::size_t kQueueBeforeRefusing = 8;
 
 std::size_t size_of(const Packet& packet) {
   return 16 + packet.body.size() + 3 * (packet.behind.size() + packet.heading.ahead.size());
+}
+
+bool is_own(const Packet& packet, std::uint8_t serial) {
+  return packet.topic == Topic::request && packet.serial == serial && packet.behind.empty();
 }
 
 }  // namespace
@@ -66,14 +70,7 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   if (packet.topic == Topic::request && !packet.behind.empty() && context_.is_vehicle(context_.self())) return std::nullopt;
   Path not_to = waiting.tried;
   not_to.insert(not_to.end(), packet.behind.begin(), packet.behind.end());
-  const std::optional<Step> best = routes_.step(heading.gateway, heading.lane, not_to);
-  if (!best || packet.priority != Priority::bulk || heading.lane.number != 0) return best;
-  // A relay cannot hear while it sends, so two carry more than one.
-  for (const Waiting& other : queue_) {
-    if (other.packet.priority == Priority::bulk) not_to.push_back(other.tried.back());
-  }
-  const std::optional<Step> idle = routes_.step(heading.gateway, heading.lane, not_to);
-  return idle && !idle->sideways && !idle->failed ? idle : best;
+  return routes_.step(heading.gateway, heading.lane, not_to);
 }
 
 void Forwarder::route(Waiting waiting) {
@@ -100,10 +97,12 @@ void Forwarder::fail(const Packet& packet) {
   if (packet.topic == Topic::request) send(packet.reply(Topic::failure));
 }
 
+bool Forwarder::holds(std::uint8_t serial) const {
+  return std::ranges::any_of(queue_, [&](const Waiting& one) { return is_own(one.packet, serial); });
+}
+
 void Forwarder::cancel(std::uint8_t serial) {
-  const auto own = std::ranges::find_if(queue_, [&](const Waiting& one) {
-    return one.packet.topic == Topic::request && one.packet.serial == serial && one.packet.behind.empty();
-  });
+  const auto own = std::ranges::find_if(queue_, [&](const Waiting& one) { return is_own(one.packet, serial); });
   if (own == queue_.end()) return;
   if (own->token != 0 && std::ranges::count(queue_, own->token, &Waiting::token) > 1) return;
   if (own->token != 0) context_.air.cancel(own->token);

@@ -27,6 +27,8 @@ class Forwarder {
   void send(Packet packet);
   /// Takes back a request of this device's, if it has not left.
   void cancel(std::uint8_t serial);
+  /// Whether a request of this device's has yet to reach the first neighbour.
+  [[nodiscard]] bool holds(std::uint8_t serial) const;
   void on_message(DeviceId from, ByteView message);
   void on_delivery(const Delivery& delivery);
   void run();

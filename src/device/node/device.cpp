@@ -84,6 +84,7 @@ class Device::Impl {
   /// Ends each call: passes on what each part has asked for.
   void drain(Counter now) {
     enter(now);
+    keeper.on_other_call(now);
     drain_keeper(now);
     mac.poll(output.frames, output.listen);
     const std::vector<Delivery> deliveries = mac.take_deliveries();

@@ -54,6 +54,10 @@ class Timekeeper::Impl {
   [[nodiscard]] const Roster& roster() const { return *identity.roster; }
   [[nodiscard]] Member self() const { return {identity.device, identity.boot}; }
 
+  void on_other_call(Counter now) {
+    if (now < last_round_ - kSecond && trust.went_back(now)) restart_timers(now);
+  }
+
   void on_message(MessageKind kind, ByteView body, Arrival arrival, Counter now) {
     if (trust.went_back(now)) restart_timers(now);
     if (kind != MessageKind::beacon) {
@@ -393,6 +397,8 @@ void Timekeeper::on_feed(const FeedPulse& pulse) {
   if (!roster.entry(impl_->identity.device).value_or(RosterEntry{}).anchor) return;
   impl_->surveyor.on_pulse({pulse.counter.ns, {pulse.time.ns - pulse.error, pulse.time.ns + pulse.error}});
 }
+
+void Timekeeper::on_other_call(Counter now) { impl_->on_other_call(now); }
 
 void Timekeeper::on_timer(Counter now) { impl_->on_timer(now); }
 
