@@ -11,6 +11,8 @@ constexpr int kEagerTries = 6;
 // learn so costs more than repeating it.
 int prompt_tries(Room room) { return room.acknowledged ? 1 : 3; }
 constexpr int kTriesInTurn = 2;
+constexpr int kRoundsToShow =
+    4;  // For a neighbour that has acknowledged news to hear it from a second, and say so.
 constexpr Nanos kLongestWait = 8 * kSecond;  // Two neighbours' tellings must fall within one window.
 constexpr Nanos kForgiveAfter = 60 * kSecond;
 constexpr std::size_t kTellingHead = 2;
@@ -94,6 +96,8 @@ bool LineTeller::has_long_news(const Holdings& holdings, const Peers& peers) {
 }
 
 bool LineTeller::is_due(const Effort& effort, int at_once, Counter heard, Counter now) const {
+  if (effort.acknowledged)
+    return now - effort.last >= std::min(effort.tries * kRoundsToShow * period_, kLongestWait);
   if (effort.tries < at_once) return true;
   const Nanos wait = std::clamp(2 * (effort.tries - kEagerTries) * period_, Nanos{0}, kLongestWait);
   return (heard > effort.last || now - effort.last > 5 * period_ / 2) && now - effort.last >= wait;
@@ -126,20 +130,22 @@ bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peer
     return peer.followed != datum.group && (peer.position.orphan || peer.position.rank <= rank) &&
            peer.former != datum.group && now - peer.heard < 6 * period_;
   };
+  const std::size_t before = audience_.size();
   std::vector<std::size_t> waiting;
   for (const Peer& peer : peers.all()) {
     if (!outside(peer)) continue;
     auto found = std::ranges::find(outsiders_, peer.member.device, &std::pair<DeviceId, Effort>::first);
     if (found == outsiders_.end() && outsiders_.size() == 2 * kMaxNeighbours) continue;
     if (found == outsiders_.end()) found = outsiders_.insert(found, {peer.member.device, {}});
-    waiting.push_back(static_cast<std::size_t>(found - outsiders_.begin()));
-    if (is_due(found->second, room.more_to_spare && !peer.vehicle ? prompt_tries(room) : 1, peer.heard, now))
-      audience_.push_back(peer.member.device);
+    const bool due =
+        is_due(found->second, room.more_to_spare && !peer.vehicle ? prompt_tries(room) : 1, peer.heard, now);
+    if (due) audience_.push_back(peer.member.device);
+    if (due || !room.acknowledged) waiting.push_back(static_cast<std::size_t>(found - outsiders_.begin()));
   }
-  if (audience_.empty()) return false;
+  if (audience_.size() == before) return false;
   for (const std::size_t each : waiting) {
     Effort& effort = outsiders_[each].second;
-    effort = {effort.tries + 1, now};
+    effort = {.tries = effort.tries + 1, .last = now, .acknowledged = room.acknowledged && room.out_of_turn};
     held_back_ = held_back_ || (room.more_to_spare && effort.tries < prompt_tries(room));
   }
   return true;
@@ -149,7 +155,12 @@ bool LineTeller::add_invitations(News& news, const Holdings& holdings, const Pee
                                  Counter now) {
   const auto efforts = outsiders_;
   held_back_ = false;
-  if (holdings.invitation != nullptr) news.tellings.push_back(whole(*holdings.invitation));
+  if (holdings.invitation != nullptr) {
+    news.tellings.push_back(whole(*holdings.invitation));
+    for (const Member& member : holdings.invitation->charter.members) {
+      if (room.acknowledged) audience_.push_back(member.device);
+    }
+  }
   const bool invites = holdings.followed != nullptr && !news.position.orphan &&
                        should_invite(*holdings.followed, news.position.rank, peers, room, now);
   if (invites) news.tellings.push_back(whole(*holdings.followed));
@@ -189,13 +200,20 @@ void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, 
       held_back_ = held_back_ || holdings.urgent || !(used[0] || used[1]);
       break;
     }
-    lines.effort = {.tries = tries + 1, .last = now, .out_of_turn = room.out_of_turn && room.more_to_spare};
+    lines.effort = {.tries = tries + 1,
+                    .last = now,
+                    .out_of_turn = room.out_of_turn && room.more_to_spare,
+                    .acknowledged = room.acknowledged && room.out_of_turn};
     held_back_ = held_back_ || (lines.effort.out_of_turn && lines.effort.tries < prompt_tries(room) &&
                                 is_too_long(line) && fixed_peer_lacks(peers, *datums[d], m));
     tellings[d].lines[m] = std::move(line);
     used[d] = true;
     for (const Peer& peer : peers.all()) {
-      if (lacks(peer, *datums[d], m)) audience_.push_back(peer.member.device);
+      // Those nearer the datum have probably had it since they last spoke.
+      const bool spared = lines.effort.acknowledged && tries == 0 &&
+                          news.position.distance != kUnknownDistance &&
+                          peer.position.distance < news.position.distance;
+      if (lacks(peer, *datums[d], m) && !spared) audience_.push_back(peer.member.device);
     }
   }
   for (std::size_t d = 0; d < tellings.size(); ++d) {

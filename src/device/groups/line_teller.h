@@ -36,6 +36,7 @@ class LineTeller {
     int tries = 0;
     Counter last;
     bool out_of_turn = false;  ///< The last try, on a radio whose frames are small.
+    bool acknowledged = false;
   };
 
   /// One member's newest line, the one that this device held before it, and how it has told the newest.

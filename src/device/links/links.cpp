@@ -179,8 +179,12 @@ Beacon Links::compose(const Speech& speech, bool for_all, Counter now) {
                 .depth_in_former = speech.claim.former && speech.claim.former->group == speech.sweep_group,
                 .leans = speech.leans,
                 .payload = speech.payload};
-  // Its readers have its bounds from the last turn, unless those were of another group.
-  if (beacon.timing.aside && regrouped_at_ <= last_turn_) {
+  // Readers that follow its group have its bounds from the last turn.
+  const auto follows = [&](DeviceId reader) {
+    const Neighbour* neighbour = neighbourhood_.find(reader);
+    return neighbour != nullptr && neighbour->group() == groups_.first;
+  };
+  if (beacon.timing.aside && regrouped_at_ <= last_turn_ && std::ranges::all_of(speech.audience, follows)) {
     for (auto* datum : {&beacon.claim.followed, &beacon.claim.former}) {
       if (*datum) (*datum)->rulers = {};
     }
@@ -272,7 +276,7 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   const bool has_news = regrouped || !speech.audience.empty() || is_long(speech.payload);
   const bool needless = !in_turn && only_for_news_ && !has_news;
   if (needless) spare_ += kRoundsForSpare;
-  const bool for_all = in_turn || !air_.scheduled || (has_news && speech.audience.empty());
+  const bool for_all = in_turn || !air_.scheduled;
   if (in_turn ? !skips_turn(speech, now) : !needless) utter(speech, for_all, now, out);
 
   last_round_ = now;
