@@ -72,6 +72,37 @@ TEST(Surface, ABusySleepingRadioCarriesRecordsFromEverywhere) {
   EXPECT_THAT(waiting, testing::IsEmpty());
 }
 
+TEST(Surface, AGatewayAtHalfItsCapacityClearsABacklog) {
+  const Scenario scenario = parse_scenario(R"(
+    duration_s = 1100
+    sample_s = 20
+    radio = {bit_rate = 250_000, max_frame_bytes = 116, overhead_bytes = 17, timestamps = "mac", loss = 0.1}
+    power = {}
+    gateways = {where = ["portal"]}
+    load = {stamps_per_s = 1, zipf = 0}
+    event = [{at_s = 100, do = "burst", stamps_each = 30, within_s = 60}])",
+                                           "tunnel,from,to,length_m\nmain,portal,,720\n");
+  expect_archived(simulate(scenario, {.cores = make_device}), 800 * kSecond);
+}
+
+TEST(Surface, StampsGoOnAfterACounterStepsBack) {
+  const Scenario scenario = parse_scenario(R"(
+    duration_s = 300
+    gateways = {where = ["portal"]}
+    load = {stamps_per_s = 4, zipf = 0}
+    event = [{at_s = 150, for_s = 1, do = "clock_fault", devices = [5], step_us = -100_000_000}])",
+                                           "tunnel,from,to,length_m\nmain,portal,,300\n");
+  int after = 0;
+  for (const check::StampRow& stamp : simulate(scenario, {.cores = make_device}).outcome.stamps) {
+    const Nanos at = stamp.seen.true_ns - kStart.ns;
+    if (stamp.seen.device != 5 || at < 170 * kSecond || at > 240 * kSecond) continue;
+    ++after;
+    EXPECT_LT(stamp.issued_ns.value_or(kForever) - stamp.seen.true_ns, kSecond) << stamp.id;
+    EXPECT_LT(stamp.archived_ns.value_or(kForever) - stamp.seen.true_ns, 30 * kSecond) << stamp.id;
+  }
+  EXPECT_GT(after, 10);
+}
+
 /// Set MESHTIME_WHOLE_MINE=1 for 4,100 devices.
 TEST(Surface, DeadLyingAndCutOffDevicesShowWithin120SecondsForUnder20BytesASecond) {
   const bool whole =

@@ -40,6 +40,8 @@ class Context : public net::Context {
   bool head_confirmed = false;
   /// Every neighbour has had its chance to say which of the device's logs it holds.
   bool neighbours_asked = false;
+  /// Receipts have lately been slow. Until then stamps share entries for longer, and all else waits.
+  Uptime strained_until;
   DiskQueue disk;
   std::vector<StampResult> results;
 

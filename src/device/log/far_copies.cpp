@@ -113,7 +113,7 @@ void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicato
     avoided_ = first_hop;
     window_ = 1;
     if (++failures_ > 1) detour_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
-    due_ = context_.now + std::min(kLongestRest, failures_ * kSecond);
+    due_ = context_.now + std::min(kLongestRest, kSecond << std::min(failures_, 10));
     return;
   }
   failures_ = 0;

@@ -43,6 +43,10 @@ void LogStore::open(std::function<void()> done) {
   read_index(context_, 4 * kMaxLogs, [this, done = std::move(done)](LogIndex index) {
     logs_ = std::move(index);
     for (const auto& [log, state] : logs_) last_order_ = std::max(last_order_, state.order);
+    for (const auto& [log, state] : logs_) {
+      // Its row has been made afresh.
+      if (state.order == 0) update(log, [this](LogState& changed) { changed.order = ++last_order_; });
+    }
     loaded_ = true;
     done();
   });

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMaxRecords = 128;
 constexpr Nanos kLeastPatience = 100 * kMillisecond;
+constexpr Nanos kHopsOfStrain = 14;
 constexpr Nanos kHopsToReach = 4;
 constexpr Nanos kMostPatience = 3 * kSecond;
 /// An ask is made afresh after this long.
@@ -62,7 +63,7 @@ Nanos NearCopies::patience(const Flight& flight) const {
 }
 
 Nanos NearCopies::wait_for(const Flight& flight, const Ask& asked) const {
-  if (!asked.ticket) return kAskAgainAfter << std::min(asked.failures, 5);
+  if (!asked.ticket) return std::max(kAskAgainAfter << std::min(asked.failures, 5), round_trip_);
   if (!replicator_.is_held_up(*asked.ticket)) return patience(flight);
   // One that alone cannot be reached is busy or in a fade, and another will be quicker. Otherwise it is a crowd.
   const auto is_other = [&](const Ask& other) {
@@ -98,6 +99,8 @@ bool NearCopies::advance(Flights::iterator flight) {
     const Uptime until = asked.at + wait_for(*flight, asked);
     if (context_.now < until) next.no_later_than(until);
     if (asked.ticket && context_.now < until) hoped.push_back(asked.holder);
+    // In a crowd, a neighbour that has just failed is as good as any, but only after a pause.
+    if (!asked.ticket && context_.now < until && context_.now < context_.strained_until) hoped.push_back(asked.holder);
     if (asked.ticket || context_.now < until) std::erase_if(left, [&](const RadioPeer* peer) { return peer->device == asked.holder; });
   }
   look_at_.no_later_than(next);
@@ -136,10 +139,16 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
   const Nanos waited = context_.now - std::exchange(asked.at, context_.now);
   asked.ticket.reset();
   look_at_ = context_.now;
+  // One neighbour that fails says nothing of the air.
+  const bool others_failed = std::ranges::any_of(flight.asks, [&](const Ask& other) { return &other != &asked && other.failures > 0; });
+  if (outcome.receipt || (others_failed && outcome.end != Replicator::Outcome::End::answered)) {
+    round_trip_ += (waited - round_trip_) / 4;
+    const Nanos slow = std::max(kSecond / 2, kHopsOfStrain * context_.air.hop_time(flight.open.parcel.packed.bytes->size()));
+    if (round_trip_ > slow) context_.strained_until = context_.now + 4 * round_trip_ + context_.random.below(4 * round_trip_);
+  }
   if (outcome.receipt) {
     flight.receipts.push_back(*outcome.receipt);
     flight.air_failed = flight.air_failed || asked.failures > 0 || waited > kMuteAfter / 4;
-    round_trip_ += (waited - round_trip_) / 8;
     record = {};
   } else if (const Statement* said = outcome.by(holder); said != nullptr && said->no_room) {
     record = {true, context_.now + kDeclineLasts};
@@ -170,7 +179,7 @@ void NearCopies::run() {
     for (auto next = flights_.begin(); next != flights_.end();) {
       const auto flight = next++;
       const Uptime doubt_at = flight->started + kInDoubtAfter;
-      if (active < kMostActive && !advance(flight)) {
+      if (active < (context_.now < context_.strained_until ? 1 : kMostActive) && !advance(flight)) {
         settle(flight, false);
       } else if (context_.now >= doubt_at) {
         settle(flight, flight->receipts.size() < kWantedReceipts);
@@ -194,7 +203,7 @@ void NearCopies::rest() {
 
 void NearCopies::catch_up() {
   catch_up_at_.clear();
-  if (!context_.disk.failure(context_.now).empty()) return wake();
+  if (!context_.disk.failure(context_.now).empty() || context_.now < context_.strained_until) return wake();
   const std::size_t reach = willing().size();
   std::optional<std::pair<LogId, Seq>> next;
   bool any = false;

@@ -11,8 +11,9 @@ namespace {
 
 /// Entries that may wait for the disk at once.
 constexpr std::size_t kMostUnsynced = 8;
-/// However crowded the air, an event is logged this soon.
+/// An event is logged this soon, or the longer time while receipts are slow: only fewer entries help then.
 constexpr Nanos kLongestGather = kSecond;
+constexpr Nanos kLongestStrainedGather = 4 * kSecond;
 /// What a stamp adds to an entry on the air, about.
 constexpr std::size_t kStampBytes = 48;
 /// Once entries wait this long for their copies, few more stamps are let in.
@@ -207,6 +208,8 @@ Deadline StampIssuer::seal_at() const {
   if (unsealed_.empty() || !store_.loaded() || unsynced_ >= kMostUnsynced) return {};
   if (unsealed_.size() >= kMaxStamps) return Uptime{};
   const Uptime first = unsealed_.front().came;
+  if (first < context_.strained_until)
+    return std::min(context_.strained_until, first + (uncopied_.empty() ? kLongestStrainedGather / 2 : kLongestStrainedGather));
   const Nanos hop = context_.air.hop_time(kUsualEntryBytes);
   // An entry would only queue behind those that are still out, or collide with the neighbours'.
   const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_.size(), 100));

@@ -165,7 +165,7 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   look_at_ = context_.now;
   if (!result.answered) {
     window_ = 1;
-    return rest(context_.random.below(kSecond << std::min(archives_.failures(), 5)));
+    return rest(context_.random.below(kSecond << std::min(archives_.failures() + 1, 6)));
   }
   if (result.sent.empty()) return;
   partnered_ = (result.sent - safely_archived(store_.state(log).copies)).empty() && result.fresh.size() > 1;
@@ -193,7 +193,7 @@ void Uploader::run() {
 
 Deadline Uploader::next_timer() const {
   const std::optional<Uptime> due = std::min(look_at_, ripen_at_).when();
-  return due ? std::max(*due, rest_until_) : Deadline();
+  return due ? std::max({*due, rest_until_, context_.strained_until}) : Deadline();
 }
 
 bool Uploader::is_crowded() const { return slowed_at_ > Uptime{} && context_.now - slowed_at_ < kNoHurry / 5; }

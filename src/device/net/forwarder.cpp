@@ -22,7 +22,10 @@ bool is_own(const Packet& packet, std::uint8_t serial) {
 
 }  // namespace
 
-void Forwarder::send(Packet packet) { route({std::move(packet), context_.now + kLongestWait}); }
+void Forwarder::send(Packet packet) {
+  const Uptime until = context_.now + (packet.priority == Priority::stamps ? kLongestUrgentWait : kLongestWait);
+  route({std::move(packet), until});
+}
 
 void Forwarder::on_message(DeviceId from, ByteView message) {
   for (Reader in(message); !in.rest().empty();) {
@@ -57,8 +60,8 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   const Packet& packet = waiting.packet;
   const Heading& heading = packet.heading;
   if (!heading.ahead.empty()) {
-    // A request has other ways to go, but an answer that is lost costs its whole journey.
-    const std::size_t tries = packet.topic == Topic::request ? 1 : kMaxTries;
+    // An answer that is lost costs its whole journey.
+    const std::size_t tries = packet.topic == Topic::answer && packet.priority != Priority::stamps ? 2 : 1;
     const bool open = waiting.tried.size() < tries && context_.peer(heading.ahead.front()) != nullptr;
     return open ? std::optional(Step{heading.ahead.front()}) : std::nullopt;
   }

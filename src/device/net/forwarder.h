@@ -18,6 +18,7 @@ class Forwarder {
   /// A packet is given up once this many neighbours have not taken it.
   static constexpr std::size_t kMaxTries = 4;
   static constexpr Nanos kLongestWait = 60 * kSecond;
+  static constexpr Nanos kLongestUrgentWait = 7 * kSecond;
 
   /// `deliver` gets the packets that end here. It is called only from `run`.
   Forwarder(Context& context, Routes& routes, const Surroundings& surroundings,
