@@ -7,7 +7,7 @@
 
 #include "common/base/error.h"
 #include "device/log/log.h"
-#include "device/mac/test_air.h"
+#include "device/net/test_whole_air.h"
 #include "device/record/layout.h"
 #include "device/record/test_disk.h"
 #include "device/roster/test_mine.h"
@@ -63,7 +63,7 @@ class LogMesh {
     DeviceId device;
     BootId boot = 0;
     Nanos started = 0;
-    TestAir air;
+    WholeAir air;
     std::unique_ptr<Log> log;
     TestDisk disk;
     std::deque<std::pair<Nanos, DiskRequest>> requests;

@@ -28,7 +28,9 @@ class Tunnel : public LogMesh {
     return fresh;
   }
   void set_cables(bool up) {
-    for (Node& node : nodes) node.log->set_cable(up, node.now());
+    for (Node& node : nodes) {
+      if (node.log) node.log->set_cable(up, node.now());
+    }
   }
   void lose_archive(DeviceId gateway) {
     nodes[gateway].archive = {};

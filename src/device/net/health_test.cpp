@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "device/mac/test_air.h"
+#include "device/net/test_whole_air.h"
 #include "device/net/health_reporter.h"
 #include "device/net/mine_table.h"
 #include "device/roster/test_mine.h"
@@ -66,7 +66,7 @@ TEST(HealthReporter, NamesItsGoodNeighboursInTurnAndThoseThatItHasLost) {
 
 TEST(MineTable, TwoUnitsUnderOneKeyAreToldFromOneThatRestarts) {
   const TestMine mine(4);
-  TestAir air;
+  WholeAir air;
   Context context({.key = test_key(0), .roster = mine.roster}, air, {});
   MineTable table(context);
   const auto cloned_after = [&](const std::vector<int>& boots) {

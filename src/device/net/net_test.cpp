@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "device/mac/test_air.h"
+#include "device/net/test_whole_air.h"
 #include "device/net/forwarder.h"
 #include "device/net/reports.h"
 #include "device/roster/test_mine.h"
@@ -61,7 +61,7 @@ class Relay : public testing::Test {
     return packets;
   }
 
-  TestAir air;
+  WholeAir air;
   Context context{{2, 1, test_key(2), roster()}, air, {}};
   Routes routes{context};
   Surroundings surroundings{context};

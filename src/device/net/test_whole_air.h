@@ -1,0 +1,51 @@
+// A radio that carries whole messages with no frames, for tests of the layers above.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <list>
+#include <vector>
+
+#include "device/mac/air.h"
+
+namespace meshtime {
+
+/// Its owner takes the parcels from `waiting`, and says who is heard.
+class WholeAir final : public Air {
+ public:
+  struct Waiting {
+    Parcel parcel;
+    Nanos since = -1;  ///< When it was first tried.
+  };
+
+  [[nodiscard]] bool send(Parcel parcel) override {
+    if (room(parcel.priority) < parcel.body.size()) return false;
+    if (parcel.to && std::ranges::count(heard, *parcel.to, &RadioPeer::device) == 0) return false;
+    const auto lower = std::ranges::find_if(waiting, [&](const Waiting& one) { return one.parcel.priority > parcel.priority; });
+    waiting.insert(lower, {std::move(parcel)});
+    return true;
+  }
+  void cancel(std::uint64_t token) override {
+    waiting.remove_if([&](const Waiting& one) { return one.parcel.token == token; });
+  }
+  [[nodiscard]] std::size_t room(Priority priority) const override {
+    std::size_t bytes = 0;
+    for (const Waiting& one : waiting) bytes += one.parcel.priority == priority ? one.parcel.body.size() : 0;
+    return bytes == 0 ? kMaxMessageBytes : 8192 - std::min<std::size_t>(bytes, 8192);
+  }
+  void set_accepting(Priority priority, bool accepting) override {
+    if (priority == Priority::bulk) takes_bulk = accepting;
+  }
+  [[nodiscard]] std::span<const RadioPeer> peers() const override { return heard; }
+  [[nodiscard]] std::size_t frame_payload() const override { return payload; }
+  [[nodiscard]] Nanos hop_time(std::size_t bytes) const override { return kMillisecond + static_cast<Nanos>(bytes) * byte_time; }
+  [[nodiscard]] Nanos beacon_period() const override { return kSecond / 2; }
+
+  std::list<Waiting> waiting;  ///< The highest class first.
+  std::vector<RadioPeer> heard;
+  std::size_t payload = 1000;
+  Nanos byte_time = kMicrosecond;
+  bool takes_bulk = true;
+};
+
+}  // namespace meshtime
