@@ -15,6 +15,7 @@ constexpr std::uint8_t kFurthestAhead = 32;
 constexpr std::int64_t kDoubtRounds = 64;
 // A forger gets this many tries at a short MAC in `kDoubtRounds`. Meanwhile the true sender uses long ones.
 constexpr int kShortTries = 4;
+constexpr int kPartlyRead = 6;  // By then it should have been told of the group, if that were of use to it.
 constexpr unsigned kEagerIntroductions = 4;
 
 bool recent(Counter when, const Pace& pace, Counter now) {
@@ -39,7 +40,7 @@ bool Contact::in_touch(const Pace& pace, Counter now) const {
 }
 
 bool Contact::introduced(std::uint64_t sequence) const {
-  return holds_ >= required_ && sequence - holds_ <= BeaconWriter::kRemembered;
+  return holds_ != 0 && sequence - holds_ <= BeaconWriter::kRemembered;
 }
 
 bool Contact::introduction_due() const {
@@ -84,11 +85,16 @@ Opened Contact::open(ByteView body, const Outline& outline, const SentBeacon& ec
   if (now >= long_echoes_until_) short_failures_ = 0;
   if (is_short && short_failures_ >= kShortTries) return Opened::unproven;
 
+  const auto own_guess = [&](Reference::Part part) {
+    for (std::int64_t& middle : part.middles) middle -= echo_offset_.value_or(0) / kTimeUnit;
+    return part;
+  };
   Knowledge knowledge{.reader = self.device,
                       .echoed_sequence = echoed.sequence,
                       .echoed_name = echoed.name,
                       .expected_echo = soonest_arrival(echoed, self).value_or(0) + echo_offset_.value_or(0),
-                      .held = held_ ? &*held_ : nullptr};
+                      .held = held_ ? &*held_ : nullptr,
+                      .guesses = {told_, own_guess(self.claimed.parts[0]), own_guess(self.claimed.parts[1])}};
   for (std::size_t index = 0; index < keys_.size(); ++index) {
     const auto& key = shared_key(index, self);
     if (!key) continue;
@@ -128,6 +134,7 @@ void Contact::accept(const Beacon& beacon, const Reference& reference, const Sen
     introductions_ = 0;
   }
   held_ = reference;
+  partly_read_ = reference.whole ? 0 : partly_read_ + 1;
   echoed_ = std::max(echoed_, echoed.sequence);
   need_ = echo.need;
   if (echoed.in_turn) unanswered_ = 0;
@@ -205,6 +212,8 @@ bool Contact::receive_untimed(ByteView body, const Outline& outline, const SentL
       reference.boot != held_->boot || (newer != 0 && !is_news(reference, echoed)))
     return false;
   if (!outline.timing.aside) accept(beacon, reference, echoed, self, now);
+  if (outline.timing.aside && reference.parts[0].middles != Reference::Part{}.middles)
+    told_ = reference.parts[0];
   return true;
 }
 
@@ -231,13 +240,13 @@ std::optional<Echo> Contact::echo(std::uint64_t sequence, const Speaker& self, C
               .sequence = frame->low_sequence,
               .name = frame->name,
               .received = frame->arrived.ns,
-              .holding = !is_proven                                          ? Holding::unknown
+              .holding = !is_proven || !held_->whole                         ? Holding::unknown
                          : since_opened <= 0                                 ? Holding::echoed
                          : since_opened <= static_cast<int>(kRecentlyOpened) ? Holding::recent
                                                                              : Holding::unknown,
-              .need = !held_    ? Need::introduction
-                      : guesses ? Need::nothing
-                                : Need::long_echo,
+              .need = !held_ || partly_read_ >= kPartlyRead ? Need::introduction
+                      : guesses                             ? Need::nothing
+                                                            : Need::long_echo,
               .is_short = need_ == Need::nothing && frame->timed && holds_ != 0 &&
                           sequence - holds_ <= kEchoReach + kRecentlyOpened,
               .key = *key,

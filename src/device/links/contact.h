@@ -18,6 +18,7 @@ struct Speaker {
   RosterPtr roster;
   KeyPair key;
   Pace pace;
+  Reference claimed;  ///< In its last beacon with bounds.
 };
 
 class Contact {
@@ -50,8 +51,6 @@ class Contact {
   [[nodiscard]] bool in_touch(const Pace& pace, Counter now) const;
   /// Whether it can read a beacon that leaves things out.
   [[nodiscard]] bool introduced(std::uint64_t sequence) const;
-  /// From now on it counts as introduced only once it has opened this beacon or a later one.
-  void require(std::uint64_t sequence) { required_ = sequence; }
   /// Whether to spend bytes on introducing this device to it now. The gaps grow while it does not answer.
   [[nodiscard]] bool introduction_due() const;
   /// Whether it will go on introducing itself until it is answered.
@@ -65,6 +64,9 @@ class Contact {
   [[nodiscard]] bool ever_proven() const { return held_.has_value(); }
   /// Whether somebody has lately forged beacons in its name.
   [[nodiscard]] bool deceived(Counter now) const { return now < deceived_until_; }
+
+  /// By how much its depth exceeded this device's, when that was last known. The order outlasts a group.
+  std::int64_t deeper = 0;
 
  private:
   struct Frame {
@@ -96,6 +98,8 @@ class Contact {
   std::vector<PairKey> keys_;  ///< One for each of its live keys, the one that last worked first.
 
   std::optional<Reference> held_;  ///< Of the last beacon opened.
+  int partly_read_ = 0;            ///< How many in a row were not `whole`.
+  Reference::Part told_;           ///< The followed group, in its last aside with bounds.
   Frame opened_;                   ///< The last of those that came directly.
   std::optional<Frame> hearsay_;   ///< A later one, that nothing proves.
   std::optional<Frame> turn_;  ///< The last that came in its turn, and is not yet echoed in this device's.
@@ -104,7 +108,6 @@ class Contact {
 
   std::uint64_t echoed_ = 0;  ///< The latest of this device's beacons that it echoed,
   std::uint64_t holds_ = 0;   ///< and that it opened.
-  std::uint64_t required_ = 1;
   Need need_ = Need::introduction;
   std::optional<Nanos> echo_offset_;  ///< Its last echo's time, less the soonest that it could have been.
   Counter long_echoes_until_{-kMaxCounter};

@@ -20,9 +20,7 @@ int waited(const Contact& contact) { return std::countr_zero(contact.served()); 
 // all. The rest take turns.
 std::int64_t urgency(const Contact& contact, const Neighbour* neighbour, const Beacon& beacon,
                      bool awaits_news) {
-  const std::int64_t deeper =
-      neighbour == nullptr ? 0
-                           : std::clamp(neighbour->depth() - beacon.depth, -kDepthPerHop, 2 * kDepthPerHop);
+  const std::int64_t deeper = contact.deeper;
   const bool has_news = is_long(beacon.payload);
   const bool fellow_member = neighbour != nullptr && beacon.depth == 0 && deeper == 0;
   const auto ranked = [](std::int64_t rank, std::int64_t tie) { return rank * 4 * kDepthPerHop + tie; };
@@ -132,13 +130,19 @@ void Contacts::choose_echoes(Beacon& beacon, const Readers& readers, const Neigh
   wanted.reserve(contacts_.size());
   for (const auto& contact : contacts_) {
     const bool newcomer = std::find(newcomers.begin(), newcomers.end(), contact.get()) != newcomers.end();
+    const Neighbour* neighbour = neighbourhood.find(contact->device());
+    if (neighbour != nullptr && beacon.depth != kUnknownDepth) {
+      const std::int64_t depth =
+          neighbour->sweep_group() == readers.sweep_group ? neighbour->depth() : kUnknownDepth;
+      contact->deeper = std::clamp(depth - beacon.depth, -kDepthPerHop, 2 * kDepthPerHop);
+    }
     const bool awaits_news = std::ranges::find(readers.audience, contact->device()) != readers.audience.end();
     if (!newcomer && !(contact->introduced(beacon.sequence) && (readers.all || awaits_news))) continue;
     auto echo = contact->echo(beacon.sequence, self_, now);
     if (!echo) continue;
     echo->is_short =
         echo->is_short && !long_echoes && !shares_tag(*contact, static_cast<std::uint8_t>(beacon.sequence));
-    wanted.emplace_back(urgency(*contact, neighbourhood.find(contact->device()), beacon, awaits_news), *echo);
+    wanted.emplace_back(urgency(*contact, neighbour, beacon, awaits_news), *echo);
   }
   std::sort(wanted.begin(), wanted.end(), [](const auto& one, const auto& other) {
     return std::pair(one.first, one.second.device) > std::pair(other.first, other.second.device);

@@ -19,6 +19,7 @@ class Contacts {
     std::span<const DeviceId> audience;  ///< Those that need the payload.
     bool all = true;                     ///< Otherwise it is only for them, and for newcomers.
     bool scheduled = false;              ///< Strangers do not hear a beacon in its turn.
+    GroupId sweep_group = 0;
   };
   using List = std::vector<std::unique_ptr<Contact>>;
   /// Of those whose beacons have not opened lately. Anybody can make such a contact up.
@@ -38,10 +39,7 @@ class Contacts {
   /// Takes the beacon as it was sealed.
   void on_spoken(const Beacon& beacon, bool in_turn, Counter now);
   void set_credentials(RosterPtr roster, const KeyPair& key);
-  /// As `Contact::require`, for all.
-  void require(std::uint64_t sequence) {
-    for (const auto& each : contacts_) each->require(sequence);
-  }
+  void set_claimed(const Reference& claimed) { self_.claimed = claimed; }
   void clear() { contacts_.clear(); }
 
   /// Whether fixed devices that this one hears have long failed to echo it.

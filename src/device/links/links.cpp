@@ -205,7 +205,8 @@ Beacon Links::compose(const Speech& speech, bool for_all, Counter now) {
   busy_repeats_ = std::max(busy_repeats_, 0);
   if (beacon.timing.in_turn && !is_long(beacon.payload))
     beacon.named = neighbourhood_.name_next(pace_.slow ? kNamedPerBeacon : 1, now);
-  contacts_.choose_echoes(beacon, {speech.audience, for_all, air_.scheduled}, neighbourhood_, now);
+  contacts_.choose_echoes(beacon, {speech.audience, for_all, air_.scheduled, speech.sweep_group},
+                          neighbourhood_, now);
   fill_timestamps(beacon);
   return beacon;
 }
@@ -218,6 +219,7 @@ void Links::utter(const Speech& speech, bool for_all, Counter now, std::vector<M
   if (editor_) editor_(beacon);
   const std::size_t wanted_echoes = beacon.echoes.size();
   Bytes body = writer_.seal(beacon, scheme);
+  contacts_.set_claimed(writer_.claimed());
   if (in_turn)
     catching_up_ = is_long(beacon.payload) && beacon.echoes.size() < wanted_echoes
                        ? kTurnsToCatchUp
@@ -254,9 +256,6 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   const bool in_turn = now >= turn_;
   const auto groups = groups_of(speech.claim);
   const bool regrouped = groups.first != groups_.first;
-  // A frame has room to name one group in full. Those who would need two are served out of turn.
-  if (regrouped && groups.second != GroupId{} && pace_.cramped) contacts_.require(followed_since_);
-  if (regrouped) followed_since_ = neighbourhood_.sent().latest() + 1;
   if (std::exchange(groups_, groups) != groups) regrouped_at_ = now;
   const Counter last_due = turn_;
   // A new slot must be announced when all are listening, unless the device has just changed its group.

@@ -115,7 +115,6 @@ class Links {
   std::pair<std::int64_t, std::uint32_t> told_busy_;
   std::pair<GroupId, GroupId> groups_;  ///< Followed, and former.
   Counter regrouped_at_;
-  std::uint64_t followed_since_ = 1;  ///< The first beacon that named the followed group.
   int busy_repeats_ = 0;
   int catching_up_ = 0;  ///< Turns.
 };

@@ -24,7 +24,19 @@ void append_word(Bytes& bytes, Number number) {
     *place = static_cast<std::uint8_t>(word);
 }
 
+void append_part(Bytes& bytes, const Reference::Part& part) {
+  append_word(bytes, part.subject.name);
+  append_word(bytes, part.subject.rest);
+  for (const std::int64_t middle : part.middles) append_word(bytes, middle);
+}
+
 }  // namespace
+
+std::uint64_t check_of(const Reference::Part& part, const Scheme& scheme) {
+  Bytes bytes;
+  append_part(bytes, part);
+  return low_bits(scheme.mac({}, bytes), kCheckBits);
+}
 
 std::int64_t expected_at(const Reference& earlier, std::uint64_t sequence, const BeaconFormat& format) {
   const auto rounds = static_cast<std::int64_t>(low_bits(sequence - earlier.sequence, kSequenceBits));
@@ -41,9 +53,7 @@ Macs::Macs(ByteView covered, const Reference& rebuilt) {
   append_word(message_, rebuilt.at);
   for (const Reference::Part& part : rebuilt.parts) {
     if (part.subject == kTrueTime) continue;
-    append_word(message_, part.subject.name);
-    append_word(message_, part.subject.rest);
-    for (const std::int64_t middle : part.middles) append_word(message_, middle);
+    append_part(message_, part);
   }
   append_word(message_, rebuilt.parts[kTruthPart].middles[0]);
   append_word(message_, covered.size());

@@ -109,6 +109,10 @@ struct Reference {
   /// The start of the payload, padded with zeros. Most of it seldom changes.
   std::array<std::uint8_t, 16> payload{};
   std::array<Part, 3> parts;  ///< Followed, former and true time.
+  bool whole = true;          ///< Otherwise it claimed on a group that the receiver could not make out.
+
+  /// The former group's, or else the followed.
+  [[nodiscard]] const Part& last_group() const { return parts[parts[1].subject != kTrueTime ? 1 : 0]; }
 };
 
 /// Names a beacon by all of its bytes, which nobody but its sender knew before it was sent.

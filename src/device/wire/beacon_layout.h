@@ -11,8 +11,9 @@ inline constexpr unsigned kEchoedBits = 3;
 inline constexpr unsigned kStateBits =
     3;  ///< 0 for an introduction, or `Holding` and then whether echoes may be short.
 inline constexpr unsigned kTagBits = 8;
-inline constexpr unsigned kCountBits = 6;  ///< Of a count of low bits, less one.
-inline constexpr unsigned kNamingBits = 2;
+inline constexpr unsigned kCountBits = 6;   ///< Of a count of low bits, less one.
+inline constexpr unsigned kNamingBits = 2;  ///< And one more for the last two.
+inline constexpr unsigned kCheckBits = 48;
 inline constexpr unsigned kNamedBits = 2;
 inline constexpr Nanos kTipUnit = 64;
 inline constexpr std::size_t kShortMacBytes = 4;
@@ -47,7 +48,18 @@ enum Order : unsigned {
 };
 
 /// How a datum's group is named.
-enum class Naming : std::uint8_t { absent, as_followed, as_former, in_full };
+enum class Naming : std::uint8_t {
+  absent,
+  as_followed,  ///< In the beacon that the receiver holds,
+  as_last,      ///< or see `Reference::last_group`.
+  /// By `check_of`. A receiver that knows the group and its rulers by other means can rebuild the claim. The
+  /// MACs leave it out, so that any other receiver can still read the rest.
+  by_check,
+  in_full,
+};
+
+/// Of a group's name and the middles of its rulers.
+std::uint64_t check_of(const Reference::Part& part, const Scheme& scheme);
 
 constexpr std::uint64_t state_of(Need need, Holding holding) {
   return need == Need::introduction

@@ -68,20 +68,61 @@ RulerClaims read_rulers(Fields& in, std::size_t rulers, const Reference::Part& g
   return claims;
 }
 
-std::optional<DatumClaim> read_datum(Fields& in, const Reference& held, std::int64_t at,
-                                     Reference::Part& part) {
-  const auto naming = static_cast<Naming>(in.bits(kNamingBits));
+// Absent if no guess passes the check.
+std::optional<DatumClaim> read_checked(Fields& in, std::span<const Reference::Part> guesses, std::int64_t at,
+                                       const Scheme& scheme, Reference::Part& part) {
+  const std::uint64_t check = in.bits(kCheckBits);
+  for (const Reference::Part& guess : guesses) {
+    if (guess.subject == kTrueTime) continue;
+    Fields trial = in;
+    part = {guess.subject};
+    const RulerClaims rulers = read_rulers(trial, kMaxMembers, guess, at, part);
+    if (check_of(part, scheme) != check) continue;
+    in = trial;
+    return DatumClaim{part.subject, rulers};
+  }
+  const bool absurd = in.absurd;
+  read_rulers(in, kMaxMembers, {}, at, part);
+  in.absurd = absurd;
+  part = {};
+  return std::nullopt;
+}
+
+/// What a beacon's content is read with, and into.
+struct Rebuilding {
+  const Knowledge& knowledge;
+  const Scheme& scheme;
+  Reference& reference;
+  std::array<bool, kTruthPart> checked{};
+};
+
+std::optional<DatumClaim> read_datum(Fields& in, const Reference& held, std::int64_t at, std::size_t index,
+                                     Rebuilding& work) {
+  Reference::Part& part = work.reference.parts[index];
+  auto naming = static_cast<Naming>(in.bits(kNamingBits));
   if (naming == Naming::absent) return std::nullopt;
-  const Reference::Part guess = naming == Naming::in_full ? Reference::Part{{in.bits(64), in.bits(64)}}
-                                                          : held.parts[naming == Naming::as_former ? 1 : 0];
+  if (naming == Naming::by_check && in.flag()) naming = Naming::in_full;
+  if (naming == Naming::by_check) {
+    const auto& [told, followed, former] = work.knowledge.guesses;
+    const auto claim = read_checked(in, std::array{held.parts[0], held.parts[1], told, followed, former}, at,
+                                    work.scheme, part);
+    work.checked[index] = true;
+    work.reference.whole = work.reference.whole && claim;
+    return claim;
+  }
+  const Reference::Part guess = naming == Naming::in_full ? Reference::Part{GroupId{in.bits(64), in.bits(64)}}
+                                : naming == Naming::as_last ? held.last_group()
+                                                            : held.parts[0];
   part.subject = guess.subject;
   in.absurd = in.absurd || part.subject == kTrueTime;
   return DatumClaim{part.subject, read_rulers(in, kMaxMembers, guess, at, part)};
 }
 
 // False if it refers to a beacon that the reader does not hold.
-bool read_content(Fields& in, const Outline& outline, const Reference* earlier, const BeaconFormat& format,
-                  Beacon& beacon, Reference& reference) {
+bool read_content(Fields& in, const Outline& outline, const BeaconFormat& format, Beacon& beacon,
+                  Rebuilding& work) {
+  const Reference* earlier = work.knowledge.held;
+  Reference& reference = work.reference;
   static constexpr Reference kNothing;
   const bool in_full = in.flag();
   if (!in_full && earlier == nullptr) return false;
@@ -114,9 +155,9 @@ bool read_content(Fields& in, const Outline& outline, const Reference* earlier, 
   beacon.claim = {.device = outline.device,
                   .boot = reference.boot,
                   .at = at * kTimeUnit,
-                  .followed = read_datum(in, held, at, reference.parts[0])};
+                  .followed = read_datum(in, held, at, 0, work)};
   const unsigned followed_shift = in.shift;
-  beacon.claim.former = read_datum(in, held, at, reference.parts[1]);
+  beacon.claim.former = read_datum(in, held, at, 1, work);
   beacon.claim.truth = read_rulers(in, 1, held.parts[kTruthPart], at, reference.parts[kTruthPart])[0];
   for (const auto& [lean, shift] :
        {std::pair(&beacon.leans.datum, followed_shift), {&beacon.leans.truth, in.shift}})
@@ -173,8 +214,8 @@ Opened open_beacon(ByteView body, const Outline& outline, const Knowledge& knowl
                    const BeaconFormat& format, const Scheme& scheme, Beacon& beacon, Reference& reference) {
   const ByteView covered = body.first(outline.mac_byte);
   Fields in(covered, outline.content_bit, format);
-  if (!outline.entry || !read_content(in, outline, knowledge.held, format, beacon, reference))
-    return Opened::unproven;
+  Rebuilding work{knowledge, scheme, reference};
+  if (!outline.entry || !read_content(in, outline, format, beacon, work)) return Opened::unproven;
 
   const Outline::Entry& entry = *outline.entry;
   const std::int64_t at = beacon.claim.at / kTimeUnit;
@@ -192,7 +233,11 @@ Opened open_beacon(ByteView body, const Outline& outline, const Knowledge& knowl
             .key = knowledge.key};
   const std::uint64_t mac = BitReader(body.subspan(outline.mac_byte + entry.mac_offset))
                                 .bits(static_cast<unsigned>(8 * mac_bytes(entry.is_short)));
-  if (mac != Macs(covered, reference).of(echo, received, scheme)) return Opened::unproven;
+  Reference rebuilt = reference;
+  for (std::size_t part = 0; part < kTruthPart; ++part) {
+    if (work.checked[part]) rebuilt.parts[part] = {};
+  }
+  if (mac != Macs(covered, rebuilt).of(echo, received, scheme)) return Opened::unproven;
   beacon.timing = outline.timing;
   beacon.echoes.assign(1, echo);
   return in.ok() && !in.absurd && (in.position() + 7) / 8 == covered.size() ? Opened::sound : Opened::absurd;

@@ -38,6 +38,8 @@ struct Knowledge {
   std::uint64_t echoed_name = 0;      ///< and its `name_of`.
   Nanos expected_echo = 0;            ///< Roughly the time in a short echo.
   const Reference* held = nullptr;    ///< Of the last beacon opened from this sender.
+  /// Roughly what the sender may claim on a new group: as in its last aside, and as the reader does itself.
+  std::array<Reference::Part, 3> guesses;
 };
 
 enum class Opened : std::uint8_t {

@@ -15,6 +15,7 @@ constexpr std::size_t kFewestEchoes = 3;
 constexpr std::size_t kRoomyFrame = 150;
 constexpr unsigned kExactBits = 15;  // Of a width: half a millisecond.
 constexpr unsigned kFewestBits = 8;
+constexpr Nanos kGuessedWithin = 3 * kMillisecond / 2;
 
 /// A claim in `kTimeUnit`.
 struct Rounded {
@@ -26,6 +27,7 @@ struct Rounded {
   std::array<std::array<std::optional<Ruler>, kMaxMembers>, 3> rulers;
   std::array<unsigned, 3> shifts{};         ///< By which each part's unit is coarser still.
   std::array<std::optional<Tips>, 3> tips;  ///< What holds for every ruler of a part.
+  bool checks = false;                      ///< A new group may be named `by_check`.
 };
 
 Tip in_common(Tip one, Tip other) {
@@ -64,6 +66,7 @@ void round_rulers(const RulerClaims& rulers, Nanos earlier_by, std::size_t part,
 Rounded rounded(const Beacon& beacon, const BeaconFormat& format) {
   const Claim& claim = beacon.claim;
   Rounded out{{claim.boot, beacon.sequence, divide_down(claim.at, kTimeUnit)}};
+  out.checks = beacon.timing.in_turn && format.frame_bytes < kRoomyFrame;
   const Nanos earlier_by = claim.at - out.reference.at * kTimeUnit;
   for (std::size_t part = 0; part < kTruthPart; ++part) {
     const auto& datum = part == 0 ? claim.followed : claim.former;
@@ -93,16 +96,31 @@ void write_at(BitWriter& out, const Reference& own, Held held, const BeaconForma
   out.bits(static_cast<std::uint64_t>(own.at), count);
 }
 
-// `held` gives the guesses, in its part `from`.
-void write_rulers(BitWriter& out, const Rounded& claim, std::size_t part, Held held, std::size_t from) {
+// How many low bits bridge the gap between a ruler's middle and each guess of it. For `by_check`, the
+// receiver guesses from its own bounds, or from an aside.
+unsigned bits_for(const Rounded& claim, std::size_t part, std::size_t ruler, Naming naming, Held held) {
+  const unsigned shift = claim.shifts[part];
+  const std::int64_t middle = claim.reference.parts[part].middles[ruler] >> shift;
+  if (naming == Naming::in_full) return bits_to_bridge(middle);
+  if (naming == Naming::by_check)
+    return bits_to_bridge(claim.rulers[part][ruler].value_or(Rounded::Ruler{}).width +
+                          (kGuessedWithin / kTimeUnit >> shift));
+  unsigned count = 0;
+  for (const Reference& each : held) {
+    const Reference::Part& guess =
+        naming == Naming::as_last ? each.last_group() : each.parts[part == kTruthPart ? part : 0];
+    count = std::max(count, bits_to_bridge(middle - (guess.middles[ruler] >> shift)));
+  }
+  return count;
+}
+
+void write_rulers(BitWriter& out, const Rounded& claim, std::size_t part, Naming naming, Held held) {
   const auto& middles = claim.reference.parts[part].middles;
   const unsigned shift = claim.shifts[part];
   unsigned count = 0;
   for (std::size_t r = 0; r < (part == kTruthPart ? 1 : kMaxMembers); ++r) {
-    if (!out.flag(claim.rulers[part][r].has_value())) continue;
-    count = std::max(count, bits_to_bridge(held.empty() ? middles[r] >> shift : 0));
-    for (const Reference& each : held)
-      count = std::max(count, bits_to_bridge((middles[r] >> shift) - (each.parts[from].middles[r] >> shift)));
+    if (out.flag(claim.rulers[part][r].has_value()))
+      count = std::max(count, bits_for(claim, part, r, naming, held));
   }
   if (count == 0) return;
   out.bits(count - 1, kCountBits);
@@ -129,25 +147,30 @@ void write_rulers(BitWriter& out, const Rounded& claim, std::size_t part, Held h
   }
 }
 
-void write_datum(BitWriter& out, const Rounded& claim, std::size_t part, Held held) {
+// A group in full would take the place of four echoes in a small frame.
+Naming naming_of(const Rounded& claim, std::size_t part, Held held) {
   const Subject group = claim.reference.parts[part].subject;
-  const auto all_have = [&](std::size_t from) {
-    return !held.empty() && std::all_of(held.begin(), held.end(), [&](const Reference& each) {
-      return each.parts[from].subject == group;
-    });
-  };
-  const Naming naming = group == kTrueTime ? Naming::absent
-                        : all_have(0)      ? Naming::as_followed
-                        : all_have(1)      ? Naming::as_former
-                                           : Naming::in_full;
-  out.bits(static_cast<std::uint64_t>(naming), kNamingBits);
+  if (group == kTrueTime) return Naming::absent;
+  if (held.empty()) return Naming::in_full;
+  if (std::ranges::all_of(held, [&](const Reference& each) { return each.parts[0].subject == group; }))
+    return Naming::as_followed;
+  if (std::ranges::all_of(held, [&](const Reference& each) { return each.last_group().subject == group; }))
+    return Naming::as_last;
+  return claim.checks ? Naming::by_check : Naming::in_full;
+}
+
+void write_datum(BitWriter& out, const Rounded& claim, std::size_t part, Held held, const Scheme& scheme) {
+  const Reference::Part& own = claim.reference.parts[part];
+  const Naming naming = naming_of(claim, part, held);
+  out.bits(static_cast<std::uint64_t>(std::min(naming, Naming::by_check)), kNamingBits);
   if (naming == Naming::absent) return;
+  if (naming >= Naming::by_check) out.flag(naming == Naming::in_full);
+  if (naming == Naming::by_check) out.bits(check_of(own, scheme), kCheckBits);
   if (naming == Naming::in_full) {
-    out.bits(group.name, 64);
-    out.bits(group.rest, 64);
+    out.bits(own.subject.name, 64);
+    out.bits(own.subject.rest, 64);
   }
-  write_rulers(out, claim, part, naming == Naming::in_full ? Held{} : held,
-               naming == Naming::as_former ? 1 : 0);
+  write_rulers(out, claim, part, naming, held);
 }
 
 void write_payload(BitWriter& out, ByteView payload, Held held) {
@@ -161,7 +184,8 @@ void write_payload(BitWriter& out, ByteView payload, Held held) {
 }
 
 // All that only the receiver of an echo reads.
-BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, const BeaconFormat& format) {
+BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, const BeaconFormat& format,
+                     const Scheme& scheme) {
   const Reference& own = claim.reference;
   BitWriter out;
   out.reserve(96 + beacon.payload.size());
@@ -182,9 +206,9 @@ BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, cons
   const std::size_t named = std::min(beacon.named.size(), kNamedPerBeacon);
   out.bits(named, kNamedBits);
   for (const DeviceId device : std::span(beacon.named).first(named)) out.natural(device, kDevice);
-  write_datum(out, claim, 0, held);
-  write_datum(out, claim, 1, held);
-  write_rulers(out, claim, kTruthPart, held, kTruthPart);
+  write_datum(out, claim, 0, held, scheme);
+  write_datum(out, claim, 1, held, scheme);
+  write_rulers(out, claim, kTruthPart, held.empty() ? Naming::in_full : Naming::as_followed, held);
   for (const auto& [lean, shift] :
        {std::pair(beacon.leans.datum, claim.shifts[0]), {beacon.leans.truth, claim.shifts[kTruthPart]}}) {
     const std::int64_t units =
@@ -249,7 +273,7 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
   const std::int64_t at = claim.reference.at;
   std::span<const Echo> echoes = beacon.echoes;
   Held held = held_for(echoes);
-  BitWriter content = content_of(beacon, claim, held, format_);
+  BitWriter content = content_of(beacon, claim, held, format_, scheme);
   BitWriter out =
       outline_of(beacon, echoes, echoes.size() < kFewestEchoes && !beacon.timing.aside, at, format_);
   // One in its turn must fit a frame, if it can at all. One out of turn has no slot to keep to.
@@ -258,7 +282,7 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
     const bool hopeless = echoes.size() <= 1;
     echoes = hopeless ? std::span(beacon.echoes) : echoes.first(echoes.size() - 1);
     if (const Held now_held = held_for(echoes); now_held.size() != held.size())
-      content = content_of(beacon, claim, held = now_held, format_);
+      content = content_of(beacon, claim, held = now_held, format_, scheme);
     out = outline_of(beacon, echoes, echoes.size() < kFewestEchoes, at, format_);
     if (hopeless) break;
   }
@@ -268,12 +292,17 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
   if (!echoes.empty()) out.append(content);
 
   Bytes body = out.take();
-  Macs macs(body, claim.reference);
+  Reference covered = claim.reference;
+  for (std::size_t part = 0; part < kTruthPart; ++part) {
+    if (naming_of(claim, part, held) == Naming::by_check) covered.parts[part] = {};
+  }
+  Macs macs(body, covered);
   for (const Echo& echo : beacon.echoes) {
     const std::uint64_t mac = macs.of(echo, divide_up(echo.received, kTimeUnit), scheme);
     for (std::size_t n = mac_bytes(echo.is_short); n-- > 0;)
       body.push_back(static_cast<std::uint8_t>(mac >> (8 * n)));
   }
+  if (claim.tips[0]) claimed_ = claim.reference;
   if (beacon.timing.aside) return body;
   if (written_.size() == kRemembered) written_.erase(written_.begin());
   written_.push_back(claim.reference);

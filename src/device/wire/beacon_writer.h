@@ -20,12 +20,16 @@ class BeaconWriter {
   /// About what the last beacon in its turn took besides its echoes and its payload.
   [[nodiscard]] std::size_t bare_bytes() const { return bare_bytes_; }
 
+  /// What the last beacon with bounds on a group claimed, if only in an aside.
+  [[nodiscard]] const Reference& claimed() const { return claimed_; }
+
  private:
   /// The beacons that the receivers of these echoes may be holding. Empty if one may hold none.
   [[nodiscard]] std::span<const Reference> held_for(std::span<const Echo> echoes) const;
 
   BeaconFormat format_;
   std::size_t bare_bytes_ = 0;
+  Reference claimed_;
   std::vector<Reference> written_;  ///< Oldest first.
 };
 
