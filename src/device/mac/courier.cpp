@@ -1,5 +1,6 @@
 #include "device/mac/courier.h"
 
+#include <cstdio>//DBG
 #include "device/mac/greeting.h"
 
 namespace meshtime {
@@ -17,6 +18,7 @@ constexpr int kFailuresToGiveUp = 24;
 constexpr int kRefusalsToGiveUp = 64;
 constexpr int kCalmPermille = 550;
 
+int P(const char* n, int d) { const char* v = getenv(n); return v ? atoi(v) : d; }//DBG
 bool is_low(Priority priority) { return priority > Priority::stamps; }
 
 }  // namespace
@@ -107,9 +109,9 @@ Courier::Chance Courier::next_chance(const Outbound& message, Uptime now) const 
   const bool in_cells = station != nullptr ? context_.needs_cell(*station) : table_.needs_cells(now);
   const Nanos length = exchange_time(message);
   Uptime from = std::max({now + (in_cells ? pace.notice : 0), message.ready, busy_until_});
-  if (in_cells && continues_burst(message, from) && schedule_.next_free(from, length, true) == from)
+  if (in_cells && continues_burst(message, from) && (burst_.failures == 0 || from >= quiet_until_) && schedule_.next_free(from, length, true) == from)
     return {from, burst_.channel};
-  from = std::max(from, listens_until_);
+  from = std::max({from, listens_until_, quiet_until_});
   if (is_low(message.priority)) from = std::max(from, rests_until_);
   if (is_low(message.priority) && in_cells && is_pressed(now)) from = std::max(from, floor_at(message));
   if (message.priority >= gives_way_to_) from = std::max(from, gives_way_until_);
@@ -160,11 +162,12 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   // In a crowd the receiver is often away, and a long frame would be wasted.
   const bool starts = !continues_burst(message, chance.at);
   message.asks_first = station != nullptr && in_cells && bytes.size() > kWorthAsking &&
-                       (message.asks_first || (starts && crowding_permille_ > kCalmPermille));
+                       (message.asks_first || (starts && crowding_permille_ > P("ASK",550)));
 
   const bool frame_is_last = !message.asks_first && message.next_piece + 1 == pieces(message);
   if (starts) burst_ = {.to = message.to, .channel = chance.channel, .delay = station != nullptr ? guess_delay(*station) : 0};
-  if (message.asks_first) bytes = {};
+  const std::array next_size{size_in_units(bytes.size())};
+  if (message.asks_first) bytes = next_size;
   const std::size_t frame_bytes = piece_header_bytes(context_.device, message.to) + bytes.size();
   burst_.priority = message.priority;
   burst_.arrives = chance.at + context_.ratings.floor(frame_bytes);
@@ -187,11 +190,14 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   if (frame_is_last && station != nullptr && !message.expects_reply)
     station->alert_until = std::min(station->alert_until, chance.at + context_.alert_span());
   if (is_low(message.priority)) {
-    const Nanos rest = (burst_.over - chance.at) * (context_.hopping.shared() ? 2 : 1);
+    const Nanos rest = (burst_.over - chance.at) * (context_.hopping.shared() ? P("LOW",2) : 1);
     rests_until_ = std::max(rests_until_, chance.at) + (burst_.over - chance.at) + rest;
   }
-  if (!in_cells && station != nullptr)
-    message.ready = burst_.over + kQueuedWait + station->patience;  // Unless it is answered before.
+  if (!in_cells && station != nullptr) {
+    message.ready = burst_.over + P("QW",2000)*1000 + patience_;  // Unless it is answered before.
+    // On a radio, a further frame would only queue behind it.
+    if (context_.ratings.bit_rate != 0 && P("ONE",1)) burst_.over = message.ready;
+  }
   const PieceFrame frame{.from = context_.device,
                          .to = message.to,
                          .priority = message.priority,
@@ -201,6 +207,7 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
                          .last = frame_is_last,
                          .more = more,
                          .bytes = bytes};
+  if (getenv("DBG")) fprintf(stderr, "S %.4f %u to %d kind %d ch %d idx %zu bytes %zu more %d starts %d fails %d crowd %d q %zu p %d\n", double(chance.at.ns)/1e9, context_.device, message.to ? int(*message.to) : -1, int(message.kind), chance.channel, frame.index, bytes.size(), more, starts, station ? station->failures : 0, crowding_permille_, outbox_.all().size(), int(message.priority));//DBG
   return {encode(frame), message.kind, chance.at, chance.channel, timed};
 }
 
@@ -247,22 +254,22 @@ std::optional<Dispatch> Courier::poll(Uptime now) {
 
 void Courier::note_outcome(Station& station, bool answered) {
   station.success_permille += ((answered ? 1000 : 0) - station.success_permille) / 16;
-  if (burst_.frames == 1) crowding_permille_ += ((answered ? 0 : 1000) - crowding_permille_) / 8;
+  if (burst_.frames == 1 || context_.hopping.shared()) crowding_permille_ += ((answered ? 0 : 1000) - crowding_permille_) / 8;
 }
 
 void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
   Station* station = table_.find(answer.from);
   if (station == nullptr) return;
+  if (getenv("DBG")) fprintf(stderr, "A %.4f %u from %u held %zu refused %d\n", double(now.ns)/1e9, context_.device, answer.from, answer.held, answer.refused);//DBG
   Outbound* message = outbox_.head(answer.from, answer.priority);
   const bool current = message != nullptr && message->serial == answer.serial;
   if (!current || (answer.held == message->next_piece && !message->asks_first && !answer.refused)) {
     // It has answered one piece twice, so that was sent again too soon.
-    if (!context_.needs_cell(*station)) station->patience = std::min(2 * station->patience + kMillisecond, kMostPatience);
+    if (!context_.needs_cell(*station)) patience_ = std::min(2 * patience_ + kMillisecond, kMostPatience);
     return;
   }
   station->sleeps = answer.sleeps;
   if (is_low(answer.priority)) low_burst_at_ = now;
-  if (station->failures == 0) station->patience -= station->patience / 32;
   station->failures = station->drops = 0;
   note_outcome(*station, true);
   if (burst_.to == answer.from && burst_.priority == answer.priority) {
@@ -270,12 +277,16 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
       station->delay = burst_.delay;
       const Nanos late = arrived - burst_.arrives - context_.pace.answer_time - kUsualDelay;
       station->patience = std::clamp<Nanos>(late + late / 4, 0, context_.pace.lateness);
+    } else {
+      const Nanos late = now - burst_.arrives - context_.pace.answer_time;
+      patience_ += (std::clamp<Nanos>(P("PAT",2) * late, 0, kMostPatience) - patience_) / (P("PAT",2) * late > patience_ ? P("UP",4) : 8);
     }
     burst_.in_flight = false;
     burst_.failures = 0;
     if (answer.refused || !burst_.more) burst_.open_until = {};
   }
   message->ready = now;
+  if (context_.hopping.shared() && P("SUCC",0) && answer.held >= pieces(*message)) make_way(exchange_time(*message), now);
   if (!answer.refused && answer.held < pieces(*message))
     station->alert_until = std::max(station->alert_until, now + context_.alert_span());
   message->asks_first = answer.refused;
@@ -317,12 +328,16 @@ void Courier::on_silence(Uptime now) {
     return;
   }
   if (!context_.needs_cell(*station)) {
-    const int doublings = std::clamp(station->failures - 3, 0, 8);
+    note_outcome(*station, false);
+    const int doublings = std::clamp(station->failures - P("DBL",3), 0, 6);
     message->ready = message->ready + random_.below(kQueuedWait << doublings) - kQueuedWait / 2;
+    burst_.open_until = {};
+    make_way(exchange_time(*message), now);
     return;
   }
   if (burst_.dropped) {
     --burst_.frames;
+    if (P("DROPS",0) && context_.hopping.shared()) note_outcome(*station, false);
     return;
   }
   note_outcome(*station, false);
@@ -343,10 +358,17 @@ void Courier::back_off(Station& station, Uptime now) {
   const Nanos skipped = random_.below(cells) * gap;
   // It cannot be reached while it sends, so in a crowd it spends longer listening.
   listens_until_ = now + random_.below(2 * crowd + 1) * context_.hopping.cell_gap(true);
+  if (context_.hopping.shared()) make_way(context_.longest_exchange(), now);
   for (Outbound& each : outbox_.all()) {
     const std::int64_t more = is_low(each.priority) ? random_.below(std::min(1 << std::min(station.failures, 4), 16) + crowd) : 0;
     if (each.to == station.device) each.ready = std::max(each.ready, now + skipped + more * context_.pace.cell_gap);
   }
+}
+
+// On a shared channel, the more frames fail, the longer the whole device keeps quiet.
+void Courier::make_way(Nanos exchange, Uptime now) {
+  const std::int64_t crowd = std::max(crowding_permille_ - P("CALM",300), 0);
+  listens_until_ = now + random_.below(1 + exchange * crowd * P("K",20) / 1000);
 }
 
 bool Courier::turn_round(const Station& station, std::uint8_t channel, Uptime answered) {
@@ -363,6 +385,11 @@ bool Courier::turn_round(const Station& station, std::uint8_t channel, Uptime an
   }
   if (any) burst_ = {.to = station.device, .channel = channel, .delay = station.delay.value_or(0), .open_until = answered + context_.linger(), .frames = 1};
   return any;
+}
+
+// Those that wait for the same exchange must not all start as it ends.
+void Courier::keep_quiet(Uptime until) {
+  if (until > quiet_until_) quiet_until_ = until + random_.below(1 + context_.pace.answer_time * P("JIT",4));
 }
 
 void Courier::give_way(Uptime busy_until, Uptime until, Priority priority) {

@@ -33,6 +33,8 @@ class Courier {
   void give_way(Uptime busy_until, Uptime until, Priority priority);
   /// A neighbour has ended its burst, and can be asked to stay on. True if a message will then go back at once.
   bool turn_round(const Station& station, std::uint8_t channel, Uptime answered);
+  /// An exchange between others has the channel until then.
+  void keep_quiet(Uptime until);
   /// Whether the last turn has announced a message for all.
   void set_announced(bool announced) { announced_ = announced; }
 
@@ -81,6 +83,7 @@ class Courier {
   Dispatch dispatch(Outbound& message, const Chance& chance, Uptime now);
   void on_silence(Uptime now);
   void back_off(Station& station, Uptime now);
+  void make_way(Nanos exchange, Uptime now);
   void note_outcome(Station& station, bool answered);
 
   const MacContext& context_;
@@ -92,6 +95,8 @@ class Courier {
 
   Burst burst_;
   Uptime busy_until_;
+  Nanos patience_ = 0;  ///< What queues and networks have lately added to an exchange, twice over.
+  Uptime quiet_until_;
   Uptime listens_until_;
   Uptime gives_way_until_;
   Priority gives_way_to_ = Priority::bulk;

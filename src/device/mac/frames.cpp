@@ -52,6 +52,7 @@ AnswerFrame read_answer(unsigned head, Reader& in) {
   const std::size_t state = in.varint(kMaxMessageBytes);
   frame.held = state / 2;
   frame.refused = state % 2 != 0;
+  if (!in.rest().empty()) frame.awaits = in.byte();
   return frame;
 }
 
@@ -104,6 +105,7 @@ Bytes encode(const AnswerFrame& frame) {
   out.varint(frame.to);
   put(out, frame.serial | bit(frame.sleeps, kSerials) | bit(frame.more, 2U * kSerials));
   out.varint(2 * frame.held + bit(frame.refused, 1));
+  if (frame.awaits != 0) out.byte(frame.awaits);
   return out.take();
 }
 

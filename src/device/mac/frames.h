@@ -10,6 +10,7 @@ namespace meshtime {
 inline constexpr std::size_t kMinFrameBytes = 80;
 inline constexpr std::size_t kTurnHeaderBytes = 3;
 inline constexpr std::size_t kAnswerBytes = 8;  ///< As a rule. It is 7 among the first 16,000 devices.
+inline constexpr std::size_t kSizeUnit = 8;
 inline constexpr std::uint8_t kSerials = 32;
 /// In place of an attempt, for a beacon that was queued and may have waited.
 inline constexpr std::uint8_t kQueuedAttempt = 3;
@@ -23,7 +24,7 @@ struct TurnFrame {
   ByteView beacon;
 };
 
-/// Part of a message. One with no bytes that is not the last only asks for an answer.
+/// Part of a message.
 struct PieceFrame {
   DeviceId from = 0;
   std::optional<DeviceId> to;
@@ -34,6 +35,9 @@ struct PieceFrame {
   bool last = false;
   bool more = false;  ///< Another frame follows at once, for which the receiver should stay on.
   ByteView bytes;
+
+  /// Such a frame only asks for an answer. Its one byte is the size of the next, in `kSizeUnit`.
+  [[nodiscard]] bool only_asks() const { return !last && bytes.size() <= 1; }
 };
 
 struct AnswerFrame {
@@ -45,6 +49,7 @@ struct AnswerFrame {
   bool refused = false;
   bool sleeps = false;
   bool more = false;  ///< A piece of its own follows at once, for which the asker should stay on.
+  std::uint8_t awaits = 0;  ///< The size of the frame that comes next, in `kSizeUnit`, so that others keep quiet.
 };
 
 /// Views point into the frame. It is empty for what is malformed, or of a version or kind that is unknown.
@@ -55,6 +60,9 @@ Bytes encode(const TurnFrame& frame);
 Bytes encode(const PieceFrame& frame);
 Bytes encode(const AnswerFrame& frame);
 
+constexpr std::uint8_t size_in_units(std::size_t bytes) {
+  return static_cast<std::uint8_t>(std::min<std::size_t>((bytes + kSizeUnit - 1) / kSizeUnit, 255));
+}
 /// The most that a frame adds to a piece of a message of this size.
 std::size_t piece_header_bytes(DeviceId from, std::optional<DeviceId> to, std::size_t message_bytes = 0);
 /// True if it starts with the number of another version of the radio protocol.

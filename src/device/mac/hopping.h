@@ -25,9 +25,9 @@ class Hopping {
   [[nodiscard]] std::uint8_t nth_beacon_channel(std::int64_t n) const;
   /// A device's cells are this far past each multiple of `Pace::cell_gap`, as all may have started at once.
   [[nodiscard]] Nanos cell_phase(DeviceId device) const;
-  /// One that is alert, and has channels to spare, has cells between those too.
+  /// One that is alert has cells between those too.
   [[nodiscard]] Nanos cell_gap(bool alert) const {
-    return alert && !shared() ? cell_gap_ / Pace::kAlertCells : cell_gap_;
+    return alert ? cell_gap_ / Pace::kAlertCells : cell_gap_;
   }
   /// For the cell nearest to `time`.
   [[nodiscard]] std::uint8_t cell_channel(DeviceId device, Nanos time) const;

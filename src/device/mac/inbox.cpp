@@ -52,7 +52,7 @@ Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTabl
                                              held > (kPriorities + 1 - rank) * kBytesForEachClass));
 
   Taken taken{.stays_on = piece.more && !refused};
-  if (!refused && !inbound.whole && piece.index == inbound.held && (piece.last || !piece.bytes.empty())) {
+  if (!refused && !inbound.whole && piece.index == inbound.held && !piece.only_asks()) {
     inbound.bytes.insert(inbound.bytes.end(), piece.bytes.begin(), piece.bytes.end());
     ++inbound.held;
     inbound.whole = piece.last;

@@ -84,9 +84,27 @@ std::optional<Incoming> Mac::on_frame(ByteView frame, Counter arrived, std::uint
     if (answer->more) linger(clock_.uptime_at(arrived), 0, context_.linger(), channel, Priority::groups);
     replan_ = true;
   }
+  if (context_.hopping.shared() && context_.ratings.bit_rate != 0) overhear(decoded, clock_.uptime_at(arrived));
   const auto* piece = std::get_if<PieceFrame>(&decoded);
   if (piece == nullptr || piece->to.value_or(context_.device) != context_.device) return std::nullopt;
   return on_piece(*piece, arrived, frame.size(), channel);
+}
+
+// The size of the frame that follows this one at once, in `kSizeUnit`.
+std::uint8_t Mac::follows(const PieceFrame& piece) const {
+  if (piece.only_asks() && !piece.bytes.empty()) return piece.bytes[0];
+  return piece.more ? size_in_units(piece.bytes.size()) : 0;
+}
+
+// On a shared channel, a sender that the receiver hears and the first sender does not would spoil its frames.
+void Mac::overhear(const Frame& frame, Uptime came) {
+  const auto time_for = [&](std::uint8_t size) {
+    return size == 0 ? 0 : context_.pace.notice + context_.exchange_time(size * kSizeUnit + kAnswerBytes);
+  };
+  if (const auto* piece = std::get_if<PieceFrame>(&frame); piece != nullptr && piece->to && piece->to != context_.device)
+    courier_.keep_quiet(came + context_.pace.answer_time + (piece->only_asks() ? context_.pace.notice : 0));
+  if (const auto* answer = std::get_if<AnswerFrame>(&frame); answer != nullptr && answer->to != context_.device && answer->awaits != 0)
+    courier_.keep_quiet(came + time_for(answer->awaits));
 }
 
 std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
@@ -100,11 +118,12 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
   if (taken.message && sleep_.stir(now)) redraw_ = true;
   if (taken.answer) {
     taken.answer->sleeps = sleep_.sleeps(now);
+    if (taken.stays_on && context_.hopping.shared()) taken.answer->awaits = follows(piece);
     taken.answer->more = !taken.stays_on && courier_.turn_round(*station, channel, answered);
     frames_.push_back({.bytes = encode(*taken.answer),
                        .kind = piece.kind,
                        .channel = channel,
-                       .departure = Departure::answer});
+                       .departure = getenv("QA") && !context_.needs_cell(*station) ? Departure::queued : Departure::answer});
   }
   linger(came, answered - came, taken.stays_on ? context_.linger() : 0, channel, piece.priority);
   if (taken.answer && !taken.answer->refused && (piece.priority <= Priority::stamps || !taken.message))
@@ -159,6 +178,12 @@ std::vector<Listening> Mac::plan() const {
   }
   Uptime alert_until = alert_until_;
   for (const Station& station : table_.all()) alert_until = std::max(alert_until, station.reply_due);
+  // There it also overhears those that it must give way to.
+  if (context_.hopping.shared() && courier_.is_pressed(now)) alert_until = std::max(alert_until, now + context_.alert_span());
+  if (context_.hopping.shared() && alert_until > from) {
+    add({{from, alert_until}, 0});
+    from = alert_until;
+  }
   const Nanos gap = context_.hopping.cell_gap(true);
   const Nanos retuning = context_.pace.retuning;
   Uptime extra = from + remainder_of(context_.hopping.cell_phase(context_.device) - from.ns, gap);

@@ -78,6 +78,8 @@ class Mac final : public Air {
   void attempt_turn();
   std::optional<Incoming> on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
                                    std::uint8_t channel);
+  [[nodiscard]] std::uint8_t follows(const PieceFrame& piece) const;
+  void overhear(const Frame& frame, Uptime came);
   void linger(Uptime came, Nanos answering, Nanos burst, std::uint8_t channel, Priority priority);
   void greet(std::optional<DeviceId> to);
   /// When the work asked so far is done.
