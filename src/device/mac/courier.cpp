@@ -170,6 +170,8 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   burst_.arrives = chance.at + context_.ratings.floor(frame_bytes);
   burst_.over = burst_.arrives + (message.to ? context_.pace.answer_time : 0);
   if (in_cells && !timed) burst_.over = burst_.over + kQueuedWait + 2 * context_.pace.retuning;
+  // A sleeper hears the answer of a neighbour on mains only while it waits for it.
+  if (!in_cells && station != nullptr && sleep_.sleeps(now)) burst_.over = burst_.over + kQueuedWait + kUsualDelay;
   if (in_cells && station != nullptr) {
     const bool in_doubt = station->failures > kFailuresToDoubt && station->failures % 4 == 1;
     burst_.over = burst_.over + kUsualDelay + (in_doubt ? context_.pace.lateness : station->patience);
