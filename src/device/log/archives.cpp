@@ -30,10 +30,10 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
   job.patience = std::max((kLeastPatience + 6 * calm) << (std::min(failures_ / 2, 2) + (context_.on_battery() ? 1 : 0)), 3 * round_trip_);
   const bool asks = job.request.everywhere;
   const LogId log = job.log;
-  replicator_.start(std::move(job), [this, log, gateway, asks, attempt = attempt_, answers = answers_,
+  replicator_.start(std::move(job), [this, log, gateway, calm, asks, attempt = attempt_, answers = answers_,
                                      done = std::move(done)](const Replicator::Outcome& outcome) {
     // Answers can overtake each other, and an old one must not pass for a loss.
-    Result result{.sent = outcome.sent, .round_trip = outcome.round_trip, .crowded = outcome.crowded, .fresh = note(log, outcome, asks || answers == answers_)};
+    Result result{.sent = outcome.sent, .round_trip = outcome.round_trip, .crowded = outcome.crowded || outcome.round_trip > kLeastPatience / 2 + 3 * calm, .fresh = note(log, outcome, asks || answers == answers_)};
     const auto own = std::ranges::find(result.fresh, gateway, &Copy::device);
     result.answered = own != result.fresh.end() && (outcome.sent - own->held).empty();
     if (result.answered) {

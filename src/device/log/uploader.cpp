@@ -165,6 +165,7 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   look_at_ = context_.now;
   if (!result.answered) {
     window_ = 1;
+    if (result.crowded) slowed_at_ = context_.now;
     return rest(context_.random.below(kSecond << std::min(archives_.failures() + 1, 6)));
   }
   if (result.sent.empty()) return;
@@ -196,11 +197,11 @@ Deadline Uploader::next_timer() const {
   return due ? std::max({*due, rest_until_, context_.strained_until}) : Deadline();
 }
 
-bool Uploader::is_crowded() const { return slowed_at_ > Uptime{} && context_.now - slowed_at_ < kNoHurry / 5; }
+bool Uploader::is_crowded() const { return slowed_at_ > Uptime{} && context_.now - slowed_at_ < kNoHurry / 3; }
 
 std::optional<int> Uploader::flowing() const {
   const std::vector<const net::Route*> routes = archives_.usable();
-  if (routes.empty() || archives_.failures() > 0 || outlet_ != Outlet::nearest) return std::nullopt;
+  if (routes.empty() || archives_.failures() > (is_crowded() ? 3 : 0) || outlet_ != Outlet::nearest) return std::nullopt;
   return routes[0]->advert.hops;
 }
 

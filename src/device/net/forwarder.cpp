@@ -8,6 +8,8 @@ namespace {
 using Rule = Heading::Rule;
 using Topic = Packet::Topic;
 
+/// How long an answer waits for a neighbour that the radio does not know.
+constexpr Nanos kNeighbourWait = 2 * kSecond;
 /// In usual messages.
 constexpr std::size_t kQueueBeforeMarking = 3;
 constexpr std::size_t kQueueBeforeRefusing = 8;
@@ -62,7 +64,8 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
   if (!heading.ahead.empty()) {
     // An answer that is lost costs its whole journey.
     const std::size_t tries = packet.topic == Topic::answer && packet.priority != Priority::stamps ? 2 : 1;
-    const bool open = waiting.tried.size() < tries && context_.peer(heading.ahead.front()) != nullptr;
+    // One that has just asked may not have been heard here yet.
+    const bool open = waiting.tried.size() < tries && (packet.topic != Topic::request || context_.peer(heading.ahead.front()) != nullptr);
     return open ? std::optional(Step{heading.ahead.front()}) : std::nullopt;
   }
   if (waiting.tried.size() >= kMaxTries || packet.behind.size() + 1 >= kMaxPath) return std::nullopt;
@@ -93,7 +96,7 @@ void Forwarder::route(Waiting waiting) {
   waiting.tried.push_back(step->to);
   waiting.token = 0;
   queue_.push_back(std::move(waiting));
-  stirred_ = true;
+  retry_at_ = context_.now;
 }
 
 void Forwarder::fail(const Packet& packet) {
@@ -158,8 +161,8 @@ void Forwarder::hand_over(Queue::iterator first) {
   if (!context_.air.send({MessageKind::record, priority, to, out.take(), last_token_ + 1, alone && asks, alone && !asks})) {
     lacks_room_ = true;
     if (context_.peer(to) != nullptr) return;
-    // It has gone out of reach.
-    for (Waiting* one : going) one->until = context_.now;
+    retry_at_.no_later_than(context_.now + kNeighbourWait / 16);
+    for (Waiting* one : going) one->until = std::min(one->until, context_.now + (asks ? 0 : kNeighbourWait));
     return;
   }
   ++last_token_;
@@ -168,7 +171,8 @@ void Forwarder::hand_over(Queue::iterator first) {
 
 void Forwarder::run() {
   for (; !arrived_.empty(); arrived_.pop_front()) deliver_(std::move(arrived_.front()));
-  stirred_ = lacks_room_ = false;
+  retry_at_.clear();
+  lacks_room_ = false;
   for (auto one = queue_.begin(); one != queue_.end(); ++one) {
     if (one->token == 0 && context_.now < one->until) hand_over(one);
   }
@@ -182,7 +186,7 @@ void Forwarder::run() {
     const Packet packet = std::move(one->packet);
     queue_.erase(one);
     fail(packet);
-    stirred_ = true;
+    retry_at_ = context_.now;
   }
   // Only packets that go inward push back, as those that go opposite ways would wait for each other.
   const bool room = queued(Priority::bulk, true) < kQueueBeforeRefusing * context_.usual_bytes();
@@ -190,7 +194,7 @@ void Forwarder::run() {
 }
 
 Deadline Forwarder::next_timer() const {
-  Deadline next = arrived_.empty() && !stirred_ ? Deadline() : context_.now;
+  Deadline next = arrived_.empty() ? retry_at_ : context_.now;
   for (const Waiting& one : queue_) next.no_later_than(one.until);
   return next;
 }

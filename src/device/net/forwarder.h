@@ -63,7 +63,7 @@ class Forwarder {
   std::uint64_t last_token_ = 0;
   bool accepting_ = true;
   bool lacks_room_ = false;
-  bool stirred_ = false;  ///< A packet has been queued since the radio was last offered them.
+  Deadline retry_at_;  ///< When to offer the radio what waits.
 };
 
 }  // namespace meshtime::net

@@ -48,7 +48,7 @@ class Room {
     devices.at(device)->stamp({.digest = sha256(bytes_of(std::to_string(now_))), .at = now(device) - ago},
                               now(device));
     // Just after a start, it has yet to meet the neighbours that hold its copies.
-    run((now(device).ns < kSecond ? 400 : 200) * kMillisecond);
+    run((now(device).ns < kSecond ? 1200 : 200) * kMillisecond);
     return last_;
   }
 
