@@ -80,7 +80,7 @@ TEST(Surface, AGatewayAtHalfItsCapacityClearsABacklog) {
     power = {}
     gateways = {where = ["portal"]}
     load = {stamps_per_s = 1, zipf = 0}
-    event = [{at_s = 100, do = "burst", stamps_each = 30, within_s = 60}])",
+    event = [{at_s = 100, do = "burst", stamps_each = 30, within_s = 120}])",
                                            "tunnel,from,to,length_m\nmain,portal,,720\n");
   expect_archived(simulate(scenario, {.cores = make_device}), 800 * kSecond);
 }

@@ -68,6 +68,7 @@ void FarCopies::run() {
     if (log == current) places = places & RangeSet(0, ripe_);
     // A second journey through the same tunnels would only slow the first.
     if (hops.value_or(net::kMaxHops) <= kNoFurtherHops && (uploader_.is_crowded() || !(places - state.archived()).empty())) continue;
+    if (context_.now < archived_at_) places = places - state.archived();
     if (!places.empty() && (!next || log == current)) next = {log, std::move(places)};
   }
   if (!next) return;
@@ -77,6 +78,8 @@ void FarCopies::run() {
     return;
   }
   send(next->first, next->second, *first_hop);
+  // What one archive has already is in no hurry.
+  archived_at_ = (next->second - store_.state(next->first).archived()).empty() ? context_.now + 3 * kGatewaysChance : Uptime{};
   due_ = context_.now + 50 * kMillisecond;
 }
 

@@ -43,6 +43,7 @@ class FarCopies {
   std::function<Checkpoint()> sign_checkpoint_;
   Deadline due_;
   Uptime rest_until_;
+  Uptime archived_at_;  ///< When the next batch of archived entries may go.
   Seq ripe_ = 0;      ///< Of this start's log: entries before this go now,
   Seq ripening_ = 0;  ///< and those before this once a gateway has had its chance.
   std::optional<DeviceId> avoided_;  ///< The first hop of a way that led nowhere.

@@ -127,6 +127,8 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
     return contains(not_to, each.device) || context_.peer(each.device) == nullptr || (lane.sideways && each.hops == route->advert.hops);
   });
   if (able.empty()) return std::nullopt;
+  for (Route::Neighbour& each : able)
+    each.failed = each.failed || context_.now - context_.peer(each.device)->heard > 4 * context_.air.beacon_period();
   const auto avoided = [&](const Route::Neighbour& each) {
     return each.device != gateway && lane.avoids(each.device);
   };
