@@ -16,9 +16,9 @@ constexpr int kLongestLowBurst = 8;       // and for health and bulk.
 constexpr int kFailuresToDoubt = 6;
 constexpr int kFailuresToGiveUp = 24;
 constexpr int kRefusalsToGiveUp = 64;
+constexpr Nanos kLowRestOnOneChannel = 8;  // Times its own air. Each frame there holds up a dozen devices.
 constexpr int kCalmPermille = 550;
 
-int P(const char* n, int d) { const char* v = getenv(n); return v ? atoi(v) : d; }//DBG
 bool is_low(Priority priority) { return priority > Priority::stamps; }
 
 }  // namespace
@@ -162,7 +162,7 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   // In a crowd the receiver is often away, and a long frame would be wasted.
   const bool starts = !continues_burst(message, chance.at);
   message.asks_first = station != nullptr && in_cells && bytes.size() > kWorthAsking &&
-                       (message.asks_first || (starts && crowding_permille_ > P("ASK",550)));
+                       (message.asks_first || (starts && !context_.hopping.shared() && crowding_permille_ > kCalmPermille));
 
   const bool frame_is_last = !message.asks_first && message.next_piece + 1 == pieces(message);
   if (starts) burst_ = {.to = message.to, .channel = chance.channel, .delay = station != nullptr ? guess_delay(*station) : 0};
@@ -192,13 +192,13 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   if (frame_is_last && station != nullptr && !message.expects_reply)
     station->alert_until = std::min(station->alert_until, chance.at + context_.alert_span());
   if (is_low(message.priority)) {
-    const Nanos rest = (burst_.over - chance.at) * (context_.hopping.shared() ? P("LOW",2) : 1);
+    const Nanos rest = (burst_.over - chance.at) * (context_.hopping.shared() ? kLowRestOnOneChannel : 1);
     rests_until_ = std::max(rests_until_, chance.at) + (burst_.over - chance.at) + rest;
   }
   if (!in_cells && station != nullptr) {
-    message.ready = burst_.over + P("QW",2000)*1000 + patience_;  // Unless it is answered before.
+    message.ready = burst_.over + kQueuedWait / 2 + patience_;  // Unless it is answered before.
     // On a radio, a further frame would only queue behind it.
-    if (context_.ratings.bit_rate != 0 && P("ONE",1)) burst_.over = message.ready;
+    if (context_.ratings.bit_rate != 0) burst_.over = message.ready;
   }
   const PieceFrame frame{.from = context_.device,
                          .to = message.to,
@@ -281,14 +281,13 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
       station->patience = std::clamp<Nanos>(late + late / 4, 0, context_.pace.lateness);
     } else {
       const Nanos late = now - burst_.arrives - context_.pace.answer_time;
-      patience_ += (std::clamp<Nanos>(P("PAT",2) * late, 0, kMostPatience) - patience_) / (P("PAT",2) * late > patience_ ? P("UP",4) : 8);
+      patience_ += (std::clamp<Nanos>(2 * late, 0, kMostPatience) - patience_) / (2 * late > patience_ ? 4 : 8);
     }
     burst_.in_flight = false;
     burst_.failures = 0;
     if (answer.refused || !burst_.more) burst_.open_until = {};
   }
   message->ready = now;
-  if (context_.hopping.shared() && P("SUCC",0) && answer.held >= pieces(*message)) make_way(exchange_time(*message), now);
   if (!answer.refused && answer.held < pieces(*message))
     station->alert_until = std::max(station->alert_until, now + context_.alert_span());
   message->asks_first = answer.refused;
@@ -331,15 +330,14 @@ void Courier::on_silence(Uptime now) {
   }
   if (!context_.needs_cell(*station)) {
     note_outcome(*station, false);
-    const int doublings = std::clamp(station->failures - P("DBL",3), 0, 6);
+    const int doublings = std::clamp(station->failures - 3, 0, 6);
     message->ready = message->ready + random_.below(kQueuedWait << doublings) - kQueuedWait / 2;
     burst_.open_until = {};
-    make_way(exchange_time(*message), now);
+    make_way(*station, exchange_time(*message), now);
     return;
   }
   if (burst_.dropped) {
     --burst_.frames;
-    if (P("DROPS",0) && context_.hopping.shared()) note_outcome(*station, false);
     return;
   }
   note_outcome(*station, false);
@@ -360,7 +358,7 @@ void Courier::back_off(Station& station, Uptime now) {
   const Nanos skipped = random_.below(cells) * gap;
   // It cannot be reached while it sends, so in a crowd it spends longer listening.
   listens_until_ = now + random_.below(2 * crowd + 1) * context_.hopping.cell_gap(true);
-  if (context_.hopping.shared()) make_way(context_.longest_exchange(), now);
+  if (context_.hopping.shared()) make_way(station, context_.longest_exchange(), now);
   for (Outbound& each : outbox_.all()) {
     const std::int64_t more = is_low(each.priority) ? random_.below(std::min(1 << std::min(station.failures, 4), 16) + crowd) : 0;
     if (each.to == station.device) each.ready = std::max(each.ready, now + skipped + more * context_.pace.cell_gap);
@@ -368,9 +366,9 @@ void Courier::back_off(Station& station, Uptime now) {
 }
 
 // On a shared channel, the more frames fail, the longer the whole device keeps quiet.
-void Courier::make_way(Nanos exchange, Uptime now) {
-  const std::int64_t crowd = std::max(crowding_permille_ - P("CALM",300), 0);
-  listens_until_ = now + random_.below(1 + exchange * crowd * P("K",20) / 1000);
+void Courier::make_way(const Station& station, Nanos exchange, Uptime now) {
+  const std::int64_t crowd = std::max(crowding_permille_ - (context_.needs_cell(station) ? kCalmPermille - 150 : kCalmPermille / 2), 0);
+  listens_until_ = now + random_.below(1 + exchange * crowd * 40 / 1000);
 }
 
 bool Courier::turn_round(const Station& station, std::uint8_t channel, Uptime answered) {
@@ -391,7 +389,7 @@ bool Courier::turn_round(const Station& station, std::uint8_t channel, Uptime an
 
 // Those that wait for the same exchange must not all start as it ends.
 void Courier::keep_quiet(Uptime until) {
-  if (until > quiet_until_) quiet_until_ = until + random_.below(1 + context_.pace.answer_time * P("JIT",4));
+  if (until > quiet_until_) quiet_until_ = until + random_.below(1 + context_.pace.answer_time * 4);
 }
 
 void Courier::give_way(Uptime busy_until, Uptime until, Priority priority) {

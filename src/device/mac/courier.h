@@ -83,7 +83,7 @@ class Courier {
   Dispatch dispatch(Outbound& message, const Chance& chance, Uptime now);
   void on_silence(Uptime now);
   void back_off(Station& station, Uptime now);
-  void make_way(Nanos exchange, Uptime now);
+  void make_way(const Station& station, Nanos exchange, Uptime now);
   void note_outcome(Station& station, bool answered);
 
   const MacContext& context_;

@@ -65,8 +65,10 @@ std::size_t Mac::frame_payload() const {
 
 Nanos Mac::hop_time(std::size_t bytes) const {
   const auto frames = static_cast<std::int64_t>(bytes / frame_payload() + 1);
-  return (table_.needs_cells(clock_.now()) ? context_.pace.cell_gap : 2 * kMillisecond) +
+  const Nanos calm = (table_.needs_cells(clock_.now()) ? context_.pace.cell_gap : 2 * kMillisecond) +
          context_.ratings.air_time(bytes) + frames * (context_.exchange_time(0) + context_.pace.notice);
+  const Nanos busy = std::max<Nanos>(overheard_until_ - clock_.now(), 0);
+  return calm + calm * busy / (atoi(getenv("DIV")) * kMillisecond);
 }
 
 std::optional<Incoming> Mac::on_frame(ByteView frame, Counter arrived, std::uint8_t channel) {
@@ -103,6 +105,8 @@ void Mac::overhear(const Frame& frame, Uptime came) {
   };
   if (const auto* piece = std::get_if<PieceFrame>(&frame); piece != nullptr && piece->to && piece->to != context_.device)
     courier_.keep_quiet(came + context_.pace.answer_time + (piece->only_asks() ? context_.pace.notice : 0));
+  if (const auto* piece = std::get_if<PieceFrame>(&frame); piece != nullptr && piece->priority == Priority::stamps)
+    overheard_until_ = std::min(std::max(overheard_until_, came) + atoi(getenv("MUL")) * context_.exchange_time(piece->bytes.size()), came + context_.pace.period / 2);
   if (const auto* answer = std::get_if<AnswerFrame>(&frame); answer != nullptr && answer->to != context_.device && answer->awaits != 0)
     courier_.keep_quiet(came + time_for(answer->awaits));
 }
@@ -123,7 +127,7 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
     frames_.push_back({.bytes = encode(*taken.answer),
                        .kind = piece.kind,
                        .channel = channel,
-                       .departure = getenv("QA") && !context_.needs_cell(*station) ? Departure::queued : Departure::answer});
+                       .departure = sleep_.sleeps(now) || context_.needs_cell(*station) ? Departure::answer : Departure::queued});
   }
   linger(came, answered - came, taken.stays_on ? context_.linger() : 0, channel, piece.priority);
   if (taken.answer && !taken.answer->refused && (piece.priority <= Priority::stamps || !taken.message))

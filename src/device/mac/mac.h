@@ -105,6 +105,7 @@ class Mac final : public Air {
   Bytes message_;
   std::optional<Appointment> lingering_;
   Uptime alert_until_;
+  Uptime overheard_until_;
   std::vector<OutgoingFrame> frames_;
   mutable std::vector<RadioPeer> peers_;
   int rounds_since_move_ = 0;
