@@ -39,10 +39,13 @@ Nanos vote_gap(const MineRules& rules) {
          std::max<std::int64_t>(1, (kUsualFramesPerKs + rules.frames_per_ks / 2) / rules.frames_per_ks);
 }
 
+Bearing as_of(const Bearing& bearing, Counter now) {
+  const Surveyed usable = bearing.aged(now);
+  return {bearing.rules, bearing.freedom, bearing.own, bearing.at, usable.bounds, usable.baselines};
+}
+
 std::optional<Band> course_until(const Footing& group, Counter now, Counter ends) {
-  const Bearing& held = *group.bearing;
-  const Surveyed usable = held.aged(now);
-  const Bearing fixed{held.rules, held.freedom, held.own, held.at, usable.bounds, usable.baselines};
+  const Bearing fixed = as_of(*group.bearing, now);
   return Footing{group.datum, {group.bearing, &fixed}}.band({now, ends});
 }
 
@@ -64,7 +67,7 @@ std::optional<Grant> terms_after(const Pledge& earlier, const Footing& group, Co
     return grant;
   }
   // The further ahead the group's time is bounded, the more loosely, so the shortest wait is tried first.
-  for (const Nanos span : {kSecond, kSegment / 4, kSegment}) {
+  for (const Nanos span : {kSecond, kSegment / 4, kSegment, 2 * kSegment}) {
     if (grant.exact_from == MeshTime::never())
       grant.exact_from = within_reach_from(earlier.course, group, {now, ends}, span);
   }

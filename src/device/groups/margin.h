@@ -13,9 +13,10 @@ struct Pledge {
   bool unanchored = false;  ///< No anchor is admitted under it.
 };
 
-/// The group's time from now until `ends`, for a vote or a line. Unlike an answer, that is settled now, by a
-/// device that counts as faulty if its counter has lately been. So the bearing is as old as it is now, and
-/// ages no further.
+/// A vote or a line is settled now, by a device that counts as faulty if its counter has lately been. So
+/// unlike an answer, it may take a bearing as old as it is now, however far it looks ahead.
+Bearing as_of(const Bearing& bearing, Counter now);
+/// The group's time from now until `ends`, by such a bearing.
 std::optional<Band> course_until(const Footing& group, Counter now, Counter ends);
 /// The terms on which `group` may have a lease from `now` on. Absent if its time is not bounded. `until` is
 /// left for the caller.

@@ -49,7 +49,8 @@ std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_
   Vote vote{.seating = roster.seating(), .seat = seat, .round = vote_round(*view, roster.rules())};
   if (group_ == view->datum().group && vote.round <= round_) return std::nullopt;
 
-  const Grounds& grounds = *situation.grounds;
+  Grounds grounds = *situation.grounds;
+  if (grounds.truth) grounds.truth = std::make_shared<const Bearing>(as_of(*grounds.truth, situation.now));
   if (view->summary.asks) {
     const Nanos gap = vote_gap(roster.rules());
     const MeshTime began{view->time().ns / gap * gap};
