@@ -35,6 +35,7 @@ class Founding : public testing::Test, protected TestScene {
                           .course = situation.origin->course,
                           .live = true};
     situation.followed_for = 100 * kSecond;
+    situation.distance = kDistancePerHop;
     situation.orphan_for.reset();
     situation.origin->surveyed = situation.origin->inherited = true;
     offer.parent = parent.group;
@@ -159,6 +160,18 @@ TEST_F(Founding, AMemberReplacesAnAilingOneWithAnHeirThatLeavesItOut) {
   EXPECT_EQ(declined(heir), std::nullopt) << "those invited need less cause than the founder";
   situation.shunned = {7};
   EXPECT_EQ(declined(heir), Declined::no_cause);
+}
+
+TEST_F(Founding, ThoseBesideTheDatumHaveTheFirstChanceToReplaceAMember) {
+  join_parent();
+  situation.ailing_for = 20 * kSecond;
+  place(30, 1);
+  EXPECT_FALSE(drafted(3'600 * kSecond));
+  EXPECT_EQ(declined(offer), Declined::no_cause);
+  situation.ailing_for = 30 * kSecond;
+  EXPECT_EQ(declined(offer), std::nullopt);
+  EXPECT_FALSE(drafted(30 * kSecond)) << "even if it seems nearer than all its neighbours";
+  EXPECT_TRUE(drafted(60 * kSecond));
 }
 
 TEST_F(Founding, AnHeirCannotChooseItsParentRankOrMap) {

@@ -59,6 +59,19 @@ TEST_F(Surveying, AnHeirsSurveyKnowsRatesAtOnceFromItsParents) {
     EXPECT_EQ(watch->bearing->baselines[ruler].has_value(), ruler < 2) << ruler;
 }
 
+TEST_F(Surveying, ClaimsOnAnHeirKeepTheRulersThatItSharesWithItsParentFresh) {
+  try_out(datum);
+  Charter charter = group(21).charter;
+  charter.parent = datum.group;
+  const Datum heir = group(charter);
+  follow({1, 2}, heir);
+  try_out(heir);
+  for (int second = 0; second < 40; ++second) feeds({}, {});
+  const Watch& parent = *surveyor.find(datum.group);
+  EXPECT_LT(parent.survey.silence(now), kSecond);
+  EXPECT_GT(parent.survey.silence(0, now), 10 * kSecond) << "the member that was left out";
+}
+
 TEST_F(Surveying, TrueTimeTakesTwoFeedsInAMineWithAnchorsAndLapsesWithThem) {
   feeds(0, {});
   EXPECT_FALSE(surveyor.live_truth(now));
