@@ -7,6 +7,20 @@
 
 namespace meshtime {
 
+namespace {
+
+// With a member missing, lines bound the group's time only while they are fresh. A longer pledge would end in
+// the cone of holdover, which the next group would have as its margin. Small frames need the time for a
+// hand-over.
+Nanos lease_length(const GroupView& view, const Situation& situation) {
+  const MineRules& rules = situation.rules();
+  const bool missing = situation.ailing_for > 0 && view.datum().size() == kMaxMembers;
+  return missing && can_move_tight(rules) && !Pace(rules).cramped ? kFreshFor - kSecond
+                                                                  : 3 * vote_gap(rules) + kLeaseOverhang;
+}
+
+}  // namespace
+
 // A pledge is as wide as the group interval, and every later group would have that as its margin. So the
 // lines must agree, and it must be no wider than holdover from the last pledge would be.
 bool VoteDuty::is_narrow_enough(const GroupView& view, const Situation& situation) const {
@@ -24,10 +38,10 @@ std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_
   const auto voters = roster.voters();
   const auto seat = static_cast<std::size_t>(std::find(voters.begin(), voters.end(), situation.self.device) -
                                              voters.begin());
-  // Rival groups sort themselves out within a round or two.
+  // Rival groups sort themselves out within a few rounds.
   const auto& view = situation.followed;
   if (seat == voters.size() || !view || situation.orphan_for ||
-      in_group_for < 2 * Pace(roster.rules()).period)
+      in_group_for < 4 * Pace(roster.rules()).period)
     return std::nullopt;
   // The first rate is taken from the first group's polls, so they wait until the survey knows it.
   const bool first = view->summary.guessed() && view->datum().charter.generation == 0;
@@ -35,14 +49,15 @@ std::optional<Vote> VoteDuty::review(const Situation& situation, Nanos in_group_
   Vote vote{.seating = roster.seating(), .seat = seat, .round = vote_round(*view, roster.rules())};
   if (group_ == view->datum().group && vote.round <= round_) return std::nullopt;
 
-  const Grounds& grounds = *situation.grounds;
+  Grounds grounds = *situation.grounds;
+  if (grounds.truth) grounds.truth = std::make_shared<const Bearing>(as_of(*grounds.truth, situation.now));
   if (view->summary.asks) {
     const Nanos gap = vote_gap(roster.rules());
     const MeshTime began{view->time().ns / gap * gap};
     // The newest lines give notice of all of the lease, so they are worth a short wait.
     if (view->summary.knee < began && view->time() - began < gap / 4) return std::nullopt;
     if (!is_narrow_enough(*view, situation)) return std::nullopt;
-    const Offer offer = voter_.consider(view->footing, began + 3 * gap + kLeaseOverhang, grounds,
+    const Offer offer = voter_.consider(view->footing, began + lease_length(*view, situation), grounds,
                                         situation.era_has_time, situation.now);
     // Lines that cannot yet bound a whole lease soon will.
     if (offer.obstacle == Obstacle::other_time && !voter_.rules_out(view->footing, grounds, situation.now))
