@@ -40,8 +40,10 @@ class Context : public net::Context {
   bool head_confirmed = false;
   /// Every neighbour has had its chance to say which of the device's logs it holds.
   bool neighbours_asked = false;
-  /// Receipts have lately been slow. Until then stamps share entries for longer, and all else waits.
+  /// Receipts have lately been slow. Until then stamps share entries for longer, and go one at a time.
   Uptime strained_until;
+  /// Copies that no client waits for are held back for longer, as neighbours that do not stamp cannot tell.
+  Uptime background_at;
   DiskQueue disk;
   std::vector<StampResult> results;
 

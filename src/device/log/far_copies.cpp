@@ -94,7 +94,7 @@ void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_ho
                       .receipts_from = kStampsWorthReceipts,
                       .last_with_receipts = !context_.on_battery(),
                       // A batch that is only slow must not be sent again: that would slow the rest.
-                      .patience = std::max(15 * kSecond + 6 * calm, 4 * round_trip_)};
+                      .patience = std::max((15 * kSecond + 6 * calm) * (context_.on_battery() ? 3 : 1), 4 * round_trip_)};
   // If the entries behind these are buried, a checkpoint shows that they existed.
   if (places.count() > 1 && log == LogId{context_.self(), context_.boot()}) {
     if (!checkpoint_ || checkpoint_->size < state.end) checkpoint_ = sign_checkpoint_();
@@ -106,23 +106,25 @@ void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_ho
 
 void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicator::Outcome& outcome) {
   --out_;
-  due_ = context_.now;
   const Statement said = outcome.statements.empty() ? Statement{} : outcome.statements[0];
   const bool kept = !said.way.empty() && said.way.front() == first_hop && said.way.back() == said.signer &&
                     4 * said.way.size() + said.short_by >= kDistance && said.logs.size() == 1 &&
                     (outcome.sent - said.logs[0].held).empty();
   round_trip_ = std::min(outcome.round_trip, kLongestRest / 4) / (kept ? 1 : 3);
+  const bool quick = !outcome.crowded && outcome.round_trip < 2 * kSecond + 10 * context_.air.hop_time(context_.usual_bytes());
+  // Slow air is shared with others who are sending theirs.
+  const Nanos rest = quick || !context_.on_battery() ? 0 : std::min(3 * outcome.round_trip, kLongestRest);
+  due_ = context_.now + rest;
   if (!kept) {
     avoided_ = first_hop;
     window_ = 1;
     if (++failures_ > 1) detour_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
-    due_ = context_.now + std::min(kLongestRest, kSecond << std::min(failures_, 10));
+    due_ = context_.now + std::clamp(kSecond << std::min(failures_, 10), rest, kLongestRest);
     return;
   }
   failures_ = 0;
   // The best way may have mended.
   if (context_.random.below(4) == 0) detour_ = 0;
-  const bool quick = round_trip_ < 2 * kSecond + 10 * context_.air.hop_time(context_.usual_bytes());
   window_ = quick ? std::min(window_ + 1, kWidestWindow) : 1;
   // Of a way that ends short, the second try is as far as the mine allows.
   const RangeSet again = held_once(store_.state(log).copies, Copy::Kind::far);

@@ -25,7 +25,7 @@ class FarCopies {
   /// There may be new entries to send.
   void wake();
   void run();
-  [[nodiscard]] Deadline next_timer() const { return out_ < window_ ? std::max<Deadline>(due_, context_.strained_until) : Deadline(); }
+  [[nodiscard]] Deadline next_timer() const { return out_ < window_ ? std::max<Deadline>(due_, context_.background_at) : Deadline(); }
   /// How many entries are owed a far copy; none where every device in reach hears the same ones.
   [[nodiscard]] std::uint64_t backlog() const;
 

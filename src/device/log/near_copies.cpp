@@ -144,7 +144,10 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
   if (outcome.receipt || (others_failed && outcome.end != Replicator::Outcome::End::answered)) {
     round_trip_ += (waited - round_trip_) / 4;
     const Nanos slow = std::max(kSecond / 2, kHopsOfStrain * context_.air.hop_time(flight.open.parcel.packed.bytes->size()));
-    if (round_trip_ > slow) context_.strained_until = context_.now + 4 * round_trip_ + context_.random.below(4 * round_trip_);
+    if (round_trip_ > slow) {
+      context_.strained_until = context_.now + 4 * round_trip_;
+      context_.background_at = context_.now + 10 * round_trip_ + context_.random.below(10 * round_trip_);
+    }
   }
   if (outcome.receipt) {
     flight.receipts.push_back(*outcome.receipt);

@@ -208,7 +208,7 @@ Deadline StampIssuer::seal_at() const {
   if (unsealed_.empty() || !store_.loaded() || unsynced_ >= kMostUnsynced) return {};
   if (unsealed_.size() >= kMaxStamps) return Uptime{};
   const Uptime first = unsealed_.front().came;
-  if (first < context_.strained_until)
+  if (first < context_.strained_until && (!uncopied_.empty() || holder_.rivals() >= 2))
     return std::min(context_.strained_until, first + (uncopied_.empty() ? kLongestStrainedGather / 2 : kLongestStrainedGather));
   const Nanos hop = context_.air.hop_time(kUsualEntryBytes);
   // An entry would only queue behind those that are still out, or collide with the neighbours'.

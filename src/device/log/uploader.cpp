@@ -12,7 +12,7 @@ constexpr Nanos kGatherOnMains = 3 * kSecond;
 constexpr Nanos kGatherOnBattery = 8 * kSecond;
 /// Behind this many entries, new ones and checkpoints go ahead.
 constexpr Seq kLongBacklog = 64;
-constexpr Nanos kLongestRest = 40 * kSecond;
+constexpr Nanos kLongestRest = 120 * kSecond;
 constexpr std::size_t kMaxEditions = 16;
 
 enum Urgency : std::uint8_t { kNone, kReview, kSecondArchive, kJournal, kAdopted, kEarlier, kSurvey, kCurrent, kLive };
@@ -166,6 +166,7 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   if (!result.answered) {
     window_ = 1;
     if (result.crowded) slowed_at_ = context_.now;
+    if (result.crowded) rest(std::min(result.round_trip, kLongestRest));
     return rest(context_.random.below(kSecond << std::min(archives_.failures() + 1, 6)));
   }
   if (result.sent.empty()) return;
@@ -175,7 +176,7 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   } else if (context_.now - result.round_trip >= slowed_at_) {
     // Those that left before it last slowed down say nothing new.
     slowed_at_ = context_.now;
-    if (window_ == 1) rest(std::min(result.round_trip, kLongestRest));
+    if (window_ == 1) rest(std::min(result.round_trip * (result.round_trip > Archives::kLeastPatience ? 2 : 1), kLongestRest));
     window_ = std::max<std::size_t>(1, window_ * 2 / 3);
   }
 }
@@ -194,7 +195,7 @@ void Uploader::run() {
 
 Deadline Uploader::next_timer() const {
   const std::optional<Uptime> due = std::min(look_at_, ripen_at_).when();
-  return due ? std::max({*due, rest_until_, context_.strained_until}) : Deadline();
+  return due ? std::max({*due, rest_until_, context_.background_at}) : Deadline();
 }
 
 bool Uploader::is_crowded() const { return slowed_at_ > Uptime{} && context_.now - slowed_at_ < kNoHurry / 3; }
