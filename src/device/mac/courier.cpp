@@ -1,6 +1,5 @@
 #include "device/mac/courier.h"
 
-#include <cstdio>//DBG
 #include "device/mac/greeting.h"
 
 namespace meshtime {
@@ -209,7 +208,6 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
                          .last = frame_is_last,
                          .more = more,
                          .bytes = bytes};
-  if (getenv("DBG")) fprintf(stderr, "S %.4f %u to %d kind %d ch %d idx %zu bytes %zu more %d starts %d fails %d crowd %d q %zu p %d\n", double(chance.at.ns)/1e9, context_.device, message.to ? int(*message.to) : -1, int(message.kind), chance.channel, frame.index, bytes.size(), more, starts, station ? station->failures : 0, crowding_permille_, outbox_.all().size(), int(message.priority));//DBG
   return {encode(frame), message.kind, chance.at, chance.channel, timed};
 }
 
@@ -262,7 +260,6 @@ void Courier::note_outcome(Station& station, bool answered) {
 void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
   Station* station = table_.find(answer.from);
   if (station == nullptr) return;
-  if (getenv("DBG")) fprintf(stderr, "A %.4f %u from %u held %zu refused %d\n", double(now.ns)/1e9, context_.device, answer.from, answer.held, answer.refused);//DBG
   Outbound* message = outbox_.head(answer.from, answer.priority);
   const bool current = message != nullptr && message->serial == answer.serial;
   if (!current || (answer.held == message->next_piece && !message->asks_first && !answer.refused)) {

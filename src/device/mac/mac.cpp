@@ -5,6 +5,7 @@
 namespace meshtime {
 namespace {
 
+constexpr Nanos kCrowdedShare = 5;  // A shared channel is crowded once stamps take a fifth of it.
 constexpr std::uint32_t kPieceToken = 1U << 31U;  // Beacons have those below.
 
 }  // namespace
@@ -67,8 +68,9 @@ Nanos Mac::hop_time(std::size_t bytes) const {
   const auto frames = static_cast<std::int64_t>(bytes / frame_payload() + 1);
   const Nanos calm = (table_.needs_cells(clock_.now()) ? context_.pace.cell_gap : 2 * kMillisecond) +
          context_.ratings.air_time(bytes) + frames * (context_.exchange_time(0) + context_.pace.notice);
+  // Up to four times that, so that stamps share entries.
   const Nanos busy = std::max<Nanos>(overheard_until_ - clock_.now(), 0);
-  return calm + calm * busy / (atoi(getenv("DIV")) * kMillisecond);
+  return calm + calm * busy / (context_.pace.period / 6);
 }
 
 std::optional<Incoming> Mac::on_frame(ByteView frame, Counter arrived, std::uint8_t channel) {
@@ -106,7 +108,7 @@ void Mac::overhear(const Frame& frame, Uptime came) {
   if (const auto* piece = std::get_if<PieceFrame>(&frame); piece != nullptr && piece->to && piece->to != context_.device)
     courier_.keep_quiet(came + context_.pace.answer_time + (piece->only_asks() ? context_.pace.notice : 0));
   if (const auto* piece = std::get_if<PieceFrame>(&frame); piece != nullptr && piece->priority == Priority::stamps)
-    overheard_until_ = std::min(std::max(overheard_until_, came) + atoi(getenv("MUL")) * context_.exchange_time(piece->bytes.size()), came + context_.pace.period / 2);
+    overheard_until_ = std::min(std::max(overheard_until_, came) + kCrowdedShare * context_.exchange_time(piece->bytes.size()), came + context_.pace.period / 2);
   if (const auto* answer = std::get_if<AnswerFrame>(&frame); answer != nullptr && answer->to != context_.device && answer->awaits != 0)
     courier_.keep_quiet(came + time_for(answer->awaits));
 }
