@@ -15,6 +15,7 @@ constexpr int kLongestLowBurst = 8;       // and for health and bulk.
 constexpr int kFailuresToDoubt = 6;
 constexpr int kFailuresToGiveUp = 24;
 constexpr int kRefusalsToGiveUp = 64;
+constexpr Nanos kLowRestOnOneChannel = 8;  // Times its own air. Each frame there holds up a dozen devices.
 constexpr int kCalmPermille = 550;
 
 bool is_low(Priority priority) { return priority > Priority::stamps; }
@@ -107,9 +108,9 @@ Courier::Chance Courier::next_chance(const Outbound& message, Uptime now) const 
   const bool in_cells = station != nullptr ? context_.needs_cell(*station) : table_.needs_cells(now);
   const Nanos length = exchange_time(message);
   Uptime from = std::max({now + (in_cells ? pace.notice : 0), message.ready, busy_until_});
-  if (in_cells && continues_burst(message, from) && schedule_.next_free(from, length, true) == from)
+  if (in_cells && continues_burst(message, from) && (burst_.failures == 0 || from >= quiet_until_) && schedule_.next_free(from, length, true) == from)
     return {from, burst_.channel};
-  from = std::max(from, listens_until_);
+  from = std::max({from, listens_until_, quiet_until_});
   if (is_low(message.priority)) from = std::max(from, rests_until_);
   if (is_low(message.priority) && in_cells && is_pressed(now)) from = std::max(from, floor_at(message));
   if (message.priority >= gives_way_to_) from = std::max(from, gives_way_until_);
@@ -160,16 +161,19 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   // In a crowd the receiver is often away, and a long frame would be wasted.
   const bool starts = !continues_burst(message, chance.at);
   message.asks_first = station != nullptr && in_cells && bytes.size() > kWorthAsking &&
-                       (message.asks_first || (starts && crowding_permille_ > kCalmPermille));
+                       (message.asks_first || (starts && !context_.hopping.shared() && crowding_permille_ > kCalmPermille));
 
   const bool frame_is_last = !message.asks_first && message.next_piece + 1 == pieces(message);
   if (starts) burst_ = {.to = message.to, .channel = chance.channel, .delay = station != nullptr ? guess_delay(*station) : 0};
-  if (message.asks_first) bytes = {};
+  const std::array next_size{size_in_units(bytes.size())};
+  if (message.asks_first) bytes = next_size;
   const std::size_t frame_bytes = piece_header_bytes(context_.device, message.to) + bytes.size();
   burst_.priority = message.priority;
   burst_.arrives = chance.at + context_.ratings.floor(frame_bytes);
   burst_.over = burst_.arrives + (message.to ? context_.pace.answer_time : 0);
   if (in_cells && !timed) burst_.over = burst_.over + kQueuedWait + 2 * context_.pace.retuning;
+  // A sleeper hears the answer of a neighbour on mains only while it waits for it.
+  if (!in_cells && station != nullptr && sleep_.sleeps(now)) burst_.over = burst_.over + kQueuedWait + kUsualDelay;
   if (in_cells && station != nullptr) {
     const bool in_doubt = station->failures > kFailuresToDoubt && station->failures % 4 == 1;
     burst_.over = burst_.over + kUsualDelay + (in_doubt ? context_.pace.lateness : station->patience);
@@ -187,11 +191,14 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   if (frame_is_last && station != nullptr && !message.expects_reply)
     station->alert_until = std::min(station->alert_until, chance.at + context_.alert_span());
   if (is_low(message.priority)) {
-    const Nanos rest = (burst_.over - chance.at) * (context_.hopping.shared() ? 2 : 1);
+    const Nanos rest = (burst_.over - chance.at) * (context_.hopping.shared() ? kLowRestOnOneChannel : 1);
     rests_until_ = std::max(rests_until_, chance.at) + (burst_.over - chance.at) + rest;
   }
-  if (!in_cells && station != nullptr)
-    message.ready = burst_.over + kQueuedWait + station->patience;  // Unless it is answered before.
+  if (!in_cells && station != nullptr) {
+    message.ready = burst_.over + kQueuedWait / 2 + patience_;  // Unless it is answered before.
+    // On a radio, a further frame would only queue behind it.
+    if (context_.ratings.bit_rate != 0) burst_.over = message.ready;
+  }
   const PieceFrame frame{.from = context_.device,
                          .to = message.to,
                          .priority = message.priority,
@@ -247,7 +254,7 @@ std::optional<Dispatch> Courier::poll(Uptime now) {
 
 void Courier::note_outcome(Station& station, bool answered) {
   station.success_permille += ((answered ? 1000 : 0) - station.success_permille) / 16;
-  if (burst_.frames == 1) crowding_permille_ += ((answered ? 0 : 1000) - crowding_permille_) / 8;
+  if (burst_.frames == 1 || context_.hopping.shared()) crowding_permille_ += ((answered ? 0 : 1000) - crowding_permille_) / 8;
 }
 
 void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
@@ -257,12 +264,11 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
   const bool current = message != nullptr && message->serial == answer.serial;
   if (!current || (answer.held == message->next_piece && !message->asks_first && !answer.refused)) {
     // It has answered one piece twice, so that was sent again too soon.
-    if (!context_.needs_cell(*station)) station->patience = std::min(2 * station->patience + kMillisecond, kMostPatience);
+    if (!context_.needs_cell(*station)) patience_ = std::min(2 * patience_ + kMillisecond, kMostPatience);
     return;
   }
   station->sleeps = answer.sleeps;
   if (is_low(answer.priority)) low_burst_at_ = now;
-  if (station->failures == 0) station->patience -= station->patience / 32;
   station->failures = station->drops = 0;
   note_outcome(*station, true);
   if (burst_.to == answer.from && burst_.priority == answer.priority) {
@@ -270,6 +276,9 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
       station->delay = burst_.delay;
       const Nanos late = arrived - burst_.arrives - context_.pace.answer_time - kUsualDelay;
       station->patience = std::clamp<Nanos>(late + late / 4, 0, context_.pace.lateness);
+    } else {
+      const Nanos late = now - burst_.arrives - context_.pace.answer_time;
+      patience_ += (std::clamp<Nanos>(2 * late, 0, kMostPatience) - patience_) / (2 * late > patience_ ? 4 : 8);
     }
     burst_.in_flight = false;
     burst_.failures = 0;
@@ -317,8 +326,11 @@ void Courier::on_silence(Uptime now) {
     return;
   }
   if (!context_.needs_cell(*station)) {
-    const int doublings = std::clamp(station->failures - 3, 0, 8);
+    note_outcome(*station, false);
+    const int doublings = std::clamp(station->failures - 3, 0, 6);
     message->ready = message->ready + random_.below(kQueuedWait << doublings) - kQueuedWait / 2;
+    burst_.open_until = {};
+    make_way(*station, exchange_time(*message), now);
     return;
   }
   if (burst_.dropped) {
@@ -343,10 +355,17 @@ void Courier::back_off(Station& station, Uptime now) {
   const Nanos skipped = random_.below(cells) * gap;
   // It cannot be reached while it sends, so in a crowd it spends longer listening.
   listens_until_ = now + random_.below(2 * crowd + 1) * context_.hopping.cell_gap(true);
+  if (context_.hopping.shared()) make_way(station, context_.longest_exchange(), now);
   for (Outbound& each : outbox_.all()) {
     const std::int64_t more = is_low(each.priority) ? random_.below(std::min(1 << std::min(station.failures, 4), 16) + crowd) : 0;
     if (each.to == station.device) each.ready = std::max(each.ready, now + skipped + more * context_.pace.cell_gap);
   }
+}
+
+// On a shared channel, the more frames fail, the longer the whole device keeps quiet.
+void Courier::make_way(const Station& station, Nanos exchange, Uptime now) {
+  const std::int64_t crowd = std::max(crowding_permille_ - (context_.needs_cell(station) ? kCalmPermille - 150 : kCalmPermille / 2), 0);
+  listens_until_ = now + random_.below(1 + exchange * crowd * 40 / 1000);
 }
 
 bool Courier::turn_round(const Station& station, std::uint8_t channel, Uptime answered) {
@@ -363,6 +382,11 @@ bool Courier::turn_round(const Station& station, std::uint8_t channel, Uptime an
   }
   if (any) burst_ = {.to = station.device, .channel = channel, .delay = station.delay.value_or(0), .open_until = answered + context_.linger(), .frames = 1};
   return any;
+}
+
+// Those that wait for the same exchange must not all start as it ends.
+void Courier::keep_quiet(Uptime until) {
+  if (until > quiet_until_) quiet_until_ = until + random_.below(1 + context_.pace.answer_time * 4);
 }
 
 void Courier::give_way(Uptime busy_until, Uptime until, Priority priority) {
