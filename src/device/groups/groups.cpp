@@ -103,7 +103,8 @@ void Groups::describe(Situation& situation, const Surveyor& surveyor) const {
 }
 
 Bytes Groups::payload(Position position, const Situation& situation, Room room) {
-  Holdings holdings{.invitation = allegiance_.invitation(), .urgent = forming_};
+  Holdings holdings{
+      .invitation = allegiance_.invitation(), .urgent = forming_, .neighbourhood = situation.neighbourhood};
   position.orphan = situation.adrift();
   position.reach = situation.own_reach();
   if (!vehicle_) position.opinion = situation.opinion;

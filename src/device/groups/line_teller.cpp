@@ -11,6 +11,7 @@ constexpr int kEagerTries = 6;
 // learn so costs more than repeating it.
 int prompt_tries(Room room) { return room.acknowledged ? 1 : 3; }
 constexpr int kTriesInTurn = 2;
+constexpr int kTellers = 2;
 constexpr int kRoundsToShow =
     4;  // For a neighbour that has acknowledged news to hear it from a second, and say so.
 constexpr Nanos kLongestWait = 8 * kSecond;  // Two neighbours' tellings must fall within one window.
@@ -29,6 +30,18 @@ bool lacks(const Peer& peer, const Datum& datum, std::size_t member) {
 bool fixed_peer_lacks(const Peers& peers, const Datum& datum, std::size_t member) {
   return std::any_of(peers.all().begin(), peers.all().end(),
                      [&](const Peer& peer) { return !peer.vehicle && lacks(peer, datum, member); });
+}
+
+// A device needs news from two, and each copy that is acknowledged takes the air from one that is needed. The
+// first two to have it around a device know of no others, so they tell it.
+template <class Holds>
+bool others_tell(const Peer& reader, Holds holds, const Peers& peers, const Holdings& holdings) {
+  const Neighbour* heard = holdings.neighbourhood->find(reader.member.device);
+  return heard != nullptr && !reader.vehicle &&
+         std::ranges::count_if(peers.all(), [&](const Peer& peer) {
+           const Neighbour* teller = holdings.neighbourhood->find(peer.member.device);
+           return teller != nullptr && !peer.vehicle && !peer.flagged && holds(peer) && teller->hears(*heard);
+         }) >= kTellers;
 }
 
 // Members' lines are much alike, so each is told as a change from the one before it.
@@ -123,8 +136,10 @@ std::vector<LineTeller::Wanted> LineTeller::wanted_lines(const Datums& datums, c
   return wanted;
 }
 
-bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peers& peers, Room room,
+bool LineTeller::should_invite(const Holdings& holdings, std::uint8_t rank, const Peers& peers, Room room,
                                Counter now) {
+  const Datum& datum = *holdings.followed;
+  const auto follows = [&](const Peer& peer) { return peer.followed == datum.group; };
   std::erase_if(outsiders_, [&](const auto& each) { return now - each.second.last > kForgiveAfter; });
   const auto outside = [&](const Peer& peer) {
     return peer.followed != datum.group && (peer.position.orphan || peer.position.rank <= rank) &&
@@ -139,6 +154,10 @@ bool LineTeller::should_invite(const Datum& datum, std::uint8_t rank, const Peer
     if (found == outsiders_.end()) found = outsiders_.insert(found, {peer.member.device, {}});
     const bool due =
         is_due(found->second, room.more_to_spare && !peer.vehicle ? prompt_tries(room) : 1, peer.heard, now);
+    if (room.acknowledged && found->second.tries == 0 && others_tell(peer, follows, peers, holdings)) {
+      found->second = {.tries = 1, .last = now, .acknowledged = true};
+      continue;
+    }
     if (due) audience_.push_back(peer.member.device);
     if (due || !room.acknowledged) waiting.push_back(static_cast<std::size_t>(found - outsiders_.begin()));
   }
@@ -162,7 +181,7 @@ bool LineTeller::add_invitations(News& news, const Holdings& holdings, const Pee
     }
   }
   const bool invites = holdings.followed != nullptr && !news.position.orphan &&
-                       should_invite(*holdings.followed, news.position.rank, peers, room, now);
+                       should_invite(holdings, news.position.rank, peers, room, now);
   if (invites) news.tellings.push_back(whole(*holdings.followed));
   if (!news.tellings.empty() && encode(news).size() > room.bytes) {
     news.tellings.clear();
@@ -209,11 +228,12 @@ void LineTeller::fill(News& news, const Holdings& holdings, const Peers& peers, 
     tellings[d].lines[m] = std::move(line);
     used[d] = true;
     for (const Peer& peer : peers.all()) {
-      // Those nearer the datum have probably had it since they last spoke.
-      const bool spared = lines.effort.acknowledged && tries == 0 &&
-                          news.position.distance != kUnknownDistance &&
-                          peer.position.distance < news.position.distance;
-      if (lacks(peer, *datums[d], m) && !spared) audience_.push_back(peer.member.device);
+      const auto holds = [&, d = d, m = m](const Peer& other) {
+        return other.serials(datums[d]->group) != nullptr && !lacks(other, *datums[d], m);
+      };
+      if (lacks(peer, *datums[d], m) &&
+          !(lines.effort.acknowledged && tries == 0 && others_tell(peer, holds, peers, holdings)))
+        audience_.push_back(peer.member.device);
     }
   }
   for (std::size_t d = 0; d < tellings.size(); ++d) {

@@ -11,9 +11,10 @@ namespace meshtime {
 /// What a device has to tell of.
 struct Holdings {
   const Datum* followed = nullptr;
-  const Datum* former = nullptr;      ///< Only while it is live.
-  const Datum* invitation = nullptr;  ///< A group that it has just drawn a first line for.
-  bool urgent = false;                ///< Everything at once, even if that takes more frames.
+  const Datum* former = nullptr;                 ///< Only while it is live.
+  const Datum* invitation = nullptr;             ///< A group that it has just drawn a first line for.
+  bool urgent = false;                           ///< Everything at once, even if that takes more frames.
+  const Neighbourhood* neighbourhood = nullptr;  ///< Needed where news is acknowledged.
 };
 
 class LineTeller {
@@ -67,7 +68,7 @@ class LineTeller {
   [[nodiscard]] bool is_due(const Effort& effort, int at_once, Counter heard, Counter now) const;
   [[nodiscard]] std::vector<Wanted> wanted_lines(const Datums& datums, const Peers& peers, Room room,
                                                  bool eager, Counter now) const;
-  [[nodiscard]] bool should_invite(const Datum& datum, std::uint8_t rank, const Peers& peers, Room room,
+  [[nodiscard]] bool should_invite(const Holdings& holdings, std::uint8_t rank, const Peers& peers, Room room,
                                    Counter now);
   /// True if the lines of the group followed are among what it added.
   bool add_invitations(News& news, const Holdings& holdings, const Peers& peers, Room room, Counter now);

@@ -10,6 +10,7 @@ constexpr std::size_t kMostCarriers = 5;
 constexpr std::size_t kMessagesAtOnce = 8;
 constexpr std::size_t kLongestBatch = 1'000;
 constexpr std::size_t kFrameHeaderBytes = 7;
+constexpr std::int64_t kSpreadShare = 5;
 constexpr std::int64_t kRoundsToAnswer = 4;
 constexpr std::int64_t kVoteRoundsInTrouble = 30;
 
@@ -58,7 +59,7 @@ void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, cons
     rounds_in_trouble_ = std::max<std::int64_t>(rounds_in_trouble_ - 1, 0);
   distance_ = group == 0 ? kUnknownDistance : member ? 0 : find_distance(peers, now);
   std::erase_if(kept_, [&](const Kept& kept) { return kept.vote.round / 2 < round / 2 - 1; });
-  if (!kept_.empty() && due_ > now + pace_.period) due_ = now + random_.below(pace_.period);
+  if (!kept_.empty() && due_ == Counter::never()) due_ = now + random_.below(pace_.period);
 }
 
 // A group that never gets a lease, as on the small side of a split, takes the dearer way every other round.
@@ -101,7 +102,9 @@ std::vector<Vote> VoteRelay::receive(ByteView body, const Datum& datum, const Ro
 
 void VoteRelay::add_own(const Vote& vote, Counter now) {
   keep(vote);
-  due_ = std::min(due_, now + random_.below(pace_.period));
+  // Votes that set out together crowd each other where they meet, and only the first ones are in a hurry.
+  const Nanos spread = unhurried_ ? std::max(pace_.period, vote_gap(rules_) / kSpreadShare) : pace_.period;
+  due_ = std::min(due_, now + random_.below(spread));
 }
 
 // A carrier that has gone silent counts for nothing. Every member needs every vote.

@@ -51,6 +51,7 @@ class VoteRelay {
   std::int64_t round_ = 0;
   std::int64_t distance_ = kUnknownDistance;
   bool doubles_ = false;
+  bool unhurried_ = false;
   std::int64_t rounds_in_trouble_ = 0;
   Counter due_ = Counter::never();
   std::vector<Kept> kept_;  ///< At most one for each seat of two seatings.

@@ -27,6 +27,7 @@ constexpr std::int64_t kRoomSlots = 24;
 constexpr std::int64_t kIntroductionSlots = 48;
 constexpr std::size_t kSureEchoes = 7;
 constexpr int kTurnsToCatchUp = 2;
+constexpr int kTurnsToFindDepth = 8;
 constexpr DeviceId kLargeMine = 1000;
 constexpr Nanos kOnTime = 20 * kMicrosecond;
 constexpr Nanos kOnTimeIfQueued = 500 * kMicrosecond;
@@ -285,13 +286,16 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   if (in_turn || !air_.scheduled) turn_ = next_turn(now);
   const Nanos shift = in_turn ? std::abs(centred(turn_ - last_due, pace_.period)) : 0;
   out_of_turn_ = Counter::never();
+  turns_unplaced_ = sweep_.depth() != kUnknownDepth || speech.claim.former
+                        ? 0
+                        : std::min(turns_unplaced_ + (in_turn ? 1 : 0), kTurnsToFindDepth);
   changed_ = {.clock = turns_.clock(),
               .slot = turns_.slot(),
               .next = turn_,
               .new_round = in_turn,
               .moved = shift > kUnnoticedJump,
-              .regrouped = regrouped || jump > pace_.lateness / 8,
-              .placed = speech.sweep_group != 0 && (sweep_.depth() != kUnknownDepth || speech.claim.former)};
+              .jumped = jump > pace_.lateness / 8,
+              .placed = speech.sweep_group != 0 && turns_unplaced_ < kTurnsToFindDepth};
   if (in_turn && contacts_.owes_introduction()) speak_out_of_turn(kIntroductionSlots, now);
 }
 

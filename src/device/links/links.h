@@ -115,6 +115,7 @@ class Links {
   std::pair<std::int64_t, std::uint32_t> told_busy_;
   std::pair<GroupId, GroupId> groups_;  ///< Followed, and former.
   Counter regrouped_at_;
+  int turns_unplaced_ = 0;
   int busy_repeats_ = 0;
   int catching_up_ = 0;  ///< Turns.
 };

@@ -93,7 +93,7 @@ void Mac::set_turns(const Turns& turns) {
   context_.slot = turns.slot;
   context_.next_turn = clock_.uptime_at(turns.next);
   redraw_ = true;
-  if (turns.regrouped) sleep_.unsettle(now);
+  if (turns.jumped) sleep_.unsettle(now);
   if (turns.new_round) {
     table_.forget_silent(now);
     sleep_.review(table_, turns.placed, now);

@@ -20,9 +20,9 @@ struct Turns {
   std::int64_t slot = 0;
   Counter next;
   bool new_round = false;
-  bool moved = false;      ///< Neighbours that miss the beacon which says so would not hear it again.
-  bool regrouped = false;  ///< Its time has jumped, so its neighbours' may too.
-  bool placed = false;     ///< It has a depth in a group.
+  bool moved = false;   ///< Neighbours that miss the beacon which says so would not hear it again.
+  bool jumped = false;  ///< Its time has jumped, so its neighbours' may too.
+  bool placed = false;  ///< It has a depth in a group.
 };
 
 struct HeardBeacon {
