@@ -11,6 +11,7 @@ constexpr std::size_t kMessagesAtOnce = 8;
 constexpr std::size_t kLongestBatch = 1'000;
 constexpr std::size_t kFrameHeaderBytes = 7;
 constexpr std::int64_t kSpreadShare = 5;
+constexpr std::int64_t kGatheringHops = 6;
 constexpr std::int64_t kRoundsToAnswer = 4;
 constexpr std::int64_t kVoteRoundsInTrouble = 30;
 
@@ -55,6 +56,7 @@ void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, cons
   const GroupId group = datum != nullptr ? datum->group : 0;
   if (std::exchange(group_, group) != group) kept_.clear();
   if (kept_.empty()) due_ = Counter::never();
+  gathering_ = gathering_ && !kept_.empty();
   if (std::exchange(round_, round) != round)
     rounds_in_trouble_ = std::max<std::int64_t>(rounds_in_trouble_ - 1, 0);
   distance_ = group == 0 ? kUnknownDistance : member ? 0 : find_distance(peers, now);
@@ -68,7 +70,22 @@ void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime 
   const MeshTime round_began{time.ns / gap * gap};
   const bool settled = time - born > 4 * gap && time - round_began > gap / 4;
   if (settled && leased && until < round_began + 2 * gap) rounds_in_trouble_ = kVoteRoundsInTrouble;
+  unhurried_ = leased && time - born > 2 * gap && !pace_.slow;
   doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!leased && round_ / 2 % 2 == 1));
+}
+
+bool VoteRelay::gathers() const {
+  return unhurried_ && !pace_.cramped && distance_ < kGatheringHops * kDistancePerHop;
+}
+
+// Where a frame takes several votes, those near the datum wait for the votes behind them, the nearest
+// longest.
+void VoteRelay::hold(Counter now) {
+  if (gathers() && !gathering_) {
+    gathering_ = true;
+    due_ = now + pace_.period / 4 * (kGatheringHops * kDistancePerHop - distance_) / kDistancePerHop;
+  }
+  if (!gathering_) due_ = std::min(due_, now);
 }
 
 VoteRelay::Kept* VoteRelay::find(const Vote& vote) {
@@ -95,16 +112,17 @@ std::vector<Vote> VoteRelay::receive(ByteView body, const Datum& datum, const Ro
       continue;
     keep(vote).from_member = batch->distance == 0;
     fresh.push_back(vote);
-    due_ = std::min(due_, now);
+    hold(now);
   }
   return fresh;
 }
 
 void VoteRelay::add_own(const Vote& vote, Counter now) {
   keep(vote);
-  // Votes that set out together crowd each other where they meet, and only the first ones are in a hurry.
+  if (gathers()) return hold(now);
+  // Votes that set out together would crowd each other where they meet.
   const Nanos spread = unhurried_ ? std::max(pace_.period, vote_gap(rules_) / kSpreadShare) : pace_.period;
-  due_ = std::min(due_, now + random_.below(spread));
+  due_ = now + random_.below(spread);
 }
 
 // A carrier that has gone silent counts for nothing. Every member needs every vote.
@@ -126,6 +144,7 @@ const Peer* VoteRelay::next_carrier(const Kept& kept, std::span<const Peer* cons
 void VoteRelay::poll(const Datum& datum, const Peers& peers, std::vector<Message>& out, Counter now) {
   if (now < due_) return;
   due_ = Counter::never();
+  gathering_ = false;
   if (datum.group != group_) return;
   const std::vector<const Peer*> nearest = nearer(peers, now);
   const std::size_t room =

@@ -40,6 +40,8 @@ class VoteRelay {
   [[nodiscard]] std::vector<const Peer*> nearer(const Peers& peers, Counter now) const;
   /// Null if it has been handed to enough of them.
   [[nodiscard]] const Peer* next_carrier(const Kept& kept, std::span<const Peer* const> nearest) const;
+  [[nodiscard]] bool gathers() const;
+  void hold(Counter now);
   Kept* find(const Vote& vote);
   Kept& keep(const Vote& vote);
 
@@ -51,7 +53,8 @@ class VoteRelay {
   std::int64_t round_ = 0;
   std::int64_t distance_ = kUnknownDistance;
   bool doubles_ = false;
-  bool unhurried_ = false;
+  bool unhurried_ = false;  ///< The group has had a lease for a while.
+  bool gathering_ = false;
   std::int64_t rounds_in_trouble_ = 0;
   Counter due_ = Counter::never();
   std::vector<Kept> kept_;  ///< At most one for each seat of two seatings.

@@ -234,7 +234,9 @@ void Links::utter(const Speech& speech, bool for_all, Counter now, std::vector<M
     const ByteView enclosed = choose_enclosure(neighbourhood_, sweep_.depth(), room, pace_, now);
     if (!enclosed.empty()) body = encode_envelope({enclosed, body});
   }
-  budget_.spend(body.size(), now);
+  // Beacons out of turn have their own ration, and it is not worth gaps in the sweep to repay a time of
+  // unrest.
+  if (in_turn || !air_.scheduled) budget_.spend(body.size(), now);
   readers_.clear();
   for (const Echo& echo : beacon.echoes) readers_.push_back(echo.device);
   // One that travels as a message may wait, and go to each reader by itself. It leaves no sooner than now.

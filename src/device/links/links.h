@@ -49,8 +49,10 @@ class Links {
   void hurry(Counter now);
   /// The same, but less soon, for a payload of several frames.
   void ask_for_room(Counter now);
-  /// Counts a vote or a map against the budget of time frames.
-  void charge(const Message& message, Counter now) { budget_.spend(message.body.size(), now); }
+  /// Counts a vote or a map against the budget of time frames, with the answers to it.
+  void charge(const Message& message, Counter now) {
+    for (int way = 0; way < (message.to ? 2 : 1); ++way) budget_.spend(message.body.size(), now);
+  }
   /// After the counter has jumped back, which leaves every timer far off.
   void restart_timers(Counter now);
 
