@@ -24,7 +24,7 @@ Groups::Groups(Member self, bool vehicle, const MineRules& rules, Counter now, s
       allegiance_(self, rules, now),
       teller_(pace_.period),
       duty_(rules, seed),
-      relay_(self.device, rules, seed + 1),
+      relay_(rules, seed + 1),
       landmarks_(self.device, vehicle, rules, seed + 2) {}
 
 bool Groups::join_better(const Means& means, Counter now) {

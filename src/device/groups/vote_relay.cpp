@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kMostCarriers = 5;
 constexpr std::size_t kMessagesAtOnce = 8;
+constexpr std::size_t kSmallFramesInBatch = 2;
 constexpr std::size_t kLongestBatch = 1'000;
 constexpr std::size_t kFrameHeaderBytes = 7;
 constexpr std::int64_t kSpreadShare = 5;
@@ -17,8 +18,8 @@ constexpr std::int64_t kVoteRoundsInTrouble = 30;
 
 }  // namespace
 
-VoteRelay::VoteRelay(DeviceId self, const MineRules& rules, std::uint64_t seed)
-    : self_(self), rules_(rules), pace_(rules), random_(seed) {}
+VoteRelay::VoteRelay(const MineRules& rules, std::uint64_t seed)
+    : rules_(rules), pace_(rules), random_(seed) {}
 
 bool VoteRelay::is_usable(const Peer& peer, Counter now) const {
   return peer.followed == group_ && !peer.vehicle && !peer.flagged && now - peer.heard < pace_.silence;
@@ -74,11 +75,9 @@ void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime 
   doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!leased && round_ / 2 % 2 == 1));
 }
 
-bool VoteRelay::gathers() const {
-  return unhurried_ && !pace_.cramped && distance_ < kGatheringHops * kDistancePerHop;
-}
+bool VoteRelay::gathers() const { return unhurried_ && distance_ < kGatheringHops * kDistancePerHop; }
 
-// Where a frame takes several votes, those near the datum wait for the votes behind them, the nearest
+// Those near the datum wait for the votes behind them, the nearest
 // longest.
 void VoteRelay::hold(Counter now) {
   if (gathers() && !gathering_) {
@@ -135,9 +134,7 @@ const Peer* VoteRelay::next_carrier(const Kept& kept, std::span<const Peer* cons
                                                              : kMaxMembers - 1;
   const auto carrying = static_cast<std::size_t>(std::ranges::count_if(nearest, handed_to));
   if (carrying >= wanted || kept.handed.size() >= kMostCarriers) return nullptr;
-  const bool second = kept.handed.empty() && nearest.size() > 1 &&
-                      mix(self_ + 64 * static_cast<std::uint64_t>(round_)) % 2 != 0;
-  const auto next = std::find_if_not(nearest.begin() + (second ? 1 : 0), nearest.end(), handed_to);
+  const auto next = std::ranges::find_if_not(nearest, handed_to);
   return next == nearest.end() ? nullptr : *next;
 }
 
@@ -147,8 +144,9 @@ void VoteRelay::poll(const Datum& datum, const Peers& peers, std::vector<Message
   gathering_ = false;
   if (datum.group != group_) return;
   const std::vector<const Peer*> nearest = nearer(peers, now);
-  const std::size_t room =
-      std::min(static_cast<std::size_t>(rules_.ratings.max_frame_bytes) - kFrameHeaderBytes, kLongestBatch);
+  // Two small frames take three votes.
+  const std::size_t frame = static_cast<std::size_t>(rules_.ratings.max_frame_bytes) - kFrameHeaderBytes;
+  const std::size_t room = std::min((pace_.cramped ? kSmallFramesInBatch : 1) * frame, kLongestBatch);
   for (std::size_t sent = 0; sent < kMessagesAtOnce;) {
     const Peer* carrier = nullptr;
     VoteBatch batch{.group = short_name(group_), .distance = distance_};

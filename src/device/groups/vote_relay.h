@@ -9,11 +9,11 @@
 
 namespace meshtime {
 
-/// Each device hands a vote to one of the two neighbours that are nearest the datum. A liar can drop what it
-/// is handed. So once a round of votes has failed, each hands it to both, and no tolerated liar can stop it.
+/// Each device hands a vote to the neighbour that is nearest the datum. A liar can drop what it
+/// is handed. So once a round of votes has failed, each hands it to two, and no tolerated liar can stop it.
 class VoteRelay {
  public:
-  VoteRelay(DeviceId self, const MineRules& rules, std::uint64_t seed);
+  VoteRelay(const MineRules& rules, std::uint64_t seed);
 
   /// Call each round. Votes for another group, or from before the last round of votes, are dropped.
   void review(const Datum* datum, std::int64_t round, bool member, const Peers& peers, Counter now);
@@ -45,7 +45,6 @@ class VoteRelay {
   Kept* find(const Vote& vote);
   Kept& keep(const Vote& vote);
 
-  DeviceId self_;
   MineRules rules_;
   Pace pace_;
   Random random_;

@@ -8,7 +8,6 @@
 namespace meshtime {
 namespace {
 
-using testing::AnyOf;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
@@ -60,12 +59,12 @@ class Relaying : public testing::Test, protected TestScene {
   }
 
   Datum datum = group(20);
-  VoteRelay relay{kSelf.device, {}, 1};
+  VoteRelay relay{{}, 1};
 };
 
-TEST_F(Relaying, AVoteGoesOnAtOnceToOneOfTheTwoNearest) {
+TEST_F(Relaying, AVoteGoesOnAtOnceToTheNearest) {
   ASSERT_EQ(hear(vote(3)), 1U);
-  EXPECT_THAT(sent_in(0), ElementsAre(AnyOf(1U, 2U)));
+  EXPECT_THAT(sent_in(0), ElementsAre(1U));
   EXPECT_EQ(hear(vote(3)), 0U);
   EXPECT_THAT(sent_in(10 * kSecond), IsEmpty()) << "a replay costs no air";
 }

@@ -48,6 +48,8 @@ bool Contact::introduction_due() const {
   return heard_since_served_ && static_cast<unsigned>(std::countr_zero(served_)) >= gap;
 }
 
+bool Contact::deaf() const { return introductions_ > 2 * kEagerIntroductions; }
+
 std::uint8_t Contact::ahead(std::uint8_t low_sequence) const {
   return static_cast<std::uint8_t>(low_sequence - opened_.low_sequence);
 }
@@ -137,6 +139,7 @@ void Contact::accept(const Beacon& beacon, const Reference& reference, const Sen
   partly_read_ = reference.whole ? 0 : partly_read_ + 1;
   echoed_ = std::max(echoed_, echoed.sequence);
   need_ = echo.need;
+  chose_us_ = echo.chosen;
   if (echoed.in_turn) unanswered_ = 0;
   const std::uint64_t before = echo.holding == Holding::echoed ? 0 : kRecentlyOpened;
   if (echo.holding != Holding::unknown && echoed.sequence > before) {
@@ -247,6 +250,7 @@ std::optional<Echo> Contact::echo(std::uint64_t sequence, const Speaker& self, C
               .need = !held_ || partly_read_ >= kPartlyRead ? Need::introduction
                       : guesses                             ? Need::nothing
                                                             : Need::long_echo,
+              .chosen = chosen,
               .is_short = need_ == Need::nothing && frame->timed && holds_ != 0 &&
                           sequence - holds_ <= kEchoReach + kRecentlyOpened,
               .key = *key,

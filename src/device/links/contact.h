@@ -59,6 +59,12 @@ class Contact {
   [[nodiscard]] std::uint32_t served() const { return served_; }
   /// How many of this device's turns have passed since it echoed one.
   [[nodiscard]] std::uint32_t unanswered() const { return unanswered_; }
+  /// Whether either has chosen the other. No other is served or listened for.
+  [[nodiscard]] bool partner(const Pace& pace, Counter now) const {
+    return chosen || (chose_us_ && in_touch(pace, now));
+  }
+  /// Whether it has had so many introductions that it cannot be counted on to answer one.
+  [[nodiscard]] bool deaf() const;
   /// Whether it is a vehicle.
   [[nodiscard]] bool moves() const { return moves_; }
   [[nodiscard]] bool ever_proven() const { return held_.has_value(); }
@@ -67,6 +73,7 @@ class Contact {
 
   /// By how much its depth exceeded this device's, when that was last known. The order outlasts a group.
   std::int64_t deeper = 0;
+  bool chosen = true;  ///< By this device. See `Contacts::choose_partners`.
 
  private:
   struct Frame {
@@ -118,6 +125,7 @@ class Contact {
   unsigned introductions_ = 0;  ///< Since it last answered.
   bool heard_since_served_ = false;
   bool awaits_answer_ = false;
+  bool chose_us_ = false;
 };
 
 }  // namespace meshtime

@@ -6,6 +6,12 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kAdmissionsPerRound = 2;
+// With more in range than the first, a device chooses as many as the second.
+constexpr std::size_t kCrowdInSmallFrames = 12;
+constexpr std::size_t kChosenInSmallFrames = 6;
+constexpr std::size_t kCrowd = 24;
+constexpr std::size_t kChosen = 14;
+constexpr std::int64_t kRoundsToGiveUp = 16;
 constexpr std::size_t kVehicleSources = 5;  // It needs three at a time.
 constexpr std::ptrdiff_t kEstablished =
     3;  // With this many who can read short beacons, long ones are rationed.
@@ -39,26 +45,74 @@ std::int64_t urgency(const Contact& contact, const Neighbour* neighbour, const B
 }  // namespace
 
 Contacts::Contacts(Speaker self, bool vehicle, std::uint64_t seed)
-    : self_(std::move(self)), vehicle_(vehicle), random_(seed) {}
+    : self_(std::move(self)),
+      vehicle_(vehicle),
+      random_(seed),
+      crowd_(self_.pace.cramped ? kCrowdInSmallFrames : kCrowd) {}
 
 bool Contacts::in_good_standing(DeviceId device) const {
   const auto entry = self_.roster->entry(device);
   return entry && !entry->revoked && !(entry->vehicle && vehicle_) && device != self_.device;
 }
 
-// Only a stranger gives way, and the one heard longest ago.
+// How far apart two numbers are on a ring of all the roster's. Both ends agree on it, so in a crowd they
+// mostly choose each other, and those that one chooses choose each other too, as a datum needs.
+DeviceId Contacts::apart(DeviceId device) const {
+  const DeviceId gap = std::max(device, self_.device) - std::min(device, self_.device);
+  return std::min(gap, static_cast<DeviceId>(self_.roster->size()) - gap);
+}
+
+std::size_t Contacts::wanted() const {
+  return !crowd_.dense() ? kMaxNeighbours : self_.pace.cramped ? kChosenInSmallFrames : kChosen;
+}
+
+bool Contacts::is_hoped_for(const Contact& contact, Counter now) const {
+  return contact.in_touch(self_.pace, now) ||
+         (!contact.deaf() && now - contact.heard() < kRoundsToGiveUp * self_.pace.period);
+}
+
+// A beacon can serve only so many, and more neighbours must never make things worse. So each device chooses a
+// few. One with few neighbours chooses them all, which keeps a tunnel joined to a crowd. One that does not
+// answer takes up no place, so strangers that are made up displace nobody.
+void Contacts::choose_partners(Counter now) {
+  std::vector<Contact*> ranked;
+  for (const auto& each : contacts_) {
+    if (!each->moves() && !vehicle_) ranked.push_back(each.get());
+  }
+  std::ranges::sort(ranked, {},
+                    [&](const Contact* each) { return std::pair(apart(each->device()), each->device()); });
+  std::size_t sure = 0;
+  std::size_t hoped = 0;
+  for (Contact* each : ranked) {
+    const bool in_touch = each->in_touch(self_.pace, now);
+    each->chosen = (in_touch ? sure : hoped) < wanted();
+    sure += in_touch ? 1U : 0U;
+    hoped += is_hoped_for(*each, now) ? 1U : 0U;
+  }
+}
+
+// Only a stranger gives way: one that is not chosen, or else the one heard longest ago.
 bool Contacts::make_room(Counter now) {
   std::size_t strangers = 0;
   auto stalest = contacts_.end();
   for (auto each = contacts_.begin(); each != contacts_.end(); ++each) {
     if ((*each)->proven(self_.pace, now)) continue;
     ++strangers;
-    if (stalest == contacts_.end() || (*each)->heard() < (*stalest)->heard()) stalest = each;
+    const auto worth = [](const auto& contact) { return std::pair(contact->chosen, contact->heard()); };
+    if (stalest == contacts_.end() || worth(*each) < worth(*stalest)) stalest = each;
   }
   if (strangers < kMaxStrangers && contacts_.size() < kMaxNeighbours) return true;
-  if (stalest == contacts_.end() || now - (*stalest)->heard() < 3 * self_.pace.period) return false;
+  if (stalest == contacts_.end() || ((*stalest)->chosen && now - (*stalest)->heard() < 3 * self_.pace.period))
+    return false;
   contacts_.erase(stalest);
   return true;
+}
+
+bool Contacts::would_choose(DeviceId device, Counter now) const {
+  const auto nearer = std::ranges::count_if(contacts_, [&](const auto& each) {
+    return !each->moves() && is_hoped_for(*each, now) && apart(each->device()) < apart(device);
+  });
+  return vehicle_ || static_cast<std::size_t>(nearer) < wanted();
 }
 
 Contact* Contacts::find(DeviceId device) const {
@@ -67,14 +121,21 @@ Contact* Contacts::find(DeviceId device) const {
   return found == contacts_.end() ? nullptr : found->get();
 }
 
-Contact* Contacts::admit(DeviceId device, Counter now) {
+Contact* Contacts::admit(const Outline& outline, Counter now) {
+  const DeviceId device = outline.device;
+  const auto entry = self_.roster->entry(device);
+  if (entry && !entry->vehicle) crowd_.hear({device, outline.timing.slot, now});
+  const bool calls = outline.entry && !outline.entry->is_short;
   if (Contact* known = find(device)) return known;
-  if (admissions_ == 0 || !in_good_standing(device) || !make_room(now)) return nullptr;
+  if (admissions_ == 0 || !in_good_standing(device) || !(calls || would_choose(device, now)) ||
+      !make_room(now))
+    return nullptr;
   --admissions_;
   Contact& contact = *contacts_.emplace_back(
       std::make_unique<Contact>(device, self_.roster->entry(device).value_or(RosterEntry{}).vehicle));
   contact.check_keys(self_, false);
   contact.prepare_key(self_);
+  choose_partners(now);
   return &contact;
 }
 
@@ -97,6 +158,7 @@ std::vector<const Contact*> Contacts::to_introduce(std::uint64_t sequence, Count
         each->in_touch(self_.pace, now) ||
         (waited(*each) < kLongestWait && std::popcount(each->served() & 0xFFU) <= kLongestWait);
     engaged += chosen && now - each->heard() < 3 * self_.pace.period ? 1U : 0U;
+    if (!each->partner(self_.pace, now)) continue;
     if (each->introduced(sequence) || !each->introduction_due() || (each->moves() && !proven)) continue;
     (vehicle_ && !chosen ? untried : due).push_back(each.get());
   }
@@ -137,6 +199,7 @@ void Contacts::choose_echoes(Beacon& beacon, const Readers& readers, const Neigh
       contact->deeper = std::clamp(depth - beacon.depth, -kDepthPerHop, 2 * kDepthPerHop);
     }
     const bool awaits_news = std::ranges::find(readers.audience, contact->device()) != readers.audience.end();
+    if (!contact->partner(self_.pace, now)) continue;
     if (!newcomer && !(contact->introduced(beacon.sequence) && (readers.all || awaits_news))) continue;
     auto echo = contact->echo(beacon.sequence, self_, now);
     if (!echo) continue;
@@ -159,13 +222,15 @@ void Contacts::on_spoken(const Beacon& beacon, bool in_turn, Counter now) {
   }
   admissions_ = std::min(admissions_ + kAdmissionsPerRound, kMaxNeighbours);
   std::erase_if(contacts_, [&](const auto& each) { return now - each->heard() > 8 * self_.pace.silence; });
+  choose_partners(now);
 }
 
 // One such device may be a run of losses, so it takes longer to count.
 bool Contacts::unheard(Counter now) const {
   std::uint32_t signs = 0;
   for (const auto& contact : contacts_) {
-    if (!contact->moves() && now - contact->heard() < 2 * self_.pace.period)
+    if (!contact->moves() && contact->partner(self_.pace, now) &&
+        now - contact->heard() < 2 * self_.pace.period)
       signs += contact->unanswered() / (2 * kRunOfLosses);
   }
   return signs >= 2;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "device/links/contact.h"
+#include "device/links/crowd.h"
 #include "device/links/neighbourhood.h"
 
 namespace meshtime {
@@ -28,8 +29,9 @@ class Contacts {
   Contacts(Speaker self, bool vehicle, std::uint64_t seed);
 
   [[nodiscard]] Contact* find(DeviceId device) const;
-  /// The contact with that device, begun if need be. Null if it has no standing, or there is no room.
-  Contact* admit(DeviceId device, Counter now);
+  /// The contact with a beacon's sender, begun if need be. Null if it has no standing, or there is no room,
+  /// or it neither calls on this device nor would be chosen.
+  Contact* admit(const Outline& outline, Counter now);
   Opened receive(Contact& contact, ByteView body, const Outline& outline, Arrival arrival,
                  const SentLog& sent, Beacon& beacon) {
     return contact.receive(body, outline, arrival, sent, self_, random_, beacon);
@@ -50,17 +52,24 @@ class Contacts {
   [[nodiscard]] std::vector<const Contact*> to_introduce(std::uint64_t sequence, Counter now) const;
   /// Whether the last beacon left an introduction for one out of turn.
   [[nodiscard]] bool owes_introduction() const { return owed_; }
+  [[nodiscard]] const Crowd& crowd() const { return crowd_; }
   [[nodiscard]] const List& all() const { return contacts_; }
   [[nodiscard]] const Speaker& self() const { return self_; }
 
  private:
   [[nodiscard]] bool in_good_standing(DeviceId device) const;
+  [[nodiscard]] DeviceId apart(DeviceId device) const;
+  [[nodiscard]] std::size_t wanted() const;
+  [[nodiscard]] bool is_hoped_for(const Contact& contact, Counter now) const;
+  [[nodiscard]] bool would_choose(DeviceId device, Counter now) const;
+  void choose_partners(Counter now);
   bool make_room(Counter now);
   [[nodiscard]] bool shares_tag(const Contact& contact, std::uint8_t low_sequence) const;
 
   Speaker self_;
   bool vehicle_;
   Random random_;
+  Crowd crowd_;
   List contacts_;
   std::size_t admissions_ = kMaxNeighbours;  ///< Each costs a key agreement, so they are rationed.
   bool owed_ = false;

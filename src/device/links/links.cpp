@@ -76,14 +76,15 @@ Neighbour* Links::receive(ByteView message, Arrival arrival, bool& roster_doubt)
   if (!outline) return nullptr;
   const Counter now = arrival.counter;
   if (outline->timing.aside) return receive_untimed(body, *outline, now);
-  Contact* contact = contacts_.admit(outline->device, now);
+  Contact* contact = contacts_.admit(*outline, now);
   if (contact == nullptr) {
     roster_doubt = roster_doubt || outline->device >= roster.size();
     return nullptr;
   }
   const Opened opened = contacts_.receive(*contact, body, *outline, arrival, neighbourhood_.sent(), scratch_);
   if (opened == Opened::unproven && outline->entry && !contact->proven(pace_, now)) roster_doubt = true;
-  if (contact->heard() == now && (opened == Opened::sound || !contact->deceived(now))) {
+  if (contact->heard() == now && contact->partner(pace_, now) &&
+      (opened == Opened::sound || !contact->deceived(now))) {
     Neighbour* known = neighbourhood_.find(outline->device);
     heard_ = {outline->device, outline->timing, opened == Opened::sound, contact->moves(),
               known != nullptr && known->flag};
@@ -263,8 +264,9 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   const Counter last_due = turn_;
   // A new slot must be announced when all are listening, unless the device has just changed its group.
   if (in_turn || regrouped)
-    sweep_.update(neighbourhood_, {speech.sweep_group, speech.member, contacts_.unheard(now), air_.scheduled},
-                  now);
+    sweep_.update(
+        neighbourhood_,
+        {speech.sweep_group, speech.member, contacts_.unheard(now), air_.scheduled, contacts_.crowd()}, now);
 
   const Trend last_clock = turns_.clock();
   if (!air_.scheduled) {

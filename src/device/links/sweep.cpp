@@ -89,11 +89,11 @@ std::int64_t Sweep::first_free(const Slots& taken, std::int64_t from) const {
   return slot_;
 }
 
-void Sweep::choose_slot(const Peers& peers, bool unheard, Counter now) {
+void Sweep::choose_slot(const Peers& peers, const Place& place, Counter now) {
   // A beacon that is stamped as it is queued is of no use if it always waits for another.
   const auto delayed = std::count_if(peers.begin(), peers.end(),
                                      [](const Neighbour* peer) { return peer->delayed_run >= kPatience; });
-  const bool bad = unheard || 2 * delayed > std::ssize(peers);
+  const bool bad = place.unheard || 2 * delayed > std::ssize(peers);
   const bool tried = ++held_for_ > patience_;
   const bool give_up = bad && tried && random_.below(2) == 0;
   if (give_up) {
@@ -105,6 +105,13 @@ void Sweep::choose_slot(const Peers& peers, bool unheard, Counter now) {
     return peer->beacon.ousted == self_ && peer->heard.counter > moved_ + pace_.period * 3 / 2;
   });
   Slots others = taken(peers);
+  // Those that are not its partners share the air too. Their depths are not known, so the lower number stays.
+  for (const Crowd::Voice& voice : place.crowd.voices()) {
+    const auto is_it = [&](const Neighbour* peer) { return peer->claim().device == voice.device; };
+    if (place.crowd.dense() && now - voice.heard < kRemembered * pace_.period &&
+        std::ranges::none_of(peers, is_it) && (voice.slot != slot_ || voice.device < self_))
+      others[static_cast<std::size_t>(remainder_of(voice.slot, pace_.slots))] = true;
+  }
   if (ousted || give_up) others[static_cast<std::size_t>(slot_)] = true;
   const std::int64_t first = first_after_sources(peers);
   // When a sweep is laid out afresh, every other hop leaves a gap. On a slow radio that costs too much age.
@@ -146,7 +153,7 @@ void Sweep::update(const Neighbourhood& neighbourhood, const Place& place, Count
       slot_ = (first + room / 8 + random_.below(room * 3 / 4)) % pace_.slots;
   } else if (!same_datum || depth_ <= last_depth + kDepthPerHop / 2) {
     // Where the way to the datum is lost, depths only climb, and there is no order to keep.
-    choose_slot(peers, place.unheard, now);
+    choose_slot(peers, place, now);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/base/random.h"
+#include "device/links/crowd.h"
 #include "device/links/neighbourhood.h"
 
 namespace meshtime {
@@ -17,6 +18,7 @@ class Sweep {
     bool member = false;
     bool unheard = false;    ///< Devices that it hears do not hear it, as when two share a slot.
     bool scheduled = false;  ///< Neighbours listen only where they expect it, so a move is dear.
+    const Crowd& crowd;
   };
 
   Sweep(DeviceId self, const MineRules& rules, bool vehicle, std::uint64_t seed);
@@ -40,7 +42,7 @@ class Sweep {
   [[nodiscard]] std::int64_t first_after_sources(const Peers& peers) const;
   [[nodiscard]] Slots taken(const Peers& peers) const;
   [[nodiscard]] std::int64_t first_free(const Slots& taken, std::int64_t from) const;
-  void choose_slot(const Peers& peers, bool unheard, Counter now);
+  void choose_slot(const Peers& peers, const Place& place, Counter now);
 
   DeviceId self_;
   Pace pace_;

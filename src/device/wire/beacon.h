@@ -49,6 +49,8 @@ struct Echo {
   Nanos received = 0;
   Holding holding = Holding::unknown;
   Need need = Need::introduction;
+  bool chosen =
+      true;  ///< The sender wants the link for its own sake, and does not merely return the service.
 
   bool is_short = false;
   SharedKey key{};

@@ -189,7 +189,9 @@ std::optional<Outline> outline_of(ByteView body, DeviceId reader, const BeaconFo
 
   const std::uint8_t own_tag = tag_of(reader, outline.low_sequence);
   std::size_t macs = 0;
-  for (std::int64_t left = in.within(in.natural(kEchoCount), 0, kMaxEchoes); left > 0; --left) {
+  const std::int64_t echoes = in.within(in.natural(kEchoCount), 0, kMaxEchoes);
+  const bool crowded = in.flag();
+  for (std::int64_t left = echoes; left > 0; --left) {
     Outline::Entry entry{.is_short = in.flag(), .mac_offset = macs};
     const auto named = static_cast<DeviceId>(
         entry.is_short ? in.bits(kTagBits) : static_cast<std::uint64_t>(in.natural(kDevice)));
@@ -200,6 +202,7 @@ std::optional<Outline> outline_of(ByteView body, DeviceId reader, const BeaconFo
       entry.holding = static_cast<Holding>(state / 2 - 1);
       entry.need = state % 2 == 0 ? Need::long_echo : Need::nothing;
     }
+    entry.chosen = !crowded || in.flag();
     macs += mac_bytes(entry.is_short);
     outline.tags[entry.is_short ? named : tag_of(named, outline.low_sequence)] = true;
     if (entry.is_short ? named == own_tag && !outline.entry : named == reader) outline.entry = entry;
@@ -229,6 +232,7 @@ Opened open_beacon(ByteView body, const Outline& outline, const Knowledge& knowl
             .received = (at + in.around(received - at, 2 * kMaxOffset)) * kTimeUnit,
             .holding = entry.holding,
             .need = entry.need,
+            .chosen = entry.chosen,
             .is_short = entry.is_short,
             .key = knowledge.key};
   const std::uint64_t mac = BitReader(body.subspan(outline.mac_byte + entry.mac_offset))

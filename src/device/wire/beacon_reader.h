@@ -16,6 +16,7 @@ struct Outline {
     std::uint64_t echoed = 0;
     Holding holding = Holding::unknown;
     Need need = Need::introduction;
+    bool chosen = true;
     std::size_t mac_offset = 0;  ///< Among the MACs.
   };
 

@@ -234,6 +234,7 @@ BitWriter outline_of(const Beacon& beacon, std::span<const Echo> echoes, bool wi
   if (out.flag(beacon.timing.phase.has_value()))
     out.natural(beacon.timing.phase.value_or(0) / kPhaseUnit, kPhase);
   out.natural(std::ssize(echoes), kEchoCount);
+  const bool crowded = out.flag(!std::ranges::all_of(echoes, &Echo::chosen));
   for (const Echo& echo : echoes) {
     const std::int64_t received = divide_up(echo.received, kTimeUnit);
     if (out.flag(echo.is_short)) {
@@ -245,6 +246,7 @@ BitWriter outline_of(const Beacon& beacon, std::span<const Echo> echoes, bool wi
     }
     out.bits(echo.sequence, kEchoedBits);
     out.bits(state_of(echo.need, echo.holding), kStateBits);
+    if (crowded) out.flag(echo.chosen);
   }
   return out;
 }

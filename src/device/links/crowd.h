@@ -1,0 +1,46 @@
+// Every fixed device that seems to be in range, whether or not it is a partner. Anybody can make these up.
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "common/base/ids.h"
+#include "common/base/time.h"
+
+namespace meshtime {
+
+class Crowd {
+ public:
+  struct Voice {
+    DeviceId device = 0;
+    std::int64_t slot = 0;
+    Counter heard;
+  };
+
+  /// It is dense from when more than `most` are heard, until a quarter fewer are.
+  explicit Crowd(std::size_t most) : most_(most) {}
+
+  void hear(const Voice& voice) {
+    std::erase_if(voices_, [&](const Voice& each) {
+      return each.device == voice.device || voice.heard < each.heard ||
+             voice.heard - each.heard > kRemembered;
+    });
+    if (voices_.size() == kMaxVoices) voices_.erase(voices_.begin());
+    voices_.push_back(voice);
+    dense_ = voices_.size() > (dense_ ? most_ * 3 / 4 : most_);
+  }
+
+  [[nodiscard]] bool dense() const { return dense_; }
+  [[nodiscard]] std::span<const Voice> voices() const { return voices_; }
+
+ private:
+  static constexpr std::size_t kMaxVoices = 96;
+  static constexpr Nanos kRemembered = 3'600 * kSecond;  // A sleeper hears the others only in its scans.
+
+  std::size_t most_;
+  std::vector<Voice> voices_;  ///< The latest last.
+  bool dense_ = false;
+};
+
+}  // namespace meshtime
