@@ -88,7 +88,7 @@ bool NearCopies::is_mute(const Flight& flight, DeviceId holder) {
 bool NearCopies::advance(Flights::iterator flight) {
   std::vector<const RadioPeer*> left = willing();
   std::erase_if(left, [&](const RadioPeer* peer) { return std::ranges::count(flight->receipts, peer->device, &Receipt::holder) > 0; });
-  const bool everybody = surroundings_.knows_all() || flight->receipts.size() + 1 >= context_.roster().size();
+  const bool everybody = (surroundings_.knows_all() && !surroundings_.has_just_lost_one()) || flight->receipts.size() + 1 >= context_.roster().size();
   if (flight->receipts.size() >= kWantedReceipts) return false;
   if (everybody && (left.empty() || (left.size() == 1 && is_mute(*flight, left[0]->device)))) return false;
 

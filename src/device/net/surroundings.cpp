@@ -8,6 +8,7 @@ namespace {
 
 /// Links at the edge of range come and go, which is not worth telling.
 constexpr Nanos kForgetAfter = 20 * kSecond;
+constexpr Nanos kMayBeBackWithin = 4 * kSecond;
 constexpr Nanos kTellWithin = 3 * kSecond;
 constexpr int kTellings = 4;
 
@@ -26,12 +27,20 @@ void Surroundings::on_awake() {
 }
 
 bool Surroundings::knows_all() const {
-  return listened() >= std::max(4 * kSecond, 6 * context_.air.beacon_period());
+  // With several channels, a neighbour must first be searched for.
+  const Nanos searches = context_.roster().rules().ratings.channels > 1 ? 8 : 1;
+  return listened() >= searches * std::max(4 * kSecond, 6 * context_.air.beacon_period());
+}
+
+bool Surroundings::has_just_lost_one() const {
+  return std::ranges::any_of(known_, [&](const Known& known) {
+    return context_.peer(known.device) == nullptr && context_.now - known.in_reach < kMayBeBackWithin;
+  });
 }
 
 bool Surroundings::knows_places() const {
   const auto told = [](const Known& known) { return known.hears.has_value(); };
-  return knows_all() && listened() >= 4 * kTellWithin &&
+  return listened() >= 4 * kTellWithin &&
          (vehicle_ || listened() >= 20 * kTellWithin || std::ranges::all_of(known_, told));
 }
 

@@ -25,7 +25,9 @@ class Surroundings {
   [[nodiscard]] Nanos listened() const { return context_.now - listening_since_; }
   /// Any neighbour would have been heard by now.
   [[nodiscard]] bool knows_all() const;
-  /// It has also had time to learn where they lie.
+  /// A neighbour has only just gone out of reach, perhaps in a fade.
+  [[nodiscard]] bool has_just_lost_one() const;
+  /// It has had time to learn where they lie.
   [[nodiscard]] bool knows_places() const;
 
   /// The share of the neighbours that hear both of these, times eight. An accident that takes those is the
