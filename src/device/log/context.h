@@ -40,7 +40,7 @@ class Context : public net::Context {
   bool head_confirmed = false;
   /// Every neighbour has had its chance to say which of the device's logs it holds.
   bool neighbours_asked = false;
-  /// Receipts have lately been slow. Until then stamps share entries for longer, and go one at a time.
+  /// Receipts have lately been slow. Until then stamps share entries for longer, and fewer go at once.
   Uptime strained_until;
   /// Copies that no client waits for are held back for longer, as neighbours that do not stamp cannot tell.
   Uptime background_at;

@@ -165,7 +165,7 @@ void NearCopies::settle(Flights::iterator flight, bool in_doubt) {
     if (asked.ticket) replicator_.cancel(*asked.ticket);
     if (asked.ticket ? context_.now - asked.at < patience(*flight) : asked.failures == 0) continue;
     Record& record = record_of(asked.holder);
-    record.slow_until = context_.now + (kSlowFor << std::min(record.strikes++, 5));
+    record.slow_until = context_.now + (kSlowFor << std::min(record.strikes++, 5)) - kSlowFor;
   }
   Flight ended = std::move(*flight);
   flights_.erase(flight);
@@ -182,7 +182,7 @@ void NearCopies::run() {
     for (auto next = flights_.begin(); next != flights_.end();) {
       const auto flight = next++;
       const Uptime doubt_at = flight->started + kInDoubtAfter;
-      if (active < (context_.now < context_.strained_until ? 1 : kMostActive) && !advance(flight)) {
+      if (active < (context_.now < context_.strained_until ? kMostActive / 2 : kMostActive) && !advance(flight)) {
         settle(flight, false);
       } else if (context_.now >= doubt_at) {
         settle(flight, flight->receipts.size() < kWantedReceipts);

@@ -23,7 +23,8 @@ constexpr Nanos kCheckpointOnMains = 60 * kSecond;
 constexpr Nanos kCheckpointOnBattery = 300 * kSecond;
 // In the time that a usual entry takes to reach a neighbour:
 constexpr Nanos kGapOnBattery = 5;
-constexpr Nanos kGatherBehind = 12;
+constexpr Nanos kGatherBehind = 5;
+constexpr Nanos kGatherBehindInACrowd = 25;
 constexpr Nanos kGatherInACrowd = 18;
 constexpr int kRivalsInACrowd = 3;
 
@@ -214,7 +215,7 @@ Deadline StampIssuer::seal_at() const {
   // An entry would only queue behind those that are still out, or collide with the neighbours'.
   const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_.size(), 100));
   const Nanos crowd = holder_.rivals() >= kRivalsInACrowd ? kGatherInACrowd * hop : 0;
-  const Nanos gather = std::max(behind * behind * kGatherBehind * hop, static_cast<Nanos>(gather_share_ * static_cast<double>(crowd)));
+  const Nanos gather = std::max(behind * behind * (holder_.rivals() >= 2 ? kGatherBehindInACrowd : kGatherBehind) * hop, static_cast<Nanos>(gather_share_ * static_cast<double>(crowd)));
   return std::min(first + kLongestGather, std::max(first + gather, paid_at_ - kGapOnBattery * hop));
 }
 
