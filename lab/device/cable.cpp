@@ -8,7 +8,7 @@ void Cable::follow(bool up) {
   const bool changed = std::exchange(up_, up) != up;
   if (!writer_) {
     // It tells the device itself when it has opened the archive.
-    if (up) writer_.emplace(archive_, port_, platform_, archived_);
+    if (up) writer_.emplace(archive_, std::filesystem::path(), port_, platform_, archived_);
   } else if (changed || !refused_.empty()) {
     port_.device().set_cable(up, platform_.now());
   }

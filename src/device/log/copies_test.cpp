@@ -130,6 +130,24 @@ TEST(Fall, AFarCopyGoesRoundAMuteRelayAndIsStillOwedAfterARestart) {
   EXPECT_GT(span_of(*mesh, issued), 18U);
 }
 
+TEST(Fall, ARelayCannotPoseAsTheFarHolder) {
+  for (const DeviceId liar : {4U, 8U}) {
+    const auto mesh = tunnel(30);
+    mesh->nodes[liar].on_packet = [](Bytes& message) {
+      Reader in(message);
+      net::Packet packet = net::read_packet(in);
+      packet.heading.onward = 0;
+      Writer out;
+      net::write_packet(out, packet, true);
+      message = out.take();
+      return true;
+    };
+    const StampResult issued = mesh->await(mesh->stamp(0));
+    mesh->run(200 * kSecond);
+    EXPECT_GT(span_of(*mesh, issued), 18U);
+  }
+}
+
 TEST(Fall, AStampFromTheFirstSecondGetsAFarCopyToo) {
   LogMesh mesh(40, 1, {}, 4);
   for (DeviceId device = 0; device < 40; ++device) mesh.start(device);

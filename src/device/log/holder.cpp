@@ -52,7 +52,7 @@ void Holder::on_request(net::Packet packet) {
     if (askers_.size() == kMaxRivals) askers_.erase(askers_.begin());
     askers_.emplace_back(asker, context_.now);
   }
-  if (request.started && direct) on_started_(asker);
+  if (request.shrunk && direct) on_shrunk_(asker);
   ++in_hand_;
   for (StoredEntry& entry : task->entries) {
     std::erase_if(entry.receipts, [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });

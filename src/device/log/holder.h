@@ -35,9 +35,9 @@ class Holder {
   /// Requests that wait for the disk.
   static constexpr std::size_t kMaxInHand = 128;
 
-  /// `on_started` hears of a neighbour that says it has started.
-  Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder, std::function<void(DeviceId)> on_started)
-      : context_(context), store_(store), pruner_(pruner), forwarder_(forwarder), on_started_(std::move(on_started)) {}
+  /// `on_shrunk` hears of a neighbour that may have fewer copies than it had.
+  Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder, std::function<void(DeviceId)> on_shrunk)
+      : context_(context), store_(store), pruner_(pruner), forwarder_(forwarder), on_shrunk_(std::move(on_shrunk)) {}
 
   void on_request(net::Packet packet);
 
@@ -72,7 +72,7 @@ class Holder {
   LogStore& store_;
   Pruner& pruner_;
   net::Forwarder& forwarder_;
-  std::function<void(DeviceId)> on_started_;
+  std::function<void(DeviceId)> on_shrunk_;
   RequestReader reader_{context_, forwarder_, 64};
   std::size_t in_hand_ = 0;
   std::vector<std::pair<LogId, Seq>> looking_up_;

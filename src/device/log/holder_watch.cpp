@@ -20,6 +20,13 @@ void HolderWatch::doubt(DeviceId neighbour) {
   contact->second.ask_at = context_.now;
 }
 
+void HolderWatch::tell(DeviceId issuer) {
+  const auto contact = contacts_.find({kNear, issuer});
+  if (contact == contacts_.end()) return;
+  contact->second.to_tell = true;
+  contact->second.ask_at = context_.now;
+}
+
 void HolderWatch::on_collected() {
   // A collector frees a device's logs one after another.
   for (auto& [key, contact] : contacts_) contact.ask_at = context_.now + kSecond / 2;
@@ -132,15 +139,17 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
   Replicator::Job job{.heading = {.ahead = contact.way},
                       .priority = context_.neighbours_asked ? Priority::health : Priority::stamps,
                       .log = notice != nullptr ? notice->log : LogId{context_.self()},
-                      .request = {.inventory = notice == nullptr, .started = !contact.answered},
+                      .request = {.inventory = notice == nullptr, .shrunk = contact.to_tell},
                       .patience = key.first == kNear && notice == nullptr ? 2 * kSecond : 30 * kSecond};
   if (notice != nullptr) job.request.acknowledgement = encode_acknowledgement(*notice);
   contact.asking = true;
+  const bool tells = std::exchange(contact.to_tell, false);
   contact.ask_at.clear();
-  replicator_.start(std::move(job), [this, key, &contact, inventory = notice == nullptr](const Replicator::Outcome& outcome) {
+  replicator_.start(std::move(job), [this, key, &contact, tells, inventory = notice == nullptr](const Replicator::Outcome& outcome) {
     contact.asking = false;
     look_at_ = context_.now;
     if (const Statement* said = outcome.by(key.second)) return on_answer(key, *said, inventory);
+    contact.to_tell = contact.to_tell || tells;
     contact.ask_at = context_.now;
     contact.not_before = context_.now + ((key.first == kNear ? kSecond / 4 : kSecond) << std::min(2 * contact.silences, 12));
     if (++contact.silences == kMostSilences) give_up(key);

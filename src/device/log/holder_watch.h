@@ -22,8 +22,10 @@ class HolderWatch {
   HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer, const net::Surroundings& surroundings)
       : context_(context), store_(store), replicator_(replicator), restorer_(restorer), surroundings_(surroundings) {}
 
-  /// The neighbour has started, or has failed to supply what it said that it has.
+  /// The neighbour may have lost copies, or has failed to supply what it said that it has.
   void doubt(DeviceId neighbour);
+  /// This disk has less of that device's than it had, so that one should ask again.
+  void tell(DeviceId issuer);
   /// A collector has freed entries, of which any neighbour may have a copy whose receipt was lost.
   void on_collected();
   /// Gives the neighbours that hold the log a checkpoint of it.
@@ -46,6 +48,7 @@ class HolderWatch {
     bool answered = false;  ///< Ever.
     bool sure = false;      ///< It has, since it last started or was out of reach.
     bool asking = false;
+    bool to_tell = true;  ///< That this device may have less than it had.
     int silences = 0;
     int losses = 0;  ///< A liar could say again and again that it has lost everything.
   };

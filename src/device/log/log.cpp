@@ -19,13 +19,19 @@ struct Log::Parts {
         context(std::move(identity), owner.time, owner.air, now),
         store(context, limits,
               {.on_entry = [this](const LogId& log) { on_entry(log); },
-               .on_damage = [this](const LogId& log) { restorer.repair(log); },
+               .on_damage = [this](const LogId& log) { on_damage(log); },
+ .on_erased = [this](const LogId& log) { watch.tell(log.device); },
                .on_copy_lost = [this] { on_copy_lost(); }}) {}
 
   void on_entry(const LogId& log) {
     uploader.on_entry(log);
     far.wake();
     if (log.boot != context.boot()) near.wake();
+  }
+
+  void on_damage(const LogId& log) {
+    restorer.repair(log);
+    watch.tell(log.device);
   }
 
   void on_copy_lost() {
@@ -40,9 +46,9 @@ struct Log::Parts {
     if (archiver) archiver->on_request(std::move(packet));
   }
 
-  void on_started(DeviceId neighbour) {
+  void on_shrunk(DeviceId neighbour) {
     watch.doubt(neighbour);
-    near.on_started(neighbour);
+    near.on_shrunk(neighbour);
   }
 
   void on_checkpoint(const Checkpoint& checkpoint) {
@@ -83,7 +89,7 @@ struct Log::Parts {
     health.backlog = uplink.backlog;
     health.unrefillable = uplink.unrefillable;
     health.roster_version = context.roster().version();
-    health.archive_failing = network.gateway && !cable_up;
+    health.archive_failing = network.gateway && (!cable_up || context.now < refilling_until);
     // A vehicle's neighbours say nothing of where the mine is cut.
     const bool moves = context.is_vehicle(context.self());
     reporter.complete(health, uplink.archived, moves ? std::vector<NeighbourReport>() : owner.neighbours(), context.now.ns);
@@ -132,7 +138,7 @@ struct Log::Parts {
   Archives archives{context, store, replicator, network.routes};
   Uploader uploader{context, store, replicator, archives, network.routes};
   Pruner pruner{context, store, archives, uploader};
-  Holder holder{context, store, pruner, network.forwarder, [this](DeviceId neighbour) { on_started(neighbour); }};
+  Holder holder{context, store, pruner, network.forwarder, [this](DeviceId neighbour) { on_shrunk(neighbour); }};
   NearCopies near{context, store, replicator, network.surroundings, holder};
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
   HolderWatch watch{context, store, replicator, restorer, network.surroundings};
@@ -145,6 +151,7 @@ struct Log::Parts {
   std::optional<Archiver> archiver;
   HealthReporter reporter{context.boot()};
   bool cable_up = false;
+  Uptime refilling_until;  ///< By then the devices will have said what the archive has lost.
   std::optional<std::pair<DeviceId, KeyPair>> collector;
 };
 
@@ -288,6 +295,7 @@ void Log::on_archived(std::uint64_t token, const std::optional<LogHolding>& hold
 }
 
 void Log::on_archive_changed(Uptime now) {
+  parts_->refilling_until = now + kHealthPeriod * 5 / 2;
   if (Parts& parts = begin(now); parts.network.gateway) parts.network.gateway->on_archive_changed();
   finish();
 }

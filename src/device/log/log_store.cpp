@@ -255,6 +255,7 @@ void LogStore::note_erased(const LogId& log, const RangeSet& places, std::uint64
     changed.bytes -= std::min(bytes, changed.bytes);
     changed.keys -= std::min(keys, changed.keys);
   });
+  if (!places.empty()) events_.on_erased(log);
 }
 
 void LogStore::note_keys_whole(const LogId& log, std::uint64_t keys) {

@@ -17,6 +17,7 @@ class LogStore {
     /// One of the device's own entries is ready to go further.
     std::function<void(const LogId&)> on_entry;
     std::function<void(const LogId&)> on_damage;
+    std::function<void(const LogId&)> on_erased;
     /// Another device no longer has entries that it had.
     std::function<void()> on_copy_lost;
   };

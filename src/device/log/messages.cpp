@@ -6,7 +6,7 @@ namespace meshtime {
 namespace {
 
 // The flags of a request.
-constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kStarted = 16, kHasNonce = 32,
+constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kShrunk = 16, kHasNonce = 32,
                    kHasCheckpoint = 64, kHasAcknowledgement = 128;
 // The flags of a statement, below the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3;
@@ -40,7 +40,7 @@ Bytes encode_request(const Request& request) {
   Writer out;
   out.byte(static_cast<std::uint8_t>(
       (request.log ? kHasLog : 0) | (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
-      (request.everywhere ? kEverywhere : 0) | (request.started ? kStarted : 0) | (request.nonce ? kHasNonce : 0) |
+      (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) | (request.nonce ? kHasNonce : 0) |
       (request.checkpoint.empty() ? 0 : kHasCheckpoint) | (request.acknowledgement.empty() ? 0 : kHasAcknowledgement)));
   if (request.log) write_short_log(out, *request.log);
   if (request.nonce) {
@@ -60,7 +60,7 @@ std::optional<Request> decode_request(ByteView bytes) {
   Request request{.inventory = (flags & kInventory) != 0,
                   .wants_receipt = (flags & kWantsReceipt) != 0,
                   .everywhere = (flags & kEverywhere) != 0,
-                  .started = (flags & kStarted) != 0};
+                  .shrunk = (flags & kShrunk) != 0};
   if ((flags & kHasLog) != 0) request.log = read_short_log(in);
   if ((flags & kHasNonce) != 0) {
     request.nonce = in.word<std::uint64_t>();

@@ -20,8 +20,8 @@ struct Request {
   bool wants_receipt = false;
   /// A gateway asks all others, and not just its partner.
   bool everywhere = false;
-  /// The sender has started since it last asked, so it may have lost its copies.
-  bool started = false;
+  /// The sender has started, erased or found damage since it last asked, so it may have fewer copies.
+  bool shrunk = false;
   std::optional<std::uint64_t> nonce;
   /// With a nonce. A holder sends these entries back, and an archive reads them again before it answers.
   RangeSet::Range span;

@@ -30,7 +30,7 @@ NearCopies::Record& NearCopies::record_of(DeviceId neighbour) {
   return records_[neighbour];
 }
 
-void NearCopies::on_started(DeviceId neighbour) { record_of(neighbour).mute_until = {}; }
+void NearCopies::on_shrunk(DeviceId neighbour) { record_of(neighbour).mute_until = {}; }
 
 std::vector<const RadioPeer*> NearCopies::willing() const {
   std::vector<const RadioPeer*> peers;

@@ -34,7 +34,7 @@ class NearCopies {
   void copy(const OpenedEntry& open, Settled done) { start(open, {}, Priority::stamps, std::move(done)); }
   /// Entries may be short of copies.
   void wake();
-  void on_started(DeviceId neighbour);
+  void on_shrunk(DeviceId neighbour);
   void run();
   [[nodiscard]] Deadline next_timer() const { return std::min(look_at_, catch_up_at_); }
 

@@ -125,7 +125,7 @@ void Pruner::find_block() {
     if (const auto place = found ? parse_place(result.rows[0][0].key) : std::nullopt)
       return read_block(place->seq / kBlockEntries * kBlockEntries);
     const bool own_stamps = job.log.device == context_.self() && job.log.stream == Stream::stamps;
-    if (own_stamps && !job.freed.empty()) return sweep_retries(table_key(Table::retries));
+    if (own_stamps && job.freed) return sweep_retries(table_key(Table::retries), forgettable());
     end();
   });
 }
@@ -159,32 +159,44 @@ void Pruner::erase_block(Seq first, std::uint64_t order, DiskResult& block) {
       std::move(going.keys), [this, &job, bytes = going.bytes, places = going.places](DiskResult& result) {
         error_ = result.error;
         if (error_.empty()) {
-          job.freed = job.freed | places;
+          job.freed = true;
           store_.note_erased(job.log, places, bytes);
         }
         find_block();
       });
 }
 
-void Pruner::sweep_retries(Bytes from) {
+std::map<LogId, RangeSet> Pruner::forgettable() const {
+  std::vector<const LogIndex::value_type*> logs;
+  for (const auto& log : store_.own_logs()) {
+    if (log.second.keys > 0) logs.push_back(&log);
+  }
+  std::ranges::sort(logs, std::greater(), [](const auto* log) { return log->second.order; });
+  std::map<LogId, RangeSet> old;
+  Seq left = kKeysOutlast;
+  for (const auto* log : logs) {
+    const RangeSet& erased = log->second.erased;
+    if (erased.count() > left) old[log->first] = erased & RangeSet(0, erased.end() - left);
+    left -= std::min(left, erased.count());
+  }
+  return old;
+}
+
+void Pruner::sweep_retries(Bytes from, const std::map<LogId, RangeSet>& old) {
+  if (old.empty()) return end();
   KeyRange page = keys_under(table_key(Table::retries), kSweepRows);
   page.from = std::move(from);
-  context_.disk.read({page}, [this](DiskResult& result) {
+  context_.disk.read({page}, [this, old](DiskResult& result) {
     if (result.rows.empty() || result.rows[0].empty()) return end();
-    const Job& job = queue_.front();
     std::vector<Bytes> keys;
-    std::uint64_t bytes = 0;
     for (const Row& row : result.rows[0]) {
       const auto id = decode_retry(row.value);
-      if (!id || id->log != job.log || !job.freed.contains(id->seq)) continue;
+      if (!id || !old.contains(id->log) || !old.at(id->log).contains(id->seq)) continue;
       keys.push_back(row.key);
-      bytes += stored_size(row.key.size(), row.value.size());
+      store_.note_erased(id->log, {}, stored_size(row.key.size(), row.value.size()), 1);
     }
-    if (!keys.empty()) {
-      store_.note_erased(job.log, {}, bytes, keys.size());
-      context_.disk.erase(std::move(keys), [](DiskResult&) {});
-    }
-    sweep_retries(key_after(result.rows[0].back().key));
+    if (!keys.empty()) context_.disk.erase(std::move(keys), [](DiskResult&) {});
+    sweep_retries(key_after(result.rows[0].back().key), old);
   });
 }
 

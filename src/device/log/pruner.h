@@ -12,6 +12,8 @@ namespace meshtime {
 class Pruner {
  public:
   static constexpr std::size_t kMaxQueued = 1024;
+  /// Holders may keep an entry for longer, so the retry keys of so many erased ones stay.
+  static constexpr Seq kKeysOutlast = 65'536;
 
   Pruner(Context& context, LogStore& store, Archives& archives, Uploader& uploader)
       : context_(context), store_(store), archives_(archives), uploader_(uploader) {}
@@ -32,7 +34,7 @@ class Pruner {
     RangeSet places;
     std::function<void()> done;
     Seq from = 0;
-    RangeSet freed;
+    bool freed = false;
   };
 
   /// Of a log that needs room.
@@ -48,7 +50,9 @@ class Pruner {
   void find_block();
   void read_block(Seq first);
   void erase_block(Seq first, std::uint64_t order, DiskResult& block);
-  void sweep_retries(Bytes from);
+  /// The erased entries whose retry keys are old enough to go too.
+  [[nodiscard]] std::map<LogId, RangeSet> forgettable() const;
+  void sweep_retries(Bytes from, const std::map<LogId, RangeSet>& old);
   void end();
 
   Context& context_;

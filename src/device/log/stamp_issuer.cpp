@@ -112,7 +112,7 @@ void StampIssuer::unpark() {
 void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
   store_.load(id.log, {id.seq, id.seq + 1}, Check::signature, [this, request, id](Seq, std::optional<StoredEntry> stored) {
     if (!stored || id.index >= stored->entry.stamps.size()) {
-      return fail(request, "this was stamped as " + to_string(id) + ", whose record is no longer whole here");
+      return fail(request, "this was stamped as " + to_string(id) + (store_.state(id.log).erased.contains(id.seq) ? ", whose record is now in the archive" : ", whose record is no longer whole here"));
     }
     if (stored->entry.stamps[id.index].digest != request.digest) {
       return fail(request, "this retry key was used for another event, stamped as " + to_string(id));

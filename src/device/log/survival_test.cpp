@@ -4,6 +4,7 @@
 #include "device/log/batch.h"
 #include "device/log/log_writer.h"
 #include "device/log/messages.h"
+#include "device/log/pruner.h"
 #include "device/log/test_mesh.h"
 #include "device/net/packet.h"
 #include "device/record/record.h"
@@ -234,10 +235,28 @@ TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
   for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 255 ? 0 : 3) << i;
   tell_all(280);
   for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 280 ? 0 : 3) << i;
-  EXPECT_EQ(mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 1000)).size(), 300U - 280U);
+  EXPECT_THAT(mesh.stamp_many(0, 1, true)[0].error, testing::HasSubstr(issued[0].id + ", whose record is now in the archive"));
   tell_all(300);
   EXPECT_EQ(mesh.nodes[1].disk.rows.size(), 1U) << "all but the name of its owner";
   EXPECT_EQ(mesh.disks_with(mesh.await(mesh.stamp(0))), 3);
+}
+
+TEST(Prune, RetryKeysGoInTheEnd) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 3, true);
+  const LogId log{0, mesh.nodes[0].boot};
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  // As if it had gone on to log and erase many more.
+  Bytes& row = mesh.nodes[0].disk.rows.at(memory_key(log_key(Table::index, log)));
+  LogState state = decode_log_state(row).value_or(LogState{});
+  state.end = Pruner::kKeysOutlast + 2;
+  state.erased = {3, state.end};
+  row = index_row(log, state).value;
+  mesh.start(0);
+  mesh.run(kSecond);
+  mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 3, 3), mesh.nodes[0].now());
+  mesh.run(kSecond);
+  EXPECT_EQ(mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 9)).size(), 1U);
 }
 
 TEST(Damage, AFlippedBitIsNamedAndANeighbourStillHasTheRecord) {

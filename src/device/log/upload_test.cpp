@@ -102,6 +102,7 @@ TEST(Upload, AHolderAtItsLimitAsksTheArchivesItself) {
   }
   EXPECT_EQ(tunnel.report(1).issued_short, 0);
   EXPECT_THAT(tunnel.holders_of(issued[0]), testing::ElementsAre(1)) << "the issuer has room";
+  EXPECT_EQ(tunnel.get(1, issued[0].id).copies, 1);
   EXPECT_EQ(tunnel.archived(3, issued), issued.size());
 }
 
@@ -268,6 +269,18 @@ TEST(Missing, HoldersSendWhatADeadIssuerHadNotAndNothingElse) {
     EXPECT_EQ(tunnel.receipts_in(gateway, 12), 300) << "each holder has its own";
     EXPECT_LE(tunnel.nodes[gateway].entries_taken, 100 + 3 * 50);
   }
+}
+
+TEST(Missing, AGatewayThatNeverTookALogLearnsOverTheCableWhatOthersHave) {
+  Tunnel tunnel(30, {0, 1, 28, 29});
+  tunnel.stamp_many(13, 50);
+  tunnel.wait(20);
+  ASSERT_EQ(tunnel.nodes[28].entries_taken, 0);
+  const std::vector<StampResult> last = tunnel.stamp_many(13, 3);
+  for (DeviceId device = 10; device < 14; ++device) tunnel.stop(device);
+  tunnel.wait(300);
+  EXPECT_EQ(tunnel.archived(28, last), 3);
+  EXPECT_EQ(tunnel.nodes[28].entries_taken, 3);
 }
 
 TEST(Missing, CopiesOfALiveIssuerStayWhereTheyAre) {

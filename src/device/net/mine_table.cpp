@@ -70,7 +70,7 @@ bool MineTable::is_missing(DeviceId device) const {
     return context_.now - known->second.heard > kSilentAfter;
   const auto entry =
       listening_for(context_.now) > kSilentAfter ? context_.roster().entry(device) : std::nullopt;
-  return entry && !entry->collector && !entry->revoked;
+  return entry && !entry->collector;
 }
 
 bool MineTable::has_lost_entries(DeviceId device) const {

@@ -20,7 +20,7 @@ class MineTable {
   std::vector<Bytes> take_news();
   [[nodiscard]] std::vector<HeardDevice> list(Uptime now) const;
   [[nodiscard]] Nanos listening_for(Uptime now) const { return now - started_; }
-  /// It is silent, and may have left records behind. A revoked one counts only if it has been heard.
+  /// It is silent, and may have left records behind. So may one that is revoked.
   [[nodiscard]] bool is_missing(DeviceId device) const;
   /// It has erased or lost entries that no archive has now, though its holders may.
   [[nodiscard]] bool has_lost_entries(DeviceId device) const;

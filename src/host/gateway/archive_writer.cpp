@@ -6,6 +6,9 @@
 #include <algorithm>
 #include <chrono>
 
+#include "common/base/text.h"
+#include "host/os/files.h"
+
 namespace meshtime {
 namespace {
 
@@ -13,17 +16,25 @@ constexpr auto kLookEvery = std::chrono::seconds(3);
 /// Somebody may be putting a backup in its place.
 constexpr auto kBeginAgainAfter = std::chrono::seconds(30);
 
-/// Of the path, or else of the nearest folder above it.
-std::uint64_t file_system_of(std::filesystem::path path) {
+/// 0 if there is no such path.
+std::uint64_t file_system_of(const std::filesystem::path& path) {
   struct stat found {};
-  while (stat(path.c_str(), &found) != 0 && path.has_relative_path()) path = path.parent_path();
-  return found.st_dev;
+  return stat(path.c_str(), &found) == 0 ? found.st_dev : 0;
+}
+
+/// Of the path, or else of the nearest folder above it.
+std::filesystem::path mount_point_of(const std::filesystem::path& given) {
+  std::filesystem::path path = std::filesystem::weakly_canonical(std::filesystem::absolute(given));
+  while (path.has_relative_path() && (file_system_of(path) == 0 || file_system_of(path) == file_system_of(path.parent_path())))
+    path = path.parent_path();
+  return path;
 }
 
 }  // namespace
 
-ArchiveWriter::ArchiveWriter(std::filesystem::path archive, Port& port, Platform& platform, Archived archived)
+ArchiveWriter::ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port, Platform& platform, Archived archived)
     : path_(std::move(archive)),
+      mount_note_(std::move(mount_note)),
       port_(port),
       platform_(platform),
       archived_(std::move(archived)),
@@ -60,14 +71,18 @@ void ArchiveWriter::answer(std::vector<ArchiveBatch> batches, std::vector<LogHol
 }
 
 void ArchiveWriter::open(const RosterPtr& roster, const std::string& name) {
-  if (file_system_ && !inquiry::Archive::exists(path_)) {
-    if (file_system_of(std::filesystem::absolute(path_)) != file_system_)
-      throw std::runtime_error(path_.string() + " has been unmounted");
-    if (std::chrono::steady_clock::now() - last_seen_ < kBeginAgainAfter)
+  const std::string mount = path_.string() + "\n" + mount_point_of(path_).string() + "\n";
+  const std::string noted = std::filesystem::exists(mount_note_) ? std::string(as_text(map_file(mount_note_, 65'536).bytes)) : "";
+  if (!inquiry::Archive::exists(path_)) {
+    // A new archive there would be hidden once the disk is back.
+    if (noted != mount && noted.starts_with(path_.string() + "\n"))
+      throw std::runtime_error(fmt::format("the disk of {} is not mounted. To begin a new archive without it, delete {}", path_.string(), mount_note_.string()));
+    if (opened_ && std::chrono::steady_clock::now() - last_seen_ < kBeginAgainAfter)
       throw std::runtime_error(path_.string() + " has gone, and will soon be begun again");
   }
   archive_.emplace(path_, roster, name);
-  if (std::exchange(file_system_, archive_->file_system()))
+  if (!mount_note_.empty() && noted != mount) publish_file(mount_note_, bytes_of(mount), Publish::replace);
+  if (std::exchange(opened_, true))
     mailbox_.post([this] { port_.device().on_archive_changed(platform_.now()); });
 }
 

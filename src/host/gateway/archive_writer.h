@@ -22,8 +22,9 @@ class ArchiveWriter {
   /// Hears of each batch once it is durable.
   using Archived = std::function<void(const ArchiveBatch&)>;
 
-  /// Makes the archive if there is none. Nothing is called once `port` is gone.
-  ArchiveWriter(std::filesystem::path archive, Port& port, Platform& platform, Archived archived = {});
+  /// Makes the archive if there is none. `mount_note`, if given, is a file of the gateway's own in which it
+  /// remembers where the archive's file system was mounted. Nothing is called once `port` is gone.
+  ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port, Platform& platform, Archived archived = {});
   ~ArchiveWriter();
   ArchiveWriter(const ArchiveWriter&) = delete;
   ArchiveWriter& operator=(const ArchiveWriter&) = delete;
@@ -39,12 +40,13 @@ class ArchiveWriter {
   void answer(std::vector<ArchiveBatch> batches, std::vector<LogHolding> holdings);
 
   std::filesystem::path path_;
+  std::filesystem::path mount_note_;
   Port& port_;
   Platform& platform_;
   Archived archived_;
   // The thread's own.
   std::optional<KeptArchive> archive_;
-  std::optional<std::uint64_t> file_system_;  ///< That the archive was last on.
+  bool opened_ = false;
   std::chrono::steady_clock::time_point last_seen_;
   Mailbox mailbox_;
   std::mutex mutex_;

@@ -24,8 +24,6 @@ class KeptArchive {
   void inspect();
   /// Whether anything may have been lost since the last call.
   bool take_change() { return std::exchange(changed_, false); }
-  /// The file system that it is on.
-  [[nodiscard]] std::uint64_t file_system() const { return identity_.file_system; }
 
  private:
   /// Differs once a file has been written to or replaced.

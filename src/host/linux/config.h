@@ -33,6 +33,7 @@ struct NtpAnchorConfig {
 struct GatewayConfig {
   bool stated = false;  ///< The file has the table. A gateway works without it too.
   std::filesystem::path archive;
+  std::filesystem::path mount_note;  ///< See `ArchiveWriter`.
   std::optional<std::filesystem::path> collector_key;
   std::optional<Address> listen;
   std::vector<Address> peers;

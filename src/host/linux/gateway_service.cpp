@@ -32,7 +32,7 @@ void GatewayService::on_wake() {
       spdlog::warn("[gateway] has no effect until the roster lists this device as a gateway");
     return;
   }
-  if (!writer_) writer_.emplace(config_.archive, *port_, platform_);
+  if (!writer_) writer_.emplace(config_.archive, config_.mount_note, *port_, platform_);
   if (!collector_key_) return;
   for (DeviceId device = 0; device < roster.size(); ++device) {
     const RosterEntry entry = roster.entry(device).value_or(RosterEntry{});
