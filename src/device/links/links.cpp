@@ -69,7 +69,7 @@ Links::Links(Member self, RosterPtr roster, const KeyPair& key, Counter now, std
 }
 
 Neighbour* Links::receive(ByteView message, Arrival arrival, bool& roster_doubt) {
-  const ByteView body = open_envelope(message).own;
+  const ByteView body = pace_.envelope_bytes != 0 ? open_envelope(message).own : message;
   const Roster& roster = *contacts_.self().roster;
   const auto outline = outline_of(body, self_.device, pace_.format);
   if (!outline) return nullptr;
@@ -237,7 +237,7 @@ void Links::utter(const Speech& speech, bool for_all, Counter now, std::vector<M
   readers_.clear();
   for (const Echo& echo : beacon.echoes) readers_.push_back(echo.device);
   // One that travels as a message may wait, and go to each reader by itself. It leaves no sooner than now.
-  const bool timed = in_turn && body.size() <= pace_.format.frame_bytes;
+  const bool timed = in_turn && body.size() <= pace_.format.frame_bytes + pace_.format.second_frame_bytes;
   if (!timed && !beacon.timing.aside) on_sent(token_of(beacon.sequence), now, 0);
   out.push_back({.kind = MessageKind::beacon,
                  .body = std::move(body),

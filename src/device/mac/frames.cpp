@@ -14,6 +14,7 @@ constexpr unsigned kVersionMask = 0xE0;
 constexpr unsigned kTurn = 0x10;
 constexpr unsigned kPiece = 0x08;
 constexpr unsigned kAnswer = 0x04;
+constexpr unsigned kMiddle = 0x02;
 constexpr unsigned kTwoBits = 0x03;
 constexpr unsigned kAnnounces = 0x04;
 constexpr unsigned kSleeps = 0x08;
@@ -72,6 +73,8 @@ Frame decode_frame(ByteView frame) {
     decoded = read_piece(head, in);
   } else if ((head & kAnswer) != 0) {
     decoded = read_answer(head, in);
+  } else if ((head & kMiddle) != 0) {
+    decoded = MiddleFrame{in.rest()};
   }
   return in.ok() ? decoded : Frame{};
 }
@@ -82,6 +85,13 @@ Bytes encode(const TurnFrame& frame) {
   put(out, kVersion | kTurn | frame.attempt | bit(frame.announces, kAnnounces) | bit(frame.sleeps, kSleeps));
   out.word(frame.phase);
   out.raw(frame.beacon);
+  return out.take();
+}
+
+Bytes encode(const MiddleFrame& frame) {
+  Writer out;
+  put(out, kVersion | kMiddle);
+  out.raw(frame.bytes);
   return out.take();
 }
 

@@ -1,4 +1,4 @@
-// The three kinds of frame. Their bytes are in docs/radio.md.
+// The kinds of frame. Their bytes are in docs/radio.md.
 #pragma once
 
 #include <variant>
@@ -22,6 +22,13 @@ struct TurnFrame {
   bool sleeps = false;
   std::uint16_t phase = 0;  ///< Of its sender's uptime at the turn: see `Hopping`.
   ByteView beacon;
+};
+
+/// On a radio with tiny frames, a turn's frame that is full has only the two ends of its beacon, and this follows
+/// it. The ends hold the nonce or the MACs, so nobody could have sent the timed frame before the beacon existed.
+struct MiddleFrame {
+  static constexpr std::size_t kBytesBefore = 9;
+  ByteView bytes;
 };
 
 /// Part of a message.
@@ -53,10 +60,11 @@ struct AnswerFrame {
 };
 
 /// Views point into the frame. It is empty for what is malformed, or of a version or kind that is unknown.
-using Frame = std::variant<std::monostate, TurnFrame, PieceFrame, AnswerFrame>;
+using Frame = std::variant<std::monostate, TurnFrame, MiddleFrame, PieceFrame, AnswerFrame>;
 
 Frame decode_frame(ByteView frame);
 Bytes encode(const TurnFrame& frame);
+Bytes encode(const MiddleFrame& frame);
 Bytes encode(const PieceFrame& frame);
 Bytes encode(const AnswerFrame& frame);
 

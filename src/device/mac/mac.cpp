@@ -74,14 +74,15 @@ Nanos Mac::hop_time(std::size_t bytes) const {
 }
 
 std::optional<Incoming> Mac::on_frame(ByteView frame, Counter arrived, std::uint8_t channel) {
-  heard_turn_.reset();
   const Frame decoded = decode_frame(frame);
-  if (const auto* turn = std::get_if<TurnFrame>(&decoded)) {
-    const std::int64_t attempt = turn->attempt == kQueuedAttempt ? 0 : turn->attempt;
-    heard_turn_ = {*turn, clock_.uptime_at(arrived) - context_.ratings.floor(frame.size()) -
-                              context_.pace.notice - attempt * context_.pace.attempt_gap};
-    return Incoming{.body = turn->beacon, .arrival = {arrived, frame.size()}};
+  const auto* middle = std::get_if<MiddleFrame>(&decoded);
+  if (middle != nullptr && heard_turn_ && awaits_middle_) {
+    message_.insert(message_.begin() + MiddleFrame::kBytesBefore, middle->bytes.begin(), middle->bytes.end());
+    return Incoming{.body = message_, .arrival = *std::exchange(awaits_middle_, std::nullopt)};
   }
+  heard_turn_.reset();
+  awaits_middle_.reset();
+  if (const auto* turn = std::get_if<TurnFrame>(&decoded)) return on_turn(*turn, {arrived, frame.size()}, channel);
   if (const auto* answer = std::get_if<AnswerFrame>(&decoded);
       answer != nullptr && answer->to == context_.device) {
     courier_.on_answer(*answer, clock_.uptime_at(arrived), clock_.now());
@@ -92,6 +93,19 @@ std::optional<Incoming> Mac::on_frame(ByteView frame, Counter arrived, std::uint
   const auto* piece = std::get_if<PieceFrame>(&decoded);
   if (piece == nullptr || piece->to.value_or(context_.device) != context_.device) return std::nullopt;
   return on_piece(*piece, arrived, frame.size(), channel);
+}
+
+std::optional<Incoming> Mac::on_turn(const TurnFrame& turn, Arrival arrival, std::uint8_t channel) {
+  const Pace& pace = context_.pace;
+  const Uptime came = clock_.uptime_at(arrival.counter);
+  const std::int64_t attempt = turn.attempt == kQueuedAttempt ? 0 : turn.attempt;
+  heard_turn_ = {turn, came - context_.ratings.floor(arrival.frame_bytes) - pace.notice - attempt * pace.attempt_gap};
+  if (turn.beacon.size() <= pace.format.frame_bytes) return Incoming{.body = turn.beacon, .arrival = arrival};
+  message_.assign(turn.beacon.begin(), turn.beacon.end());
+  awaits_middle_ = arrival;
+  lingering_ = Appointment{{came, came + pace.slot / 2}, channel};
+  replan_ = true;
+  return std::nullopt;
 }
 
 // The size of the frame that follows this one at once, in `kSizeUnit`.

@@ -80,6 +80,7 @@ class Mac final : public Air {
                                    std::uint8_t channel);
   [[nodiscard]] std::uint8_t follows(const PieceFrame& piece) const;
   void overhear(const Frame& frame, Uptime came);
+  std::optional<Incoming> on_turn(const TurnFrame& turn, Arrival arrival, std::uint8_t channel);
   void linger(Uptime came, Nanos answering, Nanos burst, std::uint8_t channel, Priority priority);
   void greet(std::optional<DeviceId> to);
   /// When the work asked so far is done.
@@ -102,6 +103,7 @@ class Mac final : public Air {
 
   Turn turn_;
   std::optional<std::pair<TurnFrame, Uptime>> heard_turn_;  ///< The last frame, if it was one, and its turn.
+  std::optional<Arrival> awaits_middle_;
   Bytes message_;
   std::optional<Appointment> lingering_;
   Uptime alert_until_;

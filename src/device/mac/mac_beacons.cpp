@@ -10,6 +10,16 @@ constexpr std::uint32_t kRunOfLosses = 14;
 constexpr int kRoundsOfNotice = 4;
 constexpr int kFailuresOfTheAbsent = 6;
 
+/// What goes in the turn's frame, and in the one after it.
+std::pair<Bytes, ByteView> split_turn(const Bytes& beacon, const BeaconFormat& format) {
+  if (beacon.size() <= format.frame_bytes) return {beacon, {}};
+  const ByteView middle = ByteView(beacon).subspan(MiddleFrame::kBytesBefore, beacon.size() - format.frame_bytes - 1);
+  Bytes ends = beacon;
+  const auto from = ends.begin() + MiddleFrame::kBytesBefore;
+  ends.erase(from, from + std::ssize(middle));
+  return {ends, middle};
+}
+
 }  // namespace
 
 void Mac::greet(std::optional<DeviceId> to) {
@@ -74,8 +84,9 @@ void Mac::attempt_turn() {
   if (turn_.attempt >= pace.attempts) return;
 
   const std::uint16_t phase = context_.hopping.phase_of(turn_.at);
+  const auto [ends, middle] = split_turn(turn_.beacon, pace.format);
   const TurnFrame frame{timed ? static_cast<std::uint8_t>(turn_.attempt) : kQueuedAttempt, turn_.announces,
-                        sleep_.sleeps(now), phase, turn_.beacon};
+                        sleep_.sleeps(now), phase, ends};
   frames_.push_back({.bytes = encode(frame),
                      .kind = MessageKind::beacon,
                      .stamp_token = turn_.token,
@@ -83,6 +94,13 @@ void Mac::attempt_turn() {
                      .departure = timed ? Departure::timed : Departure::queued,
                      .at = clock_.counter_at(start()),
                      .not_before = clock_.counter_at(timed ? turn_.ready : std::max(turn_.ready, start()))});
+  if (ends.size() > pace.format.frame_bytes) {
+    OutgoingFrame second = frames_.back();
+    second.at = second.at + context_.ratings.floor(second.bytes.size()) + pace.notice;
+    second.bytes = encode(MiddleFrame{middle});
+    second.stamp_token = 0;
+    frames_.push_back(std::move(second));
+  }
   ++turn_.attempt;
   courier_.set_announced(turn_.announces);
 }

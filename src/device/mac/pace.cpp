@@ -8,6 +8,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::int64_t kLongBeaconBytes = 270;  // At a junction, with room for long echoes.
+constexpr std::int64_t kUsualBeaconBytes = 116;
 constexpr std::size_t kTwoBeaconsBytes = 200;
 constexpr std::int64_t kHandOverBytes = 160;
 constexpr Nanos kShortestCellGap = 16 * kMillisecond;
@@ -27,7 +28,7 @@ constexpr Nanos kLateness = 10 * kMillisecond;
 Pace::Pace(const MineRules& rules) {
   const Ratings& ratings = rules.ratings;
   const auto bytes = static_cast<std::size_t>(std::min(kLongBeaconBytes, ratings.max_frame_bytes));
-  const Nanos frame = ratings.floor(bytes);
+  const Nanos frame = ratings.floor(bytes) * (ratings.max_frame_bytes < kUsualBeaconBytes ? 2 : 1);
   retuning = ratings.switch_ns + ratings.detect_ns;
   if (ratings.timed_frames) {
     notice = kTimedNotice + retuning + kSlack;
@@ -51,6 +52,10 @@ Pace::Pace(const MineRules& rules) {
   const Nanos parting = drift(static_cast<Nanos>(kEchoReach) * period, 2 * ratings.offset_ppb);
   format = {period, bits_to_bridge(parting / kTimeUnit),
             static_cast<std::size_t>(ratings.max_frame_bytes) - kTurnHeaderBytes};
+  if (ratings.max_frame_bytes < kUsualBeaconBytes) {
+    format.second_frame_bytes = static_cast<std::size_t>(ratings.max_frame_bytes) - 1;
+    --format.frame_bytes;
+  }
   cramped = ratings.max_frame_bytes < kHandOverBytes;
   slow = period > kSecond;
   if (encloses) envelope_bytes = bytes - kTurnHeaderBytes;

@@ -95,6 +95,7 @@ struct BeaconFormat {
   Nanos period = kSecond;
   unsigned short_time_bits = 16;
   std::size_t frame_bytes = 1023;  ///< The longest beacon that travels in one frame.
+  std::size_t second_frame_bytes = 0;  ///< What a second frame can add in a turn, where frames are tiny.
 };
 
 /// What a receiver keeps of a beacon, to rebuild the high bits of later ones. Times are in `kTimeUnit`.
