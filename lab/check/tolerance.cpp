@@ -226,7 +226,8 @@ void check_drag(const Index& index, Violations& found) {
 
 void check_starts(const Index& index, Violations& found) {
   const std::vector<FaultRow>& faults = index.outcome().faults;
-  if (index.setup().tolerated_faults == 0 || faults.empty()) return;
+  // Folders of earlier versions do not say what the devices could know.
+  if (index.setup().tolerated_faults == 0 || faults.empty() || index.setup().roster_date_ns == 0) return;
   const FaultRow& fault = *std::ranges::min_element(faults, {}, &FaultRow::from_ns);
   std::set<std::uint32_t> started;
   for (const Observation* seen : index.history()) {

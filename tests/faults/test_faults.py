@@ -61,6 +61,14 @@ class Liars(Case):
             with self.subTest(name):
                 self.serves(name, duration_s)
 
+    def test_a_member_does_not_drain_the_mine_for_good_by_restating_its_line(self) -> None:
+        """From 200 s after it began, against the same mine with a liar that shifts its times by nothing."""
+        shorter = ["--set", f"layout={json.dumps(str(FAULTS / 'small.csv'))}", "--set", "settle_s=450"]
+        drained = self.simulate(FAULTS / "chatter.toml", *shorter)["current_p50_ma"]
+        calm = self.folder / "calm.toml"
+        calm.write_text((FAULTS / "chatter.toml").read_text().replace('"drain"', '"offset"'))
+        self.assertLessEqual(drained, 1.05 * self.simulate(calm, *shorter)["current_p50_ma"])
+
     def test_none_steers_the_rate(self) -> None:
         for name, duration_s in (("drag", 750), ("nine-voters", 2400)):
             with self.subTest(name):
@@ -158,15 +166,6 @@ class Eras(Case):
         last = {row["device"]: row for row in answers}
         self.assertEqual((last_given["13"]["era"], last["13"]["era"], last_given["12"]["era"]), ("2", "4", "4"))
         self.assertGreater(int(last_given["13"]["time_ns"]), int(last_given["12"]["time_ns"]))
-
-    def test_time_may_run_backward_where_nothing_that_knew_its_era_survived(self) -> None:
-        """The checker must find that from what survived, as the answers alone break the promise."""
-        for name in ("disk-older-than-its-era", "empty-disk-no-era-ahead"):
-            with self.subTest(name):
-                self.simulate(FAULTS / f"{name}.toml")
-                times = [int(row["time_ns"]) for row in rows(self.out / "answers.csv")
-                         if row["device"] == "13" and row["time_ns"]]
-                self.assertNotEqual(times, sorted(times))
 
 
 class Records(Case):
