@@ -156,7 +156,8 @@ class Eras(Case):
         for name in ("disk-older-than-its-era", "empty-disk-no-era-ahead"):
             with self.subTest(name):
                 self.simulate(FAULTS / f"{name}.toml")
-                eras = [row["era"] for row in rows(self.out / "answers.csv") if row["device"] == "13" and row["time_ns"]]
+                eras = [row["era"] for row in rows(self.out / "answers.csv")
+                        if row["device"] == "13" and row["time_ns"]]
                 self.assertEqual((max(eras), eras[-1]), ("1", "0"))
 
     def test_a_device_waits_for_the_time_of_an_older_era_that_was_further_ahead(self) -> None:
