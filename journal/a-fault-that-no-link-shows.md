@@ -46,6 +46,8 @@ A fix that nothing renews now widens faster, as its baseline shortens. That show
 ## What we got wrong
 
 - Forecasts looked for the widest interval at a few corners, and ageing added new ones. The sweep found it at its 566th seed: a bearing aged while a margin was closing.
+- The same was true of the clock. A step that showed after 71 s had it set afresh, as the last good comparison seemed 18 s old. That comparison rested on older frames. It took 160 more cases, of both signs, to find.
+- The slip reached the surveys, but not the older bearing that the grounds keep while it is the tighter. A forecast then carried that past the minute, in 3 of 200 further cases.
 - A leap of 45 minutes was not flagged. A link ignored frames that were old by the *neighbour's* counter, and after the leap all were.
 - Three seeds gave answers minutes out after a step back, and the negative counter was blamed. In fact the device was asleep, and its alarm was a counter value, so nothing called it until the counter had come round again.
   No device can cure that from within. The host must now end each wait by a span or a watchdog.

@@ -133,7 +133,8 @@ class Crystals(Case):
 
 class UnseenFaults(Case):
     def test_one_that_no_link_contradicts_is_outlived_in_a_minute(self) -> None:
-        for name in ("step-in-a-baseline", "step-in-holdover", "step-on-wide-links", "slight-fault-at-a-cut"):
+        for name in ("step-in-a-baseline", "step-in-holdover", "step-on-wide-links", "step-seen-late",
+                     "step-under-a-forecast", "slight-fault-at-a-cut"):
             with self.subTest(name):
                 self.assertEqual(self.simulate(FAULTS / f"{name}.toml")["faults"], 1)
 

@@ -8,6 +8,13 @@ std::optional<Counter> Bearing::next_ageing(Counter reading) const {
   return next > reading ? std::optional(next) : std::nullopt;
 }
 
+void add_slip(std::shared_ptr<const Bearing>& bearing, Slip slip) {
+  if (!bearing || slip == Slip{}) return;
+  auto copy = std::make_shared<Bearing>(*bearing);
+  copy->ageing.slip = copy->ageing.slip + slip;
+  bearing = std::move(copy);
+}
+
 Bearing bearing_of(const Fix& fix) {
   const Viewpoint& view = fix.view;
   Bearing bearing{.rules = view.rules,

@@ -43,6 +43,8 @@ struct Bearing {
   [[nodiscard]] RulerBounds at_reading(Counter reading) const {
     return project_rulers(aged(reading), {reading.ns, reading.ns + rules.ratings.tick_ns});
   }
+  /// The counter at its oldest frame, but for those of its baselines.
+  [[nodiscard]] Counter since() const { return {ageing.younger ? ageing.since : at}; }
   /// The first reading after this one at which it is older by a stage, if there is one.
   [[nodiscard]] std::optional<Counter> next_ageing(Counter reading) const;
   /// How long before that reading the bounds on a ruler began to be measured.
@@ -57,5 +59,7 @@ struct Bearing {
 inline constexpr Nanos kVoucherUnit = 100;
 
 Bearing bearing_of(const Fix& fix);
+/// Replaces a bearing, if there is one, by a copy that allows for more slip.
+void add_slip(std::shared_ptr<const Bearing>& bearing, Slip slip);
 
 }  // namespace meshtime

@@ -54,10 +54,7 @@ void Surveyor::update(Sightings& sightings, bool mine_has_anchors, Counter now) 
 void Surveyor::on_slip(Slip found, Slip lately) {
   const auto widen = [&](Watch& watch) {
     watch.survey.on_slip(found, lately);
-    if (!watch.bearing || found == Slip{}) return;
-    auto bearing = std::make_shared<Bearing>(*watch.bearing);
-    bearing->ageing.slip = bearing->ageing.slip + found;
-    watch.bearing = std::move(bearing);
+    add_slip(watch.bearing, found);
   };
   widen(truth_);
   for (const auto& datum : datums_) widen(*datum);

@@ -118,18 +118,18 @@ Counter ClockTrust::on_fault(Counter now) {
   return witnessed_;
 }
 
-bool ClockTrust::has_jumped(std::optional<MeshTime> time, Interval<MeshTime> time_line, Counter now) {
+bool ClockTrust::has_jumped(std::optional<MeshTime> time, Interval<MeshTime> time_line, Counter measured,
+                            Counter now) {
   const std::optional<Counter> withheld = std::exchange(unchecked_from_, std::nullopt);
   if (!time) return false;
   const Nanos most = std::max(time_line.latest - *time, *time - time_line.earliest);
   if (error_) {
     // Each of the two is within 500 ppm of true time.
-    const Nanos since = now - error_->second;
-    const Nanos possible = error_->first + drift(since, 1100 * kPpm);
+    const Nanos possible = error_->most + drift(now - error_->at, 1100 * kPpm);
     const bool jumped = std::max(time_line.earliest - *time, *time - time_line.latest) > possible + kJump;
     // Any later, the device is held to its promises again, and may only slew, unless it has given no time
     // since.
-    if (jumped && (withheld || since + pace_.silence < kOneFaultWindow)) return true;
+    if (jumped && (withheld || now - error_->measured + pace_.silence < kOneFaultWindow)) return true;
     // The first bounds can be so wide that they hide a jump, which could afterwards only be slewed away.
     if (withheld && most > possible + kJump) {
       checking_since_ = checking_since_.value_or(now);
@@ -137,7 +137,7 @@ bool ClockTrust::has_jumped(std::optional<MeshTime> time, Interval<MeshTime> tim
     }
     if (!jumped && possible < most) return false;
   }
-  error_ = {most, now};
+  error_ = {most, now, measured};
   return false;
 }
 

@@ -46,8 +46,11 @@ class ClockTrust {
   /// Returns when the probation ends.
   Counter on_fault(Counter now);
   /// Call each round in which fresh news bounds mesh time. True if the clock is further from it than any slew
-  /// could have taken it: the counter jumped while no neighbour could see it.
-  bool has_jumped(std::optional<MeshTime> time, Interval<MeshTime> time_line, Counter now);
+  /// could have taken it: the counter jumped while no neighbour could see it. The bounds would miss any
+  /// jump since `measured`.
+  bool has_jumped(std::optional<MeshTime> time, Interval<MeshTime> time_line, Counter measured, Counter now);
+  /// Any slip before this has been found.
+  [[nodiscard]] Counter checked_until() const { return witnessed_; }
 
  private:
   /// It gives no time until its clock has been held against new measurements.
@@ -59,7 +62,7 @@ class ClockTrust {
   Pace pace_;
   Counter since_;
   Counter latest_;
-  Counter witnessed_;          ///< Any slip before this has been found.
+  Counter witnessed_;
   std::array<Slip, 4> slips_;  ///< By when they were found, the latest first.
   Counter slips_turned_;
   std::optional<Counter> probation_ends_;
@@ -68,7 +71,12 @@ class ClockTrust {
   std::optional<Counter> checking_since_;  ///< When mesh time was first bounded again after a lapse.
   bool measuring_ = false;                 ///< It has been witnessed since it last dropped its measurements.
   /// The furthest that the clock can have been from mesh time, and when.
-  std::optional<std::pair<Nanos, Counter>> error_;
+  struct Error {
+    Nanos most = 0;
+    Counter at;
+    Counter measured;
+  };
+  std::optional<Error> error_;
 };
 
 }  // namespace meshtime

@@ -65,7 +65,7 @@ TEST(ClockTrust, NoReadingIsTrustedAMinuteAfterItWasLastSeenOrSoonAfterAFault) {
       if (random.below(2) == 0) continue;
       witness.exchange((measured = now).ns);
       trust.check(std::array{&witness.link}, now);
-      ASSERT_FALSE(trust.has_jumped(MeshTime{now.ns}, near(now.ns), now));
+      ASSERT_FALSE(trust.has_jumped(MeshTime{now.ns}, near(now.ns), now, now));
       ASSERT_EQ(trust.since(), fault.value_or(Counter{}));
     }
   }
@@ -78,7 +78,7 @@ TEST(ClockTrust, AfterALapseNeighboursAloneDoNotRestoreIt) {
   EXPECT_EQ(trust.at(now), Trust::unwitnessed);
   EXPECT_TRUE(trust.lapsed(now));
   EXPECT_EQ(trust.at(now + kSecond), Trust::unchecked);
-  EXPECT_FALSE(trust.has_jumped({}, near(0), now + kSecond));
+  EXPECT_FALSE(trust.has_jumped({}, near(0), now + kSecond, now + kSecond));
   EXPECT_EQ(trust.at(now + kSecond), Trust::trusted);
 }
 
@@ -125,12 +125,12 @@ TEST(ClockTrust, ADoubtLeavesEarlierReadingsTrusted) {
 
 TEST(ClockTrust, BoundsTooWideToShowAJumpDoNotClearTheClock) {
   ClockTrust trust({}, false, {});
-  trust.has_jumped(MeshTime{}, near(0), {});
+  trust.has_jumped(MeshTime{}, near(0), {}, {});
   const Counter now{100 * kSecond};
   trust.lapsed(now);
-  EXPECT_FALSE(trust.has_jumped(MeshTime{now.ns - kSecond}, near(now.ns).widened(kSecond), now));
+  EXPECT_FALSE(trust.has_jumped(MeshTime{now.ns - kSecond}, near(now.ns).widened(kSecond), now, now));
   EXPECT_EQ(trust.at(now), Trust::unchecked);
-  EXPECT_TRUE(trust.has_jumped(MeshTime{now.ns - kSecond}, near(now.ns), now));
+  EXPECT_TRUE(trust.has_jumped(MeshTime{now.ns - kSecond}, near(now.ns), now, now));
 }
 
 TEST(ClockTrust, WhereNoFaultIsToleratedNoWitnessIsNeeded) {
@@ -156,9 +156,17 @@ TEST(ClockTrust, NoSlewWithinTheLimitsIsTakenForAJump) {
       const Nanos time = now.ns + way * drift(now.ns, kTimelinePpb);
       const auto slack = [&] { return random.below(kSecond) >> random.below(30); };
       const MeshTime clock{now.ns - way * drift(now.ns, 500 * kPpm)};
-      ASSERT_FALSE(trust.has_jumped(clock, {{time - slack()}, {time + slack()}}, now)) << seed;
+      ASSERT_FALSE(trust.has_jumped(clock, {{time - slack()}, {time + slack()}}, now, now)) << seed;
     }
   }
+}
+
+TEST(ClockTrust, AJumpThatOldBoundsHidForAMinuteIsOnlySlewedAway) {
+  ClockTrust trust({.tolerated_faults = 0}, false, {});
+  const Counter hidden_until{50 * kSecond};
+  trust.has_jumped(MeshTime{hidden_until.ns}, near(hidden_until.ns), {}, hidden_until);
+  const Counter now{70 * kSecond};
+  EXPECT_FALSE(trust.has_jumped(MeshTime{now.ns + kSecond}, near(now.ns), now, now));
 }
 
 TEST(ClockTrust, AJumpResetsTheClockOnlyWhileItIsFaultyOrHasGivenNoTime) {
@@ -166,9 +174,9 @@ TEST(ClockTrust, AJumpResetsTheClockOnlyWhileItIsFaultyOrHasGivenNoTime) {
     for (const Nanos later : {kSecond, 100 * kSecond}) {
       for (const Nanos jump : {-kSecond, kSecond}) {
         ClockTrust trust({}, false, {});
-        trust.has_jumped(MeshTime{}, near(0), {});
+        trust.has_jumped(MeshTime{}, near(0), {}, {});
         if (withheld) trust.lapsed({later});
-        EXPECT_EQ(trust.has_jumped(MeshTime{later + jump}, near(later), {later}),
+        EXPECT_EQ(trust.has_jumped(MeshTime{later + jump}, near(later), {later}, {later}),
                   withheld || later == kSecond);
       }
     }

@@ -209,6 +209,7 @@ class Timekeeper::Impl {
     Neighbourhood& neighbourhood = links.neighbourhood();
     if (const auto slip = trust.check(neighbourhood.witnesses(), now)) {
       surveyor.on_slip(*slip, trust.slip_lately());
+      for (Footing* kept : {&newest.group, &newest.other}) add_slip(kept->bearing, *slip);
       if (newest.mark) newest.mark->bounds = slip->widen(newest.mark->bounds);
     }
     if (const auto unseen_from = trust.lapsed(now)) {
@@ -249,8 +250,13 @@ class Timekeeper::Impl {
     no_lease_ = why_no_lease(situation, mine.has_value(), durable.beyond_feeds());
     const auto& view = situation.followed;
     // An old fix jumps with the counter, so it shows nothing.
-    if (mine && view && view->live && trust.has_jumped(steering.clock().at(now), mine->time_line, now))
-      return false;
+    if (mine && view && view->live) {
+      Counter measured = mine->uses_mark ? std::min(trust.checked_until(), now) : now;
+      for (const Footing* footing : {&newest.group, &newest.other}) {
+        if (*footing) measured = std::min(measured, footing->bearing->since());
+      }
+      if (trust.has_jumped(steering.clock().at(now), mine->time_line, measured, now)) return false;
+    }
     if (!durable.restored()) return true;
     if (mine && mine->leased) durable.note_history();
 
