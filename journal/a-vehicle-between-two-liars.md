@@ -7,7 +7,7 @@ The proof said "at most one of my sources lies". That holds for a fixed device, 
 The first idea was that a vehicle's sources must name each other as neighbours. But two liars can name each other. It takes a third device's word, and that too could be a liar's: a vehicle that hears only liars can prove nothing at all.
 
 So some bound on their number is needed, and the tunnels give one. Whatever a vehicle hears is in reach of the fixed device before it or the one behind. That makes two at most, and the third-best edge is then right with no names.
-The bound holds for one instant: within 2 s, a vehicle could pass a junction and hear a third. So a source counts only once it has been heard for 2 s, which makes all of them share an instant.
+The bound holds for one instant: within 2 s, a vehicle could pass a junction and hear a third. So the sources that it combines must all have been in reach at one instant.
 
 ## The same mistake elsewhere
 
@@ -23,7 +23,7 @@ The bound holds for one instant: within 2 s, a vehicle could pass a junction and
 
 ## What it cost
 
-Ten vehicles on the tunnel of `field-tunnel.toml`, seed 1. Before, their p99 half-width was 97 µs.
+Ten vehicles on the tunnel of `field-tunnel.toml`, seed 1. Before, their p99 half-width was 97 µs. At first the shared instant was the start of a fixed window.
 
 | neighbours that serve a vehicle | window for claims, and for lines, in s | vehicles' p99 in µs |
 | --- | --- | --- |
@@ -34,6 +34,9 @@ Ten vehicles on the tunnel of `field-tunnel.toml`, seed 1. Before, their p99 hal
 | 4 | 6, 6 | 302 |
 | 5 | 4, 5 | 136 |
 | 5 | 3, 5 | 149 |
-| **5** | **2, 2** | **98** |
+| 5 | 2, 2 | 98 |
+| **5** | **whichever instant most share** | **104** |
 
 We expected a longer window to make up for losses. It made things worse, as a new neighbour must wait out the window before it counts. One more source cured it.
+
+But the sweep then left a vehicle in holdover for minutes, in 2 of 500 seeds, where each device has three neighbours on a side. Three seldom told it a line within one window. It now takes any instant that three share, and both seeds pass.

@@ -1,6 +1,10 @@
 // Every window of time that the proof relies on, and how they must relate. See docs/bound.md.
 #pragma once
 
+#include <algorithm>
+#include <span>
+#include <utility>
+
 #include "device/roster/roster.h"
 
 namespace meshtime {
@@ -18,8 +22,17 @@ inline constexpr Nanos kSourceWindow = 20 * kSecond;
 constexpr std::size_t liars_in_reach(const MineRules& rules, bool vehicle) {
   return static_cast<std::size_t>(rules.tolerated_faults) * (vehicle ? 2 : 1);
 }
-/// A vehicle hears devices together if it has heard each both before and after an instant this long ago.
-inline constexpr Nanos kVehicleWindow = 2 * kSecond;
+/// So a vehicle combines only those that were in reach at one instant. Given the spans for which each has
+/// been, this is the most that were, and the latest instant at which so many were.
+inline std::pair<std::size_t, Counter> most_together(std::span<const Interval<Counter>> in_reach) {
+  std::pair most(std::size_t{0}, Counter{});
+  for (const Interval<Counter>& span : in_reach) {
+    const auto count =
+        std::ranges::count_if(in_reach, [&](const auto& each) { return each.contains(span.latest); });
+    most = std::max(most, {static_cast<std::size_t>(count), span.latest});
+  }
+  return most;
+}
 
 /// Members bend their lines at multiples of this, in group time, or sooner while the group is young.
 inline constexpr Nanos kSegment = 20 * kSecond;

@@ -41,11 +41,7 @@ const Serials* Peer::serials(GroupId group) const {
 }
 
 Peers::Peers(const MineRules& rules, bool vehicle)
-    : rules_(rules),
-      vehicle_(vehicle),
-      silence_(Pace(rules).silence),
-      window_(vehicle ? std::max(kVehicleWindow, std::min(2 * Pace(rules).period, kSourceWindow))
-                      : kSourceWindow) {}
+    : rules_(rules), vehicle_(vehicle), silence_(Pace(rules).silence) {}
 
 const Peer* Peers::find(DeviceId device) const {
   const auto found = std::find_if(peers_.begin(), peers_.end(),
@@ -94,10 +90,11 @@ bool Peers::hear(const Neighbour& neighbour, std::span<const Datum* const> known
   if (peer->member != neighbour.member()) *peer = {neighbour.member(), neighbour.vehicle};
   peer->flagged = neighbour.flag.has_value();
   peer->heard = now;
+  peer->in_reach = neighbour.in_reach();
   peer->followed = neighbour.group();
   peer->former = neighbour.claim().former ? neighbour.claim().former->group : 0;
   peer->position = news->position;
-  if (peer->vehicle || (vehicle_ && now - neighbour.in_reach_since < window_)) return false;
+  if (peer->vehicle) return false;
   for (const Telling& telling : news->tellings) {
     if (const auto& charter = telling.charter) {
       if (fits_roster(*charter, roster))
@@ -115,29 +112,33 @@ void Peers::forget_silent(Counter now) {
   std::erase_if(peers_, [&](const Peer& peer) { return now - peer.heard > 2 * silence_; });
   for (Peer& peer : peers_) {
     std::erase_if(peer.told, [&](const Peer::Told& told) {
-      return now - *std::max_element(told.when.begin(), told.when.end()) > window_;
+      return now - *std::max_element(told.when.begin(), told.when.end()) > kSourceWindow;
     });
   }
 }
 
 const Line* Peers::believed(const Datum& datum, std::size_t member, std::optional<MeshTime> time,
                             Counter now) const {
-  std::array<const Line*, kMaxNeighbours> offered{};
+  std::array<std::pair<const Line*, Interval<Counter>>, kMaxNeighbours> offered{};
+  std::array<Interval<Counter>, kMaxNeighbours> agreeing{};
   std::size_t count = 0;
   const Line* best = nullptr;
   for (const Peer& peer : peers_) {
     for (const Peer::Told& told : peer.told) {
       const auto& line = told.datum.lines[member];
-      if (told.datum.group != datum.group || !line || now - told.when[member] > window_) continue;
+      if (told.datum.group != datum.group || !line || now - told.when[member] > kSourceWindow) continue;
       if (!is_newer(*line, datum.lines[member]) ||
           (time && is_early(*line, *time - (now - told.when[member]))))
         continue;
       const bool direct = !vehicle_ && peer.member == datum.charter.members[member];
       if (peer.flagged && !direct) continue;
-      const auto seconds = std::ranges::count_if(std::span(offered).first(count),
-                                                 [&](const Line* other) { return *other == *line; });
-      offered[count++] = &*line;
-      const bool borne_out = direct || static_cast<std::size_t>(seconds) >= liars_in_reach(rules_, vehicle_);
+      offered[count++] = {&*line, peer.in_reach};
+      std::size_t agree = 0;
+      for (const auto& [other, in_reach] : std::span(offered).first(count)) {
+        if (*other == *line) agreeing[agree++] = in_reach;
+      }
+      if (vehicle_) agree = most_together(std::span(agreeing).first(agree)).first;
+      const bool borne_out = direct || agree > liars_in_reach(rules_, vehicle_);
       if (borne_out && (best == nullptr || is_newer(*line, *best))) best = &*line;
     }
   }
@@ -158,7 +159,7 @@ bool Peers::update(Datum& datum, std::optional<MeshTime> time, Counter now) cons
 void Peers::retake(Datum& datum, MeshTime time, Counter now) const {
   for (std::size_t m = 0; m < datum.size(); ++m) {
     auto& line = datum.lines[m];
-    if (!line || !is_early(*line, time - window_)) continue;
+    if (!line || !is_early(*line, time - kSourceWindow)) continue;
     line.reset();
     if (const Line* sound = believed(datum, m, time, now)) line = *sound;
   }

@@ -20,6 +20,7 @@ struct Peer {
   bool vehicle = false;
   bool flagged = false;
   Counter heard;
+  Interval<Counter> in_reach;
   GroupId followed = 0;
   GroupId former = 0;
   Position position;
@@ -62,7 +63,6 @@ class Peers {
   MineRules rules_;
   bool vehicle_;
   Nanos silence_;
-  Nanos window_;  ///< Those that agree within this were in reach together.
   std::vector<Peer> peers_;
 };
 

@@ -102,18 +102,15 @@ TEST(Peers, TheTwoMustSpeakWithinOneFault) {
 }
 
 TEST(Peers, AVehicleNeedsThreeThatWereInReachTogetherThoughOneIsTheMember) {
-  for (const Nanos gap : {kSecond, 3 * kSecond}) {
-    for (const bool newcomer : {false, true}) {
-      Listener vehicle(true);
-      vehicle.now = {kVehicleWindow};
-      for (const DeviceId device : {0U, 8U}) vehicle.hear(Listener::neighbour(device), line_at(0));
-      EXPECT_FALSE(vehicle.believes(line_at(0)));
-      Neighbour third = Listener::neighbour(9);
-      third.in_reach_since = newcomer ? vehicle.now + 1 : Counter{};
-      vehicle.now = vehicle.now + gap;
-      vehicle.hear(third, line_at(0));
-      EXPECT_EQ(vehicle.believes(line_at(0)), gap < kVehicleWindow && !newcomer);
-    }
+  for (const bool together : {false, true}) {
+    Listener vehicle(true);
+    for (const DeviceId device : {0U, 8U}) vehicle.hear(Listener::neighbour(device), line_at(0));
+    EXPECT_FALSE(vehicle.believes(line_at(0)));
+    Neighbour third = Listener::neighbour(9);
+    third.in_reach_since = {together ? 0 : 1};
+    third.heard.counter = vehicle.now = {3 * kSecond};
+    vehicle.hear(third, line_at(0));
+    EXPECT_EQ(vehicle.believes(line_at(0)), together);
   }
 }
 

@@ -34,6 +34,7 @@ struct Neighbour {
   [[nodiscard]] std::int64_t depth() const { return beacon.depth; }
   [[nodiscard]] const Leans& leans() const { return beacon.leans; }
   [[nodiscard]] Member member() const { return {claim().device, claim().boot}; }
+  [[nodiscard]] Interval<Counter> in_reach() const { return {in_reach_since, heard.counter}; }
   /// The group that it follows, or 0.
   [[nodiscard]] GroupId group() const { return claim().followed ? claim().followed->group : 0; }
   /// The group from whose datum its depth counts, or 0.

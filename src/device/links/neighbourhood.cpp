@@ -148,11 +148,17 @@ void Neighbourhood::on_spoken(std::uint64_t name, bool in_turn) {
 }
 
 std::vector<Source> Neighbourhood::sources(Counter now) {
-  const Nanos window = vehicle_ ? kVehicleWindow : kSourceWindow;
+  const Nanos window = vehicle_ ? std::min(pace_.silence, kSourceWindow) : kSourceWindow;
   Counter newest = now - kMemory / 2;
   for (const auto& neighbour : neighbours_) {
     if (!neighbour->vehicle) newest = std::max(newest, neighbour->heard.counter);
   }
+  std::vector<Interval<Counter>> in_reach;
+  for (const auto& each : neighbours_) {
+    if (vehicle_ && each->confirmed && !each->flag && newest - each->heard.counter <= window)
+      in_reach.push_back(each->in_reach());
+  }
+  const Counter together = most_together(in_reach).second;
   Highest<std::int64_t, 3> gains(0);
   std::vector<Source> sources;
   sources.reserve(neighbours_.size());
@@ -168,7 +174,7 @@ std::vector<Source> Neighbourhood::sources(Counter now) {
     if (when.earliest < now.ns - kMemory || when.latest > now.ns + kMemory) continue;
     neighbour.link.settle({theirs, when});
     if (neighbour.vehicle || neighbour.heard.counter < trust_from_) continue;
-    if (vehicle_ && newest - neighbour.in_reach_since < window) continue;
+    if (vehicle_ && !neighbour.in_reach().contains(together)) continue;
     if (!neighbour.flag && now.ns - when.earliest < kHeadroomLife && when.latest < now.ns + kSecond) {
       gains.add(neighbour.link.least_gain_ppb(3 * kHeadroomLife));
     }
