@@ -40,7 +40,7 @@ std::vector<std::uint64_t> first_seeds(std::size_t count) {
 TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) {
   std::vector<std::uint64_t> seeds = first_seeds(200);
   // These are in experiments/open-faults until the device withstands them.
-  for (const std::uint64_t open : {104U, 181U}) std::erase(seeds, open);
+  for (const std::uint64_t open : {104U}) std::erase(seeds, open);
   expect_to_pass(seeds, false);
 }
 
