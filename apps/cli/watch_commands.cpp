@@ -20,8 +20,11 @@ std::string describe_air(const AirReport& air) {
                                "a beacon to announce it"};
   if (air.next_frame == Waiting::nothing) return "nothing waits";
   const auto& [groups, stamps, health, bulk] = air.messages;
-  return fmt::format("messages waiting: {} for groups, {} for stamps, {} for health, {} in bulk. The next frame waits for {}",
-                     groups, stamps, health, bulk, kCauses.at(std::min<std::size_t>(static_cast<std::size_t>(air.next_frame), kCauses.size() - 1)));
+  return fmt::format(
+      "messages waiting: {} for groups, {} for stamps, {} for health, {} in bulk. The next frame waits for "
+      "{}",
+      groups, stamps, health, bulk,
+      kCauses.at(std::min<std::size_t>(static_cast<std::size_t>(air.next_frame), kCauses.size() - 1)));
 }
 
 bool is_silent(Verdict verdict) { return verdict == Verdict::silent; }
@@ -165,7 +168,8 @@ void print_status(const ipc::Report& report) {
                           report.uplink.hops, report.uplink.backlog));
   }
   for (const UplinkReport::Span& gone : report.uplink.gone) {
-    print_row("Unrefillable", fmt::format("entries {} to {} of {}-{} are no longer here, and in no archive", gone.first, gone.end - 1, report.device, to_hex(gone.boot)));
+    print_row("Unrefillable", fmt::format("entries {} to {} of {}-{} are no longer here, and in no archive",
+                                          gone.first, gone.end - 1, report.device, to_hex(gone.boot)));
   }
   print_row("Stamps", fmt::format("{} issued and {} failed since the start", report.counters.stamps_issued,
                                   report.counters.stamps_failed));

@@ -12,7 +12,8 @@ constexpr std::array<std::string_view, AirCounts::kFates> kFateNames{
     "missed_loss", "missed_fade",   "missed_jam",           "missed_other_traffic"};
 constexpr std::array<std::string_view, AirCounts::kDrops> kDropNames{
     "air_busy", "other_traffic", "radio_busy", "too_soon", "work_not_done", "queue_full", "impossible"};
-constexpr std::array<std::string_view, 7> kKindNames{"beacon", "votes", "map", "roster", "record", "uplink", "greeting"};
+constexpr std::array<std::string_view, 7> kKindNames{"beacon", "votes",  "map",     "roster",
+                                                     "record", "uplink", "greeting"};
 constexpr std::array<std::string_view, AirCounts::kDepartures> kDepartureNames{"queued", "timed", "answer"};
 
 std::string name_at(std::size_t index) {

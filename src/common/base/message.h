@@ -12,17 +12,19 @@
 namespace meshtime {
 
 enum class MessageKind : std::uint8_t {
-  beacon = 0,  ///< A time exchange with every neighbour.
-  votes = 1,   ///< Signed votes for a lease, on their way to the datum.
-  map = 2,     ///< Hop counts to landmarks.
-  roster = 3,  ///< Roster updates.
-  record = 4,  ///< Records, their copies and their acknowledgements.
-  uplink = 5,  ///< Gateways' adverts.
+  beacon = 0,    ///< A time exchange with every neighbour.
+  votes = 1,     ///< Signed votes for a lease, on their way to the datum.
+  map = 2,       ///< Hop counts to landmarks.
+  roster = 3,    ///< Roster updates.
+  record = 4,    ///< Records, their copies and their acknowledgements.
+  uplink = 5,    ///< Gateways' adverts.
   greeting = 6,  ///< When a device speaks and listens.
 };
 
 /// The rest serve records.
-constexpr bool is_for_time(MessageKind kind) { return kind < MessageKind::record || kind == MessageKind::greeting; }
+constexpr bool is_for_time(MessageKind kind) {
+  return kind < MessageKind::record || kind == MessageKind::greeting;
+}
 
 struct Message {
   MessageKind kind = MessageKind::beacon;

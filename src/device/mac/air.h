@@ -66,7 +66,8 @@ class Air {
   [[nodiscard]] virtual std::span<const RadioPeer> peers() const = 0;
   /// The bytes of a message that fit one frame.
   [[nodiscard]] virtual std::size_t frame_payload() const = 0;
-  /// About how long a message of this size takes to reach a neighbour. It grows in a crowd. Derive waits from it.
+  /// About how long a message of this size takes to reach a neighbour. It grows in a crowd. Derive waits from
+  /// it.
   [[nodiscard]] virtual Nanos hop_time(std::size_t bytes) const = 0;
   /// The time between two beacons of a device.
   [[nodiscard]] virtual Nanos beacon_period() const = 0;

@@ -44,7 +44,8 @@ std::size_t Courier::pieces(const Outbound& message) const {
 Nanos Courier::exchange_time(const Outbound& message) const {
   const std::size_t left =
       message.body ? message.body->size() - message.next_piece * stride(message) : Greeting::kLongestBytes;
-  return context_.exchange_time(piece_header_bytes(context_.device, message.to) + std::min(left, stride(message)));
+  return context_.exchange_time(piece_header_bytes(context_.device, message.to) +
+                                std::min(left, stride(message)));
 }
 
 // However busy the higher classes are, a lower one gets a burst in every half round.
@@ -54,11 +55,13 @@ Uptime Courier::floor_at(const Outbound& message) const {
 
 bool Courier::is_starved(const Outbound& message, Uptime now) const {
   return is_low(message.priority) &&
-         (now >= floor_at(message) || (burst_.by_floor && burst_.priority == message.priority && continues_burst(message, now)));
+         (now >= floor_at(message) ||
+          (burst_.by_floor && burst_.priority == message.priority && continues_burst(message, now)));
 }
 
 bool Courier::is_pressed(Uptime now) const {
-  return std::ranges::any_of(outbox_.all(), [](const Outbound& each) { return each.to && !is_low(each.priority); }) ||
+  return std::ranges::any_of(outbox_.all(),
+                             [](const Outbound& each) { return each.to && !is_low(each.priority); }) ||
          std::ranges::any_of(table_.all(), [&](const Station& each) { return each.reply_due > now; });
 }
 
@@ -68,12 +71,14 @@ bool Courier::continues_burst(const Outbound& message, Uptime at) const {
 
 Nanos Courier::cell_gap(const Station& station, Uptime at) const {
   // One that has stopped answering may have gone back to sleep.
-  return context_.hopping.cell_gap(at < station.alert_until || (!station.sleeps && station.failures < kFailuresToDoubt));
+  return context_.hopping.cell_gap(at < station.alert_until ||
+                                   (!station.sleeps && station.failures < kFailuresToDoubt));
 }
 
 // What worked last time; else what its beacons suggest; else each likely value in turn.
 Nanos Courier::guess_delay(const Station& station) const {
-  if (station.failures < (station.delay ? 2 * kFailuresToDoubt : kFailuresToDoubt / 2)) return station.delay.value_or(0);
+  if (station.failures < (station.delay ? 2 * kFailuresToDoubt : kFailuresToDoubt / 2))
+    return station.delay.value_or(0);
   const Nanos lag = station.rhythm.lag(context_.rounds, context_.pace);
   const bool lags = table_.in_step(station) && lag > kUsualDelay / 4;
   switch (station.failures % 4) {
@@ -108,7 +113,8 @@ Courier::Chance Courier::next_chance(const Outbound& message, Uptime now) const 
   const bool in_cells = station != nullptr ? context_.needs_cell(*station) : table_.needs_cells(now);
   const Nanos length = exchange_time(message);
   Uptime from = std::max({now + (in_cells ? pace.notice : 0), message.ready, busy_until_});
-  if (in_cells && continues_burst(message, from) && (burst_.failures == 0 || from >= quiet_until_) && schedule_.next_free(from, length, true) == from)
+  if (in_cells && continues_burst(message, from) && (burst_.failures == 0 || from >= quiet_until_) &&
+      schedule_.next_free(from, length, true) == from)
     return {from, burst_.channel};
   from = std::max({from, listens_until_, quiet_until_});
   if (is_low(message.priority)) from = std::max(from, rests_until_);
@@ -125,8 +131,10 @@ Courier::Chance Courier::next_chance(const Outbound& message, Uptime now) const 
     chance = next_cell(message, *station, from);
   } else if (announced_ || !message.body) {
     const Hopping& hopping = context_.hopping;
-    Uptime at{hopping.next_cell_for_all(context_.device, std::max({now + pace.notice, message.ready, busy_until_}).ns)};
-    for (int skipped = 0; skipped < 3 && schedule_.next_free(at, length, message.body != nullptr) != at; ++skipped)
+    Uptime at{hopping.next_cell_for_all(context_.device,
+                                        std::max({now + pace.notice, message.ready, busy_until_}).ns)};
+    for (int skipped = 0; skipped < 3 && schedule_.next_free(at, length, message.body != nullptr) != at;
+         ++skipped)
       at = {hopping.next_cell_for_all(context_.device, at.ns + 1)};
     return {at, hopping.cell_channel(context_.device, at.ns), Waiting::announcement};
   } else {
@@ -137,7 +145,8 @@ Courier::Chance Courier::next_chance(const Outbound& message, Uptime now) const 
 }
 
 bool Courier::more_follows(const Outbound& message) const {
-  if (message.to && burst_.frames >= (is_low(message.priority) ? kLongestLowBurst : kLongestBurst)) return false;
+  if (message.to && burst_.frames >= (is_low(message.priority) ? kLongestLowBurst : kLongestBurst))
+    return false;
   if (message.asks_first || message.next_piece + 1 < pieces(message)) return true;
   return std::ranges::any_of(outbox_.all(), [&](const Outbound& other) {
     return &other != &message && other.to == message.to && other.ready <= burst_.over &&
@@ -150,21 +159,27 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   const bool in_cells = station != nullptr ? context_.needs_cell(*station) : table_.needs_cells(now);
   const bool timed = in_cells && context_.ratings.timed_frames;
   if (!message.serial) {
-    std::uint8_t& next =
-        station != nullptr ? station->next_serial.at(static_cast<std::size_t>(message.priority)) : serial_for_all_;
+    std::uint8_t& next = station != nullptr
+                             ? station->next_serial.at(static_cast<std::size_t>(message.priority))
+                             : serial_for_all_;
     message.serial = std::exchange(next, static_cast<std::uint8_t>((next + 1) % kSerials));
   }
   const Bytes greeting =
-      message.body ? Bytes{} : encode_greeting(context_, sleep_.sleeps(now), chance.at - context_.pace.notice);
-  ByteView bytes = ByteView(message.body ? *message.body : greeting).subspan(message.next_piece * stride(message));
+      message.body ? Bytes{}
+                   : encode_greeting(context_, sleep_.sleeps(now), chance.at - context_.pace.notice);
+  ByteView bytes =
+      ByteView(message.body ? *message.body : greeting).subspan(message.next_piece * stride(message));
   bytes = bytes.first(std::min(bytes.size(), stride(message)));
   // In a crowd the receiver is often away, and a long frame would be wasted.
   const bool starts = !continues_burst(message, chance.at);
-  message.asks_first = station != nullptr && in_cells && bytes.size() > kWorthAsking &&
-                       (message.asks_first || (starts && !context_.hopping.shared() && crowding_permille_ > kCalmPermille));
+  message.asks_first =
+      station != nullptr && in_cells && bytes.size() > kWorthAsking &&
+      (message.asks_first || (starts && !context_.hopping.shared() && crowding_permille_ > kCalmPermille));
 
   const bool frame_is_last = !message.asks_first && message.next_piece + 1 == pieces(message);
-  if (starts) burst_ = {.to = message.to, .channel = chance.channel, .delay = station != nullptr ? guess_delay(*station) : 0};
+  if (starts)
+    burst_ = {
+        .to = message.to, .channel = chance.channel, .delay = station != nullptr ? guess_delay(*station) : 0};
   const std::array next_size{size_in_units(bytes.size())};
   if (message.asks_first) bytes = next_size;
   const std::size_t frame_bytes = piece_header_bytes(context_.device, message.to) + bytes.size();
@@ -173,7 +188,8 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   burst_.over = burst_.arrives + (message.to ? context_.pace.answer_time : 0);
   if (in_cells && !timed) burst_.over = burst_.over + kQueuedWait + 2 * context_.pace.retuning;
   // A sleeper hears the answer of a neighbour on mains only while it waits for it.
-  if (!in_cells && station != nullptr && sleep_.sleeps(now)) burst_.over = burst_.over + kQueuedWait + kUsualDelay;
+  if (!in_cells && station != nullptr && sleep_.sleeps(now))
+    burst_.over = burst_.over + kQueuedWait + kUsualDelay;
   if (in_cells && station != nullptr) {
     const bool in_doubt = station->failures > kFailuresToDoubt && station->failures % 4 == 1;
     burst_.over = burst_.over + kUsualDelay + (in_doubt ? context_.pace.lateness : station->patience);
@@ -183,7 +199,10 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   ++burst_.frames;
   const bool more = in_cells && more_follows(message);
   burst_.more = more;
-  burst_.was_open_until = std::exchange(burst_.open_until, burst_.over + (more ? context_.linger() : message.to ? context_.short_linger() - kUsualDelay : 0));
+  burst_.was_open_until =
+      std::exchange(burst_.open_until, burst_.over + (more         ? context_.linger()
+                                                      : message.to ? context_.short_linger() - kUsualDelay
+                                                                   : 0));
   if (starts) burst_.by_floor = is_starved(message, now);
   if (message.expects_reply && station != nullptr && frame_is_last)
     station->reply_due = chance.at + context_.pace.period;
@@ -234,10 +253,11 @@ std::optional<Dispatch> Courier::poll(Uptime now) {
     if (chosen == nullptr) waiting_ = chance.waits_for;
     if (chance.at == Uptime::never()) continue;
     const int rank = !message.to || is_starved(message, now) ? 0 : static_cast<int>(message.priority);
-    const bool better = chosen == nullptr ||
-                        (rank == best_rank  ? chance.at < best.at
-                         : rank < best_rank ? chance.at < best.at + exchange_time(*chosen) + context_.pace.notice
-                                            : chance.at + exchange_time(message) + context_.pace.notice <= best.at);
+    const bool better =
+        chosen == nullptr ||
+        (rank == best_rank  ? chance.at < best.at
+         : rank < best_rank ? chance.at < best.at + exchange_time(*chosen) + context_.pace.notice
+                            : chance.at + exchange_time(message) + context_.pace.notice <= best.at);
     if (!better) continue;
     chosen = &message;
     best = chance;
@@ -254,7 +274,8 @@ std::optional<Dispatch> Courier::poll(Uptime now) {
 
 void Courier::note_outcome(Station& station, bool answered) {
   station.success_permille += ((answered ? 1000 : 0) - station.success_permille) / 16;
-  if (burst_.frames == 1 || context_.hopping.shared()) crowding_permille_ += ((answered ? 0 : 1000) - crowding_permille_) / 8;
+  if (burst_.frames == 1 || context_.hopping.shared())
+    crowding_permille_ += ((answered ? 0 : 1000) - crowding_permille_) / 8;
 }
 
 void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
@@ -278,7 +299,8 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
       station->patience = std::clamp<Nanos>(late + late / 4, 0, context_.pace.lateness);
     } else {
       const Nanos late = now - burst_.arrives - context_.pace.answer_time;
-      patience_ += (std::clamp<Nanos>(2 * late, 0, kMostPatience) - patience_) / (2 * late > patience_ ? 4 : 8);
+      patience_ +=
+          (std::clamp<Nanos>(2 * late, 0, kMostPatience) - patience_) / (2 * late > patience_ ? 4 : 8);
     }
     burst_.in_flight = false;
     burst_.failures = 0;
@@ -293,7 +315,8 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
   if (answer.held >= pieces(*message) || (answer.refused && ++message->refusals > kRefusalsToGiveUp)) {
     outbox_.finish(*message, !answer.refused);
   } else if (answer.refused) {
-    const Nanos wait = std::min(context_.pace.cell_gap << std::min(message->refusals + 1, 8), 2 * context_.pace.period);
+    const Nanos wait =
+        std::min(context_.pace.cell_gap << std::min(message->refusals + 1, 8), 2 * context_.pace.period);
     message->ready = now + wait / 2 + random_.below(wait);
   }
 }
@@ -314,13 +337,15 @@ void Courier::on_silence(Uptime now) {
   Station* station = burst_.to ? table_.find(*burst_.to) : nullptr;
   if (station == nullptr) {
     if (!burst_.dropped && ++message->next_piece == pieces(*message)) outbox_.finish(*message, true);
-    if (burst_.dropped && !continues_burst(*message, now + context_.pace.notice)) outbox_.finish(*message, false);
+    if (burst_.dropped && !continues_burst(*message, now + context_.pace.notice))
+      outbox_.finish(*message, false);
     return;
   }
   if (station->failures + station->drops == 0) station->failing_since = now;
   ++(burst_.dropped ? station->drops : station->failures);
   if (!message->body && station->failures > kFailuresToDoubt + 2) return outbox_.finish(*message, false);
-  if (station->failures + station->drops / 4 > kFailuresToGiveUp && now - station->failing_since > context_.pace.silence / 2) {
+  if (station->failures + station->drops / 4 > kFailuresToGiveUp &&
+      now - station->failing_since > context_.pace.silence / 2) {
     station->failures = station->drops = 0;
     outbox_.fail_all([&](const Outbound& each) { return each.to == burst_.to; });
     return;
@@ -346,7 +371,8 @@ void Courier::on_silence(Uptime now) {
   if (!continues_burst(*message, now + context_.pace.notice)) back_off(*station, now);
 }
 
-// It tries again at once on calm air. Failures in a row, a crowd and a low class each make it leave out cells.
+// It tries again at once on calm air. Failures in a row, a crowd and a low class each make it leave out
+// cells.
 void Courier::back_off(Station& station, Uptime now) {
   const Nanos gap = cell_gap(station, now);
   const int crowd = std::max(crowding_permille_ - kCalmPermille, 0) / 125;
@@ -357,14 +383,17 @@ void Courier::back_off(Station& station, Uptime now) {
   listens_until_ = now + random_.below(2 * crowd + 1) * context_.hopping.cell_gap(true);
   if (context_.hopping.shared()) make_way(station, context_.longest_exchange(), now);
   for (Outbound& each : outbox_.all()) {
-    const std::int64_t more = is_low(each.priority) ? random_.below(std::min(1 << std::min(station.failures, 4), 16) + crowd) : 0;
-    if (each.to == station.device) each.ready = std::max(each.ready, now + skipped + more * context_.pace.cell_gap);
+    const std::int64_t more =
+        is_low(each.priority) ? random_.below(std::min(1 << std::min(station.failures, 4), 16) + crowd) : 0;
+    if (each.to == station.device)
+      each.ready = std::max(each.ready, now + skipped + more * context_.pace.cell_gap);
   }
 }
 
 // On a shared channel, the more frames fail, the longer the whole device keeps quiet.
 void Courier::make_way(const Station& station, Nanos exchange, Uptime now) {
-  const std::int64_t crowd = std::max(crowding_permille_ - (context_.needs_cell(station) ? kCalmPermille - 150 : kCalmPermille / 2), 0);
+  const std::int64_t crowd = std::max(
+      crowding_permille_ - (context_.needs_cell(station) ? kCalmPermille - 150 : kCalmPermille / 2), 0);
   listens_until_ = now + random_.below(1 + exchange * crowd * 40 / 1000);
 }
 
@@ -374,13 +403,18 @@ bool Courier::turn_round(const Station& station, std::uint8_t channel, Uptime an
   const bool pressed = is_pressed(answered);
   bool any = false;
   for (Outbound& each : outbox_.all()) {
-    if (each.to != station.device || each.workable > from || each.refusals > 0 || (pressed && is_low(each.priority)) ||
-        schedule_.next_free(from, exchange_time(each), true) != from)
+    if (each.to != station.device || each.workable > from || each.refusals > 0 ||
+        (pressed && is_low(each.priority)) || schedule_.next_free(from, exchange_time(each), true) != from)
       continue;
     each.ready = std::min(each.ready, from);
     any = true;
   }
-  if (any) burst_ = {.to = station.device, .channel = channel, .delay = station.delay.value_or(0), .open_until = answered + context_.linger(), .frames = 1};
+  if (any)
+    burst_ = {.to = station.device,
+              .channel = channel,
+              .delay = station.delay.value_or(0),
+              .open_until = answered + context_.linger(),
+              .frames = 1};
   return any;
 }
 
@@ -397,8 +431,7 @@ void Courier::give_way(Uptime busy_until, Uptime until, Priority priority) {
 
 std::optional<Appointment> Courier::awaited() const {
   if (!burst_.in_flight || !burst_.to) return std::nullopt;
-  return Appointment{{burst_.arrives, burst_.over - context_.ratings.floor(kAnswerBytes)},
-                     burst_.channel};
+  return Appointment{{burst_.arrives, burst_.over - context_.ratings.floor(kAnswerBytes)}, burst_.channel};
 }
 
 }  // namespace meshtime

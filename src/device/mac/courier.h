@@ -31,7 +31,8 @@ class Courier {
   /// The radio is taken up with a neighbour's frames. Only a higher class than theirs breaks in before
   /// `until`.
   void give_way(Uptime busy_until, Uptime until, Priority priority);
-  /// A neighbour has ended its burst, and can be asked to stay on. True if a message will then go back at once.
+  /// A neighbour has ended its burst, and can be asked to stay on. True if a message will then go back at
+  /// once.
   bool turn_round(const Station& station, std::uint8_t channel, Uptime answered);
   /// An exchange between others has the channel until then.
   void keep_quiet(Uptime until);
@@ -100,7 +101,7 @@ class Courier {
   Uptime listens_until_;
   Uptime gives_way_until_;
   Priority gives_way_to_ = Priority::bulk;
-  Uptime rests_until_;  ///< For health and bulk,
+  Uptime rests_until_;   ///< For health and bulk,
   Uptime low_burst_at_;  ///< which were last answered then.
   bool announced_ = false;
   std::uint8_t serial_for_all_;

@@ -24,8 +24,9 @@ struct TurnFrame {
   ByteView beacon;
 };
 
-/// On a radio with tiny frames, a turn's frame that is full has only the two ends of its beacon, and this follows
-/// it. The ends hold the nonce or the MACs, so nobody could have sent the timed frame before the beacon existed.
+/// On a radio with tiny frames, a turn's frame that is full has only the two ends of its beacon, and this
+/// follows it. The ends hold the nonce or the MACs, so nobody could have sent the timed frame before the
+/// beacon existed.
 struct MiddleFrame {
   static constexpr std::size_t kBytesBefore = 9;
   ByteView bytes;
@@ -56,7 +57,8 @@ struct AnswerFrame {
   bool refused = false;
   bool sleeps = false;
   bool more = false;  ///< A piece of its own follows at once, for which the asker should stay on.
-  std::uint8_t awaits = 0;  ///< The size of the frame that comes next, in `kSizeUnit`, so that others keep quiet.
+  std::uint8_t awaits =
+      0;  ///< The size of the frame that comes next, in `kSizeUnit`, so that others keep quiet.
 };
 
 /// Views point into the frame. It is empty for what is malformed, or of a version or kind that is unknown.

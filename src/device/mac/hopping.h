@@ -26,9 +26,7 @@ class Hopping {
   /// A device's cells are this far past each multiple of `Pace::cell_gap`, as all may have started at once.
   [[nodiscard]] Nanos cell_phase(DeviceId device) const;
   /// One that is alert has cells between those too.
-  [[nodiscard]] Nanos cell_gap(bool alert) const {
-    return alert ? cell_gap_ / Pace::kAlertCells : cell_gap_;
-  }
+  [[nodiscard]] Nanos cell_gap(bool alert) const { return alert ? cell_gap_ / Pace::kAlertCells : cell_gap_; }
   /// For the cell nearest to `time`.
   [[nodiscard]] std::uint8_t cell_channel(DeviceId device, Nanos time) const;
   /// A device has two cells in each round for sending to all. This is the time of the first from `time` on.

@@ -35,7 +35,8 @@ Nanos Inbox::charge(const PieceFrame& piece, Station& sender, Uptime now) {
   return paid_at - now;
 }
 
-Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTable& table, bool pressed, Uptime now) {
+Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTable& table, bool pressed,
+                         Uptime now) {
   const Nanos ahead = charge(piece, sender, now);
   if (ahead > kIgnored) return {};
   Inbound& inbound = sender.inbound.at(piece.to ? static_cast<std::size_t>(piece.priority) : kPriorities);
@@ -46,10 +47,12 @@ Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTabl
   const auto rank = static_cast<std::size_t>(piece.priority);
   const bool low = piece.priority > Priority::stamps && piece.to;
   const Nanos since_low = now - low_burst_at_;
-  if (low && (!pressed || since_low > context_.pace.period / 2)) low_burst_at_ = pressed ? now : now - context_.pace.period / 4;
+  if (low && (!pressed || since_low > context_.pace.period / 2))
+    low_burst_at_ = pressed ? now : now - context_.pace.period / 4;
   const bool waits = low && pressed && now - low_burst_at_ > context_.pace.period / 8 && !inbound.whole;
-  const bool refused = waits || (inbound.held == 0 && (refusing_.at(rank) || ahead > kCredit - static_cast<Nanos>(rank) * kSecond ||
-                                             held > (kPriorities + 1 - rank) * kBytesForEachClass));
+  const bool refused = waits || (inbound.held == 0 && (refusing_.at(rank) ||
+                                                       ahead > kCredit - static_cast<Nanos>(rank) * kSecond ||
+                                                       held > (kPriorities + 1 - rank) * kBytesForEachClass));
 
   Taken taken{.stays_on = piece.more && !refused};
   if (!refused && !inbound.whole && piece.index == inbound.held && !piece.only_asks()) {

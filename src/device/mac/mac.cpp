@@ -24,7 +24,8 @@ Mac::Mac(Setup setup, const UptimeClock& clock)
 
 // A reading is turned into uptime while it is new, as the counter may step back later.
 Uptime Mac::ready() {
-  if (const Counter done = work_done_at_ ? work_done_at_() : Counter{}; std::exchange(work_noted_, done) != done)
+  if (const Counter done = work_done_at_ ? work_done_at_() : Counter{};
+      std::exchange(work_noted_, done) != done)
     work_done_ = clock_.uptime_at(done);
   return std::max(clock_.now(), work_done_);
 }
@@ -67,7 +68,8 @@ std::size_t Mac::frame_payload() const {
 Nanos Mac::hop_time(std::size_t bytes) const {
   const auto frames = static_cast<std::int64_t>(bytes / frame_payload() + 1);
   const Nanos calm = (table_.needs_cells(clock_.now()) ? context_.pace.cell_gap : 2 * kMillisecond) +
-         context_.ratings.air_time(bytes) + frames * (context_.exchange_time(0) + context_.pace.notice);
+                     context_.ratings.air_time(bytes) +
+                     frames * (context_.exchange_time(0) + context_.pace.notice);
   // Up to four times that, so that stamps share entries.
   const Nanos busy = std::max<Nanos>(overheard_until_ - clock_.now(), 0);
   return calm + calm * busy / (context_.pace.period / 6);
@@ -82,14 +84,16 @@ std::optional<Incoming> Mac::on_frame(ByteView frame, Counter arrived, std::uint
   }
   heard_turn_.reset();
   awaits_middle_.reset();
-  if (const auto* turn = std::get_if<TurnFrame>(&decoded)) return on_turn(*turn, {arrived, frame.size()}, channel);
+  if (const auto* turn = std::get_if<TurnFrame>(&decoded))
+    return on_turn(*turn, {arrived, frame.size()}, channel);
   if (const auto* answer = std::get_if<AnswerFrame>(&decoded);
       answer != nullptr && answer->to == context_.device) {
     courier_.on_answer(*answer, clock_.uptime_at(arrived), clock_.now());
     if (answer->more) linger(clock_.uptime_at(arrived), 0, context_.linger(), channel, Priority::groups);
     replan_ = true;
   }
-  if (context_.hopping.shared() && context_.ratings.bit_rate != 0) overhear(decoded, clock_.uptime_at(arrived));
+  if (context_.hopping.shared() && context_.ratings.bit_rate != 0)
+    overhear(decoded, clock_.uptime_at(arrived));
   const auto* piece = std::get_if<PieceFrame>(&decoded);
   if (piece == nullptr || piece->to.value_or(context_.device) != context_.device) return std::nullopt;
   return on_piece(*piece, arrived, frame.size(), channel);
@@ -99,7 +103,8 @@ std::optional<Incoming> Mac::on_turn(const TurnFrame& turn, Arrival arrival, std
   const Pace& pace = context_.pace;
   const Uptime came = clock_.uptime_at(arrival.counter);
   const std::int64_t attempt = turn.attempt == kQueuedAttempt ? 0 : turn.attempt;
-  heard_turn_ = {turn, came - context_.ratings.floor(arrival.frame_bytes) - pace.notice - attempt * pace.attempt_gap};
+  heard_turn_ = {
+      turn, came - context_.ratings.floor(arrival.frame_bytes) - pace.notice - attempt * pace.attempt_gap};
   if (turn.beacon.size() <= pace.format.frame_bytes) return Incoming{.body = turn.beacon, .arrival = arrival};
   message_.assign(turn.beacon.begin(), turn.beacon.end());
   awaits_middle_ = arrival;
@@ -119,11 +124,16 @@ void Mac::overhear(const Frame& frame, Uptime came) {
   const auto time_for = [&](std::uint8_t size) {
     return size == 0 ? 0 : context_.pace.notice + context_.exchange_time(size * kSizeUnit + kAnswerBytes);
   };
-  if (const auto* piece = std::get_if<PieceFrame>(&frame); piece != nullptr && piece->to && piece->to != context_.device)
+  if (const auto* piece = std::get_if<PieceFrame>(&frame);
+      piece != nullptr && piece->to && piece->to != context_.device)
     courier_.keep_quiet(came + context_.pace.answer_time + (piece->only_asks() ? context_.pace.notice : 0));
-  if (const auto* piece = std::get_if<PieceFrame>(&frame); piece != nullptr && piece->priority == Priority::stamps)
-    overheard_until_ = std::min(std::max(overheard_until_, came) + kCrowdedShare * context_.exchange_time(piece->bytes.size()), came + context_.pace.period / 2);
-  if (const auto* answer = std::get_if<AnswerFrame>(&frame); answer != nullptr && answer->to != context_.device && answer->awaits != 0)
+  if (const auto* piece = std::get_if<PieceFrame>(&frame);
+      piece != nullptr && piece->priority == Priority::stamps)
+    overheard_until_ = std::min(
+        std::max(overheard_until_, came) + kCrowdedShare * context_.exchange_time(piece->bytes.size()),
+        came + context_.pace.period / 2);
+  if (const auto* answer = std::get_if<AnswerFrame>(&frame);
+      answer != nullptr && answer->to != context_.device && answer->awaits != 0)
     courier_.keep_quiet(came + time_for(answer->awaits));
 }
 
@@ -133,7 +143,8 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
   const Uptime came = clock_.uptime_at(arrived);
   Station* station = table_.admit(piece.from, now);
   if (station == nullptr) return std::nullopt;
-  Inbox::Taken taken = inbox_.take(piece, *station, table_, !context_.hopping.shared() && courier_.is_pressed(now), now);
+  Inbox::Taken taken =
+      inbox_.take(piece, *station, table_, !context_.hopping.shared() && courier_.is_pressed(now), now);
   const Uptime answered = came + (taken.answer ? context_.pace.answer_time : 0);
   if (taken.message && sleep_.stir(now)) redraw_ = true;
   if (taken.answer) {
@@ -143,7 +154,8 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
     frames_.push_back({.bytes = encode(*taken.answer),
                        .kind = piece.kind,
                        .channel = channel,
-                       .departure = sleep_.sleeps(now) || context_.needs_cell(*station) ? Departure::answer : Departure::queued});
+                       .departure = sleep_.sleeps(now) || context_.needs_cell(*station) ? Departure::answer
+                                                                                        : Departure::queued});
   }
   linger(came, answered - came, taken.stays_on ? context_.linger() : 0, channel, piece.priority);
   if (taken.answer && !taken.answer->refused && (piece.priority <= Priority::stamps || !taken.message))
@@ -166,8 +178,9 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
 
 // It stays on the channel of a frame that `came`, for the next frame of a burst or else for a repeat.
 void Mac::linger(Uptime came, Nanos answering, Nanos burst, std::uint8_t channel, Priority priority) {
-  const Uptime until = std::min(came + answering + std::max(burst, answering > 0 ? context_.short_linger() : 0),
-                                schedule_.next_beacon(came) - context_.longest_exchange());
+  const Uptime until =
+      std::min(came + answering + std::max(burst, answering > 0 ? context_.short_linger() : 0),
+               schedule_.next_beacon(came) - context_.longest_exchange());
   lingering_ = Appointment{{came, until}, channel};
   replan_ = true;
   courier_.give_way(came + answering + context_.pace.retuning, burst > 0 ? until : came, priority);
@@ -199,7 +212,8 @@ std::vector<Listening> Mac::plan() const {
   Uptime alert_until = alert_until_;
   for (const Station& station : table_.all()) alert_until = std::max(alert_until, station.reply_due);
   // There it also overhears those that it must give way to.
-  if (context_.hopping.shared() && courier_.is_pressed(now)) alert_until = std::max(alert_until, now + context_.alert_span());
+  if (context_.hopping.shared() && courier_.is_pressed(now))
+    alert_until = std::max(alert_until, now + context_.alert_span());
   if (context_.hopping.shared() && alert_until > from) {
     add({{from, alert_until}, 0});
     from = alert_until;

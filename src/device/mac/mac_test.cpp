@@ -13,7 +13,8 @@ Bytes numbered(std::size_t size, std::uint64_t seed = 1) {
   return bytes;
 }
 
-Parcel parcel_for(DeviceId to, std::size_t size, Priority priority = Priority::stamps, std::uint64_t token = 1) {
+Parcel parcel_for(DeviceId to, std::size_t size, Priority priority = Priority::stamps,
+                  std::uint64_t token = 1) {
   return {.priority = priority, .to = to, .body = numbered(size, token), .token = token};
 }
 
@@ -45,7 +46,9 @@ TEST(Mac, ALostAnswerCostsOnlyAShortQuestion) {
   TestAir air(2);
   air.run(air.pace.period / 3);
   int answers = 0;
-  air.is_lost = [&](DeviceId /*from*/, const OutgoingFrame& frame) { return is_answer(frame) && answers++ == 0; };
+  air.is_lost = [&](DeviceId /*from*/, const OutgoingFrame& frame) {
+    return is_answer(frame) && answers++ == 0;
+  };
   air.send(0, parcel_for(1, 100));
   air.run(air.pace.period);
   EXPECT_EQ(air.nodes[1].received.size(), 1U);
@@ -59,7 +62,8 @@ TEST(Mac, ABeaconInPiecesArrivesWithItsLastAndClaimsNoTimeOnTheAir) {
   TestAir air(2);
   air.inject(1, encode(PieceFrame{.from = 0, .kind = MessageKind::beacon, .bytes = numbered(90)}));
   air.run(50 * kMillisecond);
-  air.inject(1, encode(PieceFrame{.from = 0, .kind = MessageKind::beacon, .index = 1, .last = true, .bytes = numbered(9)}));
+  air.inject(1, encode(PieceFrame{
+                    .from = 0, .kind = MessageKind::beacon, .index = 1, .last = true, .bytes = numbered(9)}));
   ASSERT_EQ(air.nodes[1].received.size(), 1U);
   EXPECT_EQ(air.nodes[1].received[0].arrival.counter, air.now);
   EXPECT_EQ(air.nodes[1].received[0].arrival.frame_bytes, 0U);
@@ -68,10 +72,16 @@ TEST(Mac, ABeaconInPiecesArrivesWithItsLastAndClaimsNoTimeOnTheAir) {
 TEST(Mac, EveryMessageComesOnceAndInOrderThroughLossesOnEveryKindOfRadio) {
   const MineRules one_channel{.ratings = {.bit_rate = 250'000, .max_frame_bytes = 80, .timed_frames = true}};
   const MineRules network{.ratings = {.fixed_delay_ns = 0, .bit_rate = 0}};
-  for (const auto& [rules, on_battery] : {std::pair(TestAir::kChannels, true), {one_channel, true}, {MineRules{}, true}, {MineRules{}, false}, {network, false}}) {
+  for (const auto& [rules, on_battery] : {std::pair(TestAir::kChannels, true),
+                                          {one_channel, true},
+                                          {MineRules{}, true},
+                                          {MineRules{}, false},
+                                          {network, false}}) {
     TestAir air(2, rules, on_battery);
     Random random(7);
-    air.is_lost = air.is_dropped = [&](DeviceId /*from*/, const OutgoingFrame& /*frame*/) { return random.below(6) == 0; };
+    air.is_lost = air.is_dropped = [&](DeviceId /*from*/, const OutgoingFrame& /*frame*/) {
+      return random.below(6) == 0;
+    };
     std::vector<Bytes> bodies;
     for (std::uint64_t token = 1; token <= 40; ++token) {
       const auto size = token == 20 ? kMaxMessageBytes : static_cast<std::size_t>(random.below(700));
@@ -155,7 +165,8 @@ TEST(Mac, AFloodIsRefusedAndThenIgnored) {
   TestAir air(2);
   for (std::size_t n = 0; n < 6000; ++n) {
     const auto serial = static_cast<std::uint8_t>(n % kSerials);
-    air.inject(1, encode(PieceFrame{.from = 0, .to = 1, .serial = serial, .last = true, .bytes = numbered(100)}));
+    air.inject(
+        1, encode(PieceFrame{.from = 0, .to = 1, .serial = serial, .last = true, .bytes = numbered(100)}));
     air.run(5 * kMillisecond);
     if (n == 4000) air.sent.clear();
   }

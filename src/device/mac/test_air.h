@@ -82,7 +82,8 @@ class TestAir {
   void advance(Counter to) {
     for (Node& node : nodes) {
       for (const Listening& each : node.plan)
-        node.listened += std::max<Nanos>(0, std::min(each.span.latest, to) - std::max(each.span.earliest, now));
+        node.listened +=
+            std::max<Nanos>(0, std::min(each.span.latest, to) - std::max(each.span.earliest, now));
     }
     now = to;
   }
@@ -90,7 +91,8 @@ class TestAir {
   void next_turn(DeviceId device, bool moved) {
     Node& node = nodes[device];
     node.turn = {next_phase({}, node.slot * pace.slot, pace.period, now.ns + pace.period / 2)};
-    node.mac.set_turns({.slot = node.slot, .next = node.turn, .new_round = true, .moved = moved, .placed = true});
+    node.mac.set_turns(
+        {.slot = node.slot, .next = node.turn, .new_round = true, .moved = moved, .placed = true});
   }
 
   // A beacon is its sender, its slot, and the slot in which it came.
@@ -131,7 +133,9 @@ class TestAir {
   void begin(DeviceId from, const OutgoingFrame& frame) {
     if (!std::holds_alternative<TurnFrame>(decode_frame(frame.bytes))) sent.push_back(frame);
     if (is_lost && is_lost(from, frame)) return;
-    const auto hears = [&](const Listening& each) { return each.channel == frame.channel && each.span.contains(now); };
+    const auto hears = [&](const Listening& each) {
+      return each.channel == frame.channel && each.span.contains(now);
+    };
     for (DeviceId to = 0; to < nodes.size(); ++to) {
       if (to != from && std::ranges::any_of(nodes[to].plan, hears))
         events_.emplace(now + ratings.floor(frame.bytes.size()), [this, to, frame] { hand_over(to, frame); });
@@ -147,7 +151,8 @@ class TestAir {
       ++node.beacons[body[0]];
       node.mac.on_heard({body[0], {body[1], body[2] * pace.slot}, true});
     } else if (message) {
-      node.received.push_back({message->kind, {message->body.begin(), message->body.end()}, message->arrival});
+      node.received.push_back(
+          {message->kind, {message->body.begin(), message->body.end()}, message->arrival});
     }
     poll(to);
   }

@@ -127,7 +127,9 @@ struct Fields<UplinkReport::Span> {
 };
 template <>
 struct Fields<UplinkReport> {
-  static void list(auto& io, auto& v) { io(v.gateway, v.hops, v.backlog, v.archived, v.unrefillable, v.gone); }
+  static void list(auto& io, auto& v) {
+    io(v.gateway, v.hops, v.backlog, v.archived, v.unrefillable, v.gone);
+  }
 };
 template <>
 struct Fields<AirReport> {

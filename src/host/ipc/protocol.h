@@ -11,10 +11,10 @@
 #include "common/base/disk.h"
 #include "common/crypto/crypto.h"
 #include "device/log/log_report.h"
-#include "device/roster/census.h"
-#include "device/timekeeper/report.h"
 #include "device/mac/report.h"
 #include "device/net/health.h"
+#include "device/roster/census.h"
+#include "device/timekeeper/report.h"
 
 namespace meshtime::ipc {
 

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
-#include "device/mac/frames.h"
 #include "common/base/text.h"
+#include "device/mac/frames.h"
 
 namespace meshtime {
 namespace {

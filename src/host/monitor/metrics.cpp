@@ -111,8 +111,8 @@ void add_neighbours(MetricList& list, const std::vector<NeighbourReport>& neighb
 }
 
 void add_counters(MetricList& list, const ipc::Counters& counters) {
-  constexpr std::array<const char*, ipc::kMessageKinds> kKinds = {"beacon", "certificate", "map",
-                                                                  "roster", "record",      "uplink", "greeting"};
+  constexpr std::array<const char*, ipc::kMessageKinds> kKinds = {
+      "beacon", "certificate", "map", "roster", "record", "uplink", "greeting"};
   list.family("sent_frames_total", "kind", "Frames sent.");
   for (std::size_t i = 0; i < kKinds.size(); ++i) list.sample(kKinds[i], counters.sent[i].frames);
   list.family("sent_bytes_total", "kind", "Bytes sent.");
