@@ -27,6 +27,7 @@ constexpr std::int64_t kRoomSlots = 24;
 constexpr std::int64_t kIntroductionSlots = 48;
 constexpr std::size_t kSureEchoes = 7;
 constexpr int kTurnsToCatchUp = 2;
+constexpr int kTurnsToFindDepth = 8;
 constexpr DeviceId kLargeMine = 1000;
 constexpr Nanos kOnTime = 20 * kMicrosecond;
 constexpr Nanos kOnTimeIfQueued = 500 * kMicrosecond;
@@ -69,7 +70,7 @@ Links::Links(Member self, RosterPtr roster, const KeyPair& key, Counter now, std
 }
 
 Neighbour* Links::receive(ByteView message, Arrival arrival, bool& roster_doubt) {
-  const ByteView body = open_envelope(message).own;
+  const ByteView body = pace_.envelope_bytes != 0 ? open_envelope(message).own : message;
   const Roster& roster = *contacts_.self().roster;
   const auto outline = outline_of(body, self_.device, pace_.format);
   if (!outline) return nullptr;
@@ -237,7 +238,7 @@ void Links::utter(const Speech& speech, bool for_all, Counter now, std::vector<M
   readers_.clear();
   for (const Echo& echo : beacon.echoes) readers_.push_back(echo.device);
   // One that travels as a message may wait, and go to each reader by itself. It leaves no sooner than now.
-  const bool timed = in_turn && body.size() <= pace_.format.frame_bytes;
+  const bool timed = in_turn && body.size() <= pace_.format.frame_bytes + pace_.format.second_frame_bytes;
   if (!timed && !beacon.timing.aside) on_sent(token_of(beacon.sequence), now, 0);
   out.push_back({.kind = MessageKind::beacon,
                  .body = std::move(body),
@@ -285,13 +286,16 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   if (in_turn || !air_.scheduled) turn_ = next_turn(now);
   const Nanos shift = in_turn ? std::abs(centred(turn_ - last_due, pace_.period)) : 0;
   out_of_turn_ = Counter::never();
+  turns_unplaced_ = sweep_.depth() != kUnknownDepth || speech.claim.former
+                        ? 0
+                        : std::min(turns_unplaced_ + (in_turn ? 1 : 0), kTurnsToFindDepth);
   changed_ = {.clock = turns_.clock(),
               .slot = turns_.slot(),
               .next = turn_,
               .new_round = in_turn,
               .moved = shift > kUnnoticedJump,
-              .regrouped = regrouped || jump > pace_.lateness / 8,
-              .placed = speech.sweep_group != 0 && (sweep_.depth() != kUnknownDepth || speech.claim.former)};
+              .jumped = jump > pace_.lateness / 8,
+              .placed = speech.sweep_group != 0 && turns_unplaced_ < kTurnsToFindDepth};
   if (in_turn && contacts_.owes_introduction()) speak_out_of_turn(kIntroductionSlots, now);
 }
 
