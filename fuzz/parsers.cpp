@@ -111,7 +111,8 @@ void records(ByteView input) {
   if (const auto receipt = decode_receipt(input)) ensure_same(encode_receipt(*receipt), input);
   if (const auto receipts = decode_receipts(input)) ensure_same(encode_receipts(*receipts), input);
   Reader brief(input);
-  (void)read_brief(brief, {}, nullptr, [](const ShortTag&) { return nullptr; }, *sample_roster());
+  (void)read_brief(
+      brief, {}, nullptr, [](const ShortTag&) { return nullptr; }, *sample_roster());
   if (const auto checkpoint = decode_checkpoint(input)) (void)checkpoint_note(*checkpoint, *sample_roster());
   (void)decode_acknowledgement(input);
   (void)decode_accusation(input);

@@ -34,7 +34,8 @@ class Core {
   virtual void flush(Counter /*now*/) {}
   virtual void offer_roster(ByteView /*updates*/, Counter /*now*/) {}
   virtual void set_cable(bool /*up*/, Counter /*now*/) {}
-  virtual void on_archived(std::uint64_t /*token*/, const std::optional<LogHolding>& /*holding*/, Counter /*now*/) {}
+  virtual void on_archived(std::uint64_t /*token*/, const std::optional<LogHolding>& /*holding*/,
+                           Counter /*now*/) {}
   virtual void on_cable(ByteView /*bytes*/, Counter /*now*/) {}
 
   [[nodiscard]] virtual Counter next_timer() const = 0;

@@ -23,7 +23,8 @@ std::vector<Row> rows_of(const RequestReader::Opened& opened) {
       Bytes key = blob_key(entry.log, entry.seq, blob.tag);
       if (std::ranges::count(rows, key, &Row::key) == 0) rows.push_back({std::move(key), *blob.bytes});
     }
-    for (const Receipt& receipt : stored.receipts) rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
+    for (const Receipt& receipt : stored.receipts)
+      rows.push_back({receipt_key(receipt), encode_receipt(receipt)});
   }
   return rows;
 }
@@ -36,7 +37,8 @@ bool Archiver::is_collector() const {
 }
 
 void Archiver::on_request(net::Packet packet) {
-  if (!peers_.archiving || pending_.size() >= kMaxPending) return forwarder_.send(packet.reply(Topic::failure));
+  if (!peers_.archiving || pending_.size() >= kMaxPending)
+    return forwarder_.send(packet.reply(Topic::failure));
   const auto opened = reader_.open(packet);
   if (!opened || opened->challenge.log.device >= context_.roster().size()) return;
   for (const StoredEntry& entry : opened->entries) {
@@ -47,7 +49,8 @@ void Archiver::on_request(net::Packet packet) {
   const Challenge& challenge = opened->challenge;
   packet.body = {};
   Pending& pending = pending_[++last_token_] = {challenge, std::move(packet)};
-  const ArchiveBatch& batch = output_.emplace_back(ArchiveBatch{last_token_, challenge.log, rows_of(*opened), opened->request.span});
+  const ArchiveBatch& batch =
+      output_.emplace_back(ArchiveBatch{last_token_, challenge.log, rows_of(*opened), opened->request.span});
   if (opened->request.everywhere && batch.rows.empty()) {
     pending.awaited = peers_.in_touch();
   } else if (const std::optional<DeviceId> partner = peers_.partner(); partner && !is_collector()) {
@@ -94,7 +97,8 @@ void Archiver::on_partner_answer(DeviceId from, ByteView body) {
   if (found == pending_.end() || std::erase(found->second.awaited, from) == 0) return;
   Writer& statements = found->second.statements;
   if (in.rest().empty()) peers_.pass_over(from);
-  if (in.rest().size() <= kMaxPartnerBytes && statements.view().size() + 2 * kMaxPartnerBytes < net::kMaxBodyBytes)
+  if (in.rest().size() <= kMaxPartnerBytes &&
+      statements.view().size() + 2 * kMaxPartnerBytes < net::kMaxBodyBytes)
     statements.raw(in.rest());
   finish_if_done(found->first);
 }
@@ -107,9 +111,11 @@ void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>&
   // This gateway's own statement goes first, where no partner's bytes can spoil it.
   Writer own;
   if (holding) {
-    write_statement(own, {.signer = context_.self(), .logs = {*holding}}, pending.challenge, context_.macs, context_);
+    write_statement(own, {.signer = context_.self(), .logs = {*holding}}, pending.challenge, context_.macs,
+                    context_);
     if (collector_ && is_collector())
-      write_statement(own, {.signer = collector_->first, .logs = {*holding}}, pending.challenge, collector_->second, context_);
+      write_statement(own, {.signer = collector_->first, .logs = {*holding}}, pending.challenge,
+                      collector_->second, context_);
     own.raw(pending.statements.view());
     if (counts_.size() < kMaxLogs && (!holding->held.empty() || counts_.contains(holding->log)))
       counts_[holding->log] = holding->held.count();
@@ -129,7 +135,8 @@ void Archiver::finish_if_done(std::uint64_t token) {
   if (pending.partner) {
     peers_.send(pending.partner->first, CableTopic::answer, out.view());
   } else {
-    forwarder_.send(pending.packet.reply(pending.statements.view().empty() ? Topic::failure : Topic::answer, out.take()));
+    forwarder_.send(
+        pending.packet.reply(pending.statements.view().empty() ? Topic::failure : Topic::answer, out.take()));
   }
   pending_.erase(token);
 }
@@ -146,7 +153,8 @@ void Archiver::run() {
 
 Deadline Archiver::next_timer() const {
   // They are in order of time.
-  const auto first = std::ranges::find_if(pending_, [](const auto& one) { return one.second.awaited_until.is_set(); });
+  const auto first =
+      std::ranges::find_if(pending_, [](const auto& one) { return one.second.awaited_until.is_set(); });
   return first == pending_.end() ? Deadline() : first->second.awaited_until;
 }
 

@@ -14,11 +14,14 @@ class Archiver {
   static constexpr std::size_t kMaxLogs = 32'768;
   static constexpr Nanos kPartnerPatience = 4 * kSecond;
 
-  Archiver(Context& context, net::CablePeers& peers, net::Forwarder& forwarder, std::vector<ArchiveBatch>& output)
+  Archiver(Context& context, net::CablePeers& peers, net::Forwarder& forwarder,
+           std::vector<ArchiveBatch>& output)
       : context_(context), peers_(peers), forwarder_(forwarder), output_(output) {}
 
   /// With the key of a collector in the roster, this gateway's word is enough by itself.
-  void set_collector(DeviceId collector, const KeyPair& key) { collector_.emplace(collector, net::Macs(key, context_.scheme())); }
+  void set_collector(DeviceId collector, const KeyPair& key) {
+    collector_.emplace(collector, net::Macs(key, context_.scheme()));
+  }
 
   /// These take untrusted bytes.
   void on_request(net::Packet packet);
@@ -35,7 +38,7 @@ class Archiver {
  private:
   struct Pending {
     Challenge challenge;
-    net::Packet packet;  ///< From the mine,
+    net::Packet packet;                                         ///< From the mine,
     std::optional<std::pair<DeviceId, std::uint64_t>> partner;  ///< or else a partner's, under its token.
     bool archived = false;
     std::vector<DeviceId> awaited;

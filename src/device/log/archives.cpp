@@ -23,17 +23,24 @@ std::vector<const net::Route*> Archives::usable() const {
 void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
   if (failures_ == 0 && context_.now >= calm_at_) attempt_ = 0;
   const DeviceId gateway = route.advert.gateway;
-  const auto lane = static_cast<std::uint8_t>(attempt_ == 0 ? 0 : 1 + (attempt_ - 1) % (net::Lane::kCount - 1));
-  const Nanos calm = route.advert.hops * (context_.air.hop_time(context_.usual_bytes()) + context_.air.hop_time(1));
+  const auto lane =
+      static_cast<std::uint8_t>(attempt_ == 0 ? 0 : 1 + (attempt_ - 1) % (net::Lane::kCount - 1));
+  const Nanos calm =
+      route.advert.hops * (context_.air.hop_time(context_.usual_bytes()) + context_.air.hop_time(1));
   job.heading = {.rule = net::Heading::Rule::inward, .gateway = gateway, .lane = {lane}};
   // A batch that is only slow must not be sent again: that would slow the rest.
-  job.patience = std::max((kLeastPatience + 6 * calm) << (std::min(failures_ / 2, 2) + (context_.on_battery() ? 1 : 0)), 3 * round_trip_);
+  job.patience =
+      std::max((kLeastPatience + 6 * calm) << (std::min(failures_ / 2, 2) + (context_.on_battery() ? 1 : 0)),
+               3 * round_trip_);
   const bool asks = job.request.everywhere;
   const LogId log = job.log;
   replicator_.start(std::move(job), [this, log, gateway, calm, asks, attempt = attempt_, answers = answers_,
                                      done = std::move(done)](const Replicator::Outcome& outcome) {
     // Answers can overtake each other, and an old one must not pass for a loss.
-    Result result{.sent = outcome.sent, .round_trip = outcome.round_trip, .crowded = outcome.crowded || outcome.round_trip > kLeastPatience / 2 + 3 * calm, .fresh = note(log, outcome, asks || answers == answers_)};
+    Result result{.sent = outcome.sent,
+                  .round_trip = outcome.round_trip,
+                  .crowded = outcome.crowded || outcome.round_trip > kLeastPatience / 2 + 3 * calm,
+                  .fresh = note(log, outcome, asks || answers == answers_)};
     const auto own = std::ranges::find(result.fresh, gateway, &Copy::device);
     result.answered = own != result.fresh.end() && (outcome.sent - own->held).empty();
     if (result.answered) {
@@ -53,7 +60,8 @@ std::vector<Copy> Archives::note(const LogId& log, const Replicator::Outcome& ou
   std::vector<Copy> fresh;
   for (const Statement& statement : outcome.statements) {
     const RosterEntry signer = context_.roster().entry(statement.signer).value_or(RosterEntry{});
-    if (signer.revoked || (!signer.gateway && !signer.collector) || statement.logs.size() != 1 || statement.logs[0].log != log)
+    if (signer.revoked || (!signer.gateway && !signer.collector) || statement.logs.size() != 1 ||
+        statement.logs[0].log != log)
       continue;
     const Copy::Kind kind = signer.collector ? Copy::Kind::collector : Copy::Kind::archive;
     const LogState& state = store_.state(log);
@@ -70,7 +78,8 @@ std::vector<Copy> Archives::note(const LogId& log, const Replicator::Outcome& ou
 bool Archives::survey(const LogId& log, RangeSet::Range span, Done done) {
   const std::vector<const net::Route*> routes = usable();
   if (routes.empty()) return false;
-  const Replicator::Job job{.priority = Priority::health, .log = log, .request = {.everywhere = true, .span = span}};
+  const Replicator::Job job{
+      .priority = Priority::health, .log = log, .request = {.everywhere = true, .span = span}};
   send(job, *routes[0], [this, job, done = std::move(done)](Result first) {
     const std::vector<const net::Route*> others = usable();
     const auto unheard = std::ranges::find_if(others, [&](const net::Route* route) {

@@ -14,7 +14,7 @@ class Archives {
     bool answered = false;  ///< And the gateway has all that was sent.
     RangeSet sent;
     Nanos round_trip = 0;
-    bool crowded = false;  ///< A relay says so, or it was slow.
+    bool crowded = false;     ///< A relay says so, or it was slow.
     std::vector<Copy> fresh;  ///< What each archive has now.
   };
   using Done = std::function<void(Result result)>;

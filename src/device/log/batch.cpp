@@ -12,10 +12,12 @@ constexpr std::size_t kIsPacked = kMaxReceipts + 1;
 
 std::optional<OpenedEntry> read_brief_form(Reader& in, const Thread& thread, Context& context) {
   const auto find = [&](const ShortTag& tag) {
-    const auto sent = std::ranges::find(thread.blobs, tag, [](const Blob& blob) { return short_tag(blob.tag); });
+    const auto sent =
+        std::ranges::find(thread.blobs, tag, [](const Blob& blob) { return short_tag(blob.tag); });
     return sent != thread.blobs.end() ? sent->bytes : context.find_common(tag);
   };
-  const auto entry = read_brief(in, thread.log, thread.last ? &*thread.last : nullptr, find, context.roster());
+  const auto entry =
+      read_brief(in, thread.log, thread.last ? &*thread.last : nullptr, find, context.roster());
   if (!entry) return std::nullopt;
   const Scheme& scheme = context.scheme();
   std::vector<Blob> blobs{make_blob(pack_terms(entry->terms), scheme)};
@@ -34,7 +36,8 @@ std::optional<OpenedEntry> read_packed_form(Reader& in, const Thread& thread, co
     blobs.push_back(known != nullptr ? *known : make_blob({bytes.begin(), bytes.end()}, context.scheme()));
     if (blobs.back().tag != tag) return std::nullopt;
   }
-  return open_entry(make_blob({packed.begin(), packed.end()}, context.scheme()), std::move(blobs), context.roster());
+  return open_entry(make_blob({packed.begin(), packed.end()}, context.scheme()), std::move(blobs),
+                    context.roster());
 }
 
 }  // namespace
@@ -71,11 +74,14 @@ void write_entry(Writer& out, const StoredEntry& entry, Form form, Thread& threa
   const auto is_known = [&](std::size_t part) {
     return was_sent(blobs[part + 1]) || (form == Form::lean && known(blobs[part + 1]));
   };
-  const auto brief = form == Form::packed ? std::nullopt : write_brief(entry.entry, thread.last ? &*thread.last : nullptr, is_known, roster);
+  const auto brief = form == Form::packed
+                         ? std::nullopt
+                         : write_brief(entry.entry, thread.last ? &*thread.last : nullptr, is_known, roster);
   const std::size_t receipts = std::min(entry.receipts.size(), kMaxReceipts);
   out.varint(receipts + (brief ? 0 : kIsPacked));
   brief ? out.raw(*brief) : out.sized(*entry.parcel.packed.bytes);
-  for (std::size_t i = 0; !brief && i < blobs.size(); ++i) out.sized(was_sent(blobs[i]) ? ByteView() : *blobs[i].bytes);
+  for (std::size_t i = 0; !brief && i < blobs.size(); ++i)
+    out.sized(was_sent(blobs[i]) ? ByteView() : *blobs[i].bytes);
   for (std::size_t i = 0; i < receipts; ++i) write_short_receipt(out, entry.receipts[i]);
   thread.note(entry);
 }
@@ -84,10 +90,12 @@ std::optional<std::vector<StoredEntry>> read_entries(ByteView bytes, Thread& thr
   std::vector<StoredEntry> entries;
   for (Reader in(bytes); !in.done();) {
     const std::size_t first = in.varint(kIsPacked + kMaxReceipts);
-    auto open = first >= kIsPacked ? read_packed_form(in, thread, context) : read_brief_form(in, thread, context);
+    auto open =
+        first >= kIsPacked ? read_packed_form(in, thread, context) : read_brief_form(in, thread, context);
     if (!open || entries.size() == kMaxEntries) return std::nullopt;
     StoredEntry& entry = entries.emplace_back(StoredEntry{std::move(*open)});
-    while (entry.receipts.size() < first % kIsPacked) entry.receipts.push_back(read_short_receipt(in, entry.parcel));
+    while (entry.receipts.size() < first % kIsPacked)
+      entry.receipts.push_back(read_short_receipt(in, entry.parcel));
     if (!in.ok()) return std::nullopt;
     thread.note(entry);
   }

@@ -42,7 +42,8 @@ class ArchiveTally {
     for (const Row& row : batch.rows) {
       const auto place = parse_place(row.key);
       if (place && place->kind == RowPlace::Kind::entry) add_entry(place->seq);
-      if (const auto receipt = place && place->kind == RowPlace::Kind::receipt ? decode_receipt(row.value) : std::nullopt)
+      if (const auto receipt =
+              place && place->kind == RowPlace::Kind::receipt ? decode_receipt(row.value) : std::nullopt)
         add_receipt(receipt->seq, receipt->holder);
     }
     return holding(batch.log);

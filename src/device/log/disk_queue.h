@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "common/base/disk.h"
 #include "common/base/deadline.h"
+#include "common/base/disk.h"
 
 namespace meshtime {
 

@@ -37,7 +37,8 @@ RangeSet FarCopies::owed(const LogId& log, const LogState& state) const {
 std::uint64_t FarCopies::backlog() const {
   if (!surroundings_.furthest(std::nullopt, {}, 0)) return 0;
   std::uint64_t count = 0;
-  for (const auto& [log, state] : store_.own_logs()) count += log.stream == Stream::stamps ? owed(log, state).count() : 0;
+  for (const auto& [log, state] : store_.own_logs())
+    count += log.stream == Stream::stamps ? owed(log, state).count() : 0;
   return count;
 }
 
@@ -58,7 +59,8 @@ void FarCopies::run() {
   if (context_.now >= rest_until_) {
     ripe_ = hops ? ripening_ : store_.state(current).end;
     ripening_ = store_.state(current).end;
-    rest_until_ = context_.now + std::max({context_.on_battery() ? kRestOnBattery : kRestOnMains, round_trip_});
+    rest_until_ =
+        context_.now + std::max({context_.on_battery() ? kRestOnBattery : kRestOnMains, round_trip_});
     if (hops) rest_until_ = context_.now + kGatewaysChance;
   }
   std::optional<std::pair<LogId, RangeSet>> next;
@@ -67,19 +69,24 @@ void FarCopies::run() {
     if (!places.empty()) due_ = rest_until_;
     if (log == current) places = places & RangeSet(0, ripe_);
     // A second journey through the same tunnels would only slow the first.
-    if (hops.value_or(net::kMaxHops) <= kNoFurtherHops && (uploader_.is_crowded() || !(places - state.archived()).empty())) continue;
+    if (hops.value_or(net::kMaxHops) <= kNoFurtherHops &&
+        (uploader_.is_crowded() || !(places - state.archived()).empty()))
+      continue;
     if (context_.now < archived_at_) places = places - state.archived();
     if (!places.empty() && (!next || log == current)) next = {log, std::move(places)};
   }
   if (!next) return;
-  const auto first_hop = surroundings_.knows_places() ? surroundings_.furthest(avoided_, {}, detour_) : std::nullopt;
+  const auto first_hop =
+      surroundings_.knows_places() ? surroundings_.furthest(avoided_, {}, detour_) : std::nullopt;
   if (!first_hop || !context_.disk.blockage().empty()) {
     due_ = rest_until_ = context_.now + (surroundings_.listened() < kLookAgain ? kGather : kLookAgain);
     return;
   }
   send(next->first, next->second, *first_hop);
   // What one archive has already is in no hurry.
-  archived_at_ = (next->second - store_.state(next->first).archived()).empty() ? context_.now + 3 * kGatewaysChance : Uptime{};
+  archived_at_ = (next->second - store_.state(next->first).archived()).empty()
+                     ? context_.now + 3 * kGatewaysChance
+                     : Uptime{};
   due_ = context_.now + 50 * kMillisecond;
 }
 
@@ -87,21 +94,25 @@ void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_ho
   const LogState& state = store_.state(log);
   const bool lopsided = is_lopsided(state, places.first()) || is_lopsided(state, places.end() - 1);
   const Nanos calm = 10 * context_.air.hop_time(context_.usual_bytes());
-  const net::Heading heading{net::Heading::Rule::away, {first_hop}, 0, kDistance + (lopsided ? kFurtherIfLopsided : 0), {detour_}};
-  Replicator::Job job{.heading = heading,
-                      .log = log,
-                      .owed = places,
-                      .receipts_from = kStampsWorthReceipts,
-                      .last_with_receipts = !context_.on_battery(),
-                      // A batch that is only slow must not be sent again: that would slow the rest.
-                      .patience = std::max((15 * kSecond + 6 * calm) * (context_.on_battery() ? 3 : 1), 4 * round_trip_)};
+  const net::Heading heading{
+      net::Heading::Rule::away, {first_hop}, 0, kDistance + (lopsided ? kFurtherIfLopsided : 0), {detour_}};
+  Replicator::Job job{
+      .heading = heading,
+      .log = log,
+      .owed = places,
+      .receipts_from = kStampsWorthReceipts,
+      .last_with_receipts = !context_.on_battery(),
+      // A batch that is only slow must not be sent again: that would slow the rest.
+      .patience = std::max((15 * kSecond + 6 * calm) * (context_.on_battery() ? 3 : 1), 4 * round_trip_)};
   // If the entries behind these are buried, a checkpoint shows that they existed.
   if (places.count() > 1 && log == LogId{context_.self(), context_.boot()}) {
     if (!checkpoint_ || checkpoint_->size < state.end) checkpoint_ = sign_checkpoint_();
     job.request.checkpoint = encode_checkpoint(*checkpoint_);
   }
   ++out_;
-  replicator_.start(std::move(job), [this, log, first_hop](const Replicator::Outcome& outcome) { on_outcome(log, first_hop, outcome); });
+  replicator_.start(std::move(job), [this, log, first_hop](const Replicator::Outcome& outcome) {
+    on_outcome(log, first_hop, outcome);
+  });
 }
 
 void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicator::Outcome& outcome) {
@@ -111,14 +122,16 @@ void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicato
                     4 * said.way.size() + said.short_by >= kDistance && said.logs.size() == 1 &&
                     (outcome.sent - said.logs[0].held).empty();
   round_trip_ = std::min(outcome.round_trip, kLongestRest / 4) / (kept ? 1 : 3);
-  const bool quick = !outcome.crowded && outcome.round_trip < 2 * kSecond + 10 * context_.air.hop_time(context_.usual_bytes());
+  const bool quick = !outcome.crowded &&
+                     outcome.round_trip < 2 * kSecond + 10 * context_.air.hop_time(context_.usual_bytes());
   // Slow air is shared with others who are sending theirs.
   const Nanos rest = quick || !context_.on_battery() ? 0 : std::min(3 * outcome.round_trip, kLongestRest);
   due_ = context_.now + rest;
   if (!kept) {
     avoided_ = first_hop;
     window_ = 1;
-    if (++failures_ > 1) detour_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
+    if (++failures_ > 1)
+      detour_ = static_cast<std::uint8_t>(1 + context_.random.below(net::Lane::kCount - 1));
     due_ = context_.now + std::clamp(kSecond << std::min(failures_, 10), rest, kLongestRest);
     return;
   }

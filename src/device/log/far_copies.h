@@ -25,7 +25,9 @@ class FarCopies {
   /// There may be new entries to send.
   void wake();
   void run();
-  [[nodiscard]] Deadline next_timer() const { return out_ < window_ ? std::max<Deadline>(due_, context_.background_at) : Deadline(); }
+  [[nodiscard]] Deadline next_timer() const {
+    return out_ < window_ ? std::max<Deadline>(due_, context_.background_at) : Deadline();
+  }
   /// How many entries are owed a far copy; none where every device in reach hears the same ones.
   [[nodiscard]] std::uint64_t backlog() const;
 
@@ -43,9 +45,9 @@ class FarCopies {
   std::function<Checkpoint()> sign_checkpoint_;
   Deadline due_;
   Uptime rest_until_;
-  Uptime archived_at_;  ///< When the next batch of archived entries may go.
-  Seq ripe_ = 0;      ///< Of this start's log: entries before this go now,
-  Seq ripening_ = 0;  ///< and those before this once a gateway has had its chance.
+  Uptime archived_at_;               ///< When the next batch of archived entries may go.
+  Seq ripe_ = 0;                     ///< Of this start's log: entries before this go now,
+  Seq ripening_ = 0;                 ///< and those before this once a gateway has had its chance.
   std::optional<DeviceId> avoided_;  ///< The first hop of a way that led nowhere.
   std::optional<Checkpoint> checkpoint_;
   std::uint8_t detour_ = 0;

@@ -22,21 +22,25 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
   Thread fresh;
   Thread& thread = continued ? threads_[sender] : fresh;
   if (request->log) thread.turn_to(*request->log);
-  auto entries = request->log || thread.last ? read_entries(request->entries, thread, context_) : std::nullopt;
+  auto entries =
+      request->log || thread.last ? read_entries(request->entries, thread, context_) : std::nullopt;
   if (!entries) {
     forwarder_.send(packet.reply(Topic::answer, start_reply(Reply::lacks).take()));
     return std::nullopt;
   }
-  return Opened{std::move(*request), Challenge::of(sender, thread.log, packet.body, context_.scheme()), std::move(*entries)};
+  return Opened{std::move(*request), Challenge::of(sender, thread.log, packet.body, context_.scheme()),
+                std::move(*entries)};
 }
 
 int Holder::rivals() const {
   const Nanos span = 40 * context_.air.hop_time(100);
-  return static_cast<int>(std::ranges::count_if(askers_, [&](const auto& asker) { return context_.now - asker.second < span; }));
+  return static_cast<int>(
+      std::ranges::count_if(askers_, [&](const auto& asker) { return context_.now - asker.second < span; }));
 }
 
 void Holder::on_request(net::Packet packet) {
-  if (!store_.loaded() || in_hand_ >= kMaxInHand || packet.behind.empty()) return forwarder_.send(packet.reply(Topic::failure));
+  if (!store_.loaded() || in_hand_ >= kMaxInHand || packet.behind.empty())
+    return forwarder_.send(packet.reply(Topic::failure));
   auto opened = reader_.open(packet);
   if (!opened) return;
   const auto task = std::make_shared<Task>(Task{std::move(*opened), std::move(packet)});
@@ -46,7 +50,8 @@ void Holder::on_request(net::Packet packet) {
   const bool direct = task->packet.behind.size() == 1;
   // Only its issuer has a log kept, and only a neighbour gets a receipt.
   if (log.device != asker) task->entries.clear();
-  request.wants_receipt = request.wants_receipt && direct && task->entries.size() == 1 && log.stream == Stream::stamps;
+  request.wants_receipt =
+      request.wants_receipt && direct && task->entries.size() == 1 && log.stream == Stream::stamps;
   if (request.wants_receipt) {
     std::erase_if(askers_, [&](const auto& old) { return old.first == asker; });
     if (askers_.size() == kMaxRivals) askers_.erase(askers_.begin());
@@ -55,7 +60,8 @@ void Holder::on_request(net::Packet packet) {
   if (request.shrunk && direct) on_shrunk_(asker);
   ++in_hand_;
   for (StoredEntry& entry : task->entries) {
-    std::erase_if(entry.receipts, [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
+    std::erase_if(entry.receipts,
+                  [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
     keep_unless_held(task, entry);
   }
   const auto checkpoint = decode_checkpoint(request.checkpoint);
@@ -84,7 +90,8 @@ void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
                 for (std::size_t i = 0; same && i < held->receipts.size(); ++i) {
                   if (held->receipts[i].holder == context_.self()) task->receipt = held->receipts[i];
                 }
-                if (!same || (task->request.wants_receipt && !task->receipt)) keep(task, entry, held && !same);
+                if (!same || (task->request.wants_receipt && !task->receipt))
+                  keep(task, entry, held && !same);
                 release(task);
               });
 }
@@ -111,7 +118,8 @@ Receipt Holder::sign_for(const OpenedEntry& open) const {
     return context_.head_confirmed ? context_.time.answer_for({log.device, log.boot}, reading) : std::nullopt;
   };
   const Answer now = context_.time.answer(context_.time.counter());
-  Receipt receipt = testify(open.entry, open.parcel.hash, context_.self(), context_.head_confirmed ? now : withheld(now), answer_for);
+  Receipt receipt = testify(open.entry, open.parcel.hash, context_.self(),
+                            context_.head_confirmed ? now : withheld(now), answer_for);
   receipt.signature = context_.sign(signed_bytes(receipt));
   return receipt;
 }
@@ -127,15 +135,17 @@ void Holder::free(const TaskPtr& task) {
 void Holder::supply(const TaskPtr& task) {
   RangeSet::Range& span = task->request.span;
   if (span.first >= span.end || task->supplied.view().size() >= context_.usual_bytes()) return release(task);
-  store_.load(task->thread.log, span, Check::signature, [this, task, &span](Seq seq, const std::optional<StoredEntry>& stored) {
-    span.first = seq + 1;
-    Writer one;
-    // The asker may have lost the newer rosters with its disk.
-    if (stored) write_entry(one, *stored, Form::packed, task->thread, {}, context_.roster());
-    if (task->supplied.view().size() + one.view().size() > net::kMaxBodyBytes - 400) return release(task);
-    task->supplied.raw(one.view());
-    supply(task);
-  });
+  store_.load(task->thread.log, span, Check::signature,
+              [this, task, &span](Seq seq, const std::optional<StoredEntry>& stored) {
+                span.first = seq + 1;
+                Writer one;
+                // The asker may have lost the newer rosters with its disk.
+                if (stored) write_entry(one, *stored, Form::packed, task->thread, {}, context_.roster());
+                if (task->supplied.view().size() + one.view().size() > net::kMaxBodyBytes - 400)
+                  return release(task);
+                task->supplied.raw(one.view());
+                supply(task);
+              });
 }
 
 Statement Holder::state(const Task& task) const {
@@ -151,7 +161,8 @@ Statement Holder::state(const Task& task) const {
     return statement;
   }
   for (const auto& [log, state] : store_.logs_of(asked.device)) statement.logs.push_back({log, state.stored});
-  std::ranges::sort(statement.logs, std::greater(), [&](const LogHolding& one) { return store_.state(one.log).order; });
+  std::ranges::sort(statement.logs, std::greater(),
+                    [&](const LogHolding& one) { return store_.state(one.log).order; });
   statement.logs.resize(std::min(statement.logs.size(), kMaxInventory));
   return statement;
 }
@@ -160,10 +171,12 @@ void Holder::release(const TaskPtr& task) {
   if (--task->holds > 0) return;
   --in_hand_;
   if (task->busy) return forwarder_.send(task->packet.reply(Topic::failure));
-  const std::optional<Receipt> receipt = task->request.wants_receipt && !task->no_room ? task->receipt : std::nullopt;
+  const std::optional<Receipt> receipt =
+      task->request.wants_receipt && !task->no_room ? task->receipt : std::nullopt;
   const bool supplies = !task->supplied.view().empty();
   Writer out = start_reply(receipt ? Reply::receipt : supplies ? Reply::supply : Reply::statements);
-  receipt ? write_short_receipt(out, *receipt) : write_statement(out, state(*task), task->challenge, context_.macs, context_);
+  receipt ? write_short_receipt(out, *receipt)
+          : write_statement(out, state(*task), task->challenge, context_.macs, context_);
   out.raw(task->supplied.view());
   net::Packet answer = task->packet.reply(Topic::answer, out.take());
   if (supplies) answer.priority = task->packet.priority;

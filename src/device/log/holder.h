@@ -1,4 +1,5 @@
-// The other end of the replicator on any device: keeps others' entries, says what it has, and gives them back.
+// The other end of the replicator on any device: keeps others' entries, says what it has, and gives them
+// back.
 #pragma once
 
 #include "device/log/batch.h"
@@ -36,8 +37,13 @@ class Holder {
   static constexpr std::size_t kMaxInHand = 128;
 
   /// `on_shrunk` hears of a neighbour that may have fewer copies than it had.
-  Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder, std::function<void(DeviceId)> on_shrunk)
-      : context_(context), store_(store), pruner_(pruner), forwarder_(forwarder), on_shrunk_(std::move(on_shrunk)) {}
+  Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder,
+         std::function<void(DeviceId)> on_shrunk)
+      : context_(context),
+        store_(store),
+        pruner_(pruner),
+        forwarder_(forwarder),
+        on_shrunk_(std::move(on_shrunk)) {}
 
   void on_request(net::Packet packet);
 

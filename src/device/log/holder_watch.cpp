@@ -34,7 +34,8 @@ void HolderWatch::on_collected() {
 
 void HolderWatch::share(const Checkpoint& checkpoint) {
   for (const Copy& copy : store_.state(checkpoint.log).copies) {
-    if (copy.kind != kNear || copy.held.end() < checkpoint.size || context_.peer(copy.device) == nullptr) continue;
+    if (copy.kind != kNear || copy.held.end() < checkpoint.size || context_.peer(copy.device) == nullptr)
+      continue;
     replicator_.start({.heading = net::Heading::to(copy.device),
                        .log = checkpoint.log,
                        .request = {.checkpoint = encode_checkpoint(checkpoint)},
@@ -46,14 +47,17 @@ void HolderWatch::share(const Checkpoint& checkpoint) {
 int HolderWatch::copies_of(const LogId& log, Seq seq) const {
   const auto is_there = [&](const Copy& copy) {
     const auto contact = contacts_.find({kNear, copy.device});
-    return copy.kind == kNear && copy.held.contains(seq) && contact != contacts_.end() && contact->second.sure &&
-           context_.peer(copy.device) != nullptr;
+    return copy.kind == kNear && copy.held.contains(seq) && contact != contacts_.end() &&
+           contact->second.sure && context_.peer(copy.device) != nullptr;
   };
-  return 1 + static_cast<int>(std::min(std::ranges::count_if(store_.state(log).copies, is_there), std::ptrdiff_t{kWantedReceipts}));
+  return 1 + static_cast<int>(std::min(std::ranges::count_if(store_.state(log).copies, is_there),
+                                       std::ptrdiff_t{kWantedReceipts}));
 }
 
 bool HolderWatch::holds_any(const Key& key) const {
-  return std::ranges::any_of(store_.own_logs(), [&](const auto& log) { return log.second.copy_at(key.second, key.first) != nullptr; });
+  return std::ranges::any_of(store_.own_logs(), [&](const auto& log) {
+    return log.second.copy_at(key.second, key.first) != nullptr;
+  });
 }
 
 const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
@@ -79,13 +83,16 @@ void HolderWatch::list_contacts() {
     for (const Copy& copy : state.copies) {
       const Key key(copy.kind, copy.device);
       // A vehicle leaves its holders behind as a matter of course.
-      if (copy.kind == kNear && (!vehicle || context_.peer(copy.device) != nullptr)) add(key, {copy.device}, now);
+      if (copy.kind == kNear && (!vehicle || context_.peer(copy.device) != nullptr))
+        add(key, {copy.device}, now);
       const auto known = contacts_.find(key);
       if (known != contacts_.end()) known->second.ask_at.no_later_than(now + kAskEvery);
       if (copy.kind != Copy::Kind::far || vehicle) continue;
       if (known != contacts_.end()) known->second.way = copy.way;
       if (known != contacts_.end()) continue;
-      add(key, copy.way, now + (notice_for(key) != nullptr ? kLongestWait : kAskEvery / 2 + context_.random.below(kAskEvery / 2)));
+      add(key, copy.way,
+          now + (notice_for(key) != nullptr ? kLongestWait
+                                            : kAskEvery / 2 + context_.random.below(kAskEvery / 2)));
     }
   }
   for (auto next = contacts_.begin(); next != contacts_.end();) {
@@ -117,13 +124,15 @@ void HolderWatch::run() {
   if (context_.now < look_at_ || !store_.loaded()) return;
   list_contacts();
   confirm_if_ready();
-  auto asking = static_cast<std::size_t>(std::ranges::count_if(contacts_, [](const auto& one) { return one.second.asking; }));
+  auto asking = static_cast<std::size_t>(
+      std::ranges::count_if(contacts_, [](const auto& one) { return one.second.asking; }));
   hurried_ = !context_.neighbours_asked || (!context_.head_confirmed && in_touch_since_);
   look_at_ = context_.now + (hurried_ ? kSecond / 5 : kSecond);
-  const bool sparing = context_.is_vehicle(context_.self()) && surroundings_.listened() > kVehicleHaste && restorer_.restored() == 0;
+  const bool sparing = context_.is_vehicle(context_.self()) && surroundings_.listened() > kVehicleHaste &&
+                       restorer_.restored() == 0;
   for (auto& [key, contact] : contacts_) {
-    if (contact.asking || asking == kMostAsking || !contact.ask_at.due(context_.now) || context_.now < contact.not_before ||
-        (key.first == kNear && context_.peer(key.second) == nullptr))
+    if (contact.asking || asking == kMostAsking || !contact.ask_at.due(context_.now) ||
+        context_.now < contact.not_before || (key.first == kNear && context_.peer(key.second) == nullptr))
       continue;
     if (sparing && !holds_any(key)) {
       if (context_.now < stranger_at_) continue;
@@ -145,13 +154,15 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
   contact.asking = true;
   const bool tells = std::exchange(contact.to_tell, false);
   contact.ask_at.clear();
-  replicator_.start(std::move(job), [this, key, &contact, tells, inventory = notice == nullptr](const Replicator::Outcome& outcome) {
+  replicator_.start(std::move(job), [this, key, &contact, tells,
+                                     inventory = notice == nullptr](const Replicator::Outcome& outcome) {
     contact.asking = false;
     look_at_ = context_.now;
     if (const Statement* said = outcome.by(key.second)) return on_answer(key, *said, inventory);
     contact.to_tell = contact.to_tell || tells;
     contact.ask_at = context_.now;
-    contact.not_before = context_.now + ((key.first == kNear ? kSecond / 4 : kSecond) << std::min(2 * contact.silences, 12));
+    contact.not_before =
+        context_.now + ((key.first == kNear ? kSecond / 4 : kSecond) << std::min(2 * contact.silences, 12));
     if (++contact.silences == kMostSilences) give_up(key);
   });
 }
@@ -165,8 +176,10 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
     if (listed == statement.logs.end() && (!inventory || statement.logs.size() == kMaxInventory)) continue;
     const RangeSet held = listed == statement.logs.end() ? RangeSet() : listed->held;
     const Copy* before = state.copy_at(key.second, key.first);
-    lost = lost || (before != nullptr && !((before->held & state.stored) - held - safely_archived(state.copies)).empty());
-    if (key.first == kNear && before == nullptr && state.copy_at(key.second, Copy::Kind::far) != nullptr) continue;
+    lost = lost || (before != nullptr &&
+                    !((before->held & state.stored) - held - safely_archived(state.copies)).empty());
+    if (key.first == kNear && before == nullptr && state.copy_at(key.second, Copy::Kind::far) != nullptr)
+      continue;
     store_.note_copy(log, {key.second, key.first, held, key.first == kNear ? net::Path() : contact.way});
   }
   for (const LogHolding& holding : statement.logs) {
@@ -177,15 +190,18 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
   const Acknowledgement* next = notice_for(key);
   if (next != nullptr) contact.ask_at = context_.now + (next == told ? kGoneAfter / 10 : 0);
   contact.losses = lost ? contact.losses + 1 : 0;
-  contact.not_before = context_.now + (inventory && next == nullptr ? kSecond << std::min(contact.losses, 12) : 0);
+  contact.not_before =
+      context_.now + (inventory && next == nullptr ? kSecond << std::min(contact.losses, 12) : 0);
   contact.answered = contact.sure = true;
   contact.silences = 0;
 }
 
 void HolderWatch::confirm_if_ready() {
   const bool anybody = !context_.peers().empty();
-  if (!anybody && !context_.time.answer(context_.time.counter()).time) in_touch_since_.reset();
-  else if (!in_touch_since_) in_touch_since_ = context_.now;
+  if (!anybody && !context_.time.answer(context_.time.counter()).time)
+    in_touch_since_.reset();
+  else if (!in_touch_since_)
+    in_touch_since_ = context_.now;
   const Nanos in_touch = in_touch_since_ ? context_.now - *in_touch_since_ : 0;
   const bool all_answered = std::ranges::all_of(context_.peers(), [&](const RadioPeer& peer) {
     const auto contact = contacts_.find({kNear, peer.device});
@@ -194,7 +210,8 @@ void HolderWatch::confirm_if_ready() {
   const bool heard_all = surroundings_.knows_all() || context_.peers().size() + 1 >= context_.roster().size();
   if ((heard_all && all_answered) || in_touch >= kLongestWait) context_.neighbours_asked = true;
   // A neighbour whose beacons have not yet been heard has its chance.
-  const bool ready = anybody && all_answered && in_touch >= 2 * context_.air.beacon_period() && !restorer_.lacks_a_head();
+  const bool ready =
+      anybody && all_answered && in_touch >= 2 * context_.air.beacon_period() && !restorer_.lacks_a_head();
   if (ready || in_touch >= kLongestWait) context_.head_confirmed = true;
 }
 

@@ -6,8 +6,8 @@
 
 namespace meshtime {
 
-/// It asks every neighbour after a start, and each holder when that one starts, when it comes back into reach,
-/// and each hour. It also tells holders what a collector has.
+/// It asks every neighbour after a start, and each holder when that one starts, when it comes back into
+/// reach, and each hour. It also tells holders what a collector has.
 class HolderWatch {
  public:
   /// Neighbours that do not answer, or do not deliver, hold the device up for no longer than this.
@@ -19,8 +19,13 @@ class HolderWatch {
   static constexpr int kMostSilences = 6;
   static constexpr std::size_t kMaxContacts = 256;
 
-  HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer, const net::Surroundings& surroundings)
-      : context_(context), store_(store), replicator_(replicator), restorer_(restorer), surroundings_(surroundings) {}
+  HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer,
+              const net::Surroundings& surroundings)
+      : context_(context),
+        store_(store),
+        replicator_(replicator),
+        restorer_(restorer),
+        surroundings_(surroundings) {}
 
   /// The neighbour may have lost copies, or has failed to supply what it said that it has.
   void doubt(DeviceId neighbour);
@@ -42,7 +47,7 @@ class HolderWatch {
  private:
   struct Contact {
     net::Path way;
-    Uptime in_reach;        ///< When it last was.
+    Uptime in_reach;  ///< When it last was.
     Deadline ask_at;
     Uptime not_before;
     bool answered = false;  ///< Ever.

@@ -10,7 +10,8 @@ constexpr std::size_t kPageRows = 512;
 /// Each read that is out keeps it alive.
 class IndexReader : public std::enable_shared_from_this<IndexReader> {
  public:
-  IndexReader(Context& context, std::function<void(LogIndex)> done) : context_(context), done_(std::move(done)) {}
+  IndexReader(Context& context, std::function<void(LogIndex)> done)
+      : context_(context), done_(std::move(done)) {}
 
   void start(std::size_t most_logs) {
     const auto take = [this, most_logs](const Row& row) {
@@ -19,34 +20,40 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
       auto state = decode_log_state(row.value);
       if (state && key.done() && index_.size() < most_logs) index_[log] = std::move(*state);
     };
-    scan(keys_under(table_key(Table::index), 0), take, [this] { check_below(keys_under(table_key(Table::entries), 0).to); });
+    scan(keys_under(table_key(Table::index), 0), take,
+         [this] { check_below(keys_under(table_key(Table::entries), 0).to); });
   }
 
  private:
   using Visit = std::function<void(const Row&)>;
 
   /// Steps over what cannot be read in ever smaller pages, and gives up at the row itself.
-  void scan(KeyRange range, const Visit& visit, const std::function<void()>& then, std::size_t page = kPageRows) {
+  void scan(KeyRange range, const Visit& visit, const std::function<void()>& then,
+            std::size_t page = kPageRows) {
     range.limit = page;
-    context_.disk.read({range}, [self = shared_from_this(), range, visit, then, page](DiskResult& result) mutable {
-      if (result.rows.empty()) return page > 1 ? self->scan(range, visit, then, page / 8) : then();
-      for (const Row& row : result.rows[0]) visit(row);
-      if (result.rows[0].size() < page) return then();
-      range.from = key_after(result.rows[0].back().key);
-      self->scan(range, visit, then, page);
-    });
+    context_.disk.read({range},
+                       [self = shared_from_this(), range, visit, then, page](DiskResult& result) mutable {
+                         if (result.rows.empty())
+                           return page > 1 ? self->scan(range, visit, then, page / 8) : then();
+                         for (const Row& row : result.rows[0]) visit(row);
+                         if (result.rows[0].size() < page) return then();
+                         range.from = key_after(result.rows[0].back().key);
+                         self->scan(range, visit, then, page);
+                       });
   }
 
   /// Looks at the last row of each log in turn.
   void check_below(Bytes bound) {
-    context_.disk.read({{table_key(Table::entries), std::move(bound), 1, true}}, [this, self = shared_from_this()](DiskResult& result) {
-      if (result.rows.empty() || result.rows[0].empty()) return count_keys();
-      const auto last = parse_place(result.rows[0][0].key);
-      if (!last) return check_below(std::move(result.rows[0][0].key));
-      if (const auto known = index_.find(last->log); known != index_.end() && last->seq < known->second.end)
-        return check_below(log_key(Table::entries, last->log));
-      rebuild(last->log);
-    });
+    context_.disk.read({{table_key(Table::entries), std::move(bound), 1, true}},
+                       [this, self = shared_from_this()](DiskResult& result) {
+                         if (result.rows.empty() || result.rows[0].empty()) return count_keys();
+                         const auto last = parse_place(result.rows[0][0].key);
+                         if (!last) return check_below(std::move(result.rows[0][0].key));
+                         if (const auto known = index_.find(last->log);
+                             known != index_.end() && last->seq < known->second.end)
+                           return check_below(log_key(Table::entries, last->log));
+                         rebuild(last->log);
+                       });
   }
 
   void rebuild(const LogId& log) {
@@ -62,7 +69,8 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
       if (place->kind == RowPlace::Kind::entry) state.stored.add({place->seq, place->seq + 1});
     };
     scan(keys_under(log_key(Table::entries, log), 0), take, [this, log, take] {
-      scan(keys_under(log_key(Table::blobs, log), 0), take, [this, log] { check_below(log_key(Table::entries, log)); });
+      scan(keys_under(log_key(Table::blobs, log), 0), take,
+           [this, log] { check_below(log_key(Table::entries, log)); });
     });
   }
 

@@ -20,7 +20,7 @@ struct Log::Parts {
         store(context, limits,
               {.on_entry = [this](const LogId& log) { on_entry(log); },
                .on_damage = [this](const LogId& log) { on_damage(log); },
- .on_erased = [this](const LogId& log) { watch.tell(log.device); },
+               .on_erased = [this](const LogId& log) { watch.tell(log.device); },
                .on_copy_lost = [this] { on_copy_lost(); }}) {}
 
   void on_entry(const LogId& log) {
@@ -77,7 +77,8 @@ struct Log::Parts {
       const RangeSet gone = state.unrefillable();
       report.unrefillable += gone.count();
       for (const RangeSet::Range range : gone.ranges()) {
-        if (report.gone.size() < UplinkReport::kMaxGone) report.gone.push_back({log.boot, range.first, range.end});
+        if (report.gone.size() < UplinkReport::kMaxGone)
+          report.gone.push_back({log.boot, range.first, range.end});
       }
     }
     return report;
@@ -92,7 +93,8 @@ struct Log::Parts {
     health.archive_failing = network.gateway && (!cable_up || context.now < refilling_until);
     // A vehicle's neighbours say nothing of where the mine is cut.
     const bool moves = context.is_vehicle(context.self());
-    reporter.complete(health, uplink.archived, moves ? std::vector<NeighbourReport>() : owner.neighbours(), context.now.ns);
+    reporter.complete(health, uplink.archived, moves ? std::vector<NeighbourReport>() : owner.neighbours(),
+                      context.now.ns);
     return health;
   }
 
@@ -120,9 +122,10 @@ struct Log::Parts {
   }
 
   [[nodiscard]] Deadline next_timer() const {
-    return std::min({network.next_timer(), replicator.next_timer(), archiver ? archiver->next_timer() : Deadline(),
-                     near.next_timer(), restorer.next_timer(), watch.next_timer(), uploader.next_timer(),
-                     far.next_timer(), scrubber.next_timer(), issuer.next_timer(), context.disk.next_timer()});
+    return std::min({network.next_timer(), replicator.next_timer(),
+                     archiver ? archiver->next_timer() : Deadline(), near.next_timer(), restorer.next_timer(),
+                     watch.next_timer(), uploader.next_timer(), far.next_timer(), scrubber.next_timer(),
+                     issuer.next_timer(), context.disk.next_timer()});
   }
 
   Owner owner;
@@ -138,14 +141,21 @@ struct Log::Parts {
   Archives archives{context, store, replicator, network.routes};
   Uploader uploader{context, store, replicator, archives, network.routes};
   Pruner pruner{context, store, archives, uploader};
-  Holder holder{context, store, pruner, network.forwarder, [this](DeviceId neighbour) { on_shrunk(neighbour); }};
+  Holder holder{context, store, pruner, network.forwarder,
+                [this](DeviceId neighbour) { on_shrunk(neighbour); }};
   NearCopies near{context, store, replicator, network.surroundings, holder};
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
   HolderWatch watch{context, store, replicator, restorer, network.surroundings};
-  FarCopies far{context, store, replicator, network.surroundings, uploader, [this] { return issuer.sign_checkpoint(); }};
+  FarCopies far{context,    store,
+                replicator, network.surroundings,
+                uploader,   [this] { return issuer.sign_checkpoint(); }};
   Scrubber scrubber{context, store, restorer};
   Journal journal{context, store};
-  StampIssuer issuer{context, store, near, watch, holder,
+  StampIssuer issuer{context,
+                     store,
+                     near,
+                     watch,
+                     holder,
                      {.keys_known = [this] { return keys_known(); },
                       .on_checkpoint = [this](const Checkpoint& checkpoint) { on_checkpoint(checkpoint); }}};
   std::optional<Archiver> archiver;
@@ -217,10 +227,11 @@ void Log::set_credentials(RosterPtr roster, const KeyPair& key, Uptime now) {
 }
 
 void Log::load_state(std::function<void(ByteView state)> done, Uptime now) {
-  begin(now).context.disk.read({keys_under(table_key(Table::keeper), 1)}, [done = std::move(done)](DiskResult& result) {
-    const bool found = !result.rows.empty() && !result.rows[0].empty();
-    done(found ? ByteView(result.rows[0][0].value) : ByteView());
-  });
+  begin(now).context.disk.read({keys_under(table_key(Table::keeper), 1)},
+                               [done = std::move(done)](DiskResult& result) {
+                                 const bool found = !result.rows.empty() && !result.rows[0].empty();
+                                 done(found ? ByteView(result.rows[0][0].value) : ByteView());
+                               });
   finish();
 }
 
@@ -230,7 +241,8 @@ void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Up
   for (Bytes& trail : std::exchange(output.trails, {})) parts.journal.add_trail(std::move(trail));
   for (const Accusation& accusation : output.accusations) {
     parts.uploader.hurry_journal();
-    parts.journal.add_accusation(accusation, context.head_confirmed ? context.time.answer(context.time.counter()) : Answer{});
+    parts.journal.add_accusation(
+        accusation, context.head_confirmed ? context.time.answer(context.time.counter()) : Answer{});
   }
   if (auto state = std::exchange(output.save, std::nullopt)) {
     context.disk.write({{table_key(Table::keeper), std::move(*state)}}, DiskQueue::OnFailure::drop,
@@ -267,7 +279,8 @@ void Log::on_disk(DiskResult result, Uptime now) {
 void Log::on_timer(Uptime now) {
   Parts& parts = begin(now);
   parts.context.note_common_parts(parts.context.air.beacon_period());
-  if (!next_timer_.due(now) && !parts.watch.is_due() && !parts.network.surroundings.next_timer().due(now)) return;
+  if (!next_timer_.due(now) && !parts.watch.is_due() && !parts.network.surroundings.next_timer().due(now))
+    return;
   parts.issuer.run();
   finish();
 }
@@ -305,9 +318,12 @@ std::optional<DeviceId> Log::on_cable(ByteView bytes, Uptime now) {
   if (!parts.network.gateway || !parts.archiver) return std::nullopt;
   const std::optional<net::CablePeers::Heard> heard = parts.network.gateway->peers.hear(bytes);
   if (!heard) return std::nullopt;
-  if (heard->topic == net::CablePeers::Topic::health) parts.network.gateway->table.merge(heard->from, heard->body);
-  if (heard->topic == net::CablePeers::Topic::request) parts.archiver->on_partner_request(heard->from, heard->body);
-  if (heard->topic == net::CablePeers::Topic::answer) parts.archiver->on_partner_answer(heard->from, heard->body);
+  if (heard->topic == net::CablePeers::Topic::health)
+    parts.network.gateway->table.merge(heard->from, heard->body);
+  if (heard->topic == net::CablePeers::Topic::request)
+    parts.archiver->on_partner_request(heard->from, heard->body);
+  if (heard->topic == net::CablePeers::Topic::answer)
+    parts.archiver->on_partner_answer(heard->from, heard->body);
   finish();
   return heard->from;
 }
@@ -342,7 +358,8 @@ LogReport Log::report(Uptime now) const {
                    .repaired = parts.store.repaired()};
   for (const auto& [log, state] : parts.store.logs()) {
     report.damaged += state.damaged().count();
-    if (log.device == parts.context.self() && log.stream == Stream::stamps) report.short_of_copies += state.short_of_copies().count();
+    if (log.device == parts.context.self() && log.stream == Stream::stamps)
+      report.short_of_copies += state.short_of_copies().count();
   }
   return report;
 }

@@ -37,7 +37,8 @@ RangeSet safely_archived(std::span<const Copy> copies) {
 }
 
 const Copy* LogState::copy_at(DeviceId device, Copy::Kind kind) const {
-  const auto found = std::ranges::find_if(copies, [&](const Copy& one) { return one.device == device && one.kind == kind; });
+  const auto found =
+      std::ranges::find_if(copies, [&](const Copy& one) { return one.device == device && one.kind == kind; });
   return found == copies.end() ? nullptr : &*found;
 }
 
@@ -45,7 +46,8 @@ Row index_row(const LogId& log, const LogState& state) {
   Writer out;
   out.reserve(128);
   out.byte(kIndexVersion);
-  for (const std::uint64_t field : {state.order, state.end, state.bytes, state.checkpoint, state.linked, state.keys})
+  for (const std::uint64_t field :
+       {state.order, state.end, state.bytes, state.checkpoint, state.linked, state.keys})
     out.varint(field);
   out.raw(state.head);
   for (const auto set : kSavedSets) (state.*set).write(out);
@@ -71,11 +73,13 @@ std::optional<LogState> decode_log_state(ByteView value) {
   for (const auto set : kSavedSets) state.*set = RangeSet::read(in);
   state.copies.resize(in.varint(kMaxCopies));
   for (Copy& copy : state.copies) {
-    copy = {net::read_device(in), static_cast<Copy::Kind>(in.varint(static_cast<std::uint8_t>(Copy::Kind::collector))),
+    copy = {net::read_device(in),
+            static_cast<Copy::Kind>(in.varint(static_cast<std::uint8_t>(Copy::Kind::collector))),
             RangeSet::read(in), net::read_devices(in, kMaxWay)};
   }
   state.notices.resize(in.varint(kMaxNotices));
-  for (Acknowledgement& notice : state.notices) notice = decode_acknowledgement(in.sized()).value_or(Acknowledgement{});
+  for (Acknowledgement& notice : state.notices)
+    notice = decode_acknowledgement(in.sized()).value_or(Acknowledgement{});
   return in.done() ? std::optional(std::move(state)) : std::nullopt;
 }
 

@@ -29,7 +29,8 @@ std::uint64_t size_of(const std::vector<Row>& rows) {
 
 /// Makes room for another copy, at the cost of the first of its kind, or else of the first of all.
 Copy& add_copy(LogState& state, DeviceId device, Copy::Kind kind) {
-  if (const Copy* known = state.copy_at(device, kind)) return state.copies[static_cast<std::size_t>(known - state.copies.data())];
+  if (const Copy* known = state.copy_at(device, kind))
+    return state.copies[static_cast<std::size_t>(known - state.copies.data())];
   if (state.copies.size() == kMaxCopies) {
     const auto near = std::ranges::find(state.copies, Copy::Kind::near, &Copy::kind);
     state.copies.erase(near != state.copies.end() ? near : state.copies.begin());
@@ -52,7 +53,8 @@ void LogStore::open(std::function<void()> done) {
   });
 }
 
-void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts, bool fork, DiskQueue::Done done) {
+void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts, bool fork,
+                   DiskQueue::Done done) {
   const PackedEntry& entry = open.parcel;
   const LogId& log = entry.log;
   const bool own = log.device == context_.self();
@@ -63,7 +65,8 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   std::vector<Row> rows = own && !fork ? retry_rows(open.entry) : std::vector<Row>();
   state.keys += had ? 0 : rows.size();
   for (Row& row : receipt_rows(receipts)) rows.push_back(std::move(row));
-  rows.push_back({fork ? fork_key(log, entry.seq, entry.hash) : entry_key(log, entry.seq), *entry.packed.bytes});
+  rows.push_back(
+      {fork ? fork_key(log, entry.seq, entry.hash) : entry_key(log, entry.seq), *entry.packed.bytes});
   const auto recent = repair ? recent_.end() : recent_.find(log);
   for (const Blob& blob : entry.blobs) {
     const bool there = recent != recent_.end() && recent->second.block == entry.seq / kBlockEntries &&
@@ -115,8 +118,10 @@ void LogStore::note_stored(const PackedEntry& entry) {
 
 void LogStore::load(const LogId& log, RangeSet::Range span, Check check, Loaded then) {
   const RangeSet expected = state(log).stored & RangeSet(span.first, span.end);
-  const Loaded done = [this, log, check, expected, then = std::move(then)](Seq seq, std::optional<StoredEntry> stored) {
-    note_read(log, expected & RangeSet(0, stored ? seq : seq + 1), stored && check == Check::signature ? &stored->parcel : nullptr);
+  const Loaded done = [this, log, check, expected, then = std::move(then)](
+                          Seq seq, std::optional<StoredEntry> stored) {
+    note_read(log, expected & RangeSet(0, stored ? seq : seq + 1),
+              stored && check == Check::signature ? &stored->parcel : nullptr);
     then(seq, std::move(stored));
   };
   const auto take = [this, span, check, done](DiskResult& result) {
@@ -175,7 +180,8 @@ void LogStore::note_read(const LogId& log, const RangeSet& absent, const PackedE
 
 void LogStore::keep(const Checkpoint& checkpoint) {
   if (!logs_.contains(checkpoint.log) || checkpoint.size <= state(checkpoint.log).checkpoint) return;
-  context_.disk.write_lazily({log_key(Table::checkpoints, checkpoint.log), encode_checkpoint(checkpoint)}, context_.now);
+  context_.disk.write_lazily({log_key(Table::checkpoints, checkpoint.log), encode_checkpoint(checkpoint)},
+                             context_.now);
   update(checkpoint.log, [&](LogState& changed) { changed.checkpoint = checkpoint.size; });
 }
 
@@ -183,7 +189,8 @@ std::vector<Head> LogStore::take_unlinked_heads() {
   std::vector<Head> heads;
   for (const auto& [log, state] : own_logs()) {
     const bool earlier = log.stream == Stream::stamps && log.boot != context_.boot();
-    if (!earlier || state.linked == state.end || state.head == Digest{} || heads.size() == kMaxHeadsPerEntry) continue;
+    if (!earlier || state.linked == state.end || state.head == Digest{} || heads.size() == kMaxHeadsPerEntry)
+      continue;
     heads.push_back({log.boot, state.end, state.head});
     update(log, [](LogState& changed) { changed.linked = changed.end; });
   }
@@ -203,7 +210,8 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
     changed.awaited.remove(place);
     changed.bytes += size_of(rows);
     if (rows.size() >= kWantedReceipts) changed.copied.add(place);
-    for (const Receipt& receipt : receipts) add_copy(changed, receipt.holder, Copy::Kind::near).held.add(place);
+    for (const Receipt& receipt : receipts)
+      add_copy(changed, receipt.holder, Copy::Kind::near).held.add(place);
   });
   for (Row& row : rows) context_.disk.write_lazily(std::move(row), context_.now);
   events_.on_entry(log);
@@ -220,7 +228,8 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
     std::erase_if(changed.copies, [](const Copy& one) { return one.held.empty(); });
     // A vehicle has more holders than it can list.
     const RangeSet twice = held_twice(changed.copies, Copy::Kind::near);
-    if (copy.kind == Copy::Kind::near) changed.copied = vehicle ? changed.copied - (gone - twice) : changed.copied & twice;
+    if (copy.kind == Copy::Kind::near)
+      changed.copied = vehicle ? changed.copied - (gone - twice) : changed.copied & twice;
     if (copy.kind == Copy::Kind::far) changed.far = changed.far - gone;
   });
   if (!gone.empty()) events_.on_copy_lost();
@@ -241,13 +250,16 @@ void LogStore::note_collected(const Acknowledgement& acknowledgement) {
     changed.erased = changed.erased | (changed.collected - changed.stored);
     changed.lost = changed.lost - places;
     if (acknowledgement.log.device != context_.self()) return;
-    std::erase_if(changed.notices, [&](const Acknowledgement& old) { return (RangeSet(old.first, old.end) - places).empty(); });
+    std::erase_if(changed.notices, [&](const Acknowledgement& old) {
+      return (RangeSet(old.first, old.end) - places).empty();
+    });
     if (changed.notices.size() == kMaxNotices) changed.notices.erase(changed.notices.begin());
     changed.notices.push_back(acknowledgement);
   });
 }
 
-void LogStore::note_erased(const LogId& log, const RangeSet& places, std::uint64_t bytes, std::uint64_t keys) {
+void LogStore::note_erased(const LogId& log, const RangeSet& places, std::uint64_t bytes,
+                           std::uint64_t keys) {
   update(log, [&](LogState& changed) {
     changed.stored = changed.stored - places;
     changed.lost = changed.lost - places;

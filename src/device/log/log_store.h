@@ -76,7 +76,9 @@ class LogStore {
   [[nodiscard]] std::ranges::subrange<LogIndex::const_iterator> logs_of(DeviceId device) const {
     return {logs_.lower_bound({device}), logs_.lower_bound({device + 1})};
   }
-  [[nodiscard]] std::ranges::subrange<LogIndex::const_iterator> own_logs() const { return logs_of(context_.self()); }
+  [[nodiscard]] std::ranges::subrange<LogIndex::const_iterator> own_logs() const {
+    return logs_of(context_.self());
+  }
 
  private:
   struct Usage {

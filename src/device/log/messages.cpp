@@ -6,8 +6,8 @@ namespace meshtime {
 namespace {
 
 // The flags of a request.
-constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kShrunk = 16, kHasNonce = 32,
-                   kHasCheckpoint = 64, kHasAcknowledgement = 128;
+constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kShrunk = 16,
+                   kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128;
 // The flags of a statement, below the number of its MACs.
 constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3;
 constexpr std::size_t kMaxMacs = 3;
@@ -38,10 +38,12 @@ Bytes covered(const Challenge& challenge, ByteView statement) {
 
 Bytes encode_request(const Request& request) {
   Writer out;
-  out.byte(static_cast<std::uint8_t>(
-      (request.log ? kHasLog : 0) | (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
-      (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) | (request.nonce ? kHasNonce : 0) |
-      (request.checkpoint.empty() ? 0 : kHasCheckpoint) | (request.acknowledgement.empty() ? 0 : kHasAcknowledgement)));
+  out.byte(static_cast<std::uint8_t>((request.log ? kHasLog : 0) | (request.inventory ? kInventory : 0) |
+                                     (request.wants_receipt ? kWantsReceipt : 0) |
+                                     (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
+                                     (request.nonce ? kHasNonce : 0) |
+                                     (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
+                                     (request.acknowledgement.empty() ? 0 : kHasAcknowledgement)));
   if (request.log) write_short_log(out, *request.log);
   if (request.nonce) {
     out.word(*request.nonce);
@@ -85,8 +87,9 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
   const bool lists = statement.logs.size() != 1 || statement.logs[0].log != challenge.log;
   Writer said;
   said.varint(statement.signer);
-  said.byte(static_cast<std::uint8_t>((statement.no_room ? kNoRoom : 0) | (statement.way.empty() ? 0 : kHasWay) |
-                                      (lists ? kListsLogs : 0) | keys.size() << kMacCountShift));
+  said.byte(static_cast<std::uint8_t>((statement.no_room ? kNoRoom : 0) |
+                                      (statement.way.empty() ? 0 : kHasWay) | (lists ? kListsLogs : 0) |
+                                      keys.size() << kMacCountShift));
   if (!statement.way.empty()) {
     net::write_devices(said, statement.way);
     said.varint(statement.short_by);

@@ -1,4 +1,5 @@
-// The one exchange by which logs move: "here are some entries; what do you have?" See docs/formats-records.md.
+// The one exchange by which logs move: "here are some entries; what do you have?" See
+// docs/formats-records.md.
 #pragma once
 
 #include "device/log/cable.h"

@@ -49,7 +49,8 @@ std::vector<DeviceId> NearCopies::full_neighbours() const {
   return full;
 }
 
-void NearCopies::start(const OpenedEntry& open, std::vector<Receipt> receipts, Priority priority, Settled done) {
+void NearCopies::start(const OpenedEntry& open, std::vector<Receipt> receipts, Priority priority,
+                       Settled done) {
   store_.await_receipts(open.parcel.log, open.parcel.seq);
   const auto place = std::ranges::find(flights_, Priority::bulk, &Flight::priority);
   flights_.insert(place, {open, std::move(receipts), priority, std::move(done), context_.now});
@@ -65,11 +66,15 @@ Nanos NearCopies::patience(const Flight& flight) const {
 Nanos NearCopies::wait_for(const Flight& flight, const Ask& asked) const {
   if (!asked.ticket) return std::max(kAskAgainAfter << std::min(asked.failures, 5), round_trip_);
   if (!replicator_.is_held_up(*asked.ticket)) return patience(flight);
-  // One that alone cannot be reached is busy or in a fade, and another will be quicker. Otherwise it is a crowd.
+  // One that alone cannot be reached is busy or in a fade, and another will be quicker. Otherwise it is a
+  // crowd.
   const auto is_other = [&](const Ask& other) {
-    return other.holder != asked.holder && (other.failures > 0 || (other.ticket && replicator_.is_held_up(*other.ticket)));
+    return other.holder != asked.holder &&
+           (other.failures > 0 || (other.ticket && replicator_.is_held_up(*other.ticket)));
   };
-  const bool crowd = holder_.rivals() >= 2 || std::ranges::any_of(flights_, [&](const Flight& any) { return std::ranges::any_of(any.asks, is_other); });
+  const bool crowd = holder_.rivals() >= 2 || std::ranges::any_of(flights_, [&](const Flight& any) {
+                       return std::ranges::any_of(any.asks, is_other);
+                     });
   return crowd ? kAskLasts : std::max(kLeastPatience, kHopsToReach * context_.air.hop_time(kUsualEntryBytes));
 }
 
@@ -87,8 +92,11 @@ bool NearCopies::is_mute(const Flight& flight, DeviceId holder) {
 
 bool NearCopies::advance(Flights::iterator flight) {
   std::vector<const RadioPeer*> left = willing();
-  std::erase_if(left, [&](const RadioPeer* peer) { return std::ranges::count(flight->receipts, peer->device, &Receipt::holder) > 0; });
-  const bool everybody = (surroundings_.knows_all() && !surroundings_.has_just_lost_one()) || flight->receipts.size() + 1 >= context_.roster().size();
+  std::erase_if(left, [&](const RadioPeer* peer) {
+    return std::ranges::count(flight->receipts, peer->device, &Receipt::holder) > 0;
+  });
+  const bool everybody = (surroundings_.knows_all() && !surroundings_.has_just_lost_one()) ||
+                         flight->receipts.size() + 1 >= context_.roster().size();
   if (flight->receipts.size() >= kWantedReceipts) return false;
   if (everybody && (left.empty() || (left.size() == 1 && is_mute(*flight, left[0]->device)))) return false;
 
@@ -100,8 +108,10 @@ bool NearCopies::advance(Flights::iterator flight) {
     if (context_.now < until) next.no_later_than(until);
     if (asked.ticket && context_.now < until) hoped.push_back(asked.holder);
     // In a crowd, a neighbour that has just failed is as good as any, but only after a pause.
-    if (!asked.ticket && context_.now < until && context_.now < context_.strained_until) hoped.push_back(asked.holder);
-    if (asked.ticket || context_.now < until) std::erase_if(left, [&](const RadioPeer* peer) { return peer->device == asked.holder; });
+    if (!asked.ticket && context_.now < until && context_.now < context_.strained_until)
+      hoped.push_back(asked.holder);
+    if (asked.ticket || context_.now < until)
+      std::erase_if(left, [&](const RadioPeer* peer) { return peer->device == asked.holder; });
   }
   look_at_.no_later_than(next);
   const auto cost = [&](const RadioPeer* peer) {
@@ -130,7 +140,8 @@ void NearCopies::ask(Flights::iterator flight, DeviceId holder) {
        .log = flight->open.parcel.log,
        .request = {.wants_receipt = true},
        .patience = std::max(kAskLasts, 3 * patience(*flight))},
-      [this, flight, holder](const Replicator::Outcome& outcome) { on_outcome(*flight, holder, outcome); }, &flight->open);
+      [this, flight, holder](const Replicator::Outcome& outcome) { on_outcome(*flight, holder, outcome); },
+      &flight->open);
 }
 
 void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::Outcome& outcome) {
@@ -140,10 +151,12 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
   asked.ticket.reset();
   look_at_ = context_.now;
   // One neighbour that fails says nothing of the air.
-  const bool others_failed = std::ranges::any_of(flight.asks, [&](const Ask& other) { return &other != &asked && other.failures > 0; });
+  const bool others_failed = std::ranges::any_of(
+      flight.asks, [&](const Ask& other) { return &other != &asked && other.failures > 0; });
   if (outcome.receipt || (others_failed && outcome.end != Replicator::Outcome::End::answered)) {
     round_trip_ += (waited - round_trip_) / 4;
-    const Nanos slow = std::max(kSecond / 2, kHopsOfStrain * context_.air.hop_time(flight.open.parcel.packed.bytes->size()));
+    const Nanos slow =
+        std::max(kSecond / 2, kHopsOfStrain * context_.air.hop_time(flight.open.parcel.packed.bytes->size()));
     if (round_trip_ > slow) {
       context_.strained_until = context_.now + 4 * round_trip_;
       // A device that is always busy must still upload, so one pause does not follow another at once.
@@ -184,7 +197,8 @@ void NearCopies::run() {
     for (auto next = flights_.begin(); next != flights_.end();) {
       const auto flight = next++;
       const Uptime doubt_at = flight->started + kInDoubtAfter;
-      if (active < (context_.now < context_.strained_until ? kMostActive / 2 : kMostActive) && !advance(flight)) {
+      if (active < (context_.now < context_.strained_until ? kMostActive / 2 : kMostActive) &&
+          !advance(flight)) {
         settle(flight, false);
       } else if (context_.now >= doubt_at) {
         settle(flight, flight->receipts.size() < kWantedReceipts);
@@ -232,15 +246,16 @@ void NearCopies::catch_up() {
     if (store_.state(place.first).copied.contains(place.second)) rest_ = 0;
     copied.in_doubt ? rest() : void(catch_up_at_ = context_.now + kMillisecond);
   };
-  store_.load(next->first, {next->second, next->second + 1}, Check::none, [this, go_on](Seq, std::optional<StoredEntry> stored) {
-    if (!stored) return go_on({});
-    // A receipt counts only while its holder still says that it has the entry.
-    std::erase_if(stored->receipts, [&](const Receipt& receipt) {
-      const Copy* copy = store_.state(receipt.log).copy_at(receipt.holder, Copy::Kind::near);
-      return copy == nullptr || !copy->held.contains(receipt.seq);
-    });
-    start(*stored, stored->receipts, Priority::bulk, go_on);
-  });
+  store_.load(next->first, {next->second, next->second + 1}, Check::none,
+              [this, go_on](Seq, std::optional<StoredEntry> stored) {
+                if (!stored) return go_on({});
+                // A receipt counts only while its holder still says that it has the entry.
+                std::erase_if(stored->receipts, [&](const Receipt& receipt) {
+                  const Copy* copy = store_.state(receipt.log).copy_at(receipt.holder, Copy::Kind::near);
+                  return copy == nullptr || !copy->held.contains(receipt.seq);
+                });
+                start(*stored, stored->receipts, Priority::bulk, go_on);
+              });
 }
 
 }  // namespace meshtime

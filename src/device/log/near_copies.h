@@ -27,8 +27,13 @@ class NearCopies {
 
   using Settled = std::function<void(Copied copied)>;
 
-  NearCopies(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings, const Holder& holder)
-      : context_(context), store_(store), replicator_(replicator), surroundings_(surroundings), holder_(holder) {}
+  NearCopies(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
+             const Holder& holder)
+      : context_(context),
+        store_(store),
+        replicator_(replicator),
+        surroundings_(surroundings),
+        holder_(holder) {}
 
   /// For an entry that a client waits for. `done` is called once, and never from within this.
   void copy(const OpenedEntry& open, Settled done) { start(open, {}, Priority::stamps, std::move(done)); }

@@ -80,8 +80,10 @@ void Pruner::free_if_needed() {
   const LogIndex::value_type* oldest = nullptr;
   for (const auto& log : store_.logs()) {
     const auto turn = turns_.find(log.first);
-    if (log.second.stored.empty() || (turn != turns_.end() && context_.now < turn->second.not_before)) continue;
-    if ((oldest == nullptr || log.second.order < oldest->second.order) && needs_room(log.first)) oldest = &log;
+    if (log.second.stored.empty() || (turn != turns_.end() && context_.now < turn->second.not_before))
+      continue;
+    if ((oldest == nullptr || log.second.order < oldest->second.order) && needs_room(log.first))
+      oldest = &log;
   }
   if (oldest == nullptr) return;
   const LogId log = oldest->first;
@@ -89,9 +91,9 @@ void Pruner::free_if_needed() {
   const Seq from = turns_[log].from < stored.end() ? turns_[log].from : 0;
   const Seq first = stored.run_from(from).first;
   const RangeSet::Range span{first, (first / kBlockEntries + 1) * kBlockEntries};
-  surveying_ = archives_.survey(log, span, [this, log, asked = stored & RangeSet(span.first, span.end)](const Archives::Result& result) {
-    on_survey(log, asked, result);
-  });
+  surveying_ = archives_.survey(log, span,
+                                [this, log, asked = stored & RangeSet(span.first, span.end)](
+                                    const Archives::Result& result) { on_survey(log, asked, result); });
 }
 
 void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::Result& result) {
@@ -104,7 +106,9 @@ void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::
   Turn& turn = turns_[log];
   const RangeSet::Range next = (safe & state.stored).run_from(asked.end());
   turn.from = next.first < next.end ? next.first : 0;
-  turn.failures = going.count() == asked.count() || (turn.from > 0 && !going.empty()) ? 0 : turn.failures + (turn.from == 0 ? 1 : 0);
+  turn.failures = going.count() == asked.count() || (turn.from > 0 && !going.empty())
+                      ? 0
+                      : turn.failures + (turn.from == 0 ? 1 : 0);
   if (turn.from == 0) turn.not_before = context_.now + (kShortestRest << std::min(turn.failures, 7));
   const RangeSet blocked = asked - safe;
   if (!result.answered || blocked.empty()) return;
@@ -114,20 +118,22 @@ void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::
       store_.note_copy(log, {copy.device, copy.kind, copy.held - blocked});
   }
   // Its issuer has gone on past them, so it is left to this holder.
-  if (log.device != context_.self() && blocked.first() < held_once(result.fresh, Copy::Kind::archive).end()) uploader_.adopt(log);
+  if (log.device != context_.self() && blocked.first() < held_once(result.fresh, Copy::Kind::archive).end())
+    uploader_.adopt(log);
 }
 
 void Pruner::find_block() {
   Job& job = queue_.front();
   const Seq first = job.places.run_from(job.from).first;
-  context_.disk.read({place_range(job.log, first, std::max(first, job.places.end()), 1)}, [this, &job](DiskResult& result) {
-    const bool found = !result.rows.empty() && !result.rows[0].empty();
-    if (const auto place = found ? parse_place(result.rows[0][0].key) : std::nullopt)
-      return read_block(place->seq / kBlockEntries * kBlockEntries);
-    const bool own_stamps = job.log.device == context_.self() && job.log.stream == Stream::stamps;
-    if (own_stamps && job.freed) return sweep_retries(table_key(Table::retries), forgettable());
-    end();
-  });
+  context_.disk.read(
+      {place_range(job.log, first, std::max(first, job.places.end()), 1)}, [this, &job](DiskResult& result) {
+        const bool found = !result.rows.empty() && !result.rows[0].empty();
+        if (const auto place = found ? parse_place(result.rows[0][0].key) : std::nullopt)
+          return read_block(place->seq / kBlockEntries * kBlockEntries);
+        const bool own_stamps = job.log.device == context_.self() && job.log.stream == Stream::stamps;
+        if (own_stamps && job.freed) return sweep_retries(table_key(Table::retries), forgettable());
+        end();
+      });
 }
 
 void Pruner::read_block(Seq first) {
@@ -155,15 +161,15 @@ void Pruner::erase_block(Seq first, std::uint64_t order, DiskResult& block) {
   if ((grew && !all_archived) || block.rows[0].empty()) block.rows[1].clear();
   store_.forget_blobs(job.log);
   Erasable going = erasable(job.places, block.rows[0], block.rows[1]);
-  context_.disk.erase(
-      std::move(going.keys), [this, &job, bytes = going.bytes, places = going.places](DiskResult& result) {
-        error_ = result.error;
-        if (error_.empty()) {
-          job.freed = true;
-          store_.note_erased(job.log, places, bytes);
-        }
-        find_block();
-      });
+  context_.disk.erase(std::move(going.keys),
+                      [this, &job, bytes = going.bytes, places = going.places](DiskResult& result) {
+                        error_ = result.error;
+                        if (error_.empty()) {
+                          job.freed = true;
+                          store_.note_erased(job.log, places, bytes);
+                        }
+                        find_block();
+                      });
 }
 
 std::map<LogId, RangeSet> Pruner::forgettable() const {
@@ -209,7 +215,8 @@ void Pruner::end() {
   context_.disk.read(
       {keys_under(log_key(Table::entries, log), 1), keys_under(log_key(Table::blobs, log), kMaxBlockRows)},
       [this, log, stays, order = store_.state(log).order](DiskResult& result) {
-        if (!stays && result.rows.size() == 2 && result.rows[0].empty() && store_.logs().contains(log) && store_.state(log).order == order) {
+        if (!stays && result.rows.size() == 2 && result.rows[0].empty() && store_.logs().contains(log) &&
+            store_.state(log).order == order) {
           std::vector<Bytes> keys = store_.forget(log);
           for (Row& blob : result.rows[1]) keys.push_back(std::move(blob.key));
           context_.disk.erase(std::move(keys), [](DiskResult&) {});

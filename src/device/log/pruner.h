@@ -18,11 +18,11 @@ class Pruner {
   Pruner(Context& context, LogStore& store, Archives& archives, Uploader& uploader)
       : context_(context), store_(store), archives_(archives), uploader_(uploader) {}
 
-  /// Takes a collector's verified acknowledgement, and erases its entries now. False if too much is waiting to
-  /// be erased. Otherwise `done`, if given, is called later.
+  /// Takes a collector's verified acknowledgement, and erases its entries now. False if too much is waiting
+  /// to be erased. Otherwise `done`, if given, is called later.
   bool free(const Acknowledgement& acknowledgement, std::function<void()> done);
-  /// If the disk is full or a limit is near, asks the archives about the oldest entries, and erases those that
-  /// two of them have.
+  /// If the disk is full or a limit is near, asks the archives about the oldest entries, and erases those
+  /// that two of them have.
   void free_if_needed();
   [[nodiscard]] bool is_freeing(const LogId& log, Seq seq) const;
   /// Why the last erase failed, once.

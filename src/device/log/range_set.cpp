@@ -53,7 +53,8 @@ RangeSet operator|(RangeSet one, const RangeSet& other) {
 RangeSet operator&(const RangeSet& one, const RangeSet& other) {
   RangeSet both;
   for (const RangeSet::Range a : one.ranges_) {
-    for (const RangeSet::Range b : other.ranges_) both.add({std::max(a.first, b.first), std::min(a.end, b.end)});
+    for (const RangeSet::Range b : other.ranges_)
+      both.add({std::max(a.first, b.first), std::min(a.end, b.end)});
   }
   return both;
 }

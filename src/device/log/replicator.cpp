@@ -38,7 +38,8 @@ Replicator::Ticket Replicator::start(Job job, Done done, const OpenedEntry* entr
 void Replicator::gather(Ticket ticket) {
   Exchange& exchange = open_.at(ticket);
   Job& job = exchange.job;
-  if (job.owed.empty() || exchange.bytes >= context_.usual_bytes() || exchange.entries.size() == kMaxEntries) {
+  if (job.owed.empty() || exchange.bytes >= context_.usual_bytes() ||
+      exchange.entries.size() == kMaxEntries) {
     for (StoredEntry& entry : exchange.entries) {
       const bool last = &entry == &exchange.entries.back() && job.last_with_receipts;
       if (entry.entry.stamps.size() < job.receipts_from && !last) entry.receipts.clear();
@@ -70,7 +71,8 @@ Bytes Replicator::encode(Exchange& exchange, Thread& thread) {
   if (request.nonce || !thread.last || thread.log != job.log) request.log = job.log;
   if (!request.nonce) thread.turn_to(job.log);
   const auto known = [&](const Blob& blob) {
-    return context_.time.is_common(*blob.bytes) && (rule == Rule::along || context_.is_widely_known(blob, rule == Rule::inward));
+    return context_.time.is_common(*blob.bytes) &&
+           (rule == Rule::along || context_.is_widely_known(blob, rule == Rule::inward));
   };
   const std::size_t room = net::kMaxBodyBytes - encode_request(request).size();
   exchange.places = {};
@@ -83,7 +85,8 @@ Bytes Replicator::encode(Exchange& exchange, Thread& thread) {
       thread = {};
       break;
     }
-    request.entries.insert(request.entries.end(), out.view().begin() + static_cast<std::ptrdiff_t>(before), out.view().end());
+    request.entries.insert(request.entries.end(), out.view().begin() + static_cast<std::ptrdiff_t>(before),
+                           out.view().end());
     exchange.places.add({entry.parcel.seq, entry.parcel.seq + 1});
   }
   return encode_request(request);
@@ -97,7 +100,8 @@ void Replicator::transmit(Exchange& exchange) {
   Thread& thread = partner && !exchange.entries.empty() ? threads_[*partner] : fresh;
   // Over many hops, one that is still out may well be lost or overtaken.
   const bool unsure = job.heading.rule == Rule::inward && std::ranges::any_of(open_, [&](const auto& other) {
-                        return other.second.serial && !other.second.entries.empty() && partner_of(other.second.job.heading) == partner;
+                        return other.second.serial && !other.second.entries.empty() &&
+                               partner_of(other.second.job.heading) == partner;
                       });
   if (exchange.form != Form::lean || unsure) thread = {};
   Bytes body = encode(exchange, thread);
@@ -107,7 +111,8 @@ void Replicator::transmit(Exchange& exchange) {
   exchange.challenge = Challenge::of(context_.self(), job.log, body, context_.scheme());
   exchange.sent_at = context_.now;
   exchange.until = context_.now + job.patience;
-  forwarder_.send({.priority = job.priority, .heading = job.heading, .serial = last_serial_, .body = std::move(body)});
+  forwarder_.send(
+      {.priority = job.priority, .heading = job.heading, .serial = last_serial_, .body = std::move(body)});
 }
 
 void Replicator::cancel(Ticket ticket) {
@@ -115,7 +120,8 @@ void Replicator::cancel(Ticket ticket) {
   if (found == open_.end()) return;
   const Exchange& exchange = found->second;
   if (exchange.serial) forwarder_.cancel(*exchange.serial);
-  if (const auto partner = partner_of(exchange.job.heading); partner && !exchange.entries.empty()) threads_.erase(*partner);
+  if (const auto partner = partner_of(exchange.job.heading); partner && !exchange.entries.empty())
+    threads_.erase(*partner);
   open_.erase(found);
 }
 
@@ -139,9 +145,11 @@ bool Replicator::read_answer(const Exchange& exchange, Reader in, Outcome& outco
     return in.done() && receipt.holder == heading.ahead.back() &&
            context_.roster().verify(receipt.holder, signed_bytes(receipt), receipt.signature);
   }
-  for (std::size_t count = 0; !in.rest().empty() && count < (kind == Reply::supply ? 1 : kMaxStatements); ++count) {
+  for (std::size_t count = 0; !in.rest().empty() && count < (kind == Reply::supply ? 1 : kMaxStatements);
+       ++count) {
     auto statement = read_statement(in, exchange.challenge, context_);
-    if (statement && outcome.by(statement->signer) == nullptr) outcome.statements.push_back(std::move(*statement));
+    if (statement && outcome.by(statement->signer) == nullptr)
+      outcome.statements.push_back(std::move(*statement));
   }
   const std::optional<Partner> partner = partner_of(heading);
   if (partner ? outcome.by(partner->second) == nullptr : outcome.statements.empty()) return false;
@@ -149,12 +157,14 @@ bool Replicator::read_answer(const Exchange& exchange, Reader in, Outcome& outco
   Thread thread{exchange.job.log};
   outcome.supplied = read_entries(in.rest(), thread, context_).value_or(std::vector<StoredEntry>());
   for (StoredEntry& entry : outcome.supplied)
-    std::erase_if(entry.receipts, [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
+    std::erase_if(entry.receipts,
+                  [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
   return true;
 }
 
 void Replicator::on_reply(const net::Packet& packet) {
-  const auto found = std::ranges::find_if(open_, [&](const auto& one) { return one.second.serial == packet.serial; });
+  const auto found =
+      std::ranges::find_if(open_, [&](const auto& one) { return one.second.serial == packet.serial; });
   if (found == open_.end()) return;
   auto& [ticket, exchange] = *found;
   const bool lacks = packet.body == Bytes{static_cast<std::uint8_t>(Reply::lacks)};
@@ -166,7 +176,8 @@ void Replicator::on_reply(const net::Packet& packet) {
   // If it can make nothing of them, the cause may be damage here.
   for (std::size_t i = 0; lacks && i < exchange.entries.size(); ++i) {
     const Seq seq = exchange.entries[i].parcel.seq;
-    store_.load(exchange.job.log, {seq, seq + 1}, Check::signature, [](Seq, const std::optional<StoredEntry>&) {});
+    store_.load(exchange.job.log, {seq, seq + 1}, Check::signature,
+                [](Seq, const std::optional<StoredEntry>&) {});
   }
   if (lacks || packet.topic == net::Packet::Topic::failure) return finish(ticket, {Outcome::End::refused});
   Outcome outcome{.end = Outcome::End::answered, .crowded = packet.crowded};
@@ -181,14 +192,16 @@ bool Replicator::is_held_up(Ticket ticket) const {
 RangeSet Replicator::in_flight(const LogId& log, Rule rule) const {
   RangeSet places;
   for (const auto& [ticket, exchange] : open_) {
-    if (exchange.job.log == log && exchange.job.heading.rule == rule) places = std::move(places) | exchange.places;
+    if (exchange.job.log == log && exchange.job.heading.rule == rule)
+      places = std::move(places) | exchange.places;
   }
   return places;
 }
 
 void Replicator::run() {
   const auto overdue = [&](const auto& one) { return one.second.until.due(context_.now); };
-  for (auto late = std::ranges::find_if(open_, overdue); late != open_.end(); late = std::ranges::find_if(open_, overdue))
+  for (auto late = std::ranges::find_if(open_, overdue); late != open_.end();
+       late = std::ranges::find_if(open_, overdue))
     finish(late->first, {});
 }
 

@@ -5,7 +5,9 @@
 namespace meshtime {
 
 void Restorer::add(DeviceId holder, const LogHolding& holding, bool vital) {
-  const auto same = [&](const Task& task) { return task.holder == holder && task.holding.log == holding.log; };
+  const auto same = [&](const Task& task) {
+    return task.holder == holder && task.holding.log == holding.log;
+  };
   const Task task{holder, holding, vital};
   if (const auto old = std::ranges::find_if(tasks_, same); old != tasks_.end()) {
     *old = {holder, holding, vital || old->vital, false, old->failures};
@@ -22,7 +24,8 @@ void Restorer::repair(const LogId& log) {
     if (const auto old = std::ranges::find_if(tasks_, same); old != tasks_.end()) {
       old->holding.held = old->repair ? old->holding.held | state.damaged() : old->holding.held;
     } else if (tasks_.size() < kMaxTasks) {
-      const bool likely = peer.device == log.device || state.copy_at(peer.device, Copy::Kind::near) != nullptr;
+      const bool likely =
+          peer.device == log.device || state.copy_at(peer.device, Copy::Kind::near) != nullptr;
       tasks_.insert(likely && fetching_ == 0 ? tasks_.begin() : tasks_.end(),
                     {peer.device, {log, state.damaged()}, state.keys_in_doubt, true});
     }
@@ -32,10 +35,13 @@ void Restorer::repair(const LogId& log) {
 RangeSet Restorer::wanted(const Task& task) const {
   const LogState& state = store_.state(task.holding.log);
   const bool growing = task.holding.log == LogId{context_.self(), context_.boot()};
-  return (growing || task.repair ? task.holding.held & state.lost : task.holding.held - state.stored) - state.erased;
+  return (growing || task.repair ? task.holding.held & state.lost : task.holding.held - state.stored) -
+         state.erased;
 }
 
-bool Restorer::wants_head(const Task& task) const { return wanted(task).end() > store_.state(task.holding.log).end; }
+bool Restorer::wants_head(const Task& task) const {
+  return wanted(task).end() > store_.state(task.holding.log).end;
+}
 
 bool Restorer::lacks_a_head() const {
   return std::ranges::any_of(tasks_, [&](const Task& task) { return wants_head(task); });
@@ -54,17 +60,20 @@ void Restorer::run() {
     return true;
   });
   if (tasks_.empty()) return;
-  const auto task = std::ranges::min_element(tasks_, {}, [&](const Task& one) { return std::pair(one.failures, !wants_head(one)); });
+  const auto task = std::ranges::min_element(
+      tasks_, {}, [&](const Task& one) { return std::pair(one.failures, !wants_head(one)); });
   const RangeSet places = wanted(*task);
-  RangeSet::Range span = wants_head(*task) ? RangeSet::Range{places.end() - 1, places.end()} : places.run_from(0);
+  RangeSet::Range span =
+      wants_head(*task) ? RangeSet::Range{places.end() - 1, places.end()} : places.run_from(0);
   span.end = std::min(span.end, span.first + kMaxSpan);
   fetching_ = 1;
-  replicator_.start({.heading = net::Heading::to(task->holder),
-                     .priority = context_.head_confirmed ? Priority::bulk : Priority::stamps,
-                     .log = task->holding.log,
-                     .request = {.span = span},
-                     .patience = (2 * kSecond + 10 * context_.air.hop_time(context_.usual_bytes())) << task->failures},
-                    [this, task](const Replicator::Outcome& outcome) { on_outcome(task, outcome); });
+  replicator_.start(
+      {.heading = net::Heading::to(task->holder),
+       .priority = context_.head_confirmed ? Priority::bulk : Priority::stamps,
+       .log = task->holding.log,
+       .request = {.span = span},
+       .patience = (2 * kSecond + 10 * context_.air.hop_time(context_.usual_bytes())) << task->failures},
+      [this, task](const Replicator::Outcome& outcome) { on_outcome(task, outcome); });
 }
 
 void Restorer::on_outcome(Tasks::iterator task, const Replicator::Outcome& outcome) {

@@ -13,10 +13,12 @@ class Restorer {
   static constexpr int kMaxFailures = 3;
 
   /// `on_abandoned` hears of a holder that is given up.
-  Restorer(Context& context, LogStore& store, Replicator& replicator, std::function<void(DeviceId)> on_abandoned)
+  Restorer(Context& context, LogStore& store, Replicator& replicator,
+           std::function<void(DeviceId)> on_abandoned)
       : context_(context), store_(store), replicator_(replicator), on_abandoned_(std::move(on_abandoned)) {}
 
-  /// Fetches whatever of this log the holder has and this disk lacks. Retry keys wait for it if it is `vital`.
+  /// Fetches whatever of this log the holder has and this disk lacks. Retry keys wait for it if it is
+  /// `vital`.
   void add(DeviceId holder, const LogHolding& holding, bool vital);
   /// Asks the neighbours in turn for the lost entries of any log.
   void repair(const LogId& log);

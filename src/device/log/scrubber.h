@@ -1,4 +1,5 @@
-// Reads every entry on the disk in the background, so that those that are damaged or missing are fetched again.
+// Reads every entry on the disk in the background, so that those that are damaged or missing are fetched
+// again.
 #pragma once
 
 #include "device/log/restorer.h"
@@ -10,7 +11,8 @@ class Scrubber {
  public:
   static constexpr Nanos kFirstPassAfter = 15 * kSecond;
 
-  Scrubber(Context& context, LogStore& store, Restorer& restorer) : context_(context), store_(store), restorer_(restorer) {}
+  Scrubber(Context& context, LogStore& store, Restorer& restorer)
+      : context_(context), store_(store), restorer_(restorer) {}
 
   /// Once the store is open.
   void start();

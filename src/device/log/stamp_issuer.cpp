@@ -81,7 +81,8 @@ void StampIssuer::take_up(Pending pending) {
 
 void StampIssuer::look_up(Pending pending) {
   const Bytes key = retry_row_key(pending.request.retry_key.value_or(RetryKey{}));
-  context_.disk.read({keys_under(key, 1)}, [this, key, known = events_.keys_known(), pending = std::move(pending)](DiskResult& result) {
+  context_.disk.read({keys_under(key, 1)}, [this, key, known = events_.keys_known(),
+                                            pending = std::move(pending)](DiskResult& result) {
     const Row* blocked = context_.disk.blocked_row(key);
     if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
       return leave_in_doubt(pending.request, *id, disk_doubt(context_.disk.blockage()));
@@ -103,29 +104,36 @@ void StampIssuer::unpark() {
     const auto pending = next++;
     if (!known && context_.now - pending->came < kInDoubtAfter) continue;
     known ? look_up(std::move(*pending))
-          : fail(pending->request, "the device is still fetching its records back, and cannot yet tell whether this retry key has been used: ask again later");
+          : fail(pending->request,
+                 "the device is still fetching its records back, and cannot yet tell whether this retry key "
+                 "has been used: ask again later");
     parked_.erase(pending);
   }
   unpark_at_ = parked_.empty() ? Deadline() : context_.now + kSecond / 20;
 }
 
 void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
-  store_.load(id.log, {id.seq, id.seq + 1}, Check::signature, [this, request, id](Seq, std::optional<StoredEntry> stored) {
-    if (!stored || id.index >= stored->entry.stamps.size()) {
-      return fail(request, "this was stamped as " + to_string(id) + (store_.state(id.log).erased.contains(id.seq) ? ", whose record is now in the archive" : ", whose record is no longer whole here"));
-    }
-    if (stored->entry.stamps[id.index].digest != request.digest) {
-      return fail(request, "this retry key was used for another event, stamped as " + to_string(id));
-    }
-    const int copies = watch_.copies_of(id.log, id.seq);
-    if (copies > static_cast<int>(kWantedReceipts) && stored->receipts.size() >= kWantedReceipts) {
-      return answer(request, result_of(*stored, id.index, copies, stored->receipts));
-    }
-    // The first try may have been cut off before its copies were made.
-    near_.copy(*stored, [this, request, id, entry = *stored](const Copied& copied) {
-      answer(request, entry, id.index, copied);
-    });
-  });
+  store_.load(
+      id.log, {id.seq, id.seq + 1}, Check::signature,
+      [this, request, id](Seq, std::optional<StoredEntry> stored) {
+        if (!stored || id.index >= stored->entry.stamps.size()) {
+          return fail(request, "this was stamped as " + to_string(id) +
+                                   (store_.state(id.log).erased.contains(id.seq)
+                                        ? ", whose record is now in the archive"
+                                        : ", whose record is no longer whole here"));
+        }
+        if (stored->entry.stamps[id.index].digest != request.digest) {
+          return fail(request, "this retry key was used for another event, stamped as " + to_string(id));
+        }
+        const int copies = watch_.copies_of(id.log, id.seq);
+        if (copies > static_cast<int>(kWantedReceipts) && stored->receipts.size() >= kWantedReceipts) {
+          return answer(request, result_of(*stored, id.index, copies, stored->receipts));
+        }
+        // The first try may have been cut off before its copies were made.
+        near_.copy(*stored, [this, request, id, entry = *stored](const Copied& copied) {
+          answer(request, entry, id.index, copied);
+        });
+      });
 }
 
 void StampIssuer::answer(const StampRequest& request, const OpenedEntry& open, std::size_t index,
@@ -188,7 +196,8 @@ void StampIssuer::get(std::uint64_t ticket, const std::string& id) {
   const auto take = [this, request = StampRequest{ticket}, id = *stamp](Seq seq,
                                                                         std::optional<StoredEntry> stored) {
     if (stored && id.index < stored->entry.stamps.size()) {
-      return answer(request, result_of(*stored, id.index, watch_.copies_of(id.log, id.seq), stored->receipts));
+      return answer(request,
+                    result_of(*stored, id.index, watch_.copies_of(id.log, id.seq), stored->receipts));
     }
     const bool damaged = !stored && (seq == id.seq || store_.state(id.log).lost.contains(id.seq));
     fail(request, damaged ? "this device's copy of " + to_string(id) +
@@ -200,9 +209,12 @@ void StampIssuer::get(std::uint64_t ticket, const std::string& id) {
 
 /// It takes as many as the air can carry well before they would be in doubt.
 bool StampIssuer::is_overloaded() const {
-  if (waiting_ >= kMaxStamps && !uncopied_.empty() && context_.now - uncopied_.front() > kOverloadedAfter) return true;
-  const Nanos entry = std::max<Nanos>(1, Nanos{kWantedReceipts} * context_.air.hop_time(kMaxStamps * kStampBytes));
-  return waiting_ >= std::clamp(static_cast<std::size_t>(kInDoubtAfter / 4 / entry) * kMaxStamps, 4 * kMaxStamps, kMaxWaiting);
+  if (waiting_ >= kMaxStamps && !uncopied_.empty() && context_.now - uncopied_.front() > kOverloadedAfter)
+    return true;
+  const Nanos entry =
+      std::max<Nanos>(1, Nanos{kWantedReceipts} * context_.air.hop_time(kMaxStamps * kStampBytes));
+  return waiting_ >= std::clamp(static_cast<std::size_t>(kInDoubtAfter / 4 / entry) * kMaxStamps,
+                                4 * kMaxStamps, kMaxWaiting);
 }
 
 Deadline StampIssuer::seal_at() const {
@@ -210,12 +222,15 @@ Deadline StampIssuer::seal_at() const {
   if (unsealed_.size() >= kMaxStamps) return Uptime{};
   const Uptime first = unsealed_.front().came;
   if (first < context_.strained_until && (!uncopied_.empty() || holder_.rivals() >= 2))
-    return std::min(context_.strained_until, first + (uncopied_.empty() ? kLongestStrainedGather / 2 : kLongestStrainedGather));
+    return std::min(context_.strained_until,
+                    first + (uncopied_.empty() ? kLongestStrainedGather / 2 : kLongestStrainedGather));
   const Nanos hop = context_.air.hop_time(kUsualEntryBytes);
   // An entry would only queue behind those that are still out, or collide with the neighbours'.
   const auto behind = static_cast<Nanos>(std::min<std::size_t>(uncopied_.size(), 100));
   const Nanos crowd = holder_.rivals() >= kRivalsInACrowd ? kGatherInACrowd * hop : 0;
-  const Nanos gather = std::max(behind * behind * (holder_.rivals() >= 2 ? kGatherBehindInACrowd : kGatherBehind) * hop, static_cast<Nanos>(gather_share_ * static_cast<double>(crowd)));
+  const Nanos gather =
+      std::max(behind * behind * (holder_.rivals() >= 2 ? kGatherBehindInACrowd : kGatherBehind) * hop,
+               static_cast<Nanos>(gather_share_ * static_cast<double>(crowd)));
   return std::min(first + kLongestGather, std::max(first + gather, paid_at_ - kGapOnBattery * hop));
 }
 
@@ -251,8 +266,10 @@ void StampIssuer::seal() {
   }
   batch->sealed = writer_.seal(std::move(entry), parts);
   tree_.append(batch->sealed.parcel.hash, context_.scheme());
-  checkpoint_at_.no_later_than(context_.now + (context_.on_battery() ? kCheckpointOnBattery : kCheckpointOnMains));
-  if (context_.on_battery()) paid_at_ = std::max(paid_at_, context_.now) + kGapOnBattery * context_.air.hop_time(kUsualEntryBytes);
+  checkpoint_at_.no_later_than(context_.now +
+                               (context_.on_battery() ? kCheckpointOnBattery : kCheckpointOnMains));
+  if (context_.on_battery())
+    paid_at_ = std::max(paid_at_, context_.now) + kGapOnBattery * context_.air.hop_time(kUsualEntryBytes);
   issue(batch);
 }
 

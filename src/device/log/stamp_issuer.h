@@ -22,10 +22,13 @@ class StampIssuer {
     std::function<void(const Checkpoint&)> on_checkpoint;
   };
 
-  StampIssuer(Context& context, LogStore& store, NearCopies& near, const HolderWatch& watch, const Holder& holder, Events events)
+  StampIssuer(Context& context, LogStore& store, NearCopies& near, const HolderWatch& watch,
+              const Holder& holder, Events events)
       : context_(context),
         store_(store),
-        near_(near), watch_(watch), holder_(holder),
+        near_(near),
+        watch_(watch),
+        holder_(holder),
         events_(std::move(events)),
         writer_(context, Stream::stamps) {}
 
@@ -83,7 +86,7 @@ class StampIssuer {
   std::list<Pending> unsealed_;
   /// For each retry key in progress, the later requests with the same key.
   std::map<RetryKey, std::list<Pending>> keys_in_progress_;
-  std::size_t unsynced_ = 0;  ///< Entries.
+  std::size_t unsynced_ = 0;    ///< Entries.
   std::list<Uptime> uncopied_;  ///< When each was sealed.
   std::uint64_t issued_short_ = 0;
   std::uint64_t in_doubt_ = 0;

@@ -78,7 +78,8 @@ TEST(Recovery, CopiesAreMadeAgainHoweverOftenAHolderLosesItsDiskAndTheirCountIsT
       ASSERT_LE(said, mesh.disks_with(issued.back()));
       mesh.run(kSecond);
     }
-    for (const StampResult& result : issued) ASSERT_EQ(mesh.disks_with(result), 3) << loss << ": " << result.id;
+    for (const StampResult& result : issued)
+      ASSERT_EQ(mesh.disks_with(result), 3) << loss << ": " << result.id;
     EXPECT_EQ(mesh.get(0, issued[0].id).copies, 3);
   }
 }
@@ -102,7 +103,8 @@ TEST(Recovery, ARetryKeyGetsItsFirstStampAfterAnyFaultOfTheDisk) {
     fault(mesh.nodes[0].disk, old);
     mesh.start(0);
     const std::vector<StampResult> again = mesh.stamp_many(0, 60, true);
-    for (std::size_t i = 0; i < issued.size(); ++i) ASSERT_EQ(again[i].record, issued[i].record) << again[i].error;
+    for (std::size_t i = 0; i < issued.size(); ++i)
+      ASSERT_EQ(again[i].record, issued[i].record) << again[i].error;
     EXPECT_EQ(mesh.await(mesh.stamp(0, RetryKey{99})).copies, 3);
   }
 }
@@ -209,7 +211,9 @@ TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
   Thread thread;
   write_entry(entry, {open}, Form::packed, thread, {}, *mesh.roster);
   Writer message;
-  net::write_packet(message, {.body = encode_request({.log = rewrite.log, .wants_receipt = true, .entries = entry.take()})}, true);
+  net::write_packet(
+      message, {.body = encode_request({.log = rewrite.log, .wants_receipt = true, .entries = entry.take()})},
+      true);
   mesh.nodes[1].log->on_message(0, MessageKind::record, message.view(), mesh.nodes[1].now());
   mesh.run(kSecond);
   mesh.nodes[1].log->acknowledge(LogMesh::acknowledgement(rewrite.log, 1, 3), mesh.nodes[1].now());
@@ -235,7 +239,8 @@ TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
   for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 255 ? 0 : 3) << i;
   tell_all(280);
   for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 280 ? 0 : 3) << i;
-  EXPECT_THAT(mesh.stamp_many(0, 1, true)[0].error, testing::HasSubstr(issued[0].id + ", whose record is now in the archive"));
+  EXPECT_THAT(mesh.stamp_many(0, 1, true)[0].error,
+              testing::HasSubstr(issued[0].id + ", whose record is now in the archive"));
   tell_all(300);
   EXPECT_EQ(mesh.nodes[1].disk.rows.size(), 1U) << "all but the name of its owner";
   EXPECT_EQ(mesh.disks_with(mesh.await(mesh.stamp(0))), 3);

@@ -119,8 +119,10 @@ class LogMesh {
     node.air.waiting.clear();
     node.air.heard.clear();
     node.air.takes_bulk = true;
-    const Log::Owner owner{node, node.air, [&node] { return node.says; }, [] { return std::vector<NeighbourReport>(); }, [] { return CalendarTime{}; }};
-    node.log = std::make_unique<Log>(Identity{device, node.boot, test_key(device), roster}, owner, Uptime{}, node.limits);
+    const Log::Owner owner{node, node.air, [&node] { return node.says; },
+                           [] { return std::vector<NeighbourReport>(); }, [] { return CalendarTime{}; }};
+    node.log = std::make_unique<Log>(Identity{device, node.boot, test_key(device), roster}, owner, Uptime{},
+                                     node.limits);
     node.log->set_cable(true, Uptime{});
   }
 
@@ -257,15 +259,17 @@ class LogMesh {
     stirred_ = true;
   }
 
-  /// A message arrives at once, and its two ends are then busy for as long as it would have taken. Returns when
-  /// to try the next.
+  /// A message arrives at once, and its two ends are then busy for as long as it would have taken. Returns
+  /// when to try the next.
   Nanos transmit(Node& node) {
-    for (auto one = node.air.waiting.begin(); one != node.air.waiting.end() && now >= node.busy_until; ++one) {
+    for (auto one = node.air.waiting.begin(); one != node.air.waiting.end() && now >= node.busy_until;
+         ++one) {
       if (one->since < 0) one->since = now;
       Node* to = one->parcel.to ? &nodes[*one->parcel.to] : nullptr;
       const bool gone = to != nullptr && (node.jammed || to->jammed || !linked(node, *to));
       if (gone ? now - one->since < 3 * kSecond
-               : to != nullptr && (now < to->busy_until || (one->parcel.priority == Priority::bulk && !to->air.takes_bulk)))
+               : to != nullptr && (now < to->busy_until ||
+                                   (one->parcel.priority == Priority::bulk && !to->air.takes_bulk)))
         continue;
       const Parcel parcel = std::move(one->parcel);
       node.air.waiting.erase(one);
@@ -287,11 +291,13 @@ class LogMesh {
       while (random.unit() < loss) node.busy_until += node.air.hop_time(parcel.body.size());
       to->busy_until = node.busy_until;
       Bytes body = parcel.body;
-      if (!to->on_packet || to->on_packet(body)) to->log->on_message(node.device, parcel.kind, body, to->now());
+      if (!to->on_packet || to->on_packet(body))
+        to->log->on_message(node.device, parcel.kind, body, to->now());
       return;
     }
     for (Node& other : nodes) {
-      if (linked(node, other) && random.unit() >= loss) other.log->on_message(node.device, parcel.kind, parcel.body, other.now());
+      if (linked(node, other) && random.unit() >= loss)
+        other.log->on_message(node.device, parcel.kind, parcel.body, other.now());
     }
   }
 

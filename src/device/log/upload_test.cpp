@@ -12,7 +12,9 @@ using testing::IsEmpty;
 /// Devices in a row that hear three each way, once each has a way to its gateways.
 class Tunnel : public LogMesh {
  public:
-  Tunnel(DeviceId devices, const std::set<DeviceId>& gateways) : LogMesh(devices, 1, gateways, 3) { run(25 * kSecond); }
+  Tunnel(DeviceId devices, const std::set<DeviceId>& gateways) : LogMesh(devices, 1, gateways, 3) {
+    run(25 * kSecond);
+  }
 
   void wait(Nanos seconds) { run(seconds * kSecond); }
   [[nodiscard]] UplinkReport uplink(DeviceId device) const { return nodes[device].log->uplink_report(); }
@@ -53,12 +55,15 @@ class Tunnel : public LogMesh {
     std::size_t count = 0;
     const DiskView archive = nodes[gateway].archive.view();
     for (const LogSpan& span : list_logs(archive))
-      walk_log(archive, span, {.on_receipt = [&](const Receipt& one) { count += one.log.device == issuer ? 1 : 0; }});
+      walk_log(archive, span,
+               {.on_receipt = [&](const Receipt& one) { count += one.log.device == issuer ? 1 : 0; }});
     return count;
   }
 };
 
-bool is_health(const Bytes& message) { return (message[0] & 3U) == static_cast<unsigned>(net::Packet::Topic::health); }
+bool is_health(const Bytes& message) {
+  return (message[0] & 3U) == static_cast<unsigned>(net::Packet::Topic::health);
+}
 
 TEST(Upload, RecordsReachTwoArchivesInOneJourney) {
   Tunnel tunnel(30, {0, 29});
@@ -73,7 +78,8 @@ TEST(Upload, RecordsReachTwoArchivesInOneJourney) {
   }
   EXPECT_EQ(tunnel.uplink(10).backlog, 0);
   tunnel.wait(100);
-  for (const StampResult& one : issued) EXPECT_EQ(tunnel.disks_with(one), 3) << "no far copy, and none erased";
+  for (const StampResult& one : issued)
+    EXPECT_EQ(tunnel.disks_with(one), 3) << "no far copy, and none erased";
 }
 
 TEST(Upload, OneGatewaysWordFreesNothingButACollectorsDoes) {
@@ -148,7 +154,8 @@ TEST(Archive, TwoThatAreLostInTurnAreEachFilledAgainThoughNobodyStamps) {
   for (const DeviceId gateway : {0U, 19U, 0U}) {
     tunnel.wait(20);
     tunnel.lose_archive(gateway);
-    gateway == 0 ? tunnel.start(gateway) : tunnel.nodes[gateway].log->on_archive_changed(tunnel.nodes[gateway].now());
+    gateway == 0 ? tunnel.start(gateway)
+                 : tunnel.nodes[gateway].log->on_archive_changed(tunnel.nodes[gateway].now());
     tunnel.wait(100);
     EXPECT_EQ(tunnel.archived(gateway, issued), 20);
   }
@@ -334,7 +341,8 @@ TEST(Cable, ReplayedMessagesKeepNobodyAlive) {
   tunnel.wait(60);
   tunnel.stop(7);
   tunnel.wait(100);
-  for (const CableMessage& message : tunnel.cable_log) tunnel.nodes[0].log->on_cable(message.bytes, tunnel.nodes[0].now());
+  for (const CableMessage& message : tunnel.cable_log)
+    tunnel.nodes[0].log->on_cable(message.bytes, tunnel.nodes[0].now());
   EXPECT_FALSE(tunnel.reporting(0).contains(7));
 }
 
@@ -364,7 +372,8 @@ TEST(Upload, MangledPacketsPutNoFalseEntryInTheArchiveAndEraseNothing) {
   for (int trial = 0; trial < 5000; ++trial) {
     auto [from, parcel] = seen[any(seen.size())];
     Bytes& body = parcel.body;
-    body[any(trial % 2 == 0 ? body.size() : std::min<std::size_t>(body.size(), 6))] = static_cast<std::uint8_t>(any(8) << any(6));
+    body[any(trial % 2 == 0 ? body.size() : std::min<std::size_t>(body.size(), 6))] =
+        static_cast<std::uint8_t>(any(8) << any(6));
     if (trial % 5 == 0) body.resize(any(body.size()));
     const LogMesh::Node& to = tunnel.nodes[any(8)];
     to.log->on_message(from, parcel.kind, body, to.now());

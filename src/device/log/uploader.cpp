@@ -15,7 +15,17 @@ constexpr Seq kLongBacklog = 64;
 constexpr Nanos kLongestRest = 120 * kSecond;
 constexpr std::size_t kMaxEditions = 16;
 
-enum Urgency : std::uint8_t { kNone, kReview, kSecondArchive, kJournal, kAdopted, kEarlier, kSurvey, kCurrent, kLive };
+enum Urgency : std::uint8_t {
+  kNone,
+  kReview,
+  kSecondArchive,
+  kJournal,
+  kAdopted,
+  kEarlier,
+  kSurvey,
+  kCurrent,
+  kLive
+};
 
 }  // namespace
 
@@ -35,7 +45,8 @@ void Uploader::review_all() {
 
 void Uploader::on_round(const net::Advert& advert) {
   if (!store_.loaded()) return;
-  if (editions_.size() == kMaxEditions && !editions_.contains(advert.gateway)) editions_.erase(editions_.begin());
+  if (editions_.size() == kMaxEditions && !editions_.contains(advert.gateway))
+    editions_.erase(editions_.begin());
   const auto [edition, first] = editions_.try_emplace(advert.gateway, advert.edition);
   if (std::exchange(edition->second, advert.edition) != advert.edition || context_.now >= survey_at_) {
     review_all();
@@ -49,24 +60,32 @@ void Uploader::on_round(const net::Advert& advert) {
   }
   const std::vector<const net::Route*> usable = archives_.usable();
   const auto is_nearer = [&](const net::Route* other) {
-    return std::ranges::all_of(usable, [&](const net::Route* able) { return other->advert.hops < able->advert.hops; });
+    return std::ranges::all_of(
+        usable, [&](const net::Route* able) { return other->advert.hops < able->advert.hops; });
   };
-  const Outlet outlet = usable.empty() ? Outlet::none : std::ranges::any_of(routes_.ranked(), is_nearer) ? Outlet::further : Outlet::nearest;
+  const Outlet outlet = usable.empty()                                     ? Outlet::none
+                        : std::ranges::any_of(routes_.ranked(), is_nearer) ? Outlet::further
+                                                                           : Outlet::nearest;
   if (std::exchange(outlet_, outlet) != outlet) {
-    // Cables often fail and return together. The last to fail, or the first back, must not draw the whole mine.
-    rest_until_ = context_.now + context_.random.below(kStartSpread) + (outlet == Outlet::further ? net::Routes::kOverdueAfter : 0);
+    // Cables often fail and return together. The last to fail, or the first back, must not draw the whole
+    // mine.
+    rest_until_ = context_.now + context_.random.below(kStartSpread) +
+                  (outlet == Outlet::further ? net::Routes::kOverdueAfter : 0);
     journals_at_ = context_.now + kNoHurry + context_.random.below(kNoHurry);
   }
   for (const net::Missing& missing : advert.missing) {
     // A neighbour that is heard here sends its own, with all their receipts.
-    if (missing.device == context_.self() || (!missing.alive && context_.peer(missing.device) != nullptr)) continue;
+    if (missing.device == context_.self() || (!missing.alive && context_.peer(missing.device) != nullptr))
+      continue;
     for (const auto& [log, state] : store_.logs_of(missing.device)) adopt(log);
   }
   look_at_ = context_.now;
 }
 
 void Uploader::adopt(const LogId& log) {
-  if (uploads_.size() >= kMaxAdopted + static_cast<std::size_t>(std::ranges::distance(store_.own_logs())) || uploads_.contains(log)) return;
+  if (uploads_.size() >= kMaxAdopted + static_cast<std::size_t>(std::ranges::distance(store_.own_logs())) ||
+      uploads_.contains(log))
+    return;
   upload_of(log).second_at = context_.now;
   look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
 }
@@ -92,17 +111,20 @@ RangeSet Uploader::unarchived(const LogId& log) const {
   return store_.state(log).sendable() - store_.state(log).archived();
 }
 
-Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload, const std::vector<const net::Route*>& routes) {
+Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload,
+                                      const std::vector<const net::Route*>& routes) {
   const LogState& state = store_.state(log);
   const bool own = log.device == context_.self();
   const RangeSet in_flight = replicator_.in_flight(log, net::Heading::Rule::inward);
   const RangeSet owed = (unarchived(log) & RangeSet(0, upload.ripe)) - in_flight;
-  if (!upload.surveyed) return {upload.surveying ? kNone : owed.empty() && log.boot != context_.boot() ? kReview : kSurvey, log};
+  if (!upload.surveyed)
+    return {upload.surveying ? kNone : owed.empty() && log.boot != context_.boot() ? kReview : kSurvey, log};
   if (log.stream == Stream::journal && !owed.empty()) {
     if (!own || context_.now < journal_hurried_until_) return {kAdopted, log, owed, routes[0]};
     if (context_.now >= journals_at_ && !is_crowded()) return {kJournal, log, owed, routes[0]};
   } else if (!owed.empty()) {
-    if (owed.first() >= upload.live_from && owed.count() > kLongBacklog) upload.live_from = owed.end() - kLongBacklog / 4;
+    if (owed.first() >= upload.live_from && owed.count() > kLongBacklog)
+      upload.live_from = owed.end() - kLongBacklog / 4;
     const RangeSet live = owed & RangeSet(upload.live_from, kMaxSeq);
     const bool current = log.boot == context_.boot();
     if (!live.empty()) return {current ? kLive : own ? kEarlier : kCurrent, log, live, routes[0]};
@@ -129,10 +151,14 @@ bool Uploader::start_next() {
     ++out_;
     return [this, log](const Archives::Result& result) { on_result(log, result); };
   };
-  if (checkpoint_ && (context_.now >= checkpoint_at_ || unarchived(checkpoint_->log).count() > kLongBacklog)) {
+  if (checkpoint_ &&
+      (context_.now >= checkpoint_at_ || unarchived(checkpoint_->log).count() > kLongBacklog)) {
     checkpoint_at_ = context_.now + kNoHurry;
-    archives_.send({.priority = Priority::health, .log = checkpoint_->log, .request = {.checkpoint = encode_checkpoint(*checkpoint_)}},
-                   *routes[0], [this, sent = *std::exchange(checkpoint_, std::nullopt)](const Archives::Result& result) {
+    archives_.send({.priority = Priority::health,
+                    .log = checkpoint_->log,
+                    .request = {.checkpoint = encode_checkpoint(*checkpoint_)}},
+                   *routes[0],
+                   [this, sent = *std::exchange(checkpoint_, std::nullopt)](const Archives::Result& result) {
                      if (!result.answered && !checkpoint_) checkpoint_ = sent;
                    });
   }
@@ -140,12 +166,14 @@ bool Uploader::start_next() {
   for (auto next = uploads_.begin(); next != uploads_.end();) {
     auto& [log, upload] = *next++;
     Choice choice = choose_for(log, upload, routes);
-    const bool ended = log.device == context_.self() ? !store_.logs().contains(log) : choice.urgency == kNone && out_ == 0;
+    const bool ended =
+        log.device == context_.self() ? !store_.logs().contains(log) : choice.urgency == kNone && out_ == 0;
     if (choice.urgency > best.urgency) best = std::move(choice);
     if (ended && best.log != log) uploads_.erase(std::prev(next));
   }
   if (best.urgency == kNone) {
-    if (context_.now >= journals_at_) journals_at_ = context_.now + kNoHurry + context_.random.below(kNoHurry);
+    if (context_.now >= journals_at_)
+      journals_at_ = context_.now + kNoHurry + context_.random.below(kNoHurry);
     return false;
   }
   if (best.route != nullptr) {
@@ -153,11 +181,12 @@ bool Uploader::start_next() {
     return true;
   }
   uploads_.at(best.log).surveying = true;
-  return archives_.survey(best.log, {}, [this, log = best.log, then = done(best.log)](const Archives::Result& result) {
-    upload_of(log).surveying = false;
-    upload_of(log).surveyed = result.answered;
-    then(result);
-  });
+  return archives_.survey(best.log, {},
+                          [this, log = best.log, then = done(best.log)](const Archives::Result& result) {
+                            upload_of(log).surveying = false;
+                            upload_of(log).surveyed = result.answered;
+                            then(result);
+                          });
 }
 
 void Uploader::on_result(const LogId& log, const Archives::Result& result) {
@@ -176,7 +205,9 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   } else if (context_.now - result.round_trip >= slowed_at_) {
     // Those that left before it last slowed down say nothing new.
     slowed_at_ = context_.now;
-    if (window_ == 1) rest(std::min(result.round_trip * (result.round_trip > Archives::kLeastPatience ? 2 : 1), kLongestRest));
+    if (window_ == 1)
+      rest(
+          std::min(result.round_trip * (result.round_trip > Archives::kLeastPatience ? 2 : 1), kLongestRest));
     window_ = std::max<std::size_t>(1, window_ * 2 / 3);
   }
 }
@@ -198,11 +229,14 @@ Deadline Uploader::next_timer() const {
   return due ? std::max({*due, rest_until_, context_.background_at}) : Deadline();
 }
 
-bool Uploader::is_crowded() const { return slowed_at_ > Uptime{} && context_.now - slowed_at_ < kNoHurry / 3; }
+bool Uploader::is_crowded() const {
+  return slowed_at_ > Uptime{} && context_.now - slowed_at_ < kNoHurry / 3;
+}
 
 std::optional<int> Uploader::flowing() const {
   const std::vector<const net::Route*> routes = archives_.usable();
-  if (routes.empty() || archives_.failures() > (is_crowded() ? 3 : 0) || outlet_ != Outlet::nearest) return std::nullopt;
+  if (routes.empty() || archives_.failures() > (is_crowded() ? 3 : 0) || outlet_ != Outlet::nearest)
+    return std::nullopt;
   return routes[0]->advert.hops;
 }
 

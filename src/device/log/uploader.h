@@ -5,8 +5,8 @@
 
 namespace meshtime {
 
-/// It does nothing until a gateway has been heard. It sends less while relays say that they are crowded, so that past a
-/// gateway's capacity the backlog waits on disks, and not in queues.
+/// It does nothing until a gateway has been heard. It sends less while relays say that they are crowded, so
+/// that past a gateway's capacity the backlog waits on disks, and not in queues.
 class Uploader {
  public:
   static constexpr std::size_t kMaxAdopted = 512;
@@ -15,7 +15,8 @@ class Uploader {
   static constexpr Nanos kNoHurry = 300 * kSecond;
   static constexpr Nanos kSurveyEvery = 6 * 3600 * kSecond;
 
-  Uploader(Context& context, LogStore& store, Replicator& replicator, Archives& archives, const net::Routes& routes)
+  Uploader(Context& context, LogStore& store, Replicator& replicator, Archives& archives,
+           const net::Routes& routes)
       : context_(context), store_(store), replicator_(replicator), archives_(archives), routes_(routes) {}
 
   void on_round(const net::Advert& advert);

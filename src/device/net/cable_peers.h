@@ -20,7 +20,8 @@ class CablePeers {
   /// A message must echo a reading of this gateway's counter that is no older.
   static constexpr Nanos kFreshFor = 5 * kPeriod;
 
-  explicit CablePeers(Context& context) : edition(static_cast<std::uint16_t>(context.boot())), context_(context) {}
+  explicit CablePeers(Context& context)
+      : edition(static_cast<std::uint16_t>(context.boot())), context_(context) {}
 
   /// Takes the list of gateways from the roster.
   void refresh();

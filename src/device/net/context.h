@@ -57,7 +57,9 @@ class Context {
   /// How long a message should grow. Each costs an answer over every hop, and holds up those behind it.
   [[nodiscard]] std::size_t usual_bytes() const;
 
-  std::uint64_t mac(const PublicKey& theirs, ByteView message) { return macs.make(theirs, message).value_or(0); }
+  std::uint64_t mac(const PublicKey& theirs, ByteView message) {
+    return macs.make(theirs, message).value_or(0);
+  }
   /// The live key of `device` with which the MAC was made, if any. Only the bits of `mask` are compared.
   std::optional<PublicKey> check_mac(DeviceId device, ByteView message, std::uint64_t claimed,
                                      std::uint64_t mask = ~0ULL);

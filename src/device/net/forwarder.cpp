@@ -25,7 +25,8 @@ bool is_own(const Packet& packet, std::uint8_t serial) {
 }  // namespace
 
 void Forwarder::send(Packet packet) {
-  const Uptime until = context_.now + (packet.priority == Priority::stamps ? kLongestUrgentWait : kLongestWait);
+  const Uptime until =
+      context_.now + (packet.priority == Priority::stamps ? kLongestUrgentWait : kLongestWait);
   route({std::move(packet), until});
 }
 
@@ -34,7 +35,8 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
     Packet packet = read_packet(in);
     if (!in.ok() || from == context_.self() || from >= context_.roster().size()) return;
     if (packet.topic == Topic::request) packet.behind.push_back(from);
-    const bool direct = packet.heading.rule == Rule::along && packet.heading.ahead.empty() && packet.behind.size() < 2;
+    const bool direct =
+        packet.heading.rule == Rule::along && packet.heading.ahead.empty() && packet.behind.size() < 2;
     packet.priority = std::max(packet.priority, direct ? Priority::stamps : Priority::health);
     if (packet.topic == Topic::health) {
       arrived_.push_back(std::move(packet));
@@ -65,15 +67,18 @@ std::optional<Step> Forwarder::next_step(const Waiting& waiting) const {
     // An answer that is lost costs its whole journey.
     const std::size_t tries = packet.topic == Topic::answer && packet.priority != Priority::stamps ? 2 : 1;
     // One that has just asked may not have been heard here yet.
-    const bool open = waiting.tried.size() < tries && (packet.topic != Topic::request || context_.peer(heading.ahead.front()) != nullptr);
+    const bool open = waiting.tried.size() < tries &&
+                      (packet.topic != Topic::request || context_.peer(heading.ahead.front()) != nullptr);
     return open ? std::optional(Step{heading.ahead.front()}) : std::nullopt;
   }
   if (waiting.tried.size() >= kMaxTries || packet.behind.size() + 1 >= kMaxPath) return std::nullopt;
   if (heading.rule == Rule::away) {
-    const auto next = surroundings_.furthest(packet.behind.back(), packet.behind, heading.lane.number, waiting.tried);
+    const auto next =
+        surroundings_.furthest(packet.behind.back(), packet.behind, heading.lane.number, waiting.tried);
     return next ? std::optional(Step{*next}) : std::nullopt;
   }
-  if (packet.topic == Topic::request && !packet.behind.empty() && context_.is_vehicle(context_.self())) return std::nullopt;
+  if (packet.topic == Topic::request && !packet.behind.empty() && context_.is_vehicle(context_.self()))
+    return std::nullopt;
   Path not_to = waiting.tried;
   not_to.insert(not_to.end(), packet.behind.begin(), packet.behind.end());
   return routes_.step(heading.gateway, heading.lane, not_to);
@@ -92,7 +97,8 @@ void Forwarder::route(Waiting waiting) {
     return arrived_.push_back(std::move(packet));
   if (!step || queued(packet.priority, false) + size_of(packet) > kMaxQueuedBytes) return fail(packet);
   if (packet.priority == Priority::bulk && packet.topic == Topic::request && !packet.behind.empty())
-    packet.crowded = packet.crowded || queued(Priority::bulk, false) > kQueueBeforeMarking * context_.usual_bytes();
+    packet.crowded =
+        packet.crowded || queued(Priority::bulk, false) > kQueueBeforeMarking * context_.usual_bytes();
   waiting.tried.push_back(step->to);
   waiting.token = 0;
   queue_.push_back(std::move(waiting));
@@ -108,7 +114,8 @@ bool Forwarder::holds(std::uint8_t serial) const {
 }
 
 void Forwarder::cancel(std::uint8_t serial) {
-  const auto own = std::ranges::find_if(queue_, [&](const Waiting& one) { return is_own(one.packet, serial); });
+  const auto own =
+      std::ranges::find_if(queue_, [&](const Waiting& one) { return is_own(one.packet, serial); });
   if (own == queue_.end()) return;
   if (own->token != 0 && std::ranges::count(queue_, own->token, &Waiting::token) > 1) return;
   if (own->token != 0) context_.air.cancel(own->token);
@@ -137,9 +144,12 @@ std::size_t Forwarder::queued(Priority priority, bool inward_only) const {
 void Forwarder::hand_over(Queue::iterator first) {
   const Priority priority = first->packet.priority;
   const DeviceId to = first->tried.back();
-  const auto same_way = [&](const Waiting& one) { return one.packet.priority == priority && one.tried.back() == to; };
+  const auto same_way = [&](const Waiting& one) {
+    return one.packet.priority == priority && one.tried.back() == to;
+  };
   const bool alone = priority == Priority::stamps;
-  if (!alone && std::ranges::any_of(queue_, [&](const Waiting& one) { return one.token != 0 && same_way(one); }))
+  if (!alone &&
+      std::ranges::any_of(queue_, [&](const Waiting& one) { return one.token != 0 && same_way(one); }))
     return;
   std::vector<Waiting*> going{&*first};
   std::size_t bytes = size_of(first->packet);
@@ -158,7 +168,8 @@ void Forwarder::hand_over(Queue::iterator first) {
     write_packet(out, onward, one == going.back());
   }
   const bool asks = first->packet.topic == Topic::request;
-  if (!context_.air.send({MessageKind::record, priority, to, out.take(), last_token_ + 1, alone && asks, alone && !asks})) {
+  if (!context_.air.send(
+          {MessageKind::record, priority, to, out.take(), last_token_ + 1, alone && asks, alone && !asks})) {
     lacks_room_ = true;
     if (context_.peer(to) != nullptr) return;
     retry_at_.no_later_than(context_.now + kNeighbourWait / 16);

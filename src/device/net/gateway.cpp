@@ -22,7 +22,8 @@ Gateway::Gateway(Context& context)
       share_at_(context.now) {}
 
 void Gateway::hurry_round() {
-  if (!rounds_.empty()) round_at_ = std::min(round_at_, std::max(context_.now, rounds_.back().began + kLeastRoundGap));
+  if (!rounds_.empty())
+    round_at_ = std::min(round_at_, std::max(context_.now, rounds_.back().began + kLeastRoundGap));
 }
 
 void Gateway::set_archiving(bool archiving) {

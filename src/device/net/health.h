@@ -83,10 +83,10 @@ struct UplinkReport {
   std::optional<DeviceId> gateway;
   std::uint32_t hops = 0;
   // Of its own entries of stamps:
-  std::uint64_t backlog = 0;  ///< Those that no archive has now,
-  std::uint64_t archived = 0;  ///< and those that one has.
+  std::uint64_t backlog = 0;       ///< Those that no archive has now,
+  std::uint64_t archived = 0;      ///< and those that one has.
   std::uint64_t unrefillable = 0;  ///< Those that it has erased or lost, and that no archive has,
-  std::vector<Span> gone;  ///< and the first of those.
+  std::vector<Span> gone;          ///< and the first of those.
 };
 
 }  // namespace meshtime

@@ -4,8 +4,8 @@
 
 #include <span>
 
-#include "device/timekeeper/report.h"
 #include "device/net/health.h"
+#include "device/timekeeper/report.h"
 
 namespace meshtime {
 

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "device/net/test_whole_air.h"
 #include "device/net/health_reporter.h"
 #include "device/net/mine_table.h"
+#include "device/net/test_whole_air.h"
 #include "device/roster/test_mine.h"
 
 namespace meshtime::net {

@@ -25,7 +25,8 @@ Uptime HealthWave::turn_in(const Route& route) const {
       static_cast<Nanos>(mix(context_.self() ^ route.advert.round) % static_cast<std::uint64_t>(turn / 4));
   // The wave starts once the advert has reached the far end. Devices beyond that report at once.
   const Nanos outward = std::min(route.advert.depth * context_.air.beacon_period(), kHealthPeriod / 2);
-  return route.began + outward + (route.advert.depth - route.advert.hops) * turn + offset - (step && (step->sideways || step->avoided) ? turn / 2 : 0);
+  return route.began + outward + (route.advert.depth - route.advert.hops) * turn + offset -
+         (step && (step->sideways || step->avoided) ? turn / 2 : 0);
 }
 
 void HealthWave::on_round(const Route& route) {
@@ -71,7 +72,8 @@ void HealthWave::hold(Held more) {
   held_bytes_ += reports.size();
   const auto way = [](const Held& one) { return std::tie(one.gateway, one.lane.sideways, one.bundle.round); };
   for (Held& held : held_) {
-    if (way(held) != way(more) || held.bundle.reports.size() + reports.size() > context_.usual_bytes()) continue;
+    if (way(held) != way(more) || held.bundle.reports.size() + reports.size() > context_.usual_bytes())
+      continue;
     held.bundle.reports.insert(held.bundle.reports.end(), reports.begin(), reports.end());
     held.bundle.depth = std::max(held.bundle.depth, more.bundle.depth);
     held.send_at = std::min(held.send_at, more.send_at);
@@ -86,7 +88,10 @@ void HealthWave::report(const Route& route, const Health& health) {
   out.varint(context_.self());
   write_health(out, health);
   out.word(static_cast<std::uint32_t>(context_.mac(route.key, covered_bytes(advert.round, out.view()))));
-  hold({advert.gateway, lane_of(route), {static_cast<std::uint8_t>(advert.round), advert.hops, out.take()}, context_.now});
+  hold({advert.gateway,
+        lane_of(route),
+        {static_cast<std::uint8_t>(advert.round), advert.hops, out.take()},
+        context_.now});
 }
 
 void HealthWave::send(const Held& held) {

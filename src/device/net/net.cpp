@@ -16,7 +16,9 @@ void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
   Route* begun = advert ? routes.hear(from, *advert) : nullptr;
   if (begun == nullptr) return;
   // The advert's own speed varies too much to time the wave by, unless the device has no better clock.
-  const Nanos age = owner_.date() - static_cast<Nanos>(std::min<std::uint64_t>(advert->round, INT64_MAX / 2 / kRoundUnit)) * kRoundUnit;
+  const Nanos age =
+      owner_.date() -
+      static_cast<Nanos>(std::min<std::uint64_t>(advert->round, INT64_MAX / 2 / kRoundUnit)) * kRoundUnit;
   const Nanos usual = std::min(begun->advert.hops * context_.air.beacon_period(), kHealthPeriod / 2);
   begun->began = context_.now - (age > -2 * kSecond && age < kHealthPeriod / 2 + usual ? age : usual);
   wave.on_round(*begun);

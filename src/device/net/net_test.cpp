@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "device/net/test_whole_air.h"
 #include "device/net/forwarder.h"
 #include "device/net/reports.h"
+#include "device/net/test_whole_air.h"
 #include "device/roster/test_mine.h"
 
 namespace meshtime::net {
@@ -38,13 +38,17 @@ class Relay : public testing::Test {
 
   static RosterPtr roster() {
     std::vector<RosterEntry> entries;
-    for (DeviceId device = 0; device < 5; ++device) entries.push_back({.key = test_key(device).public_key, .gateway = device == 0});
+    for (DeviceId device = 0; device < 5; ++device)
+      entries.push_back({.key = test_key(device).public_key, .gateway = device == 0});
     return open_roster(build_roster(test_key(~0U), {}, entries));
   }
 
   void take_from_3(std::uint8_t serial, std::size_t bytes) {
     Writer out;
-    write_packet(out, {.heading = {.rule = Heading::Rule::inward}, .serial = serial, .behind = {4}, .body = Bytes(bytes)}, true);
+    write_packet(
+        out,
+        {.heading = {.rule = Heading::Rule::inward}, .serial = serial, .behind = {4}, .body = Bytes(bytes)},
+        true);
     forwarder.on_message(3, out.view());
     forwarder.run();
   }

@@ -15,7 +15,7 @@ Packet Packet::reply(Topic what, Bytes bytes) const {
           .priority = std::min(priority, Priority::health),
           .heading = {.ahead = {behind.rbegin(), behind.rend()}},
           .serial = serial,
- .crowded = crowded,
+          .crowded = crowded,
           .body = std::move(bytes)};
 }
 
@@ -24,13 +24,14 @@ void write_packet(Writer& out, const Packet& packet, bool last) {
   const bool request = packet.topic == Packet::Topic::request;
   const bool paths = !heading.ahead.empty() || (request && !packet.behind.empty());
   const unsigned rule = packet.crowded && !request ? kCrowdedAnswer : static_cast<unsigned>(heading.rule);
-  out.byte(static_cast<std::uint8_t>(
-      static_cast<unsigned>(packet.topic) | rule << 2U |
-      static_cast<unsigned>(packet.priority) << 4U | (paths ? kHasPaths : 0) | (last ? 0 : kHasLength)));
+  out.byte(static_cast<std::uint8_t>(static_cast<unsigned>(packet.topic) | rule << 2U |
+                                     static_cast<unsigned>(packet.priority) << 4U | (paths ? kHasPaths : 0) |
+                                     (last ? 0 : kHasLength)));
   if (packet.topic != Packet::Topic::health) out.byte(packet.serial);
   if (heading.rule != Heading::Rule::along) {
     out.varint(heading.rule == Heading::Rule::inward ? heading.gateway : heading.onward);
-    out.byte(static_cast<std::uint8_t>(2 * heading.lane.number + (heading.lane.sideways ? 1U : 0U) + (packet.crowded ? kCrowded : 0)));
+    out.byte(static_cast<std::uint8_t>(2 * heading.lane.number + (heading.lane.sideways ? 1U : 0U) +
+                                       (packet.crowded ? kCrowded : 0)));
   }
   if (paths && heading.rule == Heading::Rule::along) write_devices(out, heading.ahead);
   if (paths && request) write_devices(out, packet.behind);
@@ -58,7 +59,8 @@ Packet read_packet(Reader& in) {
     packet.crowded = lane >= kCrowded;
     if (heading.lane.number >= Lane::kCount) in.fail();
   }
-  if ((first & kHasPaths) != 0 && heading.rule == Heading::Rule::along) heading.ahead = read_devices(in, kMaxPath);
+  if ((first & kHasPaths) != 0 && heading.rule == Heading::Rule::along)
+    heading.ahead = read_devices(in, kMaxPath);
   if ((first & kHasPaths) != 0 && request) packet.behind = read_devices(in, kMaxPath - 1);
   const ByteView body = (first & kHasLength) != 0 ? in.sized() : in.raw(in.rest().size());
   packet.body.assign(body.begin(), body.end());

@@ -26,8 +26,7 @@ Route* Routes::hear(DeviceId sender, const Advert& advert) {
 
 Route* Routes::begin_round(DeviceId sender, const Advert& advert) {
   if (!context_.is_gateway(advert.gateway) || context_.is_vehicle(sender)) return nullptr;
-  Route fresh{
-      .advert = advert, .heard = context_.now, .neighbours = {{sender, advert.hops, advert.parents}}};
+  Route fresh{.advert = advert, .heard = context_.now, .neighbours = {{sender, advert.hops, advert.parents}}};
   ++fresh.advert.hops;
   const Route* replaced = find(advert.gateway);
   if (replaced == nullptr && routes_.size() >= kMaxRoutes) {
@@ -70,7 +69,8 @@ void Routes::note_neighbour(Route& route, DeviceId sender, const Advert& advert)
 
 void Routes::originate(const Advert& advert) {
   std::erase_if(routes_, [&](const Route& route) { return route.advert.gateway == advert.gateway; });
-  routes_.push_back({.advert = advert, .key = context_.public_key(), .heard = context_.now, .began = context_.now});
+  routes_.push_back(
+      {.advert = advert, .key = context_.public_key(), .heard = context_.now, .began = context_.now});
   routes_.back().passing_on.reset(advert.turn() / 3, 3, context_.now, context_.random);
 }
 
@@ -84,7 +84,8 @@ void Routes::run() {
         std::count_if(route.neighbours.begin(), route.neighbours.end(),
                       [&](const Route::Neighbour& each) { return each.hops < route.advert.hops; });
     route.advert.parents = static_cast<std::uint8_t>(std::min<std::ptrdiff_t>(nearer, 7));
-    (void)context_.air.send({.kind = MessageKind::uplink, .priority = Priority::health, .body = encode_advert(route.advert)});
+    (void)context_.air.send(
+        {.kind = MessageKind::uplink, .priority = Priority::health, .body = encode_advert(route.advert)});
   }
 }
 
@@ -124,11 +125,13 @@ std::optional<Step> Routes::step(DeviceId gateway, Lane lane, std::span<const De
   if (route == nullptr) return std::nullopt;
   std::vector<Route::Neighbour> able = route->neighbours;
   std::erase_if(able, [&](const Route::Neighbour& each) {
-    return contains(not_to, each.device) || context_.peer(each.device) == nullptr || (lane.sideways && each.hops == route->advert.hops);
+    return contains(not_to, each.device) || context_.peer(each.device) == nullptr ||
+           (lane.sideways && each.hops == route->advert.hops);
   });
   if (able.empty()) return std::nullopt;
   for (Route::Neighbour& each : able)
-    each.failed = each.failed || context_.now - context_.peer(each.device)->heard > 4 * context_.air.beacon_period();
+    each.failed =
+        each.failed || context_.now - context_.peer(each.device)->heard > 4 * context_.air.beacon_period();
   const auto avoided = [&](const Route::Neighbour& each) {
     return each.device != gateway && lane.avoids(each.device);
   };

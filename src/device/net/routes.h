@@ -29,8 +29,8 @@ struct Route {
 
   Advert advert;    ///< As this device would pass it on.
   PublicKey key{};  ///< The one that the gateway signed with.
-  Uptime heard;    ///< When the round first arrived.
-  Uptime began;  ///< About when the gateway began it.
+  Uptime heard;     ///< When the round first arrived.
+  Uptime began;     ///< About when the gateway began it.
   Trickle passing_on;
   std::vector<Neighbour> neighbours;  ///< Those no further from the gateway.
 };

@@ -85,7 +85,9 @@ void Surroundings::locate_all() {
       if (&other == &known || (known.hears ? hears(known, other) : !other.hears || hears(other, known)))
         known.shared |= std::uint64_t{1} << i;
     }
-    const auto is_beyond = [&](DeviceId device) { return device != context_.self() && find(device) == nullptr; };
+    const auto is_beyond = [&](DeviceId device) {
+      return device != context_.self() && find(device) == nullptr;
+    };
     known.beyond = known.hears ? static_cast<int>(std::ranges::count_if(*known.hears, is_beyond)) : 0;
   }
 }
@@ -154,7 +156,9 @@ std::optional<DeviceId> Surroundings::furthest(std::optional<DeviceId> away_from
   for (const RadioPeer& peer : context_.peers()) {
     const Known* known = find(peer.device);
     if (known == nullptr || !known->hears || contains(not_to, peer.device)) continue;
-    const auto is_near = [&](DeviceId earlier) { return earlier == peer.device || contains(*known->hears, earlier); };
+    const auto is_near = [&](DeviceId earlier) {
+      return earlier == peer.device || contains(*known->hears, earlier);
+    };
     if (behind.empty() ? known->beyond == 0 : std::ranges::any_of(behind, is_near)) continue;
     const auto chance = static_cast<double>(detour == 0 ? 0 : mix(peer.device * 256ULL + detour) % 5);
     const double sum = cost(peer, away_from.value_or(peer.device)) + cost(peer, peer.device) / 2 + chance;

@@ -21,7 +21,8 @@ class WholeAir final : public Air {
   [[nodiscard]] bool send(Parcel parcel) override {
     if (room(parcel.priority) < parcel.body.size()) return false;
     if (parcel.to && std::ranges::count(heard, *parcel.to, &RadioPeer::device) == 0) return false;
-    const auto lower = std::ranges::find_if(waiting, [&](const Waiting& one) { return one.parcel.priority > parcel.priority; });
+    const auto lower = std::ranges::find_if(
+        waiting, [&](const Waiting& one) { return one.parcel.priority > parcel.priority; });
     waiting.insert(lower, {std::move(parcel)});
     return true;
   }
@@ -38,7 +39,9 @@ class WholeAir final : public Air {
   }
   [[nodiscard]] std::span<const RadioPeer> peers() const override { return heard; }
   [[nodiscard]] std::size_t frame_payload() const override { return payload; }
-  [[nodiscard]] Nanos hop_time(std::size_t bytes) const override { return kMillisecond + static_cast<Nanos>(bytes) * byte_time; }
+  [[nodiscard]] Nanos hop_time(std::size_t bytes) const override {
+    return kMillisecond + static_cast<Nanos>(bytes) * byte_time;
+  }
   [[nodiscard]] Nanos beacon_period() const override { return kSecond / 2; }
 
   std::list<Waiting> waiting;  ///< The highest class first.

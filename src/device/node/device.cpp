@@ -39,7 +39,10 @@ class Device::Impl {
         keeper(restarts.identity(), now, restarts.calendar(now)),
         last_call(now),
         time(keeper, membership.roster(), restarts.identity().device, last_call),
-        log(restarts.identity(), {time, mac, [this] { return health(); }, [this] { return keeper.neighbours(last_call); }, [this] { return restarts.calendar(last_call); }}, clock.now(), restarts.limits()),
+        log(restarts.identity(),
+            {time, mac, [this] { return health(); }, [this] { return keeper.neighbours(last_call); },
+             [this] { return restarts.calendar(last_call); }},
+            clock.now(), restarts.limits()),
         output(out) {
     drain_membership();
     drain(now);
@@ -76,7 +79,8 @@ class Device::Impl {
     asked.messages.clear();
     if (const auto turns = links.take_turns()) mac.set_turns(*turns);
     if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {
-      log.keep(asked, [this](bool durable) { keeper.on_saved(durable, last_call); }, clock.now());
+      log.keep(
+          asked, [this](bool durable) { keeper.on_saved(durable, last_call); }, clock.now());
       move_all(asked.accusations, output.accusations);
     }
   }
@@ -130,7 +134,7 @@ class Device::Impl {
                   .too_thin = report.too_thin,
                   .disk_failing = !records.disk_error.empty(),
                   .short_of_copies = records.damaged > 0 || records.declining,
- .no_spare_voter = report.votes_to_spare == 0,
+                  .no_spare_voter = report.votes_to_spare == 0,
                   .group = static_cast<std::uint16_t>(answer.group >> 48U),
                   .disk_bytes = records.own_bytes + records.copy_bytes,
                   .software = software_number(MESHTIME_VERSION_NUMBERS)};
@@ -203,7 +207,8 @@ void Device::on_frame(ByteView frame, Counter arrived, Counter now, std::uint8_t
     impl_->membership.on_message(message->body, now);
     impl_->drain_membership();
   } else if (is_for_time(message->kind)) {
-    impl_->into_keeper([&] { impl_->keeper.on_message(message->kind, message->body, message->arrival, now); });
+    impl_->into_keeper(
+        [&] { impl_->keeper.on_message(message->kind, message->body, message->arrival, now); });
   } else {
     impl_->log.on_message(message->from, message->kind, message->body, impl_->clock.now());
   }
@@ -339,7 +344,8 @@ const RosterPtr& Device::roster() const { return impl_->membership.roster(); }
 BootId Device::boot() const { return impl_->restarts.identity().boot; }
 
 Counter Device::next_timer() const {
-  return std::min({impl_->keeper.next_timer(), impl_->membership.next_timer(), impl_->clock.counter_at(std::min(impl_->log.next_timer(), impl_->mac.next_timer()))});
+  return std::min({impl_->keeper.next_timer(), impl_->membership.next_timer(),
+                   impl_->clock.counter_at(std::min(impl_->log.next_timer(), impl_->mac.next_timer()))});
 }
 
 DeviceOutput& Device::output() { return impl_->output; }

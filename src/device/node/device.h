@@ -8,15 +8,15 @@
 #include <vector>
 
 #include "common/base/disk.h"
+#include "device/log/cable.h"
 #include "device/log/requests.h"
 #include "device/mac/air.h"
 #include "device/mac/radio.h"
 #include "device/mac/report.h"
+#include "device/net/health.h"
 #include "device/record/receipt.h"
 #include "device/roster/census.h"
 #include "device/timekeeper/timekeeper.h"
-#include "device/log/cable.h"
-#include "device/net/health.h"
 
 namespace meshtime {
 
@@ -100,7 +100,8 @@ class Device {
   void set_cable(bool up, Counter now);
   /// With the key of a collector in the roster, this gateway's word is enough for records to be erased.
   void set_collector(DeviceId collector, const KeyPair& key, Counter now);
-  /// `holding` is what the archive has of the batch's log, once the batch is durable. It is absent on failure.
+  /// `holding` is what the archive has of the batch's log, once the batch is durable. It is absent on
+  /// failure.
   void on_archived(std::uint64_t token, const std::optional<LogHolding>& holding, Counter now);
   /// The archive may have lost something. Every device then asks what it has.
   void on_archive_changed(Counter now);

@@ -15,14 +15,17 @@ constexpr unsigned kHasTime = 1U, kNewReason = 2U, kNewParts = 4U, kNewLabel = 8
 /// What the first stamp is compared with: the usual one, at the time of the stamp before.
 Stamp usual_stamp(std::size_t part_count, const Predecessor* before) {
   Stamp stamp{.answer = {.reason = Reason::none}};
-  if (before != nullptr) stamp.answer = {.reason = Reason::none, .counter = before->answer.counter, .time = before->answer.time};
+  if (before != nullptr)
+    stamp.answer = {.reason = Reason::none, .counter = before->answer.counter, .time = before->answer.time};
   while (stamp.parts.size() < part_count)
     stamp.parts.push_back(static_cast<std::uint8_t>(stamp.parts.size()));
   return stamp;
 }
 
 /// Of the mesh clock over the counter.
-Nanos lead_of(const Answer& answer) { return answer.time ? wrapped_difference(answer.time->ns, answer.counter.ns) : 0; }
+Nanos lead_of(const Answer& answer) {
+  return answer.time ? wrapped_difference(answer.time->ns, answer.counter.ns) : 0;
+}
 
 void write_stamps(Writer& out, const Entry& entry, const Stamp& usual) {
   const Stamp* last = &usual;
@@ -96,7 +99,8 @@ std::optional<Entry> complete(Entry entry, const Roster& roster) {
 }  // namespace
 
 Predecessor as_predecessor(const Entry& entry, const Digest& hash) {
-  return {entry.seq, hash, entry.terms.roster_version, entry.stamps.empty() ? Answer{} : entry.stamps.back().answer};
+  return {entry.seq, hash, entry.terms.roster_version,
+          entry.stamps.empty() ? Answer{} : entry.stamps.back().answer};
 }
 
 std::optional<Bytes> write_brief(const Entry& entry, const Predecessor* before,
@@ -108,7 +112,8 @@ std::optional<Bytes> write_brief(const Entry& entry, const Predecessor* before,
   const bool has_lists = !entry.follows.empty() || !entry.notes.empty();
   Writer out;
   out.byte(static_cast<std::uint8_t>((follows ? kFollows : 0) | (has_lists ? kHasLists : 0) |
-                                     (entry.stamps.size() != 1 ? kManyStamps : 0) | entry.parts.size() << kPartCountShift));
+                                     (entry.stamps.size() != 1 ? kManyStamps : 0) |
+                                     entry.parts.size() << kPartCountShift));
   if (!follows) {
     out.varint(entry.seq);
     out.varint(entry.terms.roster_version);
@@ -128,7 +133,8 @@ std::optional<Bytes> write_brief(const Entry& entry, const Predecessor* before,
 }
 
 std::optional<Entry> read_brief(Reader& in, const LogId& log, const Predecessor* before,
-                                const std::function<SharedBytes(const ShortTag&)>& find, const Roster& roster) {
+                                const std::function<SharedBytes(const ShortTag&)>& find,
+                                const Roster& roster) {
   const unsigned flags = in.byte();
   Entry entry{.log = log};
   if ((flags & kFollows) == 0) {
@@ -149,7 +155,8 @@ std::optional<Entry> read_brief(Reader& in, const LogId& log, const Predecessor*
   for (SharedBytes& part : entry.parts) {
     const std::uint64_t size = in.varint(kMaxPartBytes + 1);
     const ByteView carried = size == 0 ? ByteView() : in.raw(size - 1);
-    part = size == 0 ? find(in.array<sizeof(ShortTag)>()) : std::make_shared<const Bytes>(carried.begin(), carried.end());
+    part = size == 0 ? find(in.array<sizeof(ShortTag)>())
+                     : std::make_shared<const Bytes>(carried.begin(), carried.end());
   }
   entry.stamps.resize((flags & kManyStamps) != 0 ? in.varint(kMaxStamps) : 1);
   read_stamps(in, entry, usual_stamp(entry.parts.size(), before));

@@ -29,6 +29,7 @@ std::optional<Bytes> write_brief(const Entry& entry, const Predecessor* before,
 /// answer; or if `roster` is older than the entry. The entry's signature tells whether all was filled in
 /// rightly.
 std::optional<Entry> read_brief(Reader& in, const LogId& log, const Predecessor* before,
-                                const std::function<SharedBytes(const ShortTag&)>& find, const Roster& roster);
+                                const std::function<SharedBytes(const ShortTag&)>& find,
+                                const Roster& roster);
 
 }  // namespace meshtime

@@ -24,7 +24,8 @@ TEST(Brief, GivesTheEntryBackOnceTheGapsAreFilled) {
     };
     EXPECT_EQ(encode_record(read(bytes, given).value_or(Entry{}), 0), encode_record(entry, 0));
     EXPECT_EQ(read(bytes, nullptr).has_value(), given == nullptr);
-    for (std::size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(read(ByteView(bytes).first(size), given));
+    for (std::size_t size = 0; size < bytes.size(); ++size)
+      EXPECT_FALSE(read(ByteView(bytes).first(size), given));
   }
 }
 

@@ -17,7 +17,7 @@ enum class Table : std::uint8_t {
   entries = 'E',  ///< Each entry, followed by its receipts.
   index = 'I',
   keeper = 'K',
-  owner = 'O',    ///< One row: the device whose disk this is, as a `u32`.
+  owner = 'O',  ///< One row: the device whose disk this is, as a `u32`.
   retries = 'R',
 };
 

@@ -25,14 +25,16 @@ std::uint64_t file_system_of(const std::filesystem::path& path) {
 /// Of the path, or else of the nearest folder above it.
 std::filesystem::path mount_point_of(const std::filesystem::path& given) {
   std::filesystem::path path = std::filesystem::weakly_canonical(std::filesystem::absolute(given));
-  while (path.has_relative_path() && (file_system_of(path) == 0 || file_system_of(path) == file_system_of(path.parent_path())))
+  while (path.has_relative_path() &&
+         (file_system_of(path) == 0 || file_system_of(path) == file_system_of(path.parent_path())))
     path = path.parent_path();
   return path;
 }
 
 }  // namespace
 
-ArchiveWriter::ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port, Platform& platform, Archived archived)
+ArchiveWriter::ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port,
+                             Platform& platform, Archived archived)
     : path_(std::move(archive)),
       mount_note_(std::move(mount_note)),
       port_(port),
@@ -65,18 +67,22 @@ void ArchiveWriter::answer(std::vector<ArchiveBatch> batches, std::vector<LogHol
   mailbox_.post([this, done = std::move(batches), holdings = std::move(holdings)] {
     for (std::size_t i = 0; i < done.size(); ++i) {
       if (!holdings.empty() && archived_) archived_(done[i]);
-      port_.device().on_archived(done[i].token, holdings.empty() ? std::nullopt : std::optional(holdings[i]), platform_.now());
+      port_.device().on_archived(done[i].token, holdings.empty() ? std::nullopt : std::optional(holdings[i]),
+                                 platform_.now());
     }
   });
 }
 
 void ArchiveWriter::open(const RosterPtr& roster, const std::string& name) {
   const std::string mount = path_.string() + "\n" + mount_point_of(path_).string() + "\n";
-  const std::string noted = std::filesystem::exists(mount_note_) ? std::string(as_text(map_file(mount_note_, 65'536).bytes)) : "";
+  const std::string noted =
+      std::filesystem::exists(mount_note_) ? std::string(as_text(map_file(mount_note_, 65'536).bytes)) : "";
   if (!inquiry::Archive::exists(path_)) {
     // A new archive there would be hidden once the disk is back.
     if (noted != mount && noted.starts_with(path_.string() + "\n"))
-      throw std::runtime_error(fmt::format("the disk of {} is not mounted. To begin a new archive without it, delete {}", path_.string(), mount_note_.string()));
+      throw std::runtime_error(
+          fmt::format("the disk of {} is not mounted. To begin a new archive without it, delete {}",
+                      path_.string(), mount_note_.string()));
     if (opened_ && std::chrono::steady_clock::now() - last_seen_ < kBeginAgainAfter)
       throw std::runtime_error(path_.string() + " has gone, and will soon be begun again");
   }
@@ -95,7 +101,8 @@ void ArchiveWriter::write(std::vector<ArchiveBatch>& batches, const RosterPtr& r
   }
   while (!batches.empty()) {
     const DeviceId issuer = batches[0].log.device;
-    const auto others = std::stable_partition(batches.begin(), batches.end(), [&](const ArchiveBatch& each) { return each.log.device == issuer; });
+    const auto others = std::stable_partition(
+        batches.begin(), batches.end(), [&](const ArchiveBatch& each) { return each.log.device == issuer; });
     std::vector<ArchiveBatch> of_issuer(batches.begin(), others);
     std::vector<LogHolding> holdings = archive.take(of_issuer, roster);
     batches.erase(batches.begin(), others);

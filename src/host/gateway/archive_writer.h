@@ -24,7 +24,8 @@ class ArchiveWriter {
 
   /// Makes the archive if there is none. `mount_note`, if given, is a file of the gateway's own in which it
   /// remembers where the archive's file system was mounted. Nothing is called once `port` is gone.
-  ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port, Platform& platform, Archived archived = {});
+  ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port,
+                Platform& platform, Archived archived = {});
   ~ArchiveWriter();
   ArchiveWriter(const ArchiveWriter&) = delete;
   ArchiveWriter& operator=(const ArchiveWriter&) = delete;

@@ -31,7 +31,8 @@ class BatchRows final : public inquiry::Rows {
         if (!inquiry::is_signed(verifier, entry)) return;
         keep(entry_key(entry.log, entry.seq));
         keep(blob_key(entry.log, entry.seq, tag_of(pack_terms(entry.terms), roster->scheme())));
-        for (const SharedBytes& part : entry.parts) keep(blob_key(entry.log, entry.seq, tag_of(*part, roster->scheme())));
+        for (const SharedBytes& part : entry.parts)
+          keep(blob_key(entry.log, entry.seq, tag_of(*part, roster->scheme())));
       };
       const auto on_receipt = [&](const Receipt& receipt) {
         if (receipt.log != batch.log || !verify_receipt(receipt, *roster)) return;
@@ -44,7 +45,9 @@ class BatchRows final : public inquiry::Rows {
     }
   }
 
-  std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& /*damaged*/) override { return read_range(rows_, range); }
+  std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& /*damaged*/) override {
+    return read_range(rows_, range);
+  }
   [[nodiscard]] bool empty() const { return rows_.empty(); }
 
   std::vector<Receipt> receipts;
@@ -81,7 +84,8 @@ KeptArchive::Volume& KeptArchive::current(DeviceId device) {
   Volume& volume = volumes_[device];
   const FileMark mark = FileMark::of(archive_.volume_file(device));
   if (std::exchange(volume.mark, mark) != mark && !volume.logs.empty()) {
-    spdlog::warn("the archive's logs of device {} have been changed from outside, and will be checked", device);
+    spdlog::warn("the archive's logs of device {} have been changed from outside, and will be checked",
+                 device);
     volume.logs.clear();
     changed_ = true;
   }
@@ -97,12 +101,15 @@ bool KeptArchive::read_for(const std::vector<ArchiveBatch>& batches, Volume& vol
   for (const ArchiveBatch& batch : batches) {
     const bool known = volume.logs.contains(batch.log);
     if (known && batch.recheck.first >= batch.recheck.end) continue;
-    if (!rows) rows.reset(new auto(archive_.volume(batch.log.device)));  // NOLINT(modernize-make-unique): cannot move
+    if (!rows)
+      rows.reset(new auto(archive_.volume(batch.log.device)));  // NOLINT(modernize-make-unique): cannot move
     ArchiveTally& tally = volume.logs[batch.log];
     const RangeSet had = tally.forget(batch.recheck);
-    const LogVisitor count{.on_entry = [&](const Entry& entry) { tally.add_entry(entry.seq); },
-                           .on_receipt = [&](const Receipt& receipt) { tally.add_receipt(receipt.seq, receipt.holder); }};
-    known ? rows->walk(LogSpan{batch.log, batch.recheck.first, batch.recheck.end}, count) : rows->walk(batch.log, count);
+    const LogVisitor count{
+        .on_entry = [&](const Entry& entry) { tally.add_entry(entry.seq); },
+        .on_receipt = [&](const Receipt& receipt) { tally.add_receipt(receipt.seq, receipt.holder); }};
+    known ? rows->walk(LogSpan{batch.log, batch.recheck.first, batch.recheck.end}, count)
+          : rows->walk(batch.log, count);
     if (const RangeSet lost = had - tally.holding(batch.log).held; !lost.empty())
       spdlog::error("the archive has lost {} entries of device {}", lost.count(), batch.log.device);
   }
@@ -115,7 +122,8 @@ void KeptArchive::add(const std::vector<ArchiveBatch>& batches, Volume& volume) 
   for (const LogSpan& safe : inquiry::Intake(archive_).take(rows, name_)) {
     for (Seq seq = safe.first; seq < safe.end; ++seq) volume.logs[safe.log].add_entry(seq);
   }
-  for (const Receipt& receipt : rows.receipts) volume.logs[receipt.log].add_receipt(receipt.seq, receipt.holder);
+  for (const Receipt& receipt : rows.receipts)
+    volume.logs[receipt.log].add_receipt(receipt.seq, receipt.holder);
   volume.mark = FileMark::of(archive_.volume_file(batches[0].log.device));
 }
 
@@ -125,7 +133,9 @@ void KeptArchive::set_aside(DeviceId device) {
   fs::path aside;
   for (int count = 1; aside.empty() || fs::exists(aside); ++count)
     aside = archive_.path() / kDamagedFolder / fmt::format("{}-{}", device, count);
-  spdlog::error("the archive's logs of device {} are damaged. They are kept as {}, and filled again from the mine", device, aside.string());
+  spdlog::error(
+      "the archive's logs of device {} are damaged. They are kept as {}, and filled again from the mine",
+      device, aside.string());
   fs::rename(file.parent_path(), aside);
   volumes_.erase(device);
   changed_ = true;
@@ -144,7 +154,8 @@ std::vector<LogHolding> KeptArchive::take(const std::vector<ArchiveBatch>& batch
         require_same();
         std::vector<LogHolding> holdings;
         holdings.reserve(batches.size());
-        for (const ArchiveBatch& batch : batches) holdings.push_back(volume.logs[batch.log].holding(batch.log));
+        for (const ArchiveBatch& batch : batches)
+          holdings.push_back(volume.logs[batch.log].holding(batch.log));
         return holdings;
       }
     } catch (const inquiry::SourceLost& busy) {
@@ -155,7 +166,8 @@ std::vector<LogHolding> KeptArchive::take(const std::vector<ArchiveBatch>& batch
     }
     if (!mended) set_aside(device);
   }
-  throw std::runtime_error(fmt::format("the logs of device {} are damaged as soon as they are written", device));
+  throw std::runtime_error(
+      fmt::format("the logs of device {} are damaged as soon as they are written", device));
 }
 
 }  // namespace meshtime

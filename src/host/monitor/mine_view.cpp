@@ -348,8 +348,7 @@ std::string_view MineView::verdict() const {
 }
 
 std::string MineView::records() const {
-  std::string text =
-      fmt::format("Entries archived here: {}. Waiting: {}", archived, backlog);
+  std::string text = fmt::format("Entries archived here: {}. Waiting: {}", archived, backlog);
   if (oldest_waiting > 0) text += fmt::format(", the oldest for at least {}", age_text(oldest_waiting));
   if (unheard > 0) text += fmt::format("; unknown for the {} not reporting", unheard);
   return text + ".";
