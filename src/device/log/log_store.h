@@ -17,6 +17,7 @@ class LogStore {
     /// One of the device's own entries is ready to go further.
     std::function<void(const LogId&)> on_entry;
     std::function<void(const LogId&)> on_damage;
+    std::function<void(const LogId&)> on_erased;
     /// Another device no longer has entries that it had.
     std::function<void()> on_copy_lost;
   };
@@ -75,7 +76,9 @@ class LogStore {
   [[nodiscard]] std::ranges::subrange<LogIndex::const_iterator> logs_of(DeviceId device) const {
     return {logs_.lower_bound({device}), logs_.lower_bound({device + 1})};
   }
-  [[nodiscard]] std::ranges::subrange<LogIndex::const_iterator> own_logs() const { return logs_of(context_.self()); }
+  [[nodiscard]] std::ranges::subrange<LogIndex::const_iterator> own_logs() const {
+    return logs_of(context_.self());
+  }
 
  private:
   struct Usage {

@@ -8,6 +8,7 @@ namespace {
 
 /// Links at the edge of range come and go, which is not worth telling.
 constexpr Nanos kForgetAfter = 20 * kSecond;
+constexpr Nanos kMayBeBackWithin = 4 * kSecond;
 constexpr Nanos kTellWithin = 3 * kSecond;
 constexpr int kTellings = 4;
 
@@ -26,12 +27,20 @@ void Surroundings::on_awake() {
 }
 
 bool Surroundings::knows_all() const {
-  return listened() >= std::max(4 * kSecond, 6 * context_.air.beacon_period());
+  // With several channels, a neighbour must first be searched for.
+  const Nanos searches = context_.roster().rules().ratings.channels > 1 ? 8 : 1;
+  return listened() >= searches * std::max(4 * kSecond, 6 * context_.air.beacon_period());
+}
+
+bool Surroundings::has_just_lost_one() const {
+  return std::ranges::any_of(known_, [&](const Known& known) {
+    return context_.peer(known.device) == nullptr && context_.now - known.in_reach < kMayBeBackWithin;
+  });
 }
 
 bool Surroundings::knows_places() const {
   const auto told = [](const Known& known) { return known.hears.has_value(); };
-  return knows_all() && listened() >= 4 * kTellWithin &&
+  return listened() >= 4 * kTellWithin &&
          (vehicle_ || listened() >= 20 * kTellWithin || std::ranges::all_of(known_, told));
 }
 
@@ -76,7 +85,9 @@ void Surroundings::locate_all() {
       if (&other == &known || (known.hears ? hears(known, other) : !other.hears || hears(other, known)))
         known.shared |= std::uint64_t{1} << i;
     }
-    const auto is_beyond = [&](DeviceId device) { return device != context_.self() && find(device) == nullptr; };
+    const auto is_beyond = [&](DeviceId device) {
+      return device != context_.self() && find(device) == nullptr;
+    };
     known.beyond = known.hears ? static_cast<int>(std::ranges::count_if(*known.hears, is_beyond)) : 0;
   }
 }
@@ -145,7 +156,9 @@ std::optional<DeviceId> Surroundings::furthest(std::optional<DeviceId> away_from
   for (const RadioPeer& peer : context_.peers()) {
     const Known* known = find(peer.device);
     if (known == nullptr || !known->hears || contains(not_to, peer.device)) continue;
-    const auto is_near = [&](DeviceId earlier) { return earlier == peer.device || contains(*known->hears, earlier); };
+    const auto is_near = [&](DeviceId earlier) {
+      return earlier == peer.device || contains(*known->hears, earlier);
+    };
     if (behind.empty() ? known->beyond == 0 : std::ranges::any_of(behind, is_near)) continue;
     const auto chance = static_cast<double>(detour == 0 ? 0 : mix(peer.device * 256ULL + detour) % 5);
     const double sum = cost(peer, away_from.value_or(peer.device)) + cost(peer, peer.device) / 2 + chance;
