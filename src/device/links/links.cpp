@@ -83,11 +83,14 @@ Neighbour* Links::receive(ByteView message, Arrival arrival, bool& roster_doubt)
   }
   const Opened opened = contacts_.receive(*contact, body, *outline, arrival, neighbourhood_.sent(), scratch_);
   if (opened == Opened::unproven && outline->entry && !contact->proven(pace_, now)) roster_doubt = true;
-  if (contact->heard() == now && contact->partner(pace_, now) &&
-      (opened == Opened::sound || !contact->deceived(now))) {
+  if (contact->heard() == now && (opened == Opened::sound || !contact->deceived(now))) {
     Neighbour* known = neighbourhood_.find(outline->device);
-    heard_ = {outline->device, outline->timing, opened == Opened::sound, contact->moves(),
-              known != nullptr && known->flag};
+    heard_ = {outline->device,
+              outline->timing,
+              opened == Opened::sound,
+              contact->moves(),
+              known != nullptr && known->flag,
+              contact->partner(pace_, now)};
     if (known != nullptr && !known->vehicle && outline->timing.slot != kNoSlot) {
       known->slot = outline->timing.slot;
       known->slot_heard = now;

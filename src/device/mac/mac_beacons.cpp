@@ -13,7 +13,8 @@ constexpr int kFailuresOfTheAbsent = 6;
 /// What goes in the turn's frame, and in the one after it.
 std::pair<Bytes, ByteView> split_turn(const Bytes& beacon, const BeaconFormat& format) {
   if (beacon.size() <= format.frame_bytes) return {beacon, {}};
-  const ByteView middle = ByteView(beacon).subspan(MiddleFrame::kBytesBefore, beacon.size() - format.frame_bytes - 1);
+  const ByteView middle =
+      ByteView(beacon).subspan(MiddleFrame::kBytesBefore, beacon.size() - format.frame_bytes - 1);
   Bytes ends = beacon;
   const auto from = ends.begin() + MiddleFrame::kBytesBefore;
   ends.erase(from, from + std::ssize(middle));
@@ -117,7 +118,7 @@ void Mac::set_turns(const Turns& turns) {
     sleep_.review(table_, turns.placed, now);
   }
   for (Station& station : table_.all()) {
-    if (!table_.is_expected(station, now)) continue;
+    if (!station.partner || !table_.is_expected(station, now)) continue;
     // One whose beacons do not open may not know when this device speaks. It is told ever more seldom.
     station.unproven_turns += turns.new_round ? 1 : 0;
     const std::uint32_t step = station.proven_at ? kRunOfLosses : 2;
@@ -136,8 +137,10 @@ void Mac::set_turns(const Turns& turns) {
 void Mac::on_heard(const HeardBeacon& beacon) {
   const Uptime now = clock_.now();
   const bool stranger = table_.find(beacon.device) == nullptr;
-  Station* station = table_.admit(beacon.device, now);
+  Station* station = beacon.partner ? table_.admit(beacon.device, now) : table_.find(beacon.device);
   if (station == nullptr) return;
+  station->partner = beacon.partner;
+  if (!beacon.partner) return;
   station->vehicle = beacon.vehicle;
   if (stranger && beacon.vehicle) station->greeted_us = {-kMaxCounter};
   if (beacon.authentic) {

@@ -9,6 +9,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::int64_t kExpectedRounds = 16;
+constexpr std::int64_t kStrangerRounds = 4;
 constexpr std::int64_t kVehicleRounds = 8;
 constexpr std::int64_t kRememberedSilences = 8;
 constexpr Nanos kNoticeable = 40 * kMicrosecond;
@@ -57,7 +58,9 @@ void NeighbourTable::forget_silent(Uptime now) {
 // A vehicle chooses a few neighbours, and the rest leave it alone.
 bool NeighbourTable::is_expected(const Station& station, Uptime now) const {
   const Nanos period = context_.pace.period;
-  if (!station.rhythm.known() || now - station.rhythm.observed() > kExpectedRounds * period) return false;
+  if (!station.rhythm.known() ||
+      now - station.rhythm.observed() > (station.partner ? kExpectedRounds : kStrangerRounds) * period)
+    return false;
   return !station.vehicle || station.proven(kVehicleRounds * period, now) ||
          now - station.greeted_us < kVehicleRounds * period;
 }

@@ -29,6 +29,7 @@ struct Station {
   DeviceId device = 0;
   bool vehicle = false;
   bool flagged = false;
+  bool partner = false;  ///< Otherwise it has only sent messages, or is one of a crowd.
   bool sleeps = false;
   Uptime heard;
   std::optional<Uptime> proven_at;
@@ -76,7 +77,9 @@ struct MacContext {
   }
 
   /// The same after the last, in case its answer is lost.
-  [[nodiscard]] Nanos short_linger() const { return kUsualDelay + pace.notice + pace.attempt_gap + pace.retuning; }
+  [[nodiscard]] Nanos short_linger() const {
+    return kUsualDelay + pace.notice + pace.attempt_gap + pace.retuning;
+  }
   /// How long it stays alert for the rest of a message.
   [[nodiscard]] Nanos alert_span() const { return 3 * pace.cell_gap; }
 

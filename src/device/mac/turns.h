@@ -31,6 +31,7 @@ struct HeardBeacon {
   bool authentic = false;
   bool vehicle = false;
   bool flagged = false;
+  bool partner = true;  ///< Otherwise it is not worth listening for.
 };
 
 struct AirState {
