@@ -22,3 +22,15 @@ Exact text depends on the writer's list of leap seconds, so the page states wher
 
 What cannot be worked out from an excerpt is listed on the cover. A note can still be withheld, as no root covers it. Its stamps are then counted as
 having no time, and the verdict says that they may have come first.
+
+## What a second reader got past it
+
+| edit | what the verifier said | cure |
+| --- | --- | --- |
+| add a note whose landmark is not in the sealed archive | VERIFIED, with stamps moved. A landmark that is a trail is its issuer's word, and could be signed months later | the proof is opened down to each landmark |
+| add a note that `reconcile` had withheld | VERIFIED | accusations are checked whenever a note is used. That also retires a note that a later disk puts in doubt |
+| strike a finding from the manifest before sealing | an honest `bundle` took that manifest, and hid the finding | a seal is used only if it owns up to what bears on the excerpt |
+| add one made-up line to audit.txt | "true to its evidence", and any row could then be put in doubt | refused |
+
+Putting the notes under the root was the first idea. But people seal first and reconcile later, and a root must not change. Holding each landmark as an entry
+was the second, but an excerpt's logs have no gaps, and a landmark may be days away. Its digest in the proof costs about 50 bytes for each level of the tree.

@@ -48,7 +48,7 @@ def _check_heading(page: Page, audit: Audit) -> None:
         require(False, f"the pages do not say what is missing: {line}")
 
 
-def _check_audit(lines: list[str], page: Page, audit: Audit) -> list[str]:
+def _check_audit(lines: list[str], page: Page, audit: Audit, has_faults: bool) -> list[str]:
     """Returns the findings in audit.txt that neither the excerpt nor its manifest bears out."""
     stated, derived = Counter(lines), Counter(map(audit.line, audit.findings))
     require(page.facts["Audit"] in stated, "the pages do not give the audit's verdict")
@@ -57,9 +57,11 @@ def _check_audit(lines: list[str], page: Page, audit: Audit) -> list[str]:
         require(line.startswith(old_wording), f"audit.txt leaves out a finding: {line}")
     unfounded = [line for line in stated - derived
                  if re.match("FAULT|caution|unknown", line) and not line.startswith(old_wording)]
+    # Only a check of signatures and bounds finds what a manifest lacks. `Evidence` words that in its own way.
+    for line in unfounded:
+        require(line.startswith("FAULT   damaged: ") and has_faults, f"audit.txt has a finding with no evidence: {line}")
     if unfounded:
-        faulty = any(line.startswith("FAULT") for line in lines)
-        require(page.facts["Audit"].startswith("NOT SOUND" if faulty else "SOUND"), "the audit hides a fault")
+        require(page.facts["Audit"].startswith("NOT SOUND"), "the audit hides a fault")
         return unfounded
     require(page.facts["Audit"] == audit.verdict(), "the audit's verdict is false")
     require(page.version == 1 or stated - derived == Counter(audit.closing_lines()), "audit.txt has false totals")
@@ -83,13 +85,12 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
     if audit.timeless():
         print(f"Not listed: {audit.timeless()} stamps that have no time, and so may have come first")
 
-    unfounded = _check_audit(text("audit.txt").removesuffix("\n").split("\n"), page, audit)
+    unfounded = _check_audit(text("audit.txt").removesuffix("\n").split("\n"), page, audit, bool(evidence.faults))
     require(page.facts["Audit"].startswith("NOT SOUND") or not evidence.faults,
             f"the audit hides a fault: {min(evidence.faults, default='')}")
     rows = read_csv(text("timeline.csv"))
-    also_doubted = {row["id"] for row in rows if row["in_doubt"] == "1" and unfounded}
-    events = [event._replace(doubt=event.doubt or event.id in also_doubted) for event in evidence.events]
-    mistakes = Timeline(events, excerpt.roster, page.zone).check_csv(rows, old, worded=not old and not unfounded)
+    events = evidence.events
+    mistakes = Timeline(events, excerpt.roster, page.zone).check_csv(rows, old)
     page.check_rows(rows)
     doubted = sum(event.doubt for event in events)
     require(not doubted or "IN DOUBT" in page.facts["Audit"], "the audit's verdict hides that some times are in doubt")

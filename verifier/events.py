@@ -4,18 +4,17 @@ from collections import defaultdict
 from collections.abc import Container
 from typing import NamedTuple
 
+from .accusations import Accusations
 from .answer import Answer
 from .entry import Entry, Stamp, read_entry, read_envelope
 from .excerpt import Excerpt
 from .manifest import ALL_TIME, DOUBTS, Finding
-from .notes import Note, apply_note, moment_of, open_note
+from .notes import Note, apply_note, moment_of, open_note, spans_relied_on
 from .receipts import Place, Receipt, read_receipt, receipt_problem
 from .record import check_entry, check_stamp, require_unrefuted
 from .trails import Moment
-from .wire import SECOND, Bounds, Reader, Refused, Start
+from .wire import Refused, Start, require
 
-ACCUSATION = 1
-FLAG_DELAY = 60 * SECOND
 BLOCK_PLACES = 32
 
 
@@ -53,36 +52,31 @@ class Evidence:
         """For each device, how many of its stamps no span can select."""
         self._entries: dict[Place, list[Entry]] = defaultdict(list)
         self._receipts: dict[Place, list[Receipt]] = defaultdict(list)
-        self._accusations: dict[int, list[tuple[int, Bounds]]] = defaultdict(list)
-        self._accused: set[int] = set()
         self._findings = defaultdict(list)
         self._key_cautions: dict[bytes, str] = {}
         for receipt in (read_receipt(data) for _, data in excerpt.store.receipts):
             self._receipts[receipt.place].append(receipt)
         for place, record in excerpt.store.records:
-            self._take_record(record, self._receipts[place], spared)
+            self._take_record(place, record, spared)
         for place in sorted(self._receipts):
             self._find_keys(place)
-        for key in sorted(key for key in excerpt.store.rows if key[:1] == b"N" and use_notes):
-            try:
-                note = open_note(excerpt.store.rows[key], excerpt.roster)
-                self.notes[note.issuer].append(note)
-            except Refused as why:
-                self.faults.append(str(why))
         for finding in excerpt.manifest.findings:
             self._findings[finding.device, finding.boot].append(finding)
-        self._read_accusations()
+        self._flags = Accusations(entry for place in sorted(self._entries) for entry in self._entries[place])
+        for key in sorted(key for key in excerpt.store.rows if key[:1] == b"N" and use_notes):
+            self._take_note(key, open_note(excerpt.store.rows[key], excerpt.roster))
         for place, entries in self._entries.items():
             for entry in entries:
                 self._take_stamps(place, entry)
 
-    def _take_record(self, record: bytes, receipts: list[Receipt], spared: Container[bytes]) -> None:
+    def _take_record(self, place: Place, record: bytes, spared: Container[bytes]) -> None:
         _, _, payload, signature = read_envelope(record)
-        entry = read_entry(payload)
+        entry, receipts = read_entry(payload), self._receipts[place]
+        require(place == (*entry.issuer, entry.stream, entry.seq), f"an entry of device {place.device} is misplaced")
         try:
             self._key_cautions[entry.hash] = check_entry(entry, payload, signature, self._excerpt.roster, receipts,
                                                          entry.hash in spared)
-            self._entries[Place(*entry.issuer, entry.stream, entry.seq)].append(entry)
+            self._entries[place].append(entry)
         except Refused as why:
             self.faults.append(f"entry {entry.seq} of device {entry.issuer.device}: {why}")
 
@@ -99,25 +93,19 @@ class Evidence:
                 new = self.key_findings.pop()._replace(last=place.seq)
             self.key_findings.append(new)
 
-    def _read_accusations(self) -> None:
-        """Keeps, for each accusation, the span that it surely covers."""
-        raised: dict[tuple[Start, int], Bounds] = {}
-        for entry in (entry for place in sorted(self._entries) for entry in self._entries[place]):
-            for reader in (Reader(body) for kind, body in entry.notes if kind == ACCUSATION):
-                accused, _, cleared, _ = reader.u(32), reader.u(8), reader.u(8), reader.take(16)
-                when = Bounds(reader.i64(), reader.i64()) if reader.u(8) else None
-                self._accused.add(accused)
-                since = raised.pop((entry.issuer, accused), None) if cleared else when
-                if when and since:
-                    span = Bounds(since.latest - FLAG_DELAY, when.earliest)
-                    self._accusations[accused].append((entry.issuer.device, span))
-                if when and not cleared:
-                    raised[entry.issuer, accused] = when
-
-    def _convicted(self, device: int, stated: Bounds | None) -> bool:
-        accusers = {accuser for accuser, span in self._accusations[device]
-                    if stated and span.earliest <= stated.latest and stated.earliest <= span.latest}
-        return len(accusers) > self._excerpt.roster.terms.tolerated_faults
+    def _take_note(self, key: bytes, note: Note) -> None:
+        """Anybody can sign a note, so it counts only as far as the root bears it out."""
+        device = note.issuer.device
+        require(int.from_bytes(key[1:5], "big") == device, f"a note on device {device} is misplaced")
+        for place, index, item in note.origins:
+            require(item in self._excerpt.proven[device], f"a note on device {device} has a landmark that is not "
+                                                          "under the root")
+            require(place.stream or self._judgement(place, index).keys().isdisjoint(DOUBTS),
+                    f"a note on device {device} has a landmark that is in doubt")
+        require(all(span and not self._flags.doubt_counter(device, span)
+                    for span in spans_relied_on(note, self._excerpt.roster)),
+                f"a note on device {device} relies on its counter while that was accused")
+        self.notes[note.issuer].append(note)
 
     def _judgement(self, place: Place, index: int) -> dict[str, str]:
         """Of each kind of finding that names the stamp, the last."""
@@ -153,7 +141,7 @@ class Evidence:
                 continue
             neighbours, _ = check_stamp(entry, stamp, roster, self._receipts[place])
             against = neighbours.contradicting
-            denied = any(each.said.holder in against - self._accused for each in self._receipts[place])
+            denied = any(each.said.holder in against - self._flags.accused for each in self._receipts[place])
             try:
                 require_unrefuted(neighbours)
             except Refused as why:
@@ -161,7 +149,7 @@ class Evidence:
                 self.faults.append(f"{name}: {why}")
             named = self._judgement(place, index)
             doubt = (forked or denied or not named.keys().isdisjoint(DOUBTS)
-                     or self._convicted(place.device, stamp.answer.interval))
+                     or len(self._flags.accusers(place.device, stamp.answer.interval)) > roster.terms.tolerated_faults)
             cautions = [*(f"{kind}: {detail}" for kind, detail in named.items()), self._key_cautions[entry.hash]]
             (answer, landmarks), date = self._narrow(entry.issuer, stamp), stamp.answer.date
             if self._excerpt.chosen(place.device) and any(

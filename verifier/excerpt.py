@@ -34,6 +34,8 @@ class Excerpt:
         self.manifest, self.countersignature = Manifest(cut.take(cut.v())), cut.take(cut.v())
         require(self.manifest.roster_digest == sha256(self.roster_file).hexdigest(),
                 "the manifest names another roster")
+        self.proven: dict[int, set[bytes]] = defaultdict(set)
+        """The items of each device that `check_complete` has found under the root."""
         self._held: dict[int, set[bytes]] = defaultdict(set)
         for kind, items in ((b"E", self.store.records), (b"R", self.store.receipts)):
             for place, item in items:
@@ -43,7 +45,9 @@ class Excerpt:
                 self._hold(int.from_bytes(key[1:5], "big"), b"K" + bytes([len(key)]) + key + value)
 
     def _hold(self, device: int, item: bytes) -> None:
-        self._held[device].add(sha256(item).digest())
+        digest = sha256(item).digest()
+        require(digest not in self._held[device], f"it holds something of device {device} twice")
+        self._held[device].add(digest)
 
     def chosen(self, device: int) -> bool:
         return not self.devices or device in self.devices
@@ -71,5 +75,6 @@ class Excerpt:
                 needed = end.accusation or (
                     end.stamps and self.chosen(device) and self.in_span(Bounds(end.earliest, end.latest)))
                 require(not needed or end.digest in self._held[device], f"records of device {device} were left out")
-            require(self._held[device] <= {end.digest for end in ends},
+            self.proven[device] = {end.digest for end in ends}
+            require(self._held[device] <= self.proven[device],
                     f"it holds something of device {device} that was not in the archive")

@@ -1,10 +1,14 @@
 """Narrows stamps by notes: "A note" in docs/formats-archive.md."""
 
+from collections.abc import Iterator
+from hashlib import sha256
 from typing import NamedTuple
 
+from .accusations import FLAG_DELAY
 from .answer import SYNCHRONIZED, Answer
-from .carry import LOWER, UPPER, Freedom, Point, Sample, freedom
-from .entry import Stamp, choose_stamp, read_entry, read_envelope
+from .carry import LOWER, UPPER, Freedom, Point, Sample, drift, freedom
+from .entry import Stamp, choose_stamp, read_entry, read_envelope, write_record
+from .receipts import Place
 from .record import check_entry, check_stamp
 from .roster import Roster
 from .trails import Moment, trails_in
@@ -14,10 +18,20 @@ TIMELINE_PPB = 480_000
 LATER_TRAIL = b"\1"
 
 
+class Origin(NamedTuple):
+    """The entry that a landmark was taken from."""
+
+    place: Place
+    stamp: int
+    item: bytes
+    """Its digest in an archive's tree."""
+
+
 class Note(NamedTuple):
     issuer: Start
     span: Bounds
     landmarks: list[Moment]
+    origins: list[Origin]
 
 
 def moment_of(stamp: Stamp, answer: Answer) -> Moment:
@@ -25,20 +39,22 @@ def moment_of(stamp: Stamp, answer: Answer) -> Moment:
                   (answer.interval, answer.group_interval, answer.true_interval))
 
 
-def _open_landmark(data: bytes, issuer: Start, roster: Roster) -> Moment:
+def _open_landmark(data: bytes, issuer: Start, roster: Roster) -> tuple[Moment, Origin]:
     reader = Reader(data[1:])
     trail, record = (reader.v(), reader.take(reader.left())) if data[:1] == LATER_TRAIL else (0, data)
     _, unprotected, payload, signature = read_envelope(record)
     entry = read_entry(payload)
     require(entry.issuer == issuer, "a note's landmark is from another device or another start")
     check_entry(entry, payload, signature, roster, spared=True)
+    origin = Origin(Place(*issuer, entry.stream, entry.seq), 0,
+                    sha256(b"E" + write_record(payload, signature, 0)).digest())
     if not entry.stamps:
         trails = trails_in(entry)
         require(trail < len(trails), "a note's landmark holds neither a stamp nor a trail")
-        return trails[trail]
-    _, stamp = choose_stamp(entry, unprotected)
+        return trails[trail], origin
+    name, stamp = choose_stamp(entry, unprotected)
     check_stamp(entry, stamp, roster, [])
-    return moment_of(stamp, stamp.answer)
+    return moment_of(stamp, stamp.answer), origin._replace(stamp=int(name.rpartition("-")[2]))
 
 
 def open_note(data: bytes, roster: Roster) -> Note:
@@ -48,8 +64,22 @@ def open_note(data: bytes, roster: Roster) -> Note:
     landmarks = [reader.take(reader.v()) for _ in range(reader.v(2))]
     require(signed_by([reader.take(32)], reader.since(0), reader.take(64)) and not reader.left(),
             "a note is damaged: its signature does not hold")
-    return Note(issuer, span, sorted((_open_landmark(each, issuer, roster) for each in landmarks),
-                                     key=lambda each: each.counter))
+    opened = sorted((_open_landmark(each, issuer, roster) for each in landmarks), key=lambda each: each[0].counter)
+    return Note(issuer, span, [moment for moment, _ in opened], [origin for _, origin in opened])
+
+
+def _widening_ppb(roster: Roster) -> int:
+    return TIMELINE_PPB + roster.terms.offset_ppb + 1000
+
+
+def spans_relied_on(note: Note, roster: Roster) -> Iterator[Bounds | None]:
+    """When the issuer's counter must have been sound, going by each landmark. None for one with no time."""
+    readings = [*note.span, *(each.counter for each in note.landmarks)]
+    first, last = min(readings), max(readings)
+    margin = FLAG_DELAY + drift(last - first, _widening_ppb(roster))
+    for counter, _, _, (mesh, group, truth) in note.landmarks:
+        around = mesh or truth or group
+        yield around and Bounds(around.earliest + first - counter - margin, around.latest + last - counter + margin)
 
 
 def _narrowed(known: Bounds | None, marks: list[tuple[int, Bounds | None]], at: int, free: Freedom,
@@ -73,7 +103,7 @@ def apply_note(note: Note, issuer: Start, stamp: Stamp, answer: Answer, roster: 
         return None
     terms, tick = roster.terms, roster.terms.tick_ns
     mesh = _narrowed(answer.interval, [(each.counter, each.scales[0]) for each in note.landmarks], stamp.counter,
-                     Freedom(TIMELINE_PPB + terms.offset_ppb + 1000, 0, 0), tick, False)
+                     Freedom(_widening_ppb(roster), 0, 0), tick, False)
     truth = _narrowed(answer.true_interval, [(each.counter, each.scales[2]) for each in note.landmarks], stamp.counter,
                       freedom(terms, roster.devices[issuer.device].fixed, True), tick, True)
     if any(each and not each.unless_reversed() for each in (mesh, truth)):

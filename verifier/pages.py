@@ -13,7 +13,7 @@ KNOWN_PAGES = {
     "timeline.html": {"cd8ce18bc22aa3fb3db4219dc7899f955430a5a5f5be3c8972761e2b323fcb1c": 1,
                       "eb1cddf45dd00d85106b73836195082680b6a73a9876e30a2e69b7ee7a92c7e7": 2},
     "README.html": {"81215af717d381523567cf641123a1277b91a4629d064db9caea14e0ec0759ec": 1,
-                    "e61496fe9cd49155c830e06f504245d6215b9c1520384aec98ed81ec9360a312": 2},
+                    "7898e016fa09398f75971ad5d36d19c38af17e932a5389e58f75be90b15c33bf": 2},
 }
 FACTS = ["Archive", "Audit", "Span", "Devices", "Authority", "Cut from root"]
 UNUSED_COLUMNS = {"row", "device", "utc", "against_previous", "status", "digest", "could_be_first"}

@@ -89,15 +89,12 @@ class Timeline:
                         if at is not None and (self._numbers[above] <= after_all or self._numbers[above] == after)
                         and not self._claims.before(above, at))
 
-    def check_csv(self, rows: list[Row], old: bool, worded: bool) -> list[str]:
-        """Raises Refused, naming the first row that is wrong. Returns what an old bundle got wrong in good faith.
-
-        `worded`: each caution must be word for word.
-        """
+    def check_csv(self, rows: list[Row], old: bool) -> list[str]:
+        """Raises Refused, naming the first row that is wrong. Returns what an old bundle got wrong in good faith."""
         mistakes = []
         for number, (row, true) in enumerate(zip(rows, self.rows), 1):
             wanted = {column: as_cell(cell) if column in FREE_TEXT else cell for column, cell in true.items()}
-            if not worded and row.get("caution"):
+            if old and row.get("caution"):
                 wanted["caution"] = row["caution"]
             if old:
                 for column in ("order_witnessed", "witnessed_before_row", "after_own_row", "unordered_with"):

@@ -61,12 +61,11 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   (void)judge.check_entry(verifier, decode_record(bytes).entry);
   const VerifiedRecord record = verifier.verify(bytes, {}, true);
   std::vector<std::pair<Destination, Bytes>> files{{out, bytes}};
-  const std::vector<Bytes> notes = archive.notes(id.log.device);
-  std::vector<std::string> problems;
+  const NoteBook notes(judge, id.log.device, judge.dossier(id.log.device));
+  Judgement judgement = judge.on(record);
   Timing timing = timing_of(record.entry, record.index);
-  for (const std::size_t place : NoteBook(notes, archive.roster(), problems).apply(timing))
-    files.emplace_back(Destination(fmt::format("{}.{}.note", out.path().string(), files.size())),
-                       notes[place]);
+  for (const OpenNote* note : notes.apply(timing, &judgement))
+    files.emplace_back(Destination(fmt::format("{}.{}.note", out.path().string(), files.size())), note->bytes);
   std::vector<Receipt> receipts;
   archive.volume(id.log.device).walk({id.log, id.seq, id.seq + 1}, {.on_receipt = [&](const Receipt& each) {
                                        receipts.push_back(each);
@@ -79,8 +78,7 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
     if (!arguments.json()) print_row(file.path() == out.path() ? "Record" : "Note", file.path().string());
   }
   if (!arguments.json()) print_row("Receipts", receipts_beside(out.path()).string());
-  for (const std::string& problem : problems) warn(problem);
-  const Judgement judgement = judge.on(record);
+  for (const std::string& problem : notes.problems()) warn(problem);
   if (arguments.json()) {
     print(Json::object()
               .set("records", 1)
@@ -91,7 +89,7 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   } else if (!judgement.caution.empty()) {
     print_row(judgement.in_doubt ? "IN DOUBT" : "Caution", judgement.caution);
   }
-  return problems.empty() ? kYes : kNo;
+  return notes.problems().empty() ? kYes : kNo;
 }
 
 int export_span(const Archive& archive, const Selection& selection, const Arguments& arguments,

@@ -183,7 +183,7 @@ class Collection {
       // One archive has the threads to itself, as a rule.
       const std::size_t threads = std::max<std::size_t>(1, jobs_of(arguments_) / sources_.size());
       const Manifest manifest = make_manifest(Judge(other, threads), threads,
-                                              [&](DeviceId device, Rows& volume, const Inventory& /*items*/) {
+                                              [&](DeviceId device, Rows& volume, const Inventory& /*items*/, const Dossier& /*dossier*/) {
                                                 intake_.merge(volume, device, source);
                                               });
       whole.digest = root_of(manifest);

@@ -6,7 +6,6 @@
 #include "exhibits.h"
 #include "host/os/files.h"
 #include "inquiry/names.h"
-#include "inquiry/reconcile.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -28,17 +27,14 @@ Party party_of(const Exhibits& exhibits, const Arguments& arguments, const std::
   party.timing.witnessing = witnessing_of(party.timing.answer, party.record.corroboration);
   party.judgement = exhibits.judge(party.record);
   party.timing.in_doubt = party.judgement.in_doubt;
-  std::vector<Bytes> notes =
-      exhibits.archive() != nullptr ? exhibits.archive()->notes(party.timing.device) : std::vector<Bytes>();
+  std::vector<Bytes> notes;
   for (const std::string& file : arguments.list("--note")) {
     const MappedFile note = map_file(file, kMaxSignedNoteBytes);
     notes.emplace_back(note.bytes.begin(), note.bytes.end());
   }
-  std::vector<std::string> problems;
-  const NoteBook book(notes, exhibits.roster(), problems);
-  if (!problems.empty()) throw NotProven(problems[0]);
-  for (const std::size_t place : book.apply(party.timing))
-    party.signers.insert(to_hex(book.at(place).signer));
+  const NoteBook book = exhibits.notes(party.timing.device, notes);
+  if (!book.problems().empty()) throw NotProven(book.problems()[0]);
+  for (const OpenNote* note : book.apply(party.timing, &party.judgement)) party.signers.insert(to_hex(note->signer));
   return party;
 }
 

@@ -141,6 +141,11 @@ inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
   return judgement;
 }
 
+inquiry::NoteBook Exhibits::notes(DeviceId device, const std::vector<Bytes>& more) const {
+  if (!judge_) return {more, roster_};
+  return {*judge_, device, judge_->dossier(device), more};
+}
+
 bool Exhibits::checks_flags() const { return judge_ && judge_->knows_of_flags(); }
 
 void Exhibits::print_judgement(const inquiry::Judgement& judgement) const {

@@ -7,6 +7,7 @@
 
 #include "command.h"
 #include "inquiry/events.h"
+#include "inquiry/note_book.h"
 #include "json.h"
 
 namespace meshtime::cli {
@@ -46,6 +47,8 @@ class Exhibits {
   [[nodiscard]] VerifiedRecord open(const std::string& name) const;
   /// What the archive holds against a record. With none, only the record's own caution.
   [[nodiscard]] inquiry::Judgement judge(const VerifiedRecord& record) const;
+  /// Any archive's notes on a device, and then `more`.
+  [[nodiscard]] inquiry::NoteBook notes(DeviceId device, const std::vector<Bytes>& more = {}) const;
   /// False with no archive, or one with no journal in it.
   [[nodiscard]] bool checks_flags() const;
   /// Rows for any caution, and for flags that were not checked.

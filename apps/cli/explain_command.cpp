@@ -1,7 +1,6 @@
 // The command that says in plain words how a stamp was derived.
 #include "account.h"
 #include "corroboration_text.h"
-#include "inquiry/reconcile.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -28,14 +27,11 @@ void add_assumptions(Account& account, const Terms& terms) {
 }
 
 /// Returns the answer as the archive's notes narrow it, or null if none does.
-Json add_notes(Account& account, const VerifiedRecord& record, const Exhibits& exhibits) {
-  if (exhibits.archive() == nullptr) return {};
-  std::vector<std::string> problems;
-  const inquiry::NoteBook book(exhibits.archive()->notes(record.entry.log.device), exhibits.roster(),
-                               problems);
-  for (const std::string& problem : problems) warn(problem);
+Json add_notes(Account& account, const VerifiedRecord& record, const Exhibits& exhibits, inquiry::Judgement& judgement) {
+  const inquiry::NoteBook book = exhibits.notes(record.entry.log.device);
+  for (const std::string& problem : book.problems()) warn(problem);
   inquiry::Timing timing = inquiry::timing_of(record.entry, record.index);
-  if (book.apply(timing).empty()) return {};
+  if (book.apply(timing, &judgement).empty()) return {};
   account.say(
       "\nLater notes tie it to the issuer's better answers. If its counter kept its rating in between:");
   const auto show_bound = [&](std::string_view scale, const auto& bound, bool proven) {
@@ -50,10 +46,10 @@ Json add_notes(Account& account, const VerifiedRecord& record, const Exhibits& e
 int explain(const Arguments& arguments) {
   const Exhibits exhibits(arguments);
   const VerifiedRecord record = exhibits.open(arguments.text("RECORD"));
-  const inquiry::Judgement judgement = exhibits.judge(record);
+  inquiry::Judgement judgement = exhibits.judge(record);
   Account account = account_of_evidence(record, exhibits);
   add_assumptions(account, record.entry.terms);
-  const Json reconciled = add_notes(account, record, exhibits);
+  const Json reconciled = add_notes(account, record, exhibits, judgement);
   const std::string id = to_string(record.id());
   if (arguments.json()) {
     Json assumptions = Json::array();

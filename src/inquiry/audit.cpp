@@ -4,7 +4,7 @@
 
 #include "common/base/error.h"
 #include "host/os/workers.h"
-#include "inquiry/reconcile.h"
+#include "inquiry/note_book.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -104,12 +104,15 @@ std::vector<Job> plan(const Judge& judge, std::size_t threads) {
   return jobs;
 }
 
-void check_notes(const Archive& archive, DeviceId device, AuditCounts& counts, const Report& report) {
-  const std::vector<Bytes> notes = archive.notes(device);
-  std::vector<std::string> problems;
-  const NoteBook book(notes, archive.roster(), problems);
-  counts.notes += notes.size() - problems.size();
-  for (std::string& problem : problems) report({.log = {device}, .detail = std::move(problem)});
+void check_device(const Judge& judge, DeviceId device, AuditCounts& counts, const Report& report) {
+  std::vector<Finding> doubts;
+  judge.examine(device, [&](Finding finding) {
+    if (casts_doubt(finding.kind)) doubts.push_back(finding);
+    report(std::move(finding));
+  });
+  const NoteBook book(judge, device, Dossier(std::move(doubts)));
+  counts.notes += book.notes().size();
+  for (const std::string& problem : book.problems()) report({.log = {device}, .detail = problem});
 }
 
 }  // namespace
@@ -121,11 +124,7 @@ void audit(const Archive& archive, const AuditOptions& options, AuditCounts& cou
   const std::vector<Job> jobs = plan(judge, options.threads);
   run_jobs(options.threads, jobs.size(), [&](std::size_t index) {
     const Job& job = jobs[index];
-    if (job.lanes == 0) {
-      judge.examine(job.log.device, report);
-      check_notes(archive, job.log.device, counts, report);
-      return;
-    }
+    if (job.lanes == 0) return check_device(judge, job.log.device, counts, report);
     StoredRows volume = archive.volume(job.log.device);
     volume.blocks(job.log, [&](const LogSpan& block) {
       if (block.first / kBlockPlaces % job.lanes == job.lane)

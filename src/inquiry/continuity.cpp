@@ -72,7 +72,7 @@ class LogCheck {
         volume_(volume),
         log_(log),
         ending_(shared.endings[log]),
-        dating_(log, allowed_delay, shared.report),
+        dating_(roster_, log, allowed_delay, shared.report),
         suspicion_(shared.flags, shared.report) {}
 
   void run() {

@@ -18,6 +18,15 @@ std::optional<Summary> items_in(const std::optional<Manifest>& manifest, DeviceI
   return manifest->shares.at(device).items;
 }
 
+/// Absent unless the excerpt's proof for the device leads to its manifest.
+std::optional<ProvenItems> proven_items(const Cut& cut, Rows& volume, DeviceId device) {
+  const std::vector<Row> rows = volume.view()(keys_under(device_key(kProofTable, device), 1));
+  auto proven = rows.empty() ? std::nullopt : open_proof(rows[0].value);
+  const auto share = cut.manifest.shares.find(device);
+  if (!proven || share == cut.manifest.shares.end() || proven->root != share->second.items) return std::nullopt;
+  return proven;
+}
+
 void check_manifest(const Archive& archive, const Manifest& manifest, ByteView countersignature,
                     const Report& report) {
   const Digest root = root_of(manifest);
@@ -60,6 +69,18 @@ Custody::Custody(const Archive& archive) : archive_(archive), seals_(seals_of(ar
         spared_[device].emplace(item.digest, each);
     }
   }
+}
+
+bool Custody::covers(const StampId& id, const Digest& item) const {
+  StoredRows volume = archive_.volume(id.log.device);
+  if (const Cut* cut = archive_.cut()) {
+    const auto proven = proven_items(*cut, volume, id.log.device);
+    return proven && std::ranges::count(proven->ends, item, &Summary::digest) > 0;
+  }
+  bool held = false;
+  volume.walk({id.log, id.seq, id.seq + 1},
+              {.on_entry = [&](const Entry& each) { held = held || summary_of(each).digest == item; }});
+  return held;
 }
 
 bool Custody::predates_revocation(const Entry& entry) const {
@@ -135,9 +156,8 @@ void Custody::check_proof(const Cut& cut, DeviceId device, const Report& report)
   for (const Summary& item : inventory_of(volume, device).items) held.insert(item.digest);
   std::size_t gone = 0;
   if (cut.manifest.shares.contains(device) && cut.manifest.shares.at(device).items) {
-    const std::vector<Row> rows = volume.view()(keys_under(device_key(kProofTable, device), 1));
-    const auto proven = rows.empty() ? std::nullopt : open_proof(rows[0].value);
-    if (!proven || proven->root != cut.manifest.shares.at(device).items)
+    const auto proven = proven_items(cut, volume, device);
+    if (!proven)
       return report(left_out({device}, "the proof that nothing of it was left out is missing or false"));
     std::set<Digest> uncovered = held;
     for (const Summary& end : proven->ends) {

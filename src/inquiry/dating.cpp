@@ -5,6 +5,7 @@
 #include "common/base/wide.h"
 #include "common/utc/utc.h"
 #include "inquiry/order.h"
+#include "verify/standing.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -13,61 +14,96 @@ constexpr std::size_t kMaxUndated = 65'536;
 /// However busy the air, a stamp waits no longer than this for its copies.
 constexpr Nanos kLongestCopying = 20 * kSecond;
 
+/// The other half of the audit checks every signature. Here one matters only if its key came or went.
+bool key_could_sign(const Receipt& receipt, const Roster& roster) {
+  const auto dated = [](const KeyTerm& term) { return term.began || term.ended; };
+  return std::ranges::none_of(roster.keys(receipt.holder), dated) || judge_receipt(receipt, roster) == "";
+}
+
 }  // namespace
+
+Dating::Dating(const Roster& roster, const LogId& log, Nanos allowed, const Report& report)
+    : roster_(roster),
+      log_(log),
+      allowed_(allowed),
+      usual_(std::min(allowed, kLongestCopying)),
+      report_(report),
+      runs_(report) {}
 
 void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& genuine) {
   if (!linked) {
-    give_up(0);
+    while (!undated_.empty()) give_up_oldest();
     newest_.reset();
   }
-  seq_ = entry.seq;
-  std::optional<MeshTime> latest;
+  first_.reset();
+  if (entry.stamps.empty()) return;
+  first_ = entry.stamps[0].answer.counter;
+  Undated undated{.seq = entry.seq, .reading = *first_};
   const std::optional<Counter> newest_before = newest_;
   for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
     const Answer& answer = entry.stamps[index].answer;
     const Wide age = Wide{newest_before.value_or(answer.counter).ns} - answer.counter.ns;
     if (age > allowed_ && genuine()) {
       report_(
-          {log_, seq_, seq_, index, FindingKind::backdated,
+          {log_, entry.seq, entry.seq, index, FindingKind::backdated,
            fmt::format("it follows an entry whose event is {} s later, so it was signed at least that long "
                        "after the instant that it names",
                        divide_down(age, kSecond))});
     }
     newest_ = std::max(newest_.value_or(answer.counter), answer.counter);
+    undated.reading = std::min(undated.reading, answer.counter);
     if (!answer.interval || !in_range(answer.interval)) continue;
-    latest = std::min(latest.value_or(answer.interval->latest), answer.interval->latest);
+    undated.latest = std::min(undated.latest.value_or(answer.interval->latest), answer.interval->latest);
+    undated.era = answer.era;
   }
-  if (latest) undated_.push_back({seq_, *latest});
-  give_up(kMaxUndated);
+  undated_.push_back(std::move(undated));
+  if (undated_.size() > kMaxUndated) give_up_oldest();
 }
 
 void Dating::take(const std::vector<Receipt>& receipts) {
-  std::optional<MeshTime> first;
+  if (receipts.empty() || undated_.empty()) return;
   for (const Receipt& receipt : receipts) {
-    if (!receipt.interval || !in_range(receipt.interval)) continue;
-    first = std::min(first.value_or(receipt.interval->earliest), receipt.interval->earliest);
+    if (!key_could_sign(receipt, roster_)) continue;
+    for (Undated& entry : undated_) hear(receipt, entry);
   }
-  if (!first) return;
-  const Nanos usual = std::min(allowed_, kLongestCopying);
-  for (const Undated& entry : std::exchange(undated_, {})) {
-    if (*first - entry.latest <= usual) continue;
-    runs_.add(
-        {log_, entry.seq, entry.seq, std::nullopt, FindingKind::unwitnessed,
-         fmt::format("first witnessed at {}Z, over {} s late: its neighbours were out of reach, or it was "
-                     "backdated",
-                     format_utc(first->ns).substr(0, 19), usual / kSecond)});
-  }
+  // One witness may be in league with the issuer.
+  std::erase_if(undated_,
+                [&](const Undated& entry) { return std::ssize(entry.in_time) > roster_.rules().tolerated_faults; });
+  while (!undated_.empty() && Wide{first_.value_or(Counter{}).ns} - undated_.front().reading.ns > usual_)
+    give_up_oldest();
 }
 
-void Dating::give_up(std::size_t keep) {
-  for (; undated_.size() > keep; undated_.pop_front()) {
-    runs_.add({log_, undated_.front().seq, undated_.front().seq, std::nullopt, FindingKind::unwitnessed,
-               "no neighbour's receipt dates it"});
+/// The issuer's counter and mesh time each show a delay where the other may be unknown, or wide.
+void Dating::hear(const Receipt& receipt, Undated& entry) const {
+  const auto held = in_range(receipt.interval) ? receipt.interval : std::nullopt;
+  std::optional<Wide> delay;
+  if (first_ && receipt.reading.age) delay = Wide{first_->ns} - entry.reading.ns + *receipt.reading.age;
+  if (held && entry.latest && receipt.era == entry.era)
+    delay = std::max(delay.value_or(0), Wide{held->earliest - *entry.latest});
+  // Before anybody has a time, there is no delay to tell of.
+  if (!delay && !held && !entry.latest && first_) delay = Wide{first_->ns} - entry.reading.ns;
+  if (!delay) return;
+  if (*delay <= usual_) return void(entry.in_time.insert(receipt.holder));
+  entry.seen_late = true;
+  if (held) entry.first_seen = std::min(entry.first_seen.value_or(held->earliest), held->earliest);
+}
+
+void Dating::give_up_oldest() {
+  const Undated& entry = undated_.front();
+  std::string detail = "no neighbour's receipt dates it";
+  if (!entry.in_time.empty()) {
+    detail = fmt::format("only one neighbour's receipt dates it to within {} s", usual_ / kSecond);
+  } else if (entry.seen_late) {
+    detail = fmt::format("first witnessed {}over {} s late: its neighbours were out of reach, or it was backdated",
+                         entry.first_seen ? "at " + format_utc(entry.first_seen->ns).substr(0, 19) + "Z, " : "",
+                         usual_ / kSecond);
   }
+  runs_.add({log_, entry.seq, entry.seq, std::nullopt, FindingKind::unwitnessed, std::move(detail)});
+  undated_.pop_front();
 }
 
 void Dating::finish() {
-  give_up(0);
+  while (!undated_.empty()) give_up_oldest();
   runs_.flush();
 }
 

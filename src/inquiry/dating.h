@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "device/record/entry.h"
 #include "device/record/receipt.h"
@@ -12,32 +13,39 @@ namespace meshtime::inquiry {
 /// Takes a log's entries in order, each followed by its receipts, in bounded memory.
 class Dating {
  public:
-  /// An entry may be signed and witnessed up to `allowed` after its instant.
-  Dating(const LogId& log, Nanos allowed, const Report& report)
-      : log_(log), allowed_(allowed), report_(report), runs_(report) {}
+  /// An entry may be signed up to `allowed` after its instant.
+  Dating(const Roster& roster, const LogId& log, Nanos allowed, const Report& report);
 
   /// `linked`: it holds the hash of the entry that was taken last. `genuine` checks the signatures of both.
   void take(const Entry& entry, bool linked, const std::function<bool()>& genuine);
-  /// Sound receipts for the entry that was taken last.
+  /// The receipts for the entry that was taken last. They date the entries before it too.
   void take(const std::vector<Receipt>& receipts);
   void finish();
 
  private:
-  /// An entry that no receipt has dated yet, and the latest that its earliest stamp can have been.
+  /// An entry that too few neighbours have dated so far.
   struct Undated {
     Seq seq = 0;
-    MeshTime latest;
+    Counter reading;                 ///< Its earliest stamp's.
+    std::optional<MeshTime> latest;  ///< The latest that this stamp can have been.
+    std::uint32_t era = 0;
+    std::set<DeviceId> in_time;
+    bool seen_late = false;
+    std::optional<MeshTime> first_seen;
   };
 
-  void give_up(std::size_t keep);
+  void hear(const Receipt& receipt, Undated& entry) const;
+  void give_up_oldest();
 
+  const Roster& roster_;
   LogId log_;
   Nanos allowed_;
+  Nanos usual_;  ///< How long after its instant a stamp may be witnessed.
   const Report& report_;
   Runs runs_;
   std::deque<Undated> undated_;
   std::optional<Counter> newest_;  ///< The greatest reading in the entries so far.
-  Seq seq_ = 0;
+  std::optional<Counter> first_;   ///< The first reading in the last entry, from which its receipts count.
 };
 
 }  // namespace meshtime::inquiry

@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <atomic>
+
 #include "common/base/error.h"
 #include "host/os/workers.h"
 #include "inquiry/names.h"
-#include "inquiry/reconcile.h"
+#include "inquiry/note_book.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -38,10 +40,9 @@ class DeviceEvents {
     for (const Finding& finding : listed ? cut->manifest.shares.at(device_).findings : dossier_.findings()) {
       if (casts_doubt(finding.kind)) found_.doubted.insert(device_);
     }
-    std::vector<std::string> problems;
-    const NoteBook notes(archive_.notes(device_), archive_.roster(), problems);
-    for (std::string& problem : problems)
-      found_.missing.push_back({.log = {device_}, .detail = std::move(problem)});
+    const NoteBook notes(judge_, device_, dossier_);
+    for (const std::string& problem : notes.problems())
+      found_.missing.push_back({.log = {device_}, .detail = problem});
     for (const LogSpan& span : volume_.logs(device_)) {
       if (span.log.stream == Stream::stamps)
         volume_.blocks(span.log, [&](const LogSpan& block) { take(block, notes); });
@@ -73,7 +74,8 @@ class DeviceEvents {
       if (query_.digest.value_or(stamp.digest) != stamp.digest || !mentions(stamp.label, query_.label))
         continue;
       event.timing = timing_of(entry, index);
-      event.reconciled = !notes.apply(event.timing).empty();
+      Judgement of_notes;
+      event.reconciled = !notes.apply(event.timing, &of_notes).empty();
       placed_ += !rough_interval(stamp.answer) && rough_interval(event.timing.answer) ? 1U : 0U;
       if (!query_.selection.has(event.timing.answer)) {
         found_.timeless += rough_interval(event.timing.answer) ? 0U : 1U;
@@ -88,7 +90,7 @@ class DeviceEvents {
         event.timing.witnessing =
             witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts));
         event.place = place_of(entry, index, roster);
-        add(std::move(event), signature->caution);
+        add(std::move(event), signature->caution, of_notes);
       } catch (const NotProven& failure) {
         found_.missing.push_back(
             {entry.log, entry.seq, entry.seq, index, FindingKind::damaged, failure.what()});
@@ -96,12 +98,13 @@ class DeviceEvents {
     }
   }
 
-  void add(Event event, const std::string& caution) {
+  void add(Event event, const std::string& caution, const Judgement& of_notes) {
     if (total_++ >= query_.most) {
       throw BadInput(fmt::format("that is more than {} events: choose fewer with --from, --to or --devices",
                                  query_.most));
     }
     Judgement judgement = dossier_.on(event.id, caution);
+    judgement.add(of_notes.caution, false);
     event.timing.in_doubt = judgement.in_doubt;
     event.caution = std::move(judgement.caution);
     found_.verified.push_back(std::move(event));

@@ -1,10 +1,12 @@
 #include "inquiry/excerpt.h"
 
+#include <fmt/core.h>
+
 #include "common/base/error.h"
 #include "host/os/files.h"
 #include "inquiry/draft.h"
 #include "inquiry/inventory.h"
-#include "inquiry/reconcile.h"
+#include "inquiry/note_book.h"
 #include "inquiry/seal.h"
 
 namespace meshtime::inquiry {
@@ -16,24 +18,23 @@ constexpr Nanos kTrailMargin = 3 * kTrailGap;
 /// Copies one device's share.
 class Cutter {
  public:
-  Cutter(const Archive& archive, const Selection& selection, DeviceId device, Rows& volume)
-      : archive_(archive), selection_(selection), device_(device), volume_(volume) {}
+  Cutter(const NoteBook& notes, const Selection& selection, DeviceId device, Rows& volume)
+      : notes_(notes), selection_(selection), device_(device), volume_(volume) {}
 
   /// Only reads, so that many devices can be gone through at once.
-  void choose() {
-    std::vector<std::string> problems;
-    const NoteBook notes(archive_.notes(device_), archive_.roster(), problems);
+  const std::vector<LogSpan>& choose() {
     for (const LogSpan& span : volume_.logs(device_)) {
       const bool stamps = span.log.stream == Stream::stamps;
       if (stamps && !selection_.has(device_)) continue;
       volume_.walk(span.log, {.on_entry = [&](const Entry& entry) {
-                     if (!(stamps ? wanted(entry, notes) : wanted_from_journal(entry))) return;
+                     if (!(stamps ? wanted(entry) : wanted_from_journal(entry))) return;
                      const bool joins = !spans_.empty() && spans_.back().log == entry.log &&
                                         (stamps || spans_.back().end >= entry.seq);
                      if (!joins) spans_.push_back({entry.log, entry.seq});
                      spans_.back().end = entry.seq + 1;
                    }});
     }
+    return spans_;
   }
 
   /// Returns how many records it copied.
@@ -58,18 +59,21 @@ class Cutter {
         held.insert(summary_of(row).digest);
       });
     }
-    for (const Bytes& note : records > 0 ? archive_.notes(device_) : std::vector<Bytes>())
-      excerpt.put(excerpt_note(device_, note));
+    for (const OpenNote& note : notes_.notes()) {
+      if (records == 0) break;
+      excerpt.put(excerpt_note(device_, note.bytes));
+      for (const LandmarkEntry& origin : note.origins) held.insert(origin.item);
+    }
     excerpt.put(
         Row{device_key(kProofTable, device_), prove_items(inventory.items, held, selection_, device_)});
     return records;
   }
 
  private:
-  [[nodiscard]] bool wanted(const Entry& entry, const NoteBook& notes) const {
+  [[nodiscard]] bool wanted(const Entry& entry) const {
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       Timing timing = timing_of(entry, index);
-      if (!notes.apply(timing).empty() && selection_.has(timing.answer)) return true;
+      if (!notes_.apply(timing).empty() && selection_.has(timing.answer)) return true;
     }
     return summary_of(entry).needed(selection_, device_);
   }
@@ -82,26 +86,55 @@ class Cutter {
            summary_of(entry).needed(selection_, device_);
   }
 
-  const Archive& archive_;
+  const NoteBook& notes_;
   const Selection& selection_;
   DeviceId device_;
   Rows& volume_;
   std::vector<LogSpan> spans_;
 };
 
+/// Whether a manifest tells of all that the finding does, in whatever words.
+bool owns_up_to(const Manifest& manifest, const Finding& finding) {
+  const auto share = manifest.shares.find(finding.log.device);
+  if (share == manifest.shares.end()) return false;
+  Seq next = finding.first;
+  std::vector<Finding> told = share->second.findings;
+  std::sort(told.begin(), told.end());
+  for (const Finding& each : told) {
+    if (each.kind == finding.kind && each.log == finding.log && (!each.stamp || each.stamp == finding.stamp) &&
+        each.when.hull(finding.when) == each.when && each.first <= next)
+      next = std::max(next, each.last + 1);
+  }
+  return next > finding.last;
+}
+
 /// Another version of this program may word its findings differently, which alone would change the root. So
 /// an archive that is as it was sealed is cut under that seal's manifest, a countersigned one if there is
-/// any.
-bool adopt_seal(const Archive& archive, Cut& cut) {
-  bool sealed = false;
+/// any. But whoever sealed it wrote that manifest, and may have left findings out.
+void adopt_seal(const Archive& archive, const std::vector<Finding>& bearing, Excerpted& made) {
+  Cut& cut = made.cut;
   for (const Seal& seal : seals_of(archive)) {
     if (!seal.manifest || !seal.manifest->covers_the_same_as(cut.manifest) || !cut.countersignature.empty())
       continue;
+    const auto hidden = std::ranges::find_if_not(
+        bearing, [&](const Finding& finding) { return owns_up_to(*seal.manifest, finding); });
+    if (hidden != bearing.end()) {
+      made.passed_over = fmt::format("the manifest of root {} leaves out a finding ({}: {})",
+                                     seal.folder.filename().string(), name(hidden->kind), hidden->subject());
+      continue;
+    }
     cut.manifest = *seal.manifest;
     cut.countersignature = seal.countersignature;
-    sealed = true;
+    made.sealed = true;
   }
-  return sealed;
+}
+
+/// Whether a finding shows in the timeline of an excerpt that holds these spans.
+bool bears_on(const Finding& finding, const Selection& selection, const std::vector<LogSpan>& spans) {
+  if (selection.may_miss(finding) || (casts_doubt(finding.kind) && selection.has(finding.log.device))) return true;
+  return finding.kind == FindingKind::unwitnessed && std::ranges::any_of(spans, [&](const LogSpan& span) {
+           return span.log == finding.log && span.first <= finding.last && finding.first < span.end;
+         });
 }
 
 }  // namespace
@@ -117,18 +150,26 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
   {
     VolumeWriter excerpt(draft.path(), archive.roster()->scheme());
     std::mutex mutex;
-    made.cut.manifest =
-        make_manifest(judge, threads, [&](DeviceId device, Rows& volume, const Inventory& inventory) {
-          Cutter cutter(archive, selection, device, volume);
-          cutter.choose();
+    std::map<DeviceId, std::vector<LogSpan>> spans;
+    made.cut.manifest = make_manifest(
+        judge, threads, [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
+          const NoteBook notes(judge, device, dossier);
+          if (!notes.problems().empty())
+            throw NotProven(fmt::format("device {}: {}. Run `meshtime reconcile` again", device, notes.problems()[0]));
+          Cutter cutter(notes, selection, device, volume);
+          const std::vector<LogSpan>& chosen = cutter.choose();
           const std::lock_guard lock(mutex);
+          spans[device] = chosen;
           made.records += cutter.copy(inventory, excerpt);
         });
+    std::vector<Finding> bearing;
     for (const auto& [device, share] : made.cut.manifest.shares) {
-      std::copy_if(share.findings.begin(), share.findings.end(), std::back_inserter(made.missing),
-                   [&](const Finding& finding) { return selection.may_miss(finding); });
+      for (const Finding& finding : share.findings) {
+        if (selection.may_miss(finding)) made.missing.push_back(finding);
+        if (bears_on(finding, selection, spans[device])) bearing.push_back(finding);
+      }
     }
-    made.sealed = adopt_seal(archive, made.cut);
+    adopt_seal(archive, bearing, made);
     for (const Row& row : excerpt_header(*archive.roster(), made.cut)) excerpt.put(row);
     excerpt.commit();
   }

@@ -36,11 +36,12 @@ class JournalFlags {
       const Accusation& accusation = logged->accusation;
       pass_time(logged->when);
       if (accusation.cleared) {
-        open_.erase(accusation.accused);
+        if (const auto spell = open_.extract(accusation.accused)) log(spell.mapped(), logged->when);
       } else if (is_flag(accusation.verdict) && accusation.verdict <= Verdict::bad_frame &&
                  open_.emplace(accusation.accused, spells_.size()).second) {
         // An accuser that has never had a time accuses from the beginning.
         spells_.emplace_back(accusation.accused, FlagSpell{entry.log.device, accusation.verdict, now_});
+        log(spells_.size() - 1, logged->when);
       }
     }
   }
@@ -55,6 +56,11 @@ class JournalFlags {
   }
 
  private:
+  void log(std::size_t spell, const std::optional<Interval<MeshTime>>& when) {
+    auto& logged = spells_[spell].second.logged;
+    if (when && in_range(when)) logged = when->hull(logged.value_or(*when));
+  }
+
   void pass_time(const std::optional<Interval<MeshTime>>& when) {
     if (!when || !in_range(when)) return;
     now_ = *when;
@@ -103,6 +109,13 @@ std::vector<FlagSpell> FlagBook::against(DeviceId accused, Interval<MeshTime> wh
                  [&](const FlagSpell& spell) { return spell.during.overlaps(when); });
   }
   return spells;
+}
+
+bool FlagBook::doubts_counter(DeviceId device, Interval<MeshTime> when) const {
+  // Without the trails around it, a spell can seem longer than it was.
+  return std::ranges::any_of(against(device, when), [&](const FlagSpell& spell) {
+    return spell.verdict != Verdict::bad_feed && (!excerpted_ || (spell.logged && spell.logged->overlaps(when)));
+  });
 }
 
 bool FlagBook::convicting(const std::vector<FlagSpell>& spells) const {

@@ -15,6 +15,7 @@ struct FlagSpell {
   DeviceId accuser = 0;
   Verdict verdict = Verdict::bad_clock;
   Interval<MeshTime> during;  ///< Until it was cleared, or the accuser's journal ends.
+  std::optional<Interval<MeshTime>> logged;  ///< The part of that which its own two entries date.
 };
 
 class FlagBook {
@@ -27,6 +28,8 @@ class FlagBook {
   /// Why the device may have been faulty at some instant of `when`, in words. Empty if nobody says so but a
   /// lone accuser that was itself shown to be faulty.
   [[nodiscard]] std::string case_against(DeviceId accused, Interval<MeshTime> when) const;
+  /// Whether anybody accused it of more than a faulty feed during `when`.
+  [[nodiscard]] bool doubts_counter(DeviceId device, Interval<MeshTime> when) const;
   /// More devices accused it than can have been lying, within a minute of `when`. Two neighbours are never
   /// faulty at once, so its word against another then counts for nothing.
   [[nodiscard]] bool convicted(DeviceId device, Interval<MeshTime> when) const;

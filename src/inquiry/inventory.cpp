@@ -35,11 +35,12 @@ Manifest make_manifest(const Judge& judge, std::size_t threads, const InventoryV
     StoredRows volume = archive.volume(devices[job]);
     const Inventory inventory = inventory_of(volume, devices[job]);
     Manifest::Share& share = manifest.shares.at(devices[job]);
-    share.findings = judge.dossier(devices[job]).findings();
+    const Dossier dossier = judge.dossier(devices[job]);
+    share.findings = dossier.findings();
     if (inventory.items.empty()) return;
     share.items = root_of(inventory.items);
     share.timeless = inventory.timeless;
-    visit(devices[job], volume, inventory);
+    visit(devices[job], volume, inventory, dossier);
   });
   return manifest;
 }

@@ -14,7 +14,7 @@ struct Inventory {
 Inventory inventory_of(Rows& volume, DeviceId device);
 
 /// Called from any thread, with a device's volume as it was when its items were listed.
-using InventoryVisitor = std::function<void(DeviceId, Rows&, const Inventory&)>;
+using InventoryVisitor = std::function<void(DeviceId, Rows&, const Inventory&, const Dossier&)>;
 Manifest make_manifest(const Judge& judge, std::size_t threads, const InventoryVisitor& visit);
 
 }  // namespace meshtime::inquiry

@@ -3,6 +3,7 @@
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "device/bounds/windows.h"
+#include "inquiry/item_tree.h"
 #include "inquiry/volume.h"
 
 namespace meshtime::inquiry {
@@ -11,15 +12,16 @@ namespace {
 constexpr std::string_view kLabel = "meshtime note 1\n";
 constexpr std::uint8_t kLaterTrail = 1;  ///< No record starts with this.
 
-Answer open_landmark(ByteView bytes, const Member& issuer, Verifier& verifier) {
+Answer open_landmark(ByteView bytes, OpenNote& note, Verifier& verifier) {
   Reader in(bytes);
   const bool later_trail = in.byte() == kLaterTrail;
   const std::size_t trail = later_trail ? in.varint(kMaxNotes * kMaxTrailsInNote) : 0;
   const Record record = decode_record(later_trail ? in.rest() : bytes);
   const Entry& entry = record.entry;
-  if (Member{entry.log.device, entry.log.boot} != issuer)
+  if (Member{entry.log.device, entry.log.boot} != note.issuer)
     throw NotProven("a note's landmark is from another device or another start");
   (void)verifier.check_signature(entry);
+  note.origins.push_back({{entry.log, entry.seq, record.index}, summary_of(entry).digest});
   if (const auto trails = trails_in(entry); trail < trails.size() && entry.stamps.empty())
     return trails[trail].answer;
   if (entry.stamps.empty()) throw NotProven("a note's landmark holds neither a stamp nor a trail");
@@ -79,7 +81,7 @@ OpenNote open_note(ByteView note, Verifier& verifier) {
   Reader in(note);
   const ByteView label = in.raw(kLabel.size());
   if (as_text(label) != kLabel) throw NotProven("this is not a note of a known version");
-  OpenNote open{.issuer = {static_cast<DeviceId>(in.varint(kMaxDevices)), in.word<BootId>()},
+  OpenNote open{.bytes = {note.begin(), note.end()}, .issuer = {static_cast<DeviceId>(in.varint(kMaxDevices)), in.word<BootId>()},
                 .span = {{in.zigzag(kMaxCounter)}, {in.zigzag(kMaxCounter)}}};
   std::vector<ByteView> landmarks(in.varint(kMaxLandmarks));
   for (ByteView& landmark : landmarks) landmark = in.sized();
@@ -89,7 +91,7 @@ OpenNote open_note(ByteView note, Verifier& verifier) {
     throw NotProven("a note is damaged: its signature does not hold");
   try {
     for (const ByteView landmark : landmarks)
-      open.landmarks.push_back(open_landmark(landmark, open.issuer, verifier));
+      open.landmarks.push_back(open_landmark(landmark, open, verifier));
   } catch (const BadInput& error) {
     throw NotProven(std::string("a note's landmark: ") + error.what());
   }

@@ -11,10 +11,18 @@ namespace meshtime::inquiry {
 inline constexpr std::size_t kMaxLandmarks = 2;
 inline constexpr std::size_t kMaxSignedNoteBytes = kMaxLandmarks * kMaxRecordBytes + 256;
 
+/// The entry that a landmark was taken from.
+struct LandmarkEntry {
+  StampId id;
+  Digest item{};  ///< Its digest in an archive's tree.
+};
+
 struct OpenNote {
+  Bytes bytes;
   Member issuer;
   Interval<Counter> span;         ///< The stamps that it is about.
   std::vector<Answer> landmarks;  ///< In the order of their counters.
+  std::vector<LandmarkEntry> origins;
   /// It vouches only that it found no sign of a fault in the issuer's counter, from landmark to stamp.
   PublicKey signer{};
 };

@@ -3,10 +3,9 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
-#include "device/bounds/windows.h"
 #include "host/os/workers.h"
-#include "inquiry/judge.h"
 #include "inquiry/landmarks.h"
+#include "inquiry/note_book.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -25,7 +24,6 @@ struct Run {
   Interval<Counter> span;
   bool doubted = false;
   std::optional<OpenNote> note;
-  Bytes signed_note;
 };
 
 /// One kind of note.
@@ -45,13 +43,13 @@ struct Scale {
 /// Reconciles the stamps of one start of one device.
 class Reconciler {
  public:
-  Reconciler(const Archive& archive, const FlagBook& flags, const Dossier& dossier, const KeyPair& key,
+  Reconciler(const Judge& judge, const Dossier& dossier, const KeyPair& key,
              Rows& volume, const Member& issuer, ReconcileCounts& counts)
-      : archive_(archive),
-        flags_(flags),
+      : archive_(judge.archive()),
+        judge_(judge),
         dossier_(dossier),
         key_(key),
-        verifier_(archive.roster()),
+        verifier_(archive_.roster()),
         volume_(volume),
         issuer_(issuer),
         counts_(counts) {}
@@ -115,34 +113,15 @@ class Reconciler {
     for (std::size_t each = std::max<std::size_t>(place, 1) - 1;
          each <= place && each < scale.landmarks.size(); ++each) {
       const StampId& id = scale.landmarks[each].place;
-      run.doubted = run.doubted || dossier_.on(id).in_doubt;
       if (const auto entry = volume_.entry(id.log, id.seq))
         records.push_back(encode_landmark(*entry, id.index));
     }
-    run.signed_note = sign_note(issuer_, run.span, records, key_);
     try {
-      run.note = open_note(run.signed_note, verifier_);
-      run.doubted = run.doubted || flagged(*run.note);
+      run.note = open_note(sign_note(issuer_, run.span, records, key_), verifier_);
+      run.doubted = is_doubted(*run.note, judge_, dossier_);
     } catch (const NotProven&) {
       run.doubted = true;
     }
-  }
-
-  /// Whether the issuer's clock was accused at any time from the note's first instant to its last.
-  [[nodiscard]] bool flagged(const OpenNote& note) const {
-    Interval<Counter> reach = note.span;
-    for (const Answer& landmark : note.landmarks) reach = reach.hull({landmark.counter, landmark.counter});
-    const Nanos margin = kFlagDelay + drift(reach.width(), widening_rate(archive_.roster()->rules().ratings));
-    for (const Answer& landmark : note.landmarks) {
-      const auto around = rough_interval(landmark);
-      if (!around) return true;
-      const Interval<MeshTime> when{around->earliest + (reach.earliest - landmark.counter) - margin,
-                                    around->latest + (reach.latest - landmark.counter) + margin};
-      for (const FlagSpell& spell : flags_.against(issuer_.device, when)) {
-        if (spell.verdict != Verdict::bad_feed) return true;
-      }
-    }
-    return false;
   }
 
   /// A note that contradicts any of its stamps is doubted for them all.
@@ -167,13 +146,13 @@ class Reconciler {
 
   void publish(const Scale& scale, const Run& run) {
     ++(run.doubted ? counts_.withheld : counts_.notes);
-    if (run.doubted) return;
+    if (run.doubted || !run.note) return;
     const std::string name = fmt::format("{}-{}-{}", to_hex(issuer_.boot), scale.name, run.span.earliest.ns);
-    archive_.put_note(issuer_.device, name, run.signed_note);
+    archive_.put_note(issuer_.device, name, run.note->bytes);
   }
 
   const Archive& archive_;
-  const FlagBook& flags_;
+  const Judge& judge_;
   const Dossier& dossier_;
   const KeyPair& key_;
   Verifier verifier_;
@@ -205,13 +184,13 @@ Splits longest_distinct(const std::vector<Splits>& by_device) {
 void reconcile(const Archive& archive, const KeyPair& key, std::size_t threads, ReconcileCounts& counts) {
   const auto alone = archive.lock_notes();
   const Judge judge(archive, threads);
-  const std::vector<DeviceId> devices = archive.devices();
+  const std::vector<DeviceId> devices = judge.devices();
   const auto each_start = [&](DeviceId device, const std::function<void(Reconciler)>& step) {
     StoredRows volume = archive.volume(device);
     const Dossier dossier = judge.dossier(device);
     for (const LogSpan& span : volume.logs(device)) {
       if (span.log.stream == Stream::stamps)
-        step({archive, judge.flags(), dossier, key, volume, {device, span.log.boot}, counts});
+        step({judge, dossier, key, volume, {device, span.log.boot}, counts});
     }
   };
   std::vector<Splits> seen(devices.size());
@@ -225,27 +204,6 @@ void reconcile(const Archive& archive, const KeyPair& key, std::size_t threads, 
   run_jobs(threads, splits.empty() ? 0 : devices.size(), [&](std::size_t job) {
     each_start(devices[job], [&](Reconciler start) { start.bridge(splits); });
   });
-}
-
-NoteBook::NoteBook(const std::vector<Bytes>& notes, const RosterPtr& roster,
-                   std::vector<std::string>& problems)
-    : roster_(roster) {
-  Verifier verifier(roster);
-  for (std::size_t place = 0; place < notes.size(); ++place) {
-    try {
-      notes_.emplace(place, open_note(notes[place], verifier));
-    } catch (const NotProven& failure) {
-      problems.emplace_back(failure.what());
-    }
-  }
-}
-
-std::vector<std::size_t> NoteBook::apply(Timing& timing) const {
-  std::vector<std::size_t> applied;
-  for (const auto& [place, note] : notes_) {
-    if (apply_note(note, *roster_, timing) == Narrowing::applied) applied.push_back(place);
-  }
-  return applied;
 }
 
 }  // namespace meshtime::inquiry

@@ -22,19 +22,4 @@ struct ReconcileCounts {
 /// one.
 void reconcile(const Archive& archive, const KeyPair& key, std::size_t threads, ReconcileCounts& counts);
 
-/// The notes on one device that hold.
-class NoteBook {
- public:
-  /// A note that does not verify is left out, and its fault is added to `problems`.
-  NoteBook(const std::vector<Bytes>& notes, const RosterPtr& roster, std::vector<std::string>& problems);
-
-  /// Applies every note that covers the stamp, and returns their places in the list that this was made from.
-  std::vector<std::size_t> apply(Timing& timing) const;
-  [[nodiscard]] const OpenNote& at(std::size_t place) const { return notes_.at(place); }
-
- private:
-  RosterPtr roster_;
-  std::map<std::size_t, OpenNote> notes_;
-};
-
 }  // namespace meshtime::inquiry

@@ -51,7 +51,7 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
     VolumeWriter items(draft.path() / kItemsFile, archive.roster()->scheme());
     std::mutex mutex;
     manifest = make_manifest(Judge(archive, threads), threads,
-                             [&](DeviceId device, Rows& /*volume*/, const Inventory& inventory) {
+                             [&](DeviceId device, Rows& /*volume*/, const Inventory& inventory, const Dossier& /*dossier*/) {
                                const std::lock_guard lock(mutex);
                                put_items(items, device, inventory.items);
                              });

@@ -66,13 +66,18 @@ TEST(Verify, CatchesARosterThatWasSignedAgainWithNamesSwapped) {
               ThrowsMessage<NotProven>(HasSubstr("has signed two")));
 }
 
+/// Of a record that is dated `made` and has no receipts.
+void require_alone(const Roster& newest, DeviceId device, TrueTime made) {
+  require_standing({.log = {device}}, {.revoked = revoked_by(newest, device, made)}, {}, newest);
+}
+
 TEST(Standing, ARevokedKeyCannotHideBehindAnOldVersion) {
   const RosterPtr newest = eventful(TestMine(6));
   const auto judge = [&](DeviceId device, std::uint32_t version, std::optional<TrueTime> made) {
     return judge_signature(*newest, version, device, statement(), signed_with(device), made);
   };
   EXPECT_EQ(judge(0, 1, kNoon + 1), "");
-  EXPECT_TRUE(revoked_by(*newest, 2, kNoon));
+  EXPECT_THAT([&] { require_alone(*newest, 2, kNoon); }, ThrowsMessage<NotProven>(HasSubstr("revoked")));
   EXPECT_FALSE(revoked_by(*newest, 2, kNoon - 1) || revoked_by(*newest, 2, std::nullopt) ||
                revoked_by(*newest, 1, kNoon + 1));
   EXPECT_THAT(judge(2, 1, kNoon - 1), HasSubstr("backdated"));
@@ -91,7 +96,7 @@ TEST(Standing, ALaterRevocationDoesNotReachBackToARetirement) {
   const RosterPtr newest = RosterAuthority(mine.authority, kNoon + kSecond).revoke(*eventful(mine), {{1}});
   EXPECT_THAT(judge_signature(*newest, 1, 1, statement(), signed_with(1), kNoon + 1), HasSubstr("backdated"));
   EXPECT_FALSE(revoked_by(*newest, 1, kNoon + 1));
-  EXPECT_TRUE(revoked_by(*newest, 1, kNoon + kSecond));
+  EXPECT_THROW(require_alone(*newest, 1, kNoon + kSecond), NotProven);
 }
 
 }  // namespace

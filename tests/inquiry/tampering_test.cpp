@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "device/roster/builder.h"
+#include "host/provision/keys.h"
 #include "inquiry/events.h"
 #include "tests/inquiry/accident.h"
 
@@ -42,6 +43,17 @@ class Tampering : public testing::Test {
   void forget_witnesses_from(Seq first) {
     std::erase_if(receipts, [&](const Receipt& receipt) { return receipt.seq >= first; });
     std::erase_if(checkpoints, [&](const Checkpoint& checkpoint) { return checkpoint.size > first; });
+  }
+
+  /// As if these holders had been given the last entry 40 s late.
+  void delay_last(const std::function<bool(const Receipt&)>& chosen) {
+    for (Receipt& receipt : receipts) {
+      if (receipt.seq != last() || !chosen(receipt)) continue;
+      const Interval<MeshTime> held = receipt.interval.value();
+      receipt.interval = {held.earliest + 40 * kSecond, held.latest + 40 * kSecond};
+      receipt.reading.age = receipt.reading.age.value() + 40 * kSecond;
+      receipt.signature = ed25519().sign(accident.key(receipt.holder), signed_bytes(receipt));
+    }
   }
 
   void write(VolumeWriter file, const std::vector<Row>& overwritten = {}) const {
@@ -201,9 +213,45 @@ TEST_F(Tampering, ReceiptsDateAnEntryFromBothSides) {
 }
 
 TEST_F(Tampering, AStampThatNobodySawForLongerThanCopyingTakesHasACaution) {
+  delay_last([](const Receipt&) { return true; });
+  collect();
+  EXPECT_THAT(found(true), ElementsAre(line("unwitnessed", last(), last())));
+}
+
+TEST_F(Tampering, OneWitnessInLeagueDoesNotHideALateStamp) {
+  const DeviceId in_league = receipts.back().holder;
+  delay_last([&](const Receipt& receipt) { return receipt.holder != in_league; });
+  collect();
+  EXPECT_THAT(found(true), ElementsAre(line("unwitnessed", last(), last())));
+}
+
+TEST_F(Tampering, NorDoWitnessesThatWereEnrolledAfterwards) {
+  const Receipt timely = receipts.back();
+  delay_last([](const Receipt&) { return true; });
+  const TrueTime next_day{timely.interval.value().latest.ns + 86'400 * kSecond};
+  const std::array keys{generate_key(), generate_key()};
+  const std::array<RosterEntry, 2> added{{{.key = keys[0].public_key}, {.key = keys[1].public_key}}};
+  archive->keep_roster(
+      RosterAuthority(accident.cast.authority(ed25519()), next_day).enrol(*accident.roster, added));
+  for (DeviceId each = 0; each < keys.size(); ++each) {
+    Receipt& forged = receipts.emplace_back(timely);
+    forged.holder = accident.roster->size() + each;
+    forged.signature = ed25519().sign(keys.at(each), signed_bytes(forged));
+  }
+  collect();
+  EXPECT_THAT(found(true), Contains(line("unwitnessed", last(), last())));
+}
+
+TEST_F(Tampering, NorDoesTheLackOfAMineWideInterval) {
+  delay_last([](const Receipt&) { return true; });
+  Stamp& stamp = entries.back().stamps.at(0);
+  stamp.answer = {.counter = stamp.answer.counter, .boot = stamp.answer.boot};
+  stamp.parts.clear();
+  entries.back().parts.clear();
+  sign(entries.back());
+  std::erase_if(checkpoints, [&](const Checkpoint& each) { return each.size > last(); });
   for (Receipt& receipt : receipts) {
-    if (receipt.seq != last() || !receipt.interval) continue;
-    receipt.interval = {receipt.interval->earliest + 40 * kSecond, receipt.interval->latest + 40 * kSecond};
+    if (receipt.seq == last()) receipt.hash = entry_hash(encode_payload(entries.back()), ed25519());
     receipt.signature = ed25519().sign(accident.key(receipt.holder), signed_bytes(receipt));
   }
   collect();

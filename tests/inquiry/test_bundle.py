@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterator
 from pathlib import Path
 
-from case import BLAST, PAGE_DATA, Case, check_bundle, rows_of, write_rows
+from case import BLAST, PAGE_DATA, Case, change_store, check_bundle, place_key, rows_of, write_rows
 from mine import text
 
 Rows = list[dict[str, str]]
@@ -77,6 +77,23 @@ class Bundle(Case):
                 for name in ("audit.txt", "timeline.html", "README.html", "timeline.csv")[:1 if "\n" in false else 4]:
                     (spoilt / name).write_text((spoilt / name).read_text().replace(true, false))
                 self.assertRegex(check_bundle(spoilt)[1], "^NOT VERIFIED: .*(audit|missing)")
+
+    def test_nor_can_a_finding_be_made_up(self) -> None:
+        bundle = self.place("bundle")
+        text("bundle", self.archive, *BLAST, "--out", bundle)
+        audit = (bundle / "audit.txt").read_text()
+        for line in ("caution flagged: device 0: it was unwell", "FAULT   damaged: device 0: it was dropped"):
+            (bundle / "audit.txt").write_text(f"{line}\n{audit}")
+            self.assertRegex(check_bundle(bundle)[1], "^NOT VERIFIED: audit.txt has a finding with no evidence")
+
+    def test_nor_can_an_entry_be_listed_twice_or_out_of_its_place(self) -> None:
+        bundle, key = self.place("bundle"), place_key(self.blast_stamp(faulty=False))
+        text("bundle", self.archive, *BLAST, "--out", bundle)
+        elsewhere = key[:-2] + bytes([key[-2] ^ 1, 1, 0])
+        for cause, change in (("twice", "INSERT INTO item SELECT ?, value, sum FROM item WHERE key = ?"),
+                              ("misplaced", "UPDATE item SET key = ? WHERE key = ?")):
+            change_store(self.copy(bundle, cause) / "excerpt", change, elsewhere, key)
+            self.assertRegex(check_bundle(self.place(cause))[1], f"^NOT VERIFIED: .* {cause}$")
 
     def test_the_bundles_verifier_refuses_a_false_timeline(self) -> None:
         bundle = self.place("bundle")

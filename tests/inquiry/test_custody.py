@@ -104,6 +104,16 @@ class Custody(Case):
         self.assertEqual((made["root"], made["sealed"]), (root, True))
         self.assertEqual(check_bundle(self.place("bundle"), "--root", root), (0, "VERIFIED"))
 
+    def test_a_seal_whose_manifest_hides_a_finding_is_not_passed_on(self) -> None:
+        archive = self.copy(self.archive)
+        manifest = Path(ask("seal", archive)["manifest"])
+        doctored = "".join(line for line in manifest.read_text().splitlines(True) if "\tmissing disk\t" not in line)
+        manifest.write_text(doctored)
+        manifest.parent.rename(manifest.parent.with_name(hashlib.sha256(doctored.encode()).hexdigest()))
+        said = text("bundle", archive, *BLAST, "--out", self.place("bundle"))
+        self.assertIn("its own disk is missing", (self.place("bundle") / "README.html").read_text())
+        self.assertRegex(said, "not sealed: the manifest of root .* leaves out a finding .missing disk")
+
     def test_litter_on_a_disk_stops_no_command(self) -> None:
         def litter(folder: Path) -> Path:
             (folder / "lost+found").mkdir(parents=True)

@@ -231,12 +231,14 @@ void Database::begin() {
 
 void Database::commit() { Query(*this, "COMMIT").step(); }
 
-void Database::put(const Row& row) {
+bool Database::put(const Row& row) {
+  sqlite3_set_last_insert_rowid(connection_.get(), 0);
   Query(*this, "INSERT INTO item VALUES(?1, ?2, ?3) ON CONFLICT(key) DO UPDATE SET value = ?2, sum = ?3")
       .bind(row.key)
       .bind(row.value)
       .bind(row_checksum(row))
       .step();
+  return sqlite3_last_insert_rowid(connection_.get()) != 0;
 }
 
 bool Database::put_if_absent(const Row& row) {

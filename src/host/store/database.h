@@ -35,7 +35,8 @@ class Database {
   void begin();
   /// Durable on return.
   void commit();
-  void put(const Row& row);
+  /// Whether the key is new.
+  bool put(const Row& row);
   bool put_if_absent(const Row& row);
   void erase(const Bytes& key);
   /// Leaves out damaged rows, and adds their keys to `damaged`.

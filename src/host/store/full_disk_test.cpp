@@ -52,7 +52,7 @@ TEST_F(FullDisk, StillTakesErasesAndThenNewRows) {
   restart();
   std::uint32_t held = 0;
   while (apply({.puts = {row(held)}}).error.empty()) ++held;
-  EXPECT_GT(held, 2500);
+  EXPECT_GT(held, 3200) << "only the reserve for erasing may take as much as the rows";
   fill_the_rest();
   restart();
   EXPECT_THAT(apply({.puts = {row(held)}}).error, testing::HasSubstr("the disk is full"));

@@ -86,7 +86,7 @@ void commit_changes(const Changes& changes, bool only_add, Database& database) {
     database.begin();
     for (int rows = 0; rows < kRowsPerCommit && next != changes.end(); ++rows, ++next) {
       const Row row{{next->first.begin(), next->first.end()}, next->second.value_or(Bytes())};
-      if (!only_add) next->second ? database.put(row) : database.erase(row.key);
+      if (!only_add) next->second ? void(database.put(row)) : database.erase(row.key);
       if (only_add && next->second) database.put_if_absent(row);
     }
     database.commit();

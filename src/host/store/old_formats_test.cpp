@@ -92,6 +92,8 @@ TEST(OldStores, DamageToACommitLogCostsOnlyTheCommitsThatItTouchesAndIsToldOnce)
   const auto wiped = [&](std::size_t at, std::size_t count) {
     return std::string(sound).replace(at, count, count, '\0');
   };
+  std::size_t last_block = 0;  // Of the lap that the log begins with.
+  while (sound.compare(last_block + kPageBytes + 8, 8, sound, 8, 8) == 0) last_block += kPageBytes;
   std::string flipped = sound;
   flipped[5 * kPageBytes + 50] ^= 8;
   struct Case {
@@ -103,6 +105,7 @@ TEST(OldStores, DamageToACommitLogCostsOnlyTheCommitsThatItTouchesAndIsToldOnce)
   for (const Case& each :
        {Case{"a flipped bit", flipped, all, false}, Case{"the first sector", wiped(0, 512), all, true},
         Case{"a block", wiped(5 * kPageBytes, kPageBytes), all - 1, true},
+        Case{"the last commit", wiped(last_block + 40, 9), all - 1, true},
         Case{"cut short", sound.substr(0, kPageBytes), folded, true},
         Case{"all of it", wiped(0, sound.size()), folded, true}}) {
     SCOPED_TRACE(each.name);

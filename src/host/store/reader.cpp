@@ -6,6 +6,7 @@
 
 #include "common/base/error.h"
 #include "common/base/text.h"
+#include "host/store/newest_row.h"
 #include "host/store/old_formats.h"
 #include "host/store/raw_file.h"
 #include "host/store/recovery.h"
@@ -44,7 +45,10 @@ void StoreReader::open(Check check) {
     copy_files();
     database_ = open_store(copy_, [this](const std::string& damage) { note(damage); });
   }
-  if (check == Check::whole) database_->check_structure();
+  if (check == Check::quick) return;
+  database_->check_structure();
+  if (std::string loss = missing_newest_row(file_, database_.get()); !loss.empty() && damage_.empty())
+    damage_.push_back(std::move(loss));
 }
 
 std::vector<Row> StoreReader::read(const KeyRange& range, std::vector<Bytes>& damaged) {

@@ -69,7 +69,7 @@ bool keep_reserve(const fs::path& file, const Descriptor& database, std::uint64_
 }  // namespace
 
 Store::Store(const fs::path& folder, DamageReport report)
-    : file_(folder / kStoreFile), report_(std::move(report)) {}
+    : file_(folder / kStoreFile), report_(std::move(report)), newest_(file_) {}
 
 Store::~Store() {
   if (const std::string error = attempt([&] { bring_back(); }); !error.empty()) report_(error);
@@ -107,6 +107,7 @@ std::string Store::attempt(const std::function<void()>& work) {
         std::string found;
         const fs::path aside = replace_store(file_, true, [&](Database& to) { found = salvage(file_, to); });
         report_(fmt::format("{}; {}. The old files are in {}", damage, found, aside.string()));
+        newest_.forget();
       }
       work();
       return {};
@@ -135,10 +136,17 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
     throw Refusal(fmt::format("{}: the disk is full", file_.string()));
   std::vector<DiskResult> done;
   std::vector<Bytes> damaged;
+  std::optional<Bytes> added;
   if (writing) database_->begin();
   for (const DiskRequest& request : requests) {
-    for (const Bytes& key : request.erases) database_->erase(key);
-    for (const Row& row : request.puts) database_->put(row);
+    for (const Bytes& key : request.erases) {
+      newest_.release(key);
+      if (added == key) added.reset();
+      database_->erase(key);
+    }
+    for (const Row& row : request.puts) {
+      if (database_->put(row)) added = row.key;
+    }
     DiskResult& result = done.emplace_back(DiskResult{.token = request.token});
     for (const KeyRange& range : request.reads)
       result.rows.push_back(database_ ? database_->read(range, damaged) : std::vector<Row>());
@@ -146,6 +154,7 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
   if (writing) {
     database_->commit();
     open(writing);  // The files may have been deleted meanwhile.
+    if (added) newest_.name(*added);
   }
   for (const Bytes& key : damaged) report_(fmt::format("the stored row {} fails its checksum", to_hex(key)));
   std::ranges::move(done, std::back_inserter(results));
@@ -160,6 +169,7 @@ void Store::open(bool writing) {
     read_only_ = false;
     held_ = {};
     database_ = open_store(file_, report_);
+    if (!database_) check_once();
     // Reading a store that was never written needs no space, so a device can start on a full disk.
     if (!database_ && !writing) return;
     if (!database_) {
@@ -176,8 +186,17 @@ void Store::open(bool writing) {
     read_only_ = true;
     database_ = std::make_unique<Database>(file_, logged ? Database::Access::write : Database::Access::read);
   }
-  if (!checked_ && fs::file_size(file_) <= kMaxCheckedBytes) database_->check_structure();
+  check_once();
+}
+
+void Store::check_once() {
+  if (checked_) return;
+  if (database_ && fs::file_size(file_) <= kMaxCheckedBytes) database_->check_structure();
+  const std::string loss = missing_newest_row(file_, database_.get());
   checked_ = true;
+  if (loss.empty()) return;
+  report_(loss);
+  if (!read_only_) newest_.forget();
 }
 
 /// A file that was deleted can still be read while it is open, so it is not let go before it is copied.
@@ -210,7 +229,7 @@ bool Store::adds_rows(const DiskRequest& request) {
 
 StoreView::StoreView(const std::filesystem::path& folder)
     : lock_(lock_folder(folder, Hold::shared)), reader_(folder / kStoreFile) {
-  if (!std::filesystem::exists(folder / kStoreFile) && damage().empty())
+  if (!std::filesystem::exists(folder / kStoreFile) && is_whole_by_itself(folder / kStoreFile))
     throw BadInput(fmt::format("there is no {}", (folder / kStoreFile).string()));
 }
 

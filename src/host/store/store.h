@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "host/os/descriptor.h"
+#include "host/store/newest_row.h"
 #include "host/store/reader.h"
 #include "host/store/recovery.h"
 
@@ -37,12 +38,14 @@ class Store {
   std::string attempt(const std::function<void()>& work);
   void transact(std::span<const DiskRequest> requests, std::vector<DiskResult>& results);
   void open(bool writing);
+  void check_once();
   void bring_back();
   void rewrite();
   bool adds_rows(const DiskRequest& request);
 
   std::filesystem::path file_;
   DamageReport report_;
+  NewestRow newest_;
   Descriptor held_;  ///< The file. To close it would drop SQLite's lock, so it outlives the connection.
   std::unique_ptr<Database> database_;
   bool read_only_ = false;

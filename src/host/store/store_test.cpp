@@ -331,6 +331,86 @@ TEST_F(StoreTest, AMissingFileIsTold) {
   EXPECT_THAT(damage, ElementsAre(HasSubstr("missing")));
 }
 
+TEST_F(StoreTest, FilesThatAreDeletedOrPutBackWhileItIsStoppedAreToldOnce) {
+  fill(20);
+  const std::string older = folder.read(kStoreFile);
+  apply({.puts = {row(20)}});
+  const auto told_at_two_starts = [&] {
+    damage.clear();
+    for (int start = 0; start < 2; ++start) {
+      open(folder.path);
+      stored();
+    }
+    return damage;
+  };
+  store.reset();
+  folder.write(kStoreFile, older);
+  EXPECT_THAT(StoreReader(folder.path / kStoreFile, StoreReader::Check::whole).damage(),
+              ElementsAre(HasSubstr("lacks its latest commits")));
+  EXPECT_THAT(told_at_two_starts(), ElementsAre(HasSubstr("lacks its latest commits")));
+  apply({.puts = {row(21)}});
+  apply({.erases = {row(21).key}});
+  EXPECT_THAT(told_at_two_starts(), testing::IsEmpty());
+  store.reset();
+  for (const fs::path& file : files_of_store(folder.path / kStoreFile)) fs::remove(file);
+  EXPECT_THAT(told_at_two_starts(), ElementsAre(HasSubstr("all that it held is lost")));
+}
+
+TEST_F(StoreTest, ARebuildThatIsCutShortAtAnyStepIsFinishedByTheNextStart) {
+  fill(20);
+  const TestFolder old;
+  copy_to(old);
+  apply({.puts = {row(20)}});
+  store.reset();
+  const std::vector<std::vector<std::string>> not_yet_moved{{kStoreFile, journal_file}, {kStoreFile}, {}};
+  for (const auto& names : not_yet_moved) {
+    const TestFolder cut;
+    cut.write(std::string(kStoreFile) + ".rebuilt", folder.read(kStoreFile));
+    for (const std::string& name : names) cut.write(name, old.read(name));
+    open(cut.path);
+    EXPECT_EQ(stored().size(), 21);
+    for (const std::string& name : names) EXPECT_TRUE(cut.read("damaged-1/" + name) == old.read(name));
+    store.reset();
+  }
+}
+
+TEST_F(StoreTest, AViewOfTheFilesAtAnyStepHasEveryAcknowledgedRowAndChangesNothing) {
+  fs::copy(MESHTIME_SOURCE_DIR "/src/host/store/samples/killed-0.1", folder.path);
+  std::size_t acknowledged = StoreView(folder.path).read(everything).size();
+  const DiskHook disk([&](const DiskCall& call) {
+    if (call.kind == DiskCall::Kind::read) return call.run();
+    const TestFolder cut;
+    copy_to(cut);
+    const auto files = [&] {
+      std::map<std::string, std::string> all;
+      for (const fs::path& file : fs::directory_iterator(cut.path)) all[file] = cut.read(file.filename());
+      return all;
+    };
+    const auto before = files();
+    const StoreView view(cut.path);
+    EXPECT_GE(view.read(everything).size(), acknowledged);
+    EXPECT_THAT(view.damage(), testing::IsEmpty());
+    EXPECT_TRUE(files() == before);
+    return call.run();
+  });
+  for (std::uint32_t i = 0; i < 4; ++i, ++acknowledged) {
+    ASSERT_EQ(apply({.puts = {row(i)}}).error, "");
+    if (i == 1) open(folder.path);
+  }
+  store.reset();
+}
+
+TEST_F(StoreTest, ASmallCommitWritesAFewPages) {
+  fill(1);
+  std::size_t bytes = 0;
+  const DiskHook disk([&](const DiskCall& call) {
+    if (call.kind == DiskCall::Kind::write) bytes += call.data.size();
+    return call.kind == DiskCall::Kind::sync ? 0 : call.run();
+  });
+  for (std::uint32_t i = 0; i < 600; ++i) apply({.puts = {row(i)}});
+  EXPECT_LT(bytes / 600, 6 * kPageBytes);
+}
+
 TEST_F(StoreTest, NoFlippedBitInTheHeaderOrSchemaOfAnArchiveCostsARow) {
   fill_unsummed(30);
   const std::string sound = folder.read(kStoreFile);

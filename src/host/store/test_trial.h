@@ -30,7 +30,6 @@ struct Outcome {
   std::size_t lost = 0;   ///< Acknowledged rows that did not come back, at the worst reading.
   std::size_t stale = 0;  ///< Rows that came back as they once were, erased ones included.
   std::size_t wrong = 0;  ///< Rows that were never written.
-  bool undone = false;    ///< The last commit before a restart was gone, as if it had not been made.
   bool stuck = false;     ///< A request kept failing after the fault had passed.
   bool told = false;      ///< The store reported damage.
 };
@@ -102,7 +101,6 @@ class Trial {
       found[memory_key(row.key)] = std::move(row.value);
     const MemoryRows& owed = history_.at(history_.size() - (in_doubt_ ? 2 : 1));
     if (found == history_.back()) return;
-    if (outcome_.lost == 0) outcome_.undone = found == history_.at(history_.size() - 2);
     const auto holds = [](const MemoryRows& rows, const auto& row) {
       return rows.contains(row.first) && rows.at(row.first) == row.second;
     };

@@ -1,0 +1,71 @@
+#include "inquiry/note_book.h"
+
+#include "common/base/error.h"
+#include "device/bounds/windows.h"
+
+namespace meshtime::inquiry {
+
+bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier) {
+  if (std::ranges::any_of(note.origins, [&](const LandmarkEntry& each) { return dossier.on(each.id).in_doubt; }))
+    return true;
+  Interval<Counter> reach = note.span;
+  for (const Answer& landmark : note.landmarks) reach = reach.hull({landmark.counter, landmark.counter});
+  const Nanos margin =
+      kFlagDelay + drift(reach.width(), widening_rate(judge.archive().roster()->rules().ratings));
+  return std::ranges::any_of(note.landmarks, [&](const Answer& landmark) {
+    const auto around = rough_interval(landmark);
+    return !around || judge.flags().doubts_counter(
+                          note.issuer.device, {around->earliest + (reach.earliest - landmark.counter) - margin,
+                                               around->latest + (reach.latest - landmark.counter) + margin});
+  });
+}
+
+NoteBook::NoteBook(const std::vector<Bytes>& notes, const RosterPtr& roster) : roster_(roster) { open(notes); }
+
+NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier, const std::vector<Bytes>& more)
+    : roster_(judge.archive().roster()) {
+  const Archive& archive = judge.archive();
+  open(archive.notes(device));
+  open(more);
+  std::erase_if(notes_, [&](const OpenNote& note) { return note.issuer.device != device; });
+  // An excerpt need not hold a landmark, so only its manifest has the findings about one.
+  const Cut* cut = archive.cut();
+  const bool listed = cut != nullptr && cut->manifest.shares.contains(device);
+  const Dossier whole(listed ? cut->manifest.shares.at(device).findings : std::vector<Finding>());
+  std::erase_if(notes_, [&](const OpenNote& note) {
+    bool foreign = false;
+    for (const LandmarkEntry& origin : note.origins) {
+      if (judge.custody().covers(origin.id, origin.item)) continue;
+      foreign = !archive.excerpt();
+      if (cut != nullptr) uncovered_.insert(origin.item);
+    }
+    if (foreign) problems_.emplace_back("a note's landmark is not in the archive");
+    return foreign || is_doubted(note, judge, listed ? whole : dossier);
+  });
+}
+
+void NoteBook::open(const std::vector<Bytes>& notes) {
+  Verifier verifier(roster_);
+  for (const Bytes& note : notes) {
+    try {
+      notes_.push_back(open_note(note, verifier));
+    } catch (const NotProven& failure) {
+      problems_.emplace_back(failure.what());
+    }
+  }
+}
+
+std::vector<const OpenNote*> NoteBook::apply(Timing& timing, Judgement* judgement) const {
+  std::vector<const OpenNote*> applied;
+  bool covered = true;
+  for (const OpenNote& note : notes_) {
+    if (apply_note(note, *roster_, timing) != Narrowing::applied) continue;
+    applied.push_back(&note);
+    for (const LandmarkEntry& origin : note.origins) covered = covered && !uncovered_.contains(origin.item);
+  }
+  if (!covered && judgement != nullptr)
+    judgement->add("a note narrows it by a landmark that may have been made after the root", false);
+  return applied;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,36 @@
+// The notes that may be applied to one device's stamps. Anybody can sign a note and no root covers one, so
+// each is held against the archive whenever it is used.
+#pragma once
+
+#include "inquiry/judge.h"
+#include "inquiry/note.h"
+
+namespace meshtime::inquiry {
+
+/// Whether a landmark is in doubt, or the issuer's clock was accused from the note's first instant to its last.
+bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier);
+
+class NoteBook {
+ public:
+  /// With no archive, a note rests on its signer's word. One that does not verify is left out.
+  NoteBook(const std::vector<Bytes>& notes, const RosterPtr& roster);
+  /// The archive's notes on the device, and then `more`. It also leaves out those that are doubted, and those
+  /// whose landmarks the archive lacks.
+  NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier, const std::vector<Bytes>& more = {});
+
+  /// Applies every note that covers the stamp, and returns those. Adds any caution to `judgement`.
+  std::vector<const OpenNote*> apply(Timing& timing, Judgement* judgement = nullptr) const;
+  [[nodiscard]] const std::vector<OpenNote>& notes() const { return notes_; }
+  /// The fault of each note that is false.
+  [[nodiscard]] const std::vector<std::string>& problems() const { return problems_; }
+
+ private:
+  void open(const std::vector<Bytes>& notes);
+
+  RosterPtr roster_;
+  std::vector<OpenNote> notes_;
+  std::set<Digest> uncovered_;  ///< Landmarks that an excerpt does not prove to be under its root.
+  std::vector<std::string> problems_;
+};
+
+}  // namespace meshtime::inquiry
