@@ -59,7 +59,8 @@ def _check_audit(lines: list[str], page: Page, audit: Audit, has_faults: bool) -
                  if re.match("FAULT|caution|unknown", line) and not line.startswith(old_wording)]
     # Only a check of signatures and bounds finds what a manifest lacks. `Evidence` words that in its own way.
     for line in unfounded:
-        require(line.startswith("FAULT   damaged: ") and has_faults, f"audit.txt has a finding with no evidence: {line}")
+        require(line.startswith("FAULT   damaged: ") and has_faults,
+                f"audit.txt has a finding with no evidence: {line}")
     if unfounded:
         require(page.facts["Audit"].startswith("NOT SOUND"), "the audit hides a fault")
         return unfounded
@@ -77,7 +78,7 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
     excerpt, page = _open_excerpt(folder, authority, root), Page(text("timeline.html"))
     old = page.version == 1
     WRITERS_LIST_ENDS.set(page.leap_list_ends)
-    evidence = Evidence(excerpt, spared_entries(folder / "excerpt", excerpt.store, excerpt.roster), use_notes=not old)
+    evidence = Evidence(excerpt, spared_entries(folder / "excerpt", excerpt.store, excerpt.roster), old)
     audit = Audit(excerpt, evidence, page.zone, page.facts["Span"])
     _check_heading(page, audit)
     print(f"Span: {page.facts['Span']}; devices: {page.facts['Devices']}")

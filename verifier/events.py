@@ -42,8 +42,9 @@ class Event(NamedTuple):
 class Evidence:
     """`events` has the selected stamps. `faults` says what does not verify, or proves an issuer faulty."""
 
-    def __init__(self, excerpt: Excerpt, spared: Container[bytes], use_notes: bool) -> None:
-        self._excerpt = excerpt
+    def __init__(self, excerpt: Excerpt, spared: Container[bytes], old: bool) -> None:
+        """`old`: as a bundle of version 0.2 had them."""
+        self._excerpt, self._old = excerpt, old
         self.events: list[Event] = []
         self.faults: list[str] = []
         self.key_findings: list[Finding] = []
@@ -63,7 +64,7 @@ class Evidence:
         for finding in excerpt.manifest.findings:
             self._findings[finding.device, finding.boot].append(finding)
         self._flags = Accusations(entry for place in sorted(self._entries) for entry in self._entries[place])
-        for key in sorted(key for key in excerpt.store.rows if key[:1] == b"N" and use_notes):
+        for key in sorted(key for key in excerpt.store.rows if key[:1] == b"N" and not old):
             self._take_note(key, open_note(excerpt.store.rows[key], excerpt.roster))
         for place, entries in self._entries.items():
             for entry in entries:
@@ -158,5 +159,5 @@ class Evidence:
                 self.events.append(Event(
                     entry.issuer, place.seq, index, stamp, answer, moment, landmarks, doubt,
                     "; ".join(filter(None, cautions)),
-                    roster.devices[place.device].place(entry.roster_version, date and date.earliest),
+                    roster.devices[place.device].place(entry.roster_version, date and date.earliest, self._old),
                     len(neighbours.vouching()), neighbours.most_backdated(), moment._replace(scales=neighbours.span())))

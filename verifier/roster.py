@@ -54,14 +54,20 @@ class Device:
     places: dict[int, str] = field(default_factory=lambda: {0: ""})
     """By the version that set each."""
     moves: list[tuple[Change, str]] = field(default_factory=list)
-    """The changes of place that reach back before they were signed."""
+    """Each update that gave it a place."""
 
-    def place(self, version: int, made: int | None) -> str:
-        """Where it was by that version, or where it was later said to have been at that time."""
-        bound = self.places[max(since for since in self.places if since <= version)]
-        place = bound if bound or self.moves else self.places[max(self.places)]
-        for change, moved in self.moves:
-            if change.version > version and made is not None and change.effective <= made:
+    def place(self, version: int, made: int | None, old: bool = False) -> str:
+        """Where it was by that version, or by a later one that was in effect at that time.
+
+        `old`: as version 0.2 had it, which filled in only a missing place, and with the newest.
+        """
+        place = bound = self.places[max(since for since in self.places if since <= version)]
+        later = [(change, moved) for change, moved in self.moves if change.version > version]
+        for change, moved in later[-1:] if old else later[:1]:
+            if not bound and (change.signed is None or change.signed <= change.effective):
+                place = moved
+        for change, moved in later:
+            if not old and made is not None and change.effective <= made:
                 place = moved
         return bound if place == bound else f"{place} (entered later{bound and ', in place of ' + bound})"
 
@@ -140,8 +146,7 @@ def _place(roster: Roster, reader: Reader) -> int:
 
 def _move(roster: Roster, change: Change, reader: Reader) -> None:
     device = roster.devices[_place(roster, reader)]
-    if change.signed is not None and change.effective < change.signed:
-        device.moves.append((change, device.places[roster.version]))
+    device.moves.append((change, device.places[roster.version]))
 
 
 def _set_gateway(roster: Roster, reader: Reader) -> None:

@@ -65,7 +65,8 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   Judgement judgement = judge.on(record);
   Timing timing = timing_of(record.entry, record.index);
   for (const OpenNote* note : notes.apply(timing, &judgement))
-    files.emplace_back(Destination(fmt::format("{}.{}.note", out.path().string(), files.size())), note->bytes);
+    files.emplace_back(Destination(fmt::format("{}.{}.note", out.path().string(), files.size())),
+                       note->bytes);
   std::vector<Receipt> receipts;
   archive.volume(id.log.device).walk({id.log, id.seq, id.seq + 1}, {.on_receipt = [&](const Receipt& each) {
                                        receipts.push_back(each);

@@ -182,10 +182,10 @@ class Collection {
     noting_problem(whole, [&] {
       // One archive has the threads to itself, as a rule.
       const std::size_t threads = std::max<std::size_t>(1, jobs_of(arguments_) / sources_.size());
-      const Manifest manifest = make_manifest(Judge(other, threads), threads,
-                                              [&](DeviceId device, Rows& volume, const Inventory& /*items*/, const Dossier& /*dossier*/) {
-                                                intake_.merge(volume, device, source);
-                                              });
+      const Manifest manifest =
+          make_manifest(Judge(other, threads), threads,
+                        [&](DeviceId device, Rows& volume, const Inventory& /*items*/,
+                            const Dossier& /*dossier*/) { intake_.merge(volume, device, source); });
       whole.digest = root_of(manifest);
       for (const auto& [device, share] : manifest.shares) {
         for (const Finding& finding : share.findings) {

@@ -34,7 +34,8 @@ Party party_of(const Exhibits& exhibits, const Arguments& arguments, const std::
   }
   const NoteBook book = exhibits.notes(party.timing.device, notes);
   if (!book.problems().empty()) throw NotProven(book.problems()[0]);
-  for (const OpenNote* note : book.apply(party.timing, &party.judgement)) party.signers.insert(to_hex(note->signer));
+  for (const OpenNote* note : book.apply(party.timing, &party.judgement))
+    party.signers.insert(to_hex(note->signer));
   return party;
 }
 

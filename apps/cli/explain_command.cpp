@@ -27,7 +27,8 @@ void add_assumptions(Account& account, const Terms& terms) {
 }
 
 /// Returns the answer as the archive's notes narrow it, or null if none does.
-Json add_notes(Account& account, const VerifiedRecord& record, const Exhibits& exhibits, inquiry::Judgement& judgement) {
+Json add_notes(Account& account, const VerifiedRecord& record, const Exhibits& exhibits,
+               inquiry::Judgement& judgement) {
   const inquiry::NoteBook book = exhibits.notes(record.entry.log.device);
   for (const std::string& problem : book.problems()) warn(problem);
   inquiry::Timing timing = inquiry::timing_of(record.entry, record.index);

@@ -23,7 +23,8 @@ std::optional<ProvenItems> proven_items(const Cut& cut, Rows& volume, DeviceId d
   const std::vector<Row> rows = volume.view()(keys_under(device_key(kProofTable, device), 1));
   auto proven = rows.empty() ? std::nullopt : open_proof(rows[0].value);
   const auto share = cut.manifest.shares.find(device);
-  if (!proven || share == cut.manifest.shares.end() || proven->root != share->second.items) return std::nullopt;
+  if (!proven || share == cut.manifest.shares.end() || proven->root != share->second.items)
+    return std::nullopt;
   return proven;
 }
 

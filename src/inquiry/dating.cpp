@@ -67,8 +67,9 @@ void Dating::take(const std::vector<Receipt>& receipts) {
     for (Undated& entry : undated_) hear(receipt, entry);
   }
   // One witness may be in league with the issuer.
-  std::erase_if(undated_,
-                [&](const Undated& entry) { return std::ssize(entry.in_time) > roster_.rules().tolerated_faults; });
+  std::erase_if(undated_, [&](const Undated& entry) {
+    return std::ssize(entry.in_time) > roster_.rules().tolerated_faults;
+  });
   while (!undated_.empty() && Wide{first_.value_or(Counter{}).ns} - undated_.front().reading.ns > usual_)
     give_up_oldest();
 }
@@ -94,9 +95,10 @@ void Dating::give_up_oldest() {
   if (!entry.in_time.empty()) {
     detail = fmt::format("only one neighbour's receipt dates it to within {} s", usual_ / kSecond);
   } else if (entry.seen_late) {
-    detail = fmt::format("first witnessed {}over {} s late: its neighbours were out of reach, or it was backdated",
-                         entry.first_seen ? "at " + format_utc(entry.first_seen->ns).substr(0, 19) + "Z, " : "",
-                         usual_ / kSecond);
+    detail =
+        fmt::format("first witnessed {}over {} s late: its neighbours were out of reach, or it was backdated",
+                    entry.first_seen ? "at " + format_utc(entry.first_seen->ns).substr(0, 19) + "Z, " : "",
+                    usual_ / kSecond);
   }
   runs_.add({log_, entry.seq, entry.seq, std::nullopt, FindingKind::unwitnessed, std::move(detail)});
   undated_.pop_front();

@@ -29,7 +29,8 @@ class DeviceEvents {
         total_(total),
         volume_(archive_.volume(device)),
         dossier_(judge.dossier(device)),
-        verifier_(archive_.roster()) {}
+        verifier_(archive_.roster()),
+        whereabouts_(*archive_.roster(), device) {}
 
   Events gather() {
     std::copy_if(dossier_.findings().begin(), dossier_.findings().end(), std::back_inserter(found_.missing),
@@ -89,7 +90,7 @@ class DeviceEvents {
         verifier_.check_stamp(entry, index);
         event.timing.witnessing =
             witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts));
-        event.place = place_of(entry, index, roster);
+        event.place = whereabouts_.of(entry, index);
         add(std::move(event), signature->caution, of_notes);
       } catch (const NotProven& failure) {
         found_.missing.push_back(
@@ -118,6 +119,7 @@ class DeviceEvents {
   StoredRows volume_;
   Dossier dossier_;
   Verifier verifier_;
+  Whereabouts whereabouts_;
   Events found_;
   std::uint64_t placed_ = 0;  ///< Stamps that have a time only through a note.
 };

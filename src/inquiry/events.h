@@ -14,7 +14,7 @@ struct Event {
   bool reconciled = false;  ///< A note was applied.
   std::string label;
   std::string caution;  ///< From its judgement, as is `timing.in_doubt`.
-  std::string place;    ///< See `place_of`.
+  std::string place;    ///< See `Whereabouts`.
 };
 
 struct EventQuery {

@@ -101,8 +101,9 @@ bool owns_up_to(const Manifest& manifest, const Finding& finding) {
   std::vector<Finding> told = share->second.findings;
   std::sort(told.begin(), told.end());
   for (const Finding& each : told) {
-    if (each.kind == finding.kind && each.log == finding.log && (!each.stamp || each.stamp == finding.stamp) &&
-        each.when.hull(finding.when) == each.when && each.first <= next)
+    if (each.kind == finding.kind && each.log == finding.log &&
+        (!each.stamp || each.stamp == finding.stamp) && each.when.hull(finding.when) == each.when &&
+        each.first <= next)
       next = std::max(next, each.last + 1);
   }
   return next > finding.last;
@@ -131,7 +132,8 @@ void adopt_seal(const Archive& archive, const std::vector<Finding>& bearing, Exc
 
 /// Whether a finding shows in the timeline of an excerpt that holds these spans.
 bool bears_on(const Finding& finding, const Selection& selection, const std::vector<LogSpan>& spans) {
-  if (selection.may_miss(finding) || (casts_doubt(finding.kind) && selection.has(finding.log.device))) return true;
+  if (selection.may_miss(finding) || (casts_doubt(finding.kind) && selection.has(finding.log.device)))
+    return true;
   return finding.kind == FindingKind::unwitnessed && std::ranges::any_of(spans, [&](const LogSpan& span) {
            return span.log == finding.log && span.first <= finding.last && finding.first < span.end;
          });
@@ -151,17 +153,19 @@ Excerpted write_excerpt(const Archive& archive, const Selection& selection, cons
     VolumeWriter excerpt(draft.path(), archive.roster()->scheme());
     std::mutex mutex;
     std::map<DeviceId, std::vector<LogSpan>> spans;
-    made.cut.manifest = make_manifest(
-        judge, threads, [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
-          const NoteBook notes(judge, device, dossier);
-          if (!notes.problems().empty())
-            throw NotProven(fmt::format("device {}: {}. Run `meshtime reconcile` again", device, notes.problems()[0]));
-          Cutter cutter(notes, selection, device, volume);
-          const std::vector<LogSpan>& chosen = cutter.choose();
-          const std::lock_guard lock(mutex);
-          spans[device] = chosen;
-          made.records += cutter.copy(inventory, excerpt);
-        });
+    made.cut.manifest =
+        make_manifest(judge, threads,
+                      [&](DeviceId device, Rows& volume, const Inventory& inventory, const Dossier& dossier) {
+                        const NoteBook notes(judge, device, dossier);
+                        if (!notes.problems().empty())
+                          throw NotProven(fmt::format("device {}: {}. Run `meshtime reconcile` again", device,
+                                                      notes.problems()[0]));
+                        Cutter cutter(notes, selection, device, volume);
+                        const std::vector<LogSpan>& chosen = cutter.choose();
+                        const std::lock_guard lock(mutex);
+                        spans[device] = chosen;
+                        made.records += cutter.copy(inventory, excerpt);
+                      });
     std::vector<Finding> bearing;
     for (const auto& [device, share] : made.cut.manifest.shares) {
       for (const Finding& finding : share.findings) {

@@ -10,7 +10,7 @@ struct Excerpted {
   Cut cut;
   std::vector<Finding> missing;  ///< The losses and blind spots that may hide a selected stamp.
   bool sealed = false;           ///< Its root is that of one of the archive's seals.
-  std::string passed_over;  ///< Why a seal of the same contents was not used, if one was not.
+  std::string passed_over;       ///< Why a seal of the same contents was not used, if one was not.
 };
 
 /// It holds the stretch of each log that has the selection, with its receipts and notes, every accusation,

@@ -114,7 +114,8 @@ std::vector<FlagSpell> FlagBook::against(DeviceId accused, Interval<MeshTime> wh
 bool FlagBook::doubts_counter(DeviceId device, Interval<MeshTime> when) const {
   // Without the trails around it, a spell can seem longer than it was.
   return std::ranges::any_of(against(device, when), [&](const FlagSpell& spell) {
-    return spell.verdict != Verdict::bad_feed && (!excerpted_ || (spell.logged && spell.logged->overlaps(when)));
+    return spell.verdict != Verdict::bad_feed &&
+           (!excerpted_ || (spell.logged && spell.logged->overlaps(when)));
   });
 }
 

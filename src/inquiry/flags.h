@@ -14,7 +14,7 @@ inline constexpr Interval<MeshTime> kTimeless{};
 struct FlagSpell {
   DeviceId accuser = 0;
   Verdict verdict = Verdict::bad_clock;
-  Interval<MeshTime> during;  ///< Until it was cleared, or the accuser's journal ends.
+  Interval<MeshTime> during;                 ///< Until it was cleared, or the accuser's journal ends.
   std::optional<Interval<MeshTime>> logged;  ///< The part of that which its own two entries date.
 };
 

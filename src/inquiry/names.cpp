@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
+#include "device/roster/format.h"
 #include "inquiry/sources.h"
 #include "verify/standing.h"
 
@@ -35,18 +36,29 @@ std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster)
   return devices;
 }
 
-std::string place_of(const Entry& entry, std::size_t index, const Roster& newest) {
-  const auto place_in = [&](const Roster& roster) {
-    return roster.entry(entry.log.device).value_or(RosterEntry{}).place;
-  };
-  const RosterPtr then = newest.at_version(entry.terms.roster_version);
-  std::string bound = then ? place_in(*then) : "";
+Whereabouts::Whereabouts(const Roster& newest, DeviceId device) : newest_(newest) {
+  using namespace roster_format;
+  for (std::uint32_t version = kFirstVersion + 1; version <= newest.version(); ++version) {
+    Reader section(newest.section(version));
+    const Update update = read_update(section);
+    for (Reader in(update.items); update.change == Change::place && !in.rest().empty();) {
+      const ByteView item = in.raw(kPlaceItemBytes);
+      if (Reader(item).word<DeviceId>() == device)
+        placings_.push_back(
+            {version, update.effective, update.effective < update.signed_at, read_place(item)});
+    }
+  }
+}
+
+std::string Whereabouts::of(const Entry& entry, std::size_t index) const {
+  const RosterPtr then = newest_.at_version(entry.terms.roster_version);
+  std::string bound = then ? then->entry(entry.log.device).value_or(RosterEntry{}).place : "";
   std::string place = bound;
-  const std::vector<Move> moves = newest.moves(entry.log.device);
   const auto made = earliest_instant(entry.stamps.at(index).answer);
-  if (bound.empty() && moves.empty()) place = place_in(newest);
-  for (const Move& move : moves) {
-    if (move.version > entry.terms.roster_version && move.since <= made) place = move.place;
+  const auto next = std::ranges::upper_bound(placings_, entry.terms.roster_version, {}, &Placing::version);
+  if (bound.empty() && next != placings_.end() && !next->moved) place = next->place;
+  for (auto later = next; later != placings_.end(); ++later) {
+    if (later->since <= made) place = later->place;
   }
   if (place == bound) return bound;
   return fmt::format("{} (entered later{})", place, bound.empty() ? "" : ", in place of " + bound);

@@ -10,8 +10,30 @@ namespace meshtime::inquiry {
 
 /// From numbers and names with commas between them. Throws BadInput for one that the roster lacks.
 std::vector<DeviceId> parse_devices(std::string_view text, const Roster& roster);
-/// Where the issuer was, by the version of the roster that it signed under, or by a later one that reaches
-/// back. A place that was given only later is marked so.
-std::string place_of(const Entry& entry, std::size_t index, const Roster& newest);
+
+/// Where one device has been. The roster must outlive it.
+class Whereabouts {
+ public:
+  Whereabouts(const Roster& newest, DeviceId device);
+
+  /// Where it made a stamp: by the version of the roster that it signed under, or by a later one that was in
+  /// effect by then, though the device had not heard of it. A place from a later version is marked so.
+  [[nodiscard]] std::string of(const Entry& entry, std::size_t index) const;
+
+ private:
+  struct Placing {
+    std::uint32_t version = 0;
+    TrueTime since;
+    bool moved = false;  ///< It says when the device came there, so before then it was elsewhere.
+    std::string place;
+  };
+
+  const Roster& newest_;
+  std::vector<Placing> placings_;
+};
+
+inline std::string place_of(const Entry& entry, std::size_t index, const Roster& newest) {
+  return Whereabouts(newest, entry.log.device).of(entry, index);
+}
 
 }  // namespace meshtime::inquiry

@@ -81,7 +81,8 @@ OpenNote open_note(ByteView note, Verifier& verifier) {
   Reader in(note);
   const ByteView label = in.raw(kLabel.size());
   if (as_text(label) != kLabel) throw NotProven("this is not a note of a known version");
-  OpenNote open{.bytes = {note.begin(), note.end()}, .issuer = {static_cast<DeviceId>(in.varint(kMaxDevices)), in.word<BootId>()},
+  OpenNote open{.bytes = {note.begin(), note.end()},
+                .issuer = {static_cast<DeviceId>(in.varint(kMaxDevices)), in.word<BootId>()},
                 .span = {{in.zigzag(kMaxCounter)}, {in.zigzag(kMaxCounter)}}};
   std::vector<ByteView> landmarks(in.varint(kMaxLandmarks));
   for (ByteView& landmark : landmarks) landmark = in.sized();

@@ -6,7 +6,8 @@
 namespace meshtime::inquiry {
 
 bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier) {
-  if (std::ranges::any_of(note.origins, [&](const LandmarkEntry& each) { return dossier.on(each.id).in_doubt; }))
+  if (std::ranges::any_of(note.origins,
+                          [&](const LandmarkEntry& each) { return dossier.on(each.id).in_doubt; }))
     return true;
   Interval<Counter> reach = note.span;
   for (const Answer& landmark : note.landmarks) reach = reach.hull({landmark.counter, landmark.counter});
@@ -14,15 +15,19 @@ bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier
       kFlagDelay + drift(reach.width(), widening_rate(judge.archive().roster()->rules().ratings));
   return std::ranges::any_of(note.landmarks, [&](const Answer& landmark) {
     const auto around = rough_interval(landmark);
-    return !around || judge.flags().doubts_counter(
-                          note.issuer.device, {around->earliest + (reach.earliest - landmark.counter) - margin,
-                                               around->latest + (reach.latest - landmark.counter) + margin});
+    return !around ||
+           judge.flags().doubts_counter(note.issuer.device,
+                                        {around->earliest + (reach.earliest - landmark.counter) - margin,
+                                         around->latest + (reach.latest - landmark.counter) + margin});
   });
 }
 
-NoteBook::NoteBook(const std::vector<Bytes>& notes, const RosterPtr& roster) : roster_(roster) { open(notes); }
+NoteBook::NoteBook(const std::vector<Bytes>& notes, const RosterPtr& roster) : roster_(roster) {
+  open(notes);
+}
 
-NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier, const std::vector<Bytes>& more)
+NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
+                   const std::vector<Bytes>& more)
     : roster_(judge.archive().roster()) {
   const Archive& archive = judge.archive();
   open(archive.notes(device));

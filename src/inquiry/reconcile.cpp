@@ -43,8 +43,8 @@ struct Scale {
 /// Reconciles the stamps of one start of one device.
 class Reconciler {
  public:
-  Reconciler(const Judge& judge, const Dossier& dossier, const KeyPair& key,
-             Rows& volume, const Member& issuer, ReconcileCounts& counts)
+  Reconciler(const Judge& judge, const Dossier& dossier, const KeyPair& key, Rows& volume,
+             const Member& issuer, ReconcileCounts& counts)
       : archive_(judge.archive()),
         judge_(judge),
         dossier_(dossier),

@@ -50,11 +50,12 @@ Seal make_seal(const Archive& archive, std::size_t threads) {
   {
     VolumeWriter items(draft.path() / kItemsFile, archive.roster()->scheme());
     std::mutex mutex;
-    manifest = make_manifest(Judge(archive, threads), threads,
-                             [&](DeviceId device, Rows& /*volume*/, const Inventory& inventory, const Dossier& /*dossier*/) {
-                               const std::lock_guard lock(mutex);
-                               put_items(items, device, inventory.items);
-                             });
+    manifest = make_manifest(
+        Judge(archive, threads), threads,
+        [&](DeviceId device, Rows& /*volume*/, const Inventory& inventory, const Dossier& /*dossier*/) {
+          const std::lock_guard lock(mutex);
+          put_items(items, device, inventory.items);
+        });
     items.commit();
   }
   const Digest root = root_of(manifest);

@@ -28,12 +28,24 @@ class Live(MineTest):
         text("collect", archive, *self.mine.devices, "--key", collector, "--roster", self.mine.roster)
         return archive
 
+    def test_a_move_counts_from_when_it_was_entered_though_the_device_has_not_heard(self) -> None:
+        self.change_roster("place", "post-3", "store")
+        text("roster", "place", "post-3", "face", "--mine", self.mine.roster.parent)
+        time.sleep(3)  # The mine's clock may be a second or two from this host's.
+        record = self.stamp("unheard", device=3)
+        found = ask("verify", record, "--roster", self.mine.roster)
+        self.assertEqual(found["place"], "face (entered later, in place of store)")
+        archive, bundle = self.collect("unheard"), self.folder / "unheard-bundle"
+        text("bundle", archive, "--devices", "post-3", "--out", bundle)
+        self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
+
     def test_an_event_stays_where_its_device_was_when_it_happened(self) -> None:
         records = [self.stamp("unplaced", device=1)]
         for place in ("north bay", "workshop"):
+            time.sleep(3)  # The mine's clock may be a second or two from this host's.
             self.change_roster("place", "post-1", place)
             records.append(self.stamp(place, device=1))
-        archive, places = self.collect("moved"), ["workshop (entered later)", "north bay", "workshop"]
+        archive, places = self.collect("moved"), ["north bay (entered later)", "north bay", "workshop"]
         self.assertEqual([ask("verify", record, "--archive", archive)["place"] for record in records], places)
         text("timeline", archive, "--devices", "post-1", "--csv", self.folder / "moved.csv")
         self.assertEqual([row["place"] for row in rows_of(self.folder / "moved.csv")], places)

@@ -84,9 +84,8 @@ TEST_P(EveryFault, ACallThatFailsOrErrsLosesNothing) {
 
 TEST_P(EveryFault, WhatADiskDropsBehindItsWordIsTold) {
   for (const Fault fault : {sync_is_lost, write_is_lost, write_is_garbled}) {
-    strike_everywhere(GetParam(), fault, [](const Outcome& outcome) {
-      EXPECT_TRUE(outcome.lost == 0 || outcome.told);
-    });
+    strike_everywhere(GetParam(), fault,
+                      [](const Outcome& outcome) { EXPECT_TRUE(outcome.lost == 0 || outcome.told); });
   }
 }
 

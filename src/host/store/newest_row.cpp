@@ -32,8 +32,8 @@ std::string missing_newest_row(const fs::path& store, Database* database) {
   only.to.push_back(0);
   std::vector<Bytes> damaged;
   if (!database->read(only, damaged).empty() || !damaged.empty()) return {};
-  return fmt::format(
-      "{} lacks its latest commits: an older copy took its place, or the disk dropped a write", store.string());
+  return fmt::format("{} lacks its latest commits: an older copy took its place, or the disk dropped a write",
+                     store.string());
 }
 
 void NewestRow::name(const Bytes& key) {
@@ -42,8 +42,10 @@ void NewestRow::name(const Bytes& key) {
   out.word(sum_of(key));
   const Descriptor file(open(file_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   if (named_) named_->insert(to_hex(key));
-  if (!file || pwrite64(file.get(), out.view().data(), out.view().size(), 0) != std::ssize(out.view())) return;
-  if ((!named_ || named_->size() > kMostUnsynced) && fdatasync(file.get()) == 0) named_ = std::set{to_hex(key)};
+  if (!file || pwrite64(file.get(), out.view().data(), out.view().size(), 0) != std::ssize(out.view()))
+    return;
+  if ((!named_ || named_->size() > kMostUnsynced) && fdatasync(file.get()) == 0)
+    named_ = std::set{to_hex(key)};
 }
 
 void NewestRow::release(const Bytes& key) {
