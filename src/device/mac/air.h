@@ -14,6 +14,7 @@ namespace meshtime {
 /// Strict classes, the highest first, below the beacons. Each lower one has a small floor.
 enum class Priority : std::uint8_t { groups, stamps, health, bulk };
 inline constexpr std::size_t kPriorities = 4;
+constexpr bool is_low(Priority priority) { return priority > Priority::stamps; }
 
 /// The most that one message holds, on any radio.
 inline constexpr std::size_t kMaxMessageBytes = 16'384;

@@ -12,13 +12,8 @@ constexpr Nanos kSlowSlot = 4 * kMillisecond;
 constexpr std::size_t kWorthAsking = 32;  // Bytes.
 constexpr int kLongestBurst = 24;         // Frames,
 constexpr int kLongestLowBurst = 8;       // and for health and bulk.
-constexpr int kFailuresToDoubt = 6;
 constexpr int kFailuresToGiveUp = 24;
 constexpr int kRefusalsToGiveUp = 64;
-constexpr Nanos kLowRestOnOneChannel = 8;  // Times its own air. Each frame there holds up a dozen devices.
-constexpr int kCalmPermille = 550;
-
-bool is_low(Priority priority) { return priority > Priority::stamps; }
 
 }  // namespace
 
@@ -30,6 +25,8 @@ Courier::Courier(const MacContext& context, NeighbourTable& table, Outbox& outbo
       schedule_(schedule),
       sleep_(sleep),
       random_(seed),
+      aim_(context, table, schedule),
+      contention_(context, random_),
       serial_for_all_(static_cast<std::uint8_t>(random_.below(kSerials))) {}
 
 std::size_t Courier::stride(const Outbound& message) const {
@@ -69,57 +66,17 @@ bool Courier::continues_burst(const Outbound& message, Uptime at) const {
   return burst_.to == message.to && at < burst_.open_until;
 }
 
-Nanos Courier::cell_gap(const Station& station, Uptime at) const {
-  // One that has stopped answering may have gone back to sleep.
-  return context_.hopping.cell_gap(at < station.alert_until ||
-                                   (!station.sleeps && station.failures < kFailuresToDoubt));
-}
-
-// What worked last time; else what its beacons suggest; else each likely value in turn.
-Nanos Courier::guess_delay(const Station& station) const {
-  if (station.failures < (station.delay ? 2 * kFailuresToDoubt : kFailuresToDoubt / 2))
-    return station.delay.value_or(0);
-  const Nanos lag = station.rhythm.lag(context_.rounds, context_.pace);
-  const bool lags = table_.in_step(station) && lag > kUsualDelay / 4;
-  switch (station.failures % 4) {
-    case 1:
-      return lags ? lag : 0;
-    case 3:
-      return (station.failures / 4 % 3 + 1) * kUsualDelay / 3;
-    default:
-      return station.delay.value_or(0);
-  }
-}
-
-Courier::Chance Courier::next_cell(const Outbound& message, const Station& station, Uptime from) const {
-  Trend clock = station.rhythm.uptime();
-  clock.x -= guess_delay(station);
-  const Nanos gap = cell_gap(station, from);
-  const Nanos phase = context_.hopping.cell_phase(station.device);
-  const Nanos length = exchange_time(message);
-  const Uptime first{next_phase(clock, phase, gap, from.ns)};
-  Uptime cell = first;
-  while (cell < first + context_.pace.period &&
-         (schedule_.next_free(cell, length, true) != cell || !schedule_.is_free_at(station, cell, length)))
-    cell = {next_phase(clock, phase, gap, cell.ns + gap / 2)};
-  if (cell >= first + context_.pace.period) cell = first;
-  return {cell, context_.hopping.cell_channel(station.device, clock.at(cell.ns)),
-          cell == first ? Waiting::cell : Waiting::beacons};
-}
-
-Courier::Chance Courier::next_chance(const Outbound& message, Uptime now) const {
+Chance Courier::next_chance(const Outbound& message, Uptime now) const {
   const Pace& pace = context_.pace;
   const Station* station = message.to ? table_.find(*message.to) : nullptr;
   const bool in_cells = station != nullptr ? context_.needs_cell(*station) : table_.needs_cells(now);
   const Nanos length = exchange_time(message);
   Uptime from = std::max({now + (in_cells ? pace.notice : 0), message.ready, busy_until_});
-  if (in_cells && continues_burst(message, from) && (burst_.failures == 0 || from >= quiet_until_) &&
+  if (in_cells && continues_burst(message, from) && (burst_.failures == 0 || contention_.is_quiet(from)) &&
       schedule_.next_free(from, length, true) == from)
     return {from, burst_.channel};
-  from = std::max({from, listens_until_, quiet_until_});
-  if (is_low(message.priority)) from = std::max(from, rests_until_);
+  from = std::max(from, contention_.earliest(message.priority));
   if (is_low(message.priority) && in_cells && is_pressed(now)) from = std::max(from, floor_at(message));
-  if (message.priority >= gives_way_to_) from = std::max(from, gives_way_until_);
 
   Chance chance;
   if (!in_cells) {
@@ -128,15 +85,10 @@ Courier::Chance Courier::next_chance(const Outbound& message, Uptime now) const 
     const bool takes_no_air = context_.ratings.bit_rate == 0;
     chance = {hurries || takes_no_air ? from : schedule_.next_free(from, length, true), 0, Waiting::beacons};
   } else if (station != nullptr) {
-    chance = next_cell(message, *station, from);
+    chance = aim_.next_cell(*station, from, length);
   } else if (announced_ || !message.body) {
-    const Hopping& hopping = context_.hopping;
-    Uptime at{hopping.next_cell_for_all(context_.device,
-                                        std::max({now + pace.notice, message.ready, busy_until_}).ns)};
-    for (int skipped = 0; skipped < 3 && schedule_.next_free(at, length, message.body != nullptr) != at;
-         ++skipped)
-      at = {hopping.next_cell_for_all(context_.device, at.ns + 1)};
-    return {at, hopping.cell_channel(context_.device, at.ns), Waiting::announcement};
+    return aim_.next_cell_for_all(std::max({now + pace.notice, message.ready, busy_until_}), length,
+                                  message.body != nullptr);
   } else {
     return {.waits_for = Waiting::announcement};
   }
@@ -154,16 +106,29 @@ bool Courier::more_follows(const Outbound& message) const {
   });
 }
 
+std::uint8_t Courier::take_serial(Priority priority, Station* station) {
+  std::uint8_t& next =
+      station != nullptr ? station->next_serial.at(static_cast<std::size_t>(priority)) : serial_for_all_;
+  return std::exchange(next, static_cast<std::uint8_t>((next + 1) % kSerials));
+}
+
+// From a frame's arrival until its answer is overdue.
+Nanos Courier::answer_wait(const Outbound& message, const Station* station, bool in_cells, Uptime now) const {
+  const Pace& pace = context_.pace;
+  Nanos wait = message.to ? pace.answer_time : 0;
+  if (in_cells && !context_.ratings.timed_frames) wait += kQueuedWait + 2 * pace.retuning;
+  if (station == nullptr) return wait;
+  // A sleeper hears the answer of a neighbour on mains only while it waits for it.
+  if (!in_cells) return wait + (sleep_.sleeps(now) ? kQueuedWait + kUsualDelay : 0);
+  const bool in_doubt = station->failures > kFailuresToDoubt && station->failures % 4 == 1;
+  return wait + kUsualDelay + (in_doubt ? pace.lateness : station->patience);
+}
+
 Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) {
   Station* station = message.to ? table_.find(*message.to) : nullptr;
   const bool in_cells = station != nullptr ? context_.needs_cell(*station) : table_.needs_cells(now);
   const bool timed = in_cells && context_.ratings.timed_frames;
-  if (!message.serial) {
-    std::uint8_t& next = station != nullptr
-                             ? station->next_serial.at(static_cast<std::size_t>(message.priority))
-                             : serial_for_all_;
-    message.serial = std::exchange(next, static_cast<std::uint8_t>((next + 1) % kSerials));
-  }
+  if (!message.serial) message.serial = take_serial(message.priority, station);
   const Bytes greeting =
       message.body ? Bytes{}
                    : encode_greeting(context_, sleep_.sleeps(now), chance.at - context_.pace.notice);
@@ -174,45 +139,34 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   const bool starts = !continues_burst(message, chance.at);
   message.asks_first =
       station != nullptr && in_cells && bytes.size() > kWorthAsking &&
-      (message.asks_first || (starts && !context_.hopping.shared() && crowding_permille_ > kCalmPermille));
+      (message.asks_first || (starts && !context_.hopping.shared() && contention_.is_crowded()));
 
   const bool frame_is_last = !message.asks_first && message.next_piece + 1 == pieces(message);
   if (starts)
-    burst_ = {
-        .to = message.to, .channel = chance.channel, .delay = station != nullptr ? guess_delay(*station) : 0};
+    burst_ = {.to = message.to,
+              .channel = chance.channel,
+              .delay = station != nullptr ? aim_.guess_delay(*station) : 0};
   const std::array next_size{size_in_units(bytes.size())};
   if (message.asks_first) bytes = next_size;
   const std::size_t frame_bytes = piece_header_bytes(context_.device, message.to) + bytes.size();
   burst_.priority = message.priority;
   burst_.arrives = chance.at + context_.ratings.floor(frame_bytes);
-  burst_.over = burst_.arrives + (message.to ? context_.pace.answer_time : 0);
-  if (in_cells && !timed) burst_.over = burst_.over + kQueuedWait + 2 * context_.pace.retuning;
-  // A sleeper hears the answer of a neighbour on mains only while it waits for it.
-  if (!in_cells && station != nullptr && sleep_.sleeps(now))
-    burst_.over = burst_.over + kQueuedWait + kUsualDelay;
-  if (in_cells && station != nullptr) {
-    const bool in_doubt = station->failures > kFailuresToDoubt && station->failures % 4 == 1;
-    burst_.over = burst_.over + kUsualDelay + (in_doubt ? context_.pace.lateness : station->patience);
-  }
+  burst_.over = burst_.arrives + answer_wait(message, station, in_cells, now);
   burst_.in_flight = true;
   burst_.dropped = false;
   ++burst_.frames;
   const bool more = in_cells && more_follows(message);
   burst_.more = more;
+  const Nanos for_a_repeat = message.to ? context_.short_linger() - kUsualDelay : 0;
   burst_.was_open_until =
-      std::exchange(burst_.open_until, burst_.over + (more         ? context_.linger()
-                                                      : message.to ? context_.short_linger() - kUsualDelay
-                                                                   : 0));
+      std::exchange(burst_.open_until, burst_.over + (more ? context_.linger() : for_a_repeat));
   if (starts) burst_.by_floor = is_starved(message, now);
   if (message.expects_reply && station != nullptr && frame_is_last)
     station->reply_due = chance.at + context_.pace.period;
   // Once it has the reply, it sleeps again.
   if (frame_is_last && station != nullptr && !message.expects_reply)
     station->alert_until = std::min(station->alert_until, chance.at + context_.alert_span());
-  if (is_low(message.priority)) {
-    const Nanos rest = (burst_.over - chance.at) * (context_.hopping.shared() ? kLowRestOnOneChannel : 1);
-    rests_until_ = std::max(rests_until_, chance.at) + (burst_.over - chance.at) + rest;
-  }
+  if (is_low(message.priority)) contention_.rest_after(chance.at, burst_.over - chance.at);
   if (!in_cells && station != nullptr) {
     message.ready = burst_.over + kQueuedWait / 2 + patience_;  // Unless it is answered before.
     // On a radio, a further frame would only queue behind it.
@@ -274,8 +228,7 @@ std::optional<Dispatch> Courier::poll(Uptime now) {
 
 void Courier::note_outcome(Station& station, bool answered) {
   station.success_permille += ((answered ? 1000 : 0) - station.success_permille) / 16;
-  if (burst_.frames == 1 || context_.hopping.shared())
-    crowding_permille_ += ((answered ? 0 : 1000) - crowding_permille_) / 8;
+  if (burst_.frames == 1 || context_.hopping.shared()) contention_.note(answered);
 }
 
 void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
@@ -355,7 +308,7 @@ void Courier::on_silence(Uptime now) {
     const int doublings = std::clamp(station->failures - 3, 0, 6);
     message->ready = message->ready + random_.below(kQueuedWait << doublings) - kQueuedWait / 2;
     burst_.open_until = {};
-    make_way(*station, exchange_time(*message), now);
+    contention_.make_way(*station, exchange_time(*message), now);
     return;
   }
   if (burst_.dropped) {
@@ -368,33 +321,8 @@ void Courier::on_silence(Uptime now) {
   ++burst_.failures;
   if (burst_.by_floor) low_burst_at_ = now - context_.pace.period / 4;
   if (burst_.failures >= 2) burst_.open_until = {};
-  if (!continues_burst(*message, now + context_.pace.notice)) back_off(*station, now);
-}
-
-// It tries again at once on calm air. Failures in a row, a crowd and a low class each make it leave out
-// cells.
-void Courier::back_off(Station& station, Uptime now) {
-  const Nanos gap = cell_gap(station, now);
-  const int crowd = std::max(crowding_permille_ - kCalmPermille, 0) / 125;
-  const int cells = gap < context_.pace.cell_gap ? std::min(2 + station.failures + crowd, 8)
-                                                 : std::min(1 + station.failures / 3 + crowd / 2, 3);
-  const Nanos skipped = random_.below(cells) * gap;
-  // It cannot be reached while it sends, so in a crowd it spends longer listening.
-  listens_until_ = now + random_.below(2 * crowd + 1) * context_.hopping.cell_gap(true);
-  if (context_.hopping.shared()) make_way(station, context_.longest_exchange(), now);
-  for (Outbound& each : outbox_.all()) {
-    const std::int64_t more =
-        is_low(each.priority) ? random_.below(std::min(1 << std::min(station.failures, 4), 16) + crowd) : 0;
-    if (each.to == station.device)
-      each.ready = std::max(each.ready, now + skipped + more * context_.pace.cell_gap);
-  }
-}
-
-// On a shared channel, the more frames fail, the longer the whole device keeps quiet.
-void Courier::make_way(const Station& station, Nanos exchange, Uptime now) {
-  const std::int64_t crowd = std::max(
-      crowding_permille_ - (context_.needs_cell(station) ? kCalmPermille - 150 : kCalmPermille / 2), 0);
-  listens_until_ = now + random_.below(1 + exchange * crowd * 40 / 1000);
+  if (!continues_burst(*message, now + context_.pace.notice))
+    contention_.back_off(*station, aim_.cell_gap(*station, now), outbox_, now);
 }
 
 bool Courier::turn_round(const Station& station, std::uint8_t channel, Uptime answered) {
@@ -418,15 +346,9 @@ bool Courier::turn_round(const Station& station, std::uint8_t channel, Uptime an
   return any;
 }
 
-// Those that wait for the same exchange must not all start as it ends.
-void Courier::keep_quiet(Uptime until) {
-  if (until > quiet_until_) quiet_until_ = until + random_.below(1 + context_.pace.answer_time * 4);
-}
-
 void Courier::give_way(Uptime busy_until, Uptime until, Priority priority) {
   busy_until_ = busy_until;
-  gives_way_until_ = until;
-  gives_way_to_ = priority;
+  contention_.give_way(until, priority);
 }
 
 std::optional<Appointment> Courier::awaited() const {

@@ -2,10 +2,9 @@
 // receiver, and the rest follow in a burst on the same channel.
 #pragma once
 
+#include "device/mac/aim.h"
+#include "device/mac/contention.h"
 #include "device/mac/frames.h"
-#include "device/mac/outbox.h"
-#include "device/mac/report.h"
-#include "device/mac/schedule.h"
 
 namespace meshtime {
 
@@ -35,7 +34,7 @@ class Courier {
   /// once.
   bool turn_round(const Station& station, std::uint8_t channel, Uptime answered);
   /// An exchange between others has the channel until then.
-  void keep_quiet(Uptime until);
+  void keep_quiet(Uptime until) { contention_.keep_quiet(until); }
   /// Whether the last turn has announced a message for all.
   void set_announced(bool announced) { announced_ = announced; }
 
@@ -47,11 +46,6 @@ class Courier {
   [[nodiscard]] Waiting waiting() const { return waiting_; }
 
  private:
-  struct Chance {
-    Uptime at = Uptime::never();
-    std::uint8_t channel = 0;
-    Waiting waits_for = Waiting::nothing;
-  };
   /// The last frame, and the burst that it is part of.
   struct Burst {
     std::optional<DeviceId> to;
@@ -77,14 +71,12 @@ class Courier {
   [[nodiscard]] bool is_starved(const Outbound& message, Uptime now) const;
   [[nodiscard]] bool continues_burst(const Outbound& message, Uptime at) const;
   [[nodiscard]] Chance next_chance(const Outbound& message, Uptime now) const;
-  [[nodiscard]] Nanos cell_gap(const Station& station, Uptime at) const;
-  [[nodiscard]] Nanos guess_delay(const Station& station) const;
-  [[nodiscard]] Chance next_cell(const Outbound& message, const Station& station, Uptime from) const;
   [[nodiscard]] bool more_follows(const Outbound& message) const;
+  [[nodiscard]] Nanos answer_wait(const Outbound& message, const Station* station, bool in_cells,
+                                  Uptime now) const;
+  std::uint8_t take_serial(Priority priority, Station* station);
   Dispatch dispatch(Outbound& message, const Chance& chance, Uptime now);
   void on_silence(Uptime now);
-  void back_off(Station& station, Uptime now);
-  void make_way(const Station& station, Nanos exchange, Uptime now);
   void note_outcome(Station& station, bool answered);
 
   const MacContext& context_;
@@ -93,19 +85,15 @@ class Courier {
   const Schedule& schedule_;
   const Sleep& sleep_;
   Random random_;
+  Aim aim_;
+  Contention contention_;
 
   Burst burst_;
   Uptime busy_until_;
-  Nanos patience_ = 0;  ///< What queues and networks have lately added to an exchange, twice over.
-  Uptime quiet_until_;
-  Uptime listens_until_;
-  Uptime gives_way_until_;
-  Priority gives_way_to_ = Priority::bulk;
-  Uptime rests_until_;   ///< For health and bulk,
-  Uptime low_burst_at_;  ///< which were last answered then.
+  Nanos patience_ = 0;   ///< What queues and networks have lately added to an exchange, twice over.
+  Uptime low_burst_at_;  ///< When health or bulk was last answered.
   bool announced_ = false;
   std::uint8_t serial_for_all_;
-  int crowding_permille_ = 0;  ///< Of recent first frames, those that failed.
   Deadline due_;
   Waiting waiting_ = Waiting::nothing;
 };

@@ -45,7 +45,7 @@ Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTabl
   if (held > kMaxHeldBytes || inbound.bytes.size() + piece.bytes.size() > kMaxMessageBytes) inbound = {};
   // Lower classes are the first to be refused.
   const auto rank = static_cast<std::size_t>(piece.priority);
-  const bool low = piece.priority > Priority::stamps && piece.to;
+  const bool low = is_low(piece.priority) && piece.to;
   const Nanos since_low = now - low_burst_at_;
   if (low && (!pressed || since_low > context_.pace.period / 2))
     low_burst_at_ = pressed ? now : now - context_.pace.period / 4;

@@ -158,7 +158,7 @@ std::optional<Incoming> Mac::on_piece(const PieceFrame& piece, Counter arrived, 
                                                                                         : Departure::queued});
   }
   linger(came, answered - came, taken.stays_on ? context_.linger() : 0, channel, piece.priority);
-  if (taken.answer && !taken.answer->refused && (piece.priority <= Priority::stamps || !taken.message))
+  if (taken.answer && !taken.answer->refused && (!is_low(piece.priority) || !taken.message))
     alert_until_ = std::max(alert_until_, now + context_.alert_span());
   if (taken.message && piece.priority == Priority::stamps) station->reply_due = {};
   if (!taken.message) return std::nullopt;

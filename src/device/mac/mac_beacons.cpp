@@ -13,7 +13,8 @@ constexpr int kFailuresOfTheAbsent = 6;
 /// What goes in the turn's frame, and in the one after it.
 std::pair<Bytes, ByteView> split_turn(const Bytes& beacon, const BeaconFormat& format) {
   if (beacon.size() <= format.frame_bytes) return {beacon, {}};
-  const ByteView middle = ByteView(beacon).subspan(MiddleFrame::kBytesBefore, beacon.size() - format.frame_bytes - 1);
+  const ByteView middle =
+      ByteView(beacon).subspan(MiddleFrame::kBytesBefore, beacon.size() - format.frame_bytes - 1);
   Bytes ends = beacon;
   const auto from = ends.begin() + MiddleFrame::kBytesBefore;
   ends.erase(from, from + std::ssize(middle));

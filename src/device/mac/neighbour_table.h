@@ -76,7 +76,9 @@ struct MacContext {
   }
 
   /// The same after the last, in case its answer is lost.
-  [[nodiscard]] Nanos short_linger() const { return kUsualDelay + pace.notice + pace.attempt_gap + pace.retuning; }
+  [[nodiscard]] Nanos short_linger() const {
+    return kUsualDelay + pace.notice + pace.attempt_gap + pace.retuning;
+  }
   /// How long it stays alert for the rest of a message.
   [[nodiscard]] Nanos alert_span() const { return 3 * pace.cell_gap; }
 

@@ -1,0 +1,42 @@
+// Decides how long a device holds back so that others get the air.
+#pragma once
+
+#include "device/mac/outbox.h"
+#include "device/mac/schedule.h"
+
+namespace meshtime {
+
+class Contention {
+ public:
+  Contention(const MacContext& context, Random& random) : context_(context), random_(random) {}
+
+  /// A frame that had to compete for its receiver was answered, or was not.
+  void note(bool answered) { crowding_permille_ += ((answered ? 0 : 1000) - crowding_permille_) / 8; }
+  /// Health or bulk takes the air from `at` for `length`.
+  void rest_after(Uptime at, Nanos length);
+  /// An exchange between others has the channel until then.
+  void keep_quiet(Uptime until);
+  /// Only a class above `priority` may start before `until`.
+  void give_way(Uptime until, Priority priority);
+  /// A burst has failed: puts off the messages for `station`, whose cells are `gap` apart.
+  void back_off(const Station& station, Nanos gap, Outbox& outbox, Uptime now);
+  /// On a shared channel, the more frames fail, the longer the whole device keeps quiet.
+  void make_way(const Station& station, Nanos exchange, Uptime now);
+
+  [[nodiscard]] bool is_crowded() const;
+  [[nodiscard]] bool is_quiet(Uptime at) const { return at >= quiet_until_; }
+  /// When a new burst of this class may start.
+  [[nodiscard]] Uptime earliest(Priority priority) const;
+
+ private:
+  const MacContext& context_;
+  Random& random_;
+  int crowding_permille_ = 0;  ///< Of recent first frames, those that failed.
+  Uptime quiet_until_;
+  Uptime listens_until_;
+  Uptime low_rests_until_;
+  Uptime gives_way_until_;
+  Priority gives_way_to_ = Priority::bulk;
+};
+
+}  // namespace meshtime
