@@ -79,11 +79,14 @@ TEST(Links, AForgeryInPlaceOfALostBeaconIsNeverTakenForIt) {
 
 // A liar can pad a beacon that it has overheard, and send it on in pieces, of which the last is short.
 TEST(Links, ABeaconThatComesAsAMessageIsCreditedWithNoTimeOnTheAir) {
-  TestTunnel tunnel(5);
+  // A radio that takes envelopes, in which a liar can make a beacon seem longer.
+  MineRules rules{.ratings = {.bit_rate = 250'000, .max_frame_bytes = 255}};
+  rules.frames_per_ks = 1000;
+  TestTunnel tunnel(5, rules);
   tunnel.tap = [&](DeviceId from, DeviceId to, const Bytes& body) {
     if (from + to != 1) return true;
-    const Ratings& ratings = TestTunnel::kRules.ratings;
-    const Bytes padded = encode_envelope({Bytes(64), body});
+    const Ratings& ratings = rules.ratings;
+    const Bytes padded = encode_envelope({Bytes(64), open_envelope(body).own});
     tunnel.inject(to, padded, tunnel.now + ratings.floor(body.size() + 1) - ratings.floor(padded.size() + 1),
                   true);
     return false;
