@@ -1,5 +1,7 @@
 # Getting two receipts over a shared radio
 
+This describes the code up to `56562c3`. [one-replicator.md](one-replicator.md) says what replaced it.
+
 ## Problem
 
 A stamp needs receipts from two neighbours. Devices that cannot hear each other collide at the holder between them, and each

@@ -1,5 +1,7 @@
 # Moving records away from a fall
 
+This describes the code up to `56562c3`. [one-replicator.md](one-replicator.md) says what replaced it.
+
 ## Problem
 
 Copies went to the nearest neighbours, because few devices can talk over the issuer there. In `rock-fall.toml` that lost 1,589 issued stamps.

@@ -1,5 +1,7 @@
 # Getting records and health to the surface
 
+This describes the code up to `56562c3`. [one-replicator.md](one-replicator.md) says what replaced it.
+
 ## Problem
 
 Copies stayed beside their issuer, somebody had to walk to 4,000 devices to collect or free them, and nobody above could

@@ -168,8 +168,9 @@ void print_status(const ipc::Report& report) {
                           report.uplink.hops, report.uplink.backlog));
   }
   for (const UplinkReport::Span& gone : report.uplink.gone) {
-    print_row("Unrefillable", fmt::format("entries {} to {} of {}-{} are no longer here, and in no archive",
-                                          gone.first, gone.end - 1, report.device, to_hex(gone.boot)));
+    print_row("Unrefillable",
+              fmt::format("entries {} to {} of {}-{} are no longer here, and an archive lacks them",
+                          gone.first, gone.end - 1, report.device, to_hex(gone.boot)));
   }
   print_row("Stamps", fmt::format("{} issued and {} failed since the start", report.counters.stamps_issued,
                                   report.counters.stamps_failed));

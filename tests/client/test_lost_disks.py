@@ -44,7 +44,8 @@ class Archives(LossTest):
             return True
 
         def archiving() -> bool:
-            return bool(json.loads(run(BUILD / "bin/meshtime", "--json", "--device", gateway, "mine").stdout)["archiving"])
+            mine = run(BUILD / "bin/meshtime", "--json", "--device", gateway, "mine")
+            return bool(json.loads(mine.stdout)["archiving"])
 
         until(has_all, "the first record")
         mine.stop(gateway)

@@ -42,7 +42,7 @@ void Archiver::on_request(net::Packet packet) {
   const auto opened = reader_.open(packet);
   if (!opened || opened->challenge.log.device >= context_.roster().size()) return;
   for (const StoredEntry& entry : opened->entries) {
-    for (const Blob& blob : entry.parcel.blobs | std::views::drop(1)) {
+    for (const Blob& blob : std::span(entry.parcel.blobs).subspan(entry.parcel.blobs.empty() ? 0 : 1)) {
       if (context_.time.is_common(*blob.bytes)) context_.remember_common(blob);
     }
   }

@@ -57,8 +57,10 @@ struct LogState {
   [[nodiscard]] RangeSet archived() const {
     return held_once(copies, Copy::Kind::archive) | held_once(copies, Copy::Kind::collector);
   }
-  /// Gone from this disk, and in no archive.
-  [[nodiscard]] RangeSet unrefillable() const { return (erased | lost) - collected - archived(); }
+  /// Gone from this disk, and missing from an archive that was relied on.
+  [[nodiscard]] RangeSet unrefillable() const {
+    return ((erased - safely_archived(copies)) | (lost - archived())) - collected;
+  }
   [[nodiscard]] const Copy* copy_at(DeviceId device, Copy::Kind kind) const;
 };
 

@@ -1,8 +1,6 @@
 // The logs on this device's disk, its own and its copies, with an index of them in memory.
 #pragma once
 
-#include <ranges>
-
 #include "device/log/index_reader.h"
 
 namespace meshtime {
@@ -20,6 +18,16 @@ class LogStore {
     std::function<void(const LogId&)> on_erased;
     /// Another device no longer has entries that it had.
     std::function<void()> on_copy_lost;
+  };
+
+  struct Logs {
+    LogIndex::const_iterator first;
+    LogIndex::const_iterator last;
+
+    [[nodiscard]] auto begin() const { return first; }
+    [[nodiscard]] auto end() const { return last; }
+    [[nodiscard]] bool empty() const { return first == last; }
+    [[nodiscard]] std::size_t size() const { return static_cast<std::size_t>(std::distance(first, last)); }
   };
 
   /// `seq` is the first place in the span that has a row, or the span's end. With no `stored` there, it is
@@ -73,12 +81,10 @@ class LogStore {
   [[nodiscard]] const LogIndex& logs() const { return logs_; }
   /// An empty state if the log is not here.
   [[nodiscard]] const LogState& state(const LogId& log) const;
-  [[nodiscard]] std::ranges::subrange<LogIndex::const_iterator> logs_of(DeviceId device) const {
+  [[nodiscard]] Logs logs_of(DeviceId device) const {
     return {logs_.lower_bound({device}), logs_.lower_bound({device + 1})};
   }
-  [[nodiscard]] std::ranges::subrange<LogIndex::const_iterator> own_logs() const {
-    return logs_of(context_.self());
-  }
+  [[nodiscard]] Logs own_logs() const { return logs_of(context_.self()); }
 
  private:
   struct Usage {

@@ -179,6 +179,22 @@ TEST(Archive, WhatAnIssuerHasErasedIsFilledFromItsHoldersOrElseNamed) {
   }
 }
 
+TEST(Archive, WhatOnlyTheOtherArchiveStillHasIsNamed) {
+  Tunnel tunnel(8, {0, 7});
+  const std::vector<StampResult> issued = tunnel.stamp_many(3, 20);
+  tunnel.make_tight();
+  EXPECT_EQ(tunnel.uplink(3).unrefillable, 0);
+  tunnel.lose_archive(0);
+  for (auto& node : tunnel.nodes) {
+    if (node.device == 3) continue;
+    node.disk = {};
+    tunnel.start(node.device);
+  }
+  tunnel.wait(300);
+  EXPECT_EQ(tunnel.archived(7, issued), 20);
+  EXPECT_EQ(tunnel.uplink(3).unrefillable, 20);
+}
+
 TEST(Upload, NoOneRelayCanStopOrChangeRecordsOrMakeOthersSeemSilent) {
   for (DeviceId liar = 1; liar < 15; ++liar) {
     SCOPED_TRACE(liar);
@@ -280,11 +296,14 @@ TEST(Missing, HoldersSendWhatADeadIssuerHadNotAndNothingElse) {
 
 TEST(Missing, AGatewayThatNeverTookALogLearnsOverTheCableWhatOthersHave) {
   Tunnel tunnel(30, {0, 1, 28, 29});
-  tunnel.stamp_many(13, 50);
+  tunnel.stamp_many(5, 50);
   tunnel.wait(20);
-  ASSERT_EQ(tunnel.nodes[28].entries_taken, 0);
-  const std::vector<StampResult> last = tunnel.stamp_many(13, 3);
-  for (DeviceId device = 10; device < 14; ++device) tunnel.stop(device);
+  tunnel.set_cables(false);
+  const std::vector<StampResult> last = tunnel.stamp_many(5, 3);
+  tunnel.wait(60);
+  // This cuts the tunnel, and leaves only the far holder.
+  for (DeviceId device = 2; device < 9; ++device) tunnel.stop(device);
+  tunnel.set_cables(true);
   tunnel.wait(300);
   EXPECT_EQ(tunnel.archived(28, last), 3);
   EXPECT_EQ(tunnel.nodes[28].entries_taken, 3);

@@ -83,9 +83,7 @@ void Uploader::on_round(const net::Advert& advert) {
 }
 
 void Uploader::adopt(const LogId& log) {
-  if (uploads_.size() >= kMaxAdopted + static_cast<std::size_t>(std::ranges::distance(store_.own_logs())) ||
-      uploads_.contains(log))
-    return;
+  if (uploads_.size() >= kMaxAdopted + store_.own_logs().size() || uploads_.contains(log)) return;
   upload_of(log).second_at = context_.now;
   look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
 }

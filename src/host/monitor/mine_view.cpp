@@ -260,8 +260,8 @@ class Judge {
     const std::string_view cure =
         advice(health->reason).empty() ? "wait, as this passes" : advice(health->reason);
     check(health->unrefillable > 0, Problem::records_lost,
-          "some of its records are neither on it nor in an archive",
-          "`meshtime status` there names them; merge in an older archive with `meshtime collect`");
+          "an archive has lost records that it no longer has",
+          "`meshtime status` there names them; merge in a backup or another archive with `meshtime collect`");
     check(health->status == Status::unsynchronized, Problem::unsynchronized,
           fmt::format("unsynchronized: {}", describe(health->reason)), cure);
     check(health->disk_failing, Problem::disk_failing, "its disk is full or failing, so it refuses stamps",
