@@ -58,6 +58,7 @@ bool Contacts::in_good_standing(DeviceId device) const {
 // How far apart two numbers are on a ring of all the roster's. Both ends agree on it, so in a crowd they
 // mostly choose each other, and those that one chooses choose each other too, as a datum needs.
 DeviceId Contacts::apart(DeviceId device) const {
+  if (self_.roster->entry(device).value_or(RosterEntry{}).anchor) return 0;  // True time needs two feeds.
   const DeviceId gap = std::max(device, self_.device) - std::min(device, self_.device);
   return std::min(gap, static_cast<DeviceId>(self_.roster->size()) - gap);
 }
