@@ -75,7 +75,7 @@ void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime 
 }
 
 bool VoteRelay::gathers() const {
-  return unhurried_ && !pace_.cramped && distance_ < kGatheringHops * kDistancePerHop;
+  return !pace_.slow && !pace_.cramped && distance_ < kGatheringHops * kDistancePerHop;
 }
 
 // Where a frame takes several votes, those near the datum wait for the votes behind them, the nearest

@@ -8,6 +8,12 @@ namespace {
 constexpr Nanos kCrowdedShare = 5;  // A shared channel is crowded once stamps take a fifth of it.
 constexpr std::uint32_t kPieceToken = 1U << 31U;  // Beacons have those below.
 
+// The size of the frame that follows this one at once, in `kSizeUnit`.
+std::uint8_t follows(const PieceFrame& piece) {
+  if (piece.only_asks() && !piece.bytes.empty()) return piece.bytes[0];
+  return piece.more ? size_in_units(piece.bytes.size()) : 0;
+}
+
 }  // namespace
 
 Mac::Mac(Setup setup, const UptimeClock& clock)
@@ -111,12 +117,6 @@ std::optional<Incoming> Mac::on_turn(const TurnFrame& turn, Arrival arrival, std
   lingering_ = Appointment{{came, came + pace.slot / 2}, channel};
   replan_ = true;
   return std::nullopt;
-}
-
-// The size of the frame that follows this one at once, in `kSizeUnit`.
-std::uint8_t Mac::follows(const PieceFrame& piece) const {
-  if (piece.only_asks() && !piece.bytes.empty()) return piece.bytes[0];
-  return piece.more ? size_in_units(piece.bytes.size()) : 0;
 }
 
 // On a shared channel, a sender that the receiver hears and the first sender does not would spoil its frames.
