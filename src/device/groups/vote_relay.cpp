@@ -11,6 +11,7 @@ constexpr std::size_t kMessagesAtOnce = 8;
 constexpr std::size_t kSmallFramesInBatch = 2;
 constexpr std::size_t kLongestBatch = 1'000;
 constexpr std::size_t kFrameHeaderBytes = 7;
+constexpr std::int64_t kFirstDearRound = 2;  // Most groups of a cold start are gone by then.
 constexpr std::int64_t kSpreadShare = 5;
 constexpr std::int64_t kGatheringHops = 6;
 constexpr std::int64_t kRoundsToAnswer = 4;
@@ -71,14 +72,16 @@ void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime 
   const MeshTime round_began{time.ns / gap * gap};
   const bool settled = time - born > 4 * gap && time - round_began > gap / 4;
   if (settled && leased && until < round_began + 2 * gap) rounds_in_trouble_ = kVoteRoundsInTrouble;
+  const bool is_dear = round_ / 2 >= kFirstDearRound && (round_ / 2 - kFirstDearRound) % 2 == 0;
   unhurried_ = leased && time - born > 2 * gap && !pace_.slow;
-  doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!leased && round_ / 2 % 2 == 1));
+  doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!leased && is_dear));
 }
 
-bool VoteRelay::gathers() const { return unhurried_ && distance_ < kGatheringHops * kDistancePerHop; }
+bool VoteRelay::gathers() const {
+  return (pace_.cramped ? unhurried_ : !pace_.slow) && distance_ < kGatheringHops * kDistancePerHop;
+}
 
-// Those near the datum wait for the votes behind them, the nearest
-// longest.
+// Those near the datum wait for the votes behind them, the nearest longest.
 void VoteRelay::hold(Counter now) {
   if (gathers() && !gathering_) {
     gathering_ = true;
