@@ -277,6 +277,8 @@ void Courier::on_answer(const AnswerFrame& answer, Uptime arrived, Uptime now) {
 void Courier::on_dropped(Uptime now) {
   if (!burst_.in_flight) return;
   burst_.dropped = true;
+  // A radio may refuse a frame at once, and would refuse it again at that instant.
+  busy_until_ = std::max(busy_until_, now + context_.pace.notice + 2 * kWakesEarly);
   // Those who wait for a message for all allow for every attempt.
   const Nanos attempts = context_.pace.attempts * context_.pace.attempt_gap;
   burst_.open_until = !burst_.to && burst_.frames == 1 ? now + attempts : burst_.was_open_until;
