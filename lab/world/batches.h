@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "common/base/memory_rows.h"
-#include "device/record/disk_reader.h"
 #include "device/log/cable.h"
+#include "device/record/disk_reader.h"
 
 namespace meshtime::lab {
 

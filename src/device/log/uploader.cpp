@@ -111,7 +111,6 @@ RangeSet Uploader::unarchived(const LogId& log) const {
 
 Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload,
                                       const std::vector<const net::Route*>& routes) {
-  const LogState& state = store_.state(log);
   const bool own = log.device == context_.self();
   const RangeSet in_flight = replicator_.in_flight(log, net::Heading::Rule::inward);
   const RangeSet owed = (unarchived(log) & RangeSet(0, upload.ripe)) - in_flight;
@@ -128,6 +127,12 @@ Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload,
     if (!live.empty()) return {current ? kLive : own ? kEarlier : kCurrent, log, live, routes[0]};
     return {current ? kCurrent : own ? kEarlier : kAdopted, log, owed, routes[0]};
   }
+  return choose_second_archive(log, upload, in_flight, routes);
+}
+
+Uploader::Choice Uploader::choose_second_archive(const LogId& log, Upload& upload, const RangeSet& in_flight,
+                                                 const std::vector<const net::Route*>& routes) {
+  const LogState& state = store_.state(log);
   const RangeSet once = state.sendable() - safely_archived(state.copies) - unarchived(log) - in_flight;
   if (upload.second_at.due(context_.now)) upload.second_end = state.end;
   if (once.empty() || upload.second_at.due(context_.now)) upload.second_at.clear();

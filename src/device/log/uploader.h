@@ -55,6 +55,8 @@ class Uploader {
   Upload& upload_of(const LogId& log);
   void review_all();
   [[nodiscard]] RangeSet unarchived(const LogId& log) const;
+  Choice choose_second_archive(const LogId& log, Upload& upload, const RangeSet& in_flight,
+                               const std::vector<const net::Route*>& routes);
   Choice choose_for(const LogId& log, Upload& upload, const std::vector<const net::Route*>& routes);
   bool start_next();
   void on_result(const LogId& log, const Archives::Result& result);

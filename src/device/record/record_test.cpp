@@ -16,9 +16,6 @@
 namespace meshtime {
 namespace {
 
-using testing::HasSubstr;
-using testing::ThrowsMessage;
-
 Nanos any_time(Random& random) { return static_cast<Nanos>(random.next()) >> random.below(64); }
 
 template <class T>

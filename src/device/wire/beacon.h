@@ -94,7 +94,7 @@ struct Beacon {
 struct BeaconFormat {
   Nanos period = kSecond;
   unsigned short_time_bits = 16;
-  std::size_t frame_bytes = 1023;  ///< The longest beacon that travels in one frame.
+  std::size_t frame_bytes = 1023;      ///< The longest beacon that travels in one frame.
   std::size_t second_frame_bytes = 0;  ///< What a second frame can add in a turn, where frames are tiny.
 };
 

@@ -278,8 +278,10 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
       outline_of(beacon, echoes, echoes.size() < kFewestEchoes && !beacon.timing.aside, at, format_);
   // One in its turn must fit a frame, if it can at all. One out of turn has no slot to keep to.
   std::size_t room = format_.frame_bytes;
-  while (beacon.timing.in_turn && !echoes.empty() && bytes_with_macs(out.size() + content.size(), echoes) > room) {
-    const bool widens = echoes.size() <= kFewestEchoes + 1 && room < format_.frame_bytes + format_.second_frame_bytes;
+  while (beacon.timing.in_turn && !echoes.empty() &&
+         bytes_with_macs(out.size() + content.size(), echoes) > room) {
+    const bool widens =
+        echoes.size() <= kFewestEchoes + 1 && room < format_.frame_bytes + format_.second_frame_bytes;
     const bool hopeless = !widens && echoes.size() <= 1;
     if (widens) room += format_.second_frame_bytes;
     echoes = widens || hopeless ? std::span(beacon.echoes) : echoes.first(echoes.size() - 1);

@@ -37,7 +37,8 @@ class FastDevice final : public TestDevice, public Platform {
   FastDevice(const FastDevice&) = delete;
   FastDevice& operator=(const FastDevice&) = delete;
 
-  void launch() {
+  void launch(Nanos speed = kSpeed) {
+    speed_ = speed;
     origin_ = host_now();
     halting_ = false;
     thread_ = std::thread([this] { serve(folder.path, *this); });
@@ -51,13 +52,13 @@ class FastDevice final : public TestDevice, public Platform {
   std::atomic<bool> full = false;
 
  private:
-  [[nodiscard]] Counter counter_at(HostTime time) const { return {(time - origin_) * kSpeed}; }
+  [[nodiscard]] Counter counter_at(HostTime time) const { return {(time - origin_) * speed_}; }
   Counter now() override { return counter_at(host_now()); }
   CalendarTime calendar() override {
     static const HostTime epoch = host_now();
     return {1'800'000'000 * kSecond + (host_now() - epoch) * kSpeed};
   }
-  HostTime host_time(Counter at) override { return origin_ + at.ns / kSpeed + 1; }
+  HostTime host_time(Counter at) override { return origin_ + at.ns / speed_ + 1; }
   bool disk_full() override { return full; }
   [[nodiscard]] HostTime next_wake() const override { return halting_ ? HostTime{} : HostTime::never(); }
   void on_wake() override { port_->stop(); }
@@ -88,6 +89,7 @@ class FastDevice final : public TestDevice, public Platform {
   Descriptor antenna_;
   Descriptor air_;
   HostTime origin_;
+  Nanos speed_ = kSpeed;
   Port* port_ = nullptr;
   std::atomic<bool> halting_ = false;
   std::thread thread_;
@@ -174,6 +176,9 @@ TEST_F(ServeTest, IdleConnectionsGiveWayButNotOnesThatAwaitAReply) {
   EXPECT_THROW(held.front().call(ipc::Now{}, kTestPatience), ipc::Unreachable);
 
   held.clear();
+  // A stamp stops waiting after 20 s, which would be only one at the usual speed.
+  mine[0].halt();
+  mine[0].launch(1);
   const Stall stall(first().folder.path);
   for (std::size_t i = 0; i < ClientServer::kMaxClients; ++i) {
     ASSERT_TRUE(std::holds_alternative<Answer>(hold()));

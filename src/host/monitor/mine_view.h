@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "device/roster/roster.h"
 #include "device/net/health.h"
+#include "device/roster/roster.h"
 
 namespace meshtime::monitor {
 
