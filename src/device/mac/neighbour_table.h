@@ -29,6 +29,7 @@ struct Station {
   DeviceId device = 0;
   bool vehicle = false;
   bool flagged = false;
+  bool partner = false;  ///< Otherwise it has only sent messages, or is one of a crowd.
   bool sleeps = false;
   Uptime heard;
   std::optional<Uptime> proven_at;
