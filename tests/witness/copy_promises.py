@@ -61,8 +61,7 @@ def the_disks_agree(history: History) -> Iterator[Breach]:
     for row in history.listed:
         ids[row.label].add(row.id)
     for key, ask in history.asks.items():
-        replies = history.replies.get(key, [])
-        if len(ids[key]) > 1 and not (replies and may_lack(history, ask.device, replies[0], replies[-1].at)):
+        if len(ids[key]) > 1:
             yield Breach(4, "stamped_twice", f"{ask} is listed as {sorted(ids[key])}")
     for failure in history.failures:
         if (ids[failure.key] and failure.key not in history.replies and failure.error != UNANSWERED

@@ -1,9 +1,10 @@
 """Promise 4, retry keys, and promise 7's rule that stamping never stops."""
 from collections.abc import Iterator
+from typing import Union
 
 from audit import VERIFIED
 from history import BACK_WITHIN, LOST_DISKS, NEVER, OUTAGES, Breach, History
-from rows import UNANSWERED, Asked, Issued
+from rows import UNANSWERED, Asked, Doubted, Issued
 
 FULL_COPIES = 3
 
@@ -37,8 +38,14 @@ def kept(history: History) -> Iterator[Breach]:
                 yield Breach(4, "forgotten", f"{stamp} then {row}")
 
 
+def went_with_its_disk(history: History, first: Union[Issued, Doubted], by: int) -> bool:
+    """Only a stamp of which nothing is left can have its key forgotten. `kept` judges whether it might be lost."""
+    return (history.struck(LOST_DISKS, first.device, history.asks[first.key].at, by)
+            and not any(row.sha for row in history.fetches[first.id])
+            and not any(row.id == first.id for row in history.listed))
+
+
 def one_stamp_for_each_key(history: History) -> Iterator[Breach]:
-    """A retry key lives on its device's disk, so an emptied or old disk may give it a second stamp."""
     keys: dict[str, str] = {}
     for stamp in history.stamps:
         if keys.setdefault(stamp.id, stamp.key) != stamp.key:
@@ -50,7 +57,7 @@ def one_stamp_for_each_key(history: History) -> Iterator[Breach]:
         for first, again in zip(replies, replies[1:]):
             if again.id == first.id and (again.sha, again.answer) != (first.sha, first.answer):
                 yield Breach(4, "changed", f"{first} then {again}")
-            if again.id != first.id and not history.struck(LOST_DISKS, first.device, first.at, again.at):
+            if again.id != first.id and not went_with_its_disk(history, first, again.at):
                 yield Breach(4, "stamped_twice", f"{first} then {again}")
 
 
@@ -58,7 +65,7 @@ def doubts_are_settled(history: History) -> Iterator[Breach]:
     """The id of a stamp in doubt is the one that its key gets, and a key that has a stamp is never refused."""
     for doubt in history.doubts:
         for reply in history.replies.get(doubt.key, [])[:1]:
-            if doubt.id not in ("", reply.id) and not history.struck(LOST_DISKS, doubt.device, doubt.at, reply.at):
+            if doubt.id not in ("", reply.id) and not went_with_its_disk(history, doubt, reply.at):
                 yield Breach(4, "stamped_twice", f"{doubt} then {reply}")
     for failure in history.failures:
         for reply in history.replies.get(failure.key, [])[:1]:

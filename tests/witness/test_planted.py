@@ -132,7 +132,8 @@ class Planted(unittest.TestCase):
         self.gives("id_twice", *stamp(), *stamp(key="other"), found())
         twice = [*stamp(), *stamp(stamp_id="b", at=40 * SECOND), found(), found("b")]
         self.gives("stamped_twice", *twice, faults=(fault("power"),))
-        self.gives("", *twice, faults=(fault("empty"),))
+        self.gives("stamped_twice", *twice, faults=(fault("empty"),))
+        self.gives("", *stamp(copies=1), *stamp(stamp_id="b", at=40 * SECOND), found("b"), faults=(fault("empty"),))
         self.gives("not_as_asked", Asked(0, "k", AT, False, [AT - 1, 1, AT, AT]), stamp()[1], found())
 
     def test_stamping_goes_on(self) -> None:
@@ -292,7 +293,7 @@ class Planted(unittest.TestCase):
     def test_the_disks_hold_no_surprise(self) -> None:
         record = [*stamp(), found(), Listed(False, "a", "k", False)]
         self.gives("", *record, Listed(True, "a", "k", False))
-        self.gives("stamped_twice", *record, Listed(False, "b", "k", False), faults=(fault("power"),))
+        self.gives("stamped_twice", *record, Listed(False, "b", "k", False), faults=(fault("empty", since=AT),))
         self.gives("wrongly_doubted", *record, Listed(True, "a", "k", True))
 
     def test_a_faulty_neighbour_does_not_excuse_a_doubt(self) -> None:
