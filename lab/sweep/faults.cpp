@@ -69,6 +69,19 @@ class Saboteur {
     (this->*dice_.pick({&S::upgrade, &S::upgrade, &S::rotate, &S::revoke}))();
   }
 
+  /// Mostly a quarter of the channels, and sometimes all.
+  void add_jam() {
+    at_s_ = dice_.real(0, 130);
+    for_s_ = dice_.real(10, 150);
+    std::vector<std::size_t> channels(scenario_.radio.channels);
+    std::iota(channels.begin(), channels.end(), 0);
+    shuffle(channels, dice_.random());
+    channels.resize(std::max<std::size_t>(channels.size() / dice_.pick({4U, 4U, 2U, 1U}), 1));
+    const std::string who = anyone();
+    add("jam", fmt::format("{}channels = [{}]\nloss = {}\n", who, fmt::join(channels, ", "),
+                           dice_.pick({0.6, 1.0, 1.0})));
+  }
+
   void add_excess() {
     at_s_ = dice_.real(60, 100);
     for_s_ = dice_.real(10, 90);
@@ -322,6 +335,7 @@ void add_faults(Trial& trial, const Scenario& scenario, Dice& dice) {
   const bool new_era = dice.odds(0.03);
   const int era_after_s = new_era ? dice.whole(20, 60) : 0;
   if (dice.odds(0.2)) saboteur.add_upkeep();
+  if (scenario.radio.channels > 1 && dice.odds(0.4)) saboteur.add_jam();
   if (new_era) trial.add_new_era(era_after_s);
 }
 

@@ -6,6 +6,7 @@
 
 #include "host/os/workers.h"
 #include "lab/check/index.h"
+#include "lab/liar/liars.h"
 #include "lab/sim/crew.h"
 #include "lab/sim/test_core.h"
 #include "lab/world/director.h"
@@ -27,7 +28,7 @@ void expect_to_pass(const std::vector<Trial>& trials) {
 void expect_to_pass(const std::vector<std::uint64_t>& seeds, bool beyond) {
   std::vector<Trial> trials;
   trials.reserve(seeds.size());
-  for (const std::uint64_t seed : seeds) trials.push_back(draw_trial(seed, beyond));
+  for (const std::uint64_t seed : seeds) trials.push_back(draw_trial(seed, beyond, true));
   expect_to_pass(trials);
 }
 
@@ -42,6 +43,23 @@ TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) {
   // These are in experiments/open-faults until the device withstands them.
   for (const std::uint64_t open : {104U}) std::erase(seeds, open);
   expect_to_pass(seeds, false);
+}
+
+// Not all of these mend yet: see docs/sweep.md.
+TEST(Sweep, MinesWithChannelsKeepEveryPromise) {
+  std::vector<Trial> trials;
+  for (const std::uint64_t seed : first_seeds(60)) {
+    Trial trial = draw_trial(seed, false);
+    if (trial.settings != draw_trial(seed, false, true).settings) trials.push_back(std::move(trial));
+  }
+  ASSERT_GE(trials.size(), 10U);
+  Crew crew(std::min<std::size_t>(usable_cores(), 4));
+  crew.for_each(crew.size(), trials.size(), [&](std::size_t i) {
+    const Scenario scenario = parse_scenario(trials[i].toml(100), trials[i].layout_csv);
+    const check::Judgement judgement =
+        simulate(scenario, {.cores = make_device, .liars = make_liar}).judgement;
+    EXPECT_EQ(judgement.violations, 0U) << judgement.summary;
+  });
 }
 
 TEST(Sweep, TrialsThatOnceFailedPass) {
@@ -107,7 +125,7 @@ TEST(Sweep, TrialsUseEveryEventAndKeepOneFaultToANeighbourhood) {
       }
     }
   }
-  EXPECT_EQ(kinds.size(), 16U + lie_names().size());
+  EXPECT_EQ(kinds.size(), 17U + lie_names().size());
 }
 
 }  // namespace

@@ -34,13 +34,32 @@ void maybe(std::string& toml, Dice& dice, double odds, std::string_view key, Val
   if (dice.odds(odds)) toml += fmt::format("{} = {}\n", key, value);
 }
 
+/// 802.15.4.
+std::string field_radio(double loss) {
+  return fmt::format(
+      "\n[radio]\nbit_rate = 250000\nmax_frame_bytes = 116\noverhead_bytes = 17\ntimestamps = "
+      "\"mac\"\nloss = {}\n",
+      loss);
+}
+
+/// Further keys of a radio with channels, and the times that it takes to use them.
+std::string draw_channels(Dice& dice, int range_m) {
+  const int channels = dice.pick({1, 2, 4, 8, 16, 16, 16, 16});
+  std::string toml = fmt::format("channels = {}\n", channels);
+  toml += fmt::format("switch_us = {}\n", dice.pick({0, 192, 192, 192, 400}));
+  maybe(toml, dice, 0.8, "detect_us", 160);
+  maybe(toml, dice, 0.7, "interference_m", range_m * dice.pick({1.5, 1.5, 2.0}));
+  maybe(toml, dice, 0.5, "leak_ratio", 2);
+  maybe(toml, dice, 0.5, "channel_bias_us", dice.real(0, 2));
+  // With fewer channels, a fade would leave a link none to use.
+  if (channels < 8) return toml;
+  maybe(toml, dice, 0.7, "faded_share", dice.real(0, 0.2));
+  maybe(toml, dice, 0.3, "fade_s", 30);
+  return toml;
+}
+
 std::string draw_radio(Dice& dice) {
-  if (dice.odds(0.25)) {  // 802.15.4.
-    return fmt::format(
-        "\n[radio]\nbit_rate = 250000\nmax_frame_bytes = 116\noverhead_bytes = 17\ntimestamps = "
-        "\"mac\"\nloss = {}\n",
-        dice.real(0, 0.15));
-  }
+  if (dice.odds(0.25)) return field_radio(dice.real(0, 0.15));
   std::string toml = "\n[radio]\n";
   maybe(toml, dice, 0.2, "timestamps", "\"mac\"");
   if (dice.odds(0.5)) return toml;
@@ -58,10 +77,12 @@ std::string draw_radio(Dice& dice) {
   return toml;
 }
 
-std::string draw_hardware(Dice& dice, bool beyond) {
+/// `air` draws the channels.
+std::string draw_hardware(Dice& dice, Dice& air, bool beyond, bool one_channel) {
   // With the longer range, a vehicle can hear two devices that share no fixed neighbour.
   const int hops = dice.pick({2, 3, 3, 4, 4, 4, 5});
-  std::string toml = fmt::format("\n[mine]\nrange_m = {}\n", hops * kSpacing + dice.pick({5, kSpacing - 1}));
+  const int range_m = hops * kSpacing + dice.pick({5, kSpacing - 1});
+  std::string toml = fmt::format("\n[mine]\nrange_m = {}\n", range_m);
   maybe(toml, dice, 0.3, "vehicles", dice.whole(1, 3));
   maybe(toml, dice, 0.3, "start_within_s", dice.whole(1, 40));
   toml += "\n[oscillator]\n";
@@ -72,8 +93,15 @@ std::string draw_hardware(Dice& dice, bool beyond) {
   maybe(toml, dice, 0.2, "tick_ns", dice.pick({1.0, 15.65, 1000.0}));
   maybe(toml, dice, 0.4, "calendar_tick_ms", 1000);
   maybe(toml, dice, 0.3, "calendar", dice.pick({"\"saved\"", "\"none\""}));
-  toml += draw_radio(dice);
-  if (dice.odds(0.3)) toml += "\n[power]\n";
+  const std::string radio = draw_radio(dice);
+  const bool batteries = dice.odds(0.3);
+  if (air.odds(0.25) && !one_channel) {
+    toml += air.odds(0.7) ? field_radio(air.real(0, 0.15)) : radio;
+    toml += draw_channels(air, range_m);
+    if (batteries || air.odds(0.6)) toml += fmt::format("\n[power]\nwork_takes_time = {}\n", air.odds(0.8));
+  } else {
+    toml += radio + (batteries ? "\n[power]\n" : "");
+  }
   if (dice.odds(0.2)) toml += "\n[gateways]\nwhere = [\"portal\", \"t0@150\"]\n";
   toml += "\n[roster]\n";
   maybe(toml, dice, beyond ? 0 : 0.1, "tolerated_faults", 0);
@@ -95,7 +123,8 @@ Nanos allowance_for(const Scenario& scenario) {
       std::max(0.0, radio.jitter_us - 1) + std::max(0.0, scenario.oscillator.tick_ns / 500 - 1);
   const double crystal =
       std::max({1.0, scenario.oscillator.shock_ppm / 2, scenario.oscillator.wander_ppb_s / 20});
-  const bool rough = radio.max_frame_bytes < 512 || radio.loss > 0.1 || radio.background_load > 0.25;
+  const bool rough = radio.max_frame_bytes < 512 || radio.loss > 0.1 || radio.background_load > 0.25 ||
+                     radio.faded_share > 0;
   return static_cast<Nanos>((200 * crystal * (rough ? 3 : 1) + 2 * hops * noise_us) * 1e3);
 }
 
@@ -121,11 +150,13 @@ Trial saved_trial(const Scenario& scenario, double calm_s) {
           .long_slew = std::ranges::count(scenario.events, Action::kill, &Event::action) > 0};
 }
 
-Trial draw_trial(std::uint64_t seed, bool beyond) {
+Trial draw_trial(std::uint64_t seed, bool beyond, bool one_channel) {
   Dice dice(seed);
+  Dice air(~seed);
   Trial trial;
   trial.layout_csv = draw_layout(dice, dice.odds(0.05) ? dice.whole(25, 80) : dice.whole(8, 24));
-  trial.settings = fmt::format("seed = {}\nsample_s = 1\n{}", seed, draw_hardware(dice, beyond));
+  trial.settings =
+      fmt::format("seed = {}\nsample_s = 1\n{}", seed, draw_hardware(dice, air, beyond, one_channel));
   if (beyond) trial.excess = dice.pick({Excess::two_liars, Excess::hard_shock});
   const Scenario scenario = parse_scenario(trial.settings, trial.layout_csv);
   trial.allowance = allowance_for(scenario);

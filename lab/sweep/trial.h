@@ -32,6 +32,7 @@ inline constexpr double kVerdictSeconds = 30;
 /// The trial whose `toml(calm_s)` was saved as this scenario.
 Trial saved_trial(const Scenario& scenario, double calm_s);
 /// The faults are within the assumptions, but for one excess if `beyond`.
-Trial draw_trial(std::uint64_t seed, bool beyond);
+/// With `one_channel`, no mine has channels or the times that go with them.
+Trial draw_trial(std::uint64_t seed, bool beyond, bool one_channel = false);
 
 }  // namespace meshtime::lab
