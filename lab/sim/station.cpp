@@ -179,6 +179,10 @@ void Station::report_sent() {
   const FrameReport report = radio_.reports().front();
   radio_.reports().erase(radio_.reports().begin());
   if (!report.stamped) {
+    constexpr std::size_t kMostDropsAtOnce = 10'000;
+    drops_at_once_ = std::exchange(last_drop_, now_) == now_ ? drops_at_once_ + 1 : 0;
+    if (drops_at_once_ > kMostDropsAtOnce)
+      throw std::logic_error(fmt::format("device {} spins at {} ns: its frames are dropped", device_, now_));
     const MeteredCall metered = call();
     if (!liar_ || liar_->on_dropped(report.token, counter(now_)))
       core_->on_dropped(report.token, counter(now_));

@@ -175,6 +175,8 @@ class Station {
   Work uncounted_;  ///< Before `settle_s`, and after the end.
 
   std::size_t stuck_rings_ = 0;
+  Nanos last_drop_ = -1;
+  std::size_t drops_at_once_ = 0;
   std::size_t held_frames_ = 0;  ///< Receptions that wait for the end of a pause.
   bool offer_due_ = false;       ///< The authority waits to give it the newest roster.
   bool key_due_ = false;
