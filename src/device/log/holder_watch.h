@@ -6,8 +6,8 @@
 
 namespace meshtime {
 
-/// It asks every neighbour after a start, and each holder when that one starts, when it comes back into reach,
-/// and each hour. It also tells holders what a collector has.
+/// It asks every neighbour after a start, and each holder when that one starts, when it comes back into
+/// reach, and each hour. It also tells holders what a collector has.
 class HolderWatch {
  public:
   /// Neighbours that do not answer, or do not deliver, hold the device up for no longer than this.
@@ -19,11 +19,18 @@ class HolderWatch {
   static constexpr int kMostSilences = 6;
   static constexpr std::size_t kMaxContacts = 256;
 
-  HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer, const net::Surroundings& surroundings)
-      : context_(context), store_(store), replicator_(replicator), restorer_(restorer), surroundings_(surroundings) {}
+  HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer,
+              const net::Surroundings& surroundings)
+      : context_(context),
+        store_(store),
+        replicator_(replicator),
+        restorer_(restorer),
+        surroundings_(surroundings) {}
 
-  /// The neighbour has started, or has failed to supply what it said that it has.
+  /// The neighbour may have lost copies, or has failed to supply what it said that it has.
   void doubt(DeviceId neighbour);
+  /// This disk has less of that device's than it had, so that one should ask again.
+  void tell(DeviceId issuer);
   /// A collector has freed entries, of which any neighbour may have a copy whose receipt was lost.
   void on_collected();
   /// Gives the neighbours that hold the log a checkpoint of it.
@@ -40,12 +47,13 @@ class HolderWatch {
  private:
   struct Contact {
     net::Path way;
-    Uptime in_reach;        ///< When it last was.
+    Uptime in_reach;  ///< When it last was.
     Deadline ask_at;
     Uptime not_before;
     bool answered = false;  ///< Ever.
     bool sure = false;      ///< It has, since it last started or was out of reach.
     bool asking = false;
+    bool to_tell = true;  ///< That this device may have less than it had.
     int silences = 0;
     int losses = 0;  ///< A liar could say again and again that it has lost everything.
   };

@@ -4,6 +4,7 @@
 #include "device/log/batch.h"
 #include "device/log/log_writer.h"
 #include "device/log/messages.h"
+#include "device/log/pruner.h"
 #include "device/log/test_mesh.h"
 #include "device/net/packet.h"
 #include "device/record/record.h"
@@ -77,7 +78,8 @@ TEST(Recovery, CopiesAreMadeAgainHoweverOftenAHolderLosesItsDiskAndTheirCountIsT
       ASSERT_LE(said, mesh.disks_with(issued.back()));
       mesh.run(kSecond);
     }
-    for (const StampResult& result : issued) ASSERT_EQ(mesh.disks_with(result), 3) << loss << ": " << result.id;
+    for (const StampResult& result : issued)
+      ASSERT_EQ(mesh.disks_with(result), 3) << loss << ": " << result.id;
     EXPECT_EQ(mesh.get(0, issued[0].id).copies, 3);
   }
 }
@@ -101,7 +103,8 @@ TEST(Recovery, ARetryKeyGetsItsFirstStampAfterAnyFaultOfTheDisk) {
     fault(mesh.nodes[0].disk, old);
     mesh.start(0);
     const std::vector<StampResult> again = mesh.stamp_many(0, 60, true);
-    for (std::size_t i = 0; i < issued.size(); ++i) ASSERT_EQ(again[i].record, issued[i].record) << again[i].error;
+    for (std::size_t i = 0; i < issued.size(); ++i)
+      ASSERT_EQ(again[i].record, issued[i].record) << again[i].error;
     EXPECT_EQ(mesh.await(mesh.stamp(0, RetryKey{99})).copies, 3);
   }
 }
@@ -208,7 +211,9 @@ TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
   Thread thread;
   write_entry(entry, {open}, Form::packed, thread, {}, *mesh.roster);
   Writer message;
-  net::write_packet(message, {.body = encode_request({.log = rewrite.log, .wants_receipt = true, .entries = entry.take()})}, true);
+  net::write_packet(
+      message, {.body = encode_request({.log = rewrite.log, .wants_receipt = true, .entries = entry.take()})},
+      true);
   mesh.nodes[1].log->on_message(0, MessageKind::record, message.view(), mesh.nodes[1].now());
   mesh.run(kSecond);
   mesh.nodes[1].log->acknowledge(LogMesh::acknowledgement(rewrite.log, 1, 3), mesh.nodes[1].now());
@@ -234,10 +239,29 @@ TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
   for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 255 ? 0 : 3) << i;
   tell_all(280);
   for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 280 ? 0 : 3) << i;
-  EXPECT_EQ(mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 1000)).size(), 300U - 280U);
+  EXPECT_THAT(mesh.stamp_many(0, 1, true)[0].error,
+              testing::HasSubstr(issued[0].id + ", whose record is now in the archive"));
   tell_all(300);
   EXPECT_EQ(mesh.nodes[1].disk.rows.size(), 1U) << "all but the name of its owner";
   EXPECT_EQ(mesh.disks_with(mesh.await(mesh.stamp(0))), 3);
+}
+
+TEST(Prune, RetryKeysGoInTheEnd) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 3, true);
+  const LogId log{0, mesh.nodes[0].boot};
+  mesh.run(LogMesh::kUntilAllIsWritten);
+  // As if it had gone on to log and erase many more.
+  Bytes& row = mesh.nodes[0].disk.rows.at(memory_key(log_key(Table::index, log)));
+  LogState state = decode_log_state(row).value_or(LogState{});
+  state.end = Pruner::kKeysOutlast + 2;
+  state.erased = {3, state.end};
+  row = index_row(log, state).value;
+  mesh.start(0);
+  mesh.run(kSecond);
+  mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 3, 3), mesh.nodes[0].now());
+  mesh.run(kSecond);
+  EXPECT_EQ(mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 9)).size(), 1U);
 }
 
 TEST(Damage, AFlippedBitIsNamedAndANeighbourStillHasTheRecord) {
