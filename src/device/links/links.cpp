@@ -283,7 +283,7 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   const bool has_news = regrouped || !speech.audience.empty() || is_long(speech.payload);
   const bool needless = !in_turn && only_for_news_ && !has_news;
   if (needless) spare_ += kRoundsForSpare;
-  const bool for_all = in_turn || !air_.scheduled;
+  const bool for_all = in_turn || !air_.scheduled || (!air_.acknowledged && has_news && speech.audience.empty());
   if (in_turn ? !skips_turn(speech, now) : !needless) utter(speech, for_all, now, out);
 
   last_round_ = now;
@@ -346,7 +346,7 @@ Room Links::room(const Claim& claim, Counter now) const {
             .ample = ample,
             .more_to_spare = more_to_spare,
             .out_of_turn = true,
-            .acknowledged = air_.scheduled};
+            .acknowledged = air_.acknowledged};
   // A group that it has not named yet takes far more room.
   const bool unsure = regrouped_at_ > last_turn_ || groups_of(claim) != groups_;
   return {ample || !unsure ? std::min(bytes, kMaxPayloadBytes) : 0,
@@ -354,7 +354,7 @@ Room Links::room(const Claim& claim, Counter now) const {
           catching_up_ > 0,
           more_to_spare,
           false,
-          air_.scheduled};
+          air_.acknowledged};
 }
 
 }  // namespace meshtime

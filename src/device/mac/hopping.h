@@ -35,6 +35,8 @@ class Hopping {
   [[nodiscard]] std::int64_t beacon_channels() const { return beacon_channels_; }
   /// Whether beacons and messages have but one channel.
   [[nodiscard]] bool shared() const { return channels_ == 1; }
+  /// Whether neighbours can mostly exchange messages at once without spoiling each other's.
+  [[nodiscard]] bool roomy() const { return cell_channels_ > 2; }
   [[nodiscard]] Nanos cycle() const { return kRoundsInCycle * period_; }
   [[nodiscard]] Nanos phase_unit() const { return divide_up(cycle(), 1 << 16); }
   [[nodiscard]] std::uint16_t phase_of(Uptime time) const {

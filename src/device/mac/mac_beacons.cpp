@@ -60,7 +60,15 @@ void Mac::send_beacon(OutgoingBeacon beacon, Uptime ready) {
                    0,
                    done,
                    now};
-  if (!table_.needs_cells(now)) {
+  // With few channels, a copy for each reader would crowd out the rest. A stranger can be reached no other way.
+  const auto all_readers = [&](auto holds) {
+    return std::ranges::all_of(beacon.readers, [&](DeviceId reader) {
+      const Station* station = table_.find(reader);
+      return station != nullptr && holds(*station);
+    });
+  };
+  if (!table_.needs_cells(now) || (!context_.hopping.roomy() && all_readers([](const Station& each) { return each.proven_at.has_value(); }))) {
+    if (all_readers([](const Station& each) { return !each.sleeps; })) courier_.set_announced(true);
     outbox_.add(std::move(message), true);
     return;
   }
@@ -169,7 +177,7 @@ AirState Mac::state() const {
             const Station* station = each.to ? table_.find(*each.to) : nullptr;
             return each.kind == MessageKind::beacon &&
                    (station == nullptr || station->failures < kFailuresOfTheAbsent);
-          })};
+          }), context_.hopping.roomy()};
 }
 
 }  // namespace meshtime

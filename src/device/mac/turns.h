@@ -35,10 +35,10 @@ struct HeardBeacon {
 };
 
 struct AirState {
-  /// Neighbours listen only where they expect this device, and each needs its own copy of a beacon out of
-  /// turn.
+  /// Neighbours listen only where they expect this device.
   bool scheduled = false;
   bool telling = false;  ///< The last beacon out of turn is still on its way.
+  bool acknowledged = false;  ///< Each reader of an aside gets its own copy.
 };
 
 }  // namespace meshtime
