@@ -102,8 +102,8 @@ Cause cause_for(const Charter& charter, const Situation& situation, Party party)
     return Cause::none;
   // Those beside the datum have the first chance to mend it, whoever invites the others.
   const Nanos first_chance = is_beside_datum(situation) ? 0 : vote_gap(situation.rules());
-  if (situation.ailing_for > 2 * kShunAfter / share + first_chance ||
-      charter.members.size() > view.datum().size())
+  const bool ails = situation.ailing_for > 2 * kShunAfter / share + first_chance;
+  if ((ails || charter.members.size() > view.datum().size()) && !is_being_placed(view, situation))
     return Cause::weak_datum;
   return is_better_placed(charter, view, situation, party == Party::invited) ? Cause::better_place
                                                                              : Cause::none;
@@ -159,6 +159,8 @@ std::optional<std::pair<Charter, Origin>> draft_charter(std::vector<Member> memb
     if (succeeds(cause, situation, Party::founder)) {
       charter.map = parent->datum().charter.map;
       charter.generation = parent->datum().charter.generation + 1;
+      if (charter.reach == kUnknownReach)
+        charter.reach = std::max<std::uint8_t>(parent->datum().charter.reach, 1);
     }
   }
   return std::pair(charter, start_of(*origin, charter, situation));

@@ -127,6 +127,15 @@ TEST_F(Founding, AThinDatumIsFilledWhateverItsMembersSay) {
   }
 }
 
+TEST_F(Founding, AThinFirstDatumIsNotFilledWhileItMayYetBeMoved) {
+  parent = group({.members = {{20, 1}, {21, 1}, {22, 1}}, .born = {kAhead}, .map = 1});
+  join_parent();
+  situation.followed_for = 20 * kSecond;
+  EXPECT_FALSE(drafted());
+  situation.followed->summary.asks = true;
+  EXPECT_TRUE(drafted());
+}
+
 TEST_F(Founding, AFlaggedNeighbourIsLeftOutAndAThinDatumIsALastResort) {
   neighbourhood.find(7)->flag = Verdict::bad_clock;
   EXPECT_FALSE(drafted());

@@ -300,7 +300,9 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   const std::uint32_t inherited = born_ > since ? parent_seats_ : 0;
   line.quorate = answered || is_quorum(seating, heard | inherited);
   line.seats_silent = all_seats(*roster.seats(seating)) & ~(heard | inherited);
-  line.reach = reach_to_state(line, charter, situation);
+  if (!line.quorate) unbacked_at_ = situation.now;
+  const Nanos open_for = std::min(situation.reach_known_for, situation.now - unbacked_at_);
+  line.reach = reach_to_state(line, charter, open_for, situation);
   line.leaving = situation.stopping;
 
   std::vector<double> plain = tally_.regions(true, since);
@@ -309,7 +311,7 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
     const double mean = trimmed_mean(plain, std::min(roster.faulty_voters(), (plain.size() - 1) / 2));
     line.first_turn_ppb = std::clamp<std::int64_t>(std::llround(mean), -kMaxRatePpb, kMaxRatePpb);
   }
-  const Obstacle waiting = reason_to_wait(line, situation);
+  const Obstacle waiting = reason_to_wait(line, open_for, situation);
   // An heir must have its lease before its parent's ends, so it asks on the strength of that one's quorum.
   const bool hurried = line.pedigree == Pedigree::kept || line.on_truth || can_move_tight(roster.rules());
   const bool backed = answered || (hurried && line.quorate);

@@ -57,6 +57,7 @@ class LineWriter {
   Counter born_;
   Line line_;
   Counter stated_;
+  Counter unbacked_at_{-kMaxCounter};  ///< When it last had no quorum in reach.
   std::vector<Notice> notices_;
   Tally tally_;
   LineRation ration_;

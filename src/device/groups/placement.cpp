@@ -28,6 +28,11 @@ bool worth_moving(int reach, const GroupView& view, const Situation& situation) 
 
 }  // namespace
 
+bool is_being_placed(const GroupView& view, const Situation& situation) {
+  return view.summary.guessed() && !view.summary.asks &&
+         situation.followed_for < 2 * kSpreadingRounds * Pace(situation.rules()).period;
+}
+
 bool is_better_placed(const Charter& heir, const GroupView& view, const Situation& situation, bool invited) {
   const Summary& summary = view.summary;
   const Nanos round = Pace(situation.rules()).period;
@@ -55,21 +60,22 @@ bool flatters_its_place(const Charter& charter, const Situation& situation) {
 // Where moves are costly, only a datum that chance has placed is moved once it has a lease.
 bool needs_map(const GroupView& view, const Situation& situation) {
   const Charter& charter = view.datum().charter;
-  const bool placed = situation.truth || (view.leased() && (charter.generation > 0 || charter.reach == 0));
+  const bool placed = situation.truth || (view.leased() && charter.reach != kUnknownReach &&
+                                          (charter.generation > 0 || charter.reach == 0));
   return !placed || Pace(situation.rules()).claim_lag > 0;
 }
 
 // Where no lease can be handed over tight, the invitation is withdrawn before the first is asked for.
-std::uint8_t reach_to_state(const Line& line, const Charter& charter, const Situation& situation) {
+std::uint8_t reach_to_state(const Line& line, const Charter& charter, Nanos open_for,
+                            const Situation& situation) {
   if (situation.at_feed(charter)) return 0;
-  const bool invites =
-      can_move_tight(situation.rules()) ||
-      (!line.asks && situation.reach_known_for < kInvitingRounds * Pace(situation.rules()).period);
+  const bool invites = can_move_tight(situation.rules()) ||
+                       (!line.asks && open_for < kInvitingRounds * Pace(situation.rules()).period);
   return invites ? situation.reach.value_or(kUnknownReach) : kUnknownReach;
 }
 
 // A first time is worth a short wait, as what is wrong with it could afterwards only be slewed away.
-Obstacle reason_to_wait(const Line& line, const Situation& situation) {
+Obstacle reason_to_wait(const Line& line, Nanos open_for, const Situation& situation) {
   if (line.asks || line.pedigree == Pedigree::kept || line.pedigree == Pedigree::disk_and_feed ||
       line.on_truth)
     return Obstacle::none;
@@ -77,7 +83,7 @@ Obstacle reason_to_wait(const Line& line, const Situation& situation) {
   const Nanos round = Pace(situation.rules()).period;
   const bool quick = can_move_tight(situation.rules());
   const bool placed = situation.reach && std::abs(line.first_turn_ppb.value_or(0)) <= kFirstTurnPpb &&
-                      situation.reach_known_for > (quick ? 8 : kInvitingRounds + *situation.reach) * round;
+                      open_for > (quick ? 8 : kInvitingRounds + *situation.reach) * round;
   return situation.era_has_time || placed || situation.uptime > kWaitForAnchors + (quick ? 50 : 150) * round
              ? Obstacle::none
              : Obstacle::placing_datum;
