@@ -72,10 +72,11 @@ void VoteRelay::review(const Datum* datum, std::int64_t round, bool member, cons
 void VoteRelay::note_lease(bool leased, std::optional<MeshTime> until, MeshTime time, MeshTime born) {
   const Nanos gap = vote_gap(rules_);
   const MeshTime round_began{time.ns / gap * gap};
-  const bool settled = time - born > 4 * gap && time - round_began > gap / 4;
+  const bool settled = time - born > 4 * gap && time - round_began > gap / 2;
   // The first leases of a group are often short, for reasons that are no liar's doing.
   leased_rounds_ = leased ? leased_rounds_ : 0;
-  if (settled && leased_rounds_ > 2 && until < round_began + 2 * gap) rounds_in_trouble_ = kVoteRoundsInTrouble;
+  if (settled && leased_rounds_ > 2 && until < round_began + 2 * gap)
+    rounds_in_trouble_ = kVoteRoundsInTrouble;
   const bool is_dear = round_ / 2 >= kFirstDearRound && (round_ / 2 - kFirstDearRound) % 2 == 0;
   unhurried_ = leased && time - born > 2 * gap && !pace_.slow;
   doubles_ = rules_.tolerated_faults > 0 && (rounds_in_trouble_ > 0 || (!leased && is_dear));

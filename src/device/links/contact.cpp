@@ -91,11 +91,15 @@ Opened Contact::open(ByteView body, const Outline& outline, const SentBeacon& ec
     for (std::int64_t& middle : part.middles) middle -= echo_offset_.value_or(0) / kTimeUnit;
     return part;
   };
+  // An aside was written before the beacon whose sequence it borrows, which may have overtaken it.
+  const bool overtaken =
+      outline.timing.aside && held_ && static_cast<std::uint8_t>(held_->sequence) == outline.low_sequence;
+  const std::optional<Reference>& held = overtaken ? held_before_ : held_;
   Knowledge knowledge{.reader = self.device,
                       .echoed_sequence = echoed.sequence,
                       .echoed_name = echoed.name,
                       .expected_echo = soonest_arrival(echoed, self).value_or(0) + echo_offset_.value_or(0),
-                      .held = held_ ? &*held_ : nullptr,
+                      .held = held ? &*held : nullptr,
                       .guesses = {told_, own_guess(self.claimed.parts[0]), own_guess(self.claimed.parts[1])}};
   for (std::size_t index = 0; index < keys_.size(); ++index) {
     const auto& key = shared_key(index, self);
@@ -135,7 +139,7 @@ void Contact::accept(const Beacon& beacon, const Reference& reference, const Sen
     awaits_answer_ = true;
     introductions_ = 0;
   }
-  held_ = reference;
+  held_before_ = std::exchange(held_, reference);
   partly_read_ = reference.whole ? 0 : partly_read_ + 1;
   echoed_ = std::max(echoed_, echoed.sequence);
   need_ = echo.need;
@@ -207,7 +211,6 @@ bool Contact::receive_untimed(ByteView body, const Outline& outline, const SentL
                               Counter now, Beacon& beacon) {
   if (!held_ || !outline.entry || now - opened_.arrived >= kSourceWindow) return false;
   const auto newer = static_cast<std::uint8_t>(outline.low_sequence - held_->sequence);
-  // An aside may be overtaken by the turn whose sequence it borrows.
   if ((newer == 0 && !outline.timing.aside) || newer > kFurthestAhead) return false;
   const SentBeacon& echoed = sent.named(outline.entry->echoed);
   Reference reference;

@@ -105,12 +105,13 @@ class Contact {
   std::vector<PairKey> keys_;  ///< One for each of its live keys, the one that last worked first.
 
   std::optional<Reference> held_;  ///< Of the last beacon opened.
-  int partly_read_ = 0;            ///< How many in a row were not `whole`.
-  Reference::Part told_;           ///< The followed group, in its last aside with bounds.
-  Frame opened_;                   ///< The last of those that came directly.
-  std::optional<Frame> hearsay_;   ///< A later one, that nothing proves.
-  std::optional<Frame> turn_;  ///< The last that came in its turn, and is not yet echoed in this device's.
-  std::int64_t rivals_ = 0;    ///< How many others have lately claimed to be that one.
+  std::optional<Reference> held_before_;
+  int partly_read_ = 0;           ///< How many in a row were not `whole`.
+  Reference::Part told_;          ///< The followed group, in its last aside with bounds.
+  Frame opened_;                  ///< The last of those that came directly.
+  std::optional<Frame> hearsay_;  ///< A later one, that nothing proves.
+  std::optional<Frame> turn_;     ///< The last that came in its turn, and is not yet echoed in this device's.
+  std::int64_t rivals_ = 0;       ///< How many others have lately claimed to be that one.
   Counter deceived_until_{-kMaxCounter};
 
   std::uint64_t echoed_ = 0;  ///< The latest of this device's beacons that it echoed,

@@ -114,7 +114,9 @@ Neighbour* Neighbourhood::receive_untimed(Beacon& beacon, const std::bitset<256>
     neighbour->beacon.payload = std::move(beacon.payload);
     return neighbour;
   }
-  if (beacon.sequence == neighbour->beacon.sequence) return nullptr;
+  // A turn that overtook an aside has left its group unknown, if only the aside names that.
+  const bool names_group = beacon.timing.aside && !neighbour->claim().followed;
+  if (beacon.sequence == neighbour->beacon.sequence && !names_group) return nullptr;
   if (beacon.timing.aside) {
     // Its echo and timestamps will come again in the next turn.
     beacon.sequence = neighbour->beacon.sequence;

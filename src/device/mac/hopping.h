@@ -36,7 +36,7 @@ class Hopping {
   /// Whether beacons and messages have but one channel.
   [[nodiscard]] bool shared() const { return channels_ == 1; }
   /// Whether neighbours can mostly exchange messages at once without spoiling each other's.
-  [[nodiscard]] bool roomy() const { return cell_channels_ > 2; }
+  [[nodiscard]] bool roomy() const { return cell_channels_ > kFewChannels; }
   [[nodiscard]] Nanos cycle() const { return kRoundsInCycle * period_; }
   [[nodiscard]] Nanos phase_unit() const { return divide_up(cycle(), 1 << 16); }
   [[nodiscard]] std::uint16_t phase_of(Uptime time) const {
@@ -45,6 +45,8 @@ class Hopping {
   [[nodiscard]] Nanos time_of(std::uint16_t phase) const { return phase * phase_unit() + phase_unit() / 2; }
 
  private:
+  static constexpr std::int64_t kFewChannels = 2;
+
   Nanos period_;
   Nanos cell_gap_;
   std::int64_t channels_;
