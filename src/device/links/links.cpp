@@ -27,6 +27,7 @@ constexpr std::int64_t kRoomSlots = 24;
 constexpr std::int64_t kIntroductionSlots = 48;
 constexpr std::size_t kSureEchoes = 7;
 constexpr int kTurnsToCatchUp = 2;
+constexpr std::int64_t kAlarmRounds = 32;
 constexpr int kTurnsToFindDepth = 8;
 constexpr DeviceId kLargeMine = 500;
 constexpr Nanos kOnTime = 20 * kMicrosecond;
@@ -176,12 +177,26 @@ void Links::fill_timestamps(Beacon& beacon) const {
   }
 }
 
+// Where news goes to all at once, it is fast only among devices that are awake. So those ahead of it are
+// woken.
+std::int64_t Links::alarm(Counter now) const {
+  if (air_.acknowledged || vehicle_) return 0;
+  if (groups_.first != GroupId{} && now - followed_at_ < kAlarmRounds * pace_.period) return kLoudestAlarm;
+  std::int64_t loudest = 1;
+  for (const auto& each : neighbourhood_.all()) {
+    if (!each->vehicle && !each->flag && now - each->renewed < 3 * pace_.period)
+      loudest = std::max(loudest, each->beacon.alarm);
+  }
+  return loudest - 1;
+}
+
 Beacon Links::compose(const Speech& speech, bool for_all, Counter now) {
   Beacon beacon{.claim = speech.claim,
                 .sequence = neighbourhood_.sent().latest() + 1,
                 .timing = timing(now),
                 .depth = sweep_.depth(),
                 .depth_in_former = speech.claim.former && speech.claim.former->group == speech.sweep_group,
+                .alarm = alarm(now),
                 .leans = speech.leans,
                 .payload = speech.payload};
   // Readers that follow its group have its bounds from the last turn.
@@ -263,6 +278,7 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   const bool in_turn = now >= turn_;
   const auto groups = groups_of(speech.claim);
   const bool regrouped = groups.first != groups_.first;
+  if (regrouped) followed_at_ = now;
   if (std::exchange(groups_, groups) != groups) regrouped_at_ = now;
   const Counter last_due = turn_;
   // A new slot must be announced when all are listening, unless the device has just changed its group.
@@ -283,7 +299,8 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   const bool has_news = regrouped || !speech.audience.empty() || is_long(speech.payload);
   const bool needless = !in_turn && only_for_news_ && !has_news;
   if (needless) spare_ += kRoundsForSpare;
-  const bool for_all = in_turn || !air_.scheduled || (!air_.acknowledged && has_news && speech.audience.empty());
+  const bool for_all =
+      in_turn || !air_.scheduled || (!air_.acknowledged && has_news && speech.audience.empty());
   if (in_turn ? !skips_turn(speech, now) : !needless) utter(speech, for_all, now, out);
 
   last_round_ = now;
@@ -296,13 +313,14 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   turns_unplaced_ = sweep_.depth() != kUnknownDepth || speech.claim.former
                         ? 0
                         : std::min(turns_unplaced_ + (in_turn ? 1 : 0), kTurnsToFindDepth);
-  changed_ = {.clock = turns_.clock(),
-              .slot = turns_.slot(),
-              .next = turn_,
-              .new_round = in_turn,
-              .moved = shift > kUnnoticedJump,
-              .jumped = jump > pace_.lateness / 8,
-              .placed = speech.sweep_group != 0 && turns_unplaced_ < kTurnsToFindDepth};
+  changed_ = {
+      .clock = turns_.clock(),
+      .slot = turns_.slot(),
+      .next = turn_,
+      .new_round = in_turn,
+      .moved = shift > kUnnoticedJump,
+      .jumped = jump > pace_.lateness / 8,
+      .placed = speech.sweep_group != 0 && turns_unplaced_<kTurnsToFindDepth, .alarmed = alarm(now)> 0};
   if (in_turn && contacts_.owes_introduction()) speak_out_of_turn(kIntroductionSlots, now);
 }
 

@@ -83,6 +83,7 @@ class Links {
   [[nodiscard]] BeaconTiming timing(Counter now) const;
   void fill_timestamps(Beacon& beacon) const;
   [[nodiscard]] bool skips_turn(const Speech& speech, Counter now) const;
+  [[nodiscard]] std::int64_t alarm(Counter now) const;
   Beacon compose(const Speech& speech, bool for_all, Counter now);
   void utter(const Speech& speech, bool for_all, Counter now, std::vector<Message>& out);
   void speak_out_of_turn(std::int64_t within_slots, Counter now);
@@ -117,6 +118,7 @@ class Links {
   std::pair<std::int64_t, std::uint32_t> told_busy_;
   std::pair<GroupId, GroupId> groups_;  ///< Followed, and former.
   Counter regrouped_at_;
+  Counter followed_at_;  ///< When the first of those last changed.
   int turns_unplaced_ = 0;
   int busy_repeats_ = 0;
   int catching_up_ = 0;  ///< Turns.

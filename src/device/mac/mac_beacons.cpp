@@ -60,14 +60,17 @@ void Mac::send_beacon(OutgoingBeacon beacon, Uptime ready) {
                    0,
                    done,
                    now};
-  // With few channels, a copy for each reader would crowd out the rest. A stranger can be reached no other way.
+  // With few channels, a copy for each reader would crowd out the rest. A stranger can be reached no other
+  // way.
   const auto all_readers = [&](auto holds) {
     return std::ranges::all_of(beacon.readers, [&](DeviceId reader) {
       const Station* station = table_.find(reader);
       return station != nullptr && holds(*station);
     });
   };
-  if (!table_.needs_cells(now) || (!context_.hopping.roomy() && all_readers([](const Station& each) { return each.proven_at.has_value(); }))) {
+  if (!table_.needs_cells(now) || (!context_.hopping.roomy() && all_readers([](const Station& each) {
+        return each.proven_at.has_value();
+      }))) {
     if (all_readers([](const Station& each) { return !each.sleeps; })) courier_.set_announced(true);
     outbox_.add(std::move(message), true);
     return;
@@ -123,7 +126,7 @@ void Mac::set_turns(const Turns& turns) {
   if (turns.jumped) sleep_.unsettle(now);
   if (turns.new_round) {
     table_.forget_silent(now);
-    sleep_.review(table_, turns.placed, now);
+    sleep_.review(table_, turns.placed, turns.alarmed, now);
   }
   for (Station& station : table_.all()) {
     if (!station.partner || !table_.is_expected(station, now)) continue;
@@ -173,11 +176,14 @@ void Mac::on_heard(const HeardBeacon& beacon) {
 }
 
 AirState Mac::state() const {
-  return {table_.needs_cells(clock_.now()), std::ranges::any_of(outbox_.all(), [&](const Outbound& each) {
-            const Station* station = each.to ? table_.find(*each.to) : nullptr;
-            return each.kind == MessageKind::beacon &&
-                   (station == nullptr || station->failures < kFailuresOfTheAbsent);
-          }), context_.hopping.roomy()};
+  return {table_.needs_cells(clock_.now()),
+          std::ranges::any_of(outbox_.all(),
+                              [&](const Outbound& each) {
+                                const Station* station = each.to ? table_.find(*each.to) : nullptr;
+                                return each.kind == MessageKind::beacon &&
+                                       (station == nullptr || station->failures < kFailuresOfTheAbsent);
+                              }),
+          context_.hopping.roomy()};
 }
 
 }  // namespace meshtime

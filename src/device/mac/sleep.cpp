@@ -8,6 +8,9 @@ constexpr std::int64_t kCalmRounds = 24;
 constexpr std::int64_t kSearchRounds = 160;
 constexpr std::int64_t kRestlessRounds = 1000;  // The same, in company.
 constexpr std::int64_t kWarningRounds = 4;
+// A liar can raise alarms, so it heeds them for this many rounds at once, and then for one in so many.
+constexpr std::int64_t kAlarmedRounds = 96;
+constexpr std::int64_t kRoundsForAlarm = 32;
 
 // Mean rounds between scans.
 constexpr std::int64_t kUsualScan = 240;
@@ -69,7 +72,7 @@ void Sleep::choose_channel(const NeighbourTable& table, Uptime now) {
   }
 }
 
-void Sleep::review(const NeighbourTable& table, bool placed, Uptime now) {
+void Sleep::review(const NeighbourTable& table, bool placed, bool alarmed, Uptime now) {
   const Pace& pace = context_.pace;
   std::size_t present = 0;
   std::size_t missing = 0;
@@ -85,7 +88,10 @@ void Sleep::review(const NeighbourTable& table, bool placed, Uptime now) {
   const bool calm = now - unsettled_ > kCalmRounds * pace.period;
   if (calm) calm_at_ = now;
   const std::int64_t patience = present < 2 ? kSearchRounds : kRestlessRounds;
-  sleeps_ = on_battery_ && (calm || now - calm_at_ > patience * pace.period);
+  const bool may_sleep = on_battery_ && (calm || now - calm_at_ > patience * pace.period);
+  const bool roused = may_sleep && alarmed && alarms_owed_ < kAlarmedRounds * kRoundsForAlarm;
+  alarms_owed_ = roused ? alarms_owed_ + kRoundsForAlarm : std::max<std::int64_t>(alarms_owed_ - 1, 0);
+  sleeps_ = may_sleep && !roused;
   if (!sleeps_) awake_until_ = now + kWarningRounds * pace.period;
 
   if (present >= most_neighbours_ || now - most_seen_ > kDay) {

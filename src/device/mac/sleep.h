@@ -12,7 +12,7 @@ class Sleep {
   Sleep(const MacContext& context, bool on_battery, Uptime now, std::uint64_t seed);
 
   /// Call once a round. A device is `placed` once it has a depth in a group.
-  void review(const NeighbourTable& table, bool placed, Uptime now);
+  void review(const NeighbourTable& table, bool placed, bool alarmed, Uptime now);
   /// Its own time has jumped, so its neighbours' may too.
   void unsettle(Uptime now) { unsettled_ = now; }
 
@@ -41,6 +41,7 @@ class Sleep {
   Uptime unsettled_;
   Uptime calm_at_;
   Uptime scanned_;
+  std::int64_t alarms_owed_ = 0;     ///< Rounds.
   double scan_share_;                ///< Scatters the gaps between scans, so that neighbours take turns.
   std::size_t most_neighbours_ = 0;  ///< Falls by one a day.
   Uptime most_seen_;

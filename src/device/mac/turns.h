@@ -20,9 +20,10 @@ struct Turns {
   std::int64_t slot = 0;
   Counter next;
   bool new_round = false;
-  bool moved = false;   ///< Neighbours that miss the beacon which says so would not hear it again.
-  bool jumped = false;  ///< Its time has jumped, so its neighbours' may too.
-  bool placed = false;  ///< It has a depth in a group.
+  bool moved = false;    ///< Neighbours that miss the beacon which says so would not hear it again.
+  bool jumped = false;   ///< Its time has jumped, so its neighbours' may too.
+  bool placed = false;   ///< It has a depth in a group.
+  bool alarmed = false;  ///< See `Beacon::alarm`.
 };
 
 struct HeardBeacon {
@@ -37,7 +38,7 @@ struct HeardBeacon {
 struct AirState {
   /// Neighbours listen only where they expect this device.
   bool scheduled = false;
-  bool telling = false;  ///< The last beacon out of turn is still on its way.
+  bool telling = false;       ///< The last beacon out of turn is still on its way.
   bool acknowledged = false;  ///< Each reader of an aside gets its own copy.
 };
 

@@ -22,6 +22,7 @@ inline constexpr std::size_t kMaxPayloadBytes = 1024;
 inline constexpr Nanos kTimeUnit = 16;
 /// An echo can name any of this many of the latest beacons.
 inline constexpr std::uint64_t kEchoReach = 8;
+inline constexpr std::int64_t kLoudestAlarm = 4;
 /// `Beacon::busy` covers this many slots, half of them before the sender's.
 inline constexpr std::int64_t kBusySlots = 32;
 
@@ -83,6 +84,8 @@ struct Beacon {
   BeaconTiming timing;
   std::int64_t depth = kUnknownDepth;
   bool depth_in_former = false;  ///< It counts from the datum of `Claim::former`.
+  /// A new group is spreading: `kLoudestAlarm` where it has just come, and one less for each hop from there.
+  std::int64_t alarm = 0;
   /// One bit for each slot in which it has a neighbour, so that devices two hops apart avoid each other.
   std::optional<std::uint32_t> busy;
   std::optional<DeviceId> ousted;  ///< The deeper of two neighbours that share a slot.

@@ -14,6 +14,7 @@ inline constexpr unsigned kTagBits = 8;
 inline constexpr unsigned kCountBits = 6;   ///< Of a count of low bits, less one.
 inline constexpr unsigned kNamingBits = 2;  ///< And one more for the last two.
 inline constexpr unsigned kCheckBits = 48;
+inline constexpr unsigned kAlarmBits = 2;
 inline constexpr unsigned kNamedBits = 2;
 inline constexpr Nanos kTipUnit = 64;
 inline constexpr std::size_t kShortMacBytes = 4;
@@ -24,6 +25,7 @@ inline constexpr std::int64_t kMaxLag = std::int64_t{1} << 40U;     ///< Of an o
 inline constexpr std::int64_t kMaxShift = 48;
 inline constexpr std::size_t kTruthPart = 2;
 static_assert(kNamedPerBeacon + 1 == 1U << kNamedBits);
+static_assert(kLoudestAlarm == 1U << kAlarmBits);
 static_assert(kEchoReach == 1U << kEchoedBits);
 
 /// The orders of the Exp-Golomb fields.

@@ -145,6 +145,7 @@ bool read_content(Fields& in, const Outline& outline, const BeaconFormat& format
   }
   beacon.depth = in.flag() ? in.within(in.natural(kDepth), 0, kUnknownDepth) : kUnknownDepth;
   beacon.depth_in_former = in.flag();
+  beacon.alarm = in.flag() ? static_cast<std::int64_t>(in.bits(kAlarmBits)) + 1 : 0;
   beacon.busy.reset();
   if (in.flag()) beacon.busy = static_cast<std::uint32_t>(in.bits(kBusySlots));
   beacon.ousted.reset();

@@ -201,6 +201,7 @@ BitWriter content_of(const Beacon& beacon, const Rounded& claim, Held held, cons
   }
   if (out.flag(beacon.depth != kUnknownDepth)) out.natural(beacon.depth, kDepth);
   out.flag(beacon.depth_in_former);
+  if (out.flag(beacon.alarm > 0)) out.bits(static_cast<std::uint64_t>(beacon.alarm - 1), kAlarmBits);
   if (out.flag(beacon.busy.has_value())) out.bits(beacon.busy.value_or(0), kBusySlots);
   if (out.flag(beacon.ousted.has_value())) out.natural(beacon.ousted.value_or(0), kDevice);
   const std::size_t named = std::min(beacon.named.size(), kNamedPerBeacon);
