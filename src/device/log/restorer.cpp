@@ -18,16 +18,16 @@ void Restorer::add(DeviceId holder, const LogHolding& holding, bool vital) {
 
 void Restorer::repair(const LogId& log) {
   const LogState& state = store_.state(log);
-  if (log.stream != Stream::stamps || state.damaged().empty()) return;
+  if (log.stream != Stream::stamps || state.lost.empty()) return;
   for (const RadioPeer& peer : context_.peers()) {
     const auto same = [&](const Task& task) { return task.holder == peer.device && task.holding.log == log; };
     if (const auto old = std::ranges::find_if(tasks_, same); old != tasks_.end()) {
-      old->holding.held = old->repair ? old->holding.held | state.damaged() : old->holding.held;
+      old->holding.held = old->repair ? old->holding.held | state.lost : old->holding.held;
     } else if (tasks_.size() < kMaxTasks) {
       const bool likely =
           peer.device == log.device || state.copy_at(peer.device, Copy::Kind::near) != nullptr;
       tasks_.insert(likely && fetching_ == 0 ? tasks_.begin() : tasks_.end(),
-                    {peer.device, {log, state.damaged()}, state.keys_in_doubt, true});
+                    {peer.device, {log, state.lost}, state.keys_in_doubt, true});
     }
   }
 }

@@ -261,6 +261,16 @@ TEST(Upload, ARestartSendsOnlyWhatIsLeftAndStepsOverALostEntry) {
   EXPECT_EQ(tunnel.uplink(5).unrefillable, 1);
 }
 
+TEST(Upload, AnEntryIsRepairedThoughItIsArchived) {
+  Tunnel tunnel(8, {0, 7});
+  const std::vector<StampResult> issued = tunnel.stamp_many(3, 5);
+  tunnel.wait(40);
+  tunnel.nodes[3].disk.rows.at(memory_key(entry_key({3, tunnel.nodes[3].boot}, 2))).at(60) ^= 1U;
+  tunnel.start(3);
+  tunnel.wait(200);
+  EXPECT_EQ(tunnel.report(3).repaired, 1U);
+}
+
 TEST(Health, ADeadDeviceShowsAtEveryGatewayAndADeadGatewayHidesNobody) {
   Tunnel tunnel(40, {0, 20, 39});
   tunnel.nodes[33].says.accuses = {34};

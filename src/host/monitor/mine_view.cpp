@@ -171,12 +171,13 @@ class Judge {
 
   void judge_gateways() {
     std::vector<DeviceId> failing = reporting([](const Health& health) { return health.archive_failing; });
-    std::erase(failing, gateway_);
-    if (!report_.archiving && views_.contains(gateway_)) failing.push_back(gateway_);
+    if (!report_.archiving && views_.contains(gateway_) && std::ranges::count(failing, gateway_) == 0)
+      failing.push_back(gateway_);
     for (const DeviceId gateway : failing) {
-      find_for_mine("archive_failing", {gateway},
-                    fmt::format("the gateway {} cannot write to its archive", name_of(gateway)),
-                    "its log gives the cause: free, mount or replace the archive's disk");
+      find_for_mine(
+          "archive_failing", {gateway},
+          fmt::format("the gateway {} cannot write to its archive, or is filling it again", name_of(gateway)),
+          "its log gives the cause: free, mount or replace the archive's disk");
     }
     if (out_of_touch_.empty()) return;
     const Finding named = about(out_of_touch_);
