@@ -33,6 +33,7 @@ struct Ending {
 struct Shared {
   const Archive& archive;
   const FlagBook& flags;
+  const Custody& custody;
   const Report& report;
   Verifier verifier;
   Starts starts;
@@ -200,8 +201,10 @@ class LogCheck {
     const Entry& entry = held.entries[0];
     if (corroborate(entry, index, hash, held.receipts).contradicting.empty() || !shared_.genuine(entry))
       return;
-    std::erase_if(held.receipts,
-                  [&](const Receipt& receipt) { return judge_receipt(receipt, roster_) != ""; });
+    // The date of an update is the authority's word, so it cannot silence a witness after a seal.
+    std::erase_if(held.receipts, [&](const Receipt& receipt) {
+      return judge_receipt(receipt, roster_) != "" && !shared_.custody.counted_when_sealed(receipt);
+    });
     const Corroboration found = corroborate(entry, index, hash, held.receipts);
     if (found.contradicting.empty() || shared_.flags.dismisses(found, entry)) return;
     const FindingKind fault = found.postdated ? FindingKind::postdated : FindingKind::contradicted;
@@ -258,11 +261,11 @@ void check_endings(Shared& shared) {
 
 }  // namespace
 
-void check_continuity(const Archive& archive, const FlagBook& flags, DeviceId device, Nanos allowed_delay,
-                      const Report& report) {
+void check_continuity(const Archive& archive, const FlagBook& flags, const Custody& custody, DeviceId device,
+                      Nanos allowed_delay, const Report& report) {
   StoredRows volume =
       archive.volume(device, archive.excerpt() ? StoreReader::Check::quick : StoreReader::Check::whole);
-  Shared shared{archive, flags, report, Verifier(archive.roster()), Starts(archive, device, volume)};
+  Shared shared{archive, flags, custody, report, Verifier(archive.roster()), Starts(archive, device, volume)};
   for (const LogId& log : logs_named(volume, device)) LogCheck(shared, volume, log, allowed_delay).run();
   check_heads(shared, volume, device);
   check_endings(shared);

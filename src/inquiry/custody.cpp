@@ -5,6 +5,7 @@
 #include "common/base/error.h"
 #include "inquiry/countersignature.h"
 #include "inquiry/inventory.h"
+#include "verify/standing.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -70,6 +71,18 @@ Custody::Custody(const Archive& archive) : archive_(archive), seals_(seals_of(ar
         spared_[device].emplace(item.digest, each);
     }
   }
+}
+
+bool Custody::counted_when_sealed(const Receipt& receipt) const {
+  const Roster& newest = *archive_.roster();
+  return std::ranges::any_of(seals_, [&](const Seal& seal) {
+    const auto root = items_in(seal.manifest, receipt.log.device);
+    if (!root || !seal.manifest || !seal.manifest->names(newest) ||
+        judge_receipt(receipt, *newest.at_version(seal.manifest->roster_version)) != "")
+      return false;
+    const auto items = sealed_items(seal, receipt.log.device, *root);
+    return items && std::ranges::count(*items, summary_of(receipt, {}).digest, &Summary::digest) > 0;
+  });
 }
 
 bool Custody::covers(const StampId& id, const Digest& item) const {

@@ -15,6 +15,8 @@ class Custody {
   void check_device(DeviceId device, const Report& report) const;
   /// Whether its issuer was revoked, and a root from before that update covers it.
   [[nodiscard]] bool predates_revocation(const Entry& entry) const;
+  /// Whether a seal covers it, and it counted by the roster of that time.
+  [[nodiscard]] bool counted_when_sealed(const Receipt& receipt) const;
   /// Whether the archive holds the entry with this digest, or an excerpt proves that its root does.
   [[nodiscard]] bool covers(const StampId& id, const Digest& item) const;
   /// Those that any manifest names.

@@ -51,7 +51,7 @@ void Judge::examine(DeviceId device, const Report& report) const {
   custody_.check_device(device, report);
   const std::vector<Finding> known = inherited(device);
   for (const Finding& finding : known) report(finding);
-  check_continuity(archive_, flags_, device, allowed_delay_, [&](Finding finding) {
+  check_continuity(archive_, flags_, custody_, device, allowed_delay_, [&](Finding finding) {
     const auto covers = [&](const Finding& other) {
       return other.kind == finding.kind && other.log == finding.log && other.stamp == finding.stamp &&
              other.first <= finding.first && finding.last <= other.last;

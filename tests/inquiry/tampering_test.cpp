@@ -300,6 +300,22 @@ TEST_F(Tampering, TheTimelineDoubtsJustWhatTheAuditNames) {
   EXPECT_THAT(in_doubt(), ElementsAre(20, 30));
 }
 
+TEST_F(Tampering, RevokingItsWitnessesUnderAFalseDateDoesNotClearASealedStamp) {
+  std::vector<DeviceId> witnesses;
+  for (Receipt& receipt : receipts) {
+    if (receipt.seq != 30) continue;
+    const Interval<MeshTime> held = receipt.interval.value();
+    receipt.interval = {held.earliest - kSecond, held.latest - kSecond};
+    receipt.signature = ed25519().sign(accident.key(receipt.holder), signed_bytes(receipt));
+    witnesses.push_back(receipt.holder);
+  }
+  collect();
+  make_seal(*archive, 1);
+  const RosterAuthority authority(accident.cast.authority(ed25519()), accident.roster->sealed());
+  archive->keep_roster(authority.revoke(*accident.roster, witnesses));
+  EXPECT_THAT(in_doubt(), ElementsAre(30));
+}
+
 TEST_F(Tampering, RecordsOutliveTheirKeyUpToItsRevocation) {
   collect();
   const TrueTime stolen = entries[40].stamps[0].answer.true_interval.value().earliest;
