@@ -51,7 +51,7 @@ void use_record(ByteView bytes) {
   const VerifiedRecord record = verifier.verify(bytes);
   inquiry::Timing timing = inquiry::timing_of(record.entry, record.index);
   const inquiry::OpenNote note{
-      {timing.device, timing.answer.boot}, {{-kMaxCounter}, {kMaxCounter}}, {timing.answer}};
+      {}, {timing.device, timing.answer.boot}, {{-kMaxCounter}, {kMaxCounter}}, {timing.answer}};
   const inquiry::Timing plain = timing;
   (void)inquiry::apply_note(note, *sample_roster(), timing);
   ensure(inquiry::compare(plain, timing).order == inquiry::Order::cannot_tell, "no event precedes itself");
