@@ -38,10 +38,10 @@ bool ForecastWatch::check_forecast(const Word& word, Nanos now, const Answer& an
     const std::optional<Nanos> stated = half_width_of(answer.*interval);
     const bool other_group = of_group && stated && answer.group != word.answer.group;
     if (!most || other_group || (stated && *stated <= *most + kRounding)) continue;
-    // `wait` says that a dispute over the device's clock voids it. Only a faulty neighbour can cause one.
+    // `wait` says that it is void if a neighbour contradicts the device's clock while no other is heard.
     const std::optional<KeeperReport> report = stations_[word.device]->report(now);
     if (report && report->clock_disputed_at >= word.answer.counter &&
-        director_.beside_a_fault(word.device, {std::max<Nanos>(word.made - kDoubtLasts, 0), now}))
+        director_.alone_with_a_fault(word.device, {std::max<Nanos>(word.made - kDoubtLasts, 0), now}))
       return false;
     outcome_.broken_forecasts.push_back(
         {(kStart + word.made).ns, (kStart + now).ns, word.device, of_group, *most, stated});

@@ -124,6 +124,10 @@ class Crystals(Case):
             self.assertEqual(self.simulate(scenario)["components_max"], 2)
             self.one_group_at_the_end()
 
+    def test_a_datum_that_is_cut_in_two_on_a_loop_is_replaced(self) -> None:
+        self.assertEqual(self.simulate(FAULTS / "cut-through-the-datum.toml")["holdover_share"], 0)
+        self.one_group_at_the_end()
+
     def test_a_slight_fault_leaves_no_wrong_rate_in_the_bounds_on_true_time(self) -> None:
         self.assertEqual(self.simulate(FAULTS / "slight-fault-as-feeds-die.toml")["faults"], 1)
         last = [row for row in rows(self.out / "answers.csv") if row["device"] == "12"][-1]

@@ -20,6 +20,21 @@ std::optional<MeshTime> time_of(const Datum& datum, const Surveyor& surveyor, Co
   return course ? std::optional(MeshTime{course->y}) : std::nullopt;
 }
 
+// A collapse can part a datum that lives on round a loop. Each side then has only its own voters, and may have
+// its own liar. One member that is out of reach proves nothing, as it may only pretend to be.
+bool is_parted(const Charter& charter, const Survey& survey, const Situation& situation) {
+  if (!charter.index_of(situation.self)) return false;
+  const Nanos silence = Pace(situation.rules()).silence;
+  std::size_t beyond_reach = 0;
+  for (std::size_t m = 0; m < charter.members.size(); ++m) {
+    const Neighbour* neighbour = situation.neighbourhood->find(charter.members[m].device);
+    const bool heard = neighbour != nullptr && situation.now - neighbour->heard.counter < 3 * silence / 2;
+    if (!heard && charter.members[m] != situation.self && survey.silence(m, situation.now) < silence / 2)
+      ++beyond_reach;
+  }
+  return beyond_reach > situation.liars();
+}
+
 }  // namespace
 
 Allegiance::Allegiance(Member self, const MineRules& rules, Counter now)
@@ -268,6 +283,8 @@ void Allegiance::describe(Situation& situation, const Surveyor& surveyor) const 
   situation.followed_for = now - joined_;
   if (orphaned_ || !situation.followed) situation.orphan_for = now - orphaned_.value_or(now);
   situation.ailing_for = ailing_for_;
+  situation.parted =
+      situation.followed && is_parted(followed_->charter, surveyor.find(followed_->group)->survey, situation);
   if (situation.orphan_for > orphans_patience(situation.rules())) return;
   for (const auto& each : shunned_) situation.shunned.push_back(each.first);
   // One that leaves in good order is replaced at once, and is welcome again when it is back.

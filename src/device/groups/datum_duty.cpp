@@ -12,7 +12,10 @@ constexpr int kLongestBackOff = 3;
 
 }  // namespace
 
-bool DatumDuty::has_drawn(GroupId group) const { return std::ranges::find(drawn_, group) != drawn_.end(); }
+// A liar's invitations can push a group out of `drawn_`, and a second line would break the first one's notice.
+bool DatumDuty::has_drawn(GroupId group) const {
+  return std::ranges::count(drawn_, group) > 0 || std::ranges::count(writers_, group, &LineWriter::group) > 0;
+}
 
 bool DatumDuty::is_invited_by(const Peer& peer, const Member& self) const {
   return !peer.told.empty() && peer.told.back().datum.charter.index_of(self) &&

@@ -34,9 +34,9 @@ bool Groups::join_better(const Means& means, Counter now) {
   return joined;
 }
 
-bool Groups::on_beacon(const Neighbour& neighbour, const Means& means, Counter now) {
+bool Groups::on_beacon(const Neighbour& neighbour, Counter arrived, const Means& means, Counter now) {
   const std::array known{allegiance_.followed(), allegiance_.former(), allegiance_.invitation()};
-  const bool told = peers_.hear(neighbour, known, means.roster, now);
+  const bool told = peers_.hear(neighbour, known, means.roster, arrived);
   const bool lines = told && allegiance_.take_lines(peers_, means.surveyor, now);
   const Datum* followed = allegiance_.followed();
   const bool stranger = followed == nullptr || neighbour.group() != followed->group;

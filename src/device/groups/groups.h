@@ -20,8 +20,9 @@ class Groups {
 
   Groups(Member self, bool vehicle, const MineRules& rules, Counter now, std::uint64_t seed);
 
-  /// Takes a neighbour's latest beacon. True if it now has news that should not wait for its turn.
-  bool on_beacon(const Neighbour& neighbour, const Means& means, Counter now);
+  /// Takes a neighbour's latest beacon, which may have waited through a pause since it `arrived`. True if it
+  /// now has news that should not wait for its turn.
+  bool on_beacon(const Neighbour& neighbour, Counter arrived, const Means& means, Counter now);
   /// For the kinds `votes` and `map`. The body is untrusted.
   void on_message(MessageKind kind, ByteView body, const Means& means, Counter now);
   /// Call each round, after the surveys.

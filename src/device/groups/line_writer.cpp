@@ -301,7 +301,7 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   line.quorate = answered || is_quorum(seating, heard | inherited);
   line.seats_silent = all_seats(*roster.seats(seating)) & ~(heard | inherited);
   line.reach = reach_to_state(line, charter, situation);
-  line.leaving = situation.stopping;
+  line.leaving = situation.stopping || situation.parted;
 
   std::vector<double> plain = tally_.regions(true, since);
   line.first_turn_ppb.reset();

@@ -71,6 +71,7 @@ struct Situation {
   Counter now;
   Nanos uptime = 0;
   bool stopping = false;
+  bool parted = false;  ///< It is a member, and news of the others now comes only a long way round.
 
   std::optional<GroupView> followed;
   std::optional<GroupView> former;

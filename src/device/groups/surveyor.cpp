@@ -21,12 +21,13 @@ void update_watch(Watch& watch, Sightings& sightings, const std::optional<Pulse>
 
 // A ruler is a member's raw counter, so a claim on it under one group's name holds for any other that it is
 // in. Neighbours that have joined the heir therefore need make no claim for its parent.
-void update_parent(Watch& parent, const Viewpoint& heir, const Sightings& sightings, Counter now) {
+void update_parent(Watch& parent, const Viewpoint& heir, Sightings& sightings, Counter now) {
   const Viewpoint& view = parent.survey.view();
-  Sightings restated = sightings;
-  std::vector<Claim> claims(restated.sources.size());
+  std::vector<Claim> claims(sightings.sources.size());
+  std::vector<const Claim*> as_said(claims.size());
   for (std::size_t s = 0; s < claims.size(); ++s) {
-    const Claim& said = *std::exchange(restated.sources[s].claim, &claims[s]);
+    as_said[s] = std::exchange(sightings.sources[s].claim, &claims[s]);
+    const Claim& said = *as_said[s];
     DatumClaim rulers{view.subject};
     for (std::size_t r = 0; view.charter && heir.charter && r < view.rulers(); ++r) {
       const RulerClaim* found = said.find(view.subject, r);
@@ -37,7 +38,8 @@ void update_parent(Watch& parent, const Viewpoint& heir, const Sightings& sighti
     claims[s] = said;
     claims[s].former = rulers;
   }
-  update_watch(parent, restated, {}, now);
+  update_watch(parent, sightings, {}, now);
+  for (std::size_t s = 0; s < claims.size(); ++s) sightings.sources[s].claim = as_said[s];
 }
 
 }  // namespace

@@ -107,5 +107,20 @@ TEST_F(Surveying, AFaultInItsClockLeavesNoMeasurement) {
   EXPECT_FALSE(surveyor.truth_claim(now.ns, now));
 }
 
+TEST_F(Surveying, AnImpossibleClaimOnAParentIsFoundDuringAHandOver) {
+  follow({3}, datum);
+  Charter charter = group(21).charter;
+  charter.parent = datum.group;
+  follow({4, 6}, group(charter));
+  run(2 * kSecond);
+  try_out(datum);
+  try_out(group(charter));
+  Sightings sightings = round();
+  for (auto& ruler : neighbourhood.find(3)->beacon.claim.followed.value().rulers)
+    ruler.value().bounds = {now.ns + kSecond, now.ns + kSecond};
+  surveyor.update(sightings, false, now);
+  for (const Source& source : sightings.sources) EXPECT_EQ(source.impossible_by > 0, source.claim->device == 3);
+}
+
 }  // namespace
 }  // namespace meshtime

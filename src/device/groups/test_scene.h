@@ -69,7 +69,7 @@ class TestScene {
   /// One exchange of beacons with every speaker. Returns what the device can survey from.
   Sightings round() {
     now = now + pace.period;
-    neighbourhood.on_spoken(0, true);
+    neighbourhood.on_spoken(0, true, now);
     neighbourhood.sent().on_sent(token_of(neighbourhood.sent().latest()), now - kMillisecond, 0);
     for (const auto& [device, speaker] : speakers) {
       Beacon beacon = beacon_of(device, speaker);

@@ -226,7 +226,7 @@ void Links::utter(const Speech& speech, bool for_all, Counter now, std::vector<M
                        ? kTurnsToCatchUp
                        : std::max(catching_up_ - 1, 0);
   if (!beacon.timing.aside) {
-    neighbourhood_.on_spoken(name_of(body, scheme), in_turn);
+    neighbourhood_.on_spoken(name_of(body, scheme), in_turn, now);
     contacts_.on_spoken(beacon, in_turn, now);
   }
   if (in_turn && !vehicle_ && body.size() + kEnvelopeBytes < pace_.envelope_bytes) {

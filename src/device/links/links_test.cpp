@@ -79,17 +79,17 @@ TEST(Links, AForgeryInPlaceOfALostBeaconIsNeverTakenForIt) {
 
 // A liar can pad a beacon that it has overheard, and send it on in pieces, of which the last is short.
 TEST(Links, ABeaconThatComesAsAMessageIsCreditedWithNoTimeOnTheAir) {
-  TestTunnel tunnel(5);
-  tunnel.tap = [&](DeviceId from, DeviceId to, const Bytes& body) {
-    if (from + to != 1) return true;
-    const Ratings& ratings = TestTunnel::kRules.ratings;
-    const Bytes padded = encode_envelope({Bytes(64), body});
-    tunnel.inject(to, padded, tunnel.now + ratings.floor(body.size() + 1) - ratings.floor(padded.size() + 1),
-                  true);
+  TestTunnel tunnel(2, {.ratings = {.bit_rate = 250'000, .max_frame_bytes = 255}, .frames_per_ks = 1'000});
+  tunnel.tap = [&](DeviceId /*from*/, DeviceId to, const Bytes& body) {
+    // The padding was sent beforehand, so the last piece can arrive as soon as the beacon itself.
+    const Bytes padded = encode_envelope({Bytes(200), open_envelope(body).own});
+    const Nanos floor = tunnel.mine.roster->rules().ratings.floor(body.size() + 1);
+    bool doubt = false;
+    tunnel.nodes[to].links->receive(padded, {tunnel.counter(to) + floor, 0}, doubt);
     return false;
   };
-  tunnel.run(20 * kSecond);
-  expect_true_link(tunnel, 10 * kMillisecond);
+  tunnel.run(60 * kSecond);
+  expect_true_link(tunnel, 20 * kMillisecond);
 }
 
 TEST(Links, ARelayedDeviceOnlySeemsFarAway) {
@@ -121,6 +121,23 @@ TEST(Links, ReplaysOfThisStartOrAnEarlierOneChangeNothing) {
   tunnel.run(10 * kSecond);
   EXPECT_EQ(tunnel.around(0).find(1)->member(), restarted);
   expect_true_link(tunnel);
+}
+
+// Its author may have been faulty then, and whoever kept it may be faulty now.
+TEST(Links, ABeaconThatWasKeptThroughAPauseIsNotOpenedAMinuteLater) {
+  for (const Nanos pause : {kSecond, 60 * kSecond}) {
+    TestTunnel tunnel(5);
+    tunnel.run(10 * kSecond);
+    Bytes kept;
+    tunnel.tap = [&](DeviceId from, DeviceId to, const Bytes& body) {
+      if (from == 1 && to == 0) kept = body;
+      return false;
+    };
+    while (kept.empty()) tunnel.run(kMillisecond);
+    bool doubt = false;
+    const Arrival arrival{tunnel.counter(0) + pause, kept.size() + 1};
+    EXPECT_EQ(tunnel.nodes[0].links->receive(kept, arrival, doubt) != nullptr, pause == kSecond);
+  }
 }
 
 TEST(Links, AfterAFewFalseShortMacsOnlyLongOnesCount) {

@@ -157,8 +157,8 @@ void Neighbourhood::exchange(Neighbour& neighbour, Counter now) const {
   suspect(neighbour, {.verdict = Verdict::bad_clock, .at = now, .excess = excess}, neighbour.body);
 }
 
-void Neighbourhood::on_spoken(std::uint64_t name, bool in_turn) {
-  sent_.add(name, in_turn);
+void Neighbourhood::on_spoken(std::uint64_t name, bool in_turn, Counter now) {
+  sent_.add(name, in_turn, now);
   for (const auto& neighbour : neighbours_) neighbour->echoed_bits <<= 1U;
 }
 

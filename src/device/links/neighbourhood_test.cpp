@@ -18,7 +18,7 @@ class Neighbours : public testing::Test {
   /// One exchange with each of the devices from 1 on, whose counters are off by `shifts`.
   bool round(const std::vector<Nanos>& shifts) {
     now = now + kSecond;
-    own.on_spoken(0, true);
+    own.on_spoken(0, true, now);
     const std::uint64_t sequence = own.sent().latest();
     own.sent().on_sent(token_of(sequence), now - 2 * kMillisecond, 0);
     for (DeviceId device = 1; device <= shifts.size(); ++device) {

@@ -20,15 +20,16 @@ struct SentBeacon {
   std::uint64_t sequence = 0;
   std::uint64_t name = 0;
   bool in_turn = false;  ///< It went in the device's slot.
+  Counter written;
   std::optional<Counter> at;
   std::size_t frame_bytes = 0;
 };
 
 class SentLog {
  public:
-  void add(std::uint64_t name, bool in_turn) {
+  void add(std::uint64_t name, bool in_turn, Counter now) {
     ++latest_;
-    beacons_[latest_ % kEchoReach] = {latest_, name, in_turn};
+    beacons_[latest_ % kEchoReach] = {latest_, name, in_turn, now};
   }
   void on_sent(std::uint32_t token, Counter sent, std::size_t frame_bytes) {
     for (SentBeacon& beacon : beacons_) {

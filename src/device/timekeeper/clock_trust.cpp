@@ -21,7 +21,7 @@ constexpr Nanos kJump = 5 * kMillisecond;  // Anything less is slewed away as so
 }  // namespace
 
 ClockTrust::ClockTrust(const MineRules& rules, bool vehicle, Counter start)
-    : needs_witness_(rules.tolerated_faults > 0),
+    : liars_(liars_in_reach(rules, vehicle)),
       check_gap_(vehicle ? kVehicleCheckGap : kCheckGap),
       pace_(rules),
       since_(start),
@@ -31,7 +31,7 @@ ClockTrust::ClockTrust(const MineRules& rules, bool vehicle, Counter start)
 
 Trust ClockTrust::at(Counter reading) const {
   if (reading < probation_ends_) return Trust::probation;
-  if (needs_witness_ && reading - witnessed_ > kLongestUnwitnessed) return Trust::unwitnessed;
+  if (liars_ > 0 && reading - witnessed_ > kLongestUnwitnessed) return Trust::unwitnessed;
   return unchecked_from_ && reading >= *unchecked_from_ ? Trust::unchecked : Trust::trusted;
 }
 
@@ -62,20 +62,18 @@ void ClockTrust::doubt_from(Counter reading) {
 }
 
 std::optional<Slip> ClockTrust::check(std::span<Link* const> links, Counter now) {
-  if (!needs_witness_ || (measuring_ && now - witnessed_ < check_gap_)) return std::nullopt;
+  if (liars_ == 0 || (measuring_ && now - witnessed_ < check_gap_)) return std::nullopt;
   std::vector<Link::Watched> watched;
   for (const Link* link : links) {
     const auto each = link->since_pin();
     if (each && std::max(each->slip.ahead, each->slip.behind) < kLargestSlip) watched.push_back(*each);
   }
   if (!measuring_) {
-    // Nothing that it holds is older than its first link.
-    measuring_ = !watched.empty();
-    if (measuring_) {
-      witnessed_.ns = std::max(witnessed_.ns, std::ranges::min(watched, {}, [](const auto& each) {
-                                                return each.span.earliest;
-                                              }).span.earliest);
-    }
+    if (watched.empty()) return std::nullopt;
+    // Nothing that it holds rests on its first link alone, which may be a liar's and end before the check.
+    std::ranges::sort(watched, {}, [](const auto& each) { return each.span.earliest; });
+    witnessed_.ns = std::max(witnessed_.ns, watched[std::min(liars_, watched.size() - 1)].span.earliest);
+    measuring_ = watched.size() > liars_ || now.ns - watched[0].span.earliest > pace_.silence;
     return std::nullopt;
   }
   std::erase_if(watched, [&](const auto& each) { return each.span.earliest > witnessed_.ns; });

@@ -57,7 +57,7 @@ class ClockTrust {
   void doubt_from(Counter reading);
   void note(Slip slip, Counter now);
 
-  bool needs_witness_;
+  std::size_t liars_;  ///< With none, it needs no witness.
   Nanos check_gap_;
   Pace pace_;
   Counter since_;

@@ -183,5 +183,14 @@ TEST(ClockTrust, AJumpResetsTheClockOnlyWhileItIsFaultyOrHasGivenNoTime) {
   }
 }
 
+TEST(ClockTrust, TheFirstNeighbourThatItMetCannotMakeItLapseByLeaving) {
+  ClockTrust trust({}, false, {});
+  std::array<Witness, 3> witnesses;
+  watch(trust, std::span(witnesses).first(1), {0, 2});
+  watch(trust, witnesses, {2, 5});
+  watch(trust, std::span(witnesses).last(2), {5, 70});
+  EXPECT_EQ(trust.at({70 * kSecond}), Trust::trusted);
+}
+
 }  // namespace
 }  // namespace meshtime

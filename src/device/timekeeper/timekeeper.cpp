@@ -63,9 +63,9 @@ class Timekeeper::Impl {
     if (kind != MessageKind::beacon) {
       groups.on_message(kind, body, means(now), now);
     } else if (const Neighbour* sender = links.receive(body, arrival, output.roster_doubt)) {
-      if (groups.on_beacon(*sender, means(now), now)) links.hurry(now);
+      if (groups.on_beacon(*sender, arrival.counter, means(now), now)) links.hurry(now);
       const Neighbour* further = links.receive_enclosed(body, *sender, arrival.counter);
-      if (further != nullptr && groups.on_beacon(*further, means(now), now)) links.hurry(now);
+      if (further != nullptr && groups.on_beacon(*further, arrival.counter, means(now), now)) links.hurry(now);
     }
   }
 

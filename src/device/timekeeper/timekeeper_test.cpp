@@ -2,7 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include "device/links/links.h"
 #include "device/timekeeper/test_room.h"
+#include "device/wire/line_change.h"
+#include "device/wire/news.h"
+#include "device/wire/votes.h"
 
 namespace meshtime {
 namespace {
@@ -118,6 +122,63 @@ TEST(Timekeeper, TimeNeverRunsBackwardAcrossARestartWithAnEmptyOrDamagedDiskAndA
     asker.run(40 * kSecond);
   }
   expect_all_synchronized(room);
+}
+
+// Otherwise a liar could leave a line behind for when it counts as sound, and another has its turn.
+TEST(Timekeeper, ALineThatWasToldTooEarlyIsNotBelievedForHavingWaitedThroughAPause) {
+  TestRoom room(6, 0, 3);
+  room.run(100 * kSecond);
+  const Datum datum = *room.nodes[0].keeper->datum();
+  const DeviceId liar = datum.charter.members[0].device;
+  DeviceId paused = 0;
+  while (datum.charter.index_of({paused, room.nodes[paused].boot})) ++paused;
+
+  Line early = datum.lines[0].value();
+  early.knee = {(room.answer(liar).time.value().ns / kSecond + 40) * kSecond};
+  early.unanchored_until = early.knee;
+  std::optional<Message> told;
+  room.nodes[liar].keeper->links().set_editor([&](Beacon& beacon) {
+    Telling telling{LinesOf::chartered, datum.charter, {encode_line(early, {}, datum.charter.born)}};
+    beacon.payload = encode(News{decode_news(beacon.payload).value().position, {telling}});
+    room.tap = [&](DeviceId from, const Message& message) {
+      if (from == liar && message.kind == MessageKind::beacon) told = message;
+      return false;
+    };
+  });
+  while (!told) room.run(100 * kMicrosecond);
+
+  Timekeeper& keeper = *room.nodes[paused].keeper;
+  const Arrival arrival{room.counter(paused) + Ratings{}.floor(told->body.size()), told->body.size()};
+  keeper.on_message(MessageKind::beacon, told->body, arrival, arrival.counter + 35 * kSecond);
+  ASSERT_EQ(keeper.links().neighbourhood().find(liar)->body, told->body);
+  EXPECT_LT(keeper.datum()->lines[0].value().knee, early.knee);
+}
+
+// A pledge takes the place of the last one to its group, so the end of that one would be forgotten.
+TEST(Timekeeper, AVoterThatRestartsWhileAMemberAilsGrantsNoShorterLeaseThanItDid) {
+  TestRoom room(7, 0, 3);
+  room.run(100 * kSecond);
+  const Datum datum = *room.nodes[0].keeper->datum();
+  DeviceId voter = 0;
+  while (datum.charter.index_of({voter, room.nodes[voter].boot})) ++voter;
+  const auto voters = room.roster->voters();
+  std::vector<MeshTime> ends;
+  room.tap = [&](DeviceId from, const Message& message) {
+    const auto batch = message.kind == MessageKind::votes ? decode_votes(message.body, datum) : std::nullopt;
+    for (const Vote& vote : batch.value_or(VoteBatch{}).votes) {
+if (from == voter && voters[vote.seat] == voter && vote.grant) ends.push_back(vote.grant->until);
+    }
+    return true;
+  };
+  room.run(kSegment / 4);
+  for (ends.clear(); ends.empty();) room.run(10 * kMillisecond);
+
+  const DeviceId member = datum.charter.members[0].device;
+  room.nodes[member].keeper->begin_stop(room.counter(member));
+  room.start(voter, 0);
+  room.run(kSegment / 2);
+  ASSERT_GE(ends.size(), 2U);
+  EXPECT_TRUE(std::ranges::is_sorted(ends));
 }
 
 }  // namespace

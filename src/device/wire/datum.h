@@ -89,7 +89,7 @@ struct Line {
   bool on_truth = false;  ///< The line keeps to live feeds.
   bool quorate = false;   ///< A quorum of voters is in reach, or lately was of its parent.
   bool asks = false;      ///< It wants votes that bind.
-  bool leaving = false;   ///< The member is about to stop, and wants to be replaced.
+  bool leaving = false;   ///< The member wants to be replaced.
   Obstacle obstacle = Obstacle::too_few_voters;
   /// Before the mine has a time: how much faster than group time the oscillators around the voters run.
   std::optional<std::int64_t> first_turn_ppb;
