@@ -303,7 +303,7 @@ void LineWriter::state_support(Line& line, const Charter& charter, const Situati
   if (!line.quorate) unbacked_at_ = situation.now;
   const Nanos open_for = std::min(situation.reach_known_for, situation.now - unbacked_at_);
   line.reach = reach_to_state(line, charter, open_for, situation);
-  line.leaving = situation.stopping;
+  line.leaving = situation.stopping || situation.parted;
 
   std::vector<double> plain = tally_.regions(true, since);
   line.first_turn_ppb.reset();
