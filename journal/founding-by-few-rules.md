@@ -46,6 +46,16 @@ Successors that are named beforehand were not built. They save only the charter'
 Being first rests on distances, and those misled us three times. They count up once news stops, unevenly, so they are now frozen at the last news. They also rise in waves as an heir spreads, so a device
 could seem nearer than all its neighbours. And a leased group is handed over only once in each 20 s, so every far device's wait had run out by the first chance. Only those within two hops now get that chance.
 
+## Placing a first datum
+
+On `wide-links.toml` the first datum is thin. Filling it at once, as the new rules first did, kept the heir from being moved to the middle, and kept a rate that no poll had checked. The half-width was 38 to 47 ms
+on three runs. A first group is now mended only once it asks for a lease, and waits eight rounds after its quorum has answered. That gives 27.6 to 29.1 ms on seeds 1, 401 and 402.
+
+## Hand-overs on small frames
+
+An heir keeps three of its parent's members where it can, so claims on the heir serve both. We expected that to make a hand-over tight on 116-byte frames, and it did not: the widest group interval
+went from 1.35 to 1.0 ms on one seed. News stalled at the front of the spreading heir, and again as the sweep was laid out afresh. Those are faults of the schedule.
+
 ## Margins
 
 The model of founding found one fault that reading had missed. A liar in a datum of three could ail for 7 s, rest for a round, and never be replaced. Lapses now add up there.
@@ -65,7 +75,7 @@ A margin is as wide as the widest pledge, and closes by only 0.5 ms a second. So
 | `upkeep.toml`: the median device at its widest | 36 and 44 ms | 6.1 and 0.8 ms |
 | the same: a restarted device is tight after | 123 s; not in 140 s | 72 and 55 s |
 
-[An earlier trial](lines-and-leases.md#a-shorter-lease-while-a-member-is-missing) found no gain, because it spared a lease that was already exact. On small frames the lease stays long, as a hand-over there can take 35 s. That was not measured.
+[An earlier trial](lines-and-leases.md#a-shorter-lease-while-a-member-is-missing) found no gain, because it spared a lease that was already exact. The loser is `experiments/leases/always-long.patch`. On small frames the lease stays long, as a hand-over there can take 35 s. That was not measured.
 
 A datum of five would spare a member, and remove the cone without this. It was not built: four is part of every stored record, and a tunnel with four neighbours each way has sets of five only while none is dead.
 

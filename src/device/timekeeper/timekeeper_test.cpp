@@ -107,6 +107,33 @@ TEST(Timekeeper, APastReadingKeepsItsAnswerFromAColdStartAndAfterAMinuteAlone) {
   EXPECT_EQ(room.answer(5).status, Status::unsynchronized);
 }
 
+TEST(Timekeeper, AMemberThatIsToldToStopHandsOverFirstAndAnyOtherStopsAtOnce) {
+  TestRoom room(6, 0, 4);
+  Asker asker(room);
+  asker.run(120 * kSecond);
+  const auto datum = [&] { return room.nodes[0].keeper->report(room.counter(0)).datum; };
+  const auto may_stop = [&](DeviceId device) {
+    return room.nodes[device].keeper->may_stop(room.counter(device));
+  };
+  const DeviceId member = datum().at(0);
+  EXPECT_FALSE(may_stop(member));
+  room.nodes[member].keeper->begin_stop(room.counter(member));
+  Nanos took = 0;
+  for (; !may_stop(member); took += kSecond) {
+    asker.run(kSecond);
+    expect_all_synchronized(room);
+  }
+  EXPECT_GT(took, 20 * kSecond);
+  EXPECT_LT(took, kLongestStop);
+  const std::vector<DeviceId> heir = datum();
+  EXPECT_EQ(heir.size(), 4U);
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+    room.nodes[device].keeper->begin_stop(room.counter(device));
+    EXPECT_EQ(may_stop(device), std::ranges::count(heir, device) == 0) << device;
+  }
+  EXPECT_EQ(std::ranges::count(heir, member), 0);
+}
+
 TEST(Timekeeper, TimeNeverRunsBackwardAcrossARestartWithAnEmptyOrDamagedDiskAndAWrongCalendar) {
   TestRoom room(6, 0, 3);
   Asker asker(room);
