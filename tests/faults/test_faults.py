@@ -192,13 +192,20 @@ class Records(Case):
                     self.assertLess(done.returncode, 2, done.stderr)
                 self.compare_with_truth({row["id"]: row for row in rows(table)})
 
+    def lost_a_receipt(self, stamp: dict[str, str], event: dict[str, str]) -> bool:
+        """It is from the last second of an issuer that was destroyed, as was one of its holders."""
+        last = self.last_stamp_ns[stamp["device"]]
+        return (not (self.out / "devices" / stamp["device"]).exists() and last - int(stamp["true_ns"]) < 10**9
+                and event["witnesses"] == "1" and event["caution"].startswith("unwitnessed: only one"))
+
     def compare_with_truth(self, events: dict[str, dict[str, str]]) -> None:
         stamps = [row for row in rows(self.out / "stamps.csv") if row["recovered"] == "1"]
+        self.last_stamp_ns = {row["device"]: int(row["true_ns"]) for row in stamps}
         ever_faulty = {row["device"] for row in rows(self.out / "faults.csv")}
         self.assertTrue(any(events[stamp["id"]]["caution"] for stamp in stamps if stamp["faulty"] == "1"))
         for stamp in stamps:
             event = events[stamp["id"]]
-            if stamp["device"] not in ever_faulty:
+            if stamp["device"] not in ever_faulty and not self.lost_a_receipt(stamp, event):
                 self.assertEqual(event["caution"], "", stamp["id"])
             if event["true_earliest_ns"] and not event["caution"]:
                 self.assertLessEqual(int(event["true_earliest_ns"]), int(stamp["true_ns"]), stamp["id"])

@@ -22,7 +22,9 @@ Gateway::Gateway(Context& context)
       share_at_(context.now) {}
 
 void Gateway::hurry_round() {
-  if (!rounds_.empty())
+  // A round that is cut short may bring no reports, so the one after it is whole.
+  const bool was_hurried = rounds_.size() > 1;
+  if (!rounds_.empty() && !was_hurried)
     round_at_ = std::min(round_at_, std::max(context_.now, rounds_.back().began + kLeastRoundGap));
 }
 

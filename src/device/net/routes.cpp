@@ -7,6 +7,7 @@ namespace meshtime::net {
 namespace {
 
 constexpr Nanos kForgetAfter = 3 * kHealthPeriod + 8 * kSecond;
+constexpr int kMostTellings = 5;  // Of an advert, until a device further out is heard to pass it on.
 
 }  // namespace
 
@@ -44,7 +45,7 @@ Route* Routes::begin_round(DeviceId sender, const Advert& advert) {
   fresh.key = *key;
   fresh.advert.link = advance(advert.link, 1, scheme);
   if (!context_.is_vehicle(context_.self()) && fresh.advert.hops < kMaxHops)
-    fresh.passing_on.reset(advert.turn() / 3, 2, context_.now, context_.random);
+    fresh.passing_on.reset(advert.turn() / 3, kMostTellings, context_.now, context_.random);
   if (replaced != nullptr) routes_.erase(routes_.begin() + (replaced - routes_.data()));
   return &routes_.emplace_back(std::move(fresh));
 }

@@ -56,6 +56,11 @@ class BatchRows final : public inquiry::Rows {
   MemoryRows rows_;
 };
 
+LogVisitor counting(ArchiveTally& tally) {
+  return {.on_entry = [&](const Entry& entry) { tally.add_entry(entry.seq); },
+          .on_receipt = [&](const Receipt& receipt) { tally.add_receipt(receipt.seq, receipt.holder); }};
+}
+
 const fs::path& prepared(const fs::path& path, const Roster& roster) {
   inquiry::Archive::create(path, roster);
   return path;
@@ -80,10 +85,26 @@ void KeptArchive::require_same() const {
     throw std::runtime_error(archive_.path().string() + " has been moved, replaced or unmounted");
 }
 
+// A collector or another gateway may write to the same archive.
+bool KeptArchive::has_only_grown(DeviceId device, Volume& volume) const {
+  try {
+    inquiry::StoredRows rows = archive_.volume(device);
+    for (auto& [log, tally] : volume.logs) {
+      const LogHolding had = std::exchange(tally, {}).holding(log);
+      rows.walk(log, counting(tally));
+      const LogHolding has = tally.holding(log);
+      if (!(had.held - has.held).empty() || !((has.thin & had.held) - had.thin).empty()) return false;
+    }
+    return rows.breakage().empty();
+  } catch (const std::runtime_error&) {
+    return false;
+  }
+}
+
 KeptArchive::Volume& KeptArchive::current(DeviceId device) {
   Volume& volume = volumes_[device];
   const FileMark mark = FileMark::of(archive_.volume_file(device));
-  if (std::exchange(volume.mark, mark) != mark && !volume.logs.empty()) {
+  if (std::exchange(volume.mark, mark) != mark && !volume.logs.empty() && !has_only_grown(device, volume)) {
     spdlog::warn("the archive's logs of device {} have been changed from outside, and will be checked",
                  device);
     volume.logs.clear();
@@ -105,9 +126,7 @@ bool KeptArchive::read_for(const std::vector<ArchiveBatch>& batches, Volume& vol
       rows.reset(new auto(archive_.volume(batch.log.device)));  // NOLINT(modernize-make-unique): cannot move
     ArchiveTally& tally = volume.logs[batch.log];
     const RangeSet had = tally.forget(batch.recheck);
-    const LogVisitor count{
-        .on_entry = [&](const Entry& entry) { tally.add_entry(entry.seq); },
-        .on_receipt = [&](const Receipt& receipt) { tally.add_receipt(receipt.seq, receipt.holder); }};
+    const LogVisitor count = counting(tally);
     known ? rows->walk(LogSpan{batch.log, batch.recheck.first, batch.recheck.end}, count)
           : rows->walk(batch.log, count);
     if (const RangeSet lost = had - tally.holding(batch.log).held; !lost.empty())

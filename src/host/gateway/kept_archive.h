@@ -41,7 +41,9 @@ class KeptArchive {
     std::map<LogId, ArchiveTally> logs;
   };
 
-  /// Forgets what it knew of the volume, if that has changed.
+  /// Counts the volume's logs again.
+  bool has_only_grown(DeviceId device, Volume& volume) const;
+  /// Forgets what it knew of the volume, if something of that has gone.
   Volume& current(DeviceId device);
   /// False if the volume is damaged.
   bool read_for(const std::vector<ArchiveBatch>& batches, Volume& volume);
