@@ -58,6 +58,7 @@ class Archiver {
   std::map<std::uint64_t, Pending> pending_;
   std::map<LogId, Seq> counts_;
   std::uint64_t last_token_ = context_.boot() / 2;
+  Uptime answered_at_;
 };
 
 }  // namespace meshtime

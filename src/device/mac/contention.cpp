@@ -16,7 +16,7 @@ Uptime Contention::earliest(Priority priority) const {
 }
 
 void Contention::rest_after(Uptime at, Nanos length) {
-  const Nanos rest = length * (context_.hopping.shared() ? kLowRestOnOneChannel : 1);
+  const Nanos rest = length * (context_.hopping.shared() ? kLowRestOnOneChannel : 0);
   low_rests_until_ = std::max(low_rests_until_, at) + length + rest;
 }
 

@@ -10,8 +10,8 @@ constexpr Nanos kQueuedWait = 2 * kMillisecond;  // What two queued frames usual
 constexpr Nanos kMostPatience = 250 * kMillisecond;
 constexpr Nanos kSlowSlot = 4 * kMillisecond;
 constexpr std::size_t kWorthAsking = 32;  // Bytes.
-constexpr int kLongestBurst = 24;         // Frames,
-constexpr int kLongestLowBurst = 8;       // and for health and bulk.
+constexpr int kLongestBurst = 32;         // Frames,
+constexpr int kLongestLowBurst = 8;       // and for health and bulk on one channel.
 constexpr int kFailuresToGiveUp = 24;
 constexpr int kRefusalsToGiveUp = 64;
 
@@ -97,7 +97,8 @@ Chance Courier::next_chance(const Outbound& message, Uptime now) const {
 }
 
 bool Courier::more_follows(const Outbound& message) const {
-  if (message.to && burst_.frames >= (is_low(message.priority) ? kLongestLowBurst : kLongestBurst))
+  if (message.to && burst_.frames >= (is_low(message.priority) && context_.hopping.shared() ? kLongestLowBurst
+                                                                                            : kLongestBurst))
     return false;
   if (message.asks_first || message.next_piece + 1 < pieces(message)) return true;
   return std::ranges::any_of(outbox_.all(), [&](const Outbound& other) {

@@ -24,10 +24,10 @@ bool is_own(const Packet& packet, std::uint8_t serial) {
 
 }  // namespace
 
-void Forwarder::send(Packet packet) {
+void Forwarder::send(Packet packet, Nanos linger) {
   const Uptime until =
       context_.now + (packet.priority == Priority::stamps ? kLongestUrgentWait : kLongestWait);
-  route({std::move(packet), until});
+  route({std::move(packet), context_.now + linger, until});
 }
 
 void Forwarder::on_message(DeviceId from, ByteView message) {
@@ -185,7 +185,12 @@ void Forwarder::run() {
   retry_at_.clear();
   lacks_room_ = false;
   for (auto one = queue_.begin(); one != queue_.end(); ++one) {
-    if (one->token == 0 && context_.now < one->until) hand_over(one);
+    if (one->token != 0 || context_.now >= one->until) continue;
+    if (context_.now < one->from) {
+      retry_at_.no_later_than(one->from);
+    } else {
+      hand_over(one);
+    }
   }
   for (auto next = queue_.begin(); next != queue_.end();) {
     const auto one = next++;

@@ -25,7 +25,8 @@ class Forwarder {
             std::function<void(Packet)> deliver)
       : context_(context), routes_(routes), surroundings_(surroundings), deliver_(std::move(deliver)) {}
 
-  void send(Packet packet);
+  /// For as long as `linger`, it goes only in the company of an earlier packet.
+  void send(Packet packet, Nanos linger = 0);
   /// Takes back a request of this device's, if it has not left.
   void cancel(std::uint8_t serial);
   /// Whether a request of this device's has yet to reach the first neighbour.
@@ -39,6 +40,7 @@ class Forwarder {
  private:
   struct Waiting {
     Packet packet;
+    Uptime from;
     Uptime until;
     Path tried;               ///< The last is the neighbour that it is for.
     std::uint64_t token = 0;  ///< Of its message, while the radio has that.
