@@ -54,6 +54,7 @@ class VoteRelay {
   bool doubles_ = false;
   bool unhurried_ = false;  ///< The group has had a lease for a while.
   bool gathering_ = false;
+  std::int64_t leased_rounds_ = 0;
   std::int64_t rounds_in_trouble_ = 0;
   Counter due_ = Counter::never();
   std::vector<Kept> kept_;  ///< At most one for each seat of two seatings.

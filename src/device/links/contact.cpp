@@ -82,7 +82,8 @@ const std::optional<SharedKey>& Contact::shared_key(std::size_t index, const Spe
 
 Opened Contact::open(ByteView body, const Outline& outline, const SentBeacon& echoed, const Speaker& self,
                      Counter now, Beacon& beacon, Reference& reference) {
-  if (!outline.entry || echoed.sequence == 0) return Opened::unproven;
+  // It was written after the beacon that it echoes. Any older, and it may be the word of an earlier liar.
+  if (!outline.entry || echoed.sequence == 0 || now - echoed.written > kOneFaultWindow) return Opened::unproven;
   const bool is_short = outline.entry->is_short;
   if (now >= long_echoes_until_) short_failures_ = 0;
   if (is_short && short_failures_ >= kShortTries) return Opened::unproven;
@@ -91,11 +92,15 @@ Opened Contact::open(ByteView body, const Outline& outline, const SentBeacon& ec
     for (std::int64_t& middle : part.middles) middle -= echo_offset_.value_or(0) / kTimeUnit;
     return part;
   };
+  // An aside was written before the beacon whose sequence it borrows, which may have overtaken it.
+  const bool overtaken =
+      outline.timing.aside && held_ && static_cast<std::uint8_t>(held_->sequence) == outline.low_sequence;
+  const std::optional<Reference>& held = overtaken ? held_before_ : held_;
   Knowledge knowledge{.reader = self.device,
                       .echoed_sequence = echoed.sequence,
                       .echoed_name = echoed.name,
                       .expected_echo = soonest_arrival(echoed, self).value_or(0) + echo_offset_.value_or(0),
-                      .held = held_ ? &*held_ : nullptr,
+                      .held = held ? &*held : nullptr,
                       .guesses = {told_, own_guess(self.claimed.parts[0]), own_guess(self.claimed.parts[1])}};
   for (std::size_t index = 0; index < keys_.size(); ++index) {
     const auto& key = shared_key(index, self);
@@ -135,7 +140,7 @@ void Contact::accept(const Beacon& beacon, const Reference& reference, const Sen
     awaits_answer_ = true;
     introductions_ = 0;
   }
-  held_ = reference;
+  held_before_ = std::exchange(held_, reference);
   partly_read_ = reference.whole ? 0 : partly_read_ + 1;
   echoed_ = std::max(echoed_, echoed.sequence);
   need_ = echo.need;
@@ -207,7 +212,6 @@ bool Contact::receive_untimed(ByteView body, const Outline& outline, const SentL
                               Counter now, Beacon& beacon) {
   if (!held_ || !outline.entry || now - opened_.arrived >= kSourceWindow) return false;
   const auto newer = static_cast<std::uint8_t>(outline.low_sequence - held_->sequence);
-  // An aside may be overtaken by the turn whose sequence it borrows.
   if ((newer == 0 && !outline.timing.aside) || newer > kFurthestAhead) return false;
   const SentBeacon& echoed = sent.named(outline.entry->echoed);
   Reference reference;

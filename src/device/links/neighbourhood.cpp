@@ -114,7 +114,9 @@ Neighbour* Neighbourhood::receive_untimed(Beacon& beacon, const std::bitset<256>
     neighbour->beacon.payload = std::move(beacon.payload);
     return neighbour;
   }
-  if (beacon.sequence == neighbour->beacon.sequence) return nullptr;
+  // A turn that overtook an aside has left its group unknown, if only the aside names that.
+  const bool names_group = beacon.timing.aside && !neighbour->claim().followed;
+  if (beacon.sequence == neighbour->beacon.sequence && !names_group) return nullptr;
   if (beacon.timing.aside) {
     // Its echo and timestamps will come again in the next turn.
     beacon.sequence = neighbour->beacon.sequence;
@@ -157,8 +159,8 @@ void Neighbourhood::exchange(Neighbour& neighbour, Counter now) const {
   suspect(neighbour, {.verdict = Verdict::bad_clock, .at = now, .excess = excess}, neighbour.body);
 }
 
-void Neighbourhood::on_spoken(std::uint64_t name, bool in_turn) {
-  sent_.add(name, in_turn);
+void Neighbourhood::on_spoken(std::uint64_t name, bool in_turn, Counter now) {
+  sent_.add(name, in_turn, now);
   for (const auto& neighbour : neighbours_) neighbour->echoed_bits <<= 1U;
 }
 
