@@ -49,6 +49,8 @@ struct Echo {
   Nanos received = 0;
   Holding holding = Holding::unknown;
   Need need = Need::introduction;
+  bool chosen =
+      true;  ///< The sender wants the link for its own sake, and does not merely return the service.
 
   bool is_short = false;
   SharedKey key{};
@@ -94,7 +96,7 @@ struct Beacon {
 struct BeaconFormat {
   Nanos period = kSecond;
   unsigned short_time_bits = 16;
-  std::size_t frame_bytes = 1023;  ///< The longest beacon that travels in one frame.
+  std::size_t frame_bytes = 1023;      ///< The longest beacon that travels in one frame.
   std::size_t second_frame_bytes = 0;  ///< What a second frame can add in a turn, where frames are tiny.
 };
 

@@ -234,6 +234,7 @@ BitWriter outline_of(const Beacon& beacon, std::span<const Echo> echoes, bool wi
   if (out.flag(beacon.timing.phase.has_value()))
     out.natural(beacon.timing.phase.value_or(0) / kPhaseUnit, kPhase);
   out.natural(std::ssize(echoes), kEchoCount);
+  const bool crowded = out.flag(!std::ranges::all_of(echoes, &Echo::chosen));
   for (const Echo& echo : echoes) {
     const std::int64_t received = divide_up(echo.received, kTimeUnit);
     if (out.flag(echo.is_short)) {
@@ -245,6 +246,7 @@ BitWriter outline_of(const Beacon& beacon, std::span<const Echo> echoes, bool wi
     }
     out.bits(echo.sequence, kEchoedBits);
     out.bits(state_of(echo.need, echo.holding), kStateBits);
+    if (crowded) out.flag(echo.chosen);
   }
   return out;
 }
@@ -278,8 +280,10 @@ Bytes BeaconWriter::seal(Beacon& beacon, const Scheme& scheme) {
       outline_of(beacon, echoes, echoes.size() < kFewestEchoes && !beacon.timing.aside, at, format_);
   // One in its turn must fit a frame, if it can at all. One out of turn has no slot to keep to.
   std::size_t room = format_.frame_bytes;
-  while (beacon.timing.in_turn && !echoes.empty() && bytes_with_macs(out.size() + content.size(), echoes) > room) {
-    const bool widens = echoes.size() <= kFewestEchoes + 1 && room < format_.frame_bytes + format_.second_frame_bytes;
+  while (beacon.timing.in_turn && !echoes.empty() &&
+         bytes_with_macs(out.size() + content.size(), echoes) > room) {
+    const bool widens =
+        echoes.size() <= kFewestEchoes + 1 && room < format_.frame_bytes + format_.second_frame_bytes;
     const bool hopeless = !widens && echoes.size() <= 1;
     if (widens) room += format_.second_frame_bytes;
     echoes = widens || hopeless ? std::span(beacon.echoes) : echoes.first(echoes.size() - 1);
