@@ -151,7 +151,7 @@ class TestAir {
     if (message && message->arrival.frame_bytes > 0 && message->body.size() == 3) {
       const ByteView body = message->body;
       ++node.beacons[body[0]];
-      node.mac.on_heard({body[0], {body[1], body[2] * pace.slot}, true});
+      node.mac.on_heard({body[0], {.slot = body[1], .phase = body[2] * pace.slot}, true});
     } else if (message) {
       node.received.push_back(
           {message->kind, {message->body.begin(), message->body.end()}, message->arrival});
