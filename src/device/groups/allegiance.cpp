@@ -20,8 +20,8 @@ std::optional<MeshTime> time_of(const Datum& datum, const Surveyor& surveyor, Co
   return course ? std::optional(MeshTime{course->y}) : std::nullopt;
 }
 
-// A collapse can part a datum that lives on round a loop. Each side then has only its own voters, and may have
-// its own liar. One member that is out of reach proves nothing, as it may only pretend to be.
+// A collapse can part a datum that lives on round a loop. Each side then has only its own voters, and may
+// have its own liar. One member that is out of reach proves nothing, as it may only pretend to be.
 bool is_parted(const Charter& charter, const Survey& survey, const Situation& situation) {
   if (!charter.index_of(situation.self)) return false;
   const Nanos silence = Pace(situation.rules()).silence;

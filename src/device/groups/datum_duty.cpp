@@ -12,7 +12,8 @@ constexpr int kLongestBackOff = 3;
 
 }  // namespace
 
-// A liar's invitations can push a group out of `drawn_`, and a second line would break the first one's notice.
+// A liar's invitations can push a group out of `drawn_`, and a second line would break the first one's
+// notice.
 bool DatumDuty::has_drawn(GroupId group) const {
   return std::ranges::count(drawn_, group) > 0 || std::ranges::count(writers_, group, &LineWriter::group) > 0;
 }

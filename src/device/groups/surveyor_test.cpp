@@ -119,7 +119,8 @@ TEST_F(Surveying, AnImpossibleClaimOnAParentIsFoundDuringAHandOver) {
   for (auto& ruler : neighbourhood.find(3)->beacon.claim.followed.value().rulers)
     ruler.value().bounds = {now.ns + kSecond, now.ns + kSecond};
   surveyor.update(sightings, false, now);
-  for (const Source& source : sightings.sources) EXPECT_EQ(source.impossible_by > 0, source.claim->device == 3);
+  for (const Source& source : sightings.sources)
+    EXPECT_EQ(source.impossible_by > 0, source.claim->device == 3);
 }
 
 }  // namespace

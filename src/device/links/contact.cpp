@@ -83,7 +83,8 @@ const std::optional<SharedKey>& Contact::shared_key(std::size_t index, const Spe
 Opened Contact::open(ByteView body, const Outline& outline, const SentBeacon& echoed, const Speaker& self,
                      Counter now, Beacon& beacon, Reference& reference) {
   // It was written after the beacon that it echoes. Any older, and it may be the word of an earlier liar.
-  if (!outline.entry || echoed.sequence == 0 || now - echoed.written > kOneFaultWindow) return Opened::unproven;
+  if (!outline.entry || echoed.sequence == 0 || now - echoed.written > kOneFaultWindow)
+    return Opened::unproven;
   const bool is_short = outline.entry->is_short;
   if (now >= long_echoes_until_) short_failures_ = 0;
   if (is_short && short_failures_ >= kShortTries) return Opened::unproven;

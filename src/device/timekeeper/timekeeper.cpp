@@ -65,7 +65,8 @@ class Timekeeper::Impl {
     } else if (const Neighbour* sender = links.receive(body, arrival, output.roster_doubt)) {
       if (groups.on_beacon(*sender, arrival.counter, means(now), now)) links.hurry(now);
       const Neighbour* further = links.receive_enclosed(body, *sender, arrival.counter);
-      if (further != nullptr && groups.on_beacon(*further, arrival.counter, means(now), now)) links.hurry(now);
+      if (further != nullptr && groups.on_beacon(*further, arrival.counter, means(now), now))
+        links.hurry(now);
     }
   }
 

@@ -193,7 +193,7 @@ TEST(Timekeeper, AVoterThatRestartsWhileAMemberAilsGrantsNoShorterLeaseThanItDid
   room.tap = [&](DeviceId from, const Message& message) {
     const auto batch = message.kind == MessageKind::votes ? decode_votes(message.body, datum) : std::nullopt;
     for (const Vote& vote : batch.value_or(VoteBatch{}).votes) {
-if (from == voter && voters[vote.seat] == voter && vote.grant) ends.push_back(vote.grant->until);
+      if (from == voter && voters[vote.seat] == voter && vote.grant) ends.push_back(vote.grant->until);
     }
     return true;
   };

@@ -11,7 +11,8 @@ namespace {
 
 // With a member missing, lines bound the group's time only while they are fresh. A longer pledge would end in
 // the cone of holdover, which the next group would have as its margin. Small frames need the time for a
-// hand-over. A voter that has only just come may already have granted the longer lease, which it must not forget.
+// hand-over. A voter that has only just come may already have granted the longer lease, which it must not
+// forget.
 Nanos lease_length(const GroupView& view, const Situation& situation) {
   const MineRules& rules = situation.rules();
   const bool missing = situation.ailing_for > 0 && view.datum().size() == kMaxMembers &&
