@@ -96,7 +96,7 @@ bool KeptArchive::has_only_grown(DeviceId device, Volume& volume) const {
       if (!(had.held - has.held).empty() || !((has.thin & had.held) - had.thin).empty()) return false;
     }
     return rows.breakage().empty();
-  } catch (const std::runtime_error&) {
+  } catch (const std::exception&) {
     return false;
   }
 }
