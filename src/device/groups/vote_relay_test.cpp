@@ -38,7 +38,8 @@ class Relaying : public testing::Test, protected TestScene {
   void let_lease_run_low() {
     const Nanos gap = vote_gap({});
     const MeshTime later{time().ns / gap * gap + 23 * gap / 4};
-    for (std::int64_t earlier = kRound - 8; earlier <= kRound; earlier += 2) relay.review(&datum, earlier, false, peers, now);
+    for (std::int64_t earlier = kRound - 8; earlier <= kRound; earlier += 2)
+      relay.review(&datum, earlier, false, peers, now);
     relay.note_lease(true, later + kSecond, later, datum.charter.born);
   }
   /// Those to whom it sends votes.

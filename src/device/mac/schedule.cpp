@@ -152,7 +152,8 @@ void Schedule::draw_up(const NeighbourTable& table, const Sleep& sleep, Uptime n
   // One whose last beacon did not come may have moved, and then says so to all.
   for (const Station& station : stations) {
     const bool missed = now - station.rhythm.observed() > pace.period + pace.slot;
-    if ((station.announces || missed || !sleep.sleeps(now) || sleep.awake_until() > horizon_) && table.is_expected(station, now))
+    if ((station.announces || missed || !sleep.sleeps(now) || sleep.awake_until() > horizon_) &&
+        table.is_expected(station, now))
       await_messages_for_all(station, now);
   }
   for (const Interval<Uptime>& span : announced_) keep_clear(span, false);
