@@ -163,6 +163,42 @@ TEST(Links, AFloodOfMadeUpStrangersDisplacesNoNeighbour) {
   EXPECT_EQ(tunnel.around(0).all().size(), 4U);
 }
 
+TEST(Links, InACrowdEachKeepsUpWithAFewAndAllAreJoinedToTheDatum) {
+  TestTunnel tunnel(60);
+  tunnel.reach = 60;
+  tunnel.run(60 * kSecond);
+  for (DeviceId device = 0; device < 60; ++device) {
+    const std::size_t partners = tunnel.around(device).count_sound(tunnel.counter(device));
+    EXPECT_GE(partners, 6U) << device;
+    EXPECT_LE(partners, 10U) << device;
+    EXPECT_NE(tunnel.nodes[device].links->depth(), kUnknownDepth) << device;
+  }
+}
+
+TEST(Links, AnAsideThatTheNextTurnOvertakesStillNamesANewGroup) {
+  TestTunnel tunnel(5);
+  tunnel.run(20 * kSecond);
+  TestTunnel::Node& teller = tunnel.nodes[1];
+  const Nanos period = teller.links->pace().period;
+  tunnel.run(teller.links->next_round() - tunnel.counter(1) + kMillisecond);
+  tunnel.tap = [&](DeviceId from, DeviceId to, const Bytes& body) {
+    const bool aside = from == 1 && teller.spoken.timing.aside;
+    if (aside) tunnel.inject(to, body, tunnel.now + period, true);
+    return !aside;
+  };
+  teller.group = 9;
+  teller.audience = {0};
+  teller.payload = {1, 2, 3};
+  teller.links->hurry(tunnel.counter(1));
+  tunnel.run(period / 2);
+  teller.payload = {1, 2, 4};
+  tunnel.run(period / 2 + 30 * kMillisecond);
+  EXPECT_EQ(tunnel.around(0).find(1)->group(), GroupId{});
+  tunnel.run(period / 2);
+  EXPECT_EQ(tunnel.around(0).find(1)->group(), GroupId{9});
+  EXPECT_EQ(tunnel.around(0).find(1)->beacon.payload, (Bytes{1, 2, 3}));
+}
+
 TEST(Links, ADeviceWithTheWrongKeyIsNoNeighbourAndRaisesDoubtOfTheRoster) {
   TestTunnel tunnel(3);
   tunnel.nodes[1].links->set_credentials(tunnel.mine.roster, test_key(999));

@@ -13,7 +13,6 @@ namespace meshtime {
 class TestTunnel {
  public:
   static constexpr MineRules kRules{.ratings = {.bit_rate = 250'000, .max_frame_bytes = 116}};
-  static constexpr DeviceId kReach = 4;
   static constexpr Nanos kBias = kMicrosecond;
 
   struct Node {
@@ -21,6 +20,8 @@ class TestTunnel {
     Nanos started = 0;
     GroupId group = 7;
     Nanos group_time = 0;  ///< Less true time.
+    Bytes payload;
+    std::vector<DeviceId> audience;
     bool on = true;
     std::map<DeviceId, int> opened;
     bool roster_doubt = false;
@@ -64,6 +65,7 @@ class TestTunnel {
   }
 
   TestMine mine;
+  DeviceId reach = 4;
   Random random{1};
   std::deque<Node> nodes;
   Nanos now = 1000 * kSecond;
@@ -99,6 +101,8 @@ class TestTunnel {
       around(device).sources(reading);
       node.links->speak(
           {.claim = {.at = node.links->survey_instant(reading, false), .followed = DatumClaim{node.group}},
+           .payload = node.payload,
+           .audience = node.audience,
            .sweep_group = node.group,
            .member = node.group == 7 ? device < 2 : device + 2 >= nodes.size(),
            .course = Trend{reading.ns, now + node.group_time}},
@@ -106,8 +110,7 @@ class TestTunnel {
     }
     for (const Message& beacon : out) {
       if (beacon.stamp_token != 0) node.links->on_sent(beacon.stamp_token, reading, beacon.body.size() + 1);
-      for (DeviceId to = device - std::min(device, kReach); to <= device + kReach && to < nodes.size();
-           ++to) {
+      for (DeviceId to = device - std::min(device, reach); to <= device + reach && to < nodes.size(); ++to) {
         if (to != device && node.on && (!tap || tap(device, to, beacon.body)))
           inject(to, beacon.body, now, beacon.stamp_token == 0);
       }

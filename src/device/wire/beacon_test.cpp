@@ -17,7 +17,7 @@ struct Receiver {
     const Echo& echo = sent.echoes.at(0);
     const auto outline = outline_of(body, 0, {});
     const Knowledge knowledge{
-        0, key, echo.sequence, name, echo.received + guess_error, held ? &*held : nullptr};
+        0, key, echo.sequence, name, echo.received + guess_error, held ? &*held : nullptr, {guess}};
     Reference reference;
     const Opened opened =
         outline ? open_beacon(body, *outline, knowledge, {}, ed25519(), beacon, reference) : Opened::unproven;
@@ -29,6 +29,7 @@ struct Receiver {
   std::uint64_t name = test_beacon(0, 0, 0).echoes[0].name;
   Nanos guess_error = 0;
   std::optional<Reference> held;
+  Reference::Part guess;
   Beacon beacon;
 };
 
@@ -183,6 +184,37 @@ TEST(Beacon, AWrongGuessOfAnythingLeftOutFailsTheMac) {
   wrong[9].held->payload[3] += 1;
   for (Receiver& receiver : wrong) EXPECT_EQ(receiver.open(body, sent), Opened::unproven);
   EXPECT_EQ(knowing.open(body, sent), Opened::sound);
+}
+
+TEST(Beacon, ANewGroupIsReadByThoseWhoKnowItRoughlyAndHidesNothingElseFromTheRest) {
+  BeaconWriter writer(kSmallFrames);
+  Beacon sent = usual(1, 0);
+  Receiver stranger;
+  ASSERT_EQ(stranger.open(writer.seal(sent, ed25519()), sent), Opened::sound);
+  sent = usual(2, 1);
+  sent.claim.former = sent.claim.followed;
+  sent.claim.followed->group = {8, 1};
+  for (auto& ruler : sent.claim.followed->rulers)
+    ruler->bounds = {ruler->bounds.earliest + 77 * kSecond, ruler->bounds.latest + 77 * kSecond};
+  const Bytes body = writer.seal(sent, ed25519());
+  EXPECT_GE(sent.echoes.size(), 4U);
+
+  Receiver follower = stranger;
+  follower.guess = writer.claimed().parts[0];
+  for (std::int64_t& middle : follower.guess.middles) middle += kMillisecond / kTimeUnit;
+  Receiver far_off = follower;
+  far_off.guess.middles[2] += kSecond / kTimeUnit;
+  Receiver rival = follower;
+  rival.guess.subject.rest += 1;
+  ASSERT_EQ(follower.open(body, sent), Opened::sound);
+  ASSERT_NE(follower.beacon.claim.find({8, 1}, 2), nullptr);
+  EXPECT_TRUE(
+      follower.beacon.claim.find({8, 1}, 2)->bounds.contains(sent.claim.find({8, 1}, 2)->bounds.latest));
+  for (Receiver* receiver : {&stranger, &far_off, &rival}) {
+    ASSERT_EQ(receiver->open(body, sent), Opened::sound);
+    EXPECT_FALSE(receiver->beacon.claim.followed);
+    EXPECT_NE(receiver->beacon.claim.find(7, 2), nullptr);
+  }
 }
 
 // Were any of these `absurd`, a stranger could get a sound device flagged.
