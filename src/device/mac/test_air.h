@@ -31,6 +31,7 @@ class TestAir {
     UptimeClock clock{Counter{}};
     Mac mac;
     std::int64_t slot;
+    bool placed = true;
     Counter turn;
     std::vector<Listening> plan{{{{}, Counter::never()}}};
     Nanos listened = 0;
@@ -77,6 +78,7 @@ class TestAir {
   std::vector<OutgoingFrame> sent;  ///< All but beacons in turn.
   std::function<bool(DeviceId from, const OutgoingFrame&)> is_dropped;
   std::function<bool(DeviceId from, const OutgoingFrame&)> is_lost;
+  std::function<bool(DeviceId from, DeviceId to)> is_cut;
 
  private:
   void advance(Counter to) {
@@ -92,7 +94,7 @@ class TestAir {
     Node& node = nodes[device];
     node.turn = {next_phase({}, node.slot * pace.slot, pace.period, now.ns + pace.period / 2)};
     node.mac.set_turns(
-        {.slot = node.slot, .next = node.turn, .new_round = true, .moved = moved, .placed = true});
+        {.slot = node.slot, .next = node.turn, .new_round = true, .moved = moved, .placed = node.placed});
   }
 
   // A beacon is its sender, its slot, and the slot in which it came.
@@ -137,7 +139,7 @@ class TestAir {
       return each.channel == frame.channel && each.span.contains(now);
     };
     for (DeviceId to = 0; to < nodes.size(); ++to) {
-      if (to != from && std::ranges::any_of(nodes[to].plan, hears))
+      if (to != from && !(is_cut && is_cut(from, to)) && std::ranges::any_of(nodes[to].plan, hears))
         events_.emplace(now + ratings.floor(frame.bytes.size()), [this, to, frame] { hand_over(to, frame); });
     }
   }
@@ -149,7 +151,7 @@ class TestAir {
     if (message && message->arrival.frame_bytes > 0 && message->body.size() == 3) {
       const ByteView body = message->body;
       ++node.beacons[body[0]];
-      node.mac.on_heard({body[0], {body[1], body[2] * pace.slot}, true});
+      node.mac.on_heard({body[0], {.slot = body[1], .phase = body[2] * pace.slot}, true});
     } else if (message) {
       node.received.push_back(
           {message->kind, {message->body.begin(), message->body.end()}, message->arrival});

@@ -1,0 +1,32 @@
+#include <gtest/gtest.h>
+
+#include "device/links/test_tunnel.h"
+
+namespace meshtime {
+namespace {
+
+constexpr Nanos kSettling = 100 * kSecond;
+
+TEST(Sweep, DevicesSpeakCloseTogetherInOrderOfDepthAndThenStayPut) {
+  TestTunnel tunnel(30);
+  tunnel.run(kSettling);
+  const auto slots = [&] {
+    std::vector<std::int64_t> all;
+    for (const auto& node : tunnel.nodes) all.push_back(node.spoken.timing.slot);
+    return all;
+  };
+  const std::vector<std::int64_t> settled = slots();
+  for (std::size_t device = 6; device < settled.size(); ++device) {
+    EXPECT_GT(settled[device], settled[device - 3]);
+    for (std::size_t back = 1; back <= 6; ++back) EXPECT_NE(settled[device], settled[device - back]);
+  }
+  EXPECT_LT(settled.back(), 50);
+  tunnel.tap = [&](DeviceId /*from*/, DeviceId /*to*/, const Bytes& /*body*/) {
+    return tunnel.random.below(10) != 0;
+  };
+  tunnel.run(kSettling);
+  EXPECT_EQ(slots(), settled);
+}
+
+}  // namespace
+}  // namespace meshtime
