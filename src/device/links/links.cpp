@@ -313,14 +313,14 @@ void Links::speak(const Speech& speech, Counter now, std::vector<Message>& out) 
   turns_unplaced_ = sweep_.depth() != kUnknownDepth || speech.claim.former
                         ? 0
                         : std::min(turns_unplaced_ + (in_turn ? 1 : 0), kTurnsToFindDepth);
-  changed_ = {
-      .clock = turns_.clock(),
-      .slot = turns_.slot(),
-      .next = turn_,
-      .new_round = in_turn,
-      .moved = shift > kUnnoticedJump,
-      .jumped = jump > pace_.lateness / 8,
-      .placed = speech.sweep_group != 0 && turns_unplaced_<kTurnsToFindDepth, .alarmed = alarm(now)> 0};
+  changed_ = {.clock = turns_.clock(),
+              .slot = turns_.slot(),
+              .next = turn_,
+              .new_round = in_turn,
+              .moved = shift > kUnnoticedJump,
+              .jumped = jump > pace_.lateness / 8,
+              .placed = speech.sweep_group != 0 && turns_unplaced_ != kTurnsToFindDepth,
+              .alarmed = alarm(now) != 0};
   if (in_turn && contacts_.owes_introduction()) speak_out_of_turn(kIntroductionSlots, now);
 }
 
