@@ -34,3 +34,15 @@ The price of a blind choice is a thin, uneven mesh: 29 hops, where the longest l
 
 Sixty beacons fill half of one channel. Frames that queued for it collided a third of the time or more. `packed.patch`, on 5b32cf2, gave up the sweep there, timed every frame, and moved a turn that found the air busy.
 It was no better: devices never stopped moving, as each exchange blocked somebody's turn. That run also still listened for strangers, by mistake, so the idea is not ruled out. Fewer beacons in a crowd were not tried.
+
+## On the district
+
+With no stamps, from 300 to 350 s of seed 1. Eight neighbours give about 170 µs, where the limit is 59.
+
+| world | p99 half-width |
+| --- | --- |
+| 16 neighbours | 764 µs, at 0.84 mA |
+| 6 neighbours | 351 µs, four times the limit |
+| 4 neighbours | 22% holdover |
+| 25% loss | 56% holdover, though the small layout reaches 376 µs |
+| 4 channels | 184 µs |
