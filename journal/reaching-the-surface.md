@@ -6,7 +6,7 @@ This describes the code up to `56562c3`. [one-replicator.md](one-replicator.md) 
 
 Copies stayed beside their issuer, somebody had to walk to 4,000 devices to collect or free them, and nobody above could
 see a dead one. Any relay or gateway may lie, the beacon has no spare byte, and a mine with no gateways must pay nothing.
-Today's figures are in [docs/gateways.md](../docs/gateways.md#figures). The scenarios below are in `experiments/uplink`, and the lone gateway is `tests/gateways/trouble.toml`.
+Today's figures are in [docs/gateways.md](../docs/gateways.md#how-much-a-gateway-takes). The scenarios below are in `experiments/uplink`, and the lone gateway is `tests/gateways/trouble.toml`.
 
 ## Decisions
 
