@@ -30,6 +30,49 @@ TEST(Mac, SleepersFindEachOtherAndThenHearEveryBeaconWithTheReceiverMostlyOff) {
   EXPECT_TRUE(air.sent.empty());
 }
 
+/// The seconds until the two have both heard each other's beacons twice, or `most`.
+int seconds_to_meet(TestAir& air, DeviceId one, DeviceId other, int most) {
+  int& heard = air.nodes[one].beacons[other] = 0;
+  int& answered = air.nodes[other].beacons[one] = 0;
+  int seconds = 0;
+  for (; seconds < most && std::min(heard, answered) < 2; ++seconds) air.run(kSecond);
+  return seconds;
+}
+
+constexpr MineRules kOneChannel{.ratings = {.bit_rate = 250'000, .max_frame_bytes = 116}};
+
+TEST(Mac, ANewcomerAmongSleepersIsKnownInSeconds) {
+  for (const auto& [rules, most] : {std::pair(kOneChannel, 6), {TestAir::kChannels, 6}}) {
+    TestAir air(4, rules);
+    air.nodes.emplace_back(4, rules, true).placed = false;
+    EXPECT_LT(seconds_to_meet(air, 3, 4, 60), most);
+  }
+}
+
+TEST(Mac, SleepersThatKeepDifferentTimesFindEachOtherAfterAHeal) {
+  for (const auto& [rules, most] : {std::pair(kOneChannel, 25), {TestAir::kChannels, 25}}) {
+    TestAir air(8, rules);
+    air.is_cut = [](DeviceId from, DeviceId to) { return (from < 4) != (to < 4); };
+    air.run(20 * kSecond);
+    for (DeviceId device = 4; device < 8; ++device) air.nodes[device].slot += air.pace.slots / 3;
+    air.run(100 * kSecond);
+    air.is_cut = {};
+    EXPECT_LT(seconds_to_meet(air, 3, 4, 200), most);
+  }
+}
+
+TEST(Mac, ADeviceThatIsAloneForGoodStopsSearchingAllTheTime) {
+  TestAir air(1);
+  air.nodes[0].placed = false;
+  const auto percent_awake = [&] {
+    air.nodes[0].listened = 0;
+    air.run(100 * kSecond);
+    return air.nodes[0].listened / kSecond;
+  };
+  EXPECT_GT(percent_awake(), 60);
+  EXPECT_LT(percent_awake(), 12);
+}
+
 TEST(Mac, AMessageWaitsForOneCellAndGoesInOneBurst) {
   TestAir air(2);
   air.run(air.pace.period / 3);
