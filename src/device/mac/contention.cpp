@@ -15,7 +15,9 @@ Uptime Contention::earliest(Priority priority) const {
                    priority >= gives_way_to_ ? gives_way_until_ : quiet_until_});
 }
 
-void Contention::rest_after(Uptime at, Nanos length) {
+// With no cells to pace them, many devices' shares could add up to more than the channel.
+void Contention::rest_after(Uptime at, Nanos length, bool in_cells) {
+  if (!in_cells) length += length * std::max(crowding_permille_ - kCalmPermille / 4, 0) / 100;
   const Nanos rest = length * (context_.hopping.shared() ? kLowRestOnOneChannel : 0);
   low_rests_until_ = std::max(low_rests_until_, at) + length + rest;
 }
