@@ -28,8 +28,9 @@ function(meshtime_tests name)
 endfunction()
 
 # meshtime_library(NAME dependency...): the folder's sources as the library mt_NAME, with its tests.
+# The firmware leaves out what is in host/.
 function(meshtime_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp host/*.cpp)
   list(FILTER sources EXCLUDE REGEX "_test\\.cpp$")
   add_library(mt_${name} STATIC ${sources})
   meshtime_configure(mt_${name} PUBLIC)

@@ -120,7 +120,7 @@ void records(ByteView input) {
 
 void rosters(ByteView input) {
   allowing_refusal([&] { use_roster(*open_roster(input, nullptr, credulous_scheme())); });
-  allowing_refusal([&] { use_roster(*sample_roster()->extended(input)); });
+  allowing_refusal([&] { use_roster(*sample_roster()->extended(input).or_throw<BadInput>()); });
   allowing_refusal([&] { (void)list_changes(*sample_roster(), parse_device_list(as_text(input)).devices); });
 }
 

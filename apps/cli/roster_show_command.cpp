@@ -33,7 +33,7 @@ Step step_to(const Roster& roster, std::uint32_t version) {
                                                     "reseat",  "era",    "calendar", "place",
                                                     "gateway", "spare",  "recover"};
   Reader section(roster.section(version));
-  const roster_format::Update update = roster_format::read_update(section);
+  const roster_format::Update update = roster_format::read_update(section).or_throw<BadInput>();
   Step step{kNames.at(static_cast<std::size_t>(update.change) - 1), {}, update.effective, update.signed_at};
   DeviceId enrolled = roster.at_version(version - 1)->size();
   for (Reader in(update.items);

@@ -37,9 +37,10 @@ class Caller final : public Core {
  private:
   void ask(Counter now) {
     const Roster& roster = *device_.roster();
-    if (!std::exchange(called_, true))
-      device_.census(census_call(cast_.authority(roster.scheme()), 1, roster), now);
-    const CensusReport report = device_.census({}, now);
+    if (!std::exchange(called_, true)) {
+      EXPECT_FALSE(device_.census(census_call(cast_.authority(roster.scheme()), 1, roster), now).problem);
+    }
+    const CensusReport report = device_.census({}, now).value;
     if (!report.finished) return;
     for (const Bytes& answer : report.answers)
       alive_.push_back(census_answerer(answer, 1, roster).value_or(kMaxDevices));

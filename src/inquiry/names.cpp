@@ -40,7 +40,7 @@ Whereabouts::Whereabouts(const Roster& newest, DeviceId device) : newest_(newest
   using namespace roster_format;
   for (std::uint32_t version = kFirstVersion + 1; version <= newest.version(); ++version) {
     Reader section(newest.section(version));
-    const Update update = read_update(section);
+    const Update update = read_update(section).or_throw<BadInput>();
     for (Reader in(update.items); update.change == Change::place && !in.rest().empty();) {
       const ByteView item = in.raw(kPlaceItemBytes);
       if (Reader(item).word<DeviceId>() == device)

@@ -1,8 +1,8 @@
 #include "common/base/bytes.h"
 
-#include <fmt/format.h>
-
 #include <charconv>
+
+#include "common/base/codec.h"
 
 namespace meshtime {
 
@@ -10,9 +10,19 @@ ByteView bytes_of(std::string_view text) {
   return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
 }
 
-std::string to_hex(ByteView bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); }
+std::string to_hex(ByteView bytes) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  std::string text;
+  text.reserve(2 * bytes.size());
+  for (const std::uint8_t byte : bytes) text += {kDigits[byte / 16U], kDigits[byte % 16U]};
+  return text;
+}
 
-std::string to_hex(std::uint64_t value) { return fmt::format("{:016x}", value); }
+std::string to_hex(std::uint64_t value) {
+  Writer out;
+  out.word(value);
+  return to_hex(out.view());
+}
 
 std::optional<Bytes> from_hex(std::string_view text) {
   if (text.size() % 2 != 0) return std::nullopt;

@@ -23,8 +23,8 @@ bool is_common_part(ByteView part);
 struct Part;
 using PartPtr = std::shared_ptr<const Part>;
 
-/// Decodes a part and checks every signature in it. Throws NotProven. The result may be cached by digest.
-PartPtr open_part(ByteView bytes, const Roster& roster);
+/// Decodes a part of the present version. The result may be cached by digest.
+Checked<PartPtr> read_part(ByteView bytes, const Roster& roster);
 
 /// What only the issuer can say about an answer.
 struct Reading {
@@ -34,8 +34,12 @@ struct Reading {
   std::optional<MeshTime> time;  ///< Its mesh clock; absent if it was unsynchronized.
 };
 
-/// Recomputes an answer. It equals the issuer's in every field but `reason`. Throws NotProven if the reading
-/// has a time that the parts cannot bound.
+/// Recomputes an answer. It equals the issuer's in every field but `reason`. It is refused if the reading has
+/// a time that the parts cannot bound.
+Checked<Answer> answer_from(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster);
+
+// The same two for hosts. They take version 1 too, check every signature in it, and throw NotProven.
+PartPtr open_part(ByteView bytes, const Roster& roster);
 Answer derive_answer(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster);
 
 }  // namespace meshtime

@@ -1,20 +1,14 @@
 #include "device/evidence/part.h"
 
-#include "common/base/error.h"
-#include "device/evidence/v1/grounds.h"
 #include "device/wire/fields.h"
 
 namespace meshtime {
 namespace {
 
 // The first byte: the format's version, then the kind, to which a role is added.
-constexpr std::uint8_t kDatum = 0x20, kBearing = 0x22, kMark = 0x25;
+constexpr std::uint8_t kDatum = kFirstPartKind, kBearing = 0x22, kMark = 0x25;
 constexpr std::size_t kMaxNeighboursNamed = 64;
 constexpr unsigned kAllRulers = (1U << kMaxMembers) - 1;
-
-void require(bool holds, const char* otherwise) {
-  if (!holds) throw NotProven(otherwise);
-}
 
 template <class Optionals>
 unsigned mask_of(const Optionals& values) {
@@ -29,24 +23,30 @@ Writer begin_part(std::uint8_t kind, Role role) {
   return out;
 }
 
-DatumPart open_datum(Reader& in, Role role, const Roster& roster) {
+template <class Content>
+PartPtr hold(Content content) {
+  return std::make_shared<const Part>(Part{std::move(content)});
+}
+
+Checked<PartPtr> open_datum(Reader& in, Role role, const Roster& roster) {
   Datum datum{.charter = read_charter(in)};
   const std::uint64_t has_line = in.varint((1U << datum.size()) - 1);
   for (std::size_t m = 0; m < datum.size(); ++m) {
     if ((has_line >> m & 1U) == 0) continue;
     const Line& line = datum.lines[m].emplace(read_bounds(in, datum.charter.born));
-    require(!in.ok() || well_formed(line, roster.rules().ratings),
-            "a member's line breaks the limits on lines");
+    if (in.ok() && !well_formed(line, roster.rules().ratings))
+      return Problem("a member's line breaks the limits on lines");
   }
-  require(in.done(), "a datum is malformed");
-  require(large_enough(datum.size(), roster.rules().tolerated_faults), "a datum has too few members");
-  require(datum.charter.era == roster.era().number, "a datum is of another era");
+  if (!in.done()) return Problem("a datum is malformed");
+  if (!large_enough(datum.size(), roster.rules().tolerated_faults))
+    return Problem("a datum has too few members");
+  if (datum.charter.era != roster.era().number) return Problem("a datum is of another era");
   for (const Member& member : datum.charter.members) {
     const auto entry = roster.entry(member.device);
-    require(entry && !entry->vehicle, "a member of a datum is not a fixed device of the mine");
+    if (!entry || entry->vehicle) return Problem("a member of a datum is not a fixed device of the mine");
   }
   datum.group = group_of(datum.charter, roster.scheme());
-  return {role, std::make_shared<const Datum>(std::move(datum))};
+  return hold(DatumPart{role, std::make_shared<const Datum>(std::move(datum))});
 }
 
 Interval<Nanos> checked(Reader& in, Nanos earliest, Nanos width) {
@@ -57,7 +57,7 @@ Interval<Nanos> checked(Reader& in, Nanos earliest, Nanos width) {
   return {};
 }
 
-BearingPart open_bearing(Reader& in, Role role, const Roster& roster) {
+Checked<PartPtr> open_bearing(Reader& in, Role role, const Roster& roster) {
   Bearing bearing{.rules = roster.rules(), .at = in.zigzag(kMaxCounter)};
   const std::uint64_t masks = in.varint(kAllRulers << kMaxMembers | kAllRulers);
   Nanos width = 0;
@@ -86,22 +86,16 @@ BearingPart open_bearing(Reader& in, Role role, const Roster& roster) {
   for (Voucher& voucher : bearing.vouchers) voucher = {read_device(), read_span(), read_span()};
   bearing.left_out.resize(in.varint(kMaxNeighboursNamed));
   for (LeftOut& left : bearing.left_out) left = {read_device(), in.byte()};
-  require(in.done(), "a bearing is malformed");
-  return {role, std::move(bearing)};
+  if (!in.done()) return Problem("a bearing is malformed");
+  return hold(BearingPart{role, std::move(bearing)});
 }
 
-Mark open_mark(Reader& in) {
+Checked<PartPtr> open_mark(Reader& in) {
   const Counter at{in.zigzag(kMaxCounter)};
   const Nanos earliest = in.zigzag(kMaxTime);
   const Interval<Nanos> bounds = checked(in, earliest, in.natural(kMaxCounter));
-  require(in.done(), "a mark is malformed");
-  return {at, {{bounds.earliest}, {bounds.latest}}};
-}
-
-template <class Slot, class Value>
-void set_once(Slot& slot, Value&& value) {
-  require(!slot, "the evidence holds two parts of one kind");
-  slot = std::forward<Value>(value);
+  if (!in.done()) return Problem("a mark is malformed");
+  return hold(Mark{at, {{bounds.earliest}, {bounds.latest}}});
 }
 
 }  // namespace
@@ -161,26 +155,22 @@ bool is_common_part(ByteView part) {
   return v1::is_certificate(part) || (!part.empty() && part[0] >= kDatum && part[0] < kBearing);
 }
 
-PartPtr open_part(ByteView bytes, const Roster& roster) {
+Checked<PartPtr> read_part(ByteView bytes, const Roster& roster) {
   Reader in(bytes);
   const std::uint8_t kind = in.byte();
-  const auto hold = [](auto content) { return std::make_shared<const Part>(Part{std::move(content)}); };
-  if (kind < kDatum) return std::visit(hold, v1::open_part(bytes, roster));
-  if (kind < kBearing) return hold(open_datum(in, static_cast<Role>(kind - kDatum), roster));
-  if (kind < kMark) return hold(open_bearing(in, static_cast<Role>(kind - kBearing), roster));
-  require(kind == kMark, "a part of the evidence is of an unknown kind or version");
-  return hold(open_mark(in));
+  if (kind < kDatum || kind > kMark)
+    return Problem("a part of the evidence is of an unknown kind or version");
+  if (kind < kBearing) return open_datum(in, static_cast<Role>(kind - kDatum), roster);
+  return kind < kMark ? open_bearing(in, static_cast<Role>(kind - kBearing), roster) : open_mark(in);
 }
 
-bool is_version_1(std::span<const PartPtr> parts) {
-  return std::any_of(parts.begin(), parts.end(), [](const PartPtr& part) {
-    return std::holds_alternative<v1::ProvenCertificate>(part->content) ||
-           std::holds_alternative<v1::StatedFix>(part->content);
-  });
-}
-
-Grounds grounds_of(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster) {
+Checked<Grounds> sort_parts(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster) {
   Grounds grounds;
+  Problem twice;
+  const auto set_once = [&](auto& slot, auto value) {
+    if (slot) twice = Problem("the evidence holds two parts of one kind");
+    slot = std::move(value);
+  };
   const auto footing = [&](Role role) -> Footing& {
     return role == Role::group ? grounds.group : grounds.other;
   };
@@ -194,10 +184,10 @@ Grounds grounds_of(std::span<const PartPtr> parts, const Reading& reading, const
                  .rules = roster.rules()};
   for (const PartPtr& part : parts) {
     const auto* held = std::get_if<BearingPart>(&part->content);
-    if (held == nullptr) continue;
+    if (held == nullptr || twice) continue;
     view.charter.reset();
     if (held->role != Role::truth) {
-      require(footing(held->role).datum != nullptr, "a bearing in the evidence has no datum");
+      if (!footing(held->role).datum) return Problem("a bearing in the evidence has no datum");
       view.charter = footing(held->role).datum->charter;
     }
     Bearing bearing = held->bearing;
@@ -206,31 +196,26 @@ Grounds grounds_of(std::span<const PartPtr> parts, const Reading& reading, const
     set_once(held->role == Role::truth ? grounds.truth : footing(held->role).bearing,
              std::make_shared<const Bearing>(std::move(bearing)));
   }
+  if (twice) return twice;
   return grounds;
 }
 
-Answer derive_answer(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster) {
-  require(reading.counter.ns >= -kMaxCounter && reading.counter.ns <= kMaxCounter,
-          "the counter reading is out of range");
-  Answer answer = is_version_1(parts)
-                      ? v1::conclude(v1::grounds_of(parts, reading), reading)
-                      : conclude(grounds_of(parts, reading, roster), reading, roster.rules().ratings);
-  require(!reading.time || answer.time, "the evidence does not bound mesh time");
-  answer.era = roster.era().number;
-  return answer;
+Problem check_reading(const Reading& reading) {
+  const bool in_range = reading.counter.ns >= -kMaxCounter && reading.counter.ns <= kMaxCounter;
+  return in_range ? Problem() : Problem("the counter reading is out of range");
 }
 
-std::optional<std::uint32_t> mine_wide_seating(const Part& part) {
-  if (const auto* proven = std::get_if<v1::ProvenCertificate>(&part.content))
-    return proven->mine_wide() ? std::optional(proven->certificate.seating) : std::nullopt;
-  const auto* held = std::get_if<DatumPart>(&part.content);
-  if (held == nullptr) return std::nullopt;
-  std::optional<std::uint32_t> oldest;
-  for (const auto& line : held->datum->lines) {
-    if (line && (line->exact_until || line->grant))
-      oldest = std::min(oldest.value_or(UINT32_MAX), line->seating);
-  }
-  return oldest;
+Checked<Answer> finish_answer(Answer concluded, const Reading& reading, const Roster& roster) {
+  if (reading.time && !concluded.time) return Problem("the evidence does not bound mesh time");
+  concluded.era = roster.era().number;
+  return concluded;
+}
+
+Checked<Answer> answer_from(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster) {
+  if (Problem problem = check_reading(reading)) return problem;
+  const auto [grounds, conflict] = sort_parts(parts, reading, roster);
+  if (conflict) return conflict;
+  return finish_answer(conclude(grounds, reading, roster.rules().ratings), reading, roster);
 }
 
 }  // namespace meshtime

@@ -32,9 +32,20 @@ Bytes encode_part(Role role, const Datum& datum);
 Bytes encode_part(Role role, const Bearing& bearing);
 Bytes encode_part(const Mark& mark);
 
+/// A part's first byte is this or more, unless it is of version 1.
+inline constexpr std::uint8_t kFirstPartKind = 0x20;
+
+/// Sorts a record's parts into grounds, unless they conflict.
+Checked<Grounds> sort_parts(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster);
+Problem check_reading(const Reading& reading);
+/// Gives what was concluded its era, and refuses it if it lacks the time that the reading has.
+Checked<Answer> finish_answer(Answer concluded, const Reading& reading, const Roster& roster);
+
+// The rest is for hosts.
+
 /// Whether the first release wrote these parts. `v1::grounds_of` sorts those.
 bool is_version_1(std::span<const PartPtr> parts);
-/// Sorts a record's parts into grounds. Throws NotProven if they conflict.
+/// As `sort_parts`, but throws NotProven.
 Grounds grounds_of(std::span<const PartPtr> parts, const Reading& reading, const Roster& roster);
 
 /// The seating of the voters that granted a lease, if the part shows one.

@@ -1,7 +1,5 @@
 #include "device/evidence/trail.h"
 
-#include "device/evidence/first_trail.h"
-
 namespace meshtime {
 namespace {
 
@@ -194,17 +192,14 @@ Bytes encode_trail(const Trail& trail) { return encode_trails({&trail, 1}); }
 Bytes join_trails(std::span<const Bytes> bodies) {
   std::vector<Trail> trails;
   for (const Bytes& body : bodies) {
-    for (Trail& trail : decode_trails(body)) trails.push_back(std::move(trail));
+    for (Trail& trail : read_trails(body)) trails.push_back(std::move(trail));
   }
   return encode_trails(trails);
 }
 
-std::vector<Trail> decode_trails(ByteView body) {
+std::vector<Trail> read_trails(ByteView body) {
   Reader in(body);
-  if (in.byte() != kTrailVersion) {
-    const auto first = decode_first_trail(body);
-    return first ? std::vector{*first} : std::vector<Trail>();
-  }
+  if (in.byte() != kTrailVersion) return {};
   const Trail blank{.answer = {.reason = Reason::none,
                                .boot = in.word<BootId>(),
                                .era = static_cast<std::uint32_t>(in.varint(~0U))}};

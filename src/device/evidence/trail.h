@@ -38,7 +38,9 @@ struct Trail {
 Bytes encode_trail(const Trail& trail);
 /// Up to `kMaxTrailsInNote` bodies from `encode_trail`, of one start and in order, as one much smaller body.
 Bytes join_trails(std::span<const Bytes> bodies);
-/// Empty if the body is malformed.
+/// Empty if the body is malformed, or of version 1.
+std::vector<Trail> read_trails(ByteView body);
+/// For hosts. The same, but it takes version 1 too.
 std::vector<Trail> decode_trails(ByteView body);
 
 }  // namespace meshtime

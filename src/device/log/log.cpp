@@ -1,6 +1,5 @@
 #include "device/log/log.h"
 
-#include "common/base/error.h"
 #include "device/log/archiver.h"
 #include "device/log/far_copies.h"
 #include "device/log/journal.h"
@@ -206,18 +205,19 @@ void Log::get(std::uint64_t ticket, const std::string& id, Uptime now) {
   finish();
 }
 
-void Log::acknowledge(const Acknowledgement& acknowledgement, Uptime now) {
+Checked<bool> Log::acknowledge(const Acknowledgement& acknowledgement, Uptime now) {
   Parts& parts = begin(now);
   if (!verify_acknowledgement(acknowledgement, parts.context.roster()))
-    throw NotProven("the acknowledgement is not signed by a collector in this device's roster");
+    return Problem("the acknowledgement is not signed by a collector in this device's roster");
   if (const std::string error = parts.pruner.take_error(); !error.empty())
-    throw NotProven("the device could not erase records: " + error);
+    return Problem("the device could not erase records: ", error);
   // A collector learns how an erase ended by asking for it again.
   if (!parts.store.loaded() || parts.pruner.is_freeing(acknowledgement.log, acknowledgement.first) ||
       !parts.pruner.free(acknowledgement, {}))
-    throw BadInput("the device is too busy to free space: send the acknowledgement again later");
+    return false;
   if (acknowledgement.log.device == parts.context.self()) parts.watch.on_collected();
   finish();
+  return true;
 }
 
 void Log::set_credentials(RosterPtr roster, const KeyPair& key, Uptime now) {

@@ -43,9 +43,9 @@ class Log {
   /// Requests made before the next `on_timer` share an entry.
   void stamp(const StampRequest& request, Uptime now);
   void get(std::uint64_t ticket, const std::string& id, Uptime now);
-  /// Frees what a collector has acknowledged, here and at its holders. Throws NotProven unless a collector in
-  /// the roster signed it, or if the last erasure failed, and BadInput if the device is too busy.
-  void acknowledge(const Acknowledgement& acknowledgement, Uptime now);
+  /// Frees what a collector has acknowledged, here and at its holders. It is refused unless a collector in
+  /// the roster signed it, or if the last erasure failed. False if the device is too busy.
+  Checked<bool> acknowledge(const Acknowledgement& acknowledgement, Uptime now);
   void set_credentials(RosterPtr roster, const KeyPair& key, Uptime now);
 
   /// Reads the timekeeper's saved state. `done` gets no bytes if there is none, or if it is damaged.

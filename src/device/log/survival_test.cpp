@@ -216,7 +216,7 @@ TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
       true);
   mesh.nodes[1].log->on_message(0, MessageKind::record, message.view(), mesh.nodes[1].now());
   mesh.run(kSecond);
-  mesh.nodes[1].log->acknowledge(LogMesh::acknowledgement(rewrite.log, 1, 3), mesh.nodes[1].now());
+  EXPECT_TRUE(mesh.nodes[1].log->acknowledge(LogMesh::acknowledgement(rewrite.log, 1, 3), mesh.nodes[1].now()).value);
   mesh.run(kSecond);
 
   int entries = 0;
@@ -230,11 +230,10 @@ TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
   const std::vector<StampResult> issued = mesh.stamp_many(0, 300, true);
   const LogId log{0, mesh.nodes[0].boot};
   const auto tell_all = [&](Seq end) {
-    mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, end, 3), mesh.nodes[0].now());
+    EXPECT_TRUE(mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, end, 3), mesh.nodes[0].now()).value);
     mesh.run(40 * kSecond);
   };
-  EXPECT_THROW(mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 300, 1), mesh.nodes[0].now()),
-               NotProven);
+  EXPECT_TRUE(mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 300, 1), mesh.nodes[0].now()).problem);
   tell_all(255);
   for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 255 ? 0 : 3) << i;
   tell_all(280);

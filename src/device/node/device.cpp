@@ -270,9 +270,10 @@ void Device::get(std::uint64_t ticket, const std::string& id, Counter now) {
   impl_->drain(now);
 }
 
-void Device::acknowledge(const Acknowledgement& acknowledgement, Counter now) {
-  impl_->log.acknowledge(acknowledgement, impl_->enter(now));
-  impl_->drain(now);
+Checked<bool> Device::acknowledge(const Acknowledgement& acknowledgement, Counter now) {
+  Checked<bool> taken = impl_->log.acknowledge(acknowledgement, impl_->enter(now));
+  if (taken.value) impl_->drain(now);
+  return taken;
 }
 
 void Device::begin_stop(Counter now) { impl_->keeper.begin_stop(now); }
@@ -284,18 +285,16 @@ void Device::flush(Counter now) {
   impl_->drain(now);
 }
 
-void Device::offer_roster(ByteView updates, Counter now) {
+Problem Device::offer_roster(ByteView updates, Counter now) {
   impl_->enter(now);
-  impl_->membership.offer(updates, now);
+  if (Problem problem = impl_->membership.offer(updates, now)) return problem;
   impl_->drain_membership();
   impl_->drain(now);
   follow_era(now);
+  return {};
 }
 
-CensusReport Device::census(ByteView call, Counter now) {
-  CensusReport report = impl_->membership.census(call, now);
-  return report;
-}
+Checked<CensusReport> Device::census(ByteView call, Counter now) { return impl_->membership.census(call, now); }
 
 void Device::add_key(const KeyPair& key, Counter now) {
   impl_->enter(now);

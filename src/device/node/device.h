@@ -73,19 +73,18 @@ class Device {
   void stamp(const StampRequest& request, Counter now);
   /// Looks up a record, issued here or held as a copy.
   void get(std::uint64_t ticket, const std::string& id, Counter now);
-  /// Frees the space of records that an archive holds. Throws NotProven unless a collector in the roster
-  /// signed it, and BadInput if the device is too busy.
-  void acknowledge(const Acknowledgement& acknowledgement, Counter now);
+  /// Frees the space of records that an archive holds. It is refused unless a collector in the roster signed it. False if the device is too busy.
+  Checked<bool> acknowledge(const Acknowledgement& acknowledgement, Counter now);
   /// Prepares for a clean stop: a member of the datum has itself replaced. It goes on serving meanwhile.
   void begin_stop(Counter now);
   /// After `begin_stop`, whether nobody relies on it any more. It is true within `kLongestStop` in any case.
   [[nodiscard]] bool may_stop(Counter now) const;
   /// Writes the trails and receipts that wait in memory to share a sync. Call it before a clean stop.
   void flush(Counter now);
-  /// Takes signed roster updates, laid end to end, and spreads them. Throws BadInput, and changes nothing.
-  void offer_roster(ByteView updates, Counter now);
+  /// Takes signed roster updates, laid end to end, and spreads them. A refusal changes nothing.
+  Problem offer_roster(ByteView updates, Counter now);
   /// As `Membership::census`.
-  CensusReport census(ByteView call, Counter now);
+  Checked<CensusReport> census(ByteView call, Counter now);
   /// A private key that a rotation has named, or will. The device moves to it by itself.
   void add_key(const KeyPair& key, Counter now);
   void set_taps(Taps taps);

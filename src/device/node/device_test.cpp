@@ -111,7 +111,7 @@ TEST(Device, ANewEraIsARestartWhetherItIsHeardOrReadFromTheDisk) {
                              .new_era(*room.mine.roster, std::array{0U, 1U, 2U, 3U});
   Device& first = *room.devices[0];
   first.stamp({.ticket = 7, .at = room.now(0)}, room.now(0));
-  first.offer_roster(next->section(next->version()), room.now(0));
+  EXPECT_FALSE(first.offer_roster(next->section(next->version()), room.now(0)));
   EXPECT_EQ(first.output().restarted, first.boot());
   EXPECT_NE(first.boot(), before.answer.boot);
   ASSERT_EQ(first.output().stamps.size(), 1U);
@@ -135,7 +135,7 @@ TEST(Device, ARevokedDeviceRefusesToStamp) {
   room.run(kSecond);
   const RosterPtr newer =
       RosterAuthority(room.mine.authority, TrueTime{}).revoke(*room.mine.roster, std::array{0U});
-  room.devices[0]->offer_roster(newer->section(newer->version()), room.now(0));
+  EXPECT_FALSE(room.devices[0]->offer_roster(newer->section(newer->version()), room.now(0)));
   EXPECT_THAT(room.stamp(0).error, testing::HasSubstr("revoked"));
 }
 

@@ -1,6 +1,5 @@
 #include "device/record/brief.h"
 
-#include "common/base/error.h"
 #include "device/evidence/evidence.h"
 #include "device/record/entry_fields.h"
 
@@ -69,23 +68,25 @@ void read_stamps(Reader& in, Entry& entry, Stamp running) {
 }
 
 /// Gives each stamp the answer that its reading and evidence lead to. False if they lead to none.
-bool derive_answers(Entry& entry, const Roster& roster) try {
+bool derive_answers(Entry& entry, const Roster& roster) {
   std::vector<PartPtr> opened;
   for (const SharedBytes& part : entry.parts) {
     if (!part) return false;
-    opened.push_back(open_part(*part, roster));
+    const auto [read, problem] = read_part(*part, roster);
+    if (problem) return false;
+    opened.push_back(read);
   }
   for (Stamp& stamp : entry.stamps) {
     std::vector<PartPtr> parts;
     for (const std::uint8_t part : stamp.parts) parts.push_back(opened.at(part));
     const Answer stated = stamp.answer;
-    stamp.answer =
-        derive_answer(parts, {entry.log.device, entry.log.boot, stated.counter, stated.time}, roster);
+    const auto [derived, problem] =
+        answer_from(parts, {entry.log.device, entry.log.boot, stated.counter, stated.time}, roster);
+    if (problem) return false;
+    stamp.answer = derived;
     stamp.answer.reason = stated.reason;
   }
   return true;
-} catch (const NotProven&) {
-  return false;
 }
 
 /// Adds the terms and the bounds.

@@ -32,8 +32,8 @@ class CborWriter {
   Bytes out_;
 };
 
-/// Each call takes one item of the named type, or throws NotProven. It does not insist on shortest encodings:
-/// callers encode what they read again, and compare.
+/// For hosts. Each call takes one item of the named type, or throws NotProven. It does not insist on shortest
+/// encodings: callers encode what they read again, and compare.
 class CborReader {
  public:
   explicit CborReader(ByteView bytes) : rest_(bytes) {}

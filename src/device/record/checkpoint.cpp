@@ -1,6 +1,5 @@
 #include "device/record/checkpoint.h"
 
-#include <fmt/format.h>
 #include <sodium.h>
 
 #include "device/record/entry.h"
@@ -48,12 +47,13 @@ Digest MerkleTree::root(const Scheme& scheme) const {
 }
 
 std::string checkpoint_origin(const LogId& log, const PublicKey& authority) {
-  return fmt::format("meshtime/{}/{}/{:016x}", to_hex(ByteView(authority).first(8)), log.device, log.boot);
+  return joined_text("meshtime/", to_hex(ByteView(authority).first(8)), "/", log.device, "/",
+                     to_hex(log.boot));
 }
 
 std::string checkpoint_text(const Checkpoint& checkpoint, const PublicKey& authority) {
-  return fmt::format("{}\n{}\n{}\n", checkpoint_origin(checkpoint.log, authority), checkpoint.size,
-                     base64(checkpoint.root));
+  return joined_text(checkpoint_origin(checkpoint.log, authority), "\n", checkpoint.size, "\n",
+                     base64(checkpoint.root), "\n");
 }
 
 bool verify_checkpoint(const Checkpoint& checkpoint, const Roster& roster) {
@@ -69,9 +69,8 @@ std::optional<SignedNote> checkpoint_note(const Checkpoint& checkpoint, const Ro
     const Bytes key = joined({Bytes{kEd25519Note}, term.key});
     const Digest digest = sha256(joined({bytes_of(name + "\n"), key}));
     const ByteView id = ByteView(digest).first(4);
-    return SignedNote{
-        fmt::format("{}\n\u2014 {} {}\n", text, name, base64(joined({id, checkpoint.signature}))),
-        fmt::format("{}+{}+{}", name, to_hex(id), base64(key))};
+    return SignedNote{text + "\n\u2014 " + name + " " + base64(joined({id, checkpoint.signature})) + "\n",
+                      name + "+" + to_hex(id) + "+" + base64(key)};
   }
   return std::nullopt;
 }

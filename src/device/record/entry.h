@@ -20,6 +20,9 @@ inline constexpr std::size_t kMaxNotes = 16;
 inline constexpr std::size_t kMaxNoteBytes = 8'192;
 inline constexpr std::size_t kMaxFollows = 16;
 
+constexpr std::size_t terms_fields(bool first_version) { return first_version ? 11 : 14; }
+constexpr std::size_t stamp_fields(bool first_version) { return first_version ? 11 : 13; }
+
 /// The terms that version 1 lacks.
 struct RosterBinding {
   Digest digest{};  ///< `Roster::head()`, which covers every key and name.
@@ -91,7 +94,7 @@ struct Entry {
 
 /// Everything but the signature, as deterministic CBOR: the payload of the entry's records.
 Bytes encode_payload(const Entry& entry);
-/// Throws NotProven unless `encode_payload` gives exactly these bytes for the result.
+/// For hosts. Throws NotProven unless `encode_payload` gives exactly these bytes for the result.
 Entry decode_payload(ByteView payload);
 
 /// The RFC 6962 leaf hash of a payload. It links entries, and names them in receipts and checkpoints.

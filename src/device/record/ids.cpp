@@ -1,7 +1,6 @@
 #include "device/record/ids.h"
 
-#include <fmt/format.h>
-
+#include "common/base/problem.h"
 #include "common/base/text.h"
 
 namespace meshtime {
@@ -21,7 +20,7 @@ bool take_field(std::string_view& text, Number& number, int base, bool last) {
 }  // namespace
 
 std::string to_string(const StampId& id) {
-  return fmt::format("{}-{:016x}-{}-{}", id.log.device, id.log.boot, id.seq, id.index);
+  return joined_text(id.log.device, "-", to_hex(id.log.boot), "-", id.seq, "-", id.index);
 }
 
 std::optional<StampId> parse_stamp_id(std::string_view text) {

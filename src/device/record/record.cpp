@@ -1,13 +1,11 @@
 #include "device/record/record.h"
 
-#include "common/base/error.h"
 #include "device/record/cbor.h"
 
 namespace meshtime {
 namespace {
 
 constexpr std::uint64_t kSign1Tag = 18;
-constexpr std::uint8_t kSign1TagByte = 0xD2;
 constexpr std::int64_t kAlgorithmLabel = 1;
 constexpr std::int64_t kEdDsa = -8;
 constexpr std::int64_t kContentTypeLabel = 3;
@@ -46,32 +44,6 @@ Bytes encode_record(const Entry& entry, ByteView payload, std::size_t index) {
     out.map(0);
   }
   return out.bytes(payload).bytes(entry.signature).take();
-}
-
-Record decode_record(ByteView bytes) {
-  if (bytes.empty() || bytes[0] != kSign1TagByte) {
-    throw BadInput("this is not a record: it does not start as a COSE_Sign1 message does");
-  }
-  if (bytes.size() > kMaxRecordBytes) throw BadInput("this is not a record: it is larger than 512 KiB");
-  // libcbor 0.8 refuses this tag, so it is taken off first.
-  CborReader in(bytes.subspan(1));
-  in.array(4, 4);
-  in.bytes();
-  Record record;
-  if (in.map(1) == 1) {
-    in.integer();
-    in.array(2, 2);
-    record.index = in.natural(kMaxStamps);
-    in.text();
-  }
-  const ByteView payload = in.bytes();
-  record.entry = decode_payload(payload);
-  record.entry.signature = in.fixed<64>();
-  const Bytes again = encode_record(record.entry, payload, record.index);
-  CborReader::require(record.index < std::max<std::size_t>(1, record.entry.stamps.size()) &&
-                          std::equal(again.begin(), again.end(), bytes.begin(), bytes.end()),
-                      "its headers do not match its payload, or bytes follow it");
-  return record;
 }
 
 }  // namespace meshtime

@@ -25,9 +25,9 @@ Bytes encode_record(const Entry& entry, std::size_t index);
 /// The same, for a caller that has `encode_payload(entry)` at hand.
 Bytes encode_record(const Entry& entry, ByteView payload, std::size_t index);
 
-/// Checks the form alone; see verify/verify.h. The entry may have no stamps. Throws BadInput if this
-/// is no COSE_Sign1 message at all, and NotProven unless `encode_record` gives exactly these bytes for the
-/// result.
+/// For hosts. Checks the form alone; see verify/verify.h. The entry may have no stamps. Throws BadInput if
+/// this is no COSE_Sign1 message at all, and NotProven unless `encode_record` gives exactly these bytes for
+/// the result.
 Record decode_record(ByteView bytes);
 
 }  // namespace meshtime

@@ -10,9 +10,10 @@ namespace meshtime {
 namespace {
 
 std::vector<DeviceId> take_census(TestMesh& mesh, std::uint64_t number) {
-  CensusReport report =
-      mesh.at(0).census(census_call(mesh.mine.authority, number, *mesh.mine.roster), mesh.now);
-  for (; !report.finished; report = mesh.at(0).census({}, mesh.now)) mesh.run(kSecond);
+  CensusReport report = mesh.at(0)
+                            .census(census_call(mesh.mine.authority, number, *mesh.mine.roster), mesh.now)
+                            .or_throw<BadInput>();
+  for (; !report.finished; report = mesh.at(0).census({}, mesh.now).value) mesh.run(kSecond);
   std::vector<DeviceId> alive;
   for (const Bytes& answer : report.answers)
     alive.push_back(census_answerer(answer, number, *mesh.mine.roster).value_or(kMaxDevices));
@@ -41,9 +42,9 @@ TEST(Census, FindsTheLiveVotersAndTheDrawAmongAllThatCanBeReached) {
 TEST(Census, TakesNoOldOrForeignCallAndNoAnswerToOne) {
   TestMesh mesh(3, 2, 0);
   EXPECT_THAT(take_census(mesh, 5), testing::UnorderedElementsAre(0, 1, 2));
-  const CensusReport old = mesh.at(0).census({}, mesh.now);
-  EXPECT_THROW(mesh.at(0).census(census_call(mesh.mine.authority, 4, *mesh.mine.roster), mesh.now), BadInput);
-  EXPECT_THROW(mesh.at(0).census(census_call(test_key(1), 6, *mesh.mine.roster), mesh.now), BadInput);
+  const CensusReport old = mesh.at(0).census({}, mesh.now).value;
+  EXPECT_TRUE(mesh.at(0).census(census_call(mesh.mine.authority, 4, *mesh.mine.roster), mesh.now).problem);
+  EXPECT_TRUE(mesh.at(0).census(census_call(test_key(1), 6, *mesh.mine.roster), mesh.now).problem);
 
   mesh.cut_before = 2;
   EXPECT_THAT(take_census(mesh, 6), testing::UnorderedElementsAre(0, 1));
@@ -52,7 +53,7 @@ TEST(Census, TakesNoOldOrForeignCallAndNoAnswerToOne) {
     answer.at(8) = 6;
     mesh.at(0).on_message(answer, mesh.now);
   }
-  EXPECT_EQ(mesh.at(0).census({}, mesh.now).answers.size(), 2U);
+  EXPECT_EQ(mesh.at(0).census({}, mesh.now).value.answers.size(), 2U);
 }
 
 }  // namespace

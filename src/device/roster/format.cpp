@@ -1,19 +1,11 @@
 #include "device/roster/format.h"
 
-#include <fmt/core.h>
-
-#include "common/base/error.h"
-
 namespace meshtime::roster_format {
 namespace {
 
 using Magic = std::array<std::uint8_t, 4>;
 constexpr Magic kFoundingMagic{'M', 'T', 'R', 'F'};
 constexpr Magic kUpdateMagic{'M', 'T', 'R', 'U'};
-constexpr unsigned kVehicle = 1;
-constexpr unsigned kAnchor = 2;
-constexpr unsigned kCollector = 4;
-constexpr unsigned kGateway = 8;
 constexpr std::size_t kFlagsAt = sizeof(PublicKey);
 
 void write_signed(Writer& out, std::int64_t value) { out.word(static_cast<std::uint64_t>(value)); }
@@ -37,25 +29,17 @@ FurtherRatings further_of(const Ratings& rated) {
   return {rated.channels, rated.switch_ns, rated.detect_ns, rated.timed_frames ? 1 : 0};
 }
 
-void read_further(Reader& in, Ratings& rated) {
+Problem read_further(Reader& in, Ratings& rated) {
   FurtherRatings further = further_of({});
   const std::size_t count = in.byte();
-  if (count > further.size()) throw BadInput("the roster has ratings that only a newer program knows");
+  if (count > further.size()) return Problem("the roster has ratings that only a newer program knows");
   for (std::int64_t& rating : std::span(further).first(count)) rating = read_signed(in);
   rated.channels = further[0];
   rated.switch_ns = further[1];
   rated.detect_ns = further[2];
   rated.timed_frames = further[3] != 0;
-  if (further != further_of(rated)) throw BadInput("the roster's header is damaged");
-}
-
-template <std::size_t Size>
-void write_text(Writer& out, const char* what, const std::string& text) {
-  if (text.size() > Size)
-    throw BadInput(fmt::format("the {} \"{}\" is longer than {} bytes", what, text, Size));
-  std::array<std::uint8_t, Size> padded{};
-  std::copy(text.begin(), text.end(), padded.begin());
-  out.raw(padded);
+  if (further != further_of(rated)) return Problem("the roster's header is damaged");
+  return {};
 }
 
 std::string read_text(ByteView padded) {
@@ -63,12 +47,11 @@ std::string read_text(ByteView padded) {
 }
 
 /// Returns the format.
-std::uint8_t expect_start(Reader& in, const Magic& magic, const char* what) {
-  if (in.array<4>() != magic) throw BadInput(fmt::format("not a meshtime {}", what));
+Checked<std::uint8_t> expect_start(Reader& in, const Magic& magic, const char* what) {
+  if (in.array<4>() != magic) return Problem("not a meshtime ", what);
   const std::uint8_t format = in.byte();
   if (in.ok() && (format == 0 || format > kFormat)) {
-    throw BadInput(
-        fmt::format("the {} has format {}, and this program reads 1 to {}", what, format, kFormat));
+    return Problem("the ", what, " has format ", format, ", and this program reads 1 to ", kFormat);
   }
   return format;
 }
@@ -122,8 +105,9 @@ void write_header(Writer& out, const Header& header) {
   for (const DeviceId voter : header.voters) out.word(voter);
 }
 
-Header read_header(Reader& in) {
-  const std::uint8_t format = expect_start(in, kFoundingMagic, "roster");
+Checked<Header> read_header(Reader& in) {
+  const auto [format, unknown] = expect_start(in, kFoundingMagic, "roster");
+  if (unknown) return unknown;
   Header header;
   header.version = in.word<std::uint32_t>();
   header.authority = in.array<sizeof(PublicKey)>();
@@ -135,14 +119,16 @@ Header read_header(Reader& in) {
     read_calendar(in, header.rules);
     header.places = in.word<std::uint32_t>();
   }
-  if (format > kPlainFormat) read_further(in, header.rules.ratings);
+  if (format > kPlainFormat) {
+    if (Problem problem = read_further(in, header.rules.ratings)) return problem;
+  }
   if (format > kRatedFormat) header.spare = in.array<sizeof(PublicKey)>();
   header.devices = in.word<std::uint32_t>();
   header.voters.resize(in.byte());
   for (DeviceId& voter : header.voters) voter = in.word<DeviceId>();
-  if (!in.ok()) throw BadInput("the roster is cut short in its header");
+  if (!in.ok()) return Problem("the roster is cut short in its header");
   if (header.version > kFirstVersion || header.devices > kMaxDevices || header.places > header.devices) {
-    throw BadInput("the roster's header is damaged");
+    return Problem("the roster's header is damaged");
   }
   return header;
 }
@@ -152,15 +138,6 @@ Bytes founding_message(const Digest& digest) {
   out.raw(kFoundingMagic);
   out.raw(digest);
   return out.take();
-}
-
-void write_entry(Writer& out, const RosterEntry& entry) {
-  if (entry.revoked) throw BadInput("a device cannot be enrolled as revoked");
-  const unsigned kind = entry.vehicle ? kVehicle : 0;
-  out.raw(entry.key);
-  out.byte(static_cast<std::uint8_t>((entry.collector ? kCollector : kind) | (entry.anchor ? kAnchor : 0) |
-                                     (entry.gateway ? kGateway : 0)));
-  write_text<kMaxNameBytes>(out, "name", entry.name);
 }
 
 PublicKey entry_key(ByteView bytes) { return Reader(bytes).array<sizeof(PublicKey)>(); }
@@ -175,11 +152,11 @@ RosterEntry read_entry(ByteView bytes) {
           .gateway = (flags & kGateway) != 0};
 }
 
-bool any_anchor(ByteView entries) {
+Checked<bool> any_anchor(ByteView entries) {
   unsigned flags = 0;
   for (std::size_t at = kFlagsAt; at < entries.size(); at += kEntryBytes) flags |= entries[at];
   if (flags > (kVehicle | kAnchor | kCollector | kGateway))
-    throw BadInput("a roster entry has an unknown role");
+    return Problem("a roster entry has an unknown role");
   return (flags & kAnchor) != 0;
 }
 
@@ -191,11 +168,6 @@ void write_calendar(Writer& out, const MineRules& rules) {
 void read_calendar(Reader& in, MineRules& rules) {
   rules.calendar = static_cast<CalendarKind>(in.byte());
   rules.calendar_tick = read_signed(in);
-}
-
-void write_place(Writer& out, DeviceId device, const std::string& place) {
-  out.word(device);
-  write_text<kMaxPlaceBytes>(out, "place", place);
 }
 
 std::string read_place(ByteView item) { return read_text(item.subspan(sizeof(DeviceId), kMaxPlaceBytes)); }
@@ -212,8 +184,9 @@ void write_update(Writer& out, const Update& update) {
   out.raw(update.items);
 }
 
-Update read_update(Reader& in) {
-  const std::uint8_t format = expect_start(in, kUpdateMagic, "roster update");
+Checked<Update> read_update(Reader& in) {
+  const auto [format, unknown] = expect_start(in, kUpdateMagic, "roster update");
+  if (unknown) return unknown;
   Update update;
   update.version = in.word<std::uint32_t>();
   update.previous = in.array<sizeof(Digest)>();
@@ -221,12 +194,12 @@ Update read_update(Reader& in) {
   if (format >= kDatedFormat) update.signed_at = {read_signed(in)};
   update.change = static_cast<Change>(in.byte());
   update.items = in.raw(in.word<std::uint16_t>());
-  if (in.rest().size() < sizeof(Signature)) throw BadInput("a roster update is cut short");
+  if (in.rest().size() < sizeof(Signature)) return Problem("a roster update is cut short");
   const std::size_t each = item_bytes(update.change);
   const std::size_t size = update.items.size();
   const std::size_t most = update.change >= Change::spare ? each : kMaxPayloadBytes;
   if (each == 0 || size == 0 || size > most || size % each != 0) {
-    throw BadInput(fmt::format("roster update {} is malformed", update.version));
+    return Problem("roster update ", update.version, " is malformed");
   }
   return update;
 }

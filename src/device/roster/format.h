@@ -9,6 +9,8 @@ namespace meshtime::roster_format {
 /// A founding list gains a calendar and places in format 2, further ratings in 3, and a spare key in 4.
 inline constexpr std::uint8_t kFormat = 4;
 inline constexpr std::size_t kEntryBytes = 64;
+/// The flags of an entry.
+inline constexpr unsigned kVehicle = 1, kAnchor = 2, kCollector = 4, kGateway = 8;
 inline constexpr std::size_t kPlaceItemBytes = sizeof(DeviceId) + kMaxPlaceBytes;
 inline constexpr std::size_t kMaxPayloadBytes = 768;  ///< Keeps an update within a frame of 1,024 bytes.
 inline constexpr std::uint32_t kMaxVersion = 200'000;
@@ -55,9 +57,9 @@ struct Update {
 /// 0 for a value that is no change.
 std::size_t item_bytes(Change change);
 
-// Readers throw BadInput. None of them checks a signature.
+// No reader checks a signature. `write_entry` and `write_place` are for hosts, and throw BadInput.
 void write_header(Writer& out, const Header& header);
-Header read_header(Reader& in);
+Checked<Header> read_header(Reader& in);
 /// What the authority signs for a founding list whose header and entries have this digest.
 Bytes founding_message(const Digest& digest);
 
@@ -66,7 +68,7 @@ void write_entry(Writer& out, const RosterEntry& entry);
 RosterEntry read_entry(ByteView bytes);
 PublicKey entry_key(ByteView bytes);
 /// Checks the flags of entries laid end to end, and says whether any is an anchor.
-bool any_anchor(ByteView entries);
+Checked<bool> any_anchor(ByteView entries);
 
 void write_calendar(Writer& out, const MineRules& rules);
 void read_calendar(Reader& in, MineRules& rules);
@@ -77,6 +79,6 @@ std::string read_place(ByteView item);
 /// The update without its signature, which is what the authority signs.
 void write_update(Writer& out, const Update& update);
 /// Leaves `in` at the signature.
-Update read_update(Reader& in);
+Checked<Update> read_update(Reader& in);
 
 }  // namespace meshtime::roster_format

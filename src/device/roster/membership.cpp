@@ -1,8 +1,5 @@
 #include "device/roster/membership.h"
 
-#include <fmt/core.h>
-
-#include "common/base/error.h"
 #include "device/roster/format.h"
 #include "device/roster/signed_roster.h"
 
@@ -59,24 +56,29 @@ void Membership::on_timer(Counter now) {
   if (now >= retry_at_ || now >= switch_at_) settle(now);
 }
 
-void Membership::offer(ByteView updates, Counter now) {
+Problem Membership::offer(ByteView updates, Counter now) {
   for (Reader in(updates); !in.rest().empty(); updates = in.rest()) {
-    const std::uint32_t version = roster_format::read_update(in).version;
+    const auto [update, unreadable] = roster_format::read_update(in);
+    if (unreadable) return unreadable;
+    const std::uint32_t version = update.version;
     if (version > roster()->version()) break;
     in.raw(sizeof(Signature));
     const ByteView held = roster()->section(version);
     if (!std::equal(held.begin(), held.end(), updates.data(), in.rest().data())) {
-      throw BadInput(fmt::format("this device holds a different roster version {}", version));
+      return Problem("this device holds a different roster version ", version);
     }
   }
-  if (updates.empty()) return;
-  spreader_.adopt(roster()->extended(updates), now);
+  if (updates.empty()) return {};
+  const auto [longer, problem] = roster()->extended(updates);
+  if (problem) return problem;
+  spreader_.adopt(longer, now);
   settle(now);
+  return {};
 }
 
-CensusReport Membership::census(ByteView call, Counter now) {
+Checked<CensusReport> Membership::census(ByteView call, Counter now) {
   if (!call.empty() && !census_.on_message(call, *roster(), now))
-    throw BadInput("the call is not a new one from this mine's authority");
+    return Problem("the call is not a new one from this mine's authority");
   return census_.report(*roster(), now);
 }
 
@@ -103,11 +105,7 @@ bool Membership::restore(const std::vector<Row>& rows, Counter now) {
     updates.raw(row.value);
     ++last;
   }
-  try {
-    offer(updates.view(), now);
-  } catch (const BadInput&) {
-    return false;  // Neighbours will send sound copies, which overwrite these.
-  }
+  if (offer(updates.view(), now)) return false;  // Neighbours will send sound copies, which overwrite these.
   const bool more = last - saved_ == kRowsAtOnce;
   saved_ = last;
   return more;

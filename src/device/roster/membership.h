@@ -33,12 +33,11 @@ class Membership {
   /// For results whose token has the bit `kDiskToken`.
   void on_disk(const DiskResult& result, Counter now);
   void on_timer(Counter now);
-  /// Takes signed updates laid end to end, skipping those that it holds. Throws BadInput, and changes
-  /// nothing.
-  void offer(ByteView updates, Counter now);
-  /// Starts a census, unless `call` is empty, and reports on the latest. Throws BadInput unless the call is
-  /// new, and the authority's.
-  CensusReport census(ByteView call, Counter now);
+  /// Takes signed updates laid end to end, skipping those that it holds. A refusal changes nothing.
+  Problem offer(ByteView updates, Counter now);
+  /// Starts a census, unless `call` is empty, and reports on the latest. The call must be new, and the
+  /// authority's.
+  Checked<CensusReport> census(ByteView call, Counter now);
   /// A private key that a rotation has named, or will.
   void add_key(const KeyPair& key, Counter now);
 

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "common/base/ids.h"
+#include "common/base/problem.h"
 #include "common/base/ratings.h"
 #include "common/crypto/crypto.h"
 
@@ -71,6 +72,8 @@ struct MineRules {
   std::int64_t frames_per_ks = 2'000;
   CalendarKind calendar = CalendarKind::none;
   Nanos calendar_tick = kSecond;  ///< A reading of the calendar is less than this behind it.
+
+  friend bool operator==(const MineRules&, const MineRules&) = default;
 };
 
 inline constexpr std::size_t kMaxVoters = 31;
@@ -145,8 +148,8 @@ class Roster {
   /// The bytes that `version` adds to the file: the founding list for the first, else one signed update.
   /// Empty for a version that this roster does not hold. Valid as long as the roster.
   [[nodiscard]] virtual ByteView section(std::uint32_t version) const = 0;
-  /// This roster after one or more signed updates, laid end to end. Throws BadInput.
-  [[nodiscard]] virtual RosterPtr extended(ByteView updates) const = 0;
+  /// This roster after one or more signed updates, laid end to end.
+  virtual Checked<RosterPtr> extended(ByteView updates) const = 0;
 };
 
 }  // namespace meshtime

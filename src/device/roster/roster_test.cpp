@@ -29,10 +29,10 @@ TEST(Roster, KeepsWhatItWasBuiltFrom) {
 }
 
 TEST(Roster, RefusesRulesOutOfRangeAndSharedKeys) {
-  EXPECT_THROW(validate({.ratings = {.offset_ppb = 200 * kPpm + 1}}), BadInput);
-  EXPECT_THROW(validate({.ratings = {.max_frame_bytes = 79}}), BadInput);
-  EXPECT_THROW(validate({.frames_per_ks = 99}), BadInput);
-  EXPECT_THROW(validate({.frames_per_ks = 20'001}), BadInput);
+  EXPECT_TRUE(check_rules({.ratings = {.offset_ppb = 200 * kPpm + 1}}));
+  EXPECT_TRUE(check_rules({.ratings = {.max_frame_bytes = 79}}));
+  EXPECT_TRUE(check_rules({.frames_per_ks = 99}));
+  EXPECT_TRUE(check_rules({.frames_per_ks = 20'001}));
   const TestMine mine(6);
   const RosterAuthority authority(mine.authority, kNoon);
   // Key 1 is retired, and still may not come back.
@@ -65,7 +65,7 @@ TEST(Roster, AnswersForEveryVersionInItsFile) {
   EXPECT_TRUE(newest->has_anchors());
   EXPECT_EQ(newest->at_version(0), nullptr);
   EXPECT_EQ(newest->at_version(3)->at_version(4), nullptr);
-  EXPECT_EQ(newest->at_version(3)->extended(newest->section(4))->head(), newest->at_version(4)->head());
+  EXPECT_EQ(newest->at_version(3)->extended(newest->section(4)).value->head(), newest->at_version(4)->head());
 }
 
 TEST(Roster, NoticesAnyFlippedBitAndAnyCutInsideASection) {
@@ -88,7 +88,7 @@ TEST(Roster, NoticesAnyFlippedBitAndAnyCutInsideASection) {
 TEST(Roster, RefusesUpdatesFromAnotherHistory) {
   const TestMine mine(6);
   const RosterPtr fork = RosterAuthority(mine.authority, kNoon).revoke(*mine.roster, {{0}});
-  EXPECT_THAT([&] { (void)fork->extended(eventful(mine)->section(3)); },
+  EXPECT_THAT([&] { (void)fork->extended(eventful(mine)->section(3)).or_throw<BadInput>(); },
               ThrowsMessage<BadInput>(HasSubstr("does not follow")));
   EXPECT_THROW((void)RosterAuthority(test_key(0), kNoon).revoke(*mine.roster, {{1}}), BadInput);
 }
@@ -236,6 +236,33 @@ TEST(Voters, ReachAFreshDrawBySafeStepsAfterAnyGrowthAndLoss) {
     RC_ASSERT(std::count(roster->voters().begin(), roster->voters().end(), lost) == 0);
     RC_ASSERT(roster->seats(0)->voters == mine.roster->seats(0)->voters);
   }));
+}
+
+/// Has room for so many bytes.
+class SmallShelf final : public RosterShelf {
+ public:
+  explicit SmallShelf(std::size_t room) { bytes.reserve(room); }
+  ByteView keep(ByteView updates) override {
+    if (bytes.size() + updates.size() > bytes.capacity()) return {};
+    bytes.insert(bytes.end(), updates.begin(), updates.end());
+    return ByteView(bytes).last(updates.size());
+  }
+  Bytes bytes;
+};
+
+TEST(Roster, ReadsSoundUpdatesFromItsShelfUntilThatIsFull) {
+  const TestMine mine(6);
+  const RosterPtr newest = eventful(mine);
+  SmallShelf shelf(newest->section(2).size());
+  const RosterPtr first = read_roster(newest->section(1), nullptr, ed25519(), &shelf).or_throw<BadInput>();
+  Bytes forged(newest->section(2).begin(), newest->section(2).end());
+  forged.back() ^= 1U;
+  EXPECT_TRUE(first->extended(forged).problem);
+  EXPECT_TRUE(shelf.bytes.empty());
+  const RosterPtr second = first->extended(newest->section(2)).or_throw<BadInput>();
+  EXPECT_EQ(second->section(2).data(), shelf.bytes.data());
+  EXPECT_EQ(second->head(), newest->at_version(2)->head());
+  EXPECT_THAT(second->extended(newest->section(3)).problem.why(), HasSubstr("no room"));
 }
 
 }  // namespace

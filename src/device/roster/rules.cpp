@@ -1,11 +1,8 @@
 #include "device/roster/rules.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
 #include "common/base/codec.h"
-#include "common/base/error.h"
 
 namespace meshtime {
 namespace {
@@ -13,14 +10,15 @@ namespace {
 /// One fewer than a third of 31 would allow, which leaves room to replace a voter in one step.
 constexpr std::size_t kMaxFaultyVoters = 9;
 
-void within(const char* rule, std::int64_t value, std::int64_t least, std::int64_t most, const char* unit) {
-  if (value >= least && value <= most) return;
-  throw BadInput(fmt::format("{} must be from {} to {} {}, not {}", rule, least, most, unit, value));
-}
-
 }  // namespace
 
-void validate(const MineRules& rules) {
+Problem check_rules(const MineRules& rules) {
+  Problem first;
+  const auto within = [&](const char* rule, std::int64_t value, std::int64_t least, std::int64_t most,
+                          const char* unit) {
+    if (!first && (value < least || value > most))
+      first = Problem(rule, " must be from ", least, " to ", most, " ", unit, ", not ", value);
+  };
   const Ratings& rated = rules.ratings;
   within("the oscillator's offset", rated.offset_ppb, 0, 200 * kPpm, "ppb");
   within("the oscillator's shock", rated.shock_ppb, 0, 400 * kPpm, "ppb");
@@ -36,7 +34,8 @@ void validate(const MineRules& rules) {
   within("the number of tolerated faults", rules.tolerated_faults, 0, 1, "in a neighbourhood");
   within("the frame budget", rules.frames_per_ks, 100, 20'000, "frames per 1,000 s");
   within("the calendar's tick", rules.calendar_tick, 1, 60 * kSecond, "ns");
-  if (rules.calendar > CalendarKind::battery) throw BadInput("the kind of calendar is not known");
+  if (!first && rules.calendar > CalendarKind::battery) return Problem("the kind of calendar is not known");
+  return first;
 }
 
 bool can_vote(const Roster& roster, DeviceId device) {

@@ -7,8 +7,8 @@
 
 namespace meshtime {
 
-/// Throws BadInput, naming the first rule that is out of range.
-void validate(const MineRules& rules);
+/// Names the first rule that is out of range.
+Problem check_rules(const MineRules& rules);
 
 /// Fixed, and not revoked.
 bool can_vote(const Roster& roster, DeviceId device);

@@ -1,8 +1,5 @@
 #include "device/roster/signed_roster.h"
 
-#include <fmt/core.h>
-
-#include "common/base/error.h"
 #include "device/roster/history.h"
 
 namespace meshtime {
@@ -13,26 +10,28 @@ class SignedRoster final : public Roster {
   SignedRoster(std::shared_ptr<const RosterHistory> history, std::uint32_t version)
       : history_(std::move(history)),
         version_(version),
-        state_(history_->at(version)),
-        seats_(&history_->seats(state_.seating)) {}
+        size_(history_->at(version).size),
+        head_(history_->head(version)),
+        settings_(&history_->settings(version)),
+        seats_(&history_->seats(settings_->seating)) {}
 
   [[nodiscard]] const PublicKey& authority() const override { return history_->header().authority; }
-  [[nodiscard]] const PublicKey& signer() const override { return state_.signer; }
-  [[nodiscard]] const std::optional<PublicKey>& spare() const override { return state_.spare; }
+  [[nodiscard]] const PublicKey& signer() const override { return settings_->signer; }
+  [[nodiscard]] const std::optional<PublicKey>& spare() const override { return settings_->spare; }
   [[nodiscard]] std::uint32_t version() const override { return version_; }
-  [[nodiscard]] const MineRules& rules() const override { return state_.rules; }
+  [[nodiscard]] const MineRules& rules() const override { return settings_->rules; }
   [[nodiscard]] TrueTime sealed() const override { return history_->header().effective; }
-  [[nodiscard]] Era era() const override { return state_.era; }
-  [[nodiscard]] DeviceId size() const override { return state_.size; }
-  [[nodiscard]] bool has_anchors() const override { return state_.has_anchors; }
+  [[nodiscard]] Era era() const override { return settings_->era; }
+  [[nodiscard]] DeviceId size() const override { return size_; }
+  [[nodiscard]] bool has_anchors() const override { return settings_->has_anchors; }
   [[nodiscard]] std::span<const DeviceId> voters() const override { return seats_->voters; }
   [[nodiscard]] std::size_t faulty_voters() const override { return seats_->faulty; }
-  [[nodiscard]] std::uint32_t seating() const override { return state_.seating; }
+  [[nodiscard]] std::uint32_t seating() const override { return settings_->seating; }
   [[nodiscard]] const Scheme& scheme() const override { return history_->scheme(); }
-  [[nodiscard]] Digest head() const override { return state_.head; }
+  [[nodiscard]] Digest head() const override { return head_; }
 
   [[nodiscard]] const Seats* seats(std::uint32_t seating) const override {
-    return seating <= state_.seating ? &history_->seats(seating) : nullptr;
+    return seating <= settings_->seating ? &history_->seats(seating) : nullptr;
   }
 
   [[nodiscard]] std::optional<RosterEntry> entry(DeviceId device) const override {
@@ -66,12 +65,15 @@ class SignedRoster final : public Roster {
     return holds(version) ? history_->at(version).section : ByteView{};
   }
 
-  [[nodiscard]] RosterPtr extended(ByteView updates) const override {
-    if (version_ != history_->newest()) return open_roster(roster_bytes(*this), scheme())->extended(updates);
-    const auto kept = std::make_shared<const Bytes>(updates.begin(), updates.end());
+  Checked<RosterPtr> extended(ByteView updates) const override {
+    if (version_ != history_->newest()) {
+      const auto file = std::make_shared<const Bytes>(roster_bytes(*this));
+      const auto [alone, problem] = read_roster(*file, file, scheme());
+      return problem ? problem : alone->extended(updates);
+    }
     const auto longer = std::make_shared<RosterHistory>(*history_);
-    longer->append(*kept, kept);
-    return std::make_shared<SignedRoster>(longer, longer->newest());
+    if (Problem problem = longer->extend(updates)) return problem;
+    return RosterPtr(std::make_shared<SignedRoster>(longer, longer->newest()));
   }
 
  private:
@@ -93,52 +95,25 @@ class SignedRoster final : public Roster {
 
   std::shared_ptr<const RosterHistory> history_;
   std::uint32_t version_;
-  RosterHistory::Version state_;
+  DeviceId size_;
+  Digest head_;
+  const RosterHistory::Settings* settings_;
   const Seats* seats_;
 };
 
 }  // namespace
 
-RosterPtr open_roster(ByteView file, std::shared_ptr<const void> owner, const Scheme& scheme) {
-  const auto history = std::make_shared<const RosterHistory>(file, std::move(owner), scheme);
-  return std::make_shared<SignedRoster>(history, history->newest());
-}
-
-RosterPtr open_roster(Bytes file, const Scheme& scheme) {
-  const auto kept = std::make_shared<const Bytes>(std::move(file));
-  return open_roster(*kept, kept, scheme);
+Checked<RosterPtr> read_roster(ByteView file, std::shared_ptr<const void> owner, const Scheme& scheme,
+                               RosterShelf* shelf) {
+  const auto history = std::make_shared<RosterHistory>(scheme, shelf);
+  if (Problem problem = history->open(file, std::move(owner))) return problem;
+  return RosterPtr(std::make_shared<SignedRoster>(history, history->newest()));
 }
 
 Bytes roster_bytes(const Roster& roster) {
   Writer out;
   for (std::uint32_t version = 0; version <= roster.version(); ++version) out.raw(roster.section(version));
   return out.take();
-}
-
-void require_authority(const Roster& roster, const PublicKey& authority) {
-  if (roster.authority() == authority) return;
-  throw NotProven(fmt::format("the roster is signed by the authority {}, not by {}",
-                              to_hex(roster.authority()), to_hex(authority)));
-}
-
-std::string describe_device(const Roster& roster, DeviceId device) {
-  const std::string name = printable(roster.entry(device).value_or(RosterEntry{}).name);
-  return name.empty() ? fmt::format("device {}", device) : fmt::format("device {} ({})", device, name);
-}
-
-std::string printable(std::string text) {
-  std::replace_if(
-      text.begin(), text.end(), [](unsigned char letter) { return std::iscntrl(letter) != 0; }, '?');
-  return text;
-}
-
-std::optional<DeviceId> find_device(const Roster& roster, const PublicKey& key) {
-  for (DeviceId device = 0; device < roster.size(); ++device) {
-    for (const KeyTerm& term : roster.keys(device)) {
-      if (term.key == key) return device;
-    }
-  }
-  return std::nullopt;
 }
 
 bool is_live(const Roster& roster, DeviceId device, const PublicKey& key) {

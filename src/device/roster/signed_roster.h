@@ -2,16 +2,26 @@
 #pragma once
 
 #include "device/roster/roster.h"
+#include "device/roster/shelf.h"
 
 namespace meshtime {
 
 /// Checks a roster file against the authority that it names, and gives its newest version. The roster reads
-/// `file` in place, and holds `owner` to keep it alive. Throws BadInput.
-RosterPtr open_roster(ByteView file, std::shared_ptr<const void> owner, const Scheme& scheme = ed25519());
-RosterPtr open_roster(Bytes file, const Scheme& scheme = ed25519());
+/// `file` in place, and holds `owner` to keep it alive. The shelf must outlive every later version.
+Checked<RosterPtr> read_roster(ByteView file, std::shared_ptr<const void> owner, const Scheme& scheme,
+                               RosterShelf* shelf = nullptr);
 
 /// The file that holds this version and its history.
 Bytes roster_bytes(const Roster& roster);
+
+/// True if `device` may sign with `key` under this version.
+bool is_live(const Roster& roster, DeviceId device, const PublicKey& key);
+
+// The rest is for hosts.
+
+/// As `read_roster`, but throws BadInput.
+RosterPtr open_roster(ByteView file, std::shared_ptr<const void> owner, const Scheme& scheme = ed25519());
+RosterPtr open_roster(Bytes file, const Scheme& scheme = ed25519());
 
 /// The pin: throws NotProven unless the roster is this authority's.
 void require_authority(const Roster& roster, const PublicKey& authority);
@@ -29,7 +39,5 @@ std::string printable(std::string text);
 
 /// The device that holds, or once held, `key`. Reads the whole roster.
 std::optional<DeviceId> find_device(const Roster& roster, const PublicKey& key);
-/// True if `device` may sign with `key` under this version.
-bool is_live(const Roster& roster, DeviceId device, const PublicKey& key);
 
 }  // namespace meshtime

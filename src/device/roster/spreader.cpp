@@ -1,6 +1,5 @@
 #include "device/roster/spreader.h"
 
-#include "common/base/error.h"
 #include "device/roster/format.h"
 
 namespace meshtime {
@@ -70,22 +69,20 @@ void Spreader::on_announcement(std::uint32_t version, Counter now) {
 }
 
 void Spreader::on_update(ByteView bytes, Counter now) {
-  try {
-    Reader in(bytes);
-    const roster_format::Update update = roster_format::read_update(in);
-    const std::uint32_t version = update.version;
-    const auto key = update.change == roster_format::Change::successor ? roster_->spare() : roster_->signer();
-    const ByteView body = bytes.first(bytes.size() - in.rest().size());
-    const auto signature = in.array<sizeof(Signature)>();
-    const ByteView held = roster_->section(version);
-    if (std::equal(held.begin(), held.end(), bytes.begin(), bytes.end())) {
-      std::erase(wanted_, version);
-    } else if (version == roster_->version() + 1 && in.done() && key &&
-               roster_->scheme().verify(*key, body, signature)) {
-      adopt(roster_->extended(bytes), now);
-    }
-  } catch (const BadInput&) {
-    // Malformed, or from another history: as if it had been lost.
+  // One that is malformed, or from another history, is as if lost.
+  Reader in(bytes);
+  const auto [update, unreadable] = roster_format::read_update(in);
+  if (unreadable) return;
+  const std::uint32_t version = update.version;
+  const auto key = update.change == roster_format::Change::successor ? roster_->spare() : roster_->signer();
+  const ByteView body = bytes.first(bytes.size() - in.rest().size());
+  const auto signature = in.array<sizeof(Signature)>();
+  const ByteView held = roster_->section(version);
+  if (std::equal(held.begin(), held.end(), bytes.begin(), bytes.end())) {
+    std::erase(wanted_, version);
+  } else if (version == roster_->version() + 1 && in.done() && key &&
+             roster_->scheme().verify(*key, body, signature)) {
+    if (const auto [longer, problem] = roster_->extended(bytes); !problem) adopt(longer, now);
   }
 }
 

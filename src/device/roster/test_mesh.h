@@ -1,6 +1,7 @@
 // Memberships along a tunnel, with a lossy radio and a disk each, for tests and measurements.
 #pragma once
 
+#include "common/base/error.h"
 #include "common/base/memory_rows.h"
 #include "device/roster/membership.h"
 #include "device/roster/test_mine.h"
@@ -38,7 +39,7 @@ class TestMesh {
   }
 
   void offer(DeviceId device, const Roster& roster) {
-    at(device).offer(ByteView(roster_bytes(roster)).subspan(roster.section(1).size()), now);
+    at(device).offer(ByteView(roster_bytes(roster)).subspan(roster.section(1).size()), now).raise<BadInput>();
     drain(device);
   }
 

@@ -124,20 +124,15 @@ ipc::Report FrontDesk::report() {
 }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::AskCensus& request) {
-  try {
-    clients_.reply(to, device_.census(request.call, platform_.now()));
-  } catch (const BadInput& error) {
-    clients_.reply(to, ipc::Refusal{error.what()});
-  }
+  const auto [report, problem] = device_.census(request.call, platform_.now());
+  if (problem) return clients_.reply(to, ipc::Refusal{problem.why()});
+  clients_.reply(to, report);
 }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::OfferRoster& request) {
-  try {
-    device_.offer_roster(request.update, platform_.now());
-    clients_.reply(to, ipc::RosterTaken{device_.roster()->version()});
-  } catch (const BadInput& error) {
-    clients_.reply(to, ipc::Refusal{error.what()});
-  }
+  if (const Problem problem = device_.offer_roster(request.update, platform_.now()))
+    return clients_.reply(to, ipc::Refusal{problem.why()});
+  clients_.reply(to, ipc::RosterTaken{device_.roster()->version()});
 }
 
 std::optional<std::uint64_t> FrontDesk::admit(const Pending& pending) {

@@ -58,14 +58,9 @@ void LogDesk::handle(const ReplyTo& to, const ipc::ReadLogs& request, Counter /*
 void LogDesk::handle(const ReplyTo& to, const ipc::FreeLogs& request, Counter now) {
   const auto acknowledgement = decode_acknowledgement(request.acknowledgement);
   if (!acknowledgement) return clients_.reply(to, ipc::Refusal{"the acknowledgement is malformed"});
-  try {
-    device_.acknowledge(*acknowledgement, now);
-    clients_.reply(to, ipc::Freeing{});
-  } catch (const BadInput&) {
-    clients_.reply(to, ipc::Freeing{.busy = true});
-  } catch (const NotProven& failure) {
-    clients_.reply(to, ipc::Refusal{failure.what()});
-  }
+  const auto [taken, problem] = device_.acknowledge(*acknowledgement, now);
+  if (problem) return clients_.reply(to, ipc::Refusal{problem.why()});
+  clients_.reply(to, ipc::Freeing{.busy = !taken});
 }
 
 bool LogDesk::finish(DiskResult& result) {

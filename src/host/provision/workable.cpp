@@ -20,7 +20,7 @@ constexpr std::int64_t kLeastSpareBytesPerSecond = 22;
 }  // namespace
 
 void require_workable(const MineRules& rules) {
-  validate(rules);
+  check_rules(rules).raise<BadInput>();
   const Ratings& rated = rules.ratings;
   const std::int64_t bytes = std::min(kUsualBeaconBytes, rated.max_frame_bytes);
   if (const Nanos takes = rated.floor(static_cast<std::size_t>(bytes)); takes > kSlowestBeacon) {

@@ -9,8 +9,7 @@ namespace meshtime::v1 {
 namespace {
 
 // The first byte: the format's version, then the kind.
-constexpr std::uint8_t kMineCertificate = 0x10, kGroupCertificate = 0x11, kTrueFix = 0x12,
-                       kFollowedFix = 0x13, kFormerFix = 0x14;
+constexpr std::uint8_t kTrueFix = 0x12, kFollowedFix = 0x13, kFormerFix = 0x14;
 constexpr Nanos kOldestBaseline = 54 * kSecond;
 constexpr std::size_t kMaxWitnesses = 16;
 constexpr std::size_t kMaxLeftOut = 64;
@@ -150,10 +149,6 @@ Crossing read_crossing(Reader& in, Nanos theirs, Nanos mine) {
 }
 
 Pulse read_pulse(Reader& in, Nanos at) { return {read_counter(in, at), read_bounds(in)}; }
-
-bool is_certificate(ByteView part) {
-  return !part.empty() && (part[0] == kMineCertificate || part[0] == kGroupCertificate);
-}
 
 std::variant<ProvenCertificate, StatedFix> open_part(ByteView bytes, const Roster& roster) {
   Reader in(bytes);

@@ -28,7 +28,11 @@ struct StatedFix {
   std::vector<LeftOut> left_out;
 };
 
-bool is_certificate(ByteView part);
+inline constexpr std::uint8_t kMineCertificate = 0x10, kGroupCertificate = 0x11;
+
+inline bool is_certificate(ByteView part) {
+  return !part.empty() && (part[0] == kMineCertificate || part[0] == kGroupCertificate);
+}
 /// Decodes a part and checks every signature in it. Throws NotProven.
 std::variant<ProvenCertificate, StatedFix> open_part(ByteView bytes, const Roster& roster);
 

@@ -61,7 +61,7 @@ bool among(std::span<const DeviceId> devices, DeviceId device) {
 Bytes build_roster(const KeyPair& authority, const MineRules& rules, std::span<const RosterEntry> entries,
                    const Scheme& scheme, TrueTime effective, std::uint32_t version,
                    std::span<const DeviceId> first, const std::optional<PublicKey>& spare) {
-  validate(rules);
+  check_rules(rules).raise<BadInput>();
   if (entries.size() > kMaxDevices)
     throw BadInput(fmt::format("a roster holds at most {} devices", kMaxDevices));
   const auto devices = static_cast<DeviceId>(entries.size());
@@ -224,7 +224,7 @@ RosterPtr RosterAuthority::sign(const Roster& roster, Change change, ByteView it
     update.previous = roster.scheme().digest(one.view());
     all.raw(one.view());
   }
-  return roster.extended(all.view());
+  return roster.extended(all.view()).or_throw<BadInput>();
 }
 
 }  // namespace meshtime

@@ -1,5 +1,4 @@
-#include "device/evidence/first_trail.h"
-
+#include "device/evidence/trail.h"
 #include "device/evidence/v1/part.h"
 
 namespace meshtime {
@@ -17,8 +16,6 @@ Interval<T> read_interval(Reader& in, Nanos near) {
   in.fail();
   return {};
 }
-
-}  // namespace
 
 std::optional<Trail> decode_first_trail(ByteView bytes) {
   Trail trail;
@@ -51,6 +48,13 @@ std::optional<Trail> decode_first_trail(ByteView bytes) {
     link.crossing = v1::read_crossing(in, link.theirs, answer.counter.ns);
   }
   return in.done() ? std::optional(std::move(trail)) : std::nullopt;
+}
+
+}  // namespace
+
+std::vector<Trail> decode_trails(ByteView body) {
+  const auto first = decode_first_trail(body);
+  return first ? std::vector{*first} : read_trails(body);
 }
 
 }  // namespace meshtime

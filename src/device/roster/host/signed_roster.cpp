@@ -1,0 +1,46 @@
+#include "device/roster/signed_roster.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/base/error.h"
+
+namespace meshtime {
+
+RosterPtr open_roster(ByteView file, std::shared_ptr<const void> owner, const Scheme& scheme) {
+  return read_roster(file, std::move(owner), scheme).or_throw<BadInput>();
+}
+
+RosterPtr open_roster(Bytes file, const Scheme& scheme) {
+  const auto kept = std::make_shared<const Bytes>(std::move(file));
+  return open_roster(*kept, kept, scheme);
+}
+
+void require_authority(const Roster& roster, const PublicKey& authority) {
+  if (roster.authority() == authority) return;
+  throw NotProven(fmt::format("the roster is signed by the authority {}, not by {}",
+                              to_hex(roster.authority()), to_hex(authority)));
+}
+
+std::string describe_device(const Roster& roster, DeviceId device) {
+  const std::string name = printable(roster.entry(device).value_or(RosterEntry{}).name);
+  return name.empty() ? fmt::format("device {}", device) : fmt::format("device {} ({})", device, name);
+}
+
+std::string printable(std::string text) {
+  std::replace_if(
+      text.begin(), text.end(), [](unsigned char letter) { return std::iscntrl(letter) != 0; }, '?');
+  return text;
+}
+
+std::optional<DeviceId> find_device(const Roster& roster, const PublicKey& key) {
+  for (DeviceId device = 0; device < roster.size(); ++device) {
+    for (const KeyTerm& term : roster.keys(device)) {
+      if (term.key == key) return device;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace meshtime
