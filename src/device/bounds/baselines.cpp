@@ -1,10 +1,20 @@
 #include "device/bounds/baselines.h"
 
+#include <cmath>
+
 namespace meshtime {
 namespace {
 
 constexpr Nanos kBucket = 4 * kSecond;  // One sample is kept from each.
 constexpr Nanos kShortest = 100 * kMillisecond;
+
+/// How much doubt a sample leaves about the rate.
+template <class Real>
+Real doubt_ppb(const Sample& sample, Nanos x, Nanos width, const Freedom& freedom) {
+  const Real seconds = static_cast<Real>(x - sample.x) * static_cast<Real>(1e-9);
+  return static_cast<Real>(width + sample.y.width()) / seconds +
+         static_cast<Real>(freedom.wander_ppb_s) * seconds;
+}
 
 }  // namespace
 
@@ -22,16 +32,17 @@ void Baselines::add(const Sample& sample) {
 
 std::optional<Sample> Baselines::best(Nanos x, Nanos width, const Freedom& freedom, Nanos oldest) const {
   const Sample* chosen = nullptr;
-  double least = 0;
+  float least = 0;
   for (const Sample& sample : samples_) {
-    const Nanos span = x - sample.x;
-    if (span < kShortest || sample.since() < oldest) continue;
-    const double seconds = static_cast<double>(span) * 1e-9;
-    const double doubt_ppb = static_cast<double>(width + sample.y.width()) / seconds +
-                             static_cast<double>(freedom.wander_ppb_s) * seconds;
-    if (chosen == nullptr || doubt_ppb < least) {
+    if (x - sample.x < kShortest || sample.since() < oldest) continue;
+    // A small processor has only floats in hardware, so doubles are kept for close calls.
+    const auto doubt = doubt_ppb<float>(sample, x, width, freedom);
+    const bool close = chosen != nullptr && std::abs(doubt - least) <= 1e-5F * std::abs(least);
+    if (chosen == nullptr ||
+        (close ? doubt_ppb<double>(sample, x, width, freedom) < doubt_ppb<double>(*chosen, x, width, freedom)
+               : doubt < least)) {
       chosen = &sample;
-      least = doubt_ppb;
+      least = doubt;
     }
   }
   return chosen != nullptr ? std::optional(*chosen) : std::nullopt;

@@ -47,11 +47,13 @@ struct Bearing {
   [[nodiscard]] Counter since() const { return {ageing.younger ? ageing.since : at}; }
   /// The first reading after this one at which it is older by a stage, if there is one.
   [[nodiscard]] std::optional<Counter> next_ageing(Counter reading) const;
-  /// How long before that reading the bounds on a ruler began to be measured.
-  [[nodiscard]] Nanos age(std::size_t ruler, Counter reading) const {
-    const auto baseline =
-        reading.ns <= ageing.whole_until ? baselines[ruler] : aged(reading).baselines[ruler];
-    return ruler == own ? 0 : reading.ns - (baseline ? baseline->x : at);
+  /// How long before that reading the bounds on each ruler began to be measured.
+  [[nodiscard]] std::array<Nanos, kMaxMembers> ages(Counter reading) const {
+    const Samples used = reading.ns <= ageing.whole_until ? baselines : aged(reading).baselines;
+    std::array<Nanos, kMaxMembers> spans{};
+    for (std::size_t r = 0; r < kMaxMembers; ++r)
+      spans[r] = r == own ? 0 : reading.ns - used[r].value_or(Sample{at}).x;
+    return spans;
   }
 };
 

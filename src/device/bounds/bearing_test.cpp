@@ -28,7 +28,7 @@ TEST(Bearing, HoldsEachRulerThroughoutATickJustAsItsFixDoes) {
       ASSERT_EQ(rulers, fix.at_reading(reading));
       for (std::size_t r = 0; r < kMaxMembers; ++r) {
         ASSERT_GE(room(rulers[r].value_or(Interval<Nanos>{}), group.clocks[r].at(when)), 0) << seed;
-        EXPECT_EQ(bearing.age(r, reading), member && r == 2 ? 0 : reading.ns - fix.at + 8 * kSecond);
+        EXPECT_EQ(bearing.ages(reading)[r], member && r == 2 ? 0 : reading.ns - fix.at + 8 * kSecond);
       }
     }
   }

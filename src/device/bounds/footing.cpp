@@ -34,16 +34,17 @@ std::optional<Panel> panel_of(unsigned fresh, unsigned usable, std::size_t membe
 std::optional<Panel> panel_of(const Footing& footing, const RulerBounds& times, Counter reading) {
   unsigned fresh = 0;
   unsigned usable = 0;
+  const auto ages = footing.bearing->ages(reading);
   // A liar could keep its line fresh by reading behind the others.
   Highest<Nanos> latest(-kMaxTime);
   for (std::size_t m = 0; m < kMaxMembers; ++m) {
-    if (const auto& time = times[m]; time && footing.bearing->age(m, reading) <= kTwoFaultWindow)
+    if (const auto& time = times[m]; time && ages[m] <= kTwoFaultWindow)
       latest.add(time->latest);
   }
   for (std::size_t m = 0; m < footing.datum->size(); ++m) {
     const auto& time = times[m];
     const auto& line = footing.datum->lines[m];
-    const Nanos age = footing.bearing->age(m, reading);
+    const Nanos age = ages[m];
     if (!time || !line || age > kTwoFaultWindow) continue;
     usable |= 1U << m;
     if (age <= kOneFaultWindow && is_fresh(*line, {std::max(time->latest, latest.without(1))}))

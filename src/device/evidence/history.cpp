@@ -7,17 +7,54 @@ constexpr std::size_t kEncodedKept = 12;
 
 }  // namespace
 
+History::Kept History::keep(const std::shared_ptr<const Bearing>& bearing) {
+  if (!bearing) return nullptr;
+  const auto known = std::ranges::find(unpacked_, bearing, &KeptBearing::whole);
+  if (known != unpacked_.end()) return *known;
+  if (!rules_ || *rules_ != bearing->rules) rules_ = std::make_shared<const MineRules>(bearing->rules);
+  return unpacked_.emplace_back(std::make_shared<KeptBearing>(bearing, rules_));
+}
+
+std::shared_ptr<const Bearing> History::recall(const Kept& kept) const {
+  if (!kept) return nullptr;
+  if (!kept->whole()) unpacked_.emplace_back(kept)->unpack();
+  return kept->whole();
+}
+
+void History::pack_unused() const {
+  std::erase_if(unpacked_, [](const Kept& kept) { return kept.use_count() == 1 || kept->pack(); });
+}
+
 void History::add(const Grounds& grounds, Counter now) {
-  while (!entries_.empty() && entries_.back().first >= now) entries_.pop_back();
-  entries_.emplace_back(now, grounds);
-  while (entries_.size() > 1 && now - entries_[1].first > kHistory) entries_.pop_front();
+  while (!entries_.empty() && entries_.back().since >= now) entries_.pop_back();
+  if (!entries_.empty()) {
+    for (const Kept& kept : {entries_.back().group, entries_.back().other, entries_.back().truth}) {
+      if (kept) kept->serves_until(now);
+    }
+  }
+  entries_.push_back({now, grounds.group.datum, grounds.other.datum, keep(grounds.group.bearing),
+                      keep(grounds.other.bearing), keep(grounds.truth), grounds.mark});
+  while (entries_.size() > 1 && now - entries_[1].since > kHistory) entries_.pop_front();
+  latest_ = grounds;
+  pack_unused();
+}
+
+void History::clear() {
+  entries_.clear();
+  latest_ = {};
 }
 
 const Grounds& History::at(Counter reading) const {
-  if (!entries_.empty() && entries_.back().first <= reading) return entries_.back().second;
-  const auto after = std::partition_point(entries_.begin(), entries_.end(),
-                                          [&](const auto& entry) { return entry.first <= reading; });
-  return after == entries_.begin() ? none_ : std::prev(after)->second;
+  if (entries_.empty() || entries_.back().since <= reading) return latest_;
+  const auto after = std::ranges::upper_bound(entries_, reading, {}, &Entry::since);
+  if (after == entries_.begin()) return recalled_ = {};
+  const Entry& entry = *std::prev(after);
+  recalled_ = {{entry.group_datum, recall(entry.group)},
+               {entry.other_datum, recall(entry.other)},
+               entry.mark,
+               recall(entry.truth)};
+  pack_unused();
+  return recalled_;
 }
 
 template <class Source>

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "device/evidence/kept_bearing.h"
 #include "device/evidence/part.h"
 
 namespace meshtime {
@@ -15,27 +16,42 @@ class History {
   void add(const Grounds& grounds, Counter now);
   /// Leaves no grounds from that reading on.
   void withdraw_from(Counter reading) { add({}, reading); }
-  void clear() { entries_.clear(); }
+  void clear();
 
-  /// The grounds at that reading. They are empty before the first.
+  /// The grounds at that reading. They are empty before the first, and valid until the next call for
+  /// another reading.
   [[nodiscard]] const Grounds& at(Counter reading) const;
-  [[nodiscard]] const Grounds& latest() const { return at(Counter::never()); }
+  [[nodiscard]] const Grounds& latest() const { return latest_; }
   /// The parts from which `conclude` gives the same answer. An unchanged part is the same pointer.
   [[nodiscard]] Evidence evidence(const Grounds& grounds, Counter reading, bool has_time,
                                   const Ratings& ratings) const;
 
  private:
+  using Kept = std::shared_ptr<KeptBearing>;
+  /// `Grounds`, in small.
+  struct Entry {
+    Counter since;
+    std::shared_ptr<const Datum> group_datum, other_datum;
+    Kept group, other, truth;
+    std::optional<Mark> mark;
+  };
   struct Encoded {
     std::shared_ptr<const void> source;
     Role role = Role::group;
     SharedBytes bytes;
   };
 
+  Kept keep(const std::shared_ptr<const Bearing>& bearing);
+  std::shared_ptr<const Bearing> recall(const Kept& kept) const;
+  void pack_unused() const;
   template <class Source>
   SharedBytes encoded(Role role, const std::shared_ptr<const Source>& source) const;
 
-  Grounds none_;
-  std::deque<std::pair<Counter, Grounds>> entries_;
+  std::deque<Entry> entries_;
+  Grounds latest_;
+  std::shared_ptr<const MineRules> rules_;  ///< Of the last bearing.
+  mutable Grounds recalled_;
+  mutable std::vector<Kept> unpacked_;
   mutable std::vector<Encoded> encoded_;  ///< Most recently used last.
 };
 

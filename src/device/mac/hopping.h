@@ -7,7 +7,10 @@
 
 namespace meshtime {
 
-constexpr Nanos remainder_of(Nanos time, Nanos step) { return (time % step + step) % step; }
+constexpr Nanos remainder_of(Nanos time, Nanos step) {
+  const Nanos rest = time % step;
+  return rest < 0 ? rest + step : rest;
+}
 /// The same, but between -step / 2 and step / 2.
 constexpr Nanos centred(Nanos time, Nanos step) { return remainder_of(time + step / 2, step) - step / 2; }
 
