@@ -20,7 +20,7 @@ include(cmake/Targets.cmake)
 file(GLOB components CONFIGURE_DEPENDS
      src/*/CMakeLists.txt src/*/*/CMakeLists.txt apps/*/CMakeLists.txt lab/*/CMakeLists.txt
      examples/CMakeLists.txt tests/*/CMakeLists.txt experiments/*/CMakeLists.txt
-     fuzz/CMakeLists.txt model/CMakeLists.txt bench/CMakeLists.txt packaging/CMakeLists.txt)
+     firmware/*/CMakeLists.txt fuzz/CMakeLists.txt model/CMakeLists.txt bench/CMakeLists.txt packaging/CMakeLists.txt)
 foreach(component IN LISTS components)
   get_filename_component(folder ${component} DIRECTORY)
   add_subdirectory(${folder})
