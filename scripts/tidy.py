@@ -25,7 +25,7 @@ def inputs_of(entry: dict[str, str]) -> list[Path]:
 def own_headers() -> str:
     """A pattern for all of this checkout's headers but the one in C, wherever the checkout lies."""
     root = re.findall(r"^CMAKE_HOME_DIRECTORY:\w+=(.*)$", (BUILD / "CMakeCache.txt").read_text(), re.MULTILINE)[0]
-    return rf"^{re.escape(root)}/((src|lab|apps|tests|fuzz|bench|examples|experiments)/.*\.h|include/.*\.hpp)$"
+    return rf"^{re.escape(root)}/((src|lab|apps|firmware|tests|fuzz|bench|examples|experiments)/.*\.h|include/.*\.hpp)$"
 
 
 def tidy(entry: dict[str, str], inputs: list[Path], settings: bytes) -> bool:

@@ -169,8 +169,7 @@ class Player {
     row("agreement", scheme_.agreeing);
     const auto [statics, heap, stack] = board::peak_memory();
     if (ms >= 10'000) print("  instructions a second: ", total * 1000 / ms, "\n");
- print(
-          "  RAM so far: ", statics + heap + stack, " = ", statics, " static + ", heap, " heap + ", stack,
+    print("  RAM so far: ", statics + heap + stack, " = ", statics, " static + ", heap, " heap + ", stack,
           " stack\n");
   }
 

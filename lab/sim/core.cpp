@@ -29,7 +29,9 @@ class DeviceCore final : public Core {
   void add_key(const KeyPair& key, Counter now) override { device_.add_key(key, now); }
   [[nodiscard]] RosterPtr roster() const override { return device_.roster(); }
   void flush(Counter now) override { device_.flush(now); }
-  void offer_roster(ByteView updates, Counter now) override { device_.offer_roster(updates, now).raise<BadInput>(); }
+  void offer_roster(ByteView updates, Counter now) override {
+    device_.offer_roster(updates, now).raise<BadInput>();
+  }
   void set_cable(bool up, Counter now) override { device_.set_cable(up, now); }
   void on_archived(std::uint64_t token, const std::optional<LogHolding>& holding, Counter now) override {
     device_.on_archived(token, holding, now);

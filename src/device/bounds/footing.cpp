@@ -38,8 +38,7 @@ std::optional<Panel> panel_of(const Footing& footing, const RulerBounds& times, 
   // A liar could keep its line fresh by reading behind the others.
   Highest<Nanos> latest(-kMaxTime);
   for (std::size_t m = 0; m < kMaxMembers; ++m) {
-    if (const auto& time = times[m]; time && ages[m] <= kTwoFaultWindow)
-      latest.add(time->latest);
+    if (const auto& time = times[m]; time && ages[m] <= kTwoFaultWindow) latest.add(time->latest);
   }
   for (std::size_t m = 0; m < footing.datum->size(); ++m) {
     const auto& time = times[m];

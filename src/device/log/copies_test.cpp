@@ -200,8 +200,10 @@ TEST(Space, FreeingAnIssuerReachesAFarHolderAndOneThatWasOff) {
   mesh->run(20 * kSecond);
   ASSERT_THAT(mesh->holders_of(issued[4]), ElementsAre(0, 3, 4, 24));
   mesh->stop(3);
-  EXPECT_TRUE(mesh->nodes[0].log->acknowledge(LogMesh::acknowledgement({0, mesh->nodes[0].boot}, 5, 26),
-                                  mesh->nodes[0].now()).value);
+  EXPECT_TRUE(
+      mesh->nodes[0]
+          .log->acknowledge(LogMesh::acknowledgement({0, mesh->nodes[0].boot}, 5, 26), mesh->nodes[0].now())
+          .value);
   mesh->run(200 * kSecond);
   EXPECT_THAT(mesh->holders_of(issued[4]), ElementsAre(3));
   mesh->start(0);

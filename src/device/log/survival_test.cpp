@@ -216,7 +216,8 @@ TEST(Fork, AHolderKeepsBothEntriesAndReturnsTheFirst) {
       true);
   mesh.nodes[1].log->on_message(0, MessageKind::record, message.view(), mesh.nodes[1].now());
   mesh.run(kSecond);
-  EXPECT_TRUE(mesh.nodes[1].log->acknowledge(LogMesh::acknowledgement(rewrite.log, 1, 3), mesh.nodes[1].now()).value);
+  EXPECT_TRUE(
+      mesh.nodes[1].log->acknowledge(LogMesh::acknowledgement(rewrite.log, 1, 3), mesh.nodes[1].now()).value);
   mesh.run(kSecond);
 
   int entries = 0;
@@ -230,10 +231,12 @@ TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
   const std::vector<StampResult> issued = mesh.stamp_many(0, 300, true);
   const LogId log{0, mesh.nodes[0].boot};
   const auto tell_all = [&](Seq end) {
-    EXPECT_TRUE(mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, end, 3), mesh.nodes[0].now()).value);
+    EXPECT_TRUE(
+        mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, end, 3), mesh.nodes[0].now()).value);
     mesh.run(40 * kSecond);
   };
-  EXPECT_TRUE(mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 300, 1), mesh.nodes[0].now()).problem);
+  EXPECT_TRUE(
+      mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 300, 1), mesh.nodes[0].now()).problem);
   tell_all(255);
   for (std::size_t i = 0; i < issued.size(); ++i) EXPECT_EQ(mesh.disks_with(issued[i]), i < 255 ? 0 : 3) << i;
   tell_all(280);
@@ -258,7 +261,7 @@ TEST(Prune, RetryKeysGoInTheEnd) {
   row = index_row(log, state).value;
   mesh.start(0);
   mesh.run(kSecond);
-  mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 3, 3), mesh.nodes[0].now());
+  EXPECT_TRUE(mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 3, 3), mesh.nodes[0].now()).value);
   mesh.run(kSecond);
   EXPECT_EQ(mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 9)).size(), 1U);
 }

@@ -294,7 +294,9 @@ Problem Device::offer_roster(ByteView updates, Counter now) {
   return {};
 }
 
-Checked<CensusReport> Device::census(ByteView call, Counter now) { return impl_->membership.census(call, now); }
+Checked<CensusReport> Device::census(ByteView call, Counter now) {
+  return impl_->membership.census(call, now);
+}
 
 void Device::add_key(const KeyPair& key, Counter now) {
   impl_->enter(now);

@@ -73,7 +73,8 @@ class Device {
   void stamp(const StampRequest& request, Counter now);
   /// Looks up a record, issued here or held as a copy.
   void get(std::uint64_t ticket, const std::string& id, Counter now);
-  /// Frees the space of records that an archive holds. It is refused unless a collector in the roster signed it. False if the device is too busy.
+  /// Frees the space of records that an archive holds. It is refused unless a collector in the roster signed
+  /// it. False if the device is too busy.
   Checked<bool> acknowledge(const Acknowledgement& acknowledgement, Counter now);
   /// Prepares for a clean stop: a member of the datum has itself replaced. It goes on serving meanwhile.
   void begin_stop(Counter now);
