@@ -100,8 +100,7 @@ void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_ho
       .heading = heading,
       .log = log,
       .owed = places,
-      .receipts_from = kStampsWorthReceipts,
-      .last_with_receipts = !context_.on_battery(),
+      .receipts_from = context_.on_battery() ? kStampsWorthReceipts : 0,
       // A batch that is only slow must not be sent again: that would slow the rest.
       .patience = std::max((15 * kSecond + 6 * calm) * (context_.on_battery() ? 3 : 1), 4 * round_trip_)};
   // If the entries behind these are buried, a checkpoint shows that they existed.

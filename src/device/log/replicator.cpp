@@ -41,8 +41,7 @@ void Replicator::gather(Ticket ticket) {
   if (job.owed.empty() || exchange.bytes >= context_.usual_bytes() ||
       exchange.entries.size() == kMaxEntries) {
     for (StoredEntry& entry : exchange.entries) {
-      const bool last = &entry == &exchange.entries.back() && job.last_with_receipts;
-      if (entry.entry.stamps.size() < job.receipts_from && !last) entry.receipts.clear();
+      if (entry.entry.stamps.size() < job.receipts_from) entry.receipts.clear();
     }
     return transmit(exchange);
   }

@@ -23,7 +23,6 @@ class Replicator {
     RangeSet owed;
     /// Only an entry of so many stamps or more takes its receipts along, and on request the last.
     std::size_t receipts_from = 0;
-    bool last_with_receipts = false;
     Nanos patience = 0;
   };
 

@@ -16,8 +16,8 @@ Uptime Contention::earliest(Priority priority) const {
 }
 
 // With no cells to pace them, many devices' shares could add up to more than the channel.
-void Contention::rest_after(Uptime at, Nanos length, bool in_cells) {
-  if (!in_cells) length += length * std::max(crowding_permille_ - kCalmPermille / 4, 0) / 100;
+void Contention::rest_after(Uptime at, Nanos length, bool among_sleepers) {
+  if (!among_sleepers) length += length * std::max(crowding_permille_ - kCalmPermille / 4, 0) / 100;
   const Nanos rest = length * (context_.hopping.shared() ? kLowRestOnOneChannel : 0);
   low_rests_until_ = std::max(low_rests_until_, at) + length + rest;
 }

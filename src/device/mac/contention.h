@@ -13,7 +13,7 @@ class Contention {
   /// A frame that had to compete for its receiver was answered, or was not.
   void note(bool answered) { crowding_permille_ += ((answered ? 0 : 1000) - crowding_permille_) / 8; }
   /// Health or bulk takes the air from `at` for `length`.
-  void rest_after(Uptime at, Nanos length, bool in_cells);
+  void rest_after(Uptime at, Nanos length, bool among_sleepers);
   /// An exchange between others has the channel until then.
   void keep_quiet(Uptime until);
   /// Only a class above `priority` may start before `until`.

@@ -167,7 +167,9 @@ Dispatch Courier::dispatch(Outbound& message, const Chance& chance, Uptime now) 
   // Once it has the reply, it sleeps again.
   if (frame_is_last && station != nullptr && !message.expects_reply)
     station->alert_until = std::min(station->alert_until, chance.at + context_.alert_span());
-  if (is_low(message.priority)) contention_.rest_after(chance.at, burst_.over - chance.at, in_cells);
+  if (is_low(message.priority))
+    contention_.rest_after(chance.at, burst_.over - chance.at,
+                           sleep_.on_battery() || table_.needs_cells(now));
   if (!in_cells && station != nullptr) {
     message.ready = burst_.over + kQueuedWait / 2 + patience_;  // Unless it is answered before.
     // On a radio, a further frame would only queue behind it.
