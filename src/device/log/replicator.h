@@ -21,7 +21,7 @@ class Replicator {
     Request request;  ///< But for its log, nonce and entries.
     /// The first of these go with it, as many as suit one message.
     RangeSet owed;
-    /// Only an entry of so many stamps or more takes its receipts along, and on request the last.
+    /// Only an entry of so many stamps or more takes its receipts along.
     std::size_t receipts_from = 0;
     Nanos patience = 0;
   };
