@@ -99,7 +99,10 @@ void spreading(double loss) {
 }  // namespace
 }  // namespace meshtime
 
-int main() {
+int main() try {
   meshtime::opening("roster_costs.tmp");
   for (const double loss : {0.05, 0.3}) meshtime::spreading(loss);
+} catch (const std::exception& error) {
+  (void)std::fputs(error.what(), stderr);
+  return 1;
 }

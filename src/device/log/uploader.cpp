@@ -157,13 +157,12 @@ bool Uploader::start_next() {
   if (checkpoint_ &&
       (context_.now >= checkpoint_at_ || unarchived(checkpoint_->log).count() > kLongBacklog)) {
     checkpoint_at_ = context_.now + kNoHurry;
-    archives_.send({.priority = Priority::health,
-                    .log = checkpoint_->log,
-                    .request = {.checkpoint = encode_checkpoint(*checkpoint_)}},
-                   *routes[0],
-                   [this, sent = *std::exchange(checkpoint_, std::nullopt)](const Archives::Result& result) {
-                     if (!result.answered && !checkpoint_) checkpoint_ = sent;
-                   });
+    const Checkpoint sent = *std::exchange(checkpoint_, std::nullopt);
+    archives_.send(
+        {.priority = Priority::health, .log = sent.log, .request = {.checkpoint = encode_checkpoint(sent)}},
+        *routes[0], [this, sent](const Archives::Result& result) {
+          if (!result.answered && !checkpoint_) checkpoint_ = sent;
+        });
   }
   Choice best;
   for (auto next = uploads_.begin(); next != uploads_.end();) {

@@ -68,9 +68,11 @@ void Mac::send_beacon(OutgoingBeacon beacon, Uptime ready) {
       return station != nullptr && holds(*station);
     });
   };
-  if (!table_.needs_cells(now) || (!context_.hopping.roomy() && all_readers([](const Station& each) {
-        return each.proven_at.has_value();
-      }))) {
+  // A vehicle that comes back is a stranger again.
+  const auto listens = [&](const Station& each) {
+    return vehicle_ ? each.proven(context_.pace.silence, now) : each.proven_at.has_value();
+  };
+  if (!table_.needs_cells(now) || (!context_.hopping.roomy() && all_readers(listens))) {
     if (all_readers([](const Station& each) { return !each.sleeps; })) courier_.set_announced(true);
     outbox_.add(std::move(message), true);
     return;

@@ -69,8 +69,14 @@ std::optional<SignedNote> checkpoint_note(const Checkpoint& checkpoint, const Ro
     const Bytes key = joined({Bytes{kEd25519Note}, term.key});
     const Digest digest = sha256(joined({bytes_of(name + "\n"), key}));
     const ByteView id = ByteView(digest).first(4);
-    return SignedNote{text + "\n\u2014 " + name + " " + base64(joined({id, checkpoint.signature})) + "\n",
-                      name + "+" + to_hex(id) + "+" + base64(key)};
+    SignedNote note{text, name};
+    auto& [signed_text, verifier_key] = note;
+    signed_text.append("\n\u2014 ")
+        .append(name)
+        .append(" ")
+        .append(base64(joined({id, checkpoint.signature}))) += "\n";
+    verifier_key.append("+").append(to_hex(id)).append("+").append(base64(key));
+    return note;
   }
   return std::nullopt;
 }
