@@ -2,7 +2,7 @@
 
     /usr/bin/python3 bench/performance.py OUT [--list]
 
-A run whose folder is already in OUT is not repeated. It needs python3-matplotlib, and about 15 CPU-hours in all.
+A run whose folder is already in OUT is not repeated. It needs python3-matplotlib, and about 30 CPU-hours in all.
 """
 
 import argparse
@@ -17,8 +17,9 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 LAB = ROOT / "build/bin/meshtime-lab"
-SEEDS = (401, 402, 403)
-ON_EACH_SEED = ("field", "reference", "field-accident", "field-tunnel", "one-tunnel", "like-chrony", "wide-links",
+SEEDS = (601, 602, 603)
+ON_EACH_SEED = ("working-mine", "working-accident", "working-blackout", "working-district", "rolling-upgrade",
+                "field", "reference", "field-accident", "field-tunnel", "one-tunnel", "like-chrony", "wide-links",
                 "slow-radio", "upkeep", "restarts", "blackouts", "no-calendars", "lost-half", "rock-fall",
                 "faults/refound", "faults/hush", "faults/split", "faults/bend-anchored")
 ON_ONE_SEED = ("collapse", "liars", "no-master", "congestion", "gateways", "anchor-returns", "six-hours-small")

@@ -58,6 +58,18 @@ affordable. On one it collapsed. Waits in ms, one seed, for a blast among about 
 Asking before each frame, as 802.11 does, did nothing on the mains radio: a queued frame cannot be held back once the radio has it. Answers that sense the air were better
 there than immediate ones, which collide. The next thing to try is one transmission for both holders.
 
+On mains with a slow radio, 20 devices in one room sent 85 record frames a stamp, and half of all frames collided. Each kept bulk to a ninth of its own time, and twenty ninths is more than a channel.
+Stretching that rest as frames fail took the median wait from 1.6 s to 0.4 s. Three and eight times the stretch gave 0.3 and 0.24 s, but starve far copies. Our first version also slowed a sleeper that sends
+to a gateway on mains, and two tests of uploads caught it.
+
+## What the whole mine showed
+
+We tuned on the district, and ran the whole mine only at the end. That was a mistake. The calm figures carried over: 176 µs and 0.89 mA. Recovery did not. After a blackout at full load the mine needed
+five minutes, at 5 to 8 time frames a second, and on one channel a blast took 13 to 16 s where the small tunnel had shown 7.
+
+We have not traced the whole mine. On 161 devices and one channel, a late lease turned on doubled votes, which cost five times the frames and not two, since every relay doubles. Those then made the next lease late too.
+We would look there first, and would hold records back while a device has no lease.
+
 ## Wrong guesses
 
 - That beacons of two frames could go, as untimed messages. With frames of 80 bytes, 5 of the sweep's first 200 mines then stayed wide.
