@@ -38,18 +38,12 @@ std::vector<std::uint64_t> first_seeds(std::size_t count) {
   return seeds;
 }
 
-TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) {
-  std::vector<std::uint64_t> seeds = first_seeds(200);
-  // These are in experiments/open-faults until the device withstands them.
-  for (const std::uint64_t open : {104U}) std::erase(seeds, open);
-  expect_to_pass(seeds, false);
-}
+TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) { expect_to_pass(first_seeds(200), false); }
 
 // Not all of these mend yet: see docs/sweep.md.
 TEST(Sweep, MinesWithChannelsKeepEveryPromise) {
   std::vector<Trial> trials;
   for (const std::uint64_t seed : first_seeds(60)) {
-    if (seed == 18) continue;  // It is in experiments/open-faults.
     Trial trial = draw_trial(seed, false);
     if (trial.settings != draw_trial(seed, false, true).settings) trials.push_back(std::move(trial));
   }
