@@ -34,9 +34,7 @@ TEST(BusyRadio, NoSoundDeviceShowsAsDead) {
   };
   simulate(scenario, {.cores = make_device, .see_mine = see});
   fmt::print("{} devices were overdue at some time\n", overdue.size());
-  // The dead one is only unknown for as long as its neighbours' reports do not get through either.
-  EXPECT_THAT(overdue, testing::Contains(30));
-  EXPECT_THAT(silent, testing::IsSubsetOf({30U}));
+  EXPECT_THAT(silent, testing::ElementsAre(30U));
 }
 
 }  // namespace
