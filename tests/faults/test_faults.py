@@ -5,6 +5,7 @@ import json
 import subprocess
 import sys
 import tempfile
+import tomllib
 import unittest
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,8 @@ import late_steps
 BIN = Path(sys.argv.pop(1))
 FAULTS = Path(__file__).resolve().parents[2] / "scenarios/faults"
 TIGHT_US = 200
+REACH = 4  # Devices, each way along a tunnel.
+RECEIPTS_SPREAD_NS = 10**9
 
 
 def rows(file: Path) -> list[dict[str, str]]:
@@ -183,7 +186,10 @@ class Records(Case):
         for name in ("just-before-a-flag", "unanchored-inquiry"):
             with self.subTest(name):
                 self.out = self.folder / name
-                self.simulate(FAULTS / f"{name}.toml", "--keep-disks")
+                start_ns = int(self.simulate(FAULTS / f"{name}.toml", "--keep-disks")["start_ns"])
+                self.falls_ns = [start_ns + round(event["at_s"] * 1e9)
+                                 for event in tomllib.loads((FAULTS / f"{name}.toml").read_text())["event"]
+                                 if event["do"] == "kill" and "for_s" not in event]
                 archive, table = self.out / "archive", self.out / "events.csv"
                 for words in (["collect", archive, self.out / "devices", "--roster", self.out / "roster"],
                               ["timeline", archive, "--csv", table]):
@@ -193,21 +199,24 @@ class Records(Case):
                 self.compare_with_truth({row["id"]: row for row in rows(table)})
 
     def lost_a_receipt(self, stamp: dict[str, str], event: dict[str, str]) -> bool:
-        """It is from the last second of an issuer that was destroyed, as was one of its holders."""
-        last = self.last_stamp_ns[stamp["device"]]
-        return (not (self.out / "devices" / stamp["device"]).exists() and last - int(stamp["true_ns"]) < 10**9
-                and event["witnesses"] == "1" and event["caution"].startswith("unwitnessed: only one"))
+        """It was issued just before a fall that destroyed its issuer and a neighbour, so one receipt is left."""
+        def destroyed(device: int) -> bool:
+            return not (self.out / "devices" / str(device)).exists()
+        issuer = int(stamp["device"])
+        return (event["caution"].startswith("unwitnessed: only one") and event["witnesses"] == "1" and destroyed(issuer)
+                and any(destroyed(issuer + apart) for apart in range(-REACH, REACH + 1) if apart)
+                and any(0 <= fall - int(stamp["issued_ns"]) < RECEIPTS_SPREAD_NS for fall in self.falls_ns))
 
     def compare_with_truth(self, events: dict[str, dict[str, str]]) -> None:
         stamps = [row for row in rows(self.out / "stamps.csv") if row["recovered"] == "1"]
-        self.last_stamp_ns = {row["device"]: int(row["true_ns"]) for row in stamps}
         ever_faulty = {row["device"] for row in rows(self.out / "faults.csv")}
         self.assertTrue(any(events[stamp["id"]]["caution"] for stamp in stamps if stamp["faulty"] == "1"))
         for stamp in stamps:
             event = events[stamp["id"]]
-            if stamp["device"] not in ever_faulty and not self.lost_a_receipt(stamp, event):
+            sound = stamp["device"] not in ever_faulty
+            if sound and not self.lost_a_receipt(stamp, event):
                 self.assertEqual(event["caution"], "", stamp["id"])
-            if event["true_earliest_ns"] and not event["caution"]:
+            if event["true_earliest_ns"] and (sound or not event["caution"]):
                 self.assertLessEqual(int(event["true_earliest_ns"]), int(stamp["true_ns"]), stamp["id"])
                 self.assertGreaterEqual(int(event["true_latest_ns"]), int(stamp["true_ns"]), stamp["id"])
 
