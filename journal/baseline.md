@@ -51,7 +51,7 @@ worst of seeds 101 to 103 on `reference.toml`, unless it says otherwise, at comm
 | `like-chrony.toml`: half-width, p99 | 64 µs. chrony, with a master, states 123 on a like chain | 75 | 60 |
 | `like-chrony.toml`: error against true time, p99 | 3.1 µs | 7 | 4 |
 
-Stamp waits, throughput and disk use are in [records.md](../docs/records.md#figures), the client calls in [library.md](../docs/library.md#speed), and the
+Stamp waits, throughput and disk use are in [records.md](../docs/records.md), the client calls in [library.md](../docs/library.md#speed), and the
 auditor's tools in [inquiry.md](../docs/inquiry.md#measured).
 
 ### What the half-width is made of

@@ -30,7 +30,7 @@ the holders' view of the stamps.
 
 Measured as processes: 21 devices, one of them stamping 10 times a second, for about 300 s at ten times real speed. The
 figure is the size of its SQLite file for each stamp. At that speed the disk looks slow and more stamps share an entry,
-which flatters the second row more; [records.md](../docs/records.md#figures) has the figure at a lower speed.
+which flatters the second row more; [records.md](../docs/records.md) has the figure at a lower speed.
 
 | | no anchor | anchor live |
 | --- | --- | --- |

@@ -16,7 +16,8 @@ BIN = Path(sys.argv.pop(1))
 FAULTS = Path(__file__).resolve().parents[2] / "scenarios/faults"
 TIGHT_US = 200
 REACH = 4  # Devices, each way along a tunnel.
-RECEIPTS_SPREAD_NS = 10**9
+JUST_BEFORE_NS = 10**9  # A far copy takes longer.
+LONE_WITNESS = "unwitnessed: only one neighbour's receipt dates it to within 20 s"
 
 
 def rows(file: Path) -> list[dict[str, str]]:
@@ -190,22 +191,24 @@ class Records(Case):
                 self.falls_ns = [start_ns + round(event["at_s"] * 1e9)
                                  for event in tomllib.loads((FAULTS / f"{name}.toml").read_text())["event"]
                                  if event["do"] == "kill" and "for_s" not in event]
-                archive, table = self.out / "archive", self.out / "events.csv"
-                for words in (["collect", archive, self.out / "devices", "--roster", self.out / "roster"],
-                              ["timeline", archive, "--csv", table]):
-                    done = subprocess.run([BIN / "meshtime", *map(str, words)], capture_output=True, text=True,
-                                          check=False)
-                    self.assertLess(done.returncode, 2, done.stderr)
-                self.compare_with_truth({row["id"]: row for row in rows(table)})
+                self.compare_with_truth(self.inquire(self.out / "devices"))
+
+    def inquire(self, disks: Path) -> dict[str, dict[str, str]]:
+        """The timeline of these disks, by id."""
+        archive, table = self.out / f"archive-{disks.name}", self.out / f"events-{disks.name}.csv"
+        for words in (["collect", archive, disks, "--roster", self.out / "roster"],
+                      ["timeline", archive, "--csv", table]) if not table.exists() else ():
+            done = subprocess.run([BIN / "meshtime", *map(str, words)], capture_output=True, text=True, check=False)
+            self.assertLess(done.returncode, 2, done.stderr)
+        return {row["id"]: row for row in rows(table)}
 
     def lost_a_receipt(self, stamp: dict[str, str], event: dict[str, str]) -> bool:
-        """It was issued just before a fall that destroyed its issuer and a neighbour, so one receipt is left."""
-        def destroyed(device: int) -> bool:
-            return not (self.out / "devices" / str(device)).exists()
+        """It was issued just before a fall that left only one of its three disks, and so one receipt."""
         issuer = int(stamp["device"])
-        return (event["caution"].startswith("unwitnessed: only one") and event["witnesses"] == "1" and destroyed(issuer)
-                and any(destroyed(issuer + apart) for apart in range(-REACH, REACH + 1) if apart)
-                and any(0 <= fall - int(stamp["issued_ns"]) < RECEIPTS_SPREAD_NS for fall in self.falls_ns))
+        near = [self.out / "devices" / str(device) for device in range(issuer - REACH, issuer + REACH + 1)]
+        return (event["caution"] == LONE_WITNESS and not near[REACH].exists()
+                and any(0 <= fall - int(stamp["issued_ns"]) < JUST_BEFORE_NS for fall in self.falls_ns)
+                and sum(stamp["id"] in self.inquire(disk) for disk in near if disk.exists()) == 1)
 
     def compare_with_truth(self, events: dict[str, dict[str, str]]) -> None:
         stamps = [row for row in rows(self.out / "stamps.csv") if row["recovered"] == "1"]
