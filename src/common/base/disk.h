@@ -48,6 +48,11 @@ struct DiskResult {
   std::uint64_t token = 0;
   std::string error;                   ///< Empty on success.
   std::vector<std::vector<Row>> rows;  ///< One list for each of the reads.
+  /// How often the disk has lost rows that it cannot name since it was opened, as when it is salvaged. Every
+  /// result carries the count, a loss that its own request met included.
+  std::uint32_t losses = 0;
+  /// These reads left out a row that is damaged, so they do not prove any row absent.
+  bool skipped_rows = false;
 };
 
 }  // namespace meshtime
