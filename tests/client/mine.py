@@ -25,9 +25,10 @@ PATIENCE_S = int(os.environ.get("MESHTIME_PATIENCE_S", 240))
 LOOSE_US = 20_000
 
 
-def run(*words: object, stdin: str = "") -> "subprocess.CompletedProcess[str]":
+def run(*words: object, stdin: str = "",
+        timeout_s: float | None = PATIENCE_S + 30) -> "subprocess.CompletedProcess[str]":
     return subprocess.run([str(word) for word in words], input=stdin, capture_output=True, text=True,
-                          timeout=PATIENCE_S + 30, check=False)
+                          timeout=timeout_s, check=False)
 
 
 def must(*words: object) -> str:

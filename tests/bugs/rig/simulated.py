@@ -1,0 +1,63 @@
+"""A scenario in the simulator, and what its run must show."""
+
+import csv
+import json
+import operator
+import re
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+from mine import BUILD, run
+
+from .verdict import require
+
+LAST_NS = 30 * 10**9
+COMPARISONS = {"<=": operator.le, ">=": operator.ge}
+
+
+def rows(file: Path) -> list[dict[str, str]]:
+    with open(file, newline="") as table:
+        return list(csv.DictReader(table))
+
+
+class Simulation:
+    """Runs the scenario into `out`. `more` goes to `meshtime-lab sim`."""
+
+    def __init__(self, scenario: Path, out: Path, *more: object) -> None:
+        self.scenario, self.out = scenario, out
+        done = run(BUILD / "bin/meshtime-lab", "sim", scenario, "--out", out, "--quiet", "--threads", 1, *more,
+                   timeout_s=None)
+        assert done.returncode in (0, 1), done.stdout + done.stderr
+        self._kept, self._said = done.returncode == 0, done.stdout
+        self.report: dict[str, Any] = json.loads((out / "report.json").read_text())
+
+    def require_promises(self) -> None:
+        kinds = re.findall(r"\[(\w+)\]$", self._said, re.MULTILINE)
+        require(self._kept, f"broken promises: {', '.join(kinds)}\n{self._said}")
+
+    def require_time_at_the_end(self) -> None:
+        """Every sound device is synchronized in most of the last 30 s."""
+        answers = [row for row in rows(self.out / "answers.csv") if row["faulty"] == "0"]
+        since = int(answers[-1]["true_ns"]) - LAST_NS
+        balance: Counter[str] = Counter()
+        for row in answers:
+            if int(row["true_ns"]) >= since:
+                balance[row["device"]] += 1 if row["status"] == "synchronized" else -1
+        without = sum(score <= 0 for score in balance.values())
+        require(not without, f"{without} of {len(balance)} sound devices end with no time")
+
+    def require_what_it_expects(self) -> None:
+        """Judges the run by the scenario's `# expect:` lines, which README.md describes."""
+        lines = re.findall(r"^# expect: (.*)$", self.scenario.read_text(), re.MULTILINE)
+        self.require_promises()
+        if "ends cut off" not in lines:
+            self.require_time_at_the_end()
+        for line in lines:
+            if line == "a flag":
+                require(rows(self.out / "flags.csv"), "nobody was flagged")
+            elif line != "ends cut off":
+                name, sign, limit = line.split()
+                value = self.report[name]
+                require(value is not None and COMPARISONS[sign](float(value), float(limit)),
+                        f"{name} is {value}, not {sign} {limit}")

@@ -1,0 +1,78 @@
+"""run.py CASE runs one case. If an open bug names it, it must fail for that bug's reason; otherwise it must pass."""
+
+import os
+import re
+import runpy
+import sys
+import tempfile
+from pathlib import Path
+
+import open_bugs
+from rig import BUILD, Broken, Simulation, must, run
+
+HERE = Path(__file__).resolve().parent
+
+
+def run_googletest(case: str) -> None:
+    program, name = case.split()
+    path = next(path for path in BUILD.rglob(program) if path.is_file())
+    os.environ["RC_PARAMS"] = "seed=1"
+    done = run(path, "--gtest_also_run_disabled_tests", f"--gtest_filter={name}", timeout_s=None)
+    assert "[ RUN      ]" in done.stdout, f"there is no {case}"
+    if done.returncode:
+        raise Broken(done.stdout + done.stderr)
+
+
+def run_case(case: str) -> None:
+    if " " in case:
+        return run_googletest(case)
+    file, folder = HERE / case, Path(tempfile.mkdtemp(prefix="meshtime-"))
+    try:
+        if file.suffix == ".toml":
+            Simulation(file, folder / "out").require_what_it_expects()
+        else:
+            sys.path.insert(0, str(file.parent))
+            runpy.run_path(str(file))["case"](folder)
+    except BaseException:
+        for log in sorted(folder.glob("*.log")):
+            print(f"--- {log.name}", *log.read_text(errors="replace").splitlines()[-12:], sep="\n")
+        raise
+    finally:
+        clear(folder)
+
+
+def clear(folder: Path) -> None:
+    """Ends the daemons that the case left, and removes its disks."""
+    for children in Path("/proc/self/task").glob("*/children"):
+        if pids := children.read_text().split():
+            run("sh", "-c", 'kill -KILL "$@"', "-", *pids)
+    mounts = [line.split()[1] for line in Path("/proc/self/mounts").read_text().splitlines()]
+    for mount in reversed(mounts):
+        if Path(mount).is_relative_to(folder):
+            must("umount", "--lazy", mount)
+    run("rm", "-rf", folder)
+
+
+def judge(case: str, failure: str | None, bugs: list[open_bugs.Bug]) -> str | None:
+    """What is wrong with this outcome of the case, if anything."""
+    named = [bug for bug in bugs if bug.test == case]
+    if failure is None:
+        mended = [bug.name for bug in named if not bug.sometimes]
+        return f"It passes, so remove from open/: {', '.join(mended)}" if mended else None
+    if any(re.search(bug.fails_with, failure) for bug in named):
+        return None
+    return "It fails, but not as its open bug does" if named else "It fails"
+
+
+def main(case: str) -> str | None:
+    failure = None
+    try:
+        run_case(case)
+    except Broken as broken:
+        failure = str(broken)
+    print("It passes" if failure is None else f"The product is wrong: {failure}")
+    return judge(case, failure, open_bugs.read())
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1]))
