@@ -254,6 +254,10 @@ void Device::on_timer(Counter now) {
   follow_era(now);
 }
 
+Counter Device::defer_turn(Counter published, Counter now) {
+  return impl_->keeper.defer_turn(published, now);
+}
+
 void Device::stamp(const StampRequest& request, Counter now) {
   if (impl_->membership.has_live_key()) {
     impl_->restarts.asked(request.ticket);

@@ -69,6 +69,8 @@ class Device {
   /// restarts.
   void on_calendar(CalendarTime calendar, Counter now);
   void on_timer(Counter now);
+  /// For a driver that publishes outlooks: see `MeshClock::defer_turn`.
+  Counter defer_turn(Counter published, Counter now);
   /// Requests made before the next `on_timer`, which may then be due at once, share a signature.
   void stamp(const StampRequest& request, Counter now);
   /// Looks up a record, issued here or held as a copy.

@@ -34,6 +34,17 @@ void MeshClock::steer(Counter now, Counter meet_at, MeshTime target) {
   while (now - segments_[1].start > kHistory) segments_.pop_front();
 }
 
+Counter MeshClock::defer_turn(Counter published, Counter now) {
+  if (segments_.size() < 2 || segments_.back().start <= published) return published;
+  Segment& last = segments_.back();
+  if (last.start - now < kTurnDelay / 2) {
+    const Segment& before = segments_[segments_.size() - 2];
+    last.start = now + kTurnDelay;
+    last.ray.ns = before.ray.at(last.start - before.start);
+  }
+  return last.start;
+}
+
 std::optional<MeshTime> MeshClock::at(Counter counter) const {
   const auto segment = std::find_if(segments_.rbegin(), segments_.rend(),
                                     [&](const Segment& each) { return each.start <= counter; });

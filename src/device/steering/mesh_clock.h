@@ -20,6 +20,9 @@ class MeshClock {
   /// Turns the clock towards `target`, as fast as the slew limit lets it. The turn comes a little after
   /// `now`, so that readers of the last outlook never see a rate that is no longer in force.
   void steer(Counter now, Counter meet_at, MeshTime target);
+  /// For a driver that publishes outlooks. A turn that is later than `published`, and too near `now` to be
+  /// published first, is put off. Returns the last turn.
+  Counter defer_turn(Counter published, Counter now);
   /// For a counter that has broken its ratings, which is as good as a restart: what it showed was never
   /// justified.
   void unset() { segments_.clear(); }

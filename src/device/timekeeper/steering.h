@@ -30,6 +30,7 @@ class Steering {
   /// Coming from another course, it enters the ensemble as a newcomer, and leaves the mean where it is.
   void on_new_course() { ensemble_.enrol_afresh(); }
   void on_clock_fault();
+  Counter defer_turn(Counter published, Counter now) { return clock_.defer_turn(published, now); }
 
   [[nodiscard]] const MeshClock& clock() const { return clock_; }
   [[nodiscard]] const Floor& floor() const { return floor_; }

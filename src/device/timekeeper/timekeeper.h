@@ -10,6 +10,7 @@
 #include "common/base/outlook.h"
 #include "device/evidence/evidence.h"
 #include "device/roster/roster.h"
+#include "device/timekeeper/host_clocks.h"
 #include "device/timekeeper/report.h"
 
 namespace meshtime {
@@ -26,6 +27,7 @@ struct Identity {
   /// When the signatures, checks and key agreements asked so far will be done. It changes only with new work.
   /// Null where they finish within the call.
   std::function<Counter()> work_done_at;
+  HostClocks clocks;
 };
 
 /// A device that has been told to stop hands over for no longer than this.
@@ -70,6 +72,8 @@ class Timekeeper {
   /// A later reading of the calendar, from which it sees whether the counter has kept step.
   void on_calendar(CalendarTime calendar, Counter now);
   void on_timer(Counter now);
+  /// As `MeshClock::defer_turn`.
+  Counter defer_turn(Counter published, Counter now);
   /// For every call of the device. If the counter has stepped far back, its timer would otherwise not come.
   void on_other_call(Counter now);
   /// Takes a newer roster, and the key to sign with from now on.

@@ -1,0 +1,28 @@
+// The host's clocks that outlast a start, by which a device carries what it saved into the next.
+#pragma once
+
+#include <cstdint>
+
+#include "common/base/time.h"
+
+namespace meshtime {
+
+/// The clock that the calendar is read from.
+struct CalendarBase {
+  std::uint64_t name = 0;       ///< Saved instants count only under the same name.
+  Nanos shift = 0;              ///< The calendar less that clock.
+  bool follows_unnamed = true;  ///< Instants that were saved with no name count as they stand.
+};
+
+/// The clock that the counter is read from, if it runs on while the device is stopped.
+struct CounterBase {
+  std::uint64_t name = 0;  ///< It changes whenever that clock stops or starts afresh. 0 if there is none.
+  Nanos origin = 0;        ///< That clock less the counter.
+};
+
+struct HostClocks {
+  CalendarBase calendar;
+  CounterBase counter;
+};
+
+}  // namespace meshtime
