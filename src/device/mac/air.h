@@ -38,10 +38,10 @@ struct Delivery {
   bool delivered = false;  ///< The neighbour's radio took all of it. It is only that radio's word.
 };
 
-/// A neighbour whose beacons have lately been authenticated.
+/// A neighbour that has lately been proven both to be heard and to hear.
 struct RadioPeer {
   DeviceId device = 0;
-  Uptime heard;
+  Uptime heard;  ///< When a beacon of its was last authenticated.
   bool vehicle = false;
   bool flagged = false;
   int success_percent = 100;  ///< Of recent frames sent to it, those that it acknowledged.

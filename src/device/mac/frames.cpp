@@ -3,13 +3,12 @@
 #include <bit>
 
 #include "common/base/codec.h"
-#include "device/roster/roster.h"
 
 namespace meshtime {
 namespace {
 
 // The first byte has the version, then a marker bit whose place gives the kind, then that kind's flags.
-constexpr unsigned kVersion = 0x60;
+constexpr unsigned kVersion = 0x80;
 constexpr unsigned kVersionMask = 0xE0;
 constexpr unsigned kTurn = 0x10;
 constexpr unsigned kPiece = 0x08;
@@ -20,7 +19,7 @@ constexpr unsigned kAnnounces = 0x04;
 constexpr unsigned kSleeps = 0x08;
 constexpr unsigned kMore = 0x04;
 constexpr unsigned kKindShift = 5;
-constexpr std::size_t kFewPiecesBytes = 63 * (kMinFrameBytes - 9);  // Their indexes take one byte.
+constexpr std::size_t kFewPiecesBytes = 63 * (kMinFrameBytes - 11);  // Their indexes take one byte.
 
 void put(Writer& out, unsigned bits) { out.byte(static_cast<std::uint8_t>(bits)); }
 std::uint8_t take(unsigned byte, unsigned mask) { return static_cast<std::uint8_t>(byte & mask); }
@@ -29,13 +28,15 @@ DeviceId read_device(Reader& in) { return static_cast<DeviceId>(in.varint(kMaxDe
 std::size_t varint_bytes(DeviceId number) { return (std::bit_width(number | 1U) + 6U) / 7U; }
 
 PieceFrame read_piece(unsigned head, Reader& in) {
-  PieceFrame frame{.from = read_device(in),
-                   .priority = static_cast<Priority>(head & kTwoBits),
-                   .more = (head & kMore) != 0};
+  PieceFrame frame{.priority = static_cast<Priority>(head & kTwoBits),
+                   .more = (head & kMore) != 0,
+                   .mine = in.word<MineTag>()};
+  frame.from = read_device(in);
   if (const DeviceId to = read_device(in); to != 0) frame.to = to - 1;
   const unsigned name = in.byte();
   const std::size_t place = in.varint(kMaxMessageBytes);
   frame.kind = static_cast<MessageKind>(name >> kKindShift);
+  if (frame.kind > MessageKind::greeting) in.fail();
   frame.serial = take(name, kSerials - 1U);
   frame.index = place / 2;
   frame.last = place % 2 != 0;
@@ -44,8 +45,9 @@ PieceFrame read_piece(unsigned head, Reader& in) {
 }
 
 AnswerFrame read_answer(unsigned head, Reader& in) {
-  AnswerFrame frame{
-      .from = read_device(in), .to = read_device(in), .priority = static_cast<Priority>(head & kTwoBits)};
+  AnswerFrame frame{.priority = static_cast<Priority>(head & kTwoBits), .mine = in.word<MineTag>()};
+  frame.from = read_device(in);
+  frame.to = read_device(in);
   const unsigned name = in.byte();
   frame.serial = take(name, kSerials - 1U);
   frame.sleeps = (name & kSerials) != 0;
@@ -58,6 +60,8 @@ AnswerFrame read_answer(unsigned head, Reader& in) {
 }
 
 }  // namespace
+
+MineTag mine_tag(const Roster& roster) { return Reader(roster.authority()).word<MineTag>(); }
 
 bool is_other_version(ByteView frame) { return !frame.empty() && (frame[0] & kVersionMask) != kVersion; }
 
@@ -99,6 +103,7 @@ Bytes encode(const PieceFrame& frame) {
   Writer out;
   out.reserve(piece_header_bytes(frame.from, frame.to) + frame.bytes.size());
   put(out, kVersion | kPiece | static_cast<unsigned>(frame.priority) | bit(frame.more, kMore));
+  out.word(frame.mine);
   out.varint(frame.from);
   out.varint(frame.to ? *frame.to + 1 : 0);
   put(out, static_cast<unsigned>(frame.kind) << kKindShift | frame.serial);
@@ -111,6 +116,7 @@ Bytes encode(const AnswerFrame& frame) {
   Writer out;
   out.reserve(kAnswerBytes);
   put(out, kVersion | kAnswer | static_cast<unsigned>(frame.priority));
+  out.word(frame.mine);
   out.varint(frame.from);
   out.varint(frame.to);
   put(out, frame.serial | bit(frame.sleeps, kSerials) | bit(frame.more, 2U * kSerials));
@@ -120,7 +126,8 @@ Bytes encode(const AnswerFrame& frame) {
 }
 
 std::size_t piece_header_bytes(DeviceId from, std::optional<DeviceId> to, std::size_t message_bytes) {
-  return (message_bytes > kFewPiecesBytes ? 4 : 3) + varint_bytes(from) + varint_bytes(to ? *to + 1 : 0);
+  return (message_bytes > kFewPiecesBytes ? 4 : 3) + sizeof(MineTag) + varint_bytes(from) +
+         varint_bytes(to ? *to + 1 : 0);
 }
 
 }  // namespace meshtime

@@ -4,16 +4,21 @@
 #include <variant>
 
 #include "device/mac/air.h"
+#include "device/roster/roster.h"
 
 namespace meshtime {
 
 inline constexpr std::size_t kMinFrameBytes = 80;
 inline constexpr std::size_t kTurnHeaderBytes = 3;
-inline constexpr std::size_t kAnswerBytes = 8;  ///< As a rule. It is 7 among the first 16,000 devices.
+inline constexpr std::size_t kAnswerBytes = 10;  ///< As a rule. It is 9 among the first 16,000 devices.
 inline constexpr std::size_t kSizeUnit = 8;
 inline constexpr std::uint8_t kSerials = 32;
 /// In place of an attempt, for a beacon that was queued and may have waited.
 inline constexpr std::uint8_t kQueuedAttempt = 3;
+
+/// Tells apart mines whose radios hear each other, as all number their devices from 0. It proves nothing.
+using MineTag = std::uint16_t;
+MineTag mine_tag(const Roster& roster);
 
 /// A beacon in its sender's turn.
 struct TurnFrame {
@@ -43,6 +48,7 @@ struct PieceFrame {
   bool last = false;
   bool more = false;  ///< Another frame follows at once, for which the receiver should stay on.
   ByteView bytes;
+  MineTag mine = 0;
 
   /// Such a frame only asks for an answer. Its one byte is the size of the next, in `kSizeUnit`.
   [[nodiscard]] bool only_asks() const { return !last && bytes.size() <= 1; }
@@ -59,6 +65,7 @@ struct AnswerFrame {
   bool more = false;  ///< A piece of its own follows at once, for which the asker should stay on.
   std::uint8_t awaits =
       0;  ///< The size of the frame that comes next, in `kSizeUnit`, so that others keep quiet.
+  MineTag mine = 0;
 };
 
 /// Views point into the frame. It is empty for what is malformed, or of a version or kind that is unknown.

@@ -13,26 +13,72 @@ constexpr Nanos kIgnored = kCredit + 2 * kSecond;  // One that takes no notice o
 
 constexpr std::size_t kBytesForEachClass = 2048;
 
-std::size_t held_bytes(NeighbourTable& table, Uptime now) {
-  std::size_t held = 0;
+bool is_proven(const Station& station, const Pace& pace, Uptime now) {
+  return station.proven(2 * pace.silence, now);
+}
+
+/// The unfinished messages of one sender. Anybody can make strangers up, so they all count as one.
+struct Unfinished {
+  std::size_t bytes = 0;
+  Inbound* longest = nullptr;
+};
+
+std::vector<Unfinished> unfinished(NeighbourTable& table, const Pace& pace, Uptime now) {
+  std::vector<Unfinished> all(1);
+  for (Station& station : table.all()) {
+    Unfinished* sender = is_proven(station, pace, now) ? nullptr : &all.front();
+    for (Inbound& inbound : station.inbound) {
+      if (inbound.bytes.empty()) continue;
+      if (sender == nullptr) sender = &all.emplace_back();
+      sender->bytes += inbound.bytes.size();
+      if (sender->longest == nullptr || inbound.bytes.size() > sender->longest->bytes.size())
+        sender->longest = &inbound;
+    }
+  }
+  return all;
+}
+
+void drop_expired(NeighbourTable& table, Uptime now) {
   for (Station& station : table.all()) {
     for (Inbound& inbound : station.inbound) {
       if (inbound.expires.due(now)) inbound = {};
-      held += inbound.bytes.size();
     }
   }
-  return held;
+}
+
+void shed_excess(NeighbourTable& table, const Pace& pace, Uptime now) {
+  for (;;) {
+    const std::vector<Unfinished> all = unfinished(table, pace, now);
+    std::size_t held = 0;
+    for (const Unfinished& each : all) held += each.bytes;
+    if (held <= Inbox::kMaxHeldBytes) return;
+    *std::ranges::max_element(all, {}, &Unfinished::bytes)->longest = {};
+  }
 }
 
 }  // namespace
 
 Nanos Inbox::charge(const PieceFrame& piece, Station& sender, Uptime now) {
   if (!on_battery_) return 0;
-  const bool proven = sender.proven(2 * context_.pace.silence, now);
+  const bool proven = is_proven(sender, context_.pace, now);
   Uptime& paid_at = proven ? sender.paid_at : strangers_paid_at_;
   const Nanos cost = context_.exchange_time(piece.bytes.size()) * (proven ? kShare : kStrangersShare);
   paid_at = std::min(std::max(paid_at, now) + cost, now + kIgnored + kSecond);
   return paid_at - now;
+}
+
+// Lower classes are the first to wait. One sender counts for too little to hold up even those, and several
+// hold them up for only a round.
+bool Inbox::waits_for_room(const PieceFrame& piece, Inbound& inbound, NeighbourTable& table,
+                           Uptime now) const {
+  // Nobody would send a message for all again.
+  if (piece.last || !piece.to) return false;
+  std::size_t held = 0;
+  for (const Unfinished& each : unfinished(table, context_.pace, now))
+    held += std::min(each.bytes, kBytesForEachClass);
+  if (held < (kPriorities + 1 - static_cast<std::size_t>(piece.priority)) * kBytesForEachClass) return false;
+  if (!inbound.waits_since) inbound.waits_since = now;
+  return now - *inbound.waits_since < context_.pace.period;
 }
 
 Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTable& table, bool pressed,
@@ -40,10 +86,11 @@ Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTabl
   const Nanos ahead = charge(piece, sender, now);
   if (ahead > kIgnored) return {};
   Inbound& inbound = sender.inbound.at(piece.to ? static_cast<std::size_t>(piece.priority) : kPriorities);
-  if (inbound.serial != piece.serial) inbound = {};
-  const std::size_t held = held_bytes(table, now) + piece.bytes.size();
-  if (held > kMaxHeldBytes || inbound.bytes.size() + piece.bytes.size() > kMaxMessageBytes) inbound = {};
-  // Lower classes are the first to be refused.
+  if (piece.bytes.size() > kMaxMessageBytes) return {};
+  drop_expired(table, now);
+  const bool too_long = piece.index == inbound.held && !piece.only_asks() &&
+                        inbound.bytes.size() + piece.bytes.size() > kMaxMessageBytes;
+  if (inbound.serial != piece.serial || too_long) inbound = {};
   const auto rank = static_cast<std::size_t>(piece.priority);
   const bool low = is_low(piece.priority) && piece.to;
   const Nanos since_low = now - low_burst_at_;
@@ -52,7 +99,7 @@ Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTabl
   const bool waits = low && pressed && now - low_burst_at_ > context_.pace.period / 8 && !inbound.whole;
   const bool refused = waits || (inbound.held == 0 && (refusing_.at(rank) ||
                                                        ahead > kCredit - static_cast<Nanos>(rank) * kSecond ||
-                                                       held > (kPriorities + 1 - rank) * kBytesForEachClass));
+                                                       waits_for_room(piece, inbound, table, now)));
 
   Taken taken{.stays_on = piece.more && !refused};
   if (!refused && !inbound.whole && piece.index == inbound.held && !piece.only_asks()) {
@@ -60,6 +107,7 @@ Inbox::Taken Inbox::take(const PieceFrame& piece, Station& sender, NeighbourTabl
     ++inbound.held;
     inbound.whole = piece.last;
     if (piece.last) taken.message = std::exchange(inbound.bytes, {});
+    shed_excess(table, context_.pace, now);
   }
   inbound.serial = piece.serial;
   inbound.expires = now + context_.pace.silence;

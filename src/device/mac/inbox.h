@@ -8,8 +8,9 @@ namespace meshtime {
 
 class Inbox {
  public:
-  /// For messages that are not yet whole. New ones are refused long before, and lower classes first.
-  static constexpr std::size_t kMaxHeldBytes = kMaxMessageBytes + 8192;
+  /// For messages that are not yet whole. New ones are refused long before, and lower classes first. Past it,
+  /// whoever holds most loses a message, so one sender cannot push out even the longest of another's.
+  static constexpr std::size_t kMaxHeldBytes = 2 * kMaxMessageBytes + 4096;
 
   struct Taken {
     std::optional<AnswerFrame> answer;
@@ -28,6 +29,8 @@ class Inbox {
  private:
   /// Charges the piece to its sender's ration, and returns how far ahead of that it is.
   Nanos charge(const PieceFrame& piece, Station& sender, Uptime now);
+  /// Whether a message that begins with this piece must wait for those of others to finish.
+  bool waits_for_room(const PieceFrame& piece, Inbound& inbound, NeighbourTable& table, Uptime now) const;
 
   const MacContext& context_;
   bool on_battery_;

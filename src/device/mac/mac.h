@@ -21,6 +21,7 @@ class Mac final : public Air {
  public:
   struct Setup {
     DeviceId device = 0;
+    MineTag mine = 0;
     MineRules rules;
     bool vehicle = false;
     bool on_battery = false;
@@ -75,6 +76,9 @@ class Mac final : public Air {
     bool announces = false;
   };
 
+  /// Of a piece or an answer.
+  template <class Addressed>
+  [[nodiscard]] bool is_for_here(const Addressed& frame) const;
   void attempt_turn();
   std::optional<Incoming> on_piece(const PieceFrame& piece, Counter arrived, std::size_t frame_bytes,
                                    std::uint8_t channel);

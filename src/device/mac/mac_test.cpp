@@ -96,7 +96,7 @@ TEST(Mac, ALostAnswerCostsOnlyAShortQuestion) {
   air.run(air.pace.period);
   EXPECT_EQ(air.nodes[1].received.size(), 1U);
   ASSERT_EQ(air.sent.size(), 4U);
-  EXPECT_LT(air.sent[2].bytes.size(), 8U);
+  EXPECT_LT(air.sent[2].bytes.size(), 8U + sizeof(MineTag));
   EXPECT_TRUE(air.nodes[0].deliveries.at(0).delivered);
 }
 
@@ -218,11 +218,12 @@ TEST(Mac, AFloodIsRefusedAndThenIgnored) {
 }
 
 TEST(Frames, OtherVersionsAndRandomBytesAreHarmless) {
-  EXPECT_TRUE(is_other_version(Bytes{0x40, 1, 2}));
+  EXPECT_TRUE(is_other_version(Bytes{0x60, 1, 2}));
   TestAir air(2);
   for (std::uint64_t seed = 0; seed < 5000; ++seed) {
     Bytes frame = numbered(1 + seed % 20, seed);
-    frame[0] = static_cast<std::uint8_t>(0x60 | (frame[0] & 0x1F));
+    frame[0] = static_cast<std::uint8_t>(0x80 | (frame[0] & 0x1F));
+    frame.insert(frame.begin() + 1, sizeof(MineTag), 0);
     air.inject(1, frame);
   }
   air.run(60 * kSecond);

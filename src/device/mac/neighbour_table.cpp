@@ -3,7 +3,6 @@
 #include <cstdlib>
 
 #include "common/base/random.h"
-#include "device/mac/frames.h"
 
 namespace meshtime {
 namespace {
@@ -12,6 +11,7 @@ constexpr std::int64_t kExpectedRounds = 16;
 constexpr std::int64_t kStrangerRounds = 4;
 constexpr std::int64_t kVehicleRounds = 8;
 constexpr std::int64_t kRememberedSilences = 8;
+constexpr std::int64_t kSilencesInReach = 2;
 constexpr Nanos kNoticeable = 40 * kMicrosecond;
 
 }  // namespace
@@ -21,19 +21,21 @@ const Station* NeighbourTable::find(DeviceId device) const {
   return found == stations_.end() ? nullptr : &*found;
 }
 
-// Anybody can make strangers up, so only they give way, and the one heard longest ago.
-Station* NeighbourTable::admit(DeviceId device, Uptime now) {
+Station* NeighbourTable::admit(DeviceId device, Precedence precedence, Uptime now) {
   if (Station* known = find(device)) return known;
   if (device == context_.device) return nullptr;
   if (stations_.size() == kMaxStations) {
     const auto worth = [&](const Station& each) {
-      return std::pair(each.proven(context_.pace.silence, now), each.heard);
+      return std::pair(precedence_of(each.partner, each.proven(context_.pace.silence, now), each.vehicle),
+                       each.heard);
     };
     const auto least = std::ranges::min_element(stations_, {}, worth);
-    if (worth(*least).first || now - least->heard < 3 * context_.pace.period) return nullptr;
+    if (!gives_way(worth(*least).first, now - least->heard >= 3 * context_.pace.period, precedence))
+      return nullptr;
     stations_.erase(least);
   }
-  Station& station = stations_.emplace_back(Station{.device = device, .heard = now, .greeted_us = now});
+  Station& station = stations_.emplace_back(
+      Station{.device = device, .heard = now, .answered = {-kMaxCounter}, .greeted_us = now});
   // Its last start's messages may still be remembered there.
   station.next_serial.fill(static_cast<std::uint8_t>(mix(static_cast<std::uint64_t>(now.ns)) % kSerials));
   return &station;
@@ -53,6 +55,13 @@ void NeighbourTable::forget_silent(Uptime now) {
   const Pace& pace = context_.pace;
   std::erase_if(stations_,
                 [&](const Station& each) { return now - each.heard > kRememberedSilences * pace.silence; });
+}
+
+// Answers prove nothing by themselves, but they bridge a run of lost beacons.
+bool NeighbourTable::is_in_reach(const Station& station, Uptime now) const {
+  const Nanos silence = context_.pace.silence;
+  const bool answers = now - station.answered < kSilencesInReach * silence;
+  return station.proven((answers ? kRememberedSilences : kSilencesInReach) * silence, now);
 }
 
 // A vehicle chooses a few neighbours, and the rest leave it alone.

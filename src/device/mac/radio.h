@@ -30,6 +30,8 @@ struct OutgoingFrame {
   /// When the work that it depends on is done. A queued frame is held until then, and any other that is due
   /// sooner is dropped.
   Counter not_before;
+  /// A queued frame that has not found a clear channel by then is dropped, with no report.
+  Counter not_after = Counter::never();
 };
 
 /// The receiver must be able to hear a frame that begins on `channel` within `span`. The driver allows for

@@ -79,6 +79,7 @@ class TestAir {
   std::function<bool(DeviceId from, const OutgoingFrame&)> is_dropped;
   std::function<bool(DeviceId from, const OutgoingFrame&)> is_lost;
   std::function<bool(DeviceId from, DeviceId to)> is_cut;
+  std::function<bool(DeviceId from, DeviceId to)> is_authentic;  ///< Of a beacon. All are, by default.
 
  private:
   void advance(Counter to) {
@@ -151,7 +152,9 @@ class TestAir {
     if (message && message->arrival.frame_bytes > 0 && message->body.size() == 3) {
       const ByteView body = message->body;
       ++node.beacons[body[0]];
-      node.mac.on_heard({body[0], {.slot = body[1], .phase = body[2] * pace.slot}, true});
+      node.mac.on_heard({body[0],
+                         {.slot = body[1], .phase = body[2] * pace.slot},
+                         !is_authentic || is_authentic(body[0], to)});
     } else if (message) {
       node.received.push_back(
           {message->kind, {message->body.begin(), message->body.end()}, message->arrival});

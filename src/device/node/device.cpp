@@ -20,6 +20,7 @@ void move_all(std::vector<T>& from, std::vector<T>& to) {
 
 Mac::Setup mac_setup(const Identity& identity) {
   return {.device = identity.device,
+          .mine = mine_tag(*identity.roster),
           .rules = identity.roster->rules(),
           .vehicle = identity.roster->entry(identity.device).value_or(RosterEntry{}).vehicle,
           .on_battery = identity.on_battery,
@@ -259,7 +260,10 @@ void Device::stamp(const StampRequest& request, Counter now) {
     impl_->restarts.asked(request.ticket);
     impl_->log.stamp(request, impl_->enter(now));
   } else {
-    impl_->output.stamps.push_back({request.ticket, "this device has been revoked, or its key retired"});
+    // Nothing has looked its retry key up, so the event may be in the log.
+    impl_->output.stamps.push_back({.ticket = request.ticket,
+                                    .error = "this device has been revoked, or its key retired",
+                                    .in_doubt = request.retry_key.has_value()});
   }
   impl_->drain(now);
 }

@@ -1,0 +1,135 @@
+// One sender, a crowd or another mine takes a bounded share, and a neighbour counts only while it is proven.
+#include <gmock/gmock.h>
+
+#include "device/mac/test_air.h"
+
+namespace meshtime {
+namespace {
+
+constexpr MineRules kNetwork{.ratings = {.fixed_delay_ns = 0, .bit_rate = 0}};
+
+/// All but the end of a message of about `bytes`.
+void leave_unfinished(TestAir& air, DeviceId from, std::size_t bytes, std::uint8_t serial = 0,
+                      Priority priority = Priority::bulk) {
+  const Bytes part(1000);
+  for (std::size_t index = 0; index < bytes / part.size(); ++index) {
+    air.inject(
+        1,
+        encode(PieceFrame{
+            .from = from, .to = 1, .priority = priority, .serial = serial, .index = index, .bytes = part}));
+  }
+}
+
+/// How long a message from device 0 takes to reach device 1, while `meanwhile` is done every 5 ms.
+Nanos time_to_deliver(TestAir& air, std::size_t bytes, Priority priority,
+                      const std::function<void(std::uint8_t)>& meanwhile) {
+  const Counter began = air.now;
+  air.nodes[1].received.clear();
+  meanwhile(0);
+  EXPECT_TRUE(air.send(0, {.priority = priority, .to = 1, .body = Bytes(bytes, 7)}));
+  for (unsigned n = 1; air.nodes[1].received.empty() && air.now - began < 10 * kSecond; ++n) {
+    air.run(5 * kMillisecond);
+    meanwhile(static_cast<std::uint8_t>(n % kSerials));
+  }
+  return air.now - began;
+}
+
+TEST(HostileAir, APieceOfAnUnknownKindIsIgnored) {
+  TestAir air(2);
+  air.inject(1, encode(PieceFrame{.from = 0, .to = 1, .kind = MessageKind{7}, .last = true}));
+  air.run(kSecond);
+  EXPECT_THAT(air.nodes[1].received, testing::IsEmpty());
+  EXPECT_THAT(air.sent, testing::IsEmpty());
+}
+
+TEST(HostileAir, ASenderThatKeepsMessagesUnfinishedHoldsUpNobody) {
+  for (const bool resends : {false, true}) {
+    for (const Priority priority : {Priority::groups, Priority::bulk}) {
+      TestAir air(3, kNetwork, false);
+      const auto hoard = [&](std::uint8_t serial) {
+        for (const Priority held : {Priority::groups, Priority::stamps, Priority::bulk})
+          leave_unfinished(air, 2, 16'000, resends ? serial : 0, held);
+      };
+      EXPECT_LT(time_to_deliver(air, kMaxMessageBytes, priority, hoard), 100 * kMillisecond);
+    }
+  }
+}
+
+TEST(HostileAir, MadeUpSendersCountAsOne) {
+  TestAir air(2, kNetwork, false);
+  const auto hoard = [&](std::uint8_t serial) {
+    for (DeviceId name = 10; name < 50; ++name) leave_unfinished(air, name, 3000, serial);
+  };
+  EXPECT_LT(time_to_deliver(air, kMaxMessageBytes, Priority::bulk, hoard), 100 * kMillisecond);
+}
+
+TEST(HostileAir, UnfinishedMessagesInNeighboursNamesCostAboutARound) {
+  TestAir air(8, kNetwork, false);
+  const auto hoard = [&](std::uint8_t serial) {
+    for (DeviceId name = 2; name < 8; ++name) leave_unfinished(air, name, 3000, serial, Priority::groups);
+  };
+  EXPECT_LT(time_to_deliver(air, 100, Priority::bulk, hoard), 100 * kMillisecond);
+  EXPECT_LT(time_to_deliver(air, 4000, Priority::bulk, hoard), 4 * air.pace.period);
+}
+
+TEST(HostileAir, MadeUpNamesDoNotKeepANeighbourOutOfTheTable) {
+  TestAir air(1, kNetwork, false);
+  for (int n = 0; n < 40; ++n) {
+    for (DeviceId name = 10; name < 10 + NeighbourTable::kMaxStations; ++name) {
+      const auto serial = static_cast<std::uint8_t>(n % kSerials);
+      air.inject(0, encode(PieceFrame{.from = name,
+                                      .kind = MessageKind::greeting,
+                                      .serial = serial,
+                                      .last = true,
+                                      .bytes = Bytes(4)}));
+    }
+    if (n == 0) air.nodes.emplace_back(1, kNetwork, false);
+    air.run(air.pace.period / 4);
+  }
+  EXPECT_EQ(air.nodes[0].mac.peers().size(), 1U);
+}
+
+TEST(HostileAir, AnotherMineNeitherDeliversNorAcknowledges) {
+  TestAir air(2, kNetwork, false);
+  air.inject(1, encode(PieceFrame{.from = 0, .to = 1, .last = true, .bytes = Bytes(9), .mine = 1}));
+  EXPECT_THAT(air.nodes[1].received, testing::IsEmpty());
+  air.is_cut = [](DeviceId /*from*/, DeviceId /*to*/) { return true; };
+  air.send(0, {.to = 1, .body = Bytes(9), .token = 1});
+  air.run(kMillisecond);
+  for (std::uint8_t serial = 0; serial < kSerials; ++serial)
+    air.inject(0, encode(AnswerFrame{.from = 1, .to = 0, .serial = serial, .held = 1, .mine = 1}));
+  EXPECT_THAT(air.nodes[0].deliveries, testing::IsEmpty());
+}
+
+TEST(HostileAir, ANeighbourThatHasGoneIsSoonNoPeer) {
+  for (const auto& [rules, on_battery] : {std::pair(TestAir::kChannels, true), {kNetwork, false}}) {
+    TestAir air(3, rules, on_battery);
+    air.is_cut = [](DeviceId from, DeviceId to) { return from == 2 || to == 2; };
+    air.run(8 * kSecond);
+    EXPECT_EQ(air.nodes[0].mac.peers().size(), 2U);
+    air.run(4 * kSecond);
+    EXPECT_THAT(air.nodes[0].mac.peers(), testing::ElementsAre(testing::Field(&RadioPeer::device, 1)));
+  }
+}
+
+TEST(HostileAir, ANeighbourThatIsHeardButEchoesNothingIsSoonNoPeer) {
+  TestAir air(2, kNetwork, false);
+  air.is_cut = [](DeviceId from, DeviceId /*to*/) { return from == 0; };
+  air.is_authentic = [](DeviceId /*from*/, DeviceId /*to*/) { return false; };
+  air.run(12 * kSecond);
+  EXPECT_THAT(air.nodes[0].mac.peers(), testing::IsEmpty());
+}
+
+TEST(HostileAir, AnswersBridgeARunOfLostBeaconsButNotForEver) {
+  TestAir air(2, kNetwork, false);
+  air.is_authentic = [](DeviceId /*from*/, DeviceId /*to*/) { return false; };
+  const auto peers_after = [&](int seconds) {
+    for (; seconds > 0; --seconds, air.run(kSecond)) air.send(0, {.to = 1, .body = Bytes(9)});
+    return air.nodes[0].mac.peers().size();
+  };
+  EXPECT_EQ(peers_after(20), 1U);
+  EXPECT_EQ(peers_after(30), 0U);
+}
+
+}  // namespace
+}  // namespace meshtime
