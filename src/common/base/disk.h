@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -53,6 +54,8 @@ struct DiskResult {
   std::uint32_t losses = 0;
   /// These reads left out a row that is damaged, so they do not prove any row absent.
   bool skipped_rows = false;
+  /// How much more the disk could take, if that is known. Space that erasing has freed counts.
+  std::optional<std::uint64_t> free_bytes;
 };
 
 }  // namespace meshtime

@@ -89,7 +89,7 @@ struct Log::Parts {
     health.backlog = uplink.backlog;
     health.unrefillable = uplink.unrefillable;
     health.roster_version = context.roster().version();
-    health.archive_failing = network.gateway && (!cable_up || context.now < refilling_until);
+    health.archive_failing = network.gateway && (!cable_up || archive_faulty || context.now < refilling_until);
     // A vehicle's neighbours say nothing of where the mine is cut.
     const bool moves = context.is_vehicle(context.self());
     reporter.complete(health, uplink.archived, moves ? std::vector<NeighbourReport>() : owner.neighbours(),
@@ -160,6 +160,7 @@ struct Log::Parts {
   std::optional<Archiver> archiver;
   HealthReporter reporter{context.boot()};
   bool cable_up = false;
+  bool archive_faulty = false;
   Uptime refilling_until;  ///< By then the devices will have said what the archive has lost.
   std::optional<std::pair<DeviceId, KeyPair>> collector;
 };
@@ -291,6 +292,8 @@ void Log::set_cable(bool up, Uptime now) {
   finish();
 }
 
+void Log::set_archive_faulty(bool faulty) { parts_->archive_faulty = faulty; }
+
 void Log::set_collector(DeviceId collector, const KeyPair& key) {
   parts_->collector.emplace(collector, key);
   parts_->follow_roster();
@@ -298,6 +301,7 @@ void Log::set_collector(DeviceId collector, const KeyPair& key) {
 
 void Log::inherit(const Log& last, Uptime now) {
   parts_->collector = last.parts_->collector;
+  parts_->archive_faulty = last.parts_->archive_faulty;
   parts_->follow_roster();
   set_cable(last.parts_->cable_up, now);
 }

@@ -67,6 +67,8 @@ class Log {
 
   // These matter only on a gateway. See `Device`.
   void set_cable(bool up, Uptime now);
+  /// The archive cannot take some devices' records, though it takes the rest.
+  void set_archive_faulty(bool faulty);
   void set_collector(DeviceId collector, const KeyPair& key);
   /// Takes on what the driver told the log that this one replaces.
   void inherit(const Log& last, Uptime now);
