@@ -33,11 +33,18 @@ std::vector<Row> rows_of(const RequestReader::Opened& opened) {
 
 bool Archiver::is_collector() const {
   const auto entry = collector_ ? context_.roster().entry(collector_->first) : std::nullopt;
-  return entry && entry->collector && !entry->revoked;
+  return entry && entry->collector && !entry->revoked &&
+         net::contains(context_.live_keys(collector_->first), collector_key_);
+}
+
+bool Archiver::has_place_for(DeviceId asker) const {
+  return pending_.size() < kMaxPending && askers_.count(asker) < kMaxPendingOfOne;
 }
 
 void Archiver::on_request(net::Packet packet) {
-  if (!peers_.archiving || pending_.size() >= kMaxPending)
+  // The holders of a revoked device's earlier records may still send those.
+  const DeviceId sender = packet.behind.empty() ? context_.self() : packet.behind.front();
+  if (!peers_.archiving || !has_place_for(sender) || context_.is_revoked(sender))
     return forwarder_.send(packet.reply(Topic::failure));
   const auto opened = reader_.open(packet);
   if (!opened || opened->challenge.log.device >= context_.roster().size()) return;
@@ -48,7 +55,8 @@ void Archiver::on_request(net::Packet packet) {
   }
   const Challenge& challenge = opened->challenge;
   packet.body = {};
-  Pending& pending = pending_[++last_token_] = {challenge, std::move(packet)};
+  Pending& pending = pending_[++last_token_] = {challenge, std::move(packet), std::nullopt, opened->from};
+  askers_.insert(challenge.asker);
   const ArchiveBatch& batch =
       output_.emplace_back(ArchiveBatch{last_token_, challenge.log, rows_of(*opened), opened->request.span});
   if (opened->request.everywhere && batch.rows.empty()) {
@@ -63,6 +71,7 @@ void Archiver::on_request(net::Packet packet) {
   out.varint(challenge.asker);
   write_log_id(out, challenge.log);
   out.word(challenge.digest);
+  out.varint(pending.from);
   out.varint(batch.recheck.first);
   out.varint(batch.recheck.end - batch.recheck.first);
   for (const Row& row : batch.rows) {
@@ -77,6 +86,7 @@ void Archiver::on_partner_request(DeviceId from, ByteView body) {
   const std::uint64_t token = in.varint();
   const Challenge challenge{net::read_device(in), read_log_id(in), in.word<std::uint64_t>()};
   ArchiveBatch batch{++last_token_, challenge.log};
+  const Seq stated_from = in.varint(kMaxSeq);
   batch.recheck.first = in.varint(kMaxSeq);
   batch.recheck.end = batch.recheck.first + in.varint(kMaxSpan);
   while (!in.rest().empty()) {
@@ -85,8 +95,9 @@ void Archiver::on_partner_request(DeviceId from, ByteView body) {
     if (issuer_of(key) != challenge.log.device) in.fail();
     batch.rows.push_back({{key.begin(), key.end()}, {value.begin(), value.end()}});
   }
-  if (!in.ok() || challenge.log.device >= context_.roster().size() || pending_.size() >= kMaxPending) return;
-  pending_[last_token_] = {.challenge = challenge, .partner = std::pair(from, token)};
+  if (!in.ok() || challenge.log.device >= context_.roster().size() || !has_place_for(challenge.asker)) return;
+  pending_[last_token_] = {.challenge = challenge, .partner = std::pair(from, token), .from = stated_from};
+  askers_.insert(challenge.asker);
   if (!peers_.archiving) return on_archived(last_token_, std::nullopt);
   output_.push_back(std::move(batch));
 }
@@ -111,11 +122,12 @@ void Archiver::on_archived(std::uint64_t token, const std::optional<LogHolding>&
   // This gateway's own statement goes first, where no partner's bytes can spoil it.
   Writer own;
   if (holding) {
-    write_statement(own, {.signer = context_.self(), .logs = {*holding}}, pending.challenge, context_.macs,
-                    context_);
-    if (collector_ && is_collector())
-      write_statement(own, {.signer = collector_->first, .logs = {*holding}}, pending.challenge,
-                      collector_->second, context_);
+    Statement statement = statement_of(context_.self(), *holding, pending.from);
+    write_statement(own, statement, pending.challenge, context_.macs, context_);
+    if (collector_ && is_collector()) {
+      statement.signer = collector_->first;
+      write_statement(own, statement, pending.challenge, collector_->second, context_);
+    }
     own.raw(pending.statements.view());
     if (counts_.size() < kMaxLogs && (!holding->held.empty() || counts_.contains(holding->log)))
       counts_[holding->log] = holding->held.count();
@@ -142,6 +154,7 @@ void Archiver::finish_if_done(std::uint64_t token) {
         pending.packet.reply(pending.statements.view().empty() ? Topic::failure : Topic::answer, out.take()),
         busy ? linger : 0);
   }
+  askers_.erase(askers_.find(pending.challenge.asker));
   pending_.erase(token);
 }
 

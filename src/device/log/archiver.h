@@ -11,6 +11,7 @@ namespace meshtime {
 class Archiver {
  public:
   static constexpr std::size_t kMaxPending = 2048;
+  static constexpr std::size_t kMaxPendingOfOne = 64;
   static constexpr std::size_t kMaxLogs = 32'768;
   static constexpr Nanos kPartnerPatience = 4 * kSecond;
 
@@ -21,6 +22,7 @@ class Archiver {
   /// With the key of a collector in the roster, this gateway's word is enough by itself.
   void set_collector(DeviceId collector, const KeyPair& key) {
     collector_.emplace(collector, net::Macs(key, context_.scheme()));
+    collector_key_ = key.public_key;
   }
 
   /// These take untrusted bytes.
@@ -40,6 +42,7 @@ class Archiver {
     Challenge challenge;
     net::Packet packet;                                         ///< From the mine,
     std::optional<std::pair<DeviceId, std::uint64_t>> partner;  ///< or else a partner's, under its token.
+    Seq from = 0;  ///< Where a statement that is cut short begins.
     bool archived = false;
     std::vector<DeviceId> awaited;
     Deadline awaited_until;
@@ -47,6 +50,7 @@ class Archiver {
   };
 
   [[nodiscard]] bool is_collector() const;
+  [[nodiscard]] bool has_place_for(DeviceId asker) const;
   void finish_if_done(std::uint64_t token);
 
   Context& context_;
@@ -55,7 +59,9 @@ class Archiver {
   std::vector<ArchiveBatch>& output_;
   RequestReader reader_{context_, forwarder_, 8192};
   std::optional<std::pair<DeviceId, net::Macs>> collector_;
+  PublicKey collector_key_{};
   std::map<std::uint64_t, Pending> pending_;
+  std::multiset<DeviceId> askers_;  ///< Of those.
   std::map<LogId, Seq> counts_;
   std::uint64_t last_token_ = context_.boot() / 2;
   Uptime answered_at_;

@@ -37,12 +37,20 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
   replicator_.start(std::move(job), [this, log, gateway, calm, asks, attempt = attempt_, answers = answers_,
                                      done = std::move(done)](const Replicator::Outcome& outcome) {
     // Answers can overtake each other, and an old one must not pass for a loss.
+    const bool in_order = answers == answers_;
+    const Copy* known = store_.state(log).copy_at(gateway, Copy::Kind::archive);
+    // One that takes back its word has failed too, or it could be sent the same entries for ever.
+    const RangeSet due = outcome.sent | (known != nullptr && in_order && !asks ? known->held : RangeSet());
     Result result{.sent = outcome.sent,
                   .round_trip = outcome.round_trip,
-                  .crowded = outcome.crowded || outcome.round_trip > kLeastPatience / 2 + 3 * calm,
-                  .fresh = note(log, outcome, asks || answers == answers_)};
+                  .crowded = outcome.crowded || outcome.round_trip > kLeastPatience / 2 + 3 * calm};
+    note(log, outcome, asks || in_order, result);
     const auto own = std::ranges::find(result.fresh, gateway, &Copy::device);
-    result.answered = own != result.fresh.end() && (outcome.sent - own->held).empty();
+    if (const Statement* said = outcome.by(gateway); said != nullptr && own != result.fresh.end()) {
+      const RangeSet covered = said->covers(log);
+      result.refused = !outcome.sent.empty() && (outcome.sent & own->held).empty();
+      result.answered = !result.refused && ((due & covered) - own->held).empty();
+    }
     if (result.answered) {
       ++answers_;
       failures_ = 0;
@@ -56,8 +64,7 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
   });
 }
 
-std::vector<Copy> Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool replace) {
-  std::vector<Copy> fresh;
+void Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool replace, Result& result) {
   for (const Statement& statement : outcome.statements) {
     const RosterEntry signer = context_.roster().entry(statement.signer).value_or(RosterEntry{});
     if (signer.revoked || (!signer.gateway && !signer.collector) || statement.logs.size() != 1 ||
@@ -69,10 +76,12 @@ std::vector<Copy> Archives::note(const LogId& log, const Replicator::Outcome& ou
     const RangeSet before = known == nullptr ? RangeSet() : known->held;
     // An entry that came from another device without its receipts is still owed from here, once.
     const RangeSet unsent = (statement.logs[0].thin & state.stored) - before - outcome.sent;
-    const Copy& copy = fresh.emplace_back(Copy{statement.signer, kind, statement.logs[0].held - unsent});
-    store_.note_copy(log, {copy.device, kind, replace ? copy.held : copy.held | before});
+    const RangeSet covered = statement.covers(log);
+    const Copy& copy =
+        result.fresh.emplace_back(Copy{statement.signer, kind, (statement.logs[0].held & covered) - unsent});
+    store_.note_copy(log, {copy.device, kind, copy.held | (replace ? before - covered : before)});
+    result.until = std::min(result.until, covered.end());
   }
-  return fresh;
 }
 
 bool Archives::survey(const LogId& log, RangeSet::Range span, Done done) {
@@ -91,6 +100,7 @@ bool Archives::survey(const LogId& log, RangeSet::Range span, Done done) {
         std::erase_if(first.fresh, [&](const Copy& old) { return old.device == copy.device; });
         first.fresh.push_back(copy);
       }
+      first.until = std::min(first.until, second.until);
       done(std::move(first));
     });
   });

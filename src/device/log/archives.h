@@ -15,7 +15,9 @@ class Archives {
     RangeSet sent;
     Nanos round_trip = 0;
     bool crowded = false;     ///< A relay says so, or it was slow.
-    std::vector<Copy> fresh;  ///< What each archive has now.
+    std::vector<Copy> fresh;  ///< What each archive has now, of the places that it spoke of.
+    bool refused = false;     ///< The gateway answered, and has not taken what was sent.
+    Seq until = kMaxSeq + 1;  ///< Some archive said nothing from here on, for want of room.
   };
   using Done = std::function<void(Result result)>;
 
@@ -33,7 +35,7 @@ class Archives {
   [[nodiscard]] int failures() const { return failures_; }
 
  private:
-  std::vector<Copy> note(const LogId& log, const Replicator::Outcome& outcome, bool replace);
+  void note(const LogId& log, const Replicator::Outcome& outcome, bool replace, Result& result);
 
   Context& context_;
   LogStore& store_;

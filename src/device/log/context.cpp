@@ -21,6 +21,11 @@ void Context::set_credentials(RosterPtr roster, const KeyPair& key) {
   net::Context::set_credentials(std::move(roster), key);
 }
 
+bool Context::is_revoked(DeviceId device) const {
+  const std::optional<RosterEntry> entry = roster().entry(device);
+  return entry && entry->revoked;
+}
+
 ShortTag short_tag(const Tag& tag) { return Reader(tag).array<sizeof(ShortTag)>(); }
 
 Blob Context::tagged(const SharedBytes& part) {

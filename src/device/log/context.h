@@ -12,6 +12,9 @@
 
 namespace meshtime {
 
+/// A device that has been silent this long is taken to be gone, with all that it held.
+inline constexpr Nanos kGoneAfter = 600 * kSecond;
+
 class Context : public net::Context {
  public:
   Context(Identity identity, const TimeSource& source, Air& radio, Uptime start);
@@ -19,6 +22,7 @@ class Context : public net::Context {
   /// Takes a newer roster, and the key to sign with under it.
   void set_credentials(RosterPtr roster, const KeyPair& key);
 
+  [[nodiscard]] bool is_revoked(DeviceId device) const;
   [[nodiscard]] const Blob& terms() const { return terms_; }
   /// A part of this device's own evidence, with its tag.
   Blob tagged(const SharedBytes& part);

@@ -249,7 +249,7 @@ TEST(Scrub, WhatADeadHolderHadIsCopiedAgain) {
   const DeviceId dead = mesh.holders_of(issued).at(1);
   mesh.stop(dead);
   mesh.nodes[dead].disk = {};
-  mesh.run(HolderWatch::kGoneAfter + 120 * kSecond);
+  mesh.run(kGoneAfter + 120 * kSecond);
   EXPECT_EQ(mesh.disks_with(issued), 3);
 }
 

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -18,6 +19,8 @@ class DiskQueue {
   /// How long rows that nobody waits for may stay in memory, in the hope of sharing a sync.
   static constexpr Nanos kIdleFlush = 150 * kSecond;
   static constexpr Nanos kRetryAfter = kSecond;
+  /// A disk that leaves a request unanswered for this long has stalled.
+  static constexpr Nanos kStalledAfter = 20 * kSecond;
 
   /// What becomes of the rows of a write that fails. `done` hears of the failure either way.
   enum class OnFailure : std::uint8_t {
@@ -26,12 +29,16 @@ class DiskQueue {
   };
 
   void write(std::vector<Row> rows, OnFailure on_failure, Done done);
-  /// Replaces a waiting row of the same key. Lost if the power or the write fails.
-  void write_lazily(Row row, Uptime now);
+  /// Adds rows to those that a write which has just failed keeps.
+  void keep_too(std::vector<Row> rows);
+  /// Replaces a waiting row of the same key. It is tried until it is written, so only a power cut loses it.
+  /// False if too many are waiting.
+  [[nodiscard]] bool write_lazily(Row row, Uptime now);
   void flush() {
-    if (!lazy_.empty()) open_write();
+    if (!lazy_.empty()) open_write(true);
   }
-  void erase(std::vector<Bytes> keys, Done done);
+  /// The rows `with` are written in the same step.
+  void erase(std::vector<Bytes> keys, std::vector<Row> with, Done done);
   /// Sees every earlier write that succeeds, and the rows that wait to be written lazily.
   void read(std::vector<KeyRange> ranges, Done done);
 
@@ -52,28 +59,43 @@ class DiskQueue {
   [[nodiscard]] std::string_view blockage() const { return kept_.empty() ? std::string_view() : error_; }
   /// One of the rows that are held up, which no read can see. Null if none has this key.
   [[nodiscard]] const Row* blocked_row(const Bytes& key) const;
+  /// Why the latest read failed; empty if it did not.
+  [[nodiscard]] std::string_view read_failure() const { return read_error_; }
+  /// Why the disk is not sound, for an operator; empty if it is.
+  [[nodiscard]] std::string_view trouble(Uptime now) const;
+  /// As of the latest result that said.
+  [[nodiscard]] std::optional<std::uint64_t> free_bytes() const { return free_bytes_; }
 
  private:
   enum class Kind : std::uint8_t { read, write, erase };
+  using Lazy = std::map<std::string, Row>;  ///< By key.
   struct Job {
     Kind kind = Kind::read;
     DiskRequest request;
     std::vector<Row> kept;
     std::vector<Done> done;
+    Lazy lazy;  ///< Those of its rows that wait again if it fails.
+    Uptime started;
   };
 
-  Job& open_write();
+  Job& open_write(bool with_lazy);
+  /// No older value of this row may be written from now on.
+  void supersede(const Bytes& key);
+  void on_written(Job& job, const DiskResult& result, Uptime now);
   [[nodiscard]] std::vector<Row> lazy_rows(const KeyRange& range) const;
 
   std::list<Job> waiting_;
   std::list<Job> running_;
-  std::vector<Row> lazy_;
+  Lazy lazy_;
+  bool lazy_failed_ = false;  ///< They then go by themselves, so that they make no other write fail.
   std::vector<Row> kept_;
   std::uint64_t last_token_ = 0;
   bool writing_ = false;
   Deadline flush_at_;
   Uptime failing_until_;
   std::string error_;
+  std::string read_error_;
+  std::optional<std::uint64_t> free_bytes_;
 };
 
 }  // namespace meshtime

@@ -21,11 +21,39 @@ constexpr Nanos kRestOnMains = 5 * kSecond;
 constexpr Nanos kRestOnBattery = 30 * kSecond;
 constexpr Nanos kLookAgain = 30 * kSecond;
 constexpr Nanos kLongestRest = 300 * kSecond;
+constexpr Nanos kBetweenProbesOnMains = 60 * kSecond;
+constexpr Nanos kBetweenProbesOnBattery = 600 * kSecond;
+/// In quarters of the range: a way must lead this much further to be worth another copy.
+constexpr std::size_t kWorthAnotherCopy = 4;
 
 }  // namespace
 
 void FarCopies::wake() {
   if (!due_.is_set()) due_ = std::max(rest_until_, context_.now + kGather);
+  probe_at_.no_later_than(context_.now +
+                          (context_.on_battery() ? kBetweenProbesOnBattery : kBetweenProbesOnMains));
+}
+
+RangeSet FarCopies::stopped_short(const LogState& state, std::size_t short_by) const {
+  RangeSet nearer;
+  RangeSet as_far;
+  for (const Copy& copy : state.copies) {
+    if (copy.kind != Copy::Kind::far) continue;
+    RangeSet& set = copy.short_by > short_by ? nearer : as_far;
+    set = set | copy.held;
+  }
+  return nearer.empty() ? nearer
+                        : (nearer & state.far & state.stored) - as_far - safely_archived(state.copies);
+}
+
+void FarCopies::probe() {
+  probe_at_.clear();
+  const LogStore::Logs logs = store_.own_logs();
+  const auto log = std::ranges::find_if(
+      logs, [&](const auto& one) { return !stopped_short(one.second, kWorthAnotherCopy - 1).empty(); });
+  if (log == logs.end()) return;
+  probe_at_ = context_.now + (context_.on_battery() ? kBetweenProbesOnBattery : kBetweenProbesOnMains);
+  if (const auto first_hop = surroundings_.furthest(avoided_, {}, detour_)) send(log->first, {}, *first_hop);
 }
 
 RangeSet FarCopies::owed(const LogId& log, const LogState& state) const {
@@ -53,6 +81,7 @@ bool FarCopies::is_lopsided(const LogState& state, Seq seq) const {
 
 void FarCopies::run() {
   if (!next_timer().due(context_.now)) return;
+  if (!due_.due(context_.now)) return probe();
   due_.clear();
   const LogId current{context_.self(), context_.boot()};
   const std::optional<int> hops = uploader_.flowing();
@@ -68,17 +97,18 @@ void FarCopies::run() {
     RangeSet places = owed(log, state);
     if (!places.empty()) due_ = rest_until_;
     if (log == current) places = places & RangeSet(0, ripe_);
-    // A second journey through the same tunnels would only slow the first.
+    // A second journey through the same tunnels would only slow the first, so all that goes is what the
+    // gateway has not taken in its time.
     if (hops.value_or(net::kMaxHops) <= kNoFurtherHops &&
         (uploader_.is_crowded() || !(places - state.archived()).empty()))
-      continue;
+      places = places - state.archived();
     if (context_.now < archived_at_) places = places - state.archived();
     if (!places.empty() && (!next || log == current)) next = {log, std::move(places)};
   }
   if (!next) return;
   const auto first_hop =
       surroundings_.knows_places() ? surroundings_.furthest(avoided_, {}, detour_) : std::nullopt;
-  if (!first_hop || !context_.disk.blockage().empty()) {
+  if (!first_hop) {
     due_ = rest_until_ = context_.now + (surroundings_.listened() < kLookAgain ? kGather : kLookAgain);
     return;
   }
@@ -92,7 +122,8 @@ void FarCopies::run() {
 
 void FarCopies::send(const LogId& log, const RangeSet& places, DeviceId first_hop) {
   const LogState& state = store_.state(log);
-  const bool lopsided = is_lopsided(state, places.first()) || is_lopsided(state, places.end() - 1);
+  const RangeSet ends = places.empty() ? state.far : places;
+  const bool lopsided = is_lopsided(state, ends.first()) || is_lopsided(state, ends.end() - 1);
   const Nanos calm = 10 * context_.air.hop_time(context_.usual_bytes());
   const net::Heading heading{
       net::Heading::Rule::away, {first_hop}, 0, kDistance + (lopsided ? kFurtherIfLopsided : 0), {detour_}};
@@ -119,7 +150,8 @@ void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicato
   const Statement said = outcome.statements.empty() ? Statement{} : outcome.statements[0];
   const bool kept = !said.way.empty() && said.way.front() == first_hop && said.way.back() == said.signer &&
                     4 * said.way.size() + said.short_by >= kDistance && said.logs.size() == 1 &&
-                    (outcome.sent - said.logs[0].held).empty();
+                    ((outcome.sent & said.covers(log)) - said.logs[0].held).empty() &&
+                    (outcome.sent.empty() || said.logs[0].held.contains(outcome.sent.first()));
   round_trip_ = std::min(outcome.round_trip, kLongestRest / 4) / (kept ? 1 : 3);
   const bool quick = !outcome.crowded &&
                      outcome.round_trip < 2 * kSecond + 10 * context_.air.hop_time(context_.usual_bytes());
@@ -140,8 +172,13 @@ void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicato
   window_ = quick ? std::min(window_ + 1, kWidestWindow) : 1;
   // Of a way that ends short, the second try is as far as the mine allows.
   const RangeSet again = held_once(store_.state(log).copies, Copy::Kind::far);
-  store_.note_copy(log, {said.signer, Copy::Kind::far, said.logs[0].held, said.way});
-  store_.note_far(log, said.short_by == 0 ? said.logs[0].held : outcome.sent & again);
+  const Copy* known = store_.state(log).copy_at(said.signer, Copy::Kind::far);
+  const RangeSet held = said.logs[0].held | (known == nullptr ? RangeSet() : known->held - said.covers(log));
+  store_.note_copy(log, {said.signer, Copy::Kind::far, held, said.way, said.short_by});
+  store_.note_far(log, said.short_by == 0 ? held : outcome.sent & held & again);
+  for (const auto& [own, state] : store_.own_logs())
+    store_.owe_far(own, stopped_short(state, said.short_by + kWorthAnotherCopy - 1));
+  if (said.short_by > 0) wake();
   if (said.short_by > 0) avoided_ = first_hop;
 }
 

@@ -26,7 +26,8 @@ class FarCopies {
   void wake();
   void run();
   [[nodiscard]] Deadline next_timer() const {
-    return out_ < window_ ? std::max<Deadline>(due_, context_.background_at) : Deadline();
+    return out_ < window_ ? std::max<Deadline>(std::min(due_, probe_at_), context_.background_at)
+                          : Deadline();
   }
   /// How many entries are owed a far copy; none where every device in reach hears the same ones.
   [[nodiscard]] std::uint64_t backlog() const;
@@ -34,6 +35,11 @@ class FarCopies {
  private:
   [[nodiscard]] RangeSet owed(const LogId& log, const LogState& state) const;
   [[nodiscard]] bool is_lopsided(const LogState& state, Seq seq) const;
+  /// The entries that count as copied, though no copy has come within `short_by` of the whole way.
+  [[nodiscard]] RangeSet stopped_short(const LogState& state, std::size_t short_by) const;
+  /// Sees whether a way that ended short now leads further.
+  void probe();
+  /// With no places, it only learns where the way ends.
   void send(const LogId& log, const RangeSet& places, DeviceId first_hop);
   void on_outcome(const LogId& log, DeviceId first_hop, const Replicator::Outcome& outcome);
 
@@ -44,6 +50,7 @@ class FarCopies {
   const Uploader& uploader_;
   std::function<Checkpoint()> sign_checkpoint_;
   Deadline due_;
+  Deadline probe_at_;
   Uptime rest_until_;
   Uptime archived_at_;               ///< When the next batch of archived entries may go.
   Seq ripe_ = 0;                     ///< Of this start's log: entries before this go now,

@@ -10,6 +10,7 @@ namespace {
 using Topic = net::Packet::Topic;
 
 constexpr std::size_t kMaxRivals = 8;
+constexpr std::size_t kRoomForAStatement = 64 + 12 * kMaxStatedRanges;
 
 }  // namespace
 
@@ -28,8 +29,9 @@ std::optional<RequestReader::Opened> RequestReader::open(const net::Packet& pack
     forwarder_.send(packet.reply(Topic::answer, start_reply(Reply::lacks).take()));
     return std::nullopt;
   }
+  const Seq from = entries->empty() ? request->span.first : entries->front().parcel.seq;
   return Opened{std::move(*request), Challenge::of(sender, thread.log, packet.body, context_.scheme()),
-                std::move(*entries)};
+                std::move(*entries), from};
 }
 
 int Holder::rivals() const {
@@ -39,7 +41,8 @@ int Holder::rivals() const {
 }
 
 void Holder::on_request(net::Packet packet) {
-  if (!store_.loaded() || in_hand_ >= kMaxInHand || packet.behind.empty())
+  if (!store_.loaded() || packet.behind.empty() || context_.is_revoked(packet.behind.front()) ||
+      in_hand_.size() >= kMaxInHand || in_hand_.count(packet.behind.front()) >= kMaxInHandOfOne)
     return forwarder_.send(packet.reply(Topic::failure));
   auto opened = reader_.open(packet);
   if (!opened) return;
@@ -57,8 +60,8 @@ void Holder::on_request(net::Packet packet) {
     if (askers_.size() == kMaxRivals) askers_.erase(askers_.begin());
     askers_.emplace_back(asker, context_.now);
   }
-  if (request.shrunk && direct) on_shrunk_(asker);
-  ++in_hand_;
+  if (request.shrunk && direct) events_.on_shrunk(asker);
+  in_hand_.insert(asker);
   for (StoredEntry& entry : task->entries) {
     std::erase_if(entry.receipts,
                   [&](const Receipt& receipt) { return !verify_receipt(receipt, context_.roster()); });
@@ -86,6 +89,10 @@ void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
   store_.load(place.first, {place.second, place.second + 1}, Check::signature,
               [this, task, &entry, place](Seq, const std::optional<StoredEntry>& held) {
                 std::erase(looking_up_, place);
+                if (!context_.disk.read_failure().empty()) {
+                  task->busy = true;
+                  return release(task);
+                }
                 const bool same = held && held->parcel.hash == entry.parcel.hash;
                 for (std::size_t i = 0; same && i < held->receipts.size(); ++i) {
                   if (held->receipts[i].holder == context_.self()) task->receipt = held->receipts[i];
@@ -135,41 +142,47 @@ void Holder::free(const TaskPtr& task) {
 void Holder::supply(const TaskPtr& task) {
   RangeSet::Range& span = task->request.span;
   if (span.first >= span.end || task->supplied.view().size() >= context_.usual_bytes()) return release(task);
-  store_.load(task->thread.log, span, Check::signature,
-              [this, task, &span](Seq seq, const std::optional<StoredEntry>& stored) {
-                span.first = seq + 1;
-                Writer one;
-                // The asker may have lost the newer rosters with its disk.
-                if (stored) write_entry(one, *stored, Form::packed, task->thread, {}, context_.roster());
-                if (task->supplied.view().size() + one.view().size() > net::kMaxBodyBytes - 400)
-                  return release(task);
-                task->supplied.raw(one.view());
-                supply(task);
-              });
+  store_.load(
+      task->thread.log, span, Check::signature,
+      [this, task, &span](Seq seq, const std::optional<StoredEntry>& stored) {
+        span.first = seq + 1;
+        Writer one;
+        // The asker may have lost the newer rosters with its disk.
+        if (stored) write_entry(one, *stored, Form::packed, task->thread, {}, context_.roster());
+        if (task->supplied.view().size() + one.view().size() > net::kMaxBodyBytes - kRoomForAStatement)
+          return release(task);
+        task->supplied.raw(one.view());
+        supply(task);
+      });
+}
+
+Statement Holder::inventory(const Place& from) const {
+  Statement statement{.signer = context_.self(), .from = from};
+  for (auto next = store_.logs().lower_bound(from.log);
+       next != store_.logs().end() && next->first.device == from.log.device && !statement.until; ++next)
+    statement.list({next->first, next->second.held()}, next->first == from.log ? from.seq : 0);
+  return statement;
 }
 
 Statement Holder::state(const Task& task) const {
-  Statement statement{context_.self(), task.no_room};
+  const LogId& asked = task.challenge.log;
+  Statement statement = task.request.inventory
+                            ? inventory({asked, task.from})
+                            : statement_of(context_.self(), {asked, store_.state(asked).held()}, task.from);
+  statement.no_room = task.no_room;
+  statement.made_room = pruner_.has_lately_made_room();
+  if (task.request.lacking) statement.acquaintance = events_.acquaintance(task.challenge.asker);
   if (task.packet.heading.rule == net::Heading::Rule::away) {
     statement.way.assign(task.packet.behind.begin() + 1, task.packet.behind.end());
     statement.way.push_back(context_.self());
     statement.short_by = task.packet.heading.onward;
   }
-  const LogId& asked = task.challenge.log;
-  if (!task.request.inventory) {
-    statement.logs = {{asked, store_.state(asked).stored}};
-    return statement;
-  }
-  for (const auto& [log, state] : store_.logs_of(asked.device)) statement.logs.push_back({log, state.stored});
-  std::ranges::sort(statement.logs, std::greater(),
-                    [&](const LogHolding& one) { return store_.state(one.log).order; });
-  statement.logs.resize(std::min(statement.logs.size(), kMaxInventory));
   return statement;
 }
 
 void Holder::release(const TaskPtr& task) {
   if (--task->holds > 0) return;
-  --in_hand_;
+  in_hand_.erase(in_hand_.find(task->challenge.asker));
   if (task->busy) return forwarder_.send(task->packet.reply(Topic::failure));
   const std::optional<Receipt> receipt =
       task->request.wants_receipt && !task->no_room ? task->receipt : std::nullopt;

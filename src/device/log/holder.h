@@ -16,6 +16,7 @@ class RequestReader {
     Request request;
     Challenge challenge;
     std::vector<StoredEntry> entries;
+    Seq from = 0;  ///< Where a statement that is cut short begins.
   };
 
   RequestReader(Context& context, net::Forwarder& forwarder, std::size_t most_senders)
@@ -33,17 +34,22 @@ class RequestReader {
 
 class Holder {
  public:
-  /// Requests that wait for the disk.
+  /// Requests that wait for the disk, and those of one asker.
   static constexpr std::size_t kMaxInHand = 128;
+  static constexpr std::size_t kMaxInHandOfOne = 16;
 
-  /// `on_shrunk` hears of a neighbour that may have fewer copies than it had.
-  Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder,
-         std::function<void(DeviceId)> on_shrunk)
+  struct Events {
+    /// A neighbour may have fewer copies than it had.
+    std::function<void(DeviceId)> on_shrunk;
+    std::function<Acquaintance(DeviceId)> acquaintance;
+  };
+
+  Holder(Context& context, LogStore& store, Pruner& pruner, net::Forwarder& forwarder, Events events)
       : context_(context),
         store_(store),
         pruner_(pruner),
         forwarder_(forwarder),
-        on_shrunk_(std::move(on_shrunk)) {}
+        events_(std::move(events)) {}
 
   void on_request(net::Packet packet);
 
@@ -72,15 +78,16 @@ class Holder {
   void free(const TaskPtr& task);
   void supply(const TaskPtr& task);
   void release(const TaskPtr& task);
+  [[nodiscard]] Statement inventory(const Place& from) const;
   [[nodiscard]] Statement state(const Task& task) const;
 
   Context& context_;
   LogStore& store_;
   Pruner& pruner_;
   net::Forwarder& forwarder_;
-  std::function<void(DeviceId)> on_shrunk_;
+  Events events_;
   RequestReader reader_{context_, forwarder_, 64};
-  std::size_t in_hand_ = 0;
+  std::multiset<DeviceId> in_hand_;  ///< By asker.
   std::vector<std::pair<LogId, Seq>> looking_up_;
   std::vector<std::pair<DeviceId, Uptime>> askers_;  ///< For receipts, most recent last.
   std::uint64_t declined_ = 0;

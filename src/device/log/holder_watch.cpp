@@ -10,12 +10,24 @@ constexpr std::size_t kMostAsking = 8;
 /// A vehicle is always meeting somebody new, so it asks in haste only at first.
 constexpr Nanos kVehicleHaste = 30 * kSecond;
 constexpr Nanos kVehicleRest = 20 * kSecond;
+/// A vehicle that stays where it is gives a silent holder up after this long.
+constexpr Nanos kParkedAfter = 120 * kSecond;
+/// A vehicle that has stayed in reach cannot tell that this device has restarted, so at first it is asked
+/// too.
+constexpr Nanos kAskVehiclesFor = 60 * kSecond;
+/// After a cut, the neighbours do not all come back at the same instant.
+constexpr Nanos kBackWithin = 60 * kSecond;
+constexpr Nanos kCheckFarOnMains = 120 * kSecond;
+constexpr Nanos kCheckFarOnBattery = 900 * kSecond;
+constexpr Nanos kAskLackingEvery = 10 * kSecond;
 
 }  // namespace
 
 void HolderWatch::doubt(DeviceId neighbour) {
   const auto contact = contacts_.find({kNear, neighbour});
-  if (contact == contacts_.end() || !contact->second.answered) return;
+  if (contact == contacts_.end()) return;
+  if (contact->second.page) contact->second.again = true;
+  if (!contact->second.answered) return;
   contact->second.sure = false;
   contact->second.ask_at = context_.now;
 }
@@ -54,6 +66,36 @@ int HolderWatch::copies_of(const LogId& log, Seq seq) const {
                                        std::ptrdiff_t{kWantedReceipts}));
 }
 
+Acquaintance HolderWatch::acquaintance(DeviceId neighbour) const {
+  Acquaintance known;
+  const Nanos silent_after = std::max(3 * kSecond, 5 * context_.air.beacon_period());
+  for (const auto& [key, contact] : contacts_) {
+    if (key.first != kNear) continue;
+    if (key.second == neighbour) {
+      known.known_for = contact.from_disk ? kLongestAcquaintance
+                                          : std::min(context_.now - contact.met, kLongestAcquaintance);
+    } else if (context_.now - contact.heard > silent_after && context_.now - contact.in_reach < kGoneAfter &&
+               known.missed.size() < kMaxMissed && !context_.is_vehicle(key.second) &&
+               !context_.is_revoked(key.second)) {
+      known.missed.push_back(key.second);
+    }
+  }
+  return known;
+}
+
+bool HolderWatch::depends_on(DeviceId far_holder) const {
+  return std::ranges::any_of(store_.own_logs(), [&](const auto& log) {
+    const Copy* copy = log.second.copy_at(far_holder, Copy::Kind::far);
+    return copy != nullptr && !((copy->held & log.second.stored) - log.second.archived()).empty();
+  });
+}
+
+bool HolderWatch::is_parked_since(Uptime then) const {
+  return std::ranges::any_of(contacts_, [&](const auto& one) {
+    return one.second.met <= then && context_.peer(one.first.second) != nullptr;
+  });
+}
+
 bool HolderWatch::holds_any(const Key& key) const {
   return std::ranges::any_of(store_.own_logs(), [&](const auto& log) {
     return log.second.copy_at(key.second, key.first) != nullptr;
@@ -72,12 +114,19 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
 
 void HolderWatch::list_contacts() {
   const Uptime now = context_.now;
+  const Nanos check_every = context_.on_battery() ? kCheckFarOnBattery : kCheckFarOnMains;
   const auto add = [&](const Key& key, const net::Path& way, Uptime ask_at) {
-    if (contacts_.size() < kMaxContacts) contacts_.try_emplace(key, Contact{way, now, ask_at});
+    if (contacts_.size() < kMaxContacts)
+      contacts_.try_emplace(
+          key,
+          Contact{.way = way, .in_reach = now, .ask_at = ask_at, .met = now, .check_at = now + check_every});
   };
   const bool vehicle = context_.is_vehicle(context_.self());
+  const bool ask_vehicles =
+      surroundings_.listened() < kAskVehiclesFor || restorer_.restored() > 0 || (has_past_ && !vehicle);
+  if (context_.peers().empty()) alone_at_ = now;
   for (const RadioPeer& peer : context_.peers()) {
-    if (!peer.vehicle) add({kNear, peer.device}, {peer.device}, now);
+    if (!peer.vehicle || ask_vehicles) add({kNear, peer.device}, {peer.device}, now);
   }
   for (const auto& [log, state] : store_.own_logs()) {
     for (const Copy& copy : state.copies) {
@@ -87,6 +136,7 @@ void HolderWatch::list_contacts() {
         add(key, {copy.device}, now);
       const auto known = contacts_.find(key);
       if (known != contacts_.end()) known->second.ask_at.no_later_than(now + kAskEvery);
+      if (known != contacts_.end() && !listed_) known->second.from_disk = true;
       if (copy.kind != Copy::Kind::far || vehicle) continue;
       if (known != contacts_.end()) known->second.way = copy.way;
       if (known != contacts_.end()) continue;
@@ -95,25 +145,33 @@ void HolderWatch::list_contacts() {
                                             : kAskEvery / 2 + context_.random.below(kAskEvery / 2)));
     }
   }
+  listed_ = true;
   for (auto next = contacts_.begin(); next != contacts_.end();) {
     const auto known = next++;
-    if (!is_gone(known->first, known->second)) continue;
-    if (!vehicle) give_up(known->first);
+    auto& [key, contact] = *known;
+    if (key.first != kNear && now >= contact.check_at) {
+      contact.check_at = now + check_every * 3 / 4 + context_.random.below(check_every / 2);
+      if (!contact.asking && depends_on(key.second)) contact.ask_at = now;
+    }
+    if (!is_gone(key, contact)) continue;
+    if (!vehicle || is_parked_since(contact.in_reach)) give_up(key);
     contacts_.erase(known);
   }
 }
 
 bool HolderWatch::is_gone(const Key& key, Contact& contact) {
   if (key.first != kNear) return !contact.asking && !holds_any(key);
-  if (context_.peer(key.second) != nullptr) {
+  if (const RadioPeer* peer = context_.peer(key.second)) {
     contact.in_reach = context_.now;
-  } else if (contact.sure && holds_any(key)) {
-    doubt(key.second);
+    contact.heard = peer->heard;
+    return false;
   }
+  const bool holds = holds_any(key);
+  if (contact.sure && holds) doubt(key.second);
   const Nanos silence = std::min(context_.now - contact.in_reach, surroundings_.listened());
   if (contact.asking) return false;
-  if (context_.is_vehicle(context_.self())) return silence >= kVehicleRest;
-  return silence >= kGoneAfter && (context_.peers().size() >= kWantedReceipts || !holds_any(key));
+  if (context_.is_vehicle(context_.self())) return silence >= (holds ? kParkedAfter : kVehicleRest);
+  return silence >= kGoneAfter && (!holds || context_.now - alone_at_ >= kBackWithin);
 }
 
 void HolderWatch::give_up(const Key& key) {
@@ -124,6 +182,7 @@ void HolderWatch::run() {
   if (context_.now < look_at_ || !store_.loaded()) return;
   list_contacts();
   confirm_if_ready();
+  settle_lacking();
   auto asking = static_cast<std::size_t>(
       std::ranges::count_if(contacts_, [](const auto& one) { return one.second.asking; }));
   hurried_ = !context_.neighbours_asked || (!context_.head_confirmed && in_touch_since_);
@@ -132,7 +191,8 @@ void HolderWatch::run() {
                        restorer_.restored() == 0;
   for (auto& [key, contact] : contacts_) {
     if (contact.asking || asking == kMostAsking || !contact.ask_at.due(context_.now) ||
-        context_.now < contact.not_before || (key.first == kNear && context_.peer(key.second) == nullptr))
+        context_.now < contact.not_before || (key.first == kNear && context_.peer(key.second) == nullptr) ||
+        (contact.page && restorer_.is_behind(key.second)))
       continue;
     if (sparing && !holds_any(key)) {
       if (context_.now < stranger_at_) continue;
@@ -144,12 +204,20 @@ void HolderWatch::run() {
 }
 
 void HolderWatch::ask(const Key& key, Contact& contact) {
-  const Acknowledgement* notice = contact.sure ? notice_for(key) : nullptr;
+  const Acknowledgement* notice = contact.sure && !contact.page ? notice_for(key) : nullptr;
+  const Place from =
+      notice != nullptr ? Place{notice->log, notice->first} : contact.page.value_or(Place{{context_.self()}});
+  const bool lacking = store_.may_lack_entries() && key.first == kNear;
   Replicator::Job job{.heading = {.ahead = contact.way},
                       .priority = context_.neighbours_asked ? Priority::health : Priority::stamps,
-                      .log = notice != nullptr ? notice->log : LogId{context_.self()},
-                      .request = {.inventory = notice == nullptr, .shrunk = contact.to_tell},
-                      .patience = key.first == kNear && notice == nullptr ? 2 * kSecond : 30 * kSecond};
+                      .log = from.log,
+                      .request = {.inventory = notice == nullptr,
+                                  .shrunk = contact.to_tell,
+                                  .lacking = lacking,
+                                  .span = {from.seq, from.seq}},
+                      .patience = key.first == kNear && notice == nullptr
+                                      ? 2 * kSecond << std::min(contact.silences, 2)
+                                      : 30 * kSecond};
   if (notice != nullptr) job.request.acknowledgement = encode_acknowledgement(*notice);
   contact.asking = true;
   const bool tells = std::exchange(contact.to_tell, false);
@@ -163,37 +231,120 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
     contact.ask_at = context_.now;
     contact.not_before =
         context_.now + ((key.first == kNear ? kSecond / 4 : kSecond) << std::min(2 * contact.silences, 12));
-    if (++contact.silences == kMostSilences) give_up(key);
+    if (++contact.silences == (key.first == kNear ? kMostSilences : kMostFarSilences)) give_up(key);
   });
+}
+
+bool HolderWatch::note_holdings(const Key& key, const Statement& statement, bool inventory) {
+  bool lost = false;
+  for (const auto& [log, state] : store_.own_logs()) {
+    const RangeSet covered = inventory || log == statement.from.log ? statement.covers(log) : RangeSet();
+    const Copy* before = state.copy_at(key.second, key.first);
+    if (covered.empty() ||
+        (before == nullptr && (key.first != kNear || state.copy_at(key.second, Copy::Kind::far) != nullptr)))
+      continue;
+    const auto listed = std::ranges::find(statement.logs, log, &LogHolding::log);
+    Copy copy = before != nullptr ? *before : Copy{key.second, key.first};
+    const RangeSet had = copy.held & state.stored;
+    copy.held = (copy.held - covered) | (listed == statement.logs.end() ? RangeSet() : listed->held);
+    const RangeSet gone = had - copy.held;
+    lost = lost || !(gone - safely_archived(state.copies)).empty();
+    if (statement.made_room && key.first == kNear) store_.note_released(log, gone);
+    store_.note_copy(log, std::move(copy));
+  }
+  return lost;
+}
+
+std::size_t HolderWatch::likely_pages() const {
+  std::size_t ranges = 0;
+  for (const auto& [log, state] : store_.own_logs()) ranges += 1 + state.end / 2;
+  return 4 + ranges / kMaxStatedRanges;
 }
 
 void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inventory) {
   Contact& contact = contacts_.at(key);
   const Acknowledgement* told = inventory ? nullptr : notice_for(key);
-  bool lost = false;
-  for (const auto& [log, state] : store_.own_logs()) {
-    const auto listed = std::ranges::find(statement.logs, log, &LogHolding::log);
-    if (listed == statement.logs.end() && (!inventory || statement.logs.size() == kMaxInventory)) continue;
-    const RangeSet held = listed == statement.logs.end() ? RangeSet() : listed->held;
-    const Copy* before = state.copy_at(key.second, key.first);
-    lost = lost || (before != nullptr &&
-                    !((before->held & state.stored) - held - safely_archived(state.copies)).empty());
-    if (key.first == kNear && before == nullptr && state.copy_at(key.second, Copy::Kind::far) != nullptr)
-      continue;
-    store_.note_copy(log, {key.second, key.first, held, key.first == kNear ? net::Path() : contact.way});
+  const bool lost = note_holdings(key, statement, inventory);
+  if (inventory && key.first == kNear) restorer_.note(statement);
+  if (const std::optional<Acquaintance>& known = statement.acquaintance) {
+    has_past_ = has_past_ || known->known_for > context_.now.ns + context_.now.ns / 1000 + kSecond;
+    if (surroundings_.knows_all()) contact.missed = known->missed;
   }
-  for (const LogHolding& holding : statement.logs) {
-    if (inventory && key.first == kNear && holding.log.device == context_.self())
-      restorer_.add(key.second, holding, !contact.answered);
+  contact.silences = 0;
+  contact.losses = lost ? contact.losses + 1 : contact.page ? contact.losses : 0;
+  const bool more = inventory && statement.until && statement.until->log.device == context_.self() &&
+                    *statement.until > contact.page.value_or(Place{});
+  if (more) {
+    contact.page = statement.until;
+    contact.ask_at = context_.now;
+    contact.not_before = context_.now + (++contact.pages > likely_pages() ? kLongestWait : 0);
+    return;
   }
+  contact.page.reset();
+  contact.pages = 0;
   // It is told the next at once, unless it has failed to free the last.
   const Acknowledgement* next = notice_for(key);
   if (next != nullptr) contact.ask_at = context_.now + (next == told ? kGoneAfter / 10 : 0);
-  contact.losses = lost ? contact.losses + 1 : 0;
   contact.not_before =
       context_.now + (inventory && next == nullptr ? kSecond << std::min(contact.losses, 12) : 0);
   contact.answered = contact.sure = true;
-  contact.silences = 0;
+  if (std::exchange(contact.again, false)) doubt(key.second);
+}
+
+bool HolderWatch::has_heard_enough() const {
+  std::set<DeviceId> answered;
+  std::set<DeviceId> missing;
+  std::map<DeviceId, std::size_t> missed;
+  std::size_t tellers = 0;
+  for (const auto& [key, contact] : contacts_) {
+    if (key.first != kNear) continue;
+    if (contact.answered) {
+      answered.insert(key.second);
+    } else if (context_.peer(key.second) != nullptr || contact.page || contact.from_disk) {
+      missing.insert(key.second);
+    }
+    tellers += contact.missed ? 1U : 0U;
+    for (const DeviceId device : contact.missed.value_or(std::vector<DeviceId>())) ++missed[device];
+  }
+  const auto has_nothing_to_add = [&](DeviceId device) {
+    const std::optional<RosterEntry> entry = context_.roster().entry(device);
+    return device == context_.self() || answered.contains(device) || !entry || entry->collector ||
+           entry->revoked;
+  };
+  DeviceId device = 0;
+  while (device < context_.roster().size() && has_nothing_to_add(device)) ++device;
+  if (device == context_.roster().size()) return true;
+  if (answered.empty()) return false;
+  if (has_past_ || restorer_.restored() > 0) {
+    // One neighbour may lie.
+    const std::size_t enough = std::min(kWantedReceipts, answered.size());
+    if (tellers < std::max(enough, answered.size() / 2)) return false;
+    for (const auto& [other, count] : missed) {
+      if (count >= enough && !has_nothing_to_add(other)) missing.insert(other);
+    }
+  }
+  return missing.size() < kWantedReceipts;
+}
+
+void HolderWatch::settle_lacking() {
+  if (!store_.may_lack_entries()) return;
+  // A device with an empty disk that has met nobody knows nothing of its past, however long it waits.
+  if (store_.has_lost_rows() ||
+      std::ranges::any_of(contacts_, [](const auto& one) { return one.second.answered; }))
+    lacking_until_.no_later_than(context_.now + kGoneAfter);
+  if (!context_.neighbours_asked) return;
+  if (has_heard_enough() || lacking_until_.due(context_.now)) {
+    if (restorer_.is_vital()) return;
+    store_.set_may_lack_entries(false);
+    lacking_until_.clear();
+    for (auto& [key, contact] : contacts_) contact.missed.reset();
+    return;
+  }
+  if (!has_past_ && restorer_.restored() == 0) return;
+  for (auto& [key, contact] : contacts_) {
+    if (key.first == kNear && !contact.asking && surroundings_.knows_all())
+      contact.ask_at.no_later_than(context_.now + (contact.missed ? kAskLackingEvery : 0));
+  }
 }
 
 void HolderWatch::confirm_if_ready() {

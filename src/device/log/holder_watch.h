@@ -7,16 +7,17 @@
 namespace meshtime {
 
 /// It asks every neighbour after a start, and each holder when that one starts, when it comes back into
-/// reach, and each hour. It also tells holders what a collector has.
+/// reach, and each hour. A far holder that entries depend on is asked more often. It also tells holders what
+/// a collector has.
 class HolderWatch {
  public:
   /// Neighbours that do not answer, or do not deliver, hold the device up for no longer than this.
   static constexpr Nanos kLongestWait = 12 * kSecond;
   static constexpr Nanos kAskEvery = 3600 * kSecond;
-  /// A neighbour that has been silent this long is given up, and what it held is copied again.
-  static constexpr Nanos kGoneAfter = 600 * kSecond;
-  /// So is any holder after so many questions in a row without its answer.
+  /// A neighbour is given up after so many questions in a row without its answer, or once it is gone. What it
+  /// held is then copied again.
   static constexpr int kMostSilences = 6;
+  static constexpr int kMostFarSilences = 4;
   static constexpr std::size_t kMaxContacts = 256;
 
   HolderWatch(Context& context, LogStore& store, Replicator& replicator, Restorer& restorer,
@@ -43,6 +44,7 @@ class HolderWatch {
 
   /// How many copies an entry of any log on this disk is known to have now, this one included.
   [[nodiscard]] int copies_of(const LogId& log, Seq seq) const;
+  [[nodiscard]] Acquaintance acquaintance(DeviceId neighbour) const;
 
  private:
   struct Contact {
@@ -56,6 +58,15 @@ class HolderWatch {
     bool to_tell = true;  ///< That this device may have less than it had.
     int silences = 0;
     int losses = 0;  ///< A liar could say again and again that it has lost everything.
+    Uptime met;
+    Uptime heard;               ///< Its last beacon.
+    bool from_disk = false;     ///< The index named it at the start.
+    Uptime check_at;            ///< When a far holder is next asked, if entries depend on it.
+    std::optional<Place> page;  ///< Where the inventory that is under way goes on.
+    std::size_t pages = 0;
+    bool again = false;  ///< It was doubted between two pages.
+    /// Whom it missed, when asked late enough for any that fell with this device to be silent.
+    std::optional<std::vector<DeviceId>> missed;
   };
   using Key = std::pair<Copy::Kind, DeviceId>;
 
@@ -66,6 +77,16 @@ class HolderWatch {
   [[nodiscard]] const Acknowledgement* notice_for(const Key& key) const;
   void ask(const Key& key, Contact& contact);
   void on_answer(const Key& key, const Statement& statement, bool inventory);
+  /// True if the holder has lost entries that are still needed.
+  bool note_holdings(const Key& key, const Statement& statement, bool inventory);
+  /// More pages than the device's logs could fill are taken slowly.
+  [[nodiscard]] std::size_t likely_pages() const;
+  [[nodiscard]] bool depends_on(DeviceId far_holder) const;
+  /// Whether a vehicle has stayed where it was at that time.
+  [[nodiscard]] bool is_parked_since(Uptime then) const;
+  /// Each stamp has two holders, so all come back if at most one neighbour is missing.
+  [[nodiscard]] bool has_heard_enough() const;
+  void settle_lacking();
   void give_up(const Key& key);
   void confirm_if_ready();
 
@@ -78,6 +99,10 @@ class HolderWatch {
   Uptime look_at_;
   bool hurried_ = true;
   std::optional<Uptime> in_touch_since_;
+  Uptime alone_at_;        ///< When no neighbour was last in reach.
+  bool listed_ = false;    ///< The holders that the index names have become contacts.
+  bool has_past_ = false;  ///< A neighbour knew this device before this start.
+  Deadline lacking_until_;
   Uptime stranger_at_;  ///< When a vehicle may next ask a neighbour that holds nothing, as far as it knows.
 };
 

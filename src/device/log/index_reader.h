@@ -3,13 +3,21 @@
 
 #include "device/log/context.h"
 #include "device/log/log_state.h"
+#include "device/log/owner.h"
 
 namespace meshtime {
 
 using LogIndex = std::map<LogId, LogState>;
 
-/// A log whose row in the index is missing, damaged, out of date or of an earlier version gets a new one. So
-/// no fault of the index loses a record, or lets a retry key be used twice.
-void read_index(Context& context, std::size_t most_logs, std::function<void(LogIndex)> done);
+struct DiskIndex {
+  LogIndex logs;
+  std::optional<DiskOwner> owner;
+  bool whole = true;      ///< No read failed.
+  bool readable = false;  ///< The first read and the last succeeded, so any failure is of one part.
+};
+
+/// A log whose row in the index is missing, damaged, out of date or of version 1 or 2 gets a new one. So no
+/// fault of the index loses a record.
+void read_index(Context& context, std::function<void(DiskIndex)> done);
 
 }  // namespace meshtime

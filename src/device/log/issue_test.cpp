@@ -238,7 +238,7 @@ TEST(Journal, KeepsTrailsAndARationOfAccusationsOffTheAir) {
     mesh.run(10 * kMillisecond);
   }
   const std::vector<Entry> entries = entries_on(mesh.nodes[0].disk, {0, mesh.nodes[0].boot, Stream::journal});
-  ASSERT_EQ(entries.size(), 3U + 16U) << "the last two trails are still in memory";
+  ASSERT_EQ(entries.size(), 3U + 15U) << "the last two trails are still in memory";
   mesh.nodes[0].log->flush(mesh.nodes[0].now());
   mesh.run(kSecond);
   std::size_t accusations = 0;
@@ -250,11 +250,57 @@ TEST(Journal, KeepsTrailsAndARationOfAccusationsOffTheAir) {
       for (const Trail& trail : decode_trails(note.body)) rounds.push_back(trail.round);
     }
   }
-  EXPECT_EQ(accusations, 16U);
+  EXPECT_EQ(accusations, 15U) << "the last clearing waits";
   EXPECT_EQ(rounds, (std::vector<std::int64_t>{0, 10, 20, 30, 40, 50, 60, 70, 80, 90}));
   EXPECT_EQ(decode_accusation(entries[1].notes.at(0).body).value_or(LoggedAccusation{}).accusation.statement,
             (Bytes{9, 9}));
   EXPECT_EQ(mesh.sent.size(), frames);
+}
+
+/// Whether each note on device 0's disk about an accusation is a clearing.
+std::vector<bool> clearings(const LogMesh& mesh) {
+  std::vector<bool> found;
+  for (const Entry& entry : entries_on(mesh.nodes[0].disk, {0, mesh.nodes[0].boot, Stream::journal}))
+    found.push_back(
+        decode_accusation(entry.notes.at(0).body).value_or(LoggedAccusation{}).accusation.cleared);
+  return found;
+}
+
+void accuse(LogMesh& mesh, bool cleared, Nanos then_wait) {
+  KeeperOutput output{.accusations = {{.accused = 1, .cleared = cleared}}};
+  mesh.nodes[0].log->keep(output, {}, mesh.nodes[0].now());
+  mesh.run(then_wait);
+}
+
+TEST(Journal, NeverCallsAFlagClearedWhileItIsUpAndClearsItInTheEnd) {
+  LogMesh mesh(3);
+  for (int spell = 0; spell < 40; ++spell) {
+    accuse(mesh, false, kSecond);
+    ASSERT_FALSE(clearings(mesh).back()) << spell;
+    accuse(mesh, true, 99 * kSecond);
+  }
+  mesh.run(300 * kSecond);
+  EXPECT_TRUE(clearings(mesh).back());
+  EXPECT_LE(clearings(mesh).size(), 2U * (8 + 14));
+}
+
+TEST(Journal, AccusationsAndClearingsWaitForAFullDisk) {
+  LogMesh mesh(3);
+  mesh.nodes[0].full = true;
+  mesh.await(mesh.stamp(0));
+  accuse(mesh, false, 20 * kSecond);
+  accuse(mesh, true, 100 * kSecond);
+  mesh.nodes[0].full = false;
+  mesh.run(5 * kSecond);
+  EXPECT_THAT(clearings(mesh), testing::ElementsAre(false, true));
+}
+
+TEST(Issue, ACaptureThatNeighboursCannotDateSharesNoEntryWithOthers) {
+  LogMesh mesh(3);
+  mesh.run(200 * kSecond);
+  mesh.nodes[0].log->stamp({101, {}, Counter{kSecond}}, mesh.nodes[0].now());
+  const StampResult fresh = mesh.await(mesh.stamp(0));
+  EXPECT_EQ(decode_record(fresh.record).entry.stamps.size(), 1U);
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 namespace meshtime {
 namespace {
 
-constexpr std::size_t kMaxAccused = 256;
 constexpr std::size_t kMaxUnsynced = 32;
 constexpr Nanos kAccusationEvery = 300 * kSecond;
 constexpr Nanos kAccusationsAtOnce = 8;
@@ -28,18 +27,49 @@ void Journal::write_trails(std::size_t least) {
   add(std::exchange(trails_, {}), false);
 }
 
+Uptime Journal::Accused::can_pay_at() const { return paid_at - (kAccusationsAtOnce - 1) * kAccusationEvery; }
+
 void Journal::add_accusation(const Accusation& accusation, const Answer& answer) {
-  if (accused_.size() >= kMaxAccused && !accused_.contains(accusation.accused))
-    accused_.erase(accused_.begin());
+  LoggedAccusation logged{accusation, answer.interval};
+  if (encode_accusation(logged).size() > kMaxNoteBytes) logged.accusation.statement.clear();
+  Note note{NoteKind::accusation, encode_accusation(logged)};
   Accused& accused = accused_[accusation.accused];
-  const bool rationed = accused.paid_at - context_.now > (kAccusationsAtOnce - 1) * kAccusationEvery;
-  if (accusation.cleared ? !accused.logged_as_flagged : rationed) return;
-  if (!accusation.cleared) accused.paid_at = std::max(accused.paid_at, context_.now) + kAccusationEvery;
-  Note note{NoteKind::accusation, encode_accusation({accusation, answer.interval})};
-  if (!writable() || note.body.size() > kMaxNoteBytes) return;
-  write_trails();
-  add({std::move(note)}, true);
-  accused.logged_as_flagged = !accusation.cleared;
+  if (accusation.cleared) {
+    if (accused.logged_as_flagged || accused.accusation) accused.clearing = std::move(note);
+  } else {
+    accused.clearing.reset();
+    if (!accused.accusation && (!accused.logged_as_flagged || context_.now >= accused.can_pay_at()))
+      accused.accusation = std::move(note);
+  }
+  due_ = context_.now;
+  run();
+}
+
+bool Journal::run() {
+  if (!due_.due(context_.now)) return false;
+  due_.clear();
+  const Seq before = writer_.size();
+  const auto write = [&](std::optional<Note>& note) {
+    if (!note || !writable()) return false;
+    write_trails();
+    add({*std::exchange(note, std::nullopt)}, true);
+    return true;
+  };
+  for (auto& [device, accused] : accused_) {
+    if (write(accused.accusation)) {
+      accused.logged_as_flagged = true;
+      accused.paid_at = std::max(accused.paid_at, context_.now) + kAccusationEvery;
+    }
+    if (!accused.accusation && context_.now >= accused.can_pay_at() && write(accused.clearing))
+      accused.logged_as_flagged = false;
+    const Uptime retry_at = context_.now + DiskQueue::kRetryAfter;
+    if (accused.accusation) due_.no_later_than(retry_at);
+    if (accused.clearing) due_.no_later_than(std::max(retry_at, accused.can_pay_at()));
+  }
+  std::erase_if(accused_, [&](const auto& one) {
+    return !one.second.logged_as_flagged && !one.second.accusation && context_.now >= one.second.paid_at;
+  });
+  return writer_.size() > before;
 }
 
 bool Journal::writable() const {

@@ -8,7 +8,8 @@
 
 namespace meshtime {
 
-/// While the disk is full or stalled it leaves notes out, so that the log itself has no gap.
+/// While the disk is full or stalled it leaves trails out, so that the log itself has no gap. Accusations and
+/// clearings wait.
 class Journal {
  public:
   /// To spare the flash, trails wait for this many, or half as many if a write is made anyway.
@@ -18,16 +19,24 @@ class Journal {
       : context_(context), store_(store), writer_(context, Stream::journal) {}
 
   void add_trail(Bytes trail);
-  /// Rationed for each accused, so that a liar cannot fill the disk by mending and lying again. It is owed a
-  /// far copy.
+  /// The journal never calls a flag cleared while it is up. So that a liar cannot fill the disk by mending
+  /// and lying again, a clearing waits until the ration would pay for the next accusation, which takes its
+  /// place. Each is owed a far copy.
   void add_accusation(const Accusation& accusation, const Answer& answer);
   /// Writes the trails that wait, if there are at least so many.
   void write_trails(std::size_t least = 1);
+  /// Writes the accusations and clearings that have waited. True if there were any.
+  bool run();
+  [[nodiscard]] Deadline next_timer() const { return due_; }
 
  private:
   struct Accused {
     Uptime paid_at;  ///< When it will have its whole ration again.
     bool logged_as_flagged = false;
+    std::optional<Note> accusation;  ///< These wait, in this order.
+    std::optional<Note> clearing;
+
+    [[nodiscard]] Uptime can_pay_at() const;
   };
 
   [[nodiscard]] bool writable() const;
@@ -39,6 +48,7 @@ class Journal {
   std::vector<Note> trails_;
   std::size_t unsynced_ = 0;
   std::map<DeviceId, Accused> accused_;
+  Deadline due_;
 };
 
 }  // namespace meshtime

@@ -3,6 +3,7 @@
 #include "device/log/archiver.h"
 #include "device/log/far_copies.h"
 #include "device/log/journal.h"
+#include "device/log/overdue_copies.h"
 #include "device/log/scrubber.h"
 #include "device/log/stamp_issuer.h"
 #include "device/net/health_reporter.h"
@@ -17,10 +18,38 @@ struct Log::Parts {
         output(out),
         context(std::move(identity), owner.time, owner.air, now),
         store(context, limits,
-              {.on_entry = [this](const LogId& log) { on_entry(log); },
+              {.on_loaded = [this] { on_loaded(); },
+               .on_entry = [this](const LogId& log) { on_entry(log); },
                .on_damage = [this](const LogId& log) { on_damage(log); },
                .on_erased = [this](const LogId& log) { watch.tell(log.device); },
                .on_copy_lost = [this] { on_copy_lost(); }}) {}
+
+  void on_loaded() {
+    keys.check();
+    store.has_lost_rows() ? scrubber.hurry() : scrubber.start();
+    near.wake();
+    far.wake();
+    uploader.on_roster();
+  }
+
+  void on_disk(DiskResult& result) {
+    if (store.note_losses(result)) {
+      keys.check();
+      scrubber.hurry();
+    }
+    context.disk.on_result(result, context.now);
+    if (store.note_held_up_written()) near.wake();
+  }
+
+  /// Only a read that succeeds shows whether there is a saved state.
+  void read_state() {
+    state_at.clear();
+    context.disk.read({keys_under(table_key(Table::keeper), 1)}, [this](DiskResult& result) {
+      if (result.rows.empty()) return void(state_at = context.now + DiskQueue::kRetryAfter);
+      const Bytes absent = result.skipped_rows || result.losses > 0 ? Bytes{0} : Bytes();
+      std::exchange(on_state, {})(result.rows[0].empty() ? absent : result.rows[0][0].value);
+    });
+  }
 
   void on_entry(const LogId& log) {
     uploader.on_entry(log);
@@ -89,7 +118,8 @@ struct Log::Parts {
     health.backlog = uplink.backlog;
     health.unrefillable = uplink.unrefillable;
     health.roster_version = context.roster().version();
-    health.archive_failing = network.gateway && (!cable_up || archive_faulty || context.now < refilling_until);
+    health.archive_failing =
+        network.gateway && (!cable_up || archive_faulty || context.now < refilling_until);
     // A vehicle's neighbours say nothing of where the mine is cut.
     const bool moves = context.is_vehicle(context.self());
     reporter.complete(health, uplink.archived, moves ? std::vector<NeighbourReport>() : owner.neighbours(),
@@ -103,10 +133,13 @@ struct Log::Parts {
   }
 
   [[nodiscard]] bool keys_known() const {
-    return store.loaded() && context.neighbours_asked && !scrubber.keys_in_doubt() && !restorer.is_vital();
+    return keys.is_whole() && context.neighbours_asked && !store.may_lack_entries() && !restorer.is_vital();
   }
 
   void run() {
+    if (state_at.due(context.now)) read_state();
+    store.run();
+    if (journal.run()) uploader.hurry_journal();
     network.run();
     replicator.run();
     if (archiver) archiver->run();
@@ -115,7 +148,9 @@ struct Log::Parts {
     watch.run();
     uploader.run();
     far.run();
+    keys.run();
     scrubber.run();
+    overdue.run();
     pruner.free_if_needed();
     network.forwarder.run();
   }
@@ -124,7 +159,8 @@ struct Log::Parts {
     return std::min({network.next_timer(), replicator.next_timer(),
                      archiver ? archiver->next_timer() : Deadline(), near.next_timer(), restorer.next_timer(),
                      watch.next_timer(), uploader.next_timer(), far.next_timer(), scrubber.next_timer(),
-                     issuer.next_timer(), context.disk.next_timer()});
+                     issuer.next_timer(), keys.next_timer(), journal.next_timer(), store.next_timer(),
+                     state_at, context.disk.next_timer()});
   }
 
   Owner owner;
@@ -139,11 +175,17 @@ struct Log::Parts {
   Replicator replicator{context, store, network.forwarder};
   Archives archives{context, store, replicator, network.routes};
   Uploader uploader{context, store, replicator, archives, network.routes};
-  Pruner pruner{context, store, archives, uploader};
-  Holder holder{context, store, pruner, network.forwarder,
-                [this](DeviceId neighbour) { on_shrunk(neighbour); }};
-  NearCopies near{context, store, replicator, network.surroundings, holder};
   Restorer restorer{context, store, replicator, [this](DeviceId neighbour) { watch.doubt(neighbour); }};
+  KeyBook keys{context, store, restorer};
+  Pruner pruner{context, store, archives, uploader, keys};
+  Holder holder{context,
+                store,
+                pruner,
+                network.forwarder,
+                {.on_shrunk = [this](DeviceId neighbour) { on_shrunk(neighbour); },
+                 .acquaintance = [this](DeviceId neighbour) { return watch.acquaintance(neighbour); }}};
+  NearCopies near{context, store, replicator, network.surroundings, holder};
+  OverdueCopies overdue{context, store};
   HolderWatch watch{context, store, replicator, restorer, network.surroundings};
   FarCopies far{context,    store,
                 replicator, network.surroundings,
@@ -156,9 +198,12 @@ struct Log::Parts {
                      watch,
                      holder,
                      {.keys_known = [this] { return keys_known(); },
+                      .on_damaged_key = [this] { keys.check(); },
                       .on_checkpoint = [this](const Checkpoint& checkpoint) { on_checkpoint(checkpoint); }}};
   std::optional<Archiver> archiver;
   HealthReporter reporter{context.boot()};
+  std::function<void(ByteView)> on_state;
+  Deadline state_at;  ///< When the timekeeper's state is read again.
   bool cable_up = false;
   bool archive_faulty = false;
   Uptime refilling_until;  ///< By then the devices will have said what the archive has lost.
@@ -168,11 +213,7 @@ struct Log::Parts {
 Log::Log(Identity identity, Owner owner, Uptime now, CopyLimits limits)
     : parts_(std::make_unique<Parts>(std::move(identity), std::move(owner), now, limits, output_)) {
   parts_->follow_roster();
-  parts_->store.open([&parts = *parts_] {
-    parts.scrubber.start();
-    parts.near.wake();
-    parts.far.wake();
-  });
+  parts_->store.open();
   parts_->context.disk.pump(now, output_.disk);
   next_timer_ = now;
 }
@@ -224,15 +265,14 @@ Checked<bool> Log::acknowledge(const Acknowledgement& acknowledgement, Uptime no
 void Log::set_credentials(RosterPtr roster, const KeyPair& key, Uptime now) {
   begin(now).context.set_credentials(std::move(roster), key);
   parts_->follow_roster();
+  parts_->store.drop_unqualified();
+  parts_->uploader.on_roster();
   next_timer_ = now;
 }
 
 void Log::load_state(std::function<void(ByteView state)> done, Uptime now) {
-  begin(now).context.disk.read({keys_under(table_key(Table::keeper), 1)},
-                               [done = std::move(done)](DiskResult& result) {
-                                 const bool found = !result.rows.empty() && !result.rows[0].empty();
-                                 done(found ? ByteView(result.rows[0][0].value) : ByteView());
-                               });
+  begin(now).on_state = std::move(done);
+  parts_->read_state();
   finish();
 }
 
@@ -254,6 +294,8 @@ void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Up
 
 void Log::flush(Uptime now) {
   begin(now).journal.write_trails();
+  parts_->store.begin_collection();
+  parts_->store.save_all();
   parts_->context.disk.flush();
   finish();
 }
@@ -273,7 +315,7 @@ void Log::on_room(Uptime now) {
 }
 
 void Log::on_disk(DiskResult result, Uptime now) {
-  begin(now).context.disk.on_result(result, now);
+  begin(now).on_disk(result);
   finish();
 }
 
@@ -345,12 +387,13 @@ UplinkReport Log::uplink_report() const { return parts_->uplink_report(); }
 
 LogReport Log::report(Uptime now) const {
   const Parts& parts = *parts_;
+  const std::string_view trouble = parts.context.disk.trouble(now);
   LogReport report{.entries = parts.issuer.entries(),
                    .copy_bytes = parts.store.copy_bytes(),
                    .restored = parts.restorer.restored(),
                    .head_confirmed = head_confirmed(),
                    .restoring = parts.restorer.busy(),
-                   .disk_error = std::string(parts.context.disk.failure(now)),
+                   .disk_error = std::string(trouble.empty() ? parts.store.read_trouble() : trouble),
                    .own_bytes = parts.store.own_bytes(),
                    .short_of_far_copy = parts.far.backlog(),
                    .issued_short = parts.issuer.issued_short(),
@@ -359,7 +402,8 @@ LogReport Log::report(Uptime now) const {
                    .declined = parts.holder.declined(),
                    .declining = parts.holder.is_declining(),
                    .scrub_passes = parts.scrubber.passes(),
-                   .repaired = parts.store.repaired()};
+                   .repaired = parts.store.repaired(),
+                   .overdue_copies = parts.overdue.count()};
   for (const auto& [log, state] : parts.store.logs()) {
     report.damaged += state.damaged().count();
     if (log.device == parts.context.self() && log.stream == Stream::stamps)

@@ -48,7 +48,8 @@ class Log {
   Checked<bool> acknowledge(const Acknowledgement& acknowledgement, Uptime now);
   void set_credentials(RosterPtr roster, const KeyPair& key, Uptime now);
 
-  /// Reads the timekeeper's saved state. `done` gets no bytes if there is none, or if it is damaged.
+  /// Reads the timekeeper's saved state. `done` waits until the disk can be read. It gets no bytes if there
+  /// is none, and one zero byte if that may have been lost.
   void load_state(std::function<void(ByteView state)> done, Uptime now);
   /// Writes whatever the timekeeper has put out, other than messages, with one sync. `saved` answers a save.
   void keep(KeeperOutput& output, std::function<void(bool durable)> saved, Uptime now);

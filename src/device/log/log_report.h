@@ -16,7 +16,7 @@ struct LogReport {
   std::uint64_t restored = 0;         ///< Own entries fetched back from neighbours since this start.
   bool head_confirmed = false;        ///< Neighbours have been asked for the head of the log.
   bool restoring = false;
-  std::string disk_error;  ///< Why stamps are being refused, if they are.
+  std::string disk_error;  ///< Why the disk is not sound: it is full, failing, stalled or unreadable.
   std::uint64_t own_bytes = 0;
   std::uint64_t short_of_far_copy = 0;    ///< Own entries that are waiting to be copied far away.
   std::uint64_t issued_short = 0;         ///< Stamps issued with fewer than three copies since this start.
@@ -27,6 +27,7 @@ struct LogReport {
   std::uint64_t scrub_passes = 0;         ///< Times that the whole disk has been read since this start.
   std::uint64_t damaged = 0;              ///< Entries found damaged or missing, and not yet repaired.
   std::uint64_t repaired = 0;
+  std::uint64_t overdue_copies = 0;  ///< Own entries that have been short of copies for two minutes.
 };
 
 }  // namespace meshtime

@@ -5,18 +5,48 @@
 namespace meshtime {
 namespace {
 
-constexpr std::uint8_t kIndexVersion = 3;
+constexpr std::uint8_t kIndexVersion = 4;
 constexpr std::size_t kMaxWay = 16;
 
-constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,   &LogState::erased,
-                                &LogState::collected, &LogState::copied, &LogState::far};
+constexpr std::array kSavedSets{&LogState::stored, &LogState::lost, &LogState::erased,  &LogState::collected,
+                                &LogState::copied, &LogState::far,  &LogState::released};
+
+/// The places that a row of version 1 or 2, of one of the device's own logs, calls archived.
+RangeSet archived_in_old_row(Reader& in, std::uint8_t version) {
+  in.varint();
+  const Seq end = in.varint(kMaxSeq + 1);
+  in.varint();
+  in.varint();
+  RangeSet archived;
+  if (version == 2) {
+    RangeSet::read(in);
+    archived = RangeSet::read(in);
+  }
+  in.raw(sizeof(Digest));
+  in.varint();
+  if (version == 1) {
+    archived.add({0, in.varint(kMaxSeq + 1)});
+    RangeSet::read(in);
+  }
+  RangeSet::read(in);
+  for (std::size_t spans = in.varint(in.rest().size()); spans > 0; --spans) {
+    in.raw(sizeof(DeviceId) + sizeof(BootId));
+    in.varint();
+    in.varint();
+  }
+  if (version == 2) {
+    RangeSet::read(in);
+    for (std::size_t ways = in.varint(in.rest().size()); ways > 0; --ways) net::read_devices(in, kMaxWay);
+  }
+  return archived & RangeSet(0, end);
+}
 
 }  // namespace
 
 RangeSet held_once(std::span<const Copy> copies, Copy::Kind kind) {
   RangeSet once;
   for (const Copy& copy : copies) {
-    if (copy.kind == kind) once = std::move(once) | copy.held;
+    if (copy.kind == kind) once = once | copy.held;
   }
   return once;
 }
@@ -26,8 +56,8 @@ RangeSet held_twice(std::span<const Copy> copies, Copy::Kind kind) {
   RangeSet twice;
   for (const Copy& copy : copies) {
     if (copy.kind != kind) continue;
-    twice = std::move(twice) | (once & copy.held);
-    once = std::move(once) | copy.held;
+    twice = twice | (once & copy.held);
+    once = once | copy.held;
   }
   return twice;
 }
@@ -57,25 +87,40 @@ Row index_row(const LogId& log, const LogState& state) {
     out.byte(static_cast<std::uint8_t>(copy.kind));
     copy.held.write(out);
     net::write_devices(out, copy.way);
+    out.varint(copy.short_by);
   }
   out.varint(state.notices.size());
   for (const Acknowledgement& notice : state.notices) out.sized(encode_acknowledgement(notice));
   return {log_key(Table::index, log), out.take()};
 }
 
+std::size_t ranges_in(const LogState& state) {
+  std::size_t count = 0;
+  for (const auto set : kSavedSets) count += (state.*set).ranges().size();
+  for (const Copy& copy : state.copies) count += copy.held.ranges().size();
+  return count;
+}
+
 std::optional<LogState> decode_log_state(ByteView value) {
   Reader in(value);
-  if (in.byte() != kIndexVersion) return std::nullopt;
+  const std::uint8_t version = in.byte();
+  if (version == 0 || version > kIndexVersion) return std::nullopt;
+  if (version < 3) {
+    const RangeSet archived = archived_in_old_row(in, version);
+    return in.done() ? std::optional(LogState{.erased = archived, .collected = archived}) : std::nullopt;
+  }
   LogState state{in.varint(), in.varint(kMaxSeq + 1), in.varint(), in.varint()};
   state.linked = in.varint();
   state.keys = in.varint();
   state.head = in.array<32>();
-  for (const auto set : kSavedSets) state.*set = RangeSet::read(in);
+  for (const auto set : kSavedSets) {
+    if (version > 3 || set != &LogState::released) state.*set = RangeSet::read(in);
+  }
   state.copies.resize(in.varint(kMaxCopies));
   for (Copy& copy : state.copies) {
     copy = {net::read_device(in),
             static_cast<Copy::Kind>(in.varint(static_cast<std::uint8_t>(Copy::Kind::collector))),
-            RangeSet::read(in), net::read_devices(in, kMaxWay)};
+            RangeSet::read(in), net::read_devices(in, kMaxWay), version > 3 ? in.varint() : 0};
   }
   state.notices.resize(in.varint(kMaxNotices));
   for (Acknowledgement& notice : state.notices)

@@ -14,10 +14,11 @@ struct Copy {
   DeviceId device = 0;
   Kind kind = Kind::near;
   RangeSet held;
-  net::Path way;  ///< To a far holder, which is its last device.
+  net::Path way;             ///< To a far holder, which is its last device.
+  std::size_t short_by = 0;  ///< How much further that way should have led.
 };
 
-inline constexpr std::size_t kMaxCopies = 32;
+inline constexpr std::size_t kMaxCopies = 128;
 inline constexpr std::size_t kMaxNotices = 16;
 
 /// The places that at least one of these copies of a kind has, and those that two have.
@@ -44,15 +45,27 @@ struct LogState {
   std::uint64_t keys = 0;  ///< How many rows of retry keys it should have.
   RangeSet copied;         ///< Two neighbours have signed for these, and are not known to have lost them.
   RangeSet far;            ///< Owed no copy further away.
+  RangeSet released;       ///< A neighbour has erased these to make room, as the archives had them.
   std::vector<Acknowledgement> notices;  ///< A collector's, for holders that have yet to hear of them.
 
   // These are not saved.
+  RangeSet unwritten;          ///< Those of `stored` whose writes have not been synced.
+  RangeSet unread;             ///< The disk failed when these were last read.
   RangeSet awaited;            ///< Their receipts are being sought.
+  RangeSet uncollected;        ///< Their receipts came after the last collector began to read.
   RangeSet oversize;           ///< Too long for any message.
-  bool keys_in_doubt = false;  ///< Rows of its retry keys may be missing.
+  bool keys_in_doubt = false;  ///< Its row was made afresh, so `keys` may be too small.
+  std::size_t unsaved = 0;     ///< Changes since its row was last given to the disk.
 
-  [[nodiscard]] RangeSet sendable() const { return stored - awaited - oversize; }
-  [[nodiscard]] RangeSet short_of_copies() const { return stored - copied - safely_archived(copies); }
+  /// All that this device may say that it has.
+  [[nodiscard]] RangeSet held() const { return stored - unwritten - unread; }
+  [[nodiscard]] RangeSet sendable() const { return held() - awaited - oversize; }
+  /// An empty disk is refilled by neighbours alone, so an archived entry is owed to them too while they have
+  /// room for it.
+  [[nodiscard]] RangeSet short_of_copies() const {
+    const RangeSet uncopied = stored - copied;
+    return uncopied.empty() ? uncopied : uncopied - collected - (released & safely_archived(copies));
+  }
   [[nodiscard]] RangeSet damaged() const { return lost - safely_archived(copies); }
   [[nodiscard]] RangeSet archived() const {
     return held_once(copies, Copy::Kind::archive) | held_once(copies, Copy::Kind::collector);
@@ -65,7 +78,10 @@ struct LogState {
 };
 
 Row index_row(const LogId& log, const LogState& state);
-/// Absent for a row that is damaged, or of an earlier version. The log's rows then give a new one.
+/// How many ranges its row lists.
+std::size_t ranges_in(const LogState& state);
+/// Absent for a row that is damaged. One of version 1 or 2 gives only `erased` and `collected`, which may
+/// take in places that are still stored. The log's rows give the rest.
 std::optional<LogState> decode_log_state(ByteView value);
 
 }  // namespace meshtime

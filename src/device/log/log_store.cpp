@@ -11,6 +11,12 @@ constexpr std::size_t kMaxRecentLogs = 32;
 constexpr std::size_t kMaxRecentTags = 24;
 constexpr std::size_t kRowsPerPlace = 8;
 constexpr std::size_t kMaxHeadsPerEntry = 4;
+/// A vehicle has more holders than it can list.
+constexpr std::size_t kMaxCopiesOfAVehicle = 32;
+/// A row of the index that lists more ranges than this is saved that many times more seldom.
+constexpr std::size_t kRangesPerSave = 256;
+/// Copies leave this much of the disk free, or as much as they take.
+constexpr std::uint64_t kRoomForOwnStamps = 16 << 20;
 
 bool is_near(std::uint64_t used, std::uint64_t limit) { return used >= limit - limit / 8; }
 
@@ -27,30 +33,109 @@ std::uint64_t size_of(const std::vector<Row>& rows) {
   return bytes;
 }
 
-/// Makes room for another copy, at the cost of the first of its kind, or else of the first of all.
-Copy& add_copy(LogState& state, DeviceId device, Copy::Kind kind) {
+/// Makes room for another copy, at the cost of the first on a neighbour, or else of the first of all. What
+/// that one held is owed again, except by a vehicle.
+Copy& add_copy(LogState& state, DeviceId device, Copy::Kind kind, bool vehicle) {
   if (const Copy* known = state.copy_at(device, kind))
     return state.copies[static_cast<std::size_t>(known - state.copies.data())];
-  if (state.copies.size() == kMaxCopies) {
-    const auto near = std::ranges::find(state.copies, Copy::Kind::near, &Copy::kind);
-    state.copies.erase(near != state.copies.end() ? near : state.copies.begin());
+  if (state.copies.size() >= (vehicle ? kMaxCopiesOfAVehicle : kMaxCopies)) {
+    auto going = std::ranges::find(state.copies, Copy::Kind::near, &Copy::kind);
+    if (going == state.copies.end()) going = state.copies.begin();
+    if (!vehicle && going->kind == Copy::Kind::near) state.copied = state.copied - going->held;
+    if (!vehicle && going->kind == Copy::Kind::far) state.far = state.far - going->held;
+    state.copies.erase(going);
   }
   return state.copies.emplace_back(Copy{device, kind});
 }
 
+void erase_from(LogState& state, const RangeSet& places, std::uint64_t bytes) {
+  for (const auto set : {&LogState::stored, &LogState::lost, &LogState::unread, &LogState::released})
+    state.*set = state.*set - places;
+  state.erased = state.erased | places;
+  state.bytes -= std::min(bytes, state.bytes);
+}
+
+bool is_due_to_be_saved(const LogState& state) { return state.unsaved * kRangesPerSave >= ranges_in(state); }
+
 }  // namespace
 
-void LogStore::open(std::function<void()> done) {
-  read_index(context_, 4 * kMaxLogs, [this, done = std::move(done)](LogIndex index) {
-    logs_ = std::move(index);
-    for (const auto& [log, state] : logs_) last_order_ = std::max(last_order_, state.order);
-    for (const auto& [log, state] : logs_) {
-      // Its row has been made afresh.
-      if (state.order == 0) update(log, [this](LogState& changed) { changed.order = ++last_order_; });
-    }
-    loaded_ = true;
-    done();
+void LogStore::open() {
+  read_index(context_, [this, losses = losses_](DiskIndex index) {
+    // What was read before the disk lost rows is no longer true of it.
+    if (losses != losses_) return open();
+    if (index.whole || (index.readable && pass_over_at_.due(context_.now))) return on_index(std::move(index));
+    index_error_ = context_.disk.read_failure().empty() ? "a part of the disk cannot be read"
+                                                        : context_.disk.read_failure();
+    pass_over_at_ =
+        index.readable ? std::min<Deadline>(pass_over_at_, context_.now + kPassOverAfter) : Deadline();
+    retry_at_ = context_.now + DiskQueue::kRetryAfter;
   });
+}
+
+void LogStore::on_index(DiskIndex index) {
+  logs_ = std::move(index.logs);
+  if (index.whole) index_error_.clear();
+  for (const auto& [log, state] : logs_) {
+    last_order_ = std::max(last_order_, state.order);
+    count_in(log, state, true);
+  }
+  for (const auto& [log, state] : logs_) {
+    // Its row has been made afresh.
+    if (state.order == 0) update(log, [this](LogState& changed) { changed.order = ++last_order_; });
+  }
+  has_owner_ = index.owner.has_value();
+  set_may_lack_entries(losses_ > 0 || !index.whole ||
+                       (index.owner ? index.owner->may_lack_entries : logs_.empty()));
+  loaded_ = true;
+  drop_unqualified();
+  events_.on_loaded();
+}
+
+std::string_view LogStore::read_trouble() const {
+  if (!index_error_.empty()) return index_error_;
+  return with_unread_.empty() ? "" : "some entries cannot be read";
+}
+
+void LogStore::run() {
+  if (!retry_at_.due(context_.now)) return;
+  retry_at_.clear();
+  if (!loaded_) return open();
+  std::erase_if(with_unread_, [&](const LogId& log) { return state(log).unread.empty(); });
+  if (with_unread_.empty()) return;
+  // By chance, so that one which never mends keeps no other waiting.
+  const auto any = [&](std::uint64_t count) {
+    return static_cast<std::ptrdiff_t>(context_.random.next() % count);
+  };
+  const LogId log = *std::next(with_unread_.begin(), any(with_unread_.size()));
+  const std::vector<RangeSet::Range>& runs = state(log).unread.ranges();
+  const RangeSet::Range run = *std::next(runs.begin(), any(runs.size()));
+  const Seq seq = run.first + context_.random.next() % (run.end - run.first);
+  load(log, {seq, seq + 1}, Check::signature, [this](Seq, const std::optional<StoredEntry>&) {
+    retry_at_ = context_.now + (context_.disk.read_failure().empty() ? 0 : DiskQueue::kRetryAfter);
+  });
+}
+
+bool LogStore::note_losses(const DiskResult& result) {
+  if (result.losses <= losses_) return false;
+  losses_ = result.losses;
+  if (!loaded_) return false;
+  recent_.clear();
+  // Any row of the index may be among those lost.
+  owner_saved_ = false;
+  for (auto& [log, state] : logs_) ++state.unsaved;
+  save_all();
+  return true;
+}
+
+void LogStore::set_may_lack_entries(bool may) {
+  if (std::exchange(may_lack_entries_, may) == may) return;
+  owner_saved_ = false;
+  // With no such row, the next start takes the disk for an empty one.
+  if (has_owner_) static_cast<void>(context_.disk.write_lazily(owner(), context_.now));
+}
+
+Row LogStore::owner() const {
+  return owner_row(context_.self(), context_.roster().authority(), may_lack_entries_);
 }
 
 void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts, bool fork,
@@ -59,52 +144,88 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
   const LogId& log = entry.log;
   const bool own = log.device == context_.self();
   const RangeSet::Range place{entry.seq, entry.seq + 1};
-  LogState& state = logs_[log];
-  const bool had = state.stored.contains(entry.seq);
-  const bool repair = !fork && state.lost.contains(entry.seq);
+  const auto [found, added] = logs_.try_emplace(log);
+  LogState& state = found->second;
+  if (!added) count_in(log, state, false);
+  Put put{.entry = entry,
+          .losses = losses_,
+          .had = state.stored.contains(entry.seq),
+          .repair = !fork && state.lost.contains(entry.seq)};
   std::vector<Row> rows = own && !fork ? retry_rows(open.entry) : std::vector<Row>();
-  state.keys += had ? 0 : rows.size();
+  state.keys += put.had || put.repair ? 0 : rows.size();
   for (Row& row : receipt_rows(receipts)) rows.push_back(std::move(row));
   rows.push_back(
       {fork ? fork_key(log, entry.seq, entry.hash) : entry_key(log, entry.seq), *entry.packed.bytes});
-  const auto recent = repair ? recent_.end() : recent_.find(log);
+  const auto recent = put.repair ? recent_.end() : recent_.find(log);
   for (const Blob& blob : entry.blobs) {
     const bool there = recent != recent_.end() && recent->second.block == entry.seq / kBlockEntries &&
-                       std::count(recent->second.tags.begin(), recent->second.tags.end(), blob.tag) > 0;
-    if (!there) rows.push_back({blob_key(log, entry.seq, blob.tag), *blob.bytes});
+                       net::contains(recent->second.tags, blob.tag);
+    (there ? put.left_out : rows).push_back({blob_key(log, entry.seq, blob.tag), *blob.bytes});
   }
 
-  const std::uint64_t bytes = repair ? 0 : size_of(rows);
+  put.bytes = put.repair ? 0 : size_of(rows);
   state.order = ++last_order_;
-  state.bytes += bytes;
+  state.bytes += put.bytes;
   if (place.end >= state.end && !fork) state.head = entry.hash;
   state.end = std::max(state.end, place.end);
+  if (!put.had) state.unwritten.add(place);
   state.stored.add(place);
   state.lost.remove(place);
   state.erased.remove(place);
-  repaired_ += repair ? 1 : 0;
-  rows.push_back(index_row(log, state));
-  if (!owner_saved_) {
-    Writer owner;
-    owner.word(context_.self());
-    rows.push_back({table_key(Table::owner), owner.take()});
+  count_in(log, state, true);
+  repaired_ += put.repair ? 1 : 0;
+  ++state.unsaved;
+  if (is_due_to_be_saved(state)) {
+    state.unsaved = 0;
+    rows.push_back(index_row(log, state));
   }
-  const auto finish = [this, entry, own, bytes, had, repair, place,
-                       done = std::move(done)](DiskResult& result) {
-    const auto now = logs_.find(entry.log);
-    if (result.error.empty()) note_stored(entry);
-    if (now != logs_.end() && !own && !result.error.empty()) {
-      now->second.bytes -= std::min(bytes, now->second.bytes);
-      if (!had) now->second.stored.remove(place);
-      if (repair) now->second.lost.add(place);
-    }
-    if (own) events_.on_entry(entry.log);
-    if (done) done(result);
-  };
-  context_.disk.write(std::move(rows), own ? DiskQueue::OnFailure::keep : DiskQueue::OnFailure::drop, finish);
+  if (!owner_saved_) rows.push_back(owner());
+  has_owner_ = true;
+  context_.disk.write(std::move(rows), own ? DiskQueue::OnFailure::keep : DiskQueue::OnFailure::drop,
+                      [this, put = std::move(put), done = std::move(done)](DiskResult& result) mutable {
+                        on_put(std::move(put), result, done);
+                      });
 }
 
-void LogStore::note_stored(const PackedEntry& entry) {
+void LogStore::on_put(Put put, DiskResult& result, const DiskQueue::Done& done) {
+  const LogId log = put.entry.log;
+  const RangeSet::Range place{put.entry.seq, put.entry.seq + 1};
+  const bool own = log.device == context_.self();
+  if (result.error.empty() && put.losses != losses_ && !put.left_out.empty()) {
+    std::vector<Row> blobs = std::exchange(put.left_out, {});
+    return context_.disk.write(
+        std::move(blobs), own ? DiskQueue::OnFailure::keep : DiskQueue::OnFailure::drop,
+        [this, put = std::move(put), done](DiskResult& again) { on_put(put, again, done); });
+  }
+  if (result.error.empty()) {
+    note_written(put);
+  } else if (own) {
+    // Its block may lose any blob while it waits.
+    context_.disk.keep_too(std::exchange(put.left_out, {}));
+    held_up_.push_back(std::move(put));
+  } else {
+    update(log, [&](LogState& changed) {
+      changed.bytes -= std::min(put.bytes, changed.bytes);
+      if (!put.had) changed.stored.remove(place);
+      if (!put.had) changed.unwritten.remove(place);
+      if (put.repair) changed.lost.add(place);
+    });
+  }
+  if (done) done(result);
+}
+
+bool LogStore::note_held_up_written() {
+  if (held_up_.empty() || !context_.disk.blockage().empty()) return false;
+  for (const Put& put : std::exchange(held_up_, {})) note_written(put);
+  return true;
+}
+
+void LogStore::note_written(const Put& put) {
+  const PackedEntry& entry = put.entry;
+  if (const auto found = logs_.find(entry.log); found != logs_.end())
+    found->second.unwritten.remove({entry.seq, entry.seq + 1});
+  if (entry.log.device == context_.self()) events_.on_entry(entry.log);
+  if (put.losses != losses_) return;
   owner_saved_ = true;
   if (recent_.size() >= kMaxRecentLogs && !recent_.contains(entry.log)) recent_.clear();
   Recent& recent = recent_[entry.log];
@@ -117,11 +238,18 @@ void LogStore::note_stored(const PackedEntry& entry) {
 }
 
 void LogStore::load(const LogId& log, RangeSet::Range span, Check check, Loaded then) {
-  const RangeSet expected = state(log).stored & RangeSet(span.first, span.end);
+  // Rows that the disk has yet to take are not lost.
+  const RangeSet expected = (RangeSet(span) & state(log).stored) - state(log).unwritten;
   const Loaded done = [this, log, check, expected, then = std::move(then)](
                           Seq seq, std::optional<StoredEntry> stored) {
-    note_read(log, expected & RangeSet(0, stored ? seq : seq + 1),
-              stored && check == Check::signature ? &stored->parcel : nullptr);
+    if (context_.disk.read_failure().empty()) {
+      const RangeSet read = expected & RangeSet(0, seq + 1);
+      if (with_unread_.contains(log) && logs_.contains(log)) logs_[log].unread = logs_[log].unread - read;
+      note_read(log, stored ? read - RangeSet(seq, seq + 1) : read,
+                stored && check == Check::signature ? &stored->parcel : nullptr);
+    } else if (expected.contains(seq)) {
+      note_unread(log, seq);
+    }
     then(seq, std::move(stored));
   };
   const auto take = [this, span, check, done](DiskResult& result) {
@@ -156,6 +284,13 @@ void LogStore::load_blobs(Row row, std::vector<Receipt> receipts, const RowPlace
   context_.disk.read(blob_reads(*head), std::move(take));
 }
 
+void LogStore::note_unread(const LogId& log, Seq seq) {
+  if (!state(log).stored.contains(seq)) return;
+  logs_[log].unread.add({seq, seq + 1});
+  with_unread_.insert(log);
+  retry_at_.no_later_than(context_.now + DiskQueue::kRetryAfter);
+}
+
 void LogStore::note_read(const LogId& log, const RangeSet& absent, const PackedEntry* sound) {
   const LogState& known = state(log);
   const bool is_head = sound != nullptr && sound->seq + 1 == known.end;
@@ -167,9 +302,8 @@ void LogStore::note_read(const LogId& log, const RangeSet& absent, const PackedE
       if (is_head) changed.head = sound->hash;
     });
   }
-  // Rows that a full disk has yet to take are not lost.
   const RangeSet lost = absent & known.stored;
-  if (lost.empty() || !context_.disk.blockage().empty()) return;
+  if (lost.empty()) return;
   update(log, [&](LogState& changed) {
     changed.stored = changed.stored - lost;
     changed.lost = changed.lost | lost;
@@ -180,8 +314,9 @@ void LogStore::note_read(const LogId& log, const RangeSet& absent, const PackedE
 
 void LogStore::keep(const Checkpoint& checkpoint) {
   if (!logs_.contains(checkpoint.log) || checkpoint.size <= state(checkpoint.log).checkpoint) return;
-  context_.disk.write_lazily({log_key(Table::checkpoints, checkpoint.log), encode_checkpoint(checkpoint)},
-                             context_.now);
+  if (!context_.disk.write_lazily(
+          {log_key(Table::checkpoints, checkpoint.log), encode_checkpoint(checkpoint)}, context_.now))
+    return;
   update(checkpoint.log, [&](LogState& changed) { changed.checkpoint = checkpoint.size; });
 }
 
@@ -189,7 +324,8 @@ std::vector<Head> LogStore::take_unlinked_heads() {
   std::vector<Head> heads;
   for (const auto& [log, state] : own_logs()) {
     const bool earlier = log.stream == Stream::stamps && log.boot != context_.boot();
-    if (!earlier || state.linked == state.end || state.head == Digest{} || heads.size() == kMaxHeadsPerEntry)
+    if (!earlier || state.linked == state.end || state.head == Digest{} || !state.unwritten.empty() ||
+        heads.size() == kMaxHeadsPerEntry)
       continue;
     heads.push_back({log.boot, state.end, state.head});
     update(log, [](LogState& changed) { changed.linked = changed.end; });
@@ -203,36 +339,70 @@ void LogStore::await_receipts(const LogId& log, Seq seq) {
 
 void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receipt>& receipts) {
   const RangeSet::Range place{seq, seq + 1};
-  // A failing disk would drop the receipts. The entry stays owed, and its holders will give them again.
-  const bool saved = context_.disk.failure(context_.now).empty() && state(log).stored.contains(seq);
-  std::vector<Row> rows = saved ? receipt_rows(receipts) : std::vector<Row>();
+  // If the disk has no place for the receipts, the entry stays owed, and its holders will give them again.
+  std::size_t saved = 0;
+  std::uint64_t bytes = 0;
+  for (Row& row : state(log).stored.contains(seq) ? receipt_rows(receipts) : std::vector<Row>()) {
+    const std::uint64_t size = stored_size(row.key.size(), row.value.size());
+    if (!context_.disk.write_lazily(std::move(row), context_.now)) break;
+    ++saved;
+    bytes += size;
+  }
+  const bool vehicle = context_.is_vehicle(context_.self());
   update(log, [&](LogState& changed) {
     changed.awaited.remove(place);
-    changed.bytes += size_of(rows);
-    if (rows.size() >= kWantedReceipts) changed.copied.add(place);
+    changed.bytes += bytes;
     for (const Receipt& receipt : receipts)
-      add_copy(changed, receipt.holder, Copy::Kind::near).held.add(place);
+      add_copy(changed, receipt.holder, Copy::Kind::near, vehicle).held.add(place);
+    if (saved > 0 && collecting_) changed.uncollected.add(place);
+    if (saved < kWantedReceipts) return;
+    changed.copied.add(place);
+    changed.released.remove(place);
   });
-  for (Row& row : rows) context_.disk.write_lazily(std::move(row), context_.now);
   events_.on_entry(log);
 }
 
 void LogStore::note_copy(const LogId& log, Copy copy) {
   const Copy* known = state(log).copy_at(copy.device, copy.kind);
   copy.held = copy.held & RangeSet(0, state(log).end);
-  if (known == nullptr ? copy.held.empty() : known->held == copy.held && known->way == copy.way) return;
+  if (known == nullptr
+          ? copy.held.empty()
+          : known->held == copy.held && known->way == copy.way && known->short_by == copy.short_by)
+    return;
   const RangeSet gone = known == nullptr ? RangeSet() : known->held - copy.held;
   const bool vehicle = context_.is_vehicle(context_.self());
   update(log, [&](LogState& changed) {
-    add_copy(changed, copy.device, copy.kind) = copy;
+    add_copy(changed, copy.device, copy.kind, vehicle) = copy;
     std::erase_if(changed.copies, [](const Copy& one) { return one.held.empty(); });
-    // A vehicle has more holders than it can list.
     const RangeSet twice = held_twice(changed.copies, Copy::Kind::near);
     if (copy.kind == Copy::Kind::near)
       changed.copied = vehicle ? changed.copied - (gone - twice) : changed.copied & twice;
     if (copy.kind == Copy::Kind::far) changed.far = changed.far - gone;
   });
   if (!gone.empty()) events_.on_copy_lost();
+}
+
+void LogStore::drop_unqualified() {
+  const auto qualifies = [&](const Copy& copy) {
+    const std::optional<RosterEntry> entry = context_.roster().entry(copy.device);
+    // A roster that does not list it yet is an old one.
+    return !entry || (!entry->revoked && (copy.kind != Copy::Kind::archive || entry->gateway) &&
+                      (copy.kind != Copy::Kind::collector || entry->collector));
+  };
+  for (const auto& [log, state] : logs_) {
+    for (std::size_t left = state.copies.size(); left > 0; --left) {
+      if (const Copy& copy = state.copies[left - 1]; !qualifies(copy))
+        note_copy(log, {copy.device, copy.kind});
+    }
+  }
+}
+
+void LogStore::note_released(const LogId& log, const RangeSet& places) {
+  if (!places.empty()) update(log, [&](LogState& changed) { changed.released = changed.released | places; });
+}
+
+void LogStore::owe_far(const LogId& log, const RangeSet& places) {
+  if (!places.empty()) update(log, [&](LogState& changed) { changed.far = changed.far - places; });
 }
 
 void LogStore::note_far(const LogId& log, const RangeSet& places) {
@@ -258,32 +428,49 @@ void LogStore::note_collected(const Acknowledgement& acknowledgement) {
   });
 }
 
-void LogStore::note_erased(const LogId& log, const RangeSet& places, std::uint64_t bytes,
-                           std::uint64_t keys) {
-  update(log, [&](LogState& changed) {
-    changed.stored = changed.stored - places;
-    changed.lost = changed.lost - places;
-    changed.erased = changed.erased | places;
-    changed.bytes -= std::min(bytes, changed.bytes);
-    changed.keys -= std::min(keys, changed.keys);
-  });
+Row LogStore::row_without(const LogId& log, const RangeSet& places, std::uint64_t bytes) const {
+  LogState after = state(log);
+  erase_from(after, places, bytes);
+  // An erase goes ahead of entries that are held up, which a power cut would then leave nowhere.
+  after.stored = after.stored - after.unwritten;
+  if (after.unwritten.end() == after.end) {
+    after.end = std::max({after.stored.end(), after.lost.end(), after.erased.end()});
+    after.head = {};
+  }
+  return index_row(log, after);
+}
+
+void LogStore::note_erased(const LogId& log, const RangeSet& places, std::uint64_t bytes) {
+  update(log, [&](LogState& changed) { erase_from(changed, places, bytes); });
   if (!places.empty()) events_.on_erased(log);
 }
 
-void LogStore::note_keys_whole(const LogId& log, std::uint64_t keys) {
+void LogStore::note_keys(const LogId& log, std::uint64_t keys, std::uint64_t bytes) {
+  if (state(log).keys == keys && !state(log).keys_in_doubt) return;
   update(log, [&](LogState& changed) {
     changed.keys = keys;
     changed.keys_in_doubt = false;
+    changed.bytes -= std::min(bytes, changed.bytes);
   });
 }
 
+void LogStore::count_in(const LogId& log, const LogState& state, bool in) {
+  const auto count = [&](Usage& usage) {
+    usage.bytes = in ? usage.bytes + state.bytes : usage.bytes - state.bytes;
+    usage.logs = in ? usage.logs + 1 : usage.logs - 1;
+  };
+  count(usage_[log.device]);
+  if (log.device != context_.self()) count(lent_);
+}
+
 LogStore::Usage LogStore::usage_of(DeviceId device) const {
-  Usage usage;
-  for (const auto& [log, state] : logs_of(device)) {
-    usage.bytes += state.bytes;
-    ++usage.logs;
-  }
-  return usage;
+  const auto found = usage_.find(device);
+  return found == usage_.end() ? Usage{} : found->second;
+}
+
+bool LogStore::crowds_own_stamps(std::uint64_t margin) const {
+  const std::optional<std::uint64_t> free = context_.disk.free_bytes();
+  return free && *free < std::min(kRoomForOwnStamps, lent_.bytes) + margin;
 }
 
 bool LogStore::has_room(const PackedEntry& entry) const {
@@ -291,23 +478,17 @@ bool LogStore::has_room(const PackedEntry& entry) const {
   for (const Blob& blob : entry.blobs) bytes += blob.bytes->size();
   const Usage usage = usage_of(entry.log.device);
   const bool fits_index =
-      logs_.contains(entry.log) || (usage.logs < kMaxLogsPerIssuer && logs_.size() < kMaxLogs);
+      logs_.contains(entry.log) || (usage.logs < kMaxLogsPerIssuer && lent_.logs < kMaxLogs);
   return fits_index && usage.bytes + bytes <= limits_.bytes_per_issuer &&
-         copy_bytes() + bytes <= limits_.bytes;
+         lent_.bytes + bytes <= limits_.bytes && !crowds_own_stamps(0);
 }
 
 bool LogStore::is_nearly_full(const LogId& log) const {
   const Usage usage = usage_of(log.device);
-  if (is_near(logs_.size(), kMaxLogs)) return true;
+  if (crowds_own_stamps(std::min(kRoomForOwnStamps, lent_.bytes) / 4)) return true;
   if (log.device == context_.self()) return is_near(usage.bytes, limits_.own_bytes);
   return is_near(usage.bytes, limits_.bytes_per_issuer) || is_near(usage.logs, kMaxLogsPerIssuer) ||
-         is_near(copy_bytes(), limits_.bytes);
-}
-
-std::uint64_t LogStore::copy_bytes() const {
-  std::uint64_t bytes = 0;
-  for (const auto& [log, state] : logs_) bytes += log.device == context_.self() ? 0 : state.bytes;
-  return bytes;
+         is_near(lent_.bytes, limits_.bytes) || is_near(lent_.logs, kMaxLogs);
 }
 
 const LogState& LogStore::state(const LogId& log) const {
@@ -319,11 +500,31 @@ const LogState& LogStore::state(const LogId& log) const {
 void LogStore::update(const LogId& log, const std::function<void(LogState&)>& change) {
   const auto found = logs_.find(log);
   if (found == logs_.end()) return;
-  change(found->second);
-  context_.disk.write_lazily(index_row(log, found->second), context_.now);
+  LogState& state = found->second;
+  count_in(log, state, false);
+  change(state);
+  count_in(log, state, true);
+  ++state.unsaved;
+  if (is_due_to_be_saved(state)) save(log, state);
+}
+
+void LogStore::save(const LogId& log, LogState& state) {
+  if (context_.disk.write_lazily(index_row(log, state), context_.now)) state.unsaved = 0;
+}
+
+void LogStore::save_all() {
+  for (auto& [log, state] : logs_) {
+    if (state.unsaved > 0) save(log, state);
+  }
+}
+
+void LogStore::begin_collection() {
+  collecting_ = true;
+  for (auto& [log, state] : logs_) state.uncollected = {};
 }
 
 std::vector<Bytes> LogStore::forget(const LogId& log) {
+  if (logs_.contains(log)) count_in(log, state(log), false);
   logs_.erase(log);
   forget_blobs(log);
   return {log_key(Table::index, log), log_key(Table::checkpoints, log)};

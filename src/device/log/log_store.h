@@ -1,6 +1,8 @@
 // The logs on this device's disk, its own and its copies, with an index of them in memory.
 #pragma once
 
+#include <set>
+
 #include "device/log/index_reader.h"
 
 namespace meshtime {
@@ -8,10 +10,14 @@ namespace meshtime {
 /// It alone changes the index, and saves each change when convenient.
 class LogStore {
  public:
-  static constexpr std::size_t kMaxLogs = 4096;
-  static constexpr std::size_t kMaxLogsPerIssuer = 256;
+  /// Of other devices' logs.
+  static constexpr std::size_t kMaxLogs = 65'536;
+  static constexpr std::size_t kMaxLogsPerIssuer = 16'384;
+  /// A part of the disk that fails for this long, while the rest can be read, is passed over.
+  static constexpr Nanos kPassOverAfter = 30 * kSecond;
 
   struct Events {
+    std::function<void()> on_loaded;
     /// One of the device's own entries is ready to go further.
     std::function<void(const LogId&)> on_entry;
     std::function<void(const LogId&)> on_damage;
@@ -31,15 +37,34 @@ class LogStore {
   };
 
   /// `seq` is the first place in the span that has a row, or the span's end. With no `stored` there, it is
-  /// damaged.
+  /// damaged, unless the disk has a `read_failure`.
   using Loaded = std::function<void(Seq seq, std::optional<StoredEntry> stored)>;
 
   LogStore(Context& context, CopyLimits limits, Events events)
       : context_(context), limits_(limits), events_(std::move(events)) {}
 
-  /// Reads the index. No copy may be taken and no stamp logged until `loaded`.
-  void open(std::function<void()> done);
+  /// Reads the index, as often as it takes. No copy may be taken and no stamp logged until `loaded`.
+  void open();
   [[nodiscard]] bool loaded() const { return loaded_; }
+  /// Why the index, or some entry, cannot be read; empty if all can.
+  [[nodiscard]] std::string_view read_trouble() const;
+  /// Reads again what could not be read.
+  void run();
+  [[nodiscard]] Deadline next_timer() const { return retry_at_; }
+  /// Takes every result before the disk's queue does. True if the disk has just lost rows.
+  bool note_losses(const DiskResult& result);
+  [[nodiscard]] bool has_lost_rows() const { return losses_ > 0; }
+  /// Follows every result. True if entries that were held up have just been written.
+  bool note_held_up_written();
+  /// Gives the disk every change to the index.
+  void save_all();
+  /// A collector may be about to read the disk, and may miss any receipt that comes later.
+  void begin_collection();
+
+  /// The disk was empty or damaged, or has been found to be old, and not all neighbours have been heard
+  /// since.
+  [[nodiscard]] bool may_lack_entries() const { return may_lack_entries_; }
+  void set_may_lack_entries(bool may);
 
   /// Stores an entry with its receipts and whichever of its blobs the block lacks, all or nothing. The
   /// device's own entries are written again until they stay. A `fork` goes beside the entry already in its
@@ -58,13 +83,20 @@ class LogStore {
   void note_receipts(const LogId& log, Seq seq, const std::vector<Receipt>& receipts);
   /// Replaces what was known of that device's copy. What it has lost is owed again.
   void note_copy(const LogId& log, Copy copy);
+  /// Forgets the copies of devices that are revoked, or have lost the role in which they held them.
+  void drop_unqualified();
+  void note_released(const LogId& log, const RangeSet& places);
+  /// These are owed a far copy again.
+  void owe_far(const LogId& log, const RangeSet& places);
   void note_far(const LogId& log, const RangeSet& places);
   void note_oversize(const LogId& log, Seq seq);
   /// Takes a collector's verified acknowledgement, and keeps it for the holders of an own log.
   void note_collected(const Acknowledgement& acknowledgement);
-  void note_erased(const LogId& log, const RangeSet& places, std::uint64_t bytes, std::uint64_t keys = 0);
-  /// The rows of a log's retry keys have all been written again.
-  void note_keys_whole(const LogId& log, std::uint64_t keys);
+  /// The row of the index that would be true once these places were erased.
+  [[nodiscard]] Row row_without(const LogId& log, const RangeSet& places, std::uint64_t bytes) const;
+  void note_erased(const LogId& log, const RangeSet& places, std::uint64_t bytes);
+  /// The disk has so many rows of a log's retry keys, and is owed no more. Erasing others freed `bytes`.
+  void note_keys(const LogId& log, std::uint64_t keys, std::uint64_t bytes = 0);
   /// Drops a log from the index, and returns the keys to erase.
   std::vector<Bytes> forget(const LogId& log);
   /// Some of a log's blobs are gone, so the next entry must bring all of its own.
@@ -75,7 +107,7 @@ class LogStore {
   /// Whether a limit that this log counts against is nearly reached.
   [[nodiscard]] bool is_nearly_full(const LogId& log) const;
   [[nodiscard]] std::uint64_t own_bytes() const { return usage_of(context_.self()).bytes; }
-  [[nodiscard]] std::uint64_t copy_bytes() const;
+  [[nodiscard]] std::uint64_t copy_bytes() const { return lent_.bytes; }
   [[nodiscard]] std::uint64_t repaired() const { return repaired_; }
 
   [[nodiscard]] const LogIndex& logs() const { return logs_; }
@@ -97,9 +129,27 @@ class LogStore {
     std::vector<Tag> tags;
   };
 
+  /// A write of an entry that is out, or held up.
+  struct Put {
+    PackedEntry entry;
+    std::vector<Row> left_out;  ///< The blobs that its block was taken to hold.
+    std::uint32_t losses = 0;
+    std::uint64_t bytes = 0;
+    bool had = false;
+    bool repair = false;
+  };
+
+  void on_index(DiskIndex index);
+  void on_put(Put put, DiskResult& result, const DiskQueue::Done& done);
+  void note_written(const Put& put);
   void update(const LogId& log, const std::function<void(LogState&)>& change);
+  void save(const LogId& log, LogState& state);
+  void count_in(const LogId& log, const LogState& state, bool in);
   [[nodiscard]] Usage usage_of(DeviceId device) const;
-  void note_stored(const PackedEntry& entry);
+  /// Whether copies take as much of the disk as is left for the device's own stamps.
+  [[nodiscard]] bool crowds_own_stamps(std::uint64_t margin) const;
+  [[nodiscard]] Row owner() const;
+  void note_unread(const LogId& log, Seq seq);
   void note_read(const LogId& log, const RangeSet& absent, const PackedEntry* sound);
   void load_blobs(Row row, std::vector<Receipt> receipts, const RowPlace& place, Check check, Loaded done);
 
@@ -107,7 +157,18 @@ class LogStore {
   CopyLimits limits_;
   Events events_;
   bool loaded_ = false;
-  bool owner_saved_ = false;
+  std::string index_error_;
+  Deadline pass_over_at_;
+  Deadline retry_at_;
+  std::set<LogId> with_unread_;
+  std::uint32_t losses_ = 0;
+  bool has_owner_ = false;    ///< The disk has a row for it,
+  bool owner_saved_ = false;  ///< and that is up to date.
+  bool may_lack_entries_ = false;
+  bool collecting_ = false;
+  std::vector<Put> held_up_;
+  std::map<DeviceId, Usage> usage_;
+  Usage lent_;
   std::uint64_t last_order_ = 0;
   std::uint64_t repaired_ = 0;
   LogIndex logs_;

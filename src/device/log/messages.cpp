@@ -7,9 +7,10 @@ namespace {
 
 // The flags of a request.
 constexpr unsigned kHasLog = 1, kInventory = 2, kWantsReceipt = 4, kEverywhere = 8, kShrunk = 16,
-                   kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128;
-// The flags of a statement, below the number of its MACs.
-constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3;
+                   kHasNonce = 32, kHasCheckpoint = 64, kHasAcknowledgement = 128, kLacking = 256;
+// The flags of a statement, around the number of its MACs.
+constexpr unsigned kNoRoom = 1, kHasWay = 2, kListsLogs = 4, kMacCountShift = 3, kMadeRoom = 32, kIsCut = 64,
+                   kHasAcquaintance = 128;
 constexpr std::size_t kMaxMacs = 3;
 
 void write_short_log(Writer& out, const LogId& log) {
@@ -34,16 +35,46 @@ Bytes covered(const Challenge& challenge, ByteView statement) {
   return out.take();
 }
 
+/// Where the range after the first `most` begins, if there is one.
+Seq cut_after(const RangeSet& set, std::size_t most) {
+  return set.ranges().size() > most ? set.ranges()[most].first : kMaxSeq + 1;
+}
+
 }  // namespace
+
+void Statement::list(LogHolding holding, Seq first) {
+  std::size_t listed = 0;
+  for (const LogHolding& earlier : logs) listed += earlier.held.ranges().size();
+  if (logs.size() == kMaxInventory || listed + kMaxStatedRanges > kMaxInventoryRanges) {
+    until = {holding.log, first};
+    return;
+  }
+  const RangeSet rest(first, kMaxSeq + 1);
+  const RangeSet part(first, std::min(cut_after(holding.held & rest, kMaxStatedRanges),
+                                      cut_after(holding.thin & rest, kMaxStatedRanges)));
+  if (part != rest) until = {holding.log, part.end()};
+  logs.push_back({holding.log, holding.held & part, holding.thin & part});
+}
+
+RangeSet Statement::covers(const LogId& log) const {
+  if (log < from.log || (until && log > until->log)) return {};
+  return {log == from.log ? from.seq : 0, until && log == until->log ? until->seq : kMaxSeq + 1};
+}
+
+Statement statement_of(DeviceId signer, LogHolding holding, Seq first) {
+  const bool fits = std::max(holding.held.ranges().size(), holding.thin.ranges().size()) <= kMaxStatedRanges;
+  Statement statement{.signer = signer, .from = {holding.log, fits ? 0 : first}};
+  statement.list(std::move(holding), statement.from.seq);
+  return statement;
+}
 
 Bytes encode_request(const Request& request) {
   Writer out;
-  out.byte(static_cast<std::uint8_t>((request.log ? kHasLog : 0) | (request.inventory ? kInventory : 0) |
-                                     (request.wants_receipt ? kWantsReceipt : 0) |
-                                     (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
-                                     (request.nonce ? kHasNonce : 0) |
-                                     (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
-                                     (request.acknowledgement.empty() ? 0 : kHasAcknowledgement)));
+  out.varint((request.lacking ? kLacking : 0) | (request.log ? kHasLog : 0) |
+             (request.inventory ? kInventory : 0) | (request.wants_receipt ? kWantsReceipt : 0) |
+             (request.everywhere ? kEverywhere : 0) | (request.shrunk ? kShrunk : 0) |
+             (request.nonce ? kHasNonce : 0) | (request.checkpoint.empty() ? 0 : kHasCheckpoint) |
+             (request.acknowledgement.empty() ? 0 : kHasAcknowledgement));
   if (request.log) write_short_log(out, *request.log);
   if (request.nonce) {
     out.word(*request.nonce);
@@ -58,11 +89,12 @@ Bytes encode_request(const Request& request) {
 
 std::optional<Request> decode_request(ByteView bytes) {
   Reader in(bytes);
-  const unsigned flags = in.byte();
+  const std::uint64_t flags = in.varint(2 * kLacking - 1);
   Request request{.inventory = (flags & kInventory) != 0,
                   .wants_receipt = (flags & kWantsReceipt) != 0,
                   .everywhere = (flags & kEverywhere) != 0,
-                  .shrunk = (flags & kShrunk) != 0};
+                  .shrunk = (flags & kShrunk) != 0,
+                  .lacking = (flags & kLacking) != 0};
   if ((flags & kHasLog) != 0) request.log = read_short_log(in);
   if ((flags & kHasNonce) != 0) {
     request.nonce = in.word<std::uint64_t>();
@@ -87,9 +119,20 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
   const bool lists = statement.logs.size() != 1 || statement.logs[0].log != challenge.log;
   Writer said;
   said.varint(statement.signer);
-  said.byte(static_cast<std::uint8_t>((statement.no_room ? kNoRoom : 0) |
-                                      (statement.way.empty() ? 0 : kHasWay) | (lists ? kListsLogs : 0) |
-                                      keys.size() << kMacCountShift));
+  const bool cut = statement.from.seq > 0 || statement.until;
+  said.varint((statement.no_room ? kNoRoom : 0) | (statement.way.empty() ? 0 : kHasWay) |
+              (lists ? kListsLogs : 0) | keys.size() << kMacCountShift |
+              (statement.made_room ? kMadeRoom : 0) | (cut ? kIsCut : 0) |
+              (statement.acquaintance ? kHasAcquaintance : 0));
+  if (cut) {
+    said.varint(statement.from.seq);
+    said.varint(statement.until ? statement.until->seq + 1 : 0);
+    if (statement.until) write_short_log(said, statement.until->log);
+  }
+  if (statement.acquaintance) {
+    said.natural(statement.acquaintance->known_for / kSecond);
+    net::write_devices(said, statement.acquaintance->missed);
+  }
   if (!statement.way.empty()) {
     net::write_devices(said, statement.way);
     said.varint(statement.short_by);
@@ -107,8 +150,21 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
 std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, net::Context& context) {
   const ByteView start = in.rest();
   Statement statement{net::read_device(in)};
-  const std::uint64_t flags = in.varint(((kMaxMacs + 1) << kMacCountShift) - 1);
+  const std::uint64_t flags = in.varint(2 * kHasAcquaintance - 1);
   statement.no_room = (flags & kNoRoom) != 0;
+  statement.made_room = (flags & kMadeRoom) != 0;
+  statement.from.log = challenge.log;
+  if ((flags & kIsCut) != 0) {
+    statement.from.seq = in.varint(kMaxSeq);
+    if (const Seq after = in.varint(kMaxSeq + 1); after > 0)
+      statement.until = {read_short_log(in), after - 1};
+    // Each page must lead on.
+    if (statement.until && *statement.until < Place{challenge.log, statement.from.seq + kMaxStatedRanges})
+      in.fail();
+  }
+  if ((flags & kHasAcquaintance) != 0)
+    statement.acquaintance = {in.natural(kLongestAcquaintance / kSecond) * kSecond,
+                              net::read_devices(in, kMaxMissed)};
   if ((flags & kHasWay) != 0) {
     statement.way = net::read_devices(in, net::kMaxHopsAway);
     statement.short_by = in.varint(net::kMaxOnward);
@@ -119,7 +175,7 @@ std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, 
     holding = {lists ? read_short_log(in) : challenge.log, RangeSet::read(in), RangeSet::read(in)};
   const Bytes text = covered(challenge, start.first(start.size() - in.rest().size()));
   bool sound = false;
-  for (std::uint64_t left = flags >> kMacCountShift; left > 0; --left) {
+  for (std::uint64_t left = flags >> kMacCountShift & kMaxMacs; left > 0; --left) {
     const auto mac = in.word<std::uint64_t>();
     sound = in.ok() && (sound || context.check_mac(statement.signer, text, mac));
   }

@@ -8,6 +8,11 @@
 namespace meshtime {
 
 inline constexpr std::size_t kMaxInventory = 64;
+/// A statement lists no more ranges than this of one set, and an inventory no more than the second in all.
+inline constexpr std::size_t kMaxStatedRanges = 48;
+inline constexpr std::size_t kMaxInventoryRanges = 128;
+inline constexpr std::size_t kMaxMissed = 8;
+inline constexpr Nanos kLongestAcquaintance = 86'400 * kSecond;
 inline constexpr std::size_t kMaxStatements = 40;
 /// The most places that one request can have read again.
 inline constexpr Seq kMaxSpan = 1024;
@@ -15,7 +20,7 @@ inline constexpr Seq kMaxSpan = 1024;
 struct Request {
   /// Absent for the log of the last entries from the same sender.
   std::optional<LogId> log;
-  /// It asks about every log of that device's, and not the one.
+  /// It asks about every log of that device's from this one on, in the order of their ids.
   bool inventory = false;
   /// A holder answers with its receipt for the one entry, in place of a statement.
   bool wants_receipt = false;
@@ -23,8 +28,11 @@ struct Request {
   bool everywhere = false;
   /// The sender has started, erased or found damage since it last asked, so it may have fewer copies.
   bool shrunk = false;
+  /// The sender's disk may lack entries, so a neighbour adds an `Acquaintance` to its answer.
+  bool lacking = false;
   std::optional<std::uint64_t> nonce;
-  /// With a nonce. A holder sends these entries back, and an archive reads them again before it answers.
+  /// With a nonce. A holder sends these entries back, and an archive reads them again before it answers. A
+  /// statement that is cut short begins at its first place.
   RangeSet::Range span;
   Bytes checkpoint;       ///< In its short form, or empty.
   Bytes acknowledgement;  ///< A collector's, or empty.
@@ -34,6 +42,19 @@ struct Request {
 Bytes encode_request(const Request& request);
 std::optional<Request> decode_request(ByteView bytes);
 
+struct Place {
+  LogId log;
+  Seq seq = 0;
+
+  friend std::strong_ordering operator<=>(const Place&, const Place&) = default;
+};
+
+/// What a neighbour can tell a device of a past that its disk has lost.
+struct Acquaintance {
+  Nanos known_for = 0;           ///< In whole seconds, and at most `kLongestAcquaintance`.
+  std::vector<DeviceId> missed;  ///< Fixed neighbours of its own that have lately fallen silent.
+};
+
 /// What a device has now. Only the asker can check it.
 struct Statement {
   DeviceId signer = 0;
@@ -42,7 +63,21 @@ struct Statement {
   net::Path way;
   std::size_t short_by = 0;
   std::vector<LogHolding> logs;
+  bool made_room = false;  ///< It has lately erased archived copies to make room.
+  std::optional<Acquaintance> acquaintance;
+  /// It says nothing of places before the first, which is in the request's log, nor from the second on.
+  Place from;
+  std::optional<Place> until;
+
+  /// Adds what there is room for of a log from `first` on, and sets `until` if that is not all. Logs are
+  /// added in order.
+  void list(LogHolding holding, Seq first);
+  /// The places of a log that it speaks of, if it answers a request about that log.
+  [[nodiscard]] RangeSet covers(const LogId& log) const;
 };
+
+/// A statement of one log. If that is too long to list whole, it begins at `first`.
+Statement statement_of(DeviceId signer, LogHolding holding, Seq first);
 
 /// Ties a statement to the request that it answers, so that no other will pass for it.
 struct Challenge {

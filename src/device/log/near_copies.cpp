@@ -30,13 +30,20 @@ NearCopies::Record& NearCopies::record_of(DeviceId neighbour) {
   return records_[neighbour];
 }
 
-void NearCopies::on_shrunk(DeviceId neighbour) { record_of(neighbour).mute_until = {}; }
+void NearCopies::on_shrunk(DeviceId neighbour) {
+  record_of(neighbour).mute_until = {};
+  for (Flight& flight : flights_) {
+    if (std::erase_if(flight.receipts, [&](const Receipt& one) { return one.holder == neighbour; }) > 0)
+      look_at_ = context_.now;
+  }
+}
 
 std::vector<const RadioPeer*> NearCopies::willing() const {
   std::vector<const RadioPeer*> peers;
   for (const RadioPeer& peer : context_.peers()) {
     const auto record = records_.find(peer.device);
-    if (record == records_.end() || context_.now >= record->second.left_alone_until) peers.push_back(&peer);
+    if (record != records_.end() && context_.now < record->second.left_alone_until) continue;
+    if (!context_.is_revoked(peer.device)) peers.push_back(&peer);
   }
   return peers;
 }
@@ -53,7 +60,16 @@ void NearCopies::start(const OpenedEntry& open, std::vector<Receipt> receipts, P
                        Settled done) {
   store_.await_receipts(open.parcel.log, open.parcel.seq);
   const auto place = std::ranges::find(flights_, Priority::bulk, &Flight::priority);
-  flights_.insert(place, {open, std::move(receipts), priority, std::move(done), context_.now});
+  auto flight = std::ranges::find_if(
+      flights_, [&](const Flight& out) { return out.open.parcel.hash == open.parcel.hash; });
+  if (flight == flights_.end())
+    flight = flights_.insert(place, {open, std::move(receipts), priority, {}, context_.now});
+  if (priority < flight->priority) {
+    flight->priority = priority;
+    flight->started = context_.now;
+    if (flight != place) flights_.splice(place, flights_, flight);
+  }
+  flight->done.push_back(std::move(done));
   look_at_ = context_.now;
 }
 
@@ -165,6 +181,7 @@ void NearCopies::on_outcome(Flight& flight, DeviceId holder, const Replicator::O
     }
   }
   if (outcome.receipt) {
+    last_receipt_at_ = context_.now;
     flight.receipts.push_back(*outcome.receipt);
     flight.air_failed = flight.air_failed || asked.failures > 0 || waited > kMuteAfter / 4;
     record = {};
@@ -187,7 +204,8 @@ void NearCopies::settle(Flights::iterator flight, bool in_doubt) {
   ended.receipts.resize(std::min(ended.receipts.size(), kWantedReceipts));
   store_.note_receipts(ended.open.parcel.log, ended.open.parcel.seq, ended.receipts);
   if (!store_.state(ended.open.parcel.log).copied.contains(ended.open.parcel.seq)) wake();
-  ended.done({std::move(ended.receipts), in_doubt});
+  const Copied copied{std::move(ended.receipts), in_doubt};
+  for (const Settled& done : ended.done) done(ended.open, copied);
 }
 
 void NearCopies::run() {
@@ -220,35 +238,44 @@ void NearCopies::rest() {
   catch_up_at_ = context_.now + rest_;
 }
 
+RangeSet NearCopies::within_reach(const LogState& state, const std::vector<const RadioPeer*>& reach) const {
+  RangeSet owed = state.short_of_copies() & state.sendable();
+  // A failing disk would not keep their receipts.
+  if (!context_.disk.trouble(context_.now).empty()) owed = owed - held_twice(state.copies, Copy::Kind::near);
+  const Copy* last = reach.size() == 1 ? state.copy_at(reach[0]->device, Copy::Kind::near) : nullptr;
+  return last != nullptr ? owed - last->held : owed;
+}
+
 void NearCopies::catch_up() {
   catch_up_at_.clear();
-  if (!context_.disk.failure(context_.now).empty() || context_.now < context_.strained_until) return wake();
-  const std::size_t reach = willing().size();
+  if (context_.now < context_.strained_until) return wake();
+  const std::vector<const RadioPeer*> reach = willing();
   std::optional<std::pair<LogId, Seq>> next;
   bool any = false;
   for (const auto& [log, state] : store_.own_logs()) {
-    if (log.stream != Stream::stamps) continue;
-    RangeSet owed = state.short_of_copies() - state.awaited - state.oversize;
-    any = any || !owed.empty();
-    if (reach < kWantedReceipts) owed = owed - held_once(state.copies, Copy::Kind::near);
+    if (log.stream != Stream::stamps || (state.short_of_copies() - state.awaited - state.oversize).empty())
+      continue;
+    any = true;
+    if (next || log < cursor_.first) continue;
+    const RangeSet owed = within_reach(state, reach);
     const RangeSet::Range run = owed.run_from(log == cursor_.first ? cursor_.second : 0);
-    if (!next && log >= cursor_.first && run.first < run.end) next = {log, run.first};
+    if (run.first < run.end) next = {log, run.first};
   }
-  if (!next || reach == 0 || !context_.neighbours_asked) {
+  if (!next || reach.empty() || !context_.neighbours_asked) {
     cursor_ = {};
     if (any) rest();
     return;
   }
   catching_up_ = true;
   cursor_ = {next->first, next->second + 1};
-  const auto go_on = [this, place = *next](const Copied& copied) {
+  const auto go_on = [this, place = *next](const OpenedEntry&, const Copied& copied) {
     catching_up_ = false;
     if (store_.state(place.first).copied.contains(place.second)) rest_ = 0;
     copied.in_doubt ? rest() : void(catch_up_at_ = context_.now + kMillisecond);
   };
   store_.load(next->first, {next->second, next->second + 1}, Check::none,
               [this, go_on](Seq, std::optional<StoredEntry> stored) {
-                if (!stored) return go_on({});
+                if (!stored) return go_on({}, {});
                 // A receipt counts only while its holder still says that it has the entry.
                 std::erase_if(stored->receipts, [&](const Receipt& receipt) {
                   const Copy* copy = store_.state(receipt.log).copy_at(receipt.holder, Copy::Kind::near);

@@ -25,7 +25,7 @@ class NearCopies {
   /// The rest wait, so that a backlog adds no load to failing air.
   static constexpr std::size_t kMostActive = 4;
 
-  using Settled = std::function<void(Copied copied)>;
+  using Settled = std::function<void(const OpenedEntry& open, const Copied& copied)>;
 
   NearCopies(Context& context, LogStore& store, Replicator& replicator, const net::Surroundings& surroundings,
              const Holder& holder)
@@ -35,14 +35,17 @@ class NearCopies {
         surroundings_(surroundings),
         holder_(holder) {}
 
-  /// For an entry that a client waits for. `done` is called once, and never from within this.
+  /// For an entry that a client waits for. All who wait for one entry share one attempt. `done` is called
+  /// once, and never from within this.
   void copy(const OpenedEntry& open, Settled done) { start(open, {}, Priority::stamps, std::move(done)); }
   /// Entries may be short of copies.
   void wake();
+  /// What it has signed for in attempts that are still open must be shown again.
   void on_shrunk(DeviceId neighbour);
   void run();
   [[nodiscard]] Deadline next_timer() const { return std::min(look_at_, catch_up_at_); }
 
+  [[nodiscard]] Uptime last_receipt_at() const { return last_receipt_at_; }
   /// Those in reach that had no room when they were last asked.
   [[nodiscard]] std::vector<DeviceId> full_neighbours() const;
 
@@ -65,7 +68,7 @@ class NearCopies {
     OpenedEntry open;
     std::vector<Receipt> receipts;
     Priority priority = Priority::stamps;
-    Settled done;
+    std::vector<Settled> done;
     Uptime started;
     std::vector<Ask> asks;
     std::optional<Uptime> first_ask;
@@ -84,6 +87,9 @@ class NearCopies {
   void ask(Flights::iterator flight, DeviceId holder);
   void on_outcome(Flight& flight, DeviceId holder, const Replicator::Outcome& outcome);
   void settle(Flights::iterator flight, bool in_doubt);
+  /// The entries of a log that are short of copies, and that these neighbours could help.
+  [[nodiscard]] RangeSet within_reach(const LogState& state,
+                                      const std::vector<const RadioPeer*>& reach) const;
   void catch_up();
   void rest();
   Record& record_of(DeviceId neighbour);
@@ -97,6 +103,7 @@ class NearCopies {
   Flights flights_;  ///< Oldest first, but for one in the background.
   Deadline look_at_;
   Nanos round_trip_ = 0;
+  Uptime last_receipt_at_;
   // Of the pass over entries that are short of copies:
   std::pair<LogId, Seq> cursor_;
   bool catching_up_ = false;

@@ -3,13 +3,12 @@
 #include <algorithm>
 #include <set>
 
-#include "device/log/retry_keys.h"
-
 namespace meshtime {
 namespace {
 
 constexpr std::size_t kMaxBlockRows = kBlockEntries * (kMaxParts + 2);
-constexpr std::size_t kSweepRows = 1024;
+/// Each issuer has asked its holders within this time.
+constexpr Nanos kMadeRoomLasts = 2 * 3600 * kSecond;
 constexpr Nanos kLookEvery = 250 * kMillisecond;
 constexpr Nanos kShortestRest = 2 * kSecond;
 
@@ -60,7 +59,11 @@ void Pruner::add(Job job) {
 bool Pruner::free(const Acknowledgement& acknowledgement, std::function<void()> done) {
   if (queue_.size() >= kMaxQueued) return false;
   store_.note_collected(acknowledgement);
-  add({acknowledgement.log, {acknowledgement.first, acknowledgement.end}, std::move(done)});
+  // The collector cannot have receipts that came after it began to read, or have yet to come.
+  const LogState& state = store_.state(acknowledgement.log);
+  add({acknowledgement.log,
+       RangeSet(acknowledgement.first, acknowledgement.end) - state.awaited - state.uncollected,
+       std::move(done)});
   return true;
 }
 
@@ -100,17 +103,20 @@ void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::
   surveying_ = false;
   const LogState& state = store_.state(log);
   const RangeSet safe = safely_archived(result.fresh);
-  const RangeSet going = (safe & asked) - state.awaited;
+  const RangeSet going = (safe & asked) - state.awaited - state.unwritten;
+  if (!going.empty() && log.device != context_.self()) made_room_until_ = context_.now + kMadeRoomLasts;
   if (!going.empty()) add({log, going});
   // Next comes whatever else the archives have. Failing that it rests, and starts again from the oldest.
   Turn& turn = turns_[log];
-  const RangeSet::Range next = (safe & state.stored).run_from(asked.end());
+  const RangeSet unstated(result.until, kMaxSeq + 1);
+  const RangeSet::Range next =
+      ((safe | unstated) & state.stored).run_from(std::min(asked.end(), result.until));
   turn.from = next.first < next.end ? next.first : 0;
   turn.failures = going.count() == asked.count() || (turn.from > 0 && !going.empty())
                       ? 0
                       : turn.failures + (turn.from == 0 ? 1 : 0);
   if (turn.from == 0) turn.not_before = context_.now + (kShortestRest << std::min(turn.failures, 7));
-  const RangeSet blocked = asked - safe;
+  const RangeSet blocked = asked - safe - unstated;
   if (!result.answered || blocked.empty()) return;
   // A gateway that cannot be asked does not count, so another must have these.
   for (const Copy& copy : std::vector(state.copies)) {
@@ -125,15 +131,13 @@ void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::
 void Pruner::find_block() {
   Job& job = queue_.front();
   const Seq first = job.places.run_from(job.from).first;
-  context_.disk.read(
-      {place_range(job.log, first, std::max(first, job.places.end()), 1)}, [this, &job](DiskResult& result) {
-        const bool found = !result.rows.empty() && !result.rows[0].empty();
-        if (const auto place = found ? parse_place(result.rows[0][0].key) : std::nullopt)
-          return read_block(place->seq / kBlockEntries * kBlockEntries);
-        const bool own_stamps = job.log.device == context_.self() && job.log.stream == Stream::stamps;
-        if (own_stamps && job.freed) return sweep_retries(table_key(Table::retries), forgettable());
-        end();
-      });
+  context_.disk.read({place_range(job.log, first, std::max(first, job.places.end()), 1)},
+                     [this, &job](DiskResult& result) {
+                       const bool found = !result.rows.empty() && !result.rows[0].empty();
+                       if (const auto place = found ? parse_place(result.rows[0][0].key) : std::nullopt)
+                         return read_block(place->seq / kBlockEntries * kBlockEntries);
+                       end();
+                     });
 }
 
 void Pruner::read_block(Seq first) {
@@ -152,58 +156,30 @@ void Pruner::erase_block(Seq first, std::uint64_t order, DiskResult& block) {
     error_ = block.error;
     return find_block();
   }
-  // An entry that was not among those read may need the blobs: one put since, or one that a full disk has yet
-  // to take. Its own erasure will take them.
-  const LogState& state = store_.state(job.log);
-  const bool grew = state.order != order || (!context_.disk.blockage().empty() && state.end <= job.from);
+  // An entry that was put since the block was read may need the blobs. Its own erasure will take them.
+  const bool grew = store_.state(job.log).order != order;
   const bool all_archived = job.places.gap_from(first).first >= job.from;
   if (block.rows[0].size() == kMaxBlockRows) block.rows[0].clear();
-  if ((grew && !all_archived) || block.rows[0].empty()) block.rows[1].clear();
+  if (((grew || block.skipped_rows) && !all_archived) || block.rows[0].empty()) block.rows[1].clear();
   store_.forget_blobs(job.log);
   Erasable going = erasable(job.places, block.rows[0], block.rows[1]);
-  context_.disk.erase(std::move(going.keys),
-                      [this, &job, bytes = going.bytes, places = going.places](DiskResult& result) {
-                        error_ = result.error;
-                        if (error_.empty()) {
-                          job.freed = true;
-                          store_.note_erased(job.log, places, bytes);
-                        }
-                        find_block();
-                      });
+  erase(std::move(going.keys), going.places, going.bytes,
+        store_.logs().contains(job.log) && !going.places.empty());
 }
 
-std::map<LogId, RangeSet> Pruner::forgettable() const {
-  std::vector<const LogIndex::value_type*> logs;
-  for (const auto& log : store_.own_logs()) {
-    if (log.second.keys > 0) logs.push_back(&log);
-  }
-  std::ranges::sort(logs, std::greater(), [](const auto* log) { return log->second.order; });
-  std::map<LogId, RangeSet> old;
-  Seq left = kKeysOutlast;
-  for (const auto* log : logs) {
-    const RangeSet& erased = log->second.erased;
-    if (erased.count() > left) old[log->first] = erased & RangeSet(0, erased.end() - left);
-    left -= std::min(left, erased.count());
-  }
-  return old;
-}
-
-void Pruner::sweep_retries(Bytes from, const std::map<LogId, RangeSet>& old) {
-  if (old.empty()) return end();
-  KeyRange page = keys_under(table_key(Table::retries), kSweepRows);
-  page.from = std::move(from);
-  context_.disk.read({page}, [this, old](DiskResult& result) {
-    if (result.rows.empty() || result.rows[0].empty()) return end();
-    std::vector<Bytes> keys;
-    for (const Row& row : result.rows[0]) {
-      const auto id = decode_retry(row.value);
-      if (!id || !old.contains(id->log) || !old.at(id->log).contains(id->seq)) continue;
-      keys.push_back(row.key);
-      store_.note_erased(id->log, {}, stored_size(row.key.size(), row.value.size()), 1);
-    }
-    if (!keys.empty()) context_.disk.erase(std::move(keys), [](DiskResult&) {});
-    sweep_retries(key_after(result.rows[0].back().key), old);
-  });
+void Pruner::erase(std::vector<Bytes> keys, const RangeSet& places, std::uint64_t bytes, bool with_index) {
+  const LogId log = queue_.front().log;
+  std::vector<Row> with;
+  if (with_index) with.push_back(store_.row_without(log, places, bytes));
+  context_.disk.erase(
+      keys, std::move(with), [this, keys, log, places, bytes, with_index](DiskResult& result) {
+        // A full disk may take an erase alone.
+        if (!result.error.empty() && with_index) return erase(keys, places, bytes, false);
+        error_ = result.error;
+        store_.note_erased(log, error_.empty() ? places : RangeSet(), error_.empty() ? bytes : 0);
+        if (error_.empty()) keys_.note_erased(log, places.count());
+        find_block();
+      });
 }
 
 /// Drops a log from the index if nothing of it is left, and goes on to the next job. The device's own logs of
@@ -215,13 +191,12 @@ void Pruner::end() {
   context_.disk.read(
       {keys_under(log_key(Table::entries, log), 1), keys_under(log_key(Table::blobs, log), kMaxBlockRows)},
       [this, log, stays, order = store_.state(log).order](DiskResult& result) {
-        if (!stays && result.rows.size() == 2 && result.rows[0].empty() && store_.logs().contains(log) &&
-            store_.state(log).order == order) {
+        if (!stays && result.rows.size() == 2 && result.rows[0].empty() && !result.skipped_rows &&
+            store_.logs().contains(log) && store_.state(log).order == order) {
           std::vector<Bytes> keys = store_.forget(log);
           for (Row& blob : result.rows[1]) keys.push_back(std::move(blob.key));
-          context_.disk.erase(std::move(keys), [](DiskResult&) {});
+          context_.disk.erase(std::move(keys), {}, [](DiskResult&) {});
         }
-        // Until the index says so too, a power cut would make the erased entries seem lost.
         context_.disk.flush();
         const std::function<void()> done = std::move(queue_.front().done);
         queue_.pop_front();

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "device/log/key_book.h"
 #include "device/log/uploader.h"
 
 namespace meshtime {
@@ -12,11 +13,9 @@ namespace meshtime {
 class Pruner {
  public:
   static constexpr std::size_t kMaxQueued = 1024;
-  /// Holders may keep an entry for longer, so the retry keys of so many erased ones stay.
-  static constexpr Seq kKeysOutlast = 65'536;
 
-  Pruner(Context& context, LogStore& store, Archives& archives, Uploader& uploader)
-      : context_(context), store_(store), archives_(archives), uploader_(uploader) {}
+  Pruner(Context& context, LogStore& store, Archives& archives, Uploader& uploader, KeyBook& keys)
+      : context_(context), store_(store), archives_(archives), uploader_(uploader), keys_(keys) {}
 
   /// Takes a collector's verified acknowledgement, and erases its entries now. False if too much is waiting
   /// to be erased. Otherwise `done`, if given, is called later.
@@ -25,6 +24,7 @@ class Pruner {
   /// that two of them have.
   void free_if_needed();
   [[nodiscard]] bool is_freeing(const LogId& log, Seq seq) const;
+  [[nodiscard]] bool has_lately_made_room() const { return context_.now < made_room_until_; }
   /// Why the last erase failed, once.
   std::string take_error() { return std::exchange(error_, {}); }
 
@@ -34,7 +34,6 @@ class Pruner {
     RangeSet places;
     std::function<void()> done;
     Seq from = 0;
-    bool freed = false;
   };
 
   /// Of a log that needs room.
@@ -50,19 +49,20 @@ class Pruner {
   void find_block();
   void read_block(Seq first);
   void erase_block(Seq first, std::uint64_t order, DiskResult& block);
-  /// The erased entries whose retry keys are old enough to go too.
-  [[nodiscard]] std::map<LogId, RangeSet> forgettable() const;
-  void sweep_retries(Bytes from, const std::map<LogId, RangeSet>& old);
+  /// `with_index` saves the index in the same step, so that no power cut makes these seem lost.
+  void erase(std::vector<Bytes> keys, const RangeSet& places, std::uint64_t bytes, bool with_index);
   void end();
 
   Context& context_;
   LogStore& store_;
   Archives& archives_;
   Uploader& uploader_;
+  KeyBook& keys_;
   std::map<LogId, Turn> turns_;
   bool surveying_ = false;
   std::list<Job> queue_;  ///< The first is being worked on.
   Uptime look_at_;
+  Uptime made_room_until_;
   std::string error_;
 };
 

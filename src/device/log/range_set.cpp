@@ -1,41 +1,34 @@
 #include "device/log/range_set.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace meshtime {
 
+std::vector<RangeSet::Range>::const_iterator RangeSet::after(Seq seq) const {
+  return std::ranges::upper_bound(ranges_, seq, {}, &Range::end);
+}
+
 void RangeSet::add(Range range) {
   if (range.first >= range.end) return;
-  auto at = std::find_if(ranges_.begin(), ranges_.end(), [&](Range old) { return old.end >= range.first; });
-  while (at != ranges_.end() && at->first <= range.end) {
-    range = {std::min(range.first, at->first), std::max(range.end, at->end)};
-    at = ranges_.erase(at);
-  }
-  ranges_.insert(at, range);
-  if (ranges_.size() <= kMaxRanges) return;
-  ranges_.erase(std::min_element(ranges_.begin(), ranges_.end(),
-                                 [](Range a, Range b) { return a.end - a.first < b.end - b.first; }));
+  if (empty() || range.first > end()) return ranges_.push_back(range);
+  const auto first = std::ranges::lower_bound(ranges_, range.first, {}, &Range::end);
+  const auto last = std::ranges::upper_bound(ranges_, range.end, {}, &Range::first);
+  if (first != last) range = {std::min(range.first, first->first), std::max(range.end, (last - 1)->end)};
+  ranges_.insert(ranges_.erase(first, last), range);
 }
 
 void RangeSet::remove(Range range) {
-  if (range.first >= range.end) return;
-  for (const Range old : std::exchange(ranges_, {})) {
-    add({old.first, std::min(old.end, range.first)});
-    add({std::max(old.first, range.end), old.end});
-  }
+  if (run_from(range.first).first < range.end && range.first < end()) *this = *this - RangeSet(range);
 }
 
 RangeSet::Range RangeSet::gap_from(Seq seq) const {
-  for (const Range range : ranges_) {
-    if (seq < range.first) return {seq, range.first};
-    seq = std::max(seq, range.end);
-  }
-  return {seq, kMaxSeq + 1};
+  auto next = after(seq);
+  if (next != ranges_.end() && next->first <= seq) seq = next++->end;
+  return {seq, next == ranges_.end() ? kMaxSeq + 1 : next->first};
 }
 
 RangeSet::Range RangeSet::run_from(Seq seq) const {
-  const auto run = std::ranges::find_if(ranges_, [&](Range range) { return range.end > seq; });
+  const auto run = after(seq);
   return run == ranges_.end() ? Range{seq, seq} : Range{std::max(seq, run->first), run->end};
 }
 
@@ -45,16 +38,21 @@ Seq RangeSet::count() const {
   return count;
 }
 
-RangeSet operator|(RangeSet one, const RangeSet& other) {
-  for (const RangeSet::Range range : other.ranges_) one.add(range);
-  return one;
+RangeSet operator|(const RangeSet& one, const RangeSet& other) {
+  RangeSet either;
+  for (auto a = one.ranges_.begin(), b = other.ranges_.begin();
+       a != one.ranges_.end() || b != other.ranges_.end();) {
+    const bool a_is_next = b == other.ranges_.end() || (a != one.ranges_.end() && a->first < b->first);
+    either.add(a_is_next ? *a++ : *b++);
+  }
+  return either;
 }
 
 RangeSet operator&(const RangeSet& one, const RangeSet& other) {
   RangeSet both;
   for (const RangeSet::Range a : one.ranges_) {
-    for (const RangeSet::Range b : other.ranges_)
-      both.add({std::max(a.first, b.first), std::min(a.end, b.end)});
+    for (auto b = other.after(a.first); b != other.ranges_.end() && b->first < a.end; ++b)
+      both.add({std::max(a.first, b->first), std::min(a.end, b->end)});
   }
   return both;
 }
@@ -78,8 +76,10 @@ void RangeSet::write(Writer& out) const {
 
 RangeSet RangeSet::read(Reader& in) {
   RangeSet set;
-  for (std::size_t left = in.varint(kMaxRanges); left > 0; --left) {
-    set.add({in.varint(kMaxSeq), in.varint(kMaxSeq + 1)});
+  for (std::size_t left = in.varint(in.rest().size()); left > 0 && in.ok(); --left) {
+    const Range range{in.varint(kMaxSeq), in.varint(kMaxSeq + 1)};
+    if (range.first < set.end()) in.fail();
+    set.add(range);
   }
   return set;
 }

@@ -8,11 +8,9 @@
 
 namespace meshtime {
 
-/// Past `kMaxRanges` it forgets its shortest range, so it suits facts that are safe to forget.
+/// It is exact, however many ranges that takes.
 class RangeSet {
  public:
-  static constexpr std::size_t kMaxRanges = 48;
-
   struct Range {
     Seq first = 0;
     Seq end = 0;
@@ -21,6 +19,7 @@ class RangeSet {
 
   RangeSet() = default;
   RangeSet(Seq first, Seq end) { add({first, end}); }
+  explicit RangeSet(Range range) { add(range); }
 
   void add(Range range);
   void remove(Range range);
@@ -38,7 +37,7 @@ class RangeSet {
   [[nodiscard]] const std::vector<Range>& ranges() const { return ranges_; }
 
   friend bool operator==(const RangeSet&, const RangeSet&) = default;
-  friend RangeSet operator|(RangeSet one, const RangeSet& other);
+  friend RangeSet operator|(const RangeSet& one, const RangeSet& other);
   friend RangeSet operator&(const RangeSet& one, const RangeSet& other);
   friend RangeSet operator-(const RangeSet& one, const RangeSet& other);
 
@@ -46,6 +45,9 @@ class RangeSet {
   static RangeSet read(Reader& in);
 
  private:
+  /// The first range that ends after `seq`.
+  [[nodiscard]] std::vector<Range>::const_iterator after(Seq seq) const;
+
   std::vector<Range> ranges_;
 };
 

@@ -31,12 +31,15 @@ TEST(RangeSet, AgreesWithAPlainSet) {
   }
 }
 
-TEST(RangeSet, PastItsCapItForgetsShortRangesAndInventsNothing) {
+TEST(RangeSet, ItForgetsNothingHoweverScattered) {
   RangeSet set;
-  set.add({0, 1000});
-  for (Seq seq = 2000; seq < 3000; seq += 2) set.add({seq, seq + 1});
-  EXPECT_EQ(set.count(), 1000 + RangeSet::kMaxRanges - 1);
-  for (Seq seq = 2001; seq < 3000; seq += 2) EXPECT_FALSE(set.contains(seq));
+  for (Seq seq = 3000; seq > 0; seq -= 2) set.add({seq, seq + 1});
+  EXPECT_EQ(set.count(), 1500U);
+  for (Seq seq = 1; seq <= 3000; ++seq) ASSERT_EQ(set.contains(seq), seq % 2 == 0);
+  Writer out;
+  set.write(out);
+  Reader in(out.view());
+  EXPECT_EQ(RangeSet::read(in), set);
 }
 
 }  // namespace

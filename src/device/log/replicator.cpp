@@ -178,7 +178,11 @@ void Replicator::on_reply(const net::Packet& packet) {
     store_.load(exchange.job.log, {seq, seq + 1}, Check::signature,
                 [](Seq, const std::optional<StoredEntry>&) {});
   }
-  if (lacks || packet.topic == net::Packet::Topic::failure) return finish(ticket, {Outcome::End::refused});
+  if (lacks || packet.topic == net::Packet::Topic::failure) {
+    if (exchange.job.heading.rule == Rule::along) return finish(ticket, {Outcome::End::refused});
+    // Anybody on the way can forge these, so a true answer from far away still has time to come.
+    return exchange.until.no_later_than(exchange.sent_at + exchange.job.patience / 4);
+  }
   Outcome outcome{.end = Outcome::End::answered, .crowded = packet.crowded};
   if (read_answer(exchange, Reader(packet.body), outcome)) finish(ticket, std::move(outcome));
 }
@@ -191,8 +195,7 @@ bool Replicator::is_held_up(Ticket ticket) const {
 RangeSet Replicator::in_flight(const LogId& log, Rule rule) const {
   RangeSet places;
   for (const auto& [ticket, exchange] : open_) {
-    if (exchange.job.log == log && exchange.job.heading.rule == rule)
-      places = std::move(places) | exchange.places;
+    if (exchange.job.log == log && exchange.job.heading.rule == rule) places = places | exchange.places;
   }
   return places;
 }

@@ -39,7 +39,8 @@ struct StampResult {
   int copies = 0;                 ///< This disk, and the others that are known to have been given the record.
   Bytes record;                   ///< Self-contained.
   std::vector<Receipt> receipts;  ///< Those that this device has for the record's entry.
-  /// With an error: the event is logged as `id`, but is not yet on enough disks. Its retry key gets it later.
+  /// With an error: the event is signed as `id`, but is not on enough disks, or its record is not here. With
+  /// no `id`, its retry key may have been used. Any other error means that the event is in no log.
   bool in_doubt = false;
 };
 

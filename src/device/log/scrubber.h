@@ -6,7 +6,6 @@
 
 namespace meshtime {
 
-/// A log whose retry keys are in doubt goes first, without a pause, and has their rows written again.
 class Scrubber {
  public:
   static constexpr Nanos kFirstPassAfter = 15 * kSecond;
@@ -15,22 +14,24 @@ class Scrubber {
       : context_(context), store_(store), restorer_(restorer) {}
 
   /// Once the store is open.
-  void start();
+  void start() { due_ = context_.now + kFirstPassAfter; }
+  /// The disk has lost rows, so a whole pass is made at once, without a pause.
+  void hurry();
   void run();
-  [[nodiscard]] Deadline next_timer() const { return due_; }
+  [[nodiscard]] Deadline next_timer() const { return reading_ ? Deadline() : due_; }
   [[nodiscard]] std::uint64_t passes() const { return passes_; }
-  [[nodiscard]] bool keys_in_doubt() const { return doubted_.has_value(); }
 
  private:
-  void on_loaded(const LogId& log, Seq next, Seq end, const std::optional<StoredEntry>& stored);
-
   Context& context_;
   LogStore& store_;
   Restorer& restorer_;
   Deadline due_;
-  std::pair<LogId, Seq> cursor_;
-  std::optional<LogId> doubted_;
-  std::uint64_t keys_ = 0;  ///< Found in that log so far.
+  Place cursor_;
+  /// Of that log when its turn began. One that grows as fast as it is read must not keep the others waiting.
+  std::optional<Seq> end_;
+  bool reading_ = false;
+  bool hurried_ = false;
+  bool start_over_ = false;
   std::uint64_t passes_ = 0;
   Nanos in_this_pass_ = 0;
 };

@@ -1,6 +1,7 @@
 #include "device/log/stamp_issuer.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "device/log/retry_keys.h"
 #include "device/record/label.h"
@@ -27,6 +28,8 @@ constexpr Nanos kGatherBehind = 5;
 constexpr Nanos kGatherBehindInACrowd = 25;
 constexpr Nanos kGatherInACrowd = 18;
 constexpr int kRivalsInACrowd = 3;
+/// Neighbours can date a reading for two minutes, and may take the rest of those to sign.
+constexpr Nanos kDatedWithin = 120 * kSecond - kInDoubtAfter;
 
 StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, std::vector<Receipt> receipts) {
   return {.id = to_string({open.entry.log, open.entry.seq, index}),
@@ -34,6 +37,17 @@ StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, st
           .copies = copies,
           .record = encode_record(open.entry, open.payload, index),
           .receipts = std::move(receipts)};
+}
+
+StampResult unknown_key(const std::string& cause) {
+  return {.error = cause + ", and cannot yet tell whether this retry key has been used: ask again later",
+          .in_doubt = true};
+}
+
+/// Neighbours date all the stamps of an entry or none, so it has only those that are alike in this.
+auto datability(const Answer& answer, Counter now) {
+  return std::tuple(answer.interval.has_value(), answer.group_interval.has_value(),
+                    now - answer.counter > kDatedWithin);
 }
 
 std::string disk_doubt(std::string_view cause) {
@@ -47,24 +61,32 @@ std::string disk_error(std::string_view cause) {
 }  // namespace
 
 void StampIssuer::stamp(const StampRequest& request) {
-  if (is_overloaded()) {
-    return context_.refuse(
-        request.ticket,
-        std::to_string(waiting_) +
-            " requests are already waiting: stamps are being asked for faster than they can be copied");
-  }
   if (const std::string_view problem = label_problem(request.label); !problem.empty()) {
     return context_.refuse(request.ticket, std::string(problem));
   }
   Pending pending{request, {}, context_.now};
-  if (request.boot.value_or(context_.boot()) == context_.boot()) {
-    if (request.at > context_.time.counter() || request.at < Counter{}) {
-      return context_.refuse(request.ticket,
-                             "the counter has never had that reading since the device started");
-    }
+  if (request.boot.value_or(context_.boot()) != context_.boot()) {
+    pending.refusal = "the counter was captured before the device last started";
+  } else if (request.at > context_.time.counter() || request.at < Counter{}) {
+    pending.refusal = "the counter has never had that reading since the device started";
+  } else if (is_overloaded()) {
+    pending.refusal =
+        std::to_string(waiting_) +
+        " requests are already waiting: stamps are being asked for faster than they can be copied";
+  } else {
     pending.backed = chooser_.at(request.at);
   }
-  ++waiting_;
+  if (!pending.refusal.empty()) {
+    if (!request.retry_key) return context_.refuse(request.ticket, pending.refusal);
+    if (only_looking_.size() >= kMaxWaiting) {
+      context_.results.push_back(unknown_key("the device is busy"));
+      context_.results.back().ticket = request.ticket;
+      return;
+    }
+    only_looking_.insert(request.ticket);
+  } else {
+    ++waiting_;
+  }
   if (!request.retry_key) return take_up(std::move(pending));
   const auto [key, first] = keys_in_progress_.try_emplace(*request.retry_key);
   if (first) return take_up(std::move(pending));
@@ -81,32 +103,42 @@ void StampIssuer::take_up(Pending pending) {
 
 void StampIssuer::look_up(Pending pending) {
   const Bytes key = retry_row_key(pending.request.retry_key.value_or(RetryKey{}));
-  context_.disk.read({keys_under(key, 1)}, [this, key, known = events_.keys_known(),
-                                            pending = std::move(pending)](DiskResult& result) {
-    const Row* blocked = context_.disk.blocked_row(key);
-    if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
-      return leave_in_doubt(pending.request, *id, disk_doubt(context_.disk.blockage()));
-    if (result.error.empty() && !result.rows.empty() && result.rows[0].empty()) {
-      if (known) return admit(pending);
-      parked_.push_back(pending);
-      return unpark_at_.no_later_than(context_.now + kSecond / 20);
-    }
-    const auto id =
-        result.error.empty() && !result.rows.empty() ? decode_retry(result.rows[0][0].value) : std::nullopt;
-    if (id) return reissue(pending.request, *id);
-    fail(pending.request, "the disk cannot say whether this retry key has been used: its row is damaged");
-  });
+  context_.disk.read({keys_under(key, 1)},
+                     [this, known = events_.keys_known(), pending = std::move(pending)](DiskResult& result) {
+                       on_looked_up(pending, known && events_.keys_known(), result);
+                     });
+}
+
+void StampIssuer::on_looked_up(Pending pending, bool known, const DiskResult& result) {
+  const StampRequest& request = pending.request;
+  const Row* blocked = context_.disk.blocked_row(retry_row_key(request.retry_key.value_or(RetryKey{})));
+  if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
+    return leave_in_doubt(request, *id, disk_doubt(context_.disk.blockage()));
+  if (result.rows.empty())
+    return cannot_tell(request, "the device cannot read its disk (" + result.error + ")");
+  const std::vector<Row>& rows = result.rows[0];
+  if (const auto id = rows.empty() ? std::nullopt : decode_retry(rows[0].value)) return reissue(request, *id);
+  const bool damaged = !rows.empty() || result.skipped_rows;
+  if (known && !damaged) return admit(std::move(pending));
+  if (known && std::exchange(pending.rechecked, true))
+    return cannot_tell(request, "the device's disk is damaged");
+  if (known) events_.on_damaged_key();
+  parked_.push_back(std::move(pending));
+  unpark_at_.no_later_than(context_.now + kSecond / 20);
+}
+
+void StampIssuer::cannot_tell(const StampRequest& request, const std::string& cause) {
+  answer(request, unknown_key(cause));
 }
 
 void StampIssuer::unpark() {
   const bool known = events_.keys_known();
   for (auto next = parked_.begin(); next != parked_.end();) {
     const auto pending = next++;
-    if (!known && context_.now - pending->came < kInDoubtAfter) continue;
+    const bool overdue = context_.now - pending->came >= kInDoubtAfter;
+    if (!known && !overdue) continue;
     known ? look_up(std::move(*pending))
-          : fail(pending->request,
-                 "the device is still fetching its records back, and cannot yet tell whether this retry key "
-                 "has been used: ask again later");
+          : cannot_tell(pending->request, "the device is still fetching its records back");
     parked_.erase(pending);
   }
   unpark_at_ = parked_.empty() ? Deadline() : context_.now + kSecond / 20;
@@ -117,12 +149,16 @@ void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
       id.log, {id.seq, id.seq + 1}, Check::signature,
       [this, request, id](Seq, std::optional<StoredEntry> stored) {
         if (!stored || id.index >= stored->entry.stamps.size()) {
-          return fail(request, "this was stamped as " + to_string(id) +
-                                   (store_.state(id.log).erased.contains(id.seq)
-                                        ? ", whose record is now in the archive"
-                                        : ", whose record is no longer whole here"));
+          // The event is logged, so this is no refusal.
+          const char* where = !context_.disk.read_failure().empty()          ? "cannot be read just now"
+                              : store_.state(id.log).erased.contains(id.seq) ? "is now in the archive"
+                                                                             : "is no longer whole here";
+          return answer(request, {.error = "this was stamped as " + to_string(id) + ", whose record " + where,
+                                  .id = to_string(id),
+                                  .in_doubt = true});
         }
-        if (stored->entry.stamps[id.index].digest != request.digest) {
+        if (const Stamp& first = stored->entry.stamps[id.index];
+            first.digest != request.digest || (!request.label.empty() && first.label != request.label)) {
           return fail(request, "this retry key was used for another event, stamped as " + to_string(id));
         }
         const int copies = watch_.copies_of(id.log, id.seq);
@@ -130,7 +166,7 @@ void StampIssuer::reissue(const StampRequest& request, const StampId& id) {
           return answer(request, result_of(*stored, id.index, copies, stored->receipts));
         }
         // The first try may have been cut off before its copies were made.
-        near_.copy(*stored, [this, request, id, entry = *stored](const Copied& copied) {
+        near_.copy(*stored, [this, request, id](const OpenedEntry& entry, const Copied& copied) {
           answer(request, entry, id.index, copied);
         });
       });
@@ -159,9 +195,7 @@ void StampIssuer::leave_in_doubt(const StampRequest& request, const StampId& id,
 
 void StampIssuer::admit(Pending pending) {
   const StampRequest& request = pending.request;
-  if (request.boot.value_or(context_.boot()) != context_.boot()) {
-    return fail(request, "the counter was captured before the device last started");
-  }
+  if (!pending.refusal.empty()) return fail(request, pending.refusal);
   if (const std::string_view cause = context_.disk.blockage(); !cause.empty()) {
     return fail(request, disk_error(cause));
   }
@@ -174,7 +208,8 @@ void StampIssuer::admit(Pending pending) {
 }
 
 void StampIssuer::answer(const StampRequest& request, StampResult result) {
-  --waiting_;
+  const auto looking = only_looking_.find(request.ticket);
+  looking != only_looking_.end() ? void(only_looking_.erase(looking)) : void(--waiting_);
   result.ticket = request.ticket;
   context_.results.push_back(std::move(result));
   const auto key = request.retry_key ? keys_in_progress_.find(*request.retry_key) : keys_in_progress_.end();
@@ -199,6 +234,8 @@ void StampIssuer::get(std::uint64_t ticket, const std::string& id) {
       return answer(request,
                     result_of(*stored, id.index, watch_.copies_of(id.log, id.seq), stored->receipts));
     }
+    if (const std::string_view cause = context_.disk.read_failure(); !cause.empty())
+      return fail(request, "the device cannot read its disk: " + std::string(cause));
     const bool damaged = !stored && (seq == id.seq || store_.state(id.log).lost.contains(id.seq));
     fail(request, damaged ? "this device's copy of " + to_string(id) +
                                 " is damaged: ask a neighbour, or again once it is repaired"
@@ -209,7 +246,9 @@ void StampIssuer::get(std::uint64_t ticket, const std::string& id) {
 
 /// It takes as many as the air can carry well before they would be in doubt.
 bool StampIssuer::is_overloaded() const {
-  if (waiting_ >= kMaxStamps && !uncopied_.empty() && context_.now - uncopied_.front() > kOverloadedAfter)
+  // With no receipts at all the neighbours may be gone, and the events must still be logged.
+  if (waiting_ >= kMaxStamps && !uncopied_.empty() && context_.now - uncopied_.front() > kOverloadedAfter &&
+      context_.now - near_.last_receipt_at() < kOverloadedAfter)
     return true;
   const Nanos entry =
       std::max<Nanos>(1, Nanos{kWantedReceipts} * context_.air.hop_time(kMaxStamps * kStampBytes));
@@ -217,8 +256,14 @@ bool StampIssuer::is_overloaded() const {
                                 4 * kMaxStamps, kMaxWaiting);
 }
 
+std::string_view StampIssuer::disk_fault() const {
+  if (store_.loaded()) return context_.disk.blockage();
+  return store_.read_trouble().empty() ? "it has not yet been read" : store_.read_trouble();
+}
+
 Deadline StampIssuer::seal_at() const {
-  if (unsealed_.empty() || !store_.loaded() || unsynced_ >= kMostUnsynced) return {};
+  if (unsealed_.empty() || unsynced_ >= kMostUnsynced) return {};
+  if (!store_.loaded()) return unsealed_.front().came + kInDoubtAfter;
   if (unsealed_.size() >= kMaxStamps) return Uptime{};
   const Uptime first = unsealed_.front().came;
   if (first < context_.strained_until && (!uncopied_.empty() || holder_.rivals() >= 2))
@@ -243,7 +288,7 @@ void StampIssuer::run() {
 }
 
 void StampIssuer::seal() {
-  if (const std::string_view cause = context_.disk.blockage(); !cause.empty()) {
+  if (const std::string_view cause = disk_fault(); !cause.empty()) {
     for (const Pending& pending : std::exchange(unsealed_, {})) fail(pending.request, disk_error(cause));
     return;
   }
@@ -253,6 +298,10 @@ void StampIssuer::seal() {
   for (; !unsealed_.empty() && entry.stamps.size() < kMaxStamps; unsealed_.pop_front()) {
     Pending& pending = unsealed_.front();
     chooser_.share(pending.backed, unsealed_.back().backed.evidence);
+    const Counter now = context_.time.counter();
+    if (!entry.stamps.empty() &&
+        datability(pending.backed.answer, now) != datability(entry.stamps[0].answer, now))
+      break;
     if (!parts.empty() && parts.size() + pending.backed.evidence.size() > kMaxParts) break;
     Stamp stamp{pending.request.digest, pending.backed.answer, {}, pending.request.label};
     for (const SharedBytes& part : pending.backed.evidence) {
@@ -280,11 +329,16 @@ void StampIssuer::issue(const std::shared_ptr<Batch>& batch) {
   const PackedEntry& entry = batch->sealed.parcel;
   store_.put(batch->sealed, {}, false, [this, batch, uncopied, &entry](DiskResult& result) {
     --unsynced_;
-    // It is signed, and will go to the neighbours, so it cannot be called refused.
+    // It is signed, and will be written when the disk allows, so it cannot be called refused.
     for (std::size_t index = 0; !result.error.empty() && index < batch->requests.size(); ++index)
       leave_in_doubt(batch->requests[index], {entry.log, entry.seq, index}, disk_doubt(result.error));
     if (!result.error.empty()) batch->requests.clear();
-    near_.copy(batch->sealed, [this, batch, uncopied](const Copied& copied) {
+    // Were neighbours alone to have a retry key, a restart out of their reach would let it stamp again.
+    if (!result.error.empty() && !retry_rows(batch->sealed.entry).empty()) {
+      uncopied_.erase(uncopied);
+      return store_.note_receipts(entry.log, entry.seq, {});
+    }
+    near_.copy(batch->sealed, [this, batch, uncopied](const OpenedEntry&, const Copied& copied) {
       uncopied_.erase(uncopied);
       for (std::size_t index = 0; index < batch->requests.size(); ++index)
         answer(batch->requests[index], batch->sealed, index, copied);

@@ -19,6 +19,7 @@ class StampIssuer {
   struct Events {
     /// False while the disk may yet get back the first stamp of a retry key.
     std::function<bool()> keys_known;
+    std::function<void()> on_damaged_key;
     std::function<void(const Checkpoint&)> on_checkpoint;
   };
 
@@ -49,6 +50,9 @@ class StampIssuer {
     StampRequest request;
     AnswerWithEvidence backed;
     Uptime came;
+    std::string
+        refusal;  ///< Why it gets no new stamp. It is told so once its retry key is known to be unused.
+    bool rechecked = false;  ///< The rows of retry keys have been checked for its sake.
   };
   struct Batch {
     OpenedEntry sealed;
@@ -57,6 +61,7 @@ class StampIssuer {
 
   void take_up(Pending pending);
   void look_up(Pending pending);
+  void on_looked_up(Pending pending, bool known, const DiskResult& result);
   void reissue(const StampRequest& request, const StampId& id);
   void admit(Pending pending);
   void answer(const StampRequest& request, StampResult result);
@@ -65,10 +70,14 @@ class StampIssuer {
   /// Answers with a stamp whose copies have just been sought.
   void answer(const StampRequest& request, const OpenedEntry& open, std::size_t index, const Copied& copied);
   void leave_in_doubt(const StampRequest& request, const StampId& id, const std::string& cause);
+  /// Answers a request whose retry key may or may not have been used.
+  void cannot_tell(const StampRequest& request, const std::string& cause);
   /// Takes up again the requests whose keys could not be told to be new.
   void unpark();
 
   [[nodiscard]] bool is_overloaded() const;
+  /// Why no entry can be logged now; empty if one can.
+  [[nodiscard]] std::string_view disk_fault() const;
   [[nodiscard]] Deadline seal_at() const;
   void seal();
   void issue(const std::shared_ptr<Batch>& batch);
@@ -83,6 +92,8 @@ class StampIssuer {
   EvidenceChooser chooser_{context_};
   MerkleTree tree_;
   std::size_t waiting_ = 0;
+  /// The tickets of requests that will get no new stamp, and so do not count as waiting.
+  std::multiset<std::uint64_t> only_looking_;
   std::list<Pending> unsealed_;
   /// For each retry key in progress, the later requests with the same key.
   std::map<RetryKey, std::list<Pending>> keys_in_progress_;

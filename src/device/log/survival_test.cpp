@@ -4,7 +4,6 @@
 #include "device/log/batch.h"
 #include "device/log/log_writer.h"
 #include "device/log/messages.h"
-#include "device/log/pruner.h"
 #include "device/log/test_mesh.h"
 #include "device/net/packet.h"
 #include "device/record/record.h"
@@ -109,14 +108,15 @@ TEST(Recovery, ARetryKeyGetsItsFirstStampAfterAnyFaultOfTheDisk) {
   }
 }
 
-TEST(Recovery, ARetryKeyFindsAnEntryThatAFullDiskLeftWithTheNeighboursAlone) {
+TEST(Recovery, AnEntryThatAFullDiskLeftWithTheNeighboursAloneComesBack) {
   LogMesh mesh(4);
   mesh.nodes[0].full = true;
-  const StampResult first = mesh.await(mesh.stamp(0, RetryKey{1}));
+  const StampResult first = mesh.await(mesh.stamp(0));
   mesh.run(kSecond);
   mesh.start(0);
   mesh.nodes[0].full = false;
-  EXPECT_EQ(mesh.await(mesh.stamp(0, RetryKey{1})).id, first.id);
+  mesh.run(5 * kSecond);
+  EXPECT_EQ(mesh.get(0, first.id).copies, 3);
 }
 
 TEST(Recovery, AnIndexThatIsLostOrOfAnEarlierVersionCostsNoCopying) {
@@ -246,24 +246,6 @@ TEST(Prune, FreeingAnIssuerFreesItsCopiesAndOnlyWhatACollectorHasAcknowledged) {
   tell_all(300);
   EXPECT_EQ(mesh.nodes[1].disk.rows.size(), 1U) << "all but the name of its owner";
   EXPECT_EQ(mesh.disks_with(mesh.await(mesh.stamp(0))), 3);
-}
-
-TEST(Prune, RetryKeysGoInTheEnd) {
-  LogMesh mesh(3);
-  const std::vector<StampResult> issued = mesh.stamp_many(0, 3, true);
-  const LogId log{0, mesh.nodes[0].boot};
-  mesh.run(LogMesh::kUntilAllIsWritten);
-  // As if it had gone on to log and erase many more.
-  Bytes& row = mesh.nodes[0].disk.rows.at(memory_key(log_key(Table::index, log)));
-  LogState state = decode_log_state(row).value_or(LogState{});
-  state.end = Pruner::kKeysOutlast + 2;
-  state.erased = {3, state.end};
-  row = index_row(log, state).value;
-  mesh.start(0);
-  mesh.run(kSecond);
-  EXPECT_TRUE(mesh.nodes[0].log->acknowledge(LogMesh::acknowledgement(log, 3, 3), mesh.nodes[0].now()).value);
-  mesh.run(kSecond);
-  EXPECT_EQ(mesh.nodes[0].disk.read(keys_under(table_key(Table::retries), 9)).size(), 1U);
 }
 
 TEST(Damage, AFlippedBitIsNamedAndANeighbourStillHasTheRecord) {

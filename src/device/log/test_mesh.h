@@ -70,7 +70,13 @@ class LogMesh {
     CopyLimits limits;
     Nanos ageing = kMicrosecond;
     bool full = false;
+    std::optional<std::size_t> capacity;  ///< In bytes of keys and values.
+    bool unreadable = false;
+    bool stalled = false;
+    std::uint32_t losses = 0;  ///< Of rows, since its start.
+    KeyPair key = test_key(device);
     bool cut_off = false;
+    bool deaf = false;
     bool jammed = false;  ///< Its beacons are heard, but nothing else that it sends.
     bool flagged = false;
     bool keeps_no_copies = false;
@@ -93,12 +99,13 @@ class LogMesh {
 
   /// The device after the last is the roster's collector. They stand in a row, and hear `reach` each way.
   explicit LogMesh(DeviceId devices, std::uint64_t seed = 1, const std::set<DeviceId>& gateways = {},
-                   DeviceId reach = kMaxDevices)
-      : range(reach), random(seed) {
+                   DeviceId reach = kMaxDevices, const std::set<DeviceId>& vehicles = {})
+      : range(reach), random(seed), vehicles_(vehicles) {
     std::vector<RosterEntry> entries;
     for (DeviceId device = 0; device <= devices; ++device) entries.push_back({test_key(device).public_key});
     entries.back().collector = true;
     for (const DeviceId gateway : gateways) entries[gateway].gateway = true;
+    for (const DeviceId vehicle : vehicles) entries[vehicle].vehicle = true;
     roster = open_roster(build_roster(test_key(~0U), {}, entries));
     for (DeviceId device = 0; device < devices; ++device) nodes.emplace_back(*this, device);
     for (DeviceId device = 0; device < devices; ++device) start(device);
@@ -116,14 +123,36 @@ class LogMesh {
     Node& node = nodes[device];
     node.boot = random.next();
     node.started = now;
+    node.losses = 0;
     node.air.waiting.clear();
     node.air.heard.clear();
     node.air.takes_bulk = true;
     const Log::Owner owner{node, node.air, [&node] { return node.says; },
                            [] { return std::vector<NeighbourReport>(); }, [] { return CalendarTime{}; }};
-    node.log = std::make_unique<Log>(Identity{device, node.boot, test_key(device), roster}, owner, Uptime{},
-                                     node.limits);
+    node.log =
+        std::make_unique<Log>(Identity{device, node.boot, node.key, roster}, owner, Uptime{}, node.limits);
     node.log->set_cable(true, Uptime{});
+  }
+
+  /// Starts a device with an empty disk.
+  void wipe(DeviceId device) {
+    nodes[device].disk = {};
+    start(device);
+  }
+
+  /// The disk loses these rows while the device runs, and says that it has lost some.
+  void salvage(DeviceId device, const std::function<bool(ByteView key)>& is_lost) {
+    std::erase_if(nodes[device].disk.rows, [&](const auto& row) { return is_lost(bytes_of(row.first)); });
+    ++nodes[device].losses;
+  }
+
+  static RosterAuthority authority() { return {test_key(~0U), TrueTime{1'800'000'000 * kSecond}}; }
+
+  void install(RosterPtr newer) {
+    roster = std::move(newer);
+    for (Node& node : nodes) {
+      if (node.log) node.log->set_credentials(roster, node.key, node.now());
+    }
   }
 
   /// Returns the ticket. The event's digest depends on the ticket, or else on the retry key.
@@ -144,12 +173,25 @@ class LogMesh {
     return await(last_ticket);
   }
 
+  static RetryKey nth_key(int n) {
+    return {static_cast<std::uint8_t>(n), static_cast<std::uint8_t>(n >> 8),
+            static_cast<std::uint8_t>(n >> 16)};
+  }
+
+  /// All at once, with the retry keys from the `first` on.
+  std::vector<StampResult> stamp_batch(DeviceId device, int first, int count) {
+    std::vector<std::uint64_t> tickets;
+    for (int n = first; n < first + count; ++n) tickets.push_back(stamp(device, nth_key(n)));
+    std::vector<StampResult> answers;
+    for (const std::uint64_t ticket : tickets) answers.push_back(await(ticket));
+    return answers;
+  }
+
   /// Ten a second, each awaited.
   std::vector<StampResult> stamp_many(DeviceId device, int count, bool keyed = false) {
     std::vector<StampResult> issued;
     for (int i = 0; i < count; ++i) {
-      const RetryKey key{static_cast<std::uint8_t>(i), static_cast<std::uint8_t>(i / 256)};
-      issued.push_back(await(stamp(device, keyed ? std::optional(key) : std::nullopt)));
+      issued.push_back(await(stamp(device, keyed ? std::optional(nth_key(i)) : std::nullopt)));
       run(100 * kMillisecond);
     }
     return issued;
@@ -177,6 +219,18 @@ class LogMesh {
     return static_cast<int>(holders_of(result).size());
   }
 
+  /// The fewest disks that any of these is on.
+  [[nodiscard]] int fewest_disks(const std::vector<StampResult>& issued) const {
+    int fewest = static_cast<int>(nodes.size());
+    for (const StampResult& one : issued) fewest = std::min(fewest, disks_with(one));
+    return fewest;
+  }
+  [[nodiscard]] std::size_t on_disk(DeviceId device, const std::vector<StampResult>& issued) const {
+    return static_cast<std::size_t>(std::ranges::count_if(issued, [&](const StampResult& one) {
+      return find_record(nodes[device].disk.view(), one.id) == one.record;
+    }));
+  }
+
   /// How many of these records the gateway's archive has, byte for byte.
   [[nodiscard]] std::size_t archived(DeviceId gateway, const std::vector<StampResult>& issued) const {
     return static_cast<std::size_t>(std::ranges::count_if(issued, [&](const StampResult& one) {
@@ -196,7 +250,7 @@ class LogMesh {
 
   [[nodiscard]] bool linked(const Node& a, const Node& b) const {
     return &a != &b && std::max(a.device, b.device) - std::min(a.device, b.device) <= range && a.log &&
-           b.log && !a.cut_off && !b.cut_off;
+           b.log && !a.cut_off && !b.cut_off && !(is_parted && is_parted(a.device, b.device));
   }
 
   DeviceId range;
@@ -205,6 +259,7 @@ class LogMesh {
   std::deque<Node> nodes;
   Nanos now = 0;
   double loss = 0;
+  std::function<bool(DeviceId, DeviceId)> is_parted;
   std::uint64_t last_ticket = 0;
   std::map<std::uint64_t, StampResult> results;
   std::vector<std::pair<DeviceId, Parcel>> sent;  ///< Every message so far, with its sender.
@@ -216,10 +271,10 @@ class LogMesh {
     for (Node& node : nodes) {
       std::vector<RadioPeer>& heard = node.air.heard;
       for (const Node& other : nodes) {
-        if (!linked(node, other)) continue;
+        if (!linked(node, other) || node.deaf) continue;
         auto peer = std::ranges::lower_bound(heard, other.device, {}, &RadioPeer::device);
         if (peer == heard.end() || peer->device != other.device) peer = heard.insert(peer, {other.device});
-        *peer = {other.device, node.now(), false, other.flagged};
+        *peer = {other.device, node.now(), vehicles_.contains(other.device), other.flagged};
       }
       std::erase_if(heard, [&](const RadioPeer& peer) { return node.now() - peer.heard > 8 * kSecond; });
       if (node.log) node.log->on_timer(node.now());
@@ -228,7 +283,8 @@ class LogMesh {
 
   /// Returns when the node next needs serving.
   Nanos serve(Node& node) {
-    for (; !node.requests.empty() && node.requests.front().first <= now; node.requests.pop_front())
+    for (; !node.stalled && !node.requests.empty() && node.requests.front().first <= now;
+         node.requests.pop_front())
       node.log->on_disk(apply(node, node.requests.front().second), node.now());
     if (node.log->next_timer().due(node.now())) node.log->on_timer(node.now());
     const Nanos air = transmit(node);
@@ -246,7 +302,8 @@ class LogMesh {
       stirred_ = true;
     }
     const Nanos timer = node.log->next_timer().when().value_or(node.now() + kSecond).ns + node.started;
-    return std::min({timer, air, node.requests.empty() ? timer : node.requests.front().first});
+    return std::min(
+        {timer, air, node.requests.empty() || node.stalled ? timer : node.requests.front().first});
   }
 
   void archive(Node& node, const ArchiveBatch& batch) {
@@ -266,7 +323,7 @@ class LogMesh {
          ++one) {
       if (one->since < 0) one->since = now;
       Node* to = one->parcel.to ? &nodes[*one->parcel.to] : nullptr;
-      const bool gone = to != nullptr && (node.jammed || to->jammed || !linked(node, *to));
+      const bool gone = to != nullptr && (node.jammed || to->jammed || to->deaf || !linked(node, *to));
       if (gone ? now - one->since < 3 * kSecond
                : to != nullptr && (now < to->busy_until ||
                                    (one->parcel.priority == Priority::bulk && !to->air.takes_bulk)))
@@ -296,16 +353,27 @@ class LogMesh {
       return;
     }
     for (Node& other : nodes) {
-      if (linked(node, other) && random.unit() >= loss)
+      if (linked(node, other) && !other.deaf && random.unit() >= loss)
         other.log->on_message(node.device, parcel.kind, parcel.body, other.now());
     }
   }
 
+  std::set<DeviceId> vehicles_;
   Nanos beacons_at_ = 0;
   bool stirred_ = false;  ///< Something has happened that others may have to act on at once.
 
   static DiskResult apply(Node& node, DiskRequest& request) {
-    if (node.full && !request.puts.empty()) return {request.token, "no space left"};
+    DiskResult result = carry_out(node, request);
+    result.losses = node.losses;
+    if (node.capacity && writes(request))
+      result.free_bytes = *node.capacity - std::min(*node.capacity, node.disk.bytes());
+    return result;
+  }
+
+  static DiskResult carry_out(Node& node, DiskRequest& request) {
+    if (node.unreadable) return {request.token, "input/output error"};
+    if (!request.puts.empty() && (node.full || (node.capacity && node.disk.bytes() >= *node.capacity)))
+      return {request.token, "no space left"};
     node.syncs += request.puts.empty() ? 0U : 1U;
     if (node.keeps_no_copies)
       std::erase_if(request.puts, [&](const Row& row) { return issuer_of(row.key) != node.device; });

@@ -13,7 +13,9 @@ constexpr Nanos kGatherOnBattery = 8 * kSecond;
 /// Behind this many entries, new ones and checkpoints go ahead.
 constexpr Seq kLongBacklog = 64;
 constexpr Nanos kLongestRest = 120 * kSecond;
-constexpr std::size_t kMaxEditions = 16;
+constexpr std::size_t kMaxEditions = 64;
+/// A gateway can start so many reviews at once, and one more each `kNoHurry`.
+constexpr Nanos kReviewsAtOnce = 4;
 
 enum Urgency : std::uint8_t {
   kNone,
@@ -34,23 +36,76 @@ Uploader::Upload& Uploader::upload_of(const LogId& log) {
   return uploads_.try_emplace(log, Upload{.surveyed = current, .ripe = store_.state(log).end}).first->second;
 }
 
+void Uploader::review(const LogId& log) {
+  Upload& upload = upload_of(log);
+  upload.again = upload.surveying || upload.survey_from > 0;
+  upload.surveyed = false;
+}
+
 void Uploader::review_all() {
   survey_at_ = context_.now + kSurveyEvery;
   rounds_since_review_ = 0;
   for (const auto& [log, state] : store_.own_logs()) {
-    if (uploads_.contains(log)) uploads_[log].surveyed = false;
+    if (uploads_.contains(log)) review(log);
     upload_of(log);
+  }
+}
+
+bool Uploader::note_edition(const net::Advert& advert) {
+  if (editions_.size() == kMaxEditions && !editions_.contains(advert.gateway))
+    editions_.erase(editions_.begin());
+  const auto [found, first] = editions_.try_emplace(advert.gateway, Heard{advert.edition});
+  Heard& heard = found->second;
+  const bool back = !first && !heard.gone_at.is_set();
+  heard.gone_at = context_.now + kGoneAfter;
+  if (first || back) return true;
+  if (heard.edition == advert.edition || heard.paid_at - context_.now > (kReviewsAtOnce - 1) * kNoHurry)
+    return false;
+  heard.edition = advert.edition;
+  heard.paid_at = std::max(heard.paid_at, context_.now) + kNoHurry;
+  return true;
+}
+
+bool Uploader::has_lost_a_gateway() {
+  bool lost = false;
+  for (auto& [gateway, heard] : editions_) {
+    if (!heard.gone_at.due(context_.now)) continue;
+    const auto counts_on_it = [device = gateway](const auto& log) {
+      return log.second.copy_at(device, Copy::Kind::archive) != nullptr;
+    };
+    const bool counted = std::ranges::any_of(store_.own_logs(), counts_on_it);
+    heard.gone_at = counted ? Deadline() : context_.now + kGoneAfter;
+    lost = lost || counted;
+  }
+  return lost;
+}
+
+void Uploader::on_roster() {
+  // The unit that signed with a key that has ended may be gone, though its number lives on.
+  for (auto next = store_.logs().begin(); next != store_.logs().end();) {
+    const DeviceId issuer = next->first.device;
+    const LogStore::Logs logs = store_.logs_of(issuer);
+    next = logs.end();
+    if (issuer == context_.self() || issuer >= context_.roster().size()) continue;
+    const std::size_t ended = context_.roster().keys(issuer).size() - context_.live_keys(issuer).size();
+    if (ended == 0 || std::exchange(ended_keys_[issuer], ended) == ended) continue;
+    for (const auto& [log, state] : logs) {
+      if (!(state.stored - safely_archived(state.copies)).empty()) adopt(log);
+    }
   }
 }
 
 void Uploader::on_round(const net::Advert& advert) {
   if (!store_.loaded()) return;
-  if (editions_.size() == kMaxEditions && !editions_.contains(advert.gateway))
-    editions_.erase(editions_.begin());
-  const auto [edition, first] = editions_.try_emplace(advert.gateway, advert.edition);
-  if (std::exchange(edition->second, advert.edition) != advert.edition || context_.now >= survey_at_) {
+  const bool changed = note_edition(advert);
+  if (has_lost_a_gateway() || changed || context_.now >= survey_at_) {
     review_all();
     rest(context_.random.below(kStartSpread));
+  }
+  for (auto& [log, unheard] : unheard_) {
+    if (context_.now < unheard.ask_at) continue;
+    unheard.ask_at = context_.now + kGoneAfter / 4;
+    review(log);
   }
   // Holders may have sent up what this device no longer has.
   if (const unsigned rounds = ++rounds_since_review_; rounds < 16 || rounds % 16 == 0) {
@@ -73,19 +128,23 @@ void Uploader::on_round(const net::Advert& advert) {
                   (outlet == Outlet::further ? net::Routes::kOverdueAfter : 0);
     journals_at_ = context_.now + kNoHurry + context_.random.below(kNoHurry);
   }
-  for (const net::Missing& missing : advert.missing) {
-    // A neighbour that is heard here sends its own, with all their receipts.
-    if (missing.device == context_.self() || (!missing.alive && context_.peer(missing.device) != nullptr))
-      continue;
-    for (const auto& [log, state] : store_.logs_of(missing.device)) adopt(log);
-  }
+  for (const net::Missing& missing : advert.missing) adopt_missing(missing);
   look_at_ = context_.now;
 }
 
+void Uploader::adopt_missing(const net::Missing& missing) {
+  if (missing.device == context_.self()) return;
+  // A neighbour that is heard here has one chance to send its own, with all their receipts. It may be deaf.
+  std::erase_if(spared_, [&](DeviceId device) { return context_.peer(device) == nullptr; });
+  if (!missing.alive && context_.peer(missing.device) != nullptr && spared_.insert(missing.device).second)
+    return;
+  for (const auto& [log, state] : store_.logs_of(missing.device)) adopt(log);
+}
+
 void Uploader::adopt(const LogId& log) {
-  if (uploads_.size() >= kMaxAdopted + store_.own_logs().size() || uploads_.contains(log)) return;
-  upload_of(log).second_at = context_.now;
-  look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
+  if (uploads_.contains(log)) return;
+  to_adopt_.insert(log);
+  if (!editions_.empty()) look_at_.no_later_than(context_.now + context_.random.below(kStartSpread));
 }
 
 void Uploader::on_entry(const LogId& log) {
@@ -114,6 +173,7 @@ Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload,
   const bool own = log.device == context_.self();
   const RangeSet in_flight = replicator_.in_flight(log, net::Heading::Rule::inward);
   const RangeSet owed = (unarchived(log) & RangeSet(0, upload.ripe)) - in_flight;
+  if (context_.now < upload.not_before) return {};
   if (!upload.surveyed)
     return {upload.surveying ? kNone : owed.empty() && log.boot != context_.boot() ? kReview : kSurvey, log};
   if (log.stream == Stream::journal && !owed.empty()) {
@@ -164,16 +224,21 @@ bool Uploader::start_next() {
           if (!result.answered && !checkpoint_) checkpoint_ = sent;
         });
   }
+  const std::size_t most = kMaxAdopted + (to_adopt_.empty() ? 0 : store_.own_logs().size());
+  for (; !to_adopt_.empty() && uploads_.size() < most; to_adopt_.erase(to_adopt_.begin()))
+    upload_of(*to_adopt_.begin()).second_at = context_.now;
   Choice best;
   for (auto next = uploads_.begin(); next != uploads_.end();) {
     auto& [log, upload] = *next++;
     Choice choice = choose_for(log, upload, routes);
-    const bool ended =
-        log.device == context_.self() ? !store_.logs().contains(log) : choice.urgency == kNone && out_ == 0;
+    const bool ended = log.device == context_.self()
+                           ? !store_.logs().contains(log)
+                           : choice.urgency == kNone && out_ == 0 && context_.now >= upload.not_before;
     if (choice.urgency > best.urgency) best = std::move(choice);
     if (ended && best.log != log) uploads_.erase(std::prev(next));
   }
   if (best.urgency == kNone) {
+    if (!to_adopt_.empty() && uploads_.size() < most) look_at_ = context_.now;
     if (context_.now >= journals_at_)
       journals_at_ = context_.now + kNoHurry + context_.random.below(kNoHurry);
     return false;
@@ -182,18 +247,52 @@ bool Uploader::start_next() {
     archives_.send({.log = best.log, .owed = best.owed}, *best.route, done(best.log));
     return true;
   }
-  uploads_.at(best.log).surveying = true;
-  return archives_.survey(best.log, {},
+  Upload& upload = uploads_.at(best.log);
+  upload.surveying = true;
+  return archives_.survey(best.log, {upload.survey_from, upload.survey_from},
                           [this, log = best.log, then = done(best.log)](const Archives::Result& result) {
-                            upload_of(log).surveying = false;
-                            upload_of(log).surveyed = result.answered;
+                            on_survey(log, result);
                             then(result);
                           });
+}
+
+void Uploader::on_survey(const LogId& log, const Archives::Result& result) {
+  Upload& upload = upload_of(log);
+  upload.surveying = false;
+  if (!result.answered) return;
+  note_unheard(log, result.fresh);
+  const bool more = result.until < store_.state(log).end;
+  upload.survey_from = more ? std::max(result.until, upload.survey_from + 1) : 0;
+  upload.surveyed = !more && !std::exchange(upload.again, false);
+}
+
+void Uploader::note_unheard(const LogId& log, const std::vector<Copy>& fresh) {
+  const LogState& state = store_.state(log);
+  std::vector<Copy> silent = state.copies;
+  std::erase_if(silent, [&](const Copy& copy) {
+    return copy.kind < Copy::Kind::archive || (copy.held & state.stored).empty() ||
+           std::ranges::count(fresh, copy.device, &Copy::device) > 0;
+  });
+  // A holder asks only once.
+  if (!silent.empty() && log.device == context_.self()) {
+    const Unheard& unheard =
+        unheard_.try_emplace(log, Unheard{context_.now, context_.now + kHealthPeriod}).first->second;
+    if (context_.now - unheard.since < kGoneAfter) return;
+  }
+  unheard_.erase(log);
+  for (const Copy& copy : silent) store_.note_copy(log, {copy.device, copy.kind, copy.held - state.stored});
 }
 
 void Uploader::on_result(const LogId& log, const Archives::Result& result) {
   const bool was_full = out_-- >= window_;
   look_at_ = context_.now;
+  // A log that archives will not take must not keep the others waiting.
+  if (const auto upload = uploads_.find(log); upload != uploads_.end() && !result.sent.empty()) {
+    int& refusals = upload->second.refusals;
+    refusals = result.answered ? 0 : refusals + (result.refused ? 1 : 0);
+    if (result.refused && refusals > 1)
+      upload->second.not_before = context_.now + kNoHurry / 16 * std::min(refusals, 16);
+  }
   if (!result.answered) {
     window_ = 1;
     if (result.crowded) slowed_at_ = context_.now;

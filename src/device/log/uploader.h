@@ -20,6 +20,8 @@ class Uploader {
       : context_(context), store_(store), replicator_(replicator), archives_(archives), routes_(routes) {}
 
   void on_round(const net::Advert& advert);
+  /// The roster has changed, or the store has opened.
+  void on_roster();
   void on_entry(const LogId& log);
   void on_copy_lost();
   void on_checkpoint(const Checkpoint& checkpoint);
@@ -40,6 +42,10 @@ class Uploader {
   struct Upload {
     bool surveyed = false;
     bool surveying = false;
+    Seq survey_from = 0;  ///< Where the next page of a survey begins.
+    bool again = false;   ///< An archive may have changed since the survey that is under way began.
+    int refusals = 0;     ///< Batches in a row of which a gateway took nothing.
+    Uptime not_before;
     Seq ripe = 0;       ///< Entries before this have had time to gather.
     Seq live_from = 0;  ///< Behind a long backlog, entries from here on go first.
     Deadline second_at;
@@ -52,8 +58,29 @@ class Uploader {
     const net::Route* route = nullptr;
   };
 
+  /// What was last heard of a gateway.
+  struct Heard {
+    std::uint16_t edition = 0;
+    Uptime paid_at;  ///< Reviews for it are rationed. From then on, the whole ration is there.
+    Deadline gone_at;
+  };
+  /// An archive that is counted for a log, and did not answer the last survey of it.
+  struct Unheard {
+    Uptime since;
+    Uptime ask_at;
+  };
+
   Upload& upload_of(const LogId& log);
+  void review(const LogId& log);
   void review_all();
+  /// True if the gateway is new, or its archive may have changed.
+  bool note_edition(const net::Advert& advert);
+  /// True once for each gateway that is counted on, and has been silent for `kGoneAfter`.
+  bool has_lost_a_gateway();
+  void adopt_missing(const net::Missing& missing);
+  void on_survey(const LogId& log, const Archives::Result& result);
+  /// An archive that does not answer stops counting for the entries that can be sent to another.
+  void note_unheard(const LogId& log, const std::vector<Copy>& fresh);
   [[nodiscard]] RangeSet unarchived(const LogId& log) const;
   Choice choose_second_archive(const LogId& log, Upload& upload, const RangeSet& in_flight,
                                const std::vector<const net::Route*>& routes);
@@ -68,7 +95,11 @@ class Uploader {
   Archives& archives_;
   const net::Routes& routes_;
   std::map<LogId, Upload> uploads_;
-  std::map<DeviceId, std::uint16_t> editions_;
+  std::set<LogId> to_adopt_;  ///< These wait for a place among the uploads.
+  std::map<DeviceId, Heard> editions_;
+  std::map<LogId, Unheard> unheard_;
+  std::map<DeviceId, std::size_t> ended_keys_;  ///< Of each issuer, when its logs were last adopted for that.
+  std::set<DeviceId> spared_;  ///< Neighbours that have been called missing, though heard here.
   enum class Outlet : std::uint8_t { none, nearest, further } outlet_ = Outlet::none;
   Deadline look_at_;
   Deadline ripen_at_;

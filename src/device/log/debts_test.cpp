@@ -1,0 +1,209 @@
+// In calm, every stored entry regains its near, far and archived copies. Only recent words count, from
+// signers in good standing.
+#include <gmock/gmock.h>
+
+#include "device/log/test_mesh.h"
+
+namespace meshtime {
+namespace {
+
+void destroy(LogMesh& mesh, DeviceId device) {
+  mesh.stop(device);
+  mesh.nodes[device].disk = mesh.nodes[device].archive = {};
+  mesh.nodes[device].tallies.clear();
+}
+
+void revoke(LogMesh& mesh, DeviceId device) {
+  mesh.install(LogMesh::authority().revoke(*mesh.roster, {{device}}));
+}
+
+TEST(NearDebt, ArchivedStampsAreCopiedAgain) {
+  LogMesh mesh(5, 1, {3, 4});
+  mesh.run(30 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 10);
+  mesh.run(30 * kSecond);
+  ASSERT_EQ(mesh.archived(3, issued) + mesh.archived(4, issued), 20U);
+  for (const DeviceId device : {1U, 2U, 3U, 4U, 0U}) {
+    mesh.wipe(device);
+    mesh.run(60 * kSecond);
+    EXPECT_GE(mesh.fewest_disks(issued), 3) << device;
+  }
+}
+
+TEST(NearDebt, AGatewayCopiesWhatOnlyItsOwnArchiveHas) {
+  LogMesh mesh(4, 1, {0});
+  mesh.nodes[0].log->set_collector(4, test_key(4));
+  mesh.nodes[0].cut_off = true;
+  mesh.run(60 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 10);
+  mesh.run(60 * kSecond);
+  ASSERT_EQ(mesh.archived(0, issued), 10U);
+  mesh.nodes[0].cut_off = false;
+  mesh.run(60 * kSecond);
+  EXPECT_EQ(mesh.fewest_disks(issued), 3);
+}
+
+TEST(NearDebt, AReceiptFromADiskThatIsLostBeforeTheIssueDoesNotCount) {
+  LogMesh mesh(3);
+  mesh.nodes[2].stalled = true;
+  const std::uint64_t ticket = mesh.stamp(0);
+  mesh.run(kSecond);
+  mesh.wipe(1);
+  mesh.run(3 * kSecond);
+  mesh.nodes[2].stalled = false;
+  const StampResult issued = mesh.await(ticket);
+  EXPECT_EQ(issued.copies, 3);
+  EXPECT_EQ(mesh.disks_with(issued), 3);
+}
+
+TEST(NearDebt, TheLastNeighbourGetsWhatDestroyedHoldersHadAndTheRestIsReported) {
+  LogMesh mesh(4);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1);
+  for (const DeviceId holder : mesh.holders_of(issued[0])) {
+    if (holder != 0) destroy(mesh, holder);
+  }
+  mesh.run(850 * kSecond);
+  EXPECT_EQ(mesh.fewest_disks(issued), 2);
+  EXPECT_EQ(mesh.report(0).short_of_copies, 1U);
+  EXPECT_EQ(mesh.report(0).overdue_copies, 1U);
+  mesh.start(mesh.nodes[1].log ? 2 : 1);
+  mesh.run(60 * kSecond);
+  EXPECT_EQ(mesh.report(0).overdue_copies, 0U);
+}
+
+TEST(NearDebt, ARevokedHolderIsReplacedAtOnce) {
+  LogMesh mesh(4);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1);
+  const DeviceId holder = mesh.holders_of(issued[0]).at(1);
+  revoke(mesh, holder);
+  mesh.nodes[holder].disk = {};
+  mesh.run(30 * kSecond);
+  EXPECT_EQ(mesh.on_disk(holder, issued), 0U);
+  EXPECT_EQ(mesh.fewest_disks(issued), 3);
+}
+
+TEST(NearDebt, AParkedVehicleReplacesHoldersThatLoseTheirDisksOrFallSilent) {
+  for (const bool silent : {false, true}) {
+    LogMesh mesh(6, 1, {}, kMaxDevices, {0});
+    mesh.run(100 * kSecond);
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 5);
+    for (int turn = 0; turn < 2; ++turn) {
+      const DeviceId holder = mesh.holders_of(issued[0]).at(1);
+      silent ? destroy(mesh, holder) : mesh.wipe(holder);
+      mesh.run(200 * kSecond);
+      EXPECT_GE(mesh.fewest_disks(issued), 3) << silent << turn;
+    }
+  }
+}
+
+TEST(FarDebt, ACopyThatStoppedShortInACutIsMadeAgain) {
+  LogMesh mesh(40, 1, {}, 3);
+  mesh.run(20 * kSecond);
+  mesh.is_parted = [](DeviceId a, DeviceId b) { return (a >= 14 && a <= 26) != (b >= 14 && b <= 26); };
+  mesh.run(60 * kSecond);
+  const StampResult issued = mesh.await(mesh.stamp(20));
+  mesh.run(100 * kSecond);
+  ASSERT_EQ(mesh.report(20).short_of_far_copy, 0U);
+  mesh.is_parted = {};
+  mesh.run(150 * kSecond);
+  const std::vector<DeviceId> holders = mesh.holders_of(issued);
+  EXPECT_TRUE(holders.front() <= 8 || holders.back() >= 32) << testing::PrintToString(holders);
+}
+
+TEST(FarDebt, ADestroyedHolderIsReplacedWithinMinutes) {
+  LogMesh mesh(30, 1, {}, 4);
+  mesh.run(20 * kSecond);
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  mesh.run(20 * kSecond);
+  destroy(mesh, mesh.holders_of(issued).back());
+  mesh.run(280 * kSecond);
+  EXPECT_GT(mesh.holders_of(issued).back(), 20U);
+}
+
+TEST(ArchiveDebt, ANewGatewayIsFilledOnceTheOldIsRevokedOrGone) {
+  for (const bool revoked : {true, false}) {
+    LogMesh mesh(6, 1, {0});
+    mesh.nodes[0].log->set_collector(6, test_key(6));
+    mesh.run(30 * kSecond);
+    const std::vector<StampResult> issued = mesh.stamp_many(3, 10);
+    mesh.run(30 * kSecond);
+    ASSERT_EQ(mesh.archived(0, issued), 10U);
+    destroy(mesh, 0);
+    if (revoked) revoke(mesh, 0);
+    if (revoked) revoke(mesh, 6);
+    mesh.install(LogMesh::authority().set_gateways(*mesh.roster, {{5}}, true));
+    mesh.run((revoked ? 150 : 900) * kSecond);
+    EXPECT_EQ(mesh.archived(5, issued), 10U) << revoked;
+  }
+}
+
+TEST(ArchiveDebt, AThirdGatewayTakesThePlaceOfOneThatIsDestroyed) {
+  LogMesh mesh(12, 1, {0, 1, 11}, 3);
+  mesh.run(30 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(3, 10);
+  mesh.run(30 * kSecond);
+  ASSERT_EQ(mesh.archived(1, issued), 10U);
+  destroy(mesh, 1);
+  mesh.run(1800 * kSecond);
+  EXPECT_EQ(mesh.archived(0, issued) + mesh.archived(11, issued), 20U);
+}
+
+TEST(ArchiveDebt, AGatewayWhoseCollectorsKeyIsRetiredPassesRecordsOnAgain) {
+  LogMesh mesh(12, 1, {0, 11}, 3);
+  mesh.nodes[0].log->set_collector(12, test_key(12));
+  mesh.install(LogMesh::authority().rotate(*mesh.roster, {{{12, test_key(99).public_key}}}));
+  mesh.install(LogMesh::authority().retire(*mesh.roster, {{12}}));
+  mesh.run(60 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(2, 5);
+  mesh.run(20 * kSecond);
+  EXPECT_EQ(mesh.archived(11, issued), 5U);
+}
+
+TEST(ArchiveDebt, HoldersSendForADeviceThatIsHeardButDeaf) {
+  LogMesh mesh(5, 1, {4});
+  mesh.nodes[4].log->set_cable(false, mesh.nodes[4].now());
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 5);
+  mesh.nodes[0].deaf = true;
+  mesh.nodes[4].log->set_cable(true, mesh.nodes[4].now());
+  mesh.run(300 * kSecond);
+  EXPECT_EQ(mesh.archived(4, issued), 5U);
+}
+
+TEST(ArchiveDebt, AFarHolderSendsForAUnitThatWasReplacedUnderItsNumber) {
+  LogMesh mesh(30, 1, {29}, 4);
+  mesh.stop(29);
+  mesh.run(20 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 5);
+  mesh.run(30 * kSecond);
+  for (DeviceId device = 0; device <= 4; ++device) {
+    destroy(mesh, device);
+    mesh.nodes[device].key = test_key(100 + device);
+    mesh.install(LogMesh::authority().rotate(*mesh.roster, {{{device, mesh.nodes[device].key.public_key}}}));
+    mesh.install(LogMesh::authority().retire(*mesh.roster, {{device}}));
+  }
+  for (const DeviceId device : {0U, 1U, 2U, 3U, 4U, 29U}) mesh.start(device);
+  mesh.run(200 * kSecond);
+  EXPECT_EQ(mesh.archived(29, issued), 5U);
+}
+
+TEST(Revoked, ADevicesLaterRecordsAreNeitherKeptNorArchivedButItsEarlierOnesAre) {
+  LogMesh mesh(5, 1, {4});
+  mesh.nodes[4].log->set_cable(false, mesh.nodes[4].now());
+  const std::vector<StampResult> earlier = mesh.stamp_many(0, 3);
+  mesh.nodes[0].cut_off = true;
+  mesh.run(15 * kSecond);
+  const std::vector<StampResult> later = mesh.stamp_many(0, 3);
+  // It does not hear of this itself.
+  std::unique_ptr<Log> unaware = std::move(mesh.nodes[0].log);
+  revoke(mesh, 0);
+  mesh.nodes[0].log = std::move(unaware);
+  mesh.nodes[0].cut_off = false;
+  mesh.nodes[4].log->set_cable(true, mesh.nodes[4].now());
+  mesh.run(300 * kSecond);
+  for (const StampResult& one : later) EXPECT_EQ(mesh.disks_with(one), 1);
+  EXPECT_EQ(mesh.archived(4, later), 0U);
+  EXPECT_EQ(mesh.archived(4, earlier), 3U);
+}
+
+}  // namespace
+}  // namespace meshtime

@@ -1,0 +1,188 @@
+// A retry key gets a new stamp only once its first is known not to exist, and a refused event is in no log.
+#include <gmock/gmock.h>
+
+#include "device/log/test_mesh.h"
+#include "device/record/record.h"
+
+namespace meshtime {
+namespace {
+
+using testing::HasSubstr;
+
+void expect_in_doubt(const StampResult& result) {
+  EXPECT_TRUE(result.in_doubt) << result.id << result.error;
+  EXPECT_THAT(result.error, HasSubstr("ask again"));
+}
+
+void expect_first_stamps(LogMesh& mesh, const std::vector<StampResult>& issued) {
+  const std::vector<StampResult> again = mesh.stamp_batch(0, 0, static_cast<int>(issued.size()));
+  for (std::size_t i = 0; i < issued.size(); ++i)
+    ASSERT_EQ(again[i].record, issued[i].record) << i << again[i].error;
+}
+
+bool is_of(Table table, ByteView key) { return key[0] == static_cast<std::uint8_t>(table); }
+
+TEST(RetryKey, WaitsThroughACutInTheMiddleOfARestore) {
+  for (const bool restarts : {false, true}) {
+    LogMesh mesh(4);
+    mesh.stamp_many(0, 1);
+    const TestDisk old = mesh.nodes[0].disk;
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 200, true);
+    mesh.nodes[0].disk = old;
+    mesh.start(0);
+    while (mesh.report(0).restored < 2) mesh.run(kMillisecond);
+    mesh.nodes[0].cut_off = true;
+    mesh.run(60 * kSecond);
+    if (restarts) mesh.start(0);
+    expect_in_doubt(mesh.stamp_batch(0, 150, 1)[0]);
+    EXPECT_EQ(mesh.await(mesh.stamp(0)).error, "") << "an event with no key is stamped meanwhile";
+    mesh.nodes[0].cut_off = false;
+    expect_first_stamps(mesh, issued);
+    EXPECT_EQ(mesh.stamp_batch(0, 999, 1)[0].copies, 3);
+  }
+}
+
+TEST(RetryKey, WaitsWhileAnEmptyDiskHasMetNobody) {
+  LogMesh mesh(4);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  for (DeviceId device = 1; device < 4; ++device) mesh.stop(device);
+  mesh.wipe(0);
+  mesh.await(mesh.stamp(0));
+  mesh.start(0);
+  mesh.run(1000 * kSecond);
+  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+  for (DeviceId device = 1; device < 4; ++device) mesh.start(device);
+  expect_first_stamps(mesh, issued);
+}
+
+TEST(RetryKey, WaitsForHoldersThatOtherNeighboursMissButNotForEver) {
+  for (const bool they_return : {true, false}) {
+    LogMesh mesh(8);
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+    const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
+    for (const DeviceId device : holders) mesh.stop(device);
+    mesh.wipe(0);
+    expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+    if (they_return) {
+      mesh.start(holders[1]);
+      expect_first_stamps(mesh, issued);
+    }
+    mesh.run(they_return ? 0 : 600 * kSecond);
+    EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
+  }
+}
+
+TEST(RetryKey, ANewOneDoesNotWaitOnASoundDiskNorForOneMissingNeighbour) {
+  LogMesh mesh(30, 1, {}, 3);
+  EXPECT_EQ(mesh.stamp_batch(10, 0, 1)[0].copies, 3) << "at the first start";
+  mesh.stop(11);
+  mesh.wipe(10);
+  EXPECT_EQ(mesh.stamp_batch(10, 1, 1)[0].copies, 3);
+  mesh.nodes[10].cut_off = true;
+  mesh.start(10);
+  EXPECT_EQ(mesh.stamp_batch(10, 2, 1)[0].copies, 1);
+}
+
+TEST(RetryKey, ComesBackFromVehicles) {
+  LogMesh mesh(6, 1, {}, kMaxDevices, {1, 2});
+  for (const DeviceId device : {3U, 4U, 5U}) mesh.nodes[device].cut_off = true;
+  mesh.run(100 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 5, true);
+  for (LogMesh::Node& node : mesh.nodes) node.cut_off = false;
+  mesh.run(20 * kSecond);
+  mesh.wipe(0);
+  expect_first_stamps(mesh, issued);
+}
+
+TEST(RetryKey, IsInOneLogAfterAFullDiskAndARestartOutOfReach) {
+  LogMesh mesh(4);
+  mesh.stamp_many(0, 1);
+  mesh.nodes[0].full = true;
+  EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt);
+  mesh.run(10 * kSecond);
+  mesh.nodes[0].cut_off = true;
+  mesh.nodes[0].full = false;
+  mesh.start(0);
+  EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].error, "");
+  mesh.nodes[0].cut_off = false;
+  mesh.run(60 * kSecond);
+  std::set<StampId> logged;
+  for (const LogMesh::Node& node : mesh.nodes)
+    walk_stamp_ids(node.disk.view(), [&](const StampId& id) { logged.insert(id); });
+  EXPECT_EQ(logged.size(), 2U);
+}
+
+TEST(RetryKey, OutlastsRowsThatARunningDiskLoses) {
+  for (const bool entries_too : {false, true}) {
+    LogMesh mesh(4);
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 60, true);
+    mesh.nodes[0].cut_off = entries_too;
+    mesh.salvage(0, [&](ByteView key) {
+      return (is_of(Table::retries, key) && key[1] % 2 == 0) || (entries_too && is_of(Table::entries, key));
+    });
+    if (entries_too) expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+    mesh.nodes[0].cut_off = false;
+    mesh.run(entries_too ? 10 * kSecond : 0);
+    expect_first_stamps(mesh, issued);
+    EXPECT_EQ(mesh.stamp_batch(0, 999, 1)[0].copies, 3);
+  }
+}
+
+TEST(RetryKey, ARowThatCannotBeDecodedIsWrittenAgain) {
+  LogMesh mesh(4);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 3, true);
+  mesh.nodes[0].disk.rows.lower_bound(memory_key(table_key(Table::retries)))->second = {1};
+  expect_first_stamps(mesh, issued);
+}
+
+TEST(RetryKey, ABatchThatIsRetriedAfterARestartIsCopiedOnce) {
+  LogMesh mesh(4);
+  const std::vector<StampResult> issued = mesh.stamp_batch(0, 0, 512);
+  const std::size_t first_time = std::exchange(mesh.nodes[0].sent_bytes, 0);
+  mesh.start(0);
+  expect_first_stamps(mesh, issued);
+  EXPECT_LT(mesh.nodes[0].sent_bytes, 3 * first_time);
+}
+
+TEST(Refusal, IsNeverGivenForAnEventThatIsLogged) {
+  LogMesh mesh(4);
+  for (LogMesh::Node& node : mesh.nodes) node.air.byte_time = 80 * kMicrosecond;
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  for (int i = 0; i < 1000; ++i) mesh.stamp(0);
+  const std::vector<StampResult> answers = mesh.stamp_batch(0, 0, 2);
+  EXPECT_EQ(answers[0].id, issued[0].id) << answers[0].error;
+  EXPECT_THAT(answers[1].error, HasSubstr("faster than they can be copied"));
+  EXPECT_FALSE(answers[1].in_doubt);
+
+  mesh.run(60 * kSecond);
+  mesh.nodes[0].unreadable = true;
+  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+  mesh.nodes[0].unreadable = false;
+  mesh.run(10 * kSecond);
+  LogMesh::Node& node = mesh.nodes[0];
+  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 4), node.now()).value);
+  mesh.run(kSecond);
+  const StampResult erased = mesh.stamp_batch(0, 0, 1)[0];
+  EXPECT_TRUE(erased.in_doubt && erased.id == issued[0].id) << erased.error;
+}
+
+TEST(Refusal, IsNotGivenForABurstWhenNoNeighbourAnswers) {
+  LogMesh mesh(6);
+  for (DeviceId device = 1; device < 6; ++device) mesh.stop(device);
+  mesh.stamp(0);
+  mesh.run(5 * kSecond);
+  for (const StampResult& result : mesh.stamp_batch(0, 0, 200)) ASSERT_EQ(result.copies, 1) << result.error;
+}
+
+TEST(Refusal, IsGivenForAKeyThatComesWithAnotherLabel) {
+  LogMesh mesh(3);
+  LogMesh::Node& node = mesh.nodes[0];
+  for (const std::uint64_t ticket : {101U, 102U})
+    node.log->stamp({ticket, {}, node.counter(), RetryKey{1}, std::nullopt, std::to_string(ticket)},
+                    node.now());
+  EXPECT_EQ(mesh.await(101).error, "");
+  EXPECT_THAT(mesh.await(102).error, HasSubstr("another event"));
+}
+
+}  // namespace
+}  // namespace meshtime
