@@ -115,7 +115,7 @@ void add_sweep_command(CLI::App& app, int& exit_code) {
   command.add_option("--threads", arguments->threads, "Seeds to run at once (one for each core)")
       ->check(CLI::Range(1, 256));
   command.add_flag("--beyond", arguments->beyond, "Break the assumptions, and ask only that the mine mends");
-  command.add_flag("--one-channel", arguments->one_channel, "Draw no mine with channels, as the tests do");
+  command.add_flag("--one-channel", arguments->one_channel, "Draw no mine with channels");
   command.add_option("--out", arguments->out, "Write each failing seed's scenario here, or the only seed's")
       ->type_name("DIR");
   command.callback([arguments, &exit_code] { exit_code = run_sweep(*arguments); });

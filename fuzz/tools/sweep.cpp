@@ -1,11 +1,12 @@
 // sanitized-sweep FIRST COUNT THREADS: the sweep with nothing else linked, so that scripts/sanitize builds
-// little. Only a sanitizer's finding, or an exception, fails it: the ordinary tests judge the mines.
+// little. It fails on a sanitizer's finding, and on a seed that fails and is not known to.
 #include <fmt/format.h>
 
 #include <atomic>
 #include <string>
 
 #include "lab/sim/crew.h"
+#include "lab/sweep/open_seeds.h"
 #include "lab/sweep/sweep.h"
 
 int main(int count, char** words) try {
@@ -18,7 +19,7 @@ int main(int count, char** words) try {
     fmt::print(stderr, "seed {}\n", first + offset);
     for (const std::string& failure : run_trial(draw_trial(first + offset, false)).failures) {
       fmt::print(stderr, "seed {}: {}\n", first + offset, failure);
-      if (failure.starts_with("threw")) status = 1;
+      if (failure.starts_with("threw") || !is_open_seed(first + offset)) status = 1;
     }
   });
   return status;

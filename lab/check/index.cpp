@@ -160,6 +160,12 @@ bool restarts(const Event& event) { return takes_away(event) && event.to_ns; }
 
 bool jams_much(const Event& event) { return event.action == "jam" && value_of(event, "jammed_share") > 0.25; }
 
+bool drowns(const Event& event) {
+  constexpr double kLossOutOfReach = 0.5;
+  const double share = event.action == "link" ? 1 : value_of(event, "jammed_share");
+  return share * value_of(event, "loss") >= kLossOutOfReach;
+}
+
 bool disturbs(const Event& event) {
   return std::ranges::count(std::array{"cut", "traffic", "link", "new_era"}, event.action) > 0 ||
          stops_stamps(event) || jams_much(event);

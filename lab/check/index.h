@@ -15,6 +15,8 @@ inline constexpr Nanos kTight = 200 * kMicrosecond;
 inline constexpr Nanos kGrace = 60 * kSecond;
 /// A mine has this long to mend after it starts, and after anything but a fault disturbs it.
 inline constexpr Nanos kMending = 300 * kSecond;
+/// How long the loss of devices, or a fault, may stop the service of the others.
+inline constexpr Nanos kHandOver = 120 * kSecond;
 inline constexpr double kInfinity = std::numeric_limits<double>::infinity();
 inline constexpr double kNotKnown = std::numeric_limits<double>::quiet_NaN();
 
@@ -105,6 +107,8 @@ bool is_loss(const Event& event);
 bool restarts(const Event& event);
 /// Whether it jams more than the quarter of the channels that a mine must do without.
 bool jams_much(const Event& event);
+/// Whether it takes so many of its devices' frames that they cannot be told from devices that have gone.
+bool drowns(const Event& event);
 /// Whether the event takes away devices, links, disks or air, so that the usual quality is not owed.
 bool disturbs(const Event& event);
 /// Whether its devices cannot save a record while it lasts.

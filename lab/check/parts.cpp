@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/check/timeline.h"
+
 namespace meshtime::check {
 namespace {
 
@@ -73,6 +75,21 @@ std::vector<bool> well_linked(const Index& index, const Round& round) {
       linked.assign(sites.size(), false);
   }
   return linked;
+}
+
+bool wide_since_a_blackout(const Index& index, Nanos at) {
+  const auto rounds = index.rounds(index.setup().start_ns, at + 1);
+  const auto tight = std::find_if(rounds.rbegin(), rounds.rend(),
+                                  [](const Round& round) { return moment_of(round).tight >= 0.99; });
+  const Nanos since = tight == rounds.rend() ? index.setup().start_ns : tight->true_ns;
+  return std::ranges::any_of(index.outcome().seatings, [&](const Seating& seating) {
+    const auto restarted = std::ranges::count_if(seating.voters, [&](Device voter) {
+      return std::ranges::any_of(index.outcome().events, [&](const Event& event) {
+        return restarts(event) && lasts_into(event, since, at) && chose(event, voter);
+      });
+    });
+    return static_cast<std::size_t>(restarted) + seating.quorum > seating.voters.size();
+  });
 }
 
 bool time_was_lost(const Index& index) {

@@ -24,6 +24,9 @@ class Quorums {
 /// has no quorum.
 std::vector<bool> well_linked(const Index& index, const Round& round);
 
+/// Whether, since the mine was last tight, so many voters have restarted that the rest are no quorum.
+bool wide_since_a_blackout(const Index& index, Nanos at);
+
 /// Whether restarts left neither calendars, nor feeds that the mine's time had been tied to, nor three sound
 /// neighbours that knew the time and never stopped.
 /// Only a new era is then sure to give the mine a time again.

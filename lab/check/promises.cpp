@@ -11,6 +11,7 @@ Violations check_promises(const Index& index) {
   check_flags(index, found);
   check_service(index, found);
   check_losses(index, found);
+  check_calm(index, found);
   check_starts(index, found);
   check_drag(index, found);
   return found;

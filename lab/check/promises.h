@@ -20,6 +20,8 @@ void check_flags(const Index& index, Violations& found);
 void check_service(const Index& index, Violations& found);
 /// Promise 7: when devices are lost, those that stay with a quorum are wide for at most 120 s.
 void check_losses(const Index& index, Violations& found);
+/// Promise 7: in calm, every device that is well linked to a quorum is synchronized.
+void check_calm(const Index& index, Violations& found);
 /// Promise 7: each era starts on a time that sound devices knew.
 void check_starts(const Index& index, Violations& found);
 /// Promise 7: faulty devices move the mine's rate by at most 1 ppm.

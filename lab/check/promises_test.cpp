@@ -393,6 +393,33 @@ TEST(Promise7, ALossMayWidenTheSideWithTheQuorumForTwoMinutes) {
   EXPECT_THAT(broken(run), IsEmpty());
 }
 
+Outcome timeless_run(double from_s, double to_s) {
+  Outcome run = calm_run(1'000);
+  run.seatings = {{0, {0, 1, 2}, 2}};
+  during(run, from_s, to_s, [](Observation& seen) { silence(seen); });
+  return run;
+}
+
+TEST(Promise7, ACalmMineMustGetATimeAndKeepIt) {
+  EXPECT_THAT(broken(timeless_run(0, 300)), IsEmpty());
+  EXPECT_THAT(broken(timeless_run(0, 360)), ElementsAre("no_time"));
+  EXPECT_THAT(broken(timeless_run(0, 1'000)), ElementsAre("no_time"));
+  EXPECT_THAT(broken(timeless_run(500, 520)), IsEmpty());
+  EXPECT_THAT(broken(timeless_run(900, 1'000)), ElementsAre("no_time"));
+}
+
+TEST(Promise7, OnlyARestartExcusesTheTimeForMoreThanTwoMinutes) {
+  for (const auto& [action, until_s, allowed] : {std::tuple{"traffic", 630, true},
+                                                 {"traffic", 700, false},
+                                                 {"pause", 700, false},
+                                                 {"kill", 800, true},
+                                                 {"kill", 880, false}}) {
+    Outcome run = timeless_run(400, until_s);
+    run.events = {{action, at(400), at(510), {0, 1, 2}, "kept"}};
+    EXPECT_EQ(std::ranges::count(broken(run), "no_time"), allowed ? 0 : 1) << action << until_s;
+  }
+}
+
 TEST(Promise6, AnAnchorThatReturnsExcusesOnlyTheMineWideWidthOfItsSlew) {
   Outcome run = stalled_run(150);
   run.events.push_back({"anchor_down", at(10), at(20)});

@@ -11,12 +11,6 @@ namespace {
 /// A holder that lost its disk longer than this before the issuer did was not destroyed with it: there was
 /// time to make another copy.
 constexpr Nanos kTogether = 120 * kSecond;
-/// A neighbour that loses this share of its frames cannot be told from one that has gone.
-constexpr double kLossOutOfReach = 0.5;
-
-bool unheard(const Event& event) {
-  return (event.action == "link" || jams_much(event)) && value_of(event, "loss") >= kLossOutOfReach;
-}
 
 /// Decides from the world's events whether a record had to survive.
 class Fates {
@@ -36,7 +30,7 @@ class Fates {
     const auto in_range = in_range_.find(stamp.id);
     if (in_range == in_range_.end()) return "its device lost its disk";
     const Nanos issued = stamp.issued_ns.value_or(0);
-    if (hit(issuer, issued, unheard)) return {};
+    if (hit(issuer, issued, drowns)) return {};
 
     int in_reach = 0;
     int gone = 0;
@@ -67,7 +61,7 @@ class Fates {
 
   [[nodiscard]] bool willing(Device device, Nanos issued) const {
     return !index_.exempt(device, issued - kKnownFor, issued) && !hit(device, issued, stops_stamps) &&
-           !hit(device, issued, unheard);
+           !hit(device, issued, drowns);
   }
 
   const Index& index_;

@@ -12,7 +12,6 @@
 namespace meshtime::check {
 namespace {
 
-constexpr Nanos kHandOver = 120 * kSecond;
 /// Beside a liar the second-best path is the third-best, so some widening is the radio's doing.
 constexpr double kUsualWidths = 3;
 
@@ -38,22 +37,6 @@ double served_us(const Index& index, Nanos from) {
   Nanos limit = 0;
   for (const Site& site : index.setup().sites) limit = std::max(limit, site.limit_ns.value_or(0));
   return kUsualWidths * in_micros(kTight + limit);
-}
-
-/// Whether, since the mine was last tight, so many voters have restarted that the rest are no quorum.
-bool wide_since_a_blackout(const Index& index, Nanos at) {
-  const auto rounds = index.rounds(index.setup().start_ns, at + 1);
-  const auto tight = std::find_if(rounds.rbegin(), rounds.rend(),
-                                  [](const Round& round) { return moment_of(round).tight >= 0.99; });
-  const Nanos since = tight == rounds.rend() ? index.setup().start_ns : tight->true_ns;
-  return std::ranges::any_of(index.outcome().seatings, [&](const Seating& seating) {
-    const auto restarted = std::ranges::count_if(seating.voters, [&](Device voter) {
-      return std::ranges::any_of(index.outcome().events, [&](const Event& event) {
-        return restarts(event) && lasts_into(event, since, at) && chose(event, voter);
-      });
-    });
-    return static_cast<std::size_t>(restarted) + seating.quorum > seating.voters.size();
-  });
 }
 
 /// Adds up, over a stretch of rounds, how long each device went without the service that it was owed.

@@ -39,6 +39,7 @@ inline constexpr Breach kFalseFlag{6, "false_flag", "a sound device accused a so
 inline constexpr Breach kUnflagged{6, "unflagged", "a provable fault was not flagged within 60 s"};
 inline constexpr Breach kNoService{6, "no_service", "a tolerated fault stopped a sound device's service"};
 inline constexpr Breach kSlowHandOver{7, "slow_hand_over", "a loss left others wide for over 120 s"};
+inline constexpr Breach kNoTime{7, "no_time", "a calm mine with a quorum gave a sound device no time"};
 inline constexpr Breach kChosenStart{7, "chosen_start",
                                      "a tolerated fault chose the time at which an era began"};
 inline constexpr Breach kDragged{7, "dragged", "tolerated faults moved the mine's rate by over 1 ppm"};

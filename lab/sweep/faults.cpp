@@ -58,7 +58,6 @@ class Saboteur {
         add("kill", who);
       }
     }
-    trial_.long_slew = true;
   }
 
   /// What an operator does on purpose, at any time.
@@ -218,13 +217,11 @@ class Saboteur {
   }
 
   void black_out() {
-    trial_.long_slew = true;
     add("kill", "");
   }
 
   void restart() {
     const std::string who = anyone();
-    trial_.long_slew = true;
     add("kill", who);
   }
 

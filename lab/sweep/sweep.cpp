@@ -36,13 +36,15 @@ void check_tightness(const Trial& trial, const check::Index& index, Nanos from_n
   for (const check::Site& site : sites) worst_limit = std::max(worst_limit, site.limit_ns.value_or(0));
   const Nanos allowed = trial.allowance + kLimitFactor * worst_limit;
   const std::span<const check::Round> rounds = index.rounds(from_ns, index.end_ns());
+  // Calendars may have set the time afresh, and slewing that away can outlast any calm.
+  const bool long_slew = check::wide_since_a_blackout(index, from_ns);
   std::map<check::Device, std::size_t> complaints;
   std::string example;
   for (const check::Round& round : rounds) {
     const GroupName largest = check::largest_group(round);
     for (const check::Observation* seen : round.sound) {
       const Answer& answer = seen->answer;
-      const std::string_view wrong = complaint(answer, largest, allowed, trial.long_slew);
+      const std::string_view wrong = complaint(answer, largest, allowed, long_slew);
       if (wrong.empty() || ++complaints[seen->device] != rounds.size() / 2 + 1) continue;
       example = fmt::format("device {} is {}", seen->device, wrong);
       if (answer.reason != Reason::none) example += fmt::format(" ({})", describe(answer.reason));

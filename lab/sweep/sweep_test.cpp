@@ -9,27 +9,27 @@
 #include "lab/liar/liars.h"
 #include "lab/sim/crew.h"
 #include "lab/sim/test_core.h"
+#include "lab/sweep/open_seeds.h"
 #include "lab/world/director.h"
 #include "lab/world/test_mines.h"
 
 namespace meshtime::lab {
 namespace {
 
-void expect_to_pass(const std::vector<Trial>& trials) {
+constexpr std::size_t kFixedSeeds = 200;
+
+std::vector<TrialResult> run_all(const std::vector<Trial>& trials) {
   std::vector<TrialResult> results(trials.size());
   Crew crew(std::min<std::size_t>(usable_cores(), 4));
   crew.for_each(crew.size(), trials.size(), [&](std::size_t i) { results[i] = run_trial(trials[i]); });
-  for (std::size_t i = 0; i < trials.size(); ++i) {
-    EXPECT_THAT(results[i].failures, testing::IsEmpty())
-        << trials[i].settings.substr(0, trials[i].settings.find('\n'));
-  }
+  return results;
 }
 
-void expect_to_pass(const std::vector<std::uint64_t>& seeds, bool beyond) {
-  std::vector<Trial> trials;
-  trials.reserve(seeds.size());
-  for (const std::uint64_t seed : seeds) trials.push_back(draw_trial(seed, beyond, true));
-  expect_to_pass(trials);
+std::string name_of(const Trial& trial) { return trial.settings.substr(0, trial.settings.find('\n')); }
+
+void expect_to_pass(const std::vector<Trial>& trials) {
+  for (const TrialResult& result : run_all(trials))
+    EXPECT_THAT(result.failures, testing::IsEmpty()) << name_of(result.trial);
 }
 
 std::vector<std::uint64_t> first_seeds(std::size_t count) {
@@ -38,23 +38,41 @@ std::vector<std::uint64_t> first_seeds(std::size_t count) {
   return seeds;
 }
 
-TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) { expect_to_pass(first_seeds(200), false); }
-
-// Not all of these mend yet: see docs/sweep.md.
-TEST(Sweep, MinesWithChannelsKeepEveryPromise) {
+std::vector<Trial> on_one_channel(std::size_t count, bool beyond) {
   std::vector<Trial> trials;
-  for (const std::uint64_t seed : first_seeds(60)) {
+  for (const std::uint64_t seed : first_seeds(count)) trials.push_back(draw_trial(seed, beyond, true));
+  return trials;
+}
+
+/// The mines of the fixed seeds that draw channels: those of the open seeds, or the rest.
+std::vector<Trial> with_channels(bool open) {
+  std::vector<Trial> trials;
+  for (const std::uint64_t seed : first_seeds(kFixedSeeds)) {
     Trial trial = draw_trial(seed, false);
-    if (trial.settings != draw_trial(seed, false, true).settings) trials.push_back(std::move(trial));
+    if (is_open_seed(seed) == open && trial.settings != draw_trial(seed, false, true).settings)
+      trials.push_back(std::move(trial));
   }
-  ASSERT_GE(trials.size(), 10U);
-  Crew crew(std::min<std::size_t>(usable_cores(), 4));
-  crew.for_each(crew.size(), trials.size(), [&](std::size_t i) {
-    const Scenario scenario = parse_scenario(trials[i].toml(100), trials[i].layout_csv);
-    const check::Judgement judgement =
-        simulate(scenario, {.cores = make_device, .liars = make_liar}).judgement;
-    EXPECT_EQ(judgement.violations, 0U) << judgement.summary;
-  });
+  return trials;
+}
+
+TEST(Sweep, FixedSeedsKeepEveryPromiseAndMend) { expect_to_pass(on_one_channel(kFixedSeeds, false)); }
+
+TEST(Sweep, MinesWithChannelsKeepEveryPromiseAndMend) {
+  const std::vector<Trial> trials = with_channels(false);
+  ASSERT_GE(trials.size(), 30U);
+  expect_to_pass(trials);
+}
+
+TEST(Sweep, DISABLED_OpenSeedsMend) { expect_to_pass(with_channels(true)); }
+
+TEST(Sweep, OpenSeedsFailOnlyInTheirService) {
+  using testing::StartsWith;
+  for (const TrialResult& result : run_all(with_channels(true))) {
+    EXPECT_THAT(result.failures, testing::Not(testing::IsEmpty())) << name_of(result.trial) << " has mended";
+    EXPECT_THAT(result.failures,
+                testing::Each(testing::AnyOf(StartsWith("not_mended"), StartsWith("no_time"), StartsWith("not_issued"))))
+        << name_of(result.trial);
+  }
 }
 
 TEST(Sweep, TrialsThatOnceFailedPass) {
@@ -80,7 +98,7 @@ TEST(Sweep, AClockThatJumpsBesideOneNeighbourDropsItsOldBounds) {
   }
 }
 
-TEST(Sweep, MinesMendAfterTheAssumptionsAreBroken) { expect_to_pass(first_seeds(20), true); }
+TEST(Sweep, MinesMendAfterTheAssumptionsAreBroken) { expect_to_pass(on_one_channel(20, true)); }
 
 TEST(Sweep, AProtocolThatNeverSynchronizesFails) {
   EXPECT_THAT(run_trial(draw_trial(1, false), ChattyCore::factory(5 * kSecond)).failures,

@@ -146,8 +146,7 @@ Trial saved_trial(const Scenario& scenario, double calm_s) {
   return {.settings = toml.substr(toml.find("\nseed = ") + 1),
           .layout_csv = scenario.source.layout_csv,
           .calm_from_s = static_cast<double>(scenario.duration) / 1e9 - calm_s,
-          .allowance = allowance_for(scenario),
-          .long_slew = std::ranges::count(scenario.events, Action::kill, &Event::action) > 0};
+          .allowance = allowance_for(scenario)};
 }
 
 Trial draw_trial(std::uint64_t seed, bool beyond, bool one_channel) {

@@ -18,8 +18,6 @@ struct Trial {
   double calm_from_s = 0;  ///< Every fault has ended by then.
   /// The half-width that the radio and crystals should allow, over and above what link biases cost.
   Nanos allowance = 0;
-  /// Calendars may have set the time afresh, and slewing that away can outlast any calm.
-  bool long_slew = false;
 
   /// Adds a new era, for every device that device 0 can reach, this long into the calm.
   void add_new_era(double after_s);
