@@ -38,7 +38,8 @@ double shift_us(const Outcome& outcome, const FaultRow& fault) {
 
 bool silenced(const Outcome& outcome, const FaultRow& fault, Nanos from) {
   return std::ranges::any_of(outcome.events, [&](const Event& event) {
-    const bool silences = takes_away(event) || event.action == "pause" || (event.action == "jam" && drowns(event)) ||
+    const bool silences = takes_away(event) || event.action == "pause" ||
+                          (event.action == "jam" && drowns(event)) ||
                           (event.action == "anchor_down" && fault.kind == "anchor_lie");
     return silences && lasts_into(event, from + kSecond, from + kGrace - 1) && chose(event, fault.device);
   });

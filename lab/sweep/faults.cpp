@@ -216,9 +216,7 @@ class Saboteur {
                     lies ? any_lie() : any_clock_fault()));
   }
 
-  void black_out() {
-    add("kill", "");
-  }
+  void black_out() { add("kill", ""); }
 
   void restart() {
     const std::string who = anyone();

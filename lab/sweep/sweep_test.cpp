@@ -69,8 +69,8 @@ TEST(Sweep, OpenSeedsFailOnlyInTheirService) {
   using testing::StartsWith;
   for (const TrialResult& result : run_all(with_channels(true))) {
     EXPECT_THAT(result.failures, testing::Not(testing::IsEmpty())) << name_of(result.trial) << " has mended";
-    EXPECT_THAT(result.failures,
-                testing::Each(testing::AnyOf(StartsWith("not_mended"), StartsWith("no_time"), StartsWith("not_issued"))))
+    EXPECT_THAT(result.failures, testing::Each(testing::AnyOf(StartsWith("not_mended"), StartsWith("no_time"),
+                                                              StartsWith("not_issued"))))
         << name_of(result.trial);
   }
 }
