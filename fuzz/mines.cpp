@@ -39,7 +39,8 @@ void twist_varint(Bytes& body, const Twist& twist) {
 /// Bends the honest code's messages. The lab's `fuzz` lie does the same to beacons before they are sealed.
 class Mutant final : public lab::Liar {
  public:
-  Mutant(const lab::LiarSetup& setup, ByteView input) : random_(setup.seed) {
+  Mutant(const lab::LiarSetup& setup, ByteView input, bool every_frame)
+      : random_(setup.seed), every_frame_(every_frame) {
     for (Reader in(input); in.rest().size() >= sizeof(Twist) && twists_.size() < kMaxTwists;) {
       twists_.push_back({in.byte(), in.byte(), in.byte(), in.byte()});
     }
@@ -51,9 +52,10 @@ class Mutant final : public lab::Liar {
       parcels().push_back({parcel.kind, parcel.priority, parcel.to, std::move(*body)});
     return true;
   }
-  /// The radio's own headers are bent in the frames of beacons and greetings.
+  /// The radio's own headers are bent in the frames of beacons and greetings, or in every frame.
   void on_outgoing(OutgoingFrame frame, Counter now) override {
-    const bool of_the_radio = frame.kind == MessageKind::beacon || frame.kind == MessageKind::greeting;
+    const bool of_the_radio =
+        every_frame_ || frame.kind == MessageKind::beacon || frame.kind == MessageKind::greeting;
     if (auto bytes = of_the_radio ? twisted(frame.kind, frame.bytes) : std::nullopt;
         bytes && bytes->size() <= frame.bytes.size())
       frames().push_back({{.bytes = std::move(*bytes), .kind = frame.kind, .channel = frame.channel}});
@@ -73,29 +75,37 @@ class Mutant final : public lab::Liar {
   }
 
   Random random_;
+  bool every_frame_;
   std::vector<Twist> twists_;
 };
 
-lab::SimResult run(ByteView input, lab::CoreFactory cores) {
+lab::SimResult run(ByteView input, lab::CoreFactory cores, bool busy) {
   Reader in(input);
-  const lab::Scenario scenario = small_mine(in.byte());
-  const auto mutant = [&](const lab::LiarSetup& setup) { return std::make_unique<Mutant>(setup, in.rest()); };
+  const lab::Scenario scenario = (busy ? busy_mine : small_mine)(in.byte());
+  const auto mutant = [&](const lab::LiarSetup& setup) {
+    return std::make_unique<Mutant>(setup, in.rest(), busy);
+  };
   return lab::simulate(scenario, {.cores = std::move(cores), .liars = mutant});
+}
+
+void run_credulous(ByteView input, bool busy) {
+  const auto credulous = [](Identity identity, Counter now, CalendarTime calendar) {
+    identity.roster = made_credulous(*identity.roster);
+    return lab::make_device(std::move(identity), now, calendar);
+  };
+  run(input, credulous, busy);
 }
 
 }  // namespace
 
 void liar(ByteView input) {
-  const check::Judgement judgement = run(input, lab::make_device).judgement;
+  const check::Judgement judgement = run(input, lab::make_device, false).judgement;
   if (judgement.violations > 0) (void)std::fputs(judgement.summary.c_str(), stderr);
   ensure(judgement.violations == 0, "one liar breaks no promise");
 }
 
-void forger(ByteView input) {
-  run(input, [](Identity identity, Counter now, CalendarTime calendar) {
-    identity.roster = made_credulous(*identity.roster);
-    return lab::make_device(std::move(identity), now, calendar);
-  });
-}
+void forger(ByteView input) { run_credulous(input, false); }
+
+void services(ByteView input) { run_credulous(input, true); }
 
 }  // namespace meshtime::fuzz

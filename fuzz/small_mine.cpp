@@ -46,7 +46,35 @@ how = "garbage"
 devices = [{}]
 )";
 
+constexpr std::string_view kBusyScenario = R"(
+duration_s = 130
+settle_s = 120
+{}
+gateways.where = ["portal", "main@210"]
+load = {{stamps_per_s = 1, zipf = 0}}
+event = [{{at_s = 0, do = "lie", how = "garbage", devices = [{}]}},
+         {{at_s = 30, do = "rotate", devices = [2], for_s = 10}},
+         {{at_s = 40, do = "gateway_down", for_s = 20}},
+         {{at_s = 45, do = "burst", devices = [3], stamps_each = 20, within_s = 1}},
+         {{at_s = 55, do = "kill", devices = [3], for_s = 2, disk = "empty"}},
+         {{at_s = 60, do = "revoke", devices = [5]}},
+         {{at_s = 70, do = "disk_full", devices = [4], for_s = 15}}]
+)";
+constexpr std::string_view kSmallFrames =
+    "radio.bit_rate = 250000\nradio.max_frame_bytes = 116\nradio.timestamps = 'mac'\n";
+constexpr std::string_view kChannels =
+    "radio.channels = 16\nradio.switch_us = 192\nradio.detect_us = 160\npower = {}\n";
+
 }  // namespace
+
+lab::Scenario busy_mine(std::uint8_t variant) {
+  const unsigned radio = variant / 8U % 4;
+  return lab::parse_scenario(
+      fmt::format(kBusyScenario,
+                  fmt::format("{}{}", radio > 1 ? kSmallFrames : "", radio > 2 ? kChannels : ""),
+                  variant % 8),
+      "tunnel,from,to,length_m\nmain,portal,,210\n");
+}
 
 lab::Scenario small_mine(std::uint8_t variant) {
   const auto bit = [&](unsigned index) { return (unsigned{variant} >> index & 1U) != 0; };

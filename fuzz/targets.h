@@ -22,6 +22,8 @@ void local(ByteView input);
 void liar(ByteView input);
 /// The same with a liar that can sign for everybody, so that nothing is owed but not to crash.
 void forger(ByteView input);
+/// That forger in a mine that uses every service, on each kind of radio. It bends every frame too.
+void services(ByteView input);
 
 struct Target {
   std::string_view name;
@@ -31,6 +33,6 @@ struct Target {
 inline constexpr std::array kTargets{Target{"messages", messages}, Target{"evidence", evidence},
                                      Target{"records", records},   Target{"rosters", rosters},
                                      Target{"local", local},       Target{"liar", liar},
-                                     Target{"forger", forger}};
+                                     Target{"forger", forger},     Target{"services", services}};
 
 }  // namespace meshtime::fuzz
