@@ -269,6 +269,9 @@ void add_collect_command(Commands& commands) {
                    {"SOURCE", Parameter::any_number,
                     "A device's folder, another archive, or a folder of them (default: --device)"},
                    {"--key", Parameter::optional, "A collector's private key, which running devices ask for"},
+                   // It keeps devices that reach no gateway from filling up; that was not measured. Off, as
+                   // the archive becomes the last copy. Use it once the archive is on a disk that is backed
+                   // up. See journal/switches-off-by-default.md.
                    {"--free", Parameter::flag, "Let running devices free the space of what is now archived"},
                    jobs_parameter()}),
        collect});

@@ -158,6 +158,9 @@ struct RadioSettings {
   std::size_t max_frame_bytes = 1024;
   std::size_t overhead_bytes = 0;
   double fixed_delay_us = 200;
+  /// The radio stamps frames itself, so the wait for the air is in no link's bound; that gain was not
+  /// measured by itself. Off, as the default radio stands for one that cannot. Turn it on for 802.15.4. See
+  /// journal/emulated-radio.md.
   bool mac_timestamps = false;
   double bias_us = 2;
   double outward_bias_us = 0;
@@ -197,6 +200,9 @@ struct PowerSettings {
   double hash_us_per_byte = 1;
   double flash_uc_per_byte = 0.05;
   double battery_mah = 19'000;
+  /// Signing and checking delay the device, as on a real chip: in one tunnel a stamp's wait, p99, went from
+  /// 387 to 843 ms. Off, so that scenarios without the key keep their results. Turn it on to predict waits on
+  /// batteries. See journal/emulated-radio.md.
   bool work_takes_time = false;
 };
 

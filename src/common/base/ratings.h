@@ -22,7 +22,10 @@ struct Ratings {
   std::int64_t channels = 1;  ///< Numbered from 0; at most 256. A radio uses one at a time.
   Nanos switch_ns = 0;  ///< It is deaf this long after changing channel, and between hearing and sending.
   Nanos detect_ns = 0;  ///< It must be on for this much of a frame's start. Sensing takes as long.
-  bool timed_frames = false;  ///< It takes its own timestamps, and can send timed frames and answers.
+  /// The radio takes its own timestamps, and can send timed frames and answers. Beacons then keep to their
+  /// turns, and receivers listen for less long; that gain was not measured by itself. Off, as a radio that
+  /// cannot do so would miss its turns. Turn it on if every radio can. See journal/one-owner-of-the-air.md.
+  bool timed_frames = false;
 
   /// Those that a record states.
   [[nodiscard]] constexpr Ratings of_bounds() const {

@@ -70,6 +70,10 @@ struct MineRules {
   int tolerated_faults = 1;  ///< In each neighbourhood: 0 or 1.
   /// The budget of time frames for each device, in frames per 1,000 s.
   std::int64_t frames_per_ks = 2'000;
+  /// With `battery`, a mine restarts by itself after a power cut of every host with no feed, where it
+  /// otherwise needs a new era; the time saved was not measured. Off, as one unbacked clock too many makes
+  /// bounds wrong. Turn it on if a battery keeps every device's clock. See
+  /// journal/switches-off-by-default.md.
   CalendarKind calendar = CalendarKind::none;
   Nanos calendar_tick = kSecond;  ///< A reading of the calendar is less than this behind it.
 
