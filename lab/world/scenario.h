@@ -71,6 +71,16 @@ enum class Lie : std::uint8_t {
   tips,
   names,
 };
+/// A plan of the liar `found` that is aimed at one rule.
+enum class Ruse : std::uint8_t {
+  second_a_survivor,
+  pick_fast_members,
+  warn_of_an_era,
+  widen_true_time,
+  forge_a_lease,
+  found_a_pair,
+  outrank_the_rest,
+};
 enum class DiskFate : std::uint8_t { kept, old, empty };
 
 std::string_view name(Action action);
@@ -102,6 +112,7 @@ struct Happening {
 
   Lie how = Lie::offset;
   std::uint32_t variant = 0;  ///< Which of a lie's ways it takes; 0 leaves that to each liar's seed.
+  std::optional<Ruse> scheme;
   double offset_us = 0;
   double ramp_ppm = 0;
   DiskFate disk = DiskFate::kept;
