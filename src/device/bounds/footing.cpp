@@ -279,7 +279,7 @@ bool Footing::promises_no_anchor(Interval<MeshTime> time) const {
   return panel && refuses_anchor(*this, *panel, time);
 }
 
-std::optional<Interval<MeshTime>> Footing::members_mine_wide(Counter reading) const {
+std::optional<Interval<MeshTime>> Footing::members_mine_wide(Counter reading, CalendarKind calendar) const {
   const RulerBounds rulers = bearing->at_reading(reading);
   const auto panel = panel_of(*this, member_times(reading), reading);
   if (!panel || panel->liars > 1) return std::nullopt;
@@ -294,8 +294,8 @@ std::optional<Interval<MeshTime>> Footing::members_mine_wide(Counter reading) co
     earliest.add(cone.earliest);
     latest.add(cone.latest);
   }
-  // Besides a liar, one member may have gone by a wrong calendar.
-  const std::size_t wrong = 2 * panel->liars;
+  // Besides a liar, one member may have gone by a wrong calendar, where any goes by one.
+  const std::size_t wrong = (calendar == CalendarKind::battery ? 2 : 1) * panel->liars;
   const Interval<MeshTime> bounds{earliest.without(wrong), latest.without(wrong)};
   if (bounds.latest == MeshTime::never() || bounds.earliest > bounds.latest || bounds.width() > kMaxCounter)
     return std::nullopt;

@@ -73,7 +73,8 @@ struct Footing {
   /// Whether no anchor will be admitted before `time.latest`.
   [[nodiscard]] bool promises_no_anchor(Interval<MeshTime> time) const;
   /// Mesh time by the members' own bounds on it, which they state while they have no exact lease.
-  [[nodiscard]] std::optional<Interval<MeshTime>> members_mine_wide(Counter reading) const;
+  [[nodiscard]] std::optional<Interval<MeshTime>> members_mine_wide(Counter reading,
+                                                                    CalendarKind calendar) const;
   /// Bounds on the counter when group time was, or will be, `wanted`. `near` is a reading to start from.
   [[nodiscard]] std::optional<Interval<Counter>> instant_of(MeshTime wanted, Counter near) const;
 };

@@ -307,7 +307,7 @@ TEST(Footing, MembersBoundsOnMeshTimeSurviveALiarAndAWrongCalendar) {
       const MeshTime said = view.line_of(m).knee + (m < 2 ? 3'600 * kSecond : 0);
       view.line_of(m).mine_wide = Interval<MeshTime>{said, said}.widened(kMillisecond);
     }
-    const auto bounds = view.footing().members_mine_wide(view.reading(view.now));
+    const auto bounds = view.footing().members_mine_wide(view.reading(view.now), CalendarKind::battery);
     EXPECT_TRUE(bounds || members == 2);
     EXPECT_TRUE(!bounds || room(*bounds, view.group.time(view.now)) >= 0) << members;
   }

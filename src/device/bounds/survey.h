@@ -23,6 +23,7 @@ struct Source {
   bool trusted = true;                   ///< A flagged neighbour is checked, but has no say.
   bool fresh = false;                    ///< Heard in the last round or two.
   bool recent = false;                   ///< Heard within `kTipWindow`.
+  bool anchor = false;                   ///< The roster lists a feed at it.
   std::span<const DeviceId> neighbours;  ///< Those that it has named within `kSourceWindow`.
 
   Nanos impossible_by = 0;  ///< By how much its claim misses, if no sound device could have made it.
@@ -65,6 +66,7 @@ class Survey {
                                  Nanos at) const;
   [[nodiscard]] Tip tip(Side side, const Work& work, const RulerBounds& claimed,
                         std::span<const Source> sources) const;
+  [[nodiscard]] std::int64_t agreed_origin(std::span<const Heard> heard) const;
   void survey_ruler(std::size_t ruler, std::span<Source> sources, Work& work, Counter now);
   void keep(Work& work, std::span<const Source> sources);
   [[nodiscard]] bool improves(const Work& work) const;

@@ -99,8 +99,13 @@ Summary summarize(const Datum& datum, const Roster& roster) {
                                    })
                                    .second;
   summary.seats_heard = all_seats(seats) & ~silent;
-  // A quorum does not protect a group that is only waiting for a better origin.
-  const bool established = summary.quorate && summary.obstacle != Obstacle::awaiting_anchor;
+  // Its own claim to a pedigree does not protect a group that the voters refuse.
+  if (summary.refused()) return summary;
+  // Nor does a quorum protect one that is only waiting for a better origin, or for word of the earlier time.
+  const bool waits =
+      summary.obstacle == Obstacle::awaiting_anchor ||
+      (summary.obstacle == Obstacle::earlier_time_unknown && summary.pedigree < Pedigree::disk);
+  const bool established = summary.quorate && !waits;
   summary.rank =
       static_cast<std::uint8_t>((established ? 128U : 0U) | static_cast<unsigned>(summary.pedigree) << 4U |
                                 std::min(static_cast<unsigned>(datum.charter.generation), 15U));

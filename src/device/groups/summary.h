@@ -30,6 +30,8 @@ struct Summary {
 
   /// Its time will only be slewed from now on, or is only a guess from calendars.
   [[nodiscard]] bool settled() const { return pedigree == Pedigree::kept || on_truth; }
+  /// Voters rule its time out, and without them it has no quorum.
+  [[nodiscard]] bool refused() const { return obstacle == Obstacle::other_time && !quorate && !leased_until; }
   [[nodiscard]] bool guessed() const { return pedigree <= Pedigree::calendar; }
 };
 

@@ -82,9 +82,18 @@ Count Tally::count(const Roster& roster, MeshTime time, const std::optional<Gran
 }
 
 std::uint32_t Tally::heard(std::uint32_t seating, Counter since) const {
+  return seats(seating, since, false);
+}
+
+std::uint32_t Tally::against(std::uint32_t seating, Counter since) const {
+  return seats(seating, since, true);
+}
+
+std::uint32_t Tally::seats(std::uint32_t seating, Counter since, bool against) const {
   std::uint32_t mask = 0;
   for (const Seat& seat : seats_) {
-    if (seat.latest.seating == seating && seat.heard >= since && seat.latest.obstacle != Obstacle::other_time)
+    if (seat.latest.seating == seating && seat.heard >= since &&
+        (seat.latest.obstacle == Obstacle::other_time) == against)
       mask |= 1U << seat.latest.seat;
   }
   return mask;

@@ -32,8 +32,14 @@ MeshTime ceiling_of_version_1(const Recall& recall, const Ratings& ratings, Coun
 
 }  // namespace
 
-DurableState::DurableState(const MineRules& rules, std::uint32_t era, CalendarTime calendar_zero)
-    : rules_(rules), calendar_zero_(calendar_zero), wanted_{.era = era}, on_disk_(wanted_) {}
+DurableState::DurableState(const MineRules& rules, std::uint32_t era, CalendarTime calendar_zero,
+                           const HostClocks& clocks)
+    : rules_(rules),
+      clocks_(clocks),
+      calendar_zero_(calendar_zero),
+      latest_zero_(calendar_zero),
+      wanted_{.era = era},
+      on_disk_(wanted_) {}
 
 void DurableState::forget_instants(Saved& saved) {
   if (saved.recall) saved.recall->at.reset();
@@ -41,24 +47,19 @@ void DurableState::forget_instants(Saved& saved) {
 }
 
 // Every device saves at the same multiples of mesh time, so that after a blackout all have the same ceiling.
-std::optional<MeshTime> DurableState::last_time_given(const Saved& old, const Era& era, Counter now) const {
+std::optional<MeshTime> DurableState::last_time_given(const Saved& old, Counter now) const {
   const auto& recall = old.recall;
   if (!recall) return old.ceiling;
   const Nanos lead = old.lead_s * kSecond + rules_.calendar_tick;
   MeshTime last{(recall->guess.ns / kRecallGap + 1) * kRecallGap + kLongestWrite + recall->bounds.width() +
                 lead};
-  if (rules_.calendar == CalendarKind::battery && recall->at && *recall->at <= now) {
+  if (has_battery() && !old.by_counter && recall->at && *recall->at <= now)
     last = std::min(last, Mark{*recall->at, recall->bounds}.cone(now, rules_.ratings).latest + lead);
-  } else if (recall->past_truth) {
-    const Nanos elapsed =
-        std::clamp<Nanos>(era.date.ns - (recall->guess.ns - *recall->past_truth), 0, kMaxCounter);
-    last = std::min(last, recall->bounds.latest + elapsed + drift(elapsed, kTimelinePpb) + lead);
-  }
   return std::max(last, old.ceiling.value_or(last));
 }
 
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
-  Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.number);
+  Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.number, clocks_);
   const bool of_last_era = saved.recall && saved.era + 1 == era.number;
   if (saved.of_version_1 && saved.recall &&
       (saved.era != era.number || rules_.calendar == CalendarKind::none)) {
@@ -68,19 +69,19 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
     dirty_ = true;
   }
   if (saved.era != era.number) {
-    saved = {.era = era.number,
-             .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved, era, now)};
+    saved = {.era = era.number, .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved, now)};
     dirty_ = dirty_ || saved.ceiling;
   }
   // No calendar runs backward, so one that seems to have was reset.
   const auto ahead = [&](const auto& item) {
     return item && item->at > now + rules_.calendar_tick + 2 * longest_lease(rules_);
   };
-  if (rules_.calendar != CalendarKind::battery || !calendar_zero_ || ahead(saved.recall) ||
+  if ((!has_battery() && !saved.by_counter) || !calendar_zero_ || ahead(saved.recall) ||
       ahead(saved.undertaking))
     forget_instants(saved);
   // The calendar was read to a tick at each of the two starts.
-  const Nanos tick = rules_.calendar_tick + rules_.calendar_tick / 1000 + rules_.ratings.tick_ns;
+  const Nanos tick =
+      (saved.by_counter ? 0 : rules_.calendar_tick + rules_.calendar_tick / 1000) + rules_.ratings.tick_ns;
   if (saved.recall) saved.recall->bounds = saved.recall->bounds.widened(tick);
   if (saved.undertaking) saved.undertaking->bounds = saved.undertaking->bounds.widened(tick);
   misread_ = 2 * tick;
@@ -88,7 +89,20 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   saved.history = saved.history || wanted_.history;
   saved.ceiling = std::max(saved.ceiling, wanted_.ceiling);
   wanted_ = on_disk_ = saved;
+  // Instants that an earlier version saved are put under the calendar's name while they still count.
+  dirty_ = dirty_ || (clocks_.calendar.name != 0 && saved.recall && saved.recall->at);
   restored_ = true;
+}
+
+// The disk has instants against the calendar only while that is rated, and watched to its rating.
+void DurableState::on_rules(const MineRules& rules) {
+  const bool rerated = rules.calendar != rules_.calendar || rules.calendar_tick != rules_.calendar_tick;
+  rules_ = rules;
+  if (!rerated || !restored_) return;
+  // No calendar has watched the counter until now.
+  if (calendar_zero_) calendar_zero_ = latest_zero_;
+  wanted_.by_counter = true;
+  dirty_ = dirty_ || wanted_.recall || wanted_.undertaking;
 }
 
 void DurableState::on_clock_fault(Counter now) {
@@ -104,10 +118,11 @@ void DurableState::on_clock_fault(Counter now) {
 bool DurableState::on_calendar(CalendarTime zero, Counter now) {
   const bool astray =
       calendar_zero_ && std::abs(zero - *calendar_zero_) > rules_.calendar_tick + kMillisecond;
-  readings_astray_ = astray && rules_.calendar == CalendarKind::battery ? readings_astray_ + 1 : 0;
+  readings_astray_ = astray && has_battery() ? readings_astray_ + 1 : 0;
   const bool parted = readings_astray_ >= kReadingsToDoubt;
   if (parted) on_clock_fault(now);
-  if (!calendar_zero_) calendar_zero_ = zero;
+  if (!calendar_zero_ || (astray && !has_battery())) calendar_zero_ = zero;
+  if (readings_astray_ == 0 || parted) latest_zero_ = zero;
   return parted;
 }
 
@@ -127,6 +142,7 @@ void DurableState::remember(const Recall& recall) {
   const Counter now = recall.at.value_or(Counter{});
   wanted_.recall = recall;
   wanted_.ceiling.reset();
+  wanted_.by_counter = false;
   const auto& saved = (writing_ ? *writing_ : on_disk_).recall;
   if (!std::exchange(remembered_, true) || !saved || !saved->at) {
     dirty_ = true;
@@ -138,6 +154,23 @@ void DurableState::remember(const Recall& recall) {
                        (recall.past_truth && !saved->past_truth);
   dirty_ =
       dirty_ || recall.guess.ns / kRecallGap != saved->guess.ns / kRecallGap || (changed && age > kSegment);
+}
+
+void DurableState::tie(const Tie& tie) {
+  const auto& held = wanted_.tie;
+  if (tie.at.ns < 0 || std::abs(tie.offset.earliest) > kMaxTime / 2 || tie.offset.width() > kMaxCounter)
+    return;
+  dirty_ = dirty_ || !held;
+  if (!held || tie.offset.width() < held->offset_at({tie.at, tie.at}).width()) wanted_.tie = tie;
+}
+
+std::optional<Mark> DurableState::recalled() const {
+  const auto& recall = wanted_.recall;
+  if (!recall || !recall->at) return std::nullopt;
+  if (rules_.tolerated_faults == 0) return Mark{*recall->at, recall->bounds};
+  if (!has_battery() || wanted_.by_counter) return std::nullopt;
+  // What it measured in this start has since been carried by a counter that only its calendar watched.
+  return Mark{*recall->at, recall->bounds.widened(remembered_ ? 2 * rules_.calendar_tick + kMillisecond : 0)};
 }
 
 DurableState::Security DurableState::secure(const Offer& offer, const Bearing* truth, bool tracking) {
@@ -174,7 +207,8 @@ std::optional<Bytes> DurableState::poll(Counter now) {
   writing_ = wanted_;
   if (!std::exchange(undertaking_written_, true) && perhaps_on_disk_.size() < kMostInDoubt)
     perhaps_on_disk_.push_back(wanted_);
-  return encode_saved(wanted_, calendar_zero_);
+  return encode_saved(wanted_, has_battery() && calendar_zero_ ? std::optional(latest_zero_) : std::nullopt,
+                      clocks_);
 }
 
 void DurableState::on_saved(bool durable, Counter now) {

@@ -45,10 +45,14 @@ Band covering(const Band& line, const std::optional<Band>& truth) {
 
 }  // namespace
 
+Nanos outlook_horizon(const MineRules& rules) { return Pace(rules).period * 3 / 2 + kSecond / 4; }
+
+Nanos longest_outlook(const MineRules& rules) { return outlook_horizon(rules) + kRefuseAfterHorizon; }
+
 Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClock& clock,
                      const MineRules& rules) {
   Outlook outlook{.base = answer.counter,
-                  .horizon = Pace(rules).period * 3 / 2 + kSecond / 4,
+                  .horizon = outlook_horizon(rules),
                   .widening_gain = scale_up(widening_rate(rules.ratings), kGainUnit, kSecond),
                   .boot = answer.boot,
                   .reason = answer.reason};
@@ -62,6 +66,7 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
       grounds.mark ? std::optional(grounds.mark->band(span, rules.ratings)) : std::nullopt;
   bool leased = false;
   bool nobody_anchored = false;
+  bool nobody_later = false;
   for (const Footing* footing : {&grounds.group, &grounds.other}) {
     const auto band = *footing ? footing->band(span) : std::nullopt;
     if (!band) continue;
@@ -74,10 +79,13 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
     if (margin && (!line || band->last.width() + 2 * *margin < line->last.width()))
       line = band->widened(*margin);
     leased = leased || margin;
-    nobody_anchored =
-        nobody_anchored ||
+    nobody_anchored = nobody_anchored || footing->lease(times).nobody_anchored;
+    nobody_later =
+        nobody_later ||
         footing->lease({times.earliest, times.latest + kRefuseAfterHorizon + kSecond / 100}).nobody_anchored;
   }
+  // To cover an anchor this early would break a forecast, so it gives out at its horizon instead.
+  if (nobody_anchored && !nobody_later) outlook.refuse_after = outlook.horizon;
   if (!answer.time || !line) return outlook;
   outlook.status = leased ? answer.status : Status::holdover;
   if (outlook.status != answer.status) outlook.reason = Reason::lease_expired;

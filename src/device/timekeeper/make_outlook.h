@@ -7,6 +7,11 @@
 
 namespace meshtime {
 
+/// How far ahead an outlook takes the worst of its grounds. It outlasts the longest round.
+Nanos outlook_horizon(const MineRules& rules);
+/// No outlook gives an answer for longer.
+Nanos longest_outlook(const MineRules& rules);
+
 /// `answer` is the one that the grounds give now.
 Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClock& clock,
                      const MineRules& rules);

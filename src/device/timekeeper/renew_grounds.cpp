@@ -1,5 +1,7 @@
 #include "device/timekeeper/renew_grounds.h"
 
+#include "device/groups/passed_marks.h"
+
 namespace meshtime {
 namespace {
 
@@ -74,8 +76,10 @@ Grounds renew_grounds(const Grounds& last, const Situation& situation, std::shar
                                   std::min(bounds.latest, kept.latest)};
     if (best != cone) grounds.mark = {now, best};
   }
-  const auto told =
-      grounds.group && (!mine || mine->uses_mark) ? grounds.group.members_mine_wide(now) : std::nullopt;
+  std::optional<Interval<MeshTime>> told;
+  if (grounds.group && (!mine || mine->uses_mark))
+    told = grounds.group.members_mine_wide(now, situation.rules().calendar);
+  if (!told && !mine) told = neighbours_mine_wide(situation);
   if (told &&
       (!mine || !told->overlaps(mine->time_line) || slip.widen(*told).width() < mine->time_line.width()))
     grounds.mark = {now, slip.widen(*told)};

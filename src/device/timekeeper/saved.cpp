@@ -5,46 +5,83 @@
 namespace meshtime {
 namespace {
 
-constexpr std::uint8_t kVersion = 2;
-enum Flag : unsigned { kHasHistory = 1, kHasRecall = 2, kHasUndertaking = 4, kHasCeiling = 8 };
+constexpr std::uint8_t kVersion = 3;
+enum Flag : unsigned { kHasHistory = 1, kHasRecall = 2, kHasUndertaking = 4, kHasCeiling = 8, kHasTie = 16 };
+enum ClockFlag : unsigned { kByCalendar = 1, kByCounter = 2 };
 enum ItemFlag : unsigned { kHasInstant = 1, kHasTruth = 2, kSettled = 4, kUnanchored = 8, kWholeGroup = 16 };
 
-// Absent if the calendar is now too far from what was saved to be believed.
-std::optional<Counter> read_instant(Reader& in, CalendarTime calendar_zero) {
+// What to add to a saved instant, for a reading of this start's counter.
+using Carry = std::optional<Nanos>;
+
+Carry carry_to(Nanos zero) {
+  return zero >= -kMaxTime / 2 && zero <= kMaxTime / 2 ? Carry(-zero) : std::nullopt;
+}
+
+// Absent if the clock is now too far from what was saved to be believed.
+std::optional<Counter> read_instant(Reader& in, Carry carry) {
   const Nanos then = in.zigzag(kMaxTime);
-  if (calendar_zero.ns < -kMaxTime / 2 || calendar_zero.ns > kMaxTime / 2) return std::nullopt;
-  const Nanos counter = then - calendar_zero.ns;
+  if (!carry) return std::nullopt;
+  const Nanos counter = then + *carry;
   return counter >= -kMaxCounter / 2 && counter <= kMaxCounter / 2 ? std::optional(Counter{counter})
                                                                    : std::nullopt;
 }
 
+// Each clock's name, and what it read when the counter read 0.
+void write_clocks(Writer& out, std::optional<CalendarTime> calendar_zero, const HostClocks& clocks) {
+  out.varint(flag_if(calendar_zero.has_value(), kByCalendar) | flag_if(clocks.counter.name != 0, kByCounter));
+  if (calendar_zero) {
+    out.word(clocks.calendar.name);
+    out.zigzag(calendar_zero->ns - clocks.calendar.shift);
+  }
+  if (clocks.counter.name == 0) return;
+  out.word(clocks.counter.name);
+  out.zigzag(clocks.counter.origin);
+}
+
+Carry read_clocks(Reader& in, CalendarTime calendar_zero, const HostClocks& clocks, Saved& saved) {
+  const std::uint64_t flags = in.varint(kByCalendar | kByCounter);
+  const auto read_clock = [&](std::uint64_t name, Nanos zero) -> Carry {
+    const bool same = in.word<std::uint64_t>() == name;
+    const Nanos then = in.zigzag(kMaxTime);
+    const Carry carry = same ? carry_to(zero) : std::nullopt;
+    return carry ? carry_to(-(then + *carry)) : std::nullopt;
+  };
+  Carry by_calendar;
+  Carry by_counter;
+  if ((flags & kByCalendar) != 0)
+    by_calendar = read_clock(clocks.calendar.name, calendar_zero.ns - clocks.calendar.shift);
+  if ((flags & kByCounter) != 0) by_counter = read_clock(clocks.counter.name, clocks.counter.origin);
+  saved.by_counter = by_counter && !by_calendar;
+  return by_calendar ? by_calendar : by_counter;
+}
+
 MeshTime read_time(Reader& in) { return {in.zigzag(kMaxTime)}; }
 
-void write_recall(Writer& out, const Recall& recall, std::optional<CalendarTime> zero) {
-  out.varint(flag_if(recall.at && zero, kHasInstant) | flag_if(recall.past_truth.has_value(), kHasTruth));
-  if (recall.at && zero) out.zigzag(zero->ns + recall.at->ns);
+void write_recall(Writer& out, const Recall& recall) {
+  out.varint(flag_if(recall.at.has_value(), kHasInstant) | flag_if(recall.past_truth.has_value(), kHasTruth));
+  if (recall.at) out.zigzag(recall.at->ns);
   out.zigzag(recall.guess.ns);
   write_interval(out, recall.bounds, recall.guess);
   out.zigzag(recall.ppb);
   if (recall.past_truth) out.zigzag(*recall.past_truth);
 }
 
-void read_recall(Reader& in, CalendarTime zero, Saved& saved) {
+void read_recall(Reader& in, Carry carry, Saved& saved) {
   const std::uint64_t flags = in.varint(kHasInstant | kHasTruth);
   Recall& recall = saved.recall.emplace();
-  if ((flags & kHasInstant) != 0) recall.at = read_instant(in, zero);
+  if ((flags & kHasInstant) != 0) recall.at = read_instant(in, carry);
   recall.guess = read_time(in);
   recall.bounds = read_interval(in, recall.guess);
   recall.ppb = in.zigzag(kMaxRatePpb);
   if ((flags & kHasTruth) != 0) recall.past_truth = in.zigzag(kMaxTime / 2);
 }
 
-void write_undertaking(Writer& out, const Undertaking& undertaking, std::optional<CalendarTime> zero) {
+void write_undertaking(Writer& out, const Undertaking& undertaking) {
   const auto& truth = undertaking.truth;
-  out.varint(flag_if(undertaking.at && zero, kHasInstant) | flag_if(truth.has_value(), kHasTruth) |
+  out.varint(flag_if(undertaking.at.has_value(), kHasInstant) | flag_if(truth.has_value(), kHasTruth) |
              flag_if(undertaking.settled, kSettled) | flag_if(undertaking.unanchored, kUnanchored) |
              kWholeGroup);
-  if (undertaking.at && zero) out.zigzag(zero->ns + undertaking.at->ns);
+  if (undertaking.at) out.zigzag(undertaking.at->ns);
   out.word(undertaking.group.name);
   out.word(undertaking.group.rest);
   out.zigzag(undertaking.bounds.earliest.ns);
@@ -58,10 +95,10 @@ void write_undertaking(Writer& out, const Undertaking& undertaking, std::optiona
   out.natural(truth->spread_ppb);
 }
 
-Undertaking read_undertaking(Reader& in, CalendarTime zero) {
+Undertaking read_undertaking(Reader& in, Carry carry) {
   const std::uint64_t flags = in.varint(2 * kWholeGroup - 1);
   Undertaking undertaking{.settled = (flags & kSettled) != 0, .unanchored = (flags & kUnanchored) != 0};
-  if ((flags & kHasInstant) != 0) undertaking.at = read_instant(in, zero);
+  if ((flags & kHasInstant) != 0) undertaking.at = read_instant(in, carry);
   undertaking.group = in.word<GroupName>();
   if ((flags & kWholeGroup) != 0) undertaking.group.rest = in.word<std::uint64_t>();
   undertaking.bounds.earliest = read_time(in);
@@ -77,15 +114,28 @@ Undertaking read_undertaking(Reader& in, CalendarTime zero) {
   return undertaking;
 }
 
+void write_tie(Writer& out, const Tie& tie) {
+  out.natural(tie.at.ns);
+  out.zigzag(tie.offset.earliest);
+  out.natural(tie.offset.width());
+}
+
+Tie read_tie(Reader& in) {
+  Tie tie{.at = {in.natural(kMaxTime)}};
+  tie.offset.earliest = in.zigzag(kMaxTime / 2);
+  tie.offset.latest = tie.offset.earliest + in.natural(kMaxCounter);
+  return tie;
+}
+
 // The first release kept a guess of mesh time, and the end of a voter's last pledge.
-Saved read_version_1(Reader& in, CalendarTime zero) {
+Saved read_version_1(Reader& in, Carry carry) {
   constexpr unsigned kHasPledge = 4;
   constexpr unsigned kHasEnds = 8;
   const std::uint64_t flags = in.varint(2 * kHasEnds - 1);
   Saved saved{
       .history = (flags & kHasHistory) != 0, .lead_s = in.natural(kMaxLeadSeconds), .of_version_1 = true};
   if ((flags & kHasRecall) != 0) {
-    Recall& recall = saved.recall.emplace(Recall{.at = read_instant(in, zero), .guess = read_time(in)});
+    Recall& recall = saved.recall.emplace(Recall{.at = read_instant(in, carry), .guess = read_time(in)});
     recall.ppb = in.zigzag(kMaxRatePpb);
     // Neither its clock nor its group's time was further than its cap from mesh time.
     recall.bounds = Interval<MeshTime>{recall.guess, recall.guess}.widened(2 * saved.lead_s * kSecond);
@@ -97,7 +147,7 @@ Saved read_version_1(Reader& in, CalendarTime zero) {
   in.zigzag(kMaxTime + kMaxCounter);
   saved.history = true;
   if ((flags & kHasEnds) == 0) return saved;
-  const auto ends = read_instant(in, zero);
+  const auto ends = read_instant(in, carry);
   const Nanos width = in.natural(kMaxCounter / 2);
   saved.undertaking = {.at = ends, .bounds = {until - width - width / 1000 - 1, until}};
   return saved;
@@ -105,35 +155,41 @@ Saved read_version_1(Reader& in, CalendarTime zero) {
 
 }  // namespace
 
-Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero) {
+Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero, const HostClocks& clocks) {
   Writer out;
   out.byte(kVersion);
   out.varint(flag_if(saved.history, kHasHistory) | flag_if(saved.recall.has_value(), kHasRecall) |
              flag_if(saved.undertaking.has_value(), kHasUndertaking) |
-             flag_if(saved.ceiling.has_value(), kHasCeiling));
+             flag_if(saved.ceiling.has_value(), kHasCeiling) | flag_if(saved.tie.has_value(), kHasTie));
   out.varint(saved.era);
   out.natural(saved.lead_s);
-  if (saved.recall) write_recall(out, *saved.recall, calendar_zero);
-  if (saved.undertaking) write_undertaking(out, *saved.undertaking, calendar_zero);
+  write_clocks(out, calendar_zero, clocks);
+  if (saved.recall) write_recall(out, *saved.recall);
+  if (saved.undertaking) write_undertaking(out, *saved.undertaking);
   if (saved.ceiling) out.zigzag(saved.ceiling->ns);
+  if (saved.tie) write_tie(out, *saved.tie);
   return out.take();
 }
 
-Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era) {
+Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era, const HostClocks& clocks) {
   if (bytes.empty()) return {.era = era};
   Reader in(bytes);
   const std::uint8_t version = in.byte();
   Saved saved;
+  // Before version 3, an instant is a reading of a calendar that has no name.
+  Carry carry = clocks.calendar.follows_unnamed ? carry_to(calendar_zero.ns) : std::nullopt;
   if (version == 1) {
-    saved = read_version_1(in, calendar_zero);
+    saved = read_version_1(in, carry);
   } else {
-    if (version != kVersion) in.fail();
-    const std::uint64_t flags = in.varint(2 * kHasCeiling - 1);
+    if (version != 2 && version != kVersion) in.fail();
+    const std::uint64_t flags = in.varint(2 * kHasTie - 1);
     saved = {static_cast<std::uint32_t>(in.varint(UINT32_MAX)), (flags & kHasHistory) != 0,
              in.natural(kMaxLeadSeconds)};
-    if ((flags & kHasRecall) != 0) read_recall(in, calendar_zero, saved);
-    if ((flags & kHasUndertaking) != 0) saved.undertaking = read_undertaking(in, calendar_zero);
+    if (version == kVersion) carry = read_clocks(in, calendar_zero, clocks, saved);
+    if ((flags & kHasRecall) != 0) read_recall(in, carry, saved);
+    if ((flags & kHasUndertaking) != 0) saved.undertaking = read_undertaking(in, carry);
     if ((flags & kHasCeiling) != 0) saved.ceiling = read_time(in);
+    if ((flags & kHasTie) != 0) saved.tie = read_tie(in);
   }
   return in.done() ? saved : Saved{.era = era, .history = true};
 }

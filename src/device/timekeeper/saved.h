@@ -1,10 +1,13 @@
-// What the timekeeper keeps on disk. Counters start afresh at each start, so it is kept against the calendar.
+// What the timekeeper keeps on disk. Counters start afresh at each start, so it is kept against the host's
+// clocks.
 #pragma once
 
 #include <optional>
 
 #include "device/groups/origin.h"
+#include "device/groups/tie.h"
 #include "device/groups/undertaking.h"
+#include "device/timekeeper/host_clocks.h"
 #include "device/wire/news.h"
 
 namespace meshtime {
@@ -16,14 +19,22 @@ struct Saved {
   std::optional<Recall> recall;
   std::optional<Undertaking> undertaking;
   std::optional<MeshTime> ceiling;  ///< No time that the device gave in an earlier era was later.
-  bool of_version_1 = false;        ///< Written for a roster that could not rate its calendars.
-  bool ceiling_is_older = false;    ///< It may be from before the last era. Not stored.
+  std::optional<Tie> tie;
+
+  // The rest is not stored.
+
+  bool of_version_1 = false;      ///< Written for a roster that could not rate its calendars.
+  bool ceiling_is_older = false;  ///< It may be from before the last era.
+  bool by_counter = false;        ///< Its instants came on a counter that ran on, and on no calendar.
 };
 
-/// `calendar_zero` is the calendar's reading when this start's counter read 0, if the two still keep step.
-Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero);
-/// Instants come back on the counter that read 0 at `calendar_zero`, taking the calendar at its word. Bytes
-/// that cannot be read count as a disk that has lost all but the fact that there was a time.
-Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era);
+/// `calendar_zero` is the calendar's reading when this start's counter read 0, if it may be relied on.
+Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero,
+                   const HostClocks& clocks = {});
+/// Instants come back on the counter that read 0 at `calendar_zero`: by the calendar, taken at its word, or
+/// else by a counter that ran on. Bytes that cannot be read count as a disk that has lost all but the fact
+/// that there was a time.
+Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era,
+                   const HostClocks& clocks = {});
 
 }  // namespace meshtime

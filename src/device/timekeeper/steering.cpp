@@ -61,6 +61,8 @@ std::optional<Trend> Steering::steer(const Situation& situation, const std::opti
 void Steering::take_part(const Situation& situation, bool steady, Nanos elapsed) {
   const auto& view = situation.followed;
   if (!view || !view->live || !steady || !plausible_rate(view->natural_ppb, rules_.ratings)) return;
+  // A device that keeps mesh time does not take the rate of a group that has only guessed at it.
+  if (view->summary.guessed() && clock_.is_set()) return;
   natural_ppb_ = view->natural_ppb;
   // Until the mine has a time, groups and their rates come and go.
   if (!view->summary.settled()) return;

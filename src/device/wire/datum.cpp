@@ -115,7 +115,7 @@ void write_bounds(Writer& out, const Line& line, MeshTime born) {
 Line read_bounds(Reader& in, MeshTime born) {
   const std::uint64_t flags = in.varint(2 * kAnchored - 1);
   Line line{.knee = born + in.natural(kMaxAge / kSecond) * kSecond};
-  line.counter = (line.knee - born) + in.zigzag(kMaxAge);
+  line.counter = (line.knee - born) + in.zigzag(kMaxCounter);
   line.before = in.natural(kLongestPiece / kSecond) * kSecond;
   line.after = in.natural(kLongestPiece / kSecond) * kSecond;
   line.slope_ppb = in.zigzag(kMaxRatePpb);

@@ -16,7 +16,9 @@ enum Flag : unsigned {
   kCarriesOn = 128,
   kEarlierEra = 256,
   kOpinion = 512,
+  kMineWide = 1024,
 };
+constexpr Nanos kMarkUnit = 100 * kMicrosecond;
 constexpr std::size_t kMaxTellings = 3;
 constexpr unsigned kLinesOfUnit = 1U << kMaxMembers;
 
@@ -36,12 +38,12 @@ Serials read_serials(Reader& in) {
 }
 
 void write_position(Writer& out, const Position& position) {
-  out.varint(flag_if(position.history, kHistory) | flag_if(position.regional_ppb.has_value(), kRegional) |
-             flag_if(position.orphan, kOrphan) | flag_if(position.odd_era, kOddEra) |
-             flag_if(position.former.has_value(), kFormer) |
-             flag_if(position.lead_s != kUsualLeadSeconds, kLead) | flag_if(position.carries_on, kCarriesOn) |
-             flag_if(position.earlier_era.has_value(), kEarlierEra) |
-             flag_if(position.opinion.has_value(), kOpinion));
+  out.varint(
+      flag_if(position.history, kHistory) | flag_if(position.regional_ppb.has_value(), kRegional) |
+      flag_if(position.orphan, kOrphan) | flag_if(position.odd_era, kOddEra) |
+      flag_if(position.former.has_value(), kFormer) | flag_if(position.lead_s != kUsualLeadSeconds, kLead) |
+      flag_if(position.carries_on, kCarriesOn) | flag_if(position.earlier_era.has_value(), kEarlierEra) |
+      flag_if(position.opinion.has_value(), kOpinion) | flag_if(position.mine_wide.has_value(), kMineWide));
   out.byte(position.rank);
   write_serials(out, position.followed);
   if (position.former) write_serials(out, *position.former);
@@ -56,10 +58,17 @@ void write_position(Writer& out, const Position& position) {
     out.zigzag(opinion->ahead / kMillisecond);
     out.zigzag(opinion->ppb);
   }
+  if (const auto& mark = position.mine_wide) {
+    // Rounded outward: a time line gains less than two units in one.
+    const std::int64_t earliest = divide_down(mark->bounds.earliest.ns, kMarkUnit) - 2;
+    out.zigzag(divide_down(mark->at.ns, kMarkUnit));
+    out.zigzag(earliest);
+    out.natural(divide_up(mark->bounds.latest.ns, kMarkUnit) - earliest);
+  }
 }
 
 Position read_position(Reader& in) {
-  const std::uint64_t flags = in.varint(2 * kOpinion - 1);
+  const std::uint64_t flags = in.varint(2 * kMineWide - 1);
   Position position{.orphan = (flags & kOrphan) != 0,
                     .history = (flags & kHistory) != 0,
                     .odd_era = (flags & kOddEra) != 0,
@@ -78,6 +87,11 @@ Position read_position(Reader& in) {
   if ((flags & kOpinion) != 0) {
     position.opinion = {static_cast<Pedigree>(in.varint(static_cast<unsigned>(Pedigree::kept))),
                         in.zigzag(kMaxTime / kMillisecond) * kMillisecond, in.zigzag(kMaxRatePpb)};
+  }
+  if ((flags & kMineWide) != 0) {
+    ToldMark& mark = position.mine_wide.emplace(ToldMark{{in.zigzag(kMaxCounter / kMarkUnit) * kMarkUnit}});
+    mark.bounds.earliest.ns = in.zigzag(kMaxTime / kMarkUnit) * kMarkUnit;
+    mark.bounds.latest = mark.bounds.earliest + in.natural(kMaxCounter / kMarkUnit) * kMarkUnit;
   }
   return position;
 }

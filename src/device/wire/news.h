@@ -31,7 +31,13 @@ struct Opinion {
   std::int64_t ppb = 0;
 };
 
-/// No bound depends on any of it.
+/// A device's own bounds on mesh time, when its counter read `at`.
+struct ToldMark {
+  Counter at;
+  Interval<MeshTime> bounds;
+};
+
+/// No bound depends on any of it, but for `mine_wide`.
 struct Position {
   bool orphan = true;    ///< It follows no live group, or only a pair.
   bool history = false;  ///< It knows that this era has had a time.
@@ -46,6 +52,7 @@ struct Position {
   std::uint8_t reach = kUnknownReach;
   std::int64_t lead_s = kUsualLeadSeconds;   ///< The most that it lets its clock lead mesh time.
   std::optional<std::int64_t> regional_ppb;  ///< Less its group's turns.
+  std::optional<ToldMark> mine_wide;         ///< While voters lack it.
   std::optional<Opinion> opinion;  ///< From an orphan, or a device that knows better than its group.
 };
 
