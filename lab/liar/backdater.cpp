@@ -80,7 +80,8 @@ class Backdater final : public Forger {
                            .index = index,
                            .last = last,
                            .more = !last,
-                           .bytes = bytes};
+                           .bytes = bytes,
+                           .mine = mine_tag(roster())};
     launcher_.add(now_, encode(piece), channel_);
   }
   void send_head() {

@@ -74,6 +74,7 @@ void Clone::drain(Counter now) {
     const std::uint32_t token = frame.stamp_token == 0 ? 0 : frame.stamp_token | kSecondToken;
     frame.at = frame.at - (skewed(now) - now);
     frame.not_before = frame.not_before - (skewed(now) - now);
+    if (frame.not_after != Counter::never()) frame.not_after = frame.not_after - (skewed(now) - now);
     send(std::move(frame), token, deaf_[1]);
   }
   const Counter wanted = second_.next_timer();

@@ -129,6 +129,7 @@ class Radio {
   void join_queue(AirFrame frame, Nanos now);
   void ready_head(Nanos now, bool waited);
   void attempt_head(Nanos now);
+  void next_head(Nanos now);
   void attempt_timed(Nanos now);
   void prepare(Nanos now);
   /// The counter changes at `now`.

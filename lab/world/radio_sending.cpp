@@ -123,6 +123,12 @@ void Radio::ready_head(Nanos now, bool waited) {
 }
 
 void Radio::attempt_head(Nanos now) {
+  const Counter not_after = queue_.front().not_after;
+  const Nanos expires = not_after == Counter::never() ? kForever : tuner_.instant_of(not_after, now);
+  if (now >= expires) {
+    drop(take_first(queue_), Drop::air_busy, now);
+    return next_head(now);
+  }
   const std::uint8_t channel = queue_.front().channel;
   const Nanos sensing_from = now - settings_.detect_ns;
   // A timed frame or an answer may have taken the radio away.
@@ -139,10 +145,14 @@ void Radio::attempt_head(Nanos now) {
     if (random_.unit() < loss) busy = loss >= 1 ? jammed->to : now + 1;
   }
   if (busy) {
-    head_due_ = *busy + settings_.detect_ns + random_.below(kLongestBackOff);
+    head_due_ = std::min(*busy + settings_.detect_ns + random_.below(kLongestBackOff), expires);
     return;
   }
   commit(take_first(queue_), start, now);
+  next_head(now);
+}
+
+void Radio::next_head(Nanos now) {
   head_due_ = kForever;
   if (!queue_.empty()) ready_head(now, true);
   rest(now);
