@@ -58,11 +58,12 @@ Counter ClockTrust::on_dispute(Counter now) {
 void ClockTrust::doubt_from(Counter reading) {
   unchecked_from_ = std::min(reading, unchecked_from_.value_or(reading));
   checking_since_.reset();
+  found_.reset();
   measuring_ = false;
 }
 
 std::optional<Slip> ClockTrust::check(std::span<Link* const> links, Counter now) {
-  if (liars_ == 0 || (measuring_ && now - witnessed_ < check_gap_)) return std::nullopt;
+  if (liars_ == 0) return std::nullopt;
   std::vector<Link::Watched> watched;
   for (const Link* link : links) {
     const auto each = link->since_pin();
@@ -77,20 +78,29 @@ std::optional<Slip> ClockTrust::check(std::span<Link* const> links, Counter now)
     return std::nullopt;
   }
   std::erase_if(watched, [&](const auto& each) { return each.span.earliest > witnessed_.ns; });
-  // The check stops a little short of the latest frames, so that most links have a say.
-  Counter until = witnessed_;
-  for (const auto& each : watched)
-    until.ns = std::max(until.ns, each.span.latest - std::min(2 * pace_.period, kLongestGrace));
-  if (until == witnessed_) return std::nullopt;
-  Slip slip{kLargestSlip, kLargestSlip};
-  for (const auto& each : watched) {
-    if (each.span.latest >= until.ns)
-      slip = {std::min(slip.ahead, each.slip.ahead), std::min(slip.behind, each.slip.behind)};
-  }
+  // Neighbours that restart in turn take their links with them, so what the last of those showed is kept.
+  const bool bereft = watched.empty();
+  if (const Finding found = finding(watched); found.until > witnessed_) found_ = found;
+  if (!found_ || (!bereft && now - witnessed_ < check_gap_)) return std::nullopt;
+  const auto [until, slip] = *found_;
+  found_.reset();
   for (Link* link : links) link->pin(until.ns);
   witnessed_ = until;
   note(slip, now);
   return slip;
+}
+
+// The check stops a little short of the latest frames, so that most links have a say.
+ClockTrust::Finding ClockTrust::finding(std::span<const Link::Watched> watched) const {
+  Finding found{witnessed_, {kLargestSlip, kLargestSlip}};
+  for (const auto& each : watched)
+    found.until.ns = std::max(found.until.ns, each.span.latest - std::min(2 * pace_.period, kLongestGrace));
+  for (const auto& each : watched) {
+    if (each.span.latest >= found.until.ns)
+      found.slip = {std::min(found.slip.ahead, each.slip.ahead),
+                    std::min(found.slip.behind, each.slip.behind)};
+  }
+  return found;
 }
 
 void ClockTrust::note(Slip slip, Counter now) {
@@ -111,6 +121,7 @@ Counter ClockTrust::on_fault(Counter now) {
   if (unchecked_from_) unchecked_from_ = now;
   if (disputed_at_) disputed_at_ = now;
   error_.reset();
+  found_.reset();
   measuring_ = false;
   probation_ends_ = witnessed_ = now + pace_.probation();
   return witnessed_;

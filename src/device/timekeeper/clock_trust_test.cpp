@@ -192,5 +192,21 @@ TEST(ClockTrust, TheFirstNeighbourThatItMetCannotMakeItLapseByLeaving) {
   EXPECT_EQ(trust.at({70 * kSecond}), Trust::trusted);
 }
 
+TEST(ClockTrust, StaysWitnessedWhileItsNeighboursRestartInTurn) {
+  ClockTrust trust({}, false, {});
+  std::array<Witness, 3> witnesses;
+  watch(trust, witnesses, {0, 62});
+  Nanos second = 62;
+  for (Witness& witness : witnesses) {
+    witness = {};
+    watch(trust, witnesses, {second, second + 4});
+    second += 4;
+  }
+  for (; second < 200; ++second) {
+    watch(trust, witnesses, {second, second + 1});
+    ASSERT_EQ(trust.at({second * kSecond}), Trust::trusted) << second;
+  }
+}
+
 }  // namespace
 }  // namespace meshtime

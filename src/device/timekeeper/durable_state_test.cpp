@@ -262,5 +262,44 @@ TEST(DurableState, ACalendarThatIsResetByDecadesDoesNotLowerTheCeilingOfANewEra)
       << "a recall with an instant is kept that long";
 }
 
+constexpr MeshTime kGiven{kCalendarEpoch + 100 * kSecond};
+
+Recall recall_at(Counter at) { return {at, {kGiven, kGiven}, kGiven, 0, 0}; }
+
+/// The instant of the recall on that disk, in a start whose calendar is rated.
+std::optional<Counter> instant_in(ByteView disk, CalendarTime zero, const HostClocks& clocks = {}) {
+  DurableState next(on_battery(kSecond), 0, zero, clocks);
+  next.restore(disk, {}, {});
+  return next.known().recall.value().at;
+}
+
+TEST(DurableState, TheDateOfAnEraLowersNoCeiling) {
+  DurableState next({}, 1, {kCalendarEpoch});
+  next.restore(encode_saved({.history = true, .recall = recall_at({})}, {}), {1, {kCalendarEpoch}}, {});
+  EXPECT_GT(next.known().ceiling, MeshTime{kCalendarEpoch + 600 * kSecond});
+}
+
+TEST(DurableState, ACalendarThatWasSetBeforeItWasRatedCountsOnlyAsItHasRunSince) {
+  DurableState durable({}, 0, {kCalendarEpoch + 45 * kSecond});
+  durable.restore({}, {}, {});
+  durable.on_calendar({kCalendarEpoch}, {10 * kSecond});
+  durable.remember(recall_at({100 * kSecond}));
+  const CalendarTime later{kCalendarEpoch + 200 * kSecond};
+  EXPECT_FALSE(instant_in(durable.poll({100 * kSecond}).value(), later));
+  durable.on_saved(true, {100 * kSecond});
+
+  durable.on_rules(on_battery(kSecond));
+  EXPECT_FALSE(durable.recalled());
+  EXPECT_EQ(instant_in(durable.poll({110 * kSecond}).value(), later), Counter{-100 * kSecond});
+}
+
+TEST(DurableState, AnInstantCountsOnlyOnTheCalendarThatItWasSavedAgainst) {
+  const Bytes disk =
+      encode_saved({.recall = recall_at({})}, CalendarTime{kCalendarEpoch}, {{7, 5 * kSecond}});
+  const CalendarTime later{kCalendarEpoch + 60 * kSecond};
+  EXPECT_EQ(instant_in(disk, later, {{7, 45 * kSecond}}), Counter{-20 * kSecond});
+  EXPECT_FALSE(instant_in(disk, later, {{8, 5 * kSecond}}));
+}
+
 }  // namespace
 }  // namespace meshtime

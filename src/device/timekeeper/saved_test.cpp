@@ -12,6 +12,9 @@ constexpr MeshTime kUntil{1'800'000'100 * kSecond};
 constexpr std::string_view kVersion1 =
     "010f0780c09cbefc9ff1fa3180c09cbefc9ff1fa31a31300000000abcdef010c80a0d7c2bba3f1fa3180f88089b4a3f1fa"
     "3180a0d7c2bba3f1fa31f403";
+constexpr std::string_view kVersion2 =
+    "020f03070380c09cbefc9ff1fa3188a0d7c2bba3f1fa310709a3136e1f80a8f6f4d99df1fa31000000000000004d00000000"
+    "0000000080a0d7c2bba3f1fa31f40328a01f090a80a0d7c2bba3f1fa310880f88089b4a3f1fa31";
 
 Saved full() {
   return {.era = 3,
@@ -26,7 +29,8 @@ Saved full() {
                                      20,
                                      4000,
                                      {{{-5, 5}, {kUntil.ns}, 8}}},
-          .ceiling = kUntil - kSecond};
+          .ceiling = kUntil - kSecond,
+          .tie = Tie{{kUntil.ns}, {-7, 9}}};
 }
 
 TEST(Saved, Version1ComesBackOnTheCounterOfALaterStart) {
@@ -46,7 +50,7 @@ TEST(Saved, ComesBackWhole) {
   const Bytes bytes = encode_saved(full(), kZero);
   const Saved saved = decode_saved(bytes, kZero + kSecond, 0);
   EXPECT_EQ(saved.undertaking.value_or(Undertaking{}).at, Counter{});
-  EXPECT_EQ(encode_saved(saved, kZero + kSecond), bytes);
+  EXPECT_EQ(encode_saved(decode_saved(bytes, kZero, 0), kZero), bytes);
 }
 
 TEST(Saved, BytesCutShortStillSayThatThereWasATime) {
@@ -63,6 +67,17 @@ TEST(Saved, ACalendarDecadesOffLosesTheInstantsButNotTheUndertaking) {
   EXPECT_FALSE(saved.recall.value_or(full().recall.value_or(Recall{})).at);
   EXPECT_EQ(saved.undertaking.value_or(Undertaking{}).group, 77U);
   EXPECT_FALSE(saved.undertaking.value_or(Undertaking{}).at);
+}
+
+TEST(Saved, Version2KeepsItsInstantsUnlessTheCalendarIsAnother) {
+  const Bytes bytes = from_hex(kVersion2).value();
+  const Saved saved = decode_saved(bytes, kZero, 0, {.calendar = {.name = 7}});
+  Saved expected = full();
+  expected.tie.reset();
+  EXPECT_EQ(encode_saved(saved, kZero), encode_saved(expected, kZero));
+  const Saved rebooted = decode_saved(bytes, kZero, 0, {.calendar = {.name = 7, .follows_unnamed = false}});
+  EXPECT_FALSE(rebooted.recall.value().at);
+  EXPECT_EQ(rebooted.ceiling, expected.ceiling);
 }
 
 }  // namespace

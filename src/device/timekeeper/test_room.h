@@ -22,14 +22,17 @@ class TestRoom {
     BootId boot = 0;
     Bytes disk;
     bool cut_off = false;
+    Nanos feed_error = kFeedError;
+    CounterBase counter_base;
   };
 
   /// The first `anchors` devices have feeds, which are as far off as they admit. Runs may last 400 s.
-  TestRoom(DeviceId devices, DeviceId anchors, std::uint64_t seed) : random(seed), anchors_(anchors) {
+  TestRoom(DeviceId devices, DeviceId anchors, std::uint64_t seed, const MineRules& rules = {})
+      : random(seed), anchors_(anchors) {
     std::vector<RosterEntry> entries;
     for (DeviceId device = 0; device < devices; ++device)
       entries.push_back({.key = test_key(device).public_key, .anchor = device < anchors});
-    roster = open_roster(build_roster(test_key(~0U), {}, entries));
+    roster = open_roster(build_roster(test_key(~0U), rules, entries));
     nodes.resize(devices);
     for (DeviceId device = 0; device < devices; ++device) {
       nodes[device].clock = TestClock::extreme({}, 100e9L + random.below(kSecond), random);
@@ -40,9 +43,15 @@ class TestRoom {
   /// Starts a device afresh, from its disk.
   void start(DeviceId device, Nanos calendar_error) {
     Node& node = nodes[device];
+    const Nanos reading = node.clock.reading(now);
     node.clock.at_pivot -= node.clock.at(now) - 0.5L;
+    node.counter_base.origin += reading;
     node.boot = random.next();
-    node.keeper = std::make_unique<Timekeeper>(Identity{device, node.boot, test_key(device), roster},
+    node.keeper = std::make_unique<Timekeeper>(Identity{.device = device,
+                                                        .boot = node.boot,
+                                                        .key = test_key(device),
+                                                        .roster = roster,
+                                                        .clocks = {.counter = node.counter_base}},
                                                Counter{}, CalendarTime{kEpoch + now + calendar_error});
     node.keeper->restore(node.disk, {});
   }
@@ -66,8 +75,9 @@ class TestRoom {
                                      counter(to));
       }
       for (DeviceId device = 0; feeds && now % kSecond == 0 && device < anchors_; ++device) {
-        const Nanos error = random.below(2) == 0 ? kFeedError : -kFeedError;
-        nodes[device].keeper->on_feed({counter(device), {kEpoch + now + error}, kFeedError});
+        const Nanos most = nodes[device].feed_error;
+        nodes[device].keeper->on_feed(
+            {counter(device), {kEpoch + now + (random.below(2) == 0 ? most : -most)}, most});
       }
     }
   }

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "device/links/links.h"
+#include "device/timekeeper/durable_state.h"
 #include "device/timekeeper/test_room.h"
 #include "device/wire/line_change.h"
 #include "device/wire/news.h"
@@ -206,6 +207,64 @@ TEST(Timekeeper, AVoterThatRestartsWhileAMemberAilsGrantsNoShorterLeaseThanItDid
   room.run(kSegment / 2);
   ASSERT_GE(ends.size(), 2U);
   EXPECT_TRUE(std::ranges::is_sorted(ends));
+}
+
+TEST(Timekeeper, AFineFeedAndARoughOneAnchorTheMine) {
+  TestRoom room(6, 2, 1);
+  room.nodes[1].feed_error = 2 * kMillisecond;
+  Asker(room).run(150 * kSecond);
+  EXPECT_TRUE(room.answer(5).anchored);
+}
+
+TEST(Timekeeper, TimeOutlastsARestartOfEveryDeviceOnlyIfTheirCountersRanOn) {
+  for (const bool ran_on : {true, false}) {
+    TestRoom room(6, 0, 3);
+    Asker asker(room);
+    for (const bool again : {false, true}) {
+      for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+        if (!again || !ran_on) ++room.nodes[device].counter_base.name;
+        room.start(device, again ? -3'600 * kSecond : 0);
+      }
+      asker.run(100 * kSecond);
+      EXPECT_EQ(room.answer(0).status == Status::synchronized, ran_on || !again);
+    }
+  }
+}
+
+TEST(Timekeeper, ALoneSurvivorInAGroupOnAnotherTimeGoesOnSavingTheTimeThatItGives) {
+  TestRoom room(6, 0, 3);
+  for (DeviceId device = 0; device < room.nodes.size(); ++device) room.start(device, 500 * kSecond);
+  room.run(72 * kSecond);
+  for (DeviceId device = 1; device < room.nodes.size(); ++device) room.start(device, 0);
+  room.run(32 * kSecond);
+  const MeshTime given = room.answer(0).time.value();
+  DurableState next({}, 1, {});
+  next.restore(room.nodes[0].disk, {.number = 1}, {});
+  EXPECT_GE(next.known().ceiling, given + 60 * kSecond) << "it has passed a multiple of ten minutes";
+}
+
+TEST(Timekeeper, AnOutlookKeepsEveryForecastAndGivesNoTimeThatTheDeviceWithholds) {
+  for (const DeviceId anchors : {0U, 3U}) {
+    TestRoom room(6, anchors, 5);
+    room.run(130 * kSecond);
+    room.nodes[5].cut_off = true;
+    const Timekeeper& keeper = *room.nodes[5].keeper;
+    std::vector<std::pair<Counter, Nanos>> assured;
+    for (int step = 0; step < 600; ++step, room.run(100 * kMillisecond)) {
+      const Counter now = room.counter(5);
+      for (const Forecast& forecast : keeper.report(now).forecast) {
+        if (forecast.half_width) assured.emplace_back(now + forecast.after, *forecast.half_width);
+      }
+      const Outlook outlook = keeper.outlook(now);
+      const auto interval = outlook.at(now).interval;
+      for (const auto& [until, most] : assured)
+        ASSERT_TRUE(now > until || (interval && interval->half_width() <= most)) << step;
+      for (Counter later = now; later < now + 4 * kSecond; later = later + 50 * kMillisecond)
+        ASSERT_TRUE(!outlook.at(later).time || keeper.answer(later).time) << step;
+    }
+    EXPECT_GT(assured.size(), 1'000U);
+    EXPECT_FALSE(room.answer(5).time);
+  }
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "common/base/random.h"
 #include "device/roster/test_mine.h"
 #include "device/wire/hop_map.h"
 #include "device/wire/line_change.h"
@@ -146,6 +147,28 @@ TEST(HopMap, CountsOnlyUnderItsOwnSignature) {
   EXPECT_EQ(open_hop_map(seal(map, test_key(1), ed25519()), *mine.roster).value_or(HopMap{}).counts,
             map.counts);
   EXPECT_FALSE(open_hop_map(seal(map, test_key(2), ed25519()), *mine.roster));
+}
+
+TEST(Line, IsReadAtAnyCounterThatABeaconCanCarry) {
+  const MeshTime born{1'800'000'000 * kSecond};
+  const Line line{.knee = born, .counter = kMaxCounter, .unanchored_until = born};
+  Writer out;
+  write(out, line, born);
+  Reader in(out.view());
+  EXPECT_EQ(read_line(in, born), line);
+  EXPECT_TRUE(in.done());
+}
+
+TEST(News, BoundsOnMeshTimeComeBackNoNarrower) {
+  Random random(1);
+  for (int round = 0; round < 1'000; ++round) {
+    const MeshTime earliest{1'800'000'000 * kSecond + random.below(kSecond)};
+    const ToldMark told{{random.below(kSecond)}, {earliest, earliest + random.below(kMillisecond)}};
+    const ToldMark heard = decode_news(encode(News{{.mine_wide = told}})).value().position.mine_wide.value();
+    const Nanos sooner = told.at - heard.at;
+    ASSERT_GE(sooner, 0);
+    ASSERT_TRUE(heard.bounds.holds({told.bounds.earliest - sooner - sooner / 1000, told.bounds.latest}));
+  }
 }
 
 }  // namespace
