@@ -58,7 +58,6 @@ class Saboteur {
         add("kill", who);
       }
     }
-    trial_.long_slew = true;
   }
 
   /// What an operator does on purpose, at any time.
@@ -217,14 +216,10 @@ class Saboteur {
                     lies ? any_lie() : any_clock_fault()));
   }
 
-  void black_out() {
-    trial_.long_slew = true;
-    add("kill", "");
-  }
+  void black_out() { add("kill", ""); }
 
   void restart() {
     const std::string who = anyone();
-    trial_.long_slew = true;
     add("kill", who);
   }
 

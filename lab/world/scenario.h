@@ -71,6 +71,16 @@ enum class Lie : std::uint8_t {
   tips,
   names,
 };
+/// A plan of the liar `found` that is aimed at one rule.
+enum class Ruse : std::uint8_t {
+  second_a_survivor,
+  pick_fast_members,
+  warn_of_an_era,
+  widen_true_time,
+  forge_a_lease,
+  found_a_pair,
+  outrank_the_rest,
+};
 enum class DiskFate : std::uint8_t { kept, old, empty };
 
 std::string_view name(Action action);
@@ -102,6 +112,7 @@ struct Happening {
 
   Lie how = Lie::offset;
   std::uint32_t variant = 0;  ///< Which of a lie's ways it takes; 0 leaves that to each liar's seed.
+  std::optional<Ruse> scheme;
   double offset_us = 0;
   double ramp_ppm = 0;
   DiskFate disk = DiskFate::kept;
@@ -158,6 +169,9 @@ struct RadioSettings {
   std::size_t max_frame_bytes = 1024;
   std::size_t overhead_bytes = 0;
   double fixed_delay_us = 200;
+  /// The radio stamps frames itself, so the wait for the air is in no link's bound; that gain was not
+  /// measured by itself. Off, as the default radio stands for one that cannot. Turn it on for 802.15.4. See
+  /// journal/emulated-radio.md.
   bool mac_timestamps = false;
   double bias_us = 2;
   double outward_bias_us = 0;
@@ -197,6 +211,9 @@ struct PowerSettings {
   double hash_us_per_byte = 1;
   double flash_uc_per_byte = 0.05;
   double battery_mah = 19'000;
+  /// Signing and checking delay the device, as on a real chip: in one tunnel a stamp's wait, p99, went from
+  /// 387 to 843 ms. Off, so that scenarios without the key keep their results. Turn it on to predict waits on
+  /// batteries. See journal/emulated-radio.md.
   bool work_takes_time = false;
 };
 
