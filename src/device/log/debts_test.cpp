@@ -71,6 +71,34 @@ TEST(NearDebt, TheLastNeighbourGetsWhatDestroyedHoldersHadAndTheRestIsReported) 
   EXPECT_EQ(mesh.report(0).overdue_copies, 0U);
 }
 
+TEST(NearDebt, ADeviceThatPausesOrRestartsEveryFewMinutesStillReplacesADestroyedHolder) {
+  for (const bool restarts : {false, true}) {
+    LogMesh mesh(5);
+    const std::vector<StampResult> issued = mesh.stamp_many(0, 1);
+    destroy(mesh, mesh.holders_of(issued[0]).at(1));
+    for (int turn = 0; turn < 3; ++turn) {
+      mesh.run(250 * kSecond);
+      restarts ? mesh.start(0) : void(mesh.now += 3 * kSecond);
+    }
+    EXPECT_EQ(mesh.fewest_disks(issued), 3) << restarts;
+  }
+}
+
+TEST(NearDebt, ReceiptsByKeysThatHaveBeenRetiredStillCountFromTheirHolders) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 2, true);
+  for (const DeviceId holder : {1U, 2U}) {
+    mesh.nodes[holder].key = test_key(100 + holder);
+    mesh.install(LogMesh::authority().rotate(*mesh.roster, {{{holder, mesh.nodes[holder].key.public_key}}}));
+    mesh.install(LogMesh::authority().retire(*mesh.roster, {{holder}}));
+  }
+  mesh.wipe(0);
+  const StampResult again = mesh.stamp_batch(0, 0, 1)[0];
+  EXPECT_EQ(again.copies, 3) << again.error;
+  mesh.run(30 * kSecond);
+  EXPECT_EQ(mesh.report(0).short_of_copies, 0U);
+}
+
 TEST(NearDebt, ARevokedHolderIsReplacedAtOnce) {
   LogMesh mesh(4);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 1);
@@ -162,6 +190,7 @@ TEST(ArchiveDebt, AGatewayWhoseCollectorsKeyIsRetiredPassesRecordsOnAgain) {
 TEST(ArchiveDebt, HoldersSendForADeviceThatIsHeardButDeaf) {
   LogMesh mesh(5, 1, {4});
   mesh.nodes[4].log->set_cable(false, mesh.nodes[4].now());
+  mesh.run(100 * kSecond);
   const std::vector<StampResult> issued = mesh.stamp_many(0, 5);
   mesh.nodes[0].deaf = true;
   mesh.nodes[4].log->set_cable(true, mesh.nodes[4].now());

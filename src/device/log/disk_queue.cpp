@@ -10,6 +10,8 @@ namespace {
 
 constexpr std::size_t kFlushAtRows = 128;
 constexpr std::size_t kMaxLazyRows = 4096;
+/// More than any one write needs.
+constexpr std::uint64_t kAmpleRoom = 32 << 20;
 constexpr Nanos kRetryLazyAfter = 5 * kSecond;
 
 void append(std::vector<Row>& rows, std::vector<Row> more) {
@@ -155,6 +157,10 @@ Deadline DiskQueue::next_timer() const {
 
 std::string_view DiskQueue::failure(Uptime now) const {
   return kept_.empty() && now >= failing_until_ ? std::string_view() : error_;
+}
+
+bool DiskQueue::is_full(Uptime now) const {
+  return !failure(now).empty() && free_bytes_.value_or(0) < kAmpleRoom;
 }
 
 std::string_view DiskQueue::trouble(Uptime now) const {

@@ -63,6 +63,8 @@ class DiskQueue {
   [[nodiscard]] std::string_view read_failure() const { return read_error_; }
   /// Why the disk is not sound, for an operator; empty if it is.
   [[nodiscard]] std::string_view trouble(Uptime now) const;
+  /// Writes are failing, and nothing says that the disk has room.
+  [[nodiscard]] bool is_full(Uptime now) const;
   /// As of the latest result that said.
   [[nodiscard]] std::optional<std::uint64_t> free_bytes() const { return free_bytes_; }
 

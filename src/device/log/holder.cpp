@@ -97,6 +97,7 @@ void Holder::keep_unless_held(const TaskPtr& task, const StoredEntry& entry) {
                 for (std::size_t i = 0; same && i < held->receipts.size(); ++i) {
                   if (held->receipts[i].holder == context_.self()) task->receipt = held->receipts[i];
                 }
+                task->stored_receipt = task->receipt.has_value();
                 if (!same || (task->request.wants_receipt && !task->receipt))
                   keep(task, entry, held && !same);
                 release(task);
@@ -188,8 +189,11 @@ void Holder::release(const TaskPtr& task) {
       task->request.wants_receipt && !task->no_room ? task->receipt : std::nullopt;
   const bool supplies = !task->supplied.view().empty();
   Writer out = start_reply(receipt ? Reply::receipt : supplies ? Reply::supply : Reply::statements);
-  receipt ? write_short_receipt(out, *receipt)
-          : write_statement(out, state(*task), task->challenge, context_.macs, context_);
+  if (receipt) write_short_receipt(out, *receipt);
+  // An old receipt dates the entry better than a new one would, but a retired key cannot speak for the
+  // present.
+  if (!receipt || (task->stored_receipt && !is_by_a_live_key(*receipt, context_.roster())))
+    write_statement(out, state(*task), task->challenge, context_.macs, context_);
   out.raw(task->supplied.view());
   net::Packet answer = task->packet.reply(Topic::answer, out.take());
   if (supplies) answer.priority = task->packet.priority;

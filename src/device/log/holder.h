@@ -67,6 +67,7 @@ class Holder {
     bool no_room = false;
     bool busy = false;
     std::optional<Receipt> receipt;
+    bool stored_receipt = false;  ///< It was signed for an earlier request.
     Thread thread;
     Writer supplied;
   };

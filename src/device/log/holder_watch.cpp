@@ -17,6 +17,8 @@ constexpr Nanos kParkedAfter = 120 * kSecond;
 constexpr Nanos kAskVehiclesFor = 60 * kSecond;
 /// After a cut, the neighbours do not all come back at the same instant.
 constexpr Nanos kBackWithin = 60 * kSecond;
+/// A holder that has not been heard since the start is given up after this long.
+constexpr Nanos kGoneAfterAStart = 180 * kSecond;
 constexpr Nanos kCheckFarOnMains = 120 * kSecond;
 constexpr Nanos kCheckFarOnBattery = 900 * kSecond;
 constexpr Nanos kAskLackingEvery = 10 * kSecond;
@@ -164,14 +166,18 @@ bool HolderWatch::is_gone(const Key& key, Contact& contact) {
   if (const RadioPeer* peer = context_.peer(key.second)) {
     contact.in_reach = context_.now;
     contact.heard = peer->heard;
+    contact.silence = 0;
     return false;
   }
   const bool holds = holds_any(key);
   if (contact.sure && holds) doubt(key.second);
-  const Nanos silence = std::min(context_.now - contact.in_reach, surroundings_.listened());
+  // Only the time spent listening counts, however often that is broken.
+  const Nanos silence = contact.silence += std::min(context_.now - looked_at_, surroundings_.listened());
   if (contact.asking) return false;
   if (context_.is_vehicle(context_.self())) return silence >= (holds ? kParkedAfter : kVehicleRest);
-  return silence >= kGoneAfter && (!holds || context_.now - alone_at_ >= kBackWithin);
+  const bool never_heard = contact.heard == Uptime{};
+  return silence >= (never_heard ? kGoneAfterAStart : kGoneAfter) &&
+         (!holds || context_.now - alone_at_ >= kBackWithin);
 }
 
 void HolderWatch::give_up(const Key& key) {
@@ -181,6 +187,7 @@ void HolderWatch::give_up(const Key& key) {
 void HolderWatch::run() {
   if (context_.now < look_at_ || !store_.loaded()) return;
   list_contacts();
+  looked_at_ = context_.now;
   confirm_if_ready();
   settle_lacking();
   auto asking = static_cast<std::size_t>(

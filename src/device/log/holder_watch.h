@@ -59,6 +59,7 @@ class HolderWatch {
     int silences = 0;
     int losses = 0;  ///< A liar could say again and again that it has lost everything.
     Uptime met;
+    Nanos silence = 0;          ///< How long it has been listened for in vain.
     Uptime heard;               ///< Its last beacon.
     bool from_disk = false;     ///< The index named it at the start.
     Uptime check_at;            ///< When a far holder is next asked, if entries depend on it.
@@ -97,6 +98,7 @@ class HolderWatch {
   const net::Surroundings& surroundings_;
   std::map<Key, Contact> contacts_;
   Uptime look_at_;
+  Uptime looked_at_;
   bool hurried_ = true;
   std::optional<Uptime> in_touch_since_;
   Uptime alone_at_;        ///< When no neighbour was last in reach.

@@ -12,8 +12,6 @@ constexpr std::size_t kPageRows = 1024;
 constexpr Seq kEntriesOfAnAge = 16;
 constexpr Nanos kRepairEvery = 5 * kSecond;
 constexpr Nanos kBetweenSweeps = 2 * kSecond;
-/// A disk that fails with more room than this is not full.
-constexpr std::uint64_t kNoRoom = 1 << 20;
 
 std::uint64_t size_of_a_key() { return stored_size(1 + sizeof(RetryKey), sizeof(RetryKey)); }
 
@@ -42,9 +40,7 @@ void KeyBook::note_erased(const LogId& log, Seq entries) {
 }
 
 std::uint64_t KeyBook::most_kept() const {
-  const bool full =
-      !context_.disk.failure(context_.now).empty() && context_.disk.free_bytes().value_or(0) < kNoRoom;
-  if (!full) return kKeysKept;
+  if (!context_.disk.is_full(context_.now)) return kKeysKept;
   return std::clamp((store_.own_bytes() + store_.copy_bytes()) / 4 / size_of_a_key(), kFewestKeysKept,
                     kKeysKept);
 }

@@ -60,6 +60,8 @@ struct Log::Parts {
   void on_damage(const LogId& log) {
     restorer.repair(log);
     watch.tell(log.device);
+    // Where nobody can supply a copy, the archives may show that it is not needed.
+    if (log.device != context.self()) uploader.adopt(log);
   }
 
   void on_copy_lost() {

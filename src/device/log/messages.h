@@ -94,10 +94,14 @@ void write_statement(Writer& out, const Statement& statement, const Challenge& c
 /// Absent if the statement is not sound. A reader that is still `ok` can go on to the next.
 std::optional<Statement> read_statement(Reader& in, const Challenge& challenge, net::Context& context);
 
+inline bool is_by_a_live_key(const Receipt& receipt, const Roster& roster) {
+  return roster.verify(receipt.holder, signed_bytes(receipt), receipt.signature);
+}
+
 /// The first byte of an answer.
 enum class Reply : std::uint8_t {
   lacks,       ///< The request left out something that the receiver does not know. Anybody can forge this.
-  receipt,     ///< Then a short receipt.
+  receipt,     ///< Then a short receipt, and a statement too if its key has been retired.
   statements,  ///< Then statements, to the end.
   supply,      ///< Then one statement, and entries.
 };

@@ -141,8 +141,11 @@ bool Replicator::read_answer(const Exchange& exchange, Reader in, Outcome& outco
     if (!exchange.job.request.wants_receipt) return false;
     const Receipt receipt = read_short_receipt(in, exchange.entries.at(0).parcel);
     outcome.receipt = receipt;
-    return in.done() && receipt.holder == heading.ahead.back() &&
-           context_.roster().verify(receipt.holder, signed_bytes(receipt), receipt.signature);
+    if (!in.ok() || receipt.holder != heading.ahead.back()) return false;
+    if (in.done()) return is_by_a_live_key(receipt, context_.roster());
+    const std::optional<Statement> said = read_statement(in, exchange.challenge, context_);
+    return said && said->signer == receipt.holder && said->logs.size() == 1 &&
+           said->logs[0].held.contains(receipt.seq) && verify_receipt(receipt, context_.roster());
   }
   for (std::size_t count = 0; !in.rest().empty() && count < (kind == Reply::supply ? 1 : kMaxStatements);
        ++count) {

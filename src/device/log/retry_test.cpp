@@ -144,6 +144,28 @@ TEST(RetryKey, ABatchThatIsRetriedAfterARestartIsCopiedOnce) {
   EXPECT_LT(mesh.nodes[0].sent_bytes, 3 * first_time);
 }
 
+TEST(RetryKey, RepeatsThatWaitTogetherAreAnsweredTogether) {
+  LogMesh mesh(4);
+  mesh.nodes[0].jammed = true;
+  std::uint64_t last = 0;
+  for (int repeat = 0; repeat < 6; ++repeat) {
+    last = mesh.stamp(0, RetryKey{1});
+    mesh.run(3 * kSecond);
+  }
+  mesh.run(3 * kSecond);
+  EXPECT_TRUE(mesh.results[last].in_doubt);
+}
+
+TEST(Refusal, IsNotGivenByGetForAStampThatIsHeldUpOrMayComeBack) {
+  LogMesh mesh(4);
+  const StampResult issued = mesh.await(mesh.stamp(0));
+  mesh.nodes[0].full = true;
+  expect_in_doubt(mesh.get(0, mesh.await(mesh.stamp(0)).id));
+  mesh.nodes[0].cut_off = true;
+  mesh.wipe(0);
+  expect_in_doubt(mesh.get(0, issued.id));
+}
+
 TEST(Refusal, IsNeverGivenForAnEventThatIsLogged) {
   LogMesh mesh(4);
   for (LogMesh::Node& node : mesh.nodes) node.air.byte_time = 80 * kMicrosecond;

@@ -39,6 +39,13 @@ StampResult result_of(const OpenedEntry& open, std::size_t index, int copies, st
           .receipts = std::move(receipts)};
 }
 
+StampResult doubt_of(const StampId& id, const std::string& cause, const std::string& what_to_do) {
+  return {.error = "the stamp is in doubt: it is signed as " + to_string(id) + ", but " + cause +
+                   ". The device keeps trying: " + what_to_do,
+          .id = to_string(id),
+          .in_doubt = true};
+}
+
 StampResult unknown_key(const std::string& cause) {
   return {.error = cause + ", and cannot yet tell whether this retry key has been used: ask again later",
           .in_doubt = true};
@@ -115,20 +122,16 @@ void StampIssuer::on_looked_up(Pending pending, bool known, const DiskResult& re
   if (const auto id = blocked == nullptr ? std::nullopt : decode_retry(blocked->value))
     return leave_in_doubt(request, *id, disk_doubt(context_.disk.blockage()));
   if (result.rows.empty())
-    return cannot_tell(request, "the device cannot read its disk (" + result.error + ")");
+    return answer(request, unknown_key("the device cannot read its disk (" + result.error + ")"));
   const std::vector<Row>& rows = result.rows[0];
   if (const auto id = rows.empty() ? std::nullopt : decode_retry(rows[0].value)) return reissue(request, *id);
   const bool damaged = !rows.empty() || result.skipped_rows;
   if (known && !damaged) return admit(std::move(pending));
   if (known && std::exchange(pending.rechecked, true))
-    return cannot_tell(request, "the device's disk is damaged");
+    return answer(request, unknown_key("the device's disk is damaged"));
   if (known) events_.on_damaged_key();
   parked_.push_back(std::move(pending));
   unpark_at_.no_later_than(context_.now + kSecond / 20);
-}
-
-void StampIssuer::cannot_tell(const StampRequest& request, const std::string& cause) {
-  answer(request, unknown_key(cause));
 }
 
 void StampIssuer::unpark() {
@@ -138,7 +141,7 @@ void StampIssuer::unpark() {
     const bool overdue = context_.now - pending->came >= kInDoubtAfter;
     if (!known && !overdue) continue;
     known ? look_up(std::move(*pending))
-          : cannot_tell(pending->request, "the device is still fetching its records back");
+          : answer(pending->request, unknown_key("the device is still fetching its records back"));
     parked_.erase(pending);
   }
   unpark_at_ = parked_.empty() ? Deadline() : context_.now + kSecond / 20;
@@ -187,10 +190,7 @@ void StampIssuer::leave_in_doubt(const StampRequest& request, const StampId& id,
   ++in_doubt_;
   const std::string how = request.retry_key ? "ask again with the same retry key"
                                             : "get it by that id, and see that it has 3 copies";
-  answer(request, {.error = "the stamp is in doubt: it is signed as " + to_string(id) + ", but " + cause +
-                            ". The device keeps trying: " + how,
-                   .id = to_string(id),
-                   .in_doubt = true});
+  answer(request, doubt_of(id, cause, how));
 }
 
 void StampIssuer::admit(Pending pending) {
@@ -207,18 +207,30 @@ void StampIssuer::admit(Pending pending) {
   unsealed_.push_back(std::move(pending));
 }
 
-void StampIssuer::answer(const StampRequest& request, StampResult result) {
-  const auto looking = only_looking_.find(request.ticket);
+void StampIssuer::put_out(std::uint64_t ticket, StampResult result) {
+  const auto looking = only_looking_.find(ticket);
   looking != only_looking_.end() ? void(only_looking_.erase(looking)) : void(--waiting_);
-  result.ticket = request.ticket;
+  result.ticket = ticket;
   context_.results.push_back(std::move(result));
+}
+
+void StampIssuer::answer(const StampRequest& request, StampResult result) {
   const auto key = request.retry_key ? keys_in_progress_.find(*request.retry_key) : keys_in_progress_.end();
-  if (key == keys_in_progress_.end()) return;
-  if (key->second.empty()) {
+  if (key == keys_in_progress_.end()) return put_out(request.ticket, std::move(result));
+  put_out(request.ticket, result);
+  std::list<Pending>& repeats = key->second;
+  // A refusal may not hold for a later request, but any other answer does.
+  repeats.remove_if([&](const Pending& repeat) {
+    const bool same = (result.error.empty() || result.in_doubt) && repeat.request.digest == request.digest &&
+                      repeat.request.label == request.label;
+    if (same) put_out(repeat.request.ticket, result);
+    return same;
+  });
+  if (repeats.empty()) {
     keys_in_progress_.erase(key);
   } else {
-    take_up(std::move(key->second.front()));
-    key->second.pop_front();
+    take_up(std::move(repeats.front()));
+    repeats.pop_front();
   }
 }
 
@@ -236,7 +248,15 @@ void StampIssuer::get(std::uint64_t ticket, const std::string& id) {
     }
     if (const std::string_view cause = context_.disk.read_failure(); !cause.empty())
       return fail(request, "the device cannot read its disk: " + std::string(cause));
+    if (!stored && store_.state(id.log).unwritten.contains(id.seq) && id.log.device == context_.self())
+      return answer(request, doubt_of(id, disk_doubt(context_.disk.blockage()), "ask again later"));
     const bool damaged = !stored && (seq == id.seq || store_.state(id.log).lost.contains(id.seq));
+    if (!stored && !damaged && id.log.device == context_.self() && id.log.boot != context_.boot() &&
+        !events_.keys_known()) {
+      return answer(request, {.error = "this device holds no record of " + to_string(id) +
+                                       " yet, but may still fetch it back: ask again later",
+                              .in_doubt = true});
+    }
     fail(request, damaged ? "this device's copy of " + to_string(id) +
                                 " is damaged: ask a neighbour, or again once it is repaired"
                           : "this device holds no record of " + to_string(id));

@@ -64,14 +64,14 @@ class StampIssuer {
   void on_looked_up(Pending pending, bool known, const DiskResult& result);
   void reissue(const StampRequest& request, const StampId& id);
   void admit(Pending pending);
+  void put_out(std::uint64_t ticket, StampResult result);
+  /// Answers the request, and those that repeat it.
   void answer(const StampRequest& request, StampResult result);
   void fail(const StampRequest& request, std::string error) { answer(request, {.error = std::move(error)}); }
 
   /// Answers with a stamp whose copies have just been sought.
   void answer(const StampRequest& request, const OpenedEntry& open, std::size_t index, const Copied& copied);
   void leave_in_doubt(const StampRequest& request, const StampId& id, const std::string& cause);
-  /// Answers a request whose retry key may or may not have been used.
-  void cannot_tell(const StampRequest& request, const std::string& cause);
   /// Takes up again the requests whose keys could not be told to be new.
   void unpark();
 
