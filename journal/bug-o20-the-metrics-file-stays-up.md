@@ -1,0 +1,19 @@
+# O20: The metrics file stays up
+
+Found by an independent tester of the clients (a model).
+
+## How it showed
+
+The disk dropped out of its mount point and the daemon died. The file went on saying `meshtime_up 1`.
+
+## Cause
+
+A missing folder is bad input, where a missing daemon is a page that says down.
+
+## Fix
+
+Open: no fix has been tried. Both should be that page.
+
+## Test
+
+`tests/bugs/host/metrics_of_a_missing_folder.py`

@@ -1,0 +1,19 @@
+# O21: Revoking on a cut-off device
+
+Found by an independent tester of the operator's tools (a model).
+
+## How it showed
+
+Three voters of seven were revoked, with exit 0. With the link up it refused.
+
+## Cause
+
+A census with too few answers is taken as proof that the quorum is gone, and then anything is allowed.
+
+## Fix
+
+Open: no fix has been tried. Too few answers mean unknown.
+
+## Test
+
+`tests/bugs/radio/revoke_on_a_cut_off_device.py`

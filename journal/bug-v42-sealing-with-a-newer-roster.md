@@ -1,0 +1,19 @@
+# V42: Sealing with a newer roster
+
+Found by an independent tester of the operator's tools (a model).
+
+## How it showed
+
+The seal exited 0. `audit --root` then said that it covers another roster.
+
+## Cause
+
+The given roster is used in memory, and the manifest names it, but it is never kept in the archive.
+
+## Fix
+
+Open: no fix has been tried. `seal` should keep it.
+
+## Test
+
+`tests/bugs/inquiry/seal_with_a_newer_roster.py`
