@@ -9,8 +9,6 @@ constexpr std::size_t kAskedPerRound = 8;
 constexpr Nanos kWatchedFor = 120 * kSecond;
 /// Forecasts and answers round differently.
 constexpr Nanos kRounding = kMicrosecond;
-/// A contradiction that no neighbour answers puts a clock in doubt for about this long.
-constexpr Nanos kDoubtLasts = 12 * kSecond;
 
 /// What a forecast assures until `elapsed`: the widest of its figures up to the first that is as late.
 std::optional<Nanos> assured(std::span<const Forecast> forecast, std::optional<Nanos> Forecast::*figure,
@@ -38,11 +36,6 @@ bool ForecastWatch::check_forecast(const Word& word, Nanos now, const Answer& an
     const std::optional<Nanos> stated = half_width_of(answer.*interval);
     const bool other_group = of_group && stated && answer.group != word.answer.group;
     if (!most || other_group || (stated && *stated <= *most + kRounding)) continue;
-    // `wait` says that it is void if a neighbour contradicts the device's clock while no other is heard.
-    const std::optional<KeeperReport> report = stations_[word.device]->report(now);
-    if (report && report->clock_disputed_at >= word.answer.counter &&
-        director_.alone_with_a_fault(word.device, {std::max<Nanos>(word.made - kDoubtLasts, 0), now}))
-      return false;
     outcome_.broken_forecasts.push_back(
         {(kStart + word.made).ns, (kStart + now).ns, word.device, of_group, *most, stated});
     return false;
@@ -68,11 +61,11 @@ void ForecastWatch::note_round(std::uint32_t round, Nanos now, std::span<const D
   for (Word& word : words_) {
     const auto found = std::ranges::lower_bound(answers, word.device, {}, &DeviceAnswer::device);
     word.lapsed = word.lapsed || found == answers.end() || found->device != word.device ||
-                  found->answer.boot != word.answer.boot || director_.faulty(word.device, now);
+                  stations_[word.device]->started() > word.made || director_.faulty(word.device, now);
     if (word.lapsed) continue;
     // A forecast is about the radio failing, not the device's own process.
     if (stations_[word.device]->paused() || !check_forecast(word, now, found->answer)) word.forecast.clear();
-    if (now - word.made < word.read_page_after) continue;
+    if (now - word.made < word.read_page_after || found->answer.boot != word.answer.boot) continue;
     word.read_page_after = 4 * (now - word.made);
     const Answer read = word.outlook.at(found->answer.counter);
     if (read.interval || read.group_interval || read.true_interval)

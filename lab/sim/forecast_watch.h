@@ -32,7 +32,7 @@ class ForecastWatch {
     std::vector<Forecast> forecast;
     Outlook outlook;
     Nanos read_page_after = 0;  ///< Grows fourfold with each reading, so that every age is tried.
-    bool lapsed = false;        ///< The device has since restarted or become faulty.
+    bool lapsed = false;        ///< The device has since lost power or become faulty.
   };
 
   /// False once the forecast is broken.

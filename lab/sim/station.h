@@ -78,6 +78,8 @@ class Station {
   [[nodiscard]] std::optional<MineReport> mine_report(Nanos now) const;
   /// Only while it runs.
   [[nodiscard]] Outlook outlook(Nanos now) const { return core_->outlook(counter(now)); }
+  /// When its power last came on.
+  [[nodiscard]] Nanos started() const { return started_; }
   [[nodiscard]] bool paused() const { return paused_; }
   [[nodiscard]] Counter counter(Nanos now) const { return oscillator_.counter(started_, now); }
   [[nodiscard]] const SimulatedDisk& disk() const { return disk_; }

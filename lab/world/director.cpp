@@ -183,22 +183,6 @@ bool Director::within(const std::vector<Span>& spans, Nanos at) {
   return std::any_of(spans.begin(), spans.end(), [&](Span span) { return span.from <= at && at < span.to; });
 }
 
-bool Director::alone_with_a_fault(DeviceNumber device, Span span) const {
-  constexpr Nanos kStep = kSecond / 4;
-  bool fault = false;
-  for (Nanos at = span.from; at < span.to + kStep; at += kStep) {
-    const Nanos then = std::min(at, span.to);
-    int sound = 0;
-    for (const Link& link : mine_->links_from(device, then)) {
-      if (mine_->scenario().is_vehicle(link.to) || !linked(link.to, then)) continue;
-      fault = fault || faulty(link.to, then);
-      sound += faulty(link.to, then) || within(histories_[link.to].paused, then) ? 0 : 1;
-    }
-    if (fault && sound == 0) return true;
-  }
-  return false;
-}
-
 bool Director::faulty(DeviceNumber device, Nanos at) const { return within(histories_[device].faulty, at); }
 
 bool Director::running(DeviceNumber device, Nanos at) const { return !within(histories_[device].off, at); }

@@ -53,9 +53,6 @@ class Director {
   std::vector<DeviceNumber> reachable(DeviceNumber device, Nanos at);
 
   [[nodiscard]] bool faulty(DeviceNumber device, Nanos at) const;
-  /// Whether, in that span, it had a faulty fixed neighbour and then no sound one, so that it may not
-  /// know whose clock is wrong.
-  [[nodiscard]] bool alone_with_a_fault(DeviceNumber device, Span span) const;
   [[nodiscard]] const std::vector<Spell>& spells() const { return spells_; }
   /// False before it is switched on, and while a `kill` that was chosen lasts. A paused device is running.
   [[nodiscard]] bool running(DeviceNumber device, Nanos at) const;

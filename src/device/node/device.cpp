@@ -167,7 +167,7 @@ Device::Device(Identity identity, Counter now, CalendarTime calendar, CopyLimits
 }
 
 void Device::follow_era(Counter now) {
-  if (!impl_->restarts.due()) return;
+  if (!impl_->restarts.due() || !impl_->keeper.wind_up(now)) return;
   const std::unique_ptr<Impl> last = std::move(impl_);
   last->restarts.restart(output_);
   impl_ = std::make_unique<Impl>(std::move(last->restarts), std::move(last->membership), output_, now);

@@ -23,8 +23,7 @@ struct NeighbourReport {
 };
 
 /// Half-widths that the device will keep within for some time, even if no frame arrives again. That of the
-/// group holds while it stays in the group. Neither survives a fault in its own clock, or a
-/// dispute: see `KeeperReport::clock_disputed_at`.
+/// group holds while it stays in the group. Neither survives a fault in its own clock.
 struct Forecast {
   Nanos after = 0;
   std::optional<Nanos> half_width;
@@ -51,7 +50,7 @@ struct KeeperReport {
   std::vector<NeighbourReport> neighbours;
   std::vector<Forecast> forecast;
   /// When a neighbour last contradicted its clock with no other there to bear it out. Either could be broken,
-  /// so it fell silent, and every earlier forecast is void.
+  /// so it fell silent, once its forecasts had run out.
   std::optional<Counter> clock_disputed_at;
 };
 

@@ -83,6 +83,8 @@ class Timekeeper {
   void begin_stop(Counter now);
   [[nodiscard]] bool may_stop(Counter now) const;
 
+  /// Before a new era: it gives no more forecasts. True once those that it gave have run out.
+  bool wind_up(Counter now);
   /// At the start of a new era: takes over from the last era's, so that its time only moves forward.
   void follow_on(const Timekeeper& last, Counter now);
 
