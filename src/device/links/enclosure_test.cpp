@@ -58,6 +58,23 @@ TEST(Enclosure, OneThatItsCarrierHasChangedIsIgnored) {
   EXPECT_GE(latest_from(tunnel, 9, 7), carried + 3);
 }
 
+// A liar begins a long frame early, and ends it with a beacon that it is hearing.
+TEST(Enclosure, PaddingBeforeABeaconDoesNotBackdateIt) {
+  TestTunnel tunnel(12, kSlow);
+  tunnel.run(200 * kSecond);
+  tunnel.tap = [&](DeviceId from, DeviceId to, const Bytes& body) {
+    if (from != 6 || to != 9) return true;
+    const ByteView own = open_envelope(body).own;
+    const Bytes padded = encode_envelope({Bytes(254 - kEnvelopeBytes - own.size(), 7), own});
+    const Counter ends = tunnel.counter(to) + kSlow.ratings.floor(body.size() + 1) + TestTunnel::kBias;
+    EXPECT_TRUE(
+        tunnel.nodes[to].links->receive(padded, {ends, padded.size() + 1}, tunnel.nodes[to].roster_doubt));
+    return false;
+  };
+  tunnel.run(4 * tunnel.nodes[0].links->pace().period);
+  EXPECT_FALSE(tunnel.around(9).find(6)->contradicted);
+}
+
 TEST(Envelope, ALengthPastTheEndEnclosesNothing) {
   EXPECT_TRUE(open_envelope(Bytes{0, 0, 3, 1, 2}).enclosed.empty());
   const Bytes whole = encode_envelope({Bytes{1, 2}, Bytes{3}});
