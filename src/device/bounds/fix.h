@@ -23,6 +23,12 @@ struct Witness {
 struct Pulse {
   Nanos reading = 0;
   Interval<Nanos> time;
+  Nanos awaited = 0;  ///< The gap between the pulses of a slow feed, for which each stays news.
+
+  /// See `RulerClaim::origin`.
+  [[nodiscard]] std::int64_t origin(Nanos at) const {
+    return (time.earliest + std::clamp<Nanos>(at - reading, 0, awaited)) >> kOriginShift;
+  }
 };
 
 /// Bounds on some rulers at one value of the counter, and what it takes to carry them to another.

@@ -6,6 +6,9 @@ namespace meshtime {
 
 namespace {
 
+// A neighbour may use the claim for `kSourceWindow` more, and a feed's fault must be gone in a minute.
+constexpr Nanos kLongestPulse = 39 * kSecond;
+
 void update_watch(Watch& watch, Sightings& sightings, const std::optional<Pulse>& pulse, Counter now) {
   const bool renewed = watch.survey.update(sightings.sources, pulse, sightings.at, now);
   const Fix* fix = watch.survey.fix();
@@ -61,6 +64,12 @@ Watch Surveyor::make(Subject subject, std::optional<Charter> charter) const {
   view.subject = subject;
   view.charter = std::move(charter);
   return {Survey(std::move(view), std::max(3 * kSecond, 3 * pace_.period))};
+}
+
+void Surveyor::on_pulse(Pulse pulse) {
+  const Nanos gap = pulse_ ? pulse.reading - pulse_->reading : kLongestPulse - pace_.silence;
+  if (gap > pace_.silence / 2 && gap + pace_.silence <= kLongestPulse) pulse.awaited = gap;
+  pulse_ = pulse;
 }
 
 void Surveyor::update(Sightings& sightings, bool mine_has_anchors, Counter now) {
@@ -154,7 +163,7 @@ std::optional<LiveTruth> Surveyor::live_truth(Counter now) const {
 }
 
 std::optional<Pulse> Surveyor::pulse(Counter now) const {
-  return pulse_ && now.ns - pulse_->reading < pace_.silence ? pulse_ : std::nullopt;
+  return pulse_ && now.ns - pulse_->reading < pulse_->awaited + pace_.silence ? pulse_ : std::nullopt;
 }
 
 std::optional<RulerClaim> Surveyor::truth_claim(Nanos at, Counter now) const {
@@ -165,7 +174,7 @@ std::optional<RulerClaim> Surveyor::truth_claim(Nanos at, Counter now) const {
   // A feed that contradicts the past is reported all the same, so that the neighbours can flag it.
   if (bounds.width() < 0) bounds = carry(*own, std::nullopt, at, view_);
   if (!RulerClaim::fits(bounds)) return std::nullopt;
-  return RulerClaim{bounds, own->time.earliest >> kOriginShift};
+  return RulerClaim{bounds, own->origin(at)};
 }
 
 }  // namespace meshtime

@@ -41,7 +41,7 @@ class Surveyor {
  public:
   Surveyor(Member self, bool vehicle, const MineRules& rules);
 
-  void on_pulse(const Pulse& pulse) { pulse_ = pulse; }
+  void on_pulse(Pulse pulse);
   void update(Sightings& sightings, bool mine_has_anchors, Counter now);
   /// See `Survey::on_slip`.
   void on_slip(Slip found, Slip lately);

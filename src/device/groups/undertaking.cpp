@@ -24,7 +24,7 @@ Undertaking Undertaking::around(const Band& course, const Bearing* truth, bool t
                                 const Ratings& ratings) {
   const Nanos span = std::max<Nanos>(course.span.width(), 1);
   const Nanos gained = course.last.middle() - course.first.middle() - span;
-  const std::int64_t limit = steering_limit(ratings);
+  const std::int64_t limit = widening_rate(ratings);
   Undertaking undertaking{
       .at = course.span.earliest,
       .bounds = course.first.widened(std::max<Nanos>(course.last.width() - course.first.width(), 0) * 2 / 3 +

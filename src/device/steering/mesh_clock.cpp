@@ -6,6 +6,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::int64_t kSlewLimitPpb = 500 * kPpm;
+constexpr std::int64_t kToCatchUpPpb = 40 * kPpm;
 constexpr Nanos kTurnDelay = 20 * kMillisecond;
 constexpr double kGainPerPpb = 0x1p32 * 1e-9;
 
@@ -13,10 +14,14 @@ constexpr double kGainPerPpb = 0x1p32 * 1e-9;
 
 // The limit holds against true time too, which the counter may itself be off.
 MeshClock::MeshClock(const Ratings& ratings)
-    : limit_ppb_(static_cast<double>(kSlewLimitPpb - ratings.offset_ppb - 2 * kPpm)) {}
+    : limit_ppb_(kSlewLimitPpb - ratings.offset_ppb - 2 * kPpm),
+      needed_ppb_(std::max(limit_ppb_, 2 * ratings.offset_ppb + kToCatchUpPpb)) {}
 
 std::int64_t MeshClock::gain_for(double ppb) const {
-  return std::llround(std::clamp(ppb, -limit_ppb_, limit_ppb_) * kGainPerPpb);
+  const auto most = [&](std::int64_t room) {
+    return static_cast<double>(std::min(limit_ppb_ + room, needed_ppb_));
+  };
+  return std::llround(std::clamp(ppb, -most(headroom_.above_ppb), most(headroom_.below_ppb)) * kGainPerPpb);
 }
 
 void MeshClock::set(Counter now, MeshTime time, double ppb) {

@@ -11,12 +11,20 @@
 
 namespace meshtime {
 
+/// How far above its slowest rated speed a counter is proven to run, and how far below its fastest.
+struct Headroom {
+  std::int64_t above_ppb = 0;
+  std::int64_t below_ppb = 0;
+};
+
 class MeshClock {
  public:
   explicit MeshClock(const Ratings& ratings);
 
   [[nodiscard]] bool is_set() const { return !segments_.empty(); }
   void set(Counter now, MeshTime time, double ppb);
+  /// For later turns. A counter that is not at the end of its rating leaves that much more to slew by.
+  void allow(Headroom headroom) { headroom_ = headroom; }
   /// Turns the clock towards `target`, as fast as the slew limit lets it. The turn comes a little after
   /// `now`, so that readers of the last outlook never see a rate that is no longer in force.
   void steer(Counter now, Counter meet_at, MeshTime target);
@@ -40,7 +48,9 @@ class MeshClock {
   };
   [[nodiscard]] std::int64_t gain_for(double ppb) const;
 
-  double limit_ppb_;
+  std::int64_t limit_ppb_;
+  std::int64_t needed_ppb_;  ///< To keep up with any mean of sound oscillators.
+  Headroom headroom_;
   std::deque<Segment> segments_;
 };
 

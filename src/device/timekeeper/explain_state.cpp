@@ -97,6 +97,8 @@ void report_group(KeeperReport& report, const Situation& situation) {
   const auto voters = roster.voters();
   report.voter = std::find(voters.begin(), voters.end(), situation.self.device) != voters.end();
   report.seating = roster.seating();
+  report.lone_feed =
+      situation.own_feed && situation.uptime > kWaitForAnchors && situation.truth_silence > kWaitForAnchors;
   const auto& view = situation.followed;
   if (!view) return;
   for (const Member& member : view->datum().charter.members) report.datum.push_back(member.device);

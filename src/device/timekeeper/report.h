@@ -45,7 +45,8 @@ struct KeeperReport {
   double rate_ppm = 0;                ///< The mesh clock's rate against the counter.
   Nanos slew_left = 0;                ///< The correction that the mesh clock still owes.
   bool voter = false;
-  bool too_thin = false;  ///< Too few fixed neighbours to keep a tight bound beside one silent liar.
+  bool lone_feed = false;  ///< Its own feed is live, but no second one in reach agrees with it.
+  bool too_thin = false;   ///< Too few fixed neighbours to keep a tight bound beside one silent liar.
   Nanos beacon_period = 0;
   std::vector<NeighbourReport> neighbours;
   std::vector<Forecast> forecast;

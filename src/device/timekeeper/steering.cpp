@@ -1,5 +1,7 @@
 #include "device/timekeeper/steering.h"
 
+#include "common/base/extremes.h"
+
 namespace meshtime {
 namespace {
 
@@ -32,6 +34,30 @@ bool known_well_enough(const Situation& situation, const MineWide& mine, Nanos w
   return view->leased() || (kept && near) || ((kept || near) && bounded_for > kWaitForLease);
 }
 
+// No sound member is outside its rating, so a counter that gains on two is that far above its own slowest.
+Headroom headroom_of(const Situation& situation) {
+  const GroupView* view = situation.leading();
+  if (view == nullptr || !view->live) return {};
+  const Bearing& bearing = *view->footing.bearing;
+  Highest<std::int64_t> gains(0);
+  Highest<std::int64_t> losses(0);
+  for (std::size_t m = 0; m < kMaxMembers; ++m) {
+    const auto& bounds = bearing.bounds[m];
+    const auto& baseline = bearing.baselines[m];
+    if (!bounds || !baseline || bearing.at <= baseline->x || situation.now.ns - baseline->x > kOneFaultWindow)
+      continue;
+    const Nanos span = bearing.at - baseline->x;
+    const auto proven = [&](Nanos ahead) {
+      const std::int64_t mean = scale_down(std::clamp<Nanos>(ahead, 0, span), kSecond, span);
+      return mean - mean / 1000 - bearing.freedom.shock_ppb -
+             drift(kOneFaultWindow, bearing.freedom.wander_ppb_s);
+    };
+    gains.add(proven(span - (bounds->latest - baseline->y.earliest)));
+    losses.add(proven(bounds->earliest - baseline->y.latest - span));
+  }
+  return {gains.without(situation.liars()), losses.without(situation.liars())};
+}
+
 }  // namespace
 
 std::optional<Trend> Steering::steer(const Situation& situation, const std::optional<MineWide>& mine,
@@ -40,6 +66,7 @@ std::optional<Trend> Steering::steer(const Situation& situation, const std::opti
   const Counter now = situation.now;
   const Counter meet_at = now + 2 * Pace(rules_).period;
   const auto target = mine ? target_at(situation, *mine, meet_at) : std::nullopt;
+  clock_.allow(headroom_of(situation));
   if (mine && !bounded_since_) bounded_since_ = now;
   if (const auto time = clock_.at(now)) {
     const Trend coasting{now.ns, time->ns, natural_ppb_.value_or(0)};

@@ -75,6 +75,7 @@ class TestRoom {
                                      counter(to));
       }
       for (DeviceId device = 0; feeds && now % kSecond == 0 && device < anchors_; ++device) {
+        if ((now / kSecond + device * feed_gap_s / 2) % feed_gap_s != 0) continue;
         const Nanos most = nodes[device].feed_error;
         nodes[device].keeper->on_feed(
             {counter(device), {kEpoch + now + (random.below(2) == 0 ? most : -most)}, most});
@@ -87,6 +88,7 @@ class TestRoom {
   std::deque<Node> nodes;
   Nanos now = 0;
   bool feeds = true;
+  Nanos feed_gap_s = 1;  ///< The second feed is half of that behind the first.
   std::vector<Accusation> accusations;
   Bytes last_trail;
   /// Sees each message that a device sends. False keeps it off the air.

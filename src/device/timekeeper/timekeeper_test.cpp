@@ -267,5 +267,24 @@ TEST(Timekeeper, AnOutlookKeepsEveryForecastAndGivesNoTimeThatTheDeviceWithholds
   }
 }
 
+TEST(Timekeeper, FeedsThatArePolledSlowlyAndOutOfStepAnchorTheMineSteadily) {
+  for (const Nanos gap_s : {4, 16, 32}) {
+    TestRoom room(6, 2, 1);
+    room.feed_gap_s = gap_s;
+    Asker asker(room);
+    asker.run(250 * kSecond);
+    for (int second = 0; second < 60; ++second, asker.run(kSecond))
+      ASSERT_TRUE(room.answer(5).anchored) << gap_s << " " << second;
+    EXPECT_FALSE(room.nodes[0].keeper->report(room.counter(0)).lone_feed);
+  }
+}
+
+TEST(Timekeeper, AnAnchorSaysThatNoOtherFeedSecondsItsOwn) {
+  TestRoom room(6, 1, 1);
+  room.run(70 * kSecond);
+  EXPECT_TRUE(room.nodes[0].keeper->report(room.counter(0)).lone_feed);
+  EXPECT_FALSE(room.nodes[1].keeper->report(room.counter(1)).lone_feed);
+}
+
 }  // namespace
 }  // namespace meshtime
