@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -66,6 +67,12 @@ bool keep_reserve(const fs::path& file, const Descriptor& database, std::uint64_
          errno == EOPNOTSUPP;
 }
 
+bool is_same_file(const Descriptor& open, const fs::path& file) {
+  struct stat held {};
+  struct stat named {};
+  return fstat(open.get(), &held) == 0 && stat(file.c_str(), &named) == 0 && held.st_ino == named.st_ino;
+}
+
 }  // namespace
 
 Store::Store(const fs::path& folder, DamageReport report)
@@ -77,11 +84,18 @@ Store::~Store() {
 
 std::vector<DiskResult> Store::apply(std::span<const DiskRequest> requests) {
   std::vector<DiskResult> results;
-  if (requests.size() > 1 && attempt([&] { transact(requests, results); }).empty()) return results;
+  const bool together = requests.size() > 1 && attempt([&] { transact(requests, results); }).empty();
   // One at a time, so that a write that does not fit fails no other request.
-  for (const DiskRequest& request : requests) {
+  for (const DiskRequest& request : together ? requests.first(0) : requests) {
     std::string error = attempt([&] { transact({&request, 1}, results); });
-    if (!error.empty()) results.push_back({.token = request.token, .error = std::move(error)});
+    if (!error.empty())
+      results.push_back({.token = request.token, .error = std::move(error), .losses = losses_});
+  }
+  // The file gives its free pages back at each commit.
+  std::error_code unknown;
+  const fs::space_info space = fs::space(file_.parent_path(), unknown);
+  for (DiskResult& result : results) {
+    if (!unknown && space.capacity > 0) result.free_bytes = space.available;
   }
   return results;
 }
@@ -104,6 +118,7 @@ std::string Store::attempt(const std::function<void()>& work) {
     try {
       if (round == 2 && !can_roll_back(file_)) {
         checked_ = true;  // If there is no room to salvage it, its sound pages are still served.
+        ++losses_;        // The new file may be in place even if this throws.
         std::string found;
         const fs::path aside = replace_store(file_, true, [&](Database& to) { found = salvage(file_, to); });
         report_(fmt::format("{}; {}. The old files are in {}", damage, found, aside.string()));
@@ -148,8 +163,10 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
       if (database_->put(row)) added = row.key;
     }
     DiskResult& result = done.emplace_back(DiskResult{.token = request.token});
+    const std::size_t damaged_before = damaged.size();
     for (const KeyRange& range : request.reads)
       result.rows.push_back(database_ ? database_->read(range, damaged) : std::vector<Row>());
+    result.skipped_rows = damaged.size() > damaged_before;
   }
   if (writing) {
     database_->commit();
@@ -157,7 +174,13 @@ void Store::transact(std::span<const DiskRequest> requests, std::vector<DiskResu
     if (added) newest_.name(*added);
   }
   for (const Bytes& key : damaged) report_(fmt::format("the stored row {} fails its checksum", to_hex(key)));
+  for (DiskResult& result : done) result.losses = losses_;
   std::ranges::move(done, std::back_inserter(results));
+}
+
+void Store::report_loss(const std::string& what) {
+  ++losses_;
+  report_(what);
 }
 
 void Store::open(bool writing) {
@@ -165,10 +188,12 @@ void Store::open(bool writing) {
   if (database_ && !read_only_ && !fs::exists(journal_of(file_))) database_.reset();
   if (database_ && !(writing && read_only_)) return;
   database_.reset();
+  // While it was closed after a failure, the file may have been deleted, or an older one put in its place.
+  if (held_ && checked_ && !is_same_file(held_, file_)) checked_ = false;
   try {
     read_only_ = false;
     held_ = {};
-    database_ = open_store(file_, report_);
+    database_ = open_store(file_, [this](const std::string& what) { report_loss(what); });
     if (!database_) check_once();
     // Reading a store that was never written needs no space, so a device can start on a full disk.
     if (!database_ && !writing) return;
@@ -195,7 +220,7 @@ void Store::check_once() {
   const std::string loss = missing_newest_row(file_, database_.get());
   checked_ = true;
   if (loss.empty()) return;
-  report_(loss);
+  report_loss(loss);
   if (!read_only_) newest_.forget();
 }
 

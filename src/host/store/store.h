@@ -27,7 +27,8 @@ class Store {
   Store& operator=(const Store&) = delete;
 
   /// Runs the requests in order, in one commit where it can. Failures are reported in the results.
-  /// A damaged row reads as absent. A damaged file is set aside, and its sound rows are carried over.
+  /// A damaged row is left out. A damaged file is set aside, and its sound rows are carried over. The
+  /// results tell of both, so that neither passes for a row that was never written.
   /// A full disk still takes erases, and new values for rows that are there.
   std::vector<DiskResult> apply(std::span<const DiskRequest> requests);
   /// Rewrites a file that has a flipped bit or an old format. Call it after handing results on, so that none
@@ -37,6 +38,7 @@ class Store {
  private:
   std::string attempt(const std::function<void()>& work);
   void transact(std::span<const DiskRequest> requests, std::vector<DiskResult>& results);
+  void report_loss(const std::string& what);
   void open(bool writing);
   void check_once();
   void bring_back();
@@ -48,6 +50,7 @@ class Store {
   NewestRow newest_;
   Descriptor held_;  ///< The file. To close it would drop SQLite's lock, so it outlives the connection.
   std::unique_ptr<Database> database_;
+  std::uint32_t losses_ = 0;
   bool read_only_ = false;
   bool checked_ = false;
   bool may_rewrite_ = true;  ///< Until the disk has had no room for a second copy.

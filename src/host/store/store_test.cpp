@@ -321,6 +321,26 @@ TEST_F(StoreTest, LeavesAStoreOfALaterVersionAlone) {
   EXPECT_EQ(folder.read(kStoreFile), bytes);
 }
 
+TEST_F(StoreTest, RowsThatAreLostOrLeftOutNeverPassForAbsent) {
+  fill(300);
+  EXPECT_EQ(apply({.reads = {everything}}).losses, 0);
+  store.reset();
+  flip(folder, kStoreFile, "value 7;", 3);
+  open(folder.path);
+  const DiskResult meeting = apply({.reads = {everything}});
+  EXPECT_EQ(meeting.rows.at(0).size(), 299);
+  EXPECT_GT(meeting.losses, 0);
+  EXPECT_EQ(apply({}).losses, meeting.losses);
+
+  store.reset();
+  for (const fs::path& file : files_of_store(folder.path / kStoreFile)) fs::remove(file);
+  fill_unsummed(10);
+  flip(folder, kStoreFile, "value 7;", 3);
+  open(folder.path);
+  EXPECT_TRUE(apply({.reads = {everything}}).skipped_rows);
+  EXPECT_FALSE(apply({.reads = {{{}, {0xFF}, 2}}}).skipped_rows);
+}
+
 TEST_F(StoreTest, AMissingFileIsTold) {
   fill(20);
   store.reset();
