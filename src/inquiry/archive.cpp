@@ -43,20 +43,32 @@ RosterPtr roster_of_folder(const fs::path& path) {
 }
 
 /// Empty if there is no such folder yet.
-Descriptor lock_volume(const fs::path& folder, Hold hold) {
+Descriptor lock_folder_within(const fs::path& folder, Hold hold,
+                              std::optional<std::chrono::milliseconds> patience) {
   Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock && errno != ENOENT)
     throw BadInput(fmt::format("cannot open {}: {}", folder.string(), errno_text()));
-  // A writer gives up in the end, so that two programs that each read what the other adds to cannot hang.
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(1);
-  while (lock && flock(lock.get(), hold == Hold::shared ? LOCK_SH : LOCK_EX | LOCK_NB) != 0) {
+  const auto began = std::chrono::steady_clock::now();
+  while (lock &&
+         flock(lock.get(), (hold == Hold::shared ? LOCK_SH : LOCK_EX) | (patience ? LOCK_NB : 0)) != 0) {
     if (errno != EWOULDBLOCK && errno != EINTR)
       throw BadInput(fmt::format("cannot lock {}: {}", folder.string(), errno_text()));
-    if (std::chrono::steady_clock::now() > deadline)
-      throw SourceLost(fmt::format("another program has kept {} open for a minute", folder.string()));
+    if (patience && std::chrono::steady_clock::now() - began > *patience)
+      throw VolumeBusy(fmt::format("another program keeps {} open", folder.string()));
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
   return lock;
+}
+
+/// It has what `Archive::create` makes before the mark, drafts included, and nothing else.
+bool is_half_made(const fs::path& folder) {
+  const auto is_own = [](const fs::path& part) {
+    if (part.filename() == kLogsFolder || part.filename() == kNotesFolder) return is_vacant(part);
+    const bool draft = part.extension().string().size() == std::string_view(".XXXXXX").size();
+    const fs::path name = draft ? part.stem() : part.filename();
+    return name == kRosterFile || name == kMarkFile || is_litter(part);
+  };
+  return fs::exists(folder / kLogsFolder) && std::all_of(fs::directory_iterator(folder), {}, is_own);
 }
 
 }  // namespace
@@ -114,8 +126,8 @@ void Archive::require_folder() const {
 bool Archive::exists(const fs::path& path) { return fs::exists(path / kMarkFile); }
 
 bool Archive::owns(const fs::path& file) {
-  static const std::set<fs::path> names{kMarkFile, kRosterFile, kKeyFile,     kSourcesFile,
-                                        kLockFile, kLogsFolder, kNotesFolder, kSealsFolder};
+  static const std::set<fs::path> names{kMarkFile,   kRosterFile,  kKeyFile,     kSourcesFile, kLockFile,
+                                        kLogsFolder, kNotesFolder, kSealsFolder, kGatewayFile};
   std::error_code error;
   for (fs::path part = file; part.has_relative_path(); part = part.parent_path()) {
     const fs::path folder = part.parent_path();
@@ -130,7 +142,7 @@ void Archive::create(const fs::path& path, const Roster& roster) {
   if (exists(path)) return;
   // The folder of logs comes first, so that a creation that was cut short can be told from a stranger's
   // folder.
-  if (!is_vacant(path) && !fs::exists(path / kLogsFolder))
+  if (!is_vacant(path) && !is_half_made(path) && !exists(path))
     throw BadInput(fmt::format("{} is not an archive, and not an empty folder", path.string()));
   if (fs::exists(path / kRosterFile)) require_authority(*load_roster(path / kRosterFile), roster.authority());
   make_folder(path);
@@ -155,7 +167,7 @@ void Archive::use_roster(const RosterPtr& other) {
 void Archive::keep_roster(const RosterPtr& other) {
   require_folder();
   if (other && other->head() == roster_->head()) return;
-  const auto alone = lock_file(path_ / kLockFile);
+  const auto alone = lock();
   const RosterPtr saved = load_roster(path_ / kRosterFile);
   use_roster(saved);
   use_roster(other);
@@ -180,7 +192,7 @@ std::vector<DeviceId> Archive::devices() const {
 StoredRows Archive::volume(DeviceId device, StoreReader::Check check) const {
   if (excerpt_) return StoredRows(path_, {}, check);
   const fs::path file = volume_file(device);
-  Descriptor lock = lock_volume(file.parent_path(), Hold::shared);
+  Descriptor lock = lock_folder_within(file.parent_path(), Hold::shared, patience_);
   const bool held = static_cast<bool>(lock);
   return StoredRows(held ? file : fs::path(), std::move(lock), check);
 }
@@ -202,8 +214,7 @@ std::vector<Provenance> Archive::sources() const {
 }
 
 void Archive::add_sources(const std::vector<Provenance>& taken) const {
-  require_folder();
-  const auto alone = lock_file(path_ / kLockFile);
+  const auto alone = lock();
   std::vector<Provenance> all = sources();
   all.insert(all.end(), taken.begin(), taken.end());
   std::set<std::string> listed;
@@ -246,11 +257,19 @@ Bytes Archive::record(const StampId& id) const {
   return std::move(*found);
 }
 
-VolumeWriter Archive::writer(DeviceId device) const {
+std::shared_ptr<const void> Archive::lock() const { return lock_file(folder() / kLockFile); }
+
+Descriptor Archive::lock_volume(DeviceId device) const {
   require_folder();
+  const fs::path folder = volume_file(device).parent_path();
+  make_folder(folder);
+  // A writer gives up in the end, so that two programs that each read what the other adds to cannot hang.
+  return lock_folder_within(folder, Hold::exclusive, patience_.value_or(std::chrono::minutes(1)));
+}
+
+VolumeWriter Archive::writer(DeviceId device) const {
+  Descriptor lock = lock_volume(device);
   const fs::path file = volume_file(device);
-  make_folder(file.parent_path());
-  Descriptor lock = lock_volume(file.parent_path(), Hold::exclusive);
   if (!fs::exists(file)) publish_file(file, {}, Publish::new_secret);
   return {file, roster_->scheme(), std::move(lock)};
 }
@@ -260,7 +279,13 @@ void Archive::put_note(DeviceId device, const std::string& name, ByteView note) 
   publish_file(notes_folder(device) / (name + ".note"), note, Publish::replace);
 }
 
-void Archive::drop_notes(DeviceId device) const { fs::remove_all(notes_folder(device)); }
+void Archive::drop_notes(DeviceId device) const {
+  std::error_code none;
+  for (const fs::path& file : std::set<fs::path>(fs::directory_iterator(notes_folder(device), none), {})) {
+    if (file.extension() == ".note" && !is_litter(file)) fs::remove(file);
+  }
+  fs::remove(notes_folder(device), none);
+}
 
 KeyPair Archive::own_key() const {
   require_folder();

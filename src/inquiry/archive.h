@@ -1,11 +1,20 @@
 // An archive: a folder of collected logs with the mine's roster, or an excerpt of one in a single file.
 #pragma once
 
+#include <chrono>
+
 #include "inquiry/cut.h"
 
 namespace meshtime::inquiry {
 
 inline constexpr const char* kSealsFolder = "seals";
+/// Names the one gateway that adds to the archive.
+inline constexpr const char* kGatewayFile = "gateway";
+
+/// Another program has the volume open. Nothing is wrong with it.
+struct VolumeBusy : SourceLost {
+  using SourceLost::SourceLost;
+};
 
 /// Any number of programs may read a folder and add to it at once: each device's volume is locked while it
 /// is open. Errors are BadInput. Const calls are safe from any thread.
@@ -48,8 +57,14 @@ class Archive {
   /// Saves the newer of `other` and the roster in use. Throws if it is another mine's. Not thread-safe.
   void keep_roster(const RosterPtr& other);
   [[nodiscard]] std::filesystem::path volume_file(DeviceId device) const;
-  /// Throws SourceLost if others keep the device's volume open for a minute.
+  /// Throws VolumeBusy if others keep the device's volume open for a minute.
   [[nodiscard]] VolumeWriter writer(DeviceId device) const;
+  /// Keeps readers and writers out of the device's volume while the result lives. Throws as `writer` does.
+  [[nodiscard]] Descriptor lock_volume(DeviceId device) const;
+  /// From now on, reads and writes alike throw VolumeBusy after waiting this long. Not thread-safe.
+  void set_patience(std::chrono::milliseconds patience) { patience_ = patience; }
+  /// Held by whoever changes the files at the top of the folder.
+  [[nodiscard]] std::shared_ptr<const void> lock() const;
   /// Adds those that it does not list yet.
   void add_sources(const std::vector<Provenance>& taken) const;
   /// Held by whoever replaces the notes.
@@ -69,6 +84,7 @@ class Archive {
   bool excerpt_;
   RosterPtr roster_;
   std::optional<Cut> cut_;
+  std::optional<std::chrono::milliseconds> patience_;
 };
 
 /// What a file system or a file manager leaves on a disk.

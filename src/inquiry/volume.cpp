@@ -137,10 +137,16 @@ void VolumeWriter::put(const Entry& entry, bool fork) {
 
 void VolumeWriter::put_blob(const Entry& entry, const Blob& blob) {
   Bytes key = blob_key(entry.log, entry.seq, blob.tag);
-  if (const std::vector<Row> held = view()(keys_under(key, 1)); !held.empty()) {
-    if (held[0].value == *blob.bytes) return;
-    if (tag_of(held[0].value, scheme_) == blob.tag)
+  if (const std::vector<Row> held = view()(keys_under(key, 2)); !held.empty()) {
+    const bool same = held[0].value == *blob.bytes;
+    if (!same && tag_of(held[0].value, scheme_) == blob.tag)
       throw NotProven("its evidence has the tag of other evidence");
+    if (same && held[0].key == key) {
+      // A blob that entries share has a twin in another page, so that a bad page costs only its own rows.
+      // Readers take the first sound row under the blob's key.
+      if (held.size() == 1 && lock_) begin().put_apart({key_after(std::move(key)), *blob.bytes});
+      return;
+    }
   }
   put(Row{std::move(key), *blob.bytes});
 }
@@ -172,10 +178,12 @@ void VolumeWriter::put_own_disk(const LogSpan& span) {
   put(Row{numbered_key(kOwnDiskTable, span.log, span.first, end.view()), {1}});
 }
 
-void VolumeWriter::put(const Row& row) {
+Database& VolumeWriter::begin() {
   if (!std::exchange(writing_, true)) database_.begin();
-  database_.put(row);
+  return database_;
 }
+
+void VolumeWriter::put(const Row& row) { begin().put(row); }
 
 void VolumeWriter::commit() {
   if (std::exchange(writing_, false)) database_.commit();

@@ -47,6 +47,7 @@ bool is_signed(const Verifier& verifier, const Entry& entry);
 /// DatabaseError.
 class VolumeWriter final : public Rows {
  public:
+  /// `lock` is that of an archive's volume. An excerpt has none.
   VolumeWriter(const std::filesystem::path& file, const Scheme& scheme, Descriptor lock = {});
 
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
@@ -63,6 +64,7 @@ class VolumeWriter final : public Rows {
   void commit();
 
  private:
+  Database& begin();
   void put_blob(const Entry& entry, const Blob& blob);
 
   Descriptor lock_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <set>
 
 #include "common/base/text.h"
 #include "host/os/files.h"
@@ -13,6 +14,7 @@ namespace meshtime {
 namespace {
 
 constexpr auto kLookEvery = std::chrono::seconds(3);
+constexpr auto kAwaitBusy = std::chrono::milliseconds(200);
 /// Somebody may be putting a backup in its place.
 constexpr auto kBeginAgainAfter = std::chrono::seconds(30);
 
@@ -31,6 +33,11 @@ std::filesystem::path mount_point_of(const std::filesystem::path& given) {
   return path;
 }
 
+/// Whether `inner` is `outer`, or lies under it.
+bool is_within(const std::filesystem::path& inner, const std::filesystem::path& outer) {
+  return std::mismatch(outer.begin(), outer.end(), inner.begin(), inner.end()).first == outer.end();
+}
+
 }  // namespace
 
 ArchiveWriter::ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port,
@@ -41,7 +48,7 @@ ArchiveWriter::ArchiveWriter(std::filesystem::path archive, std::filesystem::pat
       platform_(platform),
       archived_(std::move(archived)),
       roster_(port.device().roster()),
-      thread_([this, name = "device " + std::to_string(port.report().device)] { work(name); }) {
+      thread_([this, self = port.report().device] { work(self); }) {
   port.watch(mailbox_.fd(), [this] { mailbox_.run(); });
 }
 
@@ -73,67 +80,85 @@ void ArchiveWriter::answer(std::vector<ArchiveBatch> batches, std::vector<LogHol
   });
 }
 
-void ArchiveWriter::open(const RosterPtr& roster, const std::string& name) {
-  const std::string mount = path_.string() + "\n" + mount_point_of(path_).string() + "\n";
+void ArchiveWriter::open(const RosterPtr& roster, DeviceId self, const inquiry::Provenance& source) {
+  const std::filesystem::path point = mount_point_of(path_);
+  const std::string mount = path_.string() + "\n" + point.string() + "\n";
   const std::string noted =
       std::filesystem::exists(mount_note_) ? std::string(as_text(map_file(mount_note_, 65'536).bytes)) : "";
-  if (!inquiry::Archive::exists(path_)) {
-    // A new archive there would be hidden once the disk is back.
-    if (noted != mount && noted.starts_with(path_.string() + "\n"))
+  const bool exists = inquiry::Archive::exists(path_);
+  if (noted != mount && noted.starts_with(path_.string() + "\n")) {
+    // Whatever is added under the disk's mount point would be hidden once the disk is back.
+    const std::filesystem::path was = inquiry::split_text(noted, '\n').at(1);
+    if (!exists || (was != point && is_within(was, point))) {
       throw std::runtime_error(
           fmt::format("the disk of {} is not mounted. To begin a new archive without it, delete {}",
                       path_.string(), mount_note_.string()));
-    if (opened_ && std::chrono::steady_clock::now() - last_seen_ < kBeginAgainAfter)
-      throw std::runtime_error(path_.string() + " has gone, and will soon be begun again");
+    }
   }
-  archive_.emplace(path_, roster, name);
+  if (!exists && opened_ && std::chrono::steady_clock::now() - last_seen_ < kBeginAgainAfter)
+    throw std::runtime_error(path_.string() + " has gone, and will soon be begun again");
+  archive_.emplace(path_, roster, mount_note_.empty() ? std::nullopt : std::optional(self), source);
   if (!mount_note_.empty() && noted != mount) publish_file(mount_note_, bytes_of(mount), Publish::replace);
-  if (std::exchange(opened_, true))
-    mailbox_.post([this] { port_.device().on_archive_changed(platform_.now()); });
+  opened_ = true;
 }
 
 void ArchiveWriter::write(std::vector<ArchiveBatch>& batches, const RosterPtr& roster) {
   KeptArchive& archive = archive_.value();
-  if (const auto now = std::chrono::steady_clock::now(); now - last_seen_ >= kLookEvery) {
+  if (const auto now = std::chrono::steady_clock::now(); failed_ || now - last_seen_ >= kLookEvery) {
     archive.require_same();
-    archive.inspect();
     last_seen_ = now;
+    archive.inspect();
   }
-  while (!batches.empty()) {
-    const DeviceId issuer = batches[0].log.device;
-    const auto others = std::stable_partition(
-        batches.begin(), batches.end(), [&](const ArchiveBatch& each) { return each.log.device == issuer; });
-    std::vector<ArchiveBatch> of_issuer(batches.begin(), others);
-    std::vector<LogHolding> holdings = archive.take(of_issuer, roster);
-    batches.erase(batches.begin(), others);
-    answer(std::move(of_issuer), std::move(holdings));
+  std::set<DeviceId> issuers;
+  for (const ArchiveBatch& batch : batches) issuers.insert(batch.log.device);
+  for (const DeviceId issuer : issuers) {
+    const auto is_its = [&](const ArchiveBatch& each) { return each.log.device == issuer; };
+    std::vector<ArchiveBatch> its;
+    std::ranges::copy_if(batches, std::back_inserter(its), is_its);
+    auto holdings = archive.take(its, roster);
+    if (!holdings) continue;
+    std::erase_if(batches, is_its);
+    answer(std::move(its), std::move(*holdings));
   }
-  if (archive.take_change()) mailbox_.post([this] { port_.device().on_archive_changed(platform_.now()); });
+  const bool changed = archive.take_change();
+  if (std::exchange(failed_, false) || changed)
+    mailbox_.post([this] { port_.device().on_archive_changed(platform_.now()); });
 }
 
-void ArchiveWriter::work(const std::string& name) {
+void ArchiveWriter::tell(bool up, const std::string& problem) {
+  problem.empty() ? spdlog::info("records go to the archive {}", path_.string())
+                  : spdlog::error("{}", problem);
+  mailbox_.post([this, up, problem] {
+    trouble_ = problem;
+    port_.device().set_cable(up, platform_.now());
+  });
+}
+
+void ArchiveWriter::work(DeviceId self) {
+  const inquiry::Provenance source = inquiry::taken_now("gateway", "device " + std::to_string(self));
   std::vector<ArchiveBatch> batches;
-  std::optional<std::string> trouble;  // Absent at first, and empty while all is well.
+  std::optional<std::string> told;
   for (std::unique_lock lock(mutex_); !stopping_;) {
-    // A batch that failed is tried again by itself, to learn when the archive is back.
-    if (batches.empty()) batches.swap(waiting_);
+    // While the archive fails, the batches in hand are tried again by themselves, to learn when it is back.
+    if (batches.empty() || (!failed_ && batches.size() < kMaxWaiting))
+      std::ranges::move(std::exchange(waiting_, {}), std::back_inserter(batches));
     const RosterPtr roster = roster_;
     lock.unlock();
     std::string problem;
     try {
-      if (!archive_) open(roster, name);
+      if (!archive_) open(roster, self, source);
       write(batches, roster);
+      problem = archive_.value().trouble();
     } catch (const std::runtime_error& error) {
       archive_.reset();
-      problem = error.what();
+      failed_ = true;
+      problem = fmt::format("records wait in the mine, as the archive takes none: {}", error.what());
     }
-    if (std::exchange(trouble, problem) != problem) {
-      problem.empty() ? spdlog::info("records go to the archive {}", path_.string())
-                      : spdlog::error("records wait in the mine, as the archive takes none: {}", problem);
-      mailbox_.post([this, up = problem.empty()] { port_.device().set_cable(up, platform_.now()); });
-    }
+    if (std::exchange(told, problem) != problem) tell(!failed_, problem);
     lock.lock();
-    changed_.wait_for(lock, kLookEvery, [&] { return stopping_ || (problem.empty() && !waiting_.empty()); });
+    const bool awaiting = !failed_ && !batches.empty();
+    changed_.wait_for(lock, awaiting ? kAwaitBusy : kLookEvery,
+                      [&] { return stopping_ || (!failed_ && !awaiting && !waiting_.empty()); });
   }
 }
 

@@ -23,7 +23,8 @@ class ArchiveWriter {
   using Archived = std::function<void(const ArchiveBatch&)>;
 
   /// Makes the archive if there is none. `mount_note`, if given, is a file of the gateway's own in which it
-  /// remembers where the archive's file system was mounted. Nothing is called once `port` is gone.
+  /// remembers where the archive's file system was mounted. Emulated gateways have none, and only they may
+  /// share an archive. Nothing is called once `port` is gone.
   ArchiveWriter(std::filesystem::path archive, std::filesystem::path mount_note, Port& port,
                 Platform& platform, Archived archived = {});
   ~ArchiveWriter();
@@ -31,11 +32,15 @@ class ArchiveWriter {
   ArchiveWriter& operator=(const ArchiveWriter&) = delete;
 
   void add(ArchiveBatch batch);
+  /// Why some or all records cannot be archived. Empty if all can.
+  [[nodiscard]] const std::string& trouble() const { return trouble_; }
 
  private:
-  void work(const std::string& name);
-  void open(const RosterPtr& roster, const std::string& name);
-  /// Answers each batch, unless it throws. `batches` then keeps those that it has not.
+  void work(DeviceId self);
+  void open(const RosterPtr& roster, DeviceId self, const inquiry::Provenance& source);
+  /// Tells the device, and the log, how the archive stands.
+  void tell(bool up, const std::string& problem);
+  /// Answers each batch, but those that wait for a busy volume. If it throws, `batches` keeps the unanswered.
   void write(std::vector<ArchiveBatch>& batches, const RosterPtr& roster);
   /// With no holdings, the batches have failed.
   void answer(std::vector<ArchiveBatch> batches, std::vector<LogHolding> holdings);
@@ -45,9 +50,11 @@ class ArchiveWriter {
   Port& port_;
   Platform& platform_;
   Archived archived_;
+  std::string trouble_;
   // The thread's own.
   std::optional<KeptArchive> archive_;
   bool opened_ = false;
+  bool failed_ = false;  ///< Since it was last opened.
   std::chrono::steady_clock::time_point last_seen_;
   Mailbox mailbox_;
   std::mutex mutex_;

@@ -1,9 +1,11 @@
 #include "host/gateway/kept_archive.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include "common/base/memory_rows.h"
+#include "common/base/text.h"
 #include "host/os/files.h"
 #include "inquiry/intake.h"
 
@@ -13,7 +15,16 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kMarkFile = "format";
-constexpr const char* kDamagedFolder = "damaged";
+constexpr const char* kProbeFile = ".probe";
+constexpr std::size_t kProbeBytes = 256 << 10;
+/// Other volumes wait for no longer than this behind one that is busy.
+constexpr std::chrono::milliseconds kLockPatience(20);
+/// A volume that is busy for longer than this counts as failing.
+constexpr Nanos kLongestBusy = 10 * kSecond;
+constexpr Nanos kScrubSlice = 100 * kMillisecond;
+/// Reading the archive through takes no more than one part in this many of its time.
+constexpr Nanos kScrubShare = 30;
+constexpr Nanos kBetweenScrubs = 30 * kSecond;
 
 /// The soundly signed rows of some batches. A relay or another gateway may have changed the rest, which
 /// would be no finding against their issuer.
@@ -61,6 +72,11 @@ LogVisitor counting(ArchiveTally& tally) {
           .on_receipt = [&](const Receipt& receipt) { tally.add_receipt(receipt.seq, receipt.holder); }};
 }
 
+std::string claim_on(const fs::path& archive) {
+  const fs::path file = archive / inquiry::kGatewayFile;
+  return fs::exists(file) && !fs::is_empty(file) ? std::string(as_text(map_file(file, 256).bytes)) : "";
+}
+
 const fs::path& prepared(const fs::path& path, const Roster& roster) {
   inquiry::Archive::create(path, roster);
   return path;
@@ -74,47 +90,157 @@ KeptArchive::FileMark KeptArchive::FileMark::of(const fs::path& file) {
   return {found.st_dev, found.st_ino, found.st_size, found.st_mtim.tv_sec * kSecond + found.st_mtim.tv_nsec};
 }
 
-KeptArchive::KeptArchive(const fs::path& path, const RosterPtr& roster, std::string name)
-    : name_(std::move(name)), archive_(prepared(path, *roster)), identity_(FileMark::of(path / kMarkFile)) {
+bool KeptArchive::Failure::worth_waiting() const { return busy && host_now() - since < kLongestBusy; }
+
+KeptArchive::KeptArchive(const fs::path& path, const RosterPtr& roster, std::optional<DeviceId> owner,
+                         const inquiry::Provenance& source)
+    : name_(source.name), archive_(prepared(path, *roster)), identity_(FileMark::of(path / kMarkFile)) {
+  archive_.set_patience(kLockPatience);
   archive_.keep_roster(roster);
-  archive_.add_sources({inquiry::taken_now("gateway", name_)});
+  if (owner) claim(*owner);
+  archive_.add_sources({source});
+  for (SetAside& old : volumes_set_aside(archive_)) to_take_back_.emplace(old.device, std::move(old));
+}
+
+/// Devices erase what two gateways have, so two must never speak for one archive.
+void KeptArchive::claim(DeviceId self) {
+  claim_ = fmt::format("{}\n", self);
+  const auto alone = archive_.lock();
+  const fs::path file = archive_.path() / inquiry::kGatewayFile;
+  const std::string held = claim_on(archive_.path());
+  if (held == claim_) return;
+  const auto owner = parse_number<DeviceId>(held.substr(0, held.find('\n')));
+  const auto entry = owner && owner != self ? archive_.roster()->entry(*owner) : std::nullopt;
+  if (entry && entry->gateway && !entry->revoked) {
+    throw std::runtime_error(
+        fmt::format("{} is the archive of gateway {}, and each gateway needs its own. If it is a separate "
+                    "copy, or that gateway has done with it, delete {}",
+                    archive_.path().string(), *owner, file.string()));
+  }
+  publish_file(file, bytes_of(claim_), Publish::replace);
 }
 
 void KeptArchive::require_same() const {
   if (FileMark::of(archive_.path() / kMarkFile) != identity_)
     throw std::runtime_error(archive_.path().string() + " has been moved, replaced or unmounted");
+  if (!claim_.empty() && claim_on(archive_.path()) != claim_)
+    throw std::runtime_error(archive_.path().string() + " no longer names this gateway");
 }
 
-// A collector or another gateway may write to the same archive.
-bool KeptArchive::has_only_grown(DeviceId device, Volume& volume) const {
+void KeptArchive::require_room() const {
+  publish_file(archive_.path() / kProbeFile, Bytes(kProbeBytes), Publish::replace);
+  fs::remove(archive_.path() / kProbeFile);
+}
+
+bool KeptArchive::attempt(DeviceId device, const std::function<void()>& work) {
   try {
-    inquiry::StoredRows rows = archive_.volume(device);
-    for (auto& [log, tally] : volume.logs) {
-      const LogHolding had = std::exchange(tally, {}).holding(log);
-      rows.walk(log, counting(tally));
-      const LogHolding has = tally.holding(log);
-      if (!(had.held - has.held).empty() || !((has.thin & had.held) - had.thin).empty()) return false;
-    }
-    return rows.breakage().empty();
-  } catch (const std::exception&) {
-    return false;
+    work();
+    return true;
+  } catch (const std::exception& error) {
+    const bool busy = dynamic_cast<const inquiry::VolumeBusy*>(&error) != nullptr;
+    Failure& failure = failures_.try_emplace(device, Failure{host_now()}).first->second;
+    failure.busy = busy;
+    failure.cause = error.what();
+    if (busy) return false;
   }
+  volumes_.erase(device);  // What was read in part says nothing of the rest.
+  require_same();
+  require_room();
+  return false;
 }
 
-KeptArchive::Volume& KeptArchive::current(DeviceId device) {
+std::string KeptArchive::trouble() const {
+  const auto is_lasting = [](const auto& each) { return !each.second.worth_waiting(); };
+  const auto first = std::ranges::find_if(failures_, is_lasting);
+  if (first == failures_.end()) return {};
+  const auto others = std::ranges::count_if(failures_, is_lasting) - 1;
+  return fmt::format("the records of device {}{} wait in the mine: {}", first->first,
+                     others > 0 ? fmt::format(" and {} more", others) : "", first->second.cause);
+}
+
+std::size_t KeptArchive::logs_remembered() const {
+  std::size_t count = 0;
+  for (const auto& [device, volume] : volumes_) count += volume.logs.size();
+  return count;
+}
+
+// A collector may add to the same archive.
+bool KeptArchive::recount(DeviceId device, StoreReader::Check check) {
+  inquiry::StoredRows rows = archive_.volume(device, check);
   Volume& volume = volumes_[device];
-  const FileMark mark = FileMark::of(archive_.volume_file(device));
-  if (std::exchange(volume.mark, mark) != mark && !volume.logs.empty() && !has_only_grown(device, volume)) {
-    spdlog::warn("the archive's logs of device {} have been changed from outside, and will be checked",
-                 device);
+  bool only_grown = true;
+  for (auto& [log, tally] : volume.logs) {
+    const LogHolding had = std::exchange(tally, {}).holding(log);
+    rows.walk(log, counting(tally));
+    const LogHolding has = tally.holding(log);
+    only_grown = only_grown && (had.held - has.held).empty() && ((has.thin & had.held) - had.thin).empty();
+  }
+  volume.mark = FileMark::of(archive_.volume_file(device));
+  if (!only_grown) {
+    spdlog::warn("the archive has lost some of the logs of device {}, so they will be checked", device);
     volume.logs.clear();
     changed_ = true;
   }
-  return volume;
+  return rows.breakage().empty();
+}
+
+KeptArchive::Volume& KeptArchive::current(DeviceId device) {
+  const FileMark mark = FileMark::of(archive_.volume_file(device));
+  if (Volume& volume = volumes_[device]; volume.logs.empty()) {
+    volume.mark = mark;
+  } else if (volume.mark != mark && !recount(device, StoreReader::Check::quick)) {
+    scrub(device);
+  }
+  return volumes_[device];
+}
+
+void KeptArchive::scrub(DeviceId device) {
+  if (const Descriptor file(open(archive_.volume_file(device).c_str(), O_RDONLY | O_CLOEXEC)); file)
+    posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  if (recount(device, StoreReader::Check::whole)) return;
+  volumes_.erase(device);
+  changed_ = true;
+  to_take_back_.emplace(device, mend_volume(archive_, device));
+  take_back_for(device);
+}
+
+void KeptArchive::take_back_for(DeviceId device) {
+  for (auto next = to_take_back_.find(device); next != to_take_back_.end();
+       next = to_take_back_.find(device)) {
+    volumes_.erase(device);
+    take_back(archive_, next->second, name_);
+    to_take_back_.erase(next);
+  }
+}
+
+void KeptArchive::scrub_some() {
+  const HostTime began = host_now();
+  if (began < next_scrub_) return;
+  if (to_scrub_.empty()) to_scrub_ = archive_.devices();
+  for (; !to_scrub_.empty() && host_now() - began < kScrubSlice; to_scrub_.pop_back())
+    attempt(to_scrub_.back(), [&] { scrub(to_scrub_.back()); });
+  const Nanos rest = (host_now() - began) * kScrubShare;
+  next_scrub_ = began + (to_scrub_.empty() ? std::max(rest, kBetweenScrubs) : rest);
 }
 
 void KeptArchive::inspect() {
-  for (const auto& [device, volume] : volumes_) current(device);
+  std::set<DeviceId> devices;
+  for (const auto& [device, volume] : volumes_) devices.insert(device);
+  for (const auto& [device, failure] : failures_) devices.insert(device);
+  for (const auto& [device, old] : to_take_back_) devices.insert(device);
+  for (const DeviceId device : devices) {
+    const auto failure = failures_.find(device);
+    const auto look = [&] {
+      take_back_for(device);
+      current(device);
+      if (failure == failures_.end()) return;
+      failure->second.sample.empty() ? scrub(device) : void(take_or_mend(failure->second.sample));
+      changed_ = changed_ || !failure->second.worth_waiting();
+      failures_.erase(failure);
+    };
+    attempt(device, look);
+  }
+  scrub_some();
 }
 
 bool KeptArchive::read_for(const std::vector<ArchiveBatch>& batches, Volume& volume) {
@@ -146,47 +272,55 @@ void KeptArchive::add(const std::vector<ArchiveBatch>& batches, Volume& volume) 
   volume.mark = FileMark::of(archive_.volume_file(batches[0].log.device));
 }
 
-void KeptArchive::set_aside(DeviceId device) {
-  const fs::path file = archive_.volume_file(device);
-  make_folder(archive_.path() / kDamagedFolder);
-  fs::path aside;
-  for (int count = 1; aside.empty() || fs::exists(aside); ++count)
-    aside = archive_.path() / kDamagedFolder / fmt::format("{}-{}", device, count);
-  spdlog::error(
-      "the archive's logs of device {} are damaged. They are kept as {}, and filled again from the mine",
-      device, aside.string());
-  fs::rename(file.parent_path(), aside);
-  volumes_.erase(device);
-  changed_ = true;
-  inquiry::StoredRows rest(aside / file.filename(), {}, StoreReader::Check::whole);
-  inquiry::Intake(archive_).merge(rest, device, name_);
+std::vector<LogHolding> KeptArchive::take_or_mend(const std::vector<ArchiveBatch>& batches) {
+  const DeviceId device = batches.at(0).log.device;
+  const auto try_to_add = [&] {
+    Volume& volume = current(device);
+    if (!read_for(batches, volume))
+      throw DatabaseError(fmt::format("device {}'s logs are damaged", device), true);
+    add(batches, volume);
+  };
+  // What looks like damage may be a bad read, so the volume is read afresh before anything is done to it.
+  const auto look_again = [&] {
+    volumes_.erase(device);
+    scrub(device);
+    try_to_add();
+  };
+  try {
+    try_to_add();
+  } catch (const inquiry::VolumeBusy&) {
+    throw;
+  } catch (const inquiry::SourceLost&) {
+    look_again();
+  } catch (const DatabaseError& error) {
+    if (!error.damage) throw;
+    look_again();
+  }
+  auto& logs = volumes_[device].logs;
+  std::vector<LogHolding> holdings;
+  holdings.reserve(batches.size());
+  for (const ArchiveBatch& batch : batches) holdings.push_back(logs[batch.log].holding(batch.log));
+  return holdings;
 }
 
-std::vector<LogHolding> KeptArchive::take(const std::vector<ArchiveBatch>& batches, const RosterPtr& roster) {
+std::optional<std::vector<LogHolding>> KeptArchive::take(const std::vector<ArchiveBatch>& batches,
+                                                         const RosterPtr& roster) {
   require_same();
   if (roster->version() > archive_.roster()->version()) archive_.keep_roster(roster);
   const DeviceId device = batches.at(0).log.device;
-  for (const bool mended : {false, true}) {
-    try {
-      if (Volume& volume = current(device); read_for(batches, volume)) {
-        add(batches, volume);
-        require_same();
-        std::vector<LogHolding> holdings;
-        holdings.reserve(batches.size());
-        for (const ArchiveBatch& batch : batches)
-          holdings.push_back(volume.logs[batch.log].holding(batch.log));
-        return holdings;
-      }
-    } catch (const inquiry::SourceLost& busy) {
-      spdlog::warn("the archive: {}", busy.what());
-      if (archive_.volume(device, StoreReader::Check::whole).breakage().empty()) return {};
-    } catch (const DatabaseError& error) {
-      if (!error.damage) throw;
-    }
-    if (!mended) set_aside(device);
+  std::vector<LogHolding> holdings;
+  const bool taken = attempt(device, [&] { holdings = take_or_mend(batches); });
+  for (const ArchiveBatch& batch : batches) {
+    auto& logs = volumes_[device].logs;
+    if (logs[batch.log].holding(batch.log).held.empty()) logs.erase(batch.log);
   }
-  throw std::runtime_error(
-      fmt::format("the logs of device {} are damaged as soon as they are written", device));
+  require_same();
+  if (taken) return holdings;
+  Failure& failure = failures_.at(device);
+  for (const ArchiveBatch& batch : batches) {
+    if (failure.sample.empty() || !batch.rows.empty()) failure.sample = {batch};
+  }
+  return failure.worth_waiting() ? std::nullopt : std::optional(holdings);
 }
 
 }  // namespace meshtime

@@ -4,26 +4,34 @@
 #include <map>
 
 #include "device/log/cable.h"
-#include "inquiry/archive.h"
+#include "host/gateway/mending.h"
+#include "host/os/host_clock.h"
 
 namespace meshtime {
 
-/// It remembers what it has read of a device's logs only while nobody else has touched that volume. A call
-/// that throws std::runtime_error means that the archive as a whole takes no writes. Not thread-safe.
+/// It remembers what it has read of a device's logs only while nobody else has touched that volume. A volume
+/// that fails holds up no other. A call that throws std::runtime_error means that the archive as a whole
+/// takes no writes. Not thread-safe.
 class KeptArchive {
  public:
-  /// Makes the archive if there is none. `name` labels what this gateway adds.
-  KeptArchive(const std::filesystem::path& path, const RosterPtr& roster, std::string name);
+  /// Makes the archive if there is none. Throws if it is another gateway's than `owner`'s, if that is given.
+  KeptArchive(const std::filesystem::path& path, const RosterPtr& roster, std::optional<DeviceId> owner,
+              const inquiry::Provenance& source);
 
   /// Adds batches of one issuer's, and says what the archive then has of each one's log. A volume that is
-  /// damaged is first set aside, and all that can be read of it is taken. Empty if the volume is busy.
-  std::vector<LogHolding> take(const std::vector<ArchiveBatch>& batches, const RosterPtr& roster);
+  /// damaged is mended first. Empty if the volume fails, and nothing if it is busy and worth waiting for.
+  std::optional<std::vector<LogHolding>> take(const std::vector<ArchiveBatch>& batches,
+                                              const RosterPtr& roster);
   /// Throws if the folder is no longer the archive that was opened.
   void require_same() const;
-  /// Looks for volumes that somebody else has changed.
+  /// Looks for volumes that somebody else has changed, tries again those that failed, and reads a few more
+  /// through from the disk.
   void inspect();
-  /// Whether anything may have been lost since the last call.
+  /// Whether anything may have been lost, or has come to work again, since the last call.
   bool take_change() { return std::exchange(changed_, false); }
+  /// Why some device's records cannot be archived. Empty if all can.
+  [[nodiscard]] std::string trouble() const;
+  [[nodiscard]] std::size_t logs_remembered() const;
 
  private:
   /// Differs once a file has been written to or replaced.
@@ -38,22 +46,43 @@ class KeptArchive {
   };
   struct Volume {
     FileMark mark;
-    std::map<LogId, ArchiveTally> logs;
+    std::map<LogId, ArchiveTally> logs;  ///< Only those of which it has an entry, as anybody may name a log.
+  };
+  struct Failure {
+    HostTime since;
+    bool busy = false;
+    std::string cause;
+    std::vector<ArchiveBatch> sample;  ///< A batch that failed, by which to tell when the volume works.
+
+    [[nodiscard]] bool worth_waiting() const;
   };
 
-  /// Counts the volume's logs again.
-  bool has_only_grown(DeviceId device, Volume& volume) const;
-  /// Forgets what it knew of the volume, if something of that has gone.
+  void claim(DeviceId self);
+  /// Does work on one volume, and notes how it went. False if it failed.
+  bool attempt(DeviceId device, const std::function<void()>& work);
+  void require_room() const;
+  /// Counts the volume's logs again, and forgets them if anything has gone. False if it is damaged.
+  bool recount(DeviceId device, StoreReader::Check check);
   Volume& current(DeviceId device);
   /// False if the volume is damaged.
   bool read_for(const std::vector<ArchiveBatch>& batches, Volume& volume);
   void add(const std::vector<ArchiveBatch>& batches, Volume& volume);
-  void set_aside(DeviceId device);
+  std::vector<LogHolding> take_or_mend(const std::vector<ArchiveBatch>& batches);
+  /// Reads the whole volume afresh, and mends it if it is damaged.
+  void scrub(DeviceId device);
+  void scrub_some();
+  /// Takes what is owed from the volume's earlier selves.
+  void take_back_for(DeviceId device);
 
   std::string name_;
   inquiry::Archive archive_;
   FileMark identity_;
   std::map<DeviceId, Volume> volumes_;
+  std::map<DeviceId, Failure> failures_;
+  std::multimap<DeviceId, SetAside> to_take_back_;
+  std::vector<DeviceId> to_scrub_;
+  HostTime next_scrub_;
+  std::string claim_;  ///< Empty if the archive is shared.
   bool changed_ = false;
 };
 

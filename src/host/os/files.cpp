@@ -3,10 +3,10 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <system_error>
 #include <vector>
 
@@ -53,10 +53,16 @@ MappedFile map_file(const fs::path& file, std::size_t max_bytes) {
   if (!S_ISREG(status.st_mode)) throw BadInput(fmt::format("{} is not a regular file", file.string()));
   if (size == 0) throw BadInput(fmt::format("{} is empty", file.string()));
   if (size > max_bytes) throw BadInput(fmt::format("{} is larger than {} bytes", file.string(), max_bytes));
-  void* start = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, fd.get(), 0);
-  require(start != MAP_FAILED, "map", file);  // NOLINT(performance-no-int-to-ptr): the system's macro
-  return {{static_cast<const std::uint8_t*>(start), size},
-          std::shared_ptr<void>(start, [size](void* mapped) { munmap(mapped, size); })};
+  // A copy: a mapping would change, or kill the program, if somebody wrote over the file or a sector went
+  // bad.
+  auto copy = std::make_shared<Bytes>(size);
+  for (std::size_t at = 0; at < size;) {
+    const ssize_t count = pread(fd.get(), copy->data() + at, size - at, static_cast<off_t>(at));
+    require(count >= 0, "read", file);
+    if (count == 0) throw BadInput(fmt::format("{} was cut short while it was read", file.string()));
+    at += static_cast<std::size_t>(count);
+  }
+  return {*copy, copy};
 }
 
 void make_folder(const fs::path& folder) {
@@ -68,9 +74,14 @@ void make_folder(const fs::path& folder) {
   if (create_directories(folder, error))
     permissions(folder, fs::perms::others_all, fs::perm_options::remove, error);
   if (error) throw BadInput(fmt::format("cannot make the folder {}: {}", folder.string(), error.message()));
-  // Syncing a file does not save the names of the folders above it.
-  for (const fs::path& made : missing)
+  std::ranges::reverse(missing);
+  for (const fs::path& made : missing) {
+    if (!made.has_filename() || made.filename() == "." || made.filename() == "..") continue;
+    const int flags = O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
+    give_to_folder_owner(own(open(made.c_str(), flags), "open the folder", made).get(), made);
+    // Syncing a file does not save the names of the folders above it.
     require(fsync(open_folder_of(made).get()) == 0, "make the folder", made);
+  }
 }
 
 void publish_file(const fs::path& file, ByteView bytes, Publish how) {

@@ -8,7 +8,7 @@
 
 namespace meshtime {
 
-/// A regular file, mapped read-only for as long as `owner` lives.
+/// The bytes of a regular file, as they were when it was read. They last as long as `owner`.
 struct MappedFile {
   ByteView bytes;
   std::shared_ptr<const void> owner;
@@ -16,7 +16,7 @@ struct MappedFile {
 MappedFile map_file(const std::filesystem::path& file, std::size_t max_bytes);
 
 /// Makes a folder and its parents, unless it exists, and syncs their names. A new one is closed to other
-/// users.
+/// users. When root makes one, it goes to the owner of the folder above it.
 void make_folder(const std::filesystem::path& folder);
 
 enum class Publish : std::uint8_t {

@@ -1,0 +1,24 @@
+// Rebuilds an archive's damaged volume, so that at no instant does it lack a row that could be read.
+#pragma once
+
+#include <vector>
+
+#include "inquiry/archive.h"
+
+namespace meshtime {
+
+/// A volume as it was when damage was found in it. It is kept for good.
+struct SetAside {
+  DeviceId device = 0;
+  std::filesystem::path file;
+};
+
+// These throw as `Archive::writer` does, and may be cut short anywhere.
+
+/// Builds a new volume from the sound rows of the old, and only then puts it in the old one's place.
+SetAside mend_volume(const inquiry::Archive& archive, DeviceId device);
+std::vector<SetAside> volumes_set_aside(const inquiry::Archive& archive);
+/// Adds whatever can now be read of it and the archive lacks. `name` labels its damage.
+void take_back(const inquiry::Archive& archive, const SetAside& old, const std::string& name);
+
+}  // namespace meshtime
