@@ -72,6 +72,7 @@ class Gateway : public testing::Test {
         const Interval<TrueTime> now{truth(), truth()};
         const auto bounds = serving ? std::optional(now) : std::nullopt;
         ntp::Packet reply = ntp::reply_to(ntp::decode(request.bytes).value(), bounds, bounds).value();
+        reply.reference_id = 0x47505300;  // GPS
         if (denying) {
           reply = {.mode = ntp::kServerMode, .reference_id = 0x44454E59, .origin = reply.origin};
           ++denied;

@@ -135,7 +135,23 @@ TEST(NtpReply, CarriesTheBoundRoundedUp) {
   EXPECT_EQ(std::tuple(reply.leap, reply.version, reply.origin, reply.root_dispersion),
             std::tuple(Leap::none, 3, 77, 2));
   EXPECT_EQ(posix_from_timestamp(reply.receive, kSomeDay), kSomeDay);
-  EXPECT_TRUE(ReplyJudge(0).judge(reply, {{0}, {500}}, kSomeDay).time.contains({tai + 500 + 15'000}));
+  Packet anonymous = reply;
+  anonymous.reference_id = 0;
+  EXPECT_TRUE(ReplyJudge(0).judge(anonymous, {{0}, {500}}, kSomeDay).time.contains({tai + 500 + 15'000}));
+}
+
+TEST(NtpSample, RefusesTheTimeThatAMineServes) {
+  const auto bounds = around(tai_from_posix(kSomeDay), 16'000);
+  const Packet reply = reply_to({}, bounds, bounds).value();
+  EXPECT_THAT(ReplyJudge(0).judge(reply, {{0}, {500}}, kSomeDay).problem, HasSubstr("meshtime device"));
+}
+
+TEST(NtpSample, RefusesAServerThatSaysItRunsFreeOrSmooths) {
+  for (const std::uint32_t id : {0x7F7F0100U, 0x7F7F0101U, 0x7F7F01FFU, 0x4C4F434CU}) {
+    Packet reply = reply_at(kSomeDay);
+    reply.reference_id = id;
+    EXPECT_THAT(ReplyJudge(0).judge(reply, {{0}, {kMillisecond}}, kSomeDay).problem, HasSubstr("own clock"));
+  }
 }
 
 TEST(NtpReply, IsUnsynchronizedWithoutABoundAndAnswersOnlyClients) {
