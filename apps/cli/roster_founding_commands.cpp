@@ -104,34 +104,34 @@ int run_init(const Arguments& arguments) {
       fmt::format("Created the authority {}\n{}", to_hex(mine.roster().authority()), spare_advice(spare)));
 }
 
-ListChanges listed_entries(const std::string& file, const Roster& roster) {
+ListChanges listed_entries(const std::string& file, const Mine& mine) {
   const MappedFile mapped = map_file(file, kMaxDeviceListBytes);
   try {
     const DeviceList list = parse_device_list(std::string(mapped.bytes.begin(), mapped.bytes.end()));
     if (!list.ignored_columns.empty()) {
       warn(fmt::format("{}: ignoring the columns {}", file, fmt::join(list.ignored_columns, ", ")));
     }
-    return list_changes(roster, list.devices);
+    return list_changes(mine.roster(), list.devices, mine.drafted());
   } catch (const BadInput& error) {
     throw BadInput(fmt::format("{}: {}", file, error.what()));
   }
 }
 
-ListChanges entries_from(const Arguments& arguments, const Roster& roster) {
+ListChanges entries_from(const Arguments& arguments, const Mine& mine) {
   const bool described =
       arguments.has("KEY") || arguments.has("--name") || arguments.has("--role") || arguments.has("--place");
   if (arguments.has("--csv") == described)
     throw BadInput("give either a KEY, with --name, --role and --place, or --csv FILE");
-  if (!described) return listed_entries(arguments.text("--csv"), roster);
+  if (!described) return listed_entries(arguments.text("--csv"), mine);
   const auto given = [&](const char* name) { return arguments.has(name) ? arguments.text(name) : ""; };
   const ListedDevice device{
       .entry = parse_entry(arguments.text("KEY"), given("--name"), given("--role"), given("--place"))};
-  return list_changes(roster, {&device, 1});
+  return list_changes(mine.roster(), {&device, 1});
 }
 
 int run_enrol(const Arguments& arguments) {
   Mine mine(arguments.text("--mine"));
-  const auto [entries, amended, stale] = entries_from(arguments, mine.roster());
+  const auto [entries, amended, stale] = entries_from(arguments, mine);
   for (const std::string& line : stale) warn("the list is out of date: " + line);
   std::string also;
   for (const auto& [device, entry] : amended)

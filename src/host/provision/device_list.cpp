@@ -45,14 +45,38 @@ std::string on_line(std::size_t line, std::string_view message) {
   return line == 0 ? std::string(message) : fmt::format("line {}: {}", line, message);
 }
 
-/// The header and the rows below it, split by the separator that gives a header.
+/// Whether it has a key in it, even one that is mistyped.
+bool holds_a_key(std::string_view cell) {
+  constexpr std::size_t kFewestDigits = 40;
+  const auto is_digit = [](char letter, bool /*wanted*/) {
+    return std::isxdigit(static_cast<unsigned char>(letter)) != 0;
+  };
+  return std::search_n(cell.begin(), cell.end(), kFewestDigits, true, is_digit) != cell.end();
+}
+
+/// No row that could be a device's is ever passed over.
+void refuse_hidden_rows(std::span<const SheetRow> rows) {
+  bool below_header = false;
+  for (const SheetRow& row : rows) {
+    below_header = below_header || is_header(row);
+    for (const std::string& cell : row.cells) {
+      if (!below_header && holds_a_key(cell))
+        throw BadInput(
+            on_line(row.line, "this row has a key, but lies above the header: move the header up"));
+      if (cell.find_first_of("\r\n") != std::string::npos && holds_a_key(cell))
+        throw BadInput(
+            on_line(row.line, "a quotation mark on an earlier line swallows the rows down to here"));
+    }
+  }
+}
+
+/// The rows, split by the separator that gives a header.
 std::vector<SheetRow> find_table(std::string_view text) {
   std::string problem = "no row has a column called `key`: the header must be like `key,name,role`";
   for (const char separator : {',', ';', '\t', '|'}) {
     try {
       std::vector<SheetRow> rows = read_sheet(text, separator);
-      rows.erase(rows.begin(), std::find_if(rows.begin(), rows.end(), is_header));
-      if (!rows.empty()) return rows;
+      if (std::ranges::any_of(rows, is_header)) return rows;
     } catch (const BadInput& error) {
       if (separator == ',') problem = error.what();
     }
@@ -64,7 +88,8 @@ std::vector<SheetRow> find_table(std::string_view text) {
 bool looks_like_roles(std::string_view title) {
   const std::string word = folded(title);
   return word == "vehicle" || word == "anchor" || word == "collector" || word == "gateway" ||
-         word == "type" || word == "kind" || word == "roles";
+         word == "type" || word == "kind" || word == "roles" || word == "devicetype" ||
+         word == "devicekind" || word == "devicerole";
 }
 
 std::vector<Column> read_header(const SheetRow& header, std::vector<std::string>& ignored) {
@@ -141,7 +166,9 @@ DeviceList parse_device_list(std::string_view text) {
     throw BadInput("it is not UTF-8 text: save it as \"CSV UTF-8\"");
   }
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  const std::vector<SheetRow> rows = find_table(text);
+  std::vector<SheetRow> rows = find_table(text);
+  refuse_hidden_rows(rows);
+  rows.erase(rows.begin(), std::ranges::find_if(rows, is_header));
   DeviceList list;
   const std::vector<Column> columns = read_header(rows.front(), list.ignored_columns);
   for (const SheetRow& row : std::span(rows).subspan(1)) {
@@ -159,12 +186,17 @@ DeviceList parse_device_list(std::string_view text) {
 namespace {
 
 /// A list that says what the roster once did is out of date, and must not undo a later change.
-void note_amendment(const Roster& roster, DeviceId device, const RosterEntry& listed, ListChanges& changes) {
+void note_amendment(const Roster& roster, DeviceId device, const RosterEntry& listed,
+                    std::span<const RosterEntry> drafted, ListChanges& changes) {
   const RosterEntry held = roster.entry(device).value_or(RosterEntry{});
   bool moved = !listed.place.empty() && listed.place != held.place;
   bool cabled = listed.gateway && !held.gateway;
-  for (std::uint32_t version = 1; version < roster.version() && (moved || cabled); ++version) {
-    const RosterEntry then = roster.at_version(version)->entry(device).value_or(RosterEntry{});
+  std::vector<RosterEntry> earlier;
+  std::ranges::copy_if(drafted, std::back_inserter(earlier),
+                       [&](const RosterEntry& then) { return then.key == roster.keys(device).front().key; });
+  for (std::uint32_t version = 1; version < roster.version() && (moved || cabled); ++version)
+    earlier.push_back(roster.at_version(version)->entry(device).value_or(RosterEntry{}));
+  for (const RosterEntry& then : earlier) {
     if (moved && then.place == listed.place) {
       moved = false;
       changes.stale.push_back(fmt::format(
@@ -185,7 +217,8 @@ void note_amendment(const Roster& roster, DeviceId device, const RosterEntry& li
 
 }  // namespace
 
-ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> listed) {
+ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> listed,
+                         std::span<const RosterEntry> drafted) {
   struct Holder {
     std::string who;
     std::optional<RosterEntry> enrolled;
@@ -205,7 +238,7 @@ ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> lis
     if (const auto [held, unused] = keys.emplace(entry.key, Holder{who}); !unused) {
       const auto& [holder, same, device] = held->second;
       if (same && !same->revoked && alike(*same, entry)) {
-        note_amendment(roster, device, entry, changes);
+        note_amendment(roster, device, entry, drafted, changes);
         continue;
       }
       const char* state = same && same->revoked ? ", which has been revoked" : ", with another name or role";

@@ -27,7 +27,7 @@ struct DeviceList {
 
 inline constexpr std::size_t kMaxDeviceListBytes = std::size_t{32} << 20U;
 
-/// CSV with the column `key`, and perhaps `name`, `role` and `place`. Rows above the header are skipped.
+/// CSV with the column `key`, and perhaps `name`, `role` and `place`. Titles above the header are skipped.
 DeviceList parse_device_list(std::string_view text);
 
 struct ListChanges {
@@ -37,8 +37,9 @@ struct ListChanges {
 };
 
 /// What `roster` lacks. A device that it holds just as listed is skipped, so that a list can grow and be
-/// enrolled again. Any other reuse of a key or a name is an error.
-ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> listed);
+/// enrolled again. Any other reuse of a key or a name is an error. `drafted` is from `Mine::drafted`.
+ListChanges list_changes(const Roster& roster, std::span<const ListedDevice> listed,
+                         std::span<const RosterEntry> drafted = {});
 
 /// The device that `text` stands for: by its name, its number or one of its keys.
 DeviceId resolve_device(const Roster& roster, std::string_view text);

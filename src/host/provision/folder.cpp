@@ -24,6 +24,18 @@ bool related(const Roster& a, const Roster& b) {
   return a.at_version(common)->head() == b.at_version(common)->head();
 }
 
+/// A damaged one is moved aside, not lost, as it may be the only copy of a later version.
+RosterPtr sound_roster_or_none(const fs::path& file) {
+  if (!exists(file)) return nullptr;
+  try {
+    load_roster_or_draft(file);
+  } catch (const BadInput&) {
+    rename_durably(file, fs::path(file) += ".damaged");
+    return nullptr;
+  }
+  return load_roster(file);
+}
+
 }  // namespace
 
 RosterPtr load_roster_or_draft(const fs::path& file, const Scheme& scheme) {
@@ -47,23 +59,27 @@ void save_roster(const fs::path& file, const Roster& roster) {
   publish_file(file, roster_bytes(roster), Publish::replace);
 }
 
-DeviceFiles load_device(const fs::path& folder, const Scheme& scheme) {
-  DeviceFiles files{.key = read_key(folder / kKeyFile),
-                    .roster = load_roster(folder / kRosterFile, scheme),
-                    .next_key = read_next_key(folder)};
-  const auto device = find_device(*files.roster, files.key.public_key);
+LiveKey read_live_key(const fs::path& file, const Roster& roster) {
+  const KeyPair key = read_key(file);
+  const auto device = find_device(roster, key.public_key);
   if (!device) {
     throw BadInput(fmt::format("the key {} in {} is not in the roster: enrol it, then install the new roster",
-                               to_hex(files.key.public_key), folder.string()));
+                               to_hex(key.public_key), file.string()));
   }
-  files.device = *device;
-  if (is_live(*files.roster, *device, files.key.public_key)) return files;
-  if (!files.next_key || !is_live(*files.roster, *device, files.next_key->public_key)) {
-    throw BadInput(fmt::format("the key of device {} in {} has been {}", *device, folder.string(),
-                               files.roster->keys(*device).front().revoked ? "revoked" : "retired"));
+  if (is_live(roster, *device, key.public_key)) return {*device, key};
+  if (const fs::path next = fs::path(file) += ".next"; exists(next)) {
+    if (const KeyPair successor = read_key(next); is_live(roster, *device, successor.public_key))
+      return {*device, successor};
   }
-  files.key = *files.next_key;
-  return files;
+  throw BadInput(fmt::format("the key of device {} in {} has been {}", *device, file.string(),
+                             roster.keys(*device).front().revoked ? "revoked" : "retired"));
+}
+
+DeviceFiles load_device(const fs::path& folder, const Scheme& scheme) {
+  read_key(folder / kKeyFile);  // The key is made first, so its lack is the first thing to tell.
+  const RosterPtr roster = load_roster(folder / kRosterFile, scheme);
+  const auto [device, key] = read_live_key(folder / kKeyFile, *roster);
+  return {device, key, roster, read_next_key(folder)};
 }
 
 KeyPair newest_key(const fs::path& folder) {
@@ -75,7 +91,7 @@ void update_folder(const fs::path& folder, const Roster& roster) {
   const auto lock = lock_file(folder / kRosterLockFile);
   const KeyPair key = read_key(folder / kKeyFile);
   const fs::path file = folder / kRosterFile;
-  const RosterPtr held = exists(file) ? load_roster(file) : nullptr;
+  const RosterPtr held = sound_roster_or_none(file);
   if (held && !related(*held, roster)) {
     throw BadInput(
         fmt::format("{} belongs to another mine, or to another history of this one", file.string()));

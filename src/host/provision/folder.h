@@ -13,11 +13,11 @@ inline constexpr const char* kNextKeyFile = "key.next";
 inline constexpr const char* kRosterFile = "roster";
 inline constexpr const char* kRosterLockFile = "roster.lock";
 
-/// Maps a roster file and checks it against the authority that it names. Refuses a draft.
+/// Reads a roster file and checks it against the authority that it names. Refuses a draft.
 RosterPtr load_roster(const std::filesystem::path& file, const Scheme& scheme = ed25519());
 /// The same, but takes a draft too.
 RosterPtr load_roster_or_draft(const std::filesystem::path& file, const Scheme& scheme = ed25519());
-/// Replaces the file in one durable step, so that processes which have mapped the old one are undisturbed.
+/// Replaces the file in one durable step.
 void save_roster(const std::filesystem::path& file, const Roster& roster);
 
 struct DeviceFiles {
@@ -29,6 +29,14 @@ struct DeviceFiles {
 
 /// Also throws if the device is not enrolled, or has no live key.
 DeviceFiles load_device(const std::filesystem::path& folder, const Scheme& scheme = ed25519());
+
+struct LiveKey {
+  DeviceId device = 0;
+  KeyPair key;
+};
+
+/// The key in `file`, or once that is retired the one beside it in FILE.next. Throws if neither is live.
+LiveKey read_live_key(const std::filesystem::path& file, const Roster& roster);
 
 /// `key.next` if there is one, else `key`.
 KeyPair newest_key(const std::filesystem::path& folder);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <fstream>
+#include <iomanip>
 #include <sstream>
 #include <utility>
 
@@ -16,6 +17,7 @@ namespace meshtime {
 namespace {
 
 constexpr const char* kSeatsFile = "seats-checked";
+constexpr const char* kDraftedFile = "drafted";
 
 std::string seats_note(const Roster& roster) {
   const std::vector<DeviceId> all = all_devices(roster);
@@ -136,10 +138,31 @@ void Mine::amend(const std::map<DeviceId, RosterEntry>& wanted, TrueTime now, st
     if (std::exchange(held.gateway, entry.gateway) != entry.gateway)
       gateways.at(entry.gateway ? 1 : 0).push_back(device);
   }
-  if (is_draft()) return redraft(roster_->rules(), all, now);
+  if (is_draft()) {
+    note_drafted(wanted);
+    return redraft(roster_->rules(), all, now);
+  }
   const RosterAuthority signer = authority(now);
   const RosterPtr placed = authority(now, since).place(*roster_, places);
   commit(signer.set_gateways(*signer.set_gateways(*placed, gateways[0], false), gateways[1], true));
+}
+
+std::vector<RosterEntry> Mine::drafted() const {
+  std::vector<RosterEntry> all;
+  std::ifstream file(folder_ / kDraftedFile);
+  std::string key;
+  for (RosterEntry entry; file >> key >> entry.gateway >> std::quoted(entry.place); all.push_back(entry))
+    entry.key = parse_public_key(key);
+  return all;
+}
+
+void Mine::note_drafted(const std::map<DeviceId, RosterEntry>& amended) const {
+  std::vector<RosterEntry> all = drafted();
+  for (const auto& [device, wanted] : amended) all.push_back(roster_->entry(device).value_or(wanted));
+  std::ostringstream text;
+  for (const RosterEntry& entry : all)
+    text << to_hex(entry.key) << ' ' << entry.gateway << ' ' << std::quoted(entry.place) << '\n';
+  publish_file(folder_ / kDraftedFile, bytes_of(text.str()), Publish::replace);
 }
 
 void Mine::rate_calendar(CalendarKind kind, Nanos tick, TrueTime now) {

@@ -35,6 +35,9 @@ class Mine {
   void seal(TrueTime now, std::span<const DeviceId> first = {});
   /// Gives devices the places and gateway flags of their entries here, in the draft or by updates.
   void amend(const std::map<DeviceId, RosterEntry>& wanted, TrueTime now, std::optional<TrueTime> since = {});
+  /// The keys, places and gateway flags of entries before the draft was amended, which the roster does not
+  /// keep.
+  [[nodiscard]] std::vector<RosterEntry> drafted() const;
   /// Writes a new spare key, which replaces any other.
   void make_spare(const std::filesystem::path& file, TrueTime now);
   void rate_calendar(CalendarKind kind, Nanos tick, TrueTime now);
@@ -50,6 +53,7 @@ class Mine {
 
  private:
   [[nodiscard]] std::vector<RosterEntry> entries() const;
+  void note_drafted(const std::map<DeviceId, RosterEntry>& amended) const;
   void redraft(const MineRules& rules, std::span<const RosterEntry> entries, TrueTime now,
                std::optional<PublicKey> spare = {});
 
