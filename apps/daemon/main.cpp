@@ -41,14 +41,16 @@ int run(int argc, char** argv) {
 }  // namespace
 
 int main(int argc, char** argv) {
+  int code = 1;
   try {
     meshtime::start_log();
-    return run(argc, argv);
+    code = run(argc, argv);
   } catch (const meshtime::BadInput& error) {
     spdlog::error("{}", error.what());
-    return 2;
+    code = 2;
   } catch (const std::exception& error) {
     spdlog::error("{}", error.what());
-    return 1;
   }
+  spdlog::default_logger()->flush();
+  return code;
 }

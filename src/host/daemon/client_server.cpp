@@ -12,6 +12,10 @@
 namespace meshtime {
 namespace {
 
+/// Timekeeping waits for no more than this, and one request.
+constexpr Nanos kSlice = 5 * kMillisecond;
+constexpr Nanos kRestWithoutDescriptors = 100 * kMillisecond;
+
 /// Sets `path` to where it listens.
 Descriptor listen_for(const std::filesystem::path& folder, std::filesystem::path& path) {
   unlink(spare_socket(folder).c_str());
@@ -29,16 +33,20 @@ Descriptor listen_for(const std::filesystem::path& folder, std::filesystem::path
 
 }  // namespace
 
-ClientServer::ClientServer(EventLoop& loop, const std::filesystem::path& folder, Handler handler)
+ClientServer::ClientServer(EventLoop& loop, const std::filesystem::path& folder, Clock clock, Handler handler)
     : loop_(loop),
+      clock_(std::move(clock)),
       handler_(std::move(handler)),
-      listener_(listen_for(folder, path_)),
-      accepting_(loop, listener_.get(), [this] { accept(); }) {}
+      listener_(listen_for(folder, path_)) {}
 
 ClientServer::~ClientServer() { unlink(path_.c_str()); }
 
 void ClientServer::accept() {
   Descriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket && (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS)) {
+    accepting_.reset();  // The newcomer is still there, and would wake the loop without end.
+    accept_from_ = host_now() + kRestWithoutDescriptors;
+  }
   if (!socket) return;
   if (clients_.size() >= kMaxClients && !drop_idlest()) {
     ipc::Channel channel(std::move(socket));
@@ -63,8 +71,10 @@ bool ClientServer::drop_idlest() {
 }
 
 void ClientServer::read(std::uint64_t id, Client& client) {
+  if (!client.waiting.empty()) return;
   client.finished = !client.channel.fill();
-  std::vector<ipc::Request> requests;
+  client.arrived = clock_();
+  std::vector<ipc::Request>& requests = client.waiting;
   try {
     while (const auto message = client.channel.next()) requests.push_back(ipc::decode_request(*message));
   } catch (const BadInput& error) {
@@ -72,12 +82,25 @@ void ClientServer::read(std::uint64_t id, Client& client) {
     client.finished = true;
   }
   if (client.finished) client.watch->stop_reading();
-  if (!requests.empty()) {
-    client.last_active = ++activity_;
-  }
   client.owed += requests.size();
   touch(id, client);
-  if (!requests.empty()) handler_(id, requests);
+  if (requests.empty()) return;
+  client.last_active = ++activity_;
+  std::ranges::reverse(requests);
+  turns_.push_back(id);
+  if (turns_.size() == 1) serve();  // Otherwise a call is on its way.
+}
+
+void ClientServer::serve() {
+  for (const HostTime end = host_now() + kSlice; !turns_.empty(); turns_.pop_front()) {
+    if (host_now() > end) return loop_.post([this] { serve(); });
+    const auto found = clients_.find(turns_.front());
+    if (found == clients_.end()) continue;
+    auto& [id, client] = *found;
+    handler_(id, client.waiting.back(), client.arrived);
+    client.waiting.pop_back();
+    client.waiting.empty() ? client.waiting.shrink_to_fit() : turns_.push_back(id);
+  }
 }
 
 void ClientServer::owe(const ReplyTo& to, std::size_t more) {
@@ -105,12 +128,14 @@ void ClientServer::refuse(ipc::Channel& channel, std::string reason) {
 }
 
 void ClientServer::flush() {
+  if (!accepting_ && host_now() >= accept_from_)
+    accepting_.emplace(loop_, listener_.get(), [this] { accept(); });
   for (const std::uint64_t id : std::exchange(touched_, {})) {
     Client& client = clients_.at(id);
     client.touched = false;
     const bool overflowed = client.channel.unsent() > kMaxBufferedBytes;
     const bool alive = !overflowed && client.channel.flush();
-    const std::size_t buffered = client.channel.held();
+    const std::size_t buffered = client.channel.held() + client.waiting.capacity() * sizeof(ipc::Request);
     buffered_ = buffered_ - std::exchange(client.buffered, buffered) + buffered;
     if (!alive || (client.finished && client.owed == 0 && client.channel.unsent() == 0)) {
       dropped_ += overflowed ? 1 : 0;

@@ -1,10 +1,12 @@
 // The listening socket and its clients' connections.
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "host/daemon/event_loop.h"
@@ -26,11 +28,12 @@ class ClientServer {
   /// Past this in all buffers together, the client that holds most is dropped.
   static constexpr std::size_t kMaxBufferedBytes = 32U << 20U;
 
-  /// Takes the requests that one read brought in, and owes each its replies.
-  using Handler = std::function<void(std::uint64_t client, const std::vector<ipc::Request>&)>;
+  /// Takes a request, with the counter at which it was read, and owes it its replies.
+  using Handler = std::function<void(std::uint64_t client, const ipc::Request&, Counter arrived)>;
+  using Clock = std::function<Counter()>;
 
   /// Listens in the folder, for its user and group. The caller holds the folder's lock.
-  ClientServer(EventLoop& loop, const std::filesystem::path& folder, Handler handler);
+  ClientServer(EventLoop& loop, const std::filesystem::path& folder, Clock clock, Handler handler);
   ~ClientServer();
   ClientServer(const ClientServer&) = delete;
   ClientServer& operator=(const ClientServer&) = delete;
@@ -49,6 +52,8 @@ class ClientServer {
     explicit Client(Descriptor socket) : channel(std::move(socket)) {}
     ipc::Channel channel;
     std::optional<DescriptorWatch> watch;
+    std::vector<ipc::Request> waiting;  ///< Last first. No more is read until they have had their turn.
+    Counter arrived;
     std::size_t owed = 0;
     std::size_t buffered = 0;  ///< Its share of `buffered_`.
     bool finished = false;     ///< It will send no more.
@@ -60,15 +65,20 @@ class ClientServer {
   /// False if every client is waiting for a reply.
   bool drop_idlest();
   void read(std::uint64_t id, Client& client);
+  /// Serves clients in turn, one request each, and gives the loop back before long.
+  void serve();
   void touch(std::uint64_t id, Client& client);
   void refuse(ipc::Channel& channel, std::string reason);
   void close(std::uint64_t id);
 
   EventLoop& loop_;
   std::filesystem::path path_;
+  Clock clock_;
   Handler handler_;
   Descriptor listener_;
-  DescriptorWatch accepting_;
+  std::optional<DescriptorWatch> accepting_;
+  HostTime accept_from_;
+  std::deque<std::uint64_t> turns_;  ///< Clients that have requests waiting.
   std::map<std::uint64_t, Client> clients_;
   std::vector<std::uint64_t> touched_;
   std::size_t buffered_ = 0;

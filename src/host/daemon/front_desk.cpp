@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <functional>
 #include <set>
 
 #include "common/base/error.h"
@@ -20,14 +21,13 @@ FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Devic
     : device_(device),
       platform_(platform),
       status_(status),
-      clients_(loop, folder, [this](std::uint64_t client, const auto& requests) { take(client, requests); }),
+      clients_(
+          loop, folder, [&platform] { return platform.now(); }, std::bind_front(&FrontDesk::take, this)),
       logs_(clients_, device, status.device, disk) {}
 
-void FrontDesk::take(std::uint64_t client, const std::vector<ipc::Request>& requests) {
-  arrived_ = platform_.now();
-  for (const ipc::Request& request : requests) {
-    std::visit([&](const auto& body) { handle({client, request.tag}, body); }, request.body);
-  }
+void FrontDesk::take(std::uint64_t client, const ipc::Request& request, Counter arrived) {
+  arrived_ = arrived;
+  std::visit([&](const auto& body) { handle({client, request.tag}, body); }, request.body);
 }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::Now& /*request*/) {
@@ -61,7 +61,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
   const Counter now = platform_.now();
   std::uint32_t index = 0;
   for (const ipc::Event& event : request.events) {
-    const auto ticket = admit({to, index++, true, request.want_records});
+    const auto ticket = admit({to, index++, true, request.want_records, event.retry_key.has_value()});
     if (!ticket) continue;
     const ipc::Captured at = event.at.value_or(ipc::Captured{arrived_, device_.boot()});
     platform_.on_call();
@@ -137,8 +137,10 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::OfferRoster& request) {
 
 std::optional<std::uint64_t> FrontDesk::admit(const Pending& pending) {
   if (pending_.size() >= ipc::kMaxPending) {
+    // A retry key that has not been looked up may have a stamp already.
     conclude(pending,
-             {.error = fmt::format("the device is busy with {} requests: try again", ipc::kMaxPending)});
+             {.error = fmt::format("the device is busy with {} requests: try again", ipc::kMaxPending),
+              .in_doubt = pending.keyed});
     return std::nullopt;
   }
   pending_.emplace(++last_ticket_, pending);

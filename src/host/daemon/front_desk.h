@@ -29,9 +29,10 @@ class FrontDesk {
     std::uint32_t index = 0;
     bool is_stamp = false;
     bool want_record = true;
+    bool keyed = false;
   };
 
-  void take(std::uint64_t client, const std::vector<ipc::Request>& requests);
+  void take(std::uint64_t client, const ipc::Request& request, Counter arrived);
   void handle(const ReplyTo& to, const ipc::Now& request);
   void handle(const ReplyTo& to, const ipc::Capture& request);
   void handle(const ReplyTo& to, const ipc::AnswersAt& request);
@@ -55,7 +56,7 @@ class FrontDesk {
   NeighbourWatch neighbours_;
   std::unordered_map<std::uint64_t, Pending> pending_;
   std::uint64_t last_ticket_ = 0;
-  Counter arrived_;  ///< When the requests in hand were read.
+  Counter arrived_;  ///< When the request in hand was read.
 };
 
 }  // namespace meshtime

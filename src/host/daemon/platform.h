@@ -48,6 +48,8 @@ class Platform {
 
   /// Reads the oscillator.
   virtual Counter now() = 0;
+  /// Called once, before `calendar`. Says which clocks the counter and the calendar follow.
+  virtual HostClocks start_clocks(const MineRules& /*rules*/) { return {}; }
   virtual CalendarTime calendar() = 0;
   /// The reading for the device's timer, just after any `on_wake`. Emulated hardware may leave out the host's
   /// delay.

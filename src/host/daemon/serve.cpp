@@ -18,6 +18,7 @@ namespace meshtime {
 namespace {
 
 constexpr std::size_t kFlagsKept = 32;
+constexpr Nanos kPageRetry = 10 * kSecond;
 /// A disk counts as mended after this long without a failure.
 constexpr Nanos kDiskErrorMemory = 60 * kSecond;
 
@@ -25,7 +26,8 @@ class Daemon final : public Port {
  public:
   Daemon(const std::filesystem::path& folder, const Identity& identity,
          const std::optional<KeyPair>& next_key, Platform& platform)
-      : platform_(platform),
+      : folder_(folder),
+        platform_(platform),
         status_{.device = identity.device},
         loop_([this] { on_timer(); }, [this] { on_signal(); }),
         device_(identity, platform.now(), platform.calendar()),
@@ -36,13 +38,7 @@ class Daemon final : public Port {
         desk_(loop_, folder, device_, platform, status_, disk_),
         roster_saver_(folder, loop_, disk_, device_, platform) {
     if (next_key) device_.add_key(*next_key, platform.now());
-    try {
-      if (const auto counter = platform.host_counter()) {
-        page_.emplace(folder, *counter, device_.outlook(platform.now()));
-      }
-    } catch (const std::system_error& error) {
-      spdlog::warn("{}, so clients must ask the time over the socket", error.what());
-    }
+    open_page();
     spdlog::info("device {} started as boot {}", identity.device, to_hex(identity.boot));
   }
 
@@ -99,6 +95,35 @@ class Daemon final : public Port {
     traffic.bytes += frame.size();
   }
 
+  void open_page() {
+    const auto counter = platform_.host_counter();
+    if (page_ || !counter || platform_.now() < page_retry_at_) return;
+    page_retry_at_ = platform_.now() + kPageRetry;
+    try {
+      const Outlook first = device_.outlook(platform_.now());
+      page_.emplace(folder_, *counter, first);
+      published_turn_ = first.base + std::max<Nanos>(first.turn, 0);
+      page_trouble_.clear();
+    } catch (const std::system_error& error) {
+      if (std::exchange(page_trouble_, error.code()) != error.code())
+        spdlog::warn("{}, so clients must ask the time over the socket", error.what());
+    }
+  }
+
+  /// A turn of the clock takes effect only once it is published, wherever the daemon is stopped. So the old
+  /// outlook is first made to end at the turn, and the turn stands only if it is still ahead after that.
+  void publish(ipc::PageWriter& page) {
+    for (Counter end = published_turn_;;) {
+      const Counter turn = device_.defer_turn(published_turn_, platform_.now());
+      if (turn == end) {
+        published_turn_ = turn;
+        break;
+      }
+      page.end_at(end = turn);
+    }
+    page.publish(*platform_.host_counter(), device_.outlook(platform_.now()));
+  }
+
   void on_signal() {
     if (std::exchange(signalled_, true)) stop();
     device_.begin_stop(platform_.now());
@@ -118,6 +143,7 @@ class Daemon final : public Port {
     outlook_changed_ = true;
     if (now - last_disk_error_ > kDiskErrorMemory) status_.disk_error.clear();
     note_status(now);
+    open_page();
   }
 
   void on_disk(std::vector<DiskResult>& results) {
@@ -153,9 +179,7 @@ class Daemon final : public Port {
       for (DiskRequest& request : output.disk) platform_.on_disk_request(request);
       disk_.submit(std::exchange(output.disk, {}), platform_.disk_full());
     }
-    if (page_ && std::exchange(outlook_changed_, false)) {
-      page_->publish(*platform_.host_counter(), device_.outlook(platform_.now()));
-    }
+    if (page_ && std::exchange(outlook_changed_, false)) publish(*page_);
     for (StampResult& result : std::exchange(output.stamps, {})) desk_.finish(std::move(result));
     for (Accusation& accusation : std::exchange(output.accusations, {})) note_flag(std::move(accusation));
     desk_.flush();
@@ -188,6 +212,7 @@ class Daemon final : public Port {
                  answer.reason == Reason::none ? "" : describe(answer.reason));
   }
 
+  std::filesystem::path folder_;
   Platform& platform_;
   ipc::Report status_;
   EventLoop loop_;
@@ -197,6 +222,9 @@ class Daemon final : public Port {
   RosterSaver roster_saver_;
   RecordWatch record_watch_;
   std::optional<ipc::PageWriter> page_;
+  std::error_code page_trouble_;
+  Counter page_retry_at_;
+  Counter published_turn_;
   std::map<int, DescriptorWatch> watches_;
   std::optional<Counter> device_due_;  ///< The reading that `device_wake_` was worked out for.
   HostTime device_wake_;
@@ -213,10 +241,10 @@ class Daemon final : public Port {
 void serve(const std::filesystem::path& folder, Platform& platform) {
   const Descriptor lock = lock_folder(folder, Hold::exclusive);
   const DeviceFiles files = load_device(folder, platform.scheme());
-  Daemon(
-      folder,
-      {files.device, random_word(), files.key, files.roster, platform.on_battery(), platform.work_done_at()},
-      files.next_key, platform)
+  Daemon(folder,
+         {files.device, random_word(), files.key, files.roster, platform.on_battery(),
+          platform.work_done_at(), platform.start_clocks(files.roster->rules())},
+         files.next_key, platform)
       .run();
 }
 

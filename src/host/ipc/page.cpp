@@ -80,7 +80,9 @@ class PageReader::Impl {
   bool read(Snapshot& snapshot, Counter& now) {
     const bool usable = read_mapped(snapshot, now);
     if (usable && now - snapshot.outlook.base <= snapshot.outlook.horizon) return true;
-    return reopen() ? read_mapped(snapshot, now) : usable;
+    if (!(reopen() ? read_mapped(snapshot, now) : usable)) return false;
+    // Its daemon may have been followed by one whose page is out of reach.
+    return !unlinked_ || now - snapshot.outlook.base <= snapshot.outlook.refuse_after;
   }
 
  private:
@@ -110,6 +112,7 @@ class PageReader::Impl {
     if (const HostTime now = host_now(); now >= next_reopen_) {
       next_reopen_ = now + kReopenPeriod;
       const Descriptor file = open_page(link_, O_RDONLY);
+      unlinked_ = !file;
       if (file)
         return mmap(page_, sizeof(Page), PROT_READ, MAP_SHARED | MAP_FIXED, file.get(), 0) != MAP_FAILED;
     }
@@ -120,6 +123,7 @@ class PageReader::Impl {
   Page* page_;
   std::mutex reopening_;
   HostTime next_reopen_;
+  std::atomic<bool> unlinked_ = false;  ///< The folder's link led to no page when it was last tried.
 };
 
 PageReader::PageReader(std::filesystem::path folder) : impl_(std::make_unique<Impl>(std::move(folder))) {}
@@ -134,10 +138,11 @@ std::optional<Answer> PageReader::now() const {
   return snapshot.outlook.at(counter);
 }
 
-std::optional<Captured> PageReader::capture() const {
+std::optional<Captured> PageReader::capture(bool* lapsed) const {
   Snapshot snapshot;
   Counter counter;
   if (!impl_->read(snapshot, counter)) return std::nullopt;
+  if (lapsed != nullptr) *lapsed = counter - snapshot.outlook.base > snapshot.outlook.refuse_after;
   return Captured{counter, snapshot.outlook.boot};
 }
 
@@ -175,7 +180,17 @@ class PageWriter::Impl {
   Impl(const Impl&) = delete;
   Impl& operator=(const Impl&) = delete;
 
-  void publish(const Snapshot& snapshot) {
+  void end_at(Counter last) {
+    Snapshot cut = published_;
+    cut.outlook.refuse_after = std::min(cut.outlook.refuse_after, last - cut.outlook.base);
+    write(cut);
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+  }
+
+  void publish(const Snapshot& snapshot) { write(published_ = snapshot); }
+
+ private:
+  void write(const Snapshot& snapshot) {
     std::array<std::uint64_t, kWords> words{};
     std::memcpy(words.data(), &snapshot, sizeof snapshot);
     const std::uint64_t next = page_->sequence.load(std::memory_order_relaxed) + 1;
@@ -185,14 +200,16 @@ class PageWriter::Impl {
     page_->sequence.store(next, std::memory_order_release);
   }
 
- private:
   std::filesystem::path link_;
   Page* page_ = nullptr;
+  Snapshot published_;
 };
 
 PageWriter::PageWriter(const std::filesystem::path& folder, const HostCounter& counter, const Outlook& first)
     : impl_(std::make_unique<Impl>(folder, Snapshot{counter, first})) {}
 PageWriter::~PageWriter() = default;
+
+void PageWriter::end_at(Counter last) { impl_->end_at(last); }
 
 void PageWriter::publish(const HostCounter& counter, const Outlook& outlook) {
   impl_->publish({counter, outlook});

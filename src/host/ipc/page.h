@@ -36,8 +36,8 @@ class PageReader {
   /// oscillator is not the host's, the daemon has shut down, or the host has since rebooted or been
   /// suspended.
   [[nodiscard]] std::optional<Answer> now() const;
-  /// The counter now. Absent in the same cases.
-  [[nodiscard]] std::optional<Captured> capture() const;
+  /// The counter now. Absent in the same cases. `lapsed` says that the daemon is paused or dead.
+  [[nodiscard]] std::optional<Captured> capture(bool* lapsed = nullptr) const;
   /// What both are made from: the newest snapshot, and a counter reading taken while it was the newest.
   [[nodiscard]] bool read(Snapshot& snapshot, Counter& now) const;
 
@@ -56,6 +56,8 @@ class PageWriter {
   PageWriter& operator=(const PageWriter&) = delete;
 
   void publish(const HostCounter& counter, const Outlook& outlook);
+  /// Until the next `publish`, no reader that starts after this returns gets an answer for a later reading.
+  void end_at(Counter last);
 
  private:
   class Impl;

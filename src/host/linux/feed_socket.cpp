@@ -49,18 +49,14 @@ FeedLine parse_feed_line(std::string_view line) {
 }
 
 FeedSocket::FeedSocket(std::filesystem::path path, Oscillator& oscillator, ForeignClock& wall)
-    : path_(std::move(path)), oscillator_(oscillator), wall_(wall) {}
+    : path_(std::move(path)),
+      oscillator_(oscillator),
+      wall_(wall),
+      socket_(bind_local(path_, SOCK_DGRAM, 0600), wall) {}
 
-FeedSocket::~FeedSocket() {
-  if (socket_) unlink(path_.c_str());
-}
+FeedSocket::~FeedSocket() { unlink(path_.c_str()); }
 
 void FeedSocket::start(Port& port) {
-  try {
-    socket_.emplace(bind_local(path_, SOCK_DGRAM, 0600), wall_);
-  } catch (const std::system_error& error) {
-    return gate_.note_silence(error.what());  // A disk that is full or read-only must not stop the clock.
-  }
   overdue_ = host_now() + kSilence;
   const auto take = [this, &port](const Datagram& datagram) {
     overdue_ = host_now() + kSilence;
@@ -71,7 +67,7 @@ void FeedSocket::start(Port& port) {
       gate_.drop(error.what());
     }
   };
-  port.watch(socket_->fd(), [this, take] { socket_->receive(take); });
+  port.watch(socket_.fd(), [this, take] { socket_.receive(take); });
 }
 
 void FeedSocket::on_wake() {
@@ -83,7 +79,7 @@ FeedPulse FeedSocket::pulse_of(const FeedLine& line) {
   Interval<RawTime> raw{{line.reading}, {line.reading}};
   if (line.wall_clock) {
     raw = wall_.history().locate(line.reading);
-    if (!socket_->steady(wall_)) throw BadInput("the host's clock has just been stepped, or slewed too fast");
+    if (!socket_.steady(wall_)) throw BadInput("the host's clock has just been stepped, or slewed too fast");
   }
   const Counter counter = oscillator_.at(raw.middle());
   const Counter now = oscillator_.now();

@@ -24,12 +24,12 @@ FeedLine parse_feed_line(std::string_view line);
 
 class FeedSocket final : public Service {
  public:
+  /// The folder must be locked, so that a second daemon cannot displace the socket.
   FeedSocket(std::filesystem::path path, Oscillator& oscillator, ForeignClock& wall);
   ~FeedSocket() override;
   FeedSocket(const FeedSocket&) = delete;
   FeedSocket& operator=(const FeedSocket&) = delete;
 
-  /// The socket is made only now, when the folder is locked, so that a second daemon cannot displace it.
   void start(Port& port) override;
   [[nodiscard]] HostTime next_wake() const override { return overdue_; }
   void on_wake() override;
@@ -41,7 +41,7 @@ class FeedSocket final : public Service {
   std::filesystem::path path_;
   Oscillator& oscillator_;
   ForeignClock& wall_;
-  std::optional<StampedSocket> socket_;
+  StampedSocket socket_;
   FeedGate gate_{"the feed socket"};
   HostTime overdue_ = HostTime::never();
 };

@@ -2,44 +2,74 @@
 
 #include <algorithm>
 
-#include "host/provision/keys.h"
+#include "common/base/error.h"
+#include "host/linux/oscillator.h"
+#include "host/provision/folder.h"
 
 namespace meshtime {
+namespace {
+
+/// A gateway that has been silent for this long may have moved.
+constexpr Nanos kAddressLasts = 10 * kSecond;
+
+}  // namespace
 
 GatewayService::GatewayService(const GatewayConfig& config, Platform& platform)
-    : config_(config), platform_(platform) {
-  if (config.collector_key) collector_key_ = read_key(*config.collector_key);
-  if (!config.listen) return;
-  socket_ = udp_listener(*config.listen);
-  set_option(socket_, SOL_SOCKET, SO_RCVBUF, 4 << 20);
-}
+    : config_(config), platform_(platform) {}
 
 void GatewayService::start(Port& port) {
   port_ = &port;
-  if (socket_) port.watch(socket_.get(), [this] { receive(); });
   on_wake();
 }
 
 HostTime GatewayService::next_wake() const {
-  return port_->device().roster()->version() != roster_version_ ? HostTime{} : HostTime::never();
+  return port_->device().roster()->version() != roster_version_ ? HostTime{} : retry_at_;
 }
 
 void GatewayService::on_wake() {
   const Roster& roster = *port_->device().roster();
   roster_version_ = roster.version();
+  retry_at_ = HostTime::never();
   if (!roster.entry(port_->report().device).value_or(RosterEntry{}).gateway) {
     if (config_.stated)
       spdlog::warn("[gateway] has no effect until the roster lists this device as a gateway");
     return;
   }
   if (!writer_) writer_.emplace(config_.archive, config_.mount_note, *port_, platform_);
-  if (!collector_key_) return;
-  for (DeviceId device = 0; device < roster.size(); ++device) {
-    const RosterEntry entry = roster.entry(device).value_or(RosterEntry{});
-    if (entry.collector && !entry.revoked && entry.key == collector_key_->public_key)
-      return port_->device().set_collector(device, *collector_key_, platform_.now());
-  }
-  spdlog::warn("{} is not the key of a collector in the roster", config_.collector_key->string());
+  const auto keep_trying = [this](Trouble& trouble, void (GatewayService::*step)()) {
+    try {
+      (this->*step)();
+      trouble.note("");
+    } catch (const CounterBroken&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      trouble.note(error.what());
+      retry_at_ = host_now() + kRetryPeriod;
+    }
+  };
+  if (config_.listen && !socket_) keep_trying(trouble_, &GatewayService::open_cable);
+  if (config_.collector_key) keep_trying(collector_trouble_, &GatewayService::renew_collector);
+}
+
+void GatewayService::open_cable() {
+  Descriptor opened = udp_listener(config_.listen.value());
+  set_option(opened, SOL_SOCKET, SO_RCVBUF, 4 << 20);
+  socket_ = std::move(opened);
+  port_->watch(socket_.get(), [this] { receive(); });
+}
+
+void GatewayService::renew_collector() {
+  const Roster& roster = port_->roster();
+  const auto [device, key] = read_live_key(config_.collector_key.value(), roster);
+  if (!roster.entry(device).value_or(RosterEntry{}).collector)
+    throw BadInput(fmt::format("{} is not the key of a collector", config_.collector_key.value().string()));
+  port_->device().set_collector(device, key, platform_.now());
+}
+
+void GatewayService::report(ipc::Report& report) const {
+  trouble_.report(report);
+  collector_trouble_.report(report);
+  if (writer_ && !writer_->trouble().empty()) report.warnings.push_back(writer_->trouble());
 }
 
 void GatewayService::archive(ArchiveBatch batch) {
@@ -47,10 +77,12 @@ void GatewayService::archive(ArchiveBatch batch) {
 }
 
 void GatewayService::send(const CableMessage& message) {
+  if (!socket_) return;
+  std::erase_if(addresses_, [](const auto& each) { return host_now() - each.second.at > kAddressLasts; });
   const auto known = addresses_.find(message.to);
   for (const Address& peer : config_.peers) {
     // Until it has been heard from, a gateway may be at any address that is not known to be another's.
-    const auto is_here = [&](const auto& gateway) { return gateway.second == peer; };
+    const auto is_here = [&](const auto& gateway) { return gateway.second.from == peer; };
     if (known != addresses_.end() ? !is_here(*known)
                                   : std::any_of(addresses_.begin(), addresses_.end(), is_here))
       continue;
@@ -67,7 +99,8 @@ void GatewayService::receive() {
                                 reinterpret_cast<sockaddr*>(&from.storage), &from.size);
   if (size < 0 || std::find(config_.peers.begin(), config_.peers.end(), from) == config_.peers.end()) return;
   bytes.resize(static_cast<std::size_t>(size));
-  if (const auto sender = port_->device().on_cable(bytes, platform_.now())) addresses_[*sender] = from;
+  if (const auto sender = port_->device().on_cable(bytes, platform_.now()))
+    addresses_[*sender] = {from, host_now()};
 }
 
 }  // namespace meshtime

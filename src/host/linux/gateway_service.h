@@ -17,24 +17,34 @@ class GatewayService final : public Service {
   void start(Port& port) override;
   [[nodiscard]] HostTime next_wake() const override;
   void on_wake() override;
-  void report(ipc::Report& report) const override { trouble_.report(report); }
+  void report(ipc::Report& report) const override;
 
   void archive(ArchiveBatch batch);
   void send(const CableMessage& message);
 
  private:
+  struct Heard {
+    Address from;
+    HostTime at;
+  };
+
+  // These throw std::runtime_error.
+  void open_cable();
+  void renew_collector();
+
   void receive();
 
   GatewayConfig config_;
   Platform& platform_;
   Port* port_ = nullptr;
-  std::optional<KeyPair> collector_key_;
   Descriptor socket_;
-  std::map<DeviceId, Address>
-      addresses_;                     ///< Which of the configured peers each gateway has been heard from.
+  std::map<DeviceId, Heard>
+      addresses_;  ///< Which of the configured peers each gateway was lately heard from.
+  HostTime retry_at_ = HostTime::never();
   std::uint32_t roster_version_ = 0;  ///< The last that it has looked at.
   std::optional<ArchiveWriter> writer_;
   Trouble trouble_{"the cable to other gateways"};
+  Trouble collector_trouble_{"the collector's key"};
 };
 
 }  // namespace meshtime

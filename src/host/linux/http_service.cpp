@@ -7,23 +7,14 @@
 #include <array>
 #include <csignal>
 
-#include "common/base/error.h"
-
 namespace meshtime {
-namespace {
-
-constexpr Nanos kCheckPeriod = 10 * kSecond;
-
-}  // namespace
 
 HttpService::HttpService(const HttpConfig& config, std::filesystem::path folder)
-    : config_(config), folder_(std::move(folder)) {
-  spawn();
-  std::string word(512, '\0');
-  word.resize(static_cast<std::size_t>(std::max<ssize_t>(read(line_.get(), word.data(), word.size()), 0)));
-  if (word == "\n") return;
-  stop();
-  throw BadInput(word.empty() ? "meshtime-http ended as it started" : word);
+    : config_(config), folder_(std::move(folder)) {}
+
+void HttpService::start(Port& port) {
+  port_ = &port;
+  on_wake();
 }
 
 void HttpService::spawn() {
@@ -55,15 +46,33 @@ void HttpService::stop() {
 }
 
 void HttpService::on_wake() {
-  check_at_ = host_now() + kCheckPeriod;
-  if (child_ != 0 && waitpid(child_, nullptr, WNOHANG) == 0) return;
-  spdlog::warn("meshtime-http has ended, so it is started again");
-  child_ = 0;
+  retry_at_ = HostTime::never();
   try {
     spawn();
   } catch (const std::system_error& error) {
-    spdlog::error("{}", error.what());
+    return fail(error.what());
   }
+  port_->watch(line_.get(), [this] { hear_child(); });
+}
+
+/// It writes an empty line once it is serving, or else why it cannot.
+void HttpService::hear_child() {
+  std::string word(512, '\0');
+  const ssize_t size = recv(line_.get(), word.data(), word.size(), MSG_DONTWAIT);
+  if (size < 0 && errno == EAGAIN) return;
+  word.resize(static_cast<std::size_t>(std::max<ssize_t>(size, 0)));
+  if (word == "\n") {
+    trouble_.listen();
+    return trouble_.note("");
+  }
+  port_->unwatch(line_.get());
+  fail(word.empty() ? "meshtime-http has ended, and will be started again" : word);
+}
+
+void HttpService::fail(std::string_view why) {
+  stop();
+  trouble_.note(why);
+  retry_at_ = host_now() + kRetryPeriod;
 }
 
 }  // namespace meshtime

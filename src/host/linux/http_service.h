@@ -15,19 +15,24 @@ class HttpService final : public Service {
   HttpService(const HttpService&) = delete;
   HttpService& operator=(const HttpService&) = delete;
 
-  void start(Port& /*port*/) override {}
-  [[nodiscard]] HostTime next_wake() const override { return check_at_; }
+  void start(Port& port) override;
+  [[nodiscard]] HostTime next_wake() const override { return retry_at_; }
   void on_wake() override;
+  void report(ipc::Report& report) const override { trouble_.report(report); }
 
  private:
   void spawn();
+  void hear_child();
+  void fail(std::string_view why);
   void stop();
 
   HttpConfig config_;
   std::filesystem::path folder_;
   pid_t child_ = 0;
   Descriptor line_;  ///< The child ends when this closes, however the daemon dies.
-  HostTime check_at_;
+  Port* port_ = nullptr;
+  HostTime retry_at_ = HostTime::never();
+  Trouble trouble_{"the web page"};
 };
 
 }  // namespace meshtime

@@ -8,9 +8,9 @@
 
 namespace meshtime {
 
-/// The host was suspended, so the counter has missed time and the device must start again as a new boot.
+/// The counter has missed time, or nothing can tell any more, so the device must start again as a new boot.
 struct CounterBroken : std::runtime_error {
-  CounterBroken() : std::runtime_error("the host was suspended") {}
+  explicit CounterBroken(const char* why = "the host was suspended") : std::runtime_error(why) {}
 };
 
 class Oscillator {
@@ -24,6 +24,7 @@ class Oscillator {
 
   [[nodiscard]] Counter at(RawTime raw) const { return {raw.ns - counter_.origin}; }
   [[nodiscard]] const HostCounter& counter() const { return counter_; }
+  [[nodiscard]] std::uint64_t host() const { return host_; }
 
  private:
   std::uint64_t host_ = host_id();

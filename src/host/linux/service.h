@@ -9,6 +9,9 @@
 
 namespace meshtime {
 
+/// Whatever could not be opened is tried again this often.
+inline constexpr Nanos kRetryPeriod = 5 * kSecond;
+
 /// Its constructor opens what it needs, and throws if it cannot.
 class Service {
  public:

@@ -1,9 +1,11 @@
 #include "host/os/host_clock.h"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cstdlib>
 #include <fstream>
 #include <limits>
@@ -82,12 +84,15 @@ Nanos raw_clock_step() {
 }
 
 std::uint64_t host_id(Nanos raw) {
+  static std::atomic<std::uint64_t> boot = 0;
   thread_local struct {
     Nanos stale_at;
     std::uint64_t id;
   } last{};
   if (raw >= last.stale_at) {
-    static const std::uint64_t boot = boot_id();
+    // A child may be born into another time namespace.
+    static const bool follows_forks = pthread_atfork(nullptr, nullptr, [] { boot = 0, last = {}; }) == 0;
+    if (boot == 0 && follows_forks) boot = boot_id();
     last = {raw + kQuickestSuspend, boot == 0 ? 0 : boot + count_suspends()};
   }
   return last.id;

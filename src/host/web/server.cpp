@@ -191,9 +191,8 @@ Server::Server(const std::string& host, int port, Admit admit) : impl_(std::make
     if (port < 0 || port > UINT16_MAX) throw std::system_error(EINVAL, std::generic_category());
     impl_->acceptor = {impl_->context, {asio::ip::make_address(host), static_cast<std::uint16_t>(port)}};
     port_ = impl_->acceptor.local_endpoint().port();
-  } catch (const std::system_error&) {
-    throw BadInput(
-        fmt::format("cannot serve the page on {}:{}: the port is in use or not allowed", host, port));
+  } catch (const std::system_error& error) {
+    throw BadInput(fmt::format("cannot serve the page on {}:{}: {}", host, port, error.code().message()));
   }
 }
 

@@ -1,0 +1,21 @@
+# C14: an optional service stopped the daemon
+
+Found by an independent tester of the clients (a model). A reviewer of causes (a model) read the same in three more places. With the address of
+`[http]` down, 5 of 5 starts exited. So did a busy NTP or cable port, or an unreadable collector's key.
+
+## Cause
+
+Services were opened once, in constructors, and any failure was fatal.
+
+## Fix
+
+`OptionalService` names a failure in `status` and tries again every 5 s. The web page, the cable, the collector's key and the shared page do likewise.
+The daemon does not wait for the web server's first word. The collector's key is read again at each roster change, with its successor (C18).
+
+## Test
+
+`tests/bugs/host/optional_services.py`.
+
+## Cost
+
+A busy port is a warning, not exit 2. The web page may open a moment after the daemon is ready.

@@ -1,0 +1,70 @@
+#include "host/linux/calendar.h"
+
+#include <gmock/gmock.h>
+
+#include "host/os/test_folder.h"
+#include "host/store/store.h"
+
+namespace meshtime {
+namespace {
+
+namespace fs = std::filesystem;
+
+class CalendarTest : public testing::Test {
+ protected:
+  void set_chip(const std::string& name, std::int64_t seconds) const {
+    fs::create_directory(chips.path / name);
+    chips.write(name + "/since_epoch", std::to_string(seconds) + "\n");
+  }
+  [[nodiscard]] Calendar start(Nanos tick = kSecond) const {
+    return {folder.path, tick, oscillator, chips.path};
+  }
+  /// The reading of the clock behind it, which is what a saved instant is kept against.
+  static double seconds_of(Calendar calendar) {
+    return static_cast<double>(calendar.at(raw_now()).ns - calendar.base().shift) / kSecond;
+  }
+
+  TestFolder folder;
+  TestFolder chips;
+  Oscillator oscillator;
+};
+
+TEST_F(CalendarTest, MeasuresByTheChipThatSetTheHostsClock) {
+  set_chip("rtc0", 5);
+  set_chip("rtc1", 1000);
+  chips.write("rtc1/hctosys", "1\n");
+  const Calendar before = start();
+  EXPECT_NEAR(seconds_of(before), 1000, 100);
+  set_chip("rtc1", 9000);
+  EXPECT_NEAR(seconds_of(start()), 9000, 100);
+  EXPECT_EQ(start().base().name, before.base().name);
+  EXPECT_NE(before.base().name, oscillator.host());
+}
+
+TEST_F(CalendarTest, WithNoChipThatIsFineEnoughItEndsWithThisRunOfTheKernel) {
+  EXPECT_EQ(start().base().name, oscillator.host());
+  set_chip("rtc0", 1000);
+  EXPECT_EQ(start(kMillisecond).base().name, oscillator.host());
+}
+
+TEST_F(CalendarTest, AChipThatStaysUnreadableEndsTheStart) {
+  set_chip("rtc0", 1000);
+  Calendar calendar = start();
+  fs::remove_all(chips.path / "rtc0");
+  EXPECT_NO_THROW(calendar.at(raw_now() + 10 * kSecond));
+  EXPECT_THROW(calendar.at(raw_now() + 3600 * kSecond), CounterBroken);
+}
+
+TEST_F(CalendarTest, WhatAnEarlierReleaseSavedCountsOnlyWithNoRebootSince) {
+  folder.write(kStoreFile, "");
+  EXPECT_TRUE(start().base().follows_unnamed);
+  fs::create_symlink(folder.path / "gone with the reboot", folder.path / "page");
+  EXPECT_FALSE(start().base().follows_unnamed);
+  fs::remove(folder.path / "page");
+  const std::chrono::nanoseconds before_boot(read_clock(CLOCK_BOOTTIME) + kSecond);
+  fs::last_write_time(folder.path / kStoreFile, fs::file_time_type::clock::now() - before_boot);
+  EXPECT_FALSE(start().base().follows_unnamed);
+}
+
+}  // namespace
+}  // namespace meshtime

@@ -1,0 +1,34 @@
+// A service that the device can do without.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "host/linux/service.h"
+
+namespace meshtime {
+
+/// No optional service stops time or stamps: one that cannot be opened is named, and tried again.
+class OptionalService final : public Service {
+ public:
+  /// Throws std::runtime_error if the service cannot be opened.
+  using Open = std::function<std::unique_ptr<Service>()>;
+
+  OptionalService(std::string name, Open open) : open_(std::move(open)), trouble_(std::move(name)) {}
+
+  void start(Port& port) override;
+  [[nodiscard]] HostTime next_wake() const override { return service_ ? service_->next_wake() : retry_at_; }
+  void on_wake() override { service_ ? service_->on_wake() : start(*port_); }
+  void report(ipc::Report& report) const override {
+    service_ ? service_->report(report) : trouble_.report(report);
+  }
+
+ private:
+  Open open_;
+  Trouble trouble_;
+  Port* port_ = nullptr;
+  std::unique_ptr<Service> service_;
+  HostTime retry_at_;
+};
+
+}  // namespace meshtime
