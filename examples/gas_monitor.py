@@ -1,16 +1,58 @@
-"""Stamps each line of standard input as it arrives. Usage: gas_monitor.py DEVICE_FOLDER OUT_FOLDER"""
+"""Stamps each line of standard input with the time of its arrival. Usage: gas_monitor.py DEVICE_FOLDER OUT_FOLDER"""
 
+import os
+import queue
 import sys
+import threading
+import time
 import uuid
 from pathlib import Path
 
 import meshtime
 
+LATE = "stamped after its arrival"
+
 device = meshtime.Client(sys.argv[1])
 out = Path(sys.argv[2])
-for number, reading in enumerate(sys.stdin.buffer):
-    # With a retry key, the library sends the request again if the daemon restarts, and never stamps twice.
-    stamp = device.stamp(meshtime.Event.of(reading, retry_key=str(uuid.uuid4())))
-    (out / f"{number}.reading").write_bytes(reading)
-    (out / f"{number}.record").write_bytes(stamp.record)
-    print(stamp.id, stamp.answer)
+arrivals: queue.SimpleQueue[tuple[bytes, meshtime.Moment | None] | None] = queue.SimpleQueue()
+
+
+def listen() -> None:
+    """It does nothing but read and capture, so that no line waits undated behind a slow stamp."""
+    try:
+        for line in sys.stdin.buffer:
+            try:
+                arrivals.put((line, device.capture()))
+            except meshtime.Error:
+                arrivals.put((line, None))
+    finally:
+        arrivals.put(None)
+
+
+def stamp_at_last(reading: bytes, at: meshtime.Moment | None) -> meshtime.Stamp:
+    key = str(uuid.uuid4())  # With a retry key, no number of tries stamps it twice.
+    while True:
+        try:
+            return device.stamp(meshtime.Event.of(reading, at, key, "" if at else LATE))
+        except (meshtime.Unreachable, meshtime.InDoubt, meshtime.Refused) as error:
+            print(error, file=sys.stderr)
+            if isinstance(error, meshtime.Refused):
+                at = None  # It is in no log, and a restart of the daemon ends its captures.
+            time.sleep(1)
+
+
+def save(name: str, content: bytes) -> None:
+    with open(out / name, "xb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(file.fileno())
+
+
+threading.Thread(target=listen, daemon=True).start()
+first = 1 + max((int(file.stem) for file in out.glob("*.reading") if file.stem.isdecimal()), default=-1)
+for number, (reading, at) in enumerate(iter(arrivals.get, None), first):
+    save(f"{number}.reading", reading)
+    stamp = stamp_at_last(reading, at)
+    save(f"{number}.record", stamp.record)
+    save(f"{number}.record.receipts", stamp.receipts)
+    print(stamp.id, stamp.answer, flush=True)

@@ -7,4 +7,5 @@ import meshtime
 answer = meshtime.Client(*sys.argv[1:2]).now()
 if answer.interval is None:
     sys.exit(f"unsynchronized: {answer.reason}")
-print("from", meshtime.format_utc(answer.interval.earliest_ns), "to", meshtime.format_utc(answer.interval.latest_ns))
+bounds = "from {} to {}".format(*map(meshtime.format_utc, answer.interval))
+print(bounds if answer.anchored else bounds.replace("Z", "") + " (not UTC)")

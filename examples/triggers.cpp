@@ -18,8 +18,10 @@ int main(int argc, char** argv) try {
     const meshtime::Stamp& stamp = outcome.stamp();
     std::cout << stamp.id << ", " << stamp.copies << " copies: ";
     if (const auto interval = stamp.answer.interval()) {
-      std::cout << meshtime::format_utc(interval->earliest_ns) << " to "
-                << meshtime::format_utc(interval->latest_ns) << '\n';
+      const std::size_t shown = stamp.answer.anchored() ? 30 : 29;  // Only then may it keep its Z.
+      std::cout << meshtime::format_utc(interval->earliest_ns).substr(0, shown) << " to "
+                << meshtime::format_utc(interval->latest_ns).substr(0, shown)
+                << (stamp.answer.anchored() ? "\n" : " (not UTC)\n");
     } else {
       std::cout << stamp.answer.reason() << '\n';
     }

@@ -31,9 +31,20 @@ Options declare(CLI::App& app, const std::vector<Parameter>& parameters) {
   return options;
 }
 
+/// The parser reads `[a,b]` as a list, and drops `++`. A zero byte, which no argument can have, hides them.
+std::vector<std::string> shielded_words(int argc, char** argv) {
+  std::vector<std::string> words(argv + std::min(argc, 1), argv + argc);
+  for (std::string& word : words) {
+    if (word.starts_with('[') || word == "++") word += '\0';
+  }
+  std::ranges::reverse(words);
+  return words;
+}
+
 void collect(const Options& options, Arguments::Values& values) {
   for (const auto& [parameter, option] : options) {
     std::vector<std::string>& list = values[parameter.name] = option->results();
+    for (std::string& word : list) std::erase(word, '\0');
     if (list.empty() && !parameter.fallback.empty()) list.push_back(parameter.fallback);
   }
 }
@@ -70,7 +81,7 @@ int run(int argc, char** argv) {
   for (Command& command : all_commands()) commands.push_back(declare(root, std::move(command)));
 
   try {
-    root.parse(argc, argv);
+    root.parse(shielded_words(argc, argv));
   } catch (const CLI::Success& done) {
     return root.exit(done);
   } catch (const CLI::ParseError& error) {

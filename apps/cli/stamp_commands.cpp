@@ -1,6 +1,7 @@
 // Commands that make and fetch stamps.
 #include <fmt/core.h>
 
+#include <map>
 #include <set>
 #include <thread>
 
@@ -13,6 +14,7 @@
 #include "device/record/label.h"
 #include "device/record/record.h"
 #include "files.h"
+#include "host/os/files.h"
 #include "output.h"
 #include "receipts_file.h"
 
@@ -67,6 +69,29 @@ std::vector<Destination> destinations(const Arguments& arguments) {
   return places;
 }
 
+/// Files of equal content are different events. The first by name has the plain key, as it would by itself,
+/// and the rest are told apart by their names.
+void give_keys(std::vector<ipc::Event>& batch, const std::vector<std::string>& files,
+               const std::string& key) {
+  std::map<std::string, ipc::Event*> by_name;
+  for (std::size_t i = 0; i < files.size(); ++i) by_name[fs::path(files[i]).filename()] = &batch[i];
+  std::set<Digest> seen;
+  for (const auto& [name, event] : by_name) {
+    event->retry_key =
+        client::retry_key(seen.insert(event->digest).second ? key : key + '\0' + name, event->digest);
+  }
+}
+
+std::optional<std::string> id_of_record_at(const fs::path& file) {
+  if (!fs::exists(file) || fs::is_empty(file) || fs::file_size(file) > kMaxRecordBytes) return std::nullopt;
+  const MappedFile held = map_file(file, kMaxRecordBytes);
+  try {
+    return to_string(decode_record(held.bytes).id());
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 std::vector<ipc::Event> events(const Arguments& arguments) {
   const std::vector<std::string>& files = arguments.list("FILE");
   const std::vector<std::string>& moments = arguments.list("--at");
@@ -84,16 +109,34 @@ std::vector<ipc::Event> events(const Arguments& arguments) {
     if (const auto problem = label_problem(batch[i].label); !problem.empty())
       throw BadInput(std::string(problem));
     batch[i].digest = digest_file(files[i]);
-    if (arguments.has("--retry-key"))
-      batch[i].retry_key = client::retry_key(arguments.text("--retry-key"), batch[i].digest);
   }
+  if (arguments.has("--retry-key")) give_keys(batch, files, arguments.text("--retry-key"));
   return batch;
 }
 
+/// The id of another stamp whose record lies where this one's is to go.
+std::optional<std::string> in_the_way(const Destination& place, const ipc::Stamped& stamp) {
+  const std::optional<std::string> older = id_of_record_at(place.path());
+  return older == stamp.id ? std::nullopt : older;
+}
+
+/// For a name that the command has chosen, and not the user.
+void make_way(const Destination& place, const ipc::Stamped& stamp) {
+  const std::optional<std::string> older = in_the_way(place, stamp);
+  if (!older) return;
+  const Destination aside(fs::path(place.path()).replace_extension(*older + ".record"));
+  if (fs::exists(receipts_beside(place.path())))
+    rename_durably(receipts_beside(place.path()), receipts_beside(aside.path()));
+  rename_durably(place.path(), aside.path());
+  warn(fmt::format("{} held another event's record, which is now {}", place.path().string(),
+                   aside.path().string()));
+}
+
 /// Writes the record and its receipts. Throws if there is none, or if that fails.
-void save(const client::Outcome& outcome, const Destination& place) {
+void save(const client::Outcome& outcome, const Destination& place, bool keep_older) {
   if (outcome.fate != client::Fate::issued) throw std::runtime_error(outcome.stamp.error);
   try {
+    if (keep_older) make_way(place, outcome.stamp);
     place.write(outcome.stamp.record);
     save_receipts(place.path(), outcome.stamp.record, outcome.stamp.receipts);
   } catch (const BadInput& error) {
@@ -114,11 +157,14 @@ Json to_json(const ipc::Stamped& stamp, const Destination& place) {
 }
 
 int deliver_one(const client::Outcome& outcome, const Destination& place, bool json) {
-  save(outcome, place);
+  const std::optional<std::string> older = in_the_way(place, outcome.stamp);
+  save(outcome, place, false);
   if (json) {
-    print(to_json(outcome.stamp, place));
+    print(older ? to_json(outcome.stamp, place).set("replaced", *older) : to_json(outcome.stamp, place));
     return kYes;
   }
+  if (older)
+    warn(fmt::format("{} held {}, which `meshtime get` fetches again", place.path().string(), *older));
   print_row("Stamp", outcome.stamp.id);
   if (const std::string label = label_of(outcome.stamp); !label.empty()) print_row("Label", label);
   print_row("Record", place.path().string());
@@ -138,7 +184,7 @@ std::vector<std::string> save_all(const std::vector<client::Outcome>& outcomes,
     writers.emplace_back([&, first = writers.size()] {
       for (std::size_t i = first; i < outcomes.size(); i += kWriters) {
         try {
-          save(outcomes[i], places[i]);
+          save(outcomes[i], places[i], true);
         } catch (const std::exception& error) {
           errors[i] = error.what();
         }

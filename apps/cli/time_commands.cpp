@@ -50,8 +50,6 @@ void print_cautions(const client::Tightness& demand, const KeeperReport& report)
                                                  assured / kSecond,
                                                  demand.group ? " or until it joins another group" : "")
                                    : "only while the radio works: there is under a second to spare");
-  if (assured > 0)
-    print_row("Unless", "a neighbour disputes its clock while no other is heard: it then falls silent");
   print_row("Slew", describe_slew(report));
 }
 
@@ -94,7 +92,7 @@ int wait(const Arguments& arguments) {
               .set("line_slew_ppm", report ? Json(report->line_slew_ppm) : Json())
               .set("slew_left_ns", report ? Json::nanos(report->slew_left) : Json())
               .set("assured_ns", report ? Json::nanos(assured_for(demand, *report)) : Json())
-              .set("assured_unless", report ? Json("clock_disputed") : Json()));
+              .set("assured_unless", Json()));
   } else {
     print_line(verdict(demand, answer));
     if (report) print_cautions(demand, *report);

@@ -19,8 +19,8 @@ typedef enum meshtime_result {
   MESHTIME_OK = 0,
   MESHTIME_BAD_INPUT = 1,   /* Also a folder that is missing, or closed to this user. */
   MESHTIME_UNREACHABLE = 2, /* The daemon is not running or did not reply. Nothing was stamped. */
-  MESHTIME_REFUSED = 3,     /* The daemon said no: a full disk, say, or an unknown id. */
-  MESHTIME_IN_DOUBT = 4,    /* No reply came to a stamp. Repeat it with the same retry key. */
+  MESHTIME_REFUSED = 3,     /* The daemon said no: a full disk, say. An event is in no log. */
+  MESHTIME_IN_DOUBT = 4,    /* The event may be logged. Repeat it with the same retry key. */
   MESHTIME_TIMED_OUT = 5    /* The time slept for had not come yet. */
 } meshtime_result;
 
@@ -162,8 +162,8 @@ MESHTIME_MUST_CHECK meshtime_result meshtime_tick(meshtime_client* client, mesht
 typedef struct meshtime_event {
   uint8_t digest[MESHTIME_DIGEST_SIZE]; /* SHA-256 of whatever describes the event. */
   const meshtime_moment* at;            /* When it happened, at most two minutes ago. NULL means now. */
-  const char*
-      retry_key; /* The same key and digest get the first stamp again, even after a restart. Or NULL. */
+  /* The same key and digest get the first stamp again, even after a restart. NULL for none; not "". */
+  const char* retry_key;
 } meshtime_event;
 
 typedef struct meshtime_stamp {

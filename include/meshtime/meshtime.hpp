@@ -169,7 +169,7 @@ class Client {
   explicit Client(const char* folder = nullptr) : raw_(meshtime_open(folder), meshtime_close) {
     if (!raw_) throw Error(MESHTIME_BAD_INPUT, meshtime_error());
   }
-  explicit Client(const std::string& folder) : Client(folder.c_str()) {}
+  explicit Client(const std::string& folder) : Client(text(folder)) {}
 
   [[nodiscard]] Answer now() const noexcept { return Answer(meshtime_now(raw_.get())); }
 
@@ -221,8 +221,8 @@ class Client {
     for (std::size_t i = 0; i < events.size(); ++i) {
       std::copy(events[i].digest.begin(), events[i].digest.end(), std::begin(raw[i].digest));
       raw[i].at = events[i].at ? &*events[i].at : nullptr;
-      raw[i].retry_key = events[i].retry_key ? events[i].retry_key->c_str() : nullptr;
-      labels[i] = events[i].label ? events[i].label->c_str() : nullptr;
+      raw[i].retry_key = events[i].retry_key ? text(*events[i].retry_key) : nullptr;
+      labels[i] = events[i].label ? text(*events[i].label) : nullptr;
     }
     Filled filled(events.size());
     [[maybe_unused]] const meshtime_result first_failure = meshtime_stamp_labelled(
@@ -233,11 +233,17 @@ class Client {
   [[nodiscard]] Stamp get(const std::string& id, Duration timeout = kTimeout) const {
     Filled filled(1);
     [[maybe_unused]] const meshtime_result result =
-        meshtime_get(raw_.get(), id.c_str(), timeout.count(), filled.stamps.data());
+        meshtime_get(raw_.get(), text(id), timeout.count(), filled.stamps.data());
     return Outcome(filled.stamps.front()).stamp();
   }
 
  private:
+  /// Refuses text that C would silently cut short.
+  static const char* text(const std::string& given) {
+    if (given.find('\0') != std::string::npos)
+      throw Error(MESHTIME_BAD_INPUT, "text for meshtime cannot hold a zero byte");
+    return given.c_str();
+  }
   static void check(meshtime_result result) {
     if (result != MESHTIME_OK) throw Error(result, meshtime_error());
   }

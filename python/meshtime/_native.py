@@ -62,7 +62,10 @@ def _locate() -> str:
 
 
 try:
-    lib = ctypes.CDLL(_locate())
+    # A call through `waiting` lets other threads run, and may then wait milliseconds for its own turn. One
+    # through `lib` does not, so what it reads is still fresh when it returns.
+    waiting = ctypes.CDLL(_locate())
+    lib = ctypes.PyDLL(_locate())
 except OSError as _cause:
     raise ImportError(f"meshtime needs {SONAME}: install the daemon's package, or set MESHTIME_LIBRARY") from _cause
 
@@ -100,9 +103,9 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "release": (None, [POINTER(Stamp), c_size_t]),
 }
 for _name, (_result, _arguments) in _SIGNATURES.items():
-    _function = getattr(lib, "meshtime_" + _name)
-    _function.restype = _result
-    _function.argtypes = _arguments
+    for _function in (getattr(lib, "meshtime_" + _name), getattr(waiting, "meshtime_" + _name)):
+        _function.restype = _result
+        _function.argtypes = _arguments
 
 
 def int64(value: int) -> int:

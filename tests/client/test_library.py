@@ -1,7 +1,10 @@
 """The C library through its Python client and the examples, against five real daemons."""
 
+import itertools
 import os
+import statistics
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import meshtime
@@ -65,6 +68,23 @@ class LibraryTest(MineTest):
         self.assertGreaterEqual(second.missed, 2)
         self.assertEqual(second.target_ns - first.target_ns, (second.missed + 1) * 10_000_000)
         self.assertRaises(meshtime.BadInput, next, client.ticks(0))
+
+    def test_late_includes_the_wait_for_a_busy_interpreter(self) -> None:
+        client, stop = Client(self.device), threading.Event()
+
+        def compute() -> None:
+            while not stop.is_set():
+                pass
+
+        unreported = []
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(compute)
+            try:
+                for woke in itertools.islice(client.ticks(30_000_000), 21):
+                    unreported.append(client.capture().counter_ns - woke.answer.moment.counter_ns)
+            finally:
+                stop.set()
+        self.assertLess(statistics.median(unreported), sys.getswitchinterval() * 1e9 / 2)
 
     def test_past_readings_are_answered_without_stamps(self) -> None:
         client = Client(self.device)
@@ -135,10 +155,11 @@ class LibraryTest(MineTest):
         self.assertIsInstance(client.stamp_all([Event.of(b"")] * 16385)[-1], meshtime.BadInput)
 
     def test_examples(self) -> None:
-        two_times = r"20\d\d-.*Z .* 20\d\d-.*Z"
+        two_times = r"20\d\d-[^Z]* 20\d\d-[^Z]* \(not UTC\)"
         self.assertRegex(run(BUILD / "examples/example_now", self.device).stdout, two_times)
         self.assertRegex(run(sys.executable, SOURCE / "examples/now.py", self.device).stdout, two_times)
-        self.assertIn("surely came first", run(BUILD / "examples/example_triggers", self.device).stdout)
+        self.assertRegex(run(BUILD / "examples/example_triggers", self.device).stdout,
+                         two_times + "\nthe P wave surely came first")
         self.assertIn("1...\nfired from", run(BUILD / "examples/example_blast", self.device).stdout)
         run(sys.executable, SOURCE / "examples/gas_monitor.py", self.device, self.folder, stdin="0.4\n1.9\n")
         text("verify", self.folder / "1.record", "--roster", self.mine.roster, "--event", "-", stdin="1.9\n")

@@ -90,7 +90,10 @@ Answer Client::wait(Tightness demand, Nanos timeout) {
 }
 
 ipc::Captured Client::capture() {
-  const std::optional<ipc::Captured> mapped = page_.capture();
+  bool lapsed = false;
+  const std::optional<ipc::Captured> mapped = page_.capture(&lapsed);
+  // A daemon that is only paused will stamp the moment later, and its socket still takes connections.
+  if (lapsed) connections_.give_back(connections_.take());
   return mapped ? *mapped : ask<ipc::Captured>(ipc::Capture{}, kPatience);
 }
 

@@ -150,6 +150,40 @@ TEST_F(ClientTest, AStampThatTheDeviceLeavesInDoubtIsNotCalledRefused) {
   EXPECT_EQ(outcome.stamp.error, "logged as 1-2-3-0");
 }
 
+TEST_F(ClientTest, ARefusalThatLookedUpNoKeyLeavesAKeyedEventInDoubt) {
+  const ScriptedDaemon daemon(folder,
+                              [](const auto&) { return std::vector<ipc::ReplyBody>{ipc::Refusal{"busy"}}; });
+  EXPECT_EQ(client.stamp({{.retry_key = retry_key("k", {})}}, kLong)[0].fate, Fate::unknown);
+}
+
+TEST_F(ClientTest, TwoEventsOfABatchNeverShareAStamp) {
+  const ScriptedDaemon daemon(folder, issue);
+  const auto at = [](Nanos ns) {
+    return ipc::Event{.at = ipc::Captured{{ns}, 9}, .retry_key = retry_key("k", {})};
+  };
+  const std::vector<Outcome> outcomes = client.stamp({at(1), at(2), at(1)}, kLong);
+  EXPECT_EQ(outcomes[1].fate, Fate::refused);
+  EXPECT_EQ(outcomes[2].stamp.id, outcomes[0].stamp.id);
+  EXPECT_THROW(retry_key("", {}), BadInput);
+}
+
+TEST_F(ClientTest, ALapsedPageGivesMomentsOnlyWhileItsDaemonListens) {
+  const ipc::PageWriter page(folder, HostCounter::start(), {.boot = 5});
+  EXPECT_THROW(client.capture(), ipc::Unreachable);
+  const ScriptedDaemon daemon(folder, issue);
+  EXPECT_EQ(client.capture().boot, 5);
+}
+
+TEST_F(ClientTest, ALapsedPageThatTheFolderNoLongerNamesIsLeftForTheSocket) {
+  const ipc::PageWriter page(folder, HostCounter::start(), {.boot = 5});
+  const ScriptedDaemon daemon(folder, issue);
+  EXPECT_EQ(client.capture().boot, 5);
+  std::filesystem::remove(std::filesystem::read_symlink(folder / ipc::kPageFile));
+  for (const HostTime end = host_now() + kLong; host_now() < end && client.capture().boot == 5;) {
+  }
+  EXPECT_EQ(client.capture().boot, 9);
+}
+
 TEST_F(ClientTest, AConnectionToAnEarlierDaemonIsNotUsed) {
   for (int start = 0; start < 2; ++start) {
     const ScriptedDaemon daemon(folder, issue);

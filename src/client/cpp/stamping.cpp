@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <numeric>
 #include <thread>
 
 #include "common/base/codec.h"
@@ -15,11 +14,28 @@ namespace {
 constexpr std::size_t kWindow = ipc::kMaxPending / 4;
 constexpr auto kReconnectPause = std::chrono::milliseconds(20);
 
+/// Of two that have one key and digest.
+bool is_same_event(const ipc::Event& a, const ipc::Event& b) {
+  const auto moment = [](const ipc::Event& event) {
+    return event.at ? std::optional(std::pair(event.at->boot, event.at->counter)) : std::nullopt;
+  };
+  return a.label == b.label && moment(a) == moment(b);
+}
+
 class Batch {
  public:
-  explicit Batch(std::span<const ipc::Event> events)
-      : events_(events), outcomes_(events.size()), to_send_(events.size()) {
-    std::iota(to_send_.begin(), to_send_.end(), 0);
+  explicit Batch(std::span<const ipc::Event> events) : events_(events), outcomes_(events.size()) {
+    std::map<std::array<std::uint8_t, 16>, const ipc::Event*> keyed;
+    for (std::size_t place = 0; place < events.size(); ++place) {
+      const ipc::Event& event = events[place];
+      if (event.retry_key &&
+          !is_same_event(event, *keyed.try_emplace(*event.retry_key, &event).first->second)) {
+        outcomes_[place] =
+            outcome_of({.error = "another event of this batch has the same retry key and digest"});
+      } else {
+        to_send_.push_back(place);
+      }
+    }
   }
 
   /// True once every event has had its reply; false at the deadline.
@@ -76,7 +92,9 @@ class Batch {
     const auto* refusal = std::get_if<ipc::Refusal>(&reply.body);
     auto* stamped = std::get_if<ipc::Stamped>(&reply.body);
     if (request != requests_.end() && refusal != nullptr) {
-      for (const std::size_t place : request->second) settle(place, {.error = refusal->reason});
+      // No key was looked up, so an earlier try may have been logged.
+      for (const std::size_t place : request->second)
+        settle(place, {.error = refusal->reason, .in_doubt = events_[place].retry_key.has_value()});
     } else if (request != requests_.end() && stamped != nullptr && stamped->index < request->second.size()) {
       const std::size_t place = request->second[stamped->index];
       settle(place, std::move(*stamped));
@@ -106,6 +124,7 @@ Outcome outcome_of(ipc::Stamped reply) {
 }
 
 std::array<std::uint8_t, 16> retry_key(std::string_view name, const Digest& digest) {
+  if (name.empty()) throw BadInput("a retry key must not be empty");
   Writer writer;
   writer.raw(digest);
   writer.raw(bytes_of(name));

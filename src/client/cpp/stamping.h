@@ -14,7 +14,7 @@ inline constexpr std::size_t kMaxEvents = 16'384;
 
 enum class Fate : std::uint8_t {
   issued,
-  refused,
+  refused,  ///< The event is in no log.
   unsent,   ///< The daemon never saw the request.
   unknown,  ///< No reply came, or the copies are not yet made. The event may be logged.
 };
@@ -27,7 +27,7 @@ struct Outcome {
 Outcome outcome_of(ipc::Stamped reply);
 
 /// The key under which a device remembers a stamp. It covers the digest, so that a name used again for
-/// another event can never fetch the wrong record.
+/// another event can never fetch the wrong record. Throws BadInput if the name is empty.
 std::array<std::uint8_t, 16> retry_key(std::string_view name, const Digest& digest);
 
 /// One outcome for each event, in order. If the daemon goes away, only events with a retry key are sent

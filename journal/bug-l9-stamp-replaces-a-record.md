@@ -1,0 +1,20 @@
+# L9: `stamp` silently replaced another file's record
+
+Found by an independent tester of public bug reports (a model). A second file of the same name took the first one's place in `--out-dir`.
+
+## Cause
+
+Any record could replace any other.
+
+## Fix
+
+Under `--out-dir` the older record and its receipts are kept as `NAME.ID.record`. Refusing was rejected, as the new event would lose its time. `--out`
+names the file itself, so it replaces it, and says which stamp was there.
+
+## Test
+
+`tests/bugs/host/stamp_command.py`.
+
+## Cost
+
+A loop that stamps one name into one folder keeps every record.

@@ -1,0 +1,43 @@
+"""`meshtime stamp` signs exactly the files that it is given, and gives each event a stamp and a record of its own."""
+
+import os
+from pathlib import Path
+from typing import Any
+
+from rig import BUILD, Mine, ask, require, run
+
+
+def case(folder: Path) -> None:
+    mine = Mine(folder, 3)
+    mine.start(0)
+    os.chdir(folder)
+    Path("records").mkdir()
+
+    def stamp(*words: object) -> dict[str, Any]:
+        stamps = ask("--device", mine.devices[0], "stamp", *words, "--out-dir", "records")["stamps"]
+        return {each["file"]: each["id"] for each in stamps}
+
+    def verifies(record: Path, event: str) -> bool:
+        done = run(BUILD / "bin/meshtime", "verify", record, "--roster", mine.roster, "--event", event)
+        return done.returncode == 0
+
+    alarms = ["a", "b", "c"]
+    for name in alarms:
+        Path(name).write_text("ALARM")
+    first = stamp(*alarms, "--retry-key", "upload")
+    require(len(set(first.values())) == 3, f"events share a stamp: {first}")
+    require(stamp(*reversed(alarms), "--retry-key", "upload") == first, "a retry gets other stamps")
+    empty = run(BUILD / "bin/meshtime", "--device", mine.devices[0], "stamp", "a", "--out", "r", "--retry-key", "")
+    require(empty.returncode == 2, "an empty key is taken for a key")
+
+    for name in ("[roof fall]", "roof fall", "++"):
+        Path(name).write_text(name)
+    require(list(stamp("[roof fall]", "++")) == ["[roof fall]", "++"], "other files were stamped")
+    require(verifies(Path("records/[roof fall].record"), "[roof fall]"), "another file was signed")
+
+    Path("gas").mkdir()
+    Path("gas/roof fall").write_text("another event")
+    for name in ("roof fall", "gas/roof fall"):
+        run(BUILD / "bin/meshtime", "--device", mine.devices[0], "stamp", name, "--out-dir", "records")
+    require(any(verifies(record, "roof fall") for record in Path("records").glob("roof*.record")),
+            "the first event's record was replaced")
