@@ -23,8 +23,7 @@ struct NeighbourReport {
 };
 
 /// Half-widths that the device will keep within for some time, even if no frame arrives again. That of the
-/// group holds while it stays in the group. Neither survives a fault in its own clock, or a
-/// dispute: see `KeeperReport::clock_disputed_at`.
+/// group holds while it stays in the group. Neither survives a fault in its own clock.
 struct Forecast {
   Nanos after = 0;
   std::optional<Nanos> half_width;
@@ -46,12 +45,13 @@ struct KeeperReport {
   double rate_ppm = 0;                ///< The mesh clock's rate against the counter.
   Nanos slew_left = 0;                ///< The correction that the mesh clock still owes.
   bool voter = false;
-  bool too_thin = false;  ///< Too few fixed neighbours to keep a tight bound beside one silent liar.
+  bool lone_feed = false;  ///< Its own feed is live, but no second one in reach agrees with it.
+  bool too_thin = false;   ///< Too few fixed neighbours to keep a tight bound beside one silent liar.
   Nanos beacon_period = 0;
   std::vector<NeighbourReport> neighbours;
   std::vector<Forecast> forecast;
   /// When a neighbour last contradicted its clock with no other there to bear it out. Either could be broken,
-  /// so it fell silent, and every earlier forecast is void.
+  /// so it fell silent, once its forecasts had run out.
   std::optional<Counter> clock_disputed_at;
 };
 
