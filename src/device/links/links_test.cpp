@@ -177,6 +177,24 @@ TEST(Links, AFloodOfMadeUpStrangersDisplacesNoNeighbour) {
   EXPECT_EQ(tunnel.around(0).all().size(), 4U);
 }
 
+TEST(Links, ParkedVehiclesDoNotKeepOutTheFixedNeighboursOfADeviceThatRestarts) {
+  TestTunnel tunnel(5);
+  const DeviceId first = tunnel.mine.roster->size();
+  std::vector<RosterEntry> vehicles;
+  for (DeviceId n = 0; n < 36; ++n)
+    vehicles.push_back({.key = test_key(first + n).public_key, .vehicle = true});
+  tunnel.mine.roster = RosterAuthority(tunnel.mine.authority, {}).enrol(*tunnel.mine.roster, vehicles);
+  tunnel.start(0);
+  for (std::uint64_t round = 1; round < 40; ++round) {
+    for (DeviceId n = 0; n < 36; ++n) {
+      Beacon beacon{.claim = {.device = first + n}, .sequence = round, .timing = {.slot = 0}};
+      tunnel.inject(0, BeaconWriter({}).seal(beacon, ed25519()), tunnel.now);
+    }
+    tunnel.run(tunnel.nodes[0].links->pace().period);
+  }
+  EXPECT_EQ(tunnel.around(0).count_sound(tunnel.counter(0)), 4U);
+}
+
 TEST(Links, InACrowdEachKeepsUpWithAFewAndAllAreJoinedToTheDatum) {
   TestTunnel tunnel(60);
   tunnel.reach = 60;

@@ -101,6 +101,17 @@ TEST(HostileAir, AnotherMineNeitherDeliversNorAcknowledges) {
   EXPECT_THAT(air.nodes[0].deliveries, testing::IsEmpty());
 }
 
+TEST(HostileAir, MessagesForDeadNeighboursLeaveRoomForTheLiving) {
+  TestAir air(4, kNetwork, false);
+  air.is_cut = [](DeviceId from, DeviceId to) { return from >= 2 || to >= 2; };
+  for (const DeviceId to : {3U, 2U, 1U}) {
+    EXPECT_TRUE(air.send(0, {.priority = Priority::stamps, .to = to, .body = Bytes(9000)})) << to;
+    air.run(100 * kMillisecond);
+  }
+  EXPECT_EQ(air.nodes[1].received.size(), 1U);
+  EXPECT_FALSE(air.send(0, {.priority = Priority::stamps, .to = 2, .body = Bytes(9000)}));
+}
+
 TEST(HostileAir, ANeighbourThatHasGoneIsSoonNoPeer) {
   for (const auto& [rules, on_battery] : {std::pair(TestAir::kChannels, true), {kNetwork, false}}) {
     TestAir air(3, rules, on_battery);

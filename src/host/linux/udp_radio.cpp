@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <random>
+
 #include "common/base/text.h"
 #include "device/mac/frames.h"
 
@@ -24,7 +26,9 @@ Address spare_group(const Address& group) {
 }  // namespace
 
 UdpRadio::UdpRadio(const RadioConfig& config, const Oscillator& oscillator, ForeignClock& wall)
-    : oscillator_(oscillator), local_group_(config.group.text().starts_with("224.0.0.")) {
+    : oscillator_(oscillator),
+      local_group_(config.group.text().starts_with("224.0.0.")),
+      name_(fmt::format("{:08x} ", std::random_device()())) {
   for (const std::string& interface : config.interfaces) {
     links_.emplace_back(UdpLink::Route{config.group, interface, {}, config.hardware_timestamps}, wall);
     links_.emplace_back(UdpLink::Route{spare_group(config.group), interface}, wall, true);
@@ -45,8 +49,12 @@ void UdpRadio::start(Port& port) {
 }
 
 void UdpRadio::take(const Datagram& datagram, UdpLink& link) {
-  if (const std::string_view text = as_text(datagram.bytes); link.is_spare() && text.starts_with(kNotice))
-    return take_notice(text.substr(kNotice.size(), INET_ADDRSTRLEN), link);
+  if (const std::string_view text = as_text(datagram.bytes); link.is_spare() && text.starts_with(kNotice)) {
+    const std::string_view said = text.substr(kNotice.size());
+    if (said.size() > name_.size() && !said.starts_with(name_))
+      take_notice(said.substr(name_.size(), INET_ADDRSTRLEN), link);
+    return;
+  }
   if (!unheard_.empty()) unheard_.erase(datagram.from.host());
   if (!is_other_version(datagram.bytes))
     return port_->on_frame(datagram.bytes, oscillator_.at(datagram.arrived), 0);
@@ -110,7 +118,7 @@ void UdpRadio::send_notices() {
   for (std::size_t i = 1; i < links_.size(); ++i) {
     const std::string source = links_[i].is_spare() ? links_[i - 1].source() : "";
     if (!source.empty() && (source != "0.0.0.0" || !local_group_))
-      links_[i].send(bytes_of(std::string(kNotice) + source));
+      links_[i].send(bytes_of(std::string(kNotice) + name_ + source));
   }
 }
 

@@ -41,6 +41,7 @@ class UdpRadio final : public Service {
 
   const Oscillator& oscillator_;
   bool local_group_;
+  std::string name_;  ///< In its notices, so that it knows its own when the network hands them back.
   Port* port_ = nullptr;
   Interfaces interfaces_;
   std::deque<UdpLink> links_;  ///< Each spare follows the link that it stands in for.
