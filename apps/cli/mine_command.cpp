@@ -3,12 +3,11 @@
 
 #include <algorithm>
 
-#include "client/cpp/client.h"
 #include "command.h"
 #include "common/base/error.h"
+#include "host/monitor/ask_mine.h"
 #include "host/monitor/mine_page.h"
 #include "host/monitor/readiness.h"
-#include "host/provision/folder.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -17,6 +16,7 @@ namespace {
 using Cells = std::vector<std::string>;
 
 constexpr std::size_t kMostTroubled = 20;
+constexpr Nanos kPatience = 10 * kSecond;
 
 Cells cells_of(const monitor::DeviceView& view) {
   if (!view.heard) return {view.name, std::string(view.status()), "-", "-", "never"};
@@ -24,7 +24,7 @@ Cells cells_of(const monitor::DeviceView& view) {
   return {view.name,
           std::string(view.status()),
           health.half_width && view.health() != nullptr ? format_span(*health.half_width) : "-",
-          health.group_half_width ? fmt::format("{:04x}", health.group) : "-",
+          health.group_half_width ? monitor::group_text(health.group) : "-",
           fmt::format("{} s ago", view.heard->age / kSecond),
           std::to_string(view.flagged_by.size()),
           view.health() != nullptr ? std::to_string(health.backlog) : "?",
@@ -97,13 +97,10 @@ int print_go(const monitor::Readiness& ready, Nanos within, bool json) {
 }
 
 int mine(const Arguments& arguments) {
-  const std::filesystem::path folder = arguments.device();
   const Nanos within = arguments.integer("--within-us", 1, 1'000'000'000) * kMicrosecond;
-  const ipc::Mine known = client::Client(folder).mine();
-  if (!known.report)
-    throw BadInput("this device is not a gateway, and only a gateway hears from the whole mine");
-  const monitor::MineView view =
-      monitor::judge_mine(*known.report, *load_roster(folder / kRosterFile), known.device, within);
+  const auto judged = monitor::ask_mine(arguments.device(), within, kPatience);
+  if (!judged) throw BadInput("this device is not a gateway, and only a gateway hears from the whole mine");
+  const monitor::MineView& view = *judged;
   if (arguments.has("NAME") || arguments.has("--place")) {
     const monitor::Demand demand{arguments.list("NAME"),
                                  arguments.has("--place") ? arguments.text("--place") : "", within,

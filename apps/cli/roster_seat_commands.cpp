@@ -17,6 +17,7 @@ namespace meshtime::cli {
 namespace {
 
 constexpr Nanos kCensusLasts = 300 * kSecond;
+constexpr Nanos kClockTolerance = 600 * kSecond;
 /// With nobody to ask, a device whose old key was retired this lately may have been silenced by it.
 constexpr Nanos kRetirementInDoubt = 86'400 * kSecond;
 
@@ -41,11 +42,13 @@ class Seating {
     if (device_) device_->require_follower_of(mine.roster());
   }
 
-  [[nodiscard]] bool can_count() const { return device_ || arguments_.has("--alive"); }
+  [[nodiscard]] bool is_told() const { return arguments_.has("--alive"); }
+  [[nodiscard]] bool can_count() const { return device_ || is_told(); }
 
-  /// The devices that run with a key that is live in `roster`: by the operator's word, or by a fresh census.
+  /// The devices that could vote with a key that is live in `roster`: by the operator's word, or by a fresh
+  /// census.
   std::vector<DeviceId> alive(const Roster& roster) {
-    if (arguments_.has("--alive")) return named_devices(arguments_, "--alive", mine.roster());
+    if (is_told()) return named_devices(arguments_, "--alive", mine.roster());
     if (!counted_ || host_now() - *counted_ >= kCensusLasts) {
       RunningDevice& asked = device();
       tell("Asking the mine which devices are alive. On a slow radio this takes a minute or two.");
@@ -57,6 +60,18 @@ class Seating {
       if (const auto device = census_answerer(answer, census_.number, roster)) devices.push_back(*device);
     }
     return devices;
+  }
+
+  /// The time now, unless this computer's clock is plainly wrong. A key's end cannot be dated again.
+  TrueTime checked_now() {
+    const TrueTime now = calendar_now();
+    const Answer answer = device_ ? device_->now() : Answer{};
+    const auto& proven = answer.true_interval;
+    const bool too_early = now + kClockTolerance < mine.roster().sealed();
+    if (!too_early && (!proven || proven->widened(kClockTolerance).contains(now))) return now;
+    throw BadInput(
+        fmt::format("this computer's clock says {}, which {}: set it", zone().format(now.ns),
+                    too_early ? "is before the roster was sealed" : "the mine's anchor contradicts"));
   }
 
   /// Gives the roster to the running device. False if there is none.
@@ -81,7 +96,9 @@ class Seating {
     const TrueTime checked = era_date(roster);
     const HostTime then = host_now();
     const std::vector<DeviceId> voters = draw_voters(roster, alive(roster));
-    if (voters.empty()) throw NotProven("no fixed device in good standing is alive, so nobody could vote");
+    if (voters.empty())
+      throw NotProven(
+          "no fixed device in good standing is alive with a disk that works, so nobody could vote");
     return mine.authority(checked + (host_now() - then)).new_era(roster, voters);
   }
 
@@ -202,8 +219,20 @@ void guard_quorum(Seating& seating, const Roster& next, std::span<const DeviceId
                     left, next.quorum()));
   }
   if (left >= next.quorum()) return;
-  if (live_voters(roster, counted ? seating.alive(roster) : all_devices(roster)) < roster.quorum())
-    return warn("the mine has no quorum already: run `meshtime roster new-era`");
+  // A census shows only who is in reach. The rest may be keeping time beyond a cut.
+  const std::size_t at_most =
+      live_voters(roster, seating.is_told() ? seating.alive(roster) : all_devices(roster));
+  if (at_most < roster.quorum()) return warn("the mine has no quorum already: run `meshtime roster new-era`");
+  if (const std::size_t found = counted ? live_voters(roster, seating.alive(roster)) : at_most;
+      found < roster.quorum()) {
+    throw BadInput(
+        fmt::format("only {} voters answer here, and a quorum is {}, so that may take away a quorum that the "
+                    "rest of the mine "
+                    "still has. Use a --device that is in touch with it, or name the live devices with "
+                    "--alive; if the quorum is "
+                    "gone for good, start a new era",
+                    found, roster.quorum()));
+  }
   throw BadInput(fmt::format(
       "that would leave {} voters to count on, and a quorum is {}. {}{}", left, next.quorum(), remedy,
       counted ? "" : ". To have the live ones counted, give a running --device, or name them with --alive"));
@@ -213,7 +242,7 @@ int run_retire(const Arguments& arguments) {
   Seating seating(arguments);
   Mine& mine = seating.mine;
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
-  RosterPtr next = mine.authority(calendar_now()).retire(mine.roster(), devices);
+  RosterPtr next = mine.authority(seating.checked_now()).retire(mine.roster(), devices);
   guard_quorum(seating, *next, devices,
                "A voter counts once it is heard to use its new key, five minutes after the rotation reaches "
                "it: wait, or retire fewer");
@@ -227,7 +256,7 @@ int run_revoke(const Arguments& arguments) {
   Seating seating(arguments);
   Mine& mine = seating.mine;
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
-  const TrueTime now = calendar_now();
+  const TrueTime now = seating.checked_now();
   const TrueTime effective = past_time(arguments, "--effective").value_or(now);
   RosterPtr next = mine.authority(now, effective).revoke(mine.roster(), devices);
   std::string what =

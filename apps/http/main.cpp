@@ -8,9 +8,9 @@
 
 #include "common/base/text.h"
 #include "host/ipc/connection.h"
+#include "host/monitor/ask_mine.h"
 #include "host/monitor/metrics.h"
 #include "host/monitor/mine_page.h"
-#include "host/provision/folder.h"
 #include "host/web/server.h"
 
 namespace meshtime {
@@ -67,9 +67,7 @@ class Site {
   }
 
   [[nodiscard]] std::optional<monitor::MineView> mine() const {
-    const auto known = ask<ipc::Mine>(ipc::AskMine{});
-    if (!known.report) return std::nullopt;
-    return monitor::judge_mine(*known.report, *load_roster(folder_ / kRosterFile), known.device, within_);
+    return monitor::ask_mine(folder_, within_, kDaemonPatience);
   }
 
   [[nodiscard]] std::vector<monitor::Metric> metrics() const {

@@ -30,7 +30,8 @@ MineReport table(const Roster& roster, Nanos tick) {
                     .too_thin = device >= 2000 && device < 2100,
                     .half_width = (device >= 3000 && device < 3100 ? 480 : 96) * kMicrosecond,
                     .group_half_width = 88 * kMicrosecond,
-                    .roster_version = roster.version()};
+                    .roster_version = roster.version(),
+                    .roster_head = head_tag(roster)};
     for (const DeviceId beside : {device - 2, device - 1, device + 1, device + 2}) {
       if (beside >= kDevices) continue;
       heard.neighbours.push_back(beside);
@@ -56,7 +57,7 @@ MineReport table(const Roster& roster, Nanos tick) {
     pollfd waiting{.fd = listener.get(), .events = POLLIN};
     poll(&waiting, 1, -1);
     ipc::Channel client{Descriptor(accept(listener.get(), nullptr, nullptr))};
-    client.queue(encode(ipc::Reply{1, ipc::Mine{0, table(*roster, tick)}}));
+    client.queue(encode(ipc::Reply{1, ipc::Mine{0, table(*roster, tick), roster->head()}}));
     waiting.fd = client.fd();
     poll(&waiting, 1, -1);
     client.fill();

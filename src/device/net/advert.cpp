@@ -38,6 +38,14 @@ Bytes signed_bytes(const Advert& advert, const Scheme& scheme) {
   return out.take();
 }
 
+std::optional<PublicKey> signer_of(const Advert& advert, const Context& context) {
+  const Bytes message = signed_bytes(advert, context.scheme());
+  for (const PublicKey& key : context.live_keys(advert.gateway)) {
+    if (context.scheme().verify(key, message, advert.signature)) return key;
+  }
+  return std::nullopt;
+}
+
 Bytes encode_advert(const Advert& advert) {
   Writer out;
   out.byte(static_cast<std::uint8_t>(Notice::advert));

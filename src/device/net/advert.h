@@ -48,6 +48,9 @@ ChainLink advance(ChainLink link, int hops, const Scheme& scheme);
 /// What the gateway's signature covers.
 Bytes signed_bytes(const Advert& advert, const Scheme& scheme);
 
+/// The live key of its gateway that signed it, if one did.
+std::optional<PublicKey> signer_of(const Advert& advert, const Context& context);
+
 /// With its first byte, which `decode_advert` is not given.
 Bytes encode_advert(const Advert& advert);
 std::optional<Advert> decode_advert(ByteView bytes);

@@ -5,7 +5,7 @@
 namespace meshtime::net {
 namespace {
 
-constexpr std::uint8_t kCableVersion = 2;
+constexpr std::uint8_t kCableVersion = 3;
 constexpr std::size_t kMacBytes = 8;
 
 }  // namespace
@@ -60,7 +60,7 @@ std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
   const Uptime echoed{in.natural(INT64_MAX / kSecond) * kSecond};
   const bool says_archiving = in.byte() != 0;
   const auto its_edition = in.word<std::uint16_t>();
-  const auto topic = static_cast<Topic>(in.varint(static_cast<std::uint8_t>(Topic::answer)));
+  const auto topic = static_cast<Topic>(in.varint(static_cast<std::uint8_t>(Topic::echo)));
   if (!key || !in.ok()) return std::nullopt;
   Other& peer = found->second;
   const bool fresh = echoed_boot == context_.boot() && context_.now - echoed <= kFreshFor;
@@ -69,11 +69,15 @@ std::optional<CablePeers::Heard> CablePeers::hear(ByteView bytes) {
     peer.boot = boot;
     peer.key = *key;
   }
-  if (!fresh) return Heard{found->first};
+  if (!fresh) {
+    // At once, before a replay can change what there is to echo.
+    if (context_.now >= peer.in_touch_until && topic != Topic::echo) send(found->first, Topic::echo, {});
+    return std::nullopt;
+  }
   peer.archiving = says_archiving;
   peer.edition = its_edition;
   peer.in_touch_until = context_.now + kFreshFor;
-  return Heard{found->first, topic, in.rest()};
+  return Heard{found->first, topic, in.rest(), context_.now - echoed};
 }
 
 std::vector<DeviceId> CablePeers::in_touch() const {

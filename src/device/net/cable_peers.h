@@ -8,11 +8,12 @@ namespace meshtime::net {
 
 class CablePeers {
  public:
-  enum class Topic : std::uint8_t { health, request, answer };
+  enum class Topic : std::uint8_t { health, request, answer, echo };
   struct Heard {
     DeviceId from = 0;
     Topic topic = Topic::health;
-    ByteView body;  ///< Empty if the message may be a replay.
+    ByteView body;
+    Nanos delay = 0;  ///< The most that it can have taken.
   };
 
   /// Each peer is told something this often.
@@ -27,7 +28,7 @@ class CablePeers {
   void refresh();
   void send(DeviceId to, Topic topic, ByteView body);
   void send_all(Topic topic, ByteView body);
-  /// Takes untrusted bytes.
+  /// Takes untrusted bytes. Gives nothing unless they are authentic and fresh.
   std::optional<Heard> hear(ByteView bytes);
 
   [[nodiscard]] std::vector<DeviceId> in_touch() const;

@@ -1,6 +1,7 @@
 #include "device/net/forwarder.h"
 
 #include <algorithm>
+#include <set>
 
 namespace meshtime::net {
 namespace {
@@ -24,16 +25,21 @@ bool is_own(const Packet& packet, std::uint8_t serial) {
 
 }  // namespace
 
-void Forwarder::send(Packet packet, Nanos linger) {
+void Forwarder::send(Packet packet, Nanos linger) { send_for(std::nullopt, std::move(packet), linger); }
+
+void Forwarder::send_for(Cause cause, Packet packet, Nanos linger) {
   const Uptime until =
       context_.now + (packet.priority == Priority::stamps ? kLongestUrgentWait : kLongestWait);
-  route({std::move(packet), context_.now + linger, until});
+  route({std::move(packet), context_.now + linger, until, cause});
 }
 
 void Forwarder::on_message(DeviceId from, ByteView message) {
-  for (Reader in(message); !in.rest().empty();) {
+  const Cause cause = context_.peer(from) != nullptr ? from : kStrangers;
+  Reader in(message);
+  for (std::size_t taken = 0; taken < kMaxPacketsOfOne && !in.rest().empty(); ++taken) {
     Packet packet = read_packet(in);
     if (!in.ok() || from == context_.self() || from >= context_.roster().size()) return;
+    if (is_unasked(packet, from)) continue;
     if (packet.topic == Topic::request) packet.behind.push_back(from);
     const bool direct =
         packet.heading.rule == Rule::along && packet.heading.ahead.empty() && packet.behind.size() < 2;
@@ -42,11 +48,31 @@ void Forwarder::on_message(DeviceId from, ByteView message) {
       arrived_.push_back(std::move(packet));
     } else if (contains(packet.behind, context_.self()) || contains(packet.heading.ahead, context_.self()) ||
                is_padded(packet)) {
-      fail(packet);
+      fail(packet, cause);
     } else {
-      send(std::move(packet));
+      send_for(cause, std::move(packet));
     }
   }
+}
+
+bool Forwarder::is_unasked(const Packet& packet, DeviceId from) const {
+  if ((packet.topic != Topic::answer && packet.topic != Topic::failure) || !packet.heading.ahead.empty())
+    return false;
+  const auto asked = asked_.find(packet.serial);
+  return asked == asked_.end() || !contains(asked->second, from);
+}
+
+bool Forwarder::has_room(const Waiting& waiting) const {
+  const Priority priority = waiting.packet.priority;
+  std::size_t packets = 1;
+  std::size_t bytes = size_of(waiting.packet);
+  if (queued(priority, false) + bytes > kMaxQueuedBytes) return false;
+  for (const Waiting& one : queue_) {
+    if (one.packet.priority != priority || one.cause != waiting.cause) continue;
+    ++packets;
+    bytes += size_of(one.packet);
+  }
+  return !waiting.cause || (packets <= kMaxPacketsOfOne && bytes <= kMaxQueuedBytes / 2);
 }
 
 /// A relay could make a short way look long by adding names to it. But then some sound device on the path
@@ -95,18 +121,19 @@ void Forwarder::route(Waiting waiting) {
   // Just after a start, anywhere would be taken for the end of the tunnel.
   if (here || (away && !step && waiting.tried.empty() && surroundings_.knows_places()))
     return arrived_.push_back(std::move(packet));
-  if (!step || queued(packet.priority, false) + size_of(packet) > kMaxQueuedBytes) return fail(packet);
+  if (!step || !has_room(waiting)) return fail(packet, waiting.cause);
   if (packet.priority == Priority::bulk && packet.topic == Topic::request && !packet.behind.empty())
     packet.crowded =
         packet.crowded || queued(Priority::bulk, false) > kQueueBeforeMarking * context_.usual_bytes();
   waiting.tried.push_back(step->to);
+  if (is_own(packet, packet.serial)) asked_[packet.serial] = waiting.tried;
   waiting.token = 0;
   queue_.push_back(std::move(waiting));
   retry_at_ = context_.now;
 }
 
-void Forwarder::fail(const Packet& packet) {
-  if (packet.topic == Topic::request) send(packet.reply(Topic::failure));
+void Forwarder::fail(const Packet& packet, Cause cause) {
+  if (packet.topic == Topic::request) send_for(cause, packet.reply(Topic::failure));
 }
 
 bool Forwarder::holds(std::uint8_t serial) const {
@@ -148,9 +175,6 @@ void Forwarder::hand_over(Queue::iterator first) {
     return one.packet.priority == priority && one.tried.back() == to;
   };
   const bool alone = priority == Priority::stamps;
-  if (!alone &&
-      std::ranges::any_of(queue_, [&](const Waiting& one) { return one.token != 0 && same_way(one); }))
-    return;
   std::vector<Waiting*> going{&*first};
   std::size_t bytes = size_of(first->packet);
   for (auto other = std::next(first); !alone && other != queue_.end(); ++other) {
@@ -184,11 +208,17 @@ void Forwarder::run() {
   for (; !arrived_.empty(); arrived_.pop_front()) deliver_(std::move(arrived_.front()));
   retry_at_.clear();
   lacks_room_ = false;
+  // But for stamps, each way has one message with the radio, and is offered no more than one in a call.
+  const auto way_of = [](const Waiting& one) { return std::pair(one.packet.priority, one.tried.back()); };
+  std::set<std::pair<Priority, DeviceId>> taken;
+  for (const Waiting& one : queue_) {
+    if (one.token != 0) taken.insert(way_of(one));
+  }
   for (auto one = queue_.begin(); one != queue_.end(); ++one) {
     if (one->token != 0 || context_.now >= one->until) continue;
     if (context_.now < one->from) {
       retry_at_.no_later_than(one->from);
-    } else {
+    } else if (one->packet.priority == Priority::stamps || taken.insert(way_of(*one)).second) {
       hand_over(one);
     }
   }
@@ -199,9 +229,9 @@ void Forwarder::run() {
       context_.air.cancel(token);
       for (Waiting& other : queue_) other.token = other.token == token ? 0 : other.token;
     }
-    const Packet packet = std::move(one->packet);
+    const Waiting expired = std::move(*one);
     queue_.erase(one);
-    fail(packet);
+    fail(expired.packet, expired.cause);
     retry_at_ = context_.now;
   }
   // Only packets that go inward push back, as those that go opposite ways would wait for each other.

@@ -15,6 +15,9 @@ class Forwarder {
  public:
   /// In each class. The last relay before a lone gateway carries the whole mine's health.
   static constexpr std::size_t kMaxQueuedBytes = 96'000;
+  /// One neighbour may cause this many to wait in a class, and take half of its bytes. Anybody can make up
+  /// senders that are no peers, so those share one such ration. No message holds more.
+  static constexpr std::size_t kMaxPacketsOfOne = 256;
   /// A packet is given up once this many neighbours have not taken it.
   static constexpr std::size_t kMaxTries = 4;
   static constexpr Nanos kLongestWait = 60 * kSecond;
@@ -38,10 +41,15 @@ class Forwarder {
   [[nodiscard]] bool lacks_room() const { return lacks_room_; }
 
  private:
+  /// The peer whose message made a packet wait, `kStrangers`, or absent for this device's own.
+  using Cause = std::optional<DeviceId>;
+  static constexpr DeviceId kStrangers = kMaxDevices;
+
   struct Waiting {
     Packet packet;
     Uptime from;
     Uptime until;
+    Cause cause;
     Path tried;               ///< The last is the neighbour that it is for.
     std::uint64_t token = 0;  ///< Of its message, while the radio has that.
   };
@@ -51,7 +59,11 @@ class Forwarder {
   void route(Waiting waiting);
   [[nodiscard]] std::optional<Step> next_step(const Waiting& waiting) const;
   [[nodiscard]] bool is_padded(const Packet& packet) const;
-  void fail(const Packet& packet);
+  void send_for(Cause cause, Packet packet, Nanos linger = 0);
+  [[nodiscard]] bool has_room(const Waiting& waiting) const;
+  /// Whether it is an answer or a failure for this device, from a neighbour that was not given the request.
+  [[nodiscard]] bool is_unasked(const Packet& packet, DeviceId from) const;
+  void fail(const Packet& packet, Cause cause);
   /// Hands the radio this packet, and those behind it that go the same way.
   void hand_over(Queue::iterator first);
   [[nodiscard]] std::size_t queued(Priority priority, bool inward_only) const;
@@ -62,6 +74,7 @@ class Forwarder {
   std::function<void(Packet)> deliver_;
   Queue queue_;
   std::list<Packet> arrived_;
+  std::map<std::uint8_t, Path> asked_;  ///< The neighbours that were given each request of this device's.
   std::uint64_t last_token_ = 0;
   bool accepting_ = true;
   bool lacks_room_ = false;

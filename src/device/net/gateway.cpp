@@ -37,6 +37,33 @@ void Gateway::on_archive_changed() {
   hurry_round();
 }
 
+std::uint64_t Gateway::last_number() const {
+  return std::max(outdone_, rounds_.empty() ? 0 : rounds_.back().number);
+}
+
+void Gateway::on_own_advert(const Advert& advert) {
+  if (advert.round <= last_number() || !signer_of(advert, context_)) return;
+  outdone_ = advert.round;
+  hurry_round();
+}
+
+Uptime Gateway::made_at(const Health& health, const Round& round) const {
+  Nanos after = health.made * kReportUnit;
+  if (health.status == Status::synchronized) {
+    const auto era = era_of(health, context_.roster());
+    if (!health.half_width || !round.own.half_width || round.own.status != Status::synchronized || !era ||
+        era != era_of(round.own, context_.roster()))
+      return round.began;
+    constexpr Nanos kCycle = 256 * kReportUnit;
+    // Each clock is inside its interval, and the two overlap.
+    after =
+        (after - round.date % kCycle + kCycle) % kCycle - 2 * (*health.half_width + *round.own.half_width);
+  }
+  return after < 0 || round.began + after > context_.now + kReportUnit
+             ? round.began
+             : std::min(round.began + after, context_.now);
+}
+
 void Gateway::on_health(const Packet& packet) {
   const ReportBundle bundle = ReportBundle::decode(packet.body);
   for (Round& round : rounds_) {
@@ -44,7 +71,7 @@ void Gateway::on_health(const Packet& packet) {
     round.depth = std::max<int>(round.depth, bundle.depth);
     read_reports(bundle.reports, [&](const Report& report) {
       if (context_.check_mac(report.device, covered_bytes(round.number, report.said), report.mac, UINT32_MAX))
-        table.add(report.device, report.health);
+        table.add(report.device, report.health, made_at(report.health, round));
     });
   }
 }
@@ -52,22 +79,22 @@ void Gateway::on_health(const Packet& packet) {
 std::optional<Advert> Gateway::run(const std::function<Health()>& own, const std::function<Nanos()>& date) {
   if (context_.now >= share_at_) {
     share_at_ = context_.now + CablePeers::kPeriod;
-    table.add(context_.self(), own());
+    table.add(context_.self(), own(), context_.now);
     for (const Bytes& news : table.take_news()) peers.send_all(CablePeers::Topic::health, news);
   }
-  return context_.now >= round_at_ ? std::optional(begin_round(date())) : std::nullopt;
+  return context_.now >= round_at_ ? std::optional(begin_round(date(), own())) : std::nullopt;
 }
 
-Advert Gateway::begin_round(Nanos date) {
+Advert Gateway::begin_round(Nanos date, const Health& own) {
   round_at_ = context_.now + kHealthPeriod;
   // By the time, so that a gateway that has restarted goes on from where it was.
-  const std::uint64_t last = rounds_.empty() ? 0 : rounds_.back().number;
+  const std::uint64_t last = last_number();
   std::uint64_t number =
       std::max(last + 1, static_cast<std::uint64_t>(std::max<Nanos>(date, 0) / kRoundUnit));
   number += (number + last + 1) % 2;
   const int deepest = rounds_.empty() ? 0 : rounds_.back().depth;
   rounds_.remove_if([&](const Round& round) { return context_.now - round.began >= kHealthPeriod; });
-  rounds_.push_back({number, context_.now});
+  rounds_.push_back({number, context_.now, date, own});
 
   Advert advert{.gateway = context_.self(),
                 .round = number,

@@ -15,6 +15,8 @@ class Gateway {
   void set_archiving(bool archiving);
   /// The archive may have lost something, so every device should ask what it has.
   void on_archive_changed();
+  /// One of an earlier start may be going round, with a higher number that hides this start's.
+  void on_own_advert(const Advert& advert);
   void on_health(const Packet& packet);
   /// Returns the advert of a round that begins now. `own` is this device's health, and `date` its best guess
   /// at the time, in nanoseconds.
@@ -29,15 +31,21 @@ class Gateway {
   struct Round {
     std::uint64_t number = 0;
     Uptime began;
+    Nanos date = 0;  ///< Then,
+    Health own;      ///< as was this.
     int depth = 0;
   };
 
   void hurry_round();
-  Advert begin_round(Nanos date);
+  Advert begin_round(Nanos date, const Health& own);
+  [[nodiscard]] std::uint64_t last_number() const;
+  /// The earliest that a report of this round can have been made.
+  [[nodiscard]] Uptime made_at(const Health& health, const Round& round) const;
 
   Context& context_;
   MissingList missing_{context_, table};
-  std::list<Round> rounds_;  ///< Those whose reports are still fresh, newest last.
+  std::list<Round> rounds_;    ///< Those whose reports are still fresh, newest last.
+  std::uint64_t outdone_ = 0;  ///< The highest number of an earlier start that it has heard.
   Uptime round_at_;
   Uptime share_at_;
 };

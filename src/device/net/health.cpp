@@ -1,7 +1,5 @@
 #include "device/net/health.h"
 
-#include "device/roster/roster.h"
-
 namespace meshtime {
 namespace {
 
@@ -17,6 +15,8 @@ constexpr unsigned kArchiveFailing = 2;
 constexpr unsigned kCloned = 4;
 constexpr unsigned kHasLost = 8;
 constexpr unsigned kBehind = 16;
+constexpr unsigned kOverdueCopies = 32;
+constexpr unsigned kHearsFork = 64;
 constexpr std::uint8_t kAbsent = 255;
 
 /// A byte holds 0 to 15 exactly, and then eight steps to each doubling.
@@ -53,6 +53,11 @@ std::vector<DeviceId> read_devices(Reader& in, std::size_t most) {
 
 }  // namespace
 
+std::optional<std::uint32_t> era_of(const Health& health, const Roster& roster) {
+  const RosterPtr held = roster.at_version(health.roster_version);
+  return held && head_tag(*held) == health.roster_head ? std::optional(held->era().number) : std::nullopt;
+}
+
 void write_health(Writer& out, const Health& health) {
   out.byte(health.boot);
   for (const std::optional<DeviceId>& neighbour : health.beside) out.varint(neighbour ? *neighbour + 1 : 0);
@@ -61,17 +66,20 @@ void write_health(Writer& out, const Health& health) {
       (health.too_thin ? kTooThin : 0) | (health.disk_failing ? kDiskFailing : 0) |
       (health.short_of_copies ? kShortOfCopies : 0) | (health.reason != Reason::none ? kHasReason : 0) |
       (health.accuses.empty() ? 0 : kAccuses)));
+  out.byte(health.made);
   out.byte(squeeze(health.half_width));
   out.byte(squeeze(health.group_half_width));
-  out.word(health.group_half_width ? health.group : std::uint16_t{0});
   out.byte(squeeze(health.backlog));
   out.byte(squeeze((health.disk_bytes + kKiB - 1) / kKiB));
+  out.word(health.group_half_width ? health.group : 0);
   out.varint(health.software);
   out.varint(health.roster_version);
+  out.word(health.roster_head);
   const bool behind = health.backlog_age >= kSecond || health.unrefillable > 0;
   out.byte(static_cast<std::uint8_t>(
       (health.no_spare_voter ? kNoSpareVoter : 0) | (health.archive_failing ? kArchiveFailing : 0) |
-      (health.cloned ? kCloned : 0) | (health.lost.empty() ? 0 : kHasLost) | (behind ? kBehind : 0)));
+      (health.cloned ? kCloned : 0) | (health.lost.empty() ? 0 : kHasLost) | (behind ? kBehind : 0) |
+      (health.overdue_copies ? kOverdueCopies : 0) | (health.hears_fork ? kHearsFork : 0)));
   if (health.reason != Reason::none) out.byte(static_cast<std::uint8_t>(health.reason));
   if (!health.accuses.empty()) write_devices(out, health.accuses, kMaxAccusedInHealth);
   if (!health.lost.empty()) write_devices(out, health.lost, kMaxLostInHealth);
@@ -88,6 +96,7 @@ Health read_health(Reader& in) {
   }
   const unsigned flags = in.byte();
   if ((flags & 3U) > static_cast<unsigned>(Status::synchronized)) in.fail();
+  const std::uint8_t made = in.byte();
   Health health{.status = static_cast<Status>(flags & 3U),
                 .anchored = (flags & kAnchored) != 0,
                 .too_thin = (flags & kTooThin) != 0,
@@ -96,13 +105,17 @@ Health read_health(Reader& in) {
                 .half_width = read_span(in),
                 .group_half_width = read_span(in),
                 .beside = beside,
-                .boot = boot};
-  health.group = in.word<std::uint16_t>();
+                .boot = boot,
+                .made = made};
   health.backlog = expand(in.byte());
   health.disk_bytes = expand(in.byte()) * kKiB;
+  health.group = in.word<GroupName>();
   health.software = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
   health.roster_version = static_cast<std::uint32_t>(in.varint(UINT32_MAX));
+  health.roster_head = in.word<std::uint32_t>();
   const unsigned more = in.byte();
+  health.overdue_copies = (more & kOverdueCopies) != 0;
+  health.hears_fork = (more & kHearsFork) != 0;
   health.no_spare_voter = (more & kNoSpareVoter) != 0;
   health.archive_failing = (more & kArchiveFailing) != 0;
   health.cloned = (more & kCloned) != 0;

@@ -8,6 +8,7 @@
 
 #include "common/base/answer.h"
 #include "common/base/codec.h"
+#include "device/roster/roster.h"
 
 namespace meshtime {
 
@@ -15,6 +16,7 @@ namespace meshtime {
 inline constexpr Nanos kHealthPeriod = 40 * kSecond;
 /// A device is overdue once it has missed two reports.
 inline constexpr Nanos kSilentAfter = 2 * kHealthPeriod + 15 * kSecond;
+inline constexpr Nanos kReportUnit = kSecond;
 inline constexpr std::size_t kMaxAccusedInHealth = 4;
 inline constexpr std::size_t kMaxLostInHealth = 4;
 
@@ -26,22 +28,28 @@ struct Health {
   bool too_thin = false;
   bool disk_failing = false;
   bool short_of_copies = false;
+  bool overdue_copies = false;   ///< Its own stamps have long had too few copies.
+  bool hears_fork = false;       ///< A neighbour holds another history of the roster.
   bool no_spare_voter = false;   ///< Its group hears a quorum, and no more.
   bool archive_failing = false;  ///< Only on a gateway.
   bool cloned = false;           ///< Two units report under its key. A gateway finds that out.
   std::optional<Nanos> half_width;
   std::optional<Nanos> group_half_width;
-  std::uint16_t group = 0;         ///< The first 16 bits of its id. Meaningful only with `group_half_width`.
+  GroupName group = 0;             ///< Meaningful only with `group_half_width`.
   std::uint64_t backlog = 0;       ///< Entries of stamps that no archive holds.
   Nanos backlog_age = 0;           ///< The oldest of those has waited at least this long.
   std::uint64_t unrefillable = 0;  ///< Entries that are neither on its disk nor in any archive.
   std::uint64_t disk_bytes = 0;    ///< Of records and copies.
   std::uint32_t software = 0;      ///< See `software_number`.
   std::uint32_t roster_version = 0;
+  std::uint32_t roster_head = 0;  ///< See `head_tag`.
   std::vector<DeviceId> accuses;  ///< Neighbours that it has flagged.
   std::vector<DeviceId> lost;     ///< Neighbours that it used to hear well, and no longer hears.
   std::array<std::optional<DeviceId>, 2> beside;  ///< Two of the neighbours that it hears well, in turn.
   std::uint8_t boot = 0;                          ///< Its low bits.
+  /// When it was made, in `kReportUnit`: the low bits of mesh time if it is synchronized, and otherwise the
+  /// span since it heard the round's advert.
+  std::uint8_t made = 0;
 
   friend bool operator==(const Health&, const Health&) = default;
 };
@@ -50,15 +58,21 @@ constexpr std::uint32_t software_number(std::uint32_t major, std::uint32_t minor
   return (major * 64 + minor) * 32 + patch;
 }
 
+/// The era in which its sender is. Absent if it holds a version that is not in this roster's history.
+std::optional<std::uint32_t> era_of(const Health& health, const Roster& roster);
+
 void write_health(Writer& out, const Health& health);
 Health read_health(Reader& in);
 
 struct HeardDevice {
   DeviceId device = 0;
   DeviceId gateway = 0;  ///< That took the report.
-  Nanos age = 0;
+  Nanos age = 0;         ///< Since the report arrived.
   Health health;
   std::vector<DeviceId> neighbours;  ///< Those that its latest reports have named.
+  Nanos delay = 0;                   ///< The most that the report can have taken to arrive.
+
+  [[nodiscard]] Nanos news_age() const { return age + delay; }
 };
 
 /// What a gateway knows of the mine.

@@ -33,6 +33,11 @@ void HealthReporter::follow(std::span<const NeighbourReport> neighbours) {
   for (const DeviceId device : heard_) {
     if (!is_heard(device)) lost_.insert(lost_.begin(), device);
   }
+  // One that has new neighbours and none of its old ones has itself been moved, and has lost nobody.
+  const auto speaks = [](const NeighbourReport& each) { return each.verdict != Verdict::silent; };
+  if (std::ranges::none_of(heard_, is_heard) && lost_.size() > 1 && std::ranges::any_of(neighbours, speaks) &&
+      !heard_.empty())
+    lost_.clear();
   lost_.resize(std::min(lost_.size(), kMaxLostInHealth));
   std::erase_if(heard_, std::not_fn(is_heard));
   for (const NeighbourReport& each : neighbours) {

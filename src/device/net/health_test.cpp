@@ -11,16 +11,22 @@ namespace {
 using testing::ElementsAre;
 
 TEST(Health, EveryFieldComesBack) {
-  const Health health{.no_spare_voter = true,
+  const Health health{.overdue_copies = true,
+                      .hears_fork = true,
+                      .no_spare_voter = true,
                       .archive_failing = true,
                       .cloned = true,
+                      .group_half_width = kMicrosecond,
+                      .group = 0x0123456789ABCDEF,
                       .backlog = 3,
                       .backlog_age = 80 * kSecond,
                       .unrefillable = 5,
+                      .roster_head = 0xFFEEDDCC,
                       .accuses = {9},
                       .lost = {0, 70'000},
                       .beside = {0, std::nullopt},
-                      .boot = 200};
+                      .boot = 200,
+                      .made = 9};
   Writer out;
   write_health(out, health);
   Reader in(out.view());
@@ -72,15 +78,43 @@ TEST(MineTable, TwoUnitsUnderOneKeyAreToldFromOneThatRestarts) {
   const auto cloned_after = [&](const std::vector<int>& boots) {
     for (const int boot : boots) {
       context.now = context.now + kHealthPeriod;
-      table.add(1, {.boot = static_cast<std::uint8_t>(boot)});
+      table.add(1, {.boot = static_cast<std::uint8_t>(boot)}, context.now);
     }
     return table.list(context.now).at(0).health.cloned;
   };
   EXPECT_FALSE(cloned_after({1, 2, 3, 4, 3}));
   EXPECT_TRUE(cloned_after({7, 8, 8, 7, 8}));
   EXPECT_FALSE(cloned_after({8, 8, 8, 8, 8, 8, 8}));
-  table.add(1, {.boot = 7});
+  table.add(1, {.boot = 7}, context.now);
   EXPECT_TRUE(cloned_after({}));
+}
+
+TEST(MineTable, AGatewayWhoseBootComesRoundAgainIsNoClone) {
+  const TestMine mine(4);
+  WholeAir air;
+  Context context({.key = test_key(0), .roster = mine.roster}, air, {});
+  MineTable table(context);
+  for (const int boot : {7, 8, 7}) {
+    context.now = context.now + 2 * kSecond;
+    table.add(0, {.boot = static_cast<std::uint8_t>(boot)}, context.now);
+  }
+  EXPECT_FALSE(table.list(context.now).at(0).health.cloned);
+}
+
+TEST(HealthReporter, ADeviceThatHasBeenMovedHasLostNobody) {
+  HealthReporter reporter(1);
+  const auto lost_among = [&](const std::vector<DeviceId>& devices) {
+    std::vector<NeighbourReport> neighbours;
+    neighbours.reserve(devices.size());
+    for (const DeviceId device : devices)
+      neighbours.push_back({.device = device, .verdict = Verdict::agrees, .heard_share = 1});
+    Health health;
+    reporter.complete(health, 0, neighbours, 0);
+    return health.lost.size();
+  };
+  EXPECT_EQ(lost_among({1, 2, 3}), 0U);
+  EXPECT_EQ(lost_among({7, 8, 9}), 0U);
+  EXPECT_EQ(lost_among({}), 3U);
 }
 
 }  // namespace

@@ -82,7 +82,9 @@ void HealthWave::hold(Held more) {
   held_.push_back(std::move(more));
 }
 
-void HealthWave::report(const Route& route, const Health& health) {
+void HealthWave::report(const Route& route, Health health) {
+  if (health.status != Status::synchronized)
+    health.made = static_cast<std::uint8_t>(std::min<Nanos>((context_.now - route.heard) / kReportUnit, 255));
   const Advert& advert = route.advert;
   Writer out;
   out.varint(context_.self());

@@ -44,7 +44,7 @@ class HealthWave {
   void plan_report(const Route& route);
   void hold(Held more);
   void send(const Held& held);
-  void report(const Route& route, const Health& health);
+  void report(const Route& route, Health health);
 
   Context& context_;
   Routes& routes_;

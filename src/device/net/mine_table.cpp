@@ -1,29 +1,38 @@
 #include "device/net/mine_table.h"
 
+#include <cstdlib>
+
 namespace meshtime::net {
 namespace {
 
 constexpr std::size_t kNewsBytes = 1200;
+constexpr Nanos kQuickestRestart = 2 * kSecond;    // From one report to the first of the next start.
+constexpr Nanos kLongestDelay = 86'400 * kSecond;  // As when the gateway was suspended.
 /// Two units that share their neighbours take turns at random to get a report through.
 constexpr Nanos kClonedFor = 6 * kHealthPeriod;
 
 }  // namespace
 
-void MineTable::add(DeviceId device, const Health& health) {
+void MineTable::add(DeviceId device, const Health& health, Uptime made) {
   Known& known = known_[device];
+  // A relay has held it up, or repeats it.
+  if (health.boot == known.health.boot && made < known.made) return;
   if (known.to_share == 0) news_.push_back(device);
   known.to_share = 2;
-  take(known, context_.self(), context_.now, health);
+  take(device, known, context_.self(), context_.now, made, health);
 }
 
-void MineTable::take(Known& known, DeviceId gateway, Uptime heard, Health health) {
+void MineTable::take(DeviceId device, Known& known, DeviceId gateway, Uptime heard, Uptime made,
+                     Health health) {
   // One unit never goes back to an earlier boot. Once could be a report that was held up, or chance, unless
-  // both reports are of one round.
+  // there was no time for a restart between the two. A gateway reports at once when it starts.
   if (health.boot != known.health.boot) {
-    const int weight = heard - known.heard < kHealthPeriod / 4 ? 2 : 1;
+    const int weight = device != gateway && std::abs(made - known.made) < kQuickestRestart ? 2 : 1;
     known.swaps = health.boot == known.former_boot ? std::min(known.swaps + weight, 2) : 0;
     if (known.heard != Uptime{}) known.former_boot = known.health.boot;
     known.swapped = heard;
+    // It would not say that it has lost those of an earlier start.
+    if (known.swaps == 0) known.neighbours.clear();
   }
   if (heard - known.swapped > kClonedFor) known.swaps = 0;
   health.cloned = health.cloned || known.swaps == 2;
@@ -35,17 +44,20 @@ void MineTable::take(Known& known, DeviceId gateway, Uptime heard, Health health
   }
   known.gateway = gateway;
   known.heard = heard;
+  known.made = made;
   known.health = std::move(health);
 }
 
-void MineTable::merge(DeviceId gateway, ByteView news) {
+void MineTable::merge(DeviceId gateway, ByteView news, Nanos delay) {
   for (Reader in(news); !in.rest().empty();) {
     const DeviceId device = read_device(in);
     const Uptime heard = context_.now - in.natural(kSilentAfter / kMillisecond) * kMillisecond;
+    const Uptime made = heard - delay - in.natural(kLongestDelay / kMillisecond) * kMillisecond;
     Health health = read_health(in);
     if (!in.ok() || device >= context_.roster().size()) continue;
     const auto [known, added] = known_.try_emplace(device);
-    if (added || heard > known->second.heard) take(known->second, gateway, heard, std::move(health));
+    if (added || heard > known->second.heard)
+      take(device, known->second, gateway, heard, made, std::move(health));
   }
 }
 
@@ -59,6 +71,7 @@ std::vector<Bytes> MineTable::take_news() {
     if (out.view().size() >= kNewsBytes) pieces.push_back(std::exchange(out, {}).take());
     out.varint(device);
     out.natural((context_.now - known.heard) / kMillisecond);
+    out.natural(divide_up(std::min(known.heard - known.made, kLongestDelay), kMillisecond));
     write_health(out, known.health);
   }
   pieces.push_back(out.take());
@@ -87,7 +100,8 @@ std::vector<HeardDevice> MineTable::list(Uptime now) const {
   std::vector<HeardDevice> devices;
   devices.reserve(known_.size());
   for (const auto& [device, known] : known_)
-    devices.push_back({device, known.gateway, now - known.heard, known.health, known.neighbours});
+    devices.push_back(
+        {device, known.gateway, now - known.heard, known.health, known.neighbours, known.heard - known.made});
   return devices;
 }
 

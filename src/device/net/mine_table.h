@@ -1,7 +1,7 @@
 // The latest health of every device, as a gateway has it from the mesh and from other gateways.
 #pragma once
 
-#include "device/net/context.h"
+#include "device/net/cable_peers.h"
 #include "device/net/health.h"
 
 namespace meshtime::net {
@@ -12,10 +12,10 @@ class MineTable {
 
   explicit MineTable(const Context& context) : context_(context), started_(context.now) {}
 
-  /// A report that this gateway has checked itself.
-  void add(DeviceId device, const Health& health);
-  /// Takes what another gateway's `take_news` made.
-  void merge(DeviceId gateway, ByteView news);
+  /// A report that this gateway has checked itself, and that was `made` no sooner.
+  void add(DeviceId device, const Health& health, Uptime made);
+  /// Takes what another gateway's `take_news` made, which was within the last `delay`.
+  void merge(DeviceId gateway, ByteView news, Nanos delay = CablePeers::kFreshFor);
   /// The reports added since the last call, in pieces that fit a message. There is always one piece.
   std::vector<Bytes> take_news();
   [[nodiscard]] std::vector<HeardDevice> list(Uptime now) const;
@@ -24,12 +24,14 @@ class MineTable {
   [[nodiscard]] bool is_missing(DeviceId device) const;
   /// It has erased or lost entries that no archive has now, though its holders may.
   [[nodiscard]] bool has_lost_entries(DeviceId device) const;
+  [[nodiscard]] bool was_heard(DeviceId device) const { return known_.contains(device); }
   [[nodiscard]] bool reported_here(DeviceId device) const;
 
  private:
   struct Known {
     DeviceId gateway = 0;
     Uptime heard;
+    Uptime made;
     Health health;
     int to_share = 0;                  ///< It is sent twice, as a cable may lose a message.
     std::vector<DeviceId> neighbours;  ///< The last to be named come last.
@@ -38,7 +40,7 @@ class MineTable {
     Uptime swapped;
   };
 
-  static void take(Known& known, DeviceId gateway, Uptime heard, Health health);
+  static void take(DeviceId device, Known& known, DeviceId gateway, Uptime heard, Uptime made, Health health);
 
   const Context& context_;
   Uptime started_;

@@ -13,6 +13,7 @@ void Net::on_message(DeviceId from, MessageKind kind, ByteView body) {
   if (body.empty() || from == context_.self()) return;
   if (static_cast<Notice>(body[0]) == Notice::neighbours) return surroundings.on_list(from, body.subspan(1));
   const std::optional<Advert> advert = decode_advert(body.subspan(1));
+  if (advert && gateway && advert->gateway == context_.self()) gateway->on_own_advert(*advert);
   Route* begun = advert ? routes.hear(from, *advert) : nullptr;
   if (begun == nullptr) return;
   // The advert's own speed varies too much to time the wave by, unless the device has no better clock.
@@ -31,14 +32,22 @@ void Net::deliver(Packet packet) {
   if (gateway) gateway->on_health(packet);
 }
 
+Health Net::health() const {
+  Health health = owner_.health();
+  health.roster_head = head_tag(context_.roster());
+  health.made = static_cast<std::uint8_t>(divide_down(owner_.date(), kReportUnit));
+  return health;
+}
+
 void Net::run() {
-  if (const auto advert = gateway ? gateway->run(owner_.health, owner_.date) : std::nullopt) {
+  const std::function<Health()> own = [this] { return health(); };
+  if (const auto advert = gateway ? gateway->run(own, owner_.date) : std::nullopt) {
     routes.originate(*advert);
     owner_.on_round(*advert);
   }
   surroundings.run();
   routes.run();
-  wave.run(owner_.health);
+  wave.run(own);
   forwarder.run();
 }
 

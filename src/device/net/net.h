@@ -25,6 +25,7 @@ class Net {
 
  private:
   void deliver(Packet packet);
+  [[nodiscard]] Health health() const;
 
   Context& context_;
   Owner owner_;

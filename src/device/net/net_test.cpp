@@ -31,9 +31,13 @@ class Relay : public testing::Test {
  protected:
   Relay() {
     air.heard = {{1}, {3}};
-    Advert advert{.round = 1, .archiving = true, .hops = 1};
+    routes.hear(1, advert_of(1, 1));
+  }
+
+  static Advert advert_of(std::uint64_t round, std::uint8_t hops) {
+    Advert advert{.round = round, .archiving = true, .hops = hops, .link = advance({}, hops, ed25519())};
     advert.signature = ed25519().sign(test_key(0), signed_bytes(advert, ed25519()));
-    routes.hear(1, advert);
+    return advert;
   }
 
   static RosterPtr roster() {
@@ -69,7 +73,8 @@ class Relay : public testing::Test {
   Context context{{2, 1, test_key(2), roster()}, air, {}};
   Routes routes{context};
   Surroundings surroundings{context};
-  Forwarder forwarder{context, routes, surroundings, [](const Packet&) {}};
+  Forwarder forwarder{context, routes, surroundings, [this](const Packet&) { ++arrived; }};
+  int arrived = 0;
 };
 
 TEST_F(Relay, PacketsThatWaitForOneNeighbourShareAMessage) {
@@ -97,6 +102,49 @@ TEST_F(Relay, ARequestThatCannotGoOnFailsBackTheWayThatItCame) {
   EXPECT_EQ(failure.topic, Topic::failure);
   EXPECT_EQ(failure.serial, 7);
   EXPECT_THAT(failure.heading.ahead, ElementsAre(4));
+}
+
+TEST_F(Relay, OneThatIsHeardButDoesNotHearIsNoWay) {
+  routes.hear(0, advert_of(2, 0));
+  routes.hear(1, advert_of(2, 1));
+  routes.hear(0, advert_of(2, 0));
+  EXPECT_EQ(routes.find(0)->advert.hops, 2);
+  EXPECT_EQ(routes.step(0, {.sideways = true}, {}).value_or(Step{}).to, 1U);
+}
+
+TEST_F(Relay, AGatewayCannotBeginRoundsWithoutEnd) {
+  int begun = 0;
+  for (std::uint64_t round = 2; round < 402; ++round) {
+    context.enter(context.now + kSecond);
+    begun += routes.hear(1, advert_of(round, 1)) != nullptr ? 1 : 0;
+  }
+  EXPECT_THAT(begun, testing::AllOf(testing::Ge(20), testing::Le(24)));
+}
+
+TEST_F(Relay, OnlyTheNeighbourThatWasAskedCanFailARequest) {
+  forwarder.send({.heading = {.rule = Heading::Rule::inward}, .serial = 9});
+  Writer out;
+  write_packet(out, {.topic = Topic::failure, .serial = 9}, true);
+  for (const DeviceId from : {3U, 1U}) {
+    forwarder.on_message(from, out.view());
+    forwarder.run();
+    EXPECT_EQ(arrived, from == 1 ? 1 : 0);
+  }
+}
+
+TEST_F(Relay, OneSendersPileIsSmallAndLeavesRoomForOthers) {
+  Writer pile;
+  for (int n = 0; n < 3000; ++n)
+    write_packet(pile, {.topic = Topic::answer, .heading = Heading::to(1)}, false);
+  for (int n = 0; n < 20; ++n) forwarder.on_message(4, pile.view());
+  take_from_3(7, 100);
+  std::size_t passed = 0;
+  std::size_t requests = 0;
+  while (!air.waiting.empty()) {
+    for (const Packet& packet : deliver(1, true)) ++(packet.topic == Topic::request ? requests : passed);
+  }
+  EXPECT_EQ(passed, Forwarder::kMaxPacketsOfOne);
+  EXPECT_EQ(requests, 1U);
 }
 
 TEST(Reports, ComeBackWholeFromTheirShortForm) {

@@ -7,8 +7,8 @@ namespace {
 
 /// Health begins with its boot and two neighbours. A bit of the mask stands for each of the next bytes, and
 /// the last bit for all that follows them.
-constexpr std::size_t kHeadBytes = 7;
-constexpr std::size_t kMaxTailBytes = 64;
+constexpr std::size_t kHeadBytes = 6;
+constexpr std::size_t kMaxTailBytes = 80;
 constexpr unsigned kTailDiffers = 1U << kHeadBytes;
 
 struct Previous {

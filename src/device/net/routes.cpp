@@ -7,6 +7,9 @@ namespace meshtime::net {
 namespace {
 
 constexpr Nanos kForgetAfter = 3 * kHealthPeriod + 8 * kSecond;
+// A sound gateway begins three rounds in 100 s at most, and one more at each start.
+constexpr Nanos kCostOfRound = kHealthPeriod / 2;
+constexpr Nanos kRoundCredit = 4 * kCostOfRound;
 constexpr int kMostTellings = 5;  // Of an advert, until a device further out is heard to pass it on.
 
 }  // namespace
@@ -16,6 +19,8 @@ bool Lane::avoids(DeviceId device) const {
 }
 
 Route* Routes::hear(DeviceId sender, const Advert& advert) {
+  // Packets go only to peers, so no other's count of hops is a way. A vehicle chooses its first step afresh.
+  if (context_.peer(sender) == nullptr && !context_.is_vehicle(context_.self())) return nullptr;
   std::erase_if(routes_, [&](const Route& route) { return context_.now - route.heard > kForgetAfter; });
   for (Route& route : routes_) {
     if (route.advert.gateway != advert.gateway || advert.round > route.advert.round) continue;
@@ -30,20 +35,17 @@ Route* Routes::begin_round(DeviceId sender, const Advert& advert) {
   Route fresh{.advert = advert, .heard = context_.now, .neighbours = {{sender, advert.hops, advert.parents}}};
   ++fresh.advert.hops;
   const Route* replaced = find(advert.gateway);
+  fresh.paid_at = std::max(context_.now, replaced != nullptr ? replaced->paid_at : Uptime{}) + kCostOfRound;
+  if (fresh.paid_at - context_.now > kRoundCredit) return nullptr;
   if (replaced == nullptr && routes_.size() >= kMaxRoutes) {
     replaced = &*std::max_element(routes_.begin(), routes_.end(),
                                   [&](const Route& a, const Route& b) { return is_better(a, b); });
     if (!is_better(fresh, *replaced)) return nullptr;
   }
-  const Scheme& scheme = context_.roster().scheme();
-  const Bytes message = signed_bytes(advert, scheme);
-  const std::vector<PublicKey> keys = context_.live_keys(advert.gateway);
-  const auto key = std::find_if(keys.begin(), keys.end(), [&](const PublicKey& each) {
-    return scheme.verify(each, message, advert.signature);
-  });
-  if (key == keys.end()) return nullptr;
+  const std::optional<PublicKey> key = signer_of(advert, context_);
+  if (!key) return nullptr;
   fresh.key = *key;
-  fresh.advert.link = advance(advert.link, 1, scheme);
+  fresh.advert.link = advance(advert.link, 1, context_.scheme());
   if (!context_.is_vehicle(context_.self()) && fresh.advert.hops < kMaxHops)
     fresh.passing_on.reset(advert.turn() / 3, kMostTellings, context_.now, context_.random);
   if (replaced != nullptr) routes_.erase(routes_.begin() + (replaced - routes_.data()));
@@ -64,8 +66,9 @@ void Routes::note_neighbour(Route& route, DeviceId sender, const Advert& advert)
     own.link = advance(advert.link, 1, scheme);
     std::erase_if(route.neighbours, [&](const Route::Neighbour& each) { return each.hops > own.hops; });
   }
-  if (route.neighbours.size() < kMaxNeighbours)
-    route.neighbours.push_back({sender, advert.hops, advert.parents});
+  route.neighbours.push_back({sender, advert.hops, advert.parents});
+  if (route.neighbours.size() > kMaxNeighbours)
+    route.neighbours.erase(std::ranges::max_element(route.neighbours, {}, &Route::Neighbour::hops));
 }
 
 void Routes::originate(const Advert& advert) {

@@ -31,6 +31,7 @@ struct Route {
   PublicKey key{};  ///< The one that the gateway signed with.
   Uptime heard;     ///< When the round first arrived.
   Uptime began;     ///< About when the gateway began it.
+  Uptime paid_at;   ///< When the gateway's ration will have covered its rounds so far.
   Trickle passing_on;
   std::vector<Neighbour> neighbours;  ///< Those no further from the gateway.
 };

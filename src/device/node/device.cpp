@@ -81,7 +81,12 @@ class Device::Impl {
     if (const auto turns = links.take_turns()) mac.set_turns(*turns);
     if (asked.save || !asked.trails.empty() || !asked.accusations.empty()) {
       log.keep(
-          asked, [this](bool durable) { keeper.on_saved(durable, last_call); }, clock.now());
+          asked,
+          [this](bool durable) {
+            membership.set_able_to_vote(durable);
+            keeper.on_saved(durable, last_call);
+          },
+          clock.now());
       move_all(asked.accusations, output.accusations);
     }
   }
@@ -125,18 +130,27 @@ class Device::Impl {
     static_cast<void>(mac.send({message.kind, priority, message.to, std::move(message.body)}));
   }
 
+  /// The timekeeper is never given a roster in which its key is dead, so it would blame the radio. Its bounds
+  /// and its earlier forecasts still hold.
+  [[nodiscard]] Answer given(Answer answer) const {
+    if (!log.head_confirmed()) answer = withheld(answer);
+    if (!membership.has_live_key() && answer.status != Status::synchronized) answer.reason = Reason::revoked;
+    return answer;
+  }
+
   [[nodiscard]] Health health() const {
     const KeeperReport report = keeper.report(last_call);
     const LogReport records = log.report(clock.now());
-    const Answer answer = records.head_confirmed ? report.answer : withheld(report.answer);
+    const Answer answer = given(report.answer);
     Health health{.status = answer.status,
                   .reason = answer.reason,
                   .anchored = answer.anchored,
                   .too_thin = report.too_thin,
                   .disk_failing = !records.disk_error.empty(),
                   .short_of_copies = records.damaged > 0 || records.declining,
+                  .hears_fork = membership.fork().has_value(),
                   .no_spare_voter = report.votes_to_spare == 0,
-                  .group = static_cast<std::uint16_t>(answer.group >> 48U),
+                  .group = answer.group,
                   .disk_bytes = records.own_bytes + records.copy_bytes,
                   .software = software_number(MESHTIME_VERSION_NUMBERS)};
     if (answer.interval) health.half_width = answer.interval->half_width();
@@ -319,6 +333,8 @@ void Device::set_cable(bool up, Counter now) {
   impl_->drain(now);
 }
 
+void Device::set_archive_faulty(bool faulty) { impl_->log.set_archive_faulty(faulty); }
+
 void Device::set_collector(DeviceId collector, const KeyPair& key, Counter now) {
   impl_->enter(now);
   impl_->log.set_collector(collector, key);
@@ -350,6 +366,10 @@ UplinkReport Device::uplink_report() const { return impl_->log.uplink_report(); 
 
 const RosterPtr& Device::roster() const { return impl_->membership.roster(); }
 
+bool Device::has_live_key() const { return impl_->membership.has_live_key(); }
+
+std::optional<std::uint32_t> Device::roster_fork() const { return impl_->membership.fork(); }
+
 BootId Device::boot() const { return impl_->restarts.identity().boot; }
 
 Counter Device::next_timer() const {
@@ -359,10 +379,7 @@ Counter Device::next_timer() const {
 
 DeviceOutput& Device::output() { return impl_->output; }
 
-Answer Device::answer(Counter at) const {
-  const Answer answer = impl_->keeper.answer(at);
-  return impl_->log.head_confirmed() ? answer : withheld(answer);
-}
+Answer Device::answer(Counter at) const { return impl_->given(impl_->keeper.answer(at)); }
 
 Outlook Device::outlook(Counter now) const {
   const Outlook outlook = impl_->keeper.outlook(now);
@@ -377,9 +394,11 @@ Outlook Device::outlook(Counter now) const {
 
 KeeperReport Device::report(Counter now) const {
   KeeperReport report = impl_->keeper.report(now);
-  if (!impl_->log.head_confirmed()) {
-    report.answer = withheld(report.answer);
-    report.terms.reset();
+  report.answer = impl_->given(report.answer);
+  if (!impl_->log.head_confirmed()) report.terms.reset();
+  if (!impl_->membership.has_live_key()) {
+    report.forecast.clear();
+    report.too_thin = false;
   }
   return report;
 }

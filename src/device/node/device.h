@@ -95,11 +95,17 @@ class Device {
   void inject(Parcel parcel, Counter now);
   /// The newest roster heard of.
   [[nodiscard]] const RosterPtr& roster() const;
+  /// See `Membership::has_live_key`.
+  [[nodiscard]] bool has_live_key() const;
+  /// The version from which a neighbour's roster is proven to have another history.
+  [[nodiscard]] std::optional<std::uint32_t> roster_fork() const;
 
   // These matter only on a gateway.
 
   /// Whether batches can be archived. It starts false.
   void set_cable(bool up, Counter now);
+  /// Whether some of its volumes cannot be written, though batches are taken.
+  void set_archive_faulty(bool faulty);
   /// With the key of a collector in the roster, this gateway's word is enough for records to be erased.
   void set_collector(DeviceId collector, const KeyPair& key, Counter now);
   /// `holding` is what the archive has of the batch's log, once the batch is durable. It is absent on
@@ -107,7 +113,7 @@ class Device {
   void on_archived(std::uint64_t token, const std::optional<LogHolding>& holding, Counter now);
   /// The archive may have lost something. Every device then asks what it has.
   void on_archive_changed(Counter now);
-  /// The bytes are untrusted. Returns the gateway that they are from, if they are sound.
+  /// The bytes are untrusted. Returns the gateway that they are from, if they are sound and fresh.
   std::optional<DeviceId> on_cable(ByteView bytes, Counter now);
   [[nodiscard]] std::optional<MineReport> mine_report(Counter now) const;
 

@@ -130,13 +130,21 @@ TEST(Device, ANewEraIsARestartWhetherItIsHeardOrReadFromTheDisk) {
   EXPECT_NE(room.devices[5]->boot(), started);
 }
 
-TEST(Device, ARevokedDeviceRefusesToStamp) {
+TEST(Device, ARevokedDeviceRefusesToStampAndAssuresNothing) {
   Room room;
-  room.run(kSecond);
+  room.run(60 * kSecond);
+  ASSERT_EQ(room.devices[0]->answer(room.now(0)).status, Status::synchronized);
   const RosterPtr newer =
       RosterAuthority(room.mine.authority, TrueTime{}).revoke(*room.mine.roster, std::array{0U});
   EXPECT_FALSE(room.devices[0]->offer_roster(newer->section(newer->version()), room.now(0)));
   EXPECT_THAT(room.stamp(0).error, testing::HasSubstr("revoked"));
+  Device& device = *room.devices[0];
+  const Counter now = room.now(0);
+  EXPECT_THAT(device.report(now).forecast, testing::IsEmpty());
+  device.stamp({.at = now, .retry_key = RetryKey{}}, now);
+  EXPECT_TRUE(device.output().stamps.at(0).in_doubt) << "its key may be in the log";
+  room.run(200 * kSecond);
+  EXPECT_EQ(device.answer(room.now(0)).reason, Reason::revoked);
 }
 
 }  // namespace

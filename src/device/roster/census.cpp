@@ -26,6 +26,7 @@ constexpr Nanos kSummaryGaps = 4;
 constexpr Nanos kPatienceInGaps = 120;  ///< For the call and an answer to cross forty hops each.
 constexpr Nanos kLongestInGaps = 3000;
 constexpr Nanos kWaitForEachHalving = 2 * kSecond;
+constexpr Nanos kWaitForUpdate = kSecond / 2;
 
 /// The least time between two of a device's frames: about 1% of the air.
 Nanos frame_gap(const Roster& roster) {
@@ -91,7 +92,7 @@ std::optional<DeviceId> census_answerer(ByteView answer, std::uint64_t number, c
 }
 
 template <class Make>
-void Census::keep(DeviceId device, const Roster& roster, Counter now, Make make) {
+void Census::keep(DeviceId device, const Roster& roster, Uptime now, Make make) {
   if (!can_vote(roster, device)) return;
   const Digest ticket = ticket_of(roster.authority(), device, roster.scheme());
   const auto place =
@@ -112,11 +113,11 @@ void Census::keep(DeviceId device, const Roster& roster, Counter now, Make make)
   last_news_ = std::max(last_news_, now);
 }
 
-bool Census::on_message(ByteView body, const Roster& roster, Counter now) {
+bool Census::on_message(ByteView body, const Roster& roster, Uptime now) {
   for (Item& item : items_) {
     if (!std::equal(body.begin(), body.end(), item.bytes.begin(), item.bytes.end())) continue;
-    if (item.bytes.front() == kAnswer && item.due != Counter::never() && ++item.heard >= kEnoughHeard)
-      item.due = Counter::never();
+    if (item.bytes.front() == kAnswer && item.due != Uptime::never() && ++item.heard >= kEnoughHeard)
+      item.due = Uptime::never();
     return false;
   }
   const Parsed parsed = parse(body, roster);
@@ -136,7 +137,7 @@ bool Census::on_message(ByteView body, const Roster& roster, Counter now) {
   return false;
 }
 
-void Census::on_call(ByteView body, std::uint64_t number, const Roster& roster, Counter now) {
+void Census::on_call(ByteView body, std::uint64_t number, const Roster& roster, Uptime now) {
   number_ = number;
   items_ = {{.bytes = {body.begin(), body.end()}, .due = now + random_.below(frame_gap(roster))}};
   const Digest ticket = ticket_of(roster.authority(), device_, roster.scheme());
@@ -146,6 +147,14 @@ void Census::on_call(ByteView body, std::uint64_t number, const Roster& roster, 
                random_.below(kSecond);
   last_news_ = now + turn_of(roster.size());
   ends_ = last_news_ + kLongestInGaps * frame_gap(roster);
+}
+
+void Census::on_neighbour_behind(const Roster& roster, Uptime now) {
+  if (items_.empty() || now >= ends_) return;
+  Item& call = items_.front();
+  call.sent = 0;
+  call.due = std::min(call.due, now + kWaitForUpdate + frame_gap(roster));
+  last_news_ = std::max(last_news_, now + turn_of(roster.size()));
 }
 
 Bytes Census::summary(std::uint16_t salt) const {
@@ -162,7 +171,7 @@ Bytes Census::summary(std::uint16_t salt) const {
   return out.take();
 }
 
-void Census::on_summary(ByteView body, const Roster& roster, Counter now) {
+void Census::on_summary(ByteView body, const Roster& roster, Uptime now) {
   Reader in(body);
   if (in.byte() != kSummary || in.word<std::uint64_t>() != number_) return;
   const auto salt = in.word<std::uint16_t>();
@@ -177,23 +186,23 @@ void Census::on_summary(ByteView body, const Roster& roster, Counter now) {
     Item& item = items_[i];
     const std::size_t bit = bit_of(item.device, salt);
     const bool lacked = (filter[bit / 8] & (1U << (bit % 8))) == 0;
-    if (!lacked || item.due != Counter::never() || item.sent >= kMostSendings) continue;
+    if (!lacked || item.due != Uptime::never() || item.sent >= kMostSendings) continue;
     item.heard = 1;
     item.due = now + random_.below(kRelayGaps * frame_gap(roster));
   }
 }
 
-void Census::summarize_soon(const Roster& roster, Counter now) {
+void Census::summarize_soon(const Roster& roster, Uptime now) {
   const Nanos span = kSummaryGaps * frame_gap(roster);
   calm_summaries_ = agreeing_ = 0;
   summary_at_ = std::min(summary_at_, now + span + random_.below(span));
 }
 
-std::optional<Bytes> Census::next_message(const Roster& roster, Counter now) {
+std::optional<Bytes> Census::next_message(const Roster& roster, Uptime now) {
   const Nanos gap = frame_gap(roster);
   if (now >= summary_at_) {
     const Nanos span = kSummaryGaps * gap << ++calm_summaries_;
-    summary_at_ = calm_summaries_ < kCalmSummaries ? now + span + random_.below(span) : Counter::never();
+    summary_at_ = calm_summaries_ < kCalmSummaries ? now + span + random_.below(span) : Uptime::never();
     if (std::exchange(agreeing_, 0) < kEnoughHeard)
       return summary(static_cast<std::uint16_t>(random_.next()));
   }
@@ -201,21 +210,22 @@ std::optional<Bytes> Census::next_message(const Roster& roster, Counter now) {
       std::find_if(items_.begin(), items_.end(), [&](const Item& item) { return item.due <= now; });
   if (next == items_.end()) return std::nullopt;
   const bool again = ++next->sent < kCallSendings && next == items_.begin();
-  next->due = again ? now + gap : Counter::never();
+  next->due = again ? now + gap : Uptime::never();
   return next->bytes;
 }
 
-void Census::on_timer(const Credentials& own, Counter now, std::vector<Message>& out) {
+void Census::on_timer(const Credentials& own, bool is_able, Uptime now, std::vector<Message>& out) {
   const Roster& roster = *own.roster;
   if (now >= answer_at_) {
-    answer_at_ = Counter::never();
+    answer_at_ = Uptime::never();
     summarize_soon(roster, now);
-    keep(device_, roster, now, [&] {
+    keep(device_, roster, now, [&]() -> std::optional<Bytes> {
+      if (!is_able) return std::nullopt;
       Writer body;
       body.byte(kAnswer);
       body.word(number_);
       body.word(device_);
-      return std::optional(with_signature(std::move(body), roster.authority(), own.key, roster.scheme()));
+      return with_signature(std::move(body), roster.authority(), own.key, roster.scheme());
     });
   }
   if (now < quiet_until_) return;
@@ -225,13 +235,13 @@ void Census::on_timer(const Credentials& own, Counter now, std::vector<Message>&
   }
 }
 
-Counter Census::next_timer() const {
-  Counter due = summary_at_;
+Uptime Census::next_timer() const {
+  Uptime due = summary_at_;
   for (const Item& item : items_) due = std::min(due, item.due);
   return std::min(answer_at_, std::max(due, quiet_until_));
 }
 
-CensusReport Census::report(const Roster& roster, Counter now) const {
+CensusReport Census::report(const Roster& roster, Uptime now) const {
   CensusReport report{.number = number_};
   for (std::size_t i = 1; i < items_.size(); ++i) report.answers.push_back(items_[i].bytes);
   const Nanos patience = kSecond + kPatienceInGaps * frame_gap(roster);

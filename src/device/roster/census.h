@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "common/base/deadline.h"
 #include "common/base/message.h"
 #include "common/base/random.h"
 #include "device/roster/roster.h"
@@ -36,12 +37,14 @@ class Census {
   Census(DeviceId device, std::uint64_t seed) : device_(device), random_(seed) {}
 
   /// The body of a `MessageKind::roster` message, untrusted. True for a new call.
-  bool on_message(ByteView body, const Roster& roster, Counter now);
-  /// Appends whatever is due to `out`.
-  void on_timer(const Credentials& own, Counter now, std::vector<Message>& out);
+  bool on_message(ByteView body, const Roster& roster, Uptime now);
+  /// A neighbour has an older roster, in which the call's signer may be unknown. It is called again.
+  void on_neighbour_behind(const Roster& roster, Uptime now);
+  /// Appends whatever is due to `out`. Only a device that `is_able` to vote answers.
+  void on_timer(const Credentials& own, bool is_able, Uptime now, std::vector<Message>& out);
 
-  [[nodiscard]] Counter next_timer() const;
-  [[nodiscard]] CensusReport report(const Roster& roster, Counter now) const;
+  [[nodiscard]] Uptime next_timer() const;
+  [[nodiscard]] CensusReport report(const Roster& roster, Uptime now) const;
 
  private:
   /// The call, or an answer.
@@ -51,29 +54,29 @@ class Census {
     Digest ticket{};
     int heard = 0;  ///< Copies since it became due.
     int sent = 0;
-    Counter due = Counter::never();
+    Uptime due = Uptime::never();
   };
 
   /// Keeps an answer of `device`'s if it is wanted, and if `make` gives one.
   template <class Make>
-  void keep(DeviceId device, const Roster& roster, Counter now, Make make);
-  void on_call(ByteView body, std::uint64_t number, const Roster& roster, Counter now);
-  void on_summary(ByteView body, const Roster& roster, Counter now);
+  void keep(DeviceId device, const Roster& roster, Uptime now, Make make);
+  void on_call(ByteView body, std::uint64_t number, const Roster& roster, Uptime now);
+  void on_summary(ByteView body, const Roster& roster, Uptime now);
   [[nodiscard]] Bytes summary(std::uint16_t salt) const;
-  void summarize_soon(const Roster& roster, Counter now);
-  std::optional<Bytes> next_message(const Roster& roster, Counter now);
+  void summarize_soon(const Roster& roster, Uptime now);
+  std::optional<Bytes> next_message(const Roster& roster, Uptime now);
 
   DeviceId device_;
   Random random_;
   std::uint64_t number_ = 0;
   std::vector<Item> items_;  ///< The call, then at most twice `kMaxVoters` answers, by ticket.
-  Counter answer_at_ = Counter::never();
-  Counter summary_at_ = Counter::never();
+  Uptime answer_at_ = Uptime::never();
+  Uptime summary_at_ = Uptime::never();
   int calm_summaries_ = 0;  ///< Turns since the last sign of disagreement.
   int agreeing_ = 0;        ///< Summaries like its own, heard since its last turn.
-  Counter ends_;
-  Counter quiet_until_;  ///< Keeps the census to a small share of the air.
-  Counter last_news_;
+  Uptime ends_;
+  Uptime quiet_until_;  ///< Keeps the census to a small share of the air.
+  Uptime last_news_;
 };
 
 }  // namespace meshtime

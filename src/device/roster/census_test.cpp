@@ -9,10 +9,12 @@
 namespace meshtime {
 namespace {
 
-std::vector<DeviceId> take_census(TestMesh& mesh, std::uint64_t number) {
-  CensusReport report = mesh.at(0)
-                            .census(census_call(mesh.mine.authority, number, *mesh.mine.roster), mesh.now)
-                            .or_throw<BadInput>();
+std::vector<DeviceId> take_census(TestMesh& mesh, std::uint64_t number,
+                                  const std::optional<KeyPair>& signer = {}) {
+  CensusReport report =
+      mesh.at(0)
+          .census(census_call(signer.value_or(mesh.mine.authority), number, *mesh.mine.roster), mesh.now)
+          .or_throw<BadInput>();
   for (; !report.finished; report = mesh.at(0).census({}, mesh.now).value) mesh.run(kSecond);
   std::vector<DeviceId> alive;
   for (const Bytes& answer : report.answers)
@@ -37,6 +39,21 @@ TEST(Census, FindsTheLiveVotersAndTheDrawAmongAllThatCanBeReached) {
   mesh.take_sent();
   mesh.run(60 * kSecond);
   EXPECT_LT(mesh.take_sent(), near.size());
+}
+
+TEST(Census, ReachesDevicesThatHaveYetToHearOfItsSigner) {
+  TestMesh mesh(30, 2, 0.1);
+  mesh.run(1000 * kSecond);
+  const RosterPtr spared =
+      RosterAuthority(mesh.mine.authority, {}).name_spare(*mesh.mine.roster, test_key(90).public_key);
+  mesh.offer(0, *RosterAuthority(test_key(90), {}).name_successor(*spared, test_key(91).public_key));
+  EXPECT_EQ(take_census(mesh, 1, test_key(91)).size(), 30U);
+}
+
+TEST(Census, CountsNoDeviceThatCannotVote) {
+  TestMesh mesh(4, 1, 0);
+  mesh.at(2).set_able_to_vote(false);
+  EXPECT_THAT(take_census(mesh, 1), testing::UnorderedElementsAre(0, 1, 3));
 }
 
 TEST(Census, TakesNoOldOrForeignCallAndNoAnswerToOne) {

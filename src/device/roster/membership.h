@@ -21,7 +21,8 @@ class Membership {
   /// The first byte of its keys on the disk, and the bit that marks its disk tokens.
   static constexpr std::uint8_t kDiskPrefix = 0xF0;
   static constexpr std::uint64_t kDiskToken = std::uint64_t{1} << 63U;
-  /// How long the old key stays in use after a rotation arrives, so that the whole mine has heard first.
+  /// How long the old key stays in use after a rotation arrives, so that the whole mine has heard first. It
+  /// begins anew while a neighbour is still catching up.
   static constexpr Nanos kKeyOverlap = 300 * kSecond;
 
   /// Starts by asking the disk for the updates that it saved before.
@@ -29,7 +30,7 @@ class Membership {
 
   void on_message(ByteView body, Counter now);
   /// See `Spreader::on_doubt`.
-  void on_doubt(Counter now) { spreader_.on_doubt(now); }
+  void on_doubt(Counter now) { spreader_.on_doubt(clock_.read(now)); }
   /// For results whose token has the bit `kDiskToken`.
   void on_disk(const DiskResult& result, Counter now);
   void on_timer(Counter now);
@@ -41,11 +42,16 @@ class Membership {
   /// A private key that a rotation has named, or will.
   void add_key(const KeyPair& key, Counter now);
 
+  /// A device that cannot save a pledge cannot vote, and so answers no census.
+  void set_able_to_vote(bool able) { able_to_vote_ = able; }
+
+  /// See `Spreader::fork`.
+  [[nodiscard]] std::optional<std::uint32_t> fork() const { return spreader_.fork(clock_.now()); }
   [[nodiscard]] Counter next_timer() const;
   MembershipOutput& output() { return output_; }
   /// The newest version heard of.
   [[nodiscard]] const RosterPtr& roster() const { return spreader_.roster(); }
-  /// True once the updates that were saved have been read, or the disk has failed to give them.
+  /// True once the updates that were saved have been read.
   [[nodiscard]] bool loaded() const { return loaded_; }
   /// False once the device is revoked, or its key is retired and it lacks the next.
   [[nodiscard]] bool has_live_key() const { return in_use_.roster == roster(); }
@@ -53,22 +59,28 @@ class Membership {
  private:
   void load();
   /// True if the disk may hold more.
-  bool restore(const std::vector<Row>& rows, Counter now);
-  void save(Counter now);
-  void choose_key(Counter now);
-  void settle(Counter now);
+  bool restore(const std::vector<Row>& rows);
+  Problem take(ByteView updates);
+  void on_neighbour_behind(std::uint32_t version);
+  void save();
+  void choose_key();
+  void settle();
 
   DeviceId device_;
+  UptimeClock clock_;
   Spreader spreader_;
   Census census_;
   Credentials in_use_;
   std::optional<KeyPair> next_key_;
-  Counter switch_at_ = Counter::never();
-  std::uint32_t saved_;       ///< Versions up to this are on the disk, or came with the start.
-  std::uint32_t saving_ = 0;  ///< What `saved_` becomes if the write in hand succeeds.
+  Deadline switch_at_;
+  std::uint32_t awaited_ = 0;    ///< A version that has the next key,
+  std::uint32_t caught_up_ = 0;  ///< and the highest before it that a neighbour has announced.
+  std::uint32_t saved_;          ///< Versions up to this are on the disk, or came with the start.
+  std::uint32_t saving_ = 0;     ///< What `saved_` becomes if the write in hand succeeds.
   bool loaded_ = false;
   bool disk_busy_ = false;
-  Counter retry_at_ = Counter::never();
+  bool able_to_vote_ = true;
+  Deadline retry_at_;
   MembershipOutput output_;
 };
 

@@ -129,6 +129,61 @@ TEST(Membership, RefusesAnOfferFromAnotherHistory) {
   EXPECT_EQ(mesh.at(0).roster()->head(), grown(mesh, 1)->head());
 }
 
+TEST(Membership, TwoHistoriesAreProvenWhereTheyMeetAndCostLittle) {
+  for (const auto& [lost, recovered] : {std::pair(1U, 0U), {1U, 3U}, {5U, 0U}, {4U, 3U}}) {
+    TestMesh mesh(8, 2, 0.1);
+    mesh.cut_before = 4;
+    mesh.offer(0, *grown(mesh, 2 + lost));
+    RosterPtr other = authority_of(mesh).place(*grown(mesh, 2), {{{1, "face"}}});
+    for (std::uint32_t n = 0; n < recovered; ++n) other = authority_of(mesh).place(*other, {{{n, "portal"}}});
+    mesh.offer(7, *other);
+    mesh.run(kMinute);
+    EXPECT_EQ(mesh.at(3).fork(), std::nullopt);
+    mesh.cut_before = 0;
+    mesh.run(15 * kMinute);
+    mesh.take_sent();
+    mesh.run(60 * kMinute);
+    for (const DeviceId device : {3U, 4U}) EXPECT_EQ(mesh.at(device).fork(), 4U) << lost << recovered;
+    EXPECT_EQ(mesh.at(0).fork(), std::nullopt);
+    EXPECT_LT(mesh.take_sent(), 8 * 60 * 2U);
+  }
+}
+
+TEST(Membership, ALongRunOfUpdatesSpreadsSoonAndTheNewKeyWaitsForIt) {
+  TestMesh mesh(3, 2, 0.05);
+  const RosterPtr last = authority_of(mesh).rotate(*grown(mesh, 2000), {{{0, test_key(100).public_key}}});
+  mesh.at(0).add_key(test_key(100), mesh.now);
+  mesh.offer(0, *last);
+  for (int minutes = 0; mesh.holding(last->version()) < 3; ++minutes, mesh.run(kMinute)) {
+    ASSERT_LT(minutes, 20);
+    ASSERT_EQ(credentials_of(mesh, 0).key.public_key, test_key(0).public_key);
+  }
+  mesh.run(Membership::kKeyOverlap);
+  EXPECT_EQ(credentials_of(mesh, 0).key.public_key, test_key(100).public_key);
+}
+
+TEST(Membership, AFailedReadIsTriedAgainBeforeTheRosterCountsAsLoaded) {
+  TestMesh mesh(1, 1, 0);
+  mesh.offer(0, *grown(mesh, 3));
+  mesh.nodes[0].unreadable = true;
+  mesh.start(0);
+  mesh.run(10 * kSecond);
+  EXPECT_FALSE(mesh.at(0).loaded());
+  mesh.nodes[0].unreadable = false;
+  mesh.run(2 * kSecond);
+  EXPECT_TRUE(mesh.at(0).loaded());
+  EXPECT_EQ(mesh.holding(4), 1U);
+}
+
+TEST(Membership, AStepBackOfTheCounterHoldsUpNoUpdate) {
+  TestMesh mesh(2, 1, 0);
+  mesh.run(24 * 60 * kMinute);
+  mesh.now = Counter{};
+  mesh.offer(0, *grown(mesh, 1));
+  mesh.run(10 * kSecond);
+  EXPECT_EQ(mesh.holding(2), 2U);
+}
+
 Bytes message_from(const TestMesh& mesh, std::uint8_t kind, ByteView rest) {
   Writer out;
   out.byte(1);
@@ -158,8 +213,12 @@ TEST(Membership, AFloodOfForgedAnnouncementsCostsLittleAndStopsNothing) {
   Random random(1);
   const auto flood = [&](Nanos span) {
     for (const Counter end = mesh.now + span; mesh.now < end; mesh.run(100 * kMillisecond)) {
-      const std::array version{static_cast<std::uint8_t>(random.below(40))};
-      mesh.at(0).on_message(message_from(mesh, 0, version), mesh.now);
+      const auto version = static_cast<std::uint32_t>(random.below(40));
+      const RosterPtr held = mesh.at(0).roster()->at_version(version);
+      Writer rest;
+      rest.varint(version);
+      rest.word(held && random.below(4) > 0 ? head_tag(*held) : 0);
+      mesh.at(0).on_message(message_from(mesh, 0, rest.view()), mesh.now);
     }
   };
   flood(20 * kMinute);

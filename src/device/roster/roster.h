@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/base/codec.h"
 #include "common/base/ids.h"
 #include "common/base/problem.h"
 #include "common/base/ratings.h"
@@ -155,5 +156,11 @@ class Roster {
   /// This roster after one or more signed updates, laid end to end.
   virtual Checked<RosterPtr> extended(ByteView updates) const = 0;
 };
+
+/// The start of its head. Two histories can reach one version number, and this tells them apart.
+inline std::uint32_t head_tag(const Roster& roster) {
+  const Digest head = roster.head();
+  return Reader(head).word<std::uint32_t>();
+}
 
 }  // namespace meshtime

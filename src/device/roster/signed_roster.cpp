@@ -110,9 +110,15 @@ Checked<RosterPtr> read_roster(ByteView file, std::shared_ptr<const void> owner,
   return RosterPtr(std::make_shared<SignedRoster>(history, history->newest()));
 }
 
-Bytes roster_bytes(const Roster& roster) {
+Bytes roster_bytes(const Roster& roster, std::uint64_t offset, std::size_t most) {
   Writer out;
-  for (std::uint32_t version = 0; version <= roster.version(); ++version) out.raw(roster.section(version));
+  for (std::uint32_t version = 0; version <= roster.version() && out.view().size() < most; ++version) {
+    ByteView section = roster.section(version);
+    const auto skipped = static_cast<std::size_t>(std::min<std::uint64_t>(offset, section.size()));
+    offset -= skipped;
+    section = section.subspan(skipped);
+    out.raw(section.first(std::min(section.size(), most - out.view().size())));
+  }
   return out.take();
 }
 

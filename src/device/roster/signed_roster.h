@@ -11,8 +11,8 @@ namespace meshtime {
 Checked<RosterPtr> read_roster(ByteView file, std::shared_ptr<const void> owner, const Scheme& scheme,
                                RosterShelf* shelf = nullptr);
 
-/// The file that holds this version and its history.
-Bytes roster_bytes(const Roster& roster);
+/// The file that holds this version and its history, or a part of that file.
+Bytes roster_bytes(const Roster& roster, std::uint64_t offset = 0, std::size_t most = SIZE_MAX);
 
 /// True if `device` may sign with `key` under this version.
 bool is_live(const Roster& roster, DeviceId device, const PublicKey& key);

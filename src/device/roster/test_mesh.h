@@ -15,6 +15,7 @@ class TestMesh {
     std::optional<Credentials> credentials;
     MemoryRows disk;
     bool disk_full = false;
+    bool unreadable = false;
     std::size_t sent = 0;
   };
 
@@ -96,6 +97,7 @@ class TestMesh {
  private:
   static DiskResult serve(Node& node, const DiskRequest& request) {
     if (node.disk_full && !request.puts.empty()) return {request.token, "the disk is full"};
+    if (node.unreadable && !request.reads.empty()) return {request.token, "the disk cannot be read"};
     return apply_request(node.disk, request);
   }
 

@@ -87,7 +87,13 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Get& request) {
 void FrontDesk::handle(const ReplyTo& to, const ipc::AskReport& /*request*/) { clients_.reply(to, report()); }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::AskMine& /*request*/) {
-  clients_.reply(to, ipc::Mine{status_.device, device_.mine_report(platform_.now())});
+  clients_.reply(to,
+                 ipc::Mine{status_.device, device_.mine_report(platform_.now()), device_.roster()->head()});
+}
+
+void FrontDesk::handle(const ReplyTo& to, const ipc::AskRoster& request) {
+  clients_.reply(to,
+                 ipc::RosterBytes{roster_bytes(*device_.roster(), request.offset, ipc::RosterBytes::kMost)});
 }
 
 ipc::Report FrontDesk::report() {
@@ -103,6 +109,15 @@ ipc::Report FrontDesk::report() {
   report.uplink = device_.uplink_report();
   report.log = device_.log_report(now);
   report.warnings = record_warnings(report.log, roster);
+  if (!device_.has_live_key())
+    report.warnings.emplace_back(
+        "this device has been revoked, or its key retired, so its neighbours ignore it");
+  if (const auto fork = device_.roster_fork()) {
+    report.warnings.push_back(fmt::format(
+        "a neighbour holds another history of the roster, from version {} on, so the stamps of either side "
+        "verify only with that side's roster. See \"Two histories\" in the guide to the roster",
+        *fork));
+  }
   platform_.add_to(report);
   if (const Seats* seats = roster.seats(report.keeper.seating);
       seats != nullptr && report.keeper.votes_to_spare) {

@@ -39,6 +39,7 @@ class FrontDesk {
   void handle(const ReplyTo& to, const ipc::Stamp& request);
   void handle(const ReplyTo& to, const ipc::Get& request);
   void handle(const ReplyTo& to, const ipc::AskMine& request);
+  void handle(const ReplyTo& to, const ipc::AskRoster& request);
   void handle(const ReplyTo& to, const ipc::AskReport& request);
   void handle(const ReplyTo& to, const ipc::OfferRoster& request);
   void handle(const ReplyTo& to, const ipc::AskCensus& request);

@@ -104,12 +104,13 @@ struct Fields<Health> {
   static void list(auto& io, auto& v) {
     io(v.status, v.reason, v.anchored, v.too_thin, v.disk_failing, v.short_of_copies, v.half_width,
        v.group_half_width, v.group, v.backlog, v.disk_bytes, v.software, v.roster_version, v.accuses,
-       v.no_spare_voter, v.archive_failing, v.cloned, v.backlog_age, v.unrefillable, v.lost);
+       v.no_spare_voter, v.archive_failing, v.cloned, v.backlog_age, v.unrefillable, v.lost, v.roster_head,
+       v.overdue_copies, v.hears_fork);
   }
 };
 template <>
 struct Fields<HeardDevice> {
-  static void list(auto& io, auto& v) { io(v.device, v.gateway, v.age, v.health, v.neighbours); }
+  static void list(auto& io, auto& v) { io(v.device, v.gateway, v.age, v.health, v.neighbours, v.delay); }
 };
 template <>
 struct Fields<MineReport> {
@@ -119,7 +120,15 @@ struct Fields<MineReport> {
 };
 template <>
 struct Fields<Mine> {
-  static void list(auto& io, auto& v) { io(v.device, v.report); }
+  static void list(auto& io, auto& v) { io(v.device, v.report, v.roster_head); }
+};
+template <>
+struct Fields<AskRoster> {
+  static void list(auto& io, auto& v) { io(v.offset); }
+};
+template <>
+struct Fields<RosterBytes> {
+  static void list(auto& io, auto& v) { io(v.bytes); }
 };
 template <>
 struct Fields<UplinkReport::Span> {

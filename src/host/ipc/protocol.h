@@ -85,6 +85,10 @@ struct FreeLogs {
 
 /// Answered by `Mine`.
 struct AskMine {};
+/// Answered by `RosterBytes`.
+struct AskRoster {
+  std::uint64_t offset = 0;
+};
 
 struct Stamped {
   std::uint32_t index = 0;  ///< The event's place in its batch.
@@ -148,6 +152,13 @@ struct Report {
 struct Mine {
   DeviceId device = 0;
   std::optional<MineReport> report;  ///< Absent unless the device is a gateway.
+  Digest roster_head{};
+};
+
+/// Of the file of the roster in force, which the daemon may not have saved. Empty at its end.
+struct RosterBytes {
+  static constexpr std::size_t kMost = 256U << 10U;
+  Bytes bytes;
 };
 
 struct RosterTaken {
@@ -178,9 +189,9 @@ struct Refusal {
 
 /// A message's kind on the wire is its place in these lists, so new ones go at the end.
 using RequestBody = std::variant<Now, Capture, Stamp, Get, AskReport, OfferRoster, AskChallenge, ReadLogs,
-                                 FreeLogs, AskCensus, AnswersAt, AskMine>;
+                                 FreeLogs, AskCensus, AnswersAt, AskMine, AskRoster>;
 using ReplyBody = std::variant<Refusal, Answer, Captured, Stamped, Report, RosterTaken, Challenge, LogRows,
-                               Freeing, CensusReport, Answers, Mine>;
+                               Freeing, CensusReport, Answers, Mine, RosterBytes>;
 
 struct Request {
   std::uint64_t tag = 0;  ///< Any number but `kUntagged`; its replies repeat it.

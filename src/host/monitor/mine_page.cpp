@@ -1,7 +1,5 @@
 #include "host/monitor/mine_page.h"
 
-#include <fmt/core.h>
-
 #include <nlohmann/json.hpp>
 
 #include "host/web/html.h"
@@ -31,7 +29,7 @@ Json to_json(const DeviceView& view) {
           {"status", view.status()},
           {"half_width_ns", nanos(fresh ? health.half_width : std::nullopt)},
           {"group_half_width_ns", nanos(fresh ? health.group_half_width : std::nullopt)},
-          {"group", health.group_half_width ? Json(fmt::format("{:04x}", health.group)) : Json()},
+          {"group", health.group_half_width ? Json(group_text(health.group)) : Json()},
           {"anchored", health.anchored && fresh},
           {"last_heard_s", view.heard ? Json(view.heard->age / kSecond) : Json()},
           {"flagged_by", view.flagged_by},

@@ -14,6 +14,7 @@ namespace {
 /// How each problem reads after a count, as in "3 silent".
 constexpr std::array<std::string_view, kProblemNames.size()> kCounted{"silent",
                                                                       "running twice",
+                                                                      "on another history of the roster",
                                                                       "flagged",
                                                                       "with lost records",
                                                                       "unsynchronized",
@@ -21,9 +22,18 @@ constexpr std::array<std::string_view, kProblemNames.size()> kCounted{"silent",
                                                                       "in holdover",
                                                                       "with a wide bound",
                                                                       "short of copies",
+                                                                      "with stamps that lack copies",
                                                                       "with a long backlog",
                                                                       "with too few neighbours",
-                                                                      "on an old roster"};
+                                                                      "on an old roster",
+                                                                      "on a newer roster"};
+
+/// By then each device has named as many of its neighbours as a gateway keeps.
+constexpr Nanos kNeighboursNamed = 5 * kHealthPeriod;
+constexpr std::string_view kForkRemedy =
+    "revoke and erase nothing, and keep a copy of each side's `roster`, which alone verifies its stamps; "
+    "then "
+    "see \"Two histories\" in the guide to the roster";
 
 bool by_name(const std::string& a, const std::string& b) { return strverscmp(a.c_str(), b.c_str()) < 0; }
 
@@ -43,6 +53,7 @@ class Judge {
     mine_.gateway = name_of(gateway_);
     mine_.archiving = report_.archiving;
     mine_.archived = report_.archived;
+    judge_roster();
     judge_time();
     judge_gateways();
     for (const Silence& silence : explain_silence(report_, expected_, !out_of_touch_.empty())) tell(silence);
@@ -84,9 +95,39 @@ class Judge {
       view->second.heard = heard;
       if (view->second.health() == nullptr) continue;
       for (const DeviceId accused : heard.health.accuses) {
-        if (views_.contains(accused)) views_[accused].flagged_by.push_back(view->second.name);
+        if (!views_.contains(accused)) continue;
+        DeviceView& flagged = views_[accused];
+        flagged.flagged_by.push_back(view->second.name);
+        flagged.flagged_from_afar = flagged.flagged_by.size() == 1 && is_far(heard.device, accused);
       }
     }
+  }
+
+  /// By the word of others, as the accuser may lie. A vehicle could be anywhere.
+  [[nodiscard]] bool is_far(DeviceId accuser, DeviceId accused) const {
+    if (roster_.rules().tolerated_faults == 0 || report_.listening_for < kNeighboursNamed ||
+        roster_.entry(accused).value_or(RosterEntry{}).vehicle)
+      return false;
+    std::size_t around = 0;
+    for (const HeardDevice& other : report_.devices) {
+      const auto has = [&](DeviceId device) {
+        return other.device == device || std::ranges::count(other.neighbours, device) > 0;
+      };
+      if (other.device == accuser || !has(accused)) continue;
+      if (has(accuser)) return false;
+      around += other.device != accused && other.age <= kSilentAfter ? 1U : 0U;
+    }
+    return around > 1;
+  }
+
+  void judge_roster() {
+    const auto hearing = reporting([](const Health& health) { return health.hears_fork; });
+    if (!hearing.empty())
+      find_for_mine("forked_roster", hearing, "the roster has two histories, which meet here",
+                    std::string(kForkRemedy));
+    mine_.roster_in_doubt =
+        std::ssize(reporting([&](const Health& health) { return !era_of(health, roster_); })) >
+        roster_.rules().tolerated_faults;
   }
 
   /// The devices whose fresh report meets the test.
@@ -127,16 +168,20 @@ class Judge {
   }
 
   void judge_time() {
-    // Only one part of a mine can have a quorum, so two synchronized groups are before and after a hand-over.
-    std::set<std::uint16_t> leased;
-    std::set<std::uint16_t> others;
+    // Only one part of a mine can have a quorum, so two synchronized groups are before and after a hand-over,
+    // unless they are in different eras.
+    std::set<std::uint32_t> eras;
+    std::set<GroupName> leased;
+    std::set<GroupName> others;
     const auto grouped = reporting([](const Health& health) { return health.group_half_width.has_value(); });
     for (const DeviceId device : grouped) {
       const Health& health = *views_[device].health();
       (health.status == Status::synchronized ? leased : others).insert(health.group);
+      const auto era = era_of(health, roster_);
+      if (era && health.status == Status::synchronized) eras.insert(*era);
     }
-    std::erase_if(others, [&](std::uint16_t group) { return leased.contains(group); });
-    mine_.groups = others.size() + (leased.empty() ? 0 : 1);
+    std::erase_if(others, [&](GroupName group) { return leased.contains(group); });
+    mine_.groups = others.size() + (leased.empty() ? 0 : std::max<std::size_t>(eras.size(), 1));
     if (mine_.groups > 1) {
       find_for_mine(
           "split", {}, fmt::format("the mine is in {} groups", mine_.groups),
@@ -176,8 +221,9 @@ class Judge {
     for (const DeviceId gateway : failing) {
       find_for_mine(
           "archive_failing", {gateway},
-          fmt::format("the gateway {} cannot write to its archive, or is filling it again", name_of(gateway)),
-          "its log gives the cause: free, mount or replace the archive's disk");
+          fmt::format("the gateway {} cannot write to its archive, wholly or in part, or is filling it again",
+                      name_of(gateway)),
+          "`meshtime status` there gives the cause: free, mount or replace the archive's disk");
     }
     if (out_of_touch_.empty()) return;
     const Finding named = about(out_of_touch_);
@@ -229,6 +275,11 @@ class Judge {
     } else {
       what += ": dead, or cut off";
     }
+    if (!out_of_touch_.empty()) {
+      what += "; or else moved, and reporting to a gateway that is out of touch";
+      remedy =
+          "run `meshtime mine` on that gateway; if it is not heard there either, check its power and aerial";
+    }
     find(stretch ? "cut_off" : "silent", silence.devices, what, remedy);
     for (const DeviceId device : silence.devices) {
       views_[device].silent = true;
@@ -254,6 +305,11 @@ class Judge {
           true, Problem::cloned, "two units run under the same key, as when a disk has been copied",
           "switch the copy off and collect its records; then empty its folder, and enrol it with a new key");
     }
+    check(health != nullptr && health->roster_version <= roster_.version() && !era_of(*health, roster_),
+          Problem::forked_roster,
+          "it holds another history of the roster, so its stamps neither verify with this one nor reach this "
+          "archive",
+          kForkRemedy);
     check(!view.flagged_by.empty(), Problem::flagged,
           fmt::format("flagged, on the word of {}", fmt::join(view.flagged_by, ", ")),
           "if several flag it, replace and revoke it; if one does, run `meshtime neighbours` on both");
@@ -277,15 +333,23 @@ class Judge {
     check(health->short_of_copies, Problem::short_of_copies,
           "it holds damaged records, or has no room for its neighbours' copies",
           "run `meshtime collect --free` there; replace its disk if `meshtime status` counts damage");
+    check(health->overdue_copies, Problem::overdue_copies, "its stamps have had too few copies for minutes",
+          "run `meshtime status` there; bring two neighbours with sound disks into its reach");
     check(health->backlog_age >= kLongWait, Problem::backlog,
           fmt::format("its records have waited over {} for an archive", age_text(kLongWait)),
           "check the gateways' archives; if they are sound, add a gateway, or fetch them with `meshtime "
           "collect`");
     check(health->too_thin, Problem::too_thin, "too few neighbours to keep a tight bound beside one liar",
           "add or move devices, until it hears three on each side");
-    check(health->roster_version < roster_.version(), Problem::old_roster,
+    check(health->roster_version < roster_.version() && era_of(*health, roster_), Problem::old_roster,
           fmt::format("it has version {} of the roster, not {}", health->roster_version, roster_.version()),
           "wait five minutes; then run `meshtime roster install` there");
+    // The cable carries no roster, so such a device may be in an era that this gateway knows nothing of.
+    check(
+        health->roster_version > roster_.version(), Problem::newer_roster,
+        fmt::format("it has version {} of the roster, and this gateway only {}, so it may keep another time",
+                    health->roster_version, roster_.version()),
+        "wait five minutes; then run `meshtime roster install` on this gateway");
   }
 
   void count(DeviceView view) {
@@ -334,6 +398,8 @@ class Judge {
 
 }  // namespace
 
+bool DeviceView::has(Problem problem) const { return std::ranges::count(problems, problem) > 0; }
+
 std::string_view DeviceView::status() const {
   return health() != nullptr ? meshtime::name(health()->status) : silent ? "silent" : "unknown";
 }
@@ -362,6 +428,8 @@ bool MineView::has(std::string_view kind) const {
 MineView judge_mine(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within) {
   return Judge(report, roster, gateway, within).run();
 }
+
+std::string group_text(GroupName group) { return fmt::format("{:04x}", group >> 48U); }
 
 std::string software_text(std::uint32_t number) {
   constexpr std::uint32_t kMajor = software_number(1, 0, 0);

@@ -18,6 +18,7 @@ inline constexpr Nanos kLongWait = 60 * kSecond;
 enum class Problem : std::uint8_t {
   silent,
   cloned,
+  forked_roster,
   flagged,
   records_lost,
   unsynchronized,
@@ -25,15 +26,18 @@ enum class Problem : std::uint8_t {
   holdover,
   wide,
   short_of_copies,
+  overdue_copies,
   backlog,
   too_thin,
   old_roster,
+  newer_roster,
 };
 
 /// For metrics and JSON.
-inline constexpr std::array<std::string_view, 12> kProblemNames{
-    "silent",   "cloned", "flagged",         "records_lost", "unsynchronized", "disk_failing",
-    "holdover", "wide",   "short_of_copies", "backlog",      "too_thin",       "old_roster"};
+inline constexpr std::array<std::string_view, 15> kProblemNames{
+    "silent",         "cloned",       "forked_roster", "flagged",    "records_lost",
+    "unsynchronized", "disk_failing", "holdover",      "wide",       "short_of_copies",
+    "overdue_copies", "backlog",      "too_thin",      "old_roster", "newer_roster"};
 
 struct DeviceView {
   DeviceId device = 0;
@@ -42,6 +46,8 @@ struct DeviceView {
   std::optional<HeardDevice> heard;
   bool silent = false;  ///< It is dead or cut off.
   std::vector<std::string> flagged_by;
+  /// Its one accuser is no neighbour of its, and so is itself at fault.
+  bool flagged_from_afar = false;
   std::vector<Problem> problems;
   std::string advice;  ///< The problems in words, and what to do.
 
@@ -49,6 +55,7 @@ struct DeviceView {
   [[nodiscard]] const Health* health() const {
     return heard && heard->age <= kSilentAfter ? &heard->health : nullptr;
   }
+  [[nodiscard]] bool has(Problem problem) const;
   /// Its own, or `silent`, or `unknown` if there is reason to think that only its reports are missing.
   [[nodiscard]] std::string_view status() const;
 };
@@ -71,6 +78,8 @@ struct MineView {
   bool healthy = false;
   bool archiving = false;
   std::vector<std::string> gateways_out_of_touch;
+  /// More devices than may be faulty tell of roster updates that this gateway lacks.
+  bool roster_in_doubt = false;
   std::size_t groups = 0;
   std::uint64_t archived = 0;
   std::uint64_t backlog = 0;  ///< Of the devices that report. That of the others is unknown.
@@ -91,6 +100,8 @@ struct MineView {
 /// A half-width beyond `within` needs attention.
 MineView judge_mine(const MineReport& report, const Roster& roster, DeviceId gateway, Nanos within);
 
+/// Its first four digits.
+std::string group_text(GroupName group);
 std::string software_text(std::uint32_t number);
 
 }  // namespace meshtime::monitor

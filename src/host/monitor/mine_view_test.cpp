@@ -32,11 +32,26 @@ class MineViewTest : public testing::Test {
                       .anchored = true,
                       .half_width = 208 * kMicrosecond,
                       .group_half_width = kMicrosecond,
-                      .roster_version = roster->version()};
+                      .roster_version = roster->version(),
+                      .roster_head = head_tag(*roster)};
     for (DeviceId device = 0; device < 5; ++device) report.devices.push_back({device, 4, kSecond, well});
   }
   [[nodiscard]] MineView view() const { return judge_mine(report, *roster, 0, kDefaultWithin); }
 
+  [[nodiscard]] bool go(Demand demand) const {
+    demand.within = kSecond;
+    return judge_readiness(view(), demand).go;
+  }
+  void hold(DeviceId device, const Roster& held) {
+    report.devices.at(device).health.roster_version = held.version();
+    report.devices.at(device).health.roster_head = head_tag(held);
+  }
+  void update(const RosterPtr& next) {
+    roster = next;
+    for (DeviceId device = 0; device < 5; ++device) hold(device, *roster);
+  }
+
+  RosterAuthority authority{test_key(~0U), {}};
   RosterPtr roster;
   MineReport report{.listening_for = 200 * kSecond, .archiving = true, .gateways_in_touch = {4}};
 };
@@ -106,12 +121,93 @@ TEST_F(MineViewTest, DevicesWhoseNeighboursHaveNotLostThemAreOnlyLate) {
   EXPECT_EQ(view().with_problem[0], 2);
 }
 
+TEST_F(MineViewTest, ADeadDeviceAmongLateOnesCutsNobodyOff) {
+  report.devices[0].neighbours = {1, 2};
+  report.devices[0].health.lost = {1};
+  for (const DeviceId device : {1U, 2U, 3U}) {
+    report.devices[device].age = 100 * kSecond;
+    report.devices[device].neighbours = {device % 3 + 1};
+  }
+  EXPECT_EQ(view().with_problem[0], 1);
+  report.devices[0].health.lost = {1, 2};
+  EXPECT_EQ(view().with_problem[0], 3);
+}
+
 TEST_F(MineViewTest, AHandOverIsNoSplit) {
   report.devices[1].health.group = 7;
   EXPECT_TRUE(view().healthy);
   EXPECT_FALSE(judge_readiness(view(), {.names = {"portal", "post-10"}, .group = true}).go);
   report.devices[1].health.status = Status::holdover;
   EXPECT_EQ(view().groups, 2);
+}
+
+TEST_F(MineViewTest, GroupsAreComparedByTheirWholeNames) {
+  report.devices[1].health.group = 1;
+  EXPECT_FALSE(go({.names = {"portal", "post-10"}, .group = true}));
+  EXPECT_TRUE(go({.names = {"portal", "post-9"}, .group = true}));
+}
+
+TEST_F(MineViewTest, NoGoAcrossErasWhicheverSideIsAsked) {
+  const RosterPtr next = authority.new_era(*roster, std::array{3U, 4U});
+  hold(4, *next);
+  EXPECT_FALSE(view().healthy);
+  EXPECT_FALSE(go({.names = {"portal", "far"}}));
+  EXPECT_TRUE(go({.names = {"portal", "post-9"}})) << "one device may be lying";
+  hold(3, *next);
+  EXPECT_FALSE(go({.names = {"portal", "post-9"}})) << "they may have been revoked";
+  roster = next;
+  EXPECT_FALSE(go({.names = {"portal", "far"}}));
+  EXPECT_TRUE(view().has("split"));
+}
+
+TEST_F(MineViewTest, AnotherHistoryOfOneVersionIsNamed) {
+  const RosterPtr other = authority.place(*roster, {{{1, "face"}}});
+  update(authority.place(*roster, {{{2, "face"}}}));
+  hold(1, *other);
+  EXPECT_THAT(view().findings, ElementsAre(Field(&Finding::kind, "forked_roster")));
+  EXPECT_FALSE(go({.names = {"post-10"}}));
+  hold(1, *roster);
+  report.devices[2].health.hears_fork = true;
+  EXPECT_TRUE(view().has("forked_roster"));
+}
+
+TEST_F(MineViewTest, APlaceTakesEveryDeviceWithItsWordsHoweverTheyAreWritten) {
+  report.devices[2].age = 200 * kSecond;
+  for (const char* place :
+       {"\u00d6st level\u00a03", "level 3\u2013\u00f6st", "o\u0308st drive, LEVEL03", "level 3 ost"}) {
+    update(authority.place(*roster, {{{1, "\u00f6st level 3"}, {2, place}}}));
+    EXPECT_FALSE(go({.place = "\u00f6st level 3"})) << place;
+  }
+  update(authority.place(*roster, {{{2, "\u00f6st level 31, 3 m"}}}));
+  EXPECT_TRUE(go({.place = "\u00f6st level 3"}));
+}
+
+TEST_F(MineViewTest, AReportThatWasLongOnItsWayGivesNoGo) {
+  report.devices[1].age = 30 * kSecond;
+  report.devices[1].delay = 20 * kSecond;
+  EXPECT_EQ(judge_readiness(view(), {.names = {"post-10"}}).oldest_news, 50 * kSecond);
+  EXPECT_TRUE(go({.names = {"post-10"}}));
+  report.devices[1].age = 40 * kSecond;
+  EXPECT_FALSE(go({.names = {"post-10"}}));
+}
+
+TEST_F(MineViewTest, OneLiarFarAwayStopsNoBlast) {
+  report.devices[1].neighbours = {0, 2};
+  report.devices[2].neighbours = {0, 1};
+  report.devices[4].neighbours = {0};
+  report.devices[4].health.accuses = {0};
+  EXPECT_TRUE(go({.names = {"portal"}}));
+  EXPECT_FALSE(view().healthy);
+  report.devices[2].neighbours.push_back(4);
+  EXPECT_FALSE(go({.names = {"portal"}}));
+  report.devices[2].neighbours.pop_back();
+  report.devices[3].health.accuses = {0};
+  EXPECT_FALSE(go({.names = {"portal"}}));
+}
+
+TEST_F(MineViewTest, StampsThatLackCopiesAreNotHealthy) {
+  report.devices[1].health.overdue_copies = true;
+  EXPECT_TRUE(view().has("overdue_copies"));
 }
 
 TEST_F(MineViewTest, ItIsNeverHealthyWhileRecordsFailToReachAnArchive) {
@@ -129,7 +225,8 @@ TEST_F(MineViewTest, ItIsNeverHealthyWhileRecordsFailToReachAnArchive) {
   EXPECT_EQ(view().summary, "1 of 5 devices needs attention (1 with lost records).");
   health.unrefillable = 0;
   report.devices[4].health.archive_failing = true;
-  EXPECT_EQ(view().summary, "The gateway far cannot write to its archive, or is filling it again.");
+  EXPECT_EQ(view().summary,
+            "The gateway far cannot write to its archive, wholly or in part, or is filling it again.");
 }
 
 TEST_F(MineViewTest, ItTellsOfTheLastVoterAndOfALostFeed) {

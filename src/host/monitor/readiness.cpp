@@ -5,31 +5,45 @@
 #include <algorithm>
 
 #include "common/base/error.h"
+#include "common/words/words.h"
 
 namespace meshtime::monitor {
 namespace {
 
-/// In lower case, with one space around each word, so that `level 1` is not found in `level 12`.
-std::string words_of(std::string_view text) {
-  std::string words = " ";
-  for (const char letter : std::string(text) + " ") {
-    const auto byte = static_cast<unsigned char>(letter);
-    if (byte >= 0x80 || std::isalnum(byte) != 0) {
-      words += static_cast<char>(std::tolower(byte));
-    } else if (words.back() != ' ') {
-      words += ' ';
-    }
+using Words = std::vector<std::string>;
+
+bool is_number(const std::string& word) { return word[0] >= '0' && word[0] <= '9'; }
+
+Words numbers_after(const std::string& word, const Words& words) {
+  Words numbers;
+  for (std::size_t i = 1; i < words.size(); ++i) {
+    if (words[i - 1] == word && !is_number(word) && is_number(words[i])) numbers.push_back(words[i]);
   }
-  return words;
+  return numbers;
 }
 
-std::string obstacle_of(const DeviceView& view, const Demand& demand) {
+/// The place has every word, and gives none of them another number: `level 30` is not `level 39, 30 m`.
+bool could_mean(const Words& wanted, const Words& place) {
+  return std::ranges::all_of(wanted, [&](const std::string& word) {
+    const Words asked = numbers_after(word, wanted);
+    const Words given = numbers_after(word, place);
+    return std::ranges::count(place, word) > 0 &&
+           (asked.empty() || given.empty() || std::ranges::find_first_of(asked, given) != asked.end());
+  });
+}
+
+std::string obstacle_of(const DeviceView& view, const MineView& mine, const Demand& demand) {
   if (view.silent) return "it is silent";
-  if (!view.heard || view.heard->age > kOldestGo) return "there is no fresh news of it";
-  // An old roster may be of an old era, whose times compare with no others.
-  for (const Problem problem :
-       {Problem::cloned, Problem::flagged, Problem::disk_failing, Problem::old_roster}) {
-    if (std::ranges::count(view.problems, problem) > 0) return view.advice;
+  if (!view.heard || view.heard->news_age() > kOldestGo) return "there is no fresh news of it";
+  if (view.has(Problem::flagged) && !view.flagged_from_afar) return view.advice;
+  // Any roster but the gateway's may be of another era, whose times compare with no others.
+  for (const Problem problem : {Problem::cloned, Problem::disk_failing, Problem::forked_roster,
+                                Problem::old_roster, Problem::newer_roster}) {
+    if (view.has(problem)) return view.advice;
+  }
+  if (mine.roster_in_doubt) {
+    return "others hold roster updates that this gateway lacks, which may move, add or revoke devices: see "
+           "`meshtime mine --attention`";
   }
   const Health& health = view.heard->health;
   const std::optional<Nanos>& half_width = demand.group ? health.group_half_width : health.half_width;
@@ -43,8 +57,8 @@ std::string obstacle_of(const DeviceView& view, const Demand& demand) {
 }  // namespace
 
 Readiness judge_readiness(const MineView& mine, const Demand& demand) {
-  const auto is_there = [place = words_of(demand.place)](const DeviceView& view) {
-    return place != " " && words_of(view.place).find(place) != std::string::npos;
+  const auto is_there = [wanted = words_of(demand.place)](const DeviceView& view) {
+    return !wanted.empty() && could_mean(wanted, words_of(view.place));
   };
   for (const std::string& name : demand.names) {
     if (std::ranges::count(mine.devices, name, &DeviceView::name) == 0)
@@ -57,13 +71,13 @@ Readiness judge_readiness(const MineView& mine, const Demand& demand) {
   const DeviceView* first = nullptr;
   for (const DeviceView& view : mine.devices) {
     if (!is_there(view) && std::ranges::count(demand.names, view.name) == 0) continue;
-    std::string obstacle = obstacle_of(view, demand);
+    std::string obstacle = obstacle_of(view, mine, demand);
     if (demand.group && obstacle.empty()) {
       if (first == nullptr) first = &view;
       if (view.heard->health.group != first->heard->health.group)
         obstacle = "it is not in the group of " + first->name;
     }
-    if (view.heard) ready.oldest_news = std::max(ready.oldest_news, view.heard->age);
+    if (view.heard) ready.oldest_news = std::max(ready.oldest_news, view.heard->news_age());
     ready.go = ready.go && obstacle.empty();
     ready.devices.emplace_back(&view, std::move(obstacle));
   }

@@ -10,7 +10,7 @@ inline constexpr Nanos kOldestGo = kHealthPeriod + 15 * kSecond;
 
 struct Demand {
   std::vector<std::string> names;
-  std::string place;  ///< Whole words of a place, in any case. Empty for none.
+  std::string place;  ///< Words that a place must all have, in any order. Empty for none.
   Nanos within = kDefaultWithin;
   bool group = false;  ///< Their group intervals are judged, and must be of one group.
 };

@@ -15,6 +15,7 @@ struct Overdue {
   std::optional<Nanos> age;      ///< Absent if it was never heard.
   std::vector<DeviceId> beside;  ///< Neighbours that are overdue too.
   std::vector<DeviceId> lost_by;
+  std::size_t kept_by = 0;         ///< Devices that report, have named it, and have not lost it.
   bool neighbour_reports = false;  ///< And has done so in a later round than it did.
   bool placed = false;
 };
@@ -42,6 +43,10 @@ std::map<DeviceId, Overdue> list_overdue(const MineReport& report, const std::se
     for (const DeviceId neighbour : heard.neighbours) {
       link(heard.device, neighbour);
       link(neighbour, heard.device);
+      const std::vector<DeviceId>& lost = heard.health.lost;
+      if (fresh.contains(heard.device) && overdue.contains(neighbour) && lost.size() < kMaxLostInHealth &&
+          std::ranges::count(lost, neighbour) == 0)
+        ++overdue[neighbour].kept_by;
     }
     for (const DeviceId lost : heard.health.lost) {
       if (fresh.contains(heard.device) && overdue.contains(lost) && report.listening_for > kFirstRound)
@@ -51,6 +56,30 @@ std::map<DeviceId, Overdue> list_overdue(const MineReport& report, const std::se
   return overdue;
 }
 
+/// Takes out those that are still heard, and those that could report through them. One dead device among them
+/// cuts nobody off.
+std::vector<DeviceId> take_those_in_touch(std::map<DeviceId, Overdue>& overdue, Nanos listening_for) {
+  std::vector<DeviceId> devices;
+  const auto take = [&](DeviceId device) {
+    Overdue& each = overdue[device];
+    if (each.age.value_or(listening_for) < kLongestLate && !std::exchange(each.placed, true))
+      devices.push_back(device);
+  };
+  for (const auto& [device, each] : overdue) {
+    if (each.kept_by > each.lost_by.size()) take(device);
+  }
+  for (std::size_t i = 0; i < devices.size(); ++i) {  // NOLINT(modernize-loop-convert): it grows.
+    for (const DeviceId next : overdue[devices[i]].beside) {
+      if (overdue[next].lost_by.empty()) take(next);
+    }
+  }
+  return devices;
+}
+
+Cause cause_of(bool starting, bool blind, bool late) {
+  return starting ? Cause::starting : blind ? Cause::unseen : late ? Cause::late : Cause::gone;
+}
+
 }  // namespace
 
 std::vector<Silence> explain_silence(const MineReport& report, const std::set<DeviceId>& expected,
@@ -58,6 +87,9 @@ std::vector<Silence> explain_silence(const MineReport& report, const std::set<De
   std::map<DeviceId, Overdue> overdue = list_overdue(report, expected);
   std::vector<Silence> silences;
   std::map<Cause, std::vector<DeviceId>> unexplained;
+  const bool starting = report.listening_for <= kSilentAfter;
+  const std::vector<DeviceId> in_touch = take_those_in_touch(overdue, report.listening_for);
+  if (!in_touch.empty()) unexplained[cause_of(starting, blind, true)] = in_touch;
   for (auto& [first, start] : overdue) {
     if (std::exchange(start.placed, true)) continue;
     Silence stretch{.devices = {first}};
@@ -66,16 +98,15 @@ std::vector<Silence> explain_silence(const MineReport& report, const std::set<De
     for (std::size_t i = 0; i < stretch.devices.size(); ++i) {
       const Overdue& each = overdue[stretch.devices[i]];
       stretch.witnesses.insert(each.lost_by.begin(), each.lost_by.end());
-      late = late || (each.neighbour_reports && each.age < kLongestLate);
+      // While some reports are known to be lost on their way, silence alone shows nothing.
+      late = late || ((each.neighbour_reports || !in_touch.empty()) &&
+                      each.age.value_or(report.listening_for) < kLongestLate);
       ever_heard = ever_heard || each.age;
       for (const DeviceId next : each.beside) {
         if (!std::exchange(overdue[next].placed, true)) stretch.devices.push_back(next);
       }
     }
-    const Cause cause = report.listening_for <= kSilentAfter && !ever_heard ? Cause::starting
-                        : blind                                             ? Cause::unseen
-                        : late                                              ? Cause::late
-                                                                            : Cause::gone;
+    const Cause cause = cause_of(starting && !ever_heard, blind, late);
     if (!stretch.witnesses.empty() || (cause == Cause::gone && ever_heard)) {
       silences.push_back(std::move(stretch));
     } else {

@@ -1,7 +1,7 @@
 // A token bucket.
 #pragma once
 
-#include "common/base/time.h"
+#include "common/base/deadline.h"
 
 namespace meshtime {
 
@@ -11,20 +11,14 @@ class Allowance {
   constexpr Allowance(Nanos period, int burst) : period_(period), depth_(period * burst) {}
 
   /// When the next action is allowed.
-  [[nodiscard]] Counter ready_at() const { return full_at_ - (depth_ - period_); }
-  void spend(Counter now) { full_at_ = std::max(full_at_, now) + period_; }
-
-  /// Spends, unless it is too soon.
-  bool take(Counter now) {
-    if (now < ready_at()) return false;
-    spend(now);
-    return true;
-  }
+  [[nodiscard]] Uptime ready_at() const { return full_at_ - (depth_ - period_); }
+  void spend(Uptime now) { full_at_ = std::max(full_at_, now) + period_; }
+  void refund() { full_at_ = full_at_ - period_; }
 
  private:
   Nanos period_;
   Nanos depth_;
-  Counter full_at_;
+  Uptime full_at_;
 };
 
 }  // namespace meshtime
