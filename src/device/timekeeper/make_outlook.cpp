@@ -1,5 +1,6 @@
 #include "device/timekeeper/make_outlook.h"
 
+#include "device/groups/margin.h"
 #include "device/mac/pace.h"
 
 namespace meshtime {
@@ -28,6 +29,20 @@ std::optional<Band> true_band(const Bearing* truth, Interval<Counter> span) {
       drift(span.width() / 4 + 1, freedom.shock_ppb + drift(span.width(), freedom.wander_ppb_s)) + 2);
 }
 
+// Bounds step outward as their frames age, so a band must hold those of both ages from end to end.
+template <class BandOf>
+std::optional<Band> through_ageing(const std::shared_ptr<const Bearing>& bearing, Interval<Counter> span,
+                                   BandOf band_of) {
+  std::optional<Band> band = bearing ? band_of(bearing) : std::nullopt;
+  const auto ageing = band ? bearing->next_ageing(span.earliest) : std::nullopt;
+  if (!ageing || *ageing > span.latest) return band;
+  for (const Counter age : {span.earliest, *ageing, span.latest}) {
+    if (const auto aged = band_of(std::make_shared<const Bearing>(as_of(*bearing, age))))
+      band = Band{span, band->first.hull(aged->first), band->last.hull(aged->last)};
+  }
+  return band;
+}
+
 // Each edge keeps to true time or to the tolerance all the way, as a mixture of the two would not be
 // straight.
 Band covering(const Band& line, const std::optional<Band>& truth) {
@@ -43,7 +58,40 @@ Band covering(const Band& line, const std::optional<Band>& truth) {
   return band;
 }
 
+template <class Time>
+bool holds(const std::optional<Interval<Time>>& shown, const std::optional<Interval<Time>>& given) {
+  return !shown || (given && shown->holds(*given));
+}
+
+// The last reading in the span of which that is true, as it is of the first.
+template <class Test>
+Counter last_that(Test test, Interval<Counter> span) {
+  if (test(span.latest)) return span.latest;
+  while (span.width() > kMillisecond) (test(span.middle()) ? span.earliest : span.latest) = span.middle();
+  return span.earliest;
+}
+
 }  // namespace
+
+Outlook as_far_as_backed(Outlook outlook, const std::function<Answer(Counter)>& answer) {
+  // Up to the horizon its lines are drawn outside the device's bounds, so long as there are any.
+  const Answer last = answer(outlook.base + outlook.horizon);
+  if (!last.group_interval) outlook.group_interval = {};
+  if (!last.true_interval) outlook.true_interval = {};
+  if (!last.time && outlook.status != Status::unsynchronized) {
+    outlook.status = Status::unsynchronized;
+    outlook.reason = last.reason;
+  }
+  const auto backed = [&](Counter at) {
+    const Answer shown = outlook.at(at);
+    const Answer given = answer(at);
+    return holds(shown.interval, given.interval) && holds(shown.group_interval, given.group_interval) &&
+           holds(shown.true_interval, given.true_interval);
+  };
+  outlook.refuse_after =
+      last_that(backed, {last.counter, outlook.base + outlook.refuse_after}) - outlook.base;
+  return outlook;
+}
 
 Nanos outlook_horizon(const MineRules& rules) { return Pace(rules).period * 3 / 2 + kSecond / 4; }
 
@@ -59,7 +107,8 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
   outlook.era = answer.era;
   outlook.refuse_after = outlook.horizon + kRefuseAfterHorizon;
   const Interval<Counter> span{outlook.base, outlook.base + outlook.horizon};
-  const auto truth = true_band(grounds.truth.get(), span);
+  const auto truth = through_ageing(grounds.truth, span,
+                                    [&](const auto& bearing) { return true_band(bearing.get(), span); });
   outlook.true_interval = corridor_of(truth);
 
   std::optional<Band> line =
@@ -68,7 +117,10 @@ Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClo
   bool nobody_anchored = false;
   bool nobody_later = false;
   for (const Footing* footing : {&grounds.group, &grounds.other}) {
-    const auto band = *footing ? footing->band(span) : std::nullopt;
+    if (!*footing) continue;
+    const auto band = through_ageing(footing->bearing, span, [&](const auto& bearing) {
+      return Footing{footing->datum, bearing}.band(span);
+    });
     if (!band) continue;
     if (footing == &grounds.group) {
       outlook.group = footing->group().name;

@@ -1,6 +1,8 @@
 // Turns grounds into an outlook: straight lines that stay outside the bounds until a horizon.
 #pragma once
 
+#include <functional>
+
 #include "common/base/outlook.h"
 #include "device/evidence/grounds.h"
 #include "device/steering/mesh_clock.h"
@@ -11,6 +13,9 @@ namespace meshtime {
 Nanos outlook_horizon(const MineRules& rules);
 /// No outlook gives an answer for longer.
 Nanos longest_outlook(const MineRules& rules);
+
+/// Leaves out whatever claims more than the device will, if it hears nothing more.
+Outlook as_far_as_backed(Outlook outlook, const std::function<Answer(Counter)>& answer);
 
 /// `answer` is the one that the grounds give now.
 Outlook make_outlook(const Grounds& grounds, const Answer& answer, const MeshClock& clock,

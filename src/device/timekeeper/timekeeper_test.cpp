@@ -286,5 +286,22 @@ TEST(Timekeeper, AnAnchorSaysThatNoOtherFeedSecondsItsOwn) {
   EXPECT_FALSE(room.nodes[1].keeper->report(room.counter(1)).lone_feed);
 }
 
+TEST(Timekeeper, AnOutlookIsNoTighterThanTheDeviceAsBoundsOnTrueTimeAge) {
+  TestRoom room(6, 3, 5);
+  room.run(130 * kSecond);
+  room.feeds = false;
+  const Timekeeper& keeper = *room.nodes[5].keeper;
+  for (int step = 0; step < 350; ++step, room.run(200 * kMillisecond)) {
+    const Outlook outlook = keeper.outlook(room.counter(5));
+    ASSERT_GE(outlook.refuse_after, outlook.horizon) << step;
+    for (Nanos after = 0; after <= outlook.refuse_after; after += 50 * kMillisecond) {
+      const Answer shown = outlook.at(outlook.base + after);
+      const Answer given = keeper.answer(shown.counter);
+      ASSERT_TRUE(shown.true_interval.value().holds(given.true_interval.value())) << step << " " << after;
+      ASSERT_TRUE(shown.interval.value().holds(given.interval.value())) << step << " " << after;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace meshtime
