@@ -367,7 +367,7 @@ std::optional<DeviceId> Log::on_cable(ByteView bytes, Uptime now) {
   const std::optional<net::CablePeers::Heard> heard = parts.network.gateway->peers.hear(bytes);
   if (!heard) return std::nullopt;
   if (heard->topic == net::CablePeers::Topic::health)
-    parts.network.gateway->table.merge(heard->from, heard->body);
+    parts.network.gateway->table.merge(heard->from, heard->body, heard->delay);
   if (heard->topic == net::CablePeers::Topic::request)
     parts.archiver->on_partner_request(heard->from, heard->body);
   if (heard->topic == net::CablePeers::Topic::answer)

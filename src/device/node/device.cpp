@@ -148,6 +148,7 @@ class Device::Impl {
                   .too_thin = report.too_thin,
                   .disk_failing = !records.disk_error.empty(),
                   .short_of_copies = records.damaged > 0 || records.declining,
+                  .overdue_copies = records.overdue_copies > 0,
                   .hears_fork = membership.fork().has_value(),
                   .no_spare_voter = report.votes_to_spare == 0,
                   .group = answer.group,
