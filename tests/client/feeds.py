@@ -1,15 +1,11 @@
 """Sources of true time for tests, which can be made wrong while they run."""
 
 import contextlib
-import os
 import socket
 import struct
 import threading
 import time
 from pathlib import Path
-
-# The programs refuse a feed of UTC once their list of leap seconds has run out.
-os.environ["MESHTIME_LEAP_LIST"] = str(Path(__file__).with_name("leap-seconds.list"))
 
 SECOND = 10**9
 _EPOCH = time.time_ns() - time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)

@@ -23,6 +23,8 @@ BUILD = Path(os.environ.get("MESHTIME_BUILD", SOURCE / "build"))
 PATIENCE_S = int(os.environ.get("MESHTIME_PATIENCE_S", 240))
 # Wide enough for loopback on a machine that is busy with other tests.
 LOOSE_US = 20_000
+# The programs give no UTC once their list of leap seconds has run out.
+os.environ["MESHTIME_LEAP_LIST"] = str(Path(__file__).with_name("leap-seconds.list"))
 
 
 def run(*words: object, stdin: str = "",

@@ -1,0 +1,19 @@
+# C32: Gateways that share a collectors key
+
+Found by an independent tester of the operator's tools (a model).
+
+## How it showed
+
+All 2,752 stamps of a full device were archived. It erased none, and issued 0 of 9,504 more. A key for each gateway, or a cable, cured it.
+
+## Cause
+
+A collector's statement is known only by its signer, so the second gateway's, which lists nothing, replaces the first's.
+
+## Fix
+
+Open: no fix has been tried. The statements of one survey should be joined.
+
+## Test
+
+`tests/bugs/records/gateways_share_a_collectors_key.py`

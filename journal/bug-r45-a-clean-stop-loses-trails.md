@@ -1,0 +1,19 @@
+# R45: A clean stop loses trails
+
+Found by an independent tester of the core (a model).
+
+## How it showed
+
+With eight clients stamping, the waiting trail was not on the disk after 6 stops of 15. With no clients it was after 10 of 10.
+
+## Cause
+
+The daemon flushes once and returns. The disk's queue lets out one write at a time, so behind one in flight the flush waits for ever.
+
+## Fix
+
+Open: no fix has been tried. The loop should run until the queue is empty, with a limit.
+
+## Test
+
+`tests/bugs/host/clean_stop_writes_everything.py`

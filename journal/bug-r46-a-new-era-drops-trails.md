@@ -1,0 +1,19 @@
+# R46: A new era drops trails
+
+Found by an independent tester of the core (a model).
+
+## How it showed
+
+Two sound stamps gave NOT ENOUGH EVIDENCE. In an older group they traced at 325 and 376 us, against 21 and 41 with no new era.
+
+## Cause
+
+The old log is destroyed without a flush, with its trails and waiting rows.
+
+## Fix
+
+Open: no fix has been tried. It should be flushed, and its writes passed on.
+
+## Test
+
+`tests/bugs/host/new_era_keeps_trails.py`
