@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <functional>
 #include <set>
 
 #include "common/base/error.h"
@@ -20,14 +21,13 @@ FrontDesk::FrontDesk(EventLoop& loop, const std::filesystem::path& folder, Devic
     : device_(device),
       platform_(platform),
       status_(status),
-      clients_(loop, folder, [this](std::uint64_t client, const auto& requests) { take(client, requests); }),
+      clients_(
+          loop, folder, [&platform] { return platform.now(); }, std::bind_front(&FrontDesk::take, this)),
       logs_(clients_, device, status.device, disk) {}
 
-void FrontDesk::take(std::uint64_t client, const std::vector<ipc::Request>& requests) {
-  arrived_ = platform_.now();
-  for (const ipc::Request& request : requests) {
-    std::visit([&](const auto& body) { handle({client, request.tag}, body); }, request.body);
-  }
+void FrontDesk::take(std::uint64_t client, const ipc::Request& request, Counter arrived) {
+  arrived_ = arrived;
+  std::visit([&](const auto& body) { handle({client, request.tag}, body); }, request.body);
 }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::Now& /*request*/) {
@@ -61,7 +61,7 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
   const Counter now = platform_.now();
   std::uint32_t index = 0;
   for (const ipc::Event& event : request.events) {
-    const auto ticket = admit({to, index++, true, request.want_records});
+    const auto ticket = admit({to, index++, true, request.want_records, event.retry_key.has_value()});
     if (!ticket) continue;
     const ipc::Captured at = event.at.value_or(ipc::Captured{arrived_, device_.boot()});
     platform_.on_call();
@@ -87,7 +87,13 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Get& request) {
 void FrontDesk::handle(const ReplyTo& to, const ipc::AskReport& /*request*/) { clients_.reply(to, report()); }
 
 void FrontDesk::handle(const ReplyTo& to, const ipc::AskMine& /*request*/) {
-  clients_.reply(to, ipc::Mine{status_.device, device_.mine_report(platform_.now())});
+  clients_.reply(to,
+                 ipc::Mine{status_.device, device_.mine_report(platform_.now()), device_.roster()->head()});
+}
+
+void FrontDesk::handle(const ReplyTo& to, const ipc::AskRoster& request) {
+  clients_.reply(to,
+                 ipc::RosterBytes{roster_bytes(*device_.roster(), request.offset, ipc::RosterBytes::kMost)});
 }
 
 ipc::Report FrontDesk::report() {
@@ -103,6 +109,15 @@ ipc::Report FrontDesk::report() {
   report.uplink = device_.uplink_report();
   report.log = device_.log_report(now);
   report.warnings = record_warnings(report.log, roster);
+  if (!device_.has_live_key())
+    report.warnings.emplace_back(
+        "this device has been revoked, or its key retired, so its neighbours ignore it");
+  if (const auto fork = device_.roster_fork()) {
+    report.warnings.push_back(fmt::format(
+        "a neighbour holds another history of the roster, from version {} on, so the stamps of either side "
+        "verify only with that side's roster. See \"Two histories\" in the guide to the roster",
+        *fork));
+  }
   platform_.add_to(report);
   if (const Seats* seats = roster.seats(report.keeper.seating);
       seats != nullptr && report.keeper.votes_to_spare) {
@@ -137,8 +152,10 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::OfferRoster& request) {
 
 std::optional<std::uint64_t> FrontDesk::admit(const Pending& pending) {
   if (pending_.size() >= ipc::kMaxPending) {
+    // A retry key that has not been looked up may have a stamp already.
     conclude(pending,
-             {.error = fmt::format("the device is busy with {} requests: try again", ipc::kMaxPending)});
+             {.error = fmt::format("the device is busy with {} requests: try again", ipc::kMaxPending),
+              .in_doubt = pending.keyed});
     return std::nullopt;
   }
   pending_.emplace(++last_ticket_, pending);
