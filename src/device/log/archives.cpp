@@ -65,21 +65,24 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
 }
 
 void Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool replace, Result& result) {
+  net::Path gateway;
   for (const Statement& statement : outcome.statements) {
     const RosterEntry signer = context_.roster().entry(statement.signer).value_or(RosterEntry{});
     if (signer.revoked || (!signer.gateway && !signer.collector) || statement.logs.size() != 1 ||
         statement.logs[0].log != log)
       continue;
-    const Copy::Kind kind = signer.collector ? Copy::Kind::collector : Copy::Kind::archive;
+    // A collector's statement follows that of the gateway which has its key.
+    if (!signer.collector) gateway = {statement.signer};
+    const Copy holder = signer.collector ? Copy{statement.signer, Copy::Kind::collector, {}, gateway}
+                                         : Copy{statement.signer, Copy::Kind::archive};
     const LogState& state = store_.state(log);
-    const Copy* known = state.copy_at(statement.signer, kind);
+    const Copy* known = find_copy(state.copies, holder);
     const RangeSet before = known == nullptr ? RangeSet() : known->held;
     // An entry that came from another device without its receipts is still owed from here, once.
     const RangeSet unsent = (statement.logs[0].thin & state.stored) - before - outcome.sent;
     const RangeSet covered = statement.covers(log);
-    const Copy& copy =
-        result.fresh.emplace_back(Copy{statement.signer, kind, (statement.logs[0].held & covered) - unsent});
-    store_.note_copy(log, {copy.device, kind, copy.held | (replace ? before - covered : before)});
+    const Copy& copy = result.fresh.emplace_back(holder.with((statement.logs[0].held & covered) - unsent));
+    store_.note_copy(log, holder.with(copy.held | (replace ? before - covered : before)));
     result.until = std::min(result.until, covered.end());
   }
 }
@@ -97,7 +100,7 @@ bool Archives::survey(const LogId& log, RangeSet::Range span, Done done) {
     if (!first.answered || unheard == others.end()) return done(std::move(first));
     send(job, **unheard, [first, done](const Result& second) mutable {
       for (const Copy& copy : second.fresh) {
-        std::erase_if(first.fresh, [&](const Copy& old) { return old.device == copy.device; });
+        std::erase_if(first.fresh, [&](const Copy& old) { return old.is_at(copy); });
         first.fresh.push_back(copy);
       }
       first.until = std::min(first.until, second.until);

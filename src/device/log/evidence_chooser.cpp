@@ -5,11 +5,12 @@
 namespace meshtime {
 namespace {
 
+/// Older evidence knows nothing of what has widened the answer since, so it must not be much tighter either.
 template <class T>
 bool nearly_as_tight(const std::optional<Interval<T>>& older, const std::optional<Interval<T>>& newer) {
   if (!older || !newer) return !older && !newer;
   return older->overlaps(*newer) &&
-         older->width() <= newer->width() + std::max(EvidenceChooser::kSlack, newer->width() / 50);
+         std::abs(older->width() - newer->width()) <= std::max(EvidenceChooser::kSlack, newer->width() / 50);
 }
 
 bool nearly_as_good(const Answer& older, const Answer& newer) {

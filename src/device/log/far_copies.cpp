@@ -34,7 +34,7 @@ void FarCopies::wake() {
                           (context_.on_battery() ? kBetweenProbesOnBattery : kBetweenProbesOnMains));
 }
 
-RangeSet FarCopies::stopped_short(const LogState& state, std::size_t short_by) const {
+RangeSet FarCopies::stopped_short(const LogState& state, std::size_t short_by) {
   RangeSet nearer;
   RangeSet as_far;
   for (const Copy& copy : state.copies) {

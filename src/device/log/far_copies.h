@@ -36,7 +36,7 @@ class FarCopies {
   [[nodiscard]] RangeSet owed(const LogId& log, const LogState& state) const;
   [[nodiscard]] bool is_lopsided(const LogState& state, Seq seq) const;
   /// The entries that count as copied, though no copy has come within `short_by` of the whole way.
-  [[nodiscard]] RangeSet stopped_short(const LogState& state, std::size_t short_by) const;
+  [[nodiscard]] static RangeSet stopped_short(const LogState& state, std::size_t short_by);
   /// Sees whether a way that ended short now leads further.
   void probe();
   /// With no places, it only learns where the way ends.

@@ -21,7 +21,6 @@ constexpr Nanos kBackWithin = 60 * kSecond;
 constexpr Nanos kGoneAfterAStart = 180 * kSecond;
 constexpr Nanos kCheckFarOnMains = 120 * kSecond;
 constexpr Nanos kCheckFarOnBattery = 900 * kSecond;
-constexpr Nanos kAskLackingEvery = 10 * kSecond;
 
 }  // namespace
 
@@ -114,45 +113,58 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
   return nullptr;
 }
 
+Uptime HolderWatch::next_check() {
+  const Nanos usual = context_.on_battery() ? kCheckFarOnBattery : kCheckFarOnMains;
+  return context_.now + usual * 3 / 4 + context_.random.below(usual / 2);
+}
+
+HolderWatch::Contact* HolderWatch::add(const Key& key, const net::Path& way, Uptime ask_at) {
+  if (contacts_.size() == kMaxContacts && !contacts_.contains(key)) return nullptr;
+  return &contacts_
+              .try_emplace(
+                  key, Contact{.way = way, .in_reach = context_.now, .ask_at = ask_at, .met = context_.now})
+              .first->second;
+}
+
+void HolderWatch::add_holder(const Copy& copy) {
+  const Uptime now = context_.now;
+  const Key key(copy.kind, copy.device);
+  if (const auto known = contacts_.find(key); known != contacts_.end()) {
+    known->second.ask_at.no_later_than(now + kAskEvery);
+    known->second.from_disk = known->second.from_disk || !listed_;
+    if (copy.kind == Copy::Kind::far) known->second.way = copy.way;
+    return;
+  }
+  // A vehicle leaves its holders behind as a matter of course.
+  if (copy.kind > Copy::Kind::far ||
+      (context_.is_vehicle(context_.self()) && (copy.kind != kNear || context_.peer(copy.device) == nullptr)))
+    return;
+  if (copy.kind == kNear) {
+    if (Contact* contact = add(key, {copy.device}, now)) contact->from_disk = !listed_;
+    return;
+  }
+  const Nanos wait =
+      notice_for(key) != nullptr ? kLongestWait : kAskEvery / 2 + context_.random.below(kAskEvery / 2);
+  if (Contact* contact = add(key, copy.way, now + wait)) contact->check_at = next_check();
+}
+
 void HolderWatch::list_contacts() {
   const Uptime now = context_.now;
-  const Nanos check_every = context_.on_battery() ? kCheckFarOnBattery : kCheckFarOnMains;
-  const auto add = [&](const Key& key, const net::Path& way, Uptime ask_at) {
-    if (contacts_.size() < kMaxContacts)
-      contacts_.try_emplace(
-          key,
-          Contact{.way = way, .in_reach = now, .ask_at = ask_at, .met = now, .check_at = now + check_every});
-  };
   const bool vehicle = context_.is_vehicle(context_.self());
-  const bool ask_vehicles =
-      surroundings_.listened() < kAskVehiclesFor || restorer_.restored() > 0 || (has_past_ && !vehicle);
+  const bool ask_vehicles = surroundings_.listened() < kAskVehiclesFor || past_.is_known();
   if (context_.peers().empty()) alone_at_ = now;
   for (const RadioPeer& peer : context_.peers()) {
     if (!peer.vehicle || ask_vehicles) add({kNear, peer.device}, {peer.device}, now);
   }
   for (const auto& [log, state] : store_.own_logs()) {
-    for (const Copy& copy : state.copies) {
-      const Key key(copy.kind, copy.device);
-      // A vehicle leaves its holders behind as a matter of course.
-      if (copy.kind == kNear && (!vehicle || context_.peer(copy.device) != nullptr))
-        add(key, {copy.device}, now);
-      const auto known = contacts_.find(key);
-      if (known != contacts_.end()) known->second.ask_at.no_later_than(now + kAskEvery);
-      if (known != contacts_.end() && !listed_) known->second.from_disk = true;
-      if (copy.kind != Copy::Kind::far || vehicle) continue;
-      if (known != contacts_.end()) known->second.way = copy.way;
-      if (known != contacts_.end()) continue;
-      add(key, copy.way,
-          now + (notice_for(key) != nullptr ? kLongestWait
-                                            : kAskEvery / 2 + context_.random.below(kAskEvery / 2)));
-    }
+    for (const Copy& copy : state.copies) add_holder(copy);
   }
   listed_ = true;
   for (auto next = contacts_.begin(); next != contacts_.end();) {
     const auto known = next++;
     auto& [key, contact] = *known;
     if (key.first != kNear && now >= contact.check_at) {
-      contact.check_at = now + check_every * 3 / 4 + context_.random.below(check_every / 2);
+      contact.check_at = next_check();
       if (!contact.asking && depends_on(key.second)) contact.ask_at = now;
     }
     if (!is_gone(key, contact)) continue;
@@ -273,10 +285,7 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
   const Acknowledgement* told = inventory ? nullptr : notice_for(key);
   const bool lost = note_holdings(key, statement, inventory);
   if (inventory && key.first == kNear) restorer_.note(statement);
-  if (const std::optional<Acquaintance>& known = statement.acquaintance) {
-    has_past_ = has_past_ || known->known_for > context_.now.ns + context_.now.ns / 1000 + kSecond;
-    if (surroundings_.knows_all()) contact.missed = known->missed;
-  }
+  if (statement.acquaintance && key.first == kNear) past_.note(key.second, *statement.acquaintance);
   contact.silences = 0;
   contact.losses = lost ? contact.losses + 1 : contact.page ? contact.losses : 0;
   const bool more = inventory && statement.until && statement.until->log.device == context_.self() &&
@@ -298,59 +307,20 @@ void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inv
   if (std::exchange(contact.again, false)) doubt(key.second);
 }
 
-bool HolderWatch::has_heard_enough() const {
-  std::set<DeviceId> answered;
-  std::set<DeviceId> missing;
-  std::map<DeviceId, std::size_t> missed;
-  std::size_t tellers = 0;
+void HolderWatch::settle_lacking() {
+  if (!store_.may_lack_entries()) return;
+  LostPast::Roll roll;
   for (const auto& [key, contact] : contacts_) {
     if (key.first != kNear) continue;
     if (contact.answered) {
-      answered.insert(key.second);
+      roll.answered.insert(key.second);
     } else if (context_.peer(key.second) != nullptr || contact.page || contact.from_disk) {
-      missing.insert(key.second);
-    }
-    tellers += contact.missed ? 1U : 0U;
-    for (const DeviceId device : contact.missed.value_or(std::vector<DeviceId>())) ++missed[device];
-  }
-  const auto has_nothing_to_add = [&](DeviceId device) {
-    const std::optional<RosterEntry> entry = context_.roster().entry(device);
-    return device == context_.self() || answered.contains(device) || !entry || entry->collector ||
-           entry->revoked;
-  };
-  DeviceId device = 0;
-  while (device < context_.roster().size() && has_nothing_to_add(device)) ++device;
-  if (device == context_.roster().size()) return true;
-  if (answered.empty()) return false;
-  if (has_past_ || restorer_.restored() > 0) {
-    // One neighbour may lie.
-    const std::size_t enough = std::min(kWantedReceipts, answered.size());
-    if (tellers < std::max(enough, answered.size() / 2)) return false;
-    for (const auto& [other, count] : missed) {
-      if (count >= enough && !has_nothing_to_add(other)) missing.insert(other);
+      roll.unanswered.insert(key.second);
     }
   }
-  return missing.size() < kWantedReceipts;
-}
-
-void HolderWatch::settle_lacking() {
-  if (!store_.may_lack_entries()) return;
-  // A device with an empty disk that has met nobody knows nothing of its past, however long it waits.
-  if (store_.has_lost_rows() ||
-      std::ranges::any_of(contacts_, [](const auto& one) { return one.second.answered; }))
-    lacking_until_.no_later_than(context_.now + kGoneAfter);
-  if (!context_.neighbours_asked) return;
-  if (has_heard_enough() || lacking_until_.due(context_.now)) {
-    if (restorer_.is_vital()) return;
-    store_.set_may_lack_entries(false);
-    lacking_until_.clear();
-    for (auto& [key, contact] : contacts_) contact.missed.reset();
-    return;
-  }
-  if (!has_past_ && restorer_.restored() == 0) return;
+  past_.settle(roll);
   for (auto& [key, contact] : contacts_) {
-    if (key.first == kNear && !contact.asking && surroundings_.knows_all())
-      contact.ask_at.no_later_than(context_.now + (contact.missed ? kAskLackingEvery : 0));
+    if (key.first == kNear && !contact.asking) contact.ask_at.no_later_than(past_.ask_at(key.second));
   }
 }
 

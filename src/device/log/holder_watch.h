@@ -2,7 +2,7 @@
 // a receipt only shows that a copy existed once.
 #pragma once
 
-#include "device/log/restorer.h"
+#include "device/log/lost_past.h"
 
 namespace meshtime {
 
@@ -66,12 +66,14 @@ class HolderWatch {
     std::optional<Place> page;  ///< Where the inventory that is under way goes on.
     std::size_t pages = 0;
     bool again = false;  ///< It was doubted between two pages.
-    /// Whom it missed, when asked late enough for any that fell with this device to be silent.
-    std::optional<std::vector<DeviceId>> missed;
   };
   using Key = std::pair<Copy::Kind, DeviceId>;
 
+  /// Null if there are too many.
+  Contact* add(const Key& key, const net::Path& way, Uptime ask_at);
+  void add_holder(const Copy& copy);
   void list_contacts();
+  [[nodiscard]] Uptime next_check();
   /// Notes whether it is in reach. True if it is no longer worth asking.
   bool is_gone(const Key& key, Contact& contact);
   [[nodiscard]] bool holds_any(const Key& key) const;
@@ -85,8 +87,6 @@ class HolderWatch {
   [[nodiscard]] bool depends_on(DeviceId far_holder) const;
   /// Whether a vehicle has stayed where it was at that time.
   [[nodiscard]] bool is_parked_since(Uptime then) const;
-  /// Each stamp has two holders, so all come back if at most one neighbour is missing.
-  [[nodiscard]] bool has_heard_enough() const;
   void settle_lacking();
   void give_up(const Key& key);
   void confirm_if_ready();
@@ -101,10 +101,9 @@ class HolderWatch {
   Uptime looked_at_;
   bool hurried_ = true;
   std::optional<Uptime> in_touch_since_;
-  Uptime alone_at_;        ///< When no neighbour was last in reach.
-  bool listed_ = false;    ///< The holders that the index names have become contacts.
-  bool has_past_ = false;  ///< A neighbour knew this device before this start.
-  Deadline lacking_until_;
+  Uptime alone_at_;      ///< When no neighbour was last in reach.
+  bool listed_ = false;  ///< The holders that the index names have become contacts.
+  LostPast past_{context_, store_, restorer_, surroundings_};
   Uptime stranger_at_;  ///< When a vehicle may next ask a neighbour that holds nothing, as far as it knows.
 };
 

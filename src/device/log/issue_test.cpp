@@ -103,6 +103,13 @@ TEST(Issue, StampsShareEvidenceToSaveSpaceButNotAtTheCostOfTheirBound) {
   }
 }
 
+TEST(Issue, EarlierEvidenceNeverMakesAStampTighterThanTheDevicesAnswer) {
+  LogMesh mesh(3);
+  mesh.nodes[0].ageing = -50 * kMicrosecond;
+  for (const StampResult& result : mesh.stamp_many(0, 20))
+    EXPECT_GE(result.answer.interval.value_or(Interval<MeshTime>{}).width(), 170 * kMicrosecond);
+}
+
 TEST(Issue, AloneItStampsAndMakesItsCopiesLaterEvenAfterARestart) {
   LogMesh mesh(4);
   mesh.nodes[0].cut_off = true;

@@ -43,7 +43,8 @@ class Life : public LogMesh {
 
   void check() {
     const Found found = read_everything();
-    for (const auto& [key, ids] : found.keys) ASSERT_EQ(ids.size(), 1U) << "a retry key stamped twice";
+    for (const auto& [key, ids] : found.keys)
+      ASSERT_EQ(ids.size(), 1U) << "a retry key stamped twice: " << testing::PrintToString(ids);
     for (const auto& [ticket, event] : events_) {
       const auto result = results.find(ticket);
       if (result == results.end()) continue;
@@ -115,13 +116,13 @@ class Life : public LogMesh {
   }
 
   /// The retry key of an erased entry is on its issuer's disk alone.
-  void lose_disk(Node& node, const std::function<void()>& how) {
+  void lose_disk(const Node& node, const std::function<void()>& how) {
     if (erases_) std::erase_if(keyed_, [&](const Event& event) { return event.device == node.device; });
     how();
   }
 
   /// Archives do not refill each other, so none is lost where devices erase.
-  void lose_archive(Node& gateway) {
+  void lose_archive(Node& gateway) const {
     if (erases_) return;
     gateway.archive = {};
     gateway.tallies.clear();
@@ -133,7 +134,7 @@ class Life : public LogMesh {
     const auto read = [&](const TestDisk& disk, DeviceId device, auto& places) {
       const auto note = [&](const Entry& entry) {
         for (const Row& row : retry_rows(entry))
-          found.keys[memory_key(row.key)].insert(memory_key(row.value));
+          found.keys[memory_key(row.key)].insert(to_string(decode_retry(row.value).value_or(StampId{})));
         for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
           places[to_string({entry.log, entry.seq, index})].insert(device);
           found.digests.insert(entry.stamps[index].digest);

@@ -60,8 +60,6 @@ struct Log::Parts {
   void on_damage(const LogId& log) {
     restorer.repair(log);
     watch.tell(log.device);
-    // Where nobody can supply a copy, the archives may show that it is not needed.
-    if (log.device != context.self()) uploader.adopt(log);
   }
 
   void on_copy_lost() {
@@ -88,6 +86,7 @@ struct Log::Parts {
 
   /// Takes on or gives up a gateway's work, as the roster says.
   void follow_roster() {
+    has_gateways.reset();
     if (!context.is_gateway(context.self())) archiver.reset();
     network.follow_roster();
     if (!network.gateway) return;
@@ -96,15 +95,23 @@ struct Log::Parts {
     if (collector) archiver->set_collector(collector->first, collector->second);
   }
 
+  [[nodiscard]] bool mine_has_gateways() const {
+    for (DeviceId device = 0; !has_gateways && device < context.roster().size(); ++device) {
+      if (context.is_gateway(device)) has_gateways = true;
+    }
+    has_gateways = has_gateways.value_or(false);
+    return *has_gateways;
+  }
+
   [[nodiscard]] UplinkReport uplink_report() const {
     UplinkReport report;
     if (const std::vector<const net::Route*> routes = network.routes.ranked(); !routes.empty())
       report = {routes[0]->advert.gateway, routes[0]->advert.hops};
     for (const auto& [log, state] : store.own_logs()) {
-      if (log.stream != Stream::stamps || !uploader.has_heard_a_gateway()) continue;
+      if (log.stream != Stream::stamps || !mine_has_gateways()) continue;
       report.backlog += (state.stored - state.archived()).count();
       report.archived += state.archived().count();
-      const RangeSet gone = state.unrefillable();
+      const RangeSet gone = uploader.has_heard_a_gateway() ? state.unrefillable() : RangeSet();
       report.unrefillable += gone.count();
       for (const RangeSet::Range range : gone.ranges()) {
         if (report.gone.size() < UplinkReport::kMaxGone)
@@ -205,7 +212,8 @@ struct Log::Parts {
   std::optional<Archiver> archiver;
   HealthReporter reporter{context.boot()};
   std::function<void(ByteView)> on_state;
-  Deadline state_at;  ///< When the timekeeper's state is read again.
+  Deadline state_at;                         ///< When the timekeeper's state is read again.
+  mutable std::optional<bool> has_gateways;  ///< By the roster, once that has been searched.
   bool cable_up = false;
   bool archive_faulty = false;
   Uptime refilling_until;  ///< By then the devices will have said what the archive has lost.

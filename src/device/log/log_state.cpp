@@ -66,9 +66,8 @@ RangeSet safely_archived(std::span<const Copy> copies) {
   return held_twice(copies, Copy::Kind::archive) | held_once(copies, Copy::Kind::collector);
 }
 
-const Copy* LogState::copy_at(DeviceId device, Copy::Kind kind) const {
-  const auto found =
-      std::ranges::find_if(copies, [&](const Copy& one) { return one.device == device && one.kind == kind; });
+const Copy* find_copy(std::span<const Copy> copies, const Copy& like) {
+  const auto found = std::ranges::find_if(copies, [&](const Copy& one) { return one.is_at(like); });
   return found == copies.end() ? nullptr : &*found;
 }
 

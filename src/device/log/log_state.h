@@ -14,13 +14,22 @@ struct Copy {
   DeviceId device = 0;
   Kind kind = Kind::near;
   RangeSet held;
-  net::Path way;             ///< To a far holder, which is its last device.
+  net::Path way;  ///< To a far holder, which is its last device; or the gateway that has a collector's key.
   std::size_t short_by = 0;  ///< How much further that way should have led.
+
+  /// Gateways may share a collector's key, and each speaks of its own archive.
+  [[nodiscard]] bool is_at(const Copy& other) const {
+    return device == other.device && kind == other.kind && (kind != Kind::collector || way == other.way);
+  }
+  /// The same holder, with these places.
+  [[nodiscard]] Copy with(RangeSet places) const { return {device, kind, std::move(places), way, short_by}; }
 };
 
 inline constexpr std::size_t kMaxCopies = 128;
 inline constexpr std::size_t kMaxNotices = 16;
 
+/// Null if none of these is at the same holder.
+const Copy* find_copy(std::span<const Copy> copies, const Copy& like);
 /// The places that at least one of these copies of a kind has, and those that two have.
 RangeSet held_once(std::span<const Copy> copies, Copy::Kind kind);
 RangeSet held_twice(std::span<const Copy> copies, Copy::Kind kind);
@@ -74,7 +83,9 @@ struct LogState {
   [[nodiscard]] RangeSet unrefillable() const {
     return ((erased - safely_archived(copies)) | (lost - archived())) - collected;
   }
-  [[nodiscard]] const Copy* copy_at(DeviceId device, Copy::Kind kind) const;
+  [[nodiscard]] const Copy* copy_at(DeviceId device, Copy::Kind kind) const {
+    return find_copy(copies, {device, kind});
+  }
 };
 
 Row index_row(const LogId& log, const LogState& state);

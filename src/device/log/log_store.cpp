@@ -35,8 +35,8 @@ std::uint64_t size_of(const std::vector<Row>& rows) {
 
 /// Makes room for another copy, at the cost of the first on a neighbour, or else of the first of all. What
 /// that one held is owed again, except by a vehicle.
-Copy& add_copy(LogState& state, DeviceId device, Copy::Kind kind, bool vehicle) {
-  if (const Copy* known = state.copy_at(device, kind))
+Copy& add_copy(LogState& state, const Copy& like, bool vehicle) {
+  if (const Copy* known = find_copy(state.copies, like))
     return state.copies[static_cast<std::size_t>(known - state.copies.data())];
   if (state.copies.size() >= (vehicle ? kMaxCopiesOfAVehicle : kMaxCopies)) {
     auto going = std::ranges::find(state.copies, Copy::Kind::near, &Copy::kind);
@@ -45,7 +45,7 @@ Copy& add_copy(LogState& state, DeviceId device, Copy::Kind kind, bool vehicle) 
     if (!vehicle && going->kind == Copy::Kind::far) state.far = state.far - going->held;
     state.copies.erase(going);
   }
-  return state.copies.emplace_back(Copy{device, kind});
+  return state.copies.emplace_back(like.with({}));
 }
 
 void erase_from(LogState& state, const RangeSet& places, std::uint64_t bytes) {
@@ -246,7 +246,7 @@ void LogStore::load(const LogId& log, RangeSet::Range span, Check check, Loaded 
       const RangeSet read = expected & RangeSet(0, seq + 1);
       if (with_unread_.contains(log) && logs_.contains(log)) logs_[log].unread = logs_[log].unread - read;
       note_read(log, stored ? read - RangeSet(seq, seq + 1) : read,
-                stored && check == Check::signature ? &stored->parcel : nullptr);
+                stored && check == Check::signature ? &*stored : nullptr);
     } else if (expected.contains(seq)) {
       note_unread(log, seq);
     }
@@ -291,8 +291,12 @@ void LogStore::note_unread(const LogId& log, Seq seq) {
   retry_at_.no_later_than(context_.now + DiskQueue::kRetryAfter);
 }
 
-void LogStore::note_read(const LogId& log, const RangeSet& absent, const PackedEntry* sound) {
+void LogStore::note_read(const LogId& log, const RangeSet& absent, const OpenedEntry* whole) {
+  const PackedEntry* sound = whole != nullptr ? &whole->parcel : nullptr;
   const LogState& known = state(log);
+  // Another entry may have brought back the evidence that this one had lost, but not its retry keys.
+  if (whole != nullptr && log.device == context_.self() && known.lost.contains(whole->entry.seq))
+    context_.disk.write(retry_rows(whole->entry), DiskQueue::OnFailure::keep, {});
   const bool is_head = sound != nullptr && sound->seq + 1 == known.end;
   if (sound != nullptr && !known.erased.contains(sound->seq) &&
       (!known.stored.contains(sound->seq) || (is_head && known.head != sound->hash))) {
@@ -352,8 +356,7 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
   update(log, [&](LogState& changed) {
     changed.awaited.remove(place);
     changed.bytes += bytes;
-    for (const Receipt& receipt : receipts)
-      add_copy(changed, receipt.holder, Copy::Kind::near, vehicle).held.add(place);
+    for (const Receipt& receipt : receipts) add_copy(changed, {receipt.holder}, vehicle).held.add(place);
     if (saved > 0 && collecting_) changed.uncollected.add(place);
     if (saved < kWantedReceipts) return;
     changed.copied.add(place);
@@ -363,7 +366,7 @@ void LogStore::note_receipts(const LogId& log, Seq seq, const std::vector<Receip
 }
 
 void LogStore::note_copy(const LogId& log, Copy copy) {
-  const Copy* known = state(log).copy_at(copy.device, copy.kind);
+  const Copy* known = find_copy(state(log).copies, copy);
   copy.held = copy.held & RangeSet(0, state(log).end);
   if (known == nullptr
           ? copy.held.empty()
@@ -372,7 +375,7 @@ void LogStore::note_copy(const LogId& log, Copy copy) {
   const RangeSet gone = known == nullptr ? RangeSet() : known->held - copy.held;
   const bool vehicle = context_.is_vehicle(context_.self());
   update(log, [&](LogState& changed) {
-    add_copy(changed, copy.device, copy.kind, vehicle) = copy;
+    add_copy(changed, copy, vehicle) = copy;
     std::erase_if(changed.copies, [](const Copy& one) { return one.held.empty(); });
     const RangeSet twice = held_twice(changed.copies, Copy::Kind::near);
     if (copy.kind == Copy::Kind::near)
@@ -387,12 +390,12 @@ void LogStore::drop_unqualified() {
     const std::optional<RosterEntry> entry = context_.roster().entry(copy.device);
     // A roster that does not list it yet is an old one.
     return !entry || (!entry->revoked && (copy.kind != Copy::Kind::archive || entry->gateway) &&
-                      (copy.kind != Copy::Kind::collector || entry->collector));
+                      (copy.kind != Copy::Kind::collector ||
+                       (entry->collector && (copy.way.empty() || context_.is_gateway(copy.way[0])))));
   };
   for (const auto& [log, state] : logs_) {
     for (std::size_t left = state.copies.size(); left > 0; --left) {
-      if (const Copy& copy = state.copies[left - 1]; !qualifies(copy))
-        note_copy(log, {copy.device, copy.kind});
+      if (const Copy& copy = state.copies[left - 1]; !qualifies(copy)) note_copy(log, copy.with({}));
     }
   }
 }

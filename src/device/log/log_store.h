@@ -150,7 +150,7 @@ class LogStore {
   [[nodiscard]] bool crowds_own_stamps(std::uint64_t margin) const;
   [[nodiscard]] Row owner() const;
   void note_unread(const LogId& log, Seq seq);
-  void note_read(const LogId& log, const RangeSet& absent, const PackedEntry* sound);
+  void note_read(const LogId& log, const RangeSet& absent, const OpenedEntry* whole);
   void load_blobs(Row row, std::vector<Receipt> receipts, const RowPlace& place, Check check, Loaded done);
 
   Context& context_;

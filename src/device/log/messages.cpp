@@ -42,7 +42,7 @@ Seq cut_after(const RangeSet& set, std::size_t most) {
 
 }  // namespace
 
-void Statement::list(LogHolding holding, Seq first) {
+void Statement::list(const LogHolding& holding, Seq first) {
   std::size_t listed = 0;
   for (const LogHolding& earlier : logs) listed += earlier.held.ranges().size();
   if (logs.size() == kMaxInventory || listed + kMaxStatedRanges > kMaxInventoryRanges) {
@@ -61,10 +61,10 @@ RangeSet Statement::covers(const LogId& log) const {
   return {log == from.log ? from.seq : 0, until && log == until->log ? until->seq : kMaxSeq + 1};
 }
 
-Statement statement_of(DeviceId signer, LogHolding holding, Seq first) {
+Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first) {
   const bool fits = std::max(holding.held.ranges().size(), holding.thin.ranges().size()) <= kMaxStatedRanges;
   Statement statement{.signer = signer, .from = {holding.log, fits ? 0 : first}};
-  statement.list(std::move(holding), statement.from.seq);
+  statement.list(holding, statement.from.seq);
   return statement;
 }
 

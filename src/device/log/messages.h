@@ -71,13 +71,13 @@ struct Statement {
 
   /// Adds what there is room for of a log from `first` on, and sets `until` if that is not all. Logs are
   /// added in order.
-  void list(LogHolding holding, Seq first);
+  void list(const LogHolding& holding, Seq first);
   /// The places of a log that it speaks of, if it answers a request about that log.
   [[nodiscard]] RangeSet covers(const LogId& log) const;
 };
 
 /// A statement of one log. If that is too long to list whole, it begins at `first`.
-Statement statement_of(DeviceId signer, LogHolding holding, Seq first);
+Statement statement_of(DeviceId signer, const LogHolding& holding, Seq first);
 
 /// Ties a statement to the request that it answers, so that no other will pass for it.
 struct Challenge {

@@ -120,8 +120,8 @@ void Pruner::on_survey(const LogId& log, const RangeSet& asked, const Archives::
   if (!result.answered || blocked.empty()) return;
   // A gateway that cannot be asked does not count, so another must have these.
   for (const Copy& copy : std::vector(state.copies)) {
-    if (copy.kind >= Copy::Kind::archive && std::ranges::count(result.fresh, copy.device, &Copy::device) == 0)
-      store_.note_copy(log, {copy.device, copy.kind, copy.held - blocked});
+    if (copy.kind >= Copy::Kind::archive && find_copy(result.fresh, copy) == nullptr)
+      store_.note_copy(log, copy.with(copy.held - blocked));
   }
   // Its issuer has gone on past them, so it is left to this holder.
   if (log.device != context_.self() && blocked.first() < held_once(result.fresh, Copy::Kind::archive).end())
@@ -132,7 +132,7 @@ void Pruner::find_block() {
   Job& job = queue_.front();
   const Seq first = job.places.run_from(job.from).first;
   context_.disk.read({place_range(job.log, first, std::max(first, job.places.end()), 1)},
-                     [this, &job](DiskResult& result) {
+                     [this](DiskResult& result) {
                        const bool found = !result.rows.empty() && !result.rows[0].empty();
                        if (const auto place = found ? parse_place(result.rows[0][0].key) : std::nullopt)
                          return read_block(place->seq / kBlockEntries * kBlockEntries);
@@ -163,11 +163,11 @@ void Pruner::erase_block(Seq first, std::uint64_t order, DiskResult& block) {
   if (((grew || block.skipped_rows) && !all_archived) || block.rows[0].empty()) block.rows[1].clear();
   store_.forget_blobs(job.log);
   Erasable going = erasable(job.places, block.rows[0], block.rows[1]);
-  erase(std::move(going.keys), going.places, going.bytes,
-        store_.logs().contains(job.log) && !going.places.empty());
+  erase(going.keys, going.places, going.bytes, store_.logs().contains(job.log) && !going.places.empty());
 }
 
-void Pruner::erase(std::vector<Bytes> keys, const RangeSet& places, std::uint64_t bytes, bool with_index) {
+void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes,
+                   bool with_index) {
   const LogId log = queue_.front().log;
   std::vector<Row> with;
   if (with_index) with.push_back(store_.row_without(log, places, bytes));

@@ -50,7 +50,7 @@ class Pruner {
   void read_block(Seq first);
   void erase_block(Seq first, std::uint64_t order, DiskResult& block);
   /// `with_index` saves the index in the same step, so that no power cut makes these seem lost.
-  void erase(std::vector<Bytes> keys, const RangeSet& places, std::uint64_t bytes, bool with_index);
+  void erase(const std::vector<Bytes>& keys, const RangeSet& places, std::uint64_t bytes, bool with_index);
   void end();
 
   Context& context_;

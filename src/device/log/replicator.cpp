@@ -150,7 +150,10 @@ bool Replicator::read_answer(const Exchange& exchange, Reader in, Outcome& outco
   for (std::size_t count = 0; !in.rest().empty() && count < (kind == Reply::supply ? 1 : kMaxStatements);
        ++count) {
     auto statement = read_statement(in, exchange.challenge, context_);
-    if (statement && outcome.by(statement->signer) == nullptr)
+    const auto is_collector = [&] {
+      return context_.roster().entry(statement->signer).value_or(RosterEntry{}).collector;
+    };
+    if (statement && (outcome.by(statement->signer) == nullptr || is_collector()))
       outcome.statements.push_back(std::move(*statement));
   }
   const std::optional<Partner> partner = partner_of(heading);

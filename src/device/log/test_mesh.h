@@ -183,6 +183,7 @@ class LogMesh {
     std::vector<std::uint64_t> tickets;
     for (int n = first; n < first + count; ++n) tickets.push_back(stamp(device, nth_key(n)));
     std::vector<StampResult> answers;
+    answers.reserve(tickets.size());
     for (const std::uint64_t ticket : tickets) answers.push_back(await(ticket));
     return answers;
   }

@@ -128,8 +128,20 @@ void Uploader::on_round(const net::Advert& advert) {
                   (outlet == Outlet::further ? net::Routes::kOverdueAfter : 0);
     journals_at_ = context_.now + kNoHurry + context_.random.below(kNoHurry);
   }
+  adopt_damaged();
   for (const net::Missing& missing : advert.missing) adopt_missing(missing);
   look_at_ = context_.now;
+}
+
+void Uploader::adopt_damaged() {
+  if (context_.now < damaged_at_) return;
+  damaged_at_ = context_.now + 3 * kHealthPeriod;
+  const std::set<LogId> before = std::exchange(damaged_, {});
+  for (const auto& [log, state] : store_.logs()) {
+    if (log.device == context_.self() || state.lost.empty() || state.damaged().empty()) continue;
+    damaged_.insert(log);
+    if (before.contains(log)) adopt(log);
+  }
 }
 
 void Uploader::adopt_missing(const net::Missing& missing) {
@@ -271,7 +283,7 @@ void Uploader::note_unheard(const LogId& log, const std::vector<Copy>& fresh) {
   std::vector<Copy> silent = state.copies;
   std::erase_if(silent, [&](const Copy& copy) {
     return copy.kind < Copy::Kind::archive || (copy.held & state.stored).empty() ||
-           std::ranges::count(fresh, copy.device, &Copy::device) > 0;
+           find_copy(fresh, copy) != nullptr;
   });
   // A holder asks only once.
   if (!silent.empty() && log.device == context_.self()) {
@@ -280,7 +292,7 @@ void Uploader::note_unheard(const LogId& log, const std::vector<Copy>& fresh) {
     if (context_.now - unheard.since < kGoneAfter) return;
   }
   unheard_.erase(log);
-  for (const Copy& copy : silent) store_.note_copy(log, {copy.device, copy.kind, copy.held - state.stored});
+  for (const Copy& copy : silent) store_.note_copy(log, copy.with(copy.held - state.stored));
 }
 
 void Uploader::on_result(const LogId& log, const Archives::Result& result) {

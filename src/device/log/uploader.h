@@ -77,6 +77,8 @@ class Uploader {
   bool note_edition(const net::Advert& advert);
   /// True once for each gateway that is counted on, and has been silent for `kGoneAfter`.
   bool has_lost_a_gateway();
+  /// Where nobody has supplied a damaged copy, the archives may show that it is not needed.
+  void adopt_damaged();
   void adopt_missing(const net::Missing& missing);
   void on_survey(const LogId& log, const Archives::Result& result);
   /// An archive that does not answer stops counting for the entries that can be sent to another.
@@ -98,6 +100,8 @@ class Uploader {
   std::set<LogId> to_adopt_;  ///< These wait for a place among the uploads.
   std::map<DeviceId, Heard> editions_;
   std::map<LogId, Unheard> unheard_;
+  std::set<LogId> damaged_;  ///< At the last look.
+  Uptime damaged_at_;
   std::map<DeviceId, std::size_t> ended_keys_;  ///< Of each issuer, when its logs were last adopted for that.
   std::set<DeviceId> spared_;  ///< Neighbours that have been called missing, though heard here.
   enum class Outlet : std::uint8_t { none, nearest, further } outlet_ = Outlet::none;
