@@ -80,6 +80,16 @@ Json vehicles_at(const Outcome& outcome, Nanos true_ns) {
   return vehicles;
 }
 
+bool all_gone_by_the_end(const Index& index, const Round& round) {
+  const auto gone = [&](const Observation* seen) {
+    return std::ranges::any_of(index.outcome().events, [&](const Event& event) {
+      return event.action == "kill" && lasts_into(event, index.end_ns(), index.end_ns()) &&
+             chose(event, seen->device);
+    });
+  };
+  return std::ranges::all_of(round.sound, gone) && std::ranges::all_of(round.faulty, gone);
+}
+
 Json frames_of(const Index& index) {
   const std::vector<Round>& rounds = index.rounds();
   const std::size_t count = std::min(
@@ -99,6 +109,11 @@ Json frames_of(const Index& index) {
     }
     frames.push_back(frame_json(index.setup(), round, flagged, cuts));
     frames.back()["vehicles"] = vehicles_at(index.outcome(), round.true_ns);
+  }
+  // Once no device runs there are no rounds, and the last one with answers is not how the run ended.
+  if (!rounds.empty() && all_gone_by_the_end(index, rounds.back())) {
+    frames.push_back(frame_json(index.setup(), {rounds.back().number + 1, index.end_ns()}, {}, {}));
+    frames.back()["vehicles"] = vehicles_at(index.outcome(), index.end_ns());
   }
   return frames;
 }

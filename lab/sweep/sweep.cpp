@@ -74,8 +74,11 @@ std::vector<std::string> signs_of_harm(const Trial& trial, const check::Index& i
     break;
   }
   check::StandingFlags flags(index.outcome());
-  if (const auto& accused = flags.at(index.end_ns()); !accused.empty()) {
-    failures.push_back(fmt::format("still_flagged: device {}", accused.begin()->first));
+  for (const auto& [accused, accusers] : flags.at(index.end_ns())) {
+    // Nobody listens to a revoked device, so it cannot show that it has mended.
+    if (index.revoked({.true_ns = index.end_ns(), .device = accused})) continue;
+    failures.push_back(fmt::format("still_flagged: device {}", accused));
+    break;
   }
   return failures;
 }

@@ -70,6 +70,10 @@ class Pages(unittest.TestCase):
         self.open_report('event = [{at_s = 120, do = "kill", devices = [26]}]')
         self.assertRegex(self.browser.text("#verdict.good"), r"^Healthy.* 26 of 27 devices are synchronized, 1 off")
 
+    def test_a_mine_that_was_destroyed_is_not_green(self) -> None:
+        self.open_report('event = [{at_s = 210, do = "kill"}]')
+        self.assertRegex(self.browser.text("#verdict:not(.good)"), r" 0 of 27 devices are synchronized")
+
     def test_a_report_that_misses_200_us_is_never_green(self) -> None:
         self.open_report("radio.outward_bias_us = 400\n")
         self.assertRegex(self.browser.text("#verdict.warn"), r"^Wider than 200 µs. .* not owed, as the links allow")
