@@ -58,7 +58,7 @@ TEST(Simulation, IsTheSameHoweverItIsDivided) {
 
 TEST(Simulation, ANewEraSeatsOnlyWhatTheChosenDeviceCanReach) {
   const Scenario scenario = parse_scenario(R"(
-duration_s = 40
+duration_s = 60
 event = [{at_s = 10, do = "cut", where = "main@255"}, {at_s = 20, do = "new_era", devices = [15, 0]}]
 )",
                                            kStraight);

@@ -66,6 +66,9 @@ class Survey {
                                  Nanos at) const;
   [[nodiscard]] Tip tip(Side side, const Work& work, const RulerBounds& claimed,
                         std::span<const Source> sources) const;
+  [[nodiscard]] std::vector<Heard> hear(std::size_t ruler, std::span<const Source> sources, const Work& work,
+                                        const std::optional<Sample>& baseline) const;
+  [[nodiscard]] std::int64_t newest_origin(std::span<const Heard> heard) const;
   [[nodiscard]] std::int64_t agreed_origin(std::span<const Heard> heard) const;
   void survey_ruler(std::size_t ruler, std::span<Source> sources, Work& work, Counter now);
   void keep(Work& work, std::span<const Source> sources);

@@ -81,22 +81,22 @@ Count Tally::count(const Roster& roster, MeshTime time, const std::optional<Gran
   return best;
 }
 
-std::uint32_t Tally::heard(std::uint32_t seating, Counter since) const {
-  return seats(seating, since, false);
-}
-
-std::uint32_t Tally::against(std::uint32_t seating, Counter since) const {
-  return seats(seating, since, true);
-}
-
-std::uint32_t Tally::seats(std::uint32_t seating, Counter since, bool against) const {
+template <class Test>
+std::uint32_t Tally::seats(std::uint32_t seating, Counter since, Test test) const {
   std::uint32_t mask = 0;
   for (const Seat& seat : seats_) {
-    if (seat.latest.seating == seating && seat.heard >= since &&
-        (seat.latest.obstacle == Obstacle::other_time) == against)
+    if (seat.latest.seating == seating && seat.heard >= since && test(seat.latest.obstacle))
       mask |= 1U << seat.latest.seat;
   }
   return mask;
+}
+
+std::uint32_t Tally::heard(std::uint32_t seating, Counter since) const {
+  return seats(seating, since, [](Obstacle said) { return said != Obstacle::other_time; });
+}
+
+std::uint32_t Tally::refusing(Obstacle reason, std::uint32_t seating, Counter since) const {
+  return seats(seating, since, [&](Obstacle said) { return said == reason; });
 }
 
 Obstacle Tally::refusal(Counter since) const {

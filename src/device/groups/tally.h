@@ -28,8 +28,8 @@ class Tally {
   [[nodiscard]] Count count(const Roster& roster, MeshTime time, const std::optional<Grant>& heir) const;
   /// The seats of one seating that have voted or answered a poll since then, and do not rule its time out.
   [[nodiscard]] std::uint32_t heard(std::uint32_t seating, Counter since) const;
-  /// Those that do rule it out.
-  [[nodiscard]] std::uint32_t against(std::uint32_t seating, Counter since) const;
+  /// Those that have refused since then, for that reason.
+  [[nodiscard]] std::uint32_t refusing(Obstacle reason, std::uint32_t seating, Counter since) const;
   /// The commonest reason for refusing a grant since then.
   [[nodiscard]] Obstacle refusal(Counter since) const;
   /// The regional means heard since then: those of plain rates, or those of inputs.
@@ -42,7 +42,8 @@ class Tally {
     std::optional<Vote> granting;
   };
 
-  [[nodiscard]] std::uint32_t seats(std::uint32_t seating, Counter since, bool against) const;
+  template <class Test>
+  [[nodiscard]] std::uint32_t seats(std::uint32_t seating, Counter since, Test test) const;
 
   std::vector<Seat> seats_;  ///< Of at most two seatings.
 };

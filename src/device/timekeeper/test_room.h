@@ -22,6 +22,7 @@ class TestRoom {
     BootId boot = 0;
     Bytes disk;
     bool cut_off = false;
+    bool read_only = false;
     Nanos feed_error = kFeedError;
     CounterBase counter_base;
   };
@@ -101,8 +102,8 @@ class TestRoom {
     if (counter(device) >= node.keeper->next_timer()) node.keeper->on_timer(counter(device));
     KeeperOutput output = std::exchange(node.keeper->output(), {});
     if (output.save) {
-      node.disk = *output.save;
-      node.keeper->on_saved(true, counter(device));
+      if (!node.read_only) node.disk = *output.save;
+      node.keeper->on_saved(!node.read_only, counter(device));
     }
     accusations.insert(accusations.end(), output.accusations.begin(), output.accusations.end());
     if (!output.trails.empty()) last_trail = output.trails.back();

@@ -303,5 +303,25 @@ TEST(Timekeeper, AnOutlookIsNoTighterThanTheDeviceAsBoundsOnTrueTimeAge) {
   }
 }
 
+TEST(Timekeeper, AVoterThatCannotSaveIsNotCountedAsSpare) {
+  TestRoom room(7, 0, 3);
+  room.nodes[6].read_only = true;
+  room.run(150 * kSecond);
+  expect_all_synchronized(room);
+  EXPECT_EQ(room.nodes[0].keeper->report(room.counter(0)).support, 6U);
+}
+
+TEST(Timekeeper, DISABLED_VotersThatCannotSaveVoteForAnHeir) {
+  TestRoom room(7, 0, 3);
+  room.run(100 * kSecond);
+  const DeviceId member = room.nodes[0].keeper->datum()->charter.members[0].device;
+  for (DeviceId device = 4; device < room.nodes.size(); ++device) room.nodes[device].read_only = true;
+  room.nodes[member].cut_off = true;
+  room.run(15 * kSecond);
+  room.nodes[member].cut_off = false;
+  room.run(150 * kSecond);
+  EXPECT_EQ(room.answer(0).reason, Reason::none) << "the voting has stopped";
+}
+
 }  // namespace
 }  // namespace meshtime

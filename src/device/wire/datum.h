@@ -93,7 +93,7 @@ struct Line {
   Obstacle obstacle = Obstacle::too_few_voters;
   /// Before the mine has a time: how much faster than group time the oscillators around the voters run.
   std::optional<std::int64_t> first_turn_ppb;
-  std::uint32_t seats_silent = 0;
+  std::uint32_t seats_silent = 0;      ///< Unheard, or unable to save a pledge.
   std::int64_t correction_ppb = 0;     ///< The part of the slope that corrects an offset.
   std::int64_t turn_ppb = 0;           ///< The sum of the changes of rate that the ensemble has asked for.
   std::int64_t leeway_ppb = 0;         ///< How far its notices let the next piece turn.
