@@ -1,0 +1,23 @@
+"""A stamp is made long after its capture. Every command that judges it exits as `verify --archive` does."""
+
+import time
+from pathlib import Path
+
+import meshtime
+from rig import BUILD, Mine, require, run, text
+
+LONG_AFTER_S = 130
+
+
+def case(folder: Path) -> None:
+    mine, archive = Mine(folder, 5, reach=4), folder / "archive"
+    mine.settle()
+    client = mine.client(1)
+    captured = client.capture()
+    time.sleep(LONG_AFTER_S)
+    (sound,) = mine.stamp(1, "shot")
+    late = client.stamp(meshtime.Event.of(b"all clear", captured))
+    text("collect", archive, *mine.devices, "--key", mine.collector)
+    codes = [run(BUILD / "bin/meshtime", *words, "--archive", archive).returncode
+             for words in (["verify", late.id], ["explain", late.id], ["compare", late.id, sound.id])]
+    require(len(set(codes)) == 1, f"verify, explain and compare exit with {codes}")
