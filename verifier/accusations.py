@@ -1,7 +1,7 @@
 """Reads the accusations in journals. An excerpt holds them all, but not all the trails that date them."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from .entry import Entry
 from .wire import SECOND, Bounds, Reader, Start
@@ -18,7 +18,7 @@ def _overlap(one: Bounds, other: Bounds) -> bool:
 class Accusations:
     """Keeps, for each accusation, the span that it surely covers."""
 
-    def __init__(self, entries: Iterable[Entry]) -> None:
+    def __init__(self, entries: Iterable[Entry], unheeded: Container[tuple[int, int]]) -> None:
         """`entries` are in the order of their logs."""
         self.accused: set[int] = set()
         self._spans: dict[int, list[tuple[int, Bounds]]] = defaultdict(list)
@@ -29,6 +29,8 @@ class Accusations:
             for reader in (Reader(body) for kind, body in entry.notes if kind == ACCUSATION):
                 accused, verdict, cleared, _ = reader.u(32), reader.u(8), reader.u(8), reader.take(16)
                 when = Bounds(reader.i64(), reader.i64()) if reader.u(8) else None
+                if (accused, entry.issuer.device) in unheeded:
+                    continue
                 self._take(entry.issuer, accused, bool(cleared), when)
                 self._take_spell(entry.issuer, accused, None if cleared else verdict, when)
 

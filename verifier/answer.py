@@ -23,7 +23,7 @@ class Answer(NamedTuple):
 
     @property
     def date(self) -> Bounds | None:
-        """What is held against the dates in a roster."""
+        """None if it has only a group's time, which may be any distance from these."""
         return self.true_interval or self.interval
 
     @property

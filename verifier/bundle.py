@@ -78,9 +78,14 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
     excerpt, page = _open_excerpt(folder, authority, root), Page(text("timeline.html"))
     old = page.version == 1
     WRITERS_LIST_ENDS.set(page.leap_list_ends)
-    evidence = Evidence(excerpt, spared_entries(folder / "excerpt", excerpt.store, excerpt.roster), old)
+    require(page.version > 2 or excerpt.manifest.version == 1, "the pages are of an earlier version than the manifest")
+    excerpt.roster.mesh_time_dates = page.version < 3
+    excerpt.manifest.findings += excerpt.manifest.unread(by_path=page.version < 3)
+    evidence = Evidence(excerpt, spared_entries(folder / "excerpt", excerpt.store, excerpt.roster), page.version)
     audit = Audit(excerpt, evidence, page.zone, page.facts["Span"])
     _check_heading(page, audit)
+    require(re.fullmatch("an excerpt of [^/]{1,255}", page.facts["Archive"]), "the pages do not name an archive")
+    print(f"Archive, by its maker's word alone: {page.facts['Archive']!r}")
     print(f"Span: {page.facts['Span']}; devices: {page.facts['Devices']}")
     print(f"Excerpt: {len(excerpt.store.records)} entries, and no stamp with a time in its span was left out of it")
     if audit.timeless():
@@ -101,6 +106,9 @@ def check(folder: Path, authority: bytes | None, root: bytes | None) -> list[str
     print(f"Timeline: {len(rows)} events, {doubted} of them in doubt; its times and orders hold if issuers were honest")
     if not old:
         print(f"Rows whose order against the row above is an issuer's word: {on_word}")
+    if excerpt.manifest.version == 1:
+        print("Not checked, as its root is of an early release: whether counters were watched where a row is narrowed "
+              "later, and whether stamps that have only a group's time belong in the span")
     print("Not checked: " + ("in this old bundle, the wording of cautions, the audit's totals, and which orders "
                              "rest on an issuer's word" if old else "what README.html lists under 'It does not check'"))
     return [*mistakes, *evidence.faults, *(audit.line(each) for each in audit.findings if each.kind in FAULTS),

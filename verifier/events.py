@@ -11,11 +11,12 @@ from .excerpt import Excerpt
 from .manifest import ALL_TIME, DOUBTS, Finding
 from .notes import Note, apply_note, moment_of, open_note, spans_relied_on
 from .receipts import Place, Receipt, read_receipt, receipt_problem
-from .record import check_entry, check_stamp, require_unrefuted
+from .record import check_entry, check_stamp, is_anchored, require_unrefuted
 from .trails import Moment
-from .wire import Refused, Start, require
+from .wire import Bounds, Refused, Start, require
 
 BLOCK_PLACES = 32
+ANY_READING = Bounds(-2**63, 2**63)
 
 
 class Event(NamedTuple):
@@ -33,6 +34,9 @@ class Event(NamedTuple):
     witnesses: int
     within: int | None
     witnessed: Moment
+    unbroken: Bounds | None
+    """The stretch of its issuer's counter around it that is known to be unbroken."""
+    rewound: bool
 
     @property
     def id(self) -> str:
@@ -42,9 +46,9 @@ class Event(NamedTuple):
 class Evidence:
     """`events` has the selected stamps. `faults` says what does not verify, or proves an issuer faulty."""
 
-    def __init__(self, excerpt: Excerpt, spared: Container[bytes], old: bool) -> None:
-        """`old`: as a bundle of version 0.2 had them."""
-        self._excerpt, self._old = excerpt, old
+    def __init__(self, excerpt: Excerpt, spared: Container[bytes], version: int) -> None:
+        """By the rules of that version of a bundle."""
+        self._excerpt, self._version = excerpt, version
         self.events: list[Event] = []
         self.faults: list[str] = []
         self.key_findings: list[Finding] = []
@@ -55,7 +59,8 @@ class Evidence:
         self._receipts: dict[Place, list[Receipt]] = defaultdict(list)
         self._findings = defaultdict(list)
         self._key_cautions: dict[bytes, str] = {}
-        for receipt in (read_receipt(data) for _, data in excerpt.store.receipts):
+        for place, receipt in ((place, read_receipt(data)) for place, data in excerpt.store.receipts):
+            require(place == receipt.place, f"a receipt for device {place.device} is misplaced")
             self._receipts[receipt.place].append(receipt)
         for place, record in excerpt.store.records:
             self._take_record(place, record, spared)
@@ -63,8 +68,9 @@ class Evidence:
             self._find_keys(place)
         for finding in excerpt.manifest.findings:
             self._findings[finding.device, finding.boot].append(finding)
-        self._flags = Accusations(entry for place in sorted(self._entries) for entry in self._entries[place])
-        for key in sorted(key for key in excerpt.store.rows if key[:1] == b"N" and not old):
+        self._flags = Accusations((entry for place in sorted(self._entries) for entry in self._entries[place]),
+                                  excerpt.manifest.unheeded)
+        for key in sorted(key for key in excerpt.store.rows if key[:1] == b"N" and version > 1):
             self._take_note(key, open_note(excerpt.store.rows[key], excerpt.roster))
         for place, entries in self._entries.items():
             for entry in entries:
@@ -83,7 +89,8 @@ class Evidence:
 
     def _find_keys(self, place: Place) -> None:
         """As in the audit, one caution on neighbouring entries of a block makes one finding."""
-        problems = (receipt_problem(each, self._excerpt.roster) for each in self._receipts[place])
+        anchored = any(map(is_anchored, self._entries.get(place, [])))
+        problems = (receipt_problem(each, self._excerpt.roster, anchored) for each in self._receipts[place])
         for detail in filter(None, [*(self._key_cautions[each.hash] for each in self._entries.get(place, [])),
                                     *(f"a receipt for it: {each}" for each in problems if each)]):
             new = Finding(place.device, place.boot, bool(place.stream), place.seq, place.seq, None, ALL_TIME, "key",
@@ -103,10 +110,21 @@ class Evidence:
                                                           "under the root")
             require(place.stream or self._judgement(place, index).keys().isdisjoint(DOUBTS),
                     f"a note on device {device} has a landmark that is in doubt")
-        require(all(span and not self._flags.doubt_counter(device, span)
-                    for span in spans_relied_on(note, self._excerpt.roster)),
-                f"a note on device {device} relies on its counter while that was accused")
+        require(self._is_unbroken(note),
+                f"a note on device {device} relies on its counter while that was unwatched or accused")
         self.notes[note.issuer].append(note)
+
+    def _is_unbroken(self, note: Note) -> bool:
+        if self._excerpt.manifest.version == 1:
+            return all(span and not self._flags.doubt_counter(note.issuer.device, span)
+                       for span in spans_relied_on(note, self._excerpt.roster))
+        readings = [*note.span, *(each.counter for each in note.landmarks)]
+        stretch = self._excerpt.manifest.stretch(note.issuer, min(readings))
+        return bool(stretch and max(readings) <= stretch.latest)
+
+    def _is_timeless(self, answer: Answer) -> bool:
+        """As the manifest counts."""
+        return not (answer.rough if self._excerpt.manifest.version == 1 else answer.date)
 
     def _judgement(self, place: Place, index: int) -> dict[str, str]:
         """Of each kind of finding that names the stamp, the last."""
@@ -122,12 +140,10 @@ class Evidence:
             if narrowed := apply_note(note, issuer, stamp, answer, self._excerpt.roster):
                 answer = narrowed
                 landmarks += note.landmarks
-        if answer.rough and not stamp.answer.rough:
-            self.timeless[issuer.device] -= 1
         return answer, landmarks
 
     def _take_stamps(self, place: Place, entry: Entry) -> None:
-        roster = self._excerpt.roster
+        roster, manifest = self._excerpt.roster, self._excerpt.manifest
         successors = self._entries.get(place._replace(seq=place.seq + 1), [])
         hashes = {other.hash for other in self._entries[place]}
         forked = len(hashes) > 1 or any(after.prev not in hashes for after in successors[:1])
@@ -152,12 +168,18 @@ class Evidence:
             doubt = (forked or denied or not named.keys().isdisjoint(DOUBTS)
                      or len(self._flags.accusers(place.device, stamp.answer.interval)) > roster.terms.tolerated_faults)
             cautions = [*(f"{kind}: {detail}" for kind, detail in named.items()), self._key_cautions[entry.hash]]
-            (answer, landmarks), date = self._narrow(entry.issuer, stamp), stamp.answer.date
-            if self._excerpt.chosen(place.device) and any(
-                    map(self._excerpt.in_span, (answer.rough, answer.true_interval))):
+            answer, landmarks = self._narrow(entry.issuer, stamp)
+            date = answer.date if self._version > 2 else stamp.answer.date
+            selected = any(map(self._excerpt.in_span, (answer.rough, answer.true_interval)))
+            if self._is_timeless(stamp.answer) and (selected or not self._is_timeless(answer)):
+                self.timeless[place.device] -= 1
+            if self._excerpt.chosen(place.device) and selected:
                 moment = moment_of(stamp, answer)
                 self.events.append(Event(
                     entry.issuer, place.seq, index, stamp, answer, moment, landmarks, doubt,
                     "; ".join(filter(None, cautions)),
-                    roster.devices[place.device].place(entry.roster_version, date and date.earliest, self._old),
-                    len(neighbours.vouching()), neighbours.most_backdated(), moment._replace(scales=neighbours.span())))
+                    roster.devices[place.device].place(entry.roster_version, date and date.earliest,
+                                                       self._version == 1),
+                    len(neighbours.vouching()), neighbours.most_backdated(), moment._replace(scales=neighbours.span()),
+                    manifest.stretch(entry.issuer, stamp.counter) if self._version > 2 else ANY_READING,
+                    manifest.is_rewound(entry.issuer, stamp.counter)))

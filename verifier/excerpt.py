@@ -32,6 +32,7 @@ class Excerpt:
         self.during = Bounds(cut.v(), cut.v()) if cut.u(8) else None
         self.devices = [cut.v() for _ in range(cut.v())]
         self.manifest, self.countersignature = Manifest(cut.take(cut.v())), cut.take(cut.v())
+        self.sealed = bool(self.countersignature) or b"S\0" in self._rows
         require(self.manifest.roster_digest == sha256(self.roster_file).hexdigest(),
                 "the manifest names another roster")
         self.proven: dict[int, set[bytes]] = defaultdict(set)

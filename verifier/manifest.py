@@ -1,9 +1,10 @@
 """Reads a manifest: docs/formats-archive.md."""
 
+from collections import defaultdict
 from hashlib import sha256
 from typing import NamedTuple
 
-from .wire import Bounds, Reader, require
+from .wire import Bounds, Reader, Start, require
 
 LOSSES = ["damaged", "gap", "lost tail", "unread", "left out"]
 FAULTS = [*LOSSES, "fork", "rewritten", "backdated", "postdated", "contradicted", "overlap"]
@@ -50,6 +51,23 @@ class Finding(NamedTuple):
         return (self.device, self.boot, self.journal) == (device, boot, False) and self.first <= seq <= self.last
 
 
+class Source(NamedTuple):
+    taken: str
+    kind: str
+    digest: str
+    name: str
+    problem: str
+
+    def is_read_again(self, later: "Source", by_path: bool) -> bool:
+        if by_path:
+            return (self.name, self.digest * (self.kind == "disk")) == (
+                later.name, later.digest * (later.kind == "disk"))
+        (kind, _, owner), (later_kind, _, later_owner) = self.kind.partition(" "), later.kind.partition(" ")
+        if kind == "device" and owner:
+            return owner == later_owner
+        return (kind, self.name) == (later_kind, later.name) and self.digest in ("", later.digest)
+
+
 class Manifest:
     def __init__(self, text: bytes) -> None:
         self.text, self.root = text, sha256(text).digest()
@@ -57,14 +75,20 @@ class Manifest:
         self.shares: dict[int, Summary] = {}
         self.timeless: dict[int, int] = {}
         """For each device, how many of its stamps have no time of their own."""
+        self.unbroken: dict[Start, list[Bounds]] = defaultdict(list)
+        self.rewound: dict[Start, list[Bounds]] = defaultdict(list)
+        self.unheeded: set[tuple[int, int]] = set()
+        """Each is a device, and one whose accusations of it were set aside."""
         first, roster, *lines = (line.split("\t") for line in text.decode(errors="replace").split("\n"))
-        require(first == ["meshtime manifest 1"] and len(roster) == 3, "the manifest is of an unknown version")
+        require(first in (["meshtime manifest 1"], ["meshtime manifest 2"]) and len(roster) == 3,
+                "the manifest is of an unknown version")
+        self.version = int(first[0][-1])
         self.roster_version, self.roster_digest = int(roster[1]), roster[2]
-        problems = {}
+        self._sources: list[Source] = []
         for line in lines:
             match line:
-                case ["source", _, kind, digest, name, problem]:
-                    problems[name, digest if kind == "disk" else ""] = problem
+                case ["source", taken, kind, digest, name, problem]:
+                    self._sources.append(Source(taken, kind, digest, name, problem))
                 case ["device", device, summary, timeless]:
                     self.timeless[int(device)] = int(timeless)
                     self.shares[int(device)] = Summary.read(Reader(bytes.fromhex(summary)))
@@ -72,8 +96,30 @@ class Manifest:
                     self.findings.append(Finding(int(device), int(boot, 16), stream == "journal", int(first_seq),
                                                  int(last), int(stamp) if stamp else None,
                                                  Bounds(int(earliest), int(latest)), kind, detail))
+                case ["unbroken" | "rewound" as word, device, boot, earliest, latest] if self.version > 1:
+                    (self.unbroken if word == "unbroken" else self.rewound)[Start(int(device), int(boot, 16))].append(
+                        Bounds(int(earliest), int(latest)))
+                case ["unheeded", device, witness] if self.version > 1:
+                    self.unheeded.add((int(device), int(witness)))
                 case _:
                     require(line == [""], "the manifest has a malformed line")
-        self.findings += [Finding(WHOLE_ARCHIVE, 0, False, 0, 0, None, ALL_TIME, "unread",
-                                  f"{name} was not read in full: {problem}")
-                          for (name, _), problem in problems.items() if problem]
+
+    def unread(self, by_path: bool) -> list[Finding]:
+        """`by_path`: as a bundle of version 2 or less had them."""
+        unread: list[Source] = []
+        for source in self._sources:
+            unread = [each for each in unread if not each.is_read_again(source, by_path)]
+            unread += [source] if source.problem else []
+        return [Finding(WHOLE_ARCHIVE, 0, False, 0, 0, None, ALL_TIME, "unread",
+                        f"{each.name} was not read in full: {each.problem}") for each in unread]
+
+    def last_taken(self) -> str:
+        """The date of its latest source, by the collecting host's clock."""
+        return max((each.taken for each in self._sources), default="")
+
+    def stretch(self, start: Start, reading: int) -> Bounds | None:
+        """The stretch around a reading in which the counter was unbroken."""
+        return next((each for each in self.unbroken[start] if each.earliest <= reading <= each.latest), None)
+
+    def is_rewound(self, start: Start, reading: int) -> bool:
+        return any(each.earliest <= reading <= each.latest for each in self.rewound[start])

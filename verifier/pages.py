@@ -15,6 +15,9 @@ KNOWN_PAGES = {
     "README.html": {"81215af717d381523567cf641123a1277b91a4629d064db9caea14e0ec0759ec": 1,
                     "7898e016fa09398f75971ad5d36d19c38af17e932a5389e58f75be90b15c33bf": 2},
 }
+KEYS = {1: {"zone", "facts", "missing", "devices", "rows"},
+        2: {"zone", "leap_list_ends", "facts", "missing", "columns", "rows"},
+        3: {"version", "zone", "leap_list_ends", "facts", "missing", "columns", "rows"}}
 FACTS = ["Archive", "Audit", "Span", "Devices", "Authority", "Cut from root"]
 UNUSED_COLUMNS = {"row", "device", "utc", "against_previous", "status", "digest", "could_be_first"}
 
@@ -52,8 +55,12 @@ class Page:
     def __init__(self, text: str) -> None:
         pieces = re.split(r'<script id="data" type="application/json">([^<]*)</script>', text)
         require(len(pieces) == 3, "timeline.html has no data")
-        self.version = _version_of("timeline.html", pieces[0] + pieces[2])
+        self._layout = _version_of("timeline.html", pieces[0] + pieces[2])
+        require("<script" not in pieces[0] and pieces[2].lstrip().startswith("<script>"),
+                "timeline.html was altered: its data is out of place")
         self._data: dict[str, Any] = json.loads(pieces[1])
+        self.version = 3 if self._layout == 2 and self._data.get("version") == 3 else self._layout
+        require(self._data.keys() == KEYS[self.version], "timeline.html was altered: it has other data")
         require([name for name, _ in self._data["facts"]] == FACTS, "timeline.html has another heading")
         self.facts: dict[str, str] = dict(self._data["facts"])
         self.missing: list[str] = self._data["missing"]
@@ -80,5 +87,5 @@ class Page:
         before, found, after = cover.partition(heading)
         require(found, "README.html does not say what timeline.html does")
         after = after.replace(f"-attime {countersigned} ", "-attime TIME ")
-        require(_version_of("README.html", f"{before}<!-- heading -->{after}") == self.version,
+        require(_version_of("README.html", f"{before}<!-- heading -->{after}") == self._layout,
                 "the two pages are of different versions")

@@ -97,7 +97,7 @@ class Opener(Reader):
 
     def line(self, born: int) -> Line:
         flags, age = self.v(15), self.v(2**57 // SECOND) * SECOND
-        knee, counter = born + age, age + self.z(2**57)
+        knee, counter = born + age, age + self.z(MAX_COUNTER)
         before, after = self.v(20) * SECOND, self.v(20) * SECOND
         slope = self.z()
         slope_before, notice = slope + self.z(), self.v(1000) * 1000

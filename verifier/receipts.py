@@ -92,15 +92,15 @@ def too_early(key: Key, device: int, latest: int) -> str:
             "came in, so one of those dates is false")
 
 
-def receipt_problem(receipt: Receipt, roster: Roster) -> str | None:
-    """Why the receipt does not count, if so."""
+def receipt_problem(receipt: Receipt, roster: Roster, anchored: bool) -> str | None:
+    """Why the receipt does not count, if so. Its mesh time dates it only if its entry is `anchored`."""
     holder = receipt.said.holder
     known = holder < len(roster.devices) and holder != receipt.place.device
     keys = {key.public: key for key in roster.devices[holder].keys} if known else {}
     signer = signed_by(keys, receipt.message, receipt.signature)
     if signer is None:
         return "its signature is false"
-    key, date = keys[signer], receipt.said.truth or receipt.said.held
+    key, date = keys[signer], receipt.said.truth or (receipt.said.held if anchored or roster.mesh_time_dates else None)
     if date and (problem := too_early(key, holder, date.latest)):
         return problem
     if not date or not key.ended or date.earliest < max(key.ended.effective, key.ended.signed or 0):

@@ -9,7 +9,7 @@ from .civil import show_time
 from .entry import Binding, Entry, Stamp, choose_stamp, protected_header, read_entry, read_envelope, to_be_signed
 from .evidence import open_evidence
 from .neighbours import USUAL_AGE, Neighbours, at_stamp
-from .receipts import Place, Receipt, Testimony, receipt_problem, too_early
+from .receipts import KEY_DATE_SLACK, Place, Receipt, Testimony, receipt_problem, too_early
 from .roster import Device, Roster
 from .wire import Refused, Start, counter, require, signed_by
 
@@ -33,15 +33,23 @@ def _check_terms(entry: Entry, roster: Roster) -> None:
     require(entry.terms == roster.terms, "the record's terms are not the roster's")
 
 
+def is_anchored(entry: Entry) -> bool:
+    return any(stamp.answer.anchored for stamp in entry.stamps)
+
+
 def _held_before(entry: Entry, receipts: Iterable[Receipt], signed: int | None, roster: Roster) -> bool:
-    """An update with no date may have been signed at any time."""
+    """An update may have been signed at any time if it has no date, or one from before there was a roster."""
+    if signed is not None and signed < roster.eras[0].effective - KEY_DATE_SLACK and not roster.mesh_time_dates:
+        signed = None
+    anchored = is_anchored(entry) or roster.mesh_time_dates
+
     def early(said: Testimony) -> bool:
         return any(latest < (2**63 if signed is None else signed) for latest in (
-            *([said.held.latest] if said.held else []),
+            *([said.held.latest] if said.held and anchored else []),
             *([said.truth.latest + said.age] if said.truth and said.age is not None else [])))
 
     holders = {each.said.holder for each in receipts
-               if each.hash == entry.hash and early(each.said) and not receipt_problem(each, roster)}
+               if each.hash == entry.hash and early(each.said) and not receipt_problem(each, roster, anchored)}
     return len(holders) > roster.terms.tolerated_faults
 
 
@@ -58,7 +66,9 @@ def check_entry(entry: Entry, payload: bytes, signature: bytes, roster: Roster, 
     if signer is None:
         raise Refused("the signature is not by a live key of the issuer")
     key = live[signer]
-    number, dates = entry.issuer.device, [stamp.answer.date for stamp in entry.stamps if stamp.answer.date]
+    number = entry.issuer.device
+    dates = [date for stamp in entry.stamps
+             if (date := stamp.answer.date if roster.mesh_time_dates else stamp.answer.true_interval)]
     early = too_early(key, number, min(date.latest for date in dates)) if dates else ""
     if revoked := device.revoked:
         words = f"device {number}'s key was revoked from {show_time(revoked.effective, 'UTC')}" + (
@@ -69,7 +79,8 @@ def check_entry(entry: Entry, payload: bytes, signature: bytes, roster: Roster, 
         words += "; that reaches back to this record"
         require(spared or _held_before(entry, receipts, revoked.signed, roster),
                 f"{words}, and neither a seal nor its receipts place it before the update")
-        return early or f"{words}, but a seal or its receipts place it before the update"
+        return early or words + (", but a seal or its receipts place it before the update" if roster.mesh_time_dates
+                                 else ", which stands only on a seal under an earlier roster, or on its receipts")
     if early or not key.ended or all(date.earliest < key.ended.effective for date in dates):
         return early
     return (f"device {number} signed with a key that was retired from {show_time(key.ended.effective, 'UTC')}; "
@@ -90,7 +101,7 @@ def check_stamp(entry: Entry, stamp: Stamp, roster: Roster,
         neighbours.hear_claim(witness, said)
     for receipt in receipts:
         here = receipt.place == Place(*entry.issuer, entry.stream, entry.seq)
-        if problem := receipt_problem(receipt, roster) if here else "it is for another record":
+        if problem := receipt_problem(receipt, roster, is_anchored(entry)) if here else "it is for another record":
             cautions.append(f"device {receipt.said.holder}'s receipt was set aside: {problem}")
         elif receipt.hash == entry.hash:
             neighbours.hear(at_stamp(receipt.said, entry.stamps, stamp))

@@ -102,6 +102,8 @@ class Roster:
     """The calendar's kind and tick, by the version that set them."""
     devices: list[Device] = field(default_factory=list)
     seatings: list[Seating] = field(default_factory=list)
+    mesh_time_dates: bool = False
+    """A bundle of version 2 or less held any mesh time against the authority's dates, as if it were true time."""
 
     def calendar(self, version: int) -> tuple[int, int]:
         return self.calendars[max(since for since in self.calendars if since <= version)]

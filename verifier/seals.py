@@ -3,10 +3,11 @@
 from hashlib import sha256
 from pathlib import Path
 
+from .civil import show_time
 from .entry import read_entry, read_envelope
 from .excerpt import Excerpt
 from .manifest import Manifest, Summary
-from .roster import Roster
+from .roster import Change, Roster
 from .store import Store
 from .wire import Reader
 
@@ -26,15 +27,20 @@ def _sealed(folder: Path, device: int, revoked_in: int) -> set[bytes]:
     return {item.digest for item in items} if items and _root(items) == manifest.shares.get(device) else set()
 
 
+def _was_sealed_before(cut: Excerpt, revoked: Change) -> bool:
+    return (cut.sealed and cut.manifest.roster_version < revoked.version
+            and (revoked.signed is None or cut.manifest.last_taken() <= show_time(revoked.signed, "UTC")))
+
+
 def spared_entries(path: Path, store: Store, roster: Roster) -> set[bytes]:
     """Their hashes. `path` is the archive that the store is part of, or the excerpt that it is."""
-    revoked = {place.device: change.version for place, _ in store.records
+    revoked = {place.device: change for place, _ in store.records
                if place.device < len(roster.devices) and (change := roster.devices[place.device].revoked)}
-    sealed = {digest for device, version in revoked.items() for file in path.glob("seals/*/manifest")
-              for digest in _sealed(file.parent, device, version)}
-    cut = Excerpt(store).manifest if revoked and store.rows.get(b"A", b"")[:1] == b"\2" else None
-    keys = [each for each in cut.findings if each.kind == "key"] if cut else []
+    sealed = {digest for device, change in revoked.items() for file in path.glob("seals/*/manifest")
+              for digest in _sealed(file.parent, device, change.version)}
+    cut = Excerpt(store) if revoked and store.rows.get(b"A", b"")[:1] == b"\2" else None
+    keys = [each for each in cut.manifest.findings if each.kind == "key"] if cut else []
     return {read_entry(read_envelope(record)[2]).hash for place, record in store.records
             if place.device in revoked and (sha256(b"E" + record).digest() in sealed
-                                            or cut and cut.roster_version < revoked[place.device]
+                                            or cut and _was_sealed_before(cut, revoked[place.device])
                                             or any(each.covers(place.device, place.boot, place.seq) for each in keys))}

@@ -5,6 +5,7 @@
 #include "common/base/error.h"
 #include "exhibits.h"
 #include "files.h"
+#include "host/provision/keys.h"
 #include "inquiry/excerpt.h"
 #include "inquiry/reconcile.h"
 #include "output.h"
@@ -17,7 +18,7 @@ using namespace inquiry;
 
 int run_reconcile(const Arguments& arguments) {
   const Archive archive = open_archive(arguments, "ARCHIVE");
-  const KeyPair key = arguments.has("--key") ? given_key(arguments) : archive.own_key();
+  const KeyPair key = arguments.has("--key") ? read_key(given_key_file(arguments)) : archive.own_key();
   ReconcileCounts counts{};
   {
     const Progress progress(
@@ -103,7 +104,7 @@ int export_span(const Archive& archive, const Selection& selection, const Argume
               .set("records", made.records)
               .set("files", Json::array().push(out.path().string()))
               .set("root", to_hex(root_of(made.cut.manifest)))
-              .set("sealed", made.sealed)
+              .set("sealed", made.cut.sealed)
               .set("missing", to_json(made.missing, *archive.roster())));
   } else {
     print_row("Excerpt", fmt::format("{}, with {} records", arguments.text("--out"), made.records));

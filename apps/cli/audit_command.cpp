@@ -165,7 +165,7 @@ void add_audit_command(Commands& commands) {
        with_trust({archive_parameter(),
                    {"--root", Parameter::optional, "Check that it holds all that this root covers"},
                    {"--late-s", Parameter::optional,
-                    "How long after its event a stamp may be signed and witnessed", "60"},
+                    "How long after its event a stamp may be signed and witnessed", "130"},
                    jobs_parameter()}),
        run_audit});
 }

@@ -124,16 +124,21 @@ int run_bundle(const Arguments& arguments) {
   make_folder(draft.path());
   const Excerpted excerpt = write_excerpt(archive, selection, draft.path() / "excerpt", jobs_of(arguments));
   if (excerpt.records == 0) throw NotProven("the archive holds no record in that span");
-  const Bundled made =
-      describe_excerpt(draft.path(), fs::canonical(archive.path()).filename(), jobs_of(arguments));
+  Bundled made = describe_excerpt(draft.path(), fs::canonical(archive.path()).filename(), jobs_of(arguments));
   publish(draft.path(), out);
+  // What is wrong with the archive's seals does not show in the excerpt.
+  for (const Finding& finding : excerpt.missing) {
+    if (finding.log != kWholeArchive || finding.kind != FindingKind::left_out) continue;
+    made.missing.push_back(finding);
+    made.verdict.count(finding);
+  }
   if (arguments.json()) {
     print(Json::object()
               .set("folder", out.string())
               .set("events", made.events)
               .set("sound", made.verdict.faults == 0)
               .set("root", to_hex(root_of(excerpt.cut.manifest)))
-              .set("sealed", excerpt.sealed)
+              .set("sealed", excerpt.cut.sealed)
               .set("missing", to_json(made.missing, *archive.roster())));
   } else {
     print_row("Bundle", fmt::format("{}, with {} events; start at its README.html", arguments.text("--out"),

@@ -1,20 +1,26 @@
 // The command that gathers logs into an archive.
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <set>
 
+#include <sodium.h>
+#include <fstream>
+#include "collect_sources.h"
 #include "common/base/error.h"
+#include "common/base/text.h"
 #include "device/roster/signed_roster.h"
 #include "exhibits.h"
 #include "files.h"
 #include "host/os/folder.h"
 #include "host/os/workers.h"
 #include "host/provision/folder.h"
+#include "host/store/raw_file.h"
+#include "host/store/recovery.h"
 #include "host/store/store.h"
 #include "inquiry/intake.h"
 #include "inquiry/inventory.h"
 #include "inquiry/live_source.h"
+#include "inquiry/seal.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -23,56 +29,32 @@ namespace {
 namespace fs = std::filesystem;
 using namespace inquiry;
 
-/// The store, its logs, and whatever else goes with it.
-std::set<fs::path> store_files(const fs::path& folder) {
-  std::set<fs::path> files;
-  std::error_code unlisted;
-  for (const fs::directory_entry& file : fs::directory_iterator(folder, unlisted)) {
-    if (file.path().filename().string().starts_with(kStoreFile) && file.is_regular_file(unlisted))
-      files.insert(file);
-  }
-  return files;
-}
-
-bool is_device(const fs::path& folder) {
-  std::error_code unreadable;
-  return !store_files(folder).empty() || fs::exists(folder / ipc::kSocketFile, unreadable);
-}
-
-bool is_archive(const fs::path& folder) {
-  std::error_code unreadable;
-  return fs::is_directory(folder, unreadable) && access(folder.c_str(), X_OK) == 0 && Archive::exists(folder);
-}
-
-/// Each folder that is named, and each just inside it, that is a device's or an archive. A device keeps the
-/// files that it found damaged in such inner folders.
-std::vector<fs::path> find_sources(const Arguments& arguments) {
-  std::set<fs::path> sources;
+SourceSearch find_sources(const Arguments& arguments) {
+  const fs::path target = (fs::weakly_canonical(fs::absolute(arguments.text("ARCHIVE"))) / "").parent_path();
+  SourceSearch search(target);
   for (const fs::path named :
-       arguments.has("SOURCE") ? arguments.list("SOURCE") : std::vector{arguments.device()}) {
-    std::error_code unlisted;
-    bool any = is_device(named) || is_archive(named);
-    if (any) sources.insert(fs::canonical(named));
-    for (const fs::directory_entry& inner : fs::directory_iterator(named, unlisted)) {
-      if (!is_device(inner) && !is_archive(inner)) continue;
-      sources.insert(fs::canonical(inner));
-      any = true;
-    }
-    if (!any) {
-      throw BadInput(fmt::format("{} is neither a device's folder, nor an archive, nor a folder of them: {}",
-                                 named.string(),
-                                 unlisted ? unlisted.message() : fmt::format("there is no {}", kStoreFile)));
-    }
-  }
-  const fs::path target = fs::weakly_canonical(fs::absolute(arguments.text("ARCHIVE")));
+       arguments.has("SOURCE") ? arguments.list("SOURCE") : std::vector{arguments.device()})
+    search.add(named);
   if (is_device(target) || Archive::owns(target))
     throw BadInput(
         fmt::format("{} is evidence itself: an archive needs a folder of its own", target.string()));
-  std::erase_if(sources, [&](const fs::path& source) {
-    return std::mismatch(target.begin(), target.end(), source.begin(), source.end()).first == target.end();
-  });
-  if (sources.empty()) throw BadInput("an archive cannot be collected into itself");
-  return {sources.begin(), sources.end()};
+  if (search.sources.empty()) throw BadInput("an archive cannot be collected into itself");
+  return search;
+}
+
+/// Zeros stand for a bad sector, as they do for the store's reader.
+Digest digest_of_disk_file(const fs::path& path) {
+  constexpr std::uint64_t kStepBytes = 256 << 10;
+  const RawFile file(path);
+  crypto_hash_sha256_state state;
+  crypto_hash_sha256_init(&state);
+  for (std::uint64_t at = 0; at < file.size(); at += kStepBytes) {
+    const Bytes bytes = file.read(at, std::min(kStepBytes, file.size() - at));
+    crypto_hash_sha256_update(&state, bytes.data(), bytes.size());
+  }
+  Digest digest{};
+  crypto_hash_sha256_final(&state, digest.data());
+  return digest;
 }
 
 /// Null if it has none that can be read, which leaves its logs to be checked against the archive's.
@@ -84,7 +66,7 @@ RosterPtr roster_in(const fs::path& source) {
   }
 }
 
-void ensure_archive(const Arguments& arguments, const std::vector<fs::path>& sources) {
+void ensure_archive(const Arguments& arguments, const std::set<fs::path>& sources) {
   if (Archive::exists(arguments.text("ARCHIVE"))) return;
   RosterPtr roster = given_roster(arguments);
   for (auto source = sources.begin(); !roster && source != sources.end(); ++source)
@@ -96,18 +78,20 @@ void ensure_archive(const Arguments& arguments, const std::vector<fs::path>& sou
 
 class Collection {
  public:
-  Collection(const Arguments& arguments, std::vector<fs::path> sources)
+  Collection(const Arguments& arguments, const SourceSearch& found)
       : arguments_(arguments),
         archive_(arguments.text("ARCHIVE")),
         intake_(archive_),
-        sources_(std::move(sources)),
+        sources_(found.sources.begin(), found.sources.end()),
+        passed_over_(found.passed_over),
+        takes_its_place_(archive_.sources().empty() && std::ranges::count_if(sources_, is_archive) == 1),
         failures_(sources_.size()),
         taken_(sources_.size()) {
     check_authority(arguments, *archive_.roster());
     archive_.keep_roster(given_roster(arguments));
     for (std::size_t each = 0; each < sources_.size(); ++each)
       attempt(each, [&] { archive_.keep_roster(roster_in(sources_[each])); });
-    if (arguments.has("--key")) collector_ = find_collector(given_key(arguments));
+    if (arguments.has("--key")) collector_ = find_collector();
   }
 
   int run() {
@@ -125,17 +109,18 @@ class Collection {
     for (const std::vector<Provenance>& each : taken_) taken.insert(taken.end(), each.begin(), each.end());
     archive_.add_sources(taken);
     std::erase(failures_, "");
+    failures_.insert(failures_.end(), passed_over_.begin(), passed_over_.end());
     show();
-    return failures_.empty() && intake_.counts().damaged == 0 ? kYes : kNo;
+    return failures_.empty() && intake_.counts().damaged + intake_.counts().foreign == 0 ? kYes : kNo;
   }
 
  private:
-  [[nodiscard]] Collector find_collector(const KeyPair& key) const {
-    const auto device = find_device(*archive_.roster(), key.public_key);
-    if (!device || !archive_.roster()->entry(*device).value_or(RosterEntry{}).collector)
+  [[nodiscard]] Collector find_collector() const {
+    const auto [device, key] = read_live_key(given_key_file(arguments_), *archive_.roster());
+    if (!archive_.roster()->entry(device).value_or(RosterEntry{}).collector)
       throw BadInput(
           "--key is not a collector's in the roster: see `meshtime roster enrol --role collector`");
-    return {*device, key};
+    return {device, key};
   }
 
   void attempt(std::size_t source, const std::function<void()>& step) {
@@ -152,14 +137,18 @@ class Collection {
     try {
       lock = lock_folder(source, Hold::shared);
     } catch (const BadInput&) {
-      if (!fs::exists(source / ipc::kSocketFile)) throw;
+      if (!has_socket(source)) throw;
       return take_live(source, taken);
     }
+    const auto exists = [](const fs::path& file) { return fs::exists(file); };
+    if (std::ranges::none_of(files_of_store(source / kStoreFile), exists))
+      throw BadInput(fmt::format("there is no {}. If it was packed or renamed, undo that", kStoreFile));
     for (const fs::path& file : store_files(source))
-      taken.push_back(taken_now("disk", file, digest_file(file)));
-    if (taken.empty()) throw BadInput(fmt::format("there is no {}", kStoreFile));
+      taken.push_back(taken_now("disk", file, digest_of_disk_file(file)));
+    if (taken.empty()) throw BadInput(fmt::format("{} is not a file", kStoreFile));
     noting_problem(taken.front(), [&] {
       StoredRows disk(source / kStoreFile, {}, StoreReader::Check::whole);
+      taken.front().kind = kind_of_source("disk", disk.owner());
       intake_.take(disk, source);
       if (!disk.breakage().empty()) throw BadInput(disk.breakage());
     });
@@ -176,7 +165,14 @@ class Collection {
   }
 
   void take_archive(const fs::path& source, std::vector<Provenance>& taken) {
-    const Archive other(source);
+    std::optional<Archive> opened;
+    try {
+      opened.emplace(source);
+    } catch (const std::runtime_error& error) {
+      take_volumes(source, taken);
+      throw BadInput(fmt::format("{}. Its logs were taken all the same", error.what()));
+    }
+    const Archive& other = *opened;
     taken = other.sources();
     Provenance& whole = taken.emplace_back(taken_now("archive", source));
     noting_problem(whole, [&] {
@@ -187,6 +183,7 @@ class Collection {
                         [&](DeviceId device, Rows& volume, const Inventory& /*items*/,
                             const Dossier& /*dossier*/) { intake_.merge(volume, device, source); });
       whole.digest = root_of(manifest);
+      if (takes_its_place_) copy_seals(other, archive_);
       for (const auto& [device, share] : manifest.shares) {
         for (const Finding& finding : share.findings) {
           if (is_loss(finding.kind) && finding.log.boot == 0)
@@ -196,12 +193,29 @@ class Collection {
     });
   }
 
+  /// For an archive whose roster or mark of its format is damaged.
+  void take_volumes(const fs::path& source, std::vector<Provenance>& taken) {
+    if (std::ifstream list(source / "sources"); list) {
+      for (std::string line; std::getline(list, line);) taken.push_back(parse_source(line));
+    }
+    Provenance& whole = taken.emplace_back(taken_now("archive", source));
+    noting_problem(whole, [&] {
+      for (const fs::path& folder : fs::directory_iterator(source / "logs")) {
+        const auto device = parse_number<DeviceId>(folder.filename().string());
+        if (!device) continue;
+        StoredRows volume(folder / kStoreFile, {}, StoreReader::Check::whole);
+        intake_.merge(volume, *device, source);
+        if (!volume.breakage().empty()) whole.problem = volume.breakage();
+      }
+    });
+  }
+
   void take_live(const fs::path& source, std::vector<Provenance>& taken) {
     if (!collector_) throw BadInput("the device is running, so it needs a collector's --key");
     LiveSource device(source, *collector_);
     (void)device.logs();  // A device that refuses outright was never a source.
     std::vector<LogSpan> safe;
-    Provenance& read = taken.emplace_back(taken_now("device", source));
+    Provenance& read = taken.emplace_back(taken_now(kind_of_source("device", device.owner()), source));
     noting_problem(read, [&] { safe = intake_.take(device, source); });
     read.digest = device.digest();
     if (!arguments_.has("--free")) return;
@@ -211,12 +225,13 @@ class Collection {
 
   void show() const {
     const IntakeCounts& counts = intake_.counts();
+    const std::size_t offered = sources_.size() + passed_over_.size();
     const std::string authority = to_hex(archive_.roster()->authority());
     if (arguments_.json()) {
       Json failed = Json::array();
       for (const std::string& failure : failures_) failed.push(failure);
       return print(Json::object()
-                       .set("sources", sources_.size())
+                       .set("sources", offered)
                        .set("failed", failed)
                        .set("new_records", counts.records.load())
                        .set("new_entries", counts.entries.load())
@@ -224,18 +239,20 @@ class Collection {
                        .set("new_checkpoints", counts.checkpoints.load())
                        .set("known_entries", counts.known.load())
                        .set("set_aside", counts.damaged.load())
+                       .set("other_mines_logs", counts.foreign.load())
                        .set("acknowledged_spans", acknowledged_.load())
                        .set("authority", authority));
     }
     for (const std::string& failure : failures_) warn(failure);
-    print_row("Sources",
-              fmt::format("{} of {} read in full", sources_.size() - failures_.size(), sources_.size()));
+    print_row("Sources", fmt::format("{} of {} read in full", offered - failures_.size(), offered));
     print_row("New", fmt::format("{} records, {} entries, {} receipts, {} checkpoints", counts.records.load(),
                                  counts.entries.load(), counts.receipts.load(), counts.checkpoints.load()));
     print_row("Already held", fmt::format("{} copies of entries", counts.known.load()));
     if (counts.damaged > 0)
       print_row("Set aside",
                 fmt::format("{} damaged or forged; see `meshtime audit`", counts.damaged.load()));
+    if (counts.foreign > 0)
+      print_row("Left out", fmt::format("{} logs of another mine", counts.foreign.load()));
     if (acknowledged_ > 0)
       print_row("Acknowledged", fmt::format("{} spans, which devices have freed", acknowledged_.load()));
     print_row("Authority", fmt::format("{}, roster version {}", authority, archive_.roster()->version()));
@@ -245,7 +262,9 @@ class Collection {
   Archive archive_;
   Intake intake_;
   std::vector<fs::path> sources_;
-  std::vector<std::string> failures_;           ///< For each source; empty while it has none.
+  std::set<std::string> passed_over_;
+  bool takes_its_place_;               ///< A new archive is made from one other, and so keeps its seals.
+  std::vector<std::string> failures_;  ///< For each source; empty while it has none.
   std::vector<std::vector<Provenance>> taken_;  ///< For each source.
   std::optional<Collector> collector_;
   std::atomic<std::size_t> done_ = 0;
@@ -254,9 +273,9 @@ class Collection {
 
 int collect(const Arguments& arguments) {
   if (arguments.has("--free") && !arguments.has("--key")) throw BadInput("--free needs a collector's --key");
-  std::vector<fs::path> sources = find_sources(arguments);
-  ensure_archive(arguments, sources);
-  return Collection(arguments, std::move(sources)).run();
+  const SourceSearch found = find_sources(arguments);
+  ensure_archive(arguments, found.sources);
+  return Collection(arguments, found).run();
 }
 
 }  // namespace

@@ -22,20 +22,20 @@ struct Party {
 };
 
 Party party_of(const Exhibits& exhibits, const Arguments& arguments, const std::string& name) {
-  Party party{exhibits.open(name)};
-  party.timing = timing_of(party.record.entry, party.record.index);
-  party.timing.witnessing = witnessing_of(party.timing.answer, party.record.corroboration);
-  party.judgement = exhibits.judge(party.record);
-  party.timing.in_doubt = party.judgement.in_doubt;
   std::vector<Bytes> notes;
   for (const std::string& file : arguments.list("--note")) {
     const MappedFile note = map_file(file, kMaxSignedNoteBytes);
     notes.emplace_back(note.bytes.begin(), note.bytes.end());
   }
-  const NoteBook book = exhibits.notes(party.timing.device, notes);
-  if (!book.problems().empty()) throw NotProven(book.problems()[0]);
-  for (const OpenNote* note : book.apply(party.timing, &party.judgement))
-    party.signers.insert(to_hex(note->signer));
+  Party party{exhibits.open(name)};
+  Timed timed = exhibits.time(party.record, notes);
+  if (!timed.problems.empty()) throw NotProven(timed.problems[0]);
+  party.judgement = exhibits.judge(party.record);
+  party.judgement.add(timed.of_notes.caution, false);
+  party.signers = std::move(timed.signers);
+  party.timing = std::move(timed.timing);
+  party.timing.witnessing = witnessing_of(party.record.stamp().answer, party.record.corroboration);
+  party.timing.in_doubt = party.judgement.in_doubt;
   return party;
 }
 
@@ -48,7 +48,7 @@ Json to_json(const Party& party, const Exhibits& exhibits) {
       .set("device", party.timing.device)
       .set("name", exhibits.roster()->entry(party.timing.device).value_or(RosterEntry{}).name)
       .set("label", party.record.stamp().label)
-      .set("place", place_of(party.record.entry, party.record.index, *exhibits.roster()))
+      .set("place", place_of(party.record.entry, party.timing.answer, *exhibits.roster()))
       .set("note_signers", signers);
 }
 
@@ -70,7 +70,7 @@ void print_party(std::string_view label, const Party& party, Basis basis, const 
   const Event event{.id = party.record.id(),
                     .timing = party.timing,
                     .label = party.record.stamp().label,
-                    .place = place_of(party.record.entry, party.record.index, *exhibits.roster())};
+                    .place = place_of(party.record.entry, party.timing.answer, *exhibits.roster())};
   print_row(label, describe_event(event, *exhibits.roster()));
   print_range_used(party.timing, basis);
   print_row("", describe_witnessing(party.timing.witnessing));

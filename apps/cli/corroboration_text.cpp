@@ -2,7 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "inquiry/names.h"
+#include "common/base/text.h"
+#include "device/roster/signed_roster.h"
 #include "output.h"
 
 namespace meshtime::cli {
@@ -55,10 +56,9 @@ void print_neighbours(const VerifiedRecord& record, const Roster& roster) {
 
 bool is_vouched_for(const VerifiedRecord& record) { return record.corroboration.vouching.size() > 1; }
 
-void print_label_and_place(const VerifiedRecord& record, const Roster& roster) {
+void print_label_and_place(const VerifiedRecord& record, const Exhibits& exhibits) {
   if (!record.stamp().label.empty()) print_row("Label", record.stamp().label);
-  if (const std::string place = inquiry::place_of(record.entry, record.index, roster); !place.empty())
-    print_row("Place", printable(place));
+  if (const std::string place = exhibits.place(record); !place.empty()) print_row("Place", printable(place));
 }
 
 void print_both_bounds(const VerifiedRecord& record, const Roster& roster) {
@@ -68,7 +68,7 @@ void print_both_bounds(const VerifiedRecord& record, const Roster& roster) {
   print_neighbours(record, roster);
 }
 
-Json with_neighbours(Json json, const VerifiedRecord& record, const Roster& roster) {
+Json with_neighbours(Json json, const VerifiedRecord& record, const Exhibits& exhibits) {
   const Corroboration& said = record.corroboration;
   Json neighbours = Json::object()
                         .set("holders", to_json(said.holders))
@@ -80,8 +80,8 @@ Json with_neighbours(Json json, const VerifiedRecord& record, const Roster& rost
   neighbours.set("existed_by_ns", said.existed_by ? Json::nanos(said.existed_by->ns) : Json())
       .set("most_backdated_ns", Json::nanos(said.most_backdated));
   return json.set("label", record.stamp().label)
-      .set("device_name", roster.entry(record.entry.log.device).value_or(RosterEntry{}).name)
-      .set("place", inquiry::place_of(record.entry, record.index, roster))
+      .set("device_name", exhibits.roster()->entry(record.entry.log.device).value_or(RosterEntry{}).name)
+      .set("place", exhibits.place(record))
       .set("issuers_word", !is_vouched_for(record))
       .set("neighbours", neighbours);
 }

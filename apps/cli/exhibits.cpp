@@ -16,12 +16,9 @@
 namespace meshtime::cli {
 namespace {
 
-/// The start of the archive's stamps, if they are all on one day.
-std::optional<Nanos> only_day(const inquiry::Archive& archive) {
+std::optional<DayHint> days_of(const inquiry::Archive& archive) {
   const auto extent = inquiry::extent_of(archive);
-  if (!extent) return std::nullopt;
-  const auto date = [](MeshTime time) { return zone().format(time.ns).substr(0, 10); };
-  return date(extent->earliest) == date(extent->latest) ? std::optional(extent->earliest.ns) : std::nullopt;
+  return extent ? std::optional(DayHint{{extent->earliest.ns, extent->latest.ns}}) : std::nullopt;
 }
 
 }  // namespace
@@ -63,7 +60,8 @@ inquiry::Selection selection_of(const Arguments& arguments, const inquiry::Archi
   if (!arguments.has("--from") && !arguments.has("--to")) return selection;
   Interval<MeshTime> during{{0}, {kMaxTime}};
   const DefaultDay day = [&] {
-    return during.earliest.ns > 0 ? std::optional(during.earliest.ns) : only_day(archive);
+    const Nanos from = during.earliest.ns;
+    return from > 0 ? DayHint{{from, from}, arguments.text("--from")} : days_of(archive);
   };
   if (arguments.has("--from")) during.earliest = {parse_time(arguments.text("--from"), zone(), day).earliest};
   if (arguments.has("--to")) during.latest = {parse_time(arguments.text("--to"), zone(), day).latest};
@@ -87,9 +85,9 @@ inquiry::Archive open_archive(const Arguments& arguments, const std::string& par
   return archive;
 }
 
-KeyPair given_key(const Arguments& arguments) {
+std::filesystem::path given_key_file(const Arguments& arguments) {
   const std::filesystem::path path = arguments.text("--key");
-  return read_key(std::filesystem::is_directory(path) ? path / kKeyFile : path);
+  return std::filesystem::is_directory(path) ? path / kKeyFile : path;
 }
 
 Exhibits::Exhibits(const Arguments& arguments) {
@@ -141,9 +139,22 @@ inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
   return judgement;
 }
 
-inquiry::NoteBook Exhibits::notes(DeviceId device, const std::vector<Bytes>& more) const {
-  if (!judge_) return {more, roster_};
-  return {*judge_, device, judge_->dossier(device), more};
+Timed Exhibits::time(const VerifiedRecord& record, const std::vector<Bytes>& more) const {
+  const LogId& log = record.entry.log;
+  const inquiry::Dossier dossier = judge_ ? judge_->dossier(log.device) : inquiry::Dossier({});
+  const inquiry::NoteBook book =
+      judge_ ? inquiry::NoteBook(*judge_, log.device, dossier, more) : inquiry::NoteBook(more, roster_);
+  Timed timed{.timing = inquiry::timing_of(record.entry, record.index, dossier.counters().of(log.boot)),
+              .problems = book.problems()};
+  for (const inquiry::OpenNote* note : book.apply(timed.timing, &timed.of_notes))
+    timed.signers.insert(to_hex(note->signer));
+  return timed;
+}
+
+std::string Exhibits::place(const VerifiedRecord& record) const {
+  const bool noted = archive_ && !archive_->notes(record.entry.log.device).empty();
+  return inquiry::place_of(record.entry, noted ? time(record).timing.answer : record.stamp().answer,
+                           *roster_);
 }
 
 bool Exhibits::checks_flags() const { return judge_ && judge_->knows_of_flags(); }

@@ -30,8 +30,15 @@ RosterPtr given_roster(const Arguments& arguments);
 void check_authority(const Arguments& arguments, const Roster& roster);
 /// Opens the archive that a parameter names, with any newer `--roster`, and checks `--authority`.
 inquiry::Archive open_archive(const Arguments& arguments, const std::string& parameter);
-/// A private key, from its file or from the folder that `meshtime roster keygen` made.
-KeyPair given_key(const Arguments& arguments);
+/// `--key` names a private key's file, or the folder that `meshtime roster keygen` made.
+std::filesystem::path given_key_file(const Arguments& arguments);
+
+struct Timed {
+  inquiry::Timing timing;
+  inquiry::Judgement of_notes;
+  std::set<std::string> signers;      ///< Of the notes that were applied.
+  std::vector<std::string> problems;  ///< The fault of each note that is false.
+};
 
 /// Records by file, or by id where there is an `--archive`.
 class Exhibits {
@@ -47,8 +54,10 @@ class Exhibits {
   [[nodiscard]] VerifiedRecord open(const std::string& name) const;
   /// What the archive holds against a record. With none, only the record's own caution.
   [[nodiscard]] inquiry::Judgement judge(const VerifiedRecord& record) const;
-  /// Any archive's notes on a device, and then `more`.
-  [[nodiscard]] inquiry::NoteBook notes(DeviceId device, const std::vector<Bytes>& more = {}) const;
+  /// What is known of a record's instant, with any archive's notes and then `more` applied.
+  [[nodiscard]] Timed time(const VerifiedRecord& record, const std::vector<Bytes>& more = {}) const;
+  /// Where its device was then.
+  [[nodiscard]] std::string place(const VerifiedRecord& record) const;
   /// False with no archive, or one with no journal in it.
   [[nodiscard]] bool checks_flags() const;
   /// Rows for any caution, and for flags that were not checked.
@@ -56,7 +65,8 @@ class Exhibits {
   /// Sets `caution`, `in_doubt` and `flags_checked`.
   Json with_judgement(Json json, const inquiry::Judgement& judgement) const;
   [[nodiscard]] const RosterPtr& roster() const { return roster_; }
-  [[nodiscard]] const inquiry::Archive* archive() const { return archive_.get(); }
+  /// Null with no archive.
+  [[nodiscard]] const inquiry::Judge* archive_judge() const { return judge_.get(); }
   /// `device 17`, with its name if it has one.
   [[nodiscard]] std::string describe(DeviceId device) const;
 

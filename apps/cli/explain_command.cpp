@@ -29,10 +29,11 @@ void add_assumptions(Account& account, const Terms& terms) {
 /// Returns the answer as the archive's notes narrow it, or null if none does.
 Json add_notes(Account& account, const VerifiedRecord& record, const Exhibits& exhibits,
                inquiry::Judgement& judgement) {
-  const inquiry::NoteBook book = exhibits.notes(record.entry.log.device);
-  for (const std::string& problem : book.problems()) warn(problem);
-  inquiry::Timing timing = inquiry::timing_of(record.entry, record.index);
-  if (book.apply(timing, &judgement).empty()) return {};
+  const Timed timed = exhibits.time(record);
+  for (const std::string& problem : timed.problems) warn(problem);
+  if (timed.signers.empty()) return {};
+  judgement.add(timed.of_notes.caution, false);
+  const inquiry::Timing& timing = timed.timing;
   account.say(
       "\nLater notes tie it to the issuer's better answers. If its counter kept its rating in between:");
   const auto show_bound = [&](std::string_view scale, const auto& bound, bool proven) {
@@ -63,11 +64,11 @@ int explain(const Arguments& arguments) {
                           .set("fixes", account.fixes)
                           .set("assumptions", assumptions)
                           .set("reconciled", reconciled);
-    print(with_neighbours(exhibits.with_judgement(json, judgement), record, *exhibits.roster()));
+    print(with_neighbours(exhibits.with_judgement(json, judgement), record, exhibits));
     return kYes;
   }
   print_row("Stamp", fmt::format("{}, by {}; it verifies", id, exhibits.describe(record.entry.log.device)));
-  print_label_and_place(record, *exhibits.roster());
+  print_label_and_place(record, exhibits);
   exhibits.print_judgement(judgement);
   print_both_bounds(record, *exhibits.roster());
   for (const std::string& line : account.lines) print_line(line);

@@ -31,7 +31,8 @@ Seal countersign(const Archive& archive, const Arguments& arguments) {
 
 int run_seal(const Arguments& arguments) {
   if (arguments.has("--reply") != arguments.has("--ca")) throw BadInput("give --reply and --ca together");
-  const Archive archive = open_archive(arguments, "ARCHIVE");
+  Archive archive = open_archive(arguments, "ARCHIVE");
+  archive.keep_roster(nullptr);  // The manifest names the roster in use.
   const Seal seal =
       arguments.has("--reply") ? countersign(archive, arguments) : make_seal(archive, jobs_of(arguments));
   if (!seal.manifest)

@@ -13,7 +13,7 @@ namespace {
 using namespace inquiry;
 
 void print_summary(const std::vector<TimelineRow>& rows, const Events& events, const Roster& roster,
-                   bool json) {
+                   const std::vector<std::string>& warnings, bool json) {
   const auto count = [&](const auto& holds) { return std::count_if(rows.begin(), rows.end(), holds); };
   const auto ordered = count([](const TimelineRow& row) { return row.previous.order != Order::cannot_tell; });
   const auto witnessed = count([](const TimelineRow& row) { return row.previous.witnessed; });
@@ -24,6 +24,8 @@ void print_summary(const std::vector<TimelineRow>& rows, const Events& events, c
                     "are in doubt",
                     rows.size(), ordered, witnessed, doubted));
   }
+  Json listed = Json::array();
+  for (const std::string& warning : warnings) listed.push(warning);
   print(Json::object()
             .set("events", rows.size())
             .set("ordered", ordered)
@@ -32,6 +34,7 @@ void print_summary(const std::vector<TimelineRow>& rows, const Events& events, c
             .set("could_be_first", count([](const TimelineRow& row) { return row.could_be_first(); }))
             .set("unproven", std::ranges::count(events.missing, FindingKind::damaged, &Finding::kind))
             .set("missing", to_json(events.missing, roster))
+            .set("warnings", listed)
             .set("timeless", events.timeless)
             .set("flags_checked", events.flags_checked));
 }
@@ -63,7 +66,7 @@ int run_timeline(const Arguments& arguments) {
     page->write(bytes_of(timeline_page(rows, roster, zone(), heading)));
   }
   if (csv || page) {
-    print_summary(rows, events, roster, arguments.json());
+    print_summary(rows, events, roster, reservations(archive, query, events), arguments.json());
   } else {
     fmt::print("{}", timeline_csv(rows, roster, zone()));
   }

@@ -86,7 +86,7 @@ int run_trace(const Arguments& arguments) {
   const Exhibits exhibits(arguments);
   const VerifiedRecord record = exhibits.open(arguments.text("RECORD"));
   const Judgement judgement = exhibits.judge(record);
-  const std::vector<Strand> strands = Tracer(*exhibits.archive()).trace(record);
+  const std::vector<Strand> strands = Tracer(*exhibits.archive_judge()).trace(record);
   const TraceVerdict verdict = verdict_of(strands);
   const std::string id = to_string(record.id());
   if (arguments.json()) {
@@ -101,7 +101,7 @@ int run_trace(const Arguments& arguments) {
   } else {
     print_line(fmt::format(fmt::runtime(headline(verdict, !strands.empty())), id));
     print_row("Issuer", exhibits.describe(record.entry.log.device));
-    print_label_and_place(record, *exhibits.roster());
+    print_label_and_place(record, exhibits);
     exhibits.print_judgement(judgement);
     for (const Strand& strand : strands) print_strand(strand, exhibits);
   }

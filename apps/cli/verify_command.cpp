@@ -48,13 +48,13 @@ void show(const VerifiedRecord& record, const Exhibits& exhibits, const Argument
                           .set("authority", to_hex(terms.authority))
                           .set("roster_version", terms.roster_version)
                           .set("roster_digest", terms.binding ? Json(to_hex(terms.binding->digest)) : Json());
-    return print(with_neighbours(exhibits.with_judgement(json, judgement), record, *exhibits.roster()));
+    return print(with_neighbours(exhibits.with_judgement(json, judgement), record, exhibits));
   }
   print_line(headline(record, judgement));
   exhibits.print_judgement(judgement);
   print_row("Stamp",
             fmt::format("{}, by {}", to_string(record.id()), exhibits.describe(record.entry.log.device)));
-  print_label_and_place(record, *exhibits.roster());
+  print_label_and_place(record, exhibits);
   print_row("Event", fmt::format("SHA-256 {} ({})", to_hex(stamp.digest),
                                  arguments.has("--event") ? "matches the file" : "no file was checked"));
   print_row("Authority",

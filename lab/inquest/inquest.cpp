@@ -74,8 +74,9 @@ TraceTally trace_stamps(const Archive& archive, const std::vector<KnownStamp>& s
 
   TraceTally tally{.drawn = drawn.size()};
   std::mutex mutex;
+  const Judge judge(archive, threads);
   run_jobs(threads, threads, [&](std::size_t share) {
-    Tracer tracer(archive);
+    Tracer tracer(judge);
     for (std::size_t each = drawn.size() * share / threads; each < drawn.size() * (share + 1) / threads;
          ++each) {
       const StampId& id = drawn[each]->event.id;

@@ -5,6 +5,7 @@
 #include "common/base/error.h"
 #include "host/os/workers.h"
 #include "inquiry/note_book.h"
+#include "verify/standing.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -36,6 +37,7 @@ class BlockCheck {
 
  private:
   void take(const Entry& entry) {
+    if (is_anchored(entry)) anchored_.insert(entry.seq);
     Finding finding{entry.log, entry.seq, entry.seq};
     try {
       if (std::string caution = judge_.check_entry(verifier_, entry).caution; !caution.empty())
@@ -58,7 +60,7 @@ class BlockCheck {
   }
 
   void take(const Receipt& receipt) {
-    if (const auto misdated = judge_receipt(receipt, roster_)) {
+    if (const auto misdated = judge_receipt(receipt, roster_, anchored_.contains(receipt.seq))) {
       if (!misdated->empty())
         keys_.add({receipt.log, receipt.seq, receipt.seq, std::nullopt, FindingKind::key,
                    "a receipt for it: " + *misdated});
@@ -76,6 +78,7 @@ class BlockCheck {
   AuditCounts& counts_;
   const Report& report_;
   Runs keys_;
+  std::set<Seq> anchored_;
 };
 
 /// Longest first, so that the threads finish together.
@@ -106,11 +109,11 @@ std::vector<Job> plan(const Judge& judge, std::size_t threads) {
 
 void check_device(const Judge& judge, DeviceId device, AuditCounts& counts, const Report& report) {
   std::vector<Finding> doubts;
-  judge.examine(device, [&](Finding finding) {
+  CounterBook counters = judge.examine(device, [&](Finding finding) {
     if (casts_doubt(finding.kind)) doubts.push_back(finding);
     report(std::move(finding));
   });
-  const NoteBook book(judge, device, Dossier(std::move(doubts)));
+  const NoteBook book(judge, device, Dossier(std::move(doubts), std::move(counters)));
   counts.notes += book.notes().size();
   for (const std::string& problem : book.problems()) report({.log = {device}, .detail = problem});
 }

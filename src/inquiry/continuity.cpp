@@ -7,8 +7,10 @@
 #include "device/roster/signed_roster.h"
 #include "inquiry/dating.h"
 #include "inquiry/order.h"
+#include "inquiry/selection.h"
 #include "inquiry/starts.h"
 #include "inquiry/suspicion.h"
+#include "verify/standing.h"
 #include "verify/verify.h"
 
 namespace meshtime::inquiry {
@@ -34,6 +36,7 @@ struct Shared {
   const Archive& archive;
   const FlagBook& flags;
   const Custody& custody;
+  const CounterBook& counters;
   const Report& report;
   Verifier verifier;
   Starts starts;
@@ -73,8 +76,8 @@ class LogCheck {
         volume_(volume),
         log_(log),
         ending_(shared.endings[log]),
-        dating_(roster_, log, allowed_delay, shared.report),
-        suspicion_(shared.flags, shared.report) {}
+        dating_(roster_, log, shared.counters.of(log.boot), allowed_delay, shared.report),
+        suspicion_(shared.flags, shared.counters, shared.report) {}
 
   void run() {
     for (const Checkpoint& checkpoint : checkpoints_of(volume_, log_)) {
@@ -112,7 +115,7 @@ class LogCheck {
     for (auto& [seq, held] : places) {
       if (!held.entries.empty()) take_place(seq, held);
       for (const Receipt& receipt : held.receipts) {
-        if (held.entries.empty() && verify_receipt(receipt, roster_))
+        if (held.entries.empty() && may_testify(receipt, false))
           ending_.attest(seq + 1, "the receipt of " + describe_device(roster_, receipt.holder));
       }
     }
@@ -127,7 +130,7 @@ class LogCheck {
 
   void take_place(Seq seq, Held& held) {
     const bool next = seq == ending_.held;
-    const auto stated = stated_span(held.entries[0]);
+    const auto stated = dated_span(held.entries[0]);
     if (!next && !may_start_at(held.entries[0])) {
       shared_.miss(log_, ending_.held, seq, FindingKind::gap, "no source had these entries",
                    stated.value_or(kAllTime).latest);
@@ -177,13 +180,19 @@ class LogCheck {
     if (roots_.contains(tree_.size())) checked_ = tree_.size();
   }
 
+  /// The date of an update is the authority's word, so it cannot silence a witness after a seal.
+  [[nodiscard]] bool may_testify(const Receipt& receipt, bool anchored) const {
+    return judge_receipt(receipt, roster_, anchored) == "" ||
+           shared_.custody.counted_when_sealed(receipt, anchored);
+  }
+
   /// The other half of the audit reports a receipt whose signature is bad.
   void check_receipts(Held& held, const std::vector<Digest>& hashes) {
     const Entry& entry = held.entries[0];
     std::set<DeviceId> others;
     for (const Receipt& receipt : held.receipts) {
       if (std::count(hashes.begin(), hashes.end(), receipt.hash) > 0) continue;
-      if (!verify_receipt(receipt, roster_) || !shared_.genuine(entry)) continue;
+      if (!may_testify(receipt, is_anchored(entry)) || !shared_.genuine(entry)) continue;
       others.insert(receipt.holder);
     }
     if (!others.empty()) {
@@ -201,10 +210,7 @@ class LogCheck {
     const Entry& entry = held.entries[0];
     if (corroborate(entry, index, hash, held.receipts).contradicting.empty() || !shared_.genuine(entry))
       return;
-    // The date of an update is the authority's word, so it cannot silence a witness after a seal.
-    std::erase_if(held.receipts, [&](const Receipt& receipt) {
-      return judge_receipt(receipt, roster_) != "" && !shared_.custody.counted_when_sealed(receipt);
-    });
+    std::erase_if(held.receipts, [&](const Receipt& each) { return !may_testify(each, is_anchored(entry)); });
     const Corroboration found = corroborate(entry, index, hash, held.receipts);
     if (found.contradicting.empty() || shared_.flags.dismisses(found, entry)) return;
     const FindingKind fault = found.postdated ? FindingKind::postdated : FindingKind::contradicted;
@@ -261,16 +267,23 @@ void check_endings(Shared& shared) {
 
 }  // namespace
 
-void check_continuity(const Archive& archive, const FlagBook& flags, const Custody& custody, DeviceId device,
-                      Nanos allowed_delay, const Report& report) {
+CounterBook check_continuity(const Archive& archive, const FlagBook& flags, const Custody& custody,
+                             DeviceId device, Nanos allowed_delay, const Report& report) {
   StoredRows volume =
       archive.volume(device, archive.excerpt() ? StoreReader::Check::quick : StoreReader::Check::whole);
-  Shared shared{archive, flags, custody, report, Verifier(archive.roster()), Starts(archive, device, volume)};
+  CounterBook counters(archive, flags, device, volume);
+  Shared shared{archive,
+                flags,
+                custody,
+                counters,
+                report,
+                Verifier(archive.roster()),
+                Starts(archive, device, volume, counters)};
   for (const LogId& log : logs_named(volume, device)) LogCheck(shared, volume, log, allowed_delay).run();
   check_heads(shared, volume, device);
   check_endings(shared);
   shared.starts.report_overlaps(volume, report);
-  if (archive.excerpt()) return;
+  if (archive.excerpt()) return counters;
   shared.starts.report_uncovered(flags.horizon(), report);
   if (archive.lost_volume(device))
     shared.find({device}, 0, 0, FindingKind::damaged, "its file in the archive is gone or empty");
@@ -278,6 +291,7 @@ void check_continuity(const Archive& archive, const FlagBook& flags, const Custo
     shared.find({device}, 0, 0, FindingKind::damaged,
                 volume.breakage() + "; every row that could still be reached was checked");
   }
+  return counters;
 }
 
 }  // namespace meshtime::inquiry

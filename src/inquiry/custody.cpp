@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "common/base/error.h"
+#include "common/utc/utc.h"
 #include "inquiry/countersignature.h"
 #include "inquiry/inventory.h"
 #include "verify/standing.h"
@@ -58,6 +59,29 @@ bool revoked_since(const Manifest& manifest, const Roster& newest, DeviceId devi
          !revoked_in(*newest.at_version(manifest.roster_version));
 }
 
+/// A stolen device's roster never has its revocation, so only the dates of a seal's sources show that it came
+/// after the update.
+bool is_late(const Manifest& manifest, const Roster& newest, DeviceId device) {
+  const auto revoked = revoked_by(newest, device, TrueTime::never());
+  if (!revoked || !revoked->end_signed) return false;
+  const std::string signed_at = format_utc(revoked->end_signed->ns);
+  return std::ranges::any_of(manifest.sources,
+                             [&](const Provenance& each) { return each.taken > signed_at; });
+}
+
+/// Whether a revocation would void the entry, but for a seal.
+bool rests_on_seal(const Entry& entry, Rows& volume, const RosterPtr& roster) {
+  std::vector<Receipt> receipts;
+  volume.walk({entry.log, entry.seq, entry.seq + 1},
+              {.on_receipt = [&](const Receipt& each) { receipts.push_back(each); }});
+  try {
+    require_standing(entry, Verifier(roster).check_signature(entry), receipts, *roster);
+    return false;
+  } catch (const NotProven&) {
+    return true;
+  }
+}
+
 }  // namespace
 
 Custody::Custody(const Archive& archive) : archive_(archive), seals_(seals_of(archive)) {
@@ -67,18 +91,20 @@ Custody::Custody(const Archive& archive) : archive_(archive), seals_(seals_of(ar
     for (const auto& [device, share] : manifest->shares) {
       if (!share.items || !revoked_since(*manifest, *archive.roster(), device)) continue;
       for (const Summary& item :
-           sealed_items(seals_[each], device, *share.items).value_or(std::vector<Summary>()))
-        spared_[device].emplace(item.digest, each);
+           sealed_items(seals_[each], device, *share.items).value_or(std::vector<Summary>())) {
+        std::size_t& seal = spared_[device].emplace(item.digest, each).first->second;
+        if (!is_late(*manifest, *archive.roster(), device)) seal = each;
+      }
     }
   }
 }
 
-bool Custody::counted_when_sealed(const Receipt& receipt) const {
+bool Custody::counted_when_sealed(const Receipt& receipt, bool anchored) const {
   const Roster& newest = *archive_.roster();
   return std::ranges::any_of(seals_, [&](const Seal& seal) {
     const auto root = items_in(seal.manifest, receipt.log.device);
     if (!root || !seal.manifest || !seal.manifest->names(newest) ||
-        judge_receipt(receipt, *newest.at_version(seal.manifest->roster_version)) != "")
+        judge_receipt(receipt, *newest.at_version(seal.manifest->roster_version), anchored) != "")
       return false;
     const auto items = sealed_items(seal, receipt.log.device, *root);
     return items && std::ranges::count(*items, summary_of(receipt, {}).digest, &Summary::digest) > 0;
@@ -108,7 +134,8 @@ bool Custody::predates_revocation(const Entry& entry) const {
                                }});
   if (!held || !cut->manifest.shares.contains(device)) return false;
   // An excerpt has no earlier seals, but its manifest says what they covered.
-  return revoked_since(cut->manifest, *archive_.roster(), device) ||
+  return (cut->sealed && revoked_since(cut->manifest, *archive_.roster(), device) &&
+          !is_late(cut->manifest, *archive_.roster(), device)) ||
          std::ranges::any_of(cut->manifest.shares.at(device).findings, [&](const Finding& each) {
            return each.kind == FindingKind::key && each.log == entry.log && each.first <= entry.seq &&
                   entry.seq <= each.last;
@@ -118,18 +145,33 @@ bool Custody::predates_revocation(const Entry& entry) const {
 void Custody::report_spared(DeviceId device, const Report& report) const {
   if (!spared_.contains(device)) return;
   Runs runs(report);
+  Runs doubts(report);
   StoredRows volume = archive_.volume(device);
   const auto take = [&](const Entry& entry) {
     const auto item = spared_.at(device).find(summary_of(entry).digest);
     if (item == spared_.at(device).end()) return;
-    runs.add({entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::key,
-              fmt::format("root {} covered it before its issuer was revoked",
-                          seals_[item->second].folder.filename().string())});
+    const Seal& seal = seals_[item->second];
+    const std::string root = seal.folder.filename();
+    Finding finding{entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::key};
+    if (!seal.manifest || !is_late(*seal.manifest, *archive_.roster(), device)) {
+      finding.detail = fmt::format("root {} covered it before its issuer was revoked", root);
+      return runs.add(finding);
+    }
+    finding.detail =
+        fmt::format("root {} covers it, under a roster in which its issuer was not revoked", root);
+    runs.add(finding);
+    if (!rests_on_seal(entry, volume, archive_.roster())) return;
+    finding.kind = FindingKind::disputed;
+    finding.detail =
+        "its key was revoked, and its seal was made later than that update says it was signed. So a "
+        "thief may have made it, or that date is false";
+    doubts.add(finding);
   };
   for (const LogSpan& span : volume.logs(device)) {
     if (span.log.stream == Stream::stamps) volume.walk(span.log, {.on_entry = take});
   }
   runs.flush();
+  doubts.flush();
 }
 
 void Custody::check_whole(const Report& report) const {
@@ -157,11 +199,32 @@ void Custody::check_device(DeviceId device, const Report& report) const {
     const std::string name = seal.folder.filename();
     const auto items = sealed_items(seal, device, *root);
     if (!items) return report(left_out({device}, fmt::format("root {}: its list of items is damaged", name)));
-    const auto gone = std::count_if(items->begin(), items->end(),
-                                    [&](const Summary& item) { return !held.contains(item.digest); });
-    if (gone > 0)
-      return report(left_out({device}, fmt::format("{} items that root {} covers are gone", gone, name)));
+    std::vector<Summary> gone = *items;
+    std::erase_if(gone, [&](const Summary& item) { return held.contains(item.digest); });
+    if (gone.empty()) continue;
+    report_unwitnessing(device, gone, report);
+    return report(
+        left_out({device}, fmt::format("{} items that root {} covers are gone", gone.size(), name)));
   }
+}
+
+/// A receipt has the times of its entry, which is all that a seal tells of one that is gone.
+void Custody::report_unwitnessing(DeviceId device, const std::vector<Summary>& gone,
+                                  const Report& report) const {
+  std::set<std::pair<MeshTime, MeshTime>> reaches;
+  for (const Summary& item : gone) {
+    if (item.reach.earliest <= item.reach.latest) reaches.emplace(item.reach.earliest, item.reach.latest);
+  }
+  Runs runs(report);
+  StoredRows volume = archive_.volume(device);
+  const auto take = [&](const Entry& entry) {
+    const Interval<MeshTime> reach = summary_of(entry).reach;
+    if (!reaches.contains({reach.earliest, reach.latest})) return;
+    runs.add({entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::disputed,
+              "a receipt that was sealed with it is gone, and may have contradicted it"});
+  };
+  for (const LogSpan& span : volume.logs(device)) volume.walk(span.log, {.on_entry = take});
+  runs.flush();
 }
 
 void Custody::check_proof(const Cut& cut, DeviceId device, const Report& report) const {

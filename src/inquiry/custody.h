@@ -16,7 +16,7 @@ class Custody {
   /// Whether its issuer was revoked, and a root from before that update covers it.
   [[nodiscard]] bool predates_revocation(const Entry& entry) const;
   /// Whether a seal covers it, and it counted by the roster of that time.
-  [[nodiscard]] bool counted_when_sealed(const Receipt& receipt) const;
+  [[nodiscard]] bool counted_when_sealed(const Receipt& receipt, bool anchored) const;
   /// Whether the archive holds the entry with this digest, or an excerpt proves that its root does.
   [[nodiscard]] bool covers(const StampId& id, const Digest& item) const;
   /// Those that any manifest names.
@@ -24,6 +24,7 @@ class Custody {
 
  private:
   void report_spared(DeviceId device, const Report& report) const;
+  void report_unwitnessing(DeviceId device, const std::vector<Summary>& gone, const Report& report) const;
   void check_proof(const Cut& cut, DeviceId device, const Report& report) const;
 
   const Archive& archive_;

@@ -14,6 +14,8 @@ std::optional<Bytes> only_row(Rows& file, Table table) {
   return rows.empty() ? std::nullopt : std::optional(std::move(rows[0].value));
 }
 
+Bytes sealed_key() { return key_after(table_key(kCutTable)); }
+
 Cut read_cut(ByteView bytes) {
   Reader in(bytes);
   Cut cut;
@@ -45,14 +47,18 @@ std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut) {
   for (const DeviceId device : cut.selection.devices) out.varint(device);
   out.sized(bytes_of(to_text(cut.manifest)));
   out.sized(cut.countersignature);
-  return {{table_key(kHeaderTable), header.take()}, {table_key(kCutTable), out.take()}};
+  std::vector<Row> rows{{table_key(kHeaderTable), header.take()}, {table_key(kCutTable), out.take()}};
+  if (cut.sealed) rows.push_back({sealed_key(), {1}});
+  return rows;
 }
 
 std::optional<ExcerptHeader> read_excerpt_header(Rows& file) {
   const Bytes header = only_row(file, kHeaderTable).value_or(Bytes());
   if (header.empty() || header[0] < 1 || header[0] > kExcerptVersion) return std::nullopt;
   ExcerptHeader read{open_roster(Bytes(header.begin() + 1, header.end()))};
-  if (header[0] > 1) read.cut = read_cut(only_row(file, kCutTable).value_or(Bytes()));
+  if (header[0] == 1) return read;
+  Cut& cut = read.cut.emplace(read_cut(only_row(file, kCutTable).value_or(Bytes())));
+  cut.sealed = !cut.countersignature.empty() || !file.view()(keys_under(sealed_key(), 1)).empty();
   return read;
 }
 

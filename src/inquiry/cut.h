@@ -11,6 +11,7 @@ struct Cut {
   Selection selection;
   Manifest manifest;
   Bytes countersignature;  ///< An RFC 3161 reply for the manifest; empty if there is none.
+  bool sealed = false;     ///< Its root is that of one of the archive's seals.
 };
 
 std::vector<Row> excerpt_header(const Roster& roster, const Cut& cut);

@@ -15,20 +15,33 @@ constexpr std::size_t kMaxUndated = 65'536;
 constexpr Nanos kLongestCopying = 20 * kSecond;
 
 /// The other half of the audit checks every signature. Here one matters only if its key came or went.
-bool key_could_sign(const Receipt& receipt, const Roster& roster) {
+bool key_could_sign(const Receipt& receipt, const Roster& roster, bool anchored) {
   const auto dated = [](const KeyTerm& term) { return term.began || term.ended; };
-  return std::ranges::none_of(roster.keys(receipt.holder), dated) || judge_receipt(receipt, roster) == "";
+  return std::ranges::none_of(roster.keys(receipt.holder), dated) ||
+         judge_receipt(receipt, roster, anchored) == "";
 }
 
 }  // namespace
 
-Dating::Dating(const Roster& roster, const LogId& log, Nanos allowed, const Report& report)
+Dating::Dating(const Roster& roster, const LogId& log, const Stretches& counter, Nanos allowed,
+               const Report& report)
     : roster_(roster),
       log_(log),
+      counter_(counter),
       allowed_(allowed),
       usual_(std::min(allowed, kLongestCopying)),
       report_(report),
       runs_(report) {}
+
+/// A sound device signs such a stamp after its counter has gone back, or when it was paused with the request
+/// in hand.
+bool Dating::is_backdated(const Answer& answer, const Answer& newest) const {
+  if (Wide{newest.counter.ns} - answer.counter.ns <= allowed_ ||
+      !counter_.is_unbroken({answer.counter, newest.counter}))
+    return false;
+  const Comparison by_time = compare({.device = 0, .answer = answer}, {.device = 1, .answer = newest});
+  return !by_time.gap || by_time.gap->latest > allowed_;
+}
 
 void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& genuine) {
   if (!linked) {
@@ -39,18 +52,19 @@ void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& 
   if (entry.stamps.empty()) return;
   first_ = entry.stamps[0].answer.counter;
   Undated undated{.seq = entry.seq, .reading = *first_};
-  const std::optional<Counter> newest_before = newest_;
+  anchored_ = is_anchored(entry);
+  const std::optional<Answer> newest_before = newest_;
   for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
     const Answer& answer = entry.stamps[index].answer;
-    const Wide age = Wide{newest_before.value_or(answer.counter).ns} - answer.counter.ns;
-    if (age > allowed_ && genuine()) {
+    if (newest_before && is_backdated(answer, *newest_before) && genuine()) {
       report_(
           {log_, entry.seq, entry.seq, index, FindingKind::backdated,
            fmt::format("it follows an entry whose event is {} s later, so it was signed at least that long "
                        "after the instant that it names",
-                       divide_down(age, kSecond))});
+                       (newest_before->counter - answer.counter) / kSecond)});
     }
-    newest_ = std::max(newest_.value_or(answer.counter), answer.counter);
+    if (!newest_ || answer.counter > newest_->counter || answer.reason == Reason::own_clock_fault)
+      newest_ = answer;
     undated.reading = std::min(undated.reading, answer.counter);
     if (!answer.interval || !in_range(answer.interval)) continue;
     undated.latest = std::min(undated.latest.value_or(answer.interval->latest), answer.interval->latest);
@@ -63,7 +77,7 @@ void Dating::take(const Entry& entry, bool linked, const std::function<bool()>& 
 void Dating::take(const std::vector<Receipt>& receipts) {
   if (receipts.empty() || undated_.empty()) return;
   for (const Receipt& receipt : receipts) {
-    if (!key_could_sign(receipt, roster_)) continue;
+    if (!key_could_sign(receipt, roster_, anchored_)) continue;
     for (Undated& entry : undated_) hear(receipt, entry);
   }
   // One witness may be in league with the issuer.
@@ -95,10 +109,12 @@ void Dating::give_up_oldest() {
   if (!entry.in_time.empty()) {
     detail = fmt::format("only one neighbour's receipt dates it to within {} s", usual_ / kSecond);
   } else if (entry.seen_late) {
+    const std::string seen = entry.first_seen ? fmt::format("at {} by the mine's clock, ",
+                                                            format_utc(entry.first_seen->ns).substr(0, 19))
+                                              : "";
     detail =
         fmt::format("first witnessed {}over {} s late: its neighbours were out of reach, or it was backdated",
-                    entry.first_seen ? "at " + format_utc(entry.first_seen->ns).substr(0, 19) + "Z, " : "",
-                    usual_ / kSecond);
+                    seen, usual_ / kSecond);
   }
   runs_.add({log_, entry.seq, entry.seq, std::nullopt, FindingKind::unwitnessed, std::move(detail)});
   undated_.pop_front();

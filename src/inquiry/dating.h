@@ -7,6 +7,7 @@
 #include "device/record/entry.h"
 #include "device/record/receipt.h"
 #include "inquiry/findings.h"
+#include "inquiry/stretches.h"
 
 namespace meshtime::inquiry {
 
@@ -14,7 +15,8 @@ namespace meshtime::inquiry {
 class Dating {
  public:
   /// An entry may be signed up to `allowed` after its instant.
-  Dating(const Roster& roster, const LogId& log, Nanos allowed, const Report& report);
+  Dating(const Roster& roster, const LogId& log, const Stretches& counter, Nanos allowed,
+         const Report& report);
 
   /// `linked`: it holds the hash of the entry that was taken last. `genuine` checks the signatures of both.
   void take(const Entry& entry, bool linked, const std::function<bool()>& genuine);
@@ -34,18 +36,21 @@ class Dating {
     std::optional<MeshTime> first_seen;
   };
 
+  [[nodiscard]] bool is_backdated(const Answer& answer, const Answer& newest) const;
   void hear(const Receipt& receipt, Undated& entry) const;
   void give_up_oldest();
 
   const Roster& roster_;
   LogId log_;
+  const Stretches& counter_;
   Nanos allowed_;
   Nanos usual_;  ///< How long after its instant a stamp may be witnessed.
   const Report& report_;
   Runs runs_;
   std::deque<Undated> undated_;
-  std::optional<Counter> newest_;  ///< The greatest reading in the entries so far.
-  std::optional<Counter> first_;   ///< The first reading in the last entry, from which its receipts count.
+  std::optional<Answer> newest_;  ///< That of the greatest reading in the entries so far.
+  bool anchored_ = false;         ///< Of the last entry.
+  std::optional<Counter> first_;  ///< The first reading in the last entry, from which its receipts count.
 };
 
 }  // namespace meshtime::inquiry

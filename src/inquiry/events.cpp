@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "common/base/error.h"
+#include "common/words/words.h"
 #include "host/os/workers.h"
 #include "inquiry/names.h"
 #include "inquiry/note_book.h"
@@ -12,10 +13,9 @@
 namespace meshtime::inquiry {
 namespace {
 
-bool mentions(std::string_view label, std::string_view words) {
-  const auto alike = [](unsigned char a, unsigned char b) { return std::tolower(a) == std::tolower(b); };
-  return words.empty() ||
-         std::search(label.begin(), label.end(), words.begin(), words.end(), alike) != label.end();
+/// `words` are folded.
+bool mentions(std::string_view label, const std::string& words) {
+  return words.empty() || fold_case(label).find(words) != std::string::npos;
 }
 
 /// Gathers one device's events.
@@ -25,6 +25,7 @@ class DeviceEvents {
       : judge_(judge),
         archive_(judge.archive()),
         query_(query),
+        words_(fold_case(query.label)),
         device_(device),
         total_(total),
         volume_(archive_.volume(device)),
@@ -72,31 +73,37 @@ class DeviceEvents {
     for (std::size_t index = 0; index < entry.stamps.size(); ++index) {
       const Stamp& stamp = entry.stamps[index];
       Event event{.id = {entry.log, entry.seq, index}, .digest = stamp.digest, .label = stamp.label};
-      if (query_.digest.value_or(stamp.digest) != stamp.digest || !mentions(stamp.label, query_.label))
-        continue;
-      event.timing = timing_of(entry, index);
+      if (query_.digest.value_or(stamp.digest) != stamp.digest || !mentions(stamp.label, words_)) continue;
+      event.timing = timing_of(entry, index, dossier_.counters().of(entry.log.boot));
       Judgement of_notes;
       event.reconciled = !notes.apply(event.timing, &of_notes).empty();
-      placed_ += !rough_interval(stamp.answer) && rough_interval(event.timing.answer) ? 1U : 0U;
-      if (!query_.selection.has(event.timing.answer)) {
-        found_.timeless += rough_interval(event.timing.answer) ? 0U : 1U;
+      const bool selected = query_.selection.has(event.timing.answer);
+      placed_ += is_timeless(stamp.answer) && (selected || !is_timeless(event.timing.answer)) ? 1U : 0U;
+      if (!selected) {
+        found_.timeless += is_dated(event.timing.answer) ? 0U : 1U;
         continue;
       }
       try {
         if (!signature) {
           signature = judge_.check_entry(verifier_, entry);
-          std::erase_if(receipts, [&](const Receipt& each) { return judge_receipt(each, roster) != ""; });
+          std::erase_if(receipts, [&](const Receipt& each) {
+            return judge_receipt(each, roster, is_anchored(entry)) != "";
+          });
         }
         verifier_.check_stamp(entry, index);
         event.timing.witnessing =
             witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts));
-        event.place = whereabouts_.of(entry, index);
+        event.place = whereabouts_.of(entry, event.timing.answer);
         add(std::move(event), signature->caution, of_notes);
       } catch (const NotProven& failure) {
         found_.missing.push_back(
             {entry.log, entry.seq, entry.seq, index, FindingKind::damaged, failure.what()});
       }
     }
+  }
+
+  [[nodiscard]] bool is_timeless(const Answer& answer) const {
+    return archive_.cut() != nullptr && archive_.cut()->manifest.is_timeless(answer);
   }
 
   void add(Event event, const std::string& caution, const Judgement& of_notes) {
@@ -114,6 +121,7 @@ class DeviceEvents {
   const Judge& judge_;
   const Archive& archive_;
   const EventQuery& query_;
+  std::string words_;
   DeviceId device_;
   std::atomic<std::size_t>& total_;
   StoredRows volume_;
@@ -121,7 +129,8 @@ class DeviceEvents {
   Verifier verifier_;
   Whereabouts whereabouts_;
   Events found_;
-  std::uint64_t placed_ = 0;  ///< Stamps that have a time only through a note.
+  std::uint64_t placed_ =
+      0;  ///< Of those that an excerpt's manifest counts as timeless: listed, or dated by a note.
 };
 
 }  // namespace
@@ -135,6 +144,16 @@ Events select_events(const Archive& archive, const EventQuery& query) {
            [&](std::size_t job) { shares[job] = DeviceEvents(judge, query, devices[job], total).gather(); });
   archive.require_current_roster();
   Events events{.missing = judge.general_findings(), .flags_checked = judge.knows_of_flags()};
+  if (const Cut* cut = archive.cut()) {
+    // With no span, it asks for the excerpt's own.
+    const Selection asked{query.selection.during ? query.selection.during : cut->selection.during,
+                          query.selection.devices};
+    if (!cut->selection.covers(asked)) {
+      events.missing.push_back({.log = kWholeArchive,
+                                .kind = FindingKind::left_out,
+                                .detail = "this excerpt was cut for less than is asked of it"});
+    }
+  }
   for (Events& share : shares) {
     std::move(share.verified.begin(), share.verified.end(), std::back_inserter(events.verified));
     std::move(share.missing.begin(), share.missing.end(), std::back_inserter(events.missing));
@@ -150,7 +169,7 @@ std::optional<Interval<MeshTime>> extent_of(const Archive& archive) {
   for (const DeviceId device : archive.devices()) {
     StoredRows volume = archive.volume(device);
     const auto take = [&](const Entry& entry) {
-      if (const auto span = stated_span(entry)) extent = span->hull(extent.value_or(*span));
+      if (const auto span = dated_span(entry)) extent = span->hull(extent.value_or(*span));
     };
     for (const LogSpan& span : volume.logs(device)) {
       for (const Seq first : {span.first, span.end - std::min(span.end, kBlockPlaces)})

@@ -20,7 +20,7 @@ struct Event {
 struct EventQuery {
   Selection selection;
   std::optional<Digest> digest;  ///< Only stamps of this event.
-  std::string label;             ///< Only stamps whose label holds this text, in any ASCII case.
+  std::string label;             ///< Only stamps whose label holds this text, in any letter case.
   std::size_t most = ~std::size_t{0};
   std::size_t threads = 1;
 };
@@ -29,7 +29,7 @@ struct Events {
   std::vector<Event> verified;
   /// The losses and blind spots that may hide a selected stamp, and each stamp that did not verify. In order.
   std::vector<Finding> missing;
-  std::uint64_t timeless = 0;  ///< Stamps left out for having no time to select them by.
+  std::uint64_t timeless = 0;  ///< Stamps left out that have neither mesh time nor true time.
   std::set<DeviceId> doubted;  ///< Selected devices with stamps in doubt, inside the span or outside it.
   bool flags_checked = false;
 };

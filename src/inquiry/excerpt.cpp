@@ -97,36 +97,55 @@ class Cutter {
 bool owns_up_to(const Manifest& manifest, const Finding& finding) {
   const auto share = manifest.shares.find(finding.log.device);
   if (share == manifest.shares.end()) return false;
-  Seq next = finding.first;
-  std::vector<Finding> told = share->second.findings;
-  std::sort(told.begin(), told.end());
-  for (const Finding& each : told) {
-    if (each.kind == finding.kind && each.log == finding.log &&
-        (!each.stamp || each.stamp == finding.stamp) && each.when.hull(finding.when) == each.when &&
-        each.first <= next)
-      next = std::max(next, each.last + 1);
+  return names_every_place(share->second.findings, finding, [&](const Finding& each) {
+    return each.kind == finding.kind && (!each.stamp || each.stamp == finding.stamp) &&
+           each.when.hull(finding.when) == each.when;
+  });
+}
+
+/// How a seal's manifest would mislead the reader of an excerpt, for whoever sealed the archive wrote it.
+/// Empty if it would not. `bearing` are the findings that show in the excerpt.
+std::string objection_to(const Manifest& sealed, const Cut& fresh, const std::vector<Finding>& bearing) {
+  for (const Finding& finding : bearing) {
+    if (!owns_up_to(sealed, finding))
+      return fmt::format("leaves out a finding ({}: {})", name(finding.kind), finding.subject());
   }
-  return next > finding.last;
+  for (const auto& [device, share] : sealed.shares) {
+    if (!fresh.selection.has(device)) continue;
+    const auto found = fresh.manifest.shares.find(device);
+    const Manifest::Share truth = found == fresh.manifest.shares.end() ? Manifest::Share() : found->second;
+    for (const Finding& finding : share.findings) {
+      const auto alike = [&](const Finding& each) {
+        return is_loss(finding.kind) ? is_loss(each.kind) : each.kind == finding.kind;
+      };
+      if (finding.kind <= FindingKind::key && !names_every_place(truth.findings, finding, alike))
+        return fmt::format("has a finding with no evidence ({}: {})", name(finding.kind), finding.subject());
+    }
+    if (fresh.selection.during && share.timeless != truth.timeless)
+      return fmt::format("miscounts the stamps of device {} that have no time", device);
+    if (share.unheeded != truth.unheeded || (sealed.version > 1 && share.stretches != truth.stretches))
+      return fmt::format("gives another account of the counter of device {}", device);
+  }
+  return {};
 }
 
 /// Another version of this program may word its findings differently, which alone would change the root. So
 /// an archive that is as it was sealed is cut under that seal's manifest, a countersigned one if there is
-/// any. But whoever sealed it wrote that manifest, and may have left findings out.
+/// any.
 void adopt_seal(const Archive& archive, const std::vector<Finding>& bearing, Excerpted& made) {
   Cut& cut = made.cut;
+  const Cut fresh = cut;
   for (const Seal& seal : seals_of(archive)) {
     if (!seal.manifest || !seal.manifest->covers_the_same_as(cut.manifest) || !cut.countersignature.empty())
       continue;
-    const auto hidden = std::ranges::find_if_not(
-        bearing, [&](const Finding& finding) { return owns_up_to(*seal.manifest, finding); });
-    if (hidden != bearing.end()) {
-      made.passed_over = fmt::format("the manifest of root {} leaves out a finding ({}: {})",
-                                     seal.folder.filename().string(), name(hidden->kind), hidden->subject());
+    if (const std::string objection = objection_to(*seal.manifest, fresh, bearing); !objection.empty()) {
+      made.passed_over =
+          fmt::format("the manifest of root {} {}", seal.folder.filename().string(), objection);
       continue;
     }
     cut.manifest = *seal.manifest;
     cut.countersignature = seal.countersignature;
-    made.sealed = true;
+    cut.sealed = true;
   }
 }
 

@@ -9,7 +9,6 @@ struct Excerpted {
   std::uint64_t records = 0;
   Cut cut;
   std::vector<Finding> missing;  ///< The losses and blind spots that may hide a selected stamp.
-  bool sealed = false;           ///< Its root is that of one of the archive's seals.
   std::string passed_over;       ///< Why a seal of the same contents was not used, if one was not.
 };
 

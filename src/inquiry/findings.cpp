@@ -37,6 +37,18 @@ bool operator<(const Finding& a, const Finding& b) {
          std::tie(b.log, b.first, b.stamp, b.kind, b.detail);
 }
 
+bool names_every_place(const std::vector<Finding>& findings, const Finding& wanted,
+                       const std::function<bool(const Finding&)>& counts) {
+  std::vector<std::pair<Seq, Seq>> runs;
+  for (const Finding& each : findings) {
+    if (each.log == wanted.log && counts(each)) runs.emplace_back(each.first, each.last);
+  }
+  std::ranges::sort(runs);
+  Seq next = wanted.first;
+  for (const auto& [first, last] : runs) next = first <= next ? std::max(next, last + 1) : next;
+  return next > wanted.last;
+}
+
 void Runs::add(Finding finding) {
   if (open_ && open_->log == finding.log && open_->kind == finding.kind && open_->detail == finding.detail &&
       finding.first >= open_->first && finding.first <= open_->last + 1) {

@@ -65,6 +65,11 @@ struct Finding {
   friend bool operator<(const Finding& a, const Finding& b);
 };
 
+/// Whether the findings of the same log that `counts` picks name, between them, every place that `wanted`
+/// does.
+bool names_every_place(const std::vector<Finding>& findings, const Finding& wanted,
+                       const std::function<bool(const Finding&)>& counts);
+
 using Report = std::function<void(Finding)>;
 
 /// Joins findings of one kind and detail on neighbouring entries of a log.

@@ -1,53 +1,72 @@
 // When each device stood accused, according to the journals in an archive.
 #pragma once
 
+#include <set>
+
 #include "common/base/verdict.h"
-#include "inquiry/archive.h"
+#include "inquiry/custody.h"
+#include "inquiry/when.h"
 
 namespace meshtime::inquiry {
 
 /// A fault may have begun this long before its flag, and a device counts as faulty this long after one.
 inline constexpr Nanos kFlagDelay = 60 * kSecond;
-/// Where an accuser or a stamp that has never had a time is placed.
-inline constexpr Interval<MeshTime> kTimeless{};
+
+/// When a device did something.
+struct Occasion {
+  When stated;
+  /// By its counter from its other answers, which counts only where `stated` shares no scale with a spell.
+  When carried;
+  std::optional<BootId> boot;
+};
+
+/// On every scale that its stamps state.
+Occasion occasion_of(const Entry& entry);
 
 struct FlagSpell {
   DeviceId accuser = 0;
   Verdict verdict = Verdict::bad_clock;
-  Interval<MeshTime> during;                 ///< Until it was cleared, or the accuser's journal ends.
-  std::optional<Interval<MeshTime>> logged;  ///< The part of that which its own two entries date.
+  When began;
+  When during;             ///< Until it was cleared, or the accuser's journal ends.
+  std::set<BootId> heard;  ///< The starts of the accused to which that journal has links.
 };
 
 class FlagBook {
  public:
-  /// Reads every journal. Only soundly signed accusations count.
-  FlagBook(const Archive& archive, std::size_t threads);
+  /// Reads every journal. Only soundly signed accusations count, and only those of a neighbour in good
+  /// standing. An excerpt has too few trails to date a spell, so it keeps only the part that the spell's own
+  /// entries date; its manifest has the whole archive's findings.
+  FlagBook(const Archive& archive, const Custody& custody, std::size_t threads);
 
-  /// The spells against a device that overlap `when`, in order of accuser.
-  [[nodiscard]] std::vector<FlagSpell> against(DeviceId accused, Interval<MeshTime> when) const;
-  /// Why the device may have been faulty at some instant of `when`, in words. Empty if nobody says so but a
-  /// lone accuser that was itself shown to be faulty.
-  [[nodiscard]] std::string case_against(DeviceId accused, Interval<MeshTime> when) const;
-  /// Whether anybody accused it of more than a faulty feed during `when`.
-  [[nodiscard]] bool doubts_counter(DeviceId device, Interval<MeshTime> when) const;
-  /// More devices accused it than can have been lying, within a minute of `when`. Two neighbours are never
-  /// faulty at once, so its word against another then counts for nothing.
-  [[nodiscard]] bool convicted(DeviceId device, Interval<MeshTime> when) const;
+  [[nodiscard]] bool ever_accused(DeviceId device) const { return spells_.contains(device); }
+  /// Those whose accusations of the device were set aside.
+  [[nodiscard]] std::set<DeviceId> unheeded(DeviceId accused) const;
+  /// Why the device may have been faulty within a minute of the occasion, in words. Empty if nobody says so
+  /// but a lone accuser that was itself shown to be faulty.
+  [[nodiscard]] std::string case_against(DeviceId accused, const Occasion& occasion) const;
+  /// Whether anybody accused it of more than a faulty feed, within a minute of the occasion.
+  [[nodiscard]] bool doubts_counter(DeviceId device, const Occasion& occasion) const;
+  /// More devices accused it than can have been lying, within a minute of the occasion. Two neighbours are
+  /// never faulty at once, so its word against another then counts for nothing.
+  [[nodiscard]] bool convicted(DeviceId device, const Occasion& occasion) const;
   /// Whether the only witness against a stamp of the entry was convicted.
   [[nodiscard]] bool dismisses(const Corroboration& heard, const Entry& entry) const;
-  /// An excerpt's journals are too short to show whether a lone witness was itself at fault. Its manifest has
-  /// the whole archive's finding on that.
+  /// An excerpt's journals are too short to show whether a lone witness was itself at fault.
   [[nodiscard]] bool leaves_lone_witnesses_to_manifest() const { return excerpted_; }
-  /// Half of the devices' journals go on to this time.
+  /// More devices' journals go on to this mesh time than can have been lying.
   [[nodiscard]] MeshTime horizon() const { return horizon_; }
   [[nodiscard]] std::size_t journals() const { return journals_; }
 
  private:
-  [[nodiscard]] bool convicting(const std::vector<FlagSpell>& spells) const;
+  /// The spells that may lie within a minute of the occasion, in order of accuser.
+  [[nodiscard]] std::vector<const FlagSpell*> against(DeviceId accused, const Occasion& occasion) const;
+  [[nodiscard]] bool may_meet(const FlagSpell& spell, const Occasion& occasion) const;
+  [[nodiscard]] bool convicting(const std::vector<const FlagSpell*>& spells) const;
 
   RosterPtr roster_;
   bool excerpted_;
   std::map<DeviceId, std::vector<FlagSpell>> spells_;
+  std::map<DeviceId, std::set<DeviceId>> unheeded_;
   std::size_t journals_ = 0;
   MeshTime horizon_;
 };

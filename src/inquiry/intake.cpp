@@ -34,8 +34,11 @@ class Merge {
     });
     const std::vector<Checkpoint> held = checkpoints_of(volume_, log);
     for (const Checkpoint& checkpoint : checkpoints_of(source_, log)) {
-      if (std::count(held.begin(), held.end(), checkpoint) > 0 || !verify_checkpoint(checkpoint, roster_))
-        continue;
+      // Its issuer may sign it again with a new key, and a seal may cover the first.
+      const auto same = [&](const Checkpoint& each) {
+        return each.size == checkpoint.size && each.root == checkpoint.root;
+      };
+      if (std::ranges::any_of(held, same) || !verify_checkpoint(checkpoint, roster_)) continue;
       volume_.put(checkpoint);
       ++counts_.checkpoints;
     }
@@ -49,22 +52,30 @@ class Merge {
     payloads_.clear();
     receipts_.clear();
     refused_.clear();
+    awaiting_.clear();
+    witnesses_.clear();
     volume_.walk(
-        block,
-        {.on_entry = [&](const Entry& entry) { payloads_.emplace(entry.seq, encode_payload(entry)); },
-         .on_receipt = [&](const Receipt& receipt) { receipts_.insert(to_hex(encode_receipt(receipt))); }});
+        block, {.on_entry = [&](const Entry& entry) { payloads_.emplace(entry.seq, encode_payload(entry)); },
+                .on_receipt = [&](const Receipt& receipt) { note_held(receipt); }});
     source_.walk(block, {.on_entry = [&](const Entry& entry) { take(entry); },
                          .on_receipt = [&](const Receipt& receipt) { take(block, receipt); },
                          .on_damage = [&](const LogId& log, Seq seq,
                                           const std::string& problem) { set_aside(log, seq, problem, {}); }});
     std::set<Seq> safe;
     for (const auto& [seq, payload] : payloads_) {
-      if (!refused_.contains(seq)) safe.insert(seq);
+      if (!refused_.contains(seq) && (!awaiting_.contains(seq) || witnesses_[seq].size() > 1))
+        safe.insert(seq);
     }
     return safe;
   }
 
+  void note_held(const Receipt& receipt) {
+    receipts_.insert(to_hex(encode_receipt(receipt)));
+    witnesses_[receipt.seq].insert(receipt.holder);
+  }
+
   void take(const Entry& entry) {
+    if (source_.may_await_receipts(entry)) awaiting_.insert(entry.seq);
     Bytes payload = encode_payload(entry);
     const auto [first, end] = payloads_.equal_range(entry.seq);
     if (std::any_of(first, end, [&](const auto& held) { return held.second == payload; })) {
@@ -90,6 +101,7 @@ class Merge {
                        fmt::format("{} is not signed by device {}", kReceiptProblem, receipt.holder), {});
     }
     volume_.put(receipt);
+    note_held(receipt);
     ++counts_.receipts;
   }
 
@@ -109,16 +121,37 @@ class Merge {
   std::multimap<Seq, Bytes> payloads_;
   std::set<std::string> receipts_;
   std::set<Seq> refused_;
+  std::set<Seq> awaiting_;
+  std::map<Seq, std::set<DeviceId>> witnesses_;  ///< Whose receipts the archive has.
 };
+
+/// Its devices have the same numbers as this mine's, and must not be blamed for it. Only the ends are looked
+/// at, and neither may be this mine's.
+bool is_another_mines(Rows& source, const LogSpan& span, const Roster& roster) {
+  bool other = false;
+  for (const Seq seq : {span.first, span.end - 1}) {
+    const auto entry = source.entry(span.log, seq);
+    if (entry && entry->terms.authority == roster.authority()) return false;
+    other = other || entry;
+  }
+  return other;
+}
 
 }  // namespace
 
 std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
   std::map<DeviceId, std::set<LogId>> logs;
-  const std::vector<LogSpan> spans = source.logs();
+  std::vector<LogSpan> spans = source.logs();
+  std::set<LogId> foreign;
+  for (const LogSpan& span : spans) {
+    if (is_another_mines(source, span, *archive_.roster())) foreign.insert(span.log);
+  }
+  std::erase_if(spans, [&](const LogSpan& span) { return foreign.contains(span.log); });
   const std::optional<DeviceId> owner = source.owner();
   for (const LogSpan& span : spans) logs[span.log.device].insert(span.log);
-  walk_checkpoints(source.view(), [&](const Checkpoint& each) { logs[each.log.device].insert(each.log); });
+  walk_checkpoints(source.view(), [&](const Checkpoint& each) {
+    if (!foreign.contains(each.log)) logs[each.log.device].insert(each.log);
+  });
 
   if (owner) logs[*owner];  // It may have none yet.
 
@@ -137,6 +170,7 @@ std::vector<LogSpan> Intake::take(Rows& source, const std::string& name) {
     }
     merge.volume().commit();
   }
+  counts_.foreign += foreign.size();
   return safe;
 }
 

@@ -16,6 +16,7 @@ struct IntakeCounts {
   std::atomic<std::uint64_t> checkpoints;
   std::atomic<std::uint64_t> known;    ///< Entries that it had already.
   std::atomic<std::uint64_t> damaged;  ///< Things that could not be read, or were not soundly signed.
+  std::atomic<std::uint64_t> foreign;  ///< Copies of logs of another mine, which are left out.
 };
 
 /// Takes only what is soundly signed, so that a forged copy cannot take a true one's place. Everything else
@@ -25,8 +26,9 @@ class Intake {
   /// The archive must outlive this.
   explicit Intake(const Archive& archive) : archive_(archive) {}
 
-  /// Returns the spans of the source's logs that the archive now holds durably. `name` labels its damage. May
-  /// be called from several threads. Throws SourceLost and DatabaseError.
+  /// Returns the spans of the source's logs that the archive now holds durably, with the receipts that they
+  /// may await. `name` labels its damage. May be called from several threads. Throws SourceLost and
+  /// DatabaseError.
   std::vector<LogSpan> take(Rows& source, const std::string& name);
   /// The same for a volume of another archive, with what that knows of damage and of whose disks were read.
   void merge(Rows& volume, DeviceId device, const std::string& name);

@@ -2,6 +2,7 @@
 
 #include "device/roster/signed_roster.h"
 #include "host/os/workers.h"
+#include "inquiry/order.h"
 
 namespace meshtime::inquiry {
 
@@ -13,7 +14,7 @@ Inventory inventory_of(Rows& volume, DeviceId device) {
     const auto take_entry = [&](const Entry& entry) {
       found.items.push_back(summary_of(entry));
       if (std::exchange(place, entry.seq) != entry.seq) entry_there = found.items.back();
-      for (const Stamp& stamp : entry.stamps) found.timeless += reach_of(stamp.answer) ? 0U : 1U;
+      for (const Stamp& stamp : entry.stamps) found.timeless += is_dated(stamp.answer) ? 0U : 1U;
     };
     const auto take_receipt = [&](const Receipt& receipt) {
       found.items.push_back(summary_of(receipt, place == receipt.seq ? entry_there : Summary{}));
@@ -37,6 +38,8 @@ Manifest make_manifest(const Judge& judge, std::size_t threads, const InventoryV
     Manifest::Share& share = manifest.shares.at(devices[job]);
     const Dossier dossier = judge.dossier(devices[job]);
     share.findings = dossier.findings();
+    share.stretches = dossier.counters().all();
+    share.unheeded = judge.flags().unheeded(devices[job]);
     if (inventory.items.empty()) return;
     share.items = root_of(inventory.items);
     share.timeless = inventory.timeless;

@@ -12,7 +12,8 @@ void Judgement::add(const std::string& reason, bool doubt) {
   if (!reason.empty()) caution += (caution.empty() ? "" : "; ") + reason;
 }
 
-Dossier::Dossier(std::vector<Finding> findings) : findings_(std::move(findings)) {
+Dossier::Dossier(std::vector<Finding> findings, CounterBook counters)
+    : findings_(std::move(findings)), counters_(std::move(counters)) {
   std::sort(findings_.begin(), findings_.end(),
             [](const Finding& a, const Finding& b) { return a.kind != b.kind ? a.kind < b.kind : a < b; });
   for (std::size_t each = 0; each < findings_.size(); ++each) {
@@ -45,13 +46,16 @@ Judgement Dossier::on(const StampId& id, const std::string& caution) const {
 }
 
 Judge::Judge(const Archive& archive, std::size_t threads, Nanos allowed_delay)
-    : archive_(archive), flags_(archive, threads), custody_(archive), allowed_delay_(allowed_delay) {}
+    : archive_(archive),
+      custody_(archive),
+      flags_(archive, custody_, threads),
+      allowed_delay_(allowed_delay) {}
 
-void Judge::examine(DeviceId device, const Report& report) const {
+CounterBook Judge::examine(DeviceId device, const Report& report) const {
   custody_.check_device(device, report);
   const std::vector<Finding> known = inherited(device);
   for (const Finding& finding : known) report(finding);
-  check_continuity(archive_, flags_, custody_, device, allowed_delay_, [&](Finding finding) {
+  return check_continuity(archive_, flags_, custody_, device, allowed_delay_, [&](Finding finding) {
     const auto covers = [&](const Finding& other) {
       return other.kind == finding.kind && other.log == finding.log && other.stamp == finding.stamp &&
              other.first <= finding.first && finding.last <= other.last;
@@ -59,6 +63,11 @@ void Judge::examine(DeviceId device, const Report& report) const {
     // The receipts that date an entry may lie outside an excerpt.
     if (archive_.cut() != nullptr && finding.kind == FindingKind::unwitnessed &&
         allowed_delay_ == kAllowedDelay)
+      return;
+    // An excerpt has no notes of damage, so it takes a damaged entry for a missing one.
+    if (finding.kind == FindingKind::gap && archive_.cut() != nullptr &&
+        names_every_place(known, finding,
+                          [](const Finding& each) { return is_loss(each.kind) && !each.stamp; }))
       return;
     if (std::none_of(known.begin(), known.end(), covers)) report(std::move(finding));
   });
@@ -80,8 +89,8 @@ std::vector<Finding> Judge::inherited(DeviceId device) const {
 
 Dossier Judge::dossier(DeviceId device) const {
   std::vector<Finding> findings;
-  examine(device, [&](Finding finding) { findings.push_back(std::move(finding)); });
-  return Dossier(std::move(findings));
+  CounterBook counters = examine(device, [&](Finding finding) { findings.push_back(std::move(finding)); });
+  return Dossier(std::move(findings), std::move(counters));
 }
 
 Judgement Judge::on(const VerifiedRecord& record) const {
@@ -111,8 +120,7 @@ Judgement Judge::on(const VerifiedRecord& record) const {
   }
   judgement.add("the archive does not hold it", false);
   judgement.add(heard.lateness(), false);
-  const std::string accusation =
-      flags_.case_against(entry.log.device, stated_span(entry).value_or(kTimeless));
+  const std::string accusation = flags_.case_against(entry.log.device, occasion_of(entry));
   if (!accusation.empty()) judgement.add("flagged: " + accusation, true);
   return judgement;
 }

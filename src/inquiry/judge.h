@@ -4,13 +4,15 @@
 #include <memory>
 #include <mutex>
 
+#include "inquiry/counters.h"
 #include "inquiry/custody.h"
 #include "inquiry/flags.h"
 
 namespace meshtime::inquiry {
 
-/// How long after its instant a stamp may be signed and witnessed without remark.
-inline constexpr Nanos kAllowedDelay = 60 * kSecond;
+/// How long after its instant a stamp may be signed and witnessed without remark. A capture may be
+/// stamped two minutes later.
+inline constexpr Nanos kAllowedDelay = 130 * kSecond;
 
 struct Judgement {
   std::string caution;    ///< For people. Empty for a sound stamp.
@@ -23,15 +25,17 @@ struct Judgement {
 /// The findings about one device's logs.
 class Dossier {
  public:
-  explicit Dossier(std::vector<Finding> findings);
+  explicit Dossier(std::vector<Finding> findings, CounterBook counters = {});
 
   /// `caution` is what checking the record's signature gave.
   [[nodiscard]] Judgement on(const StampId& id, const std::string& caution = "") const;
   [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
+  [[nodiscard]] const CounterBook& counters() const { return counters_; }
 
  private:
   std::vector<Finding> findings_;  ///< By kind, then by place.
   std::vector<Seq> reach_;         ///< The last place that any so far of that kind and log names.
+  CounterBook counters_;
 };
 
 /// Safe from any thread. The archive must outlive it.
@@ -42,7 +46,7 @@ class Judge {
 
   /// Reads all of the device's logs. It checks a signature only before it accuses the issuer. For an excerpt,
   /// it adds what the whole archive showed.
-  void examine(DeviceId device, const Report& report) const;
+  CounterBook examine(DeviceId device, const Report& report) const;
   [[nodiscard]] Dossier dossier(DeviceId device) const;
   /// For a record from anywhere, which is also held against the archive's entry of the same id.
   [[nodiscard]] Judgement on(const VerifiedRecord& record) const;
@@ -64,8 +68,8 @@ class Judge {
   [[nodiscard]] std::vector<Finding> inherited(DeviceId device) const;
 
   const Archive& archive_;
-  FlagBook flags_;
   Custody custody_;
+  FlagBook flags_;
   Nanos allowed_delay_;
 };
 

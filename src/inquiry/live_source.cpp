@@ -10,6 +10,8 @@ namespace {
 constexpr Nanos kPatience = 30 * kSecond;
 constexpr auto kBusyPause = std::chrono::milliseconds(50);
 constexpr int kBusyTries = 600;
+/// A stamp waits for its receipts for less than this.
+constexpr Nanos kLongestWait = 30 * kSecond;
 
 template <class Wanted>
 Wanted expect(ipc::ReplyBody reply) {
@@ -23,9 +25,17 @@ Wanted expect(ipc::ReplyBody reply) {
 
 LiveSource::LiveSource(const std::filesystem::path& folder, const Collector& collector)
     : connection_(folder), collector_(collector) {
+  began_ = expect<ipc::Captured>(call(ipc::Capture{}));
   const auto challenge = expect<ipc::Challenge>(call(ipc::AskChallenge{}));
   device_ = challenge.device;
   proof_ = ed25519().sign(collector.key, ipc::signed_bytes(challenge));
+}
+
+bool LiveSource::may_await_receipts(const Entry& entry) const {
+  const auto recent = [&](const Stamp& stamp) {
+    return stamp.answer.counter > began_.counter - kLongestWait;
+  };
+  return entry.log == LogId{device_, began_.boot} && std::ranges::any_of(entry.stamps, recent);
 }
 
 ipc::ReplyBody LiveSource::call(const ipc::RequestBody& request) {

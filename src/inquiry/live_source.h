@@ -19,6 +19,7 @@ class LiveSource final : public Rows {
 
   std::vector<Row> read(const KeyRange& range, std::vector<Bytes>& damaged) override;
   std::optional<DeviceId> owner() override { return device_; }
+  [[nodiscard]] bool may_await_receipts(const Entry& entry) const override;
   /// Of the rows that it has sent so far, in order. Absent if there were none.
   [[nodiscard]] const std::optional<Digest>& digest() const { return digest_; }
   /// Has the device free these spans, which must be durable in the archive, and waits until it has.
@@ -32,6 +33,7 @@ class LiveSource final : public Rows {
   Collector collector_;
   Signature proof_{};
   DeviceId device_ = 0;
+  ipc::Captured began_;  ///< Just before the device wrote out all that it had.
   std::optional<Digest> digest_;
 };
 

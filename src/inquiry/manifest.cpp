@@ -5,6 +5,7 @@
 #include "common/base/error.h"
 #include "common/base/text.h"
 #include "device/roster/signed_roster.h"
+#include "inquiry/order.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -12,7 +13,7 @@ namespace {
 using Fields = std::vector<std::string>;
 using std::to_string;
 
-constexpr std::string_view kFirstLine = "meshtime manifest 1";
+constexpr std::string_view kFirstLine = "meshtime manifest ";
 
 template <class Number>
 Number number(const std::string& text, int base = 10) {
@@ -50,7 +51,9 @@ Finding finding_from(const Fields& fields) {
 /// A line that is malformed changes nothing, or is written back differently.
 void take_line(const std::string& line, Manifest& manifest) {
   const Fields fields = split_text(line, '\t');
-  if (fields[0] == "roster" && fields.size() == 3) {
+  if (line == fmt::format("{}1", kFirstLine)) {
+    manifest.version = 1;
+  } else if (fields[0] == "roster" && fields.size() == 3) {
     manifest.roster_version = number<std::uint32_t>(fields[1]);
     manifest.roster = Reader(from_hex(fields[2]).value_or(Bytes())).array<sizeof(Digest)>();
   } else if (fields[0] == "source" && fields.size() > 1) {
@@ -63,18 +66,41 @@ void take_line(const std::string& line, Manifest& manifest) {
     share.timeless = number<std::uint64_t>(fields[3]);
   } else if (fields[0] == "finding" && fields.size() == 11) {
     manifest.shares[number<DeviceId>(fields[1])].findings.push_back(finding_from(fields));
+  } else if (manifest.version > 1 && (fields[0] == "unbroken" || fields[0] == "rewound") &&
+             fields.size() == 5) {
+    Stretches& start = manifest.shares[number<DeviceId>(fields[1])].stretches[number<BootId>(fields[2], 16)];
+    (fields[0] == "unbroken" ? start.unbroken : start.rewound)
+        .push_back({{number<Nanos>(fields[3])}, {number<Nanos>(fields[4])}});
+  } else if (manifest.version > 1 && fields[0] == "unheeded" && fields.size() == 3) {
+    manifest.shares[number<DeviceId>(fields[1])].unheeded.insert(number<DeviceId>(fields[2]));
   }
+}
+
+std::string lines_of(DeviceId device, const StretchesByStart& stretches) {
+  std::string text;
+  for (const auto& [boot, start] : stretches) {
+    for (const auto& [word, spans] : {std::pair("unbroken", &start.unbroken), {"rewound", &start.rewound}}) {
+      for (const Interval<Counter>& span : *spans)
+        text +=
+            fmt::format("{}\t{}\t{}\t{}\t{}\n", word, device, to_hex(boot), span.earliest.ns, span.latest.ns);
+    }
+  }
+  return text;
 }
 
 }  // namespace
 
 bool Manifest::covers_the_same_as(const Manifest& other) const {
   const auto contents = [](const Manifest& manifest) {
-    Manifest bare = manifest;
-    for (auto& each : bare.shares) each.second.findings.clear();
+    Manifest bare{manifest.roster_version, manifest.roster, manifest.sources};
+    for (const auto& [device, share] : manifest.shares) bare.shares[device].items = share.items;
     return to_text(bare);
   };
   return contents(*this) == contents(other);
+}
+
+bool Manifest::is_timeless(const Answer& answer) const {
+  return version == 1 ? !rough_interval(answer) : !is_dated(answer);
 }
 
 bool Manifest::names(const Roster& newest) const {
@@ -83,8 +109,8 @@ bool Manifest::names(const Roster& newest) const {
 }
 
 std::string to_text(const Manifest& manifest) {
-  std::string text =
-      fmt::format("{}\nroster\t{}\t{}\n", kFirstLine, manifest.roster_version, to_hex(manifest.roster));
+  std::string text = fmt::format("{}{}\nroster\t{}\t{}\n", kFirstLine, manifest.version,
+                                 manifest.roster_version, to_hex(manifest.roster));
   for (const Provenance& source : manifest.sources) text += fmt::format("source\t{}\n", to_line(source));
   for (const auto& [device, share] : manifest.shares) {
     if (share.items) {
@@ -93,6 +119,8 @@ std::string to_text(const Manifest& manifest) {
       text += fmt::format("device\t{}\t{}\t{}\n", device, to_hex(summary.view()), share.timeless);
     }
     for (const Finding& finding : share.findings) text += join_fields(fields_of(finding)) + '\n';
+    text += lines_of(device, share.stretches);
+    for (const DeviceId witness : share.unheeded) text += fmt::format("unheeded\t{}\t{}\n", device, witness);
   }
   return text;
 }

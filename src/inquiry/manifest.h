@@ -4,8 +4,10 @@
 
 #include <map>
 
+#include <set>
 #include "inquiry/item_tree.h"
 #include "inquiry/sources.h"
+#include "inquiry/stretches.h"
 
 namespace meshtime::inquiry {
 
@@ -13,15 +15,22 @@ struct Manifest {
   /// What it says of one device.
   struct Share {
     std::optional<Summary> items;  ///< Absent if there are none.
-    std::uint64_t timeless = 0;    ///< Stamps with no time of their own.
+    std::uint64_t timeless = 0;    ///< See `is_timeless`.
     std::vector<Finding> findings;
+    // Version 1 has neither of these.
+    StretchesByStart stretches;
+    std::set<DeviceId> unheeded;  ///< Their accusations of it were set aside.
   };
 
   std::uint32_t roster_version = 0;
   Digest roster{};  ///< SHA-256 of the roster's file.
   std::vector<Provenance> sources;
   std::map<DeviceId, Share> shares;
+  int version = 2;
 
+  /// Whether it counts a stamp as one that no span can be sure to select. Version 1 overlooks those that have
+  /// only a group's time.
+  [[nodiscard]] bool is_timeless(const Answer& answer) const;
   /// Whether both cover the same roster, sources and items, whatever was found about them.
   [[nodiscard]] bool covers_the_same_as(const Manifest& other) const;
   /// Whether that version of `newest` is the roster that it names.

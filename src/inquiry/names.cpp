@@ -50,11 +50,12 @@ Whereabouts::Whereabouts(const Roster& newest, DeviceId device) : newest_(newest
   }
 }
 
-std::string Whereabouts::of(const Entry& entry, std::size_t index) const {
+std::string Whereabouts::of(const Entry& entry, const Answer& answer) const {
   const RosterPtr then = newest_.at_version(entry.terms.roster_version);
   std::string bound = then ? then->entry(entry.log.device).value_or(RosterEntry{}).place : "";
   std::string place = bound;
-  const auto made = earliest_instant(entry.stamps.at(index).answer);
+  std::optional<TrueTime> made = earliest_instant(answer);
+  if (!made && answer.interval) made = TrueTime{answer.interval->earliest.ns};
   const auto next = std::ranges::upper_bound(placings_, entry.terms.roster_version, {}, &Placing::version);
   if (bound.empty() && next != placings_.end() && !next->moved) place = next->place;
   for (auto later = next; later != placings_.end(); ++later) {

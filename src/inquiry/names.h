@@ -18,7 +18,7 @@ class Whereabouts {
 
   /// Where it made a stamp: by the version of the roster that it signed under, or by a later one that was in
   /// effect by then, though the device had not heard of it. A place from a later version is marked so.
-  [[nodiscard]] std::string of(const Entry& entry, std::size_t index) const;
+  [[nodiscard]] std::string of(const Entry& entry, const Answer& answer) const;
 
  private:
   struct Placing {
@@ -32,8 +32,9 @@ class Whereabouts {
   std::vector<Placing> placings_;
 };
 
-inline std::string place_of(const Entry& entry, std::size_t index, const Roster& newest) {
-  return Whereabouts(newest, entry.log.device).of(entry, index);
+/// `answer` is the stamp's, narrowed by any notes.
+inline std::string place_of(const Entry& entry, const Answer& answer, const Roster& newest) {
+  return Whereabouts(newest, entry.log.device).of(entry, answer);
 }
 
 }  // namespace meshtime::inquiry

@@ -11,14 +11,19 @@ bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier
     return true;
   Interval<Counter> reach = note.span;
   for (const Answer& landmark : note.landmarks) reach = reach.hull({landmark.counter, landmark.counter});
-  const Nanos margin =
-      kFlagDelay + drift(reach.width(), widening_rate(judge.archive().roster()->rules().ratings));
+  const Cut* cut = judge.archive().cut();
+  if (!judge.archive().excerpt() || (cut != nullptr && cut->manifest.version > 1))
+    return !dossier.counters().of(note.issuer.boot).is_unbroken(reach);
+
+  // Such an excerpt does not say where counters were unbroken, so only its accusations are left.
+  const Nanos margin = drift(reach.width(), widening_rate(judge.archive().roster()->rules().ratings));
   return std::ranges::any_of(note.landmarks, [&](const Answer& landmark) {
-    const auto around = rough_interval(landmark);
-    return !around ||
-           judge.flags().doubts_counter(note.issuer.device,
-                                        {around->earliest + (reach.earliest - landmark.counter) - margin,
-                                         around->latest + (reach.latest - landmark.counter) + margin});
+    When around = when_of(landmark);
+    for (auto& [scale, bounds] : around) {
+      bounds = {bounds.earliest + (reach.earliest - landmark.counter) - margin,
+                bounds.latest + (reach.latest - landmark.counter) + margin};
+    }
+    return around.empty() || judge.flags().doubts_counter(note.issuer.device, {around});
   });
 }
 
@@ -36,7 +41,8 @@ NoteBook::NoteBook(const Judge& judge, DeviceId device, const Dossier& dossier,
   // An excerpt need not hold a landmark, so only its manifest has the findings about one.
   const Cut* cut = archive.cut();
   const bool listed = cut != nullptr && cut->manifest.shares.contains(device);
-  const Dossier whole(listed ? cut->manifest.shares.at(device).findings : std::vector<Finding>());
+  const Dossier whole(listed ? cut->manifest.shares.at(device).findings : std::vector<Finding>(),
+                      dossier.counters());
   std::erase_if(notes_, [&](const OpenNote& note) {
     bool foreign = false;
     for (const LandmarkEntry& origin : note.origins) {

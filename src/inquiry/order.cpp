@@ -102,8 +102,13 @@ Witnessing witnessing_of(const Answer& stated, const Corroboration& heard) {
   return found;
 }
 
-Timing timing_of(const Entry& entry, std::size_t index) {
-  return {entry.log.device, entry.stamps.at(index).answer, entry.terms.ratings};
+Timing timing_of(const Entry& entry, std::size_t index, const Stretches& counter) {
+  const Answer& answer = entry.stamps.at(index).answer;
+  return {.device = entry.log.device,
+          .answer = answer,
+          .ratings = entry.terms.ratings,
+          .unbroken = counter.around(answer.counter),
+          .rewound = counter.is_rewound(answer.counter)};
 }
 
 std::optional<Interval<MeshTime>> rough_interval(const Answer& answer) {
@@ -131,10 +136,12 @@ Comparison compare(const Timing& first, const Timing& second) {
   Tally tally;
   tally.add_scales(a, b, std::nullopt);
   add_landmarks(tally, first, second);
-  // A counter may have jumped between two sound stamps that are further apart than a fault's aftermath.
-  const bool one_counter = first.device == second.device && a.boot == b.boot &&
-                           a.reason != Reason::own_clock_fault && b.reason != Reason::own_clock_fault;
-  if (one_counter && (tally.empty() || std::abs(b.counter - a.counter) <= kMemory))
+  const bool one_counter = first.device == second.device && a.boot == b.boot && !first.rewound &&
+                           !second.rewound && a.reason != Reason::own_clock_fault &&
+                           b.reason != Reason::own_clock_fault;
+  // Had it jumped between two stamps that are closer than a fault's aftermath, the later would not be sound.
+  if (one_counter && (std::abs(b.counter - a.counter) <= kMemory ||
+                      (tally.empty() && first.unbroken && first.unbroken->contains(b.counter))))
     tally.add(counted(a.counter, b.counter, first.ratings), Basis::counter);
   Comparison found = tally.result();
   found.witnessed = found.order == Order::before

@@ -5,6 +5,7 @@
 
 #include "device/bounds/track.h"
 #include "device/record/record.h"
+#include "inquiry/stretches.h"
 #include "verify/corroboration.h"
 
 namespace meshtime::inquiry {
@@ -27,9 +28,13 @@ struct Timing {
   std::vector<Answer> landmarks;
   bool in_doubt = false;  ///< By its judgement; see inquiry/judge.h.
   Witnessing witnessing;
+  /// The stretch of the issuer's counter around it that is known to be unbroken.
+  std::optional<Interval<Counter>> unbroken;
+  bool rewound = false;  ///< The counter had that reading twice.
 };
 
-Timing timing_of(const Entry& entry, std::size_t index);
+/// `counter` is what an archive shows of that start.
+Timing timing_of(const Entry& entry, std::size_t index, const Stretches& counter = {});
 
 enum class Order : std::uint8_t { before, after, cannot_tell };
 enum class Basis : std::uint8_t { none, counter, group, mine, true_time, landmarks };
@@ -66,6 +71,10 @@ constexpr bool in_range(const std::optional<Interval<T>>& interval) {
 /// or else its group interval.
 std::optional<Interval<MeshTime>> rough_interval(const Answer& answer);
 
+/// Whether it has mesh time or true time. A group's time may be any distance from both.
+inline bool is_dated(const Answer& answer) {
+  return in_range(answer.interval) || in_range(answer.true_interval);
+}
 /// The hull of the rough intervals of an entry's stamps and trails.
 std::optional<Interval<MeshTime>> stated_span(const Entry& entry);
 

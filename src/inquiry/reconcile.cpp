@@ -19,9 +19,11 @@ constexpr Nanos kSameInstant = 120 * kSecond;
 /// Spans in which some device was not synchronized.
 using Splits = std::vector<Interval<MeshTime>>;
 
-/// The stamps between two neighbouring landmarks that they might narrow.
+/// The stamps between two neighbouring landmarks that they might narrow, in one unbroken stretch of the
+/// counter.
 struct Run {
   Interval<Counter> span;
+  Interval<Counter> stretch;
   bool doubted = false;
   std::optional<OpenNote> note;
 };
@@ -31,7 +33,12 @@ struct Scale {
   std::string_view name;
   std::vector<Landmark> landmarks;
   std::function<bool(const Answer&)> wants;  ///< Whether a stamp may gain from it.
-  std::map<std::size_t, Run> runs;           ///< By how many landmarks come before them.
+  /// Whether it may gain from an earlier landmark alone. Its issuer knew of that one, and any more that it
+  /// allowed for is doubt of its own counter.
+  std::function<bool(const Answer&)> wants_earlier;
+  /// By how many landmarks come before them, and by the start of their stretch.
+  std::map<std::pair<std::size_t, Counter>, Run> runs;
+  std::set<std::size_t> broken;  ///< Between these landmarks, a break keeps some stamp from the later one.
 
   [[nodiscard]] std::size_t run_of(Counter counter) const {
     const auto next = std::partition_point(landmarks.begin(), landmarks.end(),
@@ -52,6 +59,7 @@ class Reconciler {
         verifier_(archive_.roster()),
         volume_(volume),
         issuer_(issuer),
+        counter_(dossier.counters().of(issuer.boot)),
         counts_(counts) {}
 
   /// Narrows the stamps that lacked mesh time or an anchor, and adds the long spans without the former to
@@ -59,14 +67,17 @@ class Reconciler {
   void narrow(Splits& splits) {
     Landmarks landmarks = find_landmarks(volume_, issuer_);
     scales_ = {{"mesh", std::move(landmarks.mesh),
-                [](const Answer& each) { return each.status != Status::synchronized; }},
-               {"true", std::move(landmarks.truth), [](const Answer& each) { return !each.anchored; }}};
+                [](const Answer& each) { return each.status != Status::synchronized; },
+                [](const Answer& each) { return !each.interval; }},
+               {"true", std::move(landmarks.truth), [](const Answer& each) { return !each.anchored; },
+                [](const Answer& each) { return !each.true_interval; }}};
     write_notes();
     each_stamp(volume_, issuer_,
                [&](const Entry& entry, std::size_t index) { count(timing_of(entry, index)); });
     const std::vector<Landmark>& mesh = scales_[0].landmarks;
-    for (const auto& [place, run] : scales_[0].runs) {
-      if (run.doubted || place == 0 || place == mesh.size()) continue;
+    for (const auto& [key, run] : scales_[0].runs) {
+      const std::size_t place = key.first;
+      if (run.doubted || !run.note || run.note->landmarks.size() < kMaxLandmarks) continue;
       if (mesh[place].counter - mesh[place - 1].counter >= kShortestSplit)
         splits.push_back({mesh[place - 1].time, mesh[place].time});
     }
@@ -81,7 +92,7 @@ class Reconciler {
       };
       return answer.status == Status::synchronized && std::any_of(splits.begin(), splits.end(), holds);
     };
-    scales_ = {{"split", landmarks_around(find_landmarks(volume_, issuer_).mesh, splits), wants}};
+    scales_ = {{"split", landmarks_around(find_landmarks(volume_, issuer_).mesh, splits), wants, wants}};
     write_notes();
   }
 
@@ -90,20 +101,30 @@ class Reconciler {
     each_stamp(volume_, issuer_,
                [&](const Entry& entry, std::size_t index) { join_run(entry.stamps[index].answer); });
     for (Scale& scale : scales_) {
-      for (auto& [place, run] : scale.runs) draft(scale, place, run);
+      for (auto& [key, run] : scale.runs) draft(scale, key.first, run);
     }
     each_stamp(volume_, issuer_,
                [&](const Entry& entry, std::size_t index) { try_notes(timing_of(entry, index)); });
     for (const Scale& scale : scales_) {
-      for (const auto& [place, run] : scale.runs) publish(scale, run);
+      for (const auto& [key, run] : scale.runs) publish(scale, run);
+      counts_.withheld += scale.broken.size();
     }
   }
 
   void join_run(const Answer& answer) {
     for (Scale& scale : scales_) {
       if (!scale.wants(answer) || scale.landmarks.empty()) continue;
+      const std::size_t place = scale.run_of(answer.counter);
+      const auto stretch = counter_.around(answer.counter);
+      const auto reaches = [&](std::size_t landmark) {
+        return stretch && landmark < scale.landmarks.size() &&
+               stretch->contains(scale.landmarks[landmark].counter);
+      };
+      if (!reaches(place) && place < scale.landmarks.size()) scale.broken.insert(place);
+      if (!stretch || !(reaches(place) || (place > 0 && reaches(place - 1) && scale.wants_earlier(answer))))
+        continue;
       const Interval<Counter> instant{answer.counter, answer.counter};
-      Run& run = scale.runs.try_emplace(scale.run_of(answer.counter), Run{instant}).first->second;
+      Run& run = scale.runs.try_emplace({place, stretch->earliest}, Run{instant, *stretch}).first->second;
       run.span = run.span.hull(instant);
     }
   }
@@ -112,6 +133,7 @@ class Reconciler {
     std::vector<Bytes> records;
     for (std::size_t each = std::max<std::size_t>(place, 1) - 1;
          each <= place && each < scale.landmarks.size(); ++each) {
+      if (!run.stretch.contains(scale.landmarks[each].counter)) continue;
       const StampId& id = scale.landmarks[each].place;
       if (const auto entry = volume_.entry(id.log, id.seq))
         records.push_back(encode_landmark(*entry, id.index));
@@ -126,8 +148,9 @@ class Reconciler {
 
   /// A note that contradicts any of its stamps is doubted for them all.
   Answer try_notes(Timing timing) {
+    const Counter stretch = counter_.around(timing.answer.counter).value_or(Interval<Counter>{}).earliest;
     for (Scale& scale : scales_) {
-      const auto found = scale.runs.find(scale.run_of(timing.answer.counter));
+      const auto found = scale.runs.find({scale.run_of(timing.answer.counter), stretch});
       if (found == scale.runs.end()) continue;
       Run& run = found->second;
       if (run.note && !run.doubted)
@@ -158,6 +181,7 @@ class Reconciler {
   Verifier verifier_;
   Rows& volume_;
   Member issuer_;
+  const Stretches& counter_;
   ReconcileCounts& counts_;
   std::vector<Scale> scales_;
 };

@@ -22,6 +22,8 @@ class Rows {
 
   /// The device whose own disk it says that it is.
   virtual std::optional<DeviceId> owner();
+  /// Whether the source may yet get receipts for an entry, or has some that it has not written.
+  [[nodiscard]] virtual bool may_await_receipts(const Entry& /*entry*/) const { return false; }
 
   [[nodiscard]] DiskView view();
   /// Visits the rows whose keys start with `prefix`.

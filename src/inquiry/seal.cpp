@@ -16,15 +16,23 @@ constexpr const char* kItemsFile = "items.db";
 constexpr std::size_t kMaxManifestBytes = std::size_t{1} << 30U;
 constexpr std::size_t kItemsInRow = 1024;
 
+/// Absent if it cannot be read.
+std::optional<Bytes> read_if_sound(const fs::path& file, std::size_t most) {
+  try {
+    const MappedFile read = map_file(file, most);
+    return Bytes(read.bytes.begin(), read.bytes.end());
+  } catch (const BadInput&) {
+    return std::nullopt;
+  }
+}
+
 Seal read_seal(const fs::path& folder) {
   Seal seal{folder};
-  if (fs::exists(folder / kReplyFile)) {
-    const MappedFile reply = map_file(folder / kReplyFile, kMaxCountersignatureBytes);
-    seal.countersignature.assign(reply.bytes.begin(), reply.bytes.end());
-  }
-  if (!fs::exists(folder / kManifestFile)) return seal;
-  const MappedFile text = map_file(folder / kManifestFile, kMaxManifestBytes);
-  if (to_hex(sha256(text.bytes)) == folder.filename()) seal.manifest = parse_manifest(as_text(text.bytes));
+  // One byte is no reply, so the audit calls it damaged.
+  if (fs::exists(folder / kReplyFile))
+    seal.countersignature = read_if_sound(folder / kReplyFile, kMaxCountersignatureBytes).value_or(Bytes(1));
+  const Bytes text = read_if_sound(folder / kManifestFile, kMaxManifestBytes).value_or(Bytes());
+  if (to_hex(sha256(text)) == folder.filename()) seal.manifest = parse_manifest(as_text(text));
   return seal;
 }
 
@@ -78,6 +86,20 @@ std::vector<Seal> seals_of(const Archive& archive) {
       seals.push_back(read_seal(folder));
   }
   return seals;
+}
+
+void copy_seals(const Archive& from, const Archive& to) {
+  for (const Seal& seal : seals_of(from)) {
+    const fs::path folder = to.folder() / kSealsFolder / seal.folder.filename();
+    if (!seal.manifest || fs::exists(folder)) continue;
+    const Draft draft(folder.parent_path() / "draft");
+    make_folder(draft.path());
+    for (const char* name : {kManifestFile, kRequestFile, kReplyFile, kItemsFile}) {
+      if (const auto bytes = read_if_sound(seal.folder / name, ~std::size_t{0}))
+        publish_file(draft.path() / name, *bytes, Publish::replace);
+    }
+    rename_durably(draft.path(), folder);
+  }
 }
 
 std::vector<std::string> roots_of(const Archive& archive) {

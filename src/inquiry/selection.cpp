@@ -1,6 +1,7 @@
 #include "inquiry/selection.h"
 
 #include "inquiry/order.h"
+#include "inquiry/volume.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -44,6 +45,17 @@ bool Selection::may_miss(const Finding& finding) const {
 std::optional<Interval<MeshTime>> reach_of(const Answer& answer) {
   const auto rough = rough_interval(answer);
   return rough ? std::optional(rough->hull(true_span(answer).value_or(*rough))) : std::nullopt;
+}
+
+std::optional<Interval<MeshTime>> dated_span(const Entry& entry) {
+  std::optional<Interval<MeshTime>> span;
+  const auto add = [&](const Answer& answer) {
+    if (const auto reach = reach_of(answer); reach && is_dated(answer))
+      span = reach->hull(span.value_or(*reach));
+  };
+  for (const Stamp& stamp : entry.stamps) add(stamp.answer);
+  for (const Trail& trail : trails_in(entry)) add(trail.answer);
+  return span;
 }
 
 }  // namespace meshtime::inquiry

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/base/answer.h"
+#include "device/record/entry.h"
 #include "inquiry/findings.h"
 
 namespace meshtime::inquiry {
@@ -24,5 +25,7 @@ struct Selection {
 
 /// From the earliest to the latest instant by which a stamp can be selected.
 std::optional<Interval<MeshTime>> reach_of(const Answer& answer);
+/// The hull of that for those of an entry's stamps and trails that are dated.
+std::optional<Interval<MeshTime>> dated_span(const Entry& entry);
 
 }  // namespace meshtime::inquiry

@@ -1,6 +1,8 @@
 #include "inquiry/sources.h"
 
+#include <fmt/core.h>
 #include <algorithm>
+
 #include <chrono>
 #include <map>
 
@@ -8,6 +10,22 @@
 #include "common/utc/utc.h"
 
 namespace meshtime::inquiry {
+namespace {
+
+/// Other disks, devices and archives may be at the same path later, so a path alone serves only where nothing
+/// else is known.
+bool is_read_again(const Provenance& earlier, const Provenance& later) {
+  const std::vector<std::string> was = split_text(earlier.kind, ' ');
+  const std::vector<std::string> is = split_text(later.kind, ' ');
+  if (was[0] == "device" && was.size() > 1) return is.size() > 1 && is[1] == was[1];
+  return was[0] == is[0] && earlier.name == later.name && (!earlier.digest || earlier.digest == later.digest);
+}
+
+}  // namespace
+
+std::string kind_of_source(std::string_view kind, std::optional<DeviceId> owner) {
+  return owner ? fmt::format("{} {}", kind, *owner) : std::string(kind);
+}
 
 Provenance taken_now(std::string kind, std::string name, std::optional<Digest> digest) {
   const std::chrono::nanoseconds posix = std::chrono::system_clock::now().time_since_epoch();
@@ -52,12 +70,9 @@ Provenance parse_source(std::string_view line) {
 }
 
 std::vector<Provenance> unread_sources(const std::vector<Provenance>& all) {
-  // Another disk may be mounted at the same place later, so only a running device is known by its name alone.
-  std::map<std::pair<std::string, std::optional<Digest>>, Provenance> latest;
-  for (const Provenance& source : all)
-    latest[{source.name, source.kind == "disk" ? source.digest : std::nullopt}] = source;
   std::vector<Provenance> unread;
-  for (const auto& [name, source] : latest) {
+  for (const Provenance& source : all) {
+    std::erase_if(unread, [&](const Provenance& earlier) { return is_read_again(earlier, source); });
     if (!source.problem.empty()) unread.push_back(source);
   }
   return unread;

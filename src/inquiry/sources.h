@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/base/ids.h"
 #include "common/base/time.h"
 #include "common/crypto/crypto.h"
 
@@ -13,7 +14,7 @@ namespace meshtime::inquiry {
 /// One file, running device or other archive, on one occasion.
 struct Provenance {
   std::string taken;  ///< UTC, by the collecting host's clock.
-  std::string kind;   ///< `disk`, `device`, `archive` or `gateway`.
+  std::string kind;   ///< `disk`, `device`, `archive` or `gateway`. See `kind_of_source`.
   std::optional<Digest> digest;
   std::string name;
   std::string problem;  ///< Empty if it was read in full.
@@ -21,6 +22,8 @@ struct Provenance {
   friend auto operator<=>(const Provenance&, const Provenance&) = default;
 };
 
+/// As in `disk 17`, if it is known whose it is.
+std::string kind_of_source(std::string_view kind, std::optional<DeviceId> owner);
 Provenance taken_now(std::string kind, std::string name, std::optional<Digest> digest = std::nullopt);
 
 /// Fields with tabs between them, and no newline. Control characters in a field become spaces.
@@ -31,7 +34,7 @@ std::string to_line(const Provenance& source);
 /// A line that is malformed gives a source whose problem says so.
 Provenance parse_source(std::string_view line);
 
-/// The sources whose latest reading was not in full.
+/// The sources that were not read in full, then or at a later reading.
 std::vector<Provenance> unread_sources(const std::vector<Provenance>& all);
 
 }  // namespace meshtime::inquiry

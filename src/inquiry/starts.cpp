@@ -4,20 +4,22 @@
 
 #include "common/base/wide.h"
 #include "inquiry/order.h"
+#include "inquiry/selection.h"
 
 namespace meshtime::inquiry {
 namespace {
 
 /// A running device writes its journal more often than this.
-constexpr Nanos kLongestSilence = 900 * kSecond;
+constexpr Nanos kLongestSilence = 180 * kSecond;
 
 }  // namespace
 
-Starts::Starts(const Archive& archive, DeviceId device, Rows& volume)
-    : archive_(archive), device_(device), own_disk_(own_disk_spans(volume, device)) {
+Starts::Starts(const Archive& archive, DeviceId device, Rows& volume, const CounterBook& counters)
+    : archive_(archive), device_(device), counters_(counters), own_disk_(own_disk_spans(volume, device)) {
   for (const LogSpan& span : own_disk_) {
     std::optional<Seq>& entries = starts_[span.log.boot].on_own_disk;
     entries = std::max(entries.value_or(0), span.log.stream == Stream::stamps ? span.end : 0);
+    if (span.log.stream == Stream::journal) starts_[span.log.boot].journal_on_own_disk = true;
   }
 }
 
@@ -27,8 +29,22 @@ bool Starts::was_on_own_disk(const LogSpan& span) const {
   });
 }
 
+/// A new disk gets back the copies of a log of stamps, which may end before the log did, but never a journal.
+bool Starts::Start::was_restored() const {
+  const bool wrote_journal =
+      has_journal || (first_stamp && last_stamp && Wide{last_stamp->ns} - first_stamp->ns > kLongestSilence);
+  return wrote_journal && !journal_on_own_disk;
+}
+
+/// A device may give a false time for a moment after a fault, and be restarted before it can mend.
+bool Starts::is_settled(BootId boot, Counter reading) const {
+  const Stretches& counter = counters_.of(boot);
+  const auto stretch = counter.around(reading);
+  return stretch && (*stretch == counter.unbroken.front() || stretch->width() >= kFlagDelay);
+}
+
 bool Starts::Start::covered() const {
-  if (on_own_disk) return *on_own_disk >= entries;
+  if (on_own_disk) return *on_own_disk >= entries && !was_restored();
   if (!last_private_trail) return followed;
   return Wide{last_stamp.value_or(*last_private_trail).ns} - last_private_trail->ns <= 3 * Wide{kTrailGap};
 }
@@ -36,7 +52,10 @@ bool Starts::Start::covered() const {
 void Starts::take(const Entry& entry) {
   Start& start = starts_[entry.log.boot];
   const auto mark = [&](const Answer& answer) {
-    if (!answer.interval || !in_range(answer.interval)) return;
+    if (answer.interval && in_range(answer.interval) &&
+        (!last_seen_ || answer.interval->earliest > last_seen_->interval.value_or(kAllTime).earliest))
+      last_seen_ = answer;
+    if (!answer.interval || !in_range(answer.interval) || !is_settled(entry.log.boot, answer.counter)) return;
     start.era = answer.era;
     if (!start.running_by || answer.interval->latest < start.running_by->time)
       start.running_by = {answer.interval->latest, entry.log, entry.seq};
@@ -45,10 +64,12 @@ void Starts::take(const Entry& entry) {
   };
   for (const Stamp& stamp : entry.stamps) {
     mark(stamp.answer);
+    start.first_stamp = start.first_stamp.value_or(stamp.answer.counter);
     start.last_stamp = std::max(start.last_stamp, std::optional(stamp.answer.counter));
   }
-  if (const auto stated = stated_span(entry); stated && !entry.stamps.empty())
-    start.last_stamped = stated->earliest;
+  start.has_journal = start.has_journal || entry.log.stream == Stream::journal;
+  if (const auto dated = dated_span(entry); dated && !entry.stamps.empty())
+    start.last_stamped = dated->earliest;
   for (const Trail& trail : trails_in(entry)) {
     mark(trail.answer);
     if (entry.version() == 1) start.last_private_trail = trail.answer.counter;
@@ -107,10 +128,8 @@ void Starts::report_uncovered(MeshTime horizon, const Report& report) const {
   }
   if (reported) return;
   if (disk) {
-    MeshTime last;
-    for (const auto& [boot, start] : starts_)
-      last = std::max(last, start.running_until.value_or(Mark{}).time);
-    if (last == MeshTime{} || last + kLongestSilence >= horizon) return;
+    if (!last_seen_ || last_seen_->interval.value_or(kAllTime).earliest + kLongestSilence >= horizon) return;
+    const MeshTime last = reach_of(*last_seen_).value_or(kAllTime).earliest;
     return report(
         {.log = {device_},
          .kind = FindingKind::uncovered,

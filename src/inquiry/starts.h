@@ -2,13 +2,14 @@
 #pragma once
 
 #include "inquiry/archive.h"
+#include "inquiry/counters.h"
 #include "inquiry/findings.h"
 
 namespace meshtime::inquiry {
 
 class Starts {
  public:
-  Starts(const Archive& archive, DeviceId device, Rows& volume);
+  Starts(const Archive& archive, DeviceId device, Rows& volume, const CounterBook& counters);
 
   /// Takes each log's entries in order.
   void take(const Entry& entry);
@@ -34,21 +35,29 @@ class Starts {
     std::uint32_t era = 0;
     std::optional<Mark> running_by;
     std::optional<Mark> running_until;
+    std::optional<Counter> first_stamp;
     std::optional<Counter> last_stamp;
     /// In version 1 a trail is kept only by its author, so it shows that the disk was read.
     std::optional<Counter> last_private_trail;
     std::optional<Seq> on_own_disk;  ///< How many entries of stamps its disk had when it was last read.
     std::optional<MeshTime> last_stamped;
     Seq entries = 0;
+    bool journal_on_own_disk = false;
+    bool has_journal = false;
     bool followed = false;  ///< A later start named its head.
 
+    [[nodiscard]] bool was_restored() const;
     [[nodiscard]] bool covered() const;
   };
 
+  [[nodiscard]] bool is_settled(BootId boot, Counter reading) const;
+
   const Archive& archive_;
   DeviceId device_;
+  const CounterBook& counters_;
   std::vector<LogSpan> own_disk_;
   std::map<BootId, Start> starts_;
+  std::optional<Answer> last_seen_;  ///< The latest in mesh time.
 };
 
 }  // namespace meshtime::inquiry

@@ -5,21 +5,33 @@
 
 namespace meshtime::inquiry {
 
+Occasion Suspicion::occasion(const Entry& entry, const std::vector<Receipt>& receipts) const {
+  Occasion found = occasion_of(entry);
+  const auto [first, last] =
+      std::ranges::minmax_element(entry.stamps, {}, [](const Stamp& stamp) { return stamp.answer.counter; });
+  found.carried = counters_.carried(entry.log.boot, {first->answer.counter, last->answer.counter});
+  if (found.stated.empty()) found.stated = found.carried;
+  // A faulty issuer's own time may be far out, so the first receipt dates the entry too.
+  const Receipt* held = nullptr;
+  for (const Receipt& receipt : receipts) {
+    if (receipt.interval && in_range(receipt.interval) &&
+        (held == nullptr || receipt.interval->latest < held->interval.value_or(kAllTime).latest))
+      held = &receipt;
+  }
+  if (held != nullptr) take_in(found.stated, when_of({.era = held->era, .interval = held->interval}));
+  return found;
+}
+
 void Suspicion::take(const Entry& entry, const std::vector<Receipt>& receipts) {
   if (entry.stamps.empty()) return;
-  // A faulty issuer's own time may be far out, so the first receipt dates the entry too.
-  std::optional<Interval<MeshTime>> held;
-  for (const Receipt& receipt : receipts) {
-    if (receipt.interval && in_range(receipt.interval) && (!held || receipt.interval->latest < held->latest))
-      held = receipt.interval;
+  if (flags_.ever_accused(entry.log.device)) {
+    const Occasion when = occasion(entry, receipts);
+    std::string accusation = flags_.case_against(entry.log.device, when);
+    if (!accusation.empty() &&
+        (!flags_.leaves_lone_witnesses_to_manifest() || flags_.convicted(entry.log.device, when)))
+      accused_.add(
+          {entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::flagged, std::move(accusation)});
   }
-  const Interval<MeshTime> stated = stated_span(entry).value_or(held.value_or(kTimeless));
-  const Interval<MeshTime> when = stated.hull(held.value_or(stated));
-  std::string accusation = flags_.case_against(entry.log.device, when);
-  if (!accusation.empty() &&
-      (!flags_.leaves_lone_witnesses_to_manifest() || flags_.convicted(entry.log.device, when)))
-    accused_.add(
-        {entry.log, entry.seq, entry.seq, std::nullopt, FindingKind::flagged, std::move(accusation)});
 
   const Counter now = entry.stamps.back().answer.counter;
   const bool admits = std::any_of(entry.stamps.begin(), entry.stamps.end(), [](const Stamp& stamp) {

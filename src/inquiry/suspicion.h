@@ -3,22 +3,25 @@
 
 #include <deque>
 
+#include "inquiry/counters.h"
 #include "inquiry/findings.h"
-#include "inquiry/flags.h"
 
 namespace meshtime::inquiry {
 
 class Suspicion {
  public:
-  Suspicion(const FlagBook& flags, const Report& report)
-      : flags_(flags), accused_(report), admitted_(report) {}
+  Suspicion(const FlagBook& flags, const CounterBook& counters, const Report& report)
+      : flags_(flags), counters_(counters), accused_(report), admitted_(report) {}
 
   /// Takes a log's entries in order, each with its receipts.
   void take(const Entry& entry, const std::vector<Receipt>& receipts);
   void finish();
 
  private:
+  [[nodiscard]] Occasion occasion(const Entry& entry, const std::vector<Receipt>& receipts) const;
+
   const FlagBook& flags_;
+  const CounterBook& counters_;
   Runs accused_;
   Runs admitted_;
   std::deque<std::pair<Seq, Counter>> recent_;  ///< The entries of the last `kFlagDelay`.

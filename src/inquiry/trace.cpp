@@ -69,7 +69,7 @@ Strand Tracer::follow(const Source& source, const Member& issuer, const Answer& 
   const Origin& origin = source.origin;
   const Counter reading = answer.counter;
   Strand strand{source.scale, source.required, source.time_of(source.stated).value_or(Interval<Nanos>{})};
-  Reach reach;
+  Reach reach{.usable = usable_readings(issuer, reading)};
   const auto search = [&](std::int64_t from, std::int64_t step, std::int64_t count) {
     for (std::int64_t each = 0; each < count; ++each) {
       if (sample(from + each * step, origin, issuer, reach, strand)) return std::optional(from + each * step);
@@ -114,7 +114,7 @@ bool Tracer::sample(std::int64_t number, const Origin& origin, const Member& iss
   std::size_t reached = 0;
   for (std::size_t r = 0; r < origin.rulers(); ++r) {
     const auto found = round.bounds(issuer, origin, r);
-    if (!found) continue;
+    if (!found || !reach.usable.contains({found->x})) continue;
     ++reached;
     reach.samples.at(r).push_back(*found);
     const auto said = origin.members.empty() ? std::nullopt : round.answer_of(origin.members[r]);
@@ -125,6 +125,17 @@ bool Tracer::sample(std::int64_t number, const Origin& origin, const Member& iss
   }
   const bool one_to_spare = origin.rulers() == kMaxMembers && archive_.roster()->rules().tolerated_faults > 0;
   return reached + (one_to_spare ? 1 : 0) >= origin.rulers();
+}
+
+/// With no trail of the issuer's to show an unbroken stretch, the rounds that are nearer than a fault's
+/// aftermath still count.
+Interval<Counter> Tracer::usable_readings(const Member& issuer, Counter reading) {
+  if (!stretches_.contains(issuer.device)) {
+    StoredRows volume = archive_.volume(issuer.device);
+    stretches_[issuer.device] = CounterBook(archive_, judge_.flags(), issuer.device, volume).all();
+  }
+  const Interval<Counter> near{reading - kFlagDelay, reading + kFlagDelay};
+  return near.hull(stretches_[issuer.device][issuer.boot].around(reading).value_or(near));
 }
 
 Round& Tracer::round_of(std::int64_t number) {

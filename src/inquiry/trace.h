@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "inquiry/judge.h"
 #include "inquiry/trace_sources.h"
 
 namespace meshtime::inquiry {
@@ -34,8 +35,9 @@ std::string_view name(TraceVerdict verdict);
 /// Keeps its last few rounds, so records are best traced in order of time. Not thread-safe.
 class Tracer {
  public:
-  /// The archive must outlive it.
-  explicit Tracer(const Archive& archive) : archive_(archive), verifier_(archive.roster()), book_(archive) {}
+  /// The judge must outlive it.
+  explicit Tracer(const Judge& judge)
+      : judge_(judge), archive_(judge.archive()), verifier_(archive_.roster()), book_(archive_) {}
 
   /// One strand for each scale that the stamp bounds. The record must have been verified.
   std::vector<Strand> trace(const Record& record);
@@ -46,16 +48,21 @@ class Tracer {
     std::array<std::vector<Sample>, kMaxMembers>
         samples;  ///< For each ruler; the nearest before comes first.
     std::array<std::vector<Answer>, kMaxMembers> members_said;
+    Interval<Counter>
+        usable;  ///< The issuer's readings from which its counter may carry a bound to the stamp.
   };
 
   Strand follow(const Source& source, const Member& issuer, const Answer& answer, std::int64_t last_round);
   /// True if the round reaches enough of the rulers.
   bool sample(std::int64_t number, const Origin& origin, const Member& issuer, Reach& reach, Strand& strand);
   Round& round_of(std::int64_t number);
+  Interval<Counter> usable_readings(const Member& issuer, Counter reading);
 
+  const Judge& judge_;
   const Archive& archive_;
   Verifier verifier_;
   TrailBook book_;
+  std::map<DeviceId, StretchesByStart> stretches_;
   std::list<std::pair<std::int64_t, Round>> rounds_;  ///< The last used first.
 };
 

@@ -3,6 +3,7 @@
 #include "common/base/wide.h"
 
 #include <set>
+#include "verify/standing.h"
 
 namespace meshtime::inquiry {
 namespace {
@@ -43,7 +44,8 @@ std::vector<SignedTrail> TrailBook::read(Rows& volume, const LogId& log, Seq seq
   if (!entry || !role || !is_signed(verifier_, *entry)) return {};
   std::vector<SignedTrail> trails;
   for (Trail& trail : trails_in(*entry)) {
-    if (trail.group == 0) continue;
+    if (trail.group == 0 || revoked_by(*archive_.roster(), log.device, earliest_instant(trail.answer)))
+      continue;
     if (!role->anchor) trail.pulse.reset();
     trails.push_back({std::move(trail), {log.device, log.boot}, role->vehicle});
     keep_sound_links(trails.back(), *archive_.roster());

@@ -28,15 +28,11 @@ std::string judge_key_dates(const KeyTerm& term, DeviceId device, std::optional<
 }  // namespace
 
 std::optional<TrueTime> earliest_instant(const Answer& answer) {
-  if (answer.true_interval) return answer.true_interval->earliest;
-  if (answer.interval) return TrueTime{answer.interval->earliest.ns};
-  return std::nullopt;
+  return answer.true_interval ? std::optional(answer.true_interval->earliest) : std::nullopt;
 }
 
 std::optional<TrueTime> latest_instant(const Answer& answer) {
-  if (answer.true_interval) return answer.true_interval->latest;
-  if (answer.interval) return TrueTime{answer.interval->latest.ns};
-  return std::nullopt;
+  return answer.true_interval ? std::optional(answer.true_interval->latest) : std::nullopt;
 }
 
 std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceId device, ByteView message,
@@ -57,8 +53,9 @@ std::string judge_signature(const Roster& newest, std::uint32_t version, DeviceI
     if (term.revoked) {
       return describe_revocation(held.front(), device) +
              (revoked_by(newest, device, made)
-                  ? "; that reaches back to this record, but a seal or its receipts place it before the "
-                    "update"
+                  ? "; that reaches back to this record, which stands only on a seal under an earlier "
+                    "roster, "
+                    "or on its receipts"
                   : "; whoever holds it could have backdated this, so rely on it only with a neighbour's "
                     "receipt or an archive from before then");
     }
@@ -83,9 +80,15 @@ std::string describe_revocation(const KeyTerm& last, DeviceId device) {
                      last.end_signed ? ", by an update signed at " + format_utc(last.end_signed->ns) : "");
 }
 
-std::optional<std::string> judge_receipt(const Receipt& receipt, const Roster& newest) {
+bool is_anchored(const Entry& entry) {
+  return std::ranges::any_of(entry.stamps, [](const Stamp& stamp) { return stamp.answer.anchored; });
+}
+
+std::optional<std::string> judge_receipt(const Receipt& receipt, const Roster& newest, bool anchored) {
   if (receipt.holder == receipt.log.device) return std::nullopt;
-  const Answer dated{.interval = receipt.interval, .true_interval = receipt.reading.true_interval};
+  Answer dated{.true_interval = receipt.reading.true_interval};
+  if (!dated.true_interval && anchored && receipt.interval)
+    dated.true_interval = {{receipt.interval->earliest.ns}, {receipt.interval->latest.ns}};
   const Bytes message = signed_bytes(receipt);
   for (const KeyTerm& term : newest.keys(receipt.holder)) {
     if (newest.scheme().verify(term.key, message, receipt.signature))

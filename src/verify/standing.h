@@ -2,11 +2,13 @@
 #pragma once
 
 #include "common/base/answer.h"
+#include "device/record/entry.h"
 #include "device/record/receipt.h"
 
 namespace meshtime {
 
-/// The earliest that an answer can have been given: by true time, or by mesh time where it has no other.
+/// The earliest that an answer can have been given. The authority's dates are in true time, and mesh time may
+/// be any distance from that, so it is absent for an answer with no bounds on true time.
 std::optional<TrueTime> earliest_instant(const Answer& answer);
 
 /// The latest, on the same scale.
@@ -33,7 +35,10 @@ std::optional<KeyTerm> revoked_by(const Roster& newest, DeviceId device, std::op
 std::string describe_revocation(const KeyTerm& last, DeviceId device);
 
 /// Absent unless `verify_receipt` holds. Otherwise why its key cannot have signed at that date, or empty.
-std::optional<std::string> judge_receipt(const Receipt& receipt, const Roster& newest);
+/// `anchored`: its entry `is_anchored`, so that its mesh time dates it too.
+std::optional<std::string> judge_receipt(const Receipt& receipt, const Roster& newest, bool anchored);
+/// Whether the mine's clock was true time when the entry was made.
+bool is_anchored(const Entry& entry);
 
 /// For a device whose statements are evidence for an answer: a caution if it had been revoked by `made`,
 /// which a sound issuer may not yet have heard. Otherwise empty.

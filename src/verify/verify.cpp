@@ -46,7 +46,8 @@ std::vector<Receipt> sound_receipts(VerifiedRecord& record, std::span<const Rece
   for (const Receipt& receipt : receipts) {
     const bool here = receipt.log == record.entry.log && receipt.seq == record.entry.seq;
     const std::string problem =
-        here ? judge_receipt(receipt, newest).value_or("its signature is false") : "it is for another record";
+        here ? judge_receipt(receipt, newest, is_anchored(record.entry)).value_or("its signature is false")
+             : "it is for another record";
     if (problem.empty()) sound.push_back(receipt);
     if (!problem.empty() && first_problem.empty())
       first_problem = fmt::format("the receipt of {} was set aside: {}",
@@ -61,14 +62,17 @@ std::vector<Receipt> sound_receipts(VerifiedRecord& record, std::span<const Rece
 void require_standing(const Entry& entry, const SignatureCheck& checked, std::span<const Receipt> receipts,
                       const Roster& newest) {
   if (!checked.revoked) return;
-  // An update with no date may have been signed at any time.
-  const Nanos signed_at = checked.revoked->end_signed.value_or(TrueTime::never()).ns;
+  // An update may have been signed at any time if it has no date, or one from before there was a roster.
+  const auto& dated = checked.revoked->end_signed;
+  const Nanos signed_at =
+      (dated && *dated >= newest.sealed() - kKeyDateSlack ? *dated : TrueTime::never()).ns;
+  const bool anchored = is_anchored(entry);
   std::set<DeviceId> in_time;
   for (const Receipt& receipt : receipts) {
     const auto& [mesh, group, truth, age] = receipt.reading;
-    const bool early = (receipt.interval && receipt.interval->latest.ns < signed_at) ||
+    const bool early = (anchored && receipt.interval && receipt.interval->latest.ns < signed_at) ||
                        (truth && age && truth->latest.ns + *age < signed_at);
-    if (early && receipt.hash == checked.hash && judge_receipt(receipt, newest) == "")
+    if (early && receipt.hash == checked.hash && judge_receipt(receipt, newest, anchored) == "")
       in_time.insert(receipt.holder);
   }
   if (std::ssize(in_time) > newest.rules().tolerated_faults) return;

@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import os
 import re
 import shutil
 import sqlite3
@@ -41,7 +42,8 @@ def place_key(stamp: str) -> bytes:
 def check_bundle(folder: Path, *words: str) -> tuple[int, str]:
     """With nothing but the folder and Debian's Python."""
     done = subprocess.run(["/usr/bin/python3", "-B", "-m", "verifier.bundle", ".", *words], cwd=folder,
-                          env={"LC_ALL": "C"}, capture_output=True, text=True, check=False)
+                          env={"LC_ALL": "C", "MESHTIME_LEAP_LIST": os.environ["MESHTIME_LEAP_LIST"]},
+                          capture_output=True, text=True, check=False)
     return done.returncode, (done.stdout + done.stderr).splitlines()[-1]
 
 

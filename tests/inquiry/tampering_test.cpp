@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "device/record/accusation.h"
 #include "device/roster/builder.h"
 #include "host/provision/keys.h"
 #include "inquiry/events.h"
@@ -70,6 +71,21 @@ class Tampering : public testing::Test {
     StoredRows rows(disk);
     return Intake(*archive).take(rows, "a disk");
   }
+  /// In the journal of a start that never ran.
+  void accuse_for_all_time(DeviceId accuser) const {
+    Entry entry{.log = {accuser, 1, Stream::journal}, .terms = entries[0].terms};
+    const Interval<MeshTime> always{{0}, {2 * entries[20].stamps[0].answer.time.value().ns}};
+    entry.notes.push_back({NoteKind::accusation, encode_accusation({{.accused = log.device}, always})});
+    entry.signature = ed25519().sign(accident.key(accuser), signed_bytes(accuser, encode_payload(entry)));
+    VolumeWriter volume = archive->writer(accuser);
+    volume.put(entry, false);
+    volume.commit();
+  }
+
+  [[nodiscard]] bool is_flagged() const {
+    return Judge(*archive, 2).dossier(log.device).on({log, 20}).in_doubt;
+  }
+
   [[nodiscard]] Row garbled(Seq seq) const { return {entry_key(log, seq), {1, 2, 3}}; }
 
   /// Each as `kind FIRST LAST`, with those about late witnesses left out unless asked for.
@@ -199,6 +215,57 @@ TEST_F(Tampering, AStampMadeLaterOnOldEvidenceIsBackdated) {
   rewrite_from(last());
   collect();
   EXPECT_THAT(found(), ElementsAre(line("backdated", last(), last())));
+}
+
+TEST_F(Tampering, AStampOfACaptureFromUnderTwoMinutesAgoIsNoFault) {
+  const Counter now = entries.back().stamps[0].answer.counter;
+  entries.push_back(*std::ranges::find_if(
+      entries, [&](const Entry& entry) { return now - entry.stamps[0].answer.counter < 120 * kSecond; }));
+  ASSERT_GT(now - entries.back().stamps[0].answer.counter, 70 * kSecond);
+  rewrite_from(last());
+  collect();
+  EXPECT_THAT(found(), IsEmpty());
+}
+
+TEST_F(Tampering, AStampThatWaitedOutAPauseIsNoFault) {
+  const Entry resumed = entries.back();
+  const Entry waiting = entries[21];
+  entries.resize(21);
+  entries.insert(entries.end(), {resumed, waiting});
+  forget_witnesses_from(21);
+  rewrite_from(21);
+  collect();
+  EXPECT_THAT(found(), IsEmpty());
+}
+
+TEST_F(Tampering, AnAccusationFromFarAwayIsSetAside) {
+  archive = std::make_unique<Archive>(accident.collect(folder.path / "whole"));
+  accuse_for_all_time(accident.cast.id_of(30));
+  EXPECT_FALSE(is_flagged());
+  accuse_for_all_time(accident.cast.id_of(5));
+  EXPECT_TRUE(is_flagged());
+}
+
+TEST_F(Tampering, ARevokedKeysAccusationFromAStartThatNobodyHeardIsSetAside) {
+  archive = std::make_unique<Archive>(accident.collect(folder.path / "whole"));
+  const DeviceId stolen = accident.cast.id_of(5);
+  accuse_for_all_time(stolen);
+  const RosterAuthority authority(accident.cast.authority(ed25519()), accident.roster->sealed());
+  archive->keep_roster(authority.revoke(*accident.roster, std::array{stolen}));
+  EXPECT_FALSE(is_flagged());
+}
+
+TEST_F(Tampering, DISABLED_TwoKeysFromFarAwayDoNotRefuteAStamp) {
+  archive = std::make_unique<Archive>(accident.collect(folder.path / "whole"));
+  for (const lab::DeviceNumber far : {18U, 30U}) {
+    Receipt& lie = receipts.emplace_back(Receipt(*std::ranges::find(receipts, 20U, &Receipt::seq)));
+    const Interval<MeshTime> held = lie.interval.value();
+    lie.holder = accident.cast.id_of(far);
+    lie.interval = {held.earliest - kSecond, held.latest - kSecond};
+    lie.signature = ed25519().sign(accident.key(lie.holder), signed_bytes(lie));
+  }
+  collect();
+  EXPECT_FALSE(Judge(*archive, 2).dossier(log.device).on({log, 20}).refuted) << "two strangers refute it";
 }
 
 TEST_F(Tampering, ReceiptsDateAnEntryFromBothSides) {

@@ -40,6 +40,17 @@ class Bundle(Case):
         self.assertEqual(rows_of(bundle / "timeline.csv"), rows)
         self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
 
+    def test_the_pages_data_cannot_be_moved_or_added_to(self) -> None:
+        bundle = self.place("bundle")
+        text("bundle", self.archive, *BLAST, "--out", bundle)
+        page = (bundle / "timeline.html").read_text()
+        [data] = PAGE_DATA.findall(page)
+        element = f'<script id="data" type="application/json">{data}</script>'
+        for edited in (page.replace(element, "").replace("/** ", f"/** {element}", 1),
+                       page.replace(data, '{"note":"*/",' + data[1:])):
+            (bundle / "timeline.html").write_text(edited)
+            self.assertRegex(check_bundle(bundle)[1], "^NOT VERIFIED: timeline.html was altered")
+
     def test_it_verifies_over_any_span_in_any_zone(self) -> None:
         for number, span in enumerate([("--from", "2001-01-01", "--to", "2060-01-01"), ("--zone", "America/Santiago")]):
             text("bundle", self.archive, "--devices", "3", *span, "--out", self.place(str(number)))

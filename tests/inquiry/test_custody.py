@@ -1,7 +1,9 @@
 """Sources, seals, countersignatures, excerpts that prove themselves whole, and the outsider's bundle."""
 
+import contextlib
 import hashlib
 import shutil
+import sqlite3
 from pathlib import Path
 
 from case import BLAST, Case, change_store, check_bundle, place_key
@@ -113,6 +115,43 @@ class Custody(Case):
         said = text("bundle", archive, *BLAST, "--out", self.place("bundle"))
         self.assertIn("its own disk is missing", (self.place("bundle") / "README.html").read_text())
         self.assertRegex(said, "not sealed: the manifest of root .* leaves out a finding .missing disk")
+
+    def test_a_seal_whose_manifest_adds_a_finding_is_not_passed_on(self) -> None:
+        archive, stamp = self.copy(self.archive), self.blast_stamp(faulty=False)
+        manifest = Path(ask("seal", archive)["manifest"])
+        device, boot, seq, _ = stamp.split("-")
+        lines = manifest.read_text().splitlines(True)
+        lines.insert(1 + next(at for at, line in enumerate(lines) if line.startswith(f"device\t{device}\t")),
+                     f"finding\t{device}\t{boot}\tstamps\t{seq}\t{seq}\t\t0\t{2**63 - 1}\tcontradicted\tby two\n")
+        manifest.write_text("".join(lines))
+        manifest.parent.rename(manifest.parent.with_name(hashlib.sha256(manifest.read_bytes()).hexdigest()))
+        said = text("bundle", archive, *BLAST, "--out", self.place("bundle"))
+        self.assertIn("has a finding with no evidence (contradicted", said)
+
+    def test_receipts_that_are_moved_are_missed(self) -> None:
+        archive, stamp = self.copy(self.archive), self.blast_stamp(faulty=False)
+        root, store = ask("seal", archive)["root"], archive / "logs" / stamp.split("-")[0] / "store.db"
+        with contextlib.closing(sqlite3.connect(store)) as database:
+            rows = database.execute("SELECT key, value FROM item WHERE substr(key, 1, 20) = ?",
+                                    (place_key(stamp)[:-1] + b"\2",)).fetchall()
+        for key, value in rows:
+            moved = key[:14] + (1000).to_bytes(5, "big") + key[19:]
+            checksum = int.from_bytes(hashlib.sha256(bytes([len(moved)]) + moved + value).digest()[:4], signed=True)
+            change_store(store, "UPDATE item SET key = ?, sum = ? WHERE key = ?", moved, checksum, key)
+        self.assertIn("left out", text("audit", archive, "--root", root, code=1))
+        self.assertTrue(ask("verify", stamp, "--archive", archive)["in_doubt"])
+
+    def test_a_bundle_tells_of_a_broken_seal(self) -> None:
+        archive = self.copy(self.archive)
+        text("seal", archive)
+        (archive / "sources").write_text("".join((archive / "sources").read_text().splitlines(True)[1:]))
+        self.assertIn("is no longer listed", text("bundle", archive, *BLAST, "--out", self.place("bundle"), code=1))
+
+    def test_a_mended_archive_keeps_its_seals(self) -> None:
+        archive = self.copy(self.archive)
+        root = ask("seal", archive)["root"]
+        text("collect", self.place("mended"), archive)
+        text("audit", self.place("mended"), "--root", root)
 
     def test_litter_on_a_disk_stops_no_command(self) -> None:
         def litter(folder: Path) -> Path:

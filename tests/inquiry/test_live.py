@@ -39,6 +39,22 @@ class Live(MineTest):
         text("bundle", archive, "--devices", "post-3", "--out", bundle)
         self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
 
+    def test_a_stamp_that_a_note_dates_is_shown_where_its_device_was_then(self) -> None:
+        moved_at, device = ask("--device", self.device, "now")["earliest_ns"], self.mine.devices[4]
+        self.mine.stop(device)
+        self.mine.start(device)
+        capture = text("--device", device, "capture").strip()
+        self.mine.settle()
+        early = self.stamp("on arrival", "--at", capture, device=4)
+        self.stamp("settled", device=4)
+        self.assertIsNone(ask("verify", early, "--roster", self.mine.roster)["earliest_ns"])
+        time.sleep(3)  # The mine's clock may be a second or two from this host's.
+        self.change_roster("place", "post-4", "east face", "--since", int(moved_at) - 10**9)
+        archive = self.collect("while-off")
+        text("reconcile", archive)
+        self.assertIn("east face", ask("verify", early, "--archive", archive)["place"])
+        self.assertIn("east face", text("find", archive, self.folder / "on arrival"))
+
     def test_an_event_stays_where_its_device_was_when_it_happened(self) -> None:
         records = [self.stamp("unplaced", device=1)]
         for place in ("north bay", "workshop"):
@@ -128,6 +144,7 @@ class Live(MineTest):
         self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))
         self.assertEqual([(row["label"], row["place"]) for row in rows_of(bundle / "timeline.csv")],
                          [("'" * label.startswith("=") + label, "'" + PLACE) for label in LABELS])
+        self.assertIn("Überhau", text("timeline", archive, "--label", "üBERHAU"))
         browser = Browser()
         self.addCleanup(browser.close)
         for page, shown in (("timeline.html", [*LABELS, PLACE]), ("README.html", [archive.name])):

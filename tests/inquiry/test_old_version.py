@@ -53,6 +53,28 @@ class FirstRelease(FolderTest):
         self.assertEqual(check_bundle(bundle, "--root", root), (0, "VERIFIED"))
 
 
+class ThirdRelease(FolderTest):
+    """An unanchored mine with a faulty crystal and a lost disk. Its archive is reconciled and sealed."""
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        shutil.unpack_archive(HERE / "version-6d3272b.tar.xz", cls.folder)
+
+    def test_the_archive_and_the_excerpt_say_the_same(self) -> None:
+        for path in (self.folder / "archive", self.folder / "bundle/excerpt"):
+            self.assertEqual(ask("audit", path), json.loads((self.folder / f"{path.name}.json").read_text()))
+            text("timeline", path, "--csv", self.folder / "new.csv")
+            self.assertEqual(rows_of(self.folder / "new.csv"), rows_of(self.folder / f"{path.name}.csv"))
+
+    def test_its_bundle_verifies_and_a_new_one_keeps_its_root(self) -> None:
+        [seal] = (self.folder / "archive/seals").iterdir()
+        self.assertEqual(ask("bundle", self.folder / "archive", "--out", self.folder / "new")["root"], seal.name)
+        for bundle in ("bundle", "new"):
+            done = second_verifier(self.folder, "verifier.bundle", bundle, "--root", seal.name)
+            self.assertEqual(done.stdout.split("\n")[-2], "VERIFIED")
+
+
 def second_verifier(folder: Path, *words: str) -> "subprocess.CompletedProcess[str]":
     return subprocess.run(["/usr/bin/python3", "-B", "-m", *words], cwd=folder, env={"PYTHONPATH": str(SOURCE)},
                           capture_output=True, text=True, check=False)

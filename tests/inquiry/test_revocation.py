@@ -7,7 +7,8 @@ import time
 from pathlib import Path
 
 from case import change_store, check_bundle, rows_of
-from mine import SOURCE, MineTest, ask, text
+from feeds import Bridge
+from mine import SOURCE, FolderTest, MineTest, ask, status, text, until
 
 
 def second_verdicts(path: Path, roster: Path) -> list[bool]:
@@ -16,14 +17,32 @@ def second_verdicts(path: Path, roster: Path) -> list[bool]:
     return [json.loads(line)["verified"] for line in done.stdout.splitlines()]
 
 
-class Revocation(MineTest):
+class Unanchored(MineTest):
+    def test_mesh_time_is_not_held_against_the_date_of_a_revocation(self) -> None:
+        record = self.folder / "shot.record"
+        text("--device", self.device, "stamp", self.write("shot"), "--out", record)
+        text("roster", "revoke", "post-0", "--effective", "2025-06-01", "--mine", self.mine.roster.parent)
+        alone = Path(shutil.copy(record, self.folder / "alone.record"))
+        self.assertIn("could have backdated this", ask("verify", alone, "--roster", self.mine.roster)["caution"])
+        self.assertEqual(second_verdicts(alone, self.mine.roster), [True])
+
+
+class Revocation(FolderTest):
+    def setUp(self) -> None:
+        self.mine = self.own_mine(5, anchors=3)
+        self.device = self.mine.devices[0]
+        for anchor in self.mine.devices[:3]:
+            self.mine.add_config(anchor, self.enterContext(Bridge(anchor, 0)).config)
+        self.mine.settle()
+        until(lambda: all(status(each)["true_earliest_ns"] for each in self.mine.devices), "true time")
+
     def stamp(self, name: str) -> Path:
         text("--device", self.device, "stamp", self.write(name), "--out", self.folder / f"{name}.record")
         return self.folder / f"{name}.record"
 
     def assert_kept(self, archive: Path, record: Path) -> None:
         said = ask("verify", record, "--archive", archive)
-        self.assertRegex(said["caution"], r"revoked from 2025-.*, by an update signed at 20.*place it before")
+        self.assertRegex(said["caution"], r"revoked from 2025-.*, by an update signed at 20.*stands only on a seal")
         self.assertEqual(ask("audit", archive)["faults"], 0)
         bundle = archive.with_suffix(".bundle")
         text("bundle", archive, "--out", bundle)
@@ -46,6 +65,8 @@ class Revocation(MineTest):
         shutil.copytree(witnessed, bare)
         change_store(bare / "logs/0/store.db", "DELETE FROM item WHERE hex(key) LIKE ?", "45" + "_" * 36 + "02%")
         text("seal", shutil.copytree(bare, sealed))
+        unsealed = self.folder / "unsealed"
+        text("export", bare, "--devices", "post-0", "--out", unsealed)
         alone = Path(shutil.copy(shot, self.folder / "alone.record"))
         time.sleep(3)  # The mine's clock may be a second or two from this host's.
         text("roster", "revoke", "post-0", "post-1", "post-2", "--effective", "2025-06-01", "--mine", mine,
@@ -54,15 +75,25 @@ class Revocation(MineTest):
         self.assertGreater(int(update["signed_ns"]), int(update["effective_ns"]) + 10**15)
 
         text("collect", late, witnessed, "--roster", roster)
-        for archive in (witnessed, bare, sealed):
+        sealed_late = self.folder / "sealed-late"
+        text("collect", sealed_late, bare)
+        text("seal", sealed_late)
+        text("export", sealed_late, "--devices", "post-0", "--out", cut_late := self.folder / "cut-late")
+        for archive in (witnessed, bare, sealed, sealed_late):
             shutil.copy(roster, archive / "roster")
         for archive in (witnessed, late, sealed):
             self.assert_kept(archive, alone)
+        self.assertIn("a thief may have made it", ask("verify", alone, "--archive", sealed_late)["caution"])
+        self.assertTrue(ask("verify", alone, "--archive", sealed_late)["in_doubt"])
         self.assertIn("WITH A CAUTION", text("verify", shot, "--roster", roster))
         self.assertEqual(second_verdicts(shot, roster), [True])
 
         text("seal", bare)
         time.sleep(3)
-        for void, source in ((alone, ()), (alone, ("--archive", bare)), (self.stamp("after"), ())):
-            self.assertIn("neither a seal nor its receipts", text("verify", void, "--roster", roster, *source, code=1))
-            self.assertEqual(second_verdicts(bare if source else void, roster), [False])
+        for void in (alone, self.stamp("after")):
+            self.assertIn("neither a seal nor its receipts", text("verify", void, "--roster", roster, code=1))
+            self.assertEqual(second_verdicts(void, roster), [False])
+        for archive in (bare, unsealed, cut_late):
+            said = text("verify", alone, "--roster", roster, "--archive", archive, code=1)
+            self.assertIn("neither a seal nor its receipts", said)
+            self.assertEqual(second_verdicts(archive, roster), [False])

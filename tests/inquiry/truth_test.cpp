@@ -79,12 +79,12 @@ TEST_F(Inquest, ATraceExposesAnIssuerThatMovedItsLinks) {
       });
   ASSERT_NE(chosen, found.stamps.end());
   Record record = decode_record(accident.archive().record(chosen->event.id));
-  EXPECT_EQ(verdict_of(Tracer(accident.archive()).trace(record)), TraceVerdict::traced);
+  EXPECT_EQ(verdict_of(Tracer(Judge(accident.archive(), 1)).trace(record)), TraceVerdict::traced);
   const Archive far_half =
       accident.collect(folder.path / "far", {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15});
-  EXPECT_EQ(verdict_of(Tracer(far_half).trace(record)), TraceVerdict::not_enough_evidence);
+  EXPECT_EQ(verdict_of(Tracer(Judge(far_half, 1)).trace(record)), TraceVerdict::not_enough_evidence);
 
-  EXPECT_EQ(verdict_of(Tracer(accident.archive()).trace(with_lines_moved(record, 10 * kSecond))),
+  EXPECT_EQ(verdict_of(Tracer(Judge(accident.archive(), 1)).trace(with_lines_moved(record, 10 * kSecond))),
             TraceVerdict::contradicted);
 
   for (SharedBytes& bytes : record.entry.parts) {
@@ -95,7 +95,7 @@ TEST_F(Inquest, ATraceExposesAnIssuerThatMovedItsLinks) {
     held->bearing.at += 5 * kMillisecond;
     bytes = std::make_shared<const Bytes>(encode_part(held->role, held->bearing));
   }
-  const std::vector<Strand> strands = Tracer(accident.archive()).trace(record);
+  const std::vector<Strand> strands = Tracer(Judge(accident.archive(), 1)).trace(record);
   EXPECT_EQ(verdict_of(strands), TraceVerdict::contradicted);
   EXPECT_TRUE(strands.at(0).traced && !strands.at(0).agrees());
 }

@@ -68,13 +68,28 @@ constexpr const char* kCivil =
     R"( *(?:(\d{4})[-/]?(\d\d)[-/]?(\d\d))?)"
     R"((?:(?:[Tt]|(?:^| +)(?=\d\d?:))(\d\d|\d(?=:)):?(\d\d)(?::?(\d\d)(?:[.,](\d+))?)?)? *([A-Za-z+-]\S*)? *)";
 
-cctz::civil_day day_in(const std::string& text, const std::smatch& parts, const cctz::time_zone& zone,
-                       const DefaultDay& default_day) {
-  if (!parts[year].matched) {
-    const std::optional<Nanos> within = default_day ? default_day() : std::nullopt;
-    if (!within) refuse(text, "give its date too, as in 2027-01-15T08:04Z");
-    return cctz::civil_day(cctz::convert(second_of(*within), zone));
+cctz::time_zone zone_in(const std::smatch& parts, const Zone& otherwise) {
+  return load(parts[zone_name].matched ? parts[zone_name].str() : otherwise.name());
+}
+
+/// The hint must be on one day, by the clocks of the time's own zone and of the one that the hint was given
+/// in.
+cctz::civil_day hinted_day(const std::string& text, const cctz::time_zone& own, const Zone& usual,
+                           const std::optional<DayHint>& hint) {
+  static const std::regex civil(kCivil);
+  if (hint) {
+    const auto day_of = [](Nanos tai, const cctz::time_zone& zone) {
+      return cctz::civil_day(cctz::convert(second_of(tai), zone));
+    };
+    std::smatch typed;
+    const bool zoned = !hint->typed.empty() && std::regex_match(hint->typed, typed, civil);
+    const cctz::civil_day date = day_of(hint->span.earliest, own);
+    if (date == day_of(hint->span.latest, zoned ? zone_in(typed, usual) : own)) return date;
   }
+  refuse(text, "give its date too, as in 2027-01-15T08:04Z");
+}
+
+cctz::civil_day day_in(const std::string& text, const std::smatch& parts) {
   const cctz::civil_day date(number(parts[year]), number(parts[month]), number(parts[day]));
   if (date.month() != number(parts[month]) || date.day() != number(parts[day]))
     refuse(text, "there is no such date");
@@ -139,8 +154,9 @@ Interval<Nanos> parse_time(const std::string& text, const Zone& zone, const Defa
   }
   if (!std::regex_match(text, parts, civil) || (!parts[year].matched && !parts[hour].matched))
     refuse(text, "write it as in 2027-01-15, 2027-01-15T08:04Z or 2027-01-15T18:04:23.5+10:00");
-  const cctz::time_zone where = load(parts[zone_name].matched ? parts[zone_name].str() : zone.name());
-  const cctz::civil_day date = day_in(text, parts, where, day);
+  const cctz::time_zone where = zone_in(parts, zone);
+  const cctz::civil_day date =
+      parts[year].matched ? day_in(text, parts) : hinted_day(text, where, zone, day ? day() : std::nullopt);
   if (parts[hour].matched) {
     const Nanos instant = instant_in(text, parts, date, where);
     return {instant, instant};

@@ -28,8 +28,13 @@ class Zone {
   std::string name_ = "UTC";
 };
 
-/// Gives an instant of the day that a time without a date is meant for, if there is just one such day.
-using DefaultDay = std::function<std::optional<Nanos>()>;
+/// What a time without a date takes its day from.
+struct DayHint {
+  Interval<Nanos> span;
+  std::string typed;  ///< The text that it was read from, if any.
+};
+
+using DefaultDay = std::function<std::optional<DayHint>()>;
 
 /// The TAI nanoseconds that a text stands for: a whole day for a bare date, else one instant. It is in `zone`
 /// unless it names its own. docs/inquiry.md lists the forms. Throws BadInput for anything that could be read

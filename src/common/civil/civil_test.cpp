@@ -11,7 +11,7 @@ namespace {
 constexpr Nanos kMinute = (1'800'000'240 + 37) * kSecond;
 
 Nanos at(const std::string& text, const std::string& zone = "UTC") {
-  return parse_time(text, Zone(zone), [] { return kMinute; }).earliest;
+  return parse_time(text, Zone(zone), [] { return DayHint{{kMinute, kMinute}}; }).earliest;
 }
 
 std::string refusal(const std::string& text) {

@@ -153,6 +153,21 @@ TEST(DiskReader, NamesDamagedPlacesAndVisitsTheRest) {
   EXPECT_THAT(damaged, testing::ElementsAre(3, 700));
 }
 
+TEST(DiskReader, AnEntryThatIsErasedWhileItIsReadIsNotDamaged) {
+  const TestMine mine(3);
+  TestDisk disk;
+  const Entry entry = untimed_entry(*mine.roster);
+  store(disk, entry);
+  const DiskView view = [&](const KeyRange& range) {
+    std::vector<Row> rows = disk.read(range);
+    disk.rows.clear();
+    return rows;
+  };
+  std::size_t damaged = 0;
+  walk_log(view, {entry.log, 0, 1}, {.on_damage = [&](const LogId&, Seq, const std::string&) { ++damaged; }});
+  EXPECT_EQ(damaged, 0U);
+}
+
 // The eight leaves and their root are the test vectors of Certificate Transparency.
 TEST(Checkpoint, TheTreeIsThatOfRfc6962) {
   MerkleTree tree;

@@ -8,11 +8,11 @@ The seal exited 0. `audit --root` then said that it covers another roster.
 
 ## Cause
 
-The given roster is used in memory, and the manifest names it, but it is never kept in the archive.
+The manifest named the given roster, which was never kept in the archive.
 
 ## Fix
 
-Open: no fix has been tried. `seal` should keep it.
+`seal` keeps it.
 
 ## Test
 

@@ -1,0 +1,34 @@
+// Finds all that `collect` can read under the folders that it is given, and all that it cannot.
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <string>
+
+namespace meshtime::cli {
+
+/// The store, its logs, and whatever else goes with it.
+std::set<std::filesystem::path> store_files(const std::filesystem::path& folder);
+bool has_socket(const std::filesystem::path& folder);
+bool is_device(const std::filesystem::path& folder);
+bool is_archive(const std::filesystem::path& folder);
+
+class SourceSearch {
+ public:
+  /// Nothing inside `target`, an absolute path, is a source.
+  explicit SourceSearch(std::filesystem::path target) : target_(std::move(target)) {}
+
+  /// Throws BadInput if there is no source in it.
+  void add(const std::filesystem::path& named);
+
+  std::set<std::filesystem::path> sources;
+  std::set<std::string> passed_over;  ///< What may hold logs and gave none, each with the reason.
+
+ private:
+  bool search(const std::filesystem::path& given, bool holds_disks);
+
+  std::filesystem::path target_;
+  std::set<std::filesystem::path> searching_;
+};
+
+}  // namespace meshtime::cli

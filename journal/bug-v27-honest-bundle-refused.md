@@ -1,0 +1,19 @@
+# V27: An untouched bundle was called false
+
+Found by an independent tester of the inquiry (a model).
+
+## How it showed
+
+After damage to a disk, the second verifier said that the audit had a finding with no evidence.
+
+## Cause
+
+An excerpt has no notes of damage, so its audit found a gap where the manifest said `damaged`.
+
+## Fix
+
+An excerpt drops a gap whose places the manifest's losses cover.
+
+## Test
+
+`tests/inquiry/test_coverage.py`: `test_a_bundle_of_a_damaged_log_is_true_to_its_evidence`.

@@ -1,0 +1,28 @@
+# V5: One key put the whole mine in doubt
+
+Found by a reviewer of the inquiry (a model).
+
+## How it showed
+
+After a seal and a revocation, the stolen key signed one journal entry that accused every device for all time. Every stamp was in doubt.
+
+## Cause
+
+Any soundly signed accusation counted, whoever and wherever its accuser was.
+
+## Fix
+
+An accusation is set aside if others' trails show its accuser to be over two hops away. So is a revoked key's, unless it was sealed in time, or is from a
+start that another device heard and from before the revocation reaches back to. `rewritten`, `lost tail` and `trace` leave out what a key signed after its
+revocation. The manifest lists who was set aside, so that excerpts agree.
+
+I first set aside whatever a seal from before the revocation lacked. That was wrong: a routine seal, a fall, and the revocation of the buried devices would
+have struck out the true witnesses.
+
+Still open: receipts have no such test. Two dishonest keys anywhere can refute a true record, and three can vouch for a false one. `verify` has only the
+record and the roster, which says nothing of who is near whom, so the roster or the record would have to.
+
+## Test
+
+`tests/inquiry/tampering_test.cpp`: `AnAccusationFromFarAwayIsSetAside` and `ARevokedKeysAccusationFromAStartThatNobodyHeardIsSetAside`. The rest is
+`DISABLED_TwoKeysFromFarAwayDoNotRefuteAStamp`.

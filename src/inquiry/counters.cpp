@@ -1,0 +1,166 @@
+#include "inquiry/counters.h"
+
+#include "device/bounds/windows.h"
+#include "inquiry/landmarks.h"
+#include "inquiry/order.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+/// A counter that nobody saw for longer could have broken and mended meanwhile.
+constexpr Nanos kLongestUnseen = 60 * kSecond;
+/// Each check of a counter against its links widens a device's bounds by less than this, if the links are
+/// good.
+constexpr Nanos kUsualSlip = kMillisecond;
+constexpr Nanos kSightingGap = 5 * kSecond;
+
+/// What one stamp or trail shows of its device's counter.
+struct Sighting {
+  enum Kind : std::uint8_t {
+    broken,     ///< The device or a neighbour found it at fault.
+    unwatched,  ///< It had no link.
+    timeless,   ///< It had no time of any kind, as at a start, or after it lost faith in its counter.
+    watched,
+  };
+
+  Counter at;
+  Kind kind = watched;
+  bool synchronized = false;
+  std::array<Nanos, 3> half_widths{-1, -1,
+                                   -1};  ///< By `Timescale::Kind`. Negative for a scale that it lacks.
+};
+
+/// A device adds to its bounds whatever step its links were too wide to rule out. A hand-over widens only the
+/// mine-wide interval of a synchronized device, and such a step need not widen that of a group.
+bool may_have_slipped(const Sighting& from, const Sighting& to, const Ratings& ratings) {
+  const Nanos allowed = drift(to.at - from.at, widening_rate(ratings)) + kUsualSlip;
+  bool slipped = false;
+  for (std::size_t scale = 0; scale < from.half_widths.size(); ++scale) {
+    if (from.half_widths.at(scale) < 0 || to.half_widths.at(scale) < 0) continue;
+    slipped = to.half_widths.at(scale) - from.half_widths.at(scale) > allowed;
+    if (!slipped || !to.synchronized) break;
+  }
+  return slipped;
+}
+
+/// Visits each answer of a start, with its trail if it is from the journal. Each log is in its own order.
+void each_answer(Rows& volume, const Member& start,
+                 const std::function<void(const Answer&, const Trail*)>& visit) {
+  volume.walk(LogId{start.device, start.boot, Stream::journal}, {.on_entry = [&](const Entry& entry) {
+                for (const Trail& trail : trails_in(entry)) {
+                  const Nanos counter = trail.answer.counter.ns;
+                  if (counter >= -kMaxCounter && counter <= kMaxCounter) visit(trail.answer, &trail);
+                }
+              }});
+  each_stamp(volume, start,
+             [&](const Entry& entry, std::size_t index) { visit(entry.stamps[index].answer, nullptr); });
+}
+
+class StartCheck {
+ public:
+  StartCheck(const FlagBook& flags, const Member& start, const Course& course)
+      : flags_(flags), start_(start), course_(course) {}
+
+  void take(const Answer& answer, const Trail* trail) {
+    const bool admits = trail == nullptr && answer.reason == Reason::own_clock_fault;
+    // A stamp may be about an earlier reading than the one before it, but a trail never is.
+    std::optional<Counter>& newest = trail != nullptr ? last_trail_ : newest_stamp_;
+    const bool went_back = answer.counter < newest && (trail != nullptr || admits);
+    if (newest && went_back)
+      found_.rewound.push_back({answer.counter - kLongestUnseen, *newest + kLongestUnseen});
+    newest = went_back ? answer.counter : std::max(newest.value_or(answer.counter), answer.counter);
+
+    const When when = when_of(answer);
+    Sighting seen{answer.counter, Sighting::watched, answer.status == Status::synchronized};
+    for (const auto& [scale, bounds] : when) seen.half_widths.at(scale.kind) = bounds.half_width();
+    if (trail != nullptr && trail->links.empty()) seen.kind = Sighting::unwatched;
+    if (trail == nullptr && when.empty()) seen.kind = Sighting::timeless;
+    if (admits || is_accused(answer.counter, when)) seen.kind = Sighting::broken;
+    add(seen);
+  }
+
+  Stretches finish(const Ratings& ratings) {
+    std::ranges::sort(found_.rewound, {}, &Interval<Counter>::earliest);
+    std::ranges::stable_sort(seen_, {}, [](const Sighting& each) { return std::pair(each.at, each.kind); });
+    const Sighting* last = nullptr;
+    bool starting = true;
+    bool had_time = false;
+    for (const Sighting& seen : seen_) {
+      const Sighting::Kind kind = found_.is_rewound(seen.at) ? Sighting::broken : seen.kind;
+      if ((kind == Sighting::timeless && !had_time) || (kind == Sighting::unwatched && starting)) continue;
+      if (kind != Sighting::watched) {
+        last = nullptr;
+      } else if (last != nullptr && seen.at - last->at <= kLongestUnseen &&
+                 !may_have_slipped(*last, seen, ratings)) {
+        found_.unbroken.back().latest = seen.at;
+        last = &seen;
+      } else {
+        // A device is held to its promises from its start, though its first links take some seconds to form.
+        found_.unbroken.push_back(
+            {starting ? std::max(seen_[0].at, seen.at - kLongestUnseen) : seen.at, seen.at});
+        last = &seen;
+      }
+      starting = false;
+      had_time = had_time || seen.half_widths[Timescale::mine] >= 0;
+    }
+    return std::move(found_);
+  }
+
+ private:
+  [[nodiscard]] bool is_accused(Counter reading, const When& when) const {
+    return flags_.ever_accused(start_.device) &&
+           flags_.doubts_counter(start_.device, {when, course_.over({reading, reading}), start_.boot});
+  }
+
+  /// Of a quick run of like sightings, one every few seconds and the last are enough.
+  void add(const Sighting& seen) {
+    const auto leads_to = [&](const Sighting& earlier, const Sighting& later) {
+      return earlier.kind == later.kind && earlier.at <= later.at && seen.at - earlier.at < kSightingGap;
+    };
+    if (seen_.size() > 1 && leads_to(seen_.end()[-2], seen_.back()) && leads_to(seen_.back(), seen))
+      seen_.pop_back();
+    seen_.push_back(seen);
+  }
+
+  const FlagBook& flags_;
+  Member start_;
+  const Course& course_;
+  std::vector<Sighting> seen_;
+  std::optional<Counter> last_trail_;
+  std::optional<Counter> newest_stamp_;
+  Stretches found_;
+};
+
+}  // namespace
+
+CounterBook::CounterBook(const Archive& archive, const FlagBook& flags, DeviceId device, Rows& volume) {
+  if (const Cut* cut = archive.cut()) {
+    if (cut->manifest.shares.contains(device)) stretches_ = cut->manifest.shares.at(device).stretches;
+    return;
+  }
+  std::set<BootId> boots;
+  for (const LogSpan& span : volume.logs(device)) boots.insert(span.log.boot);
+  for (const BootId boot : boots) {
+    Course& course = courses_[boot];
+    if (flags.ever_accused(device)) {
+      each_answer(volume, {device, boot},
+                  [&](const Answer& answer, const Trail*) { course.add(answer.counter, when_of(answer)); });
+    }
+    StartCheck check(flags, {device, boot}, course);
+    each_answer(volume, {device, boot},
+                [&](const Answer& answer, const Trail* trail) { check.take(answer, trail); });
+    if (Stretches found = check.finish(archive.roster()->rules().ratings); found != Stretches())
+      stretches_[boot] = std::move(found);
+  }
+}
+
+const Stretches& CounterBook::of(BootId boot) const {
+  static const Stretches none;
+  return stretches_.contains(boot) ? stretches_.at(boot) : none;
+}
+
+When CounterBook::carried(BootId boot, Interval<Counter> span) const {
+  return courses_.contains(boot) ? courses_.at(boot).over(span) : When();
+}
+
+}  // namespace meshtime::inquiry

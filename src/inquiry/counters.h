@@ -1,0 +1,26 @@
+// Works out from one device's logs, and its neighbours' flags, where its counter was unbroken.
+#pragma once
+
+#include "inquiry/flags.h"
+#include "inquiry/stretches.h"
+
+namespace meshtime::inquiry {
+
+class CounterBook {
+ public:
+  /// It knows of no unbroken stretch.
+  CounterBook() = default;
+  /// An excerpt holds too little to tell, so it has what its manifest says.
+  CounterBook(const Archive& archive, const FlagBook& flags, DeviceId device, Rows& volume);
+
+  [[nodiscard]] const Stretches& of(BootId boot) const;
+  [[nodiscard]] const StretchesByStart& all() const { return stretches_; }
+  /// Dates a span by the start's other answers. Empty unless the device was ever accused.
+  [[nodiscard]] When carried(BootId boot, Interval<Counter> span) const;
+
+ private:
+  StretchesByStart stretches_;
+  std::map<BootId, Course> courses_;
+};
+
+}  // namespace meshtime::inquiry

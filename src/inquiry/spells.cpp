@@ -1,0 +1,74 @@
+#include "inquiry/spells.h"
+
+#include "inquiry/order.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+/// Devices of the first three releases log this many flags against one neighbour at once, then one in each
+/// period, and drop the rest. A journal does not say which release wrote it.
+constexpr Nanos kFlagsAtOnce = 8;
+constexpr Nanos kFlagEvery = 300 * kSecond;
+
+}  // namespace
+
+void JournalSpells::take(const Entry& entry) {
+  for (const Trail& trail : trails_in(entry)) {
+    last_ = trail.answer.counter;
+    if (!excerpted_) course_.add(last_, when_of(trail.answer));
+    if (trail.answer.interval && in_range(trail.answer.interval)) end_ = trail.answer.interval->earliest;
+    for (const TrailLink& link : trail.links) heard_[link.neighbour.device].insert(link.neighbour.boot);
+  }
+  for (const Note& note : entry.notes) {
+    const auto logged = note.kind == NoteKind::accusation ? decode_accusation(note.body) : std::nullopt;
+    if (logged && is_signed(verifier_, entry)) take(entry, *logged);
+  }
+}
+
+void JournalSpells::take(const Entry& entry, const LoggedAccusation& logged) {
+  const Accusation& accusation = logged.accusation;
+  last_ = {std::clamp(accusation.at.ns, -kMaxCounter, kMaxCounter)};
+  const When when = when_of({.era = verifier_.roster_of(entry)->era().number, .interval = logged.when});
+  course_.add(last_, when, true);
+  if (accusation.cleared) {
+    const auto open = open_.extract(accusation.accused);
+    if (!open) return;
+    raised_[open.mapped()].to = last_;
+    return take_in(raised_[open.mapped()].logged.spell.during, when);
+  }
+  const Counter mute_until = charge_ration(accusation);
+  if (!is_flag(accusation.verdict) || accusation.verdict > Verdict::bad_frame) return;
+  const auto [open, fresh] = open_.emplace(accusation.accused, raised_.size());
+  if (fresh) {
+    raised_.push_back({{accusation.accused,
+                        {entry.log.device, accusation.verdict, when, when},
+                        entry.log.boot,
+                        !excerpted_ && custody_.predates_revocation(entry)},
+                       last_});
+  }
+  raised_[open->second].mute_until = mute_until;
+}
+
+Counter JournalSpells::charge_ration(const Accusation& accusation) {
+  constexpr Nanos kCredit = (kFlagsAtOnce - 1) * kFlagEvery;
+  Counter& paid_at = paid_at_.try_emplace(accusation.accused, last_).first->second;
+  if (paid_at - last_ <= kCredit) paid_at = std::max(paid_at, last_) + kFlagEvery;
+  return paid_at - kCredit;
+}
+
+std::vector<LoggedSpell> JournalSpells::spells() const {
+  std::vector<LoggedSpell> spells;
+  for (const Raised& raised : raised_) {
+    FlagSpell& spell = spells.emplace_back(raised.logged).spell;
+    if (excerpted_) continue;
+    const Interval<Counter> first{raised.from, raised.from};
+    const Counter last = std::max(raised.to.value_or(last_ + kTrailGap), raised.mute_until);
+    take_in(spell.began, course_.over(first));
+    take_in(spell.during, course_.over(first.hull({last, last})));
+    if (const auto heard = heard_.find(raised.logged.accused); heard != heard_.end())
+      spell.heard = heard->second;
+  }
+  return spells;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,52 @@
+// Turns one journal's accusations into spells, each dated on every scale that its accuser had.
+#pragma once
+
+#include "device/record/accusation.h"
+#include "inquiry/flags.h"
+
+namespace meshtime::inquiry {
+
+struct LoggedSpell {
+  DeviceId accused = 0;
+  FlagSpell spell;
+  BootId boot = 0;      ///< The accuser's.
+  bool sealed = false;  ///< A root covered it before its accuser was revoked.
+};
+
+class JournalSpells {
+ public:
+  JournalSpells(const Archive& archive, const Custody& custody)
+      : custody_(custody), excerpted_(archive.cut() != nullptr), verifier_(archive.roster()) {}
+
+  /// Takes the journal's entries in order.
+  void take(const Entry& entry);
+  [[nodiscard]] std::vector<LoggedSpell> spells() const;
+  /// The starts of each device that its trails have links to.
+  [[nodiscard]] const std::map<DeviceId, std::set<BootId>>& heard() const { return heard_; }
+  /// The last mesh time in it.
+  [[nodiscard]] MeshTime end() const { return end_; }
+
+ private:
+  struct Raised {
+    LoggedSpell logged;
+    Counter from;
+    std::optional<Counter> to;
+    Counter mute_until;  ///< Its accuser may have logged no further flag against that device before this.
+  };
+
+  void take(const Entry& entry, const LoggedAccusation& logged);
+  Counter charge_ration(const Accusation& accusation);
+
+  const Custody& custody_;
+  bool excerpted_;
+  Verifier verifier_;
+  Course course_;
+  std::vector<Raised> raised_;
+  std::map<DeviceId, std::size_t> open_;
+  std::map<DeviceId, Counter> paid_at_;
+  std::map<DeviceId, std::set<BootId>> heard_;
+  Counter last_;
+  MeshTime end_;
+};
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,85 @@
+#include "inquiry/when.h"
+
+#include "device/bounds/windows.h"
+#include "device/wire/claim.h"
+#include "inquiry/order.h"
+
+namespace meshtime::inquiry {
+namespace {
+
+using Points = std::map<Counter, Interval<Nanos>>;
+
+constexpr Nanos kPointGap = 60 * kSecond;
+constexpr Nanos kGroupReach = 300 * kSecond;
+/// No scale runs faster or slower than a sound counter by this much.
+constexpr std::int64_t kScalePpb = 1'000 * kPpm;
+
+Counter bounded(Counter reading) { return {std::clamp(reading.ns, -kMaxCounter, kMaxCounter)}; }
+
+Interval<Nanos> carried(const Points::value_type& point, Counter reading) {
+  const Nanos step = reading - point.first;
+  return {point.second.earliest + step - drift(step, kScalePpb),
+          point.second.latest + step + drift(step, kScalePpb)};
+}
+
+/// If the points on either side disagree, the counter jumped between them, and either may be the right one.
+Interval<Nanos> at(const Points& points, Counter reading) {
+  const auto next = points.lower_bound(reading);
+  if (next == points.end()) return carried(*points.rbegin(), reading);
+  const Interval<Nanos> back = carried(*next, reading);
+  if (next == points.begin() || next->first == reading) return back;
+  std::optional<Interval<Nanos>> on = carried(*std::prev(next), reading);
+  return narrow(on, back) ? on.value_or(back) : back.hull(on.value_or(back));
+}
+
+}  // namespace
+
+When when_of(const Answer& answer) {
+  When when;
+  const auto add = [&](Timescale scale, const auto& bounds) {
+    if (bounds && in_range(bounds)) when[scale] = {bounds->earliest.ns, bounds->latest.ns};
+  };
+  add({Timescale::mine, answer.era}, answer.interval);
+  add({Timescale::true_time}, answer.true_interval);
+  add({Timescale::group, answer.group}, answer.group_interval);
+  return when;
+}
+
+void take_in(When& when, const When& more) {
+  for (const auto& [scale, bounds] : more) {
+    Interval<Nanos>& held = when.try_emplace(scale, bounds).first->second;
+    held = held.hull(bounds);
+  }
+}
+
+bool is_dated(const When& when) { return !when.empty() && when.begin()->first.kind != Timescale::group; }
+
+std::optional<bool> meet(const When& first, const When& second, Nanos margin) {
+  for (const auto& [scale, bounds] : first) {
+    if (const auto other = second.find(scale); other != second.end())
+      return other->second.overlaps({bounds.earliest - margin, bounds.latest + margin});
+  }
+  return std::nullopt;
+}
+
+void Course::add(Counter reading, const When& when, bool exact) {
+  reading = bounded(reading);
+  for (const auto& [scale, bounds] : when) {
+    Points& points = points_[scale];
+    const auto near = points.upper_bound(reading - kPointGap);
+    if (exact || near == points.end() || near->first > reading) points[reading] = bounds;
+  }
+}
+
+When Course::over(Interval<Counter> span) const {
+  span = {bounded(span.earliest), bounded(span.latest)};
+  When when;
+  for (const auto& [scale, points] : points_) {
+    const Interval<Counter> known{points.begin()->first - kGroupReach, points.rbegin()->first + kGroupReach};
+    if (scale.kind != Timescale::group || known.overlaps(span))
+      when[scale] = at(points, span.earliest).hull(at(points, span.latest));
+  }
+  return when;
+}
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,44 @@
+// An instant or a span on each timescale that it is known on. Two are compared only on a scale that they
+// share.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "common/base/answer.h"
+
+namespace meshtime::inquiry {
+
+struct Timescale {
+  /// In the order in which they are preferred.
+  enum Kind : std::uint8_t { mine, true_time, group };
+
+  Kind kind = mine;
+  std::uint64_t name = 0;  ///< The era of mesh time, or the group's name.
+
+  friend auto operator<=>(const Timescale&, const Timescale&) = default;
+};
+
+using When = std::map<Timescale, Interval<Nanos>>;
+
+When when_of(const Answer& answer);
+/// Widens each scale of `when` to hold `more` too, and adds those that it lacks.
+void take_in(When& when, const When& more);
+/// Whether it is known in mesh time or in true time. A group's time may be any distance from both.
+bool is_dated(const When& when);
+/// Whether they come within `margin` of each other. Absent if they share no scale.
+std::optional<bool> meet(const When& first, const When& second, Nanos margin);
+
+/// What one start of one device said of the time, by which its other readings are dated roughly.
+class Course {
+ public:
+  /// Keeps about one answer a minute of each scale, unless it is `exact`.
+  void add(Counter reading, const When& when, bool exact = false);
+  /// On each scale that it ever had, but for groups that it was not in at about that time.
+  [[nodiscard]] When over(Interval<Counter> span) const;
+
+ private:
+  std::map<Timescale, std::map<Counter, Interval<Nanos>>> points_;
+};
+
+}  // namespace meshtime::inquiry

@@ -1,0 +1,92 @@
+"""A simulated tunnel with its archive, and the claims about it that must be true whatever happened in it."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+from case import check_bundle, rows_of
+from mine import BUILD, FolderTest, run, text
+
+START, SECOND = 1_800_000_000 * 10**9, 10**9
+ANCHORS = 'anchor = {where = "portal", devices = 3}\n'
+Row = dict[str, str]
+
+
+def said(*words: object) -> Any:
+    """Whatever its exit code."""
+    return json.loads(run(BUILD / "bin/meshtime", "--json", *words).stdout)
+
+
+def span(first_s: int, last_s: int) -> tuple[object, ...]:
+    return "--from", START + first_s * SECOND, "--to", START + last_s * SECOND
+
+
+class Played(FolderTest):
+    home: Path
+    archive: Path
+    disks: Path
+    stamps: dict[str, Row]
+
+    def play(self, scenario: str, devices: int = 10, seed: int = 1, stamps_per_s: int = 1) -> None:
+        """Simulates it, and collects every disk that is left."""
+        self.home = self.folder / f"{self._testMethodName}-{len(list(self.folder.iterdir()))}"
+        self.home.mkdir()
+        (self.home / "drive.csv").write_text(f"tunnel,from,to,length_m\ndrive,portal,,{30 * (devices - 1)}\n")
+        (self.home / "mine.toml").write_text(f'seed = {seed}\nlayout = "drive.csv"\nsettle_s = 60\nsample_s = 10\n'
+                                             f"load = {{stamps_per_s = {stamps_per_s}, zipf = 0}}\n{scenario}")
+        done = run(BUILD / "bin/meshtime-lab", "sim", self.home / "mine.toml", "--keep-disks", "--threads", 1,
+                   "--quiet", "--out", self.home / "mine")
+        assert done.returncode in (0, 1), done.stdout + done.stderr
+        self.archive, self.disks = self.home / "archive", self.home / "mine/devices"
+        self.stamps = {row["id"]: row for row in rows_of(self.home / "mine/stamps.csv") if row["issued_ns"]}
+        text("collect", self.archive, self.disks, "--roster", self.home / "mine/roster", "--jobs", 2)
+
+    def made(self, first_s: float, last_s: float, device: int | None = None) -> list[str]:
+        """The ids of the stamps of that span of true time, of which there must be some."""
+        ids = [name for name, row in self.stamps.items() if device in (None, int(row["device"]))
+               and first_s <= (int(row["true_ns"]) - START) / SECOND <= last_s]
+        self.assertTrue(ids, "the scenario made no such stamp")
+        return ids
+
+    def timeline(self, archive: Path, *words: object) -> tuple[Any, dict[str, Row]]:
+        summary = said("timeline", archive, *words, "--csv", self.home / "rows.csv", "--jobs", 2)
+        return summary, {row["id"]: row for row in rows_of(self.home / "rows.csv")}
+
+    def warnings_about(self, stamp: str, *words: object) -> list[Any]:
+        missing = self.timeline(self.archive, *words)[0]["missing"]
+        return [each for each in missing if each["device"] == int(stamp.split("-")[0])]
+
+    def assert_claims_are_true(self, archive: Path) -> dict[str, Row]:
+        """Every bound on true time, gap and order that a timeline gives for stamps of sound devices."""
+        listed = self.timeline(archive)[1]
+        rows = list(listed.values())
+        times = [int(stamp["true_ns"]) if (stamp := self.stamps.get(row["id"])) and stamp["faulty"] == "0"
+                 and row["in_doubt"] == "0" else None for row in rows]
+        for number, (row, time) in enumerate(zip(rows, times)):
+            if time is None:
+                continue
+            if row["true_earliest_ns"]:
+                self.assertTrue(int(row["true_earliest_ns"]) <= time <= int(row["true_latest_ns"]), (time, row))
+            if row["gap_least_ns"] and (above := times[number - 1]):
+                self.assertTrue(int(row["gap_least_ns"]) <= time - above <= int(row["gap_most_ns"]), row)
+            for column in ("surely_after_row", "after_own_row", "after_all_to_row"):
+                self.assertLess(row[column] and times[int(row[column]) - 1] or 0, time, row)
+        return listed
+
+    def assert_all_is_true(self) -> dict[str, Row]:
+        """Before `reconcile` and after it, and in a bundle, which the second verifier must agree with."""
+        self.assert_claims_are_true(self.archive)
+        text("reconcile", self.archive, "--jobs", 2)
+        listed = self.assert_claims_are_true(self.archive)
+        self.assertEqual(self.assert_bundles(), listed)
+        return listed
+
+    def assert_bundles(self, *words: object) -> dict[str, Row]:
+        bundle = self.home / f"bundle{len(list(self.home.iterdir()))}"
+        said("bundle", self.archive, *words, "--out", bundle, "--jobs", 2)
+        self.assertRegex(check_bundle(bundle)[1], "^VERIFIED")
+        return {row["id"]: row for row in rows_of(bundle / "timeline.csv")}
+
+    def assert_not_in_doubt(self, stamps: list[str]) -> None:
+        listed = self.timeline(self.archive)[1]
+        self.assertEqual({listed[each]["caution"] for each in stamps if listed[each]["in_doubt"] == "1"}, set())

@@ -1,0 +1,87 @@
+"""A counter carries time only across a span with no fault, flag or unwitnessed gap."""
+
+from played import ANCHORS, Played, said
+
+
+class Counters(Played):
+    def test_with_no_fault_every_stamp_is_dated_and_none_has_a_caution(self) -> None:
+        self.play(ANCHORS + 'duration_s = 400\nevent = [{at_s = 100, do = "cut", where = ["drive@300"], for_s = 220}]',
+                  devices=20, stamps_per_s=2)
+        listed = self.assert_all_is_true()
+        self.assertEqual({listed[each]["caution"] for each in self.made(60, 400)}, {""})
+        self.assertTrue(all(row["utc"] for row in listed.values()))
+        self.assertEqual(said("reconcile", self.archive)["withheld"], 0)
+
+    def test_no_note_crosses_a_step_that_slow_links_hid(self) -> None:
+        for heal, stamps_per_s in (("", 3), (", for_s = 280", 0)):
+            self.play(ANCHORS + f"""duration_s = 500
+                event = [{{at_s = 150, do = "cut", where = ["drive@440"]{heal}}},
+                         {{at_s = 220, do = "link", devices = [20], extra_delay_us = 300000, for_s = 200}},
+                         {{at_s = 230, do = "burst", devices = [20], stamps_each = 5, within_s = 20}},
+                         {{at_s = 260, do = "clock_fault", devices = [20], step_us = 9000, for_s = 1}}]""",
+                      21, stamps_per_s=stamps_per_s)
+            self.assert_all_is_true()
+
+    def test_no_note_crosses_a_step_that_nobody_was_there_to_see(self) -> None:
+        self.play(ANCHORS + """duration_s = 560
+            event = [{at_s = 100, do = "cut", where = ["drive@255"], for_s = 350},
+                     {at_s = 280, do = "clock_fault", devices = [9], step_us = 8000, for_s = 1}]""")
+        self.assert_all_is_true()
+
+    def test_no_note_crosses_a_jump_that_was_flagged_in_group_time(self) -> None:
+        self.play(ANCHORS + """duration_s = 1000
+            oscillator = {calendar = "saved"}
+            event = [{at_s = 80, do = "anchor_down", for_s = 800}, {at_s = 100, do = "kill", for_s = 400},
+                     {at_s = 570, do = "burst", devices = [5], stamps_each = 3, within_s = 10},
+                     {at_s = 690, do = "burst", devices = [5], stamps_each = 3, within_s = 10},
+                     {at_s = 720, do = "clock_fault", devices = [5], step_us = 5_000_000, for_s = 1}]""",
+                  stamps_per_s=0)
+        listed = self.assert_all_is_true()
+        self.assertEqual({listed[each]["in_doubt"] for each in self.made(675, 719, 5)}, {"1"})
+        self.assert_not_in_doubt(self.made(0, 600))
+
+    def test_a_gap_by_the_counter_needs_it_to_be_unbroken(self) -> None:
+        for step_us, basis in ((0, "counter"), (5_000_000, None)):
+            self.play(f"""duration_s = 450
+                event = [{{at_s = 150, do = "clock_fault", devices = [{5 if step_us else 0}], step_us = 5_000_000}},
+                         {{at_s = 1, do = "burst", devices = [5], stamps_each = 1, within_s = 0.1}},
+                         {{at_s = 420, do = "burst", devices = [5], stamps_each = 1}}]""", stamps_per_s=0)
+            self.assertEqual(said("compare", *self.made(0, 450), "--archive", self.archive)["basis"], basis)
+            self.assert_all_is_true()
+
+    def test_a_crystal_that_fails_again_and_again_is_in_doubt_each_time(self) -> None:
+        again = "every_s = 100, times = 16"
+        self.play(ANCHORS + f"""duration_s = 1650
+            event = [{{at_s = 100, do = "clock_fault", devices = [5], step_us = -5000, for_s = 1, {again}}},
+                     {{at_s = 100.02, do = "burst", devices = [5], stamps_each = 1, within_s = 0.0001, {again}}}]""",
+                  devices=8, stamps_per_s=0)
+        listed = self.timeline(self.archive)[1]
+        self.assertEqual({listed[each]["in_doubt"] for each in self.made(0, 1650)}, {"1"})
+
+    def test_a_jump_and_a_restart_void_no_other_stamp(self) -> None:
+        self.play(ANCHORS + """duration_s = 560
+            event = [{at_s = 200, do = "clock_fault", devices = [5], step_us = 40_000_000, for_s = 1},
+                     {at_s = 200.01, do = "burst", devices = [5], stamps_each = 1, within_s = 0.01},
+                     {at_s = 210, do = "stop", devices = [5], for_s = 2}]""")
+        self.assert_not_in_doubt(self.made(0, 130) + self.made(450, 560))
+        self.assert_all_is_true()
+
+    def test_stamps_after_a_jump_back_are_not_backdated(self) -> None:
+        self.play(ANCHORS + """duration_s = 730
+            event = [{at_s = 398, do = "burst", devices = [5], stamps_each = 1},
+                     {at_s = 400, do = "clock_fault", devices = [5], step_us = -380_000_000, for_s = 1}]""")
+        self.assert_not_in_doubt(self.made(600, 730))
+        self.assert_all_is_true()
+        # A stamp from before the jump may have nearly the reading of one from long after it.
+        readings = {each: int(row["counter_ns"]) for each, row in self.stamps.items()}
+        for late in self.made(600, 730, 5)[:3]:
+            _, early = min((abs(readings[each] - readings[late]), each) for each in self.made(60, 330, 5))
+            self.assertEqual(said("compare", early, late, "--archive", self.archive)["order"], "before")
+
+    def test_a_trace_does_not_reach_back_across_a_jump(self) -> None:
+        self.play(ANCHORS + """duration_s = 480
+            event = [{at_s = 100, do = "anchor_down"},
+                     {at_s = 160, do = "clock_fault", devices = [7], step_us = 200_000, for_s = 1},
+                     {at_s = 320, do = "burst", devices = [7], stamps_each = 5, within_s = 100}]""", stamps_per_s=0)
+        self.assertNotIn("contradicted",
+                         {said("trace", each, "--archive", self.archive)["verdict"] for each in self.made(0, 480)})
