@@ -12,7 +12,7 @@ A census with too few answers is taken as proof that the quorum is gone, and the
 
 ## Fix
 
-Open: no fix has been tried. Too few answers mean unknown.
+Only the roster or `--alive` can show that a quorum is gone. If too few answer a census, `revoke` and `retire` refuse, and name the ways on.
 
 ## Test
 

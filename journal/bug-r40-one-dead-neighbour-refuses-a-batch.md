@@ -14,7 +14,7 @@ s, and the next flight does the same. The issuer takes that for overload.
 
 ## Fix
 
-Open: no fix has been tried. A budget for each neighbour should mend it.
+A neighbour that has missed six answers, or refuses a high class, is held up. Its messages leave their room to others, up to 48 KB in a class. The low classes still push back. `HostileAir.MessagesForDeadNeighboursLeaveRoomForTheLiving` shows it at the radio.
 
 ## Test
 

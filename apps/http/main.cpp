@@ -88,7 +88,10 @@ class Site {
           return web::refuse(response, 404, "This device is not a gateway, so it serves only /metrics.\n");
         response.set_content(render(*view), type);
       } catch (const std::runtime_error& error) {
-        web::refuse(response, 503, fmt::format("{}\n", error.what()));
+        // The page goes on asking, so it comes back to life with the daemon.
+        if (render != monitor::mine_page) return web::refuse(response, 503, fmt::format("{}\n", error.what()));
+        response.status = 503;
+        response.set_content(render({.gateway = "this gateway", .summary = error.what()}), type);
       }
     });
   }

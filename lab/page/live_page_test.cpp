@@ -8,6 +8,8 @@
 #include "common/base/error.h"
 #include "lab/page/view.h"
 
+#include "lab/page/view.h"
+
 namespace meshtime::page {
 namespace {
 
@@ -81,6 +83,17 @@ TEST_F(Page, CarriesOutOrders) {
   const char* const stop = R"({"kind": "stop_lie", "device": 9})";
   EXPECT_THAT(post(stop), HasSubstr("200 lab-9 has stopped"));
   EXPECT_THAT(post(stop), HasSubstr("400"));
+}
+
+TEST(View, SeesASplitWhereDevicesWereKilledFromOutside) {
+  StillMine mine;
+  View view(mine.scenario());
+  lab::Snapshot snapshot = mine.snapshot();
+  view.show(snapshot);
+  EXPECT_THAT(view.state(0), HasSubstr(R"("components":1)"));
+  for (lab::DeviceNumber device = 3; device < 7; ++device) snapshot.devices[device].running = false;
+  view.show(snapshot);
+  EXPECT_THAT(view.state(1), HasSubstr(R"("components":2)"));
 }
 
 TEST_F(Page, RefusesOtherHostsAndOrigins) {

@@ -21,7 +21,7 @@ using check::Json;
 using lab::Action;
 
 /// The parts that the cuts and kills leave, by fixed device.
-std::vector<std::uint32_t> components_of(const lab::Scenario& fixed, const lab::Snapshot& snapshot) {
+std::vector<std::uint32_t> components_of(const lab::Scenario& fixed, const lab::Snapshot& snapshot, const std::vector<lab::DeviceNumber>& stopped) {
   std::vector<lab::Event> events;
   for (const lab::ActiveEvent& active : snapshot.events) {
     if (!active.event.active(snapshot.now)) continue;
@@ -31,6 +31,12 @@ std::vector<std::uint32_t> components_of(const lab::Scenario& fixed, const lab::
     std::erase_if(devices, [&](lab::DeviceNumber device) { return fixed.is_vehicle(device); });
     event.choice = {.devices = std::move(devices)};
   }
+  // Some may have been killed from outside the lab.
+  if (!stopped.empty()) {
+ lab::Event& kill = events.emplace_back();
+ kill.action = Action::kill;
+ kill.choice.devices = stopped;
+}
   lab::Mine mine(fixed);
   mine.set_cuts(events);
   mine.plan(snapshot.now);
@@ -87,7 +93,13 @@ void View::note_events(const lab::Snapshot& snapshot) {
     for (const lab::DeviceNumber device : devices)
       faulty_until_.at(device) = snapshot.now + lab::kFaultAftermath;
   }
-  if (components_.empty() || numbers != active_) components_ = components_of(fixed_, snapshot);
+  std::vector<lab::DeviceNumber> stopped;
+  for (const lab::DeviceView& view : snapshot.devices) {
+    if (!view.running && !fixed_.is_vehicle(view.device)) stopped.push_back(view.device);
+  }
+  if (components_.empty() || numbers != active_ || stopped != stopped_)
+    components_ = components_of(fixed_, snapshot, stopped);
+  stopped_ = std::move(stopped);
   active_ = std::move(numbers);
 }
 
