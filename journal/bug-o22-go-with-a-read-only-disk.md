@@ -12,7 +12,7 @@ Health counts only failed writes. A failed opening or read goes only to the host
 
 ## Fix
 
-Open: no fix has been tried. Health should carry any failure of the disk.
+Health says that the disk is failing from any failed write until one succeeds. Every start writes. After a passing fault, a device that stamps nothing is NO GO until its next write.
 
 ## Test
 

@@ -12,7 +12,7 @@ The old log is destroyed without a flush, with its trails and waiting rows.
 
 ## Fix
 
-Open: no fix has been tried. It should be flushed, and its writes passed on.
+The restart waits for the write in hand, for at most 5 s, and then flushes the old log. Rows that a full disk holds up are still dropped, as at a power cut.
 
 ## Test
 

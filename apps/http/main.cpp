@@ -89,7 +89,8 @@ class Site {
         response.set_content(render(*view), type);
       } catch (const std::runtime_error& error) {
         // The page goes on asking, so it comes back to life with the daemon.
-        if (render != monitor::mine_page) return web::refuse(response, 503, fmt::format("{}\n", error.what()));
+        if (render != monitor::mine_page)
+          return web::refuse(response, 503, fmt::format("{}\n", error.what()));
         response.status = 503;
         response.set_content(render({.gateway = "this gateway", .summary = error.what()}), type);
       }

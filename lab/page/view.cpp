@@ -21,7 +21,8 @@ using check::Json;
 using lab::Action;
 
 /// The parts that the cuts and kills leave, by fixed device.
-std::vector<std::uint32_t> components_of(const lab::Scenario& fixed, const lab::Snapshot& snapshot, const std::vector<lab::DeviceNumber>& stopped) {
+std::vector<std::uint32_t> components_of(const lab::Scenario& fixed, const lab::Snapshot& snapshot,
+                                         const std::vector<lab::DeviceNumber>& stopped) {
   std::vector<lab::Event> events;
   for (const lab::ActiveEvent& active : snapshot.events) {
     if (!active.event.active(snapshot.now)) continue;
@@ -33,10 +34,10 @@ std::vector<std::uint32_t> components_of(const lab::Scenario& fixed, const lab::
   }
   // Some may have been killed from outside the lab.
   if (!stopped.empty()) {
- lab::Event& kill = events.emplace_back();
- kill.action = Action::kill;
- kill.choice.devices = stopped;
-}
+    lab::Event& kill = events.emplace_back();
+    kill.action = Action::kill;
+    kill.choice.devices = stopped;
+  }
   lab::Mine mine(fixed);
   mine.set_cuts(events);
   mine.plan(snapshot.now);

@@ -26,9 +26,9 @@ class View {
 
   check::Setup setup_;
   lab::Scenario fixed_;  ///< The mine without its vehicles, which join no parts that are not joined already.
-  std::vector<std::uint32_t> active_;      ///< The events for which `components_` holds.
+  std::vector<std::uint32_t> active_;       ///< The events for which `components_` holds.
   std::vector<lab::DeviceNumber> stopped_;  ///< And the devices that were off.
-  std::vector<std::uint32_t> components_;  ///< By fixed device.
+  std::vector<std::uint32_t> components_;   ///< By fixed device.
   std::vector<Nanos> faulty_until_;
 
   mutable std::mutex mutex_;  ///< Guards those below.

@@ -5,12 +5,16 @@
 #include "device/links/links.h"
 #include "device/log/log.h"
 #include "device/mac/mac.h"
+#include "device/node/disk_watch.h"
 #include "device/node/keeper_time.h"
 #include "device/node/restart.h"
 #include "device/roster/membership.h"
 
 namespace meshtime {
 namespace {
+
+/// How long a new era waits for a slow disk.
+constexpr Nanos kLongestFlush = 5 * kSecond;
 
 template <class T>
 void move_all(std::vector<T>& from, std::vector<T>& to) {
@@ -105,10 +109,20 @@ class Device::Impl {
     LogOutput& logged = log.output();
     move_all(logged.archive, output.archive);
     move_all(logged.cable, output.cable);
+    for (const DiskRequest& request : logged.disk) disk.on_request(request);
     move_all(logged.disk, output.disk);
     for (const StampResult& result : logged.stamps) restarts.answered(result.ticket);
     move_all(logged.stamps, output.stamps);
     keeper.links().set_air(mac.state());
+  }
+
+  /// Hands the disk what the log has in memory. False while some of that may wait behind an earlier write.
+  bool flush_for_restart(Counter now) {
+    flush_by.no_later_than(enter(now) + kLongestFlush);
+    if (disk.is_writing() && !flush_by.due(clock.now())) return false;
+    log.flush(clock.now());
+    drain(now);
+    return true;
   }
 
   void drain_membership() {
@@ -146,7 +160,7 @@ class Device::Impl {
                   .reason = answer.reason,
                   .anchored = answer.anchored,
                   .too_thin = report.too_thin,
-                  .disk_failing = !records.disk_error.empty(),
+                  .disk_failing = !records.disk_error.empty() || disk.cannot_write(),
                   .short_of_copies = records.damaged > 0 || records.declining,
                   .hears_fork = membership.fork().has_value(),
                   .no_spare_voter = report.votes_to_spare == 0,
@@ -171,6 +185,8 @@ class Device::Impl {
   KeeperTime time;
   Log log;
   DeviceOutput& output;
+  DiskWatch disk;
+  Deadline flush_by;
   bool state_asked = false;
 };
 
@@ -181,7 +197,7 @@ Device::Device(Identity identity, Counter now, CalendarTime calendar, CopyLimits
 }
 
 void Device::follow_era(Counter now) {
-  if (!impl_->restarts.due() || !impl_->keeper.wind_up(now)) return;
+  if (!impl_->restarts.due() || !impl_->keeper.wind_up(now) || !impl_->flush_for_restart(now)) return;
   const std::unique_ptr<Impl> last = std::move(impl_);
   last->restarts.restart(output_);
   impl_ = std::make_unique<Impl>(std::move(last->restarts), std::move(last->membership), output_, now);
@@ -253,6 +269,7 @@ void Device::on_disk(DiskResult result, Counter now) {
     impl_->membership.on_disk(result, now);
     impl_->drain_membership();
   } else {
+    impl_->disk.on_result(result);
     impl_->log.on_disk(std::move(result), impl_->clock.now());
   }
   impl_->drain(now);

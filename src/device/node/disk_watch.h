@@ -1,0 +1,28 @@
+// The writes that the log has handed to the disk, and how the last one went.
+#pragma once
+
+#include <set>
+
+#include "common/base/disk.h"
+
+namespace meshtime {
+
+class DiskWatch {
+ public:
+  void on_request(const DiskRequest& request) {
+    if (!request.puts.empty()) writes_.insert(request.token);
+  }
+  void on_result(const DiskResult& result) {
+    if (writes_.erase(result.token) > 0) cannot_write_ = !result.error.empty();
+  }
+
+  [[nodiscard]] bool is_writing() const { return !writes_.empty(); }
+  /// Until a write succeeds, however long ago the last one failed.
+  [[nodiscard]] bool cannot_write() const { return cannot_write_; }
+
+ private:
+  std::set<std::uint64_t> writes_;
+  bool cannot_write_ = false;
+};
+
+}  // namespace meshtime
