@@ -61,7 +61,7 @@ void Archiver::on_request(net::Packet packet) {
       output_.emplace_back(ArchiveBatch{last_token_, challenge.log, rows_of(*opened), opened->request.span});
   if (opened->request.everywhere && batch.rows.empty()) {
     pending.awaited = peers_.in_touch();
-  } else if (const std::optional<DeviceId> partner = peers_.partner(); partner && !is_collector()) {
+  } else if (const std::optional<DeviceId> partner = peers_.partner(); partner) {
     pending.awaited = {*partner};
   }
   if (pending.awaited.empty()) return;

@@ -83,6 +83,7 @@ void Archives::note(const LogId& log, const Replicator::Outcome& outcome, bool r
     const RangeSet covered = statement.covers(log);
     const Copy& copy = result.fresh.emplace_back(holder.with((statement.logs[0].held & covered) - unsent));
     store_.note_copy(log, holder.with(copy.held | (replace ? before - covered : before)));
+    if (replace) store_.note_withdrawn(log, (before & covered) - copy.held);
     result.until = std::min(result.until, covered.end());
   }
 }

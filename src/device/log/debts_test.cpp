@@ -176,15 +176,31 @@ TEST(ArchiveDebt, AThirdGatewayTakesThePlaceOfOneThatIsDestroyed) {
   EXPECT_EQ(mesh.archived(0, issued) + mesh.archived(11, issued), 20U);
 }
 
-TEST(ArchiveDebt, AGatewayWhoseCollectorsKeyIsRetiredPassesRecordsOnAgain) {
-  LogMesh mesh(12, 1, {0, 11}, 3);
-  mesh.nodes[0].log->set_collector(12, test_key(12));
-  mesh.install(LogMesh::authority().rotate(*mesh.roster, {{{12, test_key(99).public_key}}}));
-  mesh.install(LogMesh::authority().retire(*mesh.roster, {{12}}));
-  mesh.run(60 * kSecond);
+TEST(ArchiveDebt, WhatACollectorsGatewayTakesReachesASecondArchiveByCableOrByRadio) {
+  for (const bool cabled : {true, false}) {
+    LogMesh mesh(12, 1, {0, 11}, 3);
+    mesh.nodes[0].cabled = cabled;
+    mesh.nodes[0].log->set_collector(12, test_key(12));
+    mesh.run(200 * kSecond);
+    const std::vector<StampResult> issued = mesh.stamp_many(2, 5);
+    mesh.run((cabled ? 20 : 400) * kSecond);
+    EXPECT_EQ(mesh.archived(11, issued), 5U) << cabled;
+  }
+}
+
+TEST(ArchiveDebt, AGatewaysWordFreesRecordsAgainOnceItHasTheCollectorsNewKey) {
+  LogMesh mesh(4, 1, {0});
+  mesh.nodes[0].log->set_collector(4, test_key(4));
+  mesh.install(LogMesh::authority().rotate(*mesh.roster, {{{4, test_key(99).public_key}}}));
+  mesh.install(LogMesh::authority().retire(*mesh.roster, {{4}}));
+  mesh.nodes[2].limits.own_bytes = 1;
+  mesh.start(2);
   const std::vector<StampResult> issued = mesh.stamp_many(2, 5);
-  mesh.run(20 * kSecond);
-  EXPECT_EQ(mesh.archived(11, issued), 5U);
+  mesh.run(100 * kSecond);
+  EXPECT_EQ(mesh.on_disk(2, issued), 5U);
+  mesh.nodes[0].log->set_collector(4, test_key(99));
+  mesh.run(300 * kSecond);
+  EXPECT_EQ(mesh.on_disk(2, issued), 0U);
 }
 
 TEST(ArchiveDebt, HoldersSendForADeviceThatIsHeardButDeaf) {

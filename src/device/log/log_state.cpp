@@ -8,8 +8,10 @@ namespace {
 constexpr std::uint8_t kIndexVersion = 4;
 constexpr std::size_t kMaxWay = 16;
 
-constexpr std::array kSavedSets{&LogState::stored, &LogState::lost, &LogState::erased,  &LogState::collected,
-                                &LogState::copied, &LogState::far,  &LogState::released};
+constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,     &LogState::erased,
+                                &LogState::collected, &LogState::copied,   &LogState::far,
+                                &LogState::released,  &LogState::withdrawn};
+constexpr std::size_t kSetsInVersion3 = 6;
 
 /// The places that a row of version 1 or 2, of one of the device's own logs, calls archived.
 RangeSet archived_in_old_row(Reader& in, std::uint8_t version) {
@@ -112,9 +114,8 @@ std::optional<LogState> decode_log_state(ByteView value) {
   state.linked = in.varint();
   state.keys = in.varint();
   state.head = in.array<32>();
-  for (const auto set : kSavedSets) {
-    if (version > 3 || set != &LogState::released) state.*set = RangeSet::read(in);
-  }
+  for (const auto set : std::span(kSavedSets).first(version == 3 ? kSetsInVersion3 : kSavedSets.size()))
+    state.*set = RangeSet::read(in);
   state.copies.resize(in.varint(kMaxCopies));
   for (Copy& copy : state.copies) {
     copy = {net::read_device(in),

@@ -46,6 +46,7 @@ struct LogState {
   RangeSet lost;            ///< Should be, and are not.
   RangeSet erased;          ///< On an archive's word.
   RangeSet collected;       ///< Those of them that a visiting collector has.
+  RangeSet withdrawn;       ///< Those again that a gateway had, and then said that it lacks.
   std::vector<Copy> copies;
 
   // These are kept for the device's own logs.
@@ -81,7 +82,8 @@ struct LogState {
   }
   /// Gone from this disk, and missing from an archive that was relied on.
   [[nodiscard]] RangeSet unrefillable() const {
-    return ((erased - safely_archived(copies)) | (lost - archived())) - collected;
+    return (((erased - safely_archived(copies)) | (lost - archived())) - collected) |
+           ((withdrawn & erased) - archived());
   }
   [[nodiscard]] const Copy* copy_at(DeviceId device, Copy::Kind kind) const {
     return find_copy(copies, {device, kind});

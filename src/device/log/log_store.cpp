@@ -404,6 +404,12 @@ void LogStore::note_released(const LogId& log, const RangeSet& places) {
   if (!places.empty()) update(log, [&](LogState& changed) { changed.released = changed.released | places; });
 }
 
+void LogStore::note_withdrawn(const LogId& log, const RangeSet& places) {
+  const RangeSet collected = places & state(log).collected;
+  if (!collected.empty())
+    update(log, [&](LogState& changed) { changed.withdrawn = changed.withdrawn | collected; });
+}
+
 void LogStore::owe_far(const LogId& log, const RangeSet& places) {
   if (!places.empty()) update(log, [&](LogState& changed) { changed.far = changed.far - places; });
 }

@@ -86,6 +86,8 @@ class LogStore {
   /// Forgets the copies of devices that are revoked, or have lost the role in which they held them.
   void drop_unqualified();
   void note_released(const LogId& log, const RangeSet& places);
+  /// A gateway lacks these, which it had. A collector may have put them in that very archive.
+  void note_withdrawn(const LogId& log, const RangeSet& places);
   /// These are owed a far copy again.
   void owe_far(const LogId& log, const RangeSet& places);
   void note_far(const LogId& log, const RangeSet& places);

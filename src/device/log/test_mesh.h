@@ -91,9 +91,10 @@ class LogMesh {
     // Of a gateway:
     TestDisk archive;
     std::map<LogId, ArchiveTally> tallies;
-    std::size_t entries_taken = 0;  ///< Repeats included.
-    bool cabled = true;             ///< To the other gateways.
-    bool discards = false;          ///< Says that it has batches, and keeps none.
+    std::size_t entries_taken = 0;    ///< Repeats included.
+    bool cabled = true;               ///< To the other gateways.
+    bool discards = false;            ///< Says that it has batches, and keeps none.
+    std::optional<DeviceId> refuses;  ///< Takes none of this device's entries.
     mutable SharedBytes fix, certificate;
   };
 
@@ -307,7 +308,8 @@ class LogMesh {
         {timer, air, node.requests.empty() || node.stalled ? timer : node.requests.front().first});
   }
 
-  void archive(Node& node, const ArchiveBatch& batch) {
+  void archive(Node& node, ArchiveBatch batch) {
+    if (node.refuses == batch.log.device) batch.rows.clear();
     if (!node.discards) node.archive.apply({.puts = batch.rows});
     for (const Row& row : batch.rows) {
       const auto place = parse_place(row.key);

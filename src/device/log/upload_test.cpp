@@ -196,7 +196,7 @@ TEST(Archive, WhatOnlyTheOtherArchiveStillHasIsNamed) {
 }
 
 TEST(Upload, NoOneRelayCanStopOrChangeRecordsOrMakeOthersSeemSilent) {
-  for (DeviceId liar = 1; liar < 15; ++liar) {
+  for (DeviceId liar = 1; liar < 16; ++liar) {
     SCOPED_TRACE(liar);
     Tunnel tunnel(20, {0});
     tunnel.nodes[liar].on_packet = [liar](Bytes& packet) {
@@ -221,7 +221,7 @@ TEST(Upload, ABacklogIsShownAndDrainsThroughLossOnceTheCableIsBack) {
   EXPECT_THAT(tunnel.nodes[0].archive.rows, IsEmpty());
   EXPECT_EQ(tunnel.mine(0).devices.back().health.backlog, 416);
   EXPECT_TRUE(tunnel.mine(0).devices.front().health.archive_failing);
-  for (auto& node : tunnel.nodes) node.on_packet = [&](Bytes&) { return tunnel.random.unit() >= 0.003; };
+  for (auto& node : tunnel.nodes) node.on_packet = [&](Bytes&) { return tunnel.random.unit() >= 0.03; };
   tunnel.set_cables(true);
   tunnel.wait(200);
   EXPECT_EQ(tunnel.archived(0, issued), 400);

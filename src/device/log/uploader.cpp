@@ -205,7 +205,8 @@ Uploader::Choice Uploader::choose_for(const LogId& log, Upload& upload,
 Uploader::Choice Uploader::choose_second_archive(const LogId& log, Upload& upload, const RangeSet& in_flight,
                                                  const std::vector<const net::Route*>& routes) {
   const LogState& state = store_.state(log);
-  const RangeSet once = state.sendable() - safely_archived(state.copies) - unarchived(log) - in_flight;
+  const RangeSet once =
+      state.sendable() - held_twice(state.copies, Copy::Kind::archive) - unarchived(log) - in_flight;
   if (upload.second_at.due(context_.now)) upload.second_end = state.end;
   if (once.empty() || upload.second_at.due(context_.now)) upload.second_at.clear();
   if (!once.empty()) upload.second_at.no_later_than(context_.now + kNoHurry);
@@ -312,7 +313,7 @@ void Uploader::on_result(const LogId& log, const Archives::Result& result) {
     return rest(context_.random.below(kSecond << std::min(archives_.failures() + 1, 6)));
   }
   if (result.sent.empty()) return;
-  partnered_ = (result.sent - safely_archived(store_.state(log).copies)).empty() && result.fresh.size() > 1;
+  partnered_ = (result.sent - held_twice(result.fresh, Copy::Kind::archive)).empty();
   if (!result.crowded) {
     window_ = std::min(window_ + (was_full ? 1 : 0), kWidestWindow);
   } else if (context_.now - result.round_trip >= slowed_at_) {
