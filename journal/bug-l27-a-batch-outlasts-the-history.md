@@ -12,7 +12,7 @@ A capture's age is judged when its turn comes, and the history has no slack for 
 
 ## Fix
 
-Open: no fix has been tried. The history should outlast the limit by the time that a batch may wait.
+The history lasts 150 s: the two minutes, and the 30 s for which a client waits by default. That costs a quarter more memory for it.
 
 ## Test
 

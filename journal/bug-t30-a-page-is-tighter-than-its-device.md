@@ -12,8 +12,8 @@ By reading: the page joins the bounds at the two ends of its horizon with straig
 
 ## Fix
 
-Open: no fix has been tried. 
+Where a bearing ages within the horizon, the page holds the bands of both ages. Past the horizon it refuses from where the device would be wider.
 
 ## Test
 
-`tests/bugs/time/page_after_feeds_stop.py`
+`tests/bugs/time/page_after_feeds_stop.py`, and `Timekeeper.AnOutlookIsNoTighterThanTheDeviceAsBoundsOnTrueTimeAge`

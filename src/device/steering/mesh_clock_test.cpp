@@ -58,8 +58,8 @@ TEST(MeshClock, RemembersPastReadingsForItsHistoryAndNoLonger) {
     times.push_back(shown(clock, {second * kSecond}));
     clock.steer({second * kSecond}, {(second + 1) * kSecond}, kStart + second % 2 * 1000 * kSecond);
   }
-  EXPECT_EQ(shown(clock, {80 * kSecond}), times[80]);
-  EXPECT_FALSE(clock.at({70 * kSecond}));
+  EXPECT_EQ(shown(clock, {50 * kSecond}), times[50]);
+  EXPECT_FALSE(clock.at({40 * kSecond}));
 }
 
 }  // namespace

@@ -1,0 +1,27 @@
+# S15: Voters that cannot write stop voting
+
+Found by an independent tester of timekeeping (a model).
+
+## How it showed
+
+Three of seven disks were read-only. After one hand-over, or when the feeds stopped, the mine stayed in holdover.
+
+## Cause
+
+An undertaking covers one group, and one that tracks feeds allows no drift from true time.
+
+## Fix
+
+Open. Such a voter is not counted as spare, so the operator is warned. Three cures were worked through, and none was built.
+
+| cure | why not |
+| --- | --- |
+| Let the saved band cover an heir | After a restart the voter grants its saved group a lease with no margin. It would not know that it had voted for an heir since, and the parent may live on behind a cut |
+| Never grant without a margin after a restart | Sound, but every restart of a voter then costs its vote's exactness for a minute, so a rolling upgrade would widen the mine |
+| Have the members that an heir keeps give up the parent for good | The one that is left out and one liar still make two lines, which is a lease |
+
+When feeds stop, only a band that always spreads would do. That would put a margin of 1.5 s on every anchored mine after an hour's blackout.
+
+## Test
+
+`Timekeeper.DISABLED_VotersThatCannotSaveVoteForAnHeir`, and `Timekeeper.AVoterThatCannotSaveIsNotCountedAsSpare`

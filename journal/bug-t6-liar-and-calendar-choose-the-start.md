@@ -1,0 +1,19 @@
+# T6: A liar and a wrong calendar choose the start
+
+Found by a reviewer of timekeeping (a model).
+
+## How it showed
+
+Together they started 41 devices an hour ahead, or denied time after a blackout. With no calendars, a liar alone started the mine a year ahead.
+
+## Cause
+
+With five or six opinions only one was left out on each side, so two on one side made the allowed doubt an hour. A pair's partner gave the liar's time back as its own opinion.
+
+## Fix
+
+The doubt is the narrowest spread that leaves out any two of five. A pair's guess is nobody's opinion. A guessed time has no successor of an unknown parent. Among fewer than five devices the two faults cannot be outvoted.
+
+## Test
+
+`tests/bugs/time/liar_and_calendar_at_the_start.toml`, `tests/bugs/time/liar_and_calendar_after_a_blackout.toml`, `tests/bugs/time/pair_chooses_the_start.toml`
