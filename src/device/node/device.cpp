@@ -43,7 +43,7 @@ class Device::Impl {
         mac(mac_setup(restarts.identity()), clock),
         keeper(restarts.identity(), now, restarts.calendar(now)),
         last_call(now),
-        time(keeper, membership.roster(), restarts.identity().device, last_call),
+        time(keeper, keeper.roster(), restarts.identity().device, last_call),
         log(restarts.identity(),
             {time, mac, [this] { return health(); }, [this] { return keeper.neighbours(last_call); },
              [this] { return restarts.calendar(last_call); }},

@@ -72,11 +72,14 @@ std::optional<MeshTime> LastEra::on_disk(const Situation& situation, const Saved
   return waived ? std::nullopt : saved.ceiling;
 }
 
-std::optional<EarlierEra> LastEra::warning(const Situation& situation, const Saved& saved) const {
+std::optional<EarlierEra> LastEra::warning(const Situation& situation, const Saved& saved,
+                                           std::optional<MeshTime> ending) const {
   const auto& view = situation.followed;
   const auto fixed = left_ ? saved.ceiling : on_disk(situation, saved);
-  const auto earlier = std::max(fixed, running(situation.now));
-  if (!view || !earlier || !too_far_behind(view->time(), *earlier)) return std::nullopt;
+  const auto earlier = std::max({fixed, running(situation.now), ending});
+  // Only a group with a lease shows what the era's time is.
+  if (!earlier || (view && view->leased() && !ending && !too_far_behind(view->time(), *earlier)))
+    return std::nullopt;
   return EarlierEra{std::min(divide_up(earlier->ns, kSecond), kMaxSeconds), earlier != fixed};
 }
 

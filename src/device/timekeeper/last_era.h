@@ -25,9 +25,10 @@ class LastEra {
   [[nodiscard]] bool carries_on(const Situation& situation) const;
   /// What a group should be founded no more than that behind. Needs only the situation's peers.
   [[nodiscard]] std::optional<MeshTime> reached(const Situation& situation, const Saved& saved) const;
-  /// What to tell neighbours that may have lost their disks, if this era's time is far behind an earlier
-  /// one's.
-  [[nodiscard]] std::optional<EarlierEra> warning(const Situation& situation, const Saved& saved) const;
+  /// What to tell neighbours that may have lost their disks, unless it sees that the newest era's time is not
+  /// far behind an earlier one's. `ending` is its own time, while they may be in a later era than it is.
+  [[nodiscard]] std::optional<EarlierEra> warning(const Situation& situation, const Saved& saved,
+                                                  std::optional<MeshTime> ending = {}) const;
   /// No time that the device gave in an earlier era was later. `at_start` bounds this era's time at its
   /// start.
   [[nodiscard]] std::optional<MeshTime> ceiling(const Situation& situation, const Saved& saved,

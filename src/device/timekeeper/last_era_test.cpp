@@ -70,9 +70,13 @@ TEST_F(NewEra, ADeviceWarnsOfTheLastErasTimeForAsLongAsThisOneIsFarBehind) {
   last.carry_on(time(), now);
   run(1000 * kSecond);
   Situation known = situation();
+  EXPECT_TRUE(last.warning(known, {.era = 1})) << "it has not seen this era's time";
   known.followed = {.course = {now.ns, time().ns - kWorthWaiting}};
+  EXPECT_TRUE(last.warning(known, {.era = 1})) << "a group with no lease may yet give way to another";
+  known.followed->summary.leased_until = MeshTime::never();
   EXPECT_FALSE(last.warning(known, {.era = 1}));
-  known.followed = {.course = {now.ns, time().ns - 2 * kWorthWaiting}};
+  EXPECT_TRUE(LastEra().warning(known, {}, time())) << "its neighbours may be in the next era already";
+  known.followed->course.y -= kWorthWaiting;
   const EarlierEra told = last.warning(known, {.era = 1}).value_or(EarlierEra{});
   EXPECT_EQ(told.reached_s, divide_up(time().ns, kSecond));
   EXPECT_TRUE(told.runs_on);

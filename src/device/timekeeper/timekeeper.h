@@ -88,6 +88,8 @@ class Timekeeper {
   /// At the start of a new era: takes over from the last era's, so that its time only moves forward.
   void follow_on(const Timekeeper& last, Counter now);
 
+  /// The one that its answers are under. It is of the last era for as long as it winds up.
+  [[nodiscard]] const RosterPtr& roster() const;
   Links& links();
   [[nodiscard]] const Links& links() const;
   /// What it holds of the group that it follows. Null for none, and valid until the next call.
