@@ -8,8 +8,6 @@
 #include "common/base/error.h"
 #include "lab/page/view.h"
 
-#include "lab/page/view.h"
-
 namespace meshtime::page {
 namespace {
 

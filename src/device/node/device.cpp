@@ -276,6 +276,8 @@ void Device::on_disk(DiskResult result, Counter now) {
   follow_era(now);
 }
 
+void Device::set_disk_unwritable(bool unwritable) { impl_->disk.set_unwritable(unwritable); }
+
 void Device::on_timer(Counter now) {
   impl_->enter(now);
   if (now >= impl_->keeper.next_timer()) impl_->into_keeper([&] { impl_->keeper.on_timer(now); });

@@ -65,6 +65,8 @@ class Device {
   void on_dropped(std::uint32_t stamp_token, Counter now);
   void on_feed(const FeedPulse& pulse);
   void on_disk(DiskResult result, Counter now);
+  /// Whether the disk is known to be read-only, or to have no room for a stamp. A new era forgets it.
+  void set_disk_unwritable(bool unwritable);
   /// Call before each `on_timer`. Without it, a fault in the counter costs the device its calendar until it
   /// restarts.
   void on_calendar(CalendarTime calendar, Counter now);

@@ -343,13 +343,13 @@ class Judge {
           "add or move devices, until it hears three on each side");
     check(health->roster_version < roster_.version() && era_of(*health, roster_), Problem::old_roster,
           fmt::format("it has version {} of the roster, not {}", health->roster_version, roster_.version()),
-          "wait five minutes; then run `meshtime roster install` there");
+          "wait five minutes; then run `sudo meshtime roster install` there");
     // The cable carries no roster, so such a device may be in an era that this gateway knows nothing of.
     check(
         health->roster_version > roster_.version(), Problem::newer_roster,
         fmt::format("it has version {} of the roster, and this gateway only {}, so it may keep another time",
                     health->roster_version, roster_.version()),
-        "wait five minutes; then run `meshtime roster install` on this gateway");
+        "wait five minutes; then run `sudo meshtime roster install` on this gateway");
   }
 
   void count(DeviceView view) {
