@@ -12,7 +12,7 @@ By reading: routes check the role only when a round begins, so the old route liv
 
 ## Fix
 
-Open: no fix has been tried. Routes should be dropped when the roster changes.
+A new roster drops the routes to devices that it no longer calls gateways.
 
 ## Test
 

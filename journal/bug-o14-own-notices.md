@@ -12,7 +12,7 @@ It took its own notice for a neighbour's.
 
 ## Fix
 
-A notice has a random name, and a device ignores its own.
+A notice has a random name, and a device ignores its own. Notices are also counted by name, as two hosts with one address could pass for one whose frames are lost.
 
 ## Test
 

@@ -12,7 +12,7 @@ A census with too few answers is taken as proof that the quorum is gone, and the
 
 ## Fix
 
-Only the roster or `--alive` can show that a quorum is gone. If too few answer a census, `revoke` and `retire` refuse, and name the ways on.
+Only the roster or `--alive` can show that a quorum is gone. If too few answer a census, `revoke` and `retire` refuse, unless those that do not answer are too few for a quorum as well, and enough voters stay in good standing. Refusing always stopped a revocation after a real loss.
 
 ## Test
 

@@ -225,6 +225,9 @@ void guard_quorum(Seating& seating, const Roster& next, std::span<const DeviceId
   if (at_most < roster.quorum()) return warn("the mine has no quorum already: run `meshtime roster new-era`");
   if (const std::size_t found = counted ? live_voters(roster, seating.alive(roster)) : at_most;
       found < roster.quorum()) {
+    if (at_most - found < roster.quorum() && live_voters(next, all_devices(next)) >= next.quorum())
+      return warn(
+          "too few voters answer for a quorum: if the rest are gone for good, run `meshtime roster new-era`");
     throw BadInput(
         fmt::format("only {} voters answer here, and a quorum is {}, so that may take away a quorum that the "
                     "rest of the mine "

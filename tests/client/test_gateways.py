@@ -3,6 +3,7 @@
 import json
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import unittest
@@ -26,6 +27,11 @@ def fetch(url: str, **headers: str) -> str:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with opener.open(urllib.request.Request(url, headers=headers), timeout=30) as response:
         return str(response.read().decode())
+
+
+def listens(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 class Rules(unittest.TestCase):
@@ -207,6 +213,7 @@ class Alone(FolderTest):
         device = mine.devices[0]
         mine.configure(device, 'listen = "127.0.0.1:7000"\npeers = ["127.0.0.1:7001"]\n[http]')
         mine.start(device)
+        until(lambda: listens(7625), "the page")
         self.assertIn("\nmeshtime_up 1\n", fetch("http://localhost:7625/metrics"))
         for path, host, code in [("metrics", "rebound.example", 403), ("", "localhost", 404)]:
             with self.assertRaises(urllib.error.HTTPError) as refusal:

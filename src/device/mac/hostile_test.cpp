@@ -131,6 +131,13 @@ TEST(HostileAir, ANeighbourThatIsHeardButEchoesNothingIsSoonNoPeer) {
   EXPECT_THAT(air.nodes[0].mac.peers(), testing::IsEmpty());
 }
 
+TEST(HostileAir, ANeighbourStaysAPeerWhileTheAirIsTooFullForBeacons) {
+  TestAir air(2);
+  air.is_dropped = [](DeviceId /*from*/, const OutgoingFrame& /*frame*/) { return true; };
+  air.run(30 * kSecond);
+  EXPECT_EQ(air.nodes[0].mac.peers().size(), 1U);
+}
+
 TEST(HostileAir, AnswersBridgeARunOfLostBeaconsButNotForEver) {
   TestAir air(2, kNetwork, false);
   air.is_authentic = [](DeviceId /*from*/, DeviceId /*to*/) { return false; };

@@ -12,6 +12,8 @@ constexpr std::int64_t kStrangerRounds = 4;
 constexpr std::int64_t kVehicleRounds = 8;
 constexpr std::int64_t kRememberedSilences = 8;
 constexpr std::int64_t kSilencesInReach = 2;
+constexpr std::int64_t kRoundsForSign = 5;
+constexpr std::int64_t kSignsOfCongestion = 3;
 constexpr Nanos kNoticeable = 40 * kMicrosecond;
 
 }  // namespace
@@ -47,8 +49,17 @@ bool NeighbourTable::observe(Station& station, const Sighting& sighting) {
   station.rhythm.observe(sighting, pace, context_.hopping);
   station.heard = sighting.at;
   if (!before.known()) return true;
+  const Nanos waited =
+      centred(before.uptime().at(sighting.at.ns) - sighting.uptime, context_.hopping.cycle());
+  if (std::abs(waited) > pace.period / 8) note_congestion(sighting.at);
   const Nanos moved = station.rhythm.distance(before, context_.rounds, pace, context_.hopping);
   return moved > kNoticeable + context_.hopping.phase_unit();
+}
+
+void NeighbourTable::note_congestion(Uptime now) {
+  const Nanos lasts = kRoundsForSign * context_.pace.period;
+  congestion_until_ =
+      std::min(std::max(congestion_until_, now) + lasts, now + 2 * kSignsOfCongestion * lasts);
 }
 
 void NeighbourTable::forget_silent(Uptime now) {
@@ -59,6 +70,9 @@ void NeighbourTable::forget_silent(Uptime now) {
 
 // Answers prove nothing by themselves, but they bridge a run of lost beacons.
 bool NeighbourTable::is_in_reach(const Station& station, Uptime now) const {
+  // On full air no echo comes in time, so their lack shows nothing.
+  if (congestion_until_ - now > (kSignsOfCongestion - 1) * kRoundsForSign * context_.pace.period)
+    return station.proven_at.has_value();
   const Nanos silence = context_.pace.silence;
   const bool answers = now - station.answered < kSilencesInReach * silence;
   return station.proven((answers ? kRememberedSilences : kSilencesInReach) * silence, now);

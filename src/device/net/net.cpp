@@ -3,6 +3,7 @@
 namespace meshtime::net {
 
 void Net::follow_roster() {
+  routes.follow_roster();
   if (!context_.is_gateway(context_.self())) return gateway.reset();
   if (!gateway) gateway.emplace(context_);
   gateway->peers.refresh();

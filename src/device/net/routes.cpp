@@ -78,6 +78,10 @@ void Routes::originate(const Advert& advert) {
   routes_.back().passing_on.reset(advert.turn() / 3, 3, context_.now, context_.random);
 }
 
+void Routes::follow_roster() {
+  std::erase_if(routes_, [&](const Route& route) { return !context_.is_gateway(route.advert.gateway); });
+}
+
 void Routes::run() {
   for (Route& route : routes_) {
     if (!route.passing_on.take(context_.now, context_.random)) continue;

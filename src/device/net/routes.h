@@ -57,6 +57,8 @@ class Routes {
   Route* hear(DeviceId sender, const Advert& advert);
   /// Takes this gateway's own advert, and sends it.
   void originate(const Advert& advert);
+  /// Drops the ways to devices that are gateways no more.
+  void follow_roster();
   void run();
   [[nodiscard]] Deadline next_timer() const;
 

@@ -52,10 +52,10 @@ void UdpRadio::take(const Datagram& datagram, UdpLink& link) {
   if (const std::string_view text = as_text(datagram.bytes); link.is_spare() && text.starts_with(kNotice)) {
     const std::string_view said = text.substr(kNotice.size());
     if (said.size() > name_.size() && !said.starts_with(name_))
-      take_notice(said.substr(name_.size(), INET_ADDRSTRLEN), link);
+      take_notice(said.substr(0, name_.size()), said.substr(name_.size(), INET_ADDRSTRLEN), link);
     return;
   }
-  if (!unheard_.empty()) unheard_.erase(datagram.from.host());
+  std::erase_if(unheard_, [&](const auto& each) { return each.first == datagram.from.host(); });
   if (!is_other_version(datagram.bytes))
     return port_->on_frame(datagram.bytes, oscillator_.at(datagram.arrived), 0);
   ++other_version_frames_;
@@ -122,9 +122,10 @@ void UdpRadio::send_notices() {
   }
 }
 
-void UdpRadio::take_notice(std::string_view source, UdpLink& spare) {
+void UdpRadio::take_notice(std::string_view name, std::string_view source, UdpLink& spare) {
   if (unheard_.size() >= kMaxUnheard) unheard_.clear();
-  if (source.find_first_not_of("0123456789.") != std::string_view::npos || unheard_.emplace(source).second)
+  if (source.find_first_not_of("0123456789.") != std::string_view::npos ||
+      unheard_.emplace(source, name).second)
     return;
   spare.send({});
   dropping_until_ = host_now() + 3 * kNoticePeriod;

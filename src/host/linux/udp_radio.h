@@ -33,7 +33,7 @@ class UdpRadio final : public Service {
   };
 
   void take(const Datagram& datagram, UdpLink& link);
-  void take_notice(std::string_view source, UdpLink& spare);
+  void take_notice(std::string_view name, std::string_view source, UdpLink& spare);
   void tend_links();
   void send_notices();
   void send_stamped(const OutgoingFrame& frame);
@@ -53,7 +53,9 @@ class UdpRadio final : public Service {
   std::uint64_t other_version_frames_ = 0;
   Trouble dropping_{"IPv4"};
   HostTime dropping_until_;
-  std::set<std::string> unheard_;  ///< Sources from which no frame has come since their last notice.
+  /// Sources from which no frame has come since their last notice, and who sent it. Hosts can share an
+  /// address.
+  std::set<std::pair<std::string, std::string>> unheard_;
   HostTime next_notice_;
 };
 
