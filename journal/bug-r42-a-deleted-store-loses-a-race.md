@@ -14,8 +14,14 @@ descriptor is dropped.
 
 ## Fix
 
-Open: no fix has been tried. The size should come from the descriptor, which must be kept while its file has no name.
+The store keeps a descriptor of its file from before the file has its name, and never lets go of it for another. Any failure after which the name
+leads elsewhere has the bytes written back through that descriptor, and the work done again. Taking only the size from the descriptor would have left
+the spells in which the database is closed, as after a failed write.
 
 ## Test
 
-`tests/bugs/host/store_deleted_while_stamping.py`
+`tests/bugs/host/store_deleted_while_stamping.py`, and `StoreTest.AFileThatIsDeletedWhileItIsClosedAfterAFailureIsWrittenAgain`
+
+## Cost
+
+None.

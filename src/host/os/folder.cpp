@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -59,6 +60,13 @@ Descriptor lock_folder(const std::filesystem::path& folder, Hold hold) {
 void sync_folder(const std::filesystem::path& folder) {
   const Descriptor opened = open_folder(folder);
   if (!opened || fsync(opened.get()) != 0) throw_errno("cannot sync " + folder.string());
+}
+
+std::optional<Room> room_in(const std::filesystem::path& folder) {
+  struct statvfs disk {};
+  if (statvfs(folder.c_str(), &disk) != 0 || disk.f_blocks == 0) return std::nullopt;
+  return Room{std::uint64_t{geteuid() == 0 ? disk.f_bfree : disk.f_bavail} * disk.f_frsize,
+              (disk.f_flag & ST_RDONLY) != 0};
 }
 
 Descriptor bind_local(const std::filesystem::path& path, int type, mode_t mode) {

@@ -67,10 +67,10 @@ bool keep_reserve(const fs::path& file, const Descriptor& database, std::uint64_
          errno == EOPNOTSUPP;
 }
 
-bool is_same_file(const Descriptor& open, const fs::path& file) {
-  struct stat held {};
-  struct stat named {};
-  return fstat(open.get(), &held) == 0 && stat(file.c_str(), &named) == 0 && held.st_ino == named.st_ino;
+std::pair<dev_t, ino_t> inode_of(const Descriptor& file) {
+  struct stat status {};
+  fstat(file.get(), &status);
+  return {status.st_dev, status.st_ino};
 }
 
 }  // namespace
@@ -92,10 +92,8 @@ std::vector<DiskResult> Store::apply(std::span<const DiskRequest> requests) {
       results.push_back({.token = request.token, .error = std::move(error), .losses = losses_});
   }
   // The file gives its free pages back at each commit.
-  std::error_code unknown;
-  const fs::space_info space = fs::space(file_.parent_path(), unknown);
-  for (DiskResult& result : results) {
-    if (!unknown && space.capacity > 0) result.free_bytes = space.available;
+  if (const auto room = room_in(file_.parent_path())) {
+    for (DiskResult& result : results) result.free_bytes = room->bytes;
   }
   return results;
 }
@@ -120,7 +118,8 @@ std::string Store::attempt(const std::function<void()>& work) {
         checked_ = true;  // If there is no room to salvage it, its sound pages are still served.
         ++losses_;        // The new file may be in place even if this throws.
         std::string found;
-        const fs::path aside = replace_store(file_, true, [&](Database& to) { found = salvage(file_, to); });
+        const fs::path aside = replace_store(
+            file_, true, [&](Database& to) { found = salvage(file_, to); }, &held_);
         report_(fmt::format("{}; {}. The old files are in {}", damage, found, aside.string()));
         newest_.forget();
       }
@@ -131,6 +130,10 @@ std::string Store::attempt(const std::function<void()>& work) {
     } catch (const std::runtime_error& error) {
       // After a failed write or sync nothing in memory can be trusted, so start again from the files.
       database_.reset();
+      if (has_gone()) {
+        round = -1;  // Nothing is wrong with it but that.
+        continue;
+      }
       if (!is_damage(error) || round == 2) return error.what();
       damage = error.what();
       posix_fadvise(held_.get(), 0, 0, POSIX_FADV_DONTNEED);
@@ -188,27 +191,29 @@ void Store::open(bool writing) {
   if (database_ && !read_only_ && !fs::exists(journal_of(file_))) database_.reset();
   if (database_ && !(writing && read_only_)) return;
   database_.reset();
-  // While it was closed after a failure, the file may have been deleted, or an older one put in its place.
-  if (held_ && checked_ && !is_same_file(held_, file_)) checked_ = false;
   try {
     read_only_ = false;
-    held_ = {};
-    database_ = open_store(file_, [this](const std::string& what) { report_loss(what); });
-    if (!database_) check_once();
+    if (held_) hold(O_RDWR);
+    database_ = open_store(
+        file_, [this](const std::string& what) { report_loss(what); }, &held_);
+    if (!held_) hold(O_RDWR);
+    if (!database_ && !has_gone()) check_once();
     // Reading a store that was never written needs no space, so a device can start on a full disk.
-    if (!database_ && !writing) return;
-    if (!database_) {
-      replace_store(file_, false, [](Database& /*empty*/) {});
+    if (!database_ && !writing && !has_gone()) return;
+    if (!database_ && !has_gone()) {
+      replace_store(
+          file_, false, [](Database& /*empty*/) {}, &held_);
       database_ = open_store(file_, report_);
     }
-    held_ = Descriptor(::open(file_.c_str(), O_RDWR | O_CLOEXEC));
+    if (has_gone()) throw std::runtime_error(file_.string() + " was deleted or replaced as it was opened");
     settle_last_commit(file_);
   } catch (const std::runtime_error& error) {
     // A disk that takes no writes can still be read, even with commits in the write-ahead log of version 0.1.
     const bool logged = fs::exists(file_) && fs::exists(log_of(file_)) && !fs::exists(commit_log_of(file_));
     database_.reset();
-    if (writing || is_damage(error) || !(logged || is_whole_by_itself(file_))) throw;
+    if (writing || is_damage(error) || has_gone() || !(logged || is_whole_by_itself(file_))) throw;
     read_only_ = true;
+    if (!held_) hold(O_RDONLY);
     database_ = std::make_unique<Database>(file_, logged ? Database::Access::write : Database::Access::read);
   }
   check_once();
@@ -224,22 +229,44 @@ void Store::check_once() {
   if (!read_only_) newest_.forget();
 }
 
+/// Takes hold of the file, but never lets go of one for another.
+void Store::hold(int access) {
+  Descriptor file(::open(file_.c_str(), access | O_CLOEXEC));
+  if (file && (!held_ || inode_of(file) == inode_of(held_))) held_ = std::move(file);
+}
+
+bool Store::has_gone() const {
+  const auto is_held = [this](const fs::path& name) {
+    struct stat named {};
+    if (stat(name.c_str(), &named) == 0) return inode_of(held_) == std::pair(named.st_dev, named.st_ino);
+    return errno != ENOENT;  // A look that fails proves nothing.
+  };
+  return held_ && !is_held(file_) && !is_held(rebuilt_of(file_));
+}
+
 /// A file that was deleted can still be read while it is open, so it is not let go before it is copied.
 void Store::bring_back() {
-  if (!database_ || !database_->has_moved()) return;
+  if (!has_gone()) return;
+  database_.reset();
   const std::string what = fmt::format("{} was deleted or replaced while in use", file_.string());
+  if (char first = 0; pread(held_.get(), &first, 1, 0) < 0 && fs::exists(file_)) {
+    // Its disk has dropped out, and been mounted again.
+    held_ = {};
+    checked_ = false;
+    return;
+  }
   try {
-    rewrite();
+    put_store_back(file_, held_);
   } catch (const std::runtime_error& error) {
     throw Refusal(fmt::format("{}, and cannot be written again: {}", what, error.what()));
   }
   report_(what + ", and has been written again");
 }
 
-/// Copies the open store into a new file. Another file that has taken its place is kept.
+/// Copies the open store into a new file.
 void Store::rewrite() {
-  const bool replaced = database_->has_moved() && fs::exists(file_);
-  replace_store(file_, replaced, [&](Database& to) { database_->copy_to(to); });
+  replace_store(
+      file_, false, [&](Database& to) { database_->copy_to(to); }, &held_);
   database_.reset();
 }
 

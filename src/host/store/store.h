@@ -41,6 +41,8 @@ class Store {
   void report_loss(const std::string& what);
   void open(bool writing);
   void check_once();
+  void hold(int access);
+  [[nodiscard]] bool has_gone() const;
   void bring_back();
   void rewrite();
   bool adds_rows(const DiskRequest& request);

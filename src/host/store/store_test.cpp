@@ -269,6 +269,18 @@ TEST_F(StoreTest, FilesThatAreDeletedOrReplacedWhileInUseAreWrittenAgain) {
   EXPECT_EQ(StoreView(folder.path).read(everything).size(), held);
 }
 
+TEST_F(StoreTest, AFileThatIsDeletedWhileItIsClosedAfterAFailureIsWrittenAgain) {
+  fill(20);
+  {
+    const DiskHook failing([](const DiskCall& call) {
+      return call.kind == DiskCall::Kind::sync ? DiskCall::fail(EIO) : call.run();
+    });
+    ASSERT_NE(apply({.erases = {row(0).key}, .puts = {row(20)}}).error, "");
+  }
+  fs::remove(folder.path / kStoreFile);
+  EXPECT_EQ(stored().size(), 20);
+}
+
 TEST_F(StoreTest, ABrokenPageIsSetAsideAndTheRestCarriedOver) {
   fill(500);
   store.reset();
