@@ -9,7 +9,10 @@ Root kept the folders that it made. The writer retried one batch for ever, and w
 
 ## Fix
 
-Folders that root makes go to the owner of their parent. Failure is kept for each volume: its batches are refused, it is tried again every 3 s, and
+Folders that root makes inside an archive go to its owner. At first that held for every folder, and a tester of the fixes (a model) showed that it gave
+away root's new keys.
+
+Failure is kept for each volume: its batches are refused, it is tried again every 3 s, and
 `status` and `mine` name it. The gateway waits 20 ms for a lock, and holds a busy volume's batches for 10 s. After a failure it writes a probe, and
 only if that fails does it withdraw the whole archive.
 

@@ -32,14 +32,37 @@ constexpr const char* kLockFile = "lock";
 constexpr std::size_t kMaxSourcesBytes = std::size_t{1} << 30U;
 constexpr std::string_view kMark = "meshtime archive 1\n";
 
-RosterPtr roster_of_folder(const fs::path& path) {
-  if (!Archive::exists(path))
-    throw BadInput(fmt::format("{} is not an archive: make one with `meshtime collect`", path.string()));
-  const MappedFile mark = map_file(path / kMarkFile, 256);
-  if (as_text(mark.bytes) != kMark)
+/// False if it is damaged. Throws if it is a sound mark of another format.
+bool has_sound_mark(const fs::path& path) {
+  if (fs::is_empty(path / kMarkFile)) return false;
+  const MappedFile file = map_file(path / kMarkFile, 4096);
+  const std::string_view mark = as_text(file.bytes);
+  const std::string_view stem = kMark.substr(0, kMark.rfind(' ') + 1);
+  if (mark != kMark && mark.starts_with(stem) && mark.ends_with('\n') &&
+      parse_number<int>(mark.substr(stem.size(), mark.size() - stem.size() - 1)))
     throw BadInput(
         fmt::format("{} is in a format of archive that this program does not know", path.string()));
-  return load_roster(path / kRosterFile);
+  return mark == kMark;
+}
+
+/// With `dispensable`, a roster that is lost or damaged is null.
+RosterPtr saved_roster(const fs::path& path, bool dispensable) {
+  try {
+    return load_roster(path / kRosterFile);
+  } catch (const BadInput& error) {
+    if (dispensable) return nullptr;
+    throw BadInput(fmt::format("{}: give a sound copy with --roster", error.what()));
+  }
+}
+
+/// The records need neither the mark nor the saved roster, if there is another roster to judge them by.
+RosterPtr roster_of_folder(const fs::path& path, bool has_other) {
+  if (!Archive::exists(path))
+    throw BadInput(fmt::format("{} is not an archive: make one with `meshtime collect`", path.string()));
+  if (!has_sound_mark(path) && !(has_other && fs::is_directory(path / kLogsFolder)))
+    throw BadInput(
+        fmt::format("{} is in a format of archive that this program does not know", path.string()));
+  return saved_roster(path, has_other);
 }
 
 /// Empty if there is no such folder yet.
@@ -91,7 +114,7 @@ Archive::Archive(const fs::path& path, const RosterPtr& other)
   if (excerpt_) {
     open_excerpt();
   } else {
-    use_roster(roster_of_folder(path));
+    use_roster(roster_of_folder(path, other != nullptr));
   }
   use_roster(other);
 }
@@ -109,7 +132,8 @@ void Archive::open_excerpt() {
 }
 
 void Archive::require_current_roster() const {
-  if (!excerpt_ && load_roster(path_ / kRosterFile)->version() > roster_->version())
+  if (const RosterPtr saved = excerpt_ ? nullptr : saved_roster(path_, true);
+      saved && saved->version() > roster_->version())
     throw BadInput(fmt::format("the roster of {} was updated while it was read: try again", path_.string()));
 }
 
@@ -147,8 +171,8 @@ void Archive::create(const fs::path& path, const Roster& roster) {
   if (fs::exists(path / kRosterFile)) require_authority(*load_roster(path / kRosterFile), roster.authority());
   make_folder(path);
   fs::permissions(path, fs::perms::owner_all);
-  make_folder(path / kLogsFolder);
-  make_folder(path / kNotesFolder);
+  make_folder(path / kLogsFolder, Owner::of_parent);
+  make_folder(path / kNotesFolder, Owner::of_parent);
   save_roster(path / kRosterFile, roster);
   publish_file(path / kMarkFile, bytes_of(kMark), Publish::replace);
 }
@@ -166,12 +190,18 @@ void Archive::use_roster(const RosterPtr& other) {
 
 void Archive::keep_roster(const RosterPtr& other) {
   require_folder();
-  if (other && other->head() == roster_->head()) return;
+  if (!other || other->head() != roster_->head()) save_own_files(other);
+}
+
+void Archive::save_own_files(const RosterPtr& other) {
   const auto alone = lock();
-  const RosterPtr saved = load_roster(path_ / kRosterFile);
+  if (!has_sound_mark(path_)) publish_file(path_ / kMarkFile, bytes_of(kMark), Publish::replace);
+  const RosterPtr saved = saved_roster(path_, true);
+  if (!saved && fs::exists(path_ / kRosterFile))
+    rename_durably(path_ / kRosterFile, fs::path(path_ / kRosterFile) += ".damaged");
   use_roster(saved);
   use_roster(other);
-  if (roster_->version() > saved->version()) save_roster(path_ / kRosterFile, *roster_);
+  if (!saved || roster_->version() > saved->version()) save_roster(path_ / kRosterFile, *roster_);
 }
 
 std::vector<DeviceId> Archive::devices() const {
@@ -227,7 +257,7 @@ void Archive::add_sources(const std::vector<Provenance>& taken) const {
 
 std::shared_ptr<const void> Archive::lock_notes() const {
   require_folder();
-  make_folder(path_ / kNotesFolder);
+  make_folder(path_ / kNotesFolder, Owner::of_parent);
   return lock_file(path_ / kNotesFolder / kLockFile);
 }
 
@@ -262,7 +292,7 @@ std::shared_ptr<const void> Archive::lock() const { return lock_file(folder() / 
 Descriptor Archive::lock_volume(DeviceId device) const {
   require_folder();
   const fs::path folder = volume_file(device).parent_path();
-  make_folder(folder);
+  make_folder(folder, Owner::of_parent);
   // A writer gives up in the end, so that two programs that each read what the other adds to cannot hang.
   return lock_folder_within(folder, Hold::exclusive, patience_.value_or(std::chrono::minutes(1)));
 }
@@ -275,7 +305,7 @@ VolumeWriter Archive::writer(DeviceId device) const {
 }
 
 void Archive::put_note(DeviceId device, const std::string& name, ByteView note) const {
-  make_folder(notes_folder(device));
+  make_folder(notes_folder(device), Owner::of_parent);
   publish_file(notes_folder(device) / (name + ".note"), note, Publish::replace);
 }
 

@@ -21,6 +21,7 @@ struct VolumeBusy : SourceLost {
 class Archive {
  public:
   /// `other` is any version of the same mine's roster, or null; the newer of it and the archive's is used.
+  /// It also stands in for one that is lost or damaged.
   explicit Archive(const std::filesystem::path& path, const RosterPtr& other = nullptr);
   /// Makes an empty archive, closed to other users, unless the path is one already.
   static void create(const std::filesystem::path& path, const Roster& roster);
@@ -56,6 +57,8 @@ class Archive {
   [[nodiscard]] const std::filesystem::path& folder() const;
   /// Saves the newer of `other` and the roster in use. Throws if it is another mine's. Not thread-safe.
   void keep_roster(const RosterPtr& other);
+  /// The same, and it always looks at the roster and the mark, and writes them again if they are damaged.
+  void save_own_files(const RosterPtr& other);
   [[nodiscard]] std::filesystem::path volume_file(DeviceId device) const;
   /// Throws VolumeBusy if others keep the device's volume open for a minute.
   [[nodiscard]] VolumeWriter writer(DeviceId device) const;

@@ -158,6 +158,16 @@ TEST_F(KeptArchiveTest, ASectorThatGoesBadIsFoundUnasked) {
   EXPECT_EQ(held(first()), kStamps);
 }
 
+TEST_F(KeptArchiveTest, ItsRosterAndMarkAreWrittenAgainIfTheyAreLostOrDamaged) {
+  fs::remove(path / kRosterFile);
+  kept.value().inspect();
+  EXPECT_EQ(readable(), kStamps);
+  folder.write(path / kRosterFile, "MTRF");
+  folder.write(path / "format", "meshtime arcxive 1\n");
+  open();
+  EXPECT_EQ(readable(), kStamps);
+}
+
 TEST_F(KeptArchiveTest, AVolumeThatFailsIsNamedAndHoldsUpNoOther) {
   folder.write(path / "logs/3", "not a folder");
   EXPECT_EQ(kept.value().take({second()}, roster()).value().size(), 0);

@@ -131,6 +131,7 @@ void ArchiveWriter::tell(bool up, const std::string& problem) {
   mailbox_.post([this, up, problem] {
     trouble_ = problem;
     port_.device().set_cable(up, platform_.now());
+    port_.device().set_archive_faulty(!problem.empty());
   });
 }
 

@@ -94,9 +94,10 @@ bool KeptArchive::Failure::worth_waiting() const { return busy && host_now() - s
 
 KeptArchive::KeptArchive(const fs::path& path, const RosterPtr& roster, std::optional<DeviceId> owner,
                          const inquiry::Provenance& source)
-    : name_(source.name), archive_(prepared(path, *roster)), identity_(FileMark::of(path / kMarkFile)) {
+    : name_(source.name), archive_(prepared(path, *roster), roster) {
   archive_.set_patience(kLockPatience);
-  archive_.keep_roster(roster);
+  archive_.save_own_files(roster);
+  identity_ = FileMark::of(path / kMarkFile);
   if (owner) claim(*owner);
   archive_.add_sources({source});
   for (SetAside& old : volumes_set_aside(archive_)) to_take_back_.emplace(old.device, std::move(old));
@@ -216,7 +217,10 @@ void KeptArchive::take_back_for(DeviceId device) {
 void KeptArchive::scrub_some() {
   const HostTime began = host_now();
   if (began < next_scrub_) return;
-  if (to_scrub_.empty()) to_scrub_ = archive_.devices();
+  if (to_scrub_.empty()) {
+    archive_.save_own_files(nullptr);
+    to_scrub_ = archive_.devices();
+  }
   for (; !to_scrub_.empty() && host_now() - began < kScrubSlice; to_scrub_.pop_back())
     attempt(to_scrub_.back(), [&] { scrub(to_scrub_.back()); });
   const Nanos rest = (host_now() - began) * kScrubShare;

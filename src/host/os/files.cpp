@@ -65,7 +65,7 @@ MappedFile map_file(const fs::path& file, std::size_t max_bytes) {
   return {*copy, copy};
 }
 
-void make_folder(const fs::path& folder) {
+void make_folder(const fs::path& folder, Owner owner) {
   std::error_code error;
   std::vector<fs::path> missing;
   for (fs::path step = fs::absolute(folder, error); step.has_relative_path() && !exists(step, error);
@@ -78,7 +78,8 @@ void make_folder(const fs::path& folder) {
   for (const fs::path& made : missing) {
     if (!made.has_filename() || made.filename() == "." || made.filename() == "..") continue;
     const int flags = O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC;
-    give_to_folder_owner(own(open(made.c_str(), flags), "open the folder", made).get(), made);
+    if (owner == Owner::of_parent)
+      give_to_folder_owner(own(open(made.c_str(), flags), "open the folder", made).get(), made);
     // Syncing a file does not save the names of the folders above it.
     require(fsync(open_folder_of(made).get()) == 0, "make the folder", made);
   }

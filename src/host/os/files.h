@@ -15,9 +15,12 @@ struct MappedFile {
 };
 MappedFile map_file(const std::filesystem::path& file, std::size_t max_bytes);
 
+/// Who gets a folder that root makes.
+enum class Owner : std::uint8_t { maker, of_parent };
+
 /// Makes a folder and its parents, unless it exists, and syncs their names. A new one is closed to other
-/// users. When root makes one, it goes to the owner of the folder above it.
-void make_folder(const std::filesystem::path& folder);
+/// users.
+void make_folder(const std::filesystem::path& folder, Owner owner = Owner::maker);
 
 enum class Publish : std::uint8_t {
   replace,     ///< Readable by all. Readers see the old file or the new one.

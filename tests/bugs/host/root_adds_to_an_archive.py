@@ -16,6 +16,10 @@ def case(folder: Path) -> None:
     home = folder / "home"
     home.mkdir()
     os.chown(home, SERVICE_USER, SERVICE_USER)
+    (home / "archive").mkdir()
+    os.chown(home / "archive", SERVICE_USER, SERVICE_USER)
     text("collect", home / "archive", mine.devices[1])
     closed = must("find", home, "!", "-uid", SERVICE_USER)
     require(not closed, f"these are root's: {closed}")
+    text("roster", "init", "--mine", home / "mine")
+    require((home / "mine/authority.key").stat().st_uid == 0, "root gives its new keys away")
