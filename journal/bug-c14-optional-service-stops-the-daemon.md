@@ -10,7 +10,7 @@ Services were opened once, in constructors, and any failure was fatal.
 ## Fix
 
 `OptionalService` names a failure in `status` and tries again every 5 s. The web page, the cable, the collector's key and the shared page do likewise.
-The daemon does not wait for the web server's first word. The collector's key is read again at each roster change, with its successor (C18).
+The daemon waits for the web server's first word only as it starts, for up to 5 s. The collector's key is read again at each roster change, with its successor (C18).
 
 ## Test
 
@@ -18,4 +18,4 @@ The daemon does not wait for the web server's first word. The collector's key is
 
 ## Cost
 
-A busy port is a warning, not exit 2. The web page may open a moment after the daemon is ready.
+A busy port is a warning, not exit 2.

@@ -12,8 +12,13 @@ All clients share the server's places, and a request whose client has gone is st
 
 ## Fix
 
-Open: no fix has been tried. One address should have a bounded share.
+Connections are counted by the path that they ask for. The most crowded path gives way first, and is served last. A share for each address was
+rejected, as on loopback or behind a proxy all have one. A flood of `/metrics` itself still competes with other scrapes.
 
 ## Test
 
 `tests/bugs/host/hasty_client_leaves_metrics_up.py`
+
+## Cost
+
+None.

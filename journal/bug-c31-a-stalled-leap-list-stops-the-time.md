@@ -12,8 +12,12 @@ The list is read again every second, on the thread that keeps the time.
 
 ## Fix
 
-Open: no fix has been tried. Another thread should read it.
+The daemon reads the lists on a thread of its own, and waits at most 2 s for them as it starts.
 
 ## Test
 
 `tests/bugs/host/stalled_leap_list.py`
+
+## Cost
+
+One more thread, which wakes about once a second.

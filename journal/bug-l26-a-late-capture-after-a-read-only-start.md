@@ -12,8 +12,14 @@ With no page, the library asks the daemon for its counter over the socket.
 
 ## Fix
 
-Open: no fix has been tried. The page should be made once it can be, and a capture without one should say how late it may be.
+If the folder takes no link, the page is left at a name in /dev/shm beside the spare socket, where readers look next. So it is there from the start,
+even on a disk that stays read-only. A page that cannot be made at all is tried again every 10 s. A client that cannot see the daemon's /dev/shm still
+gets the instant at which the daemon read its request, which lies within the call.
 
 ## Test
 
 `tests/bugs/host/capture_after_a_read_only_start.py`
+
+## Cost
+
+None.

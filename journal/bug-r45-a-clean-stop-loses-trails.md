@@ -12,8 +12,13 @@ The daemon flushes once and returns. The disk's queue lets out one write at a ti
 
 ## Fix
 
-Open: no fix has been tried. The loop should run until the queue is empty, with a limit.
+After the flush the daemon hands the device its disk's results, and nothing else, until no write is out, for up to 5 s. Running the whole loop was
+rejected, as clients would keep it busy. After a suspend it does the same, at the last reading from before.
 
 ## Test
 
 `tests/bugs/host/clean_stop_writes_everything.py`
+
+## Cost
+
+A stop takes a commit or two longer.

@@ -15,6 +15,11 @@ them only under that name. With no chip the name lasts for one run of the kernel
 Reading the chip alone was the first sketch. It left hosts with no chip wrong, and the upgrade itself would have moved the calendar. Instants from
 earlier releases count only if the store was written since the host booted, and no page was lost to a reboot.
 
+A tester of the fixes (a model) emulated a hibernation, which the kernel times but does not count, and the mine came back 20 s behind. The name also
+covers how long the host has slept.
+
+The same tester hung the daemon with a stalled chip, so a thread of its own reads it, and re-rated the tick under a running daemon, which then starts again.
+
 Two cases cannot be told from sound ones. One is an upgrade with a reboot before the first start, after a clean stop, on a clock that was ahead by
 more than the time from the last write to the boot. The other is a chip that is set while the daemon is stopped. Both are a wrong calendar in the
 fault model, and docs/daemon.md names them.

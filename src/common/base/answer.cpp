@@ -97,7 +97,9 @@ std::string_view advice(Reason reason) {
     case Reason::earlier_time_lost:
       return "once the devices are all on and of one version, run `meshtime roster new-era`";
     case Reason::revoked:
-      return "enrol it again with a new key";
+      return "stop it and collect its records; then empty its folder, and enrol the key that `meshtime "
+             "roster "
+             "keygen` makes there";
     default:
       return "";
   }

@@ -28,7 +28,10 @@ const LeapList& built_in_leap_list();
 std::optional<LeapList> parse_newer_leap_list(std::string_view text);
 
 /// The newest of the built-in list, tzdata's, and the file that MESHTIME_LEAP_LIST names. A change to a file
-/// is seen within a second. The reference holds until this thread's next call.
+/// is seen within a second.
 const LeapList& leap_list();
+
+/// From now on a thread of its own reads the files, so that no caller waits for a disk that has stalled.
+void read_leap_lists_in_background();
 
 }  // namespace meshtime

@@ -35,11 +35,24 @@ Descriptor listen_for(const std::filesystem::path& folder, std::filesystem::path
 
 ClientServer::ClientServer(EventLoop& loop, const std::filesystem::path& folder, Clock clock, Handler handler)
     : loop_(loop),
+      folder_(folder),
       clock_(std::move(clock)),
       handler_(std::move(handler)),
       listener_(listen_for(folder, path_)) {}
 
 ClientServer::~ClientServer() { unlink(path_.c_str()); }
+
+void ClientServer::keep_listening() {
+  if (access(path_.c_str(), F_OK) == 0 || errno != ENOENT) return;
+  try {
+    Descriptor listener = listen_for(folder_, path_);
+    accepting_.reset();
+    listener_ = std::move(listener);
+    spdlog::warn("{} had been deleted, and has been made again", path_.string());
+  } catch (const std::system_error& error) {
+    spdlog::debug("{}", error.what());
+  }
+}
 
 void ClientServer::accept() {
   Descriptor socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));

@@ -44,6 +44,9 @@ class ClientServer {
   /// Writes the replies so far, and closes connections that are finished.
   void flush();
 
+  /// Makes the socket again if it has been deleted.
+  void keep_listening();
+
   /// Connections that were closed for breaking the protocol or a limit.
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
 
@@ -72,6 +75,7 @@ class ClientServer {
   void close(std::uint64_t id);
 
   EventLoop& loop_;
+  std::filesystem::path folder_;
   std::filesystem::path path_;
   Clock clock_;
   Handler handler_;

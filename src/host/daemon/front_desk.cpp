@@ -61,7 +61,8 @@ void FrontDesk::handle(const ReplyTo& to, const ipc::Stamp& request) {
   const Counter now = platform_.now();
   std::uint32_t index = 0;
   for (const ipc::Event& event : request.events) {
-    const auto ticket = admit({to, index++, true, request.want_records, event.retry_key.has_value()});
+    const bool looks_up = event.at && event.at->boot == ipc::kNoBoot;
+    const auto ticket = admit({to, index++, !looks_up, request.want_records, event.retry_key.has_value()});
     if (!ticket) continue;
     const ipc::Captured at = event.at.value_or(ipc::Captured{arrived_, device_.boot()});
     platform_.on_call();
@@ -117,6 +118,11 @@ ipc::Report FrontDesk::report() {
         "a neighbour holds another history of the roster, from version {} on, so the stamps of either side "
         "verify only with that side's roster. See \"Two histories\" in the guide to the roster",
         *fork));
+  }
+  if (report.keeper.lone_feed) {
+    report.warnings.emplace_back(
+        "its feed is live, but no second anchor that agrees with it is within two hops, so nobody believes "
+        "it");
   }
   platform_.add_to(report);
   if (const Seats* seats = roster.seats(report.keeper.seating);

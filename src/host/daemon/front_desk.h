@@ -21,6 +21,7 @@ class FrontDesk {
   void finish(StampResult result);
   /// Takes the result if it is a collector's, and says whether it was.
   bool finish(DiskResult& result) { return logs_.finish(result); }
+  void keep_listening() { clients_.keep_listening(); }
   void flush() { clients_.flush(); }
 
  private:

@@ -3,12 +3,19 @@
 
 #include <functional>
 #include <optional>
+#include <stdexcept>
 
 #include "device/node/device.h"
 #include "host/ipc/protocol.h"
 #include "host/os/host_clock.h"
 
 namespace meshtime {
+
+/// The counter has missed time, or nothing can tell any more, so the device must start again as a new boot.
+struct CounterBroken : std::runtime_error {
+  CounterBroken(const char* why, Counter last) : std::runtime_error(why), last_reading(last) {}
+  Counter last_reading;  ///< No earlier than any that the device was given.
+};
 
 /// The running loop, as its platform sees it. For use on the loop's thread only, from any call that the loop
 /// makes to the platform, `send` included.

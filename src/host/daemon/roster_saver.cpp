@@ -23,8 +23,10 @@ RosterSaver::RosterSaver(std::filesystem::path folder, EventLoop& loop, DiskThre
       saved_(device.roster()->version()) {}
 
 void RosterSaver::check() {
-  if (saving_ || saved_ == device_.roster()->version() || platform_.now() < not_before_) return;
+  if (saving_ || (saved_ == device_.roster()->version() && !in_doubt_) || platform_.now() < not_before_)
+    return;
   saving_ = true;
+  in_doubt_ = false;
   // The chore may outlive this object, so only what it posts back may touch `this`.
   disk_.run([this, &loop = loop_, folder = folder_, roster = device_.roster()] {
     std::optional<KeyPair> key;
@@ -39,10 +41,10 @@ void RosterSaver::check() {
       const Counter now = platform_.now();
       if (key) device_.add_key(*key, now);
       saving_ = false;
+      in_doubt_ = in_doubt_ || !problem.empty();
       not_before_ = now + (problem.empty() ? kBetweenSaves : kAfterFailure);
       if (!problem.empty()) return spdlog::error("roster version {} is not saved: {}", version, problem);
-      saved_ = version;
-      spdlog::info("roster version {}", version);
+      if (std::exchange(saved_, version) != version) spdlog::info("roster version {}", version);
     });
   });
 }

@@ -16,6 +16,8 @@ class RosterSaver {
 
   /// Call after anything that may have changed the device's roster. Cheap if nothing has.
   void check();
+  /// Somebody may have written over the file, so it is looked at again.
+  void doubt() { in_doubt_ = true; }
 
  private:
   std::filesystem::path folder_;
@@ -25,6 +27,7 @@ class RosterSaver {
   Platform& platform_;
   std::uint32_t saved_;
   bool saving_ = false;
+  bool in_doubt_ = false;
   Counter not_before_;
 };
 

@@ -1,9 +1,13 @@
 #include "host/daemon/serve.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <map>
+#include <set>
 
+#include "common/base/error.h"
+#include "device/log/owner.h"
 #include "device/roster/signed_roster.h"
 #include "host/daemon/disk_thread.h"
 #include "host/daemon/front_desk.h"
@@ -12,12 +16,19 @@
 #include "host/ipc/page.h"
 #include "host/os/entropy.h"
 #include "host/os/folder.h"
+#include "host/os/mailbox.h"
 #include "host/provision/folder.h"
 
 namespace meshtime {
 namespace {
 
 constexpr std::size_t kFlagsKept = 32;
+constexpr Nanos kLongestFlush = 5 * kSecond;
+constexpr Nanos kDiskLookPeriod = 5 * kSecond;
+/// The store grows by steps of this size.
+constexpr std::uint64_t kLeastRoom = 64 << 10;
+/// Apart from the device's tokens, and the collectors'.
+constexpr std::uint64_t kOwnerToken = std::uint64_t{1} << 61U;
 constexpr Nanos kPageRetry = 10 * kSecond;
 /// A disk counts as mended after this long without a failure.
 constexpr Nanos kDiskErrorMemory = 60 * kSecond;
@@ -33,10 +44,12 @@ class Daemon final : public Port {
         device_(identity, platform.now(), platform.calendar()),
         disk_(folder,
               [this](std::vector<DiskResult> results) {
-                loop_.post([this, done = std::move(results)]() mutable { on_disk(done); });
+                from_disk_.post([this, done = std::move(results)]() mutable { on_disk(done); });
               }),
         desk_(loop_, folder, device_, platform, status_, disk_),
         roster_saver_(folder, loop_, disk_, device_, platform) {
+    watch(from_disk_.fd(), [this] { from_disk_.run(); });
+    disk_.submit({{.token = kOwnerToken, .reads = {keys_under(table_key(Table::owner), 1)}}}, false);
     if (next_key) device_.add_key(*next_key, platform.now());
     open_page();
     spdlog::info("device {} started as boot {}", identity.device, to_hex(identity.boot));
@@ -44,10 +57,15 @@ class Daemon final : public Port {
 
   void run() {
     platform_.start(*this);
-    for (settle(); !stopping_ && !(signalled_ && device_.may_stop(platform_.now())); settle())
-      loop_.run_one();
+    try {
+      for (settle(); !stopping_ && !(signalled_ && device_.may_stop(platform_.now())); settle())
+        loop_.run_one();
+    } catch (const CounterBroken& broken) {
+      write_everything(broken.last_reading);
+      throw;
+    }
     stopping_ = true;
-    device_.flush(platform_.now());
+    write_everything(platform_.now());
     settle();
   }
 
@@ -141,15 +159,43 @@ class Daemon final : public Port {
     device_.on_timer(now);
     transmit();
     outlook_changed_ = true;
-    if (now - last_disk_error_ > kDiskErrorMemory) status_.disk_error.clear();
+    if (status_.disk_error.empty() || now - last_disk_error_ > kDiskErrorMemory)
+      status_.disk_error = disk_state_;
     note_status(now);
     open_page();
+    look_at_disk(now);
+  }
+
+  /// A disk that would refuse the next stamp is failing, however long ago it last refused one.
+  void look_at_disk(Counter now) {
+    if (now < next_disk_look_) return;
+    next_disk_look_ = Counter::never();
+    disk_.run([this, folder = folder_] {
+      std::error_code missing;
+      const auto written = std::filesystem::last_write_time(folder / kRosterFile, missing);
+      from_disk_.post([this, written, room = room_in(folder)] {
+        if (last_reading_) return;
+        next_disk_look_ = platform_.now() + kDiskLookPeriod;
+        const bool read_only = room && room->read_only;
+        const bool full = room && room->bytes < kLeastRoom;
+        disk_state_ = read_only ? "the disk is read-only" : "";
+        if (full) disk_state_ = "the disk is full";
+        device_.set_disk_unwritable(!disk_state_.empty());
+        if (std::exchange(roster_written_, written).value_or(written) != written) roster_saver_.doubt();
+        desk_.keep_listening();
+      });
+    });
   }
 
   void on_disk(std::vector<DiskResult>& results) {
-    const Counter now = platform_.now();
+    const Counter now = last_reading_ ? *last_reading_ : platform_.now();
     for (DiskResult& result : results) {
+      if (result.token == kOwnerToken) {
+        require_own(result);
+        continue;
+      }
       if (desk_.finish(result)) continue;
+      writes_out_.erase(result.token);
       platform_.on_disk_result(result);
       if (!result.error.empty()) {
         ++status_.counters.disk_errors;
@@ -160,6 +206,43 @@ class Daemon final : public Port {
       device_.on_disk(std::move(result), now);
     }
     outlook_changed_ = true;
+  }
+
+  /// Another device's records would pass for damaged ones of this mine's. It is asked before anything else.
+  void require_own(const DiskResult& result) const {
+    const auto owner =
+        result.rows.empty() || result.rows[0].empty() ? std::nullopt : decode_owner(result.rows[0][0].value);
+    if (!owner) return;
+    const bool same_mine = owner->authority.value_or(roster().authority()) == roster().authority();
+    if (same_mine && owner->device == status_.device) return;
+    throw BadInput(
+        fmt::format("the store in {} is that of device {}{}: collect its records, then move "
+                    "store.db, store.db-journal and newest-row away",
+                    folder_.string(), owner->device, same_mine ? "" : " of another mine"));
+  }
+
+  void submit_to_disk() {
+    std::vector<DiskRequest> requests = std::exchange(device_.output().disk, {});
+    if (requests.empty()) return;
+    status_.counters.disk_requests += requests.size();
+    for (DiskRequest& request : requests) {
+      if (writes(request)) writes_out_.insert(request.token);
+      platform_.on_disk_request(request);
+    }
+    disk_.submit(std::move(requests), platform_.disk_full());
+  }
+
+  /// The device lets out one write at a time, so it must hear of each before the next.
+  void write_everything(Counter now) {
+    last_reading_ = now;
+    device_.flush(now);
+    for (const HostTime end = host_now() + kLongestFlush; host_now() < end; from_disk_.run()) {
+      platform_.pace(device_.output(), true);
+      submit_to_disk();
+      if (writes_out_.empty()) return;
+      pollfd results{.fd = from_disk_.fd(), .events = POLLIN};
+      poll(&results, 1, 100);
+    }
   }
 
   /// Does all that the device has asked for, and sets the timer.
@@ -174,11 +257,7 @@ class Daemon final : public Port {
     platform_.pace(output, stopping_);
     for (ArchiveBatch& batch : std::exchange(output.archive, {})) platform_.archive(std::move(batch));
     for (const CableMessage& message : std::exchange(output.cable, {})) platform_.send_cable(message);
-    if (!output.disk.empty()) {
-      status_.counters.disk_requests += output.disk.size();
-      for (DiskRequest& request : output.disk) platform_.on_disk_request(request);
-      disk_.submit(std::exchange(output.disk, {}), platform_.disk_full());
-    }
+    submit_to_disk();
     if (page_ && std::exchange(outlook_changed_, false)) publish(*page_);
     for (StampResult& result : std::exchange(output.stamps, {})) desk_.finish(std::move(result));
     for (Accusation& accusation : std::exchange(output.accusations, {})) note_flag(std::move(accusation));
@@ -217,7 +296,10 @@ class Daemon final : public Port {
   ipc::Report status_;
   EventLoop loop_;
   Device device_;
+  Mailbox from_disk_;
   DiskThread disk_;
+  std::set<std::uint64_t> writes_out_;
+  std::optional<Counter> last_reading_;  ///< Once it is stopping.
   FrontDesk desk_;
   RosterSaver roster_saver_;
   RecordWatch record_watch_;
@@ -228,7 +310,10 @@ class Daemon final : public Port {
   std::map<int, DescriptorWatch> watches_;
   std::optional<Counter> device_due_;  ///< The reading that `device_wake_` was worked out for.
   HostTime device_wake_;
-  Counter last_disk_error_;
+  std::string disk_state_;  ///< Why it would refuse a stamp, or empty.
+  Counter last_disk_error_{-kDiskErrorMemory};
+  Counter next_disk_look_;
+  std::optional<std::filesystem::file_time_type> roster_written_;
   Counter next_status_note_;
   Reason noted_reason_ = Reason::starting;
   bool outlook_changed_ = false;

@@ -12,6 +12,7 @@
 
 #include "common/base/random.h"
 #include "host/os/descriptor.h"
+#include "host/os/folder.h"
 
 namespace meshtime::ipc {
 namespace {
@@ -33,6 +34,23 @@ struct Page {
 
 static_assert(std::atomic<std::uint64_t>::is_always_lock_free);
 static_assert(sizeof(Snapshot) % sizeof(std::uint64_t) == 0);
+
+/// Where a folder's page lies if its disk takes no link.
+std::filesystem::path spare_page(const std::filesystem::path& link) {
+  std::filesystem::path spare = spare_socket(link.parent_path());
+  return spare.empty() ? spare : spare += "-page";
+}
+
+/// Anyone can make files in memory, so it must belong to the folder's owner, or to root.
+Descriptor open_spare_page(const std::filesystem::path& link, int access) {
+  Descriptor file(open(spare_page(link).c_str(), access | O_CLOEXEC | O_NONBLOCK | O_NOFOLLOW));
+  struct stat of_folder {};
+  struct stat of_file {};
+  const bool sound = file && stat(link.parent_path().c_str(), &of_folder) == 0 &&
+                     fstat(file.get(), &of_file) == 0 && of_file.st_size == sizeof(Page) &&
+                     (of_file.st_uid == of_folder.st_uid || of_file.st_uid == 0);
+  return sound ? std::move(file) : Descriptor();
+}
 
 /// Opens a folder's page. Anyone can make files in memory, so it must belong to whoever made the link.
 Descriptor open_page(const std::filesystem::path& link, int access) {
@@ -58,10 +76,12 @@ void retire(const std::filesystem::path& link) {
   struct stat folder {};
   const bool own = stat(link.parent_path().c_str(), &folder) == 0 &&
                    target.starts_with(std::string(kMemoryPrefix) + std::to_string(folder.st_ino) + "-");
-  if (const Descriptor file = open_page(link, O_RDWR); own && file) {
+  const auto wipe = [](const Descriptor& file, const std::filesystem::path& name) {
     const std::uint64_t none = 0;
-    if (pwrite(file.get(), &none, sizeof none, 0) > 0) unlink(target.c_str());
-  }
+    if (file && pwrite(file.get(), &none, sizeof none, 0) > 0) unlink(name.c_str());
+  };
+  if (own) wipe(open_page(link, O_RDWR), target);
+  wipe(open_spare_page(link, O_RDWR), spare_page(link));
   unlink(link.c_str());
 }
 
@@ -111,7 +131,8 @@ class PageReader::Impl {
     const std::lock_guard lock(reopening_);
     if (const HostTime now = host_now(); now >= next_reopen_) {
       next_reopen_ = now + kReopenPeriod;
-      const Descriptor file = open_page(link_, O_RDONLY);
+      Descriptor file = open_page(link_, O_RDONLY);
+      if (!file) file = open_spare_page(link_, O_RDONLY);
       unlinked_ = !file;
       if (file)
         return mmap(page_, sizeof(Page), PROT_READ, MAP_SHARED | MAP_FIXED, file.get(), 0) != MAP_FAILED;
@@ -164,7 +185,9 @@ class PageWriter::Impl {
       page_->host = host_id();
       publish(first);
       page_->format = kFormat;
-      if (symlink(target.c_str(), link_.c_str()) != 0) throw_errno("cannot make " + link_.string());
+      if (symlink(target.c_str(), link_.c_str()) != 0 &&
+          rename(target.c_str(), spare_page(link_).c_str()) != 0)
+        throw_errno("cannot make " + link_.string());
     } catch (...) {
       if (page_ != nullptr) munmap(page_, sizeof(Page));
       unlink(target.c_str());

@@ -19,6 +19,8 @@
 namespace meshtime::ipc {
 
 inline constexpr std::uint8_t kVersion = 2;
+/// No start has this name, so an event that was captured in it only looks its retry key up.
+inline constexpr BootId kNoBoot = 0;
 inline constexpr const char* kSocketFile = "socket";
 inline constexpr std::size_t kMaxBatch = 256;
 /// Stamps and look-ups that one daemon has in hand. Any more fail at once, and may be retried.

@@ -2,7 +2,9 @@
 
 #include <sys/stat.h>
 
+#include <condition_variable>
 #include <fstream>
+#include <thread>
 
 #include "common/utc/utc.h"
 #include "host/ipc/page.h"
@@ -15,7 +17,9 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint64_t kChipName = 1;
-/// The chip may be on a slow bus.
+/// A reading that took longer than this could be too far behind.
+constexpr Nanos kSlowestRead = 50 * kMillisecond;
+constexpr Nanos kFirstReadWithin = 3 * kSecond;
 constexpr Nanos kReadEvery = 4 * kSecond;
 constexpr Nanos kLongestUnread = 600 * kSecond;
 
@@ -45,27 +49,66 @@ bool written_since_boot(const fs::path& folder) {
 
 }  // namespace
 
+struct Calendar::Chip {
+  std::mutex mutex;
+  std::condition_variable changed;
+  bool tried = false;
+  bool unwanted = false;
+  std::optional<RawTime> read_at;
+  Nanos less_raw = 0;
+
+  void follow(const fs::path& chips) {
+    const fs::path file = chip_among(chips) / "since_epoch";
+    for (bool done = false; !done;) {
+      const RawTime before = raw_now();
+      const auto seconds = number_in(file);
+      const RawTime after = raw_now();
+      std::unique_lock lock(mutex);
+      if (seconds && after - before < kSlowestRead) {
+        less_raw = *seconds * kSecond - after.ns;
+        read_at = after;
+      }
+      tried = !seconds || read_at;
+      changed.notify_all();
+      done = tried && (!read_at || changed.wait_for(lock, std::chrono::nanoseconds(kReadEvery),
+                                                    [this] { return unwanted; }));
+      done = done || unwanted;
+    }
+  }
+};
+
 Calendar::Calendar(const fs::path& folder, Nanos tick, const Oscillator& oscillator, const fs::path& chips)
-    : chip_(chip_among(chips)) {
-  if (tick < kSecond || !read_chip(raw_now())) chip_.clear();
+    : oscillator_(oscillator), chip_(std::make_shared<Chip>()) {
+  std::thread([chip = chip_, chips] { chip->follow(chips); }).detach();
+  std::unique_lock lock(chip_->mutex);
+  chip_->changed.wait_for(lock, std::chrono::nanoseconds(kFirstReadWithin), [this] { return chip_->tried; });
+  has_chip_ = chip_->read_at.has_value();
+  follows_chip_ = has_chip_ && tick >= kSecond;
+  lock.unlock();
   const std::uint64_t this_run = oscillator.host() != 0 ? oscillator.host() : random_word();
-  base_ = {.name = chip_.empty() ? this_run : kChipName, .follows_unnamed = written_since_boot(folder)};
-  base_.shift = tai_from_posix(read_clock(CLOCK_REALTIME)) - (raw_now().ns + less_raw_);
+  base_ = {.name = follows_chip_ ? kChipName : this_run, .follows_unnamed = written_since_boot(folder)};
+  const Nanos date = tai_from_posix(read_clock(CLOCK_REALTIME));
+  base_.shift = date - at(raw_now()).ns;
 }
 
-bool Calendar::read_chip(RawTime now) {
-  tried_at_ = now;
-  const auto seconds = number_in(chip_ / "since_epoch");
-  if (!seconds) return false;
-  read_at_ = now;
-  less_raw_ = *seconds * kSecond - raw_now().ns;
-  return true;
+Calendar::~Calendar() {
+  const std::lock_guard lock(chip_->mutex);
+  chip_->unwanted = true;
+  chip_->changed.notify_all();
 }
 
-CalendarTime Calendar::at(RawTime now) {
-  if (!chip_.empty() && now - tried_at_ >= kReadEvery && !read_chip(now) && now - read_at_ > kLongestUnread)
-    throw CounterBroken("the calendar's chip cannot be read");
-  return {now.ns + less_raw_ + base_.shift};
+CalendarTime Calendar::at(RawTime now) const {
+  const std::lock_guard lock(chip_->mutex);
+  return {now.ns + (follows_chip_ ? chip_->less_raw : 0) + base_.shift};
+}
+
+void Calendar::require(const MineRules& rules, RawTime now) const {
+  if (rules.calendar != CalendarKind::battery || !has_chip_) return;
+  if (follows_chip_ != (rules.calendar_tick >= kSecond))
+    throw CounterBroken("the roster has another tick for the calendar", oscillator_.at(now));
+  const std::lock_guard lock(chip_->mutex);
+  if (follows_chip_ && now - chip_->read_at.value_or(now) > kLongestUnread)
+    throw CounterBroken("the calendar's chip cannot be read", oscillator_.at(now));
 }
 
 }  // namespace meshtime

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 
 #include "device/timekeeper/host_clocks.h"
 #include "host/linux/oscillator.h"
@@ -16,20 +17,26 @@ class Calendar {
   /// The chip counts whole seconds, so it serves only if the roster's `tick` allows for that.
   Calendar(const std::filesystem::path& folder, Nanos tick, const Oscillator& oscillator,
            const std::filesystem::path& chips = "/sys/class/rtc");
+  ~Calendar();
+  Calendar(const Calendar&) = delete;
+  Calendar& operator=(const Calendar&) = delete;
 
-  /// Throws CounterBroken once the chip has long been unreadable.
-  CalendarTime at(RawTime now);
+  /// Never waits for the chip.
+  [[nodiscard]] CalendarTime at(RawTime now) const;
+  /// Throws CounterBroken if the roster relies on the calendar, and only a new start can make it meet that.
+  void require(const MineRules& rules, RawTime now) const;
   [[nodiscard]] const CalendarBase& base() const { return base_; }
-  [[nodiscard]] bool outlasts_power_cuts() const { return !chip_.empty(); }
+  [[nodiscard]] bool outlasts_power_cuts() const { return follows_chip_; }
 
  private:
-  bool read_chip(RawTime now);
+  /// Shared with the thread that reads the chip, which may hang on its bus for good.
+  struct Chip;
 
-  std::filesystem::path chip_;
+  const Oscillator& oscillator_;
+  std::shared_ptr<Chip> chip_;
+  bool has_chip_ = false;
+  bool follows_chip_ = false;
   CalendarBase base_;
-  Nanos less_raw_ = 0;  ///< The clock that it follows, less the raw clock.
-  RawTime tried_at_;
-  RawTime read_at_;
 };
 
 }  // namespace meshtime

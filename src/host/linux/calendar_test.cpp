@@ -1,6 +1,8 @@
 #include "host/linux/calendar.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include "host/os/test_folder.h"
 #include "host/store/store.h"
@@ -20,7 +22,7 @@ class CalendarTest : public testing::Test {
     return {folder.path, tick, oscillator, chips.path};
   }
   /// The reading of the clock behind it, which is what a saved instant is kept against.
-  static double seconds_of(Calendar calendar) {
+  static double seconds_of(const Calendar& calendar) {
     return static_cast<double>(calendar.at(raw_now()).ns - calendar.base().shift) / kSecond;
   }
 
@@ -47,12 +49,33 @@ TEST_F(CalendarTest, WithNoChipThatIsFineEnoughItEndsWithThisRunOfTheKernel) {
   EXPECT_EQ(start(kMillisecond).base().name, oscillator.host());
 }
 
-TEST_F(CalendarTest, AChipThatStaysUnreadableEndsTheStart) {
+TEST_F(CalendarTest, ASleepThatTheKernelTimesButDoesNotCountEndsThatRun) {
+  EXPECT_EQ(unbroken_name(7, {.slept = 30}), unbroken_name(7, {.slept = 90}));
+  EXPECT_NE(unbroken_name(7, {.slept = 30}), unbroken_name(7, {.slept = 20 * kSecond}));
+}
+
+TEST_F(CalendarTest, AChipThatStaysUnreadableEndsTheStartIfTheRosterReliesOnIt) {
   set_chip("rtc0", 1000);
-  Calendar calendar = start();
-  fs::remove_all(chips.path / "rtc0");
-  EXPECT_NO_THROW(calendar.at(raw_now() + 10 * kSecond));
-  EXPECT_THROW(calendar.at(raw_now() + 3600 * kSecond), CounterBroken);
+  const Calendar calendar = start();
+  EXPECT_NO_THROW(calendar.require({.calendar = CalendarKind::battery}, raw_now() + 10 * kSecond));
+  EXPECT_NO_THROW(calendar.require({}, raw_now() + 3600 * kSecond));
+  EXPECT_THROW(calendar.require({.calendar = CalendarKind::battery}, raw_now() + 3600 * kSecond),
+               CounterBroken);
+}
+
+TEST_F(CalendarTest, ATickThatComesToAllowTheChipEndsTheStart) {
+  const MineRules coarse{.calendar = CalendarKind::battery};
+  EXPECT_NO_THROW(start(kMillisecond).require(coarse, raw_now()));
+  set_chip("rtc0", 1000);
+  EXPECT_THROW(start(kMillisecond).require(coarse, raw_now()), CounterBroken);
+}
+
+TEST_F(CalendarTest, AChipThatHangsCountsAsNone) {
+  const fs::path file = chips.path / "rtc0/since_epoch";
+  fs::create_directory(file.parent_path());
+  ASSERT_EQ(mkfifo(file.c_str(), 0600), 0);
+  EXPECT_FALSE(start().outlasts_power_cuts());
+  const Descriptor release(open(file.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
 }
 
 TEST_F(CalendarTest, WhatAnEarlierReleaseSavedCountsOnlyWithNoRebootSince) {

@@ -52,11 +52,12 @@ FeedSocket::FeedSocket(std::filesystem::path path, Oscillator& oscillator, Forei
     : path_(std::move(path)),
       oscillator_(oscillator),
       wall_(wall),
-      socket_(bind_local(path_, SOCK_DGRAM, 0600), wall) {}
+      socket_(std::in_place, bind_local(path_, SOCK_DGRAM, 0600), wall) {}
 
 FeedSocket::~FeedSocket() { unlink(path_.c_str()); }
 
 void FeedSocket::start(Port& port) {
+  port_ = &port;
   overdue_ = host_now() + kSilence;
   const auto take = [this, &port](const Datagram& datagram) {
     overdue_ = host_now() + kSilence;
@@ -67,19 +68,29 @@ void FeedSocket::start(Port& port) {
       gate_.drop(error.what());
     }
   };
-  port.watch(socket_.fd(), [this, take] { socket_.receive(take); });
+  port.watch(socket_.value().fd(), [this, take] { socket_.value().receive(take); });
 }
 
 void FeedSocket::on_wake() {
   overdue_ = host_now() + kSilence;
   gate_.note_silence("no pulse comes");
+  if (access(path_.c_str(), F_OK) == 0) return;
+  try {
+    Descriptor again = bind_local(path_, SOCK_DGRAM, 0600);
+    port_->unwatch(socket_.value().fd());
+    socket_.emplace(std::move(again), wall_);
+    start(*port_);
+  } catch (const std::system_error& error) {
+    gate_.note_silence(error.what());
+  }
 }
 
 FeedPulse FeedSocket::pulse_of(const FeedLine& line) {
   Interval<RawTime> raw{{line.reading}, {line.reading}};
   if (line.wall_clock) {
     raw = wall_.history().locate(line.reading);
-    if (!socket_.steady(wall_)) throw BadInput("the host's clock has just been stepped, or slewed too fast");
+    if (!socket_.value().steady(wall_))
+      throw BadInput("the host's clock has just been stepped, or slewed too fast");
   }
   const Counter counter = oscillator_.at(raw.middle());
   const Counter now = oscillator_.now();

@@ -41,7 +41,8 @@ class FeedSocket final : public Service {
   std::filesystem::path path_;
   Oscillator& oscillator_;
   ForeignClock& wall_;
-  StampedSocket socket_;
+  std::optional<StampedSocket> socket_;
+  Port* port_ = nullptr;
   FeedGate gate_{"the feed socket"};
   HostTime overdue_ = HostTime::never();
 };

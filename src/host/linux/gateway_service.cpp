@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/base/error.h"
-#include "host/linux/oscillator.h"
 #include "host/provision/folder.h"
 
 namespace meshtime {

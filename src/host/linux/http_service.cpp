@@ -1,5 +1,6 @@
 #include "host/linux/http_service.h"
 
+#include <poll.h>
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -15,6 +16,10 @@ HttpService::HttpService(const HttpConfig& config, std::filesystem::path folder)
 void HttpService::start(Port& port) {
   port_ = &port;
   on_wake();
+  // Whoever has been answered by the daemon may expect its page too.
+  constexpr int kPatienceMs = 5000;
+  pollfd word{.fd = line_.get(), .events = POLLIN};
+  if (child_ != 0 && poll(&word, 1, kPatienceMs) > 0) hear_child();
 }
 
 void HttpService::spawn() {

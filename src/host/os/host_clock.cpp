@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "common/base/random.h"
+#include "common/base/wide.h"
 
 namespace meshtime {
 namespace {
@@ -96,6 +97,12 @@ std::uint64_t host_id(Nanos raw) {
     last = {raw + kQuickestSuspend, boot == 0 ? 0 : boot + count_suspends()};
   }
   return last.id;
+}
+
+std::uint64_t unbroken_name(std::uint64_t host, const HostCounter& counter) {
+  // It is measured to well under this. At worst, one that is measured astride a step gets a new name.
+  const Nanos steps = divide_down(counter.slept + kQuickestSuspend / 2, kQuickestSuspend);
+  return host == 0 ? 0 : mix(host) + static_cast<std::uint64_t>(steps);
 }
 
 HostCounter HostCounter::start() {

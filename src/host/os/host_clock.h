@@ -49,4 +49,8 @@ struct HostCounter {
   bool refresh();
 };
 
+/// `host` is from `host_id`. The kernel does not count every sleep, such as a hibernation, so the name also
+/// covers how long it has slept.
+std::uint64_t unbroken_name(std::uint64_t host, const HostCounter& counter);
+
 }  // namespace meshtime

@@ -25,7 +25,8 @@ void run_jobs(std::size_t threads, std::size_t count, const std::function<void(s
     }
   };
   std::vector<std::future<void>> workers(std::min(std::max<std::size_t>(threads, 1), count));
-  for (auto& worker : workers) worker = std::async(std::launch::async, work);
+  // One for which no thread can be started runs here, when it is waited for.
+  for (auto& worker : workers) worker = std::async(std::launch::async | std::launch::deferred, work);
   for (auto& worker : workers) worker.get();
 }
 

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <fstream>
+#include <numeric>
+
 #include "common/base/error.h"
 #include "device/roster/format.h"
 #include "device/roster/signed_roster.h"
@@ -24,12 +27,34 @@ bool related(const Roster& a, const Roster& b) {
   return a.at_version(common)->head() == b.at_version(common)->head();
 }
 
+/// Whether a roster's file, however damaged, still names an authority that is far from this one's.
+bool names_another_authority(const fs::path& file, const Roster& roster) {
+  constexpr std::size_t kMagicBytes = 4;
+  constexpr std::size_t kAuthorityAt = kMagicBytes + 1 + sizeof(std::uint32_t);
+  std::string start(kAuthorityAt + sizeof(PublicKey), '\0');
+  std::ifstream(file, std::ios::binary).read(start.data(), std::ssize(start));
+  const auto differing = [&](std::size_t at, ByteView expected) {
+    return std::inner_product(expected.begin(), expected.end(), bytes_of(start).subspan(at).begin(),
+                              std::size_t{0}, std::plus(), std::not_equal_to());
+  };
+  return differing(0, ByteView(roster_bytes(roster)).first(kMagicBytes)) <= 1 &&
+         differing(kAuthorityAt, roster.authority()) > sizeof(PublicKey) / 2;
+}
+
+[[noreturn]] void refuse_as_foreign(const fs::path& file) {
+  throw BadInput(fmt::format(
+      "{} belongs to another mine, or to another history of this one. To move a device to another "
+      "mine, collect its records and empty its whole folder",
+      file.string()));
+}
+
 /// A damaged one is moved aside, not lost, as it may be the only copy of a later version.
-RosterPtr sound_roster_or_none(const fs::path& file) {
+RosterPtr sound_roster_or_none(const fs::path& file, const Roster& successor) {
   if (!exists(file)) return nullptr;
   try {
     load_roster_or_draft(file);
   } catch (const BadInput&) {
+    if (names_another_authority(file, successor)) refuse_as_foreign(file);
     rename_durably(file, fs::path(file) += ".damaged");
     return nullptr;
   }
@@ -91,11 +116,8 @@ void update_folder(const fs::path& folder, const Roster& roster) {
   const auto lock = lock_file(folder / kRosterLockFile);
   const KeyPair key = read_key(folder / kKeyFile);
   const fs::path file = folder / kRosterFile;
-  const RosterPtr held = sound_roster_or_none(file);
-  if (held && !related(*held, roster)) {
-    throw BadInput(
-        fmt::format("{} belongs to another mine, or to another history of this one", file.string()));
-  }
+  const RosterPtr held = sound_roster_or_none(file, roster);
+  if (held && !related(*held, roster)) refuse_as_foreign(file);
   if (!held || held->version() < roster.version()) save_roster(file, roster);
 
   const std::optional<KeyPair> next = read_next_key(folder);

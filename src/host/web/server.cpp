@@ -11,6 +11,7 @@
 #include <asio/write.hpp>
 #include <csignal>
 #include <list>
+#include <map>
 
 #include "common/base/error.h"
 
@@ -40,6 +41,11 @@ struct Exchange final : httplib::Stream {
     return body > kMaxRequestBytes || request.size() >= end + 4 + body;
   }
 
+  void note_path() {
+    const std::size_t start = request.find(' ') + 1;
+    path = request.substr(start, request.find_first_of(" ?", start) - start);
+  }
+
   ssize_t read(char* into, std::size_t size) override {
     const std::size_t count = request.copy(into, size, parsed);
     parsed += count;
@@ -59,6 +65,7 @@ struct Exchange final : httplib::Stream {
   asio::steady_timer timer;
   std::array<char, 4096> piece{};
   std::string request;
+  std::string path;  ///< Empty until the request is whole.
   std::size_t parsed = 0;
   std::string reply;  ///< A worker's, until `unsent` is set.
   std::size_t unsent = 0;
@@ -77,7 +84,7 @@ class Server::Impl final : public httplib::Server {
         receive(exchange);
       }
       if (!open_.empty() && (open_.size() > kMaxConnections || error == asio::error::no_descriptors))
-        close(Held(open_.front()));
+        close(Held(*std::ranges::max_element(open_, {}, crowding())));
       accept();
     });
   }
@@ -94,6 +101,14 @@ class Server::Impl final : public httplib::Server {
 
  private:
   using Held = std::shared_ptr<Exchange>;
+
+  /// How many open connections ask for what this one does. The most crowded give way first and are served
+  /// last, so that a flood of one request takes no other's place.
+  [[nodiscard]] std::function<std::size_t(const Held&)> crowding() const {
+    std::map<std::string, std::size_t> counts;
+    for (const Held& each : open_) ++counts[each->path];
+    return [counts = std::move(counts)](const Held& each) { return counts.at(each->path); };
+  }
 
   void close(const Held& exchange) {
     asio::error_code ignored;
@@ -113,6 +128,8 @@ class Server::Impl final : public httplib::Server {
         return send(exchange);
       }
       if (!exchange->is_whole()) return receive(exchange);
+      if (!exchange->link.is_open()) return;
+      exchange->note_path();
       waiting_.push_back(exchange);
       dispatch();
     };
@@ -122,6 +139,7 @@ class Server::Impl final : public httplib::Server {
   void dispatch() {
     waiting_.remove_if([](const Held& each) { return !each->link.is_open(); });
     for (; working_ < kWorkers && !waiting_.empty(); ++working_, waiting_.pop_front()) {
+      waiting_.splice(waiting_.begin(), waiting_, std::ranges::min_element(waiting_, {}, crowding()));
       asio::post(*workers_, [this, exchange = waiting_.front()]() mutable {
         bool closed = false;
         process_request(*exchange, true, closed, [](httplib::Request& request) {

@@ -36,10 +36,17 @@ def starve(mine: Mine) -> None:
 def damage_roster(mine: Mine) -> None:
     (mine.devices[0] / "roster").write_bytes(b"")
     require(mine.answers(0) and mine.running[0].poll() is None, "it dies when its roster is written over")
+    eventually(60, lambda: (mine.devices[0] / "roster").exists() and (mine.devices[0] / "roster").stat().st_size,
+               "it does not write its roster again")
     mine.stop(0)
     damaged = bytearray(mine.roster.read_bytes())
     damaged[len(damaged) // 2] ^= 4
     (mine.devices[0] / "roster").write_bytes(damaged)
+    other = Mine(mine.folder / "trial", 3)
+    key = text("roster", "keygen", "--device", mine.devices[0]).strip()
+    text("roster", "enrol", "--mine", other.authority, key)
+    done = run(BUILD / "bin/meshtime", "roster", "install", other.roster, "--device", mine.devices[0])
+    require(done.returncode == 2, "another mine's roster replaces a damaged one")
     done = run(BUILD / "bin/meshtime", "roster", "install", mine.roster, "--device", mine.devices[0])
     require(done.returncode == 0, f"a sound roster cannot replace a damaged one: {done.stderr}")
 

@@ -38,5 +38,9 @@ def case(folder: Path) -> None:
     (folder / "late").mkdir()
     eventually(60, lambda: not named(), "a service is not tried again")
     require((folder / "late/feed").is_socket(), "there is no feed socket")
+    sockets = [folder / "late/feed", mine.devices[0] / "socket"]
+    for each in sockets:
+        each.unlink()
+    eventually(60, lambda: all(each.is_socket() for each in sockets), "a socket that was deleted is not made again")
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{SURFACE}:8080/metrics") as page:
         require(b"meshtime" in page.read(), "the page is not served")
