@@ -9,12 +9,13 @@ Each key was made of the one text and the digest.
 
 ## Fix
 
-Of files with equal content, the first by name keeps the plain key, so keys already used find their stamps. The rest mix in their names, so the order
-of a retry does not matter. The library refuses a second event of a batch that has another's key and digest but its own moment or label. An empty key
-is bad input.
+Under `--out-dir` each file's key also covers its name. Before it stamps, the command looks up the other form of the key, by an event whose capture
+is of no start, so keys that were already used find their stamps. If several files have that content, such a stamp goes only to the one whose reading
+it has. The library refuses a second event of a batch that has another's key and digest but its own moment or label. An empty key is bad input.
 
-Mixing in the moment was rejected: a program that captures again when it retries would stamp twice. So a later file that is retried alone, with no
-label of its own, gets the plain key's stamp, as "the same key and content" promises.
+The first fix gave the plain key to the first file by name. A tester of the fixes (a model) retried a batch that had grown: the new file sorted first
+and took the stamp, and the old one was stamped twice. A key must not depend on the other files. Mixing in the moment was rejected too, as a program
+that captures again when it retries would stamp twice.
 
 ## Test
 
@@ -22,4 +23,4 @@ label of its own, gets the plain key's stamp, as "the same key and content" prom
 
 ## Cost
 
-An empty key is refused.
+An empty key is refused. A keyed command asks the daemon twice. A file that is renamed between two tries under `--out-dir` is a new event.

@@ -12,8 +12,13 @@ Any exception in the call marks every event as refused, whatever had been sent.
 
 ## Fix
 
-Open: no fix has been tried. What was sent should be in doubt.
+Once anything has been sent, no exception leaves the batch: each event keeps its outcome, and those that await a reply are in doubt. Where there is no
+room for a message, it is one that needs no allocation.
 
 ## Test
 
 `tests/bugs/host/batch_with_little_memory.py`
+
+## Cost
+
+None.

@@ -12,8 +12,12 @@ The parser takes the next word for an option whose value is empty.
 
 ## Fix
 
-Open: no fix has been tried. The value should be the empty text.
+A word that ends in `=` passes through the parser with a zero byte added, so its value is the empty text.
 
 ## Test
 
 `tests/bugs/host/empty_option_takes_no_file.py`
+
+## Cost
+
+None.

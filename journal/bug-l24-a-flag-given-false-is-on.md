@@ -12,8 +12,12 @@ A flag counts as on if it appears, whatever its value.
 
 ## Fix
 
-Open: no fix has been tried. It should take no value.
+A flag refuses any value but its own.
 
 ## Test
 
 `tests/bugs/host/flag_given_false_is_not_on.py`
+
+## Cost
+
+`--flag=false` is bad usage.

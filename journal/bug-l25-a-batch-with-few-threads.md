@@ -12,8 +12,12 @@ The records are written by a pool of threads, and failing to start one throws af
 
 ## Fix
 
-Open: no fix has been tried. The work should go on with the threads that there are.
+The records are written through `run_jobs`, which runs a worker on the calling thread if none can be started. The inquiry's commands use it too.
 
 ## Test
 
 `tests/bugs/host/batch_with_few_threads.py`
+
+## Cost
+
+None.

@@ -12,8 +12,12 @@ Each call takes a connection of its own, and the daemon serves only 256.
 
 ## Fix
 
-Open: no fix has been tried. Calls should wait for one of a few connections.
+At most 128 of a client's calls stamp at once. The rest wait, with their instant already captured.
 
 ## Test
 
 `tests/bugs/host/many_threads_share_a_client.py`
+
+## Cost
+
+Past 128 threads, stamps queue in the client.

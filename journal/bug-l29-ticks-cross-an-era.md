@@ -12,8 +12,13 @@ A ticker keeps its last tick, but not that tick's era.
 
 ## Fix
 
-Open: no fix has been tried. It should refuse.
+The ticker keeps its era, and fails once when that changes. Its layout is part of the library's interface and has no room, so the era is kept in how
+far `next_ns` lies past a tick. A period is at least 1 us, which leaves room for 1,000 eras.
 
 ## Test
 
 `tests/bugs/host/ticks_across_an_era.py`
+
+## Cost
+
+None.

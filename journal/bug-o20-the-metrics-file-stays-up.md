@@ -12,8 +12,13 @@ A missing folder is bad input, where a missing daemon is a page that says down.
 
 ## Fix
 
-Open: no fix has been tried. Both should be that page.
+Whatever the failure, a file gets the page that says the device is down. The case at first read the page through a pipe, where a device that is down
+is exit 1 by design; it writes a file, as the documented line does.
 
 ## Test
 
 `tests/bugs/host/metrics_of_a_missing_folder.py`
+
+## Cost
+
+None.

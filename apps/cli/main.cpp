@@ -14,7 +14,8 @@ namespace {
 using Options = std::vector<std::pair<Parameter, const CLI::Option*>>;
 
 const CLI::Option* declare(CLI::App& app, const Parameter& parameter) {
-  if (parameter.kind == Parameter::flag) return app.add_flag(parameter.name)->description(parameter.help);
+  if (parameter.kind == Parameter::flag)
+    return app.add_flag(parameter.name)->disable_flag_override()->description(parameter.help);
   CLI::Option* option = app.add_option(parameter.name)->description(parameter.help);
   option->required(parameter.kind == Parameter::required || parameter.kind == Parameter::one_or_more);
   if (parameter.kind == Parameter::one_or_more || parameter.kind == Parameter::any_number) {
@@ -31,11 +32,13 @@ Options declare(CLI::App& app, const std::vector<Parameter>& parameters) {
   return options;
 }
 
-/// The parser reads `[a,b]` as a list, and drops `++`. A zero byte, which no argument can have, hides them.
+/// The parser reads `[a,b]` as a list, drops `++`, and takes the next word for the value of `--name=`. A zero
+/// byte, which no argument can have, hides these from it.
 std::vector<std::string> shielded_words(int argc, char** argv) {
   std::vector<std::string> words(argv + std::min(argc, 1), argv + argc);
   for (std::string& word : words) {
-    if (word.starts_with('[') || word == "++") word += '\0';
+    if (word.starts_with('[') || word == "++" || (word.starts_with("--") && word.ends_with('=')))
+      word += '\0';
   }
   std::ranges::reverse(words);
   return words;

@@ -13,7 +13,7 @@ using monitor::Term;
 
 inline constexpr const char* kThinAdvice =
     "too few fixed neighbours to keep a tight bound beside one liar. Add or move devices until this one "
-    "hears three nearer the datum, or set tolerated_faults = 0 in the roster to trust every neighbour";
+    "hears three nearer the datum, since the faults that a roster tolerates are fixed once it is made";
 
 /// The most pressing thing for an operator to do; empty if there is none.
 std::string advice_on(const KeeperReport& report);

@@ -100,10 +100,10 @@ int report_change(const Arguments& arguments, const Mine& mine, const std::strin
   } else if (installed) {
     fmt::print("{} is at version {}. The running device has it, and passes it on.\n", file, roster.version());
   } else if (roster.version() == roster_format::kFirstVersion) {
-    fmt::print("{} is at version 1. Run `meshtime roster install` with it on each device.\n", file);
+    fmt::print("{} is at version 1. Run `sudo meshtime roster install` with it on each device.\n", file);
   } else {
     fmt::print(
-        "{} is at version {}. Run `meshtime roster install` with it on any running device, and on each "
+        "{} is at version {}. Run `sudo meshtime roster install` with it on any running device, and on each "
         "new one.\n",
         file, roster.version());
   }

@@ -1,7 +1,8 @@
 // Commands that make and fetch stamps.
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
-#include <map>
 #include <set>
 #include <thread>
 
@@ -15,6 +16,8 @@
 #include "device/record/record.h"
 #include "files.h"
 #include "host/os/files.h"
+#include "host/os/workers.h"
+#include "keyed_files.h"
 #include "output.h"
 #include "receipts_file.h"
 
@@ -69,19 +72,6 @@ std::vector<Destination> destinations(const Arguments& arguments) {
   return places;
 }
 
-/// Files of equal content are different events. The first by name has the plain key, as it would by itself,
-/// and the rest are told apart by their names.
-void give_keys(std::vector<ipc::Event>& batch, const std::vector<std::string>& files,
-               const std::string& key) {
-  std::map<std::string, ipc::Event*> by_name;
-  for (std::size_t i = 0; i < files.size(); ++i) by_name[fs::path(files[i]).filename()] = &batch[i];
-  std::set<Digest> seen;
-  for (const auto& [name, event] : by_name) {
-    event->retry_key =
-        client::retry_key(seen.insert(event->digest).second ? key : key + '\0' + name, event->digest);
-  }
-}
-
 std::optional<std::string> id_of_record_at(const fs::path& file) {
   if (!fs::exists(file) || fs::is_empty(file) || fs::file_size(file) > kMaxRecordBytes) return std::nullopt;
   const MappedFile held = map_file(file, kMaxRecordBytes);
@@ -110,7 +100,6 @@ std::vector<ipc::Event> events(const Arguments& arguments) {
       throw BadInput(std::string(problem));
     batch[i].digest = digest_file(files[i]);
   }
-  if (arguments.has("--retry-key")) give_keys(batch, files, arguments.text("--retry-key"));
   return batch;
 }
 
@@ -124,7 +113,10 @@ std::optional<std::string> in_the_way(const Destination& place, const ipc::Stamp
 void make_way(const Destination& place, const ipc::Stamped& stamp) {
   const std::optional<std::string> older = in_the_way(place, stamp);
   if (!older) return;
-  const Destination aside(fs::path(place.path()).replace_extension(*older + ".record"));
+  constexpr std::size_t kLongestStem = 150;
+  const std::string stem = place.path().stem();
+  const Destination aside(place.path().parent_path() /
+                          fmt::format("{}{}.record", stem.size() > kLongestStem ? "" : stem + ".", *older));
   if (fs::exists(receipts_beside(place.path())))
     rename_durably(receipts_beside(place.path()), receipts_beside(aside.path()));
   rename_durably(place.path(), aside.path());
@@ -179,25 +171,33 @@ std::vector<std::string> save_all(const std::vector<client::Outcome>& outcomes,
                                   const std::vector<Destination>& places) {
   constexpr std::size_t kWriters = 16;
   std::vector<std::string> errors(outcomes.size());
-  std::vector<std::jthread> writers;
-  while (writers.size() < std::min(kWriters, outcomes.size())) {
-    writers.emplace_back([&, first = writers.size()] {
-      for (std::size_t i = first; i < outcomes.size(); i += kWriters) {
-        try {
-          save(outcomes[i], places[i], true);
-        } catch (const std::exception& error) {
-          errors[i] = error.what();
-        }
-      }
-    });
-  }
-  writers.clear();
+  run_jobs(kWriters, outcomes.size(), [&](std::size_t i) {
+    try {
+      save(outcomes[i], places[i], true);
+    } catch (const std::exception& error) {
+      errors[i] = error.what();
+    }
+  });
   return errors;
+}
+
+/// Keeps other `stamp` commands out of the folder. A daemon keeps its own folder locked, so this gives up.
+Descriptor lock_records(const fs::path& folder) {
+  constexpr Nanos kPatience = 60 * kSecond;
+  for (const HostTime end = host_now() + kPatience;
+       host_now() < end && !fs::exists(folder / ipc::kSocketFile);) {
+    Descriptor lock(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!lock || flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return lock;
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  return {};
 }
 
 int deliver_batch(const std::vector<client::Outcome>& outcomes, const std::vector<Destination>& places,
                   const Arguments& arguments) {
+  Descriptor alone = lock_records(arguments.text("--out-dir"));
   const std::vector<std::string> errors = save_all(outcomes, places);
+  alone = {};
   Json stamps = Json::array();
   std::size_t failed = 0;
   for (std::size_t i = 0; i < outcomes.size(); ++i) {
@@ -223,7 +223,11 @@ int stamp(const Arguments& arguments) {
   const Nanos timeout = arguments.seconds("--timeout-s");
   client::Client device(arguments.device());
   const std::vector<Destination> places = destinations(arguments);
-  const std::vector<client::Outcome> outcomes = device.stamp(events(arguments), timeout);
+  const std::vector<client::Outcome> outcomes =
+      arguments.has("--retry-key")
+          ? stamp_under_key(device, events(arguments), arguments.list("FILE"),
+                            {arguments.text("--retry-key"), arguments.has("--out-dir")}, timeout)
+          : device.stamp(events(arguments), timeout);
   if (arguments.has("--out")) return deliver_one(outcomes.front(), places.front(), arguments.json());
   return deliver_batch(outcomes, places, arguments);
 }

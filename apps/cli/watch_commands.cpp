@@ -293,12 +293,13 @@ int metrics(const Arguments& arguments) {
     const std::vector<monitor::Metric> all =
         monitor::list_metrics(client::Client(arguments.device()).report());
     print_line(arguments.json() ? metrics_json(all).dump() : monitor::to_prometheus(all));
-  } catch (const ipc::Unreachable& error) {
-    if (arguments.json()) throw;
+  } catch (const std::runtime_error& error) {
+    // A file for node_exporter is put in place only on success, and must not go on saying that all is well.
+    const bool to_file = std::filesystem::is_regular_file("/dev/stdout");
+    if (arguments.json() || (!to_file && dynamic_cast<const ipc::Unreachable*>(&error) == nullptr)) throw;
     warn(error.what());
     print_line(monitor::to_prometheus(monitor::metrics_without_daemon()));
-    // A file for node_exporter is put in place only on success, and must not go on saying that all is well.
-    return std::filesystem::is_regular_file("/dev/stdout") ? kYes : kNo;
+    return to_file ? kYes : kNo;
   }
   return kYes;
 }

@@ -148,8 +148,9 @@ typedef struct meshtime_ticker {
   int64_t next_ns; /* The library's. Start it at 0. */
 } meshtime_ticker;
 
-/* Sleeps until the next tick. A caller that is more than a period behind skips to the latest. A ticker is for
- * one thread at a time. */
+/* Sleeps until the next tick. A caller that is more than a period behind skips to the latest. It fails once
+ * if the era has changed since the last. A ticker is for one thread at a time: start it again after changing
+ * it. */
 MESHTIME_MUST_CHECK meshtime_result meshtime_tick(meshtime_client* client, meshtime_ticker* ticker,
                                                   const uint64_t* group, int64_t timeout_ns,
                                                   meshtime_wakeup* out);

@@ -39,13 +39,21 @@ meshtime_result meshtime_tick(meshtime_client* client, meshtime_ticker* ticker, 
                               int64_t timeout_ns, meshtime_wakeup* out) try {
   *out = {.late = {INT64_MIN, INT64_MAX}};
   const meshtime::client::Ticks ticks{ticker->period_ns, ticker->phase_ns};
-  const MeshTime coming = ticks.after(dial_of(group).read(client_of(client).now()));
-  if (ticker->next_ns <= 0) ticker->next_ns = coming.ns;
-  const int64_t due = std::max(ticker->next_ns, coming.ns - ticks.period);
+  const Answer now = client_of(client).now();
+  const MeshTime coming = ticks.after(dial_of(group).read(now));
+  // A ticker has no field for its era, which is kept as how far `next_ns` lies past a tick.
+  const int64_t era = now.era % meshtime::kMicrosecond;
+  if (ticker->next_ns <= 0) ticker->next_ns = coming.ns + era;
+  const int64_t next = ticks.after({ticker->next_ns}).ns - ticks.period;
+  if (ticker->next_ns - next != era) {
+    ticker->next_ns = 0;
+    throw std::runtime_error(meshtime::client::kNewEra);
+  }
+  const int64_t due = std::max(next, coming.ns - ticks.period);
   const meshtime_result result = meshtime_sleep_until(client, due, group, timeout_ns, out);
   if (result != MESHTIME_OK) return result;
-  out->missed = (due - ticker->next_ns) / ticks.period;
-  ticker->next_ns = ticks.after({due}).ns;
+  out->missed = (due - next) / ticks.period;
+  ticker->next_ns = ticks.after({due}).ns + era;
   return MESHTIME_OK;
 } catch (const std::exception&) {
   return meshtime::capi::fail_by_exception();

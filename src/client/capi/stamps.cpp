@@ -28,9 +28,13 @@ meshtime_result result_of(Fate fate) {
   return fate == Fate::unsent ? MESHTIME_UNREACHABLE : MESHTIME_IN_DOUBT;
 }
 
+meshtime_stamp without_memory(meshtime_result result) {
+  return {.result = result, .error = meshtime::client::kOutOfMemory, .id = ""};
+}
+
 meshtime_stamp to_stamp(meshtime_result result, meshtime::ipc::Stamped stamped) {
   auto* owner = new (std::nothrow) meshtime::ipc::Stamped(std::move(stamped));
-  if (owner == nullptr) return {.result = MESHTIME_IN_DOUBT, .error = "out of memory", .id = ""};
+  if (owner == nullptr) return without_memory(result == MESHTIME_OK ? MESHTIME_IN_DOUBT : result);
   return {.result = result,
           .error = owner->error.c_str(),
           .id = owner->id.c_str(),
@@ -50,8 +54,15 @@ meshtime_result fill(std::span<meshtime_stamp> stamps, const Call& call) noexcep
       stamps[i] = to_stamp(result_of(outcomes[i].fate), std::move(outcomes[i].stamp));
     }
   } catch (const std::exception&) {
+    // Nothing was sent.
     const meshtime_result result = fail_by_exception();
-    for (meshtime_stamp& stamp : stamps) stamp = to_stamp(result, {.error = meshtime_error()});
+    for (meshtime_stamp& stamp : stamps) {
+      try {
+        stamp = to_stamp(result, {.error = meshtime_error()});
+      } catch (const std::bad_alloc&) {
+        stamp = without_memory(result);
+      }
+    }
   }
   for (const meshtime_stamp& stamp : stamps) {
     if (stamp.result != MESHTIME_OK) return meshtime::capi::fail(stamp.result, stamp.error);

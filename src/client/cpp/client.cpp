@@ -89,12 +89,12 @@ Answer Client::wait(Tightness demand, Nanos timeout) {
   }
 }
 
-ipc::Captured Client::capture() {
+ipc::Captured Client::capture(Nanos timeout) {
   bool lapsed = false;
   const std::optional<ipc::Captured> mapped = page_.capture(&lapsed);
   // A daemon that is only paused will stamp the moment later, and its socket still takes connections.
   if (lapsed) connections_.give_back(connections_.take());
-  return mapped ? *mapped : ask<ipc::Captured>(ipc::Capture{}, kPatience);
+  return mapped ? *mapped : ask<ipc::Captured>(ipc::Capture{}, timeout);
 }
 
 std::vector<Answer> Client::answers_at(std::span<const ipc::Captured> readings, Nanos timeout) {
@@ -112,8 +112,6 @@ std::vector<Answer> Client::answers_at(std::span<const ipc::Captured> readings, 
 
 ipc::Report Client::report() { return ask<ipc::Report>(ipc::AskReport{}, kPatience); }
 
-ipc::Mine Client::mine() { return ask<ipc::Mine>(ipc::AskMine{}, kPatience); }
-
 Outcome Client::get(const std::string& id, Nanos timeout) {
   return outcome_of(ask<ipc::Stamped>(ipc::Get{id}, timeout));
 }
@@ -129,6 +127,8 @@ std::vector<Outcome> Client::stamp(std::vector<ipc::Event> events, Nanos timeout
     if (!moment) moment = ask<ipc::Captured>(ipc::Capture{}, timeout);
     event.at = moment;
   }
+  const Turnstile::Place place = stamping_.enter(deadline - host_now());
+  if (!place) throw ipc::Unreachable("other threads' stamps held this client up; the event was not stamped");
   return stamp_all(connections_, events, deadline);
 }
 

@@ -6,6 +6,7 @@
 #include "client/cpp/order.h"
 #include "client/cpp/ratchet.h"
 #include "client/cpp/stamping.h"
+#include "client/cpp/turnstile.h"
 #include "host/ipc/page.h"
 
 namespace meshtime::client {
@@ -36,11 +37,10 @@ class Client {
   Answer wait(Tightness demand, Nanos timeout);
 
   /// These throw `ipc::Unreachable`, or std::runtime_error if the daemon refuses.
-  ipc::Captured capture();
+  ipc::Captured capture(Nanos timeout = kPatience);
   /// The answer for each past reading, in order.
   std::vector<Answer> answers_at(std::span<const ipc::Captured> readings, Nanos timeout);
   ipc::Report report();
-  ipc::Mine mine();
   Outcome get(const std::string& id, Nanos timeout);
   /// See `stamp_all`. Events with no capture get one now. At most `kMaxEvents`.
   std::vector<Outcome> stamp(std::vector<ipc::Event> events, Nanos timeout);
@@ -53,6 +53,8 @@ class Client {
   Ratchet ratchet_;
   ipc::PageReader page_;
   Connections connections_;
+  /// Each call that stamps has a connection, and a daemon serves only so many.
+  Turnstile stamping_{128};
 };
 
 }  // namespace meshtime::client

@@ -33,7 +33,7 @@ std::optional<Answer> sleep_until(const TimeSource& now, const Dial& dial, MeshT
   Answer answer = now();
   for (const std::uint32_t era = answer.era;; answer = now()) {
     const MeshTime time = dial.read(answer);
-    if (answer.era != era) throw std::runtime_error("a new era has begun, so the time has started afresh");
+    if (answer.era != era) throw std::runtime_error(kNewEra);
     if (time >= target) return answer;
     const Nanos left = std::min(target, time + kYear) - time;
     if (left <= kSpin) continue;

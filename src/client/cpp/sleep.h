@@ -7,6 +7,8 @@
 
 namespace meshtime::client {
 
+inline constexpr const char* kNewEra = "a new era has begun, so the time has started afresh";
+
 /// The clock that a sleeper goes by: mesh time, or the middle of one group's interval.
 struct Dial {
   std::optional<GroupName> group;

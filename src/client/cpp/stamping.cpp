@@ -61,11 +61,17 @@ class Batch {
     return !to_send_.empty();
   }
 
-  std::vector<Outcome> finish(const std::string& cause) {
+  /// Once anything has been sent, no failure may lose the outcomes.
+  std::vector<Outcome> finish(const char* cause) noexcept {
     for (Outcome& outcome : outcomes_) {
-      if (outcome.fate == Fate::unsent) outcome.stamp.error = cause + "; the event was not stamped";
-      if (outcome.fate == Fate::unknown && outcome.stamp.error.empty())
-        outcome.stamp.error = cause + "; the stamp may have been issued";
+      if (outcome.fate == Fate::issued || !outcome.stamp.error.empty()) continue;
+      try {
+        outcome.stamp.error =
+            std::string(cause) + (outcome.fate == Fate::unsent ? "; the event was not stamped"
+                                                               : "; the stamp may have been issued");
+      } catch (const std::bad_alloc&) {
+        outcome.stamp.error = kOutOfMemory;
+      }
     }
     return std::move(outcomes_);
   }
@@ -136,19 +142,20 @@ std::vector<Outcome> stamp_all(Connections& connections, std::span<const ipc::Ev
                                HostTime deadline) {
   Batch batch(events);
   std::optional<ipc::Connection> connection = connections.take();
-  for (;;) {
-    try {
-      if (!connection) connection = connections.take();
-      if (!batch.exchange(*connection, deadline)) return batch.finish("the daemon did not reply in time");
-      connections.give_back(std::move(*connection));
-      return batch.finish("the daemon went away");
-    } catch (const ipc::Unreachable&) {
-      connection.reset();
-      if (!batch.requeue() || host_now() >= deadline) return batch.finish("the daemon went away");
-      std::this_thread::sleep_for(kReconnectPause);
-    } catch (const std::runtime_error& error) {
-      return batch.finish(error.what());
+  try {
+    for (;; std::this_thread::sleep_for(kReconnectPause)) {
+      try {
+        if (!connection) connection = connections.take();
+        if (!batch.exchange(*connection, deadline)) return batch.finish("the daemon did not reply in time");
+        connections.give_back(std::move(*connection));
+        return batch.finish("the daemon went away");
+      } catch (const ipc::Unreachable&) {
+        connection.reset();
+        if (!batch.requeue() || host_now() >= deadline) return batch.finish("the daemon went away");
+      }
     }
+  } catch (const std::exception& error) {
+    return batch.finish(error.what());
   }
 }
 

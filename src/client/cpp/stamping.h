@@ -11,6 +11,8 @@
 namespace meshtime::client {
 
 inline constexpr std::size_t kMaxEvents = 16'384;
+/// Short enough for a string to hold without allocating.
+inline constexpr const char* kOutOfMemory = "out of memory";
 
 enum class Fate : std::uint8_t {
   issued,

@@ -6,5 +6,6 @@ from rig import BUILD, require, run
 
 
 def case(folder: Path) -> None:
-    done = run(BUILD / "bin/meshtime", "--device", folder / "unmounted/device", "metrics")
-    require(done.returncode == 0 and "meshtime_up 0" in done.stdout, f"no page replaces the last: {done.stderr}")
+    page = folder / "meshtime.prom"
+    done = run("sh", "-c", '"$0" --device "$1" metrics > "$2"', BUILD / "bin/meshtime", folder / "gone/device", page)
+    require(done.returncode == 0 and "meshtime_up 0" in page.read_text(), f"no page replaces the last: {done.stderr}")

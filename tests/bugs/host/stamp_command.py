@@ -1,6 +1,7 @@
 """`meshtime stamp` signs exactly the files that it is given, and gives each event a stamp and a record of its own."""
 
 import os
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -9,7 +10,7 @@ from rig import BUILD, Mine, ask, require, run
 
 def case(folder: Path) -> None:
     mine = Mine(folder, 3)
-    mine.start(0)
+    mine.start()
     os.chdir(folder)
     Path("records").mkdir()
 
@@ -27,6 +28,13 @@ def case(folder: Path) -> None:
     first = stamp(*alarms, "--retry-key", "upload")
     require(len(set(first.values())) == 3, f"events share a stamp: {first}")
     require(stamp(*reversed(alarms), "--retry-key", "upload") == first, "a retry gets other stamps")
+    Path("0").write_text("ALARM")
+    grown = stamp("0", *alarms, "--retry-key", "upload")
+    require(grown.pop("0") not in first.values() and grown == first, "a batch that has grown gets other stamps")
+    require(stamp("c", "--retry-key", "upload")["c"] == first["c"], "a part of a batch gets another stamp")
+    for key in ("upload", "alone"):
+        alone = ask("--device", mine.devices[0], "stamp", "b", "--out", "r", "--retry-key", key)["id"]
+        require(stamp("b", "--retry-key", key)["b"] == alone, "one file and key get two stamps")
     empty = run(BUILD / "bin/meshtime", "--device", mine.devices[0], "stamp", "a", "--out", "r", "--retry-key", "")
     require(empty.returncode == 2, "an empty key is taken for a key")
 
@@ -41,3 +49,8 @@ def case(folder: Path) -> None:
         run(BUILD / "bin/meshtime", "--device", mine.devices[0], "stamp", name, "--out-dir", "records")
     require(any(verifies(record, "roof fall") for record in Path("records").glob("roof*.record")),
             "the first event's record was replaced")
+    before = len(list(Path("records").glob("*.record")))
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda _: run(BUILD / "bin/meshtime", "--device", mine.devices[0], "stamp", "a",
+                                    "--out-dir", "records"), range(40)))
+    require(len(list(Path("records").glob("*.record"))) == before + 40, "commands that race replace a record")

@@ -1,0 +1,20 @@
+// Stamps files under one retry key, so that each is stamped once and none gets another's stamp.
+#pragma once
+
+#include "client/cpp/client.h"
+
+namespace meshtime::cli {
+
+struct CommandKey {
+  std::string text;
+  /// Files of equal content in a batch are different events, so there each file's key covers its name.
+  bool by_name = false;
+};
+
+/// A file's key does not depend on the other files. One that has a stamp under the other form of the key gets
+/// that stamp.
+std::vector<client::Outcome> stamp_under_key(client::Client& device, std::vector<ipc::Event> events,
+                                             const std::vector<std::string>& files, const CommandKey& key,
+                                             Nanos timeout);
+
+}  // namespace meshtime::cli
