@@ -1,11 +1,12 @@
 """`meshtime stamp` signs exactly the files that it is given, and gives each event a stamp and a record of its own."""
 
+import json
 import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from rig import BUILD, Mine, ask, require, run
+from rig import BUILD, Mine, ask, must, require, run
 
 
 def case(folder: Path) -> None:
@@ -15,8 +16,9 @@ def case(folder: Path) -> None:
     Path("records").mkdir()
 
     def stamp(*words: object) -> dict[str, Any]:
-        stamps = ask("--device", mine.devices[0], "stamp", *words, "--out-dir", "records")["stamps"]
-        return {each["file"]: each["id"] for each in stamps}
+        said = must(BUILD / "bin/meshtime", "--json", "--device", mine.devices[0], "stamp", *words,
+                    "--out-dir", "records")
+        return {each["file"]: each["id"] for each in json.loads(said)["stamps"]}
 
     def verifies(record: Path, event: str) -> bool:
         done = run(BUILD / "bin/meshtime", "verify", record, "--roster", mine.roster, "--event", event)
