@@ -16,6 +16,8 @@ The place went by the stamp's own answer. Seals were never copied.
 Every command takes the place by the time that notes give. A new archive that is made from one other keeps its seals. Others are not copied, as a
 stranger's seal could protect a revoked key's records.
 
+A move is dated in true time, so a stamp that has none gets a caution where its place turns on that date.
+
 ## Test
 
 `tests/inquiry/test_live.py`: `test_a_stamp_that_a_note_dates_is_shown_where_its_device_was_then`. `tests/inquiry/test_custody.py`:

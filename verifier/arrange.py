@@ -44,6 +44,12 @@ class Claims:
     def __init__(self, sound: list[Event], terms: Terms) -> None:
         self._events, self._terms = sound, terms
         self._reached = list(itertools.accumulate(map(_likeliest, sound), max))
+        self._instants: list[Run] = []
+        """For each, the run of rows that are stamps of the same reading, and so compare alike."""
+        for _, alike in itertools.groupby(sound, lambda each: (each.issuer, each.stamp.counter, each.answer,
+                                                               each.stamp.own_clock_fault)):
+            count = len(list(alike))
+            self._instants += [Run(len(self._instants), len(self._instants) + count - 1)] * count
         self.unordered: list[list[Run]] = []
         """For each, the rows above it that are not shown to have come first."""
         for at in range(len(sound)):
@@ -66,14 +72,17 @@ class Claims:
             found.append(Run(run.first, found.pop().last, joins and run.exact)
                          if joins or len(found) >= MOST_RUNS else run)
 
-        def came_first(above: int) -> bool:
+        def came_first(above: int, first: int) -> bool:
             order = compare(self._events[above], self._events[at], self._terms).order
             if order != BEFORE:
-                add(Run(above, above, order == CANNOT_TELL))
+                add(Run(first, above, order == CANNOT_TELL))
             return order == BEFORE
 
         top = 0 if self._events[at].answer.rough else max(0, at - NEARBY)
-        met = next(filter(came_first, range(at - 1, top - 1, -1)), None)
+        met, above = None, at - 1
+        while met is None and above >= top:
+            first = self._instants[above].first if self._events[at].answer.rough else above
+            met, above = above if came_first(above, first) else None, first - 1
         rest = list(self.unordered[met]) if met is not None else [Run(0, top - 1)] if top else []
         for _ in range(MOST_STEPS):
             if not rest or not self.before(rest[0].first, at):
@@ -84,7 +93,7 @@ class Claims:
             end = max(run.first, run.last + 1 - steps)
             steps -= run.last + 1 - end
             for above in range(run.last, end - 1, -1):
-                came_first(above)
+                came_first(above, above)
             if end > run.first:
                 add(Run(run.first, end - 1, False))
         return found[::-1]
@@ -99,8 +108,12 @@ class Claims:
             end = run.first if run.last + 1 == end else end
         if end:
             return end - 1
-        below = itertools.takewhile(lambda each: self._events[each].answer.rough, range(at + 1, len(self._events)))
-        return next((each for each in below if self.before(each, at)), None)
+        below = at + 1
+        while below < len(self._events) and self._events[below].answer.rough:
+            if self.before(below, at):
+                return below
+            below = self._instants[below].last + 1
+        return None
 
     def witnessed_before(self, at: int) -> int | None:
         event = self._events[at]

@@ -169,6 +169,8 @@ class Evidence:
                      or len(self._flags.accusers(place.device, stamp.answer.interval)) > roster.terms.tolerated_faults)
             cautions = [*(f"{kind}: {detail}" for kind, detail in named.items()), self._key_cautions[entry.hash]]
             answer, landmarks = self._narrow(entry.issuer, stamp)
+            if self._version > 2:
+                cautions.append(roster.devices[place.device].place_caution(entry.roster_version, answer))
             date = answer.date if self._version > 2 else stamp.answer.date
             selected = any(map(self._excerpt.in_span, (answer.rough, answer.true_interval)))
             if self._is_timeless(stamp.answer) and (selected or not self._is_timeless(answer)):

@@ -130,6 +130,6 @@ def verify(record: bytes, roster: Roster, event: bytes | None = None, receipts: 
     neighbours, cautions = check_stamp(entry, stamp, roster, receipts)
     require_unrefuted(neighbours)
     require(event is None or sha256(event).digest() == stamp.digest, "the event is not the one that was stamped")
-    caution = "; ".join(filter(None, [about_key, *cautions]))
-    return Verified(name, entry.issuer, entry.roster_version, stamp, caution or None, neighbours,
-                    roster.devices[entry.issuer.device])
+    device = roster.devices[entry.issuer.device]
+    caution = "; ".join(filter(None, [about_key, *cautions, device.place_caution(entry.roster_version, stamp.answer)]))
+    return Verified(name, entry.issuer, entry.roster_version, stamp, caution or None, neighbours, device)

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from hashlib import sha256
 from typing import NamedTuple
 
+from .answer import Answer
 from .wire import Reader, require, signed_by
 
 VEHICLE, ANCHOR, COLLECTOR, GATEWAY = 1, 2, 4, 8
@@ -70,6 +71,14 @@ class Device:
             if not old and made is not None and change.effective <= made:
                 place = moved
         return bound if place == bound else f"{place} (entered later{bound and ', in place of ' + bound})"
+
+    def place_caution(self, version: int, answer: Answer) -> str:
+        """Not empty if the place turns on the date of a move, and there is no true time to hold against that."""
+        moved = any(change.version > version and change.signed is not None and change.effective < change.signed
+                    for change, _ in self.moves)
+        by_mesh = self.place(version, answer.interval and answer.interval.earliest) != self.place(version, None)
+        unsure = not answer.true_interval and (moved or by_mesh)
+        return "its device was moved, and with no true time it may have been at either place" * unsure
 
     @property
     def fixed(self) -> bool:

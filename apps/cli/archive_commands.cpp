@@ -91,7 +91,7 @@ int export_record(const Archive& archive, const Arguments& arguments, const Dest
   } else if (!judgement.caution.empty()) {
     print_row(judgement.in_doubt ? "IN DOUBT" : "Caution", judgement.caution);
   }
-  return notes.problems().empty() ? kYes : kNo;
+  return notes.problems().empty() && !judgement.refuted ? kYes : kNo;
 }
 
 int export_span(const Archive& archive, const Selection& selection, const Arguments& arguments,

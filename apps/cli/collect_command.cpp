@@ -90,7 +90,7 @@ class Collection {
     check_authority(arguments, *archive_.roster());
     archive_.keep_roster(given_roster(arguments));
     for (std::size_t each = 0; each < sources_.size(); ++each)
-      attempt(each, [&] { archive_.keep_roster(roster_in(sources_[each])); });
+      attempt(each, [&] { keep_roster_of(sources_[each], taken_[each]); });
     if (arguments.has("--key")) collector_ = find_collector();
   }
 
@@ -121,6 +121,22 @@ class Collection {
       throw BadInput(
           "--key is not a collector's in the roster: see `meshtime roster enrol --role collector`");
     return {device, key};
+  }
+
+  /// A source whose roster the authority has signed another history of is not read, and the audit must say
+  /// so.
+  void keep_roster_of(const fs::path& source, std::vector<Provenance>& taken) {
+    const RosterPtr roster = roster_in(source);
+    try {
+      archive_.keep_roster(roster);
+    } catch (const BadInput& error) {
+      if (roster && roster->authority() == archive_.roster()->authority()) {
+        taken.push_back(is_archive(source) ? taken_now("archive", source)
+                                           : taken_now("disk", source / kStoreFile));
+        taken.back().problem = error.what();
+      }
+      throw;
+    }
   }
 
   void attempt(std::size_t source, const std::function<void()>& step) {

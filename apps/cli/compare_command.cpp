@@ -116,6 +116,7 @@ int run_compare(const Arguments& arguments) {
   const Comparison found = compare(first.timing, second.timing);
   const auto& gap = found.gap;
   const bool in_doubt = first.timing.in_doubt || second.timing.in_doubt;
+  const int code = first.judgement.refuted || second.judgement.refuted ? kNo : kYes;
   if (arguments.json()) {
     print(Json::object()
               .set("order", name(found.order))
@@ -128,7 +129,7 @@ int run_compare(const Arguments& arguments) {
               .set("flags_checked", exhibits.checks_flags())
               .set("first", to_json(first, exhibits))
               .set("second", to_json(second, exhibits)));
-    return kYes;
+    return code;
   }
   print_order(found, (found.order == Order::after ? second : first).timing, exhibits);
   if (gap) print_row("Gap", fmt::format("second minus first is {} of true time", format_gap(*gap)));
@@ -138,7 +139,7 @@ int run_compare(const Arguments& arguments) {
                             : describe(found.basis));
   print_party("First", first, found.basis, exhibits);
   print_party("Second", second, found.basis, exhibits);
-  return kYes;
+  return code;
 }
 
 }  // namespace

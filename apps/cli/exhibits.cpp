@@ -131,11 +131,14 @@ VerifiedRecord Exhibits::open(const std::string& name) const {
 }
 
 inquiry::Judgement Exhibits::judge(const VerifiedRecord& record) const {
-  if (judge_) return judge_->on(record);
-  inquiry::Judgement judgement{record.caution};
-  if (const std::string dispute = record.corroboration.dispute(*roster_); !dispute.empty())
-    judgement.add(dispute, true);
-  judgement.add(record.corroboration.lateness(), false);
+  inquiry::Judgement judgement = judge_ ? judge_->on(record) : inquiry::Judgement{record.caution};
+  if (!judge_) {
+    const std::string dispute = record.corroboration.dispute(*roster_);
+    judgement.add(dispute, !dispute.empty());
+    judgement.add(record.corroboration.lateness(), false);
+  }
+  const inquiry::Whereabouts whereabouts(*roster_, record.entry.log.device);
+  judgement.add(whereabouts.caution(record.entry, best_answer(record)), false);
   return judgement;
 }
 
@@ -151,10 +154,13 @@ Timed Exhibits::time(const VerifiedRecord& record, const std::vector<Bytes>& mor
   return timed;
 }
 
-std::string Exhibits::place(const VerifiedRecord& record) const {
+Answer Exhibits::best_answer(const VerifiedRecord& record) const {
   const bool noted = archive_ && !archive_->notes(record.entry.log.device).empty();
-  return inquiry::place_of(record.entry, noted ? time(record).timing.answer : record.stamp().answer,
-                           *roster_);
+  return noted ? time(record).timing.answer : record.stamp().answer;
+}
+
+std::string Exhibits::place(const VerifiedRecord& record) const {
+  return inquiry::place_of(record.entry, best_answer(record), *roster_);
 }
 
 bool Exhibits::checks_flags() const { return judge_ && judge_->knows_of_flags(); }

@@ -71,6 +71,9 @@ class Exhibits {
   [[nodiscard]] std::string describe(DeviceId device) const;
 
  private:
+  /// As any notes narrow it.
+  [[nodiscard]] Answer best_answer(const VerifiedRecord& record) const;
+
   std::unique_ptr<inquiry::Archive> archive_;
   std::unique_ptr<inquiry::Judge> judge_;
   RosterPtr roster_;

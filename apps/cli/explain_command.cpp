@@ -53,6 +53,7 @@ int explain(const Arguments& arguments) {
   add_assumptions(account, record.entry.terms);
   const Json reconciled = add_notes(account, record, exhibits, judgement);
   const std::string id = to_string(record.id());
+  const int code = judgement.refuted ? kNo : kYes;
   if (arguments.json()) {
     Json assumptions = Json::array();
     for (const std::string& assumption : account.assumptions) assumptions.push(assumption);
@@ -65,14 +66,15 @@ int explain(const Arguments& arguments) {
                           .set("assumptions", assumptions)
                           .set("reconciled", reconciled);
     print(with_neighbours(exhibits.with_judgement(json, judgement), record, exhibits));
-    return kYes;
+    return code;
   }
-  print_row("Stamp", fmt::format("{}, by {}; it verifies", id, exhibits.describe(record.entry.log.device)));
+  print_row("Stamp", fmt::format("{}, by {}; {}", id, exhibits.describe(record.entry.log.device),
+                                 judgement.refuted ? "the archive refutes it" : "it verifies"));
   print_label_and_place(record, exhibits);
   exhibits.print_judgement(judgement);
   print_both_bounds(record, *exhibits.roster());
   for (const std::string& line : account.lines) print_line(line);
-  return kYes;
+  return code;
 }
 
 }  // namespace

@@ -94,6 +94,7 @@ class DeviceEvents {
         event.timing.witnessing =
             witnessing_of(stamp.answer, corroborate(entry, index, signature->hash, receipts));
         event.place = whereabouts_.of(entry, event.timing.answer);
+        of_notes.add(whereabouts_.caution(entry, event.timing.answer), false);
         add(std::move(event), signature->caution, of_notes);
       } catch (const NotProven& failure) {
         found_.missing.push_back(

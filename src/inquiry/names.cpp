@@ -65,4 +65,14 @@ std::string Whereabouts::of(const Entry& entry, const Answer& answer) const {
   return fmt::format("{} (entered later{})", place, bound.empty() ? "" : ", in place of " + bound);
 }
 
+std::string Whereabouts::caution(const Entry& entry, const Answer& answer) const {
+  const auto moved_since = [&](const Placing& each) {
+    return each.moved && each.version > entry.terms.roster_version;
+  };
+  if (answer.true_interval ||
+      (std::ranges::none_of(placings_, moved_since) && of(entry, answer) == of(entry, {})))
+    return {};
+  return "its device was moved, and with no true time it may have been at either place";
+}
+
 }  // namespace meshtime::inquiry

@@ -19,6 +19,8 @@ class Whereabouts {
   /// Where it made a stamp: by the version of the roster that it signed under, or by a later one that was in
   /// effect by then, though the device had not heard of it. A place from a later version is marked so.
   [[nodiscard]] std::string of(const Entry& entry, const Answer& answer) const;
+  /// Not empty if the place turns on the date of a move, and the stamp has no true time to hold against that.
+  [[nodiscard]] std::string caution(const Entry& entry, const Answer& answer) const;
 
  private:
   struct Placing {

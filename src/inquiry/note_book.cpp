@@ -2,6 +2,7 @@
 
 #include "common/base/error.h"
 #include "device/bounds/windows.h"
+#include "verify/standing.h"
 
 namespace meshtime::inquiry {
 
@@ -9,6 +10,10 @@ bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier
   if (std::ranges::any_of(note.origins,
                           [&](const LandmarkEntry& each) { return dossier.on(each.id).in_doubt; }))
     return true;
+  const auto is_thiefs = [&](const Answer& landmark) {
+    return revoked_by(*judge.archive().roster(), note.issuer.device, earliest_instant(landmark)).has_value();
+  };
+  if (std::ranges::any_of(note.landmarks, is_thiefs)) return true;
   Interval<Counter> reach = note.span;
   for (const Answer& landmark : note.landmarks) reach = reach.hull({landmark.counter, landmark.counter});
   const Cut* cut = judge.archive().cut();

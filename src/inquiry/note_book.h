@@ -7,8 +7,8 @@
 
 namespace meshtime::inquiry {
 
-/// Whether a landmark is in doubt, or the issuer's counter is not known to be unbroken from the note's first
-/// instant to its last.
+/// Whether a landmark is in doubt or from after its key's revocation, or the issuer's counter is not known to
+/// be unbroken from the note's first instant to its last.
 bool is_doubted(const OpenNote& note, const Judge& judge, const Dossier& dossier);
 
 class NoteBook {

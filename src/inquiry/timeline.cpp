@@ -48,6 +48,10 @@ void sort_events(std::vector<Event>& events) {
   }
 }
 
+bool is_same_instant(const Timing& first, const Timing& second) {
+  return first.device == second.device && first.answer == second.answer;
+}
+
 /// Works out each row's claims. Inside it, a row is known by its place among those that are not in doubt.
 /// verifier/arrange.py must find the same.
 class Orderer {
@@ -57,6 +61,9 @@ class Orderer {
       const Timing& timing = rows[index].event.timing;
       if (index > 0) rows[index].previous = compare(rows[index - 1].event.timing, timing);
       if (timing.in_doubt) continue;
+      const bool same = !trusted_.empty() && is_same_instant(rows[trusted_.back()].event.timing, timing);
+      if (!same) instants_.push_back({trusted_.size()});
+      instants_.back().last = trusted_.size();
       trusted_.push_back(index);
       reached_.push_back(std::max(likeliest(timing.answer), reached_.empty() ? MeshTime{} : reached_.back()));
     }
@@ -76,6 +83,9 @@ class Orderer {
 
  private:
   [[nodiscard]] TimelineRow& row(std::size_t at) const { return rows_[trusted_[at]]; }
+  [[nodiscard]] const RowRun& instant_of(std::size_t at) const {
+    return *std::ranges::lower_bound(instants_, at, {}, &RowRun::last);
+  }
   [[nodiscard]] bool timed(std::size_t at) const {
     return rough_interval(row(at).event.timing.answer).has_value();
   }
@@ -95,14 +105,20 @@ class Orderer {
       if (!joins && found.size() < kMostRuns) return found.push_back(run);
       found.back() = {run.first, found.back().last, joins && run.exact};
     };
-    const auto came_first = [&](std::size_t above) {
+    // `first` is a row of the same instant as `above`.
+    const auto came_first = [&](std::size_t above, std::size_t first) {
       const Order order = between(above, at).order;
-      if (order != Order::before) add({above, above, order == Order::cannot_tell});
+      if (order != Order::before) add({first, above, order == Order::cannot_tell});
       return order == Order::before;
     };
     std::size_t next = at;
     bool met = false;
-    while (!met && next > 0 && (timed(at) || at - next < kNearby)) met = came_first(--next);
+    while (!met && next > 0 && (timed(at) || at - next < kNearby)) {
+      --next;
+      const std::size_t first = timed(at) ? instant_of(next).first : next;
+      met = came_first(next, first);
+      if (!met) next = first;
+    }
     std::vector<RowRun> open = met ? row(next).unordered : std::vector<RowRun>();
     if (!met && next > 0) open.push_back({0, next - 1});
     for (std::size_t step = 0; step < kMostSteps && !open.empty() && before(open[0].first, at); ++step) {
@@ -110,7 +126,7 @@ class Orderer {
     }
     for (std::size_t steps = 0; !open.empty(); open.pop_back()) {
       std::size_t end = open.back().last + 1;
-      for (; end > open.back().first && steps < kMostSteps; ++steps) came_first(--end);
+      for (; end > open.back().first && steps < kMostSteps; ++steps, --end) came_first(end - 1, end - 1);
       if (end > open.back().first) add({open.back().first, end - 1, false});
     }
     std::reverse(found.begin(), found.end());
@@ -145,7 +161,8 @@ class Orderer {
     for (auto run = own.unordered.rbegin(); run != own.unordered.rend() && run->last + 1 == end; ++run)
       end = run->first;
     if (end > 0) own.surely_after = trusted_[end - 1];
-    for (std::size_t below = at + 1; !own.surely_after && below < trusted_.size() && timed(below); ++below) {
+    for (std::size_t below = at + 1; !own.surely_after && below < trusted_.size() && timed(below);
+         below = instant_of(below).last + 1) {
       if (before(below, at)) own.surely_after = trusted_[below];
     }
   }
@@ -166,6 +183,7 @@ class Orderer {
 
   std::vector<TimelineRow>& rows_;
   std::vector<std::size_t> trusted_;  ///< The rows that are not in doubt.
+  std::vector<RowRun> instants_;      ///< Runs of those that are stamps of one reading, and so compare alike.
   std::vector<MeshTime> reached_;     ///< For each of those, the greatest likeliest time up to it.
 };
 

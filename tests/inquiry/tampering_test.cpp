@@ -6,6 +6,7 @@
 #include "device/roster/builder.h"
 #include "host/provision/keys.h"
 #include "inquiry/events.h"
+#include "inquiry/note_book.h"
 #include "tests/inquiry/accident.h"
 
 namespace meshtime::inquiry {
@@ -215,6 +216,22 @@ TEST_F(Tampering, AStampMadeLaterOnOldEvidenceIsBackdated) {
   rewrite_from(last());
   collect();
   EXPECT_THAT(found(), ElementsAre(line("backdated", last(), last())));
+}
+
+TEST_F(Tampering, NoNoteRestsOnALandmarkFromAfterItsKeyWasRevoked) {
+  collect();
+  const Judge before(*archive, 1);
+  Verifier verifier(accident.roster);
+  const Counter reading = entries[39].stamps[0].answer.counter;
+  const OpenNote note = open_note(sign_note({log.device, log.boot}, {reading, reading},
+                                            {encode_landmark(entries[40], 0)}, generate_key()),
+                                  verifier);
+  EXPECT_FALSE(is_doubted(note, before, before.dossier(log.device)));
+  const TrueTime stolen = entries[40].stamps[0].answer.true_interval.value().earliest;
+  const RosterAuthority authority(accident.cast.authority(ed25519()), stolen);
+  archive->keep_roster(authority.revoke(*accident.roster, std::array{log.device}));
+  const Judge after(*archive, 1);
+  EXPECT_TRUE(is_doubted(note, after, after.dossier(log.device)));
 }
 
 TEST_F(Tampering, AStampOfACaptureFromUnderTwoMinutesAgoIsNoFault) {

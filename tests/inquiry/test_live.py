@@ -35,6 +35,7 @@ class Live(MineTest):
         record = self.stamp("unheard", device=3)
         found = ask("verify", record, "--roster", self.mine.roster)
         self.assertEqual(found["place"], "face (entered later, in place of store)")
+        self.assertIn("may have been at either place", found["caution"])
         archive, bundle = self.collect("unheard"), self.folder / "unheard-bundle"
         text("bundle", archive, "--devices", "post-3", "--out", bundle)
         self.assertEqual(check_bundle(bundle), (0, "VERIFIED"))

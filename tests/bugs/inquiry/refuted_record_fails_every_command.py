@@ -6,7 +6,7 @@ from pathlib import Path
 import meshtime
 from rig import BUILD, Mine, require, run, text
 
-LONG_AFTER_S = 130
+LONG_AFTER_S = 133
 
 
 def case(folder: Path) -> None:
@@ -20,4 +20,4 @@ def case(folder: Path) -> None:
     text("collect", archive, *mine.devices, "--key", mine.collector)
     codes = [run(BUILD / "bin/meshtime", *words, "--archive", archive).returncode
              for words in (["verify", late.id], ["explain", late.id], ["compare", late.id, sound.id])]
-    require(len(set(codes)) == 1, f"verify, explain and compare exit with {codes}")
+    require(set(codes) == {1}, f"verify, explain and compare exit with {codes}")
