@@ -10,12 +10,25 @@ constexpr std::size_t kMostAsking = 8;
 /// A vehicle is always meeting somebody new, so it asks in haste only at first.
 constexpr Nanos kVehicleHaste = 30 * kSecond;
 constexpr Nanos kVehicleRest = 20 * kSecond;
+/// A vehicle that stays where it is gives a silent holder up after this long.
+constexpr Nanos kParkedAfter = 120 * kSecond;
+/// A vehicle that has stayed in reach cannot tell that this device has restarted, so at first it is asked
+/// too.
+constexpr Nanos kAskVehiclesFor = 60 * kSecond;
+/// After a cut, the neighbours do not all come back at the same instant.
+constexpr Nanos kBackWithin = 60 * kSecond;
+/// A holder that has not been heard since the start is given up after this long.
+constexpr Nanos kGoneAfterAStart = 180 * kSecond;
+constexpr Nanos kCheckFarOnMains = 120 * kSecond;
+constexpr Nanos kCheckFarOnBattery = 900 * kSecond;
 
 }  // namespace
 
 void HolderWatch::doubt(DeviceId neighbour) {
   const auto contact = contacts_.find({kNear, neighbour});
-  if (contact == contacts_.end() || !contact->second.answered) return;
+  if (contact == contacts_.end()) return;
+  if (contact->second.page) contact->second.again = true;
+  if (!contact->second.answered) return;
   contact->second.sure = false;
   contact->second.ask_at = context_.now;
 }
@@ -54,6 +67,36 @@ int HolderWatch::copies_of(const LogId& log, Seq seq) const {
                                        std::ptrdiff_t{kWantedReceipts}));
 }
 
+Acquaintance HolderWatch::acquaintance(DeviceId neighbour) const {
+  Acquaintance known;
+  const Nanos silent_after = std::max(3 * kSecond, 5 * context_.air.beacon_period());
+  for (const auto& [key, contact] : contacts_) {
+    if (key.first != kNear) continue;
+    if (key.second == neighbour) {
+      known.known_for = contact.from_disk ? kLongestAcquaintance
+                                          : std::min(context_.now - contact.met, kLongestAcquaintance);
+    } else if (context_.now - contact.heard > silent_after && context_.now - contact.in_reach < kGoneAfter &&
+               known.missed.size() < kMaxMissed && !context_.is_vehicle(key.second) &&
+               !context_.is_revoked(key.second)) {
+      known.missed.push_back(key.second);
+    }
+  }
+  return known;
+}
+
+bool HolderWatch::depends_on(DeviceId far_holder) const {
+  return std::ranges::any_of(store_.own_logs(), [&](const auto& log) {
+    const Copy* copy = log.second.copy_at(far_holder, Copy::Kind::far);
+    return copy != nullptr && !((copy->held & log.second.stored) - log.second.archived()).empty();
+  });
+}
+
+bool HolderWatch::is_parked_since(Uptime then) const {
+  return std::ranges::any_of(contacts_, [&](const auto& one) {
+    return one.second.met <= then && context_.peer(one.first.second) != nullptr;
+  });
+}
+
 bool HolderWatch::holds_any(const Key& key) const {
   return std::ranges::any_of(store_.own_logs(), [&](const auto& log) {
     return log.second.copy_at(key.second, key.first) != nullptr;
@@ -70,50 +113,83 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
   return nullptr;
 }
 
+Uptime HolderWatch::next_check() {
+  const Nanos usual = context_.on_battery() ? kCheckFarOnBattery : kCheckFarOnMains;
+  return context_.now + usual * 3 / 4 + context_.random.below(usual / 2);
+}
+
+HolderWatch::Contact* HolderWatch::add(const Key& key, const net::Path& way, Uptime ask_at) {
+  if (contacts_.size() == kMaxContacts && !contacts_.contains(key)) return nullptr;
+  return &contacts_
+              .try_emplace(
+                  key, Contact{.way = way, .in_reach = context_.now, .ask_at = ask_at, .met = context_.now})
+              .first->second;
+}
+
+void HolderWatch::add_holder(const Copy& copy) {
+  const Uptime now = context_.now;
+  const Key key(copy.kind, copy.device);
+  if (const auto known = contacts_.find(key); known != contacts_.end()) {
+    known->second.ask_at.no_later_than(now + kAskEvery);
+    known->second.from_disk = known->second.from_disk || !listed_;
+    if (copy.kind == Copy::Kind::far) known->second.way = copy.way;
+    return;
+  }
+  // A vehicle leaves its holders behind as a matter of course.
+  if (copy.kind > Copy::Kind::far ||
+      (context_.is_vehicle(context_.self()) && (copy.kind != kNear || context_.peer(copy.device) == nullptr)))
+    return;
+  if (copy.kind == kNear) {
+    if (Contact* contact = add(key, {copy.device}, now)) contact->from_disk = !listed_;
+    return;
+  }
+  const Nanos wait =
+      notice_for(key) != nullptr ? kLongestWait : kAskEvery / 2 + context_.random.below(kAskEvery / 2);
+  if (Contact* contact = add(key, copy.way, now + wait)) contact->check_at = next_check();
+}
+
 void HolderWatch::list_contacts() {
   const Uptime now = context_.now;
-  const auto add = [&](const Key& key, const net::Path& way, Uptime ask_at) {
-    if (contacts_.size() < kMaxContacts) contacts_.try_emplace(key, Contact{way, now, ask_at});
-  };
   const bool vehicle = context_.is_vehicle(context_.self());
+  const bool ask_vehicles = surroundings_.listened() < kAskVehiclesFor || past_.is_known();
+  if (context_.peers().empty()) alone_at_ = now;
   for (const RadioPeer& peer : context_.peers()) {
-    if (!peer.vehicle) add({kNear, peer.device}, {peer.device}, now);
+    if (!peer.vehicle || ask_vehicles) add({kNear, peer.device}, {peer.device}, now);
   }
   for (const auto& [log, state] : store_.own_logs()) {
-    for (const Copy& copy : state.copies) {
-      const Key key(copy.kind, copy.device);
-      // A vehicle leaves its holders behind as a matter of course.
-      if (copy.kind == kNear && (!vehicle || context_.peer(copy.device) != nullptr))
-        add(key, {copy.device}, now);
-      const auto known = contacts_.find(key);
-      if (known != contacts_.end()) known->second.ask_at.no_later_than(now + kAskEvery);
-      if (copy.kind != Copy::Kind::far || vehicle) continue;
-      if (known != contacts_.end()) known->second.way = copy.way;
-      if (known != contacts_.end()) continue;
-      add(key, copy.way,
-          now + (notice_for(key) != nullptr ? kLongestWait
-                                            : kAskEvery / 2 + context_.random.below(kAskEvery / 2)));
-    }
+    for (const Copy& copy : state.copies) add_holder(copy);
   }
+  listed_ = true;
   for (auto next = contacts_.begin(); next != contacts_.end();) {
     const auto known = next++;
-    if (!is_gone(known->first, known->second)) continue;
-    if (!vehicle) give_up(known->first);
+    auto& [key, contact] = *known;
+    if (key.first != kNear && now >= contact.check_at) {
+      contact.check_at = next_check();
+      if (!contact.asking && depends_on(key.second)) contact.ask_at = now;
+    }
+    if (!is_gone(key, contact)) continue;
+    if (!vehicle || is_parked_since(contact.in_reach)) give_up(key);
     contacts_.erase(known);
   }
 }
 
 bool HolderWatch::is_gone(const Key& key, Contact& contact) {
   if (key.first != kNear) return !contact.asking && !holds_any(key);
-  if (context_.peer(key.second) != nullptr) {
+  if (const RadioPeer* peer = context_.peer(key.second)) {
     contact.in_reach = context_.now;
-  } else if (contact.sure && holds_any(key)) {
-    doubt(key.second);
+    contact.heard = peer->heard;
+    contact.silence = 0;
+    return false;
   }
-  const Nanos silence = std::min(context_.now - contact.in_reach, surroundings_.listened());
+  const bool holds = holds_any(key);
+  if (contact.sure && holds) doubt(key.second);
+  // Only the time spent listening counts, however often that is broken.
+  const Nanos silence = contact.silence += std::min(context_.now - looked_at_, surroundings_.listened());
   if (contact.asking) return false;
-  if (context_.is_vehicle(context_.self())) return silence >= kVehicleRest;
-  return silence >= kGoneAfter && (context_.peers().size() >= kWantedReceipts || !holds_any(key));
+  if (context_.is_vehicle(context_.self())) return silence >= (holds ? kParkedAfter : kVehicleRest);
+  const bool never_heard = contact.heard == Uptime{};
+  return silence >= (never_heard ? kGoneAfterAStart : kGoneAfter) &&
+         (!holds || context_.now - alone_at_ >= kBackWithin);
 }
 
 void HolderWatch::give_up(const Key& key) {
@@ -123,7 +199,9 @@ void HolderWatch::give_up(const Key& key) {
 void HolderWatch::run() {
   if (context_.now < look_at_ || !store_.loaded()) return;
   list_contacts();
+  looked_at_ = context_.now;
   confirm_if_ready();
+  settle_lacking();
   auto asking = static_cast<std::size_t>(
       std::ranges::count_if(contacts_, [](const auto& one) { return one.second.asking; }));
   hurried_ = !context_.neighbours_asked || (!context_.head_confirmed && in_touch_since_);
@@ -132,7 +210,8 @@ void HolderWatch::run() {
                        restorer_.restored() == 0;
   for (auto& [key, contact] : contacts_) {
     if (contact.asking || asking == kMostAsking || !contact.ask_at.due(context_.now) ||
-        context_.now < contact.not_before || (key.first == kNear && context_.peer(key.second) == nullptr))
+        context_.now < contact.not_before || (key.first == kNear && context_.peer(key.second) == nullptr) ||
+        (contact.page && restorer_.is_behind(key.second)))
       continue;
     if (sparing && !holds_any(key)) {
       if (context_.now < stranger_at_) continue;
@@ -144,12 +223,20 @@ void HolderWatch::run() {
 }
 
 void HolderWatch::ask(const Key& key, Contact& contact) {
-  const Acknowledgement* notice = contact.sure ? notice_for(key) : nullptr;
+  const Acknowledgement* notice = contact.sure && !contact.page ? notice_for(key) : nullptr;
+  const Place from =
+      notice != nullptr ? Place{notice->log, notice->first} : contact.page.value_or(Place{{context_.self()}});
+  const bool lacking = store_.may_lack_entries() && key.first == kNear;
   Replicator::Job job{.heading = {.ahead = contact.way},
                       .priority = context_.neighbours_asked ? Priority::health : Priority::stamps,
-                      .log = notice != nullptr ? notice->log : LogId{context_.self()},
-                      .request = {.inventory = notice == nullptr, .shrunk = contact.to_tell},
-                      .patience = key.first == kNear && notice == nullptr ? 2 * kSecond : 30 * kSecond};
+                      .log = from.log,
+                      .request = {.inventory = notice == nullptr,
+                                  .shrunk = contact.to_tell,
+                                  .lacking = lacking,
+                                  .span = {from.seq, from.seq}},
+                      .patience = key.first == kNear && notice == nullptr
+                                      ? 2 * kSecond << std::min(contact.silences, 2)
+                                      : 30 * kSecond};
   if (notice != nullptr) job.request.acknowledgement = encode_acknowledgement(*notice);
   contact.asking = true;
   const bool tells = std::exchange(contact.to_tell, false);
@@ -163,37 +250,78 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
     contact.ask_at = context_.now;
     contact.not_before =
         context_.now + ((key.first == kNear ? kSecond / 4 : kSecond) << std::min(2 * contact.silences, 12));
-    if (++contact.silences == kMostSilences) give_up(key);
+    if (++contact.silences == (key.first == kNear ? kMostSilences : kMostFarSilences)) give_up(key);
   });
+}
+
+bool HolderWatch::note_holdings(const Key& key, const Statement& statement, bool inventory) {
+  bool lost = false;
+  for (const auto& [log, state] : store_.own_logs()) {
+    const RangeSet covered = inventory || log == statement.from.log ? statement.covers(log) : RangeSet();
+    const Copy* before = state.copy_at(key.second, key.first);
+    if (covered.empty() ||
+        (before == nullptr && (key.first != kNear || state.copy_at(key.second, Copy::Kind::far) != nullptr)))
+      continue;
+    const auto listed = std::ranges::find(statement.logs, log, &LogHolding::log);
+    Copy copy = before != nullptr ? *before : Copy{key.second, key.first};
+    const RangeSet had = copy.held & state.stored;
+    copy.held = (copy.held - covered) | (listed == statement.logs.end() ? RangeSet() : listed->held);
+    const RangeSet gone = had - copy.held;
+    lost = lost || !(gone - safely_archived(state.copies)).empty();
+    if (statement.made_room && key.first == kNear) store_.note_released(log, gone);
+    store_.note_copy(log, std::move(copy));
+  }
+  return lost;
+}
+
+std::size_t HolderWatch::likely_pages() const {
+  std::size_t ranges = 0;
+  for (const auto& [log, state] : store_.own_logs()) ranges += 1 + state.end / 2;
+  return 4 + ranges / kMaxStatedRanges;
 }
 
 void HolderWatch::on_answer(const Key& key, const Statement& statement, bool inventory) {
   Contact& contact = contacts_.at(key);
   const Acknowledgement* told = inventory ? nullptr : notice_for(key);
-  bool lost = false;
-  for (const auto& [log, state] : store_.own_logs()) {
-    const auto listed = std::ranges::find(statement.logs, log, &LogHolding::log);
-    if (listed == statement.logs.end() && (!inventory || statement.logs.size() == kMaxInventory)) continue;
-    const RangeSet held = listed == statement.logs.end() ? RangeSet() : listed->held;
-    const Copy* before = state.copy_at(key.second, key.first);
-    lost = lost || (before != nullptr &&
-                    !((before->held & state.stored) - held - safely_archived(state.copies)).empty());
-    if (key.first == kNear && before == nullptr && state.copy_at(key.second, Copy::Kind::far) != nullptr)
-      continue;
-    store_.note_copy(log, {key.second, key.first, held, key.first == kNear ? net::Path() : contact.way});
+  const bool lost = note_holdings(key, statement, inventory);
+  if (inventory && key.first == kNear) restorer_.note(statement);
+  if (statement.acquaintance && key.first == kNear) past_.note(key.second, *statement.acquaintance);
+  contact.silences = 0;
+  contact.losses = lost ? contact.losses + 1 : contact.page ? contact.losses : 0;
+  const bool more = inventory && statement.until && statement.until->log.device == context_.self() &&
+                    *statement.until > contact.page.value_or(Place{});
+  if (more) {
+    contact.page = statement.until;
+    contact.ask_at = context_.now;
+    contact.not_before = context_.now + (++contact.pages > likely_pages() ? kLongestWait : 0);
+    return;
   }
-  for (const LogHolding& holding : statement.logs) {
-    if (inventory && key.first == kNear && holding.log.device == context_.self())
-      restorer_.add(key.second, holding, !contact.answered);
-  }
+  contact.page.reset();
+  contact.pages = 0;
   // It is told the next at once, unless it has failed to free the last.
   const Acknowledgement* next = notice_for(key);
   if (next != nullptr) contact.ask_at = context_.now + (next == told ? kGoneAfter / 10 : 0);
-  contact.losses = lost ? contact.losses + 1 : 0;
   contact.not_before =
       context_.now + (inventory && next == nullptr ? kSecond << std::min(contact.losses, 12) : 0);
   contact.answered = contact.sure = true;
-  contact.silences = 0;
+  if (std::exchange(contact.again, false)) doubt(key.second);
+}
+
+void HolderWatch::settle_lacking() {
+  if (!store_.may_lack_entries()) return;
+  LostPast::Roll roll;
+  for (const auto& [key, contact] : contacts_) {
+    if (key.first != kNear) continue;
+    if (contact.answered) {
+      roll.answered.insert(key.second);
+    } else if (context_.peer(key.second) != nullptr || contact.page || contact.from_disk) {
+      roll.unanswered.insert(key.second);
+    }
+  }
+  past_.settle(roll);
+  for (auto& [key, contact] : contacts_) {
+    if (key.first == kNear && !contact.asking) contact.ask_at.no_later_than(past_.ask_at(key.second));
+  }
 }
 
 void HolderWatch::confirm_if_ready() {

@@ -141,13 +141,19 @@ bool Replicator::read_answer(const Exchange& exchange, Reader in, Outcome& outco
     if (!exchange.job.request.wants_receipt) return false;
     const Receipt receipt = read_short_receipt(in, exchange.entries.at(0).parcel);
     outcome.receipt = receipt;
-    return in.done() && receipt.holder == heading.ahead.back() &&
-           context_.roster().verify(receipt.holder, signed_bytes(receipt), receipt.signature);
+    if (!in.ok() || receipt.holder != heading.ahead.back()) return false;
+    if (in.done()) return is_by_a_live_key(receipt, context_.roster());
+    const std::optional<Statement> said = read_statement(in, exchange.challenge, context_);
+    return said && said->signer == receipt.holder && said->logs.size() == 1 &&
+           said->logs[0].held.contains(receipt.seq) && verify_receipt(receipt, context_.roster());
   }
   for (std::size_t count = 0; !in.rest().empty() && count < (kind == Reply::supply ? 1 : kMaxStatements);
        ++count) {
     auto statement = read_statement(in, exchange.challenge, context_);
-    if (statement && outcome.by(statement->signer) == nullptr)
+    const auto is_collector = [&] {
+      return context_.roster().entry(statement->signer).value_or(RosterEntry{}).collector;
+    };
+    if (statement && (outcome.by(statement->signer) == nullptr || is_collector()))
       outcome.statements.push_back(std::move(*statement));
   }
   const std::optional<Partner> partner = partner_of(heading);
@@ -178,7 +184,11 @@ void Replicator::on_reply(const net::Packet& packet) {
     store_.load(exchange.job.log, {seq, seq + 1}, Check::signature,
                 [](Seq, const std::optional<StoredEntry>&) {});
   }
-  if (lacks || packet.topic == net::Packet::Topic::failure) return finish(ticket, {Outcome::End::refused});
+  if (lacks || packet.topic == net::Packet::Topic::failure) {
+    if (exchange.job.heading.rule == Rule::along) return finish(ticket, {Outcome::End::refused});
+    // Anybody on the way can forge these, so a true answer from far away still has time to come.
+    return exchange.until.no_later_than(exchange.sent_at + exchange.job.patience / 4);
+  }
   Outcome outcome{.end = Outcome::End::answered, .crowded = packet.crowded};
   if (read_answer(exchange, Reader(packet.body), outcome)) finish(ticket, std::move(outcome));
 }
@@ -191,8 +201,7 @@ bool Replicator::is_held_up(Ticket ticket) const {
 RangeSet Replicator::in_flight(const LogId& log, Rule rule) const {
   RangeSet places;
   for (const auto& [ticket, exchange] : open_) {
-    if (exchange.job.log == log && exchange.job.heading.rule == rule)
-      places = std::move(places) | exchange.places;
+    if (exchange.job.log == log && exchange.job.heading.rule == rule) places = places | exchange.places;
   }
   return places;
 }
