@@ -25,7 +25,8 @@ A revoked device at first withheld its time. That broke its own earlier forecast
 
 ## Cost
 
-A longer report. With two bytes of boot and the time of making outside the shortened part, a mine's traffic was 21.3 bytes a second against a limit of 20. As built it is 19.4.
+A longer report. With the group and the head in the tail, they were sent again around each device that had lost a neighbour, and
+`trouble-small.toml` cost 25.8, 22.6 and 20.9 bytes a second on three seeds, against a limit of 20. As a part of their own they cost 17.9, 19.5 and 16.8. It was 17.1, 18.6 and 16.2.
 
 ## Test
 

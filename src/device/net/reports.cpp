@@ -5,16 +5,26 @@
 namespace meshtime::net {
 namespace {
 
-/// Health begins with its boot and two neighbours. A bit of the mask stands for each of the next bytes, and
-/// the last bit for all that follows them.
+/// Health begins with its boot and two neighbours. A bit of the mask stands for each byte of the head that
+/// follows. The last two stand for its group, software and roster, which seldom differ, and for the tail.
 constexpr std::size_t kHeadBytes = 6;
-constexpr std::size_t kMaxTailBytes = 80;
-constexpr unsigned kTailDiffers = 1U << kHeadBytes;
+constexpr std::size_t kMaxPartBytes = 64;
 
 struct Previous {
   std::array<std::uint8_t, kHeadBytes> head{};
-  ByteView tail;
+  std::array<ByteView, 2> parts;
 };
+
+Previous split(Reader& said) {
+  Previous own{said.array<kHeadBytes>()};
+  const ByteView start = said.rest();
+  said.word<GroupName>();
+  said.varint();
+  said.varint();
+  said.word<decltype(Health::roster_head)>();
+  own.parts = {start.first(start.size() - said.rest().size()), said.rest()};
+  return own;
+}
 
 }  // namespace
 
@@ -49,14 +59,18 @@ void write_shortened(Writer& out, ByteView reports) {
       said.varint();
       out.zigzag(std::int64_t{neighbour.value_or(report.device)} - report.device);
     }
-    const Previous own{said.array<kHeadBytes>(), said.rest()};
-    unsigned mask = std::ranges::equal(own.tail, previous.tail) ? 0 : kTailDiffers;
+    const Previous own = split(said);
+    unsigned mask = 0;
+    for (std::size_t i = 0; i < own.parts.size(); ++i)
+      mask |= std::ranges::equal(own.parts[i], previous.parts[i]) ? 0 : 1U << (kHeadBytes + i);
     for (std::size_t i = 0; i < kHeadBytes; ++i) mask |= own.head[i] != previous.head[i] ? 1U << i : 0;
     out.byte(static_cast<std::uint8_t>(mask));
     for (std::size_t i = 0; i < kHeadBytes; ++i) {
       if ((mask >> i & 1U) != 0) out.byte(own.head[i]);
     }
-    if ((mask & kTailDiffers) != 0) out.sized(own.tail);
+    for (std::size_t i = 0; i < own.parts.size(); ++i) {
+      if ((mask >> (kHeadBytes + i) & 1U) != 0) out.sized(own.parts[i]);
+    }
     out.word(report.mac);
     previous = own;
   });
@@ -76,9 +90,11 @@ Bytes read_shortened(Reader& in) {
     for (std::size_t i = 0; i < kHeadBytes; ++i) {
       if ((mask >> i & 1U) != 0) last.head[i] = in.byte();
     }
-    if ((mask & kTailDiffers) != 0) last.tail = in.raw(in.varint(kMaxTailBytes));
     out.raw(last.head);
-    out.raw(last.tail);
+    for (std::size_t i = 0; i < last.parts.size(); ++i) {
+      if ((mask >> (kHeadBytes + i) & 1U) != 0) last.parts[i] = in.raw(in.varint(kMaxPartBytes));
+      out.raw(last.parts[i]);
+    }
     out.word(in.word<std::uint32_t>());
   }
   return out.take();
