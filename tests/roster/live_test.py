@@ -174,7 +174,8 @@ def revoke(mine: Tunnel, device: int) -> None:
     mine.in_service.remove(device)
     mine.publish()
     assert "backdated" in mine.verify(before)
-    assert "revoked" in mine.verify(unaware, 1)
+    # With no anchor, nothing shows which came first.
+    assert "revoked" in (caution := mine.verify(unaware)) and "backdated" in caution
     assert "revoked" in mine.on(device, "stamp", "device-0.toml", "--out", "refused", codes=(1,))["error"]
     mine.stop(device)
     for neighbour in mine.daemons:
