@@ -109,5 +109,15 @@ TEST(Grounds, BoundsThatDisagreeAreBothHeldAndSoIsTheClock) {
   EXPECT_TRUE(answer.interval && answer.interval->holds({scene.time() - kSecond, other.time()}));
 }
 
+// A name has 63 bits, so a liar can find two charters that share one.
+TEST(Grounds, DISABLED_TwoGroupsNeverShowAlike) {
+  Scene scene;
+  const Footing one = scene.leased(false);
+  Datum other = *one.datum;
+  ++other.group.rest;
+  EXPECT_NE(scene.answer({one}).group, scene.answer({TestGroup::footing_on(other, *one.bearing)}).group)
+      << "two groups show alike";
+}
+
 }  // namespace
 }  // namespace meshtime

@@ -101,6 +101,17 @@ TEST(Peers, TheTwoMustSpeakWithinOneFault) {
   }
 }
 
+TEST(Peers, DISABLED_TheLastWordsOfANeighbourThatIsGoneSecondNoLease) {
+  Listener listener;
+  listener.datum.lines[0] = line_at(0);
+  Line forged = line_at(0, 2);
+  forged.exact_until = kBorn + 3 * kSegment;
+  listener.hear(Listener::neighbour(8), forged);
+  listener.now = {kSecond / 10};
+  listener.hear(Listener::neighbour(9), forged);
+  EXPECT_FALSE(listener.believes(forged)) << "the last words of one second the other";
+}
+
 TEST(Peers, AVehicleNeedsThreeThatWereInReachTogetherThoughOneIsTheMember) {
   for (const bool together : {false, true}) {
     Listener vehicle(true);

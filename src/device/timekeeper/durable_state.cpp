@@ -69,6 +69,7 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
     dirty_ = true;
   }
   if (saved.era != era.number) {
+    if (saved.tie) last_tie_ = {*saved.tie, saved.lead_s * kSecond, std::max(saved.ceiling, wanted_.ceiling)};
     saved = {.era = era.number, .ceiling = ceiling_is_latest_ ? saved.ceiling : last_time_given(saved, now)};
     dirty_ = dirty_ || saved.ceiling;
   }
@@ -154,6 +155,13 @@ void DurableState::remember(const Recall& recall) {
                        (recall.past_truth && !saved->past_truth);
   dirty_ =
       dirty_ || recall.guess.ns / kRecallGap != saved->guess.ns / kRecallGap || (changed && age > kSegment);
+}
+
+void DurableState::on_truth(Interval<TrueTime> truth) {
+  if (!last_tie_) return;
+  const std::optional reached = last_tie_->tie.time_line(truth).latest + last_tie_->lead;
+  const auto ceiling = std::min(wanted_.ceiling, std::max(reached, last_tie_->older));
+  dirty_ = std::exchange(wanted_.ceiling, ceiling) != ceiling || dirty_;
 }
 
 void DurableState::tie(const Tie& tie) {

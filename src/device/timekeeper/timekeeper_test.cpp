@@ -211,7 +211,7 @@ TEST(Timekeeper, AVoterThatRestartsWhileAMemberAilsGrantsNoShorterLeaseThanItDid
 
 TEST(Timekeeper, AFineFeedAndARoughOneAnchorTheMine) {
   TestRoom room(6, 2, 1);
-  room.nodes[1].feed_error = 2 * kMillisecond;
+  room.nodes[1].feed_error = 12 * kMillisecond;
   Asker(room).run(150 * kSecond);
   EXPECT_TRUE(room.answer(5).anchored);
 }
