@@ -62,11 +62,11 @@ void sync_folder(const std::filesystem::path& folder) {
   if (!opened || fsync(opened.get()) != 0) throw_errno("cannot sync " + folder.string());
 }
 
-std::optional<Room> room_in(const std::filesystem::path& folder) {
+std::optional<DiskRoom> room_in(const std::filesystem::path& folder) {
   struct statvfs disk {};
   if (statvfs(folder.c_str(), &disk) != 0 || disk.f_blocks == 0) return std::nullopt;
-  return Room{std::uint64_t{geteuid() == 0 ? disk.f_bfree : disk.f_bavail} * disk.f_frsize,
-              (disk.f_flag & ST_RDONLY) != 0};
+  return DiskRoom{std::uint64_t{geteuid() == 0 ? disk.f_bfree : disk.f_bavail} * disk.f_frsize,
+                  (disk.f_flag & ST_RDONLY) != 0};
 }
 
 Descriptor bind_local(const std::filesystem::path& path, int type, mode_t mode) {

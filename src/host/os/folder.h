@@ -18,12 +18,12 @@ Descriptor lock_folder(const std::filesystem::path& folder, Hold hold);
 /// Makes the folder's entries durable. Throws std::system_error.
 void sync_folder(const std::filesystem::path& folder);
 
-struct Room {
+struct DiskRoom {
   std::uint64_t bytes = 0;  ///< That this user may take.
   bool read_only = false;
 };
 /// Absent if the folder's file system does not say.
-std::optional<Room> room_in(const std::filesystem::path& folder);
+std::optional<DiskRoom> room_in(const std::filesystem::path& folder);
 
 /// A non-blocking Unix socket of `type`, bound in place of any socket at `path`, and at no time open to more
 /// than `mode` allows. The path's folder may be of any length. Throws std::system_error.
