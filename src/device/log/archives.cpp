@@ -5,6 +5,8 @@
 namespace meshtime {
 namespace {
 
+/// Longer than a gateway waits for its partner.
+constexpr Nanos kPatienceWhenPrompt = 6 * kSecond;
 constexpr Nanos kCalmAfter = 300 * kSecond;
 
 }  // namespace
@@ -32,6 +34,9 @@ void Archives::send(Replicator::Job job, const net::Route& route, Done done) {
   job.patience =
       std::max((kLeastPatience + 6 * calm) << (std::min(failures_ / 2, 2) + (context_.on_battery() ? 1 : 0)),
                3 * round_trip_);
+  // Where answers have just been prompt there are no queues, so a silence soon means a loss.
+  if (failures_ == 0 && round_trip_ > 0 && round_trip_ < kSecond && !context_.on_battery())
+    job.patience = kPatienceWhenPrompt + 6 * calm;
   const bool asks = job.request.everywhere;
   const LogId log = job.log;
   replicator_.start(std::move(job), [this, log, gateway, calm, asks, attempt = attempt_, answers = answers_,

@@ -73,12 +73,12 @@ bool DiskQueue::write_lazily(Row row, Uptime now) {
   return true;
 }
 
-void DiskQueue::erase(std::vector<Bytes> keys, std::vector<Row> with, Done done) {
-  failing_until_ = {};
+void DiskQueue::write_alone(std::vector<Bytes> keys, std::vector<Row> with, Done done) {
+  if (!keys.empty()) failing_until_ = {};
   for (const Bytes& key : keys) supersede(key);
   for (const Row& row : with) supersede(row.key);
   waiting_.push_back(
-      {Kind::erase, {.erases = std::move(keys), .puts = std::move(with)}, {}, {std::move(done)}});
+      {Kind::alone, {.erases = std::move(keys), .puts = std::move(with)}, {}, {std::move(done)}});
 }
 
 void DiskQueue::read(std::vector<KeyRange> ranges, Done done) {

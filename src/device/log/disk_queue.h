@@ -37,8 +37,8 @@ class DiskQueue {
   void flush() {
     if (!lazy_.empty()) open_write(true);
   }
-  /// The rows `with` are written in the same step.
-  void erase(std::vector<Bytes> keys, std::vector<Row> with, Done done);
+  /// Erases `keys` and puts the rows `with` in one step, without the rows that are held up or waiting.
+  void write_alone(std::vector<Bytes> keys, std::vector<Row> with, Done done);
   /// Sees every earlier write that succeeds, and the rows that wait to be written lazily.
   void read(std::vector<KeyRange> ranges, Done done);
 
@@ -69,7 +69,7 @@ class DiskQueue {
   [[nodiscard]] std::optional<std::uint64_t> free_bytes() const { return free_bytes_; }
 
  private:
-  enum class Kind : std::uint8_t { read, write, erase };
+  enum class Kind : std::uint8_t { read, write, alone };
   using Lazy = std::map<std::string, Row>;  ///< By key.
   struct Job {
     Kind kind = Kind::read;

@@ -76,8 +76,7 @@ Acquaintance HolderWatch::acquaintance(DeviceId neighbour) const {
       known.known_for = contact.from_disk ? kLongestAcquaintance
                                           : std::min(context_.now - contact.met, kLongestAcquaintance);
     } else if (context_.now - contact.heard > silent_after && context_.now - contact.in_reach < kGoneAfter &&
-               known.missed.size() < kMaxMissed && !context_.is_vehicle(key.second) &&
-               !context_.is_revoked(key.second)) {
+               known.missed.size() < kMaxMissed && !contact.vehicle && !context_.is_revoked(key.second)) {
       known.missed.push_back(key.second);
     }
   }
@@ -119,10 +118,14 @@ Uptime HolderWatch::next_check() {
 }
 
 HolderWatch::Contact* HolderWatch::add(const Key& key, const net::Path& way, Uptime ask_at) {
-  if (contacts_.size() == kMaxContacts && !contacts_.contains(key)) return nullptr;
+  if (const auto known = contacts_.find(key); known != contacts_.end()) return &known->second;
+  if (contacts_.size() == kMaxContacts) return nullptr;
   return &contacts_
-              .try_emplace(
-                  key, Contact{.way = way, .in_reach = context_.now, .ask_at = ask_at, .met = context_.now})
+              .try_emplace(key, Contact{.way = way,
+                                        .in_reach = context_.now,
+                                        .ask_at = ask_at,
+                                        .met = context_.now,
+                                        .vehicle = context_.is_vehicle(key.second)})
               .first->second;
 }
 
@@ -159,6 +162,9 @@ void HolderWatch::list_contacts() {
   for (const auto& [log, state] : store_.own_logs()) {
     for (const Copy& copy : state.copies) add_holder(copy);
   }
+  for (const DeviceId device : listed_ ? std::vector<DeviceId>() : store_.neighbours()) {
+    if (Contact* contact = add({kNear, device}, {device}, now)) contact->from_disk = true;
+  }
   listed_ = true;
   for (auto next = contacts_.begin(); next != contacts_.end();) {
     const auto known = next++;
@@ -171,6 +177,16 @@ void HolderWatch::list_contacts() {
     if (!vehicle || is_parked_since(contact.in_reach)) give_up(key);
     contacts_.erase(known);
   }
+  if (!vehicle) remember_neighbours();
+}
+
+void HolderWatch::remember_neighbours() {
+  std::vector<DeviceId> neighbours;
+  for (const auto& [key, contact] : contacts_) {
+    const bool known = contact.answered || contact.from_disk;
+    if (key.first == kNear && known && !contact.vehicle) neighbours.push_back(key.second);
+  }
+  store_.set_neighbours(std::move(neighbours));
 }
 
 bool HolderWatch::is_gone(const Key& key, Contact& contact) {
@@ -187,9 +203,9 @@ bool HolderWatch::is_gone(const Key& key, Contact& contact) {
   const Nanos silence = contact.silence += std::min(context_.now - looked_at_, surroundings_.listened());
   if (contact.asking) return false;
   if (context_.is_vehicle(context_.self())) return silence >= (holds ? kParkedAfter : kVehicleRest);
-  const bool never_heard = contact.heard == Uptime{};
-  return silence >= (never_heard ? kGoneAfterAStart : kGoneAfter) &&
-         (!holds || context_.now - alone_at_ >= kBackWithin);
+  const bool in_company = context_.now - alone_at_ >= kBackWithin;
+  if (holds && in_company && contact.heard == Uptime{} && silence >= kGoneAfterAStart) give_up(key);
+  return silence >= kGoneAfter && (!holds || in_company);
 }
 
 void HolderWatch::give_up(const Key& key) {

@@ -59,9 +59,10 @@ class HolderWatch {
     int silences = 0;
     int losses = 0;  ///< A liar could say again and again that it has lost everything.
     Uptime met;
+    bool vehicle = false;
     Nanos silence = 0;          ///< How long it has been listened for in vain.
     Uptime heard;               ///< Its last beacon.
-    bool from_disk = false;     ///< The index named it at the start.
+    bool from_disk = false;     ///< The disk named it at the start.
     Uptime check_at;            ///< When a far holder is next asked, if entries depend on it.
     std::optional<Place> page;  ///< Where the inventory that is under way goes on.
     std::size_t pages = 0;
@@ -73,6 +74,7 @@ class HolderWatch {
   Contact* add(const Key& key, const net::Path& way, Uptime ask_at);
   void add_holder(const Copy& copy);
   void list_contacts();
+  void remember_neighbours();
   [[nodiscard]] Uptime next_check();
   /// Notes whether it is in reach. True if it is no longer worth asking.
   bool is_gone(const Key& key, Contact& contact);

@@ -26,11 +26,13 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
   using Visit = std::function<void(const Row&)>;
 
   void read_owner(const std::function<void(bool read)>& then) {
-    context_.disk.read({keys_under(table_key(Table::owner), 1)},
+    context_.disk.read({keys_under(table_key(Table::owner), 1), keys_under(table_key(Table::keeper), 1)},
                        [this, self = shared_from_this(), then](DiskResult& result) {
                          const bool read = !result.rows.empty();
-                         if (read && !result.rows[0].empty())
+                         if (read && !opened_ && !result.rows[0].empty())
                            index_.owner = decode_owner(result.rows[0][0].value);
+                         if (read && !opened_) index_.has_state = !result.rows[1].empty();
+                         opened_ = true;
                          then(read);
                        });
   }
@@ -101,6 +103,7 @@ class IndexReader : public std::enable_shared_from_this<IndexReader> {
   Context& context_;
   std::function<void(DiskIndex)> done_;
   DiskIndex index_;
+  bool opened_ = false;
 };
 
 }  // namespace

@@ -12,8 +12,9 @@ using LogIndex = std::map<LogId, LogState>;
 struct DiskIndex {
   LogIndex logs;
   std::optional<DiskOwner> owner;
-  bool whole = true;      ///< No read failed.
-  bool readable = false;  ///< The first read and the last succeeded, so any failure is of one part.
+  bool has_state = false;  ///< The timekeeper's.
+  bool whole = true;       ///< No read failed.
+  bool readable = false;   ///< The first read and the last succeeded, so any failure is of one part.
 };
 
 /// A log whose row in the index is missing, damaged, out of date or of version 1 or 2 gets a new one. So no

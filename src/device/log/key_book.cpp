@@ -41,8 +41,7 @@ void KeyBook::note_erased(const LogId& log, Seq entries) {
 
 std::uint64_t KeyBook::most_kept() const {
   if (!context_.disk.is_full(context_.now)) return kKeysKept;
-  return std::clamp((store_.own_bytes() + store_.copy_bytes()) / 4 / size_of_a_key(), kFewestKeysKept,
-                    kKeysKept);
+  return std::clamp(store_.capacity() / 6 / size_of_a_key(), kFewestKeysKept, kKeysKept);
 }
 
 void KeyBook::run() {
@@ -178,7 +177,7 @@ void KeyBook::forget_oldest(const TallyPtr& tally, std::uint64_t kept) {
       ++going[id->log];
     }
     if (keys.empty()) return;
-    context_.disk.erase(std::move(keys), {}, [this, going](DiskResult& result) {
+    context_.disk.write_alone(std::move(keys), {}, [this, going](DiskResult& result) {
       for (const auto& [log, count] : result.error.empty() ? going : decltype(going)()) {
         const std::uint64_t had = store_.state(log).keys;
         store_.note_keys(log, had - std::min(had, count), count * size_of_a_key());

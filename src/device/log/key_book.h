@@ -10,8 +10,8 @@ namespace meshtime {
 /// the entries.
 class KeyBook {
  public:
-  /// So many keys of the latest erased entries stay. A full disk keeps those that take a quarter of its
-  /// store, and no fewer than the second number.
+  /// So many keys of the latest erased entries stay. A full disk keeps those that take a sixth of the most
+  /// room that it has had, and no fewer than the second number.
   static constexpr std::uint64_t kKeysKept = 65'536;
   static constexpr std::uint64_t kFewestKeysKept = 4096;
 

@@ -296,6 +296,7 @@ void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Up
         accusation, context.head_confirmed ? context.time.answer(context.time.counter()) : Answer{});
   }
   if (auto state = std::exchange(output.save, std::nullopt)) {
+    if (parts.store.loaded()) parts.store.save_owner();
     context.disk.write({{table_key(Table::keeper), std::move(*state)}}, DiskQueue::OnFailure::drop,
                        [saved = std::move(saved)](DiskResult& result) { saved(result.error.empty()); });
   }

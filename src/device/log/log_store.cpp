@@ -84,8 +84,9 @@ void LogStore::on_index(DiskIndex index) {
     if (state.order == 0) update(log, [this](LogState& changed) { changed.order = ++last_order_; });
   }
   has_owner_ = index.owner.has_value();
+  if (index.owner) neighbours_ = index.owner->neighbours;
   set_may_lack_entries(losses_ > 0 || !index.whole ||
-                       (index.owner ? index.owner->may_lack_entries : logs_.empty()));
+                       (index.owner ? index.owner->may_lack_entries : logs_.empty() && !index.has_state));
   loaded_ = true;
   drop_unqualified();
   events_.on_loaded();
@@ -116,6 +117,7 @@ void LogStore::run() {
 }
 
 bool LogStore::note_losses(const DiskResult& result) {
+  capacity_ = std::max(capacity_, own_bytes() + copy_bytes() + result.free_bytes.value_or(0));
   if (result.losses <= losses_) return false;
   losses_ = result.losses;
   if (!loaded_) return false;
@@ -124,6 +126,7 @@ bool LogStore::note_losses(const DiskResult& result) {
   owner_saved_ = false;
   for (auto& [log, state] : logs_) ++state.unsaved;
   save_all();
+  save_owner();
   return true;
 }
 
@@ -131,11 +134,27 @@ void LogStore::set_may_lack_entries(bool may) {
   if (std::exchange(may_lack_entries_, may) == may) return;
   owner_saved_ = false;
   // With no such row, the next start takes the disk for an empty one.
-  if (has_owner_) static_cast<void>(context_.disk.write_lazily(owner(), context_.now));
+  if (!has_owner_) return;
+  save_owner();
+  if (loaded_) context_.disk.flush();
+}
+
+void LogStore::set_neighbours(std::vector<DeviceId> neighbours) {
+  neighbours.resize(std::min(neighbours.size(), kMaxRememberedNeighbours));
+  if (std::exchange(neighbours_, neighbours) != neighbours) owner_saved_ = false;
+}
+
+void LogStore::save_owner() {
+  if (owner_saved_) return;
+  owner_saved_ = context_.disk.write_lazily(owner(), context_.now);
+  has_owner_ = has_owner_ || owner_saved_;
 }
 
 Row LogStore::owner() const {
-  return owner_row(context_.self(), context_.roster().authority(), may_lack_entries_);
+  const bool stamps_held_up =
+      std::ranges::any_of(held_up_, [](const Put& put) { return put.entry.log.stream == Stream::stamps; });
+  return owner_row(context_.self(), context_.roster().authority(), may_lack_entries_ || stamps_held_up,
+                   neighbours_);
 }
 
 void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts, bool fork,
@@ -179,8 +198,7 @@ void LogStore::put(const OpenedEntry& open, const std::vector<Receipt>& receipts
     state.unsaved = 0;
     rows.push_back(index_row(log, state));
   }
-  if (!owner_saved_) rows.push_back(owner());
-  has_owner_ = true;
+  save_owner();
   context_.disk.write(std::move(rows), own ? DiskQueue::OnFailure::keep : DiskQueue::OnFailure::drop,
                       [this, put = std::move(put), done = std::move(done)](DiskResult& result) mutable {
                         on_put(std::move(put), result, done);
@@ -203,6 +221,15 @@ void LogStore::on_put(Put put, DiskResult& result, const DiskQueue::Done& done) 
     // Its block may lose any blob while it waits.
     context_.disk.keep_too(std::exchange(put.left_out, {}));
     held_up_.push_back(std::move(put));
+    // Its neighbours are about to be the only ones that have it. A full disk may still change a row that it
+    // has.
+    if (log.stream == Stream::stamps && done) {
+      has_owner_ = true;
+      return context_.disk.write_alone({}, {owner()}, [this, done, result](DiskResult& marked) mutable {
+        owner_saved_ = owner_saved_ && marked.error.empty();
+        done(result);
+      });
+    }
   } else {
     update(log, [&](LogState& changed) {
       changed.bytes -= std::min(put.bytes, changed.bytes);
@@ -217,6 +244,9 @@ void LogStore::on_put(Put put, DiskResult& result, const DiskQueue::Done& done) 
 bool LogStore::note_held_up_written() {
   if (held_up_.empty() || !context_.disk.blockage().empty()) return false;
   for (const Put& put : std::exchange(held_up_, {})) note_written(put);
+  owner_saved_ = false;
+  save_owner();
+  context_.disk.flush();
   return true;
 }
 
@@ -226,7 +256,6 @@ void LogStore::note_written(const Put& put) {
     found->second.unwritten.remove({entry.seq, entry.seq + 1});
   if (entry.log.device == context_.self()) events_.on_entry(entry.log);
   if (put.losses != losses_) return;
-  owner_saved_ = true;
   if (recent_.size() >= kMaxRecentLogs && !recent_.contains(entry.log)) recent_.clear();
   Recent& recent = recent_[entry.log];
   if (recent.block != entry.seq / kBlockEntries) recent = {entry.seq / kBlockEntries};

@@ -65,6 +65,13 @@ class LogStore {
   /// since.
   [[nodiscard]] bool may_lack_entries() const { return may_lack_entries_; }
   void set_may_lack_entries(bool may);
+  /// The device remembers its neighbours, so that it can tell who is missing after a power cut.
+  [[nodiscard]] const std::vector<DeviceId>& neighbours() const { return neighbours_; }
+  void set_neighbours(std::vector<DeviceId> neighbours);
+  /// Lets the row that has both of those share the next write, if it has changed.
+  void save_owner();
+  /// The largest that the store has had room to be since the start, as far as is known.
+  [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
 
   /// Stores an entry with its receipts and whichever of its blobs the block lacks, all or nothing. The
   /// device's own entries are written again until they stay. A `fork` goes beside the entry already in its
@@ -167,6 +174,8 @@ class LogStore {
   bool has_owner_ = false;    ///< The disk has a row for it,
   bool owner_saved_ = false;  ///< and that is up to date.
   bool may_lack_entries_ = false;
+  std::vector<DeviceId> neighbours_;
+  std::uint64_t capacity_ = 0;
   bool collecting_ = false;
   std::vector<Put> held_up_;
   std::map<DeviceId, Usage> usage_;

@@ -126,6 +126,17 @@ TEST(RetryKeys, ThoseOfErasedStampsAreLimitedByTheirNumberAndTheLatestStay) {
   EXPECT_THAT(mesh.stamp_batch(0, keys - 65'536, 1)[0].error, testing::HasSubstr("now in the archive"));
 }
 
+TEST(RetryKeys, ThoseOfErasedStampsStayWhileOtherFilesFillALargeDisk) {
+  LogMesh mesh(1);
+  mesh.nodes[0].capacity = 64 << 20;
+  int keys = 0;
+  stamp_and_free(mesh, keys, 10'000);
+  mesh.nodes[0].capacity = 0;
+  mesh.await(mesh.stamp(0));
+  mesh.run(30 * kSecond);
+  EXPECT_EQ(retry_rows_on(mesh.nodes[0].disk), static_cast<std::size_t>(keys));
+}
+
 TEST(RetryKeys, ThoseOfErasedStampsDoNotFillASmallDiskForGood) {
   LogMesh mesh(1);
   mesh.nodes[0].capacity = 600'000;

@@ -37,11 +37,11 @@ bool LostPast::has_heard_enough(const Roll& roll) const {
     // One neighbour may lie.
     const std::size_t enough = std::min(kWantedReceipts, roll.answered.size());
     if (missed_.size() < std::max(enough, roll.answered.size() / 2)) return false;
-    std::map<DeviceId, std::size_t> named;
-    for (const auto& [neighbour, missed] : missed_) {
-      for (const DeviceId other : std::set(missed.begin(), missed.end())) {
-        if (++named[other] == enough) missing.insert(other);
-      }
+    const auto misses_any = [&](const auto& one) {
+      return !std::ranges::all_of(one.second, has_nothing_to_add);
+    };
+    if (static_cast<std::size_t>(std::ranges::count_if(missed_, misses_any)) >= enough) {
+      for (const auto& [neighbour, missed] : missed_) missing.insert(missed.begin(), missed.end());
     }
   }
   std::erase_if(missing, has_nothing_to_add);
@@ -49,8 +49,7 @@ bool LostPast::has_heard_enough(const Roll& roll) const {
 }
 
 void LostPast::settle(const Roll& roll) {
-  // A device with an empty disk that has met nobody knows nothing of its past, however long it waits.
-  if (store_.has_lost_rows() || !roll.answered.empty()) give_up_at_.no_later_than(context_.now + kGoneAfter);
+  give_up_at_.no_later_than(context_.now + kGoneAfter);
   if (!context_.neighbours_asked || !(give_up_at_.due(context_.now) || has_heard_enough(roll)) ||
       restorer_.is_vital())
     return;

@@ -5,8 +5,9 @@
 
 namespace meshtime {
 
-/// Each stamp has two holders, so all come back if at most one neighbour is missing. The device does not know
-/// who its neighbours were, but those that answer say whom they miss.
+/// Each stamp has two holders, so all come back if at most one neighbour is missing. An empty disk does not
+/// know who its neighbours were, but those that answer say whom they miss. Nobody is waited for once it is
+/// gone.
 class LostPast {
  public:
   /// The neighbours that have listed all that they hold, and those that are known of and have not.

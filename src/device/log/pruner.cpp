@@ -171,7 +171,7 @@ void Pruner::erase(const std::vector<Bytes>& keys, const RangeSet& places, std::
   const LogId log = queue_.front().log;
   std::vector<Row> with;
   if (with_index) with.push_back(store_.row_without(log, places, bytes));
-  context_.disk.erase(
+  context_.disk.write_alone(
       keys, std::move(with), [this, keys, log, places, bytes, with_index](DiskResult& result) {
         // A full disk may take an erase alone.
         if (!result.error.empty() && with_index) return erase(keys, places, bytes, false);
@@ -195,7 +195,7 @@ void Pruner::end() {
             store_.logs().contains(log) && store_.state(log).order == order) {
           std::vector<Bytes> keys = store_.forget(log);
           for (Row& blob : result.rows[1]) keys.push_back(std::move(blob.key));
-          context_.disk.erase(std::move(keys), {}, [](DiskResult&) {});
+          context_.disk.write_alone(std::move(keys), {}, [](DiskResult&) {});
         }
         context_.disk.flush();
         const std::function<void()> done = std::move(queue_.front().done);

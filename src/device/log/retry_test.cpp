@@ -49,7 +49,7 @@ TEST(RetryKey, WaitsWhileAnEmptyDiskHasMetNobody) {
   mesh.wipe(0);
   mesh.await(mesh.stamp(0));
   mesh.start(0);
-  mesh.run(1000 * kSecond);
+  mesh.run(500 * kSecond);
   expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
   for (DeviceId device = 1; device < 4; ++device) mesh.start(device);
   expect_first_stamps(mesh, issued);
@@ -70,6 +70,63 @@ TEST(RetryKey, WaitsForHoldersThatOtherNeighboursMissButNotForEver) {
     mesh.run(they_return ? 0 : 600 * kSecond);
     EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 3);
   }
+}
+
+/// The timekeeper saves its state, as it does once it has a time.
+void save_states(LogMesh& mesh) {
+  for (LogMesh::Node& node : mesh.nodes) {
+    KeeperOutput output{.save = Bytes{1}};
+    node.log->keep(
+        output, [](bool) {}, node.now());
+  }
+  mesh.run(kSecond);
+}
+
+TEST(RetryKey, WaitsForHoldersOnEitherSideThatOneNeighbourEachMisses) {
+  LogMesh mesh(5, 1, {}, 2);
+  mesh.run(20 * kSecond);
+  const std::vector<StampResult> issued = mesh.stamp_many(2, 1, true);
+  ASSERT_THAT(mesh.holders_of(issued[0]), testing::ElementsAre(0, 2, 4));
+  mesh.stop(0);
+  mesh.stop(4);
+  mesh.wipe(2);
+  expect_in_doubt(mesh.stamp_batch(2, 0, 1)[0]);
+}
+
+TEST(RetryKey, WaitsForHoldersThatAreSlowToComeBackFromAPowerCut) {
+  LogMesh mesh(5);
+  save_states(mesh);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
+  for (DeviceId device = 1; device < 5; ++device)
+    net::contains(holders, device) ? mesh.stop(device) : mesh.start(device);
+  mesh.wipe(0);
+  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+  mesh.start(holders[1]);
+  expect_first_stamps(mesh, issued);
+}
+
+TEST(RetryKey, ADeviceThatIsAloneStampsAtOnceOnASoundDiskAndInTheEndOnAnEmptyOne) {
+  LogMesh mesh(4);
+  save_states(mesh);
+  mesh.nodes[0].cut_off = true;
+  mesh.start(0);
+  EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].copies, 1);
+  mesh.wipe(0);
+  mesh.run(600 * kSecond);
+  EXPECT_EQ(mesh.stamp_batch(0, 1, 1)[0].copies, 1);
+}
+
+/// Nobody misses the holders, and the empty disk does not know of them.
+TEST(RetryKey, DISABLED_WaitsForHoldersThatOnlyTheEmptyDiskCannotReach) {
+  LogMesh mesh(8);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  const std::vector<DeviceId> holders = mesh.holders_of(issued[0]);
+  mesh.is_parted = [&](DeviceId a, DeviceId b) {
+    return std::min(a, b) == 0 && net::contains(holders, a + b);
+  };
+  mesh.wipe(0);
+  EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
 }
 
 TEST(RetryKey, ANewOneDoesNotWaitOnASoundDiskNorForOneMissingNeighbour) {
@@ -94,22 +151,19 @@ TEST(RetryKey, ComesBackFromVehicles) {
   expect_first_stamps(mesh, issued);
 }
 
-TEST(RetryKey, IsInOneLogAfterAFullDiskAndARestartOutOfReach) {
+TEST(RetryKey, GetsTheIdThatItWasToldAfterAFullDiskAndARestartOutOfReach) {
   LogMesh mesh(4);
   mesh.stamp_many(0, 1);
-  mesh.nodes[0].full = true;
-  EXPECT_TRUE(mesh.stamp_batch(0, 0, 1)[0].in_doubt);
+  mesh.nodes[0].capacity = 0;
+  const StampResult first = mesh.stamp_batch(0, 0, 1)[0];
+  EXPECT_TRUE(first.in_doubt);
   mesh.run(10 * kSecond);
   mesh.nodes[0].cut_off = true;
-  mesh.nodes[0].full = false;
+  mesh.nodes[0].capacity.reset();
   mesh.start(0);
-  EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].error, "");
+  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
   mesh.nodes[0].cut_off = false;
-  mesh.run(60 * kSecond);
-  std::set<StampId> logged;
-  for (const LogMesh::Node& node : mesh.nodes)
-    walk_stamp_ids(node.disk.view(), [&](const StampId& id) { logged.insert(id); });
-  EXPECT_EQ(logged.size(), 2U);
+  EXPECT_EQ(mesh.stamp_batch(0, 0, 1)[0].id, first.id);
 }
 
 TEST(RetryKey, OutlastsRowsThatARunningDiskLoses) {

@@ -349,15 +349,10 @@ void StampIssuer::issue(const std::shared_ptr<Batch>& batch) {
   const PackedEntry& entry = batch->sealed.parcel;
   store_.put(batch->sealed, {}, false, [this, batch, uncopied, &entry](DiskResult& result) {
     --unsynced_;
-    // It is signed, and will be written when the disk allows, so it cannot be called refused.
+    // It is signed, and will go to the neighbours, so it cannot be called refused.
     for (std::size_t index = 0; !result.error.empty() && index < batch->requests.size(); ++index)
       leave_in_doubt(batch->requests[index], {entry.log, entry.seq, index}, disk_doubt(result.error));
     if (!result.error.empty()) batch->requests.clear();
-    // Were neighbours alone to have a retry key, a restart out of their reach would let it stamp again.
-    if (!result.error.empty() && !retry_rows(batch->sealed.entry).empty()) {
-      uncopied_.erase(uncopied);
-      return store_.note_receipts(entry.log, entry.seq, {});
-    }
     near_.copy(batch->sealed, [this, batch, uncopied](const OpenedEntry&, const Copied& copied) {
       uncopied_.erase(uncopied);
       for (std::size_t index = 0; index < batch->requests.size(); ++index)

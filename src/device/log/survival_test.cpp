@@ -108,15 +108,14 @@ TEST(Recovery, ARetryKeyGetsItsFirstStampAfterAnyFaultOfTheDisk) {
   }
 }
 
-TEST(Recovery, AnEntryThatAFullDiskLeftWithTheNeighboursAloneComesBack) {
+TEST(Recovery, ARetryKeyFindsAnEntryThatAFullDiskLeftWithTheNeighboursAlone) {
   LogMesh mesh(4);
   mesh.nodes[0].full = true;
-  const StampResult first = mesh.await(mesh.stamp(0));
+  const StampResult first = mesh.await(mesh.stamp(0, RetryKey{1}));
   mesh.run(kSecond);
   mesh.start(0);
   mesh.nodes[0].full = false;
-  mesh.run(5 * kSecond);
-  EXPECT_EQ(mesh.get(0, first.id).copies, 3);
+  EXPECT_EQ(mesh.await(mesh.stamp(0, RetryKey{1})).id, first.id);
 }
 
 TEST(Recovery, AnIndexThatIsLostOrOfAnEarlierVersionCostsNoCopying) {

@@ -69,7 +69,7 @@ class LogMesh {
     std::deque<std::pair<Nanos, DiskRequest>> requests;
     CopyLimits limits;
     Nanos ageing = kMicrosecond;
-    bool full = false;
+    bool full = false;  ///< It takes no row at all. At its `capacity`, it still changes those that it has.
     std::optional<std::size_t> capacity;  ///< In bytes of keys and values.
     bool unreadable = false;
     bool stalled = false;
@@ -375,7 +375,9 @@ class LogMesh {
 
   static DiskResult carry_out(Node& node, DiskRequest& request) {
     if (node.unreadable) return {request.token, "input/output error"};
-    if (!request.puts.empty() && (node.full || (node.capacity && node.disk.bytes() >= *node.capacity)))
+    const bool adds = std::ranges::any_of(
+        request.puts, [&](const Row& row) { return !node.disk.rows.contains(memory_key(row.key)); });
+    if (node.full ? !request.puts.empty() : adds && node.capacity && node.disk.bytes() >= *node.capacity)
       return {request.token, "no space left"};
     node.syncs += request.puts.empty() ? 0U : 1U;
     if (node.keeps_no_copies)
