@@ -12,8 +12,10 @@ Instants were saved against the calendar's reading at the start whatever its rat
 
 ## Fix
 
-The disk has a calendar only while that is rated and watched. A new rating takes effect at once, from the latest reading. The saved state is version 3. A version 2 disk does not say under which rating it was written, so it is believed as before.
+The disk has a calendar only while that is rated and watched. A new rating takes effect at once, from the latest reading. The saved state is version 3. A version 2 disk does not say under which rating it was written.
+
+It was at first believed as before, and an independent tester of these fixes (a model) turned time back 44 s across an upgrade. Its instants count only if the roster has always said `battery`. It is also rewritten at once, as a second start could believe what the first had refused. The cost: a mine that was rated later, and has no feeds, needs a new era if it is upgraded all at once.
 
 ## Test
 
-`DurableState.ACalendarThatWasSetBeforeItWasRatedCountsOnlyAsItHasRunSince`
+`DurableState.ACalendarThatWasSetBeforeItWasRatedCountsOnlyAsItHasRunSince`, `Timekeeper.AnEarlierReleasesCalendarCountsOnlyIfItWasAlwaysRated`

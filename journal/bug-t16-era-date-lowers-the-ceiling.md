@@ -12,8 +12,10 @@ The signer's date was taken for a bound on when the device last ran.
 
 ## Fix
 
-That branch is gone. The cost: an era that is begun within ten minutes of a blackout starts up to 11 minutes ahead of true time, in a mine with feeds as in one without. The first case moved by +544 s.
+That branch is gone. An independent tester of these fixes (a model) then saw an era start 554 s ahead of feeds that had never stopped. So the saved tie and live feeds lower the ceiling, as they are the device's own proof.
+
+The cost: with the feeds down, an era that is begun within ten minutes of a blackout starts up to 11 minutes ahead of true time. The first case moved by +544 s.
 
 ## Test
 
-`DurableState.TheDateOfAnEraLowersNoCeiling`
+`DurableState.TheDateOfAnEraLowersNoCeiling`, `tests/bugs/time/new_era_beside_live_feeds.toml`

@@ -16,6 +16,8 @@ Forecasts are proven for a round and a horizon more, and kept for a horizon more
 
 A first try only moved each promise's end by the horizon. Sweep seeds 17, 129 and 181 then broke forecasts: grounds that were chosen in the last moment of their term served a round beyond what had been checked.
 
+Putting the era off brought two bugs of its own. A stamp took its era from the newest roster, and did not verify: the log is given the timekeeper's. And neighbours that were still in the old era did not warn an empty disk, which went back by minutes. They warn while they wind up, and until they see a group with a lease. The sweep, `faults_eras` and an independent tester (a model) found these.
+
 The cost: a new era begins up to a minute late on a device that has just forecast, and usually 30 s. The simulator's watch excuses neither disputes nor eras. The eight sweep seeds that showed it break no forecast.
 
 ## Test

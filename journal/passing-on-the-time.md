@@ -13,4 +13,6 @@ They carry their own reading of the sender's counter, as a payload may come in a
 Voters that get bounds may then rule the group's time out. So a refused group had to be replaceable whatever pedigree it claims: it ranks last, and any other remembered time is a cause.
 One liar on the small side of a split must not have a good group given up, so a refusal takes more voters than can lie, or enough to deny a quorum.
 
+Bounds that a calendar carried from a disk are marked, and take three neighbours.
+
 Two survivors at the end of a tunnel of 13 bring the time back. One cannot, as it looks exactly like a liar.

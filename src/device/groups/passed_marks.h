@@ -7,7 +7,8 @@ namespace meshtime {
 
 /// Its own, if voters may be waiting for them.
 std::optional<ToldMark> mark_to_tell(const Situation& situation);
-/// The second-best edges of those that its neighbours tell, now.
+/// The second-best edges of those that its neighbours tell, now, or the third-best where calendars carried
+/// them.
 std::optional<Interval<MeshTime>> neighbours_mine_wide(const Situation& situation);
 
 }  // namespace meshtime

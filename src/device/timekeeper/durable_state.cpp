@@ -60,6 +60,8 @@ std::optional<MeshTime> DurableState::last_time_given(const Saved& old, Counter 
 
 void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   Saved saved = decode_saved(bytes, calendar_zero_.value_or(CalendarTime{}), era.number, clocks_);
+  // Its instants name no calendar, so they are put under this one now, or never believed again.
+  dirty_ = dirty_ || saved.outdated;
   const bool of_last_era = saved.recall && saved.era + 1 == era.number;
   if (saved.of_version_1 && saved.recall &&
       (saved.era != era.number || rules_.calendar == CalendarKind::none)) {
@@ -90,8 +92,6 @@ void DurableState::restore(ByteView bytes, const Era& era, Counter now) {
   saved.history = saved.history || wanted_.history;
   saved.ceiling = std::max(saved.ceiling, wanted_.ceiling);
   wanted_ = on_disk_ = saved;
-  // Instants that an earlier version saved are put under the calendar's name while they still count.
-  dirty_ = dirty_ || (clocks_.calendar.name != 0 && saved.recall && saved.recall->at);
   restored_ = true;
 }
 
@@ -179,6 +179,11 @@ std::optional<Mark> DurableState::recalled() const {
   if (!has_battery() || wanted_.by_counter) return std::nullopt;
   // What it measured in this start has since been carried by a counter that only its calendar watched.
   return Mark{*recall->at, recall->bounds.widened(remembered_ ? 2 * rules_.calendar_tick + kMillisecond : 0)};
+}
+
+std::optional<Mark> DurableState::carried() const {
+  const auto& recall = wanted_.recall;
+  return recall && recall->at && !remembered_ ? std::optional(Mark{*recall->at, recall->bounds}) : recalled();
 }
 
 DurableState::Security DurableState::secure(const Offer& offer, const Bearing* truth, bool tracking) {

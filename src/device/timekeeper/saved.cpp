@@ -155,6 +155,8 @@ Saved read_version_1(Reader& in, Carry carry) {
 
 }  // namespace
 
+bool is_of_version_2(ByteView bytes) { return !bytes.empty() && bytes[0] == 2; }
+
 Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero, const HostClocks& clocks) {
   Writer out;
   out.byte(kVersion);
@@ -191,6 +193,7 @@ Saved decode_saved(ByteView bytes, CalendarTime calendar_zero, std::uint32_t era
     if ((flags & kHasCeiling) != 0) saved.ceiling = read_time(in);
     if ((flags & kHasTie) != 0) saved.tie = read_tie(in);
   }
+  saved.outdated = version != kVersion;
   return in.done() ? saved : Saved{.era = era, .history = true};
 }
 

@@ -23,11 +23,14 @@ struct Saved {
 
   // The rest is not stored.
 
+  bool outdated = false;          ///< Written by an earlier release.
   bool of_version_1 = false;      ///< Written for a roster that could not rate its calendars.
   bool ceiling_is_older = false;  ///< It may be from before the last era.
   bool by_counter = false;        ///< Its instants came on a counter that ran on, and on no calendar.
 };
 
+/// Such a state has instants against a calendar whatever its rating, and was watched only under `battery`.
+bool is_of_version_2(ByteView bytes);
 /// `calendar_zero` is the calendar's reading when this start's counter read 0, if it may be relied on.
 Bytes encode_saved(const Saved& saved, std::optional<CalendarTime> calendar_zero,
                    const HostClocks& clocks = {});

@@ -216,17 +216,17 @@ TEST(Timekeeper, AFineFeedAndARoughOneAnchorTheMine) {
   EXPECT_TRUE(room.answer(5).anchored);
 }
 
-TEST(Timekeeper, TimeOutlastsARestartOfEveryDeviceOnlyIfTheirCountersRanOn) {
-  for (const bool ran_on : {true, false}) {
-    TestRoom room(6, 0, 3);
+TEST(Timekeeper, TimeOutlastsARestartOfEveryDeviceOnlyIfEnoughCountersRanOn) {
+  for (const DeviceId rebooted : {0U, 3U, 5U}) {
+    TestRoom room(7, 0, 3);
     Asker asker(room);
     for (const bool again : {false, true}) {
       for (DeviceId device = 0; device < room.nodes.size(); ++device) {
-        if (!again || !ran_on) ++room.nodes[device].counter_base.name;
+        if (!again || device < rebooted) ++room.nodes[device].counter_base.name;
         room.start(device, again ? -3'600 * kSecond : 0);
       }
-      asker.run(100 * kSecond);
-      EXPECT_EQ(room.answer(0).status == Status::synchronized, ran_on || !again);
+      asker.run(120 * kSecond);
+      EXPECT_EQ(room.answer(0).status == Status::synchronized, rebooted <= 3 || !again) << rebooted;
     }
   }
 }
@@ -321,6 +321,23 @@ TEST(Timekeeper, DISABLED_VotersThatCannotSaveVoteForAnHeir) {
   room.nodes[member].cut_off = false;
   room.run(150 * kSecond);
   EXPECT_EQ(room.answer(0).reason, Reason::none) << "the voting has stopped";
+}
+
+TEST(Timekeeper, AnEarlierReleasesCalendarCountsOnlyIfItWasAlwaysRated) {
+  Writer old;
+  for (const unsigned field : {2U, 3U, 0U, 2U, 1U}) old.varint(field);  // Up to a recall that has an instant.
+  for (const Nanos field : {TestRoom::kEpoch, TestRoom::kEpoch, Nanos{0}, Nanos{0}, Nanos{0}})
+    old.zigzag(field);
+  for (const CalendarKind at_first : {CalendarKind::battery, CalendarKind::none}) {
+    const TestMine mine(4, {.calendar = at_first});
+    const RosterPtr rated = RosterAuthority(mine.authority, {TestRoom::kEpoch})
+                                .rate_calendar(*mine.roster, CalendarKind::battery, kSecond / 2);
+    Timekeeper keeper({0, 1, test_key(0), rated}, {}, {TestRoom::kEpoch + 60 * kSecond});
+    keeper.restore(old.view(), {});
+    keeper.on_timer(keeper.next_timer());
+    const Saved rewritten = decode_saved(keeper.output().save.value(), {TestRoom::kEpoch}, 0);
+    EXPECT_EQ(rewritten.recall.value().at.has_value(), at_first == CalendarKind::battery);
+  }
 }
 
 }  // namespace

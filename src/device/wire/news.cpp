@@ -17,6 +17,7 @@ enum Flag : unsigned {
   kEarlierEra = 256,
   kOpinion = 512,
   kMineWide = 1024,
+  kCarried = 2048,
 };
 constexpr Nanos kMarkUnit = 100 * kMicrosecond;
 constexpr std::size_t kMaxTellings = 3;
@@ -43,7 +44,8 @@ void write_position(Writer& out, const Position& position) {
       flag_if(position.orphan, kOrphan) | flag_if(position.odd_era, kOddEra) |
       flag_if(position.former.has_value(), kFormer) | flag_if(position.lead_s != kUsualLeadSeconds, kLead) |
       flag_if(position.carries_on, kCarriesOn) | flag_if(position.earlier_era.has_value(), kEarlierEra) |
-      flag_if(position.opinion.has_value(), kOpinion) | flag_if(position.mine_wide.has_value(), kMineWide));
+      flag_if(position.opinion.has_value(), kOpinion) | flag_if(position.mine_wide.has_value(), kMineWide) |
+      flag_if(position.mine_wide && position.mine_wide->carried, kCarried));
   out.byte(position.rank);
   write_serials(out, position.followed);
   if (position.former) write_serials(out, *position.former);
@@ -68,7 +70,7 @@ void write_position(Writer& out, const Position& position) {
 }
 
 Position read_position(Reader& in) {
-  const std::uint64_t flags = in.varint(2 * kMineWide - 1);
+  const std::uint64_t flags = in.varint(2 * kCarried - 1);
   Position position{.orphan = (flags & kOrphan) != 0,
                     .history = (flags & kHistory) != 0,
                     .odd_era = (flags & kOddEra) != 0,
@@ -90,6 +92,7 @@ Position read_position(Reader& in) {
   }
   if ((flags & kMineWide) != 0) {
     ToldMark& mark = position.mine_wide.emplace(ToldMark{{in.zigzag(kMaxCounter / kMarkUnit) * kMarkUnit}});
+    mark.carried = (flags & kCarried) != 0;
     mark.bounds.earliest.ns = in.zigzag(kMaxTime / kMarkUnit) * kMarkUnit;
     mark.bounds.latest = mark.bounds.earliest + in.natural(kMaxCounter / kMarkUnit) * kMarkUnit;
   }

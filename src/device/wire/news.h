@@ -35,6 +35,7 @@ struct Opinion {
 struct ToldMark {
   Counter at;
   Interval<MeshTime> bounds;
+  bool carried = false;  ///< They come from its disk, by a calendar that may be wrong.
 };
 
 /// No bound depends on any of it, but for `mine_wide`.
