@@ -19,10 +19,13 @@ revocation. The manifest lists who was set aside, so that excerpts agree.
 I first set aside whatever a seal from before the revocation lacked. That was wrong: a routine seal, a fall, and the revocation of the buried devices would
 have struck out the true witnesses.
 
-Still open: receipts have no such test. Two dishonest keys anywhere can refute a true record, and three can vouch for a false one. `verify` has only the
-record and the roster, which says nothing of who is near whom, so the roster or the record would have to.
+With an archive, a receipt from over two hops away can only date a record. That needs its holder to be seen elsewhere, since a new neighbour's links may
+all be in the trails that an accident took. No receipt is set aside in `field-tunnel.toml` or `examples/accident.toml`.
+
+Still open: with no archive, two dishonest keys anywhere can refute a true record, and three can vouch for a false one. `verify` then has only the record
+and the roster, which say nothing of who is near whom. Two that are within two hops of the issuer, on either side of it, can do so even with one.
 
 ## Test
 
-`tests/inquiry/tampering_test.cpp`: `AnAccusationFromFarAwayIsSetAside` and `ARevokedKeysAccusationFromAStartThatNobodyHeardIsSetAside`. The rest is
-`DISABLED_TwoKeysFromFarAwayDoNotRefuteAStamp`.
+`tests/inquiry/tampering_test.cpp`: `AnAccusationFromFarAwayIsSetAside`, `ARevokedKeysAccusationFromAStartThatNobodyHeardIsSetAside` and
+`TwoKeysFromFarAwayDoNotRefuteAStampInAnArchive`. The rest is `DISABLED_TwoKeysFromFarAwayDoNotRefuteARecordByItself`.

@@ -16,6 +16,9 @@ A stamp with neither mesh time nor true time is counted unless it is listed. The
 count differs is not used for a span. The tree of items is unchanged, so old seals still hold. An excerpt that an earlier release cut keeps its low count,
 and the second verifier says that it has not checked this.
 
+The same held for a stamp with only mesh time, in a mine whose feeds came late. If any trail shows mesh time over a second from true time, those are
+counted too, and do not bound a finding.
+
 ## Test
 
 `tests/inquiry/test_timescales.py`: `test_a_span_lists_or_counts_each_stamp_that_has_only_a_groups_time`.

@@ -3,7 +3,7 @@
 import re
 from collections import defaultdict
 
-from .civil import show_time
+from .civil import LAST_LEAP, show_time
 from .countersignature import read_countersignature
 from .events import Evidence
 from .excerpt import Excerpt
@@ -72,7 +72,8 @@ class Audit:
         def brief(instant: int) -> str:
             text = show_time(instant, self._zone)
             early = re.match(r"from ([\d:.TZ+-]+) ", self._stated_span)
-            if early and max(text, early[1]) < "2017":  # There were other leap seconds then, and no stamps.
+            # There were other leap seconds before 2017, and no stamps.
+            if early and instant < sum(LAST_LEAP) * SECOND and early[1] < "2017-01-02":
                 return early[1]
             return text[:19] + text[19:29].rstrip("0").rstrip(".") + text[29:]
 

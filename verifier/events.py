@@ -43,6 +43,14 @@ class Event(NamedTuple):
         return f"{self.issuer.device}-{self.issuer.boot:016x}-{self.seq}-{self.index_in_entry}"
 
 
+def _only_dates(receipt: Receipt, entry: Entry) -> bool:
+    """Which is all that a holder from far away may do."""
+    said = receipt.said
+    postdates = any(said.held and each.answer.interval and said.era == each.era
+                    and said.held.latest < each.answer.interval.earliest for each in entry.stamps)
+    return receipt.hash == entry.hash and not (postdates or said.mesh or said.group or said.truth) and said.age is None
+
+
 class Evidence:
     """`events` has the selected stamps. `faults` says what does not verify, or proves an issuer faulty."""
 
@@ -124,7 +132,8 @@ class Evidence:
 
     def _is_timeless(self, answer: Answer) -> bool:
         """As the manifest counts."""
-        return not (answer.rough if self._excerpt.manifest.version == 1 else answer.date)
+        manifest = self._excerpt.manifest
+        return not (answer.rough if manifest.version == 1 else answer.true_interval if manifest.astray else answer.date)
 
     def _judgement(self, place: Place, index: int) -> dict[str, str]:
         """Of each kind of finding that names the stamp, the last."""
@@ -149,6 +158,8 @@ class Evidence:
         forked = len(hashes) > 1 or any(after.prev not in hashes for after in successors[:1])
         if forked:
             self.faults.append(f"device {place.device} signed different entries for place {place.seq}")
+        receipts = [each for each in self._receipts[place]
+                    if (place.device, each.said.holder) not in manifest.unheeded or _only_dates(each, entry)]
         for index, stamp in enumerate(entry.stamps):
             name = f"{place.device}-{place.boot:016x}-{place.seq}-{index}"
             try:
@@ -156,9 +167,9 @@ class Evidence:
             except Refused as why:
                 self.faults.append(f"{name}: {why}")
                 continue
-            neighbours, _ = check_stamp(entry, stamp, roster, self._receipts[place])
+            neighbours, _ = check_stamp(entry, stamp, roster, receipts)
             against = neighbours.contradicting
-            denied = any(each.said.holder in against - self._flags.accused for each in self._receipts[place])
+            denied = any(each.said.holder in against - self._flags.accused for each in receipts)
             try:
                 require_unrefuted(neighbours)
             except Refused as why:

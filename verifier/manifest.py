@@ -78,12 +78,14 @@ class Manifest:
         self.unbroken: dict[Start, list[Bounds]] = defaultdict(list)
         self.rewound: dict[Start, list[Bounds]] = defaultdict(list)
         self.unheeded: set[tuple[int, int]] = set()
-        """Each is a device, and one whose accusations of it were set aside."""
+        """Each is a device, and one whose accusations of it, or whose receipts, were set aside."""
         first, roster, *lines = (line.split("\t") for line in text.decode(errors="replace").split("\n"))
         require(first in (["meshtime manifest 1"], ["meshtime manifest 2"]) and len(roster) == 3,
                 "the manifest is of an unknown version")
         self.version = int(first[0][-1])
         self.roster_version, self.roster_digest = int(roster[1]), roster[2]
+        self.astray = False
+        """Mesh time is known to have been far from true time."""
         self._sources: list[Source] = []
         for line in lines:
             match line:
@@ -99,6 +101,8 @@ class Manifest:
                 case ["unbroken" | "rewound" as word, device, boot, earliest, latest] if self.version > 1:
                     (self.unbroken if word == "unbroken" else self.rewound)[Start(int(device), int(boot, 16))].append(
                         Bounds(int(earliest), int(latest)))
+                case ["astray"] if self.version > 1:
+                    self.astray = True
                 case ["unheeded", device, witness] if self.version > 1:
                     self.unheeded.add((int(device), int(witness)))
                 case _:

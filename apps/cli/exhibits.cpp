@@ -115,6 +115,8 @@ VerifiedRecord Exhibits::verify(const std::string& name,
   for (const std::string& more : receipt_files) std::ranges::for_each(read_receipts(more), add);
   if (archive_)
     archive_->volume(entry.log.device).walk({entry.log, entry.seq, entry.seq + 1}, {.on_receipt = add});
+  std::erase_if(receipts,
+                [&](const Receipt& each) { return judge_ && judge_->flags().oversteps(each, entry); });
   return Verifier(roster_).verify(file.bytes, receipts,
                                   judge_ && judge_->custody().predates_revocation(entry));
 }

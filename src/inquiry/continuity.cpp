@@ -129,8 +129,10 @@ class LogCheck {
   }
 
   void take_place(Seq seq, Held& held) {
+    std::erase_if(held.receipts,
+                  [&](const Receipt& each) { return shared_.flags.oversteps(each, held.entries[0]); });
     const bool next = seq == ending_.held;
-    const auto stated = dated_span(held.entries[0]);
+    const auto stated = dated_span(held.entries[0], shared_.flags.is_astray());
     if (!next && !may_start_at(held.entries[0])) {
       shared_.miss(log_, ending_.held, seq, FindingKind::gap, "no source had these entries",
                    stated.value_or(kAllTime).latest);
@@ -278,7 +280,7 @@ CounterBook check_continuity(const Archive& archive, const FlagBook& flags, cons
                 counters,
                 report,
                 Verifier(archive.roster()),
-                Starts(archive, device, volume, counters)};
+                Starts(archive, device, custody.own_disk(volume, device), counters, flags.is_astray())};
   for (const LogId& log : logs_named(volume, device)) LogCheck(shared, volume, log, allowed_delay).run();
   check_heads(shared, volume, device);
   check_endings(shared);

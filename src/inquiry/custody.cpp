@@ -88,6 +88,7 @@ Custody::Custody(const Archive& archive) : archive_(archive), seals_(seals_of(ar
   for (std::size_t each = 0; each < seals_.size(); ++each) {
     const auto& manifest = seals_[each].manifest;
     if (!manifest) continue;
+    if (manifest->sources == archive.sources()) current_.push_back(each);
     for (const auto& [device, share] : manifest->shares) {
       if (!share.items || !revoked_since(*manifest, *archive.roster(), device)) continue;
       for (const Summary& item :
@@ -251,6 +252,21 @@ void Custody::check_proof(const Cut& cut, DeviceId device, const Report& report)
   if (!held.empty())
     report(left_out({device},
                     fmt::format("{} items here were not in the archive that it was cut from", held.size())));
+}
+
+std::vector<LogSpan> Custody::own_disk(Rows& volume, DeviceId device) const {
+  std::vector<Row> rows;
+  volume.scan(device_key(kOwnDiskTable, device), [&](const Row& row) { rows.push_back(row); });
+  for (const std::size_t each : rows.empty() ? std::vector<std::size_t>() : current_) {
+    const auto root = items_in(seals_[each].manifest, device);
+    const auto items = root ? sealed_items(seals_[each], device, *root) : std::vector<Summary>();
+    std::erase_if(rows, [&](const Row& row) {
+      return items && std::ranges::count(*items, summary_of(row).digest, &Summary::digest) == 0;
+    });
+  }
+  std::vector<LogSpan> spans;
+  std::ranges::transform(rows, std::back_inserter(spans), own_disk_span);
+  return spans;
 }
 
 std::set<DeviceId> Custody::devices() const {

@@ -19,6 +19,9 @@ class Custody {
   [[nodiscard]] bool counted_when_sealed(const Receipt& receipt, bool anchored) const;
   /// Whether the archive holds the entry with this digest, or an excerpt proves that its root does.
   [[nodiscard]] bool covers(const StampId& id, const Digest& item) const;
+  /// What was read from the device's own disk. Nobody signs that, so while the sources are as they were
+  /// sealed, only what the seal covers counts.
+  [[nodiscard]] std::vector<LogSpan> own_disk(Rows& volume, DeviceId device) const;
   /// Those that any manifest names.
   [[nodiscard]] std::set<DeviceId> devices() const;
 
@@ -29,6 +32,7 @@ class Custody {
 
   const Archive& archive_;
   std::vector<Seal> seals_;
+  std::vector<std::size_t> current_;  ///< The seals that have all of the archive's sources.
   /// For each revoked device, the items that were sealed before it was, and the root of each.
   std::map<DeviceId, std::map<Digest, std::size_t>> spared_;
 };

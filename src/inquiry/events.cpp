@@ -80,14 +80,15 @@ class DeviceEvents {
       const bool selected = query_.selection.has(event.timing.answer);
       placed_ += is_timeless(stamp.answer) && (selected || !is_timeless(event.timing.answer)) ? 1U : 0U;
       if (!selected) {
-        found_.timeless += is_dated(event.timing.answer) ? 0U : 1U;
+        found_.timeless += is_dated(event.timing.answer, judge_.flags().is_astray()) ? 0U : 1U;
         continue;
       }
       try {
         if (!signature) {
           signature = judge_.check_entry(verifier_, entry);
           std::erase_if(receipts, [&](const Receipt& each) {
-            return judge_receipt(each, roster, is_anchored(entry)) != "";
+            return judge_receipt(each, roster, is_anchored(entry)) != "" ||
+                   judge_.flags().oversteps(each, entry);
           });
         }
         verifier_.check_stamp(entry, index);
@@ -170,7 +171,7 @@ std::optional<Interval<MeshTime>> extent_of(const Archive& archive) {
   for (const DeviceId device : archive.devices()) {
     StoredRows volume = archive.volume(device);
     const auto take = [&](const Entry& entry) {
-      if (const auto span = dated_span(entry)) extent = span->hull(extent.value_or(*span));
+      if (const auto span = dated_span(entry, false)) extent = span->hull(extent.value_or(*span));
     };
     for (const LogSpan& span : volume.logs(device)) {
       for (const Seq first : {span.first, span.end - std::min(span.end, kBlockPlaces)})

@@ -29,7 +29,7 @@ struct Events {
   std::vector<Event> verified;
   /// The losses and blind spots that may hide a selected stamp, and each stamp that did not verify. In order.
   std::vector<Finding> missing;
-  std::uint64_t timeless = 0;  ///< Stamps left out that have neither mesh time nor true time.
+  std::uint64_t timeless = 0;  ///< Stamps left out that are not `is_dated`.
   std::set<DeviceId> doubted;  ///< Selected devices with stamps in doubt, inside the span or outside it.
   bool flags_checked = false;
 };

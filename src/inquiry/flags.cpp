@@ -19,12 +19,12 @@ std::string_view charge(Verdict verdict) {
 /// What all of one device's journals hold.
 struct Diary {
   std::vector<LoggedSpell> spells;
-  std::map<DeviceId, std::set<BootId>> neighbours;
+  Nearness::Heard neighbours;
+  std::set<LogId> linked;
   MeshTime end;
+  bool astray = false;
   std::size_t journals = 0;
 };
-
-using Diaries = std::map<DeviceId, Diary>;
 
 Diary read_diary(const Archive& archive, const Custody& custody, DeviceId device) {
   Diary diary;
@@ -36,39 +36,21 @@ Diary read_diary(const Archive& archive, const Custody& custody, DeviceId device
     std::ranges::move(journal.spells(), std::back_inserter(diary.spells));
     for (const auto& [neighbour, starts] : journal.heard())
       diary.neighbours[neighbour].insert(starts.begin(), starts.end());
+    if (!journal.heard().empty()) diary.linked.insert({device, span.log.boot});
     diary.end = std::max(diary.end, journal.end());
+    diary.astray = diary.astray || journal.is_astray();
     ++diary.journals;
   }
   return diary;
 }
 
-/// Whether the trails of others show a witness to be nowhere near a device. Its own may say anything, but of
-/// two that have links to each other, one is sound.
-bool is_stranger(const Diaries& diaries, DeviceId witness, DeviceId about) {
-  const auto hears = [&](DeviceId device, DeviceId other) {
-    return diaries.contains(device) && diaries.at(device).neighbours.contains(other);
-  };
-  if (!diaries.contains(about) || diaries.at(about).neighbours.empty() || hears(about, witness)) return false;
-  const auto between = [&](const auto& neighbour) {
-    const DeviceId third = neighbour.first;
-    return hears(third, witness) && (hears(about, third) || hears(third, about));
-  };
-  return std::ranges::none_of(diaries.at(about).neighbours, between) &&
-         std::ranges::none_of(diaries.at(witness).neighbours, between);
-}
-
 /// Destroyed devices are revoked too, so a revoked key's word counts if it was sealed in time; or else if it
 /// is from a start that another device heard, and from before the revocation reaches back to.
-bool is_discredited(const LoggedSpell& logged, const Diaries& diaries, const Roster& roster) {
+bool is_discredited(const LoggedSpell& logged, const Nearness& nearness, const Roster& roster) {
   const FlagSpell& spell = logged.spell;
   if (logged.sealed || !revoked_by(roster, spell.accuser, TrueTime::never())) return false;
-  const auto heard_it = [&](const auto& other) {
-    const auto starts = other.second.neighbours.find(spell.accuser);
-    return other.first != spell.accuser && starts != other.second.neighbours.end() &&
-           starts->second.contains(logged.boot);
-  };
   const auto truth = spell.began.find({Timescale::true_time});
-  return std::ranges::none_of(diaries, heard_it) ||
+  return !nearness.was_heard(spell.accuser, logged.boot) ||
          (truth != spell.began.end() && revoked_by(roster, spell.accuser, TrueTime{truth->second.earliest}));
 }
 
@@ -83,21 +65,26 @@ Occasion occasion_of(const Entry& entry) {
 FlagBook::FlagBook(const Archive& archive, const Custody& custody, std::size_t threads)
     : roster_(archive.roster()), excerpted_(archive.cut() != nullptr) {
   const std::vector<DeviceId> devices = archive.devices();
-  Diaries diaries;
+  std::map<DeviceId, Diary> diaries;
   for (const DeviceId device : devices) diaries[device];
   run_jobs(threads, devices.size(),
            [&](std::size_t job) { diaries.at(devices[job]) = read_diary(archive, custody, devices[job]); });
   if (const Cut* cut = archive.cut()) {
     for (const auto& [device, share] : cut->manifest.shares) unheeded_[device] = share.unheeded;
   }
+  for (auto& [device, diary] : diaries) {
+    nearness_.add(device, std::move(diary.neighbours));
+    linked_.merge(diary.linked);
+  }
   std::vector<MeshTime> ends;
   for (const auto& [device, diary] : diaries) {
     journals_ += diary.journals;
+    astray_ = astray_ || diary.astray;
     ends.push_back(diary.end);
     for (const LoggedSpell& logged : diary.spells) {
-      const bool may_testify = excerpted_ ? !unheeded_[logged.accused].contains(device)
-                                          : !is_stranger(diaries, device, logged.accused) &&
-                                                !is_discredited(logged, diaries, *roster_);
+      const bool may_testify =
+          excerpted_ ? !is_unheeded(device, logged.accused)
+                     : !is_stranger(device, logged.accused) && !is_discredited(logged, nearness_, *roster_);
       if (may_testify) {
         spells_[logged.accused].push_back(logged.spell);
       } else {
@@ -105,13 +92,50 @@ FlagBook::FlagBook(const Archive& archive, const Custody& custody, std::size_t t
       }
     }
   }
+  if (const Cut* cut = archive.cut()) astray_ = cut->manifest.astray;
   std::ranges::sort(ends, std::greater<>());
   const auto liars = static_cast<std::size_t>(roster_->rules().tolerated_faults);
   if (ends.size() > liars) horizon_ = ends[liars];
 }
 
-std::set<DeviceId> FlagBook::unheeded(DeviceId accused) const {
-  return unheeded_.contains(accused) ? unheeded_.at(accused) : std::set<DeviceId>();
+/// A vehicle may have gone anywhere since its last trail.
+bool FlagBook::is_stranger(DeviceId witness, DeviceId about) const {
+  return nearness_.is_stranger(witness, about) &&
+         !roster_->entry(about).value_or(RosterEntry{.vehicle = true}).vehicle;
+}
+
+bool FlagBook::is_unheeded(DeviceId witness, DeviceId about) const {
+  return unheeded_.contains(about) && unheeded_.at(about).contains(witness);
+}
+
+bool FlagBook::oversteps(const Receipt& receipt, const Entry& entry) const {
+  const DeviceId holder = receipt.holder;
+  // A new neighbour's links may all be in the trails that an accident took.
+  const bool far = excerpted_ ? is_unheeded(holder, entry.log.device)
+                              : linked_.contains(entry.log) && is_stranger(holder, entry.log.device) &&
+                                    nearness_.is_placed(holder);
+  if (!far) return false;
+  const auto postdates = [&](const Stamp& stamp) {
+    const auto& stated = stamp.answer.interval;
+    return receipt.interval && stated && receipt.era == stamp.answer.era &&
+           receipt.interval->latest < stated->earliest;
+  };
+  return receipt.reading != ReadingBounds() || std::ranges::any_of(entry.stamps, postdates) ||
+         receipt.hash != entry_hash(encode_payload(entry), roster_->scheme());
+}
+
+std::set<DeviceId> FlagBook::unheeded(DeviceId device, Rows& volume) const {
+  std::set<DeviceId> witnesses = unheeded_.contains(device) ? unheeded_.at(device) : std::set<DeviceId>();
+  std::optional<Entry> last;
+  const auto take = [&](const Receipt& receipt) {
+    if (last && last->log == receipt.log && last->seq == receipt.seq && oversteps(receipt, *last))
+      witnesses.insert(receipt.holder);
+  };
+  for (const LogSpan& span : volume.logs(device)) {
+    if (span.log.stream == Stream::stamps)
+      volume.walk(span.log, {.on_entry = [&](const Entry& entry) { last = entry; }, .on_receipt = take});
+  }
+  return witnesses;
 }
 
 /// With no scale in common, a spell may be against any moment of a start that its accuser heard, or of one

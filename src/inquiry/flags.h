@@ -5,6 +5,7 @@
 
 #include "common/base/verdict.h"
 #include "inquiry/custody.h"
+#include "inquiry/nearness.h"
 #include "inquiry/when.h"
 
 namespace meshtime::inquiry {
@@ -39,8 +40,11 @@ class FlagBook {
   FlagBook(const Archive& archive, const Custody& custody, std::size_t threads);
 
   [[nodiscard]] bool ever_accused(DeviceId device) const { return spells_.contains(device); }
-  /// Those whose accusations of the device were set aside.
-  [[nodiscard]] std::set<DeviceId> unheeded(DeviceId accused) const;
+  /// Whether a receipt speaks for or against the time of an entry, or names another, though its holder was
+  /// nowhere near. One from far away may still date it.
+  [[nodiscard]] bool oversteps(const Receipt& receipt, const Entry& entry) const;
+  /// Those whose accusations of the device, or whose receipts in its volume, were set aside.
+  [[nodiscard]] std::set<DeviceId> unheeded(DeviceId device, Rows& volume) const;
   /// Why the device may have been faulty within a minute of the occasion, in words. Empty if nobody says so
   /// but a lone accuser that was itself shown to be faulty.
   [[nodiscard]] std::string case_against(DeviceId accused, const Occasion& occasion) const;
@@ -55,6 +59,8 @@ class FlagBook {
   [[nodiscard]] bool leaves_lone_witnesses_to_manifest() const { return excerpted_; }
   /// More devices' journals go on to this mesh time than can have been lying.
   [[nodiscard]] MeshTime horizon() const { return horizon_; }
+  /// Whether mesh time is known to have been over a second from true time. It then places nothing in a span.
+  [[nodiscard]] bool is_astray() const { return astray_; }
   [[nodiscard]] std::size_t journals() const { return journals_; }
 
  private:
@@ -63,12 +69,18 @@ class FlagBook {
   [[nodiscard]] bool may_meet(const FlagSpell& spell, const Occasion& occasion) const;
   [[nodiscard]] bool convicting(const std::vector<const FlagSpell*>& spells) const;
 
+  [[nodiscard]] bool is_stranger(DeviceId witness, DeviceId about) const;
+  [[nodiscard]] bool is_unheeded(DeviceId witness, DeviceId about) const;
+
   RosterPtr roster_;
   bool excerpted_;
   std::map<DeviceId, std::vector<FlagSpell>> spells_;
   std::map<DeviceId, std::set<DeviceId>> unheeded_;
+  Nearness nearness_;
+  std::set<LogId> linked_;  ///< The logs of stamps whose starts have trails with links.
   std::size_t journals_ = 0;
   MeshTime horizon_;
+  bool astray_ = false;
 };
 
 }  // namespace meshtime::inquiry

@@ -14,7 +14,10 @@ Inventory inventory_of(Rows& volume, DeviceId device) {
     const auto take_entry = [&](const Entry& entry) {
       found.items.push_back(summary_of(entry));
       if (std::exchange(place, entry.seq) != entry.seq) entry_there = found.items.back();
-      for (const Stamp& stamp : entry.stamps) found.timeless += is_dated(stamp.answer) ? 0U : 1U;
+      for (const Stamp& stamp : entry.stamps) {
+        found.timeless += is_dated(stamp.answer, false) ? 0U : 1U;
+        found.without_true_time += is_dated(stamp.answer, true) ? 0U : 1U;
+      }
     };
     const auto take_receipt = [&](const Receipt& receipt) {
       found.items.push_back(summary_of(receipt, place == receipt.seq ? entry_there : Summary{}));
@@ -30,6 +33,7 @@ Inventory inventory_of(Rows& volume, DeviceId device) {
 Manifest make_manifest(const Judge& judge, std::size_t threads, const InventoryVisitor& visit) {
   const Archive& archive = judge.archive();
   Manifest manifest{archive.roster()->version(), sha256(roster_bytes(*archive.roster())), archive.sources()};
+  manifest.astray = judge.flags().is_astray();
   const std::vector<DeviceId> devices = judge.devices();
   for (const DeviceId device : devices) manifest.shares[device];
   run_jobs(threads, devices.size(), [&](std::size_t job) {
@@ -39,10 +43,10 @@ Manifest make_manifest(const Judge& judge, std::size_t threads, const InventoryV
     const Dossier dossier = judge.dossier(devices[job]);
     share.findings = dossier.findings();
     share.stretches = dossier.counters().all();
-    share.unheeded = judge.flags().unheeded(devices[job]);
+    share.unheeded = judge.flags().unheeded(devices[job], volume);
     if (inventory.items.empty()) return;
     share.items = root_of(inventory.items);
-    share.timeless = inventory.timeless;
+    share.timeless = manifest.astray ? inventory.without_true_time : inventory.timeless;
     visit(devices[job], volume, inventory, dossier);
   });
   return manifest;

@@ -8,6 +8,7 @@ namespace meshtime::inquiry {
 struct Inventory {
   std::vector<Summary> items;
   std::uint64_t timeless = 0;
+  std::uint64_t without_true_time = 0;
 };
 
 /// Every entry, receipt, checkpoint and note of damage that a volume has for a device.

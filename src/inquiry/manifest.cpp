@@ -53,6 +53,8 @@ void take_line(const std::string& line, Manifest& manifest) {
   const Fields fields = split_text(line, '\t');
   if (line == fmt::format("{}1", kFirstLine)) {
     manifest.version = 1;
+  } else if (manifest.version > 1 && line == "astray") {
+    manifest.astray = true;
   } else if (fields[0] == "roster" && fields.size() == 3) {
     manifest.roster_version = number<std::uint32_t>(fields[1]);
     manifest.roster = Reader(from_hex(fields[2]).value_or(Bytes())).array<sizeof(Digest)>();
@@ -100,7 +102,7 @@ bool Manifest::covers_the_same_as(const Manifest& other) const {
 }
 
 bool Manifest::is_timeless(const Answer& answer) const {
-  return version == 1 ? !rough_interval(answer) : !is_dated(answer);
+  return version == 1 ? !rough_interval(answer) : !is_dated(answer, astray);
 }
 
 bool Manifest::names(const Roster& newest) const {
@@ -111,6 +113,7 @@ bool Manifest::names(const Roster& newest) const {
 std::string to_text(const Manifest& manifest) {
   std::string text = fmt::format("{}{}\nroster\t{}\t{}\n", kFirstLine, manifest.version,
                                  manifest.roster_version, to_hex(manifest.roster));
+  if (manifest.astray) text += "astray\n";
   for (const Provenance& source : manifest.sources) text += fmt::format("source\t{}\n", to_line(source));
   for (const auto& [device, share] : manifest.shares) {
     if (share.items) {

@@ -19,7 +19,7 @@ struct Manifest {
     std::vector<Finding> findings;
     // Version 1 has neither of these.
     StretchesByStart stretches;
-    std::set<DeviceId> unheeded;  ///< Their accusations of it were set aside.
+    std::set<DeviceId> unheeded;  ///< Their accusations of it, or their receipts, were set aside.
   };
 
   std::uint32_t roster_version = 0;
@@ -27,9 +27,10 @@ struct Manifest {
   std::vector<Provenance> sources;
   std::map<DeviceId, Share> shares;
   int version = 2;
+  bool astray = false;  ///< See `FlagBook::is_astray`.
 
   /// Whether it counts a stamp as one that no span can be sure to select. Version 1 overlooks those that have
-  /// only a group's time.
+  /// any time at all.
   [[nodiscard]] bool is_timeless(const Answer& answer) const;
   /// Whether both cover the same roster, sources and items, whatever was found about them.
   [[nodiscard]] bool covers_the_same_as(const Manifest& other) const;

@@ -71,9 +71,10 @@ constexpr bool in_range(const std::optional<Interval<T>>& interval) {
 /// or else its group interval.
 std::optional<Interval<MeshTime>> rough_interval(const Answer& answer);
 
-/// Whether it has mesh time or true time. A group's time may be any distance from both.
-inline bool is_dated(const Answer& answer) {
-  return in_range(answer.interval) || in_range(answer.true_interval);
+/// Whether it has true time, or mesh time where that is not `astray`. A group's time may be any distance from
+/// both.
+inline bool is_dated(const Answer& answer, bool astray) {
+  return in_range(answer.true_interval) || (!astray && in_range(answer.interval));
 }
 /// The hull of the rough intervals of an entry's stamps and trails.
 std::optional<Interval<MeshTime>> stated_span(const Entry& entry);

@@ -47,10 +47,10 @@ std::optional<Interval<MeshTime>> reach_of(const Answer& answer) {
   return rough ? std::optional(rough->hull(true_span(answer).value_or(*rough))) : std::nullopt;
 }
 
-std::optional<Interval<MeshTime>> dated_span(const Entry& entry) {
+std::optional<Interval<MeshTime>> dated_span(const Entry& entry, bool astray) {
   std::optional<Interval<MeshTime>> span;
   const auto add = [&](const Answer& answer) {
-    if (const auto reach = reach_of(answer); reach && is_dated(answer))
+    if (const auto reach = reach_of(answer); reach && is_dated(answer, astray))
       span = reach->hull(span.value_or(*reach));
   };
   for (const Stamp& stamp : entry.stamps) add(stamp.answer);

@@ -25,7 +25,7 @@ struct Selection {
 
 /// From the earliest to the latest instant by which a stamp can be selected.
 std::optional<Interval<MeshTime>> reach_of(const Answer& answer);
-/// The hull of that for those of an entry's stamps and trails that are dated.
-std::optional<Interval<MeshTime>> dated_span(const Entry& entry);
+/// The hull of that for those of an entry's stamps and trails that are `is_dated`.
+std::optional<Interval<MeshTime>> dated_span(const Entry& entry, bool astray);
 
 }  // namespace meshtime::inquiry

@@ -10,6 +10,12 @@ namespace {
 constexpr Nanos kFlagsAtOnce = 8;
 constexpr Nanos kFlagEvery = 300 * kSecond;
 
+bool is_far_from_true_time(const Answer& answer) {
+  const auto& [mesh, truth] = std::tie(answer.interval, answer.true_interval);
+  return mesh && truth && in_range(mesh) && in_range(truth) &&
+         !mesh->overlaps({{truth->earliest.ns - kSecond}, {truth->latest.ns + kSecond}});
+}
+
 }  // namespace
 
 void JournalSpells::take(const Entry& entry) {
@@ -17,6 +23,7 @@ void JournalSpells::take(const Entry& entry) {
     last_ = trail.answer.counter;
     if (!excerpted_) course_.add(last_, when_of(trail.answer));
     if (trail.answer.interval && in_range(trail.answer.interval)) end_ = trail.answer.interval->earliest;
+    astray_ = astray_ || is_far_from_true_time(trail.answer);
     for (const TrailLink& link : trail.links) heard_[link.neighbour.device].insert(link.neighbour.boot);
   }
   for (const Note& note : entry.notes) {

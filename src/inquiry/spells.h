@@ -25,6 +25,8 @@ class JournalSpells {
   [[nodiscard]] const std::map<DeviceId, std::set<BootId>>& heard() const { return heard_; }
   /// The last mesh time in it.
   [[nodiscard]] MeshTime end() const { return end_; }
+  /// Whether a trail has a mesh time that is far from its true time.
+  [[nodiscard]] bool is_astray() const { return astray_; }
 
  private:
   struct Raised {
@@ -47,6 +49,7 @@ class JournalSpells {
   std::map<DeviceId, std::set<BootId>> heard_;
   Counter last_;
   MeshTime end_;
+  bool astray_ = false;
 };
 
 }  // namespace meshtime::inquiry

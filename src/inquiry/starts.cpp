@@ -14,8 +14,13 @@ constexpr Nanos kLongestSilence = 180 * kSecond;
 
 }  // namespace
 
-Starts::Starts(const Archive& archive, DeviceId device, Rows& volume, const CounterBook& counters)
-    : archive_(archive), device_(device), counters_(counters), own_disk_(own_disk_spans(volume, device)) {
+Starts::Starts(const Archive& archive, DeviceId device, std::vector<LogSpan> own_disk,
+               const CounterBook& counters, bool astray)
+    : archive_(archive),
+      device_(device),
+      counters_(counters),
+      own_disk_(std::move(own_disk)),
+      astray_(astray) {
   for (const LogSpan& span : own_disk_) {
     std::optional<Seq>& entries = starts_[span.log.boot].on_own_disk;
     entries = std::max(entries.value_or(0), span.log.stream == Stream::stamps ? span.end : 0);
@@ -68,7 +73,7 @@ void Starts::take(const Entry& entry) {
     start.last_stamp = std::max(start.last_stamp, std::optional(stamp.answer.counter));
   }
   start.has_journal = start.has_journal || entry.log.stream == Stream::journal;
-  if (const auto dated = dated_span(entry); dated && !entry.stamps.empty())
+  if (const auto dated = dated_span(entry, astray_); dated && !entry.stamps.empty())
     start.last_stamped = dated->earliest;
   for (const Trail& trail : trails_in(entry)) {
     mark(trail.answer);
@@ -129,7 +134,8 @@ void Starts::report_uncovered(MeshTime horizon, const Report& report) const {
   if (reported) return;
   if (disk) {
     if (!last_seen_ || last_seen_->interval.value_or(kAllTime).earliest + kLongestSilence >= horizon) return;
-    const MeshTime last = reach_of(*last_seen_).value_or(kAllTime).earliest;
+    const MeshTime last =
+        (is_dated(*last_seen_, astray_) ? reach_of(*last_seen_) : std::nullopt).value_or(kAllTime).earliest;
     return report(
         {.log = {device_},
          .kind = FindingKind::uncovered,

@@ -9,7 +9,9 @@ namespace meshtime::inquiry {
 
 class Starts {
  public:
-  Starts(const Archive& archive, DeviceId device, Rows& volume, const CounterBook& counters);
+  /// `own_disk` is what was read from the device's own disk. For `astray`, see `FlagBook::is_astray`.
+  Starts(const Archive& archive, DeviceId device, std::vector<LogSpan> own_disk, const CounterBook& counters,
+         bool astray);
 
   /// Takes each log's entries in order.
   void take(const Entry& entry);
@@ -56,6 +58,7 @@ class Starts {
   DeviceId device_;
   const CounterBook& counters_;
   std::vector<LogSpan> own_disk_;
+  bool astray_;
   std::map<BootId, Start> starts_;
   std::optional<Answer> last_seen_;  ///< The latest in mesh time.
 };

@@ -59,13 +59,9 @@ std::vector<Damage> recorded_damage(Rows& volume, const LogId& log) {
   return all;
 }
 
-std::vector<LogSpan> own_disk_spans(Rows& volume, DeviceId device) {
-  std::vector<LogSpan> spans;
-  volume.scan(device_key(kOwnDiskTable, device), [&](const Row& row) {
-    Reader in(ByteView(row.key).subspan(1));
-    spans.push_back({read_log_id(in), in.word<Seq>(), in.word<Seq>()});
-  });
-  return spans;
+LogSpan own_disk_span(const Row& row) {
+  Reader in(ByteView(row.key).subspan(1));
+  return {read_log_id(in), in.word<Seq>(), in.word<Seq>()};
 }
 
 std::vector<Checkpoint> checkpoints_of(Rows& volume, const LogId& log) {

@@ -32,7 +32,8 @@ Bytes device_key(Table table, DeviceId device);
 /// The device's logs of which the volume holds an entry, a checkpoint or damage.
 std::set<LogId> logs_named(Rows& volume, DeviceId device);
 std::vector<Damage> recorded_damage(Rows& volume, const LogId& log);
-std::vector<LogSpan> own_disk_spans(Rows& volume, DeviceId device);
+/// Of a row of `kOwnDiskTable`.
+LogSpan own_disk_span(const Row& row);
 std::vector<Checkpoint> checkpoints_of(Rows& volume, const LogId& log);
 /// The places of the trails nearest to a counter value on one side of it, nearest first.
 std::vector<std::pair<Nanos, Seq>> trails_beside(Rows& volume, const Member& member, Nanos counter, Side side,

@@ -2,6 +2,7 @@
 
 import contextlib
 import csv
+import hashlib
 import os
 import re
 import shutil
@@ -31,6 +32,10 @@ def write_rows(table: Path, rows: list[dict[str, str]]) -> None:
 def change_store(store: Path, statement: str, *values: object) -> None:
     with contextlib.closing(sqlite3.connect(store)) as database, database:
         assert database.execute(statement, values).rowcount > 0, f"{statement} changed nothing"
+
+
+def checksum(key: bytes, value: bytes) -> int:
+    return int.from_bytes(hashlib.sha256(bytes([len(key)]) + key + value).digest()[:4], "big", signed=True)
 
 
 def place_key(stamp: str) -> bytes:

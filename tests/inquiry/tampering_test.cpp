@@ -6,6 +6,7 @@
 #include "device/roster/builder.h"
 #include "host/provision/keys.h"
 #include "inquiry/events.h"
+#include "inquiry/excerpt.h"
 #include "inquiry/note_book.h"
 #include "tests/inquiry/accident.h"
 
@@ -83,7 +84,20 @@ class Tampering : public testing::Test {
     volume.commit();
   }
 
-  [[nodiscard]] bool is_flagged() const {
+  /// Receipts that put entry 20 a second earlier.
+  [[nodiscard]] std::vector<Receipt> lies_from_far_away() const {
+    std::vector<Receipt> lies;
+    for (const lab::DeviceNumber far : {18U, 30U}) {
+      Receipt& lie = lies.emplace_back(*std::ranges::find(receipts, 20U, &Receipt::seq));
+      const Interval<MeshTime> held = lie.interval.value();
+      lie.holder = accident.cast.id_of(far);
+      lie.interval = {held.earliest - kSecond, held.latest - kSecond};
+      lie.signature = ed25519().sign(accident.key(lie.holder), signed_bytes(lie));
+    }
+    return lies;
+  }
+
+  [[nodiscard]] bool is_in_doubt() const {
     return Judge(*archive, 2).dossier(log.device).on({log, 20}).in_doubt;
   }
 
@@ -258,9 +272,9 @@ TEST_F(Tampering, AStampThatWaitedOutAPauseIsNoFault) {
 TEST_F(Tampering, AnAccusationFromFarAwayIsSetAside) {
   archive = std::make_unique<Archive>(accident.collect(folder.path / "whole"));
   accuse_for_all_time(accident.cast.id_of(30));
-  EXPECT_FALSE(is_flagged());
+  EXPECT_FALSE(is_in_doubt());
   accuse_for_all_time(accident.cast.id_of(5));
-  EXPECT_TRUE(is_flagged());
+  EXPECT_TRUE(is_in_doubt());
 }
 
 TEST_F(Tampering, ARevokedKeysAccusationFromAStartThatNobodyHeardIsSetAside) {
@@ -269,20 +283,21 @@ TEST_F(Tampering, ARevokedKeysAccusationFromAStartThatNobodyHeardIsSetAside) {
   accuse_for_all_time(stolen);
   const RosterAuthority authority(accident.cast.authority(ed25519()), accident.roster->sealed());
   archive->keep_roster(authority.revoke(*accident.roster, std::array{stolen}));
-  EXPECT_FALSE(is_flagged());
+  EXPECT_FALSE(is_in_doubt());
 }
 
-TEST_F(Tampering, DISABLED_TwoKeysFromFarAwayDoNotRefuteAStamp) {
+TEST_F(Tampering, TwoKeysFromFarAwayDoNotRefuteAStampInAnArchive) {
   archive = std::make_unique<Archive>(accident.collect(folder.path / "whole"));
-  for (const lab::DeviceNumber far : {18U, 30U}) {
-    Receipt& lie = receipts.emplace_back(Receipt(*std::ranges::find(receipts, 20U, &Receipt::seq)));
-    const Interval<MeshTime> held = lie.interval.value();
-    lie.holder = accident.cast.id_of(far);
-    lie.interval = {held.earliest - kSecond, held.latest - kSecond};
-    lie.signature = ed25519().sign(accident.key(lie.holder), signed_bytes(lie));
-  }
+  std::ranges::copy(lies_from_far_away(), std::back_inserter(receipts));
   collect();
-  EXPECT_FALSE(Judge(*archive, 2).dossier(log.device).on({log, 20}).refuted) << "two strangers refute it";
+  EXPECT_FALSE(is_in_doubt());
+  write_excerpt(*archive, {.devices = {log.device}}, folder.path / "excerpt", 2);
+  archive = std::make_unique<Archive>(folder.path / "excerpt");
+  EXPECT_FALSE(is_in_doubt());
+}
+
+TEST_F(Tampering, DISABLED_TwoKeysFromFarAwayDoNotRefuteARecordByItself) {
+  EXPECT_NO_THROW(verify_record(encode_record(entries[20], 0), accident.roster, lies_from_far_away()));
 }
 
 TEST_F(Tampering, ReceiptsDateAnEntryFromBothSides) {

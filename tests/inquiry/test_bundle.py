@@ -52,7 +52,8 @@ class Bundle(Case):
             self.assertRegex(check_bundle(bundle)[1], "^NOT VERIFIED: timeline.html was altered")
 
     def test_it_verifies_over_any_span_in_any_zone(self) -> None:
-        for number, span in enumerate([("--from", "2001-01-01", "--to", "2060-01-01"), ("--zone", "America/Santiago")]):
+        for number, span in enumerate([("--from", "2001-01-01", "--to", "2060-01-01"), ("--zone", "America/Santiago"),
+                                       ("--from", "2017-01-01", "--zone", "+10")]):
             text("bundle", self.archive, "--devices", "3", *span, "--out", self.place(str(number)))
             self.assertEqual(check_bundle(self.place(str(number))), (0, "VERIFIED"))
 

@@ -58,6 +58,13 @@ class Counters(Played):
         listed = self.timeline(self.archive)[1]
         self.assertEqual({listed[each]["in_doubt"] for each in self.made(0, 1650)}, {"1"})
 
+    def test_doubt_ends_though_an_accusers_disk_was_full_as_its_flag_cleared(self) -> None:
+        self.play(ANCHORS + """duration_s = 480
+            event = [{at_s = 100, do = "clock_fault", devices = [5], rate_ppm = 5000, for_s = 20},
+                     {at_s = 125, do = "disk_full", devices = [3], for_s = 120},
+                     {at_s = 126, do = "burst", devices = [3], stamps_each = 20, within_s = 100}]""")
+        self.assert_not_in_doubt(self.made(360, 480, 5))
+
     def test_a_jump_and_a_restart_void_no_other_stamp(self) -> None:
         self.play(ANCHORS + """duration_s = 560
             event = [{at_s = 200, do = "clock_fault", devices = [5], step_us = 40_000_000, for_s = 1},

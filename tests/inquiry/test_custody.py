@@ -6,7 +6,7 @@ import shutil
 import sqlite3
 from pathlib import Path
 
-from case import BLAST, Case, change_store, check_bundle, place_key
+from case import BLAST, Case, change_store, check_bundle, checksum, place_key
 from mine import ask, run, text
 
 TSA = """
@@ -136,10 +136,19 @@ class Custody(Case):
                                     (place_key(stamp)[:-1] + b"\2",)).fetchall()
         for key, value in rows:
             moved = key[:14] + (1000).to_bytes(5, "big") + key[19:]
-            checksum = int.from_bytes(hashlib.sha256(bytes([len(moved)]) + moved + value).digest()[:4], signed=True)
-            change_store(store, "UPDATE item SET key = ?, sum = ? WHERE key = ?", moved, checksum, key)
+            change_store(store, "UPDATE item SET key = ?, sum = ? WHERE key = ?", moved, checksum(moved, value), key)
         self.assertIn("left out", text("audit", archive, "--root", root, code=1))
         self.assertTrue(ask("verify", stamp, "--archive", archive)["in_doubt"])
+
+    def test_a_word_added_after_a_seal_does_not_hide_a_missing_disk(self) -> None:
+        archive = self.copy(self.archive)
+        root, [missing] = ask("seal", archive)["root"], ask("audit", archive)["missing_disks"]
+        stamp = next(name for name in self.truth if name.startswith(f"{missing}-"))
+        for stream in (b"\0", b"\1"):
+            key = b"W" + place_key(stamp)[1:13] + stream + bytes(8) + (1000).to_bytes(8, "big")
+            change_store(archive / f"logs/{missing}/store.db", "INSERT INTO item VALUES(?, ?, ?)", key, b"\1",
+                         checksum(key, b"\1"))
+        self.assertEqual(ask("audit", archive, "--root", root)["missing_disks"], [missing])
 
     def test_a_bundle_tells_of_a_broken_seal(self) -> None:
         archive = self.copy(self.archive)

@@ -4,7 +4,7 @@ import hashlib
 import shutil
 from pathlib import Path
 
-from case import HERE, Case, change_store, check_bundle, rows_of
+from case import HERE, Case, change_store, check_bundle, checksum, rows_of
 from mine import BUILD, run, text
 
 JOURNALS = "DELETE FROM item WHERE substr(key, 1, 1) IN (x'43', x'45', x'54') AND substr(key, 14, 1) = x'01'"
@@ -12,8 +12,7 @@ JOURNALS = "DELETE FROM item WHERE substr(key, 1, 1) IN (x'43', x'45', x'54') AN
 
 def add_note(excerpt: Path, device: int, note: bytes) -> None:
     key = b"N" + device.to_bytes(4, "big") + hashlib.sha256(note).digest()
-    checksum = int.from_bytes(hashlib.sha256(bytes([len(key)]) + key + note).digest()[:4], "big", signed=True)
-    change_store(excerpt, "INSERT OR REPLACE INTO item VALUES(?, ?, ?)", key, note, checksum)
+    change_store(excerpt, "INSERT OR REPLACE INTO item VALUES(?, ?, ?)", key, note, checksum(key, note))
 
 
 class Notes(Case):

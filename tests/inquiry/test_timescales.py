@@ -50,6 +50,9 @@ class Timescales(Played):
             last = self.stamps[self.made(250, 300, 0)[-1]]
             leads.append(int(last["time_ns"] or 0) - int(last["true_ns"]))
             if leads[-1] > 250 * 10**9:
+                summary, listed = self.timeline(self.archive, *span(100, 140))
+                self.assertGreaterEqual(summary["timeless"], len(set(self.made(0, 140)) - listed.keys()))
+                self.assert_bundles(*span(100, 300))
                 return
         self.fail(f"no mine's clock led: {leads}")
 
