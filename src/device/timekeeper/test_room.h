@@ -62,7 +62,9 @@ class TestRoom {
 
   /// Sends a message from outside, now.
   void inject(DeviceId to, const Message& message) {
-    in_air_.emplace(now + Ratings{}.floor(message.body.size()), std::pair(to, message));
+    in_air_.emplace(
+        now + roster->rules().ratings.floor(message.body.size()) + (jitter > 0 ? random.below(jitter) : 0),
+        std::pair(to, message));
   }
 
   void run(Nanos span) {
@@ -89,6 +91,7 @@ class TestRoom {
   std::deque<Node> nodes;
   Nanos now = 0;
   bool feeds = true;
+  Nanos jitter = 0;      ///< Each frame is later than the floor by up to this.
   Nanos feed_gap_s = 1;  ///< The second feed is half of that behind the first.
   std::vector<Accusation> accusations;
   Bytes last_trail;

@@ -340,5 +340,22 @@ TEST(Timekeeper, AnEarlierReleasesCalendarCountsOnlyIfItWasAlwaysRated) {
   }
 }
 
+TEST(Timekeeper, DISABLED_MeshTimeRunsWithCrystalsThatAreAllAlike) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    TestRoom room(12, 0, seed, {.ratings = {.offset_ppb = 200 * kPpm, .shock_ppb = 5 * kPpm}});
+    room.jitter = 300 * kMicrosecond;
+    for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+      room.nodes[device].clock = {};
+      room.start(device, 0);
+    }
+    room.run(150 * kSecond);
+    const Answer first = room.answer(0);
+    room.run(100 * kSecond);
+    const Answer last = room.answer(0);
+    const Nanos gained = (last.time.value() - first.time.value()) - (last.counter - first.counter);
+    EXPECT_LE(std::abs(gained), 100 * kMicrosecond) << "over 1 ppm from every crystal, on seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace meshtime
