@@ -171,6 +171,30 @@ TEST(Collector, ReceiptsThatCameAfterItBeganToReadAreKeptForItsNextVisit) {
   EXPECT_EQ(receipts_on(node.disk, log), 0U);
 }
 
+TEST(Collector, HoldersKeepTheReceiptsThatAPowerCutTookFromTheIssuer) {
+  LogMesh mesh(3);
+  LogMesh::Node& node = mesh.nodes[0];
+  const LogId log{0, node.boot};
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 2);
+  node.cut_off = true;
+  mesh.start(0);
+  mesh.run(kSecond);
+  ASSERT_EQ(receipts_on(node.disk, log), 2U);
+  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement(log, 2, 3), node.now()).value);
+  node.cut_off = false;
+  mesh.run(100 * kSecond);
+  EXPECT_EQ(mesh.disks_with(issued[0]), 0);
+  EXPECT_THAT(mesh.holders_of(issued[1]), testing::ElementsAre(1, 2));
+}
+
+TEST(Salvage, NewKeysDoNotWaitForEntriesThatHadNoCopy) {
+  LogMesh mesh(4);
+  stamp_alone(mesh, 0);
+  mesh.stamp_many(0, 3, true);
+  mesh.salvage(0, [](ByteView key) { return key[0] == 'E' || key[0] == 'R'; });
+  EXPECT_EQ(mesh.stamp_batch(0, 9, 1)[0].error, "");
+}
+
 /// A row of the index as each release wrote it, for an own log of 5 entries whose first 3 are erased.
 Bytes released_row(std::uint8_t version) {
   Writer out;

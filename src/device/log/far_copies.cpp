@@ -79,6 +79,16 @@ bool FarCopies::is_lopsided(const LogState& state, Seq seq) const {
   return holders.size() < kWantedReceipts || surroundings_.overlap(holders[0], holders[1]) >= 3;
 }
 
+bool FarCopies::is_near_a_gateway() const {
+  return uploader_.flowing().value_or(net::kMaxHops) <= kNoFurtherHops;
+}
+
+/// A second journey towards a busy gateway would only slow the first. So what it has yet to take goes the
+/// other way, once, unless that soon ends.
+RangeSet FarCopies::at_risk(const LogState& state, const RangeSet& places) const {
+  return dead_end_ ? RangeSet() : places - state.archived() - held_once(state.copies, Copy::Kind::far);
+}
+
 void FarCopies::run() {
   if (!next_timer().due(context_.now)) return;
   if (!due_.due(context_.now)) return probe();
@@ -86,7 +96,7 @@ void FarCopies::run() {
   const LogId current{context_.self(), context_.boot()};
   const std::optional<int> hops = uploader_.flowing();
   if (context_.now >= rest_until_) {
-    ripe_ = hops ? ripening_ : store_.state(current).end;
+    ripe_ = hops && !uploader_.is_crowded() ? ripening_ : store_.state(current).end;
     ripening_ = store_.state(current).end;
     rest_until_ =
         context_.now + std::max({context_.on_battery() ? kRestOnBattery : kRestOnMains, round_trip_});
@@ -97,17 +107,16 @@ void FarCopies::run() {
     RangeSet places = owed(log, state);
     if (!places.empty()) due_ = rest_until_;
     if (log == current) places = places & RangeSet(0, ripe_);
-    // A second journey through the same tunnels would only slow the first, so all that goes is what the
-    // gateway has not taken in its time.
-    if (hops.value_or(net::kMaxHops) <= kNoFurtherHops &&
-        (uploader_.is_crowded() || !(places - state.archived()).empty()))
-      places = places - state.archived();
+    if (is_near_a_gateway() && (uploader_.is_crowded() || !(places - state.archived()).empty()))
+      places = at_risk(state, places);
     if (context_.now < archived_at_) places = places - state.archived();
     if (!places.empty() && (!next || log == current)) next = {log, std::move(places)};
   }
   if (!next) return;
+  const std::optional<DeviceId> away_from =
+      hops && failures_ == 0 && !dead_end_ ? uploader_.first_relay() : avoided_;
   const auto first_hop =
-      surroundings_.knows_places() ? surroundings_.furthest(avoided_, {}, detour_) : std::nullopt;
+      surroundings_.knows_places() ? surroundings_.furthest(away_from, {}, detour_) : std::nullopt;
   if (!first_hop) {
     due_ = rest_until_ = context_.now + (surroundings_.listened() < kLookAgain ? kGather : kLookAgain);
     return;
@@ -156,7 +165,9 @@ void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicato
   const bool quick = !outcome.crowded &&
                      outcome.round_trip < 2 * kSecond + 10 * context_.air.hop_time(context_.usual_bytes());
   // Slow air is shared with others who are sending theirs.
-  const Nanos rest = quick || !context_.on_battery() ? 0 : std::min(3 * outcome.round_trip, kLongestRest);
+  const Nanos rest = quick || !context_.on_battery() || is_near_a_gateway()
+                         ? 0
+                         : std::min(3 * outcome.round_trip, kLongestRest);
   due_ = context_.now + rest;
   if (!kept) {
     avoided_ = first_hop;
@@ -178,6 +189,7 @@ void FarCopies::on_outcome(const LogId& log, DeviceId first_hop, const Replicato
   store_.note_far(log, said.short_by == 0 ? held : outcome.sent & held & again);
   for (const auto& [own, state] : store_.own_logs())
     store_.owe_far(own, stopped_short(state, said.short_by + kWorthAnotherCopy - 1));
+  dead_end_ = said.short_by >= kWorthAnotherCopy;
   if (said.short_by > 0) wake();
   if (said.short_by > 0) avoided_ = first_hop;
 }

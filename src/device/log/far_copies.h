@@ -34,6 +34,8 @@ class FarCopies {
 
  private:
   [[nodiscard]] RangeSet owed(const LogId& log, const LogState& state) const;
+  [[nodiscard]] bool is_near_a_gateway() const;
+  [[nodiscard]] RangeSet at_risk(const LogState& state, const RangeSet& places) const;
   [[nodiscard]] bool is_lopsided(const LogState& state, Seq seq) const;
   /// The entries that count as copied, though no copy has come within `short_by` of the whole way.
   [[nodiscard]] static RangeSet stopped_short(const LogState& state, std::size_t short_by);
@@ -57,6 +59,7 @@ class FarCopies {
   Seq ripening_ = 0;                 ///< and those before this once a gateway has had its chance.
   std::optional<DeviceId> avoided_;  ///< The first hop of a way that led nowhere.
   std::optional<Checkpoint> checkpoint_;
+  bool dead_end_ = false;  ///< The last way ended well short.
   std::uint8_t detour_ = 0;
   std::size_t out_ = 0;
   std::size_t window_ = 1;

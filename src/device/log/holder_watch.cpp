@@ -22,6 +22,13 @@ constexpr Nanos kGoneAfterAStart = 180 * kSecond;
 constexpr Nanos kCheckFarOnMains = 120 * kSecond;
 constexpr Nanos kCheckFarOnBattery = 900 * kSecond;
 
+/// No more ranges than a request can list.
+RangeSet spared_of(const LogState& state) {
+  const std::vector<RangeSet::Range>& ranges = state.spared.ranges();
+  if (ranges.size() <= kMaxStatedRanges) return state.spared;
+  return state.spared | RangeSet(ranges[kMaxStatedRanges - 1].first, state.spared.end());
+}
+
 }  // namespace
 
 void HolderWatch::doubt(DeviceId neighbour) {
@@ -106,7 +113,8 @@ const Acknowledgement* HolderWatch::notice_for(const Key& key) const {
   for (const auto& [log, state] : store_.own_logs()) {
     const Copy* copy = state.copy_at(key.second, key.first);
     for (const Acknowledgement& notice : state.notices) {
-      if (copy != nullptr && !(copy->held & RangeSet(notice.first, notice.end)).empty()) return &notice;
+      if (copy != nullptr && !((copy->held & RangeSet(notice.first, notice.end)) - spared_of(state)).empty())
+        return &notice;
     }
   }
   return nullptr;
@@ -253,7 +261,10 @@ void HolderWatch::ask(const Key& key, Contact& contact) {
                       .patience = key.first == kNear && notice == nullptr
                                       ? 2 * kSecond << std::min(contact.silences, 2)
                                       : 30 * kSecond};
-  if (notice != nullptr) job.request.acknowledgement = encode_acknowledgement(*notice);
+  if (notice != nullptr) {
+    job.request.acknowledgement = encode_acknowledgement(*notice);
+    job.request.spared = spared_of(store_.state(notice->log));
+  }
   contact.asking = true;
   const bool tells = std::exchange(contact.to_tell, false);
   contact.ask_at.clear();

@@ -97,6 +97,14 @@ void KeyBook::count(std::function<void(const TallyPtr&)> then) {
   });
 }
 
+bool KeyBook::may_come_back(const LogId& log) const {
+  const LogState& state = store_.state(log);
+  // Of an earlier start, a power cut may have taken the news of a copy.
+  const RangeSet copied =
+      log.boot == context_.boot() ? held_once(state.copies, Copy::Kind::near) | state.awaited : state.lost;
+  return !(state.lost & copied).empty();
+}
+
 void KeyBook::on_count(const Tally& tally) {
   give_up_at_.no_later_than(context_.now + kGoneAfter);
   const bool patient = !give_up_at_.due(context_.now);
@@ -105,7 +113,7 @@ void KeyBook::on_count(const Tally& tally) {
   for (const auto& [log, counted] : tally.logs) {
     const LogState& state = store_.state(log);
     const bool lacks = counted.found < counted.expected;
-    if (stage_ == Stage::count ? lacks || state.keys_in_doubt : lacks && patient && !state.lost.empty()) {
+    if (stage_ == Stage::count ? lacks || state.keys_in_doubt : lacks && patient && may_come_back(log)) {
       short_.push_back(log);
     } else {
       store_.note_keys(log, counted.found + state.keys - std::min(state.keys, counted.expected));
@@ -148,7 +156,7 @@ void KeyBook::rewrite_next() {
 
 /// The missing keys may be those of lost entries, which bring them back.
 void KeyBook::await_repairs() {
-  std::erase_if(short_, [&](const LogId& log) { return store_.state(log).lost.empty(); });
+  std::erase_if(short_, [&](const LogId& log) { return !may_come_back(log); });
   if (short_.empty() || give_up_at_.due(context_.now)) return go_on(Stage::recount, 0);
   if (context_.now >= repair_at_ && context_.neighbours_asked) {
     repair_at_ = context_.now + kRepairEvery;

@@ -49,6 +49,8 @@ class KeyBook {
   /// Neither calls back once `check` has been called again.
   void scan(std::function<void(const std::vector<Row>&)> visit, std::function<void(bool whole)> then);
   void count(std::function<void(const TallyPtr&)> then);
+  /// Whether a neighbour may have entries that this log has lost.
+  [[nodiscard]] bool may_come_back(const LogId& log) const;
   void on_count(const Tally& tally);
   void rewrite_next();
   void await_repairs();

@@ -265,7 +265,7 @@ Checked<bool> Log::acknowledge(const Acknowledgement& acknowledgement, Uptime no
     return Problem("the device could not erase records: ", error);
   // A collector learns how an erase ended by asking for it again.
   if (!parts.store.loaded() || parts.pruner.is_freeing(acknowledgement.log, acknowledgement.first) ||
-      !parts.pruner.free(acknowledgement, {}))
+      !parts.pruner.free(acknowledgement, {}, {}))
     return false;
   if (acknowledgement.log.device == parts.context.self()) parts.watch.on_collected();
   finish();

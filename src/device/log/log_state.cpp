@@ -8,9 +8,9 @@ namespace {
 constexpr std::uint8_t kIndexVersion = 4;
 constexpr std::size_t kMaxWay = 16;
 
-constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,     &LogState::erased,
-                                &LogState::collected, &LogState::copied,   &LogState::far,
-                                &LogState::released,  &LogState::withdrawn};
+constexpr std::array kSavedSets{&LogState::stored,    &LogState::lost,      &LogState::erased,
+                                &LogState::collected, &LogState::copied,    &LogState::far,
+                                &LogState::released,  &LogState::withdrawn, &LogState::spared};
 constexpr std::size_t kSetsInVersion3 = 6;
 
 /// The places that a row of version 1 or 2, of one of the device's own logs, calls archived.

@@ -83,10 +83,10 @@ void LogStore::on_index(DiskIndex index) {
     // Its row has been made afresh.
     if (state.order == 0) update(log, [this](LogState& changed) { changed.order = ++last_order_; });
   }
-  has_owner_ = index.owner.has_value();
+  has_rows_ = index.owner || index.has_state || !logs_.empty();
+  may_lack_entries_ = index.owner ? index.owner->may_lack_entries : !has_rows_;
   if (index.owner) neighbours_ = index.owner->neighbours;
-  set_may_lack_entries(losses_ > 0 || !index.whole ||
-                       (index.owner ? index.owner->may_lack_entries : logs_.empty() && !index.has_state));
+  if (losses_ > 0 || !index.whole) set_may_lack_entries(true);
   loaded_ = true;
   drop_unqualified();
   events_.on_loaded();
@@ -133,10 +133,10 @@ bool LogStore::note_losses(const DiskResult& result) {
 void LogStore::set_may_lack_entries(bool may) {
   if (std::exchange(may_lack_entries_, may) == may) return;
   owner_saved_ = false;
-  // With no such row, the next start takes the disk for an empty one.
-  if (!has_owner_) return;
+  // An empty disk needs no row to say that it is.
+  if (!has_rows_) return;
   save_owner();
-  if (loaded_) context_.disk.flush();
+  context_.disk.flush();
 }
 
 void LogStore::set_neighbours(std::vector<DeviceId> neighbours) {
@@ -147,7 +147,7 @@ void LogStore::set_neighbours(std::vector<DeviceId> neighbours) {
 void LogStore::save_owner() {
   if (owner_saved_) return;
   owner_saved_ = context_.disk.write_lazily(owner(), context_.now);
-  has_owner_ = has_owner_ || owner_saved_;
+  has_rows_ = true;
 }
 
 Row LogStore::owner() const {
@@ -224,7 +224,6 @@ void LogStore::on_put(Put put, DiskResult& result, const DiskQueue::Done& done) 
     // Its neighbours are about to be the only ones that have it. A full disk may still change a row that it
     // has.
     if (log.stream == Stream::stamps && done) {
-      has_owner_ = true;
       return context_.disk.write_alone({}, {owner()}, [this, done, result](DiskResult& marked) mutable {
         owner_saved_ = owner_saved_ && marked.error.empty();
         done(result);
@@ -454,6 +453,10 @@ void LogStore::note_oversize(const LogId& log, Seq seq) {
 void LogStore::note_collected(const Acknowledgement& acknowledgement) {
   const RangeSet places(acknowledgement.first, acknowledgement.end);
   update(acknowledgement.log, [&](LogState& changed) {
+    // A power cut may have taken the receipts of an earlier start.
+    if (acknowledgement.log.device == context_.self() && acknowledgement.log.boot != context_.boot() &&
+        acknowledgement.log.stream == Stream::stamps)
+      changed.spared = changed.spared | ((places & changed.stored) - changed.copied);
     changed.collected = changed.collected | (places & RangeSet(0, changed.end));
     changed.erased = changed.erased | (changed.collected - changed.stored);
     changed.lost = changed.lost - places;

@@ -171,8 +171,8 @@ class LogStore {
   Deadline retry_at_;
   std::set<LogId> with_unread_;
   std::uint32_t losses_ = 0;
-  bool has_owner_ = false;    ///< The disk has a row for it,
-  bool owner_saved_ = false;  ///< and that is up to date.
+  bool has_rows_ = false;
+  bool owner_saved_ = false;
   bool may_lack_entries_ = false;
   std::vector<DeviceId> neighbours_;
   std::uint64_t capacity_ = 0;

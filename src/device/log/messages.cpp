@@ -82,7 +82,10 @@ Bytes encode_request(const Request& request) {
     out.varint(request.span.end - request.span.first);
   }
   if (!request.checkpoint.empty()) out.sized(request.checkpoint);
-  if (!request.acknowledgement.empty()) out.sized(request.acknowledgement);
+  if (!request.acknowledgement.empty()) {
+    out.sized(request.acknowledgement);
+    request.spared.write(out);
+  }
   out.raw(request.entries);
   return out.take();
 }
@@ -102,7 +105,10 @@ std::optional<Request> decode_request(ByteView bytes) {
     request.span.end = request.span.first + in.varint(kMaxSpan);
   }
   if ((flags & kHasCheckpoint) != 0) request.checkpoint = copy_of(in.sized());
-  if ((flags & kHasAcknowledgement) != 0) request.acknowledgement = copy_of(in.sized());
+  if ((flags & kHasAcknowledgement) != 0) {
+    request.acknowledgement = copy_of(in.sized());
+    request.spared = RangeSet::read(in);
+  }
   request.entries = copy_of(in.rest());
   return in.ok() ? std::optional(std::move(request)) : std::nullopt;
 }

@@ -36,6 +36,7 @@ struct Request {
   RangeSet::Range span;
   Bytes checkpoint;       ///< In its short form, or empty.
   Bytes acknowledgement;  ///< A collector's, or empty.
+  RangeSet spared;        ///< With that: the places which it does not free.
   Bytes entries;          ///< See device/log/batch.h.
 };
 

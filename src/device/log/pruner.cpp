@@ -56,13 +56,14 @@ void Pruner::add(Job job) {
   if (queue_.size() == 1) find_block();
 }
 
-bool Pruner::free(const Acknowledgement& acknowledgement, std::function<void()> done) {
+bool Pruner::free(const Acknowledgement& acknowledgement, const RangeSet& spared,
+                  std::function<void()> done) {
   if (queue_.size() >= kMaxQueued) return false;
   store_.note_collected(acknowledgement);
   // The collector cannot have receipts that came after it began to read, or have yet to come.
   const LogState& state = store_.state(acknowledgement.log);
   add({acknowledgement.log,
-       RangeSet(acknowledgement.first, acknowledgement.end) - state.awaited - state.uncollected,
+       RangeSet(acknowledgement.first, acknowledgement.end) - spared - state.awaited - state.uncollected,
        std::move(done)});
   return true;
 }

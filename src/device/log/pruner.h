@@ -17,9 +17,9 @@ class Pruner {
   Pruner(Context& context, LogStore& store, Archives& archives, Uploader& uploader, KeyBook& keys)
       : context_(context), store_(store), archives_(archives), uploader_(uploader), keys_(keys) {}
 
-  /// Takes a collector's verified acknowledgement, and erases its entries now. False if too much is waiting
-  /// to be erased. Otherwise `done`, if given, is called later.
-  bool free(const Acknowledgement& acknowledgement, std::function<void()> done);
+  /// Takes a collector's verified acknowledgement, and erases its entries now, but for those `spared`. False
+  /// if too much is waiting to be erased. Otherwise `done`, if given, is called later.
+  bool free(const Acknowledgement& acknowledgement, const RangeSet& spared, std::function<void()> done);
   /// If the disk is full or a limit is near, asks the archives about the oldest entries, and erases those
   /// that two of them have.
   void free_if_needed();

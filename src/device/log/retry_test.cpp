@@ -72,6 +72,20 @@ TEST(RetryKey, WaitsForHoldersThatOtherNeighboursMissButNotForEver) {
   }
 }
 
+TEST(RetryKey, WaitsThroughAPowerCutSoonAfterTheDiskWasFoundOld) {
+  LogMesh mesh(4);
+  mesh.stamp_many(0, 1);
+  const TestDisk old = mesh.nodes[0].disk;
+  mesh.stamp_many(0, 1, true);
+  mesh.nodes[0].cut_off = true;
+  mesh.nodes[0].disk = old;
+  mesh.start(0);
+  mesh.nodes[0].losses = 1;
+  mesh.run(kSecond);
+  mesh.start(0);
+  expect_in_doubt(mesh.stamp_batch(0, 0, 1)[0]);
+}
+
 /// The timekeeper saves its state, as it does once it has a time.
 void save_states(LogMesh& mesh) {
   for (LogMesh::Node& node : mesh.nodes) {

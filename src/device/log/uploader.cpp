@@ -347,6 +347,13 @@ bool Uploader::is_crowded() const {
   return slowed_at_ > Uptime{} && context_.now - slowed_at_ < kNoHurry / 3;
 }
 
+std::optional<DeviceId> Uploader::first_relay() const {
+  const std::vector<const net::Route*> routes = archives_.usable();
+  const std::optional<net::Step> step =
+      routes.empty() ? std::nullopt : routes_.step(routes[0]->advert.gateway, {}, {});
+  return step ? std::optional(step->to) : std::nullopt;
+}
+
 std::optional<int> Uploader::flowing() const {
   const std::vector<const net::Route*> routes = archives_.usable();
   if (routes.empty() || archives_.failures() > (is_crowded() ? 3 : 0) || outlet_ != Outlet::nearest)

@@ -35,6 +35,8 @@ class Uploader {
   [[nodiscard]] bool has_heard_a_gateway() const { return !editions_.empty(); }
   /// Relays on the way to the gateway have lately had queues.
   [[nodiscard]] bool is_crowded() const;
+  /// The neighbour through which entries now go to a gateway.
+  [[nodiscard]] std::optional<DeviceId> first_relay() const;
   /// The hops to the gateway that new entries are reaching; absent if they are not.
   [[nodiscard]] std::optional<int> flowing() const;
 
