@@ -14,6 +14,7 @@ Routes used links that were only heard. A moved device said that it had lost all
 
 - Routes use only peers.
 - A device that has none of its old neighbours, but new ones, has lost nobody. With a gateway out of touch, a finding says that the device may have moved.
+- Where several have never been heard, as after a restart during a cut, none is called dead outright.
 - A device that a reporting neighbour has named and not lost is only late, and so are those behind it. While any is, silence with no witness is late too.
 
 ## Cost

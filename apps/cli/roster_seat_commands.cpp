@@ -64,14 +64,15 @@ class Seating {
 
   /// The time now, unless this computer's clock is plainly wrong. A key's end cannot be dated again.
   TrueTime checked_now() {
-    const TrueTime now = calendar_now();
+    const TrueTime now =
+        arguments_.has("--date") ? stated_date(arguments_) + (host_now() - began_) : calendar_now();
     const Answer answer = device_ ? device_->now() : Answer{};
     const auto& proven = answer.true_interval;
     const bool too_early = now + kClockTolerance < mine.roster().sealed();
     if (!too_early && (!proven || proven->widened(kClockTolerance).contains(now))) return now;
-    throw BadInput(
-        fmt::format("this computer's clock says {}, which {}: set it", zone().format(now.ns),
-                    too_early ? "is before the roster was sealed" : "the mine's anchor contradicts"));
+    throw BadInput(fmt::format("it cannot be {} now, {}: set this computer's clock, or give the right --date",
+                               zone().format(now.ns),
+                               too_early ? "before the roster was sealed" : "by the mine's anchor"));
   }
 
   /// Gives the roster to the running device. False if there is none.
@@ -136,6 +137,7 @@ class Seating {
 
   const Arguments& arguments_;
   std::unique_ptr<RunningDevice> device_;
+  HostTime began_ = host_now();
   CensusReport census_;
   std::optional<HostTime> counted_;
 };
@@ -245,11 +247,12 @@ int run_retire(const Arguments& arguments) {
   Seating seating(arguments);
   Mine& mine = seating.mine;
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
-  RosterPtr next = mine.authority(seating.checked_now()).retire(mine.roster(), devices);
-  guard_quorum(seating, *next, devices,
+  // A census can take minutes, so the update that is kept is signed after it.
+  const auto retired = [&] { return mine.authority(seating.checked_now()).retire(mine.roster(), devices); };
+  guard_quorum(seating, *retired(), devices,
                "A voter counts once it is heard to use its new key, five minutes after the rotation reaches "
                "it: wait, or retire fewer");
-  mine.commit(std::move(next));
+  mine.commit(retired());
   return report_change(arguments, mine,
                        fmt::format("Retired the old key of {}.", describe_devices(mine.roster(), devices)),
                        devices);
@@ -259,9 +262,11 @@ int run_revoke(const Arguments& arguments) {
   Seating seating(arguments);
   Mine& mine = seating.mine;
   const std::vector<DeviceId> devices = named_devices(arguments, "DEVICE", mine.roster());
-  const TrueTime now = seating.checked_now();
-  const TrueTime effective = past_time(arguments, "--effective").value_or(now);
-  RosterPtr next = mine.authority(now, effective).revoke(mine.roster(), devices);
+  const TrueTime effective = past_time(arguments, "--effective").value_or(seating.checked_now());
+  const auto revoked = [&] {
+    return mine.authority(seating.checked_now(), effective).revoke(mine.roster(), devices);
+  };
+  RosterPtr next = revoked();
   std::string what =
       fmt::format("Revoked {} from {}.", describe_devices(*next, devices), zone().format(effective.ns));
   const bool new_era = arguments.has("--new-era");
@@ -270,6 +275,7 @@ int run_revoke(const Arguments& arguments) {
     what = fmt::format("{}\n{}", what, describe_era(*next));
   } else {
     guard_quorum(seating, *next, devices, "Revoke fewer and reseat in between, or add --new-era");
+    next = revoked();
   }
   mine.commit(std::move(next));
   if (new_era) mine.note_seats_fair();
@@ -283,6 +289,7 @@ void add_roster_seat_commands(Commands& commands) {
                       "End a rotation: stop accepting the old key",
                       {mine_parameter(),
                        {"DEVICE", Parameter::one_or_more, "A device's name, number or public key"},
+                       date_parameter(),
                        alive_parameter()},
                       run_retire});
   commands.push_back(

@@ -216,7 +216,7 @@ def lose_the_quorum(mine: Tunnel) -> None:
     shown = mine.authority("show")
     assert (shown["era"], sorted(shown["voters"])) == (1, [0, 1, 3])
     mine.await_roster()
-    assert mine.on(3, "now", codes=(0, 1))["boot"] != before["boot"]
+    mine.until("device 3 has restarted", lambda: mine.on(3, "now", codes=(0, 1))["boot"] != before["boot"])
     mine.start(4)
     for device in mine.daemons:
         mine.await_service(device)

@@ -28,6 +28,16 @@ class Commands(FolderTest):
         for number in range(devices):
             self.roster("enrol", self.key(number), "--name", f"gas-{number}")
 
+    def test_a_revocation_is_dated_by_date_and_never_long_before_the_sealing(self) -> None:
+        self.draft(7)
+        self.roster("seal")
+        early = self.roster("revoke", "gas-1", "--date", f"@{int(time.time()) - 86_400}", code=2)
+        self.assertIn("before the roster was sealed", early["error"])
+        later = time.time() + 400 * 86_400
+        said = text("roster", "revoke", "gas-1", "--date", f"@{int(later)}", *self.mine)
+        self.assertRegex(said, "from (" + "|".join(time.strftime("%Y-%m-%d", time.gmtime(later + days * 86_400))
+                                                   for days in (-1, 0, 1)) + ")")
+
     def test_presets_hold_for_the_worst_ordinary_hardware(self) -> None:
         for preset in (["wired"], ["radio", "--bit-rate", "250000", "--fixed-delay-us", "100"]):
             shutil.rmtree(self.home, ignore_errors=True)

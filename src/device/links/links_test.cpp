@@ -46,6 +46,18 @@ TEST(Links, NeighboursMeetWithinAFewRoundsAndStayInTouchThroughLoss) {
   expect_true_link(tunnel);
 }
 
+TEST(Links, ALinkThatLosesEveryOtherBeaconStillGivesBounds) {
+  MineRules rules = TestTunnel::kRules;
+  rules.ratings.shock_ppb = 5 * kPpm;
+  TestTunnel tunnel(3, rules);
+  tunnel.tap = [&](DeviceId from, DeviceId to, const Bytes& /*body*/) {
+    return from + to != 1 || tunnel.nodes[from].spoken.sequence % 2 == 0;
+  };
+  tunnel.run(60 * kSecond);
+  EXPECT_TRUE(tunnel.in_touch(0, 1));
+  expect_true_link(tunnel);
+}
+
 TEST(Links, AForgeryJustAheadOfEveryBeaconNeitherShiftsNorBreaksALink) {
   for (const bool with_echoes : {false, true}) {
     TestTunnel tunnel(5);

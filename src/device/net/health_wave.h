@@ -19,7 +19,8 @@ struct ReportBundle {
 
 class HealthWave {
  public:
-  static constexpr std::size_t kMaxHeldBytes = 96'000;
+  /// The whole reports of 5,000 devices, as at the last relay before a lone gateway.
+  static constexpr std::size_t kMaxHeldBytes = 160'000;
   static constexpr std::size_t kMaxSeen = 8192;
 
   HealthWave(Context& context, Routes& routes, Forwarder& forwarder)

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "device/net/forwarder.h"
+#include "device/net/health_wave.h"
 #include "device/net/reports.h"
 #include "device/net/test_whole_air.h"
 #include "device/roster/test_mine.h"
@@ -145,6 +146,15 @@ TEST_F(Relay, OneSendersPileIsSmallAndLeavesRoomForOthers) {
   }
   EXPECT_EQ(passed, Forwarder::kMaxPacketsOfOne);
   EXPECT_EQ(requests, 1U);
+}
+
+TEST(Reports, ARelayHoldsThoseOfAWholeMine) {
+  Writer report;
+  report.varint(4100);
+  write_health(report,
+               {.reason = Reason::none, .software = 96, .roster_version = 900, .beside = {4000, 4001}});
+  report.word(std::uint32_t{0});
+  EXPECT_LE(4100 * report.view().size(), HealthWave::kMaxHeldBytes);
 }
 
 TEST(Reports, ComeBackWholeFromTheirShortForm) {

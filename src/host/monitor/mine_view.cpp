@@ -101,6 +101,7 @@ class Judge {
         flagged.flagged_from_afar = flagged.flagged_by.size() == 1 && is_far(heard.device, accused);
       }
     }
+    never_heard_ = std::ranges::count_if(views_, [](const auto& each) { return !each.second.heard; });
   }
 
   /// By the word of others, as the accuser may lie. A vehicle could be anywhere.
@@ -269,6 +270,10 @@ class Judge {
       what += fmt::format(": a stretch of {} devices is cut off{}{}", silence.devices.size(),
                           witnesses.empty() ? "" : " beyond ", witnesses);
       remedy = "look there for a fall, a power cut or dead relays; devices beyond may still be stamping";
+    } else if (!witnesses.empty() && !age && never_heard_ > 1) {
+      // Nothing shows who lies behind it.
+      what += fmt::format(": dead, or cut off beyond {}", witnesses);
+      remedy = "look there for a fall, a power cut or dead relays; devices beyond may still be stamping";
     } else if (!witnesses.empty()) {
       what += fmt::format(": dead, as its neighbours still report and have lost it ({})", witnesses);
       remedy = "check its power and aerial, or replace it";
@@ -390,6 +395,7 @@ class Judge {
   MineView mine_;
   std::map<DeviceId, DeviceView> views_;
   std::set<DeviceId> expected_;
+  std::ptrdiff_t never_heard_ = 0;
   std::vector<DeviceId> out_of_touch_;
   /// Devices with the same problem, in the same words, share a finding.
   std::map<std::tuple<Problem, std::string, std::string>, std::vector<DeviceId>> alike_;

@@ -105,6 +105,13 @@ TEST_F(MineViewTest, AGatewayThatHasRestartedShowsTheDeadAfterOneRound) {
   EXPECT_EQ(view().summary, "1 of 5 devices needs attention (1 silent).");
 }
 
+TEST_F(MineViewTest, AGatewayThatRestartsDuringACutCallsNobodyBeyondItDead) {
+  report.devices.erase(report.devices.begin() + 2, report.devices.begin() + 4);
+  report.devices[1].health.lost = {2};
+  EXPECT_THAT(view().findings, testing::Each(Field(&Finding::what, HasSubstr("or cut off"))));
+  EXPECT_EQ(view().with_problem[0], 2);
+}
+
 TEST_F(MineViewTest, DevicesWhoseNeighboursHaveNotLostThemAreOnlyLate) {
   for (const DeviceId device : {2U, 3U}) {
     report.devices[device].age = 130 * kSecond;

@@ -1,0 +1,11 @@
+"""Thirteen sleepers stamp three times a second, with one channel for messages. None waits long for its copies."""
+
+from pathlib import Path
+
+from rig import Simulation, require
+
+
+def case(folder: Path) -> None:
+    run = Simulation(Path(__file__).with_name("retries_on_two_channels.toml"), folder / "out")
+    wait_ms = run.report["stamp_wait_p99_ms"]
+    require(not run.report["stamps_not_issued"] and wait_ms <= 3000, f"stamps are in doubt, or wait {wait_ms} ms")
