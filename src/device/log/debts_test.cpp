@@ -231,6 +231,27 @@ TEST(ArchiveDebt, AFarHolderSendsForAUnitThatWasReplacedUnderItsNumber) {
   EXPECT_EQ(mesh.archived(29, issued), 5U);
 }
 
+TEST(ArchiveDebt, DISABLED_ArchivesThatAreLostInTurnCostNoErasedRecord) {
+  LogMesh mesh(6, 1, {0, 5});
+  for (LogMesh::Node& node : mesh.nodes) {
+    node.limits = {.bytes_per_issuer = 50'000, .own_bytes = 50'000};
+    mesh.start(node.device);
+  }
+  mesh.run(60 * kSecond);
+  std::vector<StampResult> issued;
+  for (int turn = 0; turn < 15; ++turn) {
+    for (const StampResult& one : mesh.stamp_many(2, 8)) issued.push_back(one);
+    mesh.run(8 * kSecond);
+  }
+  ASSERT_EQ(mesh.archived(0, issued) + mesh.archived(5, issued), 2 * issued.size());
+  for (const DeviceId gateway : {0U, 5U}) {
+    destroy(mesh, gateway);
+    mesh.start(gateway);
+    mesh.run(1800 * kSecond);
+  }
+  EXPECT_EQ(mesh.archived(0, issued), issued.size()) << "erased records are in no archive";
+}
+
 TEST(Revoked, ADevicesLaterRecordsAreNeitherKeptNorArchivedButItsEarlierOnesAre) {
   LogMesh mesh(5, 1, {4});
   mesh.nodes[4].log->set_cable(false, mesh.nodes[4].now());

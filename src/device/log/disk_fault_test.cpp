@@ -187,6 +187,19 @@ TEST(Collector, HoldersKeepTheReceiptsThatAPowerCutTookFromTheIssuer) {
   EXPECT_THAT(mesh.holders_of(issued[1]), testing::ElementsAre(1, 2));
 }
 
+TEST(Collector, HoldersKeepTheReceiptsThatAFullDiskCouldNotShowIt) {
+  LogMesh mesh(3);
+  LogMesh::Node& node = mesh.nodes[0];
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 2);
+  node.full = true;
+  node.log->flush(node.now());
+  mesh.run(kSecond);
+  EXPECT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 2, 3), node.now()).value);
+  mesh.run(100 * kSecond);
+  EXPECT_EQ(mesh.disks_with(issued[0]), 0);
+  EXPECT_THAT(mesh.holders_of(issued[1]), testing::ElementsAre(1, 2));
+}
+
 TEST(Salvage, NewKeysDoNotWaitForEntriesThatHadNoCopy) {
   LogMesh mesh(4);
   stamp_alone(mesh, 0);

@@ -59,6 +59,8 @@ class DiskQueue {
   [[nodiscard]] std::string_view blockage() const { return kept_.empty() ? std::string_view() : error_; }
   /// One of the rows that are held up, which no read can see. Null if none has this key.
   [[nodiscard]] const Row* blocked_row(const Bytes& key) const;
+  /// The rows in a range that wait to be written lazily.
+  [[nodiscard]] std::vector<Row> lazy_rows(const KeyRange& range) const;
   /// Why the latest read failed; empty if it did not.
   [[nodiscard]] std::string_view read_failure() const { return read_error_; }
   /// Why the disk is not sound, for an operator; empty if it is.
@@ -84,7 +86,6 @@ class DiskQueue {
   /// No older value of this row may be written from now on.
   void supersede(const Bytes& key);
   void on_written(Job& job, const DiskResult& result, Uptime now);
-  [[nodiscard]] std::vector<Row> lazy_rows(const KeyRange& range) const;
 
   std::list<Job> waiting_;
   std::list<Job> running_;

@@ -143,6 +143,26 @@ TEST(OneLiar, ACopyThatArchivesRefuseKeepsNoOtherRecordFromASecondArchive) {
   EXPECT_EQ(mesh.archived(0, issued) + mesh.archived(4, issued), 10U);
 }
 
+TEST(OneLiar, DISABLED_AFarHolderThatAnswersAndKeepsNothingIsFoundOut) {
+  LogMesh mesh(30, 1, {}, 4);
+  mesh.run(20 * kSecond);
+  const StampResult first = mesh.await(mesh.stamp(0));
+  mesh.run(20 * kSecond);
+  LogMesh::Node& liar = mesh.nodes[mesh.holders_of(first).back()];
+  ASSERT_GT(liar.device, 20U);
+  // Its answers stay the same whether or not it keeps its disk, so it is found out only if it is asked for an
+  // entry.
+  bool asked_for_one = false;
+  liar.on_packet = [&](Bytes& message) {
+    Reader in(message);
+    const std::optional<Request> request = decode_request(net::read_packet(in).body);
+    asked_for_one = asked_for_one || (request && request->span.first < request->span.end);
+    return true;
+  };
+  mesh.run(3700 * kSecond);
+  EXPECT_TRUE(asked_for_one) << "its word is never tested";
+}
+
 TEST(OneLiar, OneAskerCannotFillAllThePlacesOfASlowHolder) {
   LogMesh mesh(3);
   const StampResult first = mesh.await(mesh.stamp(2));

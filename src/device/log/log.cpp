@@ -306,8 +306,6 @@ void Log::keep(KeeperOutput& output, std::function<void(bool durable)> saved, Up
 void Log::flush(Uptime now) {
   begin(now).journal.write_trails();
   parts_->store.begin_collection();
-  parts_->store.save_all();
-  parts_->context.disk.flush();
   finish();
 }
 

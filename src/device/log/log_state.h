@@ -64,6 +64,7 @@ struct LogState {
   RangeSet unread;             ///< The disk failed when these were last read.
   RangeSet awaited;            ///< Their receipts are being sought.
   RangeSet uncollected;        ///< Their receipts came after the last collector began to read.
+  RangeSet unflushed;          ///< The disk would not take their receipts for that collector.
   RangeSet oversize;           ///< Too long for any message.
   bool keys_in_doubt = false;  ///< Its row was made afresh, so `keys` may be too small.
   std::size_t unsaved = 0;     ///< Changes since its row was last given to the disk.

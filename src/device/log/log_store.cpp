@@ -457,6 +457,7 @@ void LogStore::note_collected(const Acknowledgement& acknowledgement) {
     if (acknowledgement.log.device == context_.self() && acknowledgement.log.boot != context_.boot() &&
         acknowledgement.log.stream == Stream::stamps)
       changed.spared = changed.spared | ((places & changed.stored) - changed.copied);
+    changed.spared = changed.spared | (places & changed.unflushed);
     changed.collected = changed.collected | (places & RangeSet(0, changed.end));
     changed.erased = changed.erased | (changed.collected - changed.stored);
     changed.lost = changed.lost - places;
@@ -561,7 +562,15 @@ void LogStore::save_all() {
 
 void LogStore::begin_collection() {
   collecting_ = true;
-  for (auto& [log, state] : logs_) state.uncollected = {};
+  for (auto& [log, state] : logs_) state.uncollected = state.unflushed = {};
+  save_all();
+  context_.disk.flush();
+  context_.disk.write({}, DiskQueue::OnFailure::drop, [this](DiskResult&) {
+    for (const Row& row : context_.disk.lazy_rows(keys_under(table_key(Table::entries), 1))) {
+      const std::optional<RowPlace> place = parse_place(row.key);
+      if (place && logs_.contains(place->log)) logs_[place->log].unflushed.add({place->seq, place->seq + 1});
+    }
+  });
 }
 
 std::vector<Bytes> LogStore::forget(const LogId& log) {

@@ -56,9 +56,8 @@ class LogStore {
   [[nodiscard]] bool has_lost_rows() const { return losses_ > 0; }
   /// Follows every result. True if entries that were held up have just been written.
   bool note_held_up_written();
-  /// Gives the disk every change to the index.
-  void save_all();
-  /// A collector may be about to read the disk, and may miss any receipt that comes later.
+  /// Writes all that waits, as a collector may be about to read the disk, and may miss any receipt that comes
+  /// later.
   void begin_collection();
 
   /// The disk was empty or damaged, or has been found to be old, and not all neighbours have been heard
@@ -153,6 +152,7 @@ class LogStore {
   void note_written(const Put& put);
   void update(const LogId& log, const std::function<void(LogState&)>& change);
   void save(const LogId& log, LogState& state);
+  void save_all();
   void count_in(const LogId& log, const LogState& state, bool in);
   [[nodiscard]] Usage usage_of(DeviceId device) const;
   /// Whether copies take as much of the disk as is left for the device's own stamps.

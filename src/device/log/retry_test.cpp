@@ -143,6 +143,16 @@ TEST(RetryKey, DISABLED_WaitsForHoldersThatOnlyTheEmptyDiskCannotReach) {
   EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
 }
 
+TEST(RetryKey, DISABLED_OfAFreedStampOutlastsAnEmptyDisk) {
+  LogMesh mesh(3);
+  const std::vector<StampResult> issued = mesh.stamp_many(0, 1, true);
+  LogMesh::Node& node = mesh.nodes[0];
+  ASSERT_TRUE(node.log->acknowledge(LogMesh::acknowledgement({0, node.boot}, 1, 3), node.now()).value);
+  mesh.run(10 * kSecond);
+  mesh.wipe(0);
+  EXPECT_THAT(mesh.stamp_batch(0, 0, 1)[0].id, testing::AnyOf(issued[0].id, "")) << "stamped twice";
+}
+
 TEST(RetryKey, ANewOneDoesNotWaitOnASoundDiskNorForOneMissingNeighbour) {
   LogMesh mesh(30, 1, {}, 3);
   EXPECT_EQ(mesh.stamp_batch(10, 0, 1)[0].copies, 3) << "at the first start";
