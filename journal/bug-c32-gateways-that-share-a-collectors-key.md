@@ -12,7 +12,7 @@ A collector's statement is known only by its signer, so the second gateway's, wh
 
 ## Fix
 
-Open: no fix has been tried. The statements of one survey should be joined.
+A collector's word is known by its signer and by the gateway that gave it. It also stops counting when that gateway does.
 
 ## Test
 

@@ -12,9 +12,11 @@ Requests with one key are taken up one at a time, and each starts a flight with 
 
 ## Fix
 
-The case passes since a neighbour that does not hear the device stops being its peer within seconds (R3), so the flights end early.
-The queue itself is still there. All that wait on the key should get the first one's result.
+All requests that wait on a key for the same event get the first one's answer, unless that is a refusal. The case on daemons passes without this, as a
+neighbour that does not hear the device soon stops being its peer (R3).
 
 ## Test
 
 `tests/bugs/records/repeats_of_a_key_share_one_wait.py`
+
+In `src/device/log`: `RetryKey.RepeatsThatWaitTogetherAreAnsweredTogether`.

@@ -12,8 +12,10 @@ The stamp's error said to get it by its id. `get` gave the refusal that an unuse
 
 ## Fix
 
-Open: no fix has been tried. It should answer in doubt.
+`get` answers "in doubt" for an entry that is held up, and for one of an earlier start while the disk may still get that back.
 
 ## Test
 
 `tests/bugs/records/get_of_a_stamp_in_doubt.py`
+
+In `src/device/log`: `Refusal.IsNotGivenByGetForAStampThatIsHeldUpOrMayComeBack`.

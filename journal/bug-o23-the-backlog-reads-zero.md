@@ -12,7 +12,7 @@ Logs are counted only once a gateway has been heard, and that is not saved.
 
 ## Fix
 
-Open: no fix has been tried. It should ask whether the roster has a gateway.
+The backlog is counted whenever the roster has a gateway.
 
 ## Test
 

@@ -12,7 +12,7 @@ A visiting collector's word counts for ever, and does not say which archive it w
 
 ## Fix
 
-Open: no fix has been tried. Entries that a gateway vouched for and now lacks should be named, collected or not.
+Collected entries that a gateway had, and then says that it lacks, are named until some archive has them again.
 
 ## Test
 

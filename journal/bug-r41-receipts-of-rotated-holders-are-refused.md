@@ -13,8 +13,11 @@ silence.
 
 ## Fix
 
-Open: no fix has been tried. The holder could sign afresh and keep both.
+A holder whose stored receipt is by a retired key sends a statement with it. The old receipt keeps its date, and the statement shows that the holder
+has the entry now. Signing afresh would have replaced the better receipt.
 
 ## Test
 
 `tests/bugs/records/retry_after_holders_rotate.py`
+
+In `src/device/log`: `NearDebt.ReceiptsByKeysThatHaveBeenRetiredStillCountFromTheirHolders`.

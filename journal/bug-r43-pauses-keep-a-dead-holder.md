@@ -13,8 +13,11 @@ A holder's silence is capped by how long the device has listened without a break
 
 ## Fix
 
-Open: no fix has been tried. The time spent listening should be added up.
+The time spent listening in vain is added up across pauses. A holder that is not heard in the first three minutes after a start is given up, so
+nothing has to be saved.
 
 ## Test
 
 `tests/bugs/records/pauses_keep_a_dead_holder.py`
+
+In `src/device/log`: `NearDebt.ADeviceThatPausesOrRestartsEveryFewMinutesStillReplacesADestroyedHolder`.

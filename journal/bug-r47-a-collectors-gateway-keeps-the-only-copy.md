@@ -12,8 +12,10 @@ The archiver does not pass a batch on if it is a collector, and devices take a c
 
 ## Fix
 
-Open: no fix has been tried. It should pass it on.
+It passes batches on like any gateway, and a device sends to a second archive whatever only one has.
 
 ## Test
 
 `tests/bugs/records/collectors_gateway_passes_records_on.py`
+
+In `src/device/log`: `ArchiveDebt.WhatACollectorsGatewayTakesReachesASecondArchiveByCableOrByRadio`.

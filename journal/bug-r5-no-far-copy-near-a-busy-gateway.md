@@ -1,0 +1,34 @@
+# R5: No far copy near a busy gateway
+
+Found by a reviewer of the records (a model).
+
+## How it showed
+
+A fall of 20 devices, 4 to 8 hops from an overloaded gateway, lost 185 to 287 stamps that were over 60 s old.
+
+## Cause
+
+Within 8 hops of a busy gateway no far copy was made, as the gateway was to take the entries instead.
+
+## Fix
+
+What a busy gateway has not taken gets one far copy, in the other direction, with no wait for the gateway and no rest between batches. Where that way
+ends a hop short or more, none is made, so **the bug stays open at a dead end**.
+
+Far copies take the air that the backlog needs. Each row adds to the one before. The wait is the longest for an archive in
+`Surface.AGatewayAtHalfItsCapacityClearsABacklog`, over four or five seeds. That test allows 800 s.
+
+| tried | old stamps lost, by seed | longest wait |
+| --- | --- | --- |
+| no far copy | 185 to 287 | 514 to 714 s |
+| copy whatever the gateway has not taken | 107 | 750 to 978 s |
+| once, away from the gateway, and not at a dead end | 17, 48, 5 | 548 to 728 s |
+| with no rest between batches | 1, 0, 0 | 629 to 735 s |
+| and no wait for the gateway | 0, 0, 0 | 605 to 757 s |
+
+Sending them in the class of health did little (43, 97). At six times a gateway's capacity, in `BusyRadio`, 27 devices' reports were overdue at some
+time, against 1 with no far copies. None was called dead, but two of the variants tried did call some so.
+
+## Test
+
+`tests/bugs/records/fall_near_a_busy_gateway.py`. What is left is in `fall_near_a_busy_gateway_and_dead_end.py`.

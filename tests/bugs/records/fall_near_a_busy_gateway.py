@@ -1,0 +1,9 @@
+"""A fall near a gateway that cannot keep up takes only the stamps of its last minute."""
+
+from pathlib import Path
+
+from _falls import require_only_the_last_minute_lost
+
+
+def case(folder: Path) -> None:
+    require_only_the_last_minute_lost("_busy_gateway.toml", 500, folder)
