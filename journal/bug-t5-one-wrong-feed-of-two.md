@@ -12,7 +12,7 @@ The second-best rule takes the hull of two sources. That is right as a bound, bu
 
 ## Fix
 
-True time is news only from sources that agree: they overlap, and neither is far wider. A first sketch had only that ratio, so a pulse of 1 µs and a server of 2 ms could not anchor together. An anchor's own word may therefore be up to ±20 ms, the most that can anchor. A limit of 10 was too little for a tester's server of 12 ms. A rougher feed still agrees only with one that states a quarter of its error, which is a loss. The price is that a lying anchor beside one sound feed can move the mine within the error that it states, as a rough feed does.
+True time is news only from sources that agree: they overlap, and neither is far wider. A first sketch had only that ratio, so a pulse of 1 µs and a server of 2 ms could not anchor together. An anchor's own word may therefore be wider, if its middle is within 20 ms: see [T34](bug-t34-rough-feed-never-anchors.md). The price is that a lying anchor beside one sound feed can move and widen the mine by that much, as a rough feed does.
 
 ## Test
 

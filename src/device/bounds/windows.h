@@ -49,8 +49,8 @@ constexpr Nanos notice_span(const MineRules& rules) {
 }
 /// A vote outlasts the next two, and this much more, so that a lease ends just after a knee.
 inline constexpr Nanos kLeaseOverhang = 2 * kSecond;
-/// How long past readings stay answerable: the two minutes that clients are promised, and as long as a request
-/// may wait for its turn.
+/// How long past readings stay answerable: the two minutes that clients are promised, and as long as a
+/// request may wait for its turn.
 inline constexpr Nanos kHistory = 150 * kSecond;
 
 /// Mesh time keeps within this of the rate of true time.

@@ -24,6 +24,7 @@ class TestRoom {
     bool cut_off = false;
     bool read_only = false;
     Nanos feed_error = kFeedError;
+    Nanos feed_caution = 0;  ///< How much more than its error its feed states.
     CounterBase counter_base;
   };
 
@@ -80,8 +81,9 @@ class TestRoom {
       for (DeviceId device = 0; feeds && now % kSecond == 0 && device < anchors_; ++device) {
         if ((now / kSecond + device * feed_gap_s / 2) % feed_gap_s != 0) continue;
         const Nanos most = nodes[device].feed_error;
-        nodes[device].keeper->on_feed(
-            {counter(device), {kEpoch + now + (random.below(2) == 0 ? most : -most)}, most});
+        nodes[device].keeper->on_feed({counter(device),
+                                       {kEpoch + now + (random.below(2) == 0 ? most : -most)},
+                                       most + nodes[device].feed_caution});
       }
     }
   }

@@ -357,5 +357,25 @@ TEST(Timekeeper, DISABLED_MeshTimeRunsWithCrystalsThatAreAllAlike) {
   }
 }
 
+TEST(Timekeeper, AFeedTooRoughToAnchorStillBoundsTrueTimeBesideAFineOne) {
+  TestRoom room(6, 2, 1);
+  room.nodes[1].feed_caution = 500 * kMillisecond;
+  Asker(room).run(150 * kSecond);
+  EXPECT_TRUE(room.answer(5).true_interval);
+}
+
+TEST(Timekeeper, DISABLED_ACalendarsTickDoesNotWidenARestartThatTheCounterRanThrough) {
+  TestRoom room(6, 0, 3, {.calendar = CalendarKind::battery});
+  for (int start = 0; start < 2; ++start) {
+    for (DeviceId device = 0; device < room.nodes.size(); ++device) {
+      room.nodes[device].counter_base.name = 1;
+      room.start(device, 0);
+    }
+    room.run(100 * kSecond);
+  }
+  EXPECT_LT(room.answer(0).interval.value().half_width(), 100 * kMillisecond)
+      << "as wide as the calendar's tick";
+}
+
 }  // namespace
 }  // namespace meshtime
