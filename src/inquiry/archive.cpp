@@ -34,7 +34,7 @@ constexpr std::string_view kMark = "meshtime archive 1\n";
 
 /// False if it is damaged. Throws if it is a sound mark of another format.
 bool has_sound_mark(const fs::path& path) {
-  if (fs::is_empty(path / kMarkFile)) return false;
+  if (!fs::exists(path / kMarkFile) || fs::is_empty(path / kMarkFile)) return false;
   const MappedFile file = map_file(path / kMarkFile, 4096);
   const std::string_view mark = as_text(file.bytes);
   const std::string_view stem = kMark.substr(0, kMark.rfind(' ') + 1);
@@ -59,7 +59,8 @@ RosterPtr saved_roster(const fs::path& path, bool dispensable) {
 RosterPtr roster_of_folder(const fs::path& path, bool has_other) {
   if (!Archive::exists(path))
     throw BadInput(fmt::format("{} is not an archive: make one with `meshtime collect`", path.string()));
-  if (!has_sound_mark(path) && !(has_other && fs::is_directory(path / kLogsFolder)))
+  if (fs::exists(path / kMarkFile) && !has_sound_mark(path) &&
+      !(has_other && fs::is_directory(path / kLogsFolder)))
     throw BadInput(
         fmt::format("{} is in a format of archive that this program does not know", path.string()));
   return saved_roster(path, has_other);
@@ -147,7 +148,12 @@ void Archive::require_folder() const {
     throw BadInput(fmt::format("{} is a file: only an archive's folder can be added to", path_.string()));
 }
 
-bool Archive::exists(const fs::path& path) { return fs::exists(path / kMarkFile); }
+bool Archive::exists(const fs::path& path) {
+  // One that has lost its mark still has these.
+  return fs::exists(path / kMarkFile) ||
+         (fs::is_regular_file(path / kRosterFile) && fs::is_regular_file(path / kSourcesFile) &&
+          fs::is_regular_file(path / kLockFile) && fs::is_directory(path / kLogsFolder));
+}
 
 bool Archive::owns(const fs::path& file) {
   static const std::set<fs::path> names{kMarkFile,   kRosterFile,  kKeyFile,     kSourcesFile, kLockFile,

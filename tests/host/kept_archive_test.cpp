@@ -142,6 +142,13 @@ TEST_F(KeptArchiveTest, ABadPageWithTheTermsOfABlockCostsOnlyItsOwnRows) {
   EXPECT_GT(held(recheck).value(), kStamps * 3 / 4);
 }
 
+TEST_F(KeptArchiveTest, AHeaderThatStatesTheOldPageSizeCostsNothing) {
+  std::string bytes = folder.read(path / "logs/2" / kStoreFile);
+  bytes[16] = 4;
+  folder.write(path / "logs/2" / kStoreFile, bytes);
+  EXPECT_EQ(held(recheck), kStamps);
+}
+
 TEST_F(KeptArchiveTest, AVolumeThatAnEarlierReleaseLeftAsideIsTakenBack) {
   fs::create_directory(path / "damaged");
   fs::rename(path / "logs/2", path / "damaged/2-1");
@@ -166,6 +173,10 @@ TEST_F(KeptArchiveTest, ItsRosterAndMarkAreWrittenAgainIfTheyAreLostOrDamaged) {
   folder.write(path / "format", "meshtime arcxive 1\n");
   open();
   EXPECT_EQ(readable(), kStamps);
+  fs::remove(path / "format");
+  EXPECT_EQ(readable(), kStamps);
+  open();
+  EXPECT_TRUE(fs::exists(path / "format"));
 }
 
 TEST_F(KeptArchiveTest, AVolumeThatFailsIsNamedAndHoldsUpNoOther) {

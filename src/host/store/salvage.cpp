@@ -53,16 +53,18 @@ std::optional<Columns> columns_of(Reader in, std::uint64_t total) {
                                                                              : std::nullopt;
 }
 
-/// Asks the header, and failing that sees where pages of rows and of the index begin.
+/// Asks the header, unless it makes no sense, or all the pages of rows and of the index begin otherwise.
 std::size_t page_bytes_of(const RawFile& file) {
   const std::size_t stated = Reader(file.read(16, 2)).word<std::uint16_t>();
-  if (stated == kOldPageBytes || stated == kPageBytes) return stated;
-  int lead = 0;
+  if (stated == kPageBytes) return stated;
+  int aligned = 0;
+  int between = 0;
   for (std::uint64_t at = 0; at < std::min<std::uint64_t>(file.size(), 1U << 20U); at += kOldPageBytes) {
     const auto start = Reader(file.read(at, 2)).word<std::uint16_t>();
-    if (start == 0x0D00 || start == 0x0A00) lead += at % kPageBytes == 0 ? 1 : -1;
+    if (start == 0x0D00 || start == 0x0A00) ++(at % kPageBytes == 0 ? aligned : between);
   }
-  return lead > 0 ? kPageBytes : kOldPageBytes;
+  const bool large = stated == kOldPageBytes ? aligned > 1 + 8 * between : aligned > between;
+  return large ? kPageBytes : kOldPageBytes;
 }
 
 class Salvager {
