@@ -8,7 +8,8 @@ The host's id was worked out once for a process, and children inherited it.
 
 ## Fix
 
-A child works it out again, finds that the page is not for its clock, and asks the socket.
+The id is worked out again whenever the wall clock's offset has changed, which is looked at once a millisecond. The client then finds that the page is
+not for its clock, and asks the socket. A handler for `fork` came first, and a tester of the fixes (a model) got past it with `setns`.
 
 ## Test
 
@@ -16,4 +17,4 @@ A child works it out again, finds that the page is not for its clock, and asks t
 
 ## Cost
 
-Two small reads after each fork.
+Two small reads in each thread, and after each step of the host's clock.

@@ -20,13 +20,16 @@ covers how long the host has slept.
 
 The same tester hung the daemon with a stalled chip, so a thread of its own reads it, and re-rated the tick under a running daemon, which then starts again.
 
+Two testers of the fixes (models) turned time back at the second start after an upgrade, since the first had written to the store. The first start
+leaves its finding in `first-run`, and the device writes its state again.
+
 Two cases cannot be told from sound ones. One is an upgrade with a reboot before the first start, after a clean stop, on a clock that was ahead by
 more than the time from the last write to the boot. The other is a chip that is set while the daemon is stopped. Both are a wrong calendar in the
 fault model, and docs/daemon.md names them.
 
 ## Test
 
-`CalendarTest` in `src/host/linux`.
+`CalendarTest` in `src/host/linux`; `tests/bugs/host/power_cut_resets_the_hosts_clock.py`.
 
 ## Cost
 

@@ -8,7 +8,7 @@ Only ntpd's id for a smear was known.
 
 ## Fix
 
-`127.127.1.x` and `LOCL` are refused.
+`127.127.1.x` and `LOCL` are refused, and `127.0.0.1`, which ntpd sends as an orphan.
 
 ## Test
 

@@ -6,9 +6,12 @@
 #include <fstream>
 #include <thread>
 
+#include "common/base/error.h"
+#include "common/base/text.h"
 #include "common/utc/utc.h"
 #include "host/ipc/page.h"
 #include "host/os/entropy.h"
+#include "host/os/files.h"
 #include "host/store/store.h"
 
 namespace meshtime {
@@ -45,6 +48,19 @@ bool written_since_boot(const fs::path& folder) {
   struct stat store {};
   return stat((folder / kStoreFile).c_str(), &store) == 0 &&
          to_nanos(store.st_mtim) > read_clock(CLOCK_REALTIME) - read_clock(CLOCK_BOOTTIME);
+}
+
+/// The first start itself writes to the store, so only it can tell. It leaves its finding for the rest.
+bool follows_unnamed(const fs::path& folder, std::uint64_t this_run) {
+  const fs::path note = folder / "first-run";
+  if (std::uint64_t run = 0; std::ifstream(note) >> run) return run == this_run;
+  const bool follows = written_since_boot(folder);
+  try {
+    publish_file(note, bytes_of(std::to_string(follows ? this_run : 0) + "\n"), Publish::replace);
+  } catch (const BadInput&) {
+    // The device writes its state again as it starts, which a full disk allows.
+  }
+  return follows;
 }
 
 }  // namespace
@@ -86,7 +102,8 @@ Calendar::Calendar(const fs::path& folder, Nanos tick, const Oscillator& oscilla
   follows_chip_ = has_chip_ && tick >= kSecond;
   lock.unlock();
   const std::uint64_t this_run = oscillator.host() != 0 ? oscillator.host() : random_word();
-  base_ = {.name = follows_chip_ ? kChipName : this_run, .follows_unnamed = written_since_boot(folder)};
+  base_ = {.name = follows_chip_ ? kChipName : this_run,
+           .follows_unnamed = follows_unnamed(folder, this_run)};
   const Nanos date = tai_from_posix(read_clock(CLOCK_REALTIME));
   base_.shift = date - at(raw_now()).ns;
 }

@@ -79,13 +79,20 @@ TEST_F(CalendarTest, AChipThatHangsCountsAsNone) {
 }
 
 TEST_F(CalendarTest, WhatAnEarlierReleaseSavedCountsOnlyWithNoRebootSince) {
+  const auto at_first_start = [&] {
+    fs::remove(folder.path / "first-run");
+    return start().base().follows_unnamed;
+  };
   folder.write(kStoreFile, "");
+  EXPECT_TRUE(at_first_start());
   EXPECT_TRUE(start().base().follows_unnamed);
   fs::create_symlink(folder.path / "gone with the reboot", folder.path / "page");
-  EXPECT_FALSE(start().base().follows_unnamed);
+  EXPECT_FALSE(at_first_start());
   fs::remove(folder.path / "page");
   const std::chrono::nanoseconds before_boot(read_clock(CLOCK_BOOTTIME) + kSecond);
   fs::last_write_time(folder.path / kStoreFile, fs::file_time_type::clock::now() - before_boot);
+  EXPECT_FALSE(at_first_start());
+  folder.write(kStoreFile, "");
   EXPECT_FALSE(start().base().follows_unnamed);
 }
 

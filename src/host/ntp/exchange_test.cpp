@@ -147,7 +147,7 @@ TEST(NtpSample, RefusesTheTimeThatAMineServes) {
 }
 
 TEST(NtpSample, RefusesAServerThatSaysItRunsFreeOrSmooths) {
-  for (const std::uint32_t id : {0x7F7F0100U, 0x7F7F0101U, 0x7F7F01FFU, 0x4C4F434CU}) {
+  for (const std::uint32_t id : {0x7F7F0100U, 0x7F7F0101U, 0x7F7F01FFU, 0x7F000001U, 0x4C4F434CU}) {
     Packet reply = reply_at(kSomeDay);
     reply.reference_id = id;
     EXPECT_THAT(ReplyJudge(0).judge(reply, {{0}, {kMillisecond}}, kSomeDay).problem, HasSubstr("own clock"));

@@ -1,11 +1,9 @@
 #include "host/os/host_clock.h"
 
 #include <fcntl.h>
-#include <pthread.h>
 #include <unistd.h>
 
 #include <array>
-#include <atomic>
 #include <cstdlib>
 #include <fstream>
 #include <limits>
@@ -85,16 +83,17 @@ Nanos raw_clock_step() {
 }
 
 std::uint64_t host_id(Nanos raw) {
-  static std::atomic<std::uint64_t> boot = 0;
   thread_local struct {
-    Nanos stale_at;
+    Nanos read_at;
+    Nanos wall;
+    std::uint64_t boot;
     std::uint64_t id;
   } last{};
-  if (raw >= last.stale_at) {
-    // A child may be born into another time namespace.
-    static const bool follows_forks = pthread_atfork(nullptr, nullptr, [] { boot = 0, last = {}; }) == 0;
-    if (boot == 0 && follows_forks) boot = boot_id();
-    last = {raw + kQuickestSuspend, boot == 0 ? 0 : boot + count_suspends()};
+  if (raw < last.read_at || raw - last.read_at >= kQuickestSuspend) {
+    // A fork or `setns` can lead into another time namespace, where the wall clock has another offset.
+    const Nanos wall = wall_offset();
+    const std::uint64_t boot = last.boot != 0 && wall == last.wall ? last.boot : boot_id();
+    last = {raw, wall, boot, boot == 0 ? 0 : boot + count_suspends()};
   }
   return last.id;
 }
